@@ -1,0 +1,1 @@
+//! Tables, snapshots, splits and scans.

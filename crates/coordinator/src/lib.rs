@@ -1,0 +1,1 @@
+//! The node that accepts, schedules and serves queries.

@@ -1,0 +1,1 @@
+//! Durable query state, on etcd or in a folder.

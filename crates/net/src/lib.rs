@@ -1,0 +1,1 @@
+//! Listening, dialling and framed links between nodes.

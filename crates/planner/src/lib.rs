@@ -1,0 +1,1 @@
+//! Logical plans to stages, and stages to runnable tasks.

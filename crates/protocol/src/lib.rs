@@ -1,0 +1,1 @@
+//! The words that nodes share: ids, stages, messages and ledger entries.

@@ -1,0 +1,1 @@
+//! Every decision of coordinators and workers, as state machines without I/O.

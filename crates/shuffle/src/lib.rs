@@ -1,0 +1,1 @@
+//! Task outputs: partitioning, format, serving, fetching and saving.
