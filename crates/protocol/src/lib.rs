@@ -1,1 +1,31 @@
 //! The words that nodes share: ids, stages, messages and ledger entries.
+//!
+//! Everything here is plain data. The crate knows no runtime, no SQL and no Arrow: plans and rows pass through it as
+//! opaque bytes.
+
+pub mod codec;
+mod error;
+mod ids;
+pub mod keys;
+mod log;
+mod message;
+mod output;
+mod profile;
+mod query;
+mod stage;
+
+pub use error::{ErrorCode, QueryError};
+pub use ids::{Attempt, AttemptId, Epoch, InvalidId, NodeId, QueryId, Role, StageId, TaskId};
+pub use log::{Acceptance, Choice, Ending, Entry, Outcome, PageAddress, PageLookup, QueryLog, Record, Segment};
+pub use message::{
+    Directory, Envelope, Failure, Hold, Holding, Launch, Load, Miss, MissReason, Saving, Source, ToCoordinator,
+    ToWorker, WorkerInfo,
+};
+pub use output::{Generation, Output, Pages, TaskMetrics};
+pub use profile::{AttemptEnd, AttemptSpan, Mark, MarkKind, Profile, QueryStats, StageProfile, Waits};
+pub use query::{Class, Column, Durability, QueryContext, QueryState};
+pub use stage::{PlanStep, Read, Repeatability, Sink, Stage, StageSizes, Task};
+
+/// Nodes of different versions never work on one query. Raise it whenever a message, a ledger entry, the plan
+/// encoding, the partition hash or the output format changes.
+pub const ENGINE_VERSION: u32 = 1;

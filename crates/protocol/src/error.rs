@@ -1,0 +1,81 @@
+//! The errors that clients see.
+
+use serde::{Deserialize, Serialize};
+
+macro_rules! error_codes {
+    ($($(#[$doc:meta])* $variant:ident = $name:literal, retryable: $retryable:literal;)*) => {
+        /// Stable names for what went wrong. The ledger stores them by position, so new codes go at the end.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+        pub enum ErrorCode {
+            $($(#[$doc])* #[serde(rename = $name)] $variant,)*
+        }
+
+        impl ErrorCode {
+            pub const ALL: &[Self] = &[$(Self::$variant,)*];
+
+            pub fn name(self) -> &'static str {
+                match self { $(Self::$variant => $name,)* }
+            }
+
+            /// Whether the same request may succeed later. Only faults of the request or its data cannot.
+            pub fn retryable(self) -> bool {
+                match self { $(Self::$variant => $retryable,)* }
+            }
+        }
+    };
+}
+
+error_codes! {
+    SyntaxError = "SYNTAX_ERROR", retryable: false;
+    TableNotFound = "TABLE_NOT_FOUND", retryable: false;
+    ColumnNotFound = "COLUMN_NOT_FOUND", retryable: false;
+    FunctionNotFound = "FUNCTION_NOT_FOUND", retryable: false;
+    /// SQL that parses but means nothing, such as a comparison of a date with a list.
+    InvalidQuery = "INVALID_QUERY", retryable: false;
+    /// SQL or a table feature that is refused by name rather than answered wrongly.
+    NotSupported = "NOT_SUPPORTED", retryable: false;
+    DivisionByZero = "DIVISION_BY_ZERO", retryable: false;
+    NumericOverflow = "NUMERIC_OVERFLOW", retryable: false;
+    /// A value that a cast or function cannot take, or a scalar subquery with several rows.
+    InvalidValue = "INVALID_VALUE", retryable: false;
+    CorruptFile = "CORRUPT_FILE", retryable: false;
+    BadRequest = "BAD_REQUEST", retryable: false;
+    BodyTooLarge = "BODY_TOO_LARGE", retryable: false;
+    Unauthenticated = "UNAUTHENTICATED", retryable: false;
+    PermissionDenied = "PERMISSION_DENIED", retryable: false;
+    NotFound = "NOT_FOUND", retryable: false;
+    Expired = "EXPIRED", retryable: false;
+    IdConflict = "ID_CONFLICT", retryable: false;
+    PageOutOfRange = "PAGE_OUT_OF_RANGE", retryable: false;
+    Cancelled = "CANCELLED", retryable: false;
+    /// A file of the pinned snapshot was overwritten or deleted.
+    SnapshotGone = "SNAPSHOT_GONE", retryable: true;
+    Overloaded = "OVERLOADED", retryable: true;
+    LedgerUnavailable = "LEDGER_UNAVAILABLE", retryable: true;
+    StoreUnavailable = "STORE_UNAVAILABLE", retryable: true;
+    CatalogUnavailable = "CATALOG_UNAVAILABLE", retryable: true;
+    OutOfMemory = "OUT_OF_MEMORY", retryable: true;
+    DiskFull = "DISK_FULL", retryable: true;
+    /// Something that published pages derive from is gone, and could not be made again as it was.
+    OutputLost = "OUTPUT_LOST", retryable: true;
+    /// A rebuilt output differed from the first, although its stage was thought repeatable.
+    NotRepeatable = "NOT_REPEATABLE", retryable: true;
+    NoProgress = "NO_PROGRESS", retryable: true;
+    /// No node of the engine version that accepted the query is left.
+    VersionGone = "VERSION_GONE", retryable: true;
+    Internal = "INTERNAL", retryable: true;
+}
+
+/// Why a request or a query failed. It crosses DataFusion as an external error and is found again by type.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+#[error("{}: {message}", code.name())]
+pub struct QueryError {
+    pub code: ErrorCode,
+    pub message: String,
+}
+
+impl QueryError {
+    pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
+        Self { code, message: message.into() }
+    }
+}

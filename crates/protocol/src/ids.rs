@@ -1,0 +1,182 @@
+//! Names for nodes, queries and the parts of a query.
+
+use std::fmt;
+use std::str::FromStr;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Debug, thiserror::Error, PartialEq, Eq)]
+pub enum InvalidId {
+    #[error("a query id is 1 to 64 characters from A-Z, a-z, 0-9, '_' and '-'")]
+    Query,
+    #[error("a node id is 'c-' or 'w-' followed by hexadecimal digits")]
+    Node,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    Coordinator,
+    Worker,
+}
+
+/// One run of one process. A restart at the same address is another node.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct NodeId {
+    role: Role,
+    number: u64,
+}
+
+impl NodeId {
+    /// Keeps 48 bits of `random`: short enough to read, and long enough for years of churn without a clash.
+    pub fn new(role: Role, random: u64) -> Self {
+        Self { role, number: random & 0xffff_ffff_ffff }
+    }
+
+    pub fn role(self) -> Role {
+        self.role
+    }
+
+    pub fn number(self) -> u64 {
+        self.number
+    }
+}
+
+impl fmt::Display for NodeId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let prefix = if self.role == Role::Coordinator { 'c' } else { 'w' };
+        write!(f, "{prefix}-{:04x}", self.number)
+    }
+}
+
+impl fmt::Debug for NodeId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}
+
+impl FromStr for NodeId {
+    type Err = InvalidId;
+
+    fn from_str(text: &str) -> Result<Self, InvalidId> {
+        let (role, digits) = match text.split_once('-') {
+            Some(("c", digits)) => (Role::Coordinator, digits),
+            Some(("w", digits)) => (Role::Worker, digits),
+            _ => return Err(InvalidId::Node),
+        };
+        u64::from_str_radix(digits, 16).map(|number| Self::new(role, number)).map_err(|_| InvalidId::Node)
+    }
+}
+
+/// The client's name for a query. Always safe to use as part of a path or key.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(try_from = "String")]
+pub struct QueryId(Arc<str>);
+
+impl QueryId {
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+impl FromStr for QueryId {
+    type Err = InvalidId;
+
+    fn from_str(text: &str) -> Result<Self, InvalidId> {
+        let allowed = |byte: u8| byte.is_ascii_alphanumeric() || byte == b'_' || byte == b'-';
+        if (1..=64).contains(&text.len()) && text.bytes().all(allowed) {
+            Ok(Self(text.into()))
+        } else {
+            Err(InvalidId::Query)
+        }
+    }
+}
+
+impl TryFrom<String> for QueryId {
+    type Error = InvalidId;
+
+    fn try_from(text: String) -> Result<Self, InvalidId> {
+        text.parse()
+    }
+}
+
+impl fmt::Display for QueryId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
+/// Counts the owners that a query has had.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Epoch(pub u32);
+
+impl Epoch {
+    pub const FIRST: Self = Self(1);
+
+    pub fn next(self) -> Self {
+        Self(self.0 + 1)
+    }
+}
+
+/// Stages are numbered from 0 in the order in which they are defined, so a stage's inputs have lower numbers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct StageId(pub u32);
+
+impl StageId {
+    pub fn index(self) -> usize {
+        self.0 as usize
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TaskId {
+    pub stage: StageId,
+    pub index: u32,
+}
+
+/// Tells the executions of a task apart. Owners number attempts independently, so the epoch is part of the name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Attempt {
+    pub epoch: Epoch,
+    pub number: u32,
+}
+
+/// One execution of a task within a query, and the name of the output that it makes.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct AttemptId {
+    pub task: TaskId,
+    pub attempt: Attempt,
+}
+
+impl fmt::Display for AttemptId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { task, attempt } = self;
+        write!(f, "s{}-t{}-e{}-a{}", task.stage.0, task.index, attempt.epoch.0, attempt.number)
+    }
+}
+
+impl fmt::Debug for AttemptId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::codec;
+
+    #[test]
+    fn a_node_id_survives_printing() {
+        let id = NodeId::new(Role::Worker, u64::MAX);
+        assert_eq!(id.to_string().parse(), Ok(id));
+    }
+
+    #[test]
+    fn a_query_id_cannot_name_a_path_even_off_the_wire() {
+        assert_eq!("../x".parse::<QueryId>(), Err(InvalidId::Query));
+        assert!(codec::decode::<QueryId>(&codec::encode(&"../x")).is_err());
+        assert!(codec::decode::<QueryId>(&codec::encode(&"q-1")).is_ok());
+    }
+}

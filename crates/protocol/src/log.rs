@@ -1,0 +1,222 @@
+//! A query's durable history: an append-only log of records.
+//!
+//! A record is written by creating the next position if it is absent. That one rule is the fence: a takeover or a
+//! cancellation takes the position that the old owner would write next, so the old owner never writes again.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Attempt, AttemptId, Column, Epoch, Generation, NodeId, Output, PlanStep, QueryContext, QueryError, QueryId,
+    QueryState, QueryStats, StageId,
+};
+
+/// Entries that are written together or not at all.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Record {
+    /// Makes the bytes unique, so that a writer who lost the reply can tell its own record from another's.
+    pub writer: NodeId,
+    pub entries: Vec<Entry>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Entry {
+    /// First in the first record, whose writer is the first owner. The first `Planned` follows in the same record.
+    Accepted(Arc<Acceptance>),
+    Planned(Arc<PlanStep>),
+    /// The record's writer is the owner from here on.
+    Claimed(Epoch),
+    Chosen(Choice),
+    /// Saved winners that a successor could not learn of from the workers.
+    Saved(Vec<Output>),
+    Published(Vec<Segment>),
+    Progress(QueryStats),
+    Ended(Ending),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Acceptance {
+    pub sql: String,
+    pub context: Arc<QueryContext>,
+    pub engine_version: u32,
+    pub columns: Vec<Column>,
+    /// The result's Arrow schema in IPC form, which an empty result has no page to take from.
+    pub schema: Bytes,
+    /// The whole plan with its pinned snapshots, in the planner's encoding.
+    pub plan: Bytes,
+}
+
+/// The winners of a volatile stage, fixed before anything reads them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Choice {
+    pub stage: StageId,
+    pub basis: Generation,
+    pub generation: Generation,
+    /// By task index.
+    pub winners: Vec<Attempt>,
+}
+
+/// The pages of one task of the result stage. They take the next free page numbers.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Segment {
+    pub output: AttemptId,
+    pub pages: u32,
+    pub rows: u64,
+    pub inline: Option<Bytes>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    Complete,
+    Failed(QueryError),
+    Cancelled,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ending {
+    pub outcome: Outcome,
+    pub stats: QueryStats,
+    /// Milliseconds since the query was accepted.
+    pub elapsed_ms: u64,
+}
+
+/// What a prefix of a query's log adds up to. Records never change, so a copy is brought up to date by applying the
+/// records from `next_position` on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct QueryLog {
+    pub id: QueryId,
+    pub next_position: u32,
+    pub acceptance: Arc<Acceptance>,
+    pub owner: NodeId,
+    pub epoch: Epoch,
+    pub steps: Vec<Arc<PlanStep>>,
+    /// The latest for each stage. One whose basis is out of date no longer counts.
+    pub choices: BTreeMap<StageId, Choice>,
+    pub saved: Vec<Output>,
+    /// Each with the number of its first page.
+    pub segments: Vec<(u64, Segment)>,
+    pub stats: QueryStats,
+    pub ending: Option<Ending>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum PageLookup<'a> {
+    Ready(PageAddress<'a>),
+    /// Page 0 of a complete result without rows.
+    OnlyEmptyPage,
+    NotYet,
+    PastTheEnd,
+    /// The query failed or was cancelled.
+    Never,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PageAddress<'a> {
+    pub segment: &'a Segment,
+    /// Counts from the segment's first page.
+    pub index: u32,
+    pub last: bool,
+}
+
+impl QueryLog {
+    /// Starts from the record at position 0, or returns `None` if that is not an acceptance.
+    pub fn new(id: QueryId, first: &Record) -> Option<Self> {
+        let Some(Entry::Accepted(acceptance)) = first.entries.first() else { return None };
+        let mut log = Self {
+            id,
+            next_position: 0,
+            acceptance: acceptance.clone(),
+            owner: first.writer,
+            epoch: Epoch::FIRST,
+            steps: Vec::new(),
+            choices: BTreeMap::new(),
+            saved: Vec::new(),
+            segments: Vec::new(),
+            stats: QueryStats::default(),
+            ending: None,
+        };
+        log.apply(first);
+        Some(log)
+    }
+
+    /// Applies the record at `next_position`.
+    pub fn apply(&mut self, record: &Record) {
+        self.next_position += 1;
+        for entry in &record.entries {
+            if self.ending.is_none() {
+                self.apply_entry(record.writer, entry);
+            }
+        }
+    }
+
+    fn apply_entry(&mut self, writer: NodeId, entry: &Entry) {
+        match entry {
+            Entry::Accepted(_) => {}
+            Entry::Planned(step) => {
+                self.stats.tasks += step.stages.iter().map(|stage| stage.tasks.len() as u64).sum::<u64>();
+                self.steps.push(step.clone());
+            }
+            Entry::Claimed(epoch) => {
+                (self.owner, self.epoch) = (writer, *epoch);
+                self.stats.takeovers += 1;
+            }
+            Entry::Chosen(choice) => {
+                self.choices.insert(choice.stage, choice.clone());
+            }
+            Entry::Saved(outputs) => self.saved.extend_from_slice(outputs),
+            Entry::Published(segments) => {
+                for segment in segments {
+                    self.segments.push((self.recorded_pages(), segment.clone()));
+                }
+            }
+            Entry::Progress(stats) => self.stats = QueryStats { tasks: self.stats.tasks, ..*stats },
+            Entry::Ended(ending) => {
+                self.stats = ending.stats;
+                self.ending = Some(ending.clone());
+            }
+        }
+    }
+
+    /// The state as the ledger knows it. Only the owner knows whether a query that has not ended is still queued.
+    pub fn state(&self) -> QueryState {
+        match self.ending.as_ref().map(|ending| &ending.outcome) {
+            None => QueryState::Running,
+            Some(Outcome::Complete) => QueryState::Complete,
+            Some(Outcome::Failed(_)) => QueryState::Failed,
+            Some(Outcome::Cancelled) => QueryState::Cancelled,
+        }
+    }
+
+    fn recorded_pages(&self) -> u64 {
+        self.segments.last().map_or(0, |(first, segment)| first + u64::from(segment.pages))
+    }
+
+    /// The pages that a client may see. A page must read the same every time, its `last` flag included, so the
+    /// newest one is held back until another follows it or the query is complete.
+    pub fn published_pages(&self) -> u64 {
+        match self.state() {
+            QueryState::Complete => self.recorded_pages().max(1),
+            _ => self.recorded_pages().saturating_sub(1),
+        }
+    }
+
+    pub fn page(&self, number: u64) -> PageLookup<'_> {
+        let complete = match self.state() {
+            QueryState::Failed | QueryState::Cancelled => return PageLookup::Never,
+            state => state == QueryState::Complete,
+        };
+        if number >= self.published_pages() {
+            return if complete { PageLookup::PastTheEnd } else { PageLookup::NotYet };
+        }
+        if self.recorded_pages() == 0 {
+            return PageLookup::OnlyEmptyPage;
+        }
+        // Segments without pages share their number with the next one, so the last match is the right one.
+        let (first, segment) = &self.segments[self.segments.partition_point(|(first, _)| *first <= number) - 1];
+        let last = complete && number + 1 == self.recorded_pages();
+        PageLookup::Ready(PageAddress { segment, index: (number - first) as u32, last })
+    }
+}

@@ -1,0 +1,258 @@
+//! What coordinators and workers say to each other.
+//!
+//! A worker keeps one link to each coordinator. Within a session, messages are handled in order and exactly once;
+//! anything else ends the session. A new session starts from `Hello`, and the two sides then catch up through `Claim`
+//! and `Inventory`, just as they do after a takeover.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Attempt, AttemptId, Epoch, Generation, NodeId, Output, QueryContext, QueryError, QueryId, Repeatability, Sink,
+    StageId, Task,
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Envelope<M> {
+    /// Chosen by the worker, and higher each time it dials.
+    pub session: u64,
+    /// Counts from 0 in each direction of a session.
+    pub sequence: u64,
+    pub message: M,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WorkerInfo {
+    pub id: NodeId,
+    /// Where its peers fetch outputs.
+    pub url: Arc<str>,
+    pub pool: Arc<str>,
+    /// How many tasks it runs at once.
+    pub slots: u32,
+    pub memory_bytes: u64,
+}
+
+/// How busy a worker is, as told to one coordinator.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Load {
+    /// Other coordinators' attempts that are queued or running and not blocked.
+    pub others: u32,
+    /// Those of `others` that belong to dashboards.
+    pub others_dashboard: u32,
+    /// This coordinator's attempts that wait for a lost input, and so leave their slot free.
+    pub blocked: u32,
+    pub unsaved_bytes: u64,
+    /// Bytes uploaded by drains and write-behind since the worker started.
+    pub saved_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToCoordinator {
+    Hello(WorkerInfo),
+    Heartbeat(Load),
+    /// The worker has a notice, and takes no more tasks.
+    Draining {
+        remaining_ms: u64,
+    },
+    /// The worker serves no more reads. What it has not reported as saved is lost.
+    Goodbye,
+    /// Answers `Claim`. Queries of which the worker has nothing are left out.
+    Inventory {
+        round: u64,
+        holdings: Vec<Holding>,
+    },
+    Finished {
+        query: QueryId,
+        output: Output,
+    },
+    Failed {
+        query: QueryId,
+        attempt: AttemptId,
+        failure: Failure,
+    },
+    /// The output is now in the store too.
+    Saved {
+        query: QueryId,
+        output: AttemptId,
+    },
+    /// The worker no longer has its copy of the output.
+    Dropped {
+        query: QueryId,
+        output: AttemptId,
+    },
+    /// Readers have tried every place named for these outputs. They keep trying, and keep their progress.
+    Missing {
+        query: QueryId,
+        misses: Vec<Miss>,
+    },
+    /// The worker has heard from a later owner, and refused a message.
+    Fenced {
+        query: QueryId,
+        epoch: Epoch,
+    },
+}
+
+/// All that one worker has of one query.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holding {
+    pub query: QueryId,
+    /// Queued or running, each with the basis that it was launched on.
+    pub running: Vec<(AttemptId, Generation)>,
+    pub outputs: Vec<Output>,
+}
+
+/// Why an attempt made no output, grouped by what the owner should do about it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Failure {
+    /// Through no fault of the task: the worker is full or leaving, or an input vanished in the middle of a read.
+    /// Run it again at once.
+    Returned,
+    /// The worker or a service is in trouble. Run it again elsewhere after a pause, for as long as the query makes
+    /// progress.
+    Transient(QueryError),
+    /// Run it again more frugally, a few times.
+    OutOfMemory(QueryError),
+    /// A panic or another surprise. Run it again, a few times.
+    Crashed(QueryError),
+    /// The query or its data is at fault, or its snapshot is gone. Fail the query.
+    Fatal(QueryError),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Miss {
+    pub output: AttemptId,
+    pub reason: MissReason,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MissReason {
+    /// The holder does not answer this reader, though it may answer others.
+    HolderUnreachable,
+    /// The holder says that it has no such output, or sent a block that fails its checksum.
+    HolderLostIt,
+    /// The output was named as saved, but the store has no such object, or a block fails its checksum.
+    /// A store that does not answer is no miss.
+    StoreLostIt,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToWorker {
+    /// Answers `Hello`. A worker that was declared dead is `expelled`: it drops all that it has of this
+    /// coordinator's queries.
+    Welcome {
+        expelled: bool,
+    },
+    /// `upload_bytes_per_s` is this worker's share of the fleet's budget for saving outputs.
+    Heartbeat {
+        upload_bytes_per_s: u64,
+    },
+    /// The coordinator owns these queries, and asks for an `Inventory`.
+    Claim {
+        round: u64,
+        queries: Vec<(QueryId, Epoch)>,
+    },
+    Launch {
+        query: QueryId,
+        epoch: Epoch,
+        launch: Launch,
+    },
+    Directory {
+        query: QueryId,
+        epoch: Epoch,
+        directory: Arc<Directory>,
+    },
+    /// Stop these attempts, or drop their outputs.
+    Discard {
+        query: QueryId,
+        epoch: Epoch,
+        attempts: Vec<AttemptId>,
+    },
+    /// Save these outputs now, whatever the durability setting.
+    Save {
+        query: QueryId,
+        epoch: Epoch,
+        outputs: Vec<AttemptId>,
+    },
+    Hold {
+        query: QueryId,
+        epoch: Epoch,
+        stage: StageId,
+        hold: Hold,
+    },
+    /// The coordinator has lost the query. The worker keeps what it has for a while, for the next owner.
+    Disown {
+        query: QueryId,
+        epoch: Epoch,
+    },
+    /// The ledger says that the query has ended.
+    End {
+        query: QueryId,
+    },
+}
+
+/// One attempt, with all that is needed to run it but the directories of its inputs, which come first.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Launch {
+    pub id: AttemptId,
+    pub basis: Generation,
+    pub context: Arc<QueryContext>,
+    pub body: Bytes,
+    pub task: Task,
+    /// For each of the task's reads, the stage and the history of it that the attempt must read.
+    pub inputs: Vec<(StageId, Generation)>,
+    pub repeatability: Repeatability,
+    pub sink: Sink,
+    pub saving: Saving,
+    /// A result of at most this size is reported inline instead of being written to the store.
+    pub inline_limit_bytes: u32,
+    pub report_partition_bytes: bool,
+    /// Whether blocked readers may be waiting for it.
+    pub rebuild: bool,
+    /// How often the task has run out of memory. Above 0, trade speed for memory.
+    pub frugality: u8,
+    /// What the stage's finished tasks took, if any has finished.
+    pub expected_ms: Option<u32>,
+    /// The number of shuffles upstream: the deeper an output, the more its loss may cost.
+    pub depth: u32,
+    /// The task time that the query has had so far. Workers favour queries that have had little.
+    pub service_ms: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Saving {
+    /// As the query's durability setting says.
+    Later,
+    BeforeReport,
+}
+
+/// What a stage's outputs are still good for. They are `Needed` until the owner says otherwise.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Hold {
+    Needed,
+    /// Every consumer has finished, but one may have to run again.
+    Spare,
+    /// Drop them.
+    Released,
+}
+
+/// Names the winners of a stage and says where they are. A directory for the same stage and history patches the one
+/// before. Under one history, any winner ever named for a task may stand in for any other, partition by partition.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Directory {
+    pub stage: StageId,
+    pub history: Generation,
+    pub holders: Vec<(NodeId, Arc<str>)>,
+    /// By task index. `None`, like a task that is not listed, is being rebuilt: wait for a patch.
+    pub sources: Vec<(u32, Option<Source>)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Source {
+    pub attempt: Attempt,
+    /// An index into the directory's `holders`.
+    pub holder: Option<u32>,
+    /// Whether it is known to be in the store. It may have been saved since.
+    pub saved: bool,
+}

@@ -1,0 +1,102 @@
+//! What happened to a query, for people to read. Nothing here affects an answer.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{AttemptId, NodeId, Repeatability, StageId, TaskMetrics};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct QueryStats {
+    pub tasks: u64,
+    pub tasks_finished: u64,
+    /// Every attempt after a task's first.
+    pub tasks_rerun: u64,
+    pub takeovers: u32,
+    /// Task time that churn wasted: attempts that were lost, and those that made a lost output again.
+    pub wasted_ms: u64,
+    pub cpu_ms: u64,
+    pub scanned_bytes: u64,
+    pub shuffled_bytes: u64,
+}
+
+/// Times are milliseconds since the query was accepted.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Profile {
+    pub stats: QueryStats,
+    pub waits: Waits,
+    pub stages: Vec<StageProfile>,
+    /// Those of the present owner. A large query keeps only a sample of its ordinary attempts.
+    pub attempts: Vec<AttemptSpan>,
+    pub marks: Vec<Mark>,
+}
+
+/// Time in which the query could have run but no attempt of it did, by cause.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Waits {
+    pub admission_ms: u64,
+    pub slots_ms: u64,
+    pub planning_ms: u64,
+    pub ledger_ms: u64,
+    pub takeover_ms: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StageProfile {
+    pub id: StageId,
+    pub label: String,
+    pub inputs: Vec<StageId>,
+    pub repeatability: Repeatability,
+    pub tasks: u32,
+    pub tasks_finished: u32,
+    pub tasks_rerun: u32,
+    pub rows: u64,
+    pub bytes: u64,
+    /// Summed over the first winner of each task.
+    pub metrics: TaskMetrics,
+    pub slowest_task_us: u64,
+    pub started_ms: Option<u64>,
+    pub finished_ms: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AttemptSpan {
+    pub id: AttemptId,
+    pub worker: NodeId,
+    pub rerun: bool,
+    pub started_ms: u64,
+    pub ended_ms: u64,
+    pub end: AttemptEnd,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AttemptEnd {
+    Running,
+    Won,
+    /// Another attempt won, or nobody needs the output any more.
+    Discarded,
+    Returned,
+    Failed,
+    /// Its worker went away.
+    Lost,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark {
+    pub at_ms: u64,
+    pub kind: MarkKind,
+    pub node: Option<NodeId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum MarkKind {
+    Notice,
+    /// A worker said goodbye.
+    Drained,
+    Suspected,
+    Lost,
+    /// A volatile output was lost, and everything made from it was discarded.
+    Rollback,
+    Restart,
+    Takeover,
+}

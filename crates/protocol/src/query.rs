@@ -1,0 +1,57 @@
+//! What is fixed about a query when it is accepted.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Class {
+    Dashboard,
+    #[default]
+    Adhoc,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum QueryState {
+    Queued,
+    Running,
+    Complete,
+    Failed,
+    Cancelled,
+}
+
+/// How much is spent in advance to make a loss cheap. The promises hold under each.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Durability {
+    /// Any loss starts the query again. The yardstick for what recovery saves.
+    Restart,
+    /// Only the tasks whose output was lost and is still needed run again.
+    Lineage,
+    /// Lineage, and a worker with a notice saves its outputs.
+    Drain,
+    /// Every output is saved before it is reported.
+    WriteThrough,
+    /// Drain, and outputs are saved in the background once they are worth the upload.
+    #[default]
+    Adaptive,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Column {
+    pub name: String,
+    /// The SQL name of the type, such as `decimal(15,2)`.
+    #[serde(rename = "type")]
+    pub sql_type: String,
+}
+
+/// The facts that every task of a query must agree on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct QueryContext {
+    pub user: String,
+    pub class: Class,
+    pub durability: Durability,
+    pub page_rows: u32,
+    /// The value of `now()`, in microseconds since 1970.
+    pub accepted_at_us: i64,
+}

@@ -1,0 +1,86 @@
+//! The shape of a plan, as far as scheduling needs to know it.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::StageId;
+
+/// What two attempts of a task have in common, given the same inputs in any order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Repeatability {
+    /// Each partition holds the same rows, so a rebuilt output must match the digest of the first.
+    Exact,
+    /// Each partition means the same to its consumer, though the rows may differ, as partial counts do.
+    Equivalent,
+    /// Nothing: `random()`, LIMIT over ties, float sums. Attempts must never be mixed.
+    Volatile,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Sink {
+    /// Outputs for later stages.
+    Shuffle { partitions: u32 },
+    /// Pages for the client. If `ordered`, they are published in the order of the tasks.
+    Result { ordered: bool },
+}
+
+/// The rectangle of an input stage's outputs that one task reads. Ranges keep a shuffle's description linear in the
+/// number of tasks, and express broadcast, merged small partitions and split hot ones alike.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Read {
+    pub producers: Range<u32>,
+    pub partitions: Range<u32>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Task {
+    /// The task's share of the table files, and whatever else sets it apart, in the planner's encoding.
+    pub splits: Bytes,
+    /// One for each of the stage's inputs. Either range may be empty.
+    pub reads: Vec<Read>,
+    /// Tasks with equal keys read the same table data, and so prefer the same worker's cache.
+    pub affinity: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stage {
+    pub id: StageId,
+    /// A few words for people, such as "scan lineitem, join, aggregate".
+    pub label: String,
+    /// The operators, in the planner's encoding.
+    pub body: Bytes,
+    /// Earlier stages. The same stage may be read twice.
+    pub inputs: Vec<StageId>,
+    /// At least one.
+    pub tasks: Vec<Task>,
+    pub repeatability: Repeatability,
+    pub sink: Sink,
+}
+
+/// The stages that the planner could define from what it knew. The last step of a plan ends with the result stage.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PlanStep {
+    pub stages: Vec<Arc<Stage>>,
+    /// Every stage, of this step or an earlier one, that a stage yet to be defined may read. Their outputs are kept.
+    pub open: Vec<StageId>,
+    /// The open stages whose sizes the planner waits for. It is asked for the next step once any of them has
+    /// finished. Empty exactly when the result stage has been defined.
+    pub awaited: Vec<StageId>,
+    /// How far the planner has got, in its own encoding, so that any coordinator can take the next step.
+    pub progress: Bytes,
+}
+
+/// How large a finished stage turned out to be. Sizes steer choices between correct plans; they must never decide
+/// whether something is read, because a stage that is not `Exact` may be rebuilt with other sizes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StageSizes {
+    pub stage: StageId,
+    pub tasks: u32,
+    pub rows: u64,
+    pub bytes: u64,
+    /// Estimated from a sample of the tasks when there are many.
+    pub partition_bytes: Vec<u64>,
+}
