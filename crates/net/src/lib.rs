@@ -1,1 +1,28 @@
-//! Listening, dialling and framed links between nodes.
+//! What every node needs to be on the network: one port, who may use it, and how to reach the others.
+//!
+//! The crate knows HTTP and TLS, and nothing of queries. A route says who may call it by the extractor that it takes:
+//! [`User`], [`Admin`] or [`Peer`].
+
+mod api_error;
+mod auth;
+mod body;
+mod client;
+mod link;
+mod listener;
+mod metrics;
+mod notice;
+mod secret;
+mod settings;
+mod tls;
+mod users;
+
+pub use api_error::{ApiError, ErrorBody};
+pub use auth::{Admin, Peer, User};
+pub use body::{JsonBody, MAX_BODY_BYTES, TextBody};
+pub use client::user_client;
+pub use link::{LINK_PATH, Link, LinkError, LinkReceiver, LinkRequest, LinkSender};
+pub use listener::{Listener, announce};
+pub use metrics::metrics_response;
+pub use notice::{Notices, notices};
+pub use secret::Secret;
+pub use settings::{NodeSettings, SetupError};

@@ -1,0 +1,61 @@
+//! Request bodies, bounded in size and in time.
+
+use std::time::Duration;
+
+use axum::extract::{FromRequest, Request};
+use futures::StreamExt;
+use holdfast_protocol::ErrorCode;
+use serde::de::DeserializeOwned;
+
+use crate::ApiError;
+
+pub const MAX_BODY_BYTES: usize = 4 << 20;
+/// A client that is still sending when the connection closes sees a reset instead of our answer, so a body that is
+/// too large is read and thrown away, up to this size.
+const MAX_DISCARDED_BYTES: usize = 64 << 20;
+const READ_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// A JSON body, whatever the request's content type says.
+pub struct JsonBody<T>(pub T);
+
+impl<S: Sync, T: DeserializeOwned> FromRequest<S> for JsonBody<T> {
+    type Rejection = ApiError;
+
+    async fn from_request(request: Request, _: &S) -> Result<Self, ApiError> {
+        let value = serde_json::from_slice(&read(request).await?);
+        value.map(Self).map_err(|error| bad(format!("the body is not the JSON expected: {:.300}", error.to_string())))
+    }
+}
+
+pub struct TextBody(pub String);
+
+impl<S: Sync> FromRequest<S> for TextBody {
+    type Rejection = ApiError;
+
+    async fn from_request(request: Request, _: &S) -> Result<Self, ApiError> {
+        String::from_utf8(read(request).await?).map(Self).map_err(|_| bad("the body is not UTF-8"))
+    }
+}
+
+async fn read(request: Request) -> Result<Vec<u8>, ApiError> {
+    let deadline = tokio::time::Instant::now() + READ_TIMEOUT;
+    let mut chunks = request.into_body().into_data_stream();
+    let (mut body, mut seen_bytes) = (Vec::new(), 0);
+    while seen_bytes <= MAX_DISCARDED_BYTES {
+        let next = tokio::time::timeout_at(deadline, chunks.next()).await;
+        let Some(chunk) = next.map_err(|_| bad("the body took too long to arrive"))? else { break };
+        let chunk = chunk.map_err(|error| bad(format!("the body was cut short: {error}")))?;
+        seen_bytes += chunk.len();
+        if seen_bytes <= MAX_BODY_BYTES {
+            body.extend_from_slice(&chunk);
+        }
+    }
+    if seen_bytes > MAX_BODY_BYTES {
+        return Err(ApiError::new(ErrorCode::BodyTooLarge, "a request body may hold at most 4 MiB"));
+    }
+    Ok(body)
+}
+
+fn bad(message: impl Into<String>) -> ApiError {
+    ApiError::new(ErrorCode::BadRequest, message)
+}

@@ -1,0 +1,180 @@
+//! A node's one port.
+
+use std::io::{self, Write};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::panic::AssertUnwindSafe;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::extract::{Request, State};
+use axum::middleware::{self, Next};
+use axum::response::{IntoResponse, Response};
+use futures::FutureExt;
+use holdfast_protocol::{ErrorCode, NodeId};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+use tokio_rustls::TlsAcceptor;
+use tokio_util::sync::CancellationToken;
+
+use crate::auth::Gate;
+use crate::{ApiError, NodeSettings, SetupError, api_error, client, tls};
+
+/// A whole fleet dials a new coordinator at once.
+const BACKLOG: u32 = 4096;
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a connection may go without sending a whole request head. Longer than load balancers keep theirs idle.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(75);
+const SHUTDOWN_GRACE: Duration = Duration::from_secs(2);
+
+pub struct Listener {
+    socket: TcpListener,
+    url: String,
+    tls: Option<TlsAcceptor>,
+    gate: Arc<Gate>,
+    client: reqwest::Client,
+    max_connections: u32,
+}
+
+impl Listener {
+    /// Checks every setting before it opens the port.
+    pub async fn bind(settings: &NodeSettings) -> Result<Self, SetupError> {
+        let failed = |reason| SetupError::Listen { address: settings.listen.clone(), reason };
+        let address = resolve(&settings.listen).await.map_err(failed)?;
+        if !address.ip().is_loopback() && settings.users.is_none() && !settings.allow_unauthenticated {
+            return Err(SetupError::Exposed(settings.listen.clone()));
+        }
+        let gate = Arc::new(Gate::new(settings)?);
+        let tls = settings.tls_cert.as_deref().zip(settings.tls_key.as_deref());
+        let tls = tls.map(|(cert, key)| tls::acceptor(cert, key)).transpose()?;
+        let client = client::node_client(settings)?;
+        let socket = listen(address).map_err(failed)?;
+        let url = advertised_url(settings, socket.local_addr().map_err(failed)?)?;
+        Ok(Self { socket, url, tls, gate, client, max_connections: settings.max_connections })
+    }
+
+    /// How others reach this node. It has no trailing slash.
+    pub fn url(&self) -> &str {
+        &self.url
+    }
+
+    /// For requests to other nodes. It sets no deadline on a request: the caller knows what is too long.
+    pub fn client(&self) -> reqwest::Client {
+        self.client.clone()
+    }
+
+    /// Serves until `shutdown`, then gives the requests in progress a moment to finish.
+    pub async fn serve(self, router: Router, shutdown: impl Future<Output = ()>) {
+        let router = router.layer(middleware::from_fn_with_state(self.gate, guard));
+        let permits = Arc::new(Semaphore::new(self.max_connections as usize));
+        let closing = CancellationToken::new();
+        let accept = async {
+            while let Ok(permit) = permits.clone().acquire_owned().await {
+                let stream = accept(&self.socket).await;
+                let connection = serve_stream(stream, self.tls.clone(), router.clone(), closing.clone());
+                tokio::spawn(connection.map(|()| drop(permit)));
+            }
+        };
+        tokio::select! {
+            () = accept => {}
+            () = shutdown => {}
+        }
+        drop(self.socket);
+        closing.cancel();
+        let _ = timeout(SHUTDOWN_GRACE, permits.acquire_many(self.max_connections)).await;
+    }
+}
+
+/// Tells whoever started the node that it is ready. Nothing else is ever written to standard output.
+pub fn announce(id: NodeId, url: &str) {
+    // Nobody need be listening.
+    let _ = writeln!(io::stdout(), "{}", serde_json::json!({ "id": id.to_string(), "url": url }));
+}
+
+async fn resolve(listen: &str) -> io::Result<SocketAddr> {
+    let addresses = tokio::net::lookup_host(listen).await?;
+    addresses.min_by_key(SocketAddr::is_ipv6).ok_or_else(|| io::Error::other("the host has no address"))
+}
+
+fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.set_keepalive(true)?;
+    socket.bind(address)?;
+    socket.listen(BACKLOG)
+}
+
+fn advertised_url(settings: &NodeSettings, bound: SocketAddr) -> Result<String, SetupError> {
+    let scheme = if settings.tls_cert.is_some() { "https" } else { "http" };
+    let port = bound.port();
+    match (&settings.advertise, settings.listen.rsplit_once(':')) {
+        (Some(url), _) if matches!(url.scheme(), "http" | "https") => Ok(url.origin().ascii_serialization()),
+        (Some(_), _) => Err(SetupError::Advertise),
+        // The host as it was spelled, since that is what a certificate names.
+        (None, Some((host, _))) if !bound.ip().is_unspecified() => Ok(format!("{scheme}://{host}:{port}")),
+        (None, _) => Ok(format!("{scheme}://{}:{port}", first_interface_address())),
+    }
+}
+
+fn first_interface_address() -> IpAddr {
+    let interfaces = nix::ifaddrs::getifaddrs().into_iter().flatten();
+    let mut addresses = interfaces.filter_map(|interface| Some(interface.address?.as_sockaddr_in()?.ip()));
+    addresses.find(|ip| !ip.is_loopback() && !ip.is_link_local()).unwrap_or(Ipv4Addr::LOCALHOST).into()
+}
+
+async fn accept(socket: &TcpListener) -> TcpStream {
+    loop {
+        match socket.accept().await {
+            Ok((stream, _)) => return stream,
+            Err(error) => {
+                // Most likely out of file descriptors, which only time can cure.
+                tracing::warn!(%error, "cannot accept a connection");
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        }
+    }
+}
+
+async fn serve_stream(stream: TcpStream, tls: Option<TlsAcceptor>, router: Router, closing: CancellationToken) {
+    let _ = stream.set_nodelay(true);
+    let Some(tls) = tls else { return serve_http(stream, router, closing).await };
+    match timeout(HANDSHAKE_TIMEOUT, tls.accept(stream)).await {
+        Ok(Ok(stream)) => serve_http(stream, router, closing).await,
+        Ok(Err(error)) => tracing::debug!(%error, "TLS handshake failed"),
+        Err(_) => tracing::debug!("TLS handshake timed out"),
+    }
+}
+
+async fn serve_http<S>(stream: S, router: Router, closing: CancellationToken)
+where
+    S: AsyncRead + AsyncWrite + Unpin + Send + 'static,
+{
+    let mut http = hyper::server::conn::http1::Builder::new();
+    http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT);
+    let service = TowerToHyperService::new(router);
+    let mut connection = pin!(http.serve_connection(TokioIo::new(stream), service).with_upgrades());
+    // A connection that breaks concerns only the other side, which has noticed.
+    if closing.run_until_cancelled(connection.as_mut()).await.is_none() {
+        connection.as_mut().graceful_shutdown();
+        let _ = connection.await;
+    }
+}
+
+/// Wraps every route.
+async fn guard(State(gate): State<Arc<Gate>>, mut request: Request, next: Next) -> Response {
+    // On loopback there may be no authentication, and any web page could post to it through the user's browser.
+    if !request.method().is_safe() && request.headers().get("sec-fetch-site").is_some_and(|site| site != "same-origin")
+    {
+        return ApiError::new(ErrorCode::PermissionDenied, "requests from other sites are refused").into_response();
+    }
+    request.extensions_mut().insert(gate);
+    match AssertUnwindSafe(next.run(request)).catch_unwind().await {
+        Ok(response) => api_error::conform(response).await,
+        Err(_) => ApiError::new(ErrorCode::Internal, "the node panicked on this request; see its log").into_response(),
+    }
+}

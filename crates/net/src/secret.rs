@@ -1,0 +1,57 @@
+//! Text that must never reach a log.
+
+use std::fmt;
+use std::str::FromStr;
+
+use axum::http::HeaderValue;
+use sha2::{Digest as _, Sha256};
+use subtle::ConstantTimeEq;
+
+/// A token or the cluster secret. It has no `Display` and no `Serialize`, and its `Debug` shows nothing.
+#[derive(Clone)]
+pub struct Secret(String);
+
+impl Secret {
+    pub fn expose(&self) -> &str {
+        &self.0
+    }
+
+    /// `None` if it has characters that a header cannot carry.
+    pub(crate) fn header(&self, prefix: &str) -> Option<HeaderValue> {
+        let mut value = HeaderValue::from_str(&format!("{prefix}{}", self.0)).ok()?;
+        value.set_sensitive(true);
+        Some(value)
+    }
+}
+
+/// Never fails, because a parse error would quote the text.
+impl FromStr for Secret {
+    type Err = std::convert::Infallible;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        Ok(Self(text.trim().to_owned()))
+    }
+}
+
+impl fmt::Debug for Secret {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Secret(..)")
+    }
+}
+
+/// Secrets are compared by their hashes, in constant time, so that neither length nor a matching prefix shows.
+pub(crate) struct Digest([u8; 32]);
+
+impl Digest {
+    pub fn of(secret: &[u8]) -> Self {
+        Self(Sha256::digest(secret).into())
+    }
+
+    pub fn from_hex(text: &str) -> Option<Self> {
+        hex::decode(text).ok()?.try_into().ok().map(Self)
+    }
+
+    pub fn matches(&self, other: &Self) -> bool {
+        self.0.ct_eq(&other.0).into()
+    }
+}

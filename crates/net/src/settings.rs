@@ -1,0 +1,105 @@
+//! The settings that coordinators and workers share.
+
+use std::io;
+use std::path::PathBuf;
+
+use crate::Secret;
+
+const DEFAULT_LISTEN: &str = "127.0.0.1:0";
+const DEFAULT_MAX_CONNECTIONS: u32 = 16_384;
+const DEFAULT_NOTICE_SECONDS: u32 = 30;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct NodeSettings {
+    /// The address of the node's one port. Port 0 picks a free one.
+    #[arg(long, value_name = "HOST:PORT", default_value = DEFAULT_LISTEN)]
+    pub listen: String,
+
+    /// The URL by which other nodes reach this one, if not the address that it listens on.
+    #[arg(long, value_name = "URL")]
+    pub advertise: Option<reqwest::Url>,
+
+    /// A TOML file of users and the hashes of their tokens. With it, every request must be authenticated.
+    #[arg(long, value_name = "FILE")]
+    pub users: Option<PathBuf>,
+
+    /// What nodes show each other. Prefer the variable: a command line is visible to the whole machine.
+    #[arg(long, value_name = "SECRET", env = "HOLDFAST_CLUSTER_SECRET", hide_env_values = true)]
+    pub cluster_secret: Option<Secret>,
+
+    /// Listen beyond loopback without --users. Anyone who reaches the port can then read every table.
+    #[arg(long)]
+    pub allow_unauthenticated: bool,
+
+    /// Serve TLS with this PEM certificate chain. It must name the host that the node advertises.
+    #[arg(long, value_name = "FILE", requires = "tls_key")]
+    pub tls_cert: Option<PathBuf>,
+
+    /// The PEM private key of --tls-cert.
+    #[arg(long, value_name = "FILE", requires = "tls_cert")]
+    pub tls_key: Option<PathBuf>,
+
+    /// Trust only these PEM certificates when dialling other nodes. By default, --tls-cert and the system's.
+    #[arg(long, value_name = "FILE")]
+    pub tls_ca: Option<PathBuf>,
+
+    /// Connections served at once. Further ones wait.
+    #[arg(long, value_name = "N", default_value_t = DEFAULT_MAX_CONNECTIONS)]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
+    pub max_connections: u32,
+
+    /// The length of the notice that SIGTERM stands for.
+    #[arg(long, value_name = "SECONDS", default_value_t = DEFAULT_NOTICE_SECONDS)]
+    pub notice_seconds: u32,
+}
+
+impl Default for NodeSettings {
+    fn default() -> Self {
+        Self {
+            listen: DEFAULT_LISTEN.into(),
+            advertise: None,
+            users: None,
+            cluster_secret: None,
+            allow_unauthenticated: false,
+            tls_cert: None,
+            tls_key: None,
+            tls_ca: None,
+            max_connections: DEFAULT_MAX_CONNECTIONS,
+            notice_seconds: DEFAULT_NOTICE_SECONDS,
+        }
+    }
+}
+
+impl NodeSettings {
+    /// An empty variable counts as none, so that it cannot become a secret that everyone knows.
+    pub(crate) fn secret(&self) -> Option<&Secret> {
+        self.cluster_secret.as_ref().filter(|secret| !secret.expose().is_empty())
+    }
+}
+
+/// Why a node cannot start. Each message says what to change.
+#[derive(Debug, thiserror::Error)]
+pub enum SetupError {
+    #[error("cannot listen on {address}: {reason}; give --listen a free HOST:PORT of this machine")]
+    Listen { address: String, reason: io::Error },
+    #[error("{0} is beyond loopback and nothing is authenticated; pass --users FILE, or --allow-unauthenticated")]
+    Exposed(String),
+    #[error("--users needs HOLDFAST_CLUSTER_SECRET, set to the same long random text on every node")]
+    NoClusterSecret,
+    #[error("a token or the cluster secret may hold only printable characters")]
+    UnprintableSecret,
+    #[error("--advertise must be a URL such as http://HOST:PORT or https://HOST:PORT")]
+    Advertise,
+    #[error("{flag} {}: {reason}", path.display())]
+    File { flag: &'static str, path: PathBuf, reason: String },
+    #[error("cannot set up the HTTP client: {0:?}")]
+    Client(reqwest::Error),
+    #[error("cannot watch for SIGTERM: {0}")]
+    Signal(io::Error),
+}
+
+impl SetupError {
+    pub(crate) fn file(flag: &'static str, path: &std::path::Path, reason: impl ToString) -> Self {
+        Self::File { flag, path: path.into(), reason: reason.to_string() }
+    }
+}
