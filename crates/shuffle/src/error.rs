@@ -1,0 +1,41 @@
+//! What can go wrong with an output, grouped by what the attempt should do about it.
+
+use std::io;
+
+use arrow::error::ArrowError;
+use holdfast_protocol::{AttemptId, ErrorCode, QueryError};
+
+#[derive(Debug, thiserror::Error)]
+pub enum ShuffleError {
+    /// The attempt has passed on part of a partition, and no other attempt's rows can complete that part.
+    #[error("output {0} vanished in the middle of a partition")]
+    Vanished(AttemptId),
+    #[error("the data folder failed: {0}")]
+    Disk(#[from] io::Error),
+    #[error("the store failed: {0}")]
+    Store(#[from] object_store::Error),
+    #[error(transparent)]
+    Corrupt(#[from] Corrupt),
+    /// A bug: rows that do not match the plan.
+    #[error(transparent)]
+    Arrow(#[from] ArrowError),
+}
+
+/// Bytes that are not what their name and checksum say.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("corrupt data: {0}")]
+pub struct Corrupt(pub &'static str);
+
+impl From<&ShuffleError> for QueryError {
+    fn from(error: &ShuffleError) -> Self {
+        let code = match error {
+            ShuffleError::Vanished(_)
+            | ShuffleError::Corrupt(_)
+            | ShuffleError::Store(object_store::Error::NotFound { .. }) => ErrorCode::OutputLost,
+            ShuffleError::Disk(_) => ErrorCode::DiskFull,
+            ShuffleError::Store(_) => ErrorCode::StoreUnavailable,
+            ShuffleError::Arrow(_) => ErrorCode::Internal,
+        };
+        Self::new(code, error.to_string())
+    }
+}

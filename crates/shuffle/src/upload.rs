@@ -1,0 +1,119 @@
+//! Writes one object to the store in bounded memory: whole if it is small, in parts if not.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::TryStreamExt;
+use futures::stream::FuturesUnordered;
+use object_store::path::Path;
+use object_store::{MultipartUpload, ObjectStore, ObjectStoreExt, PutPayload, Result};
+use tokio::runtime::Handle;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::Throttle;
+
+const PART_BYTES: usize = 8 << 20;
+const PARTS_IN_FLIGHT: usize = 3;
+
+/// The store, and the means of reaching it.
+#[derive(Clone, Debug)]
+pub struct StoreAccess {
+    pub store: Arc<dyn ObjectStore>,
+    /// Runs the requests, so that they never wait behind a task's computation.
+    pub io: Handle,
+    pub sending: Throttle,
+}
+
+impl StoreAccess {
+    fn spawn<T: Send + 'static>(&self, request: impl Future<Output = Result<T>> + Send + 'static) -> Request<T> {
+        let task = AbortOnDropHandle::new(self.io.spawn(request));
+        Box::pin(async { task.await.map_err(|source| object_store::Error::JoinError { source })? })
+    }
+}
+
+type Request<T> = futures::future::BoxFuture<'static, Result<T>>;
+
+/// The object appears only when `finish` succeeds. Dropping the upload before that abandons it cleanly.
+pub(crate) struct Upload {
+    access: StoreAccess,
+    path: Path,
+    pending: Vec<Bytes>,
+    pending_bytes: usize,
+    multipart: Option<Box<dyn MultipartUpload>>,
+    parts: FuturesUnordered<Request<()>>,
+}
+
+impl Upload {
+    pub fn new(access: StoreAccess, key: String) -> Self {
+        let parts = FuturesUnordered::new();
+        Self { access, path: key.into(), pending: Vec::new(), pending_bytes: 0, multipart: None, parts }
+    }
+
+    pub async fn write(&mut self, mut bytes: Bytes) -> Result<()> {
+        // Some services insist that all parts but the last are of one size.
+        while self.pending_bytes + bytes.len() > PART_BYTES {
+            self.pending.push(bytes.split_to(PART_BYTES - self.pending_bytes));
+            self.send_part().await?;
+        }
+        self.pending_bytes += bytes.len();
+        self.pending.push(bytes);
+        Ok(())
+    }
+
+    pub async fn finish(mut self) -> Result<()> {
+        if self.multipart.is_none() {
+            let (store, path, payload) = (self.access.store.clone(), self.path.clone(), self.take_pending().await);
+            return self.access.spawn(async move { store.put(&path, payload).await.map(drop) }).await;
+        }
+        self.send_part().await?;
+        while self.parts.try_next().await?.is_some() {}
+        let mut multipart = self.multipart.take().expect("a part was just sent");
+        let complete = async move {
+            let result = multipart.complete().await;
+            if result.is_err() {
+                abandon(multipart).await;
+            }
+            result.map(drop)
+        };
+        self.access.spawn(complete).await
+    }
+
+    async fn send_part(&mut self) -> Result<()> {
+        if self.parts.len() >= PARTS_IN_FLIGHT {
+            self.parts.try_next().await?;
+        }
+        let payload = self.take_pending().await;
+        let multipart = match &mut self.multipart {
+            Some(multipart) => multipart,
+            empty => {
+                let (store, path) = (self.access.store.clone(), self.path.clone());
+                empty.insert(self.access.spawn(async move { store.put_multipart(&path).await }).await?)
+            }
+        };
+        self.parts.push(self.access.spawn(multipart.put_part(payload)));
+        Ok(())
+    }
+
+    async fn take_pending(&mut self) -> PutPayload {
+        // In small steps, so that peers' reads get their turns in between.
+        for step in self.pending.iter().flat_map(|bytes| bytes.chunks(64 << 10)) {
+            self.access.sending.pass(step.len()).await;
+        }
+        self.pending_bytes = 0;
+        self.pending.drain(..).collect()
+    }
+}
+
+impl Drop for Upload {
+    fn drop(&mut self) {
+        if let Some(multipart) = self.multipart.take() {
+            self.access.io.spawn(abandon(multipart));
+        }
+    }
+}
+
+async fn abandon(mut multipart: Box<dyn MultipartUpload>) {
+    if let Err(error) = multipart.abort().await {
+        tracing::debug!(%error, "could not abandon an upload");
+    }
+}
