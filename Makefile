@@ -1,0 +1,36 @@
+CARGO ?= cargo
+VENV := .cache/venv/bin
+# Each Python test runs a cluster of several processes.
+TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
+
+.PHONY: build install lint test test-rust test-python sabotage
+
+build:
+	$(CARGO) build --release
+
+install:
+	scripts/install
+
+test: lint test-rust test-python
+
+lint: install
+	$(CARGO) fmt --all --check
+	rustfmt --check --edition 2024 harness/store_proxy.rs
+	$(CARGO) clippy --release --workspace --all-targets --all-features -- --deny warnings
+	$(VENV)/ruff format --check
+	$(VENV)/ruff check
+
+# The contract tests of the ledger and the store run against etcd and S3 too when they find them.
+test-rust: install
+	scripts/services $(CARGO) test --release --workspace
+
+test-python: install sabotage
+	$(CARGO) build --release
+	$(VENV)/pytest --numprocesses $(TEST_JOBS) --dist loadgroup --durations 10
+
+# A build whose safety rules can be switched off, to show that the tests notice. It must never stay in target/.
+sabotage:
+	$(CARGO) build --release --package holdfast --features sabotage
+	mkdir -p .cache/bin
+	cp --remove-destination target/release/holdfast .cache/bin/holdfast-sabotage
+	rm target/release/holdfast

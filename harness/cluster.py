@@ -1,0 +1,202 @@
+"""A cluster started node by node, and the faults that one node can suffer."""
+
+import contextlib
+import itertools
+import json
+import shutil
+import signal
+import threading
+from collections.abc import Iterable, Mapping
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any, Self
+
+from . import paths
+from .client import Client
+from .network import Host, Network
+from .process import Process, cpu_seconds, free_port, wait_until
+from .wire import Connections
+
+# Settings under which even a few megabytes are split, shuffled and partitioned like a large table.
+DISTRIBUTE = {"split_bytes": "256KiB", "partition_bytes": "256KiB", "broadcast_bytes": "16KiB", "single_task_bytes": 0}
+
+
+def flags(settings: Mapping[str, Any]) -> list[str]:
+    """`{"split_bytes": 9, "stable": True}` becomes `--split-bytes 9 --stable`. None and False are left out."""
+    words = []
+    for name, value in settings.items():
+        if value is not None and value is not False:
+            words += [f"--{name.replace('_', '-')}"] + ([] if value is True else [str(value)])
+    return words
+
+
+class Node:
+    """One process. Like the machine it stands for, it never comes back once it is gone."""
+
+    def __init__(self, role: str, process: Process, data_dir: Path | None, host: Host | None):
+        self.role, self.process, self.data_dir, self.host = role, process, data_dir, host
+        self.pid = process.pid
+        self.vanished = False
+        self._cpu_seconds = 0.0
+        ready = process.wait_for(self._ready_line, f"the {role} was ready")
+        self.id: str = ready["id"]
+        self.url: str = ready["url"]
+
+    def __repr__(self) -> str:
+        return f"<{self.id} at {self.url}>"
+
+    @property
+    def alive(self) -> bool:
+        return self.process.alive and not self.vanished
+
+    def notice(self, seconds: float, *, token: str | None = None) -> None:
+        """Only tells the node. See `reclaim`."""
+        response = Connections(token).request("POST", self.url, "/v1/notice", {"seconds": seconds})
+        assert response.status < 300, response.body
+
+    def reclaim(self, seconds: float) -> threading.Timer:
+        """Gives notice, and kills the node at the deadline."""
+        self.notice(seconds)
+        deadline = threading.Timer(seconds, self.kill)
+        deadline.daemon = True
+        deadline.start()
+        return deadline
+
+    def kill(self) -> None:
+        """Its connections are reset, so its peers learn at once."""
+        self.cpu_seconds()
+        self.process.kill()
+        self._lose_disk()
+
+    def vanish(self) -> None:
+        """It goes silent with its connections open, and its disk is gone."""
+        self.vanished = True
+        self.freeze()
+        if self.host:
+            self.host.unplug()
+            self.kill()
+        self._lose_disk()
+
+    def freeze(self) -> None:
+        self.process.signal(signal.SIGSTOP)
+
+    def thaw(self) -> None:
+        self.process.signal(signal.SIGCONT)
+
+    def cpu_seconds(self) -> float:
+        """After its death, the last value seen."""
+        with contextlib.suppress(OSError):
+            self._cpu_seconds = max(self._cpu_seconds, cpu_seconds(self.pid))
+        return self._cpu_seconds
+
+    def _lose_disk(self) -> None:
+        if self.data_dir:
+            shutil.rmtree(self.data_dir, ignore_errors=True)
+
+    def _ready_line(self) -> dict | None:
+        for line in self.process.log.read_text(errors="replace").splitlines():
+            with contextlib.suppress(ValueError):
+                if (ready := json.loads(line)).keys() >= {"id", "url"}:
+                    return ready
+        return None
+
+
+class Cluster:
+    """The ledger and the store are folders under `folder` unless URLs are given. Logs are in `folder`/logs.
+
+    `coordinator` and `worker` hold the settings of every node of that role. With a `network`, each node gets a host of
+    its own there. `join` names coordinators on other machines.
+    """
+
+    def __init__(
+        self,
+        folder: Path,
+        tables: Path | str | None,
+        *,
+        ledger: str | None = None,
+        store: str | None = None,
+        env: Mapping[str, str] | None = None,
+        coordinator: Mapping[str, Any] | None = None,
+        worker: Mapping[str, Any] | None = None,
+        binary: Path = paths.BINARY,
+        network: Network | None = None,
+        address: str = "127.0.0.1",
+        join: Iterable[str] = (),
+    ):
+        self.folder, self.binary, self.network, self.address = folder, binary, network, address
+        self.env, self.join = dict(env or {}), list(join)
+        self.ledger = ledger or f"file://{folder}/ledger"
+        self.store = store or f"file://{folder}/store"
+        beyond_loopback = network is not None or not address.startswith("127.")
+        shared = {"store": self.store, "allow_unauthenticated": beyond_loopback}
+        self.settings = {
+            "coordinator": {**shared, "ledger": self.ledger, "tables": tables, **(coordinator or {})},
+            "worker": {**shared, "cores": 2, "memory": "2GiB", **(worker or {})},
+        }
+        self.nodes: list[Node] = []
+        self._processes: list[Process] = []
+        self._numbers = itertools.count()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        for process in self._processes:
+            process.kill()
+
+    @property
+    def coordinators(self) -> list[Node]:
+        return [node for node in self.nodes if node.role == "coordinator" and node.alive]
+
+    @property
+    def workers(self) -> list[Node]:
+        return [node for node in self.nodes if node.role == "worker" and node.alive]
+
+    def node(self, node_id: str) -> Node:
+        return next(node for node in self.nodes if node.id == node_id)
+
+    def urls(self) -> list[str]:
+        return self.join + [node.url for node in self.coordinators]
+
+    def client(self, **options: Any) -> Client:
+        return Client(self.urls, **options)
+
+    def start(self, coordinators: int = 1, workers: int = 3) -> Self:
+        with ThreadPoolExecutor(8) as pool:
+            list(pool.map(lambda _: self.add_coordinator(), range(coordinators)))
+            list(pool.map(lambda _: self.add_worker(), range(workers)))
+        self.wait_ready()
+        return self
+
+    def add_coordinator(self, *, port: int | None = None, cpus: Iterable[int] | None = None, **settings: Any) -> Node:
+        """Pass the port of a dead coordinator to be found by workers that knew only that one."""
+        return self._add("coordinator", port or free_port(), cpus, settings)
+
+    def add_worker(self, *, cpus: Iterable[int] | None = None, **settings: Any) -> Node:
+        return self._add("worker", 0, cpus, {"join": ",".join(self.urls()), **settings})
+
+    def wait_ready(self, **client_options: Any) -> None:
+        """Until every coordinator counts every live node as active."""
+        for url in self.urls():
+            client = Client([url], **client_options)
+
+            def sees_all(client: Client = client) -> bool:
+                active = {id for id, node in client.nodes().items() if node["state"] == "active"}
+                return all(node.id in active for node in self.nodes if node.alive)
+
+            wait_until(sees_all, f"{url} to see every node")
+
+    def _add(self, role: str, port: int, cpus: Iterable[int] | None, settings: dict[str, Any]) -> Node:
+        name = f"{role}-{next(self._numbers)}"
+        host = self.network.add_host() if self.network else None
+        data_dir = self.folder / name if role == "worker" else None
+        listen = f"{host.address if host else self.address}:{port}"
+        settings = {"listen": listen, "data_dir": data_dir, **self.settings[role], **settings}
+        command = [*(host.enter if host else []), self.binary, role, *flags(settings)]
+        log = self.folder / "logs" / f"{name}.log"
+        log.unlink(missing_ok=True)
+        process = Process(command, log, env=self.env, cpus=cpus)
+        self._processes.append(process)
+        node = Node(role, process, settings["data_dir"], host)
+        self.nodes.append(node)
+        return node

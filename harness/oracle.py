@@ -1,0 +1,101 @@
+"""DuckDB, over the same files, says what the answer is."""
+
+import copy
+import json
+from collections.abc import Iterable
+from pathlib import Path
+
+import duckdb
+
+from .client import Result, rows_of
+from .compare import Expected, runs_of
+
+# Where SQL leaves a choice, DuckDB is set to make Holdfast's.
+DIALECT = {"integer_division": True, "default_null_order": "nulls_last_on_asc_first_on_desc"}
+
+
+class Oracle:
+    """Each folder of Parquet files below `tables` is a view. Safe to share between threads."""
+
+    def __init__(self, tables: Path | None = None, *, threads: int = 4):
+        self.db = duckdb.connect(config={"threads": threads, "autoinstall_known_extensions": False})
+        for name, value in {**DIALECT, "TimeZone": "UTC"}.items():
+            self.db.execute(f"SET GLOBAL {name} = '{value}'")
+        self._expected: dict[str, Expected] = {}
+        for folder in sorted(tables.iterdir()) if tables else ():
+            if files := sorted(folder.rglob("*.parquet")):
+                self.register(folder.name, files)
+
+    def register(self, table: str, files: Iterable[Path]) -> None:
+        """Makes the table exactly these files, which is how to follow a snapshot."""
+        self.db.execute(f'CREATE OR REPLACE VIEW "{table}" AS FROM read_parquet({[str(file) for file in files]})')
+        self._expected.clear()
+
+    def rows(self, sql: str) -> list[tuple]:
+        with self.db.cursor() as cursor:
+            return rows_of(cursor.sql(sql).to_arrow_table())
+
+    def check(self, sql: str, answer: Result | list[tuple]) -> None:
+        """Raises WrongAnswer."""
+        self.expected(sql).check(answer.rows if isinstance(answer, Result) else answer)
+
+    def expected(self, sql: str) -> Expected:
+        if sql not in self._expected:
+            self._expected[sql] = self._compute(sql)
+        return self._expected[sql]
+
+    def _compute(self, sql: str) -> Expected:
+        """Runs the query with its sort keys as columns, and far enough past its LIMIT to see every tie."""
+        with self.db.cursor() as cursor:
+            names = [name.lower() for name in cursor.sql(sql).columns]
+            tree = json.loads(cursor.execute("SELECT json_serialize_sql(?::VARCHAR)", [sql]).fetchone()[0])
+            select = tree["statements"][0]["node"]
+            keys = _expose_sort_keys(select, names)
+            start, stop = _remove_limit(select)
+            unlimited = cursor.execute("SELECT json_deserialize_sql(?)", [json.dumps(tree)]).fetchone()[0]
+        if stop is None or not keys:
+            return Expected(runs_of(self.rows(unlimited), keys, len(names), start, stop))
+        fetch = stop + 100
+        while True:
+            rows = self.rows(f"{unlimited} LIMIT {fetch}")
+            runs = runs_of(rows, keys, len(names), start, stop)
+            if len(rows) < fetch or runs_of(rows[:-1], keys, len(names), start, stop) == runs:
+                return Expected(runs)
+            fetch *= 16
+
+
+def _modifier(select: dict, kind: str) -> dict | None:
+    return next((modifier for modifier in select["modifiers"] if modifier["type"] == kind), None)
+
+
+def _integer(expression: dict | None) -> int | None:
+    return int(expression["literal"]["text"]) if expression else None
+
+
+def _remove_limit(select: dict) -> tuple[int, int | None]:
+    """The slice of the rows that the query keeps."""
+    if (modifier := _modifier(select, "LIMIT_MODIFIER")) is None:
+        return 0, None
+    select["modifiers"].remove(modifier)
+    start, limit = _integer(modifier["offset"]) or 0, _integer(modifier["limit"])
+    return start, None if limit is None else start + limit
+
+
+def _expose_sort_keys(select: dict, names: list[str]) -> list[int]:
+    """The column of each sort key. Keys that the query does not return are added after its own columns."""
+    keys, added = [], 0
+    for order in (_modifier(select, "ORDER_MODIFIER") or {"orders": []})["orders"]:
+        key = order["expression"]
+        path = [part.lower() for part in key.get("column_names", [])]
+        is_plain = select["type"] == "SELECT_NODE"
+        if key["class"] == "CONSTANT":
+            keys.append(_integer(key) - 1)
+        elif path and path[-1] in names and (len(path) == 1 or not is_plain):
+            keys.append(names.index(path[-1]))
+        elif is_plain:
+            select["select_list"].append(copy.deepcopy(key))
+            keys.append(len(names) + added)
+            added += 1
+        else:
+            raise ValueError("order a set operation by its columns, so that the oracle can tell ties")
+    return keys

@@ -1,0 +1,55 @@
+"""Builds and steers store_proxy.rs."""
+
+import hashlib
+import subprocess
+from pathlib import Path
+from typing import Self
+from urllib.parse import urlencode, urlsplit
+
+from .paths import CACHE, build_once
+from .process import Process, free_port
+from .s3 import s3_env
+from .wire import Connections, answers
+
+SOURCE = Path(__file__).with_suffix(".rs")
+# Time to first byte and throttling of a cloud object store on an ordinary day.
+CLOUD = {"median_ms": 25, "p99_ms": 200, "throttle": 0.002}
+
+
+class StoreProxy:
+    """Nodes that get this `env`, in place of the S3 service's, meet the conditions that `set` gave last."""
+
+    def __init__(self, folder: Path, upstream: str, *, address: str = "127.0.0.1", port: int | None = None):
+        self._listen = f"{address}:{port or free_port()}"
+        self._folder, self._upstream = folder, urlsplit(upstream).netloc
+        self.endpoint = f"http://{self._listen}"
+        self.env = s3_env(self.endpoint)
+
+    def __enter__(self) -> Self:
+        self._process = Process([_binary(), self._listen, self._upstream], self._folder / "store-proxy.log")
+        self._process.wait_for(lambda: answers(self.endpoint, "/_proxy"), "the proxy listened")
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._process.kill()
+
+    def set(self, *, median_ms: float = 0, p99_ms: float = 0, throttle: float = 0, down: bool = False) -> None:
+        """`throttle` is the share of requests that get a 503. While `down`, a request ends its connection."""
+        conditions = {"median_ms": median_ms, "p99_ms": p99_ms, "throttle": throttle, "down": int(down)}
+        Connections().request("GET", self.endpoint, f"/_proxy?{urlencode(conditions)}")
+
+    def counters(self) -> dict[str, int]:
+        return proxy_counters(self.endpoint)
+
+
+def proxy_counters(endpoint: str) -> dict[str, int]:
+    """Requests passed on, by method (GET, PUT, LIST, ...), and those "throttled" or "dropped"."""
+    return Connections().request("GET", endpoint, "/_proxy").json()
+
+
+def _binary() -> Path:
+    def build(folder: Path) -> None:
+        subprocess.run(["rustc", "-O", "--edition=2024", "-Dwarnings", SOURCE, "--out-dir", folder], check=True)
+
+    version = hashlib.sha1(SOURCE.read_bytes()).hexdigest()[:8]
+    return build_once(CACHE / f"store-proxy-{version}", build) / SOURCE.stem

@@ -1,0 +1,135 @@
+//! Stands between nodes and an S3 service, to make it slow, throttle or fail, and to count its requests.
+//!
+//! Usage: `store_proxy LISTEN UPSTREAM`. `GET /_proxy?median_ms=25&p99_ms=200&throttle=0.01&down=0` replaces the
+//! conditions; with or without a query it answers with the counters. Requests pass unchanged, so signatures hold.
+//! It needs only `rustc`, and a thread for each direction of a connection lets the kernel move the bytes.
+
+use std::collections::BTreeMap;
+use std::hash::{BuildHasher, RandomState};
+use std::io::{self, BufRead, BufReader, Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::sync::Mutex;
+use std::time::Duration;
+use std::{env, thread};
+
+const SLOW_DOWN: &str = "<Error><Code>SlowDown</Code><Message>Reduce your request rate.</Message></Error>";
+/// Standard deviations from a normal distribution's median to its 99th percentile.
+const Z_99: f64 = 2.326;
+
+/// By name. One that is absent is zero.
+static CONDITIONS: Mutex<BTreeMap<String, f64>> = Mutex::new(BTreeMap::new());
+static COUNTERS: Mutex<BTreeMap<String, u64>> = Mutex::new(BTreeMap::new());
+
+fn main() -> io::Result<()> {
+    let arguments: Vec<String> = env::args().skip(1).collect();
+    let [listen, upstream] = arguments.as_slice() else {
+        return Err(io::Error::other("usage: store_proxy LISTEN UPSTREAM"));
+    };
+    for client in TcpListener::bind(listen)?.incoming().flatten() {
+        let upstream = upstream.clone();
+        thread::spawn(move || {
+            // A broken connection is the client's to deal with.
+            let _ = serve(&client, &upstream);
+            let _ = client.shutdown(Shutdown::Both);
+        });
+    }
+    Ok(())
+}
+
+fn serve(client: &TcpStream, upstream: &str) -> io::Result<()> {
+    let server = TcpStream::connect(upstream)?;
+    client.set_nodelay(true)?;
+    server.set_nodelay(true)?;
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            let _ = io::copy(&mut &server, &mut &*client);
+            let _ = client.shutdown(Shutdown::Both);
+        });
+        let relayed = relay_requests(client, &server);
+        let _ = server.shutdown(Shutdown::Both);
+        relayed
+    })
+}
+
+/// Clients send a request only once they have the last answer, so our own answers never cut into the server's.
+fn relay_requests(client: &TcpStream, mut server: &TcpStream) -> io::Result<()> {
+    let mut requests = BufReader::new(client);
+    while let Some(head) = read_head(&mut requests)? {
+        let mut words = head.split(' ');
+        let (method, target) = (words.next().unwrap_or_default(), words.next().unwrap_or_default());
+        let mut body = (&mut requests).take(content_length(&head));
+        if let Some(query) = target.strip_prefix("/_proxy") {
+            answer(client, "200 OK", &control(query))?;
+        } else if condition("down") > 0.0 {
+            count("dropped");
+            break;
+        } else if uniform() < condition("throttle") {
+            count("throttled");
+            io::copy(&mut body, &mut io::sink())?;
+            answer(client, "503 Slow Down", if method == "HEAD" { "" } else { SLOW_DOWN })?;
+        } else {
+            count(if target.contains("list-type=") { "LIST" } else { method });
+            thread::sleep(latency());
+            server.write_all(head.as_bytes())?;
+            io::copy(&mut body, &mut server)?;
+        }
+    }
+    Ok(())
+}
+
+fn read_head(requests: &mut impl BufRead) -> io::Result<Option<String>> {
+    let mut head = String::new();
+    while !head.ends_with("\r\n\r\n") {
+        if requests.read_line(&mut head)? == 0 {
+            return Ok(None);
+        }
+    }
+    Ok(Some(head))
+}
+
+/// S3 takes no body without one.
+fn content_length(head: &str) -> u64 {
+    head.lines()
+        .filter_map(|line| line.split_once(':'))
+        .find(|(name, _)| name.eq_ignore_ascii_case("content-length"))
+        .and_then(|(_, value)| value.trim().parse().ok())
+        .unwrap_or(0)
+}
+
+fn answer(mut client: &TcpStream, status: &str, body: &str) -> io::Result<()> {
+    client.write_all(format!("HTTP/1.1 {status}\r\nContent-Length: {}\r\n\r\n{body}", body.len()).as_bytes())
+}
+
+/// Returns the counters as JSON.
+fn control(query: &str) -> String {
+    if let Some(query) = query.strip_prefix('?') {
+        let pairs = query.split('&').filter_map(|pair| pair.split_once('='));
+        *CONDITIONS.lock().unwrap() =
+            pairs.filter_map(|(name, value)| Some((name.to_owned(), value.parse().ok()?))).collect();
+    }
+    format!("{:?}", COUNTERS.lock().unwrap())
+}
+
+fn condition(name: &str) -> f64 {
+    CONDITIONS.lock().unwrap().get(name).copied().unwrap_or(0.0)
+}
+
+fn count(name: &str) {
+    *COUNTERS.lock().unwrap().entry(name.to_owned()).or_default() += 1;
+}
+
+/// Log-normal, through the median and the 99th percentile.
+fn latency() -> Duration {
+    let median_ms = condition("median_ms");
+    if median_ms == 0.0 {
+        return Duration::ZERO;
+    }
+    let sigma = (condition("p99_ms").max(median_ms) / median_ms).ln() / Z_99;
+    let normal = (-2.0 * (1.0 - uniform()).ln()).sqrt() * (std::f64::consts::TAU * uniform()).cos();
+    Duration::from_secs_f64(median_ms * (sigma * normal).exp() / 1000.0)
+}
+
+/// In `[0, 1)`. Every `RandomState` has keys of its own.
+fn uniform() -> f64 {
+    (RandomState::new().hash_one(0) >> 11) as f64 / (1u64 << 53) as f64
+}

@@ -1,0 +1,60 @@
+"""Fixtures for every test. Those of session scope are shared by the tests of one process: do them no harm."""
+
+import contextlib
+import itertools
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import pytest
+
+from harness import Cluster, History, Oracle, tpc
+from harness.etcd import Etcd
+from harness.s3 import S3
+
+
+@pytest.fixture(scope="session")
+def tpch() -> Path:
+    """TPC-H at scale factor 0.1, in many files."""
+    return tpc.scattered_tables("tpch", 0.1)
+
+
+@pytest.fixture(scope="session")
+def tpch_oracle(tpch: Path) -> Oracle:
+    return Oracle(tpch)
+
+
+@pytest.fixture(scope="session")
+def etcd(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Etcd]:
+    with Etcd(tmp_path_factory.mktemp("etcd")) as etcd:
+        yield etcd
+
+
+@pytest.fixture(scope="session")
+def s3(tmp_path_factory: pytest.TempPathFactory) -> Iterator[S3]:
+    with S3(tmp_path_factory.mktemp("s3")) as s3:
+        yield s3
+
+
+@pytest.fixture
+def services(etcd: Etcd, s3: S3) -> dict:
+    """Options for a `Cluster` with a ledger and a store of its own, on the shared etcd and S3."""
+    return {"ledger": etcd.new_url(), "store": s3.new_url(), "env": s3.env}
+
+
+@pytest.fixture
+def new_cluster(tmp_path: Path) -> Iterator[Callable[..., Cluster]]:
+    """Like `Cluster` without the folder. Its nodes are killed when the test ends."""
+    numbers = itertools.count()
+    with contextlib.ExitStack() as stack:
+        yield lambda tables, **options: stack.enter_context(
+            Cluster(tmp_path / f"cluster-{next(numbers)}", tables, **options)
+        )
+
+
+@pytest.fixture
+def history(tmp_path: Path) -> Iterator[History]:
+    """Give it to clients. It is checked against the promises when the test ends."""
+    history = History()
+    yield history
+    history.save(tmp_path / "history.jsonl")
+    history.check()
