@@ -1,3 +1,77 @@
-//! The holdfast command.
+//! The `holdfast` command: nodes, a local cluster of them, and the client.
 
-fn main() {}
+mod client;
+mod node;
+mod settings;
+mod up;
+
+use std::process::ExitCode;
+
+use clap::{CommandFactory, FromArgMatches, Parser};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A distributed SQL engine that keeps its answers right while its machines are taken away.
+///
+/// Every option can also come from a HOLDFAST_* variable or from a TOML file named by --config.
+#[derive(Parser)]
+#[command(name = "holdfast", version, max_term_width = 120)]
+enum Command {
+    /// Run a whole cluster on this machine, and replace the nodes that exit
+    Up(up::Settings),
+    /// Run one coordinator: it accepts, schedules and serves queries
+    Coordinator(node::Settings<holdfast_coordinator::Settings>),
+    /// Run one worker: it runs tasks and holds their outputs
+    Worker(node::Settings<holdfast_worker::Settings>),
+    /// Run SQL from an argument, a file, standard input or an interactive shell
+    Sql(client::SqlSettings),
+    /// Print the pages of a query that was submitted earlier
+    Attach(client::AttachSettings),
+    /// Tell a node that its machine is being reclaimed
+    Notice(client::NoticeSettings),
+}
+
+/// The derived command, with what is added to it by rule.
+fn command() -> clap::Command {
+    settings::with_variables(up::with_node_settings(Command::command()))
+}
+
+fn main() -> ExitCode {
+    run().unwrap_or_else(|error| {
+        eprintln!("error: {}", describe(&error));
+        ExitCode::FAILURE
+    })
+}
+
+fn run() -> anyhow::Result<ExitCode> {
+    let command = command();
+    let matches = settings::parse(&command, std::env::args_os().collect()).unwrap_or_else(|error| error.exit());
+    match Command::from_arg_matches(&matches)? {
+        Command::Up(settings) => on_this_thread(up::run(settings, up::NodeArguments::new(&command, &matches))),
+        Command::Coordinator(settings) => node::run(settings, holdfast_coordinator::run),
+        Command::Worker(settings) => node::run(settings, holdfast_worker::run),
+        Command::Sql(settings) => on_this_thread(client::sql(settings)),
+        Command::Attach(settings) => on_this_thread(client::attach(settings)),
+        Command::Notice(settings) => on_this_thread(client::notice(settings)),
+    }
+}
+
+fn on_this_thread(work: impl Future<Output = anyhow::Result<ExitCode>>) -> anyhow::Result<ExitCode> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(work)
+}
+
+/// The error and its causes, leaving out those that it already quotes.
+fn describe(error: &anyhow::Error) -> String {
+    error.chain().skip(1).map(ToString::to_string).fold(error.to_string(), |text, cause| {
+        if text.contains(&cause) { text } else { format!("{text}: {cause}") }
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn no_two_options_clash() {
+        super::command().debug_assert();
+    }
+}

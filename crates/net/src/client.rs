@@ -15,7 +15,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 const IDLE_CONNECTIONS_PER_HOST: usize = 16;
 
 /// The client of one node for the others.
-pub(crate) fn node_client(settings: &NodeSettings) -> Result<Client, SetupError> {
+pub fn node_client(settings: &NodeSettings) -> Result<Client, SetupError> {
     let mut headers = HeaderMap::new();
     if let Some(secret) = settings.secret() {
         headers.insert(SECRET_HEADER, secret.header("").ok_or(SetupError::UnprintableSecret)?);

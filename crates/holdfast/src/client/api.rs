@@ -1,0 +1,171 @@
+//! The HTTP interface, over several coordinators.
+//!
+//! Every request in it may be repeated, and any coordinator answers for any query. So to survive a failover, a client
+//! only has to send the same request to the next address.
+
+use std::cell::Cell;
+use std::time::{Duration, Instant};
+
+use holdfast_net::ErrorBody;
+use holdfast_protocol::{Column, QueryId, QueryState};
+use reqwest::header::RETRY_AFTER;
+use reqwest::{Method, StatusCode};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+use serde_json::{Value, json};
+
+/// A coordinator answers a request for a page within 5 seconds, so one that is silent for longer is likely frozen.
+/// It doubles on every miss, for the request that really is slow.
+const FIRST_TIMEOUT: Duration = Duration::from_secs(8);
+/// An address that has never answered is more likely mistyped than failing over.
+const PATIENCE_AT_FIRST: Duration = Duration::from_secs(15);
+const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_millis(250);
+
+#[derive(Serialize)]
+pub struct Submission {
+    pub sql: String,
+    pub class: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub page_rows: Option<u32>,
+}
+
+#[derive(Deserialize)]
+pub struct Status {
+    pub state: QueryState,
+    pub owner: Option<String>,
+    pub pages: u64,
+    pub acknowledged: Option<u64>,
+    pub stats: Stats,
+}
+
+#[derive(Deserialize)]
+pub struct Stats {
+    pub tasks: u64,
+    pub tasks_finished: u64,
+    pub tasks_rerun: u64,
+    pub takeovers: u64,
+    pub workers: Vec<String>,
+}
+
+#[derive(Deserialize)]
+pub struct Page {
+    pub columns: Vec<Column>,
+    /// Kept as sent, so that no number loses a digit on its way through.
+    pub rows: Vec<Vec<Box<RawValue>>>,
+    pub last: bool,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("{}: {}{}", .0.code, .0.message, if .0.retryable { " (it may work if run again)" } else { "" })]
+    Refused(ErrorBody),
+    #[error("no answer from {urls}: {reason}")]
+    Unreachable { urls: String, reason: String },
+    #[error("the answer is not Holdfast's: {0}")]
+    Malformed(String),
+}
+
+pub struct Api {
+    http: reqwest::Client,
+    urls: Vec<String>,
+    patience: Duration,
+    current: Cell<usize>,
+    has_connected: Cell<bool>,
+}
+
+struct Reply {
+    status: StatusCode,
+    retry_after: Option<Duration>,
+    body: Vec<u8>,
+}
+
+impl Api {
+    pub fn new(http: reqwest::Client, urls: Vec<String>, patience: Duration) -> Self {
+        Self { http, urls, patience, current: Cell::new(0), has_connected: Cell::new(false) }
+    }
+
+    pub async fn submit(&self, id: &QueryId, submission: &Submission) -> Result<Status, Error> {
+        self.call(Method::PUT, format!("queries/{id}"), Some(json!(submission))).await?.json()
+    }
+
+    pub async fn status(&self, id: &QueryId) -> Result<Status, Error> {
+        self.call(Method::GET, format!("queries/{id}"), None).await?.json()
+    }
+
+    /// Waits for as long as the query takes.
+    pub async fn page(&self, id: &QueryId, number: u64) -> Result<Page, Error> {
+        loop {
+            let reply = self.call(Method::GET, format!("queries/{id}/pages/{number}"), None).await?;
+            if reply.status != StatusCode::ACCEPTED {
+                return reply.json();
+            }
+        }
+    }
+
+    pub async fn acknowledge(&self, id: &QueryId, page: u64) -> Result<(), Error> {
+        self.call(Method::POST, format!("queries/{id}/ack"), Some(json!({ "page": page }))).await.map(drop)
+    }
+
+    pub async fn cancel(&self, id: &QueryId) -> Result<Status, Error> {
+        self.call(Method::DELETE, format!("queries/{id}"), None).await?.json()
+    }
+
+    pub async fn notice(&self, seconds: f64) -> Result<(), Error> {
+        self.call(Method::POST, "notice".into(), Some(json!({ "seconds": seconds }))).await.map(drop)
+    }
+
+    async fn call(&self, method: Method, path: String, body: Option<Value>) -> Result<Reply, Error> {
+        let (started, mut timeout, mut failures) = (Instant::now(), FIRST_TIMEOUT, 0);
+        loop {
+            let index = self.current.get();
+            let request = self.http.request(method.clone(), format!("{}/v1/{path}", self.urls[index]));
+            let request = body.iter().fold(request, |request, body| request.json(body));
+            let (error, pause) = match exchange(request.timeout(timeout)).await {
+                Ok(reply) => {
+                    self.has_connected.set(true);
+                    match reply.status.as_u16() {
+                        200..300 => return Ok(reply),
+                        429 | 502..=504 => (reply.error(), reply.retry_after),
+                        _ => return Err(reply.error()),
+                    }
+                }
+                Err(error) => {
+                    timeout *= if error.is_timeout() { 2 } else { 1 };
+                    let reason = anyhow::Error::from(error).root_cause().to_string();
+                    (Error::Unreachable { urls: self.urls.join(", "), reason }, None)
+                }
+            };
+            self.current.set((index + 1) % self.urls.len());
+            failures += 1;
+            if failures % self.urls.len() == 0 {
+                let patience = if self.has_connected.get() { self.patience } else { self.patience.min(PATIENCE_AT_FIRST) };
+                if started.elapsed() >= patience {
+                    return Err(error);
+                }
+                tokio::time::sleep(pause.unwrap_or(PAUSE_BETWEEN_ROUNDS)).await;
+            }
+        }
+    }
+}
+
+async fn exchange(request: reqwest::RequestBuilder) -> reqwest::Result<Reply> {
+    let response = request.send().await?;
+    let retry_after = response.headers().get(RETRY_AFTER).and_then(|value| value.to_str().ok()?.parse().ok());
+    let (status, retry_after) = (response.status(), retry_after.map(Duration::from_secs));
+    Ok(Reply { status, retry_after, body: response.bytes().await?.into() })
+}
+
+impl Reply {
+    fn json<T: DeserializeOwned>(&self) -> Result<T, Error> {
+        serde_json::from_slice(&self.body).map_err(|error| Error::Malformed(format!("{}, {error}", self.status)))
+    }
+
+    fn error(&self) -> Error {
+        #[derive(Deserialize)]
+        struct Body {
+            error: ErrorBody,
+        }
+        self.json().map_or_else(|malformed| malformed, |Body { error }| Error::Refused(error))
+    }
+}

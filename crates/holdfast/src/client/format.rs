@@ -1,0 +1,136 @@
+//! Pages as text.
+
+use std::borrow::Cow;
+use std::collections::HashSet;
+
+use holdfast_protocol::Column;
+use itertools::Itertools;
+use serde_json::value::RawValue;
+
+use super::api::Page;
+use super::table::Table;
+
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub enum Format {
+    /// Aligned columns, for people
+    Table,
+    /// RFC 4180, with a header; NULL is an empty field and the empty string is ""
+    Csv,
+    /// One object for each row, on a line of its own
+    Json,
+}
+
+pub enum Printer {
+    Table(Table),
+    Csv { header_printed: bool },
+    Json,
+}
+
+impl Printer {
+    pub fn new(format: Format) -> Self {
+        match format {
+            Format::Table => Self::Table(Table::default()),
+            Format::Csv => Self::Csv { header_printed: false },
+            Format::Json => Self::Json,
+        }
+    }
+
+    /// The text of this page and any that were held back, or `None` to hold it back. The last is never held.
+    pub fn render(&mut self, page: &Page) -> Option<String> {
+        match self {
+            Self::Table(table) => table.render(page),
+            Self::Csv { header_printed } => Some(csv(page, !std::mem::replace(header_printed, true))),
+            Self::Json => Some(json_lines(page)),
+        }
+    }
+}
+
+/// A string without its quotes, any other value as its JSON, and `None` for NULL.
+pub fn text(value: &RawValue) -> Option<Cow<'_, str>> {
+    match value.get() {
+        "null" => None,
+        json if json.starts_with('"') && json.contains('\\') => Some(serde_json::from_str(json).unwrap_or(json.into())),
+        json if json.starts_with('"') => Some(json[1..json.len() - 1].into()),
+        json => Some(json.into()),
+    }
+}
+
+fn csv(page: &Page, with_header: bool) -> String {
+    let mut out = String::new();
+    if with_header {
+        csv_line(&mut out, page.columns.iter().map(|column| Some(column.name.as_str().into())));
+    }
+    for row in &page.rows {
+        csv_line(&mut out, row.iter().map(|value| text(value)));
+    }
+    out
+}
+
+fn csv_line<'a>(out: &mut String, fields: impl Iterator<Item = Option<Cow<'a, str>>>) {
+    for (index, field) in fields.enumerate() {
+        if index > 0 {
+            out.push(',');
+        }
+        match field {
+            Some(text) if text.is_empty() || text.contains([',', '"', '\n', '\r']) => {
+                out.extend(["\"", &text.replace('"', "\"\""), "\""]);
+            }
+            Some(text) => out.push_str(&text),
+            None => {}
+        }
+    }
+    out.push('\n');
+}
+
+fn json_lines(page: &Page) -> String {
+    let keys = distinct_keys(&page.columns);
+    let members = |row: &[Box<RawValue>]| keys.iter().zip(row).map(|(key, value)| format!("{key}:{value}")).join(",");
+    page.rows.iter().map(|row| format!("{{{}}}\n", members(row))).collect()
+}
+
+/// A parser would keep only one of two members of the same name, so a repeated name gets a number.
+fn distinct_keys(columns: &[Column]) -> Vec<serde_json::Value> {
+    let mut taken = HashSet::new();
+    let key = |Column { name, .. }: &Column| {
+        let mut candidates = std::iter::once(name.clone()).chain((2..).map(|n| format!("{name}_{n}")));
+        candidates.find(|candidate| taken.insert(candidate.clone())).into()
+    };
+    columns.iter().map(key).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PAGE: &str = r#"{"last": true,
+        "columns": [{"name": "n", "type": "bigint"}, {"name": "s", "type": "varchar"}, {"name": "s", "type": "varchar"}],
+        "rows": [[9007199254740993, "a,\"b\"\n", ""], [null, "日本", "\u001b[2J"]]}"#;
+
+    fn render(format: Format) -> String {
+        Printer::new(format).render(&serde_json::from_str(PAGE).unwrap()).unwrap()
+    }
+
+    #[test]
+    fn csv_quotes_what_it_must_and_tells_null_from_empty() {
+        assert_eq!(render(Format::Csv), "n,s,s\n9007199254740993,\"a,\"\"b\"\"\n\",\"\"\n,日本,\u{1b}[2J\n");
+    }
+
+    #[test]
+    fn json_keeps_every_digit_and_every_column() {
+        assert_eq!(render(Format::Json).lines().next(), Some(r#"{"n":9007199254740993,"s":"a,\"b\"\n","s_2":""}"#));
+    }
+
+    #[test]
+    fn a_table_aligns_wide_characters_and_lets_no_control_through() {
+        let expected = [
+            "┌──────────────────┬───────┬───────────┐",
+            "│ n                │ s     │ s         │",
+            "├──────────────────┼───────┼───────────┤",
+            "│ 9007199254740993 │ a,\"b\" │           │",
+            "│                  │       │           │",
+            "│             NULL │ 日本  │ \\u{1b}[2J │",
+            "└──────────────────┴───────┴───────────┘",
+        ];
+        assert_eq!(render(Format::Table).lines().collect_vec(), expected);
+    }
+}

@@ -1,0 +1,227 @@
+//! `holdfast up`: a whole cluster on one machine, each node a process of its own.
+//!
+//! It stops nodes by killing them. They must survive that anyway, and so every restart exercises recovery.
+
+mod folder;
+mod forward;
+mod seat;
+
+use std::collections::BTreeMap;
+use std::net::{IpAddr, SocketAddr};
+use std::num::NonZero;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::str::FromStr;
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use holdfast_protocol::Role;
+use itertools::Itertools;
+use tokio::net::TcpSocket;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::{mpsc, watch};
+
+pub use self::folder::Node;
+use self::folder::Folder;
+pub use self::forward::{NodeArguments, with_node_settings};
+use self::seat::{Event, Seat};
+
+#[derive(clap::Args)]
+pub struct Settings {
+    /// Where the cluster keeps cluster.json, logs and workers' data; by default also its ledger, store and tables.
+    #[arg(long)]
+    dir: PathBuf,
+
+    /// A folder or an s3:// URL with one table in each folder below it, or an Iceberg REST catalog. [default: DIR/tables]
+    #[arg(long, value_name = "PATH|URL")]
+    tables: Option<String>,
+
+    /// Where query state is kept: etcd://HOST:PORT,... or file:///PATH. [default: DIR/ledger]
+    #[arg(long, value_name = "URL")]
+    ledger: Option<String>,
+
+    /// Where saved outputs and pages are kept: s3://BUCKET/PREFIX or file:///PATH. [default: DIR/store]
+    #[arg(long, value_name = "URL")]
+    store: Option<String>,
+
+    /// How many workers to run.
+    #[arg(long, value_name = "N", default_value_t = 4)]
+    workers: usize,
+
+    /// How many coordinators to run.
+    #[arg(long, value_name = "N", default_value = "2")]
+    coordinators: NonZero<usize>,
+
+    /// How many of the coordinators, from the first, are --stable.
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    stable_coordinators: usize,
+
+    /// The cores of each worker. [default: an equal share of this machine's]
+    #[arg(long, value_name = "N")]
+    worker_cores: Option<NonZero<usize>>,
+
+    /// The memory of each worker.
+    #[arg(long, value_name = "BYTES", default_value = "4GiB")]
+    worker_memory: String,
+
+    /// How long after a node exits a fresh one starts.
+    #[arg(long, value_name = "SECONDS|never", default_value = "5")]
+    replace_after: ReplaceAfter,
+
+    /// The address that every node listens on.
+    #[arg(long, value_name = "IP", default_value = "127.0.0.1")]
+    host: IpAddr,
+
+    /// The first coordinator's port, or 0 for a free one. The other nodes always take free ones.
+    #[arg(long, default_value_t = 8080)]
+    port: u16,
+}
+
+#[derive(Clone, Copy)]
+struct ReplaceAfter(Option<Duration>);
+
+impl FromStr for ReplaceAfter {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let delay = text.parse().ok().and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
+        if delay.is_some() || text == "never" { Ok(Self(delay)) } else { Err("give a number of seconds, or 'never'") }
+    }
+}
+
+pub async fn run(settings: Settings, arguments: NodeArguments) -> anyhow::Result<ExitCode> {
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    crate::node::raise_open_file_limit();
+    let folder = Folder::open(&settings.dir).await?;
+    let arguments = arguments.with_cluster_secret(&folder)?;
+    let ports = reserve_ports(&settings)?;
+    let addresses: Vec<SocketAddr> = ports.iter().map(TcpSocket::local_addr).try_collect()?;
+    let seats = seats(&settings, &arguments, &folder, &addresses)?;
+
+    let (events, mut inbox) = mpsc::channel(seats.len());
+    let (stop, stopped) = watch::channel(());
+    let keepers = seats.iter().map(|seat| seat.keep_filled(&folder, events.clone(), stopped.clone()));
+    let supervise = async {
+        let outcome = tokio::select! {
+            outcome = publish(&mut inbox, seats.len(), &folder, &arguments) => outcome,
+            _ = interrupt.recv() => Ok(()),
+            _ = terminate.recv() => Ok(()),
+        };
+        drop((stop, inbox));
+        outcome
+    };
+    let (outcome, _) = tokio::join!(supervise, futures::future::join_all(keepers.collect_vec()));
+    outcome.map(|()| ExitCode::SUCCESS)
+}
+
+/// Binds each coordinator's port without listening on it, which keeps it from everyone but a node that asks for it by
+/// number. So a replacement has the address of the coordinator before it, and `--join` never goes stale.
+fn reserve_ports(settings: &Settings) -> anyhow::Result<Vec<TcpSocket>> {
+    let reserve = |index| {
+        let address = SocketAddr::new(settings.host, if index == 0 { settings.port } else { 0 });
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address).with_context(|| format!("cannot use {address}; choose another --port, or 0"))?;
+        Ok(socket)
+    };
+    (0..settings.coordinators.get()).map(reserve).collect()
+}
+
+fn seats(
+    settings: &Settings,
+    arguments: &NodeArguments,
+    folder: &Folder,
+    addresses: &[SocketAddr],
+) -> anyhow::Result<Vec<Seat>> {
+    let store = settings.store.clone().map_or_else(|| folder.url("store"), Ok)?;
+    let ledger = settings.ledger.clone().map_or_else(|| folder.url("ledger"), Ok)?;
+    let tables = settings.tables.clone().map_or_else(|| folder.tables(), Ok)?;
+    let coordinators = addresses.iter().enumerate().map(|(index, address)| {
+        let own = [("listen", &address.to_string()), ("ledger", &ledger), ("store", &store), ("tables", &tables)];
+        let mut own = own.map(|(name, value)| format!("--{name}={value}")).to_vec();
+        own.extend((index < settings.stable_coordinators).then(|| "--stable".into()));
+        (Role::Coordinator, own)
+    });
+
+    let share = || (std::thread::available_parallelism().map_or(1, NonZero::get) / settings.workers.max(1)).max(1);
+    let worker = vec![
+        format!("--listen={}", SocketAddr::new(settings.host, 0)),
+        format!("--join={}", addresses.iter().map(|address| format!("{}://{address}", arguments.scheme())).join(",")),
+        format!("--store={store}"),
+        format!("--cores={}", settings.worker_cores.map_or_else(share, NonZero::get)),
+        format!("--memory={}", settings.worker_memory),
+    ];
+    let workers = std::iter::repeat_n((Role::Worker, worker), settings.workers);
+
+    let seat = |(number, (role, own)): (usize, (Role, Vec<String>))| Seat {
+        number,
+        role,
+        arguments: own.into_iter().map(Into::into).chain(arguments.for_role(role).iter().cloned()).collect(),
+        cluster_secret: arguments.cluster_secret().cloned(),
+        replace_after: settings.replace_after.0,
+    };
+    Ok(coordinators.chain(workers).enumerate().map(seat).collect())
+}
+
+/// Keeps cluster.json current, from the moment that every seat has been filled. Ends only on an error.
+async fn publish(
+    inbox: &mut mpsc::Receiver<(usize, Event)>,
+    seats: usize,
+    folder: &Folder,
+    arguments: &NodeArguments,
+) -> anyhow::Result<()> {
+    let mut nodes = BTreeMap::new();
+    let mut ready = false;
+    while let Some((seat, event)) = inbox.recv().await {
+        match event {
+            Event::Started(node) => {
+                if ready {
+                    say(format_args!("{} started at {}", node.id, node.url));
+                }
+                nodes.insert(seat, node);
+            }
+            Event::Exited(status) => match nodes.remove(&seat) {
+                Some(node) if ready => say(format_args!("{} has gone ({status})", node.id)),
+                _ => bail!("a node exited at once ({status}); see {}", folder.logs().display()),
+            },
+            Event::FailedToStart(error) if ready => say(format_args!("{error:#}")),
+            Event::FailedToStart(error) => return Err(error),
+        }
+        if !ready && nodes.len() == seats {
+            ready = true;
+            until_acquainted(&nodes.values().collect_vec(), &arguments.client()?).await;
+            let url = &nodes[&0].url;
+            say(format_args!("{seats} nodes are up, with logs in {}", folder.logs().display()));
+            say(format_args!("  console  {url}\n  shell    holdfast sql --url {url}"));
+        }
+        if ready {
+            folder.publish(nodes.values())?;
+        }
+    }
+    Ok(())
+}
+
+/// Waits until every coordinator knows every node, so that the first query sees the whole fleet. Queries are safe
+/// without that, so it does not wait for long.
+async fn until_acquainted(nodes: &[&Node], client: &reqwest::Client) {
+    let knows_all = async |url: &str| {
+        let cluster = client.get(format!("{url}/v1/cluster")).send().await?.text().await?;
+        reqwest::Result::Ok(nodes.iter().all(|node| cluster.contains(&node.id)))
+    };
+    let wait = async {
+        for coordinator in nodes.iter().filter(|node| node.role == Role::Coordinator) {
+            while !knows_all(&coordinator.url).await.unwrap_or(false) {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+        }
+    };
+    if tokio::time::timeout(Duration::from_secs(10), wait).await.is_err() {
+        say(format_args!("some nodes have not found each other yet"));
+    }
+}
+
+/// A closed terminal is no reason to stop the cluster, and `eprintln!` would panic.
+fn say(line: std::fmt::Arguments) {
+    use std::io::Write;
+    let _ = writeln!(std::io::stderr(), "{line}");
+}

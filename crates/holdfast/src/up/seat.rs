@@ -1,0 +1,121 @@
+//! A place in the cluster, filled by one node after another.
+
+use std::ffi::OsString;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::{ExitStatus, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, anyhow};
+use holdfast_net::Secret;
+use holdfast_protocol::Role;
+use serde::Deserialize;
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::process::{Child, Command};
+use tokio::sync::{mpsc, watch};
+
+use super::folder::{Folder, Node};
+
+/// Keeps a node that cannot start from being started in a tight loop.
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(1);
+
+pub struct Seat {
+    pub number: usize,
+    pub role: Role,
+    pub arguments: Vec<OsString>,
+    pub cluster_secret: Option<Secret>,
+    pub replace_after: Option<Duration>,
+}
+
+pub enum Event {
+    Started(Node),
+    FailedToStart(anyhow::Error),
+    Exited(ExitStatus),
+}
+
+/// The line that a node prints once it is ready.
+#[derive(Deserialize)]
+struct Announcement {
+    id: String,
+    url: String,
+}
+
+impl Seat {
+    /// Returns once the sender of `stop` is dropped and the node has been killed and reaped.
+    pub async fn keep_filled(&self, folder: &Folder, events: mpsc::Sender<(usize, Event)>, mut stop: watch::Receiver<()>) {
+        let mut process = None;
+        let report = async |event| drop(events.send((self.number, event)).await);
+        let fill = async {
+            loop {
+                let data_dir = folder.worker_data().join(format!("{:016x}", rand::random::<u64>()));
+                match self.run_node(folder, &data_dir, &mut process, &report).await {
+                    Ok(status) => report(Event::Exited(status)).await,
+                    Err(error) => {
+                        report(Event::FailedToStart(error)).await;
+                        tokio::time::sleep(PAUSE_AFTER_FAILURE).await;
+                    }
+                }
+                // A reclaimed machine's disk goes with it.
+                let _ = tokio::fs::remove_dir_all(data_dir).await;
+                let Some(delay) = self.replace_after else { return };
+                tokio::time::sleep(delay).await;
+            }
+        };
+        tokio::select! {
+            () = fill => {}
+            _ = stop.changed() => {}
+        }
+        if let Some(mut process) = process {
+            let _ = process.kill().await;
+        }
+    }
+
+    async fn run_node(
+        &self,
+        folder: &Folder,
+        data_dir: &Path,
+        process: &mut Option<Child>,
+        report: &impl AsyncFn(Event),
+    ) -> anyhow::Result<ExitStatus> {
+        let log = folder.logs().join(format!("starting-{}.log", self.number));
+        let process = process.insert(self.spawn(data_dir, &log).context("cannot start a node")?);
+        let (pid, stdout) = process.id().zip(process.stdout.take()).expect("the process is new, and its output piped");
+        let mut lines = BufReader::new(stdout).lines();
+        let Some(line) = lines.next_line().await? else {
+            let status = process.wait().await?;
+            return Err(anyhow!("a {} did not start ({status}):\n{}", self.subcommand(), last_words(&log)));
+        };
+        let Announcement { id, url } = serde_json::from_str(&line)?;
+        fs::rename(&log, folder.logs().join(format!("{id}.log")))?;
+        report(Event::Started(Node { id, role: self.role, pid, url })).await;
+        Ok(process.wait().await?)
+    }
+
+    fn spawn(&self, data_dir: &Path, log: &Path) -> std::io::Result<Child> {
+        let mut command = Command::new(executable()?);
+        command.arg(self.subcommand()).args(&self.arguments).arg(format!("--supervisor={}", std::process::id()));
+        if self.role == Role::Worker {
+            command.arg("--data-dir").arg(data_dir);
+        }
+        command.envs(self.cluster_secret.iter().map(|secret| ("HOLDFAST_CLUSTER_SECRET", secret.expose())));
+        command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(fs::File::create(log)?).kill_on_drop(true).spawn()
+    }
+
+    fn subcommand(&self) -> &'static str {
+        match self.role {
+            Role::Coordinator => "coordinator",
+            Role::Worker => "worker",
+        }
+    }
+}
+
+/// This program, even if its file has since been replaced by a newer build.
+fn executable() -> std::io::Result<PathBuf> {
+    std::env::current_exe().map(|path| if path.exists() { path } else { "/proc/self/exe".into() })
+}
+
+fn last_words(log: &Path) -> String {
+    let text = fs::read_to_string(log).unwrap_or_default();
+    let lines: Vec<_> = text.lines().collect();
+    lines[lines.len().saturating_sub(8)..].join("\n")
+}
