@@ -1,6 +1,7 @@
 //! The `holdfast` command: nodes, a local cluster of them, and the client.
 
 mod client;
+mod demo;
 mod node;
 mod settings;
 mod up;
@@ -8,6 +9,23 @@ mod up;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, FromArgMatches, Parser};
+
+// Each of these two lines goes once its crate exports `Settings` and `run`.
+use pending as holdfast_coordinator;
+
+use pending as holdfast_worker;
+
+mod pending {
+    #[derive(clap::Args)]
+    pub struct Settings {
+        #[command(flatten)]
+        node: holdfast_net::NodeSettings,
+    }
+
+    pub async fn run(_: Settings) -> anyhow::Result<()> {
+        anyhow::bail!("this kind of node is not written yet")
+    }
+}
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -30,6 +48,8 @@ enum Command {
     Attach(client::AttachSettings),
     /// Tell a node that its machine is being reclaimed
     Notice(client::NoticeSettings),
+    /// Run a query on sample data while nodes are taken away, and check its answer
+    Demo(demo::Settings),
 }
 
 /// The derived command, with what is added to it by rule.
@@ -54,6 +74,7 @@ fn run() -> anyhow::Result<ExitCode> {
         Command::Sql(settings) => on_this_thread(client::sql(settings)),
         Command::Attach(settings) => on_this_thread(client::attach(settings)),
         Command::Notice(settings) => on_this_thread(client::notice(settings)),
+        Command::Demo(settings) => on_this_thread(demo::run(settings)),
     }
 }
 
@@ -63,9 +84,11 @@ fn on_this_thread(work: impl Future<Output = anyhow::Result<ExitCode>>) -> anyho
 
 /// The error and its causes, leaving out those that it already quotes.
 fn describe(error: &anyhow::Error) -> String {
-    error.chain().skip(1).map(ToString::to_string).fold(error.to_string(), |text, cause| {
-        if text.contains(&cause) { text } else { format!("{text}: {cause}") }
-    })
+    error
+        .chain()
+        .skip(1)
+        .map(ToString::to_string)
+        .fold(error.to_string(), |text, cause| if text.contains(&cause) { text } else { format!("{text}: {cause}") })
 }
 
 #[cfg(test)]

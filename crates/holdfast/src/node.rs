@@ -65,7 +65,8 @@ fn start_logging(filter: &str, format: Option<LogFormat>) -> anyhow::Result<()> 
 
 /// A node has a connection to each of thousands of others, and the usual soft limit is 1,024.
 pub fn raise_open_file_limit() {
-    let raised = getrlimit(Resource::RLIMIT_NOFILE).and_then(|(_, hard)| setrlimit(Resource::RLIMIT_NOFILE, hard, hard));
+    let raised =
+        getrlimit(Resource::RLIMIT_NOFILE).and_then(|(_, hard)| setrlimit(Resource::RLIMIT_NOFILE, hard, hard));
     if let Err(error) = raised {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }

@@ -139,7 +139,8 @@ impl Api {
             self.current.set((index + 1) % self.urls.len());
             failures += 1;
             if failures % self.urls.len() == 0 {
-                let patience = if self.has_connected.get() { self.patience } else { self.patience.min(PATIENCE_AT_FIRST) };
+                let patience =
+                    if self.has_connected.get() { self.patience } else { self.patience.min(PATIENCE_AT_FIRST) };
                 if started.elapsed() >= patience {
                     return Err(error);
                 }

@@ -1,8 +1,8 @@
 //! `holdfast sql`, `attach` and `notice`. They use only the public HTTP interface.
 
 pub mod api;
-mod format;
-mod progress;
+pub mod format;
+pub mod progress;
 mod session;
 mod shell;
 mod statements;
@@ -43,7 +43,11 @@ impl Credentials {
 fn base_url(text: &str) -> anyhow::Result<String> {
     let url = reqwest::Url::parse(&if text.contains("://") { text.into() } else { format!("http://{text}") });
     let url = url.ok().filter(|url| matches!(url.scheme(), "http" | "https"));
-    Ok(url.with_context(|| format!("'{text}' is not a URL such as http://HOST:PORT"))?.as_str().trim_end_matches('/').into())
+    Ok(url
+        .with_context(|| format!("'{text}' is not a URL such as http://HOST:PORT"))?
+        .as_str()
+        .trim_end_matches('/')
+        .into())
 }
 
 #[derive(clap::Args)]

@@ -56,7 +56,7 @@ fn shell_command(input: &str) -> Option<Vec<&str>> {
 async fn run_shell_command(session: &mut Session, words: &[&str]) -> anyhow::Result<()> {
     match words {
         ["format", name] => session.format = Format::from_str(name, true).map_err(anyhow::Error::msg)?,
-        ["attach", id] => drop(session.attach(&id.parse()?, Some(0)).await?),
+        ["attach", id] => _ = session.attach(&id.parse()?, Some(0)).await?,
         _ => println!("{HELP}"),
     }
     Ok(())

@@ -38,7 +38,8 @@ fn comment_length(text: &str) -> Option<usize> {
 
 /// A quotation that is never closed runs to the end. A doubled quote reads as two quotations side by side.
 fn token_length(text: &str) -> usize {
-    let through = |open: usize, close: &str| text[open..].find(close).map_or(text.len(), |end| open + end + close.len());
+    let through =
+        |open: usize, close: &str| text[open..].find(close).map_or(text.len(), |end| open + end + close.len());
     match text.as_bytes() {
         [b'e' | b'E', b'\'', rest @ ..] => {
             let mut escaped = false;

@@ -20,7 +20,8 @@ pub struct Table {
 
 impl Table {
     pub fn render(&mut self, page: &Page) -> Option<String> {
-        let cells = |row: &Vec<Box<_>>| row.iter().map(|value| printable(text(value).as_deref().unwrap_or("NULL"))).collect();
+        let cells =
+            |row: &Vec<Box<_>>| row.iter().map(|value| printable(text(value).as_deref().unwrap_or("NULL"))).collect();
         self.held.extend(page.rows.iter().map(cells));
         if !page.last && self.held.len() < ROWS_HELD {
             return None;

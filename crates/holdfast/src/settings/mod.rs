@@ -52,7 +52,8 @@ pub fn parse(command: &Command, mut arguments: Vec<OsString>) -> Result<ArgMatch
     {
         let refuse = |reason| clap::Error::raw(ErrorKind::InvalidValue, format!("{}: {reason}\n", path.display()));
         let text = std::fs::read_to_string(path).map_err(|error| refuse(error.to_string()))?;
-        let from_file = file::arguments(&text, command, subcommand, |option| !is_given(given, option)).map_err(refuse)?;
+        let from_file =
+            file::arguments(&text, command, subcommand, |option| !is_given(given, option)).map_err(refuse)?;
         arguments.splice(2..2, from_file.into_iter().map(OsString::from));
     }
     command.clone().try_get_matches_from(arguments)

@@ -21,8 +21,8 @@ use tokio::net::TcpSocket;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, watch};
 
-pub use self::folder::Node;
 use self::folder::Folder;
+pub use self::folder::Node;
 pub use self::forward::{NodeArguments, with_node_settings};
 use self::seat::{Event, Seat};
 

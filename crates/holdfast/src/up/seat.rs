@@ -42,7 +42,12 @@ struct Announcement {
 
 impl Seat {
     /// Returns once the sender of `stop` is dropped and the node has been killed and reaped.
-    pub async fn keep_filled(&self, folder: &Folder, events: mpsc::Sender<(usize, Event)>, mut stop: watch::Receiver<()>) {
+    pub async fn keep_filled(
+        &self,
+        folder: &Folder,
+        events: mpsc::Sender<(usize, Event)>,
+        mut stop: watch::Receiver<()>,
+    ) {
         let mut process = None;
         let report = async |event| drop(events.send((self.number, event)).await);
         let fill = async {
