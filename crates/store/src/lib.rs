@@ -1,1 +1,61 @@
-//! Object storage: S3 or a folder.
+//! Object storage: an S3 service or a folder, behind [`ObjectStore`].
+//!
+//! Both keep the contract in `tests/contract.rs`: a put is atomic and, once it returns, durable. The crate knows
+//! nothing of what is stored.
+
+mod address;
+mod counted;
+mod s3;
+mod unfinished;
+
+use std::sync::Arc;
+
+use object_store::ObjectStore;
+use object_store::local::LocalFileSystem;
+use object_store::prefix::PrefixStore;
+
+pub use address::{Address, Volume};
+use counted::Counted;
+pub use counted::{Requests, requests};
+pub use unfinished::collect_unfinished_uploads;
+
+/// A store that cannot be used as it is configured.
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    #[error("cannot use '{url}': {reason}; expected s3://bucket/prefix, file:///path or a path")]
+    BadUrl { url: String, reason: String },
+    #[error("cannot create the folder {path}: {source}")]
+    Folder { path: String, source: std::io::Error },
+    #[error("cannot open the store: {0}")]
+    Configuration(#[from] object_store::Error),
+}
+
+/// Opens the store at `url`, whose keys are then relative to it. A missing folder is created.
+pub fn open(url: &str) -> Result<Arc<dyn ObjectStore>, OpenError> {
+    let address = Address::parse(url)?;
+    match &address.volume {
+        Volume::Bucket(name) => Ok(Arc::new(Counted(PrefixStore::new(s3::connect(name)?, address.path)))),
+        Volume::Disk => {
+            let path = format!("/{}", address.path);
+            create_durably(path.as_ref()).map_err(|source| OpenError::Folder { path: path.clone(), source })?;
+            // Empty folders are removed so that, as on S3, a prefix exists only while it holds an object.
+            let folder = LocalFileSystem::new_with_prefix(path)?.with_fsync(true).with_automatic_cleanup(true);
+            Ok(Arc::new(Counted(folder)))
+        }
+    }
+}
+
+/// Opens a whole bucket or the whole file system, for readers of tables, whose files are named by full addresses.
+pub fn open_volume(volume: &Volume) -> Result<Arc<dyn ObjectStore>, OpenError> {
+    Ok(match volume {
+        Volume::Bucket(name) => Arc::new(Counted(s3::connect(name)?)),
+        Volume::Disk => Arc::new(Counted(LocalFileSystem::new())),
+    })
+}
+
+/// A synced object is still lost to a power cut if the entry of a folder above it is not synced too.
+fn create_durably(folder: &std::path::Path) -> std::io::Result<()> {
+    let missing = folder.ancestors().take_while(|ancestor| !ancestor.exists()).count();
+    std::fs::create_dir_all(folder)?;
+    folder.ancestors().skip(1).take(missing).try_for_each(|parent| std::fs::File::open(parent)?.sync_all())
+}
