@@ -16,10 +16,13 @@ const DEFAULTS: [(ClientConfigKey, &str, &str); 3] = [
 ];
 
 pub fn connect(bucket: &str) -> object_store::Result<AmazonS3> {
-    let backoff = BackoffConfig { init_backoff: Duration::from_millis(25), max_backoff: Duration::from_secs(2), base: 3. };
-    let mut builder = AmazonS3Builder::from_env()
-        .with_bucket_name(bucket)
-        .with_retry(RetryConfig { backoff, max_retries: 100, retry_timeout: RETRY_FOR });
+    let backoff =
+        BackoffConfig { init_backoff: Duration::from_millis(25), max_backoff: Duration::from_secs(2), base: 3. };
+    let mut builder = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(RetryConfig {
+        backoff,
+        max_retries: 100,
+        retry_timeout: RETRY_FOR,
+    });
     for (key, variable, value) in DEFAULTS {
         if std::env::var_os(variable).is_none() {
             builder = builder.with_config(AmazonS3ConfigKey::Client(key), value);
