@@ -64,6 +64,8 @@ error_codes! {
     /// No node of the engine version that accepted the query is left.
     VersionGone = "VERSION_GONE", retryable: true;
     Internal = "INTERNAL", retryable: true;
+    /// The text is larger or more deeply nested than a node will plan.
+    QueryTooComplex = "QUERY_TOO_COMPLEX", retryable: false;
 }
 
 /// Why a request or a query failed. It crosses DataFusion as an external error and is found again by type.

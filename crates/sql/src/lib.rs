@@ -1,1 +1,24 @@
 //! SQL text to an optimized logical plan.
+//!
+//! This crate decides what a query means: which statements are allowed, the dialect, which functions exist, when
+//! arithmetic fails, and in which order tables are joined. It knows nothing of stages, tasks or workers.
+
+mod analyze;
+mod classify;
+mod diagnose;
+mod dialect;
+mod exact;
+mod limits;
+mod metadata;
+mod parse;
+mod scope;
+mod session;
+mod tables;
+mod types;
+
+pub use analyze::{Analyzed, analyze};
+pub use classify::classify;
+pub use parse::Mode;
+pub use session::{CATALOG, SCHEMA, session};
+pub use tables::{MemoryTables, Tables};
+pub use types::{columns, type_name};

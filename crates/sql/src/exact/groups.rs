@@ -1,0 +1,138 @@
+//! The exact totals of many groups: the hot loop of `GROUP BY`.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Decimal128Array, Int64Array};
+use arrow::buffer::{BooleanBuffer, NullBuffer};
+use arrow::datatypes::Int64Type;
+use datafusion::common::Result;
+use datafusion::logical_expr::{EmitTo, GroupsAccumulator};
+
+use super::aggregate::{Kind, Terms, Totaling, totals_array};
+
+/// The total of a group without values. A mark in the total itself saves a second cache miss for each row, and no
+/// legal total has this value.
+const EMPTY: i128 = i128::MIN;
+
+pub struct GroupTotals {
+    totaling: Totaling,
+    totals: Vec<i128>,
+    /// Stays empty for `sum`.
+    counts: Vec<i64>,
+}
+
+impl GroupTotals {
+    pub fn new(totaling: Totaling) -> Self {
+        Self { totaling, totals: Vec::new(), counts: Vec::new() }
+    }
+
+    fn add(&mut self, terms: &ArrayRef, groups: &[usize], wanted: Option<&NullBuffer>, len: usize) -> Result<()> {
+        self.totals.resize(len, EMPTY);
+        let overflowed = match Terms::of(terms)? {
+            Terms::Narrow(terms) => add_terms(&mut self.totals, groups, &terms, wanted),
+            Terms::Wide(terms) => add_terms(&mut self.totals, groups, &terms, wanted),
+        };
+        self.totaling.check(overflowed)
+    }
+
+    fn take(&mut self, emit_to: EmitTo) -> (Decimal128Array, Vec<i64>) {
+        let mut totals = emit_to.take_needed(&mut self.totals);
+        let valid = NullBuffer::new(BooleanBuffer::collect_bool(totals.len(), |group| totals[group] != EMPTY));
+        let nulls = (valid.null_count() > 0).then_some(valid);
+        if nulls.is_some() {
+            totals.iter_mut().filter(|total| **total == EMPTY).for_each(|total| *total = 0);
+        }
+        let counts = if self.totaling.kind == Kind::Avg { emit_to.take_needed(&mut self.counts) } else { Vec::new() };
+        (totals_array(totals.into(), nulls), counts)
+    }
+
+    fn state_of(&self, totals: Decimal128Array, counts: impl FnOnce() -> Vec<i64>) -> Vec<ArrayRef> {
+        match self.totaling.kind {
+            Kind::Sum => vec![Arc::new(totals)],
+            Kind::Avg => vec![Arc::new(totals), Arc::new(Int64Array::from(counts()))],
+        }
+    }
+}
+
+/// Whether any total overflowed. The loop never branches on that, so the check costs next to nothing.
+fn add_terms<T: Copy + Into<i128>>(
+    totals: &mut [i128],
+    groups: &[usize],
+    terms: &[T],
+    wanted: Option<&NullBuffer>,
+) -> bool {
+    let mut any_overflowed = false;
+    for_each_row(groups, terms, wanted, |group, term| {
+        let before = totals[group];
+        let (after, overflowed) = (if before == EMPTY { 0 } else { before }).overflowing_add(term.into());
+        totals[group] = after;
+        any_overflowed |= overflowed | (after == EMPTY);
+    });
+    any_overflowed
+}
+
+#[inline(always)]
+fn for_each_row<T: Copy>(groups: &[usize], values: &[T], wanted: Option<&NullBuffer>, mut visit: impl FnMut(usize, T)) {
+    match wanted {
+        None => groups.iter().zip(values).for_each(|(&group, &value)| visit(group, value)),
+        Some(wanted) => wanted.valid_indices().for_each(|row| visit(groups[row], values[row])),
+    }
+}
+
+/// The rows that are not NULL and pass the aggregate's `FILTER`; `None` for all.
+fn wanted_rows(values: &ArrayRef, filter: Option<&BooleanArray>) -> Option<NullBuffer> {
+    let passing = filter.and_then(|filter| NullBuffer::union(Some(&filter.values().clone().into()), filter.nulls()));
+    NullBuffer::union(values.nulls(), passing.as_ref()).filter(|wanted| wanted.null_count() > 0)
+}
+
+impl GroupsAccumulator for GroupTotals {
+    fn update_batch(
+        &mut self,
+        values: &[ArrayRef],
+        groups: &[usize],
+        filter: Option<&BooleanArray>,
+        len: usize,
+    ) -> Result<()> {
+        let wanted = wanted_rows(&values[0], filter);
+        if self.totaling.kind == Kind::Avg {
+            self.counts.resize(len, 0);
+            let counts = self.counts.as_mut_slice();
+            for_each_row(groups, groups, wanted.as_ref(), |group, _| counts[group] += 1);
+        }
+        self.add(&values[0], groups, wanted.as_ref(), len)
+    }
+
+    fn merge_batch(&mut self, states: &[ArrayRef], groups: &[usize], len: usize) -> Result<()> {
+        let wanted = wanted_rows(&states[0], None);
+        if let Some(partial_counts) = states.get(1) {
+            self.counts.resize(len, 0);
+            let (counts, partial_counts) = (self.counts.as_mut_slice(), partial_counts.as_primitive::<Int64Type>());
+            for_each_row(groups, partial_counts.values(), wanted.as_ref(), |group, count| counts[group] += count);
+        }
+        self.add(&states[0], groups, wanted.as_ref(), len)
+    }
+
+    fn convert_to_state(&self, values: &[ArrayRef], filter: Option<&BooleanArray>) -> Result<Vec<ArrayRef>> {
+        let totals = totals_array(Terms::of(&values[0])?.widen(), wanted_rows(&values[0], filter));
+        Ok(self.state_of(totals.clone(), || (0..totals.len()).map(|row| totals.is_valid(row).into()).collect()))
+    }
+
+    fn state(&mut self, emit_to: EmitTo) -> Result<Vec<ArrayRef>> {
+        let (totals, counts) = self.take(emit_to);
+        Ok(self.state_of(totals, || counts))
+    }
+
+    fn evaluate(&mut self, emit_to: EmitTo) -> Result<ArrayRef> {
+        let (totals, counts) = self.take(emit_to);
+        self.totaling.finish(totals, &counts)
+    }
+
+    fn size(&self) -> usize {
+        self.totals.capacity() * size_of::<i128>() + self.counts.capacity() * size_of::<i64>()
+    }
+
+    fn shrink_to_fit(&mut self) {
+        self.totals.shrink_to_fit();
+        self.counts.shrink_to_fit();
+    }
+}

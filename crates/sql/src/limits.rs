@@ -1,0 +1,115 @@
+//! Bounds on a query's size, so that no text can exhaust a node's stack, memory or time while it is planned.
+
+use std::collections::HashMap;
+use std::ops::ControlFlow;
+
+use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::common::{DataFusionError, Result};
+use datafusion::logical_expr::LogicalPlan;
+use datafusion::sql::sqlparser::ast::{Expr, ObjectName, Query, Select, Statement, Visit, Visitor};
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
+use holdfast_protocol::{ErrorCode, QueryError};
+
+/// The parser's recursion: parentheses, calls and subqueries inside each other.
+pub const MAX_NESTING: usize = 100;
+const MAX_TOKENS: usize = 250_000;
+/// Chains such as `a OR b OR c` are as deep as they are long.
+const MAX_EXPRESSION_DEPTH: usize = 500;
+/// SELECTs and tables, with each CTE counted as often as it is used.
+const MAX_RELATIONS: usize = 1_000;
+const MAX_OPERATORS: usize = 5_000;
+
+pub fn exceeded(what: impl std::fmt::Display) -> DataFusionError {
+    DataFusionError::External(Box::new(QueryError::new(ErrorCode::QueryTooComplex, format!("the query has {what}"))))
+}
+
+pub fn check_tokens(tokens: &[TokenWithSpan]) -> Result<()> {
+    if tokens.iter().filter(|token| !matches!(token.token, Token::Whitespace(_))).count() > MAX_TOKENS {
+        return Err(exceeded(format_args!("more than {MAX_TOKENS} tokens; put long lists of values in a table")));
+    }
+    Ok(())
+}
+
+pub fn check_statement(statement: &Statement) -> Result<()> {
+    statement.visit(&mut Measure::default()).break_value().map_or(Ok(()), Err)
+}
+
+#[derive(Default)]
+struct Measure {
+    expression_depth: usize,
+    relations: usize,
+    /// The value of `relations` at the start of each query that the visit is inside.
+    relations_before: Vec<usize>,
+    cte_names: HashMap<*const Query, String>,
+    cte_relations: HashMap<String, usize>,
+}
+
+impl Measure {
+    fn add_relations(&mut self, count: usize) -> ControlFlow<DataFusionError> {
+        self.relations += count;
+        if self.relations > MAX_RELATIONS {
+            let what = format!("more than {MAX_RELATIONS} SELECTs and tables, counting each use of a CTE");
+            return ControlFlow::Break(exceeded(what));
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+impl Visitor for Measure {
+    type Break = DataFusionError;
+
+    fn pre_visit_query(&mut self, query: &Query) -> ControlFlow<Self::Break> {
+        for cte in query.with.iter().flat_map(|with| &with.cte_tables) {
+            self.cte_names.insert(&*cte.query, cte.alias.name.value.to_lowercase());
+        }
+        self.relations_before.push(self.relations);
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, query: &Query) -> ControlFlow<Self::Break> {
+        let before = self.relations_before.pop().unwrap_or_default();
+        if let Some(name) = self.cte_names.remove(&std::ptr::from_ref(query)) {
+            // Scopes are ignored, so of two CTEs with one name the larger counts.
+            let relations = self.cte_relations.entry(name).or_default();
+            *relations = (*relations).max(self.relations - before);
+            self.relations = before + 1;
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_select(&mut self, _select: &Select) -> ControlFlow<Self::Break> {
+        self.add_relations(1)
+    }
+
+    fn pre_visit_relation(&mut self, name: &ObjectName) -> ControlFlow<Self::Break> {
+        let name = name.0.last().and_then(|part| part.as_ident()).map(|name| name.value.to_lowercase());
+        self.add_relations(name.and_then(|name| self.cte_relations.get(&name).copied()).unwrap_or(1))
+    }
+
+    fn pre_visit_expr(&mut self, _expr: &Expr) -> ControlFlow<Self::Break> {
+        self.expression_depth += 1;
+        if self.expression_depth > MAX_EXPRESSION_DEPTH {
+            let what =
+                format!("an expression more than {MAX_EXPRESSION_DEPTH} operators deep; IN can replace many ORs");
+            return ControlFlow::Break(exceeded(what));
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_expr(&mut self, _expr: &Expr) -> ControlFlow<Self::Break> {
+        self.expression_depth -= 1;
+        ControlFlow::Continue(())
+    }
+}
+
+pub fn check_plan(plan: &LogicalPlan) -> Result<()> {
+    let mut operators = 0;
+    plan.apply_with_subqueries(|_| {
+        operators += 1;
+        if operators > MAX_OPERATORS {
+            return Err(exceeded(format_args!("more than {MAX_OPERATORS} operators")));
+        }
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    Ok(())
+}

@@ -1,0 +1,107 @@
+//! `system.jdbc`, from which Trino's JDBC driver answers `DatabaseMetaData`. JDBC fixes the columns.
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::DataType;
+use holdfast_protocol::QueryError;
+
+use super::{INFORMATION_SCHEMA, Rows, SYSTEM_CATALOG, TableColumn, all_columns, yes_or_no};
+use crate::{CATALOG, SCHEMA, Tables, type_name};
+
+/// Each type's name, and its number in `java.sql.Types`.
+const TYPES: [(&str, i64); 14] = [
+    ("array", 2003),
+    ("bigint", -5),
+    ("boolean", 16),
+    ("date", 91),
+    ("decimal", 3),
+    ("double", 8),
+    ("integer", 4),
+    ("real", 7),
+    ("smallint", 5),
+    ("time", 92),
+    ("timestamp", 93),
+    ("tinyint", -6),
+    ("varbinary", -3),
+    ("varchar", 12),
+];
+const TIMESTAMP_WITH_TIMEZONE: i64 = 2014;
+const JAVA_OBJECT: i64 = 2000;
+
+pub async fn rows(table: &str, tables: &dyn Tables) -> Result<Option<RecordBatch>, QueryError> {
+    Ok(Some(match table {
+        "catalogs" => Rows::of(&[CATALOG, SYSTEM_CATALOG]).text("table_cat", |name| name).finish(),
+        "schemas" => Rows::of(&[SCHEMA, INFORMATION_SCHEMA])
+            .text("table_schem", |name| name)
+            .text("table_catalog", |_| CATALOG)
+            .finish(),
+        "table_types" => Rows::of(&["TABLE"]).text("table_type", |name| name).finish(),
+        "tables" => Rows::of(&tables.table_names().await?)
+            .text("table_cat", |_| CATALOG)
+            .text("table_schem", |_| SCHEMA)
+            .text("table_name", |name| name)
+            .text("table_type", |_| "TABLE")
+            .blank(&["remarks", "type_cat", "type_schem", "type_name", "self_referencing_col_name", "ref_generation"])
+            .finish(),
+        "columns" => columns(&all_columns(tables).await?),
+        "types" => types(),
+        _ => return Ok(None),
+    }))
+}
+
+fn columns(columns: &[TableColumn]) -> RecordBatch {
+    let digits = |column: &TableColumn| match column.field.data_type() {
+        DataType::Decimal128(precision, scale) => Some((i64::from(*precision), i64::from(*scale))),
+        _ => None,
+    };
+    Rows::of(columns)
+        .text("table_cat", |_| CATALOG)
+        .text("table_schem", |_| SCHEMA)
+        .text("table_name", |column| &column.table)
+        .text("column_name", |column| column.field.name())
+        .number("data_type", |column| Some(type_number(column.field.data_type())))
+        .text("type_name", |column| type_name(column.field.data_type()))
+        .number("column_size", |column| digits(column).map(|(precision, _)| precision))
+        .number("buffer_length", |_| Some(0))
+        .number("decimal_digits", |column| digits(column).map(|(_, scale)| scale))
+        .number("num_prec_radix", |column| column.field.data_type().is_numeric().then_some(10))
+        .number("nullable", |column| Some(column.field.is_nullable().into()))
+        .blank(&["remarks", "column_def"])
+        .number("sql_data_type", |_| None)
+        .number("sql_datetime_sub", |_| None)
+        .number("char_octet_length", |_| None)
+        .number("ordinal_position", |column| Some(column.position))
+        .text("is_nullable", |column| yes_or_no(column.field.is_nullable()))
+        .blank(&["scope_catalog", "scope_schema", "scope_table"])
+        .number("source_data_type", |_| None)
+        .blank(&["is_autoincrement", "is_generatedcolumn"])
+        .finish()
+}
+
+fn types() -> RecordBatch {
+    const NULLABLE: i64 = 1;
+    const SEARCHABLE: i64 = 3;
+    Rows::of(&TYPES)
+        .text("type_name", |(name, _)| name)
+        .number("data_type", |(_, number)| Some(*number))
+        .number("precision", |_| None)
+        .blank(&["literal_prefix", "literal_suffix", "create_params"])
+        .number("nullable", |_| Some(NULLABLE))
+        .blank(&["case_sensitive"])
+        .number("searchable", |_| Some(SEARCHABLE))
+        .blank(&["unsigned_attribute", "fixed_prec_scale", "auto_increment", "local_type_name"])
+        .number("minimum_scale", |_| Some(0))
+        .number("maximum_scale", |_| Some(0))
+        .number("sql_data_type", |_| None)
+        .number("sql_datetime_sub", |_| None)
+        .number("num_prec_radix", |_| None)
+        .finish()
+}
+
+fn type_number(data_type: &DataType) -> i64 {
+    if matches!(data_type, DataType::Timestamp(_, Some(_))) {
+        return TIMESTAMP_WITH_TIMEZONE;
+    }
+    let name = type_name(data_type);
+    let base = name.split('(').next();
+    TYPES.iter().find(|(name, _)| Some(*name) == base).map_or(JAVA_OBJECT, |(_, number)| *number)
+}

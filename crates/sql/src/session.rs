@@ -1,0 +1,42 @@
+//! The functions, rules and options that every query shares.
+
+use std::sync::{Arc, LazyLock};
+
+use datafusion::execution::{SessionState, SessionStateBuilder, SessionStateDefaults};
+use datafusion::prelude::SessionConfig;
+
+use crate::exact;
+
+pub const CATALOG: &str = "holdfast";
+pub const SCHEMA: &str = "default";
+
+/// Built once, because building it takes longer than planning a small query. Workers must decode plans with these
+/// functions: DataFusion's own `sum` has the same name as ours, and wraps around.
+pub fn session() -> &'static SessionState {
+    static SESSION: LazyLock<SessionState> = LazyLock::new(build);
+    &SESSION
+}
+
+fn build() -> SessionState {
+    let mut scalar_functions = SessionStateDefaults::default_scalar_functions();
+    scalar_functions.extend(exact::scalar_functions());
+    let mut aggregate_functions = SessionStateDefaults::default_aggregate_functions();
+    aggregate_functions.extend(exact::aggregate_functions());
+    let mut expr_planners = SessionStateDefaults::default_expr_planners();
+    expr_planners.insert(0, Arc::new(exact::DivideDecimalsAsDoubles));
+
+    SessionStateBuilder::new_with_default_features()
+        .with_config(config())
+        .with_scalar_functions(scalar_functions)
+        .with_aggregate_functions(aggregate_functions)
+        .with_expr_planners(expr_planners)
+        .with_analyzer_rule(Arc::new(exact::CheckArithmetic))
+        .build()
+}
+
+fn config() -> SessionConfig {
+    SessionConfig::new()
+        .with_default_catalog_and_schema(CATALOG, SCHEMA)
+        .set_str("datafusion.execution.time_zone", "+00:00")
+        .set_bool("datafusion.sql_parser.parse_float_as_decimal", true)
+}
