@@ -1,0 +1,91 @@
+//! From a table's name to a snapshot of it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use datafusion::catalog::TableProvider;
+use holdfast_protocol::ErrorCode;
+use holdfast_store::Address;
+use object_store::path::PathPart;
+
+use crate::error::Result;
+use crate::folder::Folders;
+use crate::footer::Footers;
+use crate::storage::{Storage, parse_address};
+use crate::table::{Snapshot, Table};
+
+const FOOTER_CACHE_BYTES: u64 = 256 << 20;
+
+/// A pin that meets a writer sees a file vanish or half written. It looks again after each of these pauses.
+const PIN_PAUSES: [Duration; 3] = [Duration::from_millis(10), Duration::from_millis(50), Duration::from_millis(250)];
+
+/// The tables of a cluster. Clones share their caches.
+#[derive(Clone, Debug)]
+pub struct Catalog {
+    root: Address,
+    storage: Storage,
+    folders: Folders,
+}
+
+impl Catalog {
+    /// `tables` is a folder, on disk or in S3, with a folder in it for each table. Nothing is read until it is needed.
+    pub fn open(tables: &str) -> Result<Self> {
+        let storage = Storage::default();
+        let footers = Footers::new(storage.clone(), FOOTER_CACHE_BYTES);
+        Ok(Self { root: parse_address(tables)?, folders: Folders::new(storage.clone(), footers), storage })
+    }
+
+    /// In order.
+    pub async fn table_names(&self) -> Result<Vec<String>> {
+        let folders = self.storage.children(&self.root).await?.common_prefixes;
+        let names = folders.iter().filter_map(|folder| folder.filename()).filter(|name| folder_name(name).is_some());
+        let mut names: Vec<_> = names.map(str::to_owned).collect();
+        names.sort();
+        Ok(names)
+    }
+
+    /// The table as it is now: every file and commit that was there before this call is in it. If no table has exactly
+    /// this name, but just one differs from it only in case, that one is meant.
+    pub async fn pin(&self, name: &str) -> Result<Option<Arc<dyn TableProvider>>> {
+        let mut pauses = PIN_PAUSES.iter();
+        loop {
+            match (self.find(name).await, pauses.next()) {
+                (Err(error), Some(pause)) if matches!(error.code, ErrorCode::SnapshotGone | ErrorCode::CorruptFile) => {
+                    tokio::time::sleep(*pause).await;
+                }
+                (found, _) => return Ok(found?.map(|snapshot| Arc::new(Table::new(name, snapshot)) as _)),
+            }
+        }
+    }
+
+    async fn find(&self, name: &str) -> Result<Option<Arc<dyn Snapshot>>> {
+        if let Some(snapshot) = self.snapshot(name, false).await? {
+            return Ok(Some(snapshot));
+        }
+        let names = self.table_names().await?;
+        let alike: Vec<_> = names.iter().filter(|other| other.to_lowercase() == name.to_lowercase()).collect();
+        match alike.as_slice() {
+            [only] => self.snapshot(only, true).await,
+            _ if names.iter().any(|other| other == name) => self.snapshot(name, true).await,
+            _ => Ok(None),
+        }
+    }
+
+    /// An empty listing is an empty table only if its folder is known to exist.
+    async fn snapshot(&self, name: &str, exists: bool) -> Result<Option<Arc<dyn Snapshot>>> {
+        let Some(name) = folder_name(name) else { return Ok(None) };
+        let location = self.root.at(self.root.path.clone().join(name));
+        let children = self.storage.children(&location).await?;
+        if children.objects.is_empty() && children.common_prefixes.is_empty() && !exists {
+            return Ok(None);
+        }
+        Ok(Some(self.folders.pin(&location, children).await?))
+    }
+}
+
+/// A name is one path segment, and no hidden one, so it cannot lead out of the root.
+fn folder_name(name: &str) -> Option<PathPart<'_>> {
+    const LONGEST_FILE_NAME: usize = 255;
+    let plausible = (1..=LONGEST_FILE_NAME).contains(&name.len()) && !name.starts_with('.') && !name.contains('\\');
+    PathPart::parse(name).ok().filter(|_| plausible)
+}

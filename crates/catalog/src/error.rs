@@ -1,0 +1,51 @@
+//! Whose fault a failed read is, which decides whether the client should try again.
+
+use std::fmt::Display;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use datafusion::error::DataFusionError;
+use holdfast_protocol::{ErrorCode, QueryError};
+
+pub type Result<T, E = QueryError> = std::result::Result<T, E>;
+
+pub fn corrupt(file: impl Display, reason: impl Display) -> QueryError {
+    QueryError::new(ErrorCode::CorruptFile, format!("cannot read {file}: {reason}"))
+}
+
+pub fn overwritten(file: impl Display) -> QueryError {
+    QueryError::new(ErrorCode::SnapshotGone, format!("{file} was overwritten after the query's snapshot was taken"))
+}
+
+pub fn unsupported(message: impl Into<String>) -> QueryError {
+    QueryError::new(ErrorCode::NotSupported, message)
+}
+
+pub fn internal(reason: impl Display) -> QueryError {
+    QueryError::new(ErrorCode::Internal, reason.to_string())
+}
+
+pub fn from_store(place: impl Display, error: object_store::Error) -> QueryError {
+    use object_store::Error::*;
+    match error {
+        NotFound { .. } => QueryError::new(ErrorCode::SnapshotGone, format!("{place} is in the snapshot but missing")),
+        Precondition { .. } => overwritten(place),
+        PermissionDenied { .. } | Unauthenticated { .. } => {
+            QueryError::new(ErrorCode::PermissionDenied, format!("the store refuses access to {place}: {error}"))
+        }
+        InvalidPath { .. } => corrupt(place, error),
+        _ => QueryError::new(ErrorCode::StoreUnavailable, format!("cannot reach {place}: {error}")),
+    }
+}
+
+/// Carries an error through DataFusion, to be found again by its type.
+pub fn external(error: QueryError) -> DataFusionError {
+    DataFusionError::External(Box::new(error))
+}
+
+/// Runs a decoder over a file's bytes. Decoders panic on some malformed input, which is still the file's fault.
+pub fn decoding<T, E: Display>(file: impl Display, decode: impl FnOnce() -> Result<T, E>) -> Result<T> {
+    match catch_unwind(AssertUnwindSafe(decode)) {
+        Ok(result) => result.map_err(|error| corrupt(file, error)),
+        Err(_) => Err(corrupt(file, "its contents are malformed")),
+    }
+}

@@ -1,0 +1,176 @@
+//! One listing of a folder, with the schema and the bounds that its footers and paths add up to.
+
+use std::sync::Arc;
+
+use arrow::array::UInt64Array;
+use arrow::datatypes::{DataType, Field};
+use async_trait::async_trait;
+use datafusion::common::Statistics;
+use datafusion::scalar::ScalarValue;
+
+use super::hive;
+use crate::error::{Result, corrupt, unsupported};
+use crate::footer::Footer;
+use crate::prune::{Bounds, Pruner};
+use crate::schema::{Identity, TableColumn, canonical, widen};
+use crate::split::{Constant, DataFile, Extent, PinnedFile, Split};
+use crate::statistics;
+use crate::table::Snapshot;
+
+type Partitions = Vec<(String, Option<String>)>;
+
+#[derive(Debug)]
+struct File {
+    footer: Arc<Footer>,
+    /// By position in the table.
+    constants: Vec<(usize, ScalarValue)>,
+}
+
+#[derive(Debug)]
+pub struct FolderSnapshot {
+    files: Vec<File>,
+    columns: Vec<TableColumn>,
+    /// For every row group of every file, in order.
+    rows: UInt64Array,
+    /// For each column, over the same row groups.
+    bounds: Vec<Bounds>,
+    statistics: Statistics,
+}
+
+impl FolderSnapshot {
+    /// `prefix` is what the files' URLs have in common.
+    pub fn new(prefix: &str, footers: Vec<Arc<Footer>>) -> Result<Self> {
+        let relative =
+            |footer: &Arc<Footer>| hive::partitions(footer.file.url.strip_prefix(prefix).unwrap_or_default());
+        let partitions: Vec<Partitions> = footers.iter().map(relative).collect();
+        let mut fields = merge_fields(&footers)?;
+        add_partition_fields(&mut fields, &partitions);
+        let files =
+            footers.into_iter().zip(partitions).map(|(footer, partitions)| File::new(footer, partitions, &fields));
+        let files: Vec<File> = files.collect::<Result<_>>()?;
+
+        let columns: Vec<_> =
+            fields.into_iter().map(|field| TableColumn { identity: Identity::by_name(&field), field }).collect();
+        let bound = |(position, column): (usize, &TableColumn)| {
+            let parts: Vec<_> = files.iter().map(|file| file.bounds(position, column)).collect();
+            Bounds::concat(column.field.data_type(), &parts)
+        };
+        let bounds: Vec<Bounds> = columns.iter().enumerate().map(bound).collect();
+        let rows: UInt64Array = files.iter().flat_map(|file| &file.footer.row_groups).map(|group| group.rows).collect();
+        let total = rows.values().iter().sum();
+        let footers: Vec<&Footer> = files.iter().map(|file| file.footer.as_ref()).collect();
+        let estimate = |(column, bounds)| statistics::of_column(column, total, bounds, total, &footers);
+        let statistics = statistics::of_table(total, columns.iter().zip(&bounds).map(estimate).collect());
+        Ok(Self { files, columns, rows, bounds, statistics })
+    }
+
+    pub fn files(&self) -> impl Iterator<Item = &PinnedFile> {
+        self.files.iter().map(|file| &file.footer.file)
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.files.iter().map(|file| file.footer.memory_bytes()).sum::<usize>() + size_of::<Self>()
+    }
+}
+
+#[async_trait]
+impl Snapshot for FolderSnapshot {
+    fn columns(&self) -> &[TableColumn] {
+        &self.columns
+    }
+
+    fn statistics(&self) -> &Statistics {
+        &self.statistics
+    }
+
+    async fn splits(&self, read: &[usize], pruner: &Pruner) -> Result<Vec<Split>> {
+        let mut keep = pruner.keep(&self.rows, |column| self.bounds[read[column]].clone()).into_iter();
+        let split = |file: &File| {
+            let extents: Vec<_> = file.extents().filter(|_| keep.next() != Some(false)).collect();
+            (!extents.is_empty()).then(|| Split { file: Arc::new(file.to_read(read)), extents })
+        };
+        Ok(self.files.iter().filter_map(split).collect())
+    }
+}
+
+impl File {
+    fn new(footer: Arc<Footer>, partitions: Partitions, fields: &[Field]) -> Result<Self> {
+        let mut constants = Vec::new();
+        for (position, field) in fields.iter().enumerate() {
+            if let Some((name, value)) = partitions.iter().find(|(name, _)| name == field.name()) {
+                let value = ScalarValue::Utf8(value.clone()).cast_to(field.data_type());
+                let misfit = |error| corrupt(&footer.file, format!("its path has a bad value for {name}: {error}"));
+                constants.push((position, value.map_err(misfit)?));
+            }
+        }
+        Ok(Self { footer, constants })
+    }
+
+    fn constant(&self, position: usize) -> Option<&ScalarValue> {
+        self.constants.iter().find(|(other, _)| *other == position).map(|(_, value)| value)
+    }
+
+    fn bounds(&self, position: usize, column: &TableColumn) -> Bounds {
+        match self.constant(position) {
+            Some(value) => Bounds::constant(value, self.footer.row_counts()),
+            None => self.footer.bounds(column),
+        }
+    }
+
+    fn extents(&self) -> impl Iterator<Item = Extent> {
+        let groups = &self.footer.row_groups;
+        let ends = groups.iter().skip(1).map(|next| next.offset).chain([self.footer.file.size]);
+        groups.iter().zip(ends).map(|(group, end)| Extent { bytes: group.offset..end, rows: group.rows })
+    }
+
+    fn to_read(&self, read: &[usize]) -> DataFile {
+        let constant =
+            |(column, position): (usize, &usize)| Some(Constant { column, value: self.constant(*position)?.clone() });
+        DataFile { pinned: self.footer.file.clone(), constants: read.iter().enumerate().filter_map(constant).collect() }
+    }
+}
+
+/// Every column of any file, in a type that holds it in all of them. A file that lacks a column reads as NULL there.
+fn merge_fields(footers: &[Arc<Footer>]) -> Result<Vec<Field>> {
+    let mut merged: Vec<Field> = Vec::new();
+    let mut previous = None;
+    for footer in footers {
+        let is_first = previous.is_none();
+        if previous.replace(footer.fields()) == Some(footer.fields()) {
+            continue;
+        }
+        for known in merged.iter_mut().filter(|known| footer.fields().find(known.name()).is_none()) {
+            known.set_nullable(true);
+        }
+        for field in footer.fields() {
+            let data_type = canonical(field.data_type());
+            let Some(known) = merged.iter_mut().find(|known| known.name() == field.name()) else {
+                merged.push(Field::new(field.name(), data_type, field.is_nullable() || !is_first));
+                continue;
+            };
+            let wide = widen(known.data_type(), &data_type).ok_or_else(|| conflict(known, &data_type, footer))?;
+            *known = Field::new(field.name(), wide, known.is_nullable() || field.is_nullable());
+        }
+    }
+    Ok(merged)
+}
+
+fn conflict(known: &Field, found: &DataType, footer: &Footer) -> holdfast_protocol::QueryError {
+    let (name, expected, file) = (known.name(), known.data_type(), &footer.file);
+    unsupported(format!(
+        "the column {name} is {found} in {file} but {expected} in the files before it, and no type holds both"
+    ))
+}
+
+/// A partition column that the files store as well keeps their type.
+fn add_partition_fields(fields: &mut Vec<Field>, partitions: &[Partitions]) {
+    for (name, value) in partitions.iter().flatten() {
+        if let Some(known) = fields.iter_mut().find(|known| known.name() == name) {
+            known.set_nullable(known.is_nullable() || value.is_none());
+            continue;
+        }
+        let values = partitions.iter().flatten().filter(|(other, _)| other == name);
+        let values: Vec<&str> = values.filter_map(|(_, value)| value.as_deref()).collect();
+        fields.push(Field::new(name, hive::infer_type(&values), true));
+    }
+}

@@ -1,0 +1,126 @@
+//! Rules out manifests, files and row groups whose bounds show that no row in them can pass a filter.
+
+use std::cell::OnceCell;
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, UInt64Array, new_null_array};
+use arrow::compute::{cast, concat};
+use arrow::datatypes::{DataType, SchemaRef};
+use datafusion::common::Column;
+use datafusion::physical_expr::PhysicalExpr;
+use datafusion::physical_optimizer::pruning::{PruningPredicate, PruningPredicateBuilder, PruningStatistics};
+use datafusion::scalar::ScalarValue;
+
+/// What is known of one column in each of several containers of rows. NULL means unknown.
+#[derive(Clone, Debug)]
+pub struct Bounds {
+    pub min: ArrayRef,
+    pub max: ArrayRef,
+    pub nulls: UInt64Array,
+}
+
+impl Bounds {
+    pub fn unknown(data_type: &DataType, containers: usize) -> Self {
+        Self::all_null(data_type, UInt64Array::new_null(containers))
+    }
+
+    pub fn all_null(data_type: &DataType, rows: UInt64Array) -> Self {
+        let unknown = new_null_array(data_type, rows.len());
+        Self { min: unknown.clone(), max: unknown, nulls: rows }
+    }
+
+    pub fn constant(value: &ScalarValue, rows: UInt64Array) -> Self {
+        match value.to_array_of_size(rows.len()) {
+            Ok(_) if value.is_null() => Self::all_null(&value.data_type(), rows),
+            Ok(values) => Self { min: values.clone(), max: values, nulls: UInt64Array::from_value(0, rows.len()) },
+            Err(_) => Self::unknown(&value.data_type(), rows.len()),
+        }
+    }
+
+    /// Sound only for casts that keep order, as those from a file's type to its table's do.
+    pub fn cast(self, data_type: &DataType) -> Option<Self> {
+        Some(Self { min: cast(&self.min, data_type).ok()?, max: cast(&self.max, data_type).ok()?, nulls: self.nulls })
+    }
+
+    pub fn concat(data_type: &DataType, parts: &[Self]) -> Self {
+        let join = |pick: fn(&Self) -> &dyn Array| concat(&parts.iter().map(pick).collect::<Vec<_>>());
+        match (join(|part| &part.min), join(|part| &part.max), join(|part| &part.nulls)) {
+            (Ok(min), Ok(max), Ok(nulls)) => Self { min, max, nulls: nulls.as_primitive().clone() },
+            _ => Self::unknown(data_type, parts.iter().map(|part| part.nulls.len()).sum()),
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Pruner {
+    schema: SchemaRef,
+    predicates: Vec<Arc<PruningPredicate>>,
+}
+
+impl Pruner {
+    /// `filters` are over `schema`. A dynamic filter counts as it stands now.
+    pub fn new<'a>(schema: &SchemaRef, filters: impl IntoIterator<Item = &'a Arc<dyn PhysicalExpr>>) -> Self {
+        let build = |filter: &Arc<dyn PhysicalExpr>| {
+            PruningPredicateBuilder::new().with_file_schema(schema.clone()).build(filter.clone())
+        };
+        Self { schema: schema.clone(), predicates: filters.into_iter().filter_map(build).collect() }
+    }
+
+    /// Which containers may hold a passing row. `bounds` is asked only for the columns that matter, by their position.
+    pub fn keep(&self, rows: &UInt64Array, bounds: impl Fn(usize) -> Bounds) -> Vec<bool> {
+        let known = vec![OnceCell::new(); self.schema.fields().len()];
+        let containers = Containers { schema: &self.schema, rows, bounds, known };
+        let mut keep = vec![true; rows.len()];
+        // A predicate can fail on a bound, by overflow for one, although no row would make it fail. It then says nothing.
+        for verdicts in self.predicates.iter().filter_map(|predicate| predicate.prune(&containers).ok()) {
+            keep.iter_mut().zip(verdicts).for_each(|(keep, verdict)| *keep &= verdict);
+        }
+        keep
+    }
+}
+
+struct Containers<'a, F> {
+    schema: &'a SchemaRef,
+    rows: &'a UInt64Array,
+    bounds: F,
+    known: Vec<OnceCell<Bounds>>,
+}
+
+impl<F: Fn(usize) -> Bounds> Containers<'_, F> {
+    fn column(&self, column: &Column) -> Option<&Bounds> {
+        let position = self.schema.index_of(&column.name).ok()?;
+        Some(self.known[position].get_or_init(|| (self.bounds)(position)))
+    }
+
+    /// Writers leave NaN out of the bounds of floats, while comparisons here rank it beyond every number.
+    fn ordered(&self, column: &Column) -> Option<&Bounds> {
+        self.column(column).filter(|bounds| !bounds.min.data_type().is_floating())
+    }
+}
+
+impl<F: Fn(usize) -> Bounds> PruningStatistics for Containers<'_, F> {
+    fn min_values(&self, column: &Column) -> Option<ArrayRef> {
+        Some(self.ordered(column)?.min.clone())
+    }
+
+    fn max_values(&self, column: &Column) -> Option<ArrayRef> {
+        Some(self.ordered(column)?.max.clone())
+    }
+
+    fn num_containers(&self) -> usize {
+        self.rows.len()
+    }
+
+    fn null_counts(&self, column: &Column) -> Option<ArrayRef> {
+        Some(Arc::new(self.column(column)?.nulls.clone()))
+    }
+
+    fn row_counts(&self) -> Option<ArrayRef> {
+        Some(Arc::new(self.rows.clone()))
+    }
+
+    fn contained(&self, _: &Column, _: &HashSet<ScalarValue>) -> Option<BooleanArray> {
+        None
+    }
+}

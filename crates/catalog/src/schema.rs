@@ -1,0 +1,148 @@
+//! The types that tables have, whatever their files say, and how a table's columns are found in a file.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, FieldRef, Fields, Schema, SchemaRef};
+use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
+use serde::{Deserialize, Serialize};
+
+/// How to recognise a column, or a field inside one, among the fields of a file.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Identity {
+    /// Iceberg's field id, which outlives a rename. It decides wherever the file has ids too.
+    pub id: Option<i32>,
+    pub names: Vec<String>,
+    /// One for each field of a struct, the item of a list, or the entries of a map.
+    pub children: Vec<Identity>,
+}
+
+impl Identity {
+    pub fn by_name(field: &Field) -> Self {
+        let children = children(field.data_type()).iter().map(|child| Self::by_name(child)).collect();
+        Self { id: None, names: vec![field.name().clone()], children }
+    }
+
+    pub fn find(&self, fields: &Fields) -> Option<usize> {
+        fields.iter().position(|field| match self.id.and_then(|id| Some((id, field_id(field)?))) {
+            Some((wanted, found)) => wanted == found,
+            None => self.names.contains(field.name()),
+        })
+    }
+}
+
+pub fn field_id(field: &Field) -> Option<i32> {
+    field.metadata().get(PARQUET_FIELD_ID_META_KEY)?.parse().ok()
+}
+
+fn children(data_type: &DataType) -> &[FieldRef] {
+    match data_type {
+        DataType::Struct(fields) => fields,
+        DataType::List(child) | DataType::Map(child, _) => std::slice::from_ref(child),
+        _ => &[],
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TableColumn {
+    #[serde(with = "crate::wire")]
+    pub field: Field,
+    pub identity: Identity,
+}
+
+pub fn schema_of<'a>(columns: impl IntoIterator<Item = &'a TableColumn>) -> SchemaRef {
+    Arc::new(Schema::new(columns.into_iter().map(|column| column.field.clone()).collect::<Fields>()))
+}
+
+/// The one type that stands for all the ways in which writers store the same values.
+pub fn canonical(data_type: &DataType) -> DataType {
+    use DataType::*;
+    match data_type {
+        Dictionary(_, values) => canonical(values),
+        Utf8 | LargeUtf8 => Utf8View,
+        Binary | LargeBinary => BinaryView,
+        Float16 => Float32,
+        Date64 => Date32,
+        Decimal32(precision, scale) | Decimal64(precision, scale) => Decimal128(*precision, *scale),
+        Timestamp(unit, Some(_)) => Timestamp(*unit, Some("UTC".into())),
+        List(item) | LargeList(item) | FixedSizeList(item, _) | ListView(item) | LargeListView(item) => {
+            DataType::new_list(canonical(item.data_type()), true)
+        }
+        Struct(fields) => {
+            Struct(fields.iter().map(|field| Field::new(field.name(), canonical(field.data_type()), true)).collect())
+        }
+        Map(entries, _) => match children(entries.data_type()) {
+            [key, value] => map_of(canonical(key.data_type()), canonical(value.data_type())),
+            _ => data_type.clone(),
+        },
+        other => other.clone(),
+    }
+}
+
+pub fn map_of(key: DataType, value: DataType) -> DataType {
+    let entries = vec![Field::new("key", key, false), Field::new("value", value, true)];
+    DataType::Map(Arc::new(Field::new_struct("entries", entries, false)), false)
+}
+
+/// The narrowest type that holds every value of two canonical types, if there is one.
+pub fn widen(a: &DataType, b: &DataType) -> Option<DataType> {
+    use DataType::*;
+    Some(match (a, b) {
+        _ if a == b => a.clone(),
+        (Null, other) | (other, Null) => other.clone(),
+        _ if a.is_integer() && b.is_integer() => widen_integers(a, b),
+        // A writer such as pandas turns an integer column into doubles in just those files where it has a NULL.
+        (Float32 | Float64, other) | (other, Float32 | Float64) if other.is_integer() || other.is_floating() => Float64,
+        (Decimal128(p1, s1), Decimal128(p2, s2)) => {
+            let scale = *s1.max(s2);
+            let precision = u8::try_from((*p1 as i8 - s1).max(*p2 as i8 - s2) + scale).ok()?;
+            (precision <= DECIMAL128_MAX_PRECISION).then_some(Decimal128(precision, scale))?
+        }
+        (Timestamp(u1, z1), Timestamp(u2, z2)) if z1 == z2 => Timestamp(*u1.max(u2), z1.clone()),
+        (List(x), List(y)) => DataType::new_list(widen(x.data_type(), y.data_type())?, true),
+        (Struct(x), Struct(y)) => {
+            let mut fields: Vec<Field> = x.iter().map(|field| field.as_ref().clone()).collect();
+            for field in y {
+                match fields.iter_mut().find(|known| known.name() == field.name()) {
+                    Some(known) => known.set_data_type(widen(known.data_type(), field.data_type())?),
+                    None => fields.push(field.as_ref().clone()),
+                }
+            }
+            Struct(fields.into())
+        }
+        _ => return None,
+    })
+}
+
+fn widen_integers(a: &DataType, b: &DataType) -> DataType {
+    let (narrow, wide) = if a.primitive_width() <= b.primitive_width() { (a, b) } else { (b, a) };
+    match (a.is_signed_integer() == b.is_signed_integer(), [a, b].contains(&&DataType::UInt64)) {
+        (true, _) => wide.clone(),
+        (false, true) => DataType::Decimal128(20, 0),
+        (false, false) if wide.is_signed_integer() && wide.primitive_width() > narrow.primitive_width() => wide.clone(),
+        (false, false) => DataType::Int64,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::datatypes::DataType::*;
+
+    use super::*;
+
+    #[test]
+    fn widening_is_symmetric_and_refuses_to_guess() {
+        for (a, b, expected) in [
+            (Int32, Int64, Some(Int64)),
+            (UInt8, Int16, Some(Int16)),
+            (UInt32, Int32, Some(Int64)),
+            (UInt64, Int8, Some(Decimal128(20, 0))),
+            (Int32, Float32, Some(Float64)),
+            (Decimal128(5, 0), Decimal128(4, 3), Some(Decimal128(8, 3))),
+            (Decimal128(38, 0), Decimal128(4, 3), None),
+            (Null, Date32, Some(Date32)),
+            (Int32, Utf8View, None),
+        ] {
+            assert_eq!((widen(&a, &b), widen(&b, &a)), (expected.clone(), expected));
+        }
+    }
+}

@@ -1,0 +1,162 @@
+//! Estimates of what a table holds, for choosing between correct plans. They come from footers alone.
+
+use std::sync::Arc;
+
+use arrow::array::ArrayRef;
+use arrow::datatypes::DataType;
+use datafusion::common::stats::Precision::{self, Absent, Inexact};
+use datafusion::common::{ColumnStatistics, Statistics};
+use datafusion::functions_aggregate::min_max::{MaxAccumulator, MinAccumulator};
+use datafusion::logical_expr::Accumulator;
+use datafusion::physical_expr::PhysicalExpr;
+use datafusion::scalar::ScalarValue;
+use parquet::basic::{Encoding, Type};
+use parquet::file::metadata::ColumnChunkMetaData;
+
+use crate::footer::Footer;
+use crate::prune::Bounds;
+use crate::schema::TableColumn;
+use crate::split::Split;
+
+/// How many files are looked at for the estimates that need more than bounds.
+const SAMPLED_FILES: usize = 16;
+
+/// A guess at the share of rows that pass one filter. The SQL layer, which orders joins, makes a better one.
+const FILTER_SELECTIVITY: f64 = 0.5;
+
+pub fn of_table(rows: u64, columns: Vec<ColumnStatistics>) -> Statistics {
+    let bytes = columns.iter().filter_map(|column| column.byte_size.get_value()).sum();
+    Statistics { num_rows: Inexact(rows as usize), total_byte_size: Inexact(bytes), column_statistics: columns }
+}
+
+/// For a table of `rows` rows, of which `bounds` describe `bounded_rows`, and `footers` are some or all of the files.
+pub fn of_column(
+    column: &TableColumn,
+    rows: u64,
+    bounds: &Bounds,
+    bounded_rows: u64,
+    footers: &[&Footer],
+) -> ColumnStatistics {
+    let data_type = column.field.data_type();
+    let min = extreme(MinAccumulator::try_new(data_type), &bounds.min);
+    let max = extreme(MaxAccumulator::try_new(data_type), &bounds.max);
+    let nulls = bounds.nulls.iter().flatten().fold(0., |sum, nulls| sum + nulls as f64) / bounded_rows.max(1) as f64;
+    let values = rows as f64 * (1. - nulls).max(0.);
+
+    let sample = sample_chunks(column, footers);
+    let by_range = min.get_value().zip(max.get_value()).and_then(|(min, max)| values_between(min, max));
+    let by_sample = distinct_in_sample(&sample, values).or_else(|| distinct_constants(bounds));
+    let distinct = [by_range, by_sample].into_iter().flatten().reduce(f64::min);
+    ColumnStatistics {
+        null_count: Inexact((nulls * rows as f64) as usize),
+        min_value: min,
+        max_value: max,
+        sum_value: Absent,
+        distinct_count: distinct.map_or(Absent, |distinct| Inexact(distinct.min(values).ceil() as usize)),
+        byte_size: Inexact((width(data_type, &sample) * rows as f64) as usize),
+    }
+}
+
+pub fn after_filters(table: Statistics, filters: &[Arc<dyn PhysicalExpr>], splits: &[Split]) -> Statistics {
+    let all = table.num_rows.get_value().copied().unwrap_or(0).max(1) as f64;
+    let unpruned = splits.iter().map(Split::rows).sum::<u64>() as f64;
+    let rows = unpruned.min(all * FILTER_SELECTIVITY.powi(filters.len().min(4) as i32)).ceil();
+    let scale = |count: Precision<usize>| count.map(|count| (count as f64 * rows / all).ceil() as usize);
+    let shrink = |column: ColumnStatistics| ColumnStatistics {
+        null_count: scale(column.null_count),
+        byte_size: scale(column.byte_size),
+        distinct_count: column.distinct_count.map(|distinct| distinct.min(rows as usize)),
+        ..column
+    };
+    of_table(rows as u64, table.column_statistics.into_iter().map(shrink).collect())
+}
+
+fn extreme(accumulator: datafusion::error::Result<impl Accumulator>, bounds: &ArrayRef) -> Precision<ScalarValue> {
+    let value = accumulator.and_then(|mut accumulator| {
+        accumulator.update_batch(std::slice::from_ref(bounds))?;
+        accumulator.evaluate()
+    });
+    value.ok().filter(|value| !value.is_null()).map_or(Absent, Inexact)
+}
+
+/// How many values a discrete type has from `min` to `max`.
+fn values_between(min: &ScalarValue, max: &ScalarValue) -> Option<f64> {
+    let ordinal = |value: &ScalarValue| match value {
+        ScalarValue::Date32(days) => days.map(f64::from),
+        ScalarValue::Decimal128(unscaled, ..) => unscaled.map(|unscaled| unscaled as f64),
+        _ if value.data_type().is_integer() || value.data_type() == DataType::Boolean => {
+            f64::try_from(value.cast_to(&DataType::Float64).ok()?).ok()
+        }
+        _ => None,
+    };
+    Some(ordinal(max)? - ordinal(min)? + 1.)
+}
+
+/// Counts the values of a column that has only one in each container, as a partition column does.
+fn distinct_constants(bounds: &Bounds) -> Option<f64> {
+    let value = |container| ScalarValue::try_from_array(&bounds.min, container).ok();
+    let distinct = || (0..bounds.min.len()).filter_map(value).collect::<std::collections::HashSet<_>>().len() as f64;
+    (bounds.min.null_count() == 0 && bounds.min.as_ref() == bounds.max.as_ref()).then(distinct)
+}
+
+/// The chunks of the first row group of some files, each with its number of rows.
+fn sample_chunks<'a>(column: &TableColumn, footers: &[&'a Footer]) -> Vec<(&'a [ColumnChunkMetaData], f64)> {
+    let first_chunks = |footer: &&'a Footer| {
+        let row_group = footer.row_groups.first()?;
+        Some((footer.chunks(row_group, column.identity.find(footer.fields())?), row_group.rows as f64))
+    };
+    footers.iter().step_by(footers.len().div_ceil(SAMPLED_FILES).max(1)).filter_map(first_chunks).collect()
+}
+
+/// The bytes that one value takes in memory.
+fn width(data_type: &DataType, sample: &[(&[ColumnChunkMetaData], f64)]) -> f64 {
+    const VIEW_BYTES: f64 = 16.;
+    const INLINED_BYTES: f64 = 12.;
+    let plain_bytes = |chunk: &ColumnChunkMetaData| {
+        chunk.unencoded_byte_array_data_bytes().unwrap_or(chunk.uncompressed_size()) as f64
+    };
+    let bytes: f64 = sample.iter().flat_map(|(chunks, _)| chunks.iter().map(plain_bytes)).sum();
+    let average = bytes / sample.iter().map(|(_, rows)| rows).sum::<f64>().max(1.);
+    match data_type.primitive_width() {
+        Some(width) => width as f64,
+        None if *data_type == DataType::Boolean => 1.,
+        None => VIEW_BYTES + if average > INLINED_BYTES { average } else { 0. },
+    }
+}
+
+/// Extends the number of distinct values in the largest sampled chunk to a table of `values` values.
+fn distinct_in_sample(sample: &[(&[ColumnChunkMetaData], f64)], values: f64) -> Option<f64> {
+    let ([chunk], rows) = sample.iter().max_by(|a, b| a.1.total_cmp(&b.1))? else { return None };
+    let drawn = rows - chunk.statistics().and_then(|statistics| statistics.null_count_opt()).unwrap_or(0) as f64;
+    let seen = distinct_in_chunk(chunk, drawn)?.min(drawn);
+    // Drawing n times from d equally likely values shows about d(1 - e^(-n/d)) of them. Solve that for d.
+    let shown_by = |distinct: f64| distinct * -(-drawn / distinct).exp_m1();
+    let (mut low, mut high) = (seen.max(1.), values.max(1.));
+    for _ in 0..32 {
+        let middle = (low * high).sqrt();
+        *(if shown_by(middle) < seen { &mut low } else { &mut high }) = middle;
+    }
+    Some(high.round())
+}
+
+fn distinct_in_chunk(chunk: &ColumnChunkMetaData, values: f64) -> Option<f64> {
+    if let Some(distinct) = chunk.statistics().and_then(|statistics| statistics.distinct_count_opt()) {
+        return Some(distinct as f64);
+    }
+    // Writers give up on a dictionary when few values repeat.
+    let gave_up = chunk.page_encoding_stats_mask().is_some_and(|pages| pages.is_set(Encoding::PLAIN));
+    let (Some(dictionary_offset), false) = (chunk.dictionary_page_offset(), gave_up) else {
+        return (chunk.column_type() == Type::BYTE_ARRAY).then_some(values);
+    };
+    let entry_bytes = match chunk.column_type() {
+        Type::INT32 | Type::FLOAT => 4.,
+        Type::INT64 | Type::DOUBLE => 8.,
+        Type::FIXED_LEN_BYTE_ARRAY => f64::from(chunk.column_descr().type_length()),
+        _ => 4. + chunk.unencoded_byte_array_data_bytes().map_or(12., |bytes| bytes as f64 / values.max(1.)),
+    };
+    // The pages of indices hardly compress, so what compression saved was saved on the dictionary.
+    const PAGE_HEADER_BYTES: i64 = 14;
+    let saved = chunk.uncompressed_size() - chunk.compressed_size();
+    let dictionary_bytes = chunk.data_page_offset() - dictionary_offset + saved - PAGE_HEADER_BYTES;
+    Some((dictionary_bytes as f64 / entry_bytes).max(1.))
+}

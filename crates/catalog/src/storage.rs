@@ -1,0 +1,128 @@
+//! Listings, and reads that return the version asked for or nothing.
+
+use std::collections::HashMap;
+use std::fs::File;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use chrono::{DateTime, Utc};
+use futures::TryStreamExt;
+use futures::future::try_join_all;
+use holdfast_protocol::QueryError;
+use holdfast_store::{Address, Volume};
+use object_store::{GetOptions, GetRange, GetResult, GetResultPayload, ListResult, ObjectMeta, ObjectStore};
+use parking_lot::Mutex;
+
+use crate::error::{Result, from_store, internal, overwritten, unsupported};
+
+pub fn parse_address(url: &str) -> Result<Address> {
+    Address::parse(url).map_err(|error| unsupported(error.to_string()))
+}
+
+/// One client for each volume that tables are on.
+#[derive(Clone, Debug, Default)]
+pub struct Storage {
+    volumes: Arc<Mutex<HashMap<Volume, Arc<dyn ObjectStore>>>>,
+}
+
+impl Storage {
+    fn store(&self, address: &Address) -> Result<Arc<dyn ObjectStore>> {
+        let mut volumes = self.volumes.lock();
+        if let Some(store) = volumes.get(&address.volume) {
+            return Ok(store.clone());
+        }
+        let store = holdfast_store::open_volume(&address.volume).map_err(internal)?;
+        volumes.insert(address.volume.clone(), store.clone());
+        Ok(store)
+    }
+
+    /// The files and folders directly in `folder`.
+    pub async fn children(&self, folder: &Address) -> Result<ListResult> {
+        self.store(folder)?.list_with_delimiter(Some(&folder.path)).await.map_err(|error| from_store(folder, error))
+    }
+
+    /// Every file below `folder`.
+    pub async fn descendants(&self, folder: &Address) -> Result<Vec<ObjectMeta>> {
+        self.store(folder)?.list(Some(&folder.path)).try_collect().await.map_err(|error| from_store(folder, error))
+    }
+
+    /// The last `bytes` of whichever version is there now, and which version that is.
+    pub async fn read_tail(&self, file: &Address, bytes: u64) -> Result<(Bytes, ObjectMeta)> {
+        let response = self.get(file, Some(GetRange::Suffix(bytes)), None).await?;
+        let meta = response.meta.clone();
+        Ok((body(file, response).await?, meta))
+    }
+
+    /// Reads ranges of the version with this ETag.
+    pub async fn read_ranges(&self, file: &Address, e_tag: Option<&str>, ranges: &[Range<u64>]) -> Result<Vec<Bytes>> {
+        let read =
+            async |range: &Range<u64>| body(file, self.get(file, Some(range.clone().into()), e_tag).await?).await;
+        try_join_all(ranges.iter().map(read)).await
+    }
+
+    async fn get(&self, file: &Address, range: Option<GetRange>, e_tag: Option<&str>) -> Result<GetResult> {
+        let options = GetOptions { range, if_match: e_tag.map(str::to_owned), ..Default::default() };
+        let response =
+            self.store(file)?.get_opts(&file.path, options).await.map_err(|error| from_store(file, error))?;
+        // Not every service that speaks S3 honours If-Match.
+        match e_tag {
+            Some(e_tag) if !same_e_tag(e_tag, &response.meta) => Err(overwritten(file)),
+            _ => Ok(response),
+        }
+    }
+}
+
+/// Some services quote an ETag in a listing and not in a header, or the other way round.
+pub fn same_e_tag(e_tag: &str, meta: &ObjectMeta) -> bool {
+    meta.e_tag.as_ref().is_some_and(|found| found.trim_matches('"') == e_tag.trim_matches('"'))
+}
+
+async fn body(address: &Address, response: GetResult) -> Result<Bytes> {
+    let GetResultPayload::File(file, _) = response.payload else {
+        return response.bytes().await.map_err(|error| from_store(address, error));
+    };
+    let address = address.clone();
+    let read = move || read_unchanged(&address, &file, &response.meta, response.range);
+    tokio::task::spawn_blocking(read).await.map_err(internal)?
+}
+
+/// Unlike an object, a file can change while it is open. A write moves the file's time before it moves any bytes, so
+/// a time that is unchanged after the read vouches for all that was read.
+fn read_unchanged(address: &Address, file: &File, opened: &ObjectMeta, range: Range<u64>) -> Result<Bytes> {
+    let failed = |error: std::io::Error| -> QueryError {
+        from_store(address, object_store::Error::Generic { store: "disk", source: error.into() })
+    };
+    let mut buffer = vec![0; (range.end - range.start) as usize];
+    let outcome = file.read_exact_at(&mut buffer, range.start);
+    let now = file.metadata().map_err(failed)?;
+    if now.len() != opened.size || DateTime::<Utc>::from(now.modified().map_err(failed)?) != opened.last_modified {
+        return Err(overwritten(address));
+    }
+    outcome.map_err(failed)?;
+    Ok(buffer.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::SystemTime;
+
+    use holdfast_protocol::ErrorCode;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_file_rewritten_between_open_and_read_is_noticed() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("file");
+        std::fs::write(&path, "before").unwrap();
+        File::open(&path).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
+        let address = parse_address(path.to_str().unwrap()).unwrap();
+
+        let opened = Storage::default().get(&address, None, None).await.unwrap();
+        std::fs::write(&path, "after!").unwrap();
+
+        assert_eq!(body(&address, opened).await.unwrap_err().code, ErrorCode::SnapshotGone);
+    }
+}

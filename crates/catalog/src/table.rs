@@ -1,0 +1,109 @@
+//! A pinned snapshot as DataFusion sees it, whatever the table's format.
+
+use std::collections::BTreeSet;
+use std::fmt::Debug;
+use std::sync::Arc;
+
+use arrow::datatypes::SchemaRef;
+use async_trait::async_trait;
+use datafusion::catalog::{Session, TableProvider};
+use datafusion::common::tree_node::TreeNode;
+use datafusion::common::{DFSchema, Statistics};
+use datafusion::error::Result as DataFusionResult;
+use datafusion::logical_expr::expr_rewriter::unnormalize_col;
+use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableType};
+use datafusion::physical_plan::ExecutionPlan;
+
+use crate::error::{Result, external};
+use crate::plan::{ScanSpec, TableScanExec};
+use crate::prune::Pruner;
+use crate::schema::{TableColumn, schema_of};
+use crate::split::Split;
+use crate::statistics;
+
+/// One state of a table, which later writes do not change.
+#[async_trait]
+pub trait Snapshot: Debug + Send + Sync {
+    fn columns(&self) -> &[TableColumn];
+
+    /// Estimates only. Nothing is marked exact, so the optimizer can never answer a query from them.
+    fn statistics(&self) -> &Statistics;
+
+    /// The splits that `pruner` cannot rule out. Its schema, and the splits' constants, go by position in `read`, which
+    /// lists columns of the table.
+    async fn splits(&self, read: &[usize], pruner: &Pruner) -> Result<Vec<Split>>;
+}
+
+pub struct Table {
+    name: String,
+    schema: SchemaRef,
+    snapshot: Arc<dyn Snapshot>,
+}
+
+impl Table {
+    pub fn new(name: &str, snapshot: Arc<dyn Snapshot>) -> Self {
+        Self { name: name.to_owned(), schema: schema_of(snapshot.columns()), snapshot }
+    }
+}
+
+impl Debug for Table {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "Table({})", self.name)
+    }
+}
+
+/// A scan must give the same rows on every attempt, and from nothing but its files.
+fn depends_on_row_alone(filter: &Expr) -> bool {
+    let reaches_out = |expr: &Expr| {
+        use Expr::*;
+        Ok(matches!(expr, ScalarSubquery(_) | InSubquery(_) | Exists(_) | SetComparison(_) | OuterReferenceColumn(..)))
+    };
+    !filter.is_volatile() && matches!(filter.exists(reaches_out), Ok(false))
+}
+
+#[async_trait]
+impl TableProvider for Table {
+    fn schema(&self) -> SchemaRef {
+        self.schema.clone()
+    }
+
+    fn table_type(&self) -> TableType {
+        TableType::Base
+    }
+
+    fn statistics(&self) -> Option<Statistics> {
+        Some(self.snapshot.statistics().clone())
+    }
+
+    fn supports_filters_pushdown(&self, filters: &[&Expr]) -> DataFusionResult<Vec<TableProviderFilterPushDown>> {
+        use TableProviderFilterPushDown::{Exact, Unsupported};
+        Ok(filters.iter().map(|filter| if depends_on_row_alone(filter) { Exact } else { Unsupported }).collect())
+    }
+
+    async fn scan(
+        &self,
+        state: &dyn Session,
+        projection: Option<&[usize]>,
+        filters: &[Expr],
+        _limit: Option<usize>,
+    ) -> DataFusionResult<Arc<dyn ExecutionPlan>> {
+        let output = projection.map_or_else(|| (0..self.schema.fields().len()).collect(), <[usize]>::to_vec);
+        let mut read: BTreeSet<usize> = output.iter().copied().collect();
+        for column in filters.iter().flat_map(Expr::column_refs) {
+            read.insert(self.schema.index_of(&column.name)?);
+        }
+        let read: Vec<usize> = read.into_iter().collect();
+        let columns: Vec<_> = read.iter().map(|&column| self.snapshot.columns()[column].clone()).collect();
+        let read_schema = schema_of(&columns);
+        let input = DFSchema::try_from(read_schema.clone())?;
+        let physical = |filter: &Expr| state.create_physical_expr(unnormalize_col(filter.clone()), &input);
+        let filters = filters.iter().map(physical).collect::<DataFusionResult<Vec<_>>>()?;
+
+        let splits = self.snapshot.splits(&read, &Pruner::new(&read_schema, &filters)).await.map_err(external)?;
+        let output: Vec<usize> = output.iter().map(|column| read.partition_point(|other| other < column)).collect();
+        let unfiltered = self.snapshot.statistics().clone().project(Some(&read));
+        let statistics = statistics::after_filters(unfiltered, &filters, &splits).project(Some(&output));
+        let spec = ScanSpec::new(&self.name, columns, output, &filters)?;
+        Ok(Arc::new(TableScanExec::new(spec, filters, splits, statistics)))
+    }
+}

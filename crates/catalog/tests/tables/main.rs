@@ -1,0 +1,5 @@
+//! Tables on disk, from their name to their rows, with specs and splits sent through the wire format.
+
+mod fixture;
+mod folders;
+mod snapshots;
