@@ -4,20 +4,29 @@
 //! dropped, is the scheduler's business.
 
 mod compact;
+mod digest;
 mod error;
+mod format;
 mod hash;
-mod index;
-mod name;
+mod held;
 mod pages;
+mod piece;
+mod read;
 mod route;
 #[cfg(test)]
 mod testing;
 mod throttle;
 mod upload;
+mod wire;
+mod writer;
 
 pub use error::{Corrupt, ShuffleError};
 pub use hash::hash_rows;
+pub use held::{HeldOutput, Outputs};
 pub use pages::{Page, PageLimits, PageObject, PageWriter, WrittenPages};
+pub use read::{Fetcher, Input, Observer, Reply, Sources, Transport};
 pub use route::{Route, Routed};
 pub use throttle::Throttle;
 pub use upload::StoreAccess;
+pub use wire::serve;
+pub use writer::{Compression, OutputWriter, WriterSettings, WrittenOutput};

@@ -8,8 +8,8 @@ use object_store::path::Path;
 use object_store::{GetOptions, GetRange, ObjectStore, ObjectStoreExt};
 
 use super::{CHECKSUM_BYTES, Page};
-use crate::index::{self, ENTRY_BYTES, Entry};
-use crate::name::Name;
+use crate::format::Name;
+use crate::format::index::{self, ENTRY_BYTES, Entry};
 use crate::{Corrupt, ShuffleError};
 
 /// Read along with the index, so that a small result takes one request.

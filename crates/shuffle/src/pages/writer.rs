@@ -10,8 +10,8 @@ use bytes::{BufMut, Bytes};
 use holdfast_protocol::{AttemptId, Pages, QueryId, keys};
 
 use crate::compact::compact;
-use crate::index::{self, Entry};
-use crate::name::Name;
+use crate::format::Name;
+use crate::format::index::{self, Entry};
 use crate::upload::Upload;
 use crate::{ShuffleError, StoreAccess};
 

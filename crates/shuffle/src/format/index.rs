@@ -6,7 +6,7 @@
 use bytes::{Buf, BufMut, Bytes};
 
 use crate::Corrupt;
-use crate::name::Name;
+use crate::format::Name;
 
 pub(crate) const ENTRY_BYTES: usize = 32;
 

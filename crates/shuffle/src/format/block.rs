@@ -1,0 +1,112 @@
+//! A block: some rows of one partition, which say where they belong and prove that they are intact.
+
+use bytes::{Buf, BufMut, Bytes};
+
+use super::{ALIGNMENT, Name, buffers};
+use crate::Corrupt;
+
+pub(crate) const HEADER_BYTES: usize = 48;
+/// LZ4 cannot expand its input by more than this, so a header that claims more lies.
+const MAX_EXPANSION: u64 = 256;
+
+/// Follows the checksum, which covers the rest of the block and is seeded by the output's name and the partition.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Header {
+    pub fingerprint: u64,
+    /// Of this block, from the start of its partition.
+    pub offset: u64,
+    pub rows: u64,
+    pub stored_bytes: u64,
+    /// Larger than `stored_bytes` if the body is compressed.
+    pub plain_bytes: u64,
+}
+
+/// A block whose checksum holds.
+#[derive(Clone, Debug)]
+pub(crate) struct Block {
+    pub header: Header,
+    stored: Bytes,
+}
+
+/// A block that has its columns, and room for its header.
+pub(crate) struct Draft {
+    pub(super) bytes: Vec<u8>,
+    pub(super) fingerprint: u64,
+    pub rows: u64,
+}
+
+impl Draft {
+    pub fn plain_bytes(&self) -> usize {
+        self.bytes.len() - HEADER_BYTES
+    }
+
+    /// With `compress`, the body is compressed if that saves at least a quarter.
+    pub fn seal(self, name: Name, partition: u32, offset: u64, compress: bool) -> Bytes {
+        let plain_bytes = self.plain_bytes();
+        let mut bytes = compress.then(|| self.compressed()).flatten().unwrap_or(self.bytes);
+        let stored_bytes = bytes.len() - HEADER_BYTES;
+        buffers::pad(&mut bytes);
+        let mut header = &mut bytes[8..HEADER_BYTES];
+        for field in [self.fingerprint, offset, self.rows, stored_bytes as u64, plain_bytes as u64] {
+            header.put_u64_le(field);
+        }
+        let checksum = name.checksum(partition, &bytes[8..]);
+        bytes[..8].copy_from_slice(&checksum.to_le_bytes());
+        bytes.into()
+    }
+
+    fn compressed(&self) -> Option<Vec<u8>> {
+        let body = lz4_flex::block::compress(&self.bytes[HEADER_BYTES..]);
+        (body.len() < self.plain_bytes() / 4 * 3).then(|| {
+            let mut bytes = Vec::with_capacity(HEADER_BYTES + body.len() + ALIGNMENT);
+            bytes.put_bytes(0, HEADER_BYTES);
+            bytes.put_slice(&body);
+            bytes
+        })
+    }
+}
+
+impl Header {
+    fn read(mut bytes: &[u8]) -> Option<Self> {
+        bytes = bytes.get(8..HEADER_BYTES)?;
+        let [fingerprint, offset, rows, stored_bytes, plain_bytes] = std::array::from_fn(|_| bytes.get_u64_le());
+        Some(Self { fingerprint, offset, rows, stored_bytes, plain_bytes })
+    }
+
+    /// With the header and the padding.
+    pub fn block_bytes(&self) -> u64 {
+        self.stored_bytes.saturating_add((HEADER_BYTES + ALIGNMENT - 1) as u64) & !(ALIGNMENT as u64 - 1)
+    }
+}
+
+/// The length that the block at the start of `bytes` claims to have.
+pub(crate) fn claimed_bytes(bytes: &[u8]) -> Option<u64> {
+    Header::read(bytes).map(|header| header.block_bytes())
+}
+
+impl Block {
+    /// Takes the first block off `from`. It must be the one at `offset` in this partition of this output.
+    pub fn take(from: &mut Bytes, name: Name, partition: u32, offset: u64) -> Result<Self, Corrupt> {
+        let header = Header::read(from).filter(|header| header.block_bytes() <= from.len() as u64);
+        let header = header.ok_or(Corrupt("a block is cut short"))?;
+        let mut bytes = from.split_to(header.block_bytes() as usize);
+        if bytes.get_u64_le() != name.checksum(partition, &bytes) {
+            return Err(Corrupt("a block fails its checksum"));
+        }
+        if header.offset != offset {
+            return Err(Corrupt("a block is out of place"));
+        }
+        let body = HEADER_BYTES - 8;
+        Ok(Self { header, stored: bytes.slice(body..body + header.stored_bytes as usize) })
+    }
+
+    pub(super) fn body(&self) -> Result<Bytes, Corrupt> {
+        let Header { stored_bytes, plain_bytes, .. } = self.header;
+        if plain_bytes == stored_bytes {
+            return Ok(self.stored.clone());
+        }
+        let plausible = plain_bytes <= stored_bytes * MAX_EXPANSION;
+        let plain = plausible.then(|| lz4_flex::block::decompress(&self.stored, plain_bytes as usize).ok()).flatten();
+        plain.map(Bytes::from).ok_or(Corrupt("a block does not decompress"))
+    }
+}

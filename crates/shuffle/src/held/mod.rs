@@ -1,0 +1,130 @@
+//! The outputs that this worker holds: in memory while they fit its budget, and otherwise in its data folder.
+
+mod blocks;
+mod output;
+
+use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+
+pub(crate) use blocks::Blocks;
+use holdfast_protocol::{AttemptId, QueryId, StageId};
+pub use output::HeldOutput;
+use parking_lot::Mutex;
+
+use crate::piece::{Answer, Limits, Request};
+
+pub struct Outputs {
+    folder: PathBuf,
+    usage: Arc<Usage>,
+    files: AtomicU64,
+    held: Mutex<HashMap<QueryId, BTreeMap<AttemptId, Arc<HeldOutput>>>>,
+    /// The first to leave memory, oldest first.
+    cool: Mutex<VecDeque<Weak<HeldOutput>>>,
+}
+
+/// Counts finished outputs and those being written alike.
+#[derive(Debug, Default)]
+struct Usage {
+    limit_bytes: u64,
+    memory_bytes: AtomicU64,
+    disk_bytes: AtomicU64,
+}
+
+impl Usage {
+    fn has_room(&self, bytes: u64) -> bool {
+        self.memory_bytes.load(Relaxed) + bytes <= self.limit_bytes
+    }
+}
+
+impl Outputs {
+    /// `folder` must exist, and is this worker's alone.
+    pub fn new(folder: PathBuf, memory_limit_bytes: u64) -> Arc<Self> {
+        let usage = Arc::new(Usage { limit_bytes: memory_limit_bytes, ..Usage::default() });
+        Arc::new(Self { folder, usage, files: AtomicU64::new(0), held: Mutex::default(), cool: Mutex::default() })
+    }
+
+    pub fn hold(&self, query: &QueryId, id: AttemptId, output: HeldOutput) {
+        self.held.lock().entry(query.clone()).or_default().insert(id, Arc::new(output));
+    }
+
+    pub fn get(&self, query: &QueryId, id: AttemptId) -> Option<Arc<HeldOutput>> {
+        self.held.lock().get(query)?.get(&id).cloned()
+    }
+
+    /// Its memory and its file go with the last reference, which the caller can drop where blocking does no harm.
+    pub fn remove(&self, query: &QueryId, id: AttemptId) -> Option<Arc<HeldOutput>> {
+        self.held.lock().get_mut(query)?.remove(&id)
+    }
+
+    pub fn remove_query(&self, query: &QueryId) -> Vec<Arc<HeldOutput>> {
+        let removed = self.held.lock().remove(query);
+        removed.into_iter().flat_map(BTreeMap::into_values).collect()
+    }
+
+    /// Marks the outputs of a stage as unlikely to be read again.
+    pub fn cool(&self, query: &QueryId, stage: StageId) {
+        let held = self.held.lock();
+        let outputs = held.get(query).into_iter().flatten().filter(|(id, _)| id.task.stage == stage);
+        let mut cool = self.cool.lock();
+        cool.retain(|output| output.strong_count() > 0);
+        cool.extend(outputs.map(|(_, output)| Arc::downgrade(output)));
+    }
+
+    pub fn memory_bytes(&self) -> u64 {
+        self.usage.memory_bytes.load(Relaxed)
+    }
+
+    pub fn disk_bytes(&self) -> u64 {
+        self.usage.disk_bytes.load(Relaxed)
+    }
+
+    /// Answers wants in order until the reply is large enough. The rest are left for the next request.
+    pub(crate) async fn answer(&self, request: &Request) -> Vec<Answer> {
+        let Limits { enough_bytes, most_bytes } = request.limits;
+        let (mut answers, mut total_bytes) = (Vec::new(), 0);
+        for want in &request.wants {
+            let Some(output) = self.get(&request.query, want.output) else {
+                answers.push(Answer::Lost);
+                continue;
+            };
+            if total_bytes >= enough_bytes || (total_bytes > 0 && total_bytes + output.next_bytes(want) > most_bytes) {
+                break;
+            }
+            let room = Limits { enough_bytes: enough_bytes - total_bytes, most_bytes };
+            answers.push(match output.piece(want, room).await {
+                Ok(piece) => {
+                    total_bytes += piece.bytes();
+                    Answer::Piece(piece)
+                }
+                Err(error) => {
+                    tracing::warn!(query = %request.query, output = %want.output, %error, "cannot read an output");
+                    Answer::Lost
+                }
+            });
+        }
+        answers
+    }
+
+    pub(crate) fn new_blocks(&self, query: &QueryId, id: AttemptId, partitions: usize) -> Blocks {
+        // Numbered, because a query that was forgotten may come back while its old files are still being deleted.
+        let path = self.folder.join(format!("{query}-{id}-{}", self.files.fetch_add(1, Relaxed)));
+        Blocks::new(path, self.usage.clone(), partitions)
+    }
+
+    pub(crate) fn is_under_pressure(&self) -> bool {
+        !self.usage.has_room(self.usage.limit_bytes / 4) && self.cool.lock().is_empty()
+    }
+
+    /// Moves cool outputs to the disk until `bytes` more fit in memory, or none is left. Blocks on the disk.
+    pub(crate) fn make_room(&self, bytes: u64) {
+        while !self.usage.has_room(bytes) {
+            let Some(coolest) = self.cool.lock().pop_front() else { return };
+            if let Some(Err(error)) = coolest.upgrade().map(|output| output.spill()) {
+                tracing::warn!(%error, "cannot move an output to the disk");
+                return;
+            }
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! What a reader asks for, and what it gets: the next piece of an output, from whichever place has it.
+//!
+//! A piece is bounded, and arrives whole before any of its rows are passed on. So a request can be abandoned or sent
+//! elsewhere at any moment, and only a partition too large for one piece can ever be left half read.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use holdfast_protocol::{AttemptId, QueryId};
+use serde::{Deserialize, Serialize};
+
+use crate::Corrupt;
+use crate::format::block::Block;
+use crate::format::index::Entry;
+use crate::format::{Name, index};
+
+/// What is left to read of one output.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Want {
+    pub output: AttemptId,
+    pub partitions: Range<u32>,
+    /// How much has been read of the first of `partitions`.
+    pub offset: u64,
+    pub rows: u64,
+}
+
+impl Want {
+    pub fn new(output: AttemptId, partitions: Range<u32>) -> Self {
+        Self { output, partitions, offset: 0, rows: 0 }
+    }
+
+    pub fn is_met(&self) -> bool {
+        self.partitions.is_empty()
+    }
+
+    /// If so, no other attempt's output can stand in for this one.
+    pub fn is_within_partition(&self) -> bool {
+        self.offset > 0
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Limits {
+    /// No further partition is begun beyond this.
+    pub enough_bytes: u64,
+    /// A partition is cut only if it alone is larger than this.
+    pub most_bytes: u64,
+}
+
+impl Limits {
+    /// How many of `entries` one piece touches, and how many bytes it takes from `offset` in the first.
+    pub fn extent(self, entries: &[Entry], offset: u64) -> (usize, u64) {
+        let Some(first) = entries.first() else { return (0, 0) };
+        let mut bytes = first.bytes.saturating_sub(offset);
+        if bytes > self.most_bytes {
+            return (1, self.most_bytes);
+        }
+        let mut count = 1;
+        for entry in &entries[1..] {
+            if entry.bytes > 0 && bytes.saturating_add(entry.bytes) > self.enough_bytes {
+                break;
+            }
+            bytes += entry.bytes;
+            count += 1;
+        }
+        (count, bytes)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Request {
+    pub query: QueryId,
+    pub wants: Vec<Want>,
+    pub limits: Limits,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Answer {
+    Piece(Piece),
+    Lost,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Piece {
+    /// The entries of the partitions that it touches.
+    pub index: Bytes,
+    /// Each holds whole blocks.
+    pub chunks: Vec<Bytes>,
+}
+
+impl Piece {
+    pub fn bytes(&self) -> u64 {
+        self.chunks.iter().map(|chunk| chunk.len() as u64).sum()
+    }
+
+    /// Checks that this is exactly what comes next for `want`, and only then moves `want` past it.
+    pub fn verify(&self, name: Name, want: &mut Want) -> Result<Vec<Block>, Corrupt> {
+        let entries = index::decode(name, want.partitions.start, &self.index)?;
+        let mut chunks = self.chunks.iter().filter(|chunk| !chunk.is_empty()).cloned();
+        let (mut next, mut blocks, mut chunk) = (want.clone(), Vec::new(), chunks.next());
+        for entry in entries.iter().take(want.partitions.len()) {
+            while let Some(bytes) = chunk.as_mut().filter(|_| next.offset < entry.bytes) {
+                let block = Block::take(bytes, name, next.partitions.start, next.offset)?;
+                next.offset += block.header.block_bytes();
+                next.rows = next.rows.saturating_add(block.header.rows);
+                blocks.push(block);
+                if bytes.is_empty() {
+                    chunk = chunks.next();
+                }
+            }
+            if next.offset < entry.bytes {
+                break;
+            }
+            if (next.offset, next.rows) != (entry.bytes, entry.rows) {
+                return Err(Corrupt("a partition does not add up to its index entry"));
+            }
+            next = Want::new(next.output, next.partitions.start + 1..next.partitions.end);
+        }
+        if next == *want {
+            return Err(Corrupt("a piece is empty"));
+        }
+        *want = next;
+        Ok(blocks)
+    }
+}

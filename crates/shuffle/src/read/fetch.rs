@@ -1,0 +1,162 @@
+//! Gets one batch of pieces from one place: this worker, a peer or the store.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryFutureExt};
+use holdfast_protocol::{NodeId, QueryId, codec, keys};
+use object_store::path::Path;
+use object_store::{GetOptions, ObjectStore};
+use tokio::runtime::Handle;
+use tokio::time::timeout;
+
+use super::sources::Holder;
+use crate::format::index::{self, ENTRY_BYTES};
+use crate::format::{Name, block};
+use crate::piece::{Answer, Limits, Piece, Request, Want};
+use crate::wire::{self, MAX_PIECE_BYTES};
+use crate::{Outputs, Throttle};
+
+/// Carries a request to the peer at `url`, which answers it with [`serve`](crate::serve).
+#[async_trait]
+pub trait Transport: Send + Sync {
+    async fn request(&self, url: &str, body: Bytes) -> io::Result<Reply>;
+}
+
+pub struct Reply {
+    pub length: u64,
+    pub body: BoxStream<'static, io::Result<Bytes>>,
+}
+
+/// What all the readers of a worker share.
+pub struct Fetcher {
+    pub me: NodeId,
+    pub outputs: Arc<Outputs>,
+    pub transport: Box<dyn Transport>,
+    pub store: Arc<dyn ObjectStore>,
+    /// Runs the requests, so that they go on while the task computes.
+    pub io: Handle,
+    pub receiving: Throttle,
+    /// The most that one request brings. A reader has a few under way.
+    pub piece_bytes: u64,
+}
+
+/// A place that gave no answer, which says nothing about what it has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct NoAnswer;
+
+impl Fetcher {
+    pub(super) fn limits(&self) -> Limits {
+        Limits { enough_bytes: self.piece_bytes.min(2 << 20), most_bytes: self.piece_bytes }
+    }
+
+    /// Answers the first few wants. `patience` bounds each silence and not the whole, so a slow peer still succeeds.
+    pub(super) async fn ask_holder(
+        &self,
+        holder: &Holder,
+        request: &Request,
+        patience: Duration,
+    ) -> Result<Vec<Answer>, NoAnswer> {
+        if holder.id == self.me {
+            return Ok(self.outputs.answer(request).await);
+        }
+        let reply = async {
+            let reply = timeout(patience, self.transport.request(&holder.url, codec::encode(request))).await??;
+            self.receive(reply, patience).await
+        };
+        let reply = reply.await.map_err(|error| no_answer(&holder.url, &error))?;
+        Ok(wire::decode_reply(reply).unwrap_or_else(|_| vec![Answer::Lost]))
+    }
+
+    pub(super) async fn ask_store(&self, query: &QueryId, want: &Want, patience: Duration) -> Result<Answer, NoAnswer> {
+        match self.read_saved(query, want, patience).await {
+            Ok(piece) => Ok(Answer::Piece(piece)),
+            Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::InvalidData) => {
+                Ok(Answer::Lost)
+            }
+            Err(error) => Err(no_answer("the store", &error)),
+        }
+    }
+
+    async fn read_saved(&self, query: &QueryId, want: &Want, patience: Duration) -> io::Result<Piece> {
+        let path = Path::from(keys::output(query, want.output));
+        let entry_at = |partition: u32| u64::from(partition) * ENTRY_BYTES as u64;
+        let index = self.get(&path, entry_at(want.partitions.start)..entry_at(want.partitions.end), patience).await?;
+        let entries = index::decode(Name::new(query, want.output), want.partitions.start, &index);
+        let entries = entries.map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
+        // A request to the store costs too much to stop at what is enough from a peer.
+        let limits = Limits { enough_bytes: self.piece_bytes, most_bytes: self.piece_bytes };
+        let (count, bytes) = limits.extent(&entries, want.offset);
+        let start = entries[0].start + want.offset;
+        let mut blocks = self.get(&path, start..start + bytes, patience).await?;
+        match whole_blocks(&blocks) {
+            0 if bytes > 0 => {
+                let first = block::claimed_bytes(&blocks).ok_or(io::ErrorKind::InvalidData)?;
+                blocks = self.get(&path, start..entries[0].end().min(start.saturating_add(first)), patience).await?;
+            }
+            whole => blocks.truncate(whole),
+        }
+        Ok(Piece { index: index.slice(..count * ENTRY_BYTES), chunks: vec![blocks] })
+    }
+
+    /// An object that ends before `range` does is `InvalidData`.
+    async fn get(&self, path: &Path, range: Range<u64>, patience: Duration) -> io::Result<Bytes> {
+        if range.is_empty() {
+            return Ok(Bytes::new());
+        }
+        let get = self.store.get_opts(path, GetOptions::new().with_range(Some(range.clone())));
+        let reply = match timeout(patience, get.map_err(io::Error::from)).await? {
+            Ok(reply) if reply.range == range => reply,
+            Ok(_) => return Err(io::ErrorKind::InvalidData.into()),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Err(error),
+            // Stores report a range beyond the end like any other failure.
+            Err(error) => {
+                let head = timeout(patience, self.store.get_opts(path, GetOptions::new().with_head(true))).await??;
+                return Err(if head.meta.size < range.end { io::ErrorKind::InvalidData.into() } else { error });
+            }
+        };
+        let body = match reply.payload {
+            object_store::GetResultPayload::Stream(body) => body,
+            _ => futures::stream::once(reply.bytes()).boxed(),
+        };
+        let body = body.map(|chunk| Ok(chunk?)).boxed();
+        self.receive(Reply { length: range.end - range.start, body }, patience).await
+    }
+
+    /// Gathers a body in one buffer, which the decoded columns will point into.
+    async fn receive(&self, Reply { length, mut body }: Reply, patience: Duration) -> io::Result<Bytes> {
+        let mut whole = Vec::new();
+        while let Some(chunk) = timeout(patience, body.next()).await?.transpose()? {
+            self.receiving.pass(chunk.len()).await;
+            if whole.is_empty() && chunk.len() as u64 == length {
+                // Reading to the end lets the connection be used again.
+                timeout(patience, body.next()).await?;
+                return Ok(chunk);
+            }
+            if whole.is_empty() {
+                whole.reserve_exact(length.min(2 * MAX_PIECE_BYTES) as usize);
+            }
+            whole.extend_from_slice(&chunk);
+        }
+        if whole.len() as u64 == length { Ok(whole.into()) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
+    }
+}
+
+fn no_answer(place: &str, error: &io::Error) -> NoAnswer {
+    tracing::debug!(place, %error, "a fetch failed");
+    NoAnswer
+}
+
+/// The length of the longest prefix that ends between blocks.
+fn whole_blocks(bytes: &[u8]) -> usize {
+    let mut end = 0;
+    while let Some(next) = block::claimed_bytes(&bytes[end..]).filter(|next| *next <= (bytes.len() - end) as u64) {
+        end += next as usize;
+    }
+    end
+}

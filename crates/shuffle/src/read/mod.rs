@@ -1,0 +1,257 @@
+//! Reads one rectangle of a stage's outputs, from wherever they are by now.
+
+mod fetch;
+mod progress;
+mod sources;
+#[cfg(test)]
+mod tests;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
+
+use arrow::array::RecordBatch;
+use arrow::compute::concat_batches;
+use arrow::datatypes::SchemaRef;
+pub use fetch::{Fetcher, Reply, Transport};
+use futures::{FutureExt, Stream};
+use holdfast_protocol::{Miss, QueryId, Read, StageId};
+pub use sources::Sources;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until};
+use tokio_util::task::AbortOnDropHandle;
+
+use self::fetch::NoAnswer;
+use self::progress::{Errand, Progress};
+use crate::ShuffleError;
+use crate::format::block::Block;
+use crate::format::{Layout, Name};
+use crate::piece::{Answer, Request, Want};
+
+const HOLDER_REQUESTS: usize = 3;
+/// The store is slower to answer, and gives one output at a time.
+const STORE_REQUESTS: usize = 4;
+const BATCH_ROWS: u64 = 8192;
+const REPORT_EVERY: Duration = Duration::from_secs(1);
+
+/// Hears how the readers of one attempt are doing.
+pub trait Observer: Send + Sync {
+    /// Bytes that came from a peer or the store.
+    fn fetched(&self, bytes: u64);
+    /// Repeated about once a second while it lasts.
+    fn missing(&self, misses: Vec<Miss>);
+    /// A reader has nothing left but what is lost. Each `true` is followed by one `false`.
+    fn blocked(&self, blocked: bool);
+}
+
+/// One of an attempt's reads, with all that is needed to carry it out.
+#[derive(Clone)]
+pub struct Input {
+    pub fetcher: Arc<Fetcher>,
+    pub query: QueryId,
+    pub stage: StageId,
+    pub read: Read,
+    /// Of the one history of `stage` that the attempt was named.
+    pub sources: watch::Receiver<Sources>,
+    pub observer: Arc<dyn Observer>,
+}
+
+impl Input {
+    /// Each partition of each producer comes once, whole, in order and from one attempt. Producers come in any order.
+    /// Nothing is fetched before the first poll.
+    pub fn open(&self, schema: SchemaRef) -> impl Stream<Item = Result<RecordBatch, ShuffleError>> + Send + use<> {
+        let mut input = self.clone();
+        input.sources.mark_changed();
+        let reader = Reader {
+            progress: Progress::new(input.stage, &input.read),
+            input,
+            layout: Layout::new(schema),
+            flights: Vec::new(),
+            ready: VecDeque::new(),
+            blocked: false,
+            next_report: Instant::now(),
+        };
+        futures::stream::try_unfold(reader, async |mut reader| Ok(reader.next().await?.map(|batch| (batch, reader))))
+    }
+}
+
+type Outcome = Result<Vec<Answer>, NoAnswer>;
+
+struct Flight {
+    errand: Errand,
+    outcome: AbortOnDropHandle<Outcome>,
+}
+
+struct Reader {
+    input: Input,
+    layout: Layout,
+    progress: Progress,
+    flights: Vec<Flight>,
+    ready: VecDeque<Block>,
+    blocked: bool,
+    next_report: Instant,
+}
+
+impl Reader {
+    async fn next(&mut self) -> Result<Option<RecordBatch>, ShuffleError> {
+        while self.ready.is_empty() {
+            if self.progress.is_done() {
+                return Ok(None);
+            }
+            self.wait().await?;
+        }
+        self.set_blocked(false);
+        // A task that always finds its input ready would otherwise never let go of its thread, even to be stopped.
+        tokio::task::coop::consume_budget().await;
+        self.next_batch().map(Some)
+    }
+
+    /// Many producers and many partitions make small blocks, and operators want large batches.
+    fn next_batch(&mut self) -> Result<RecordBatch, ShuffleError> {
+        let (mut batches, mut rows) = (Vec::new(), 0);
+        while let Some(block) = self.ready.pop_front_if(|next| rows == 0 || rows + next.header.rows <= BATCH_ROWS) {
+            rows += block.header.rows;
+            batches.push(self.layout.decode(&block)?);
+        }
+        Ok(if batches.len() == 1 { batches.remove(0) } else { concat_batches(&self.layout.schema, &batches)? })
+    }
+
+    /// Handles the next thing that happens.
+    async fn wait(&mut self) -> Result<(), ShuffleError> {
+        if self.input.sources.has_changed().unwrap_or(false) {
+            self.follow();
+        }
+        self.dispatch();
+        let report_at = self.report();
+        self.set_blocked(self.progress.is_blocked());
+        let alarm = report_at.into_iter().chain(self.progress.next_wake()).min();
+        tokio::select! {
+            biased;
+            (errand, outcome) = first_landed(&mut self.flights) => self.land(errand, outcome)?,
+            Ok(()) = self.input.sources.changed() => self.follow(),
+            () = sleep_until(alarm.unwrap_or_else(Instant::now)), if alarm.is_some() => {}
+        }
+        self.progress.wake(Instant::now());
+        self.dispatch();
+        Ok(())
+    }
+
+    fn follow(&mut self) {
+        let mut idle = self.progress.follow(&self.input.sources.borrow_and_update());
+        let tasks = |flight: &Flight| flight.errand.wants.iter().map(task).collect::<Vec<_>>();
+        let called_off = self.flights.extract_if(.., |flight| tasks(flight).iter().any(|task| idle.contains(task)));
+        let called_off: Vec<u32> = called_off.flat_map(|flight| tasks(&flight)).collect();
+        idle.extend(called_off);
+        idle.into_iter().for_each(|task| self.progress.resume(task));
+        self.progress.stagger(self.input.fetcher.me.number() as usize + self.input.read.partitions.start as usize);
+    }
+
+    fn dispatch(&mut self) {
+        // A holder that is being tried again is probably still down, and must not keep the others waiting.
+        let counted = |flight: &&Flight| flight.errand.holder.is_some() && !flight.errand.again;
+        while self.flights.iter().filter(counted).count() < HOLDER_REQUESTS
+            && let Some(errand) = self.progress.next_holder_errand()
+        {
+            self.launch(errand);
+        }
+        while self.flights.iter().filter(|flight| flight.errand.holder.is_none()).count() < STORE_REQUESTS
+            && let Some(errand) = self.progress.next_store_errand()
+        {
+            self.launch(errand);
+        }
+    }
+
+    fn launch(&mut self, errand: Errand) {
+        let (fetcher, holder, patience) = (self.input.fetcher.clone(), errand.holder.clone(), errand.patience);
+        let request =
+            Request { query: self.input.query.clone(), wants: errand.wants.clone(), limits: fetcher.limits() };
+        let outcome = self.input.fetcher.io.spawn(async move {
+            match holder {
+                Some(holder) => fetcher.ask_holder(&holder, &request, patience).await,
+                None => Ok(vec![fetcher.ask_store(&request.query, &request.wants[0], patience).await?]),
+            }
+        });
+        self.flights.push(Flight { errand, outcome: AbortOnDropHandle::new(outcome) });
+    }
+
+    fn land(&mut self, errand: Errand, outcome: Outcome) -> Result<(), ShuffleError> {
+        let holder = errand.holder.map(|holder| holder.id);
+        let mut wants = errand.wants.into_iter();
+        match (outcome, holder) {
+            (Ok(answers), _) => {
+                for (answer, mut want) in answers.into_iter().zip(wants.by_ref()) {
+                    let remote = holder != Some(self.input.fetcher.me);
+                    match (self.accept(answer, &mut want, remote), holder) {
+                        (true, _) => self.progress.advanced(want, holder.is_none(), &self.input.sources.borrow()),
+                        (false, Some(_)) => self.progress.holder_lost(task(&want)),
+                        (false, None) => self.progress.store_failed(task(&want), true, Instant::now())?,
+                    }
+                }
+                wants.for_each(|want| self.progress.resume(task(&want)));
+            }
+            (Err(NoAnswer), Some(holder)) => self.progress.holder_unreachable(holder, wants.map(|want| task(&want))),
+            (Err(NoAnswer), None) => {
+                wants.try_for_each(|want| self.progress.store_failed(task(&want), false, Instant::now()))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes all of a piece or none of it.
+    fn accept(&mut self, answer: Answer, want: &mut Want, remote: bool) -> bool {
+        let Answer::Piece(piece) = answer else { return false };
+        if remote {
+            self.input.observer.fetched(piece.bytes());
+        }
+        match piece.verify(Name::new(&self.input.query, want.output), want) {
+            Ok(blocks) => {
+                self.ready.extend(blocks);
+                true
+            }
+            Err(error) => {
+                tracing::warn!(query = %self.input.query, output = %want.output, %error, "refused a piece");
+                false
+            }
+        }
+    }
+
+    /// Returns when to report again, if there is anything to report.
+    fn report(&mut self) -> Option<Instant> {
+        if Instant::now() >= self.next_report {
+            let misses = Some(self.progress.misses()).filter(|misses| !misses.is_empty())?;
+            self.input.observer.missing(misses);
+            self.next_report = Instant::now() + REPORT_EVERY;
+        }
+        Some(self.next_report)
+    }
+
+    fn set_blocked(&mut self, blocked: bool) {
+        if std::mem::replace(&mut self.blocked, blocked) != blocked {
+            self.input.observer.blocked(blocked);
+        }
+    }
+}
+
+impl Drop for Reader {
+    fn drop(&mut self) {
+        self.set_blocked(false);
+    }
+}
+
+fn task(want: &Want) -> u32 {
+    want.output.task.index
+}
+
+/// Never ready if there are no flights.
+async fn first_landed(flights: &mut Vec<Flight>) -> (Errand, Outcome) {
+    std::future::poll_fn(|context| {
+        for position in 0..flights.len() {
+            if let Poll::Ready(outcome) = flights[position].outcome.poll_unpin(context) {
+                return Poll::Ready((flights.remove(position).errand, outcome.unwrap_or(Err(NoAnswer))));
+            }
+        }
+        Poll::Pending
+    })
+    .await
+}
