@@ -10,8 +10,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attempt, AttemptId, Column, Epoch, Generation, NodeId, Output, PlanStep, QueryContext, QueryError, QueryId,
-    QueryState, QueryStats, StageId,
+    Attempt, AttemptId, Column, Epoch, ErrorCode, Generation, NodeId, Output, PlanStep, QueryContext, QueryError,
+    QueryId, QueryState, QueryStats, StageId,
 };
 
 /// Entries that are written together or not at all.
@@ -188,6 +188,21 @@ impl QueryLog {
             Some(Outcome::Failed(_)) => QueryState::Failed,
             Some(Outcome::Cancelled) => QueryState::Cancelled,
         }
+    }
+
+    /// What a client is told of a query that failed or was cancelled.
+    pub fn error(&self) -> Option<QueryError> {
+        match &self.ending.as_ref()?.outcome {
+            Outcome::Complete => None,
+            Outcome::Failed(error) => Some(error.clone()),
+            Outcome::Cancelled => Some(QueryError::new(ErrorCode::Cancelled, "the query was cancelled")),
+        }
+    }
+
+    /// In microseconds since 1970.
+    pub fn ended_at_us(&self) -> Option<i64> {
+        let elapsed_us = i64::try_from(self.ending.as_ref()?.elapsed_ms).unwrap_or(i64::MAX).saturating_mul(1000);
+        Some(self.acceptance.context.accepted_at_us.saturating_add(elapsed_us))
     }
 
     fn recorded_pages(&self) -> u64 {

@@ -1,0 +1,75 @@
+//! The rest of a retired query's life: it expires into a tombstone, and much later the tombstone is forgotten.
+
+use std::collections::BTreeSet;
+
+use holdfast_protocol::{QueryId, codec};
+
+use crate::kv::{MAX_WRITES, Read, Write};
+use crate::retire::Remains;
+use crate::{Digest, Ledger, LedgerError, keys};
+
+/// Each takes three writes, and the batch one more.
+const EXPIRED_AT_ONCE: usize = (MAX_WRITES - 1) / 3;
+
+impl Ledger {
+    /// Leaves only a tombstone of each retired query that ended by `cutoff_us`, and returns how many there were.
+    /// Their objects in the store are garbage from then on.
+    pub async fn expire(&self, cutoff_us: i64) -> Result<usize, LedgerError> {
+        let mut expired = 0;
+        loop {
+            let from = keys::history_at(cutoff_us);
+            let due = Read::Range { prefix: keys::HISTORY.into(), from, limit: EXPIRED_AT_ONCE };
+            let [due] = self.kv.read_each([due]).await?;
+            let digests: Vec<Digest> = due.iter().map(|pair| codec::decode(&pair.value)).collect::<Result<_, _>>()?;
+            let ids: Vec<QueryId> = digests.iter().map(|digest| digest.id.clone()).collect();
+            let Some(first) = ids.first() else { return Ok(expired) };
+
+            let mut writes = vec![Write::Put(format!("{}{first}", keys::graves_at(cutoff_us)), codec::encode(&ids))];
+            for (pair, Digest { id, user, .. }) in due.into_iter().zip(digests) {
+                writes.push(Write::Put(keys::ended(&id), codec::encode(&Remains::Tombstone { user })));
+                writes.push(Write::Delete(keys::ack(&id)));
+                writes.push(Write::Delete(pair.key));
+            }
+            self.kv.write(writes).await?;
+            expired += ids.len();
+        }
+    }
+
+    /// Removes the tombstones of the queries that were expired with a cutoff before this one. Their ids are free again.
+    pub async fn forget(&self, cutoff_us: i64) -> Result<(), LedgerError> {
+        loop {
+            let oldest = Read::Range { prefix: keys::GRAVES.into(), from: keys::GRAVES.into(), limit: 1 };
+            let [mut oldest] = self.kv.read_each([oldest]).await?;
+            let Some(grave) = oldest.pop().filter(|pair| pair.key < keys::graves_at(cutoff_us)) else { return Ok(()) };
+            let ids: Vec<QueryId> = codec::decode(&grave.value)?;
+            let ended = self.kv.read(ids.iter().map(|id| Read::Get(keys::ended(id))).collect()).await?;
+            // A query that expired twice is in two graves, and its id may have been used again since the first.
+            let tombstones = ids.iter().zip(ended).filter(|(_, found)| {
+                found.first().is_some_and(|pair| matches!(codec::decode(&pair.value), Ok(Remains::Tombstone { .. })))
+            });
+            let doomed = tombstones.flat_map(|(id, _)| [keys::ack(id), keys::ended(id)]);
+            self.kv.write(doomed.chain([grave.key]).map(Write::Delete).collect()).await?;
+        }
+    }
+
+    /// Removes what crashes and zombies left of retired queries, and gives the space back.
+    pub async fn tidy(&self) -> Result<(), LedgerError> {
+        let tables = [keys::LIVE, keys::LOG, keys::OWNER];
+        let answers = self.kv.read_each(tables.map(|table| Read::Keys(table.into()))).await?;
+        let ids = |table: usize| answers[table].iter().filter_map(move |pair| keys::id_in(&pair.key, tables[table]));
+        let live: BTreeSet<QueryId> = ids(0).collect();
+        let strays: BTreeSet<QueryId> = ids(1).chain(ids(2)).filter(|id| !live.contains(id)).collect();
+        for query in strays {
+            let [ended] = self.kv.read_each([Read::Get(keys::ended(&query))]).await?;
+            if !ended.is_empty() {
+                self.kv.write(vec![Write::DeletePrefix(keys::log(&query)), Write::Delete(keys::owner(&query))]).await?;
+            }
+        }
+        self.kv.compact().await
+    }
+
+    /// Takes an expired query out of the live index, where a zombie that crashed in mid-append can have put it back.
+    pub async fn unlist_expired(&self, query: &QueryId) -> Result<(), LedgerError> {
+        self.kv.write(vec![Write::Delete(keys::record(query, 0))]).await
+    }
+}

@@ -1,0 +1,53 @@
+//! The names of things in the ledger. The crate's front page says what each holds.
+
+use std::str::FromStr;
+
+use holdfast_protocol::{NodeId, QueryId};
+
+use crate::kv::numbered;
+
+pub const LIVE: &str = "live/";
+pub const LOG: &str = "log/";
+pub const OWNER: &str = "owner/";
+pub const HISTORY: &str = "history/";
+pub const GRAVES: &str = "graves/";
+pub const BEAT: &str = "beat/";
+
+pub fn record(query: &QueryId, position: u32) -> String {
+    if position == 0 { format!("{LIVE}{query}") } else { numbered(&log(query), position) }
+}
+
+/// The prefix of every record but the first. No id contains a dot, so it is no prefix of another query's.
+pub fn log(query: &QueryId) -> String {
+    format!("{LOG}{query}.")
+}
+
+pub fn owner(query: &QueryId) -> String {
+    format!("{OWNER}{query}")
+}
+
+pub fn ended(query: &QueryId) -> String {
+    format!("ended/{query}")
+}
+
+pub fn ack(query: &QueryId) -> String {
+    format!("ack/{query}")
+}
+
+/// Sorts newest first, because etcd reads a whole range into memory to return its end.
+pub fn history_at(ended_at_us: i64) -> String {
+    format!("{HISTORY}{:016x}.", i64::MAX - ended_at_us.max(0))
+}
+
+pub fn graves_at(expired_at_us: i64) -> String {
+    format!("{GRAVES}{:016x}.", expired_at_us.max(0))
+}
+
+pub fn beat(node: NodeId) -> String {
+    format!("{BEAT}{node}")
+}
+
+/// The id that follows `prefix` in a key.
+pub fn id_in<T: FromStr>(key: &str, prefix: &str) -> Option<T> {
+    key.strip_prefix(prefix)?.split('.').next()?.parse().ok()
+}

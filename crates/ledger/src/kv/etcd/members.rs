@@ -1,0 +1,106 @@
+//! Gets an answer from whichever member of etcd can give one.
+
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::time::{Instant, sleep_until};
+use tonic::Status;
+use tonic::codegen::http::uri::PathAndQuery;
+use tonic::metadata::MetadataValue;
+use tonic::transport::{Channel, Endpoint};
+
+use super::wire::TxnResponse;
+use crate::LedgerError;
+
+/// A member that is cut off or frozen says nothing, and one that forwarded a request to a dead leader says nothing
+/// for seven seconds. Requests can be repeated, so the next member is asked while the first may still answer.
+const ASK_NEXT_AFTER: Duration = Duration::from_millis(400);
+/// Paces the requests while every member refuses at once.
+const PAUSE_AFTER_REFUSALS: Duration = Duration::from_millis(100);
+/// Outlasts an election at etcd's default timeouts.
+const DEADLINE: Duration = Duration::from_secs(4);
+
+pub struct Members {
+    channels: Vec<Channel>,
+    /// The last to answer.
+    preferred: AtomicUsize,
+    /// A member that lost its disk can come back as a new, empty cluster. It must not be believed.
+    cluster_id: OnceLock<u64>,
+}
+
+impl Members {
+    pub fn new(addresses: &str) -> Option<Self> {
+        let connect = |address: &str| {
+            address.rsplit_once(':')?.1.parse::<u16>().ok()?;
+            let endpoint = Endpoint::from_shared(format!("http://{address}")).ok()?;
+            let endpoint = endpoint
+                .connect_timeout(Duration::from_secs(1))
+                // etcd hangs up on a client that pings more often than every five seconds.
+                .http2_keep_alive_interval(Duration::from_secs(6))
+                .keep_alive_timeout(DEADLINE);
+            Some(endpoint.connect_lazy())
+        };
+        let channels = addresses.split(',').map(connect).collect::<Option<_>>()?;
+        Some(Self { channels, preferred: AtomicUsize::new(0), cluster_id: OnceLock::new() })
+    }
+
+    pub async fn call<M>(&self, method: &'static str, request: M) -> Result<TxnResponse, LedgerError>
+    where
+        M: prost::Message + Clone + 'static,
+    {
+        let first = self.preferred.load(Ordering::Relaxed);
+        let deadline = Instant::now() + DEADLINE;
+        let mut next_at = Instant::now();
+        let mut asked = 0;
+        let mut under_way = FuturesUnordered::new();
+        let mut refusal = format!("no member of etcd replied within {DEADLINE:?}");
+        while Instant::now() < deadline {
+            if Instant::now() >= next_at {
+                let member = (first + asked) % self.channels.len();
+                let reply = self.ask(member, method, request.clone());
+                under_way.push(async move { (member, reply.await) });
+                asked += 1;
+                next_at = Instant::now() + ASK_NEXT_AFTER;
+            }
+            tokio::select! {
+                biased;
+                Some((member, reply)) = under_way.next() => match reply {
+                    Ok(response) => {
+                        self.preferred.store(member, Ordering::Relaxed);
+                        return Ok(response);
+                    }
+                    Err(status) if status.code() == tonic::Code::OutOfRange => {
+                        return Err(LedgerError::Unavailable(status.message().into()));
+                    }
+                    Err(status) => {
+                        refusal = status.message().into();
+                        let all_asked = asked % self.channels.len() == 0;
+                        next_at = Instant::now() + if all_asked { PAUSE_AFTER_REFUSALS } else { Duration::ZERO };
+                    }
+                },
+                () = sleep_until(next_at.min(deadline)) => {}
+            }
+        }
+        Err(LedgerError::Unavailable(refusal))
+    }
+
+    async fn ask<M>(&self, member: usize, method: &'static str, message: M) -> Result<TxnResponse, Status>
+    where
+        M: prost::Message + 'static,
+    {
+        let mut client = tonic::client::Grpc::new(self.channels[member].clone()).max_decoding_message_size(usize::MAX);
+        client.ready().await.map_err(|error| Status::unavailable(error.to_string()))?;
+        let mut request = tonic::Request::new(message);
+        // Asks a member without a leader to refuse at once.
+        request.metadata_mut().insert("hasleader", MetadataValue::from_static("true"));
+        let codec = tonic_prost::ProstCodec::<M, TxnResponse>::default();
+        let response = client.unary(request, PathAndQuery::from_static(method), codec).await?.into_inner();
+        if response.header.cluster_id != *self.cluster_id.get_or_init(|| response.header.cluster_id) {
+            return Err(Status::failed_precondition("a member belongs to another etcd cluster"));
+        }
+        Ok(response)
+    }
+}

@@ -1,0 +1,217 @@
+//! A folder that several processes on one machine share.
+//!
+//! There are no locks, so a process that freezes at any point blocks nobody. A table is a folder and a key is a file.
+//! A value is written and synced under a scratch name and then given its real name by `link(2)`, which fails if the
+//! name is taken.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Read as _, Write as _};
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+
+use super::{Create, Created, Kv, Pair, Read, Write, numbered};
+use crate::LedgerError;
+
+const SCRATCH: &str = "scratch";
+/// A scratch file this old was left by a crash. If its writer was only frozen, that one write fails.
+const SCRATCH_LIFETIME: Duration = Duration::from_secs(600);
+
+#[derive(Clone)]
+pub struct Folder {
+    root: Arc<Path>,
+}
+
+#[async_trait]
+impl Kv for Folder {
+    async fn read(&self, reads: Vec<Read>) -> Result<Vec<Vec<Pair>>, LedgerError> {
+        self.blocking(move |folder| reads.into_iter().map(|read| folder.read_one(read)).collect()).await
+    }
+
+    async fn create(&self, create: Create) -> Result<Created, LedgerError> {
+        self.blocking(move |folder| folder.create_fenced(create)).await
+    }
+
+    async fn write(&self, writes: Vec<Write>) -> Result<(), LedgerError> {
+        self.blocking(move |folder| writes.into_iter().try_for_each(|write| folder.write_one(write))).await
+    }
+
+    async fn compact(&self) -> Result<(), LedgerError> {
+        self.blocking(Self::remove_old_scratch).await
+    }
+}
+
+impl Folder {
+    pub fn open(root: PathBuf) -> io::Result<Self> {
+        fs::create_dir_all(root.join(SCRATCH))?;
+        // Any of these may be new. One that cannot be opened is not.
+        for folder in root.ancestors().filter_map(|path| File::open(path).ok()).take(4) {
+            folder.sync_all()?;
+        }
+        Ok(Self { root: root.into() })
+    }
+
+    async fn blocking<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Self) -> io::Result<T> + Send + 'static,
+    ) -> Result<T, LedgerError> {
+        let folder = self.clone();
+        Ok(tokio::task::spawn_blocking(move || work(&folder)).await.map_err(io::Error::other)??)
+    }
+
+    fn read_one(&self, read: Read) -> io::Result<Vec<Pair>> {
+        let pairs = |keys: Vec<String>| keys.into_iter().filter_map(|key| self.get(key).transpose());
+        match read {
+            Read::Get(key) => pairs(vec![key]).collect(),
+            Read::Mark(key) => Ok(self.mark(key)?.into_iter().collect()),
+            Read::Keys(prefix) => {
+                Ok(self.keys(&prefix)?.into_iter().map(|key| Pair { key, value: Bytes::new() }).collect())
+            }
+            Read::Range { prefix, from, limit } => {
+                let mut keys = self.keys(&prefix)?;
+                keys.retain(|key| *key >= from);
+                pairs(keys).take(limit).collect()
+            }
+            Read::Sequence { prefix, from } => {
+                (from..).map_while(|number| self.get(numbered(&prefix, number)).transpose()).collect()
+            }
+        }
+    }
+
+    fn get(&self, key: String) -> io::Result<Option<Pair>> {
+        let path = self.root.join(&key);
+        let Some(mut file) = if_found(File::open(&path))? else { return Ok(None) };
+        // A creator keeps its scratch name until the real one is durable. Until then a reader must see to that
+        // itself, or it could show a page that a power cut takes back.
+        if file.metadata()?.nlink() > 1 {
+            sync_parent(&path)?;
+        }
+        let mut value = Vec::new();
+        file.read_to_end(&mut value)?;
+        Ok(Some(Pair { key, value: value.into() }))
+    }
+
+    fn keys(&self, prefix: &str) -> io::Result<Vec<String>> {
+        let (table, start) = prefix.split_once('/').unwrap_or((prefix, ""));
+        let mut keys = Vec::new();
+        for entry in if_found(fs::read_dir(self.root.join(table)))?.into_iter().flatten() {
+            if let Some(name) = entry?.file_name().to_str().filter(|name| name.starts_with(start)) {
+                keys.push(format!("{table}/{name}"));
+            }
+        }
+        keys.sort_unstable();
+        keys.dedup();
+        Ok(keys)
+    }
+
+    fn create_fenced(&self, create: Create) -> io::Result<Created> {
+        let path = self.root.join(&create.key);
+        let holds_value =
+            self.link(&path, &create.value)? || self.get(create.key)?.is_some_and(|pair| pair.value == create.value);
+        // Only a check that comes after the link counts, because a process can freeze between any two calls.
+        if let Some(fence) = create.fence
+            && self.get(fence)?.is_some()
+        {
+            if holds_value {
+                if_found(fs::remove_file(&path))?;
+            }
+            return Ok(Created::No);
+        }
+        if !holds_value {
+            return Ok(Created::No);
+        }
+        create.then.into_iter().try_for_each(|write| self.write_one(write))?;
+        Ok(Created::Yes)
+    }
+
+    /// Returns false if the name is taken.
+    fn link(&self, path: &Path, value: &[u8]) -> io::Result<bool> {
+        let (scratch, file) = self.scratch(value)?;
+        file.sync_data()?;
+        let linked = match self.in_table(path, || fs::hard_link(&scratch, path)) {
+            Ok(()) => sync_parent(path).map(|()| true)?,
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => false,
+            Err(error) => return Err(error),
+        };
+        if_found(fs::remove_file(scratch))?;
+        Ok(linked)
+    }
+
+    fn write_one(&self, write: Write) -> io::Result<()> {
+        let remove = |key: String| if_found(fs::remove_file(self.root.join(key))).map(drop);
+        match write {
+            Write::Put(key, value) => {
+                let (path, (scratch, file)) = (self.root.join(key), self.scratch(&value)?);
+                file.sync_data()?;
+                self.in_table(&path, || fs::rename(&scratch, &path))?;
+                sync_parent(&path)
+            }
+            Write::Hint(key, value) => {
+                let (path, (scratch, _)) = (self.root.join(key), self.scratch(&value)?);
+                self.in_table(&path, || fs::rename(&scratch, &path))
+            }
+            Write::Raise(key, mark) => self.raise(&self.root.join(key), mark),
+            Write::Delete(key) => remove(key),
+            Write::DeletePrefix(prefix) => self.keys(&prefix)?.into_iter().try_for_each(remove),
+        }
+    }
+
+    /// A mark is the offset of the last byte of a sparse file. A write can lengthen a file but never shorten it.
+    fn raise(&self, path: &Path, mark: u64) -> io::Result<()> {
+        let file = self.in_table(path, || File::options().write(true).create(true).truncate(false).open(path))?;
+        file.write_all_at(&[0], mark)?;
+        file.sync_data()?;
+        sync_parent(path)
+    }
+
+    fn mark(&self, key: String) -> io::Result<Option<Pair>> {
+        let Some(file) = if_found(File::open(self.root.join(&key)))? else { return Ok(None) };
+        let mark = file.metadata()?.len().checked_sub(1);
+        file.sync_data()?;
+        Ok(mark.map(|mark| Pair { key, value: Bytes::copy_from_slice(&mark.to_be_bytes()) }))
+    }
+
+    fn scratch(&self, value: &[u8]) -> io::Result<(PathBuf, File)> {
+        let path = self.root.join(SCRATCH).join(format!("{:032x}", rand::random::<u128>()));
+        let mut file = File::create_new(&path)?;
+        file.write_all(value)?;
+        Ok((path, file))
+    }
+
+    /// Runs `operation`, making the table's folder first if it turns out to be missing.
+    fn in_table<T>(&self, path: &Path, operation: impl Fn() -> io::Result<T>) -> io::Result<T> {
+        if let Some(done) = if_found(operation())? {
+            return Ok(done);
+        }
+        let table = path.parent().ok_or(ErrorKind::InvalidInput)?;
+        fs::create_dir_all(table)?;
+        sync_parent(table)?;
+        operation()
+    }
+
+    fn remove_old_scratch(&self) -> io::Result<()> {
+        for entry in fs::read_dir(self.root.join(SCRATCH))? {
+            let entry = entry?;
+            let Some(metadata) = if_found(entry.metadata())? else { continue };
+            if metadata.modified()?.elapsed().is_ok_and(|age| age > SCRATCH_LIFETIME) {
+                if_found(fs::remove_file(entry.path()))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn sync_parent(path: &Path) -> io::Result<()> {
+    File::open(path.parent().ok_or(ErrorKind::InvalidInput)?)?.sync_all()
+}
+
+fn if_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        other => other.map(Some),
+    }
+}

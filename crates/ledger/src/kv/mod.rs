@@ -1,0 +1,116 @@
+//! What the ledger asks of a back end.
+//!
+//! Each operation on one key is linearizable, and what a read returns is durable. Operations that are passed together
+//! take effect in order but not necessarily at once: etcd makes them one transaction to save round trips, while a
+//! folder cannot. Every operation may safely be repeated, so one of unknown outcome is simply sent again.
+//!
+//! A key is `table/name`, with one slash.
+
+mod etcd;
+mod folder;
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+
+use crate::LedgerError;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Pair {
+    pub key: String,
+    pub value: Bytes,
+}
+
+#[derive(Clone, Debug)]
+pub enum Read {
+    Get(String),
+    /// A key that is written by [`Write::Raise`]. The value is a big-endian `u64`.
+    Mark(String),
+    /// The keys with this prefix, in order and without their values.
+    Keys(String),
+    /// Up to `limit` pairs with the prefix, in order, from the key `from` on.
+    Range {
+        prefix: String,
+        from: String,
+        limit: usize,
+    },
+    /// The pairs [`numbered`] `from`, `from + 1` and so on, which must have been created in that order.
+    Sequence {
+        prefix: String,
+        from: u32,
+    },
+}
+
+impl Read {
+    pub fn all(prefix: &str) -> Self {
+        Self::Range { prefix: prefix.into(), from: prefix.into(), limit: usize::MAX }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub enum Write {
+    Put(String, Bytes),
+    /// A put that a power cut may undo or leave empty.
+    Hint(String, Bytes),
+    /// Sets a mark, unless it is already higher.
+    Raise(String, u64),
+    /// A power cut may undo a deletion.
+    Delete(String),
+    DeletePrefix(String),
+}
+
+/// Creates `key` if it is absent.
+#[derive(Clone, Debug)]
+pub struct Create {
+    pub key: String,
+    pub value: Bytes,
+    /// Refuses the creation if this key exists. A refused key may be seen for a while, but never before the fence is.
+    pub fence: Option<String>,
+    /// Have been made, once or more, by the time that the answer is `Yes`.
+    pub then: Vec<Write>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Created {
+    /// The key holds this very value, whichever call put it there.
+    Yes,
+    /// The key holds another value, or the fence exists.
+    No,
+}
+
+/// The most writes that one call may carry, which is a little under etcd's default limit.
+pub const MAX_WRITES: usize = 120;
+
+#[async_trait]
+pub trait Kv: Send + Sync {
+    /// Answers each read in turn.
+    async fn read(&self, reads: Vec<Read>) -> Result<Vec<Vec<Pair>>, LedgerError>;
+
+    async fn create(&self, create: Create) -> Result<Created, LedgerError>;
+
+    async fn write(&self, writes: Vec<Write>) -> Result<(), LedgerError>;
+
+    /// Gives back the space of overwritten and deleted values.
+    async fn compact(&self) -> Result<(), LedgerError>;
+}
+
+impl dyn Kv {
+    pub async fn read_each<const N: usize>(&self, reads: [Read; N]) -> Result<[Vec<Pair>; N], LedgerError> {
+        let answers = self.read(reads.into()).await?;
+        answers.try_into().map_err(|_| LedgerError::Unavailable("some reads were not answered".into()))
+    }
+}
+
+pub fn numbered(prefix: &str, number: u32) -> String {
+    format!("{prefix}{number:010}")
+}
+
+pub fn open(url: &str) -> Result<Arc<dyn Kv>, LedgerError> {
+    let bad_url = || LedgerError::BadUrl(url.into());
+    match url.split_once("://") {
+        Some(("etcd", rest)) => Ok(Arc::new(etcd::Etcd::open(rest).ok_or_else(bad_url)?)),
+        Some(("file", path)) if path.starts_with('/') => Ok(Arc::new(folder::Folder::open(path.into())?)),
+        _ => Err(bad_url()),
+    }
+}

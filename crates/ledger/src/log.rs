@@ -1,0 +1,157 @@
+//! Appending to and reading the log of a query.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use holdfast_protocol::{Entry, NodeId, QueryId, QueryLog, Record, codec};
+use object_store::path::Path;
+
+use crate::kv::{Create, Created, Pair, Read, Write};
+use crate::retire::Remains;
+use crate::{Ledger, LedgerError, keys};
+
+/// A thousand queued queries of this size fill a sixteenth of etcd's default quota.
+const INLINE_RECORD_BYTES: usize = 128 << 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Appended {
+    /// This very record is at the position, whether this try or an earlier one put it there.
+    Written,
+    /// Another record is at the position, or the query has been retired.
+    Conflict,
+}
+
+#[derive(Clone, Debug)]
+pub enum Found {
+    /// Never accepted, or forgotten long after it expired.
+    Nothing,
+    Query(Reading),
+    Expired {
+        user: String,
+    },
+}
+
+#[derive(Clone, Debug)]
+pub struct Reading {
+    pub log: Arc<QueryLog>,
+    pub acknowledged: Option<u64>,
+    /// Once the query is retired: the only objects under [`crate::RECORDS`] that it will ever need again.
+    pub retired: Option<Vec<Path>>,
+}
+
+/// A query that is accepted and not yet retired.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LiveQuery {
+    pub id: QueryId,
+    /// A hint, which a crash can leave missing or naming an earlier owner. The log decides.
+    pub owner: Option<NodeId>,
+}
+
+impl Ledger {
+    /// Writes a record if its position is free. Position 0 accepts the query. After an error the outcome is unknown.
+    pub async fn append(&self, query: &QueryId, position: u32, record: &Record) -> Result<Appended, LedgerError> {
+        let takes_ownership =
+            record.entries.iter().any(|entry| matches!(entry, Entry::Accepted(_) | Entry::Claimed(_)));
+        let create = Create {
+            key: keys::record(query, position),
+            value: codec::encode(&self.pack(query, record, INLINE_RECORD_BYTES).await?),
+            // Retiring frees every position again. Without the fence, a zombie could take one and believe it.
+            fence: Some(keys::ended(query)),
+            then: takes_ownership.then(|| owner_hint(query, record.writer)).into_iter().collect(),
+        };
+        Ok(match self.kv.create(create).await? {
+            Created::Yes => Appended::Written,
+            Created::No => Appended::Conflict,
+        })
+    }
+
+    /// Reads all that was written of a query before the call. Only what `known` lacks is fetched.
+    pub async fn read(&self, query: &QueryId, known: Option<Arc<QueryLog>>) -> Result<Found, LedgerError> {
+        match self.read_once(query, known.clone()).await {
+            // The query was retired or expired under the reader, and its large values were collected.
+            Err(LedgerError::Store(object_store::Error::NotFound { .. })) => self.read_once(query, known).await,
+            other => other,
+        }
+    }
+
+    async fn read_once(&self, query: &QueryId, known: Option<Arc<QueryLog>>) -> Result<Found, LedgerError> {
+        let mut reads = vec![Read::Mark(keys::ack(query))];
+        if known.is_none() {
+            reads.push(Read::Get(keys::record(query, 0)));
+        }
+        reads
+            .push(Read::Sequence { prefix: keys::log(query), from: known.as_ref().map_or(1, |log| log.next_position) });
+        // Last, because retiring writes it first: if it is still absent, the records before it were whole.
+        reads.push(Read::Get(keys::ended(query)));
+
+        let mut answers = self.kv.read(reads).await?;
+        let ended = answers.pop().into_iter().flatten().next();
+        let mut answers = answers.into_iter();
+        let acknowledged = answers.next().into_iter().flatten().next().map(mark).transpose()?;
+        let (log, retired) = match ended.map(|pair| codec::decode(&pair.value)).transpose()? {
+            None => (self.fold(query, known, answers.flatten().collect()).await?, None),
+            Some(Remains::Tombstone { user }) => return Ok(Found::Expired { user }),
+            Some(Remains::Retired { log, profile }) => {
+                let objects = profile.iter().chain([&log]).filter_map(|stored| stored.object(query)).collect();
+                match known.filter(|known| known.ending.is_some()) {
+                    Some(known) => (Some(known), Some(objects)),
+                    None => (Some(self.unpack(query, log).await?), Some(objects)),
+                }
+            }
+        };
+        Ok(log.map_or(Found::Nothing, |log| Found::Query(Reading { log, acknowledged, retired })))
+    }
+
+    async fn fold(
+        &self,
+        query: &QueryId,
+        mut log: Option<Arc<QueryLog>>,
+        records: Vec<Pair>,
+    ) -> Result<Option<Arc<QueryLog>>, LedgerError> {
+        for pair in records {
+            // In a folder, a query can be accepted and appended to between the reads of its first and second keys.
+            if pair.key != keys::record(query, log.as_ref().map_or(0, |log| log.next_position)) {
+                break;
+            }
+            let record: Record = self.unpack(query, codec::decode(&pair.value)?).await?;
+            match &mut log {
+                Some(log) => Arc::make_mut(log).apply(&record),
+                None => {
+                    let no_acceptance = || LedgerError::Damaged(format!("the log of {query} has no acceptance"));
+                    log = Some(Arc::new(QueryLog::new(query.clone(), &record).ok_or_else(no_acceptance)?));
+                }
+            }
+        }
+        Ok(log)
+    }
+
+    /// Moves the acknowledged page forward, never back.
+    pub async fn acknowledge(&self, query: &QueryId, page: u64) -> Result<(), LedgerError> {
+        self.kv.write(vec![Write::Raise(keys::ack(query), page)]).await
+    }
+
+    /// Every query that was accepted before the call and is not yet retired.
+    pub async fn live_queries(&self) -> Result<Vec<LiveQuery>, LedgerError> {
+        let [live, hints] = self.kv.read_each([Read::Keys(keys::LIVE.into()), Read::all(keys::OWNER)]).await?;
+        let owners: HashMap<QueryId, NodeId> = hints
+            .iter()
+            .filter_map(|pair| Some((keys::id_in(&pair.key, keys::OWNER)?, codec::decode(&pair.value).ok()?)))
+            .collect();
+        let ids = live.iter().filter_map(|pair| keys::id_in::<QueryId>(&pair.key, keys::LIVE));
+        Ok(ids.map(|id| LiveQuery { owner: owners.get(&id).copied(), id }).collect())
+    }
+
+    /// Makes [`LiveQuery::owner`] agree with the log again.
+    pub async fn correct_owner(&self, log: &QueryLog) -> Result<(), LedgerError> {
+        self.kv.write(vec![owner_hint(&log.id, log.owner)]).await
+    }
+}
+
+fn owner_hint(query: &QueryId, owner: NodeId) -> Write {
+    Write::Hint(keys::owner(query), codec::encode(&owner))
+}
+
+fn mark(pair: Pair) -> Result<u64, LedgerError> {
+    let bytes = pair.value[..].try_into().map_err(|_| LedgerError::Damaged(format!("{} is no mark", pair.key)))?;
+    Ok(u64::from_be_bytes(bytes))
+}

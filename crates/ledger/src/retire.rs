@@ -1,0 +1,123 @@
+//! Shrinking the log of an ended query to what serving it needs, and the history that this leaves.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use holdfast_protocol::{
+    Acceptance, Class, ErrorCode, NodeId, Outcome, Profile, QueryId, QueryLog, QueryState, QueryStats, codec,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::kv::{Create, Created, Read, Write};
+use crate::stored::Stored;
+use crate::{Ledger, LedgerError, keys};
+
+/// These limits bound what one query takes of the ledger until it expires.
+const INLINE_LOG_BYTES: usize = 3 << 10;
+const INLINE_PROFILE_BYTES: usize = 512;
+const DIGEST_SQL_BYTES: usize = 240;
+
+/// The value of `ended/<query>`.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Remains {
+    Retired { log: Stored, profile: Option<Stored> },
+    Tombstone { user: String },
+}
+
+/// One line of a list of queries.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Digest {
+    pub id: QueryId,
+    pub user: String,
+    pub class: Class,
+    /// The start of it.
+    pub sql: String,
+    pub state: QueryState,
+    pub error: Option<ErrorCode>,
+    pub owner: NodeId,
+    pub accepted_at_us: i64,
+    pub elapsed_ms: Option<u64>,
+    pub rows: u64,
+    pub stats: QueryStats,
+}
+
+impl Digest {
+    pub fn of(log: &QueryLog) -> Self {
+        let Acceptance { sql, context, .. } = &*log.acceptance;
+        Self {
+            id: log.id.clone(),
+            user: context.user.clone(),
+            class: context.class,
+            sql: sql[..sql.floor_char_boundary(DIGEST_SQL_BYTES)].to_owned(),
+            state: log.state(),
+            error: log.error().map(|error| error.code),
+            owner: log.owner,
+            accepted_at_us: context.accepted_at_us,
+            elapsed_ms: log.ending.as_ref().map(|ending| ending.elapsed_ms),
+            rows: log.segments.iter().map(|(_, segment)| segment.rows).sum(),
+            stats: log.stats,
+        }
+    }
+}
+
+impl Ledger {
+    /// Replaces the records of an ended query by one small value, and takes it out of the live index. Anyone may do
+    /// this, any number of times. A query that has not ended is left alone.
+    pub async fn retire(&self, log: &QueryLog, profile: Option<&Profile>) -> Result<(), LedgerError> {
+        let Some(ended_at_us) = log.ended_at_us() else { return Ok(()) };
+        let query = &log.id;
+        let profile = match profile {
+            Some(profile) => Some(self.pack(query, profile, INLINE_PROFILE_BYTES).await?),
+            None => None,
+        };
+        let remains = Remains::Retired { log: self.pack(query, &shrink(log), INLINE_LOG_BYTES).await?, profile };
+        // The live key goes last: for as long as it is there, someone will come back to finish the job.
+        let then = vec![
+            Write::Put(format!("{}{query}", keys::history_at(ended_at_us)), codec::encode(&Digest::of(log))),
+            Write::DeletePrefix(keys::log(query)),
+            Write::Delete(keys::owner(query)),
+            Write::Delete(keys::record(query, 0)),
+        ];
+        let create =
+            Create { key: keys::ended(query), value: codec::encode(&remains), fence: None, then: then.clone() };
+        match self.kv.create(create).await? {
+            Created::Yes => Ok(()),
+            Created::No => self.kv.write(then).await,
+        }
+    }
+
+    /// The profile that the query was retired with.
+    pub async fn profile(&self, query: &QueryId) -> Result<Option<Profile>, LedgerError> {
+        let [ended] = self.kv.read_each([Read::Get(keys::ended(query))]).await?;
+        match ended.first().map(|pair| codec::decode(&pair.value)).transpose()? {
+            Some(Remains::Retired { profile: Some(profile), .. }) => self.unpack(query, profile).await.map(Some),
+            _ => Ok(None),
+        }
+    }
+
+    /// Up to `limit` of the retired queries, the last to end first.
+    pub async fn history(&self, limit: usize) -> Result<Vec<Digest>, LedgerError> {
+        let range = Read::Range { prefix: keys::HISTORY.into(), from: keys::HISTORY.into(), limit: limit.max(1) };
+        let [pairs] = self.kv.read_each([range]).await?;
+        pairs.iter().map(|pair| Ok(codec::decode(&pair.value)?)).collect()
+    }
+}
+
+/// Drops the plan and all else that only a scheduler needs.
+fn shrink(log: &QueryLog) -> QueryLog {
+    let mut segments = log.segments.clone();
+    if log.ending.as_ref().is_some_and(|ending| ending.outcome != Outcome::Complete) {
+        segments.iter_mut().for_each(|(_, segment)| segment.inline = None);
+    }
+    QueryLog {
+        id: log.id.clone(),
+        acceptance: Arc::new(Acceptance { plan: Bytes::new(), ..Acceptance::clone(&log.acceptance) }),
+        steps: Vec::new(),
+        choices: BTreeMap::new(),
+        saved: Vec::new(),
+        segments,
+        ending: log.ending.clone(),
+        ..*log
+    }
+}

@@ -1,0 +1,84 @@
+//! A value as the ledger holds it: compressed, and moved to the store if it is large.
+
+use bytes::Bytes;
+use holdfast_protocol::{QueryId, codec};
+use object_store::ObjectStoreExt;
+use object_store::path::Path;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+use crate::{Ledger, LedgerError};
+
+/// The store's folder for large values. It holds one folder for each query.
+pub const RECORDS: &str = "records";
+
+/// Above this, compressing takes long enough to hold up the other tasks of its thread.
+const BLOCKING_BYTES: usize = 256 << 10;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Stored {
+    Inline(Bytes),
+    /// Named by its SHA-256, so writing it twice is harmless and equal values stay equal.
+    Object([u8; 32]),
+}
+
+impl Stored {
+    pub(crate) fn object(&self, query: &QueryId) -> Option<Path> {
+        match self {
+            Self::Inline(_) => None,
+            Self::Object(checksum) => Some(object(query, checksum)),
+        }
+    }
+}
+
+fn object(query: &QueryId, checksum: &[u8]) -> Path {
+    format!("{RECORDS}/{query}/{}", hex::encode(checksum)).into()
+}
+
+impl Ledger {
+    pub(crate) async fn pack(
+        &self,
+        query: &QueryId,
+        value: &(impl Serialize + Sync),
+        inline_limit_bytes: usize,
+    ) -> Result<Stored, LedgerError> {
+        let packed = Bytes::from(transform(codec::encode(value), compress).await?);
+        if packed.len() <= inline_limit_bytes {
+            return Ok(Stored::Inline(packed));
+        }
+        let checksum: [u8; 32] = Sha256::digest(&packed).into();
+        self.store.put(&object(query, &checksum), packed.into()).await?;
+        Ok(Stored::Object(checksum))
+    }
+
+    pub(crate) async fn unpack<T: DeserializeOwned>(&self, query: &QueryId, stored: Stored) -> Result<T, LedgerError> {
+        let packed = match stored {
+            Stored::Inline(packed) => packed,
+            Stored::Object(checksum) => {
+                let path = object(query, &checksum);
+                let packed = self.store.get(&path).await?.bytes().await?;
+                if Sha256::digest(&packed)[..] != checksum {
+                    return Err(LedgerError::Damaged(format!("{path} fails its checksum")));
+                }
+                packed
+            }
+        };
+        Ok(codec::decode(&transform(packed, |packed| zstd::decode_all(packed)).await?)?)
+    }
+}
+
+fn compress(plain: &[u8]) -> std::io::Result<Vec<u8>> {
+    let mut compressor = zstd::bulk::Compressor::new(1)?;
+    compressor.include_checksum(true)?;
+    compressor.compress(plain)
+}
+
+async fn transform(input: Bytes, work: fn(&[u8]) -> std::io::Result<Vec<u8>>) -> Result<Vec<u8>, LedgerError> {
+    let output = if input.len() < BLOCKING_BYTES {
+        work(&input)
+    } else {
+        tokio::task::spawn_blocking(move || work(&input)).await.map_err(std::io::Error::other)?
+    };
+    output.map_err(|error| LedgerError::Damaged(error.to_string()))
+}

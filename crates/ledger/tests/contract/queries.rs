@@ -1,0 +1,174 @@
+//! The life of a query in the ledger, with zombies at each stage.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use holdfast_ledger::{Appended, Found, Ledger, LedgerError, LiveQuery, Reading};
+use holdfast_protocol::*;
+use object_store::memory::InMemory;
+use object_store::{ObjectStore, ObjectStoreExt};
+
+use crate::on_each_back_end;
+
+const ACCEPTED_AT_US: i64 = 1_800_000_000_000_000;
+
+fn node(number: u64) -> NodeId {
+    NodeId::new(Role::Coordinator, number)
+}
+
+fn acceptance(plan_bytes: usize) -> Record {
+    let context = QueryContext {
+        user: "ada".into(),
+        class: Class::Adhoc,
+        durability: Durability::Adaptive,
+        page_rows: 10,
+        accepted_at_us: ACCEPTED_AT_US,
+    };
+    let acceptance = Acceptance {
+        sql: "SELECT 1".into(),
+        context: context.into(),
+        engine_version: ENGINE_VERSION,
+        columns: Vec::new(),
+        schema: Bytes::new(),
+        plan: (0..plan_bytes).map(|_| rand::random::<u8>()).collect(),
+    };
+    Record { writer: node(1), entries: vec![Entry::Accepted(acceptance.into())] }
+}
+
+fn claim(writer: u64) -> Record {
+    Record { writer: node(writer), entries: vec![Entry::Claimed(Epoch(2))] }
+}
+
+fn completion(writer: u64, elapsed_ms: u64) -> Record {
+    let task = TaskId { stage: StageId(0), index: 0 };
+    let output = AttemptId { task, attempt: Attempt { epoch: Epoch::FIRST, number: 0 } };
+    let segment = Segment { output, pages: 1, rows: 1, inline: Some("rows".into()) };
+    let ending = Ending { outcome: Outcome::Complete, stats: QueryStats::default(), elapsed_ms };
+    Record { writer: node(writer), entries: vec![Entry::Published(vec![segment]), Entry::Ended(ending)] }
+}
+
+fn open(url: &str) -> (Ledger, QueryId) {
+    (Ledger::open(url, Arc::new(InMemory::new())).unwrap(), "q".parse().unwrap())
+}
+
+async fn read(ledger: &Ledger, query: &QueryId, known: Option<&Reading>) -> Reading {
+    match ledger.read(query, known.map(|known| known.log.clone())).await.unwrap() {
+        Found::Query(reading) => reading,
+        other => panic!("expected a query, found {other:?}"),
+    }
+}
+
+async fn run_and_retire(ledger: &Ledger, query: &QueryId, elapsed_ms: u64) {
+    ledger.append(query, 0, &acceptance(100)).await.unwrap();
+    ledger.append(query, 1, &completion(1, elapsed_ms)).await.unwrap();
+    ledger.retire(&read(ledger, query, None).await.log, None).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_takeover_fences_the_old_owner() {
+    on_each_back_end(async |url| {
+        let (ledger, query) = open(url);
+        assert!(matches!(ledger.read(&query, None).await.unwrap(), Found::Nothing));
+        let first = acceptance(100);
+        assert_eq!(ledger.append(&query, 0, &first).await.unwrap(), Appended::Written);
+        let before = read(&ledger, &query, None).await;
+
+        assert_eq!(ledger.append(&query, 1, &claim(2)).await.unwrap(), Appended::Written);
+        assert_eq!(ledger.append(&query, 1, &claim(3)).await.unwrap(), Appended::Conflict);
+        assert_eq!(ledger.append(&query, 1, &completion(1, 5)).await.unwrap(), Appended::Conflict);
+        assert_eq!(ledger.append(&query, 1, &claim(2)).await.unwrap(), Appended::Written);
+
+        let after = read(&ledger, &query, Some(&before)).await;
+        assert_eq!((after.log.owner, after.log.next_position), (node(2), 2));
+        assert_eq!(after.log, read(&ledger, &query, None).await.log);
+        assert_eq!(ledger.live_queries().await.unwrap(), [LiveQuery { id: query, owner: Some(node(2)) }]);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_zombie_revives_nothing_once_the_log_is_gone() {
+    on_each_back_end(async |url| {
+        let (ledger, query) = open(url);
+        let zombie_is_refused = async || {
+            for (position, record) in [(0, acceptance(100)), (1, completion(9, 1)), (2, claim(9))] {
+                assert_eq!(ledger.append(&query, position, &record).await.unwrap(), Appended::Conflict);
+            }
+            assert_eq!(ledger.live_queries().await.unwrap(), []);
+        };
+        ledger.append(&query, 0, &acceptance(100)).await.unwrap();
+        let stale = read(&ledger, &query, None).await;
+        ledger.append(&query, 1, &completion(1, 5)).await.unwrap();
+        let whole = read(&ledger, &query, None).await;
+        ledger.acknowledge(&query, 0).await.unwrap();
+        ledger.retire(&whole.log, Some(&Profile::default())).await.unwrap();
+        ledger.retire(&whole.log, None).await.unwrap();
+        zombie_is_refused().await;
+
+        let retired = read(&ledger, &query, Some(&stale)).await;
+        assert_eq!((retired.log.page(0), retired.acknowledged), (whole.log.page(0), Some(0)));
+        assert!(retired.log.acceptance.plan.is_empty());
+        assert_eq!(ledger.profile(&query).await.unwrap(), Some(Profile::default()));
+
+        assert_eq!(ledger.expire(ACCEPTED_AT_US + 5_000).await.unwrap(), 1);
+        zombie_is_refused().await;
+        ledger.tidy().await.unwrap();
+        assert!(
+            matches!(ledger.read(&query, Some(whole.log)).await.unwrap(), Found::Expired { user } if user == "ada")
+        );
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn queries_expire_in_the_order_that_they_ended_and_then_are_forgotten() {
+    on_each_back_end(async |url| {
+        let (ledger, oldest) = open(url);
+        run_and_retire(&ledger, &oldest, 0).await;
+        for n in 1..=50 {
+            run_and_retire(&ledger, &format!("q{n}").parse().unwrap(), n).await;
+        }
+        let cutoff_us = ACCEPTED_AT_US + 48_000;
+        assert_eq!(ledger.expire(cutoff_us).await.unwrap(), 49);
+        let history = ledger.history(10).await.unwrap();
+        assert_eq!(history.iter().map(|digest| digest.id.as_str()).collect::<Vec<_>>(), ["q50", "q49"]);
+
+        ledger.forget(cutoff_us).await.unwrap();
+        assert!(matches!(ledger.read(&oldest, None).await.unwrap(), Found::Expired { .. }));
+        ledger.forget(cutoff_us + 1).await.unwrap();
+        assert!(matches!(ledger.read(&oldest, None).await.unwrap(), Found::Nothing));
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_large_record_lives_in_the_store_under_its_checksum() {
+    on_each_back_end(async |url| {
+        let store = Arc::new(InMemory::new());
+        let (ledger, query) = (Ledger::open(url, store.clone()).unwrap(), "q".parse().unwrap());
+        let record = acceptance(3 << 20);
+        assert_eq!(ledger.append(&query, 0, &record).await.unwrap(), Appended::Written);
+        assert_eq!(ledger.append(&query, 0, &record).await.unwrap(), Appended::Written);
+        assert_eq!(Some(&*read(&ledger, &query, None).await.log), QueryLog::new(query.clone(), &record).as_ref());
+
+        let [object] = &store.list_with_delimiter(Some(&"records/q".into())).await.unwrap().objects[..] else {
+            panic!("expected one object");
+        };
+        store.put(&object.location, "other bytes".into()).await.unwrap();
+        assert!(matches!(ledger.read(&query, None).await, Err(LedgerError::Damaged(_))));
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn the_last_beat_of_each_node_is_kept() {
+    on_each_back_end(async |url| {
+        let (ledger, _) = open(url);
+        for (number, beat) in [(1, 10), (2, 20), (1, 11), (3, 30)] {
+            ledger.beat(node(number), &(beat as u64)).await.unwrap();
+        }
+        ledger.remove_beat(node(3)).await.unwrap();
+        assert_eq!(ledger.beats::<u64>().await.unwrap(), [(node(1), Some(11)), (node(2), Some(20))]);
+    })
+    .await;
+}
