@@ -29,7 +29,7 @@ use std::sync::Arc;
 pub use error::LedgerError;
 pub use log::{Appended, Found, LiveQuery, Reading};
 use object_store::ObjectStore;
-pub use retire::Digest;
+pub use retire::{Digest, shrink};
 pub use stored::RECORDS;
 
 /// A handle on the ledger. Clones share their connections.

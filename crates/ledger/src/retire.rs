@@ -104,8 +104,8 @@ impl Ledger {
     }
 }
 
-/// Drops the plan and all else that only a scheduler needs.
-fn shrink(log: &QueryLog) -> QueryLog {
+/// The log of an ended query, without the plan and all else that only a scheduler needs.
+pub fn shrink(log: &QueryLog) -> QueryLog {
     let mut segments = log.segments.clone();
     if log.ending.as_ref().is_some_and(|ending| ending.outcome != Outcome::Complete) {
         segments.iter_mut().for_each(|(_, segment)| segment.inline = None);
