@@ -1,0 +1,89 @@
+//! How often each notable thing has happened: metrics for operators, and coverage for the simulator.
+
+macro_rules! events {
+    ($($variant:ident = $name:literal,)*) => {
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub enum Event { $($variant,)* }
+
+        impl Event {
+            pub const ALL: &[Self] = &[$(Self::$variant,)*];
+
+            pub fn name(self) -> &'static str {
+                match self { $(Self::$variant => $name,)* }
+            }
+        }
+    };
+}
+
+events! {
+    AttemptLaunched = "attempt_launched",
+    AttemptWon = "attempt_won",
+    AttemptReturned = "attempt_returned",
+    AttemptFailed = "attempt_failed",
+    AttemptLost = "attempt_lost",
+    AttemptOverdue = "attempt_overdue",
+    BackupLaunched = "backup_launched",
+    RebuildLaunched = "rebuild_launched",
+    DigestConfirmed = "digest_confirmed",
+    LateOutputRefused = "late_output_refused",
+    OutputLost = "output_lost",
+    HolderDoubted = "holder_doubted",
+    StoreCopyLost = "store_copy_lost",
+    StageReleased = "stage_released",
+    WinnersChosen = "winners_chosen",
+    Rollback = "rollback",
+    Restart = "restart",
+    SealRequested = "seal_requested",
+    PublishedEarly = "published_early",
+    WorkerDraining = "worker_draining",
+    WorkerLeft = "worker_left",
+    WorkerSuspected = "worker_suspected",
+    WorkerRevived = "worker_revived",
+    WorkerDeclaredDead = "worker_declared_dead",
+    WorkerExpelled = "worker_expelled",
+    SessionBroken = "session_broken",
+    SessionResumed = "session_resumed",
+    OwnPauseNoticed = "own_pause_noticed",
+    AppendUnknown = "append_unknown",
+    AppendConflict = "append_conflict",
+    Takeover = "takeover",
+    OutputAdopted = "output_adopted",
+    SavedOutputAdopted = "saved_output_adopted",
+    AttemptAdopted = "attempt_adopted",
+    QueryLost = "query_lost",
+    StaleEpochRefused = "stale_epoch_refused",
+    OrphanDropped = "orphan_dropped",
+    HandedOff = "handed_off",
+    SavedByDrain = "saved_by_drain",
+    SavedBehind = "saved_behind",
+    SavedOnRequest = "saved_on_request",
+    SaveFailed = "save_failed",
+    UnsavedCapReached = "unsaved_cap_reached",
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Counters([u64; Event::ALL.len()]);
+
+impl Default for Counters {
+    fn default() -> Self {
+        Self([0; Event::ALL.len()])
+    }
+}
+
+impl Counters {
+    pub(crate) fn count(&mut self, event: Event) {
+        self.0[event as usize] += 1;
+    }
+
+    pub fn get(&self, event: Event) -> u64 {
+        self.0[event as usize]
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (Event, u64)> + '_ {
+        Event::ALL.iter().map(|&event| (event, self.get(event)))
+    }
+
+    pub fn add(&mut self, other: &Self) {
+        self.0.iter_mut().zip(other.0).for_each(|(mine, theirs)| *mine += theirs);
+    }
+}

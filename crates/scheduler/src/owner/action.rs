@@ -1,0 +1,65 @@
+//! What the scheduler asks of the coordinator around it, and what it shows of itself.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use holdfast_protocol::{
+    Envelope, NodeId, Profile, QueryId, QueryState, QueryStats, Record, StageSizes, ToWorker, WorkerInfo,
+};
+use serde::Serialize;
+
+#[derive(Clone, Debug)]
+pub enum Action {
+    /// Write to the link of the envelope's session. If that link is gone, drop the message.
+    Send { worker: NodeId, envelope: Envelope<ToWorker> },
+    /// Close the link of this session.
+    Disconnect { worker: NodeId, session: u64 },
+    /// Append to the query's log, and answer with `handle_appended`. A query has one append under way at most.
+    Append { query: QueryId, position: u32, record: Arc<Record> },
+    /// Read the query's log, and answer with `handle_log` if that succeeds. Nothing waits for the answer.
+    ReadLog { query: QueryId },
+    /// Ask the planner for the next step, and answer with `handle_planned`, passing `step` back.
+    /// `finished` covers every open stage that has finished.
+    Plan { query: QueryId, step: u32, plan: Bytes, progress: Bytes, finished: Vec<StageSizes> },
+    /// The query's end is in the ledger, and the scheduler has forgotten it.
+    Ended { query: QueryId, profile: Box<Profile> },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AppendOutcome {
+    /// This very record is at the position, whether this try or an earlier one put it there.
+    Written,
+    /// Another record is at the position.
+    Conflict,
+    /// No answer. The scheduler will ask for the same append again.
+    Unknown,
+}
+
+/// A query as its owner sees it.
+#[derive(Clone, Debug)]
+pub struct QueryView {
+    /// `Queued` or `Running`.
+    pub state: QueryState,
+    pub stats: QueryStats,
+    /// Those that run its tasks or hold its outputs now.
+    pub workers: Vec<NodeId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum NodeState {
+    Active,
+    Draining,
+    Suspect,
+    Gone,
+}
+
+#[derive(Clone, Debug)]
+pub struct WorkerView {
+    pub info: WorkerInfo,
+    pub state: NodeState,
+    /// Attempts of all coordinators, queued or running.
+    pub attempts: u32,
+    pub unsaved_bytes: u64,
+    pub saved_bytes: u64,
+}

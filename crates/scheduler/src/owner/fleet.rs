@@ -1,0 +1,264 @@
+//! The workers as one coordinator sees them: sessions, liveness and load.
+//!
+//! Suspicion comes early and is cheap, since it only starts backups. Death comes late and is final for whatever the
+//! worker had.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use holdfast_protocol::{Class, Envelope, Load, NodeId, ToCoordinator, ToWorker, WorkerInfo};
+
+use super::placement::{Occupancy, Placement};
+use super::{Action, NodeState, Settings, WorkerView};
+use crate::Time;
+use crate::budget::Shares;
+use crate::session::{Received, Session};
+
+/// How long a worker that has gone is remembered, so that it is known for a zombie if it comes back.
+const REMEMBER_GONE: Duration = Duration::from_secs(600);
+/// How long a notice or a death counts against its pool.
+const POOL_MEMORY: Duration = Duration::from_secs(60);
+
+#[derive(Debug)]
+struct Member {
+    info: WorkerInfo,
+    session: Option<Session>,
+    newest_session: u64,
+    last_heard: Time,
+    last_beat_sent: Time,
+    draining: bool,
+    gone_since: Option<Time>,
+    occupancy: Occupancy,
+    answered_round: u64,
+}
+
+/// How a worker's `Hello` relates to what came before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Arrival {
+    New,
+    Resumed,
+    Expelled,
+}
+
+#[derive(Debug)]
+pub(super) struct Fleet {
+    members: BTreeMap<NodeId, Member>,
+    suspects: BTreeSet<NodeId>,
+    pub placement: Placement,
+    pub outbox: Vec<Action>,
+}
+
+impl Fleet {
+    pub fn new(me: NodeId) -> Self {
+        Self { members: BTreeMap::new(), suspects: BTreeSet::new(), placement: Placement::new(me), outbox: Vec::new() }
+    }
+
+    /// Opens a session, unless a later one has been opened already.
+    pub fn greet(&mut self, now: Time, info: WorkerInfo, hello: Envelope<()>) -> Option<Arrival> {
+        let id = info.id;
+        let arrival = match self.members.get(&id) {
+            Some(known) if known.newest_session >= hello.session => return None,
+            Some(known) if known.gone_since.is_some() => Arrival::Expelled,
+            Some(_) => Arrival::Resumed,
+            None => Arrival::New,
+        };
+        let mut session = Session::new(hello.session);
+        let Received::Next(()) = session.unwrap(hello) else { return None };
+        self.disconnect(id);
+        let before = self.members.remove(&id).filter(|_| arrival == Arrival::Resumed);
+        let member = Member {
+            info,
+            newest_session: session.id,
+            session: Some(session),
+            last_heard: now,
+            last_beat_sent: Time::default(),
+            draining: before.as_ref().is_some_and(|before| before.draining),
+            gone_since: None,
+            occupancy: before.map(|before| before.occupancy).unwrap_or_default(),
+            answered_round: 0,
+        };
+        self.members.insert(id, member);
+        self.send(id, ToWorker::Welcome { expelled: arrival == Arrival::Expelled });
+        self.reindex(id);
+        Some(arrival)
+    }
+
+    pub fn receive(&mut self, now: Time, id: NodeId, envelope: Envelope<ToCoordinator>) -> Received<ToCoordinator> {
+        let member = self.members.get_mut(&id);
+        if member.as_ref().is_none_or(|member| envelope.session > member.newest_session) {
+            // The session's `Hello` never came, so the worker must dial again.
+            self.outbox.push(Action::Disconnect { worker: id, session: envelope.session });
+            return Received::Stale;
+        }
+        let Some(Member { session: Some(session), last_heard, .. }) = member else { return Received::Stale };
+        let received = session.unwrap(envelope);
+        if matches!(received, Received::Next(_)) {
+            *last_heard = now;
+        }
+        received
+    }
+
+    /// Without a session the message is dropped, and the next session makes up for it.
+    pub fn send(&mut self, worker: NodeId, message: ToWorker) {
+        if let Some(session) = self.members.get_mut(&worker).and_then(|member| member.session.as_mut()) {
+            self.outbox.push(Action::Send { worker, envelope: session.wrap(message) });
+        }
+    }
+
+    pub fn disconnect(&mut self, worker: NodeId) {
+        if let Some(session) = self.members.get_mut(&worker).and_then(|member| member.session.take()) {
+            self.outbox.push(Action::Disconnect { worker, session: session.id });
+        }
+    }
+
+    pub fn session(&self, worker: NodeId) -> Option<u64> {
+        Some(self.members.get(&worker)?.session.as_ref()?.id)
+    }
+
+    pub fn linked(&self) -> Vec<NodeId> {
+        self.members.iter().filter(|(_, member)| member.session.is_some()).map(|(&id, _)| id).collect()
+    }
+
+    /// Returns whether that changed anything.
+    pub fn set_suspect(&mut self, id: NodeId, suspect: bool) -> bool {
+        let changed = if suspect { self.suspects.insert(id) } else { self.suspects.remove(&id) };
+        if changed {
+            self.reindex(id);
+        }
+        changed
+    }
+
+    pub fn is_suspect(&self, id: NodeId) -> bool {
+        self.suspects.contains(&id)
+    }
+
+    /// Returns whether that is news.
+    pub fn set_draining(&mut self, id: NodeId) -> bool {
+        let Some(member) = self.members.get_mut(&id).filter(|member| !member.draining) else { return false };
+        member.draining = true;
+        // Its share of the upload budget has just grown, and it has no time to lose.
+        member.last_beat_sent = Time::default();
+        self.reindex(id);
+        true
+    }
+
+    pub fn is_draining(&self, id: NodeId) -> bool {
+        self.members.get(&id).is_some_and(|member| member.draining)
+    }
+
+    pub fn set_gone(&mut self, now: Time, id: NodeId) {
+        self.disconnect(id);
+        self.suspects.remove(&id);
+        self.update(id, |member| member.gone_since = Some(now));
+    }
+
+    pub fn set_load(&mut self, id: NodeId, load: Load) {
+        self.update(id, |member| member.occupancy.reported = load);
+    }
+
+    pub fn attempt_started(&mut self, id: NodeId, class: Class) {
+        self.update(id, |member| member.occupancy.mine[class as usize] += 1);
+    }
+
+    pub fn attempt_ended(&mut self, id: NodeId, class: Class) {
+        self.update(id, |member| member.occupancy.mine[class as usize] -= 1);
+    }
+
+    pub fn answered(&mut self, id: NodeId, round: u64) {
+        self.update(id, |member| member.answered_round = member.answered_round.max(round));
+    }
+
+    /// Whether every worker that can be expected to has answered this round of claims.
+    pub fn all_answered(&self, round: u64) -> bool {
+        let excused = |id, member: &Member| member.session.is_none() || self.is_suspect(id);
+        self.members.iter().all(|(&id, member)| member.answered_round >= round || excused(id, member))
+    }
+
+    pub fn info(&self, id: NodeId) -> Option<&WorkerInfo> {
+        self.members.get(&id).map(|member| &member.info)
+    }
+
+    /// Workers that have not gone, with how long each has been silent, if that is at least `at_least`.
+    pub fn silent(&self, now: Time, at_least: Duration) -> Vec<(NodeId, Duration)> {
+        let present = self.members.iter().filter(|(_, member)| member.gone_since.is_none());
+        present.map(|(&id, member)| (id, now - member.last_heard)).filter(|(_, silence)| *silence >= at_least).collect()
+    }
+
+    /// After this node's own pause, the silence of the others says nothing about them.
+    pub fn excuse_silence(&mut self, pause: Duration, now: Time) {
+        self.members.values_mut().for_each(|member| member.last_heard = (member.last_heard + pause).min(now));
+    }
+
+    pub fn shares(&self, settings: &Settings) -> Shares {
+        let present = self.members.values().filter(|member| member.gone_since.is_none());
+        let draining = present.clone().filter(|member| member.draining).count();
+        Shares::of(settings.recovery_bytes_per_s, draining, present.count() - draining)
+    }
+
+    pub fn send_heartbeats(&mut self, now: Time, settings: &Settings, shares: Shares) {
+        for (&worker, member) in &mut self.members {
+            // Workers wait much longer for a coordinator than it does for them, so these can be rarer.
+            let due = now - member.last_beat_sent >= settings.heartbeat * 3;
+            if let Some(session) = member.session.as_mut().filter(|_| due) {
+                member.last_beat_sent = now;
+                let upload_bytes_per_s = if member.draining { shares.each_drain } else { shares.each_write_behind };
+                let envelope = session.wrap(ToWorker::Heartbeat { upload_bytes_per_s });
+                self.outbox.push(Action::Send { worker, envelope });
+            }
+        }
+    }
+
+    /// Forgets workers that went long ago, and marks the pools that are drying up: reclaims come by the pool.
+    pub fn review_pools(&mut self, now: Time) {
+        self.members.retain(|_, member| member.gone_since.is_none_or(|since| now - since < REMEMBER_GONE));
+        let mut pools = BTreeMap::<&str, (usize, usize)>::new();
+        for member in self.members.values() {
+            if member.gone_since.is_none_or(|since| now - since < POOL_MEMORY) {
+                let (leaving, all) = pools.entry(&member.info.pool).or_default();
+                *leaving += usize::from(member.draining || member.gone_since.is_some());
+                *all += 1;
+            }
+        }
+        let is_drying = |&(leaving, all): &(usize, usize)| pools.len() > 1 && leaving >= 3 && leaving * 4 >= all;
+        let changed: Vec<_> = (self.members.iter())
+            .filter(|(_, member)| member.occupancy.at_risk != pools.get(&*member.info.pool).is_some_and(is_drying))
+            .map(|(&id, _)| id)
+            .collect();
+        for id in changed {
+            self.update(id, |member| member.occupancy.at_risk ^= true);
+        }
+    }
+
+    pub fn views(&self) -> impl Iterator<Item = WorkerView> {
+        self.members.values().map(|member| WorkerView {
+            info: member.info.clone(),
+            state: self.state(member),
+            attempts: member.occupancy.total(),
+            unsaved_bytes: member.occupancy.reported.unsaved_bytes,
+            saved_bytes: member.occupancy.reported.saved_bytes,
+        })
+    }
+
+    fn state(&self, member: &Member) -> NodeState {
+        match member {
+            Member { gone_since: Some(_), .. } => NodeState::Gone,
+            _ if self.is_suspect(member.info.id) => NodeState::Suspect,
+            Member { draining: true, .. } => NodeState::Draining,
+            _ => NodeState::Active,
+        }
+    }
+
+    fn update(&mut self, id: NodeId, change: impl FnOnce(&mut Member)) {
+        if let Some(member) = self.members.get_mut(&id) {
+            change(member);
+            self.reindex(id);
+        }
+    }
+
+    fn reindex(&mut self, id: NodeId) {
+        match self.members.get(&id).filter(|member| self.state(member) == NodeState::Active) {
+            Some(member) => self.placement.set(id, member.info.slots.max(1), member.occupancy),
+            None => self.placement.remove(id),
+        }
+    }
+}

@@ -1,0 +1,267 @@
+//! The scheduler of one coordinator: the queries that it owns, on the workers that all coordinators share.
+//!
+//! Feed it any number of events, then call [`Scheduler::poll`] once and carry out the actions in order. Most of the
+//! work happens in `poll`, so a batch of events costs little more than one.
+
+mod action;
+mod admission;
+mod dispatch;
+mod fleet;
+mod placement;
+mod query;
+mod reports;
+mod settings;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use holdfast_protocol::{Class, NodeId, PlanStep, Profile, QueryError, QueryId, QueryLog};
+
+pub use self::action::{Action, AppendOutcome, NodeState, QueryView, WorkerView};
+use self::admission::Admission;
+use self::fleet::Fleet;
+use self::query::{Query, Standing};
+pub use self::settings::Settings;
+use crate::budget::Pacer;
+use crate::{Counters, Event, Sabotage, Time};
+
+/// A gap between two events that only a pause of this process explains, given that ticks come every 50 ms.
+const OWN_PAUSE: Duration = Duration::from_millis(700);
+const POOL_REVIEW: Duration = Duration::from_secs(1);
+
+/// What all of a coordinator's queries work with.
+#[derive(Debug)]
+struct Shared {
+    me: NodeId,
+    now: Time,
+    started: Time,
+    /// When a worker last said hello.
+    last_arrival: Time,
+    /// This node has a notice, so its successors must be able to carry on from the ledger at any moment.
+    leaving: bool,
+    settings: Settings,
+    fleet: Fleet,
+    rebuilds: Pacer,
+    rebuild_bytes_per_s: u64,
+    counters: Counters,
+}
+
+impl Shared {
+    fn act(&mut self, action: Action) {
+        self.fleet.outbox.push(action);
+    }
+}
+
+#[derive(Debug)]
+pub struct Scheduler {
+    shared: Shared,
+    queries: BTreeMap<QueryId, Query>,
+    /// By class.
+    admissions: [Admission; 2],
+    /// Queries that something has happened to since the last poll.
+    stirred: BTreeSet<QueryId>,
+    just_claimed: Vec<QueryId>,
+    /// Numbers the claims, so that an inventory can be matched to the one that it answers.
+    round: u64,
+    pools_reviewed: Time,
+}
+
+impl Scheduler {
+    pub fn new(me: NodeId, settings: Settings, now: Time) -> Self {
+        let shared = Shared {
+            me,
+            now,
+            started: now,
+            last_arrival: now,
+            leaving: false,
+            fleet: Fleet::new(me),
+            rebuilds: Pacer::default(),
+            rebuild_bytes_per_s: settings.recovery_bytes_per_s,
+            settings,
+            counters: Counters::default(),
+        };
+        Self {
+            shared,
+            queries: BTreeMap::new(),
+            admissions: Default::default(),
+            stirred: BTreeSet::new(),
+            just_claimed: Vec::new(),
+            round: 0,
+            pools_reviewed: now,
+        }
+    }
+
+    /// Starts a query whose acceptance this node has just written. Call it once at most for a query: attempts are
+    /// numbered from memory, so running an epoch a second time would use their names again.
+    pub fn handle_accepted(&mut self, now: Time, log: QueryLog) {
+        self.set_time(now);
+        if log.owner == self.shared.me && log.ending.is_none() && !self.owns(&log.id) {
+            self.insert(Query::accepted(&self.shared, log));
+        }
+    }
+
+    /// Tries to take the query over. The claim fails harmlessly if the log has grown since it was read.
+    pub fn handle_orphan(&mut self, now: Time, log: QueryLog) {
+        self.set_time(now);
+        if log.ending.is_none() && !self.owns(&log.id) {
+            self.insert(Query::claiming(&self.shared, log));
+        }
+    }
+
+    /// Takes note of a fresh read of a query's log, in which it may have ended or moved.
+    pub fn handle_log(&mut self, now: Time, log: &QueryLog) {
+        self.set_time(now);
+        let Some(query) = self.queries.get(&log.id) else { return };
+        if Sabotage::Fencing.is_on(self.shared.settings.sabotage) && log.owner != self.shared.me {
+            return;
+        }
+        if log.ending.is_some() {
+            self.end(&log.id);
+        } else if query.is_superseded_by(log) {
+            self.disown(&log.id);
+        }
+    }
+
+    pub fn handle_appended(&mut self, now: Time, id: &QueryId, position: u32, outcome: AppendOutcome) {
+        self.set_time(now);
+        match self.with_query(id, |query, shared| query.handle_appended(shared, position, outcome)) {
+            Some(Standing::Claimed) => self.just_claimed.push(id.clone()),
+            Some(Standing::Ended) => self.end(id),
+            Some(Standing::Unchanged) | None => {}
+        }
+    }
+
+    pub fn handle_planned(&mut self, now: Time, id: &QueryId, step: u32, result: Result<PlanStep, QueryError>) {
+        self.set_time(now);
+        self.with_query(id, |query, shared| query.handle_planned(shared, step, result));
+    }
+
+    /// This node has a notice. It carries on until its peers have taken its queries.
+    pub fn handle_notice(&mut self, now: Time) {
+        self.set_time(now);
+        self.shared.leaving = true;
+        self.stirred.extend(self.queries.keys().cloned());
+    }
+
+    /// Call every 50 ms.
+    pub fn handle_tick(&mut self, now: Time) {
+        self.set_time(now);
+        self.check_liveness();
+        let shares = self.shared.fleet.shares(&self.shared.settings);
+        self.shared.fleet.send_heartbeats(now, &self.shared.settings, shares);
+        self.shared.rebuild_bytes_per_s = shares.rebuilds;
+        self.shared.rebuilds.advance(now, shares.rebuilds);
+        if now - self.pools_reviewed >= POOL_REVIEW {
+            self.pools_reviewed = now;
+            self.shared.fleet.review_pools(now);
+        }
+        for query in self.queries.values_mut() {
+            query.handle_tick(&mut self.shared);
+            query.settle(&mut self.shared);
+        }
+    }
+
+    pub fn poll(&mut self, now: Time) -> Vec<Action> {
+        self.set_time(now);
+        self.call_roll();
+        for id in std::mem::take(&mut self.stirred) {
+            let Some(query) = self.queries.get_mut(&id) else { continue };
+            if query.jumps_the_queue() {
+                let context = query.context();
+                self.admissions[context.class as usize].admit_at_once(&context.user, id);
+                query.admit(&self.shared);
+            }
+            query.settle(&mut self.shared);
+        }
+        for class in [Class::Dashboard, Class::Adhoc] {
+            self.admit_waiting(class);
+            self.dispatch(class);
+        }
+        std::mem::take(&mut self.shared.fleet.outbox)
+    }
+
+    /// Whether there is room to accept another query of this class.
+    pub fn admits(&self, class: Class) -> bool {
+        self.admissions[class as usize].waiting() < self.shared.settings.max_queued
+    }
+
+    /// Whether this node runs the query, or is claiming it.
+    pub fn owns(&self, id: &QueryId) -> bool {
+        self.queries.contains_key(id)
+    }
+
+    pub fn owned(&self) -> impl ExactSizeIterator<Item = &QueryId> {
+        self.queries.keys()
+    }
+
+    pub fn query(&self, id: &QueryId) -> Option<QueryView> {
+        self.queries.get(id)?.view(&self.shared)
+    }
+
+    pub fn profile(&self, now: Time, id: &QueryId) -> Option<Profile> {
+        self.queries.get(id).map(|query| query.profile(now))
+    }
+
+    pub fn workers(&self) -> Vec<WorkerView> {
+        self.shared.fleet.views().collect()
+    }
+
+    /// The workers that take tasks.
+    pub fn active_workers(&self) -> u32 {
+        self.shared.fleet.placement.workers() as u32
+    }
+
+    /// The slots of the workers that take tasks.
+    pub fn total_slots(&self) -> u32 {
+        self.shared.fleet.placement.slots()
+    }
+
+    pub fn counters(&self) -> &Counters {
+        &self.shared.counters
+    }
+
+    /// After a pause of its own, a coordinator blames no worker for the silence, and launches nothing until the
+    /// ledger has confirmed that its queries are still its own.
+    fn set_time(&mut self, now: Time) {
+        let gap = now - self.shared.now;
+        self.shared.now = self.shared.now.max(now);
+        if gap >= OWN_PAUSE {
+            self.shared.counters.count(Event::OwnPauseNoticed);
+            self.shared.fleet.excuse_silence(gap, now);
+            self.queries.values_mut().for_each(Query::confirm_ownership);
+            self.stirred.extend(self.queries.keys().cloned());
+        }
+    }
+
+    fn with_query<T>(&mut self, id: &QueryId, act: impl FnOnce(&mut Query, &mut Shared) -> T) -> Option<T> {
+        let result = act(self.queries.get_mut(id)?, &mut self.shared);
+        self.stirred.insert(id.clone());
+        Some(result)
+    }
+
+    fn insert(&mut self, query: Query) {
+        let (id, context) = (query.id().clone(), query.context());
+        self.admissions[context.class as usize].enqueue(&context.user, id.clone());
+        self.stirred.insert(id.clone());
+        self.queries.insert(id, query);
+    }
+
+    fn remove(&mut self, id: &QueryId) -> Option<Query> {
+        let query = self.queries.remove(id)?;
+        self.admissions[query.context().class as usize].remove(&query.context().user, id);
+        Some(query)
+    }
+
+    fn end(&mut self, id: &QueryId) {
+        if let Some(query) = self.remove(id) {
+            query.close(&mut self.shared);
+        }
+    }
+
+    fn disown(&mut self, id: &QueryId) {
+        if let Some(query) = self.remove(id) {
+            self.shared.counters.count(Event::QueryLost);
+            query.disown(&mut self.shared);
+        }
+    }
+}

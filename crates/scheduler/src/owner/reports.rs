@@ -1,0 +1,162 @@
+//! What the scheduler does when a worker speaks, or stops speaking.
+
+use std::collections::BTreeMap;
+
+use holdfast_protocol::{Envelope, Holding, MarkKind, NodeId, QueryId, ToCoordinator, ToWorker, WorkerInfo};
+
+use super::Scheduler;
+use super::fleet::Arrival;
+use super::query::Query;
+use crate::session::Received;
+use crate::{Event, Sabotage, Time};
+
+impl Scheduler {
+    pub fn handle_message(&mut self, now: Time, worker: NodeId, envelope: Envelope<ToCoordinator>) {
+        self.set_time(now);
+        if let Envelope { session, sequence, message: ToCoordinator::Hello(info) } = envelope {
+            return self.greet(WorkerInfo { id: worker, ..info }, Envelope { session, sequence, message: () });
+        }
+        match self.shared.fleet.receive(now, worker, envelope) {
+            Received::Next(message) => {
+                self.revive(worker);
+                self.handle_report(worker, message);
+            }
+            Received::Stale => {}
+            Received::Gap => self.break_session(worker),
+        }
+    }
+
+    pub fn handle_disconnected(&mut self, now: Time, worker: NodeId, session: u64) {
+        self.set_time(now);
+        if self.shared.fleet.session(worker) == Some(session) {
+            self.break_session(worker);
+        }
+    }
+
+    fn handle_report(&mut self, worker: NodeId, message: ToCoordinator) {
+        match message {
+            ToCoordinator::Hello(_) => {}
+            ToCoordinator::Heartbeat(load) => self.shared.fleet.set_load(worker, load),
+            ToCoordinator::Draining { .. } => {
+                if self.shared.fleet.set_draining(worker) {
+                    self.tell_queries(worker, Event::WorkerDraining, MarkKind::Notice);
+                }
+            }
+            ToCoordinator::Goodbye => self.bury(worker, Event::WorkerLeft, MarkKind::Drained),
+            ToCoordinator::Inventory { round, holdings } => self.handle_inventory(worker, round, holdings),
+            ToCoordinator::Finished { query, output } => {
+                self.with_query(&query, |query, shared| query.handle_finished(shared, worker, output));
+            }
+            ToCoordinator::Failed { query, attempt, failure } => {
+                self.with_query(&query, |query, shared| query.handle_failed(shared, worker, attempt, failure));
+            }
+            ToCoordinator::Saved { query, output } => {
+                self.with_query(&query, |query, shared| query.handle_saved(shared, output));
+            }
+            ToCoordinator::Dropped { query, output } => {
+                self.with_query(&query, |query, shared| query.lose_copy(shared, output));
+            }
+            ToCoordinator::Missing { query, misses } => {
+                self.with_query(&query, |query, shared| query.handle_misses(shared, misses));
+            }
+            ToCoordinator::Fenced { query, epoch } => {
+                let deposed = self.queries.get(&query).is_some_and(|query| query.epoch() < epoch);
+                if deposed && !Sabotage::Fencing.is_on(self.shared.settings.sabotage) {
+                    self.disown(&query);
+                }
+            }
+        }
+    }
+
+    fn greet(&mut self, info: WorkerInfo, hello: Envelope<()>) {
+        let worker = info.id;
+        match self.shared.fleet.greet(self.shared.now, info, hello) {
+            None => return,
+            Some(Arrival::New) => {}
+            Some(Arrival::Resumed) => self.shared.counters.count(Event::SessionResumed),
+            Some(Arrival::Expelled) => self.shared.counters.count(Event::WorkerExpelled),
+        }
+        self.shared.last_arrival = self.shared.now;
+        self.revive(worker);
+        // Messages may have been lost in either direction, so both sides catch up.
+        self.round += 1;
+        let round = self.round;
+        let concerned = self.queries.iter_mut().filter(|(_, query)| query.may_be_on(worker));
+        let queries = concerned.map(|(id, query)| (id.clone(), query.await_inventory(worker, round))).collect();
+        self.shared.fleet.send(worker, ToWorker::Claim { round, queries });
+    }
+
+    fn handle_inventory(&mut self, worker: NodeId, round: u64, holdings: Vec<Holding>) {
+        self.shared.fleet.answered(worker, round);
+        let mut holdings: BTreeMap<_, _> = holdings.into_iter().map(|it| (it.query.clone(), it)).collect();
+        let concerned = |id: &QueryId, query: &Query| holdings.contains_key(id) || query.awaits(worker, round);
+        let ids: Vec<_> =
+            self.queries.iter().filter(|(id, query)| concerned(id, query)).map(|(id, _)| id.clone()).collect();
+        for id in ids {
+            let holding = holdings.remove(&id);
+            self.with_query(&id, |query, shared| query.handle_inventory(shared, worker, round, holding));
+        }
+    }
+
+    /// Asks every worker what it has of the queries that have just been taken over.
+    pub(super) fn call_roll(&mut self) {
+        if self.just_claimed.is_empty() {
+            return;
+        }
+        self.round += 1;
+        let (round, mut queries) = (self.round, Vec::new());
+        for id in std::mem::take(&mut self.just_claimed) {
+            self.with_query(&id, |query, shared| queries.push((id.clone(), query.start_adoption(shared, round))));
+        }
+        for worker in self.shared.fleet.linked() {
+            self.shared.fleet.send(worker, ToWorker::Claim { round, queries: queries.clone() });
+        }
+    }
+
+    pub(super) fn check_liveness(&mut self) {
+        for (worker, silence) in self.shared.fleet.silent(self.shared.now, self.shared.settings.suspect_after) {
+            if silence >= self.shared.settings.dead_after {
+                self.bury(worker, Event::WorkerDeclaredDead, MarkKind::Lost);
+            } else {
+                self.suspect(worker);
+            }
+        }
+    }
+
+    fn break_session(&mut self, worker: NodeId) {
+        self.shared.counters.count(Event::SessionBroken);
+        self.shared.fleet.disconnect(worker);
+        self.suspect(worker);
+    }
+
+    fn suspect(&mut self, worker: NodeId) {
+        if self.shared.fleet.set_suspect(worker, true) {
+            self.tell_queries(worker, Event::WorkerSuspected, MarkKind::Suspected);
+        }
+    }
+
+    fn revive(&mut self, worker: NodeId) {
+        if self.shared.fleet.set_suspect(worker, false) {
+            self.shared.counters.count(Event::WorkerRevived);
+            for id in self.queries_on(worker) {
+                self.with_query(&id, |query, _| query.review_holder(worker));
+            }
+        }
+    }
+
+    fn bury(&mut self, worker: NodeId, event: Event, mark: MarkKind) {
+        self.tell_queries(worker, event, mark);
+        self.shared.fleet.set_gone(self.shared.now, worker);
+    }
+
+    fn tell_queries(&mut self, worker: NodeId, event: Event, mark: MarkKind) {
+        self.shared.counters.count(event);
+        for id in self.queries_on(worker) {
+            self.with_query(&id, |query, shared| query.handle_churn(shared, worker, mark));
+        }
+    }
+
+    fn queries_on(&self, worker: NodeId) -> Vec<QueryId> {
+        self.queries.iter().filter(|(_, query)| query.has_used(worker)).map(|(id, _)| id.clone()).collect()
+    }
+}

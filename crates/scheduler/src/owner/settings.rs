@@ -1,0 +1,43 @@
+//! What can be tuned about scheduling.
+
+use std::time::Duration;
+
+use crate::Sabotage;
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    pub heartbeat: Duration,
+    /// Silence after which a worker's tasks get backups and its outputs are rebuilt.
+    pub suspect_after: Duration,
+    /// Silence after which a worker is dead, and nothing that it still has is used.
+    pub dead_after: Duration,
+    /// How long a query may finish no task, while attempts fail or there are no workers, before it fails.
+    pub stall_timeout: Duration,
+    pub time_limit: Duration,
+    /// Ad hoc queries that one coordinator runs at once. The rest wait.
+    pub max_running_adhoc: usize,
+    /// Queries of each class that may wait on one coordinator. More are refused.
+    pub max_queued: usize,
+    /// For drains, rebuilds and write-behind together, over the whole fleet.
+    pub recovery_bytes_per_s: u64,
+    /// A result up to this size goes into the ledger and never touches the store.
+    pub inline_result_bytes: u32,
+    pub sabotage: Option<Sabotage>,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            heartbeat: Duration::from_millis(300),
+            suspect_after: Duration::from_millis(1200),
+            dead_after: Duration::from_secs(10),
+            stall_timeout: Duration::from_secs(300),
+            time_limit: Duration::from_secs(12 * 3600),
+            max_running_adhoc: 64,
+            max_queued: 4096,
+            recovery_bytes_per_s: 32 << 30,
+            inline_result_bytes: 16 << 10,
+            sabotage: None,
+        }
+    }
+}

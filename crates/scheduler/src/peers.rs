@@ -1,0 +1,136 @@
+//! Which coordinator takes over a query whose owner has gone.
+//!
+//! Each coordinator rewrites its beat in the ledger twice a second and reads everyone's. A beat that stands still
+//! marks its writer as gone. Beats go through the ledger because a coordinator that cannot write there can do nothing
+//! for its queries either. A wrong guess is safe: the log fences whoever loses.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use holdfast_protocol::{NodeId, QueryId};
+use serde::{Deserialize, Serialize};
+
+use crate::{Time, hash};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Beat {
+    pub id: NodeId,
+    pub url: String,
+    /// Higher in each beat.
+    pub count: u64,
+    pub engine_version: u32,
+    pub stable: bool,
+    pub draining: bool,
+    /// How many workers it could give tasks to.
+    pub workers: u32,
+}
+
+#[derive(Debug)]
+struct Peer {
+    beat: Beat,
+    changed: Time,
+    /// Its port refused a connection since its last beat, so there is no need to wait for the silence.
+    refused: bool,
+}
+
+#[derive(Debug)]
+pub struct Peers {
+    me: NodeId,
+    silence: Duration,
+    peers: BTreeMap<NodeId, Peer>,
+    last_read: Option<Time>,
+    orphaned_since: BTreeMap<QueryId, (NodeId, Time)>,
+}
+
+impl Peers {
+    /// A coordinator whose beat stands still for `silence` loses its queries.
+    pub fn new(me: NodeId, silence: Duration) -> Self {
+        Self { me, silence, peers: BTreeMap::new(), last_read: None, orphaned_since: BTreeMap::new() }
+    }
+
+    /// Takes every beat in the ledger, this node's included.
+    pub fn handle_beats(&mut self, now: Time, beats: Vec<Beat>) {
+        // While the ledger was out of reach the others may not have reached it either, so that time does not count.
+        let blind = self.last_read.map(|last| now - last).filter(|gap| *gap > self.silence / 2).unwrap_or_default();
+        self.last_read = Some(now);
+        let mut known = std::mem::take(&mut self.peers);
+        for beat in beats {
+            let peer = match known.remove(&beat.id) {
+                Some(peer) if peer.beat.count >= beat.count => Peer { changed: peer.changed + blind, ..peer },
+                _ => Peer { beat, changed: now, refused: false },
+            };
+            self.peers.insert(peer.beat.id, peer);
+        }
+    }
+
+    pub fn handle_refused(&mut self, id: NodeId) {
+        if let Some(peer) = self.peers.get_mut(&id) {
+            peer.refused = id != self.me;
+        }
+    }
+
+    /// Every beat, with how long it had stood still when the ledger was last read.
+    pub fn all(&self) -> impl Iterator<Item = (&Beat, Duration)> {
+        self.peers.values().map(|peer| (&peer.beat, self.stillness(peer)))
+    }
+
+    pub fn alive(&self) -> impl Iterator<Item = &Beat> {
+        self.peers.values().filter(|peer| self.is_alive(peer)).map(|peer| &peer.beat)
+    }
+
+    /// The coordinators that should own this query, best first: those of this engine version that have no notice,
+    /// and reach workers if any does. Stable ones come last, being the front door for everybody.
+    pub fn successors(&self, query: &QueryId) -> Vec<&Beat> {
+        let version = self.peers.get(&self.me).map(|me| me.beat.engine_version);
+        let mut fit: Vec<_> =
+            self.alive().filter(|beat| Some(beat.engine_version) == version && self.is_fit(beat)).collect();
+        let key = hash::text(query.as_str());
+        fit.sort_by_key(|beat| (beat.stable, hash::mix(key, beat.id.number())));
+        fit
+    }
+
+    /// Takes every live query that this node is not running, with its owner, and returns those to take over now.
+    ///
+    /// The best successor goes first, and each of the others a second after the one before, in case it fails too.
+    pub fn orphans(&mut self, now: Time, live: impl IntoIterator<Item = (QueryId, NodeId)>) -> Vec<QueryId> {
+        let known = std::mem::take(&mut self.orphaned_since);
+        let mut mine = Vec::new();
+        for (query, owner) in live {
+            if owner != self.me && self.keeps_its_queries(owner) {
+                continue;
+            }
+            let since = known.get(&query).filter(|(was, _)| *was == owner).map_or(now, |(_, since)| *since);
+            if self.turn(&query, owner).is_some_and(|turn| now - since >= Duration::from_secs(turn)) {
+                mine.push(query.clone());
+            }
+            self.orphaned_since.insert(query, (owner, since));
+        }
+        mine
+    }
+
+    fn turn(&self, query: &QueryId, owner: NodeId) -> Option<u64> {
+        if owner == self.me {
+            // Our own acceptance may have reached the ledger a moment before the news of it reaches us.
+            return Some(1);
+        }
+        self.successors(query).iter().position(|beat| beat.id == self.me).map(|rank| rank as u64)
+    }
+
+    fn keeps_its_queries(&self, owner: NodeId) -> bool {
+        self.peers.get(&owner).is_some_and(|peer| self.is_alive(peer) && self.is_fit(&peer.beat))
+    }
+
+    fn is_fit(&self, beat: &Beat) -> bool {
+        let better_placed =
+            |other: &Beat| other.workers > 0 && !other.draining && other.engine_version == beat.engine_version;
+        !beat.draining && (beat.workers > 0 || !self.alive().any(better_placed))
+    }
+
+    fn is_alive(&self, peer: &Peer) -> bool {
+        peer.beat.id == self.me || (!peer.refused && self.stillness(peer) < self.silence)
+    }
+
+    fn stillness(&self, peer: &Peer) -> Duration {
+        self.last_read.map_or(Duration::ZERO, |read| read - peer.changed)
+    }
+}

@@ -1,0 +1,33 @@
+//! Safety rules that a test build can switch off, to show that the checks can fail.
+
+use std::str::FromStr;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sabotage {
+    /// A deposed owner keeps writing to the log, and workers keep obeying it.
+    Fencing,
+    /// Every attempt of a result task that finishes is published.
+    Winner,
+    /// Volatile stages are rebuilt like any other.
+    Volatile,
+}
+
+impl Sabotage {
+    /// Always false without the `sabotage` feature.
+    pub(crate) fn is_on(self, setting: Option<Self>) -> bool {
+        cfg!(feature = "sabotage") && setting == Some(self)
+    }
+}
+
+impl FromStr for Sabotage {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match text {
+            "fencing" => Ok(Self::Fencing),
+            "winner" => Ok(Self::Winner),
+            "volatile" => Ok(Self::Volatile),
+            _ => Err("expected fencing, winner or volatile"),
+        }
+    }
+}

@@ -1,0 +1,29 @@
+//! What the worker's state machine asks of the process around it.
+
+use std::sync::Arc;
+
+use holdfast_protocol::{AttemptId, Directory, Envelope, Launch, NodeId, QueryId, StageId, ToCoordinator};
+
+#[derive(Clone, Debug)]
+pub enum Action {
+    /// Write to the link of the envelope's session. If that link is gone, drop the message.
+    Send { coordinator: NodeId, envelope: Envelope<ToCoordinator> },
+    /// Close the link of this session, and dial again.
+    Disconnect { coordinator: NodeId, session: u64 },
+    /// Run the attempt, and answer with `handle_finished` or `handle_failed`. Pages, and outputs that are to be saved
+    /// before they are reported, must be durable by then.
+    Start { query: QueryId, launch: Box<Launch> },
+    /// Stop the attempt if it runs, and drop its output if it has one. No answer is needed; an attempt that finishes
+    /// all the same is dropped by another `Discard`.
+    Discard { query: QueryId, attempt: AttemptId },
+    /// Apply to the query's directory of this stage and history, and wake its readers.
+    Directory { query: QueryId, directory: Arc<Directory> },
+    /// Upload the output, and answer with `handle_saved` or `handle_save_failed`.
+    Save { query: QueryId, output: AttemptId },
+    /// The stage's outputs are unlikely to be read again, so they should be the first to leave memory.
+    Cool { query: QueryId, stage: StageId },
+    /// Stop and drop everything of the query, its directories too. The query may be launched here again later.
+    Forget { query: QueryId },
+    /// The drain is over. Flush the links and exit.
+    Exit,
+}

@@ -1,0 +1,93 @@
+//! What a worker does with a notice.
+//!
+//! It tells every coordinator, takes no more tasks, and hands back at once those that will not finish in time. It
+//! saves its outputs, the costliest to make again first (see `saving`), and serves reads for as long as anybody may
+//! want one. Then it says goodbye. Nothing depends on a drain finishing: one that is cut short is a loss like any other.
+
+use std::time::Duration;
+
+use holdfast_protocol::{Failure, NodeId, ToCoordinator};
+
+use super::tenant::{Job, Tenant};
+use super::{Action, Worker};
+use crate::{Event, Time};
+
+/// The goodbye needs this long to get out before the machine goes.
+const GOODBYE_LEAD: Duration = Duration::from_millis(250);
+/// Even an idle worker stays this long, to hand back launches that crossed its announcement.
+const SHORTEST_DRAIN: Duration = Duration::from_secs(1);
+/// The end of a notice, up to this much, is kept for saving what the last tasks made.
+const LONGEST_RESERVE: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Drain {
+    noticed: Time,
+    deadline: Time,
+    over: bool,
+}
+
+impl Drain {
+    fn has_time_for(&self, now: Time, job: &Job) -> bool {
+        let notice = self.deadline - self.noticed;
+        let last_finish = self.noticed + (notice - (notice / 4).min(LONGEST_RESERVE));
+        let Some(started) = job.started.filter(|_| !job.blocked) else { return false };
+        match job.expected_ms.map(|ms| started + Duration::from_millis(ms.into()) * 5 / 4) {
+            Some(expected_end) if now < expected_end => expected_end <= last_finish,
+            // With no estimate to go by, it gets half the notice.
+            _ => now < self.noticed + notice / 2,
+        }
+    }
+}
+
+impl Worker {
+    /// A second notice can only bring the deadline forward.
+    pub fn handle_notice(&mut self, now: Time, remaining: Duration) {
+        self.set_time(now);
+        if self.drain.is_some_and(|drain| drain.over || drain.deadline <= now + remaining) {
+            return;
+        }
+        self.drain = Some(Drain { noticed: now, deadline: now + remaining, over: false });
+        self.saver.review();
+        self.coordinators().into_iter().for_each(|coordinator| self.announce_drain(coordinator));
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.drain.is_some()
+    }
+
+    pub(super) fn announce_drain(&mut self, coordinator: NodeId) {
+        if let Some(drain) = self.drain {
+            let remaining_ms = (drain.deadline - self.now).as_millis() as u64;
+            self.send(coordinator, ToCoordinator::Draining { remaining_ms });
+        }
+    }
+
+    pub(super) fn advance_drain(&mut self) {
+        let Some(drain) = self.drain.filter(|drain| !drain.over) else { return };
+        self.hand_off(drain);
+        let is_done = self.now - drain.noticed >= SHORTEST_DRAIN && self.tenants.values().all(has_no_use_for_us);
+        if is_done || self.now + GOODBYE_LEAD >= drain.deadline {
+            self.drain = Some(Drain { over: true, ..drain });
+            self.coordinators().into_iter().for_each(|coordinator| self.send(coordinator, ToCoordinator::Goodbye));
+            self.actions.push(Action::Exit);
+        }
+    }
+
+    fn hand_off(&mut self, drain: Drain) {
+        let jobs = self.tenants.iter().flat_map(|(query, it)| it.jobs.iter().map(move |(&id, job)| (query, id, job)));
+        let late: Vec<_> = jobs
+            .filter(|(.., job)| !drain.has_time_for(self.now, job))
+            .map(|(query, id, _)| (query.clone(), id))
+            .collect();
+        for (query, attempt) in late {
+            self.counters.count(Event::HandedOff);
+            self.discard(&query, attempt);
+            self.report(&query, |query| ToCoordinator::Failed { query, attempt, failure: Failure::Returned });
+        }
+    }
+}
+
+/// A peer is quicker to read from than the store, so a worker stays while its outputs are needed, saved or not.
+fn has_no_use_for_us(tenant: &Tenant) -> bool {
+    tenant.jobs.is_empty() && tenant.outputs.iter().all(|(&id, held)| held.output.saved && !tenant.is_needed(id))
+}

@@ -1,0 +1,118 @@
+//! The worker's sessions with the coordinators, and what it tells each about its load.
+
+use std::collections::BTreeMap;
+
+use holdfast_protocol::{Class, Envelope, Load, NodeId, ToCoordinator, ToWorker};
+
+use super::{Action, Worker};
+use crate::Time;
+use crate::session::{Received, Session};
+
+#[derive(Debug)]
+pub(super) struct Link {
+    session: Session,
+    last_heard: Time,
+    last_beat: Time,
+    told: Load,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Share {
+    active: u32,
+    dashboards: u32,
+    blocked: u32,
+}
+
+impl Worker {
+    /// A link to the coordinator is open. Returns the number of its session.
+    pub fn handle_connected(&mut self, now: Time, coordinator: NodeId) -> u64 {
+        self.set_time(now);
+        self.close_link(coordinator);
+        self.sessions += 1;
+        let link =
+            Link { session: Session::new(self.sessions), last_heard: now, last_beat: now, told: Load::default() };
+        self.links.insert(coordinator, link);
+        self.send(coordinator, ToCoordinator::Hello(self.info.clone()));
+        self.announce_drain(coordinator);
+        self.sessions
+    }
+
+    pub fn handle_disconnected(&mut self, now: Time, coordinator: NodeId, session: u64) {
+        self.set_time(now);
+        if self.links.get(&coordinator).is_some_and(|link| link.session.id == session) {
+            self.close_link(coordinator);
+        }
+    }
+
+    pub fn handle_message(&mut self, now: Time, coordinator: NodeId, envelope: Envelope<ToWorker>) {
+        self.set_time(now);
+        let Some(link) = self.links.get_mut(&coordinator) else { return };
+        match link.session.unwrap(envelope) {
+            Received::Next(message) => {
+                link.last_heard = now;
+                self.obey(coordinator, message);
+            }
+            Received::Stale => {}
+            Received::Gap => self.close_link(coordinator),
+        }
+    }
+
+    /// Without a link the message is dropped, and the next inventory makes up for it.
+    pub(super) fn send(&mut self, coordinator: NodeId, message: ToCoordinator) {
+        if let Some(link) = self.links.get_mut(&coordinator) {
+            self.actions.push(Action::Send { coordinator, envelope: link.session.wrap(message) });
+        }
+    }
+
+    pub(super) fn coordinators(&self) -> Vec<NodeId> {
+        self.links.keys().copied().collect()
+    }
+
+    fn close_link(&mut self, coordinator: NodeId) {
+        let Some(link) = self.links.remove(&coordinator) else { return };
+        self.actions.push(Action::Disconnect { coordinator, session: link.session.id });
+        for tenant in self.tenants.values_mut().filter(|tenant| tenant.owner == coordinator) {
+            tenant.orphaned_since.get_or_insert(self.now);
+        }
+    }
+
+    pub(super) fn close_silent_links(&mut self) {
+        for coordinator in self.coordinators() {
+            if self.now - self.links[&coordinator].last_heard >= self.settings.link_timeout {
+                self.close_link(coordinator);
+            }
+        }
+    }
+
+    /// A heartbeat goes early to a coordinator that would otherwise leave slots empty.
+    pub(super) fn send_heartbeats(&mut self) {
+        let mut shares = BTreeMap::<NodeId, Share>::new();
+        let mut all = Share::default();
+        for tenant in self.tenants.values() {
+            for job in tenant.jobs.values() {
+                for share in [shares.entry(tenant.owner).or_default(), &mut all] {
+                    share.blocked += u32::from(job.blocked);
+                    share.active += u32::from(!job.blocked);
+                    share.dashboards += u32::from(!job.blocked && job.class == Class::Dashboard);
+                }
+            }
+        }
+        for coordinator in self.coordinators() {
+            let own = shares.get(&coordinator).copied().unwrap_or_default();
+            let load = Load {
+                others: all.active - own.active,
+                others_dashboard: all.dashboards - own.dashboards,
+                blocked: own.blocked,
+                unsaved_bytes: self.saver.unsaved_bytes(),
+                saved_bytes: self.saver.saved_bytes(),
+            };
+            let link = self.links.get_mut(&coordinator).expect("just listed");
+            let has_news =
+                load.blocked != link.told.blocked || (load.others < link.told.others && all.active < self.info.slots);
+            if has_news || self.now - link.last_beat >= self.settings.heartbeat {
+                (link.last_beat, link.told) = (self.now, load);
+                self.send(coordinator, ToCoordinator::Heartbeat(load));
+            }
+        }
+    }
+}

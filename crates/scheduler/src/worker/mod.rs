@@ -1,0 +1,130 @@
+//! The decisions of one worker. It alone says what fills its slots, whatever the coordinators believe.
+//!
+//! Feed it any number of events, then call [`Worker::poll`] once and carry out the actions in order.
+
+mod action;
+mod drain;
+mod links;
+mod orders;
+mod saving;
+mod settings;
+mod slots;
+mod tenant;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use holdfast_protocol::{AttemptId, Miss, NodeId, QueryId, ToCoordinator, WorkerInfo};
+
+pub use self::action::Action;
+use self::drain::Drain;
+use self::links::Link;
+use self::saving::Saver;
+pub use self::settings::Settings;
+use self::slots::Slots;
+use self::tenant::Tenant;
+use crate::{Counters, Time};
+
+const SWEEP_EVERY: Duration = Duration::from_secs(1);
+
+#[derive(Debug)]
+pub struct Worker {
+    info: WorkerInfo,
+    settings: Settings,
+    now: Time,
+    links: BTreeMap<NodeId, Link>,
+    sessions: u64,
+    tenants: BTreeMap<QueryId, Tenant>,
+    /// Queries that ended lately, and when. A zombie's launches for them are refused.
+    ended: BTreeMap<QueryId, Time>,
+    slots: Slots,
+    saver: Saver,
+    drain: Option<Drain>,
+    swept: Time,
+    actions: Vec<Action>,
+    counters: Counters,
+}
+
+impl Worker {
+    pub fn new(info: WorkerInfo, settings: Settings, now: Time) -> Self {
+        Self {
+            info,
+            settings,
+            now,
+            links: BTreeMap::new(),
+            sessions: 0,
+            tenants: BTreeMap::new(),
+            ended: BTreeMap::new(),
+            slots: Slots::default(),
+            saver: Saver::new(now),
+            drain: None,
+            swept: now,
+            actions: Vec::new(),
+            counters: Counters::default(),
+        }
+    }
+
+    /// Readers cannot get at these outputs. Repeat it about once a second for as long as that lasts.
+    pub fn handle_missing(&mut self, now: Time, query: &QueryId, misses: Vec<Miss>) {
+        self.set_time(now);
+        self.report(query, |query| ToCoordinator::Missing { query, misses });
+    }
+
+    /// The worker's copy of an output is gone or damaged.
+    pub fn handle_dropped(&mut self, now: Time, query: &QueryId, output: AttemptId) {
+        self.set_time(now);
+        self.discard(query, output);
+        self.report(query, |query| ToCoordinator::Dropped { query, output });
+    }
+
+    /// Call every 50 ms.
+    pub fn handle_tick(&mut self, now: Time) {
+        self.set_time(now);
+        self.send_heartbeats();
+        if now - self.swept >= SWEEP_EVERY {
+            self.swept = now;
+            self.close_silent_links();
+            self.drop_orphans();
+        }
+    }
+
+    pub fn poll(&mut self, now: Time) -> Vec<Action> {
+        self.set_time(now);
+        self.advance_drain();
+        self.start_saves();
+        self.start_queued();
+        std::mem::take(&mut self.actions)
+    }
+
+    pub fn counters(&self) -> &Counters {
+        &self.counters
+    }
+
+    /// The attempts that are queued or running, and the outputs that are held.
+    pub fn inventory_size(&self) -> (usize, usize) {
+        self.tenants.values().fold((0, 0), |(jobs, outputs), it| (jobs + it.jobs.len(), outputs + it.outputs.len()))
+    }
+
+    pub fn unsaved_bytes(&self) -> u64 {
+        self.saver.unsaved_bytes()
+    }
+
+    fn set_time(&mut self, now: Time) {
+        self.now = self.now.max(now);
+    }
+
+    fn report(&mut self, query: &QueryId, message: impl FnOnce(QueryId) -> ToCoordinator) {
+        if let Some(tenant) = self.tenants.get(query) {
+            self.send(tenant.owner, message(query.clone()));
+        }
+    }
+
+    fn discard(&mut self, query: &QueryId, attempt: AttemptId) {
+        let was_running = self.take_job(query, attempt).is_some_and(|job| job.started.is_some());
+        let was_held = self.tenants.get_mut(query).is_some_and(|tenant| tenant.outputs.remove(&attempt).is_some());
+        if was_running || was_held {
+            self.saver.forget(query, Some(attempt));
+            self.actions.push(Action::Discard { query: query.clone(), attempt });
+        }
+    }
+}

@@ -1,0 +1,130 @@
+//! Obeying coordinators: for each query, only the one with the highest epoch that this worker has seen.
+
+use holdfast_protocol::{Epoch, Hold, NodeId, QueryId, StageId, ToCoordinator, ToWorker};
+
+use super::tenant::{ENDED, Tenant};
+use super::{Action, Worker};
+use crate::{Event, Sabotage};
+
+impl Worker {
+    pub(super) fn obey(&mut self, from: NodeId, message: ToWorker) {
+        match message {
+            ToWorker::Welcome { expelled: false } => {}
+            ToWorker::Welcome { expelled: true } => self.drop_queries_of(from),
+            ToWorker::Heartbeat { upload_bytes_per_s } => self.saver.set_rate(upload_bytes_per_s),
+            ToWorker::Claim { round, queries } => self.answer_claim(from, round, queries),
+            ToWorker::End { query } => {
+                self.forget(&query);
+                self.tenants.remove(&query);
+                self.ended.insert(query, self.now);
+            }
+            ToWorker::Disown { query, epoch } => {
+                if let Some(tenant) = self.tenants.get_mut(&query).filter(|tenant| tenant.epoch == epoch) {
+                    tenant.orphaned_since.get_or_insert(self.now);
+                }
+            }
+            ToWorker::Launch { query, epoch, launch } => {
+                self.if_owner(from, query, epoch, |worker, query| worker.enqueue(query, launch));
+            }
+            ToWorker::Directory { query, epoch, directory } => {
+                self.if_owner(from, query, epoch, |it, query| it.actions.push(Action::Directory { query, directory }));
+            }
+            ToWorker::Discard { query, epoch, attempts } => self.if_owner(from, query, epoch, |worker, query| {
+                attempts.into_iter().for_each(|attempt| worker.discard(&query, attempt));
+            }),
+            ToWorker::Save { query, epoch, outputs } => {
+                self.if_owner(from, query, epoch, |worker, query| worker.request_saves(&query, outputs));
+            }
+            ToWorker::Hold { query, epoch, stage, hold } => {
+                self.if_owner(from, query, epoch, |worker, query| worker.hold(query, stage, hold));
+            }
+        }
+    }
+
+    fn if_owner(&mut self, from: NodeId, query: QueryId, epoch: Epoch, act: impl FnOnce(&mut Self, QueryId)) {
+        if let Some(tenant) = self.recognize(from, &query, epoch) {
+            tenant.orphaned_since = None;
+            act(self, query);
+        }
+    }
+
+    /// The fence. Returns the query if `from` may speak for it, and otherwise tells `from` that it may not.
+    fn recognize(&mut self, from: NodeId, query: &QueryId, epoch: Epoch) -> Option<&mut Tenant> {
+        let known = match self.ended.contains_key(query) {
+            true => ENDED,
+            false => self.tenants.get(query).map_or(epoch, |tenant| tenant.epoch),
+        };
+        if epoch < known && !Sabotage::Fencing.is_on(self.settings.sabotage) {
+            self.counters.count(Event::StaleEpochRefused);
+            self.send(from, ToCoordinator::Fenced { query: query.clone(), epoch: known });
+            return None;
+        }
+        let tenant = self.tenants.entry(query.clone()).or_insert_with(|| Tenant::new(from, epoch, self.now));
+        (tenant.owner, tenant.epoch) = (from, epoch);
+        Some(tenant)
+    }
+
+    fn answer_claim(&mut self, from: NodeId, round: u64, queries: Vec<(QueryId, Epoch)>) {
+        let (now, mut holdings) = (self.now, Vec::new());
+        for (query, epoch) in queries {
+            let Some(tenant) = self.recognize(from, &query, epoch) else { continue };
+            tenant.spare.clear();
+            // An owner tells only the workers that have something when the query ends.
+            tenant.orphaned_since = tenant.is_empty().then_some(now);
+            if !tenant.is_empty() {
+                holdings.push(tenant.holding(&query));
+            }
+        }
+        self.saver.review();
+        self.send(from, ToCoordinator::Inventory { round, holdings });
+    }
+
+    fn hold(&mut self, query: QueryId, stage: StageId, hold: Hold) {
+        let Some(tenant) = self.tenants.get_mut(&query) else { return };
+        self.saver.review();
+        match hold {
+            Hold::Needed => drop(tenant.spare.remove(&stage)),
+            Hold::Spare => {
+                tenant.spare.insert(stage);
+                self.actions.push(Action::Cool { query, stage });
+            }
+            Hold::Released => {
+                let outputs: Vec<_> = tenant.outputs.keys().filter(|id| id.task.stage == stage).copied().collect();
+                outputs.into_iter().for_each(|output| self.discard(&query, output));
+            }
+        }
+    }
+
+    /// The coordinator has declared this worker dead, and counts on nothing that it had.
+    fn drop_queries_of(&mut self, owner: NodeId) {
+        if Sabotage::Winner.is_on(self.settings.sabotage) {
+            return;
+        }
+        let queries: Vec<_> =
+            self.tenants.iter().filter(|(_, it)| it.owner == owner).map(|(id, _)| id.clone()).collect();
+        queries.iter().for_each(|query| self.forget(query));
+    }
+
+    pub(super) fn drop_orphans(&mut self) {
+        self.ended.retain(|_, at| self.now - *at < self.settings.orphan_timeout);
+        let expired =
+            |tenant: &Tenant| tenant.orphaned_since.is_some_and(|at| self.now - at >= self.settings.orphan_timeout);
+        let queries: Vec<_> = self.tenants.iter().filter(|(_, it)| expired(it)).map(|(id, _)| id.clone()).collect();
+        for query in queries {
+            if !self.tenants[&query].is_empty() {
+                self.counters.count(Event::OrphanDropped);
+            }
+            self.forget(&query);
+            self.tenants.remove(&query);
+        }
+    }
+
+    /// Drops all but the fence.
+    fn forget(&mut self, query: &QueryId) {
+        let Some(tenant) = self.tenants.get_mut(query) else { return };
+        let before = std::mem::replace(tenant, Tenant::new(tenant.owner, tenant.epoch, self.now));
+        before.jobs.iter().for_each(|(&id, job)| self.slots.release(query, id, job));
+        self.saver.forget(query, None);
+        self.actions.push(Action::Forget { query: query.clone() });
+    }
+}

@@ -1,0 +1,32 @@
+//! What can be tuned about a worker's decisions.
+
+use std::time::Duration;
+
+use crate::Sabotage;
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    pub heartbeat: Duration,
+    /// Silence after which a coordinator's link is closed and dialled again.
+    pub link_timeout: Duration,
+    /// How long a query without an owner is kept for the next one.
+    pub orphan_timeout: Duration,
+    /// How long an output must have been needed before it is worth saving in the background.
+    pub write_behind_after: Duration,
+    /// The most that may be needed and unsaved: about what the worker can upload in half its shortest notice.
+    pub unsaved_cap_bytes: u64,
+    pub sabotage: Option<Sabotage>,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            heartbeat: Duration::from_millis(300),
+            link_timeout: Duration::from_secs(10),
+            orphan_timeout: Duration::from_secs(300),
+            write_behind_after: Duration::from_secs(3),
+            unsaved_cap_bytes: 1 << 30,
+            sabotage: None,
+        }
+    }
+}

@@ -1,0 +1,135 @@
+//! Which queued attempt runs next.
+//!
+//! Each class has a lane with all the worker's slots, and the lanes share the cores. An attempt that waits for a lost
+//! input gives up its slot, so it can never starve the rebuild that it waits for.
+
+use std::collections::BTreeMap;
+
+use holdfast_protocol::{AttemptId, Class, Failure, Launch, Output, QueryId, ToCoordinator};
+
+use super::tenant::{Held, Job};
+use super::{Action, Worker};
+use crate::Time;
+
+/// Coordinators send little more than there is room for, so this is reached only if there are very many of them.
+const QUEUED_PER_SLOT: usize = 32;
+
+/// Rebuilds come first; then, of ad hoc queries, the one that has had the least; then the oldest query.
+type Priority = (bool, u64, i64, QueryId, AttemptId);
+
+#[derive(Debug, Default)]
+struct Lane {
+    queue: BTreeMap<Priority, Box<Launch>>,
+    /// Running and not blocked.
+    active: u32,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Slots {
+    /// By class.
+    lanes: [Lane; 2],
+}
+
+impl Slots {
+    pub fn release(&mut self, query: &QueryId, id: AttemptId, job: &Job) {
+        let lane = &mut self.lanes[job.class as usize];
+        match job.started {
+            None => lane.queue.retain(|(.., queued_query, queued), _| !(*queued == id && queued_query == query)),
+            Some(_) => lane.active -= u32::from(!job.blocked),
+        }
+    }
+}
+
+impl Worker {
+    pub(super) fn enqueue(&mut self, query: QueryId, launch: Launch) {
+        let (id, context) = (launch.id, &launch.context);
+        let Some(tenant) = self.tenants.get_mut(&query) else { return };
+        if tenant.jobs.contains_key(&id) || tenant.outputs.contains_key(&id) {
+            return;
+        }
+        let lane = &mut self.slots.lanes[context.class as usize];
+        if self.drain.is_some() || lane.queue.len() >= QUEUED_PER_SLOT * self.info.slots as usize {
+            return self.report(&query, |query| ToCoordinator::Failed {
+                query,
+                attempt: id,
+                failure: Failure::Returned,
+            });
+        }
+        let job = Job {
+            basis: launch.basis,
+            class: context.class,
+            durability: context.durability,
+            depth: launch.depth,
+            expected_ms: launch.expected_ms,
+            started: None,
+            blocked: false,
+        };
+        tenant.jobs.insert(id, job);
+        tenant.spare.remove(&id.task.stage);
+        // Coarse steps, and time spent in the queue counts too, so that a long query is slowed but never starved.
+        let handicap_ms =
+            if context.class == Class::Adhoc { u64::from((launch.service_ms + 1).ilog2()) * 200 } else { 0 };
+        let turn = if context.class == Class::Adhoc { self.now.as_micros() / 1000 + handicap_ms } else { 0 };
+        lane.queue.insert((!launch.rebuild, turn, context.accepted_at_us, query, id), Box::new(launch));
+    }
+
+    pub(super) fn start_queued(&mut self) {
+        for class in [Class::Dashboard, Class::Adhoc] {
+            while self.may_start(class) {
+                let lane = &mut self.slots.lanes[class as usize];
+                let Some(((.., query, id), launch)) = lane.queue.pop_first() else { break };
+                lane.active += 1;
+                let job = self.tenants.get_mut(&query).and_then(|tenant| tenant.jobs.get_mut(&id));
+                job.expect("a queued attempt has a job").started = Some(self.now);
+                self.actions.push(Action::Start { query, launch });
+            }
+        }
+    }
+
+    fn may_start(&self, class: Class) -> bool {
+        let lane = &self.slots.lanes[class as usize];
+        let Some((_, next)) = lane.queue.first_key_value() else { return false };
+        if next.rebuild {
+            // One more than there are slots, in case the readers in them have yet to notice that they are blocked.
+            return lane.active <= self.info.slots;
+        }
+        lane.active < self.info.slots && !(class == Class::Adhoc && self.saver.holds_back_tasks())
+    }
+
+    pub fn handle_finished(&mut self, now: Time, query: &QueryId, mut output: Output) {
+        self.set_time(now);
+        output.saved |= output.pages.is_some();
+        let Some(job) = self.take_job(query, output.id) else {
+            return self.actions.push(Action::Discard { query: query.clone(), attempt: output.id });
+        };
+        let Job { durability, depth, .. } = job;
+        let held = Held { output: output.clone(), since: now, durability, depth, requested: false, not_before: now };
+        self.tenants.get_mut(query).expect("it had a job").outputs.insert(output.id, held);
+        self.saver.note_output(output.bytes, self.drain.is_some(), &self.settings);
+        self.report(query, |query| ToCoordinator::Finished { query, output });
+    }
+
+    pub fn handle_failed(&mut self, now: Time, query: &QueryId, attempt: AttemptId, failure: Failure) {
+        self.set_time(now);
+        if self.take_job(query, attempt).is_some() {
+            self.report(query, |query| ToCoordinator::Failed { query, attempt, failure });
+        }
+    }
+
+    /// The attempt can do nothing but wait for a lost input, or can go on again.
+    pub fn handle_blocked(&mut self, now: Time, query: &QueryId, attempt: AttemptId, blocked: bool) {
+        self.set_time(now);
+        let job = self.tenants.get_mut(query).and_then(|tenant| tenant.jobs.get_mut(&attempt));
+        if let Some(job) = job.filter(|job| job.started.is_some() && job.blocked != blocked) {
+            job.blocked = blocked;
+            let active = &mut self.slots.lanes[job.class as usize].active;
+            *active = if blocked { *active - 1 } else { *active + 1 };
+        }
+    }
+
+    pub(super) fn take_job(&mut self, query: &QueryId, id: AttemptId) -> Option<Job> {
+        let job = self.tenants.get_mut(query)?.jobs.remove(&id)?;
+        self.slots.release(query, id, &job);
+        Some(job)
+    }
+}

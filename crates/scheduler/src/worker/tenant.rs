@@ -1,0 +1,74 @@
+//! What a worker has of one query, and whom it obeys about it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use holdfast_protocol::{AttemptId, Class, Durability, Epoch, Generation, Holding, NodeId, Output, QueryId, StageId};
+
+use crate::Time;
+
+/// Above every real epoch, so that a query that has ended fences all its owners.
+pub(super) const ENDED: Epoch = Epoch(u32::MAX);
+
+#[derive(Debug)]
+pub(super) struct Job {
+    pub basis: Generation,
+    pub class: Class,
+    pub durability: Durability,
+    pub depth: u32,
+    pub expected_ms: Option<u32>,
+    /// `None` while it is queued.
+    pub started: Option<Time>,
+    pub blocked: bool,
+}
+
+#[derive(Debug)]
+pub(super) struct Held {
+    pub output: Output,
+    pub since: Time,
+    pub durability: Durability,
+    pub depth: u32,
+    /// The owner asked for it to be saved.
+    pub requested: bool,
+    pub not_before: Time,
+}
+
+#[derive(Debug)]
+pub(super) struct Tenant {
+    pub owner: NodeId,
+    pub epoch: Epoch,
+    /// Since when nobody can be counted on to say when the query ends.
+    pub orphaned_since: Option<Time>,
+    pub jobs: BTreeMap<AttemptId, Job>,
+    pub outputs: BTreeMap<AttemptId, Held>,
+    /// Stages whose consumers have all finished.
+    pub spare: BTreeSet<StageId>,
+}
+
+impl Tenant {
+    pub fn new(owner: NodeId, epoch: Epoch, now: Time) -> Self {
+        Self {
+            owner,
+            epoch,
+            orphaned_since: Some(now),
+            jobs: BTreeMap::new(),
+            outputs: BTreeMap::new(),
+            spare: BTreeSet::new(),
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.jobs.is_empty() && self.outputs.is_empty()
+    }
+
+    pub fn is_needed(&self, output: AttemptId) -> bool {
+        !self.spare.contains(&output.task.stage)
+    }
+
+    pub fn holding(&self, query: &QueryId) -> Holding {
+        Holding {
+            query: query.clone(),
+            running: self.jobs.iter().map(|(&id, job)| (id, job.basis)).collect(),
+            outputs: self.outputs.values().map(|held| held.output.clone()).collect(),
+        }
+    }
+}
