@@ -1,0 +1,21 @@
+import argparse
+import signal
+import sys
+
+from . import suites
+
+MODULES = (suites,)
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(prog="scripts/bench", description="Holdfast's benchmarks: see docs/benchmarks.md.")
+    commands = parser.add_subparsers(required=True, metavar="COMMAND")
+    for module in MODULES:
+        module.add_commands(commands)
+    options = parser.parse_args()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    sys.stdout.reconfigure(line_buffering=True)
+    return 0 if options.run(options) else 1
+
+
+sys.exit(main())

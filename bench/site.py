@@ -1,0 +1,51 @@
+"""What stands around a fleet on one machine: the ledger, the store and the tables."""
+
+import contextlib
+import itertools
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+
+from harness.etcd import Etcd
+from harness.network import Network
+from harness.s3 import S3
+from harness.store_proxy import CLOUD, StoreProxy
+
+from .cores import Cores, pinned
+from .options import Options
+
+
+class Site:
+    """Serves one fleet after another. `folder` holds the tables, and `tables` is where nodes find them."""
+
+    def __init__(self, stack: contextlib.ExitStack, options: Options, folder: Path, network: Network | None):
+        self.folder, self.network, self.tables = folder, network, str(folder)
+        self.etcd = self.s3 = self.proxy = None
+        self.env: dict[str, str] = {}
+        self._logs, self._fleets = options.out / "logs", itertools.count()
+        self.scratch = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="holdfast-bench-")))
+        address = network.address if network else "127.0.0.1"
+        if options.ledger == "etcd":
+            self.etcd = stack.enter_context(Etcd(self.scratch, address=address))
+        if options.store != "folder":
+            self.s3 = stack.enter_context(S3(self.scratch, address=address))
+            self.tables = self.s3.upload(folder)
+            self.proxy = stack.enter_context(StoreProxy(self.scratch, self.s3.endpoint, address=address))
+            self.proxy.set(**CLOUD if options.store == "cloud" else {})
+            self.env = self.proxy.env
+
+    def new_log_folder(self, name: str) -> Path:
+        return self._logs / f"{next(self._fleets)}-{name}"
+
+    def store_requests(self) -> dict[str, int]:
+        return self.proxy.counters() if self.proxy else {}
+
+
+@contextlib.contextmanager
+def open_site(options: Options, tables: Path, *, hosts: bool = False) -> Iterator[Site]:
+    """The caller, as the client, runs on the spare cores meanwhile. With `hosts`, each node has a network namespace."""
+    options.out.mkdir(parents=True, exist_ok=True)
+    with contextlib.ExitStack() as stack:
+        stack.enter_context(pinned(Cores(options.workers, options.worker_cores).spare))
+        network = stack.enter_context(Network(options.out / "logs")) if hosts else None
+        yield Site(stack, options, tables, network)
