@@ -3,10 +3,13 @@ VENV := .cache/venv/bin
 # Each Python test runs a cluster of several processes.
 TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 
-.PHONY: build install lint test test-rust test-python sabotage
+.PHONY: build demo install lint test test-rust test-python sabotage
 
 build:
 	$(CARGO) build --release
+
+demo: build
+	target/release/holdfast demo
 
 install:
 	scripts/install

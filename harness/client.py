@@ -13,6 +13,7 @@ import pyarrow as pa
 
 from .history import ENDED, History
 from .process import wait_until
+from .profile import Profile
 from .wire import Connections, NoAnswer, Response
 
 ARROW = {"Accept": "application/vnd.apache.arrow.stream"}
@@ -121,9 +122,8 @@ class Client:
     def status(self, query_id: str) -> dict:
         return self._definite("GET", query_id, "").json()
 
-    def profile(self, query_id: str) -> dict:
-        """Stages, attempts and marks."""
-        return self._definite("GET", query_id, "/profile").json()
+    def profile(self, query_id: str) -> Profile:
+        return Profile(self._definite("GET", query_id, "/profile").json())
 
     def wait_for(self, query_id: str, condition: Callable[[dict], Any], what: str = "its trigger") -> dict:
         """The first status that meets the condition. Fails if the query ends first: a fault would come too late."""

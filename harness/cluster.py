@@ -116,6 +116,7 @@ class Cluster:
         ledger: str | None = None,
         store: str | None = None,
         env: Mapping[str, str] | None = None,
+        worker_env: Mapping[str, str] | None = None,
         coordinator: Mapping[str, Any] | None = None,
         worker: Mapping[str, Any] | None = None,
         binary: Path = paths.BINARY,
@@ -124,7 +125,8 @@ class Cluster:
         join: Iterable[str] = (),
     ):
         self.folder, self.binary, self.network, self.address = folder, binary, network, address
-        self.env, self.join = dict(env or {}), list(join)
+        self.env = {"coordinator": env, "worker": worker_env or env}
+        self.join = list(join)
         self.ledger = ledger or f"file://{folder}/ledger"
         self.store = store or f"file://{folder}/store"
         beyond_loopback = network is not None or not address.startswith("127.")
@@ -195,7 +197,7 @@ class Cluster:
         command = [*(host.enter if host else []), self.binary, role, *flags(settings)]
         log = self.folder / "logs" / f"{name}.log"
         log.unlink(missing_ok=True)
-        process = Process(command, log, env=self.env, cpus=cpus)
+        process = Process(command, log, env=self.env[role], cpus=cpus)
         self._processes.append(process)
         node = Node(role, process, settings["data_dir"], host)
         self.nodes.append(node)

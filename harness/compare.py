@@ -14,8 +14,6 @@ from typing import Any
 
 RELATIVE_TOLERANCE = 1e-9
 ABSOLUTE_TOLERANCE = 1e-9
-# Engines that divide decimals into a decimal keep at least this many digits; DuckDB gives a float instead.
-QUOTIENT_SCALE = 4
 
 
 class WrongAnswer(AssertionError):
@@ -66,10 +64,7 @@ def same_value(actual: Any, expected: Any) -> bool:
         return False
     if math.isnan(actual) or math.isnan(expected):
         return math.isnan(actual) and math.isnan(expected)
-    slack = ABSOLUTE_TOLERANCE
-    if isinstance(actual, Decimal) and (exponent := actual.as_tuple().exponent) <= -QUOTIENT_SCALE:
-        slack += 10.0**exponent
-    return math.isclose(actual, expected, rel_tol=RELATIVE_TOLERANCE, abs_tol=slack)
+    return math.isclose(actual, expected, rel_tol=RELATIVE_TOLERANCE, abs_tol=ABSOLUTE_TOLERANCE)
 
 
 def _stray_row(rows: Sequence[tuple], allowed: Sequence[tuple]) -> tuple | None:

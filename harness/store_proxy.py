@@ -38,12 +38,22 @@ class StoreProxy:
         conditions = {"median_ms": median_ms, "p99_ms": p99_ms, "throttle": throttle, "down": int(down)}
         Connections().request("GET", self.endpoint, f"/_proxy?{urlencode(conditions)}")
 
+    def hold(self, text: str) -> None:
+        """Keeps requests whose path contains the text waiting. This stops a query at a known point, on any machine."""
+        Connections().request("GET", self.endpoint, f"/_proxy/hold?{text}")
+
+    def release(self) -> None:
+        self.hold("")
+
+    def count(self, name: str) -> int:
+        return self.counters().get(name, 0)
+
     def counters(self) -> dict[str, int]:
         return proxy_counters(self.endpoint)
 
 
 def proxy_counters(endpoint: str) -> dict[str, int]:
-    """Requests passed on, by method (GET, PUT, LIST, ...), and those "throttled" or "dropped"."""
+    """Requests passed on, by method (GET, PUT, LIST, ...), and those "held", "throttled" or "dropped"."""
     return Connections().request("GET", endpoint, "/_proxy").json()
 
 

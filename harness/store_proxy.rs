@@ -1,14 +1,15 @@
 //! Stands between nodes and an S3 service, to make it slow, throttle or fail, and to count its requests.
 //!
 //! Usage: `store_proxy LISTEN UPSTREAM`. `GET /_proxy?median_ms=25&p99_ms=200&throttle=0.01&down=0` replaces the
-//! conditions; with or without a query it answers with the counters. Requests pass unchanged, so signatures hold.
+//! conditions, and `GET /_proxy/hold?TEXT` keeps requests whose path contains the text waiting, until the text changes.
+//! Any `/_proxy` request is answered with the counters. Other requests pass unchanged, so signatures hold.
 //! It needs only `rustc`, and a thread for each direction of a connection lets the kernel move the bytes.
 
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, RandomState};
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
-use std::sync::Mutex;
+use std::sync::{Condvar, Mutex};
 use std::time::Duration;
 use std::{env, thread};
 
@@ -18,6 +19,8 @@ const Z_99: f64 = 2.326;
 
 /// By name. One that is absent is zero.
 static CONDITIONS: Mutex<BTreeMap<String, f64>> = Mutex::new(BTreeMap::new());
+static HOLD: Mutex<String> = Mutex::new(String::new());
+static HOLD_CHANGED: Condvar = Condvar::new();
 static COUNTERS: Mutex<BTreeMap<String, u64>> = Mutex::new(BTreeMap::new());
 
 fn main() -> io::Result<()> {
@@ -69,6 +72,7 @@ fn relay_requests(client: &TcpStream, mut server: &TcpStream) -> io::Result<()> 
             answer(client, "503 Slow Down", if method == "HEAD" { "" } else { SLOW_DOWN })?;
         } else {
             count(if target.contains("list-type=") { "LIST" } else { method });
+            wait_while_held(target);
             thread::sleep(latency());
             server.write_all(head.as_bytes())?;
             io::copy(&mut body, &mut server)?;
@@ -102,12 +106,24 @@ fn answer(mut client: &TcpStream, status: &str, body: &str) -> io::Result<()> {
 
 /// Returns the counters as JSON.
 fn control(query: &str) -> String {
-    if let Some(query) = query.strip_prefix('?') {
+    if let Some(text) = query.strip_prefix("/hold?") {
+        *HOLD.lock().unwrap() = text.to_owned();
+        HOLD_CHANGED.notify_all();
+    } else if let Some(query) = query.strip_prefix('?') {
         let pairs = query.split('&').filter_map(|pair| pair.split_once('='));
         *CONDITIONS.lock().unwrap() =
             pairs.filter_map(|(name, value)| Some((name.to_owned(), value.parse().ok()?))).collect();
     }
     format!("{:?}", COUNTERS.lock().unwrap())
+}
+
+fn wait_while_held(target: &str) {
+    let is_held = |text: &mut String| !text.is_empty() && target.contains(text.as_str());
+    let mut text = HOLD.lock().unwrap();
+    if is_held(&mut text) {
+        count("held");
+        drop(HOLD_CHANGED.wait_while(text, is_held));
+    }
 }
 
 fn condition(name: &str) -> f64 {

@@ -10,6 +10,7 @@ import pytest
 from harness import Cluster, History, Oracle, tpc
 from harness.etcd import Etcd
 from harness.s3 import S3
+from harness.store_proxy import StoreProxy
 
 
 @pytest.fixture(scope="session")
@@ -33,6 +34,18 @@ def etcd(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Etcd]:
 def s3(tmp_path_factory: pytest.TempPathFactory) -> Iterator[S3]:
     with S3(tmp_path_factory.mktemp("s3")) as s3:
         yield s3
+
+
+@pytest.fixture(scope="session")
+def tpch_on_s3(tpch: Path, s3: S3) -> str:
+    return s3.upload(tpch)
+
+
+@pytest.fixture
+def proxy(tmp_path: Path, s3: S3) -> Iterator[StoreProxy]:
+    """Before the shared S3. Give its `env` to a cluster as `env`, or as `worker_env` to leave coordinators alone."""
+    with StoreProxy(tmp_path, s3.endpoint) as proxy:
+        yield proxy
 
 
 @pytest.fixture

@@ -16,9 +16,9 @@ def check_distributed(client: Client, oracle: Oracle, sql: str) -> None:
     oracle.check(sql, result)
     client.wait_ended(result.id)
     profile = client.profile(result.id)
-    assert any(stage["inputs"] for stage in profile["stages"]), "nothing was shuffled"
-    assert max(stage["tasks"] for stage in profile["stages"]) > 1, "every stage was one task"
-    assert len({attempt["worker"] for attempt in profile["attempts"]}) > 1, "one worker did everything"
+    assert any(stage["inputs"] for stage in profile.stages), "nothing was shuffled"
+    assert max(stage["tasks"] for stage in profile.stages) > 1, "every stage was one task"
+    assert len({attempt.worker for attempt in profile.attempts}) > 1, "one worker did everything"
 
 
 @pytest.fixture(scope="module")
@@ -28,9 +28,9 @@ def tpch_client(tmp_path_factory, tpch) -> Iterator[Client]:
 
 
 @pytest.fixture(scope="module")
-def tpch_client_on_services(tmp_path_factory, tpch, etcd, s3) -> Iterator[Client]:
+def tpch_client_on_services(tmp_path_factory, tpch_on_s3, etcd, s3) -> Iterator[Client]:
     places = {"ledger": etcd.new_url(), "store": s3.new_url(), "env": s3.env}
-    with Up(tmp_path_factory.mktemp("tpch"), s3.upload(tpch), coordinators=2, **places, **DISTRIBUTE) as up:
+    with Up(tmp_path_factory.mktemp("tpch"), tpch_on_s3, coordinators=2, **places, **DISTRIBUTE) as up:
         yield up.client()
 
 
