@@ -11,7 +11,7 @@ from .client import Result, rows_of
 from .compare import Expected, runs_of
 
 # Where SQL leaves a choice, DuckDB is set to make Holdfast's.
-DIALECT = {"integer_division": True, "default_null_order": "nulls_last_on_asc_first_on_desc"}
+DIALECT = {"integer_division": True}
 
 
 class Oracle:
