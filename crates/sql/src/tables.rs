@@ -6,6 +6,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use async_trait::async_trait;
 use datafusion::catalog::TableProvider;
+use holdfast_catalog::Catalog;
 use holdfast_protocol::QueryError;
 
 #[async_trait]
@@ -33,5 +34,16 @@ impl Tables for MemoryTables {
 
     async fn pin(&self, name: &str) -> Result<Option<Arc<dyn TableProvider>>, QueryError> {
         Ok(self.0.get(name).cloned())
+    }
+}
+
+#[async_trait]
+impl Tables for Catalog {
+    async fn table_names(&self) -> Result<Vec<String>, QueryError> {
+        Catalog::table_names(self).await
+    }
+
+    async fn pin(&self, name: &str) -> Result<Option<Arc<dyn TableProvider>>, QueryError> {
+        Catalog::pin(self, name).await
     }
 }

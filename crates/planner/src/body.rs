@@ -1,0 +1,120 @@
+//! What a worker is told of a stage and of a task, inside `Stage::body` and `Task::splits`.
+
+use holdfast_catalog::{ScanSpec, Split};
+use serde::{Deserialize, Serialize};
+
+use crate::graph::{NodeIndex, SortKey};
+use crate::template::{EncodedSchema, Template};
+
+/// Names a scan, a read or a union within a stage, so that each task can be told its share of it.
+pub type Port = usize;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Body {
+    pub root: Operator,
+    pub schema: EncodedSchema,
+    /// The port of each of the stage's inputs.
+    pub inputs: Vec<Port>,
+    pub routing: Routing,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Operator {
+    /// The node whose rows it makes.
+    pub node: NodeIndex,
+    pub action: Action,
+    pub inputs: Vec<Operator>,
+    pub scalars: Vec<(usize, Operator)>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Action {
+    Scan {
+        port: Port,
+        spec: ScanSpec,
+    },
+    Read {
+        port: Port,
+        schema: EncodedSchema,
+    },
+    Apply(Template),
+    /// Holds the input `build` in memory. If that is `broadcast`, it is the same in every task.
+    Join {
+        template: Template,
+        build: usize,
+        broadcast: bool,
+    },
+    Union {
+        port: Port,
+        schema: EncodedSchema,
+    },
+    Recursive {
+        name: String,
+        distinct: bool,
+        schema: EncodedSchema,
+    },
+    WorkTable {
+        name: String,
+        schema: EncodedSchema,
+        projection: Vec<usize>,
+    },
+    /// Keeps one row in every `stride`.
+    Sample {
+        stride: u64,
+    },
+    /// Picks the rows that cut its input into `ranges` even parts.
+    Bounds {
+        keys: Vec<SortKey>,
+        ranges: u32,
+    },
+    /// A row for each line.
+    Text(Vec<String>),
+}
+
+/// How rows find their partition: always by what they hold, never by when they arrive.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Routing {
+    Single,
+    Hash {
+        keys: Vec<usize>,
+        partitions: u32,
+    },
+    /// A row's partition is the number of `bounds` that sort before it.
+    Range {
+        keys: Vec<SortKey>,
+        bounds: Operator,
+    },
+}
+
+/// What sets one task apart, besides its reads.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Assignment {
+    pub splits: Vec<(Port, Vec<Split>)>,
+    /// The one input that the task runs of a union. Of a union not listed, it runs them all.
+    pub branches: Vec<(Port, usize)>,
+}
+
+impl Operator {
+    pub fn new(node: NodeIndex, action: Action, inputs: Vec<Self>) -> Self {
+        Self { node, action, inputs, scalars: Vec::new() }
+    }
+
+    pub fn children(&self) -> impl Iterator<Item = &Self> {
+        self.scalars.iter().map(|(_, scalar)| scalar).chain(&self.inputs)
+    }
+
+    /// Calls `visit` on every operator of the tree, children first.
+    pub fn for_each<'a>(&'a self, visit: &mut impl FnMut(&'a Self)) {
+        self.children().for_each(|child| child.for_each(visit));
+        visit(self);
+    }
+}
+
+impl Body {
+    pub fn for_each<'a>(&'a self, visit: &mut impl FnMut(&'a Operator)) {
+        self.root.for_each(visit);
+        if let Routing::Range { bounds, .. } = &self.routing {
+            bounds.for_each(visit);
+        }
+    }
+}

@@ -1,0 +1,114 @@
+//! The text of EXPLAIN and EXPLAIN ANALYZE.
+
+use std::sync::Arc;
+
+use datafusion::arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use datafusion::common::human_readable_size;
+use holdfast_protocol::{Repeatability, Stage};
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+
+use crate::body::{Action, Body, Operator, Routing};
+use crate::graph::Graph;
+use crate::template::EncodedSchema;
+
+pub fn schema() -> SchemaRef {
+    Arc::new(Schema::new(vec![Field::new("plan", DataType::Utf8, true)]))
+}
+
+pub fn encoded_schema() -> EncodedSchema {
+    EncodedSchema::encode(&schema()).expect("one column of strings encodes")
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Figures {
+    Guessed,
+    Measured,
+}
+
+/// What is told of one stage.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Account {
+    heading: String,
+    routing: String,
+    operators: Vec<String>,
+    /// Rows and bytes.
+    pub made: Option<(u64, u64)>,
+}
+
+impl Account {
+    pub fn new(graph: &Graph, stage: &Stage, body: &Body) -> Self {
+        let repeatability = match stage.repeatability {
+            Repeatability::Exact => "exact",
+            Repeatability::Equivalent => "equivalent",
+            Repeatability::Volatile => "volatile",
+        };
+        let tasks = if stage.tasks.len() == 1 { "1 task".to_owned() } else { format!("{} tasks", stage.tasks.len()) };
+        let mut outline = Outline { graph, stage, body, lines: Vec::new() };
+        outline.add(&body.root, 1, "");
+        let routing = match &body.routing {
+            Routing::Single => "in one partition".to_owned(),
+            Routing::Range { .. } => "in ranges of the sort keys".to_owned(),
+            Routing::Hash { keys, partitions } => {
+                let name = |key: &usize| {
+                    body.schema.decode().map_or_else(|_| key.to_string(), |s| s.field(*key).name().clone())
+                };
+                format!("in {partitions} partitions by hash of {}", keys.iter().map(name).join(", "))
+            }
+        };
+        let heading = format!("Stage {} ({}): {tasks}, {repeatability}", stage.id.0, stage.label);
+        Self { heading, routing, operators: outline.lines, made: None }
+    }
+}
+
+/// The last stage first, as the root of a plan comes first.
+pub fn lines(accounts: &[Account], figures: Figures) -> Vec<String> {
+    let about = if figures == Figures::Guessed { "about " } else { "" };
+    let mut lines = Vec::new();
+    if figures == Figures::Guessed {
+        lines.push("Sizes are guesses. A run chooses its joins and task counts from the real ones.".to_owned());
+    }
+    for (index, account) in accounts.iter().enumerate().rev() {
+        let made = account.made.map_or_else(
+            || "rows".to_owned(),
+            |(rows, bytes)| format!("{about}{rows} rows, {}", human_readable_size(bytes as usize)),
+        );
+        let destination = if index + 1 == accounts.len() { "as the result" } else { &account.routing };
+        lines.push(format!("{}; makes {made} {destination}", account.heading));
+        lines.extend(account.operators.iter().cloned());
+    }
+    lines
+}
+
+struct Outline<'a> {
+    graph: &'a Graph,
+    stage: &'a Stage,
+    body: &'a Body,
+    lines: Vec<String>,
+}
+
+impl Outline<'_> {
+    fn add(&mut self, operator: &Operator, depth: usize, role: &str) {
+        let text = match &operator.action {
+            Action::Read { port, .. } => {
+                let inputs = self.body.inputs.iter().zip(&self.stage.inputs);
+                format!("Read: stage {}", inputs.filter(|(own, _)| *own == port).map(|(_, stage)| stage.0).join(""))
+            }
+            Action::Sample { stride } => format!("Sample: one row in {stride}"),
+            Action::Bounds { ranges, .. } => format!("Bounds: {ranges} ranges"),
+            _ => self.graph.nodes[operator.node].description.replace("mode=CollectLeft, ", ""),
+        };
+        self.lines.push(format!("{}{role}{text}", "  ".repeat(depth)));
+        for (_, scalar) in &operator.scalars {
+            self.add(scalar, depth + 1, "[scalar] ");
+        }
+        for (number, input) in operator.inputs.iter().enumerate() {
+            let role = match operator.action {
+                Action::Join { build, broadcast: true, .. } if build == number => "[broadcast] ",
+                Action::Join { build, .. } if build == number => "[build] ",
+                _ => "",
+            };
+            self.add(input, depth + 1, role);
+        }
+    }
+}

@@ -1,0 +1,218 @@
+//! From DataFusion's plan for one partition to our [`Graph`].
+
+mod join;
+mod operators;
+mod repeatable;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use datafusion::arrow::datatypes::{Schema, SchemaRef};
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::{Result, internal_datafusion_err, not_impl_datafusion_err, not_impl_err};
+use datafusion::execution::SessionStateBuilder;
+use datafusion::physical_expr::scalar_subquery::ScalarSubqueryExpr;
+use datafusion::physical_expr_common::physical_expr::is_volatile;
+use datafusion::physical_optimizer::projection_pushdown::ProjectionPushdown;
+use datafusion::physical_plan::DisplayFormatType;
+use datafusion::physical_plan::scalar_subquery::ScalarSubqueryExec;
+use datafusion::physical_planner::{DefaultPhysicalPlanner, PhysicalPlanner};
+use holdfast_protocol::codec;
+use holdfast_sql::{Analyzed, Mode};
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::graph::{Graph, Kind, Node, NodeIndex, Origin};
+use crate::template::{EncodedSchema, Exec, Expr, Template};
+
+/// Plans are walked by recursion, here and on workers, and an overflowing stack would take the node down.
+const MAX_DEPTH: usize = 400;
+
+/// Gives the graph and the schema of the query's rows.
+pub async fn lower(analyzed: &Analyzed) -> Result<(Graph, SchemaRef)> {
+    // With one partition and almost no rules, the plan has no exchanges and leans on no order or partitioning.
+    let state = SessionStateBuilder::new_from_existing(analyzed.state.clone())
+        .with_config(analyzed.state.config().clone().with_target_partitions(1))
+        .with_physical_optimizer_rules(vec![Arc::new(ProjectionPushdown::new())])
+        .build();
+    let plan = DefaultPhysicalPlanner::default().create_physical_plan(&analyzed.plan, &state).await?;
+
+    let explain = !matches!(analyzed.mode, Mode::Run);
+    let mut lowering = Lowering { explain, ..Lowering::default() };
+    let root = lowering.lower(&plan, Place::Result)?;
+    let schema = result_schema(&plan.schema(), analyzed.plan.schema().as_arrow());
+    Ok((Graph { nodes: lowering.nodes, root, result_schema: EncodedSchema::encode(&schema)?, explain }, schema))
+}
+
+fn result_schema(physical: &Schema, logical: &Schema) -> SchemaRef {
+    let fields = physical.fields().iter().zip(logical.fields());
+    let fields = fields.map(|(typed, named)| typed.as_ref().clone().with_name(named.name()).with_nullable(true));
+    Arc::new(Schema::new(fields.collect::<Vec<_>>()))
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Place {
+    /// Only row-wise operators are above, so the order of the rows is the order of the result.
+    Result,
+    Inner,
+}
+
+/// A node without what can be read off its DataFusion operator.
+struct Draft {
+    kind: Kind,
+    inputs: Vec<NodeIndex>,
+    /// May be shorter than the schema.
+    origins: Vec<Vec<Origin>>,
+    expressions: Vec<Expr>,
+    /// Whether the order of the input rows may change the output rows.
+    order_dependent: bool,
+    label: String,
+}
+
+impl Draft {
+    fn new(kind: Kind, inputs: Vec<NodeIndex>) -> Self {
+        Self { kind, inputs, origins: vec![], expressions: vec![], order_dependent: false, label: String::new() }
+    }
+
+    fn encoding(operator: &Exec, inputs: Vec<NodeIndex>, kind: impl FnOnce(Template) -> Kind) -> Result<Self> {
+        let (template, expressions) = Template::encode(operator)
+            .map_err(|error| not_impl_datafusion_err!("{} cannot be sent to workers: {error}", operator.name()))?;
+        Ok(Self { expressions, ..Self::new(kind(template), inputs) })
+    }
+
+    fn labelled(self, label: impl Into<String>) -> Self {
+        Self { label: label.into(), ..self }
+    }
+
+    /// For each column, the column of the only input that it copies.
+    fn copying(self, columns: impl IntoIterator<Item = Option<usize>>) -> Self {
+        let origin = |column: Option<usize>| column.map(|column| Origin { input: 0, column }).into_iter().collect();
+        Self { origins: columns.into_iter().map(origin).collect(), ..self }
+    }
+
+    fn order_dependent(self, order_dependent: bool) -> Self {
+        Self { order_dependent, ..self }
+    }
+}
+
+/// What tells whether two subplans are one.
+#[derive(Clone, Copy)]
+struct Identity {
+    fingerprint: u128,
+    /// Whether it does more than scan and filter. A bare scan is cheaper to repeat than to keep.
+    costly: bool,
+    /// Whether it calls the like of `random()`, or reads a work table, so that each mention has rows of its own.
+    unique: bool,
+}
+
+#[derive(Default)]
+struct Lowering {
+    explain: bool,
+    nodes: Vec<Node>,
+    identities: Vec<Identity>,
+    shareable: HashMap<u128, NodeIndex>,
+    /// The scalar subqueries in scope, by number.
+    scalars: HashMap<usize, NodeIndex>,
+    /// The recursive CTEs in scope.
+    work_tables: Vec<(String, SchemaRef)>,
+    depth: usize,
+}
+
+impl Lowering {
+    fn lower(&mut self, operator: &Exec, place: Place) -> Result<NodeIndex> {
+        if self.depth == MAX_DEPTH {
+            return not_impl_err!("the query nests more than {MAX_DEPTH} operators");
+        }
+        self.depth += 1;
+        let node = match operator.downcast_ref::<ScalarSubqueryExec>() {
+            Some(scope) => self.scope(scope, place),
+            None => self.operator(operator, place),
+        };
+        self.depth -= 1;
+        node
+    }
+
+    fn lower_inputs(&mut self, operator: &Exec, place: Place) -> Result<Vec<NodeIndex>> {
+        operator.children().into_iter().map(|input| self.lower(input, place)).collect()
+    }
+
+    /// DataFusion's operator shares values in memory. We hang each subquery on the operators that use it instead.
+    fn scope(&mut self, scope: &ScalarSubqueryExec, place: Place) -> Result<NodeIndex> {
+        let mut scalars = HashMap::new();
+        for link in scope.subqueries() {
+            scalars.insert(link.index.as_usize(), self.lower(&link.plan, Place::Inner)?);
+        }
+        let outer = std::mem::replace(&mut self.scalars, scalars);
+        let node = self.lower(scope.input(), place);
+        self.scalars = outer;
+        node
+    }
+
+    /// Adds a node, unless the graph has the same subplan already, as it does for a CTE that is mentioned twice.
+    fn add(&mut self, operator: &Exec, draft: Draft) -> Result<NodeIndex> {
+        let schema = operator.schema();
+        let calls_volatile = draft.expressions.iter().any(is_volatile);
+        let mut origins = draft.origins;
+        origins.resize(schema.fields().len(), Vec::new());
+        let node = Node {
+            kind: draft.kind,
+            inputs: draft.inputs,
+            scalars: self.scalars_in(&draft.expressions)?,
+            schema: EncodedSchema::encode(&schema)?,
+            origins,
+            volatile: calls_volatile || draft.order_dependent,
+            row_bytes: row_bytes(&schema),
+            label: draft.label,
+            description: if self.explain { describe(operator) } else { String::new() },
+        };
+        let identity = self.identity(&node, calls_volatile);
+        let index = self.nodes.len();
+        if identity.costly && !identity.unique {
+            let first = *self.shareable.entry(identity.fingerprint).or_insert(index);
+            if first != index {
+                return Ok(first);
+            }
+        }
+        self.nodes.push(node);
+        self.identities.push(identity);
+        Ok(index)
+    }
+
+    fn identity(&self, node: &Node, calls_volatile: bool) -> Identity {
+        let children: Vec<Identity> = node.children().map(|child| self.identities[child]).collect();
+        let fingerprints: Vec<u128> = children.iter().map(|child| child.fingerprint).collect();
+        let costly = matches!(node.kind, Kind::Join(_) | Kind::Grouped { .. }) && !node.inputs.is_empty();
+        let unique = calls_volatile || matches!(node.kind, Kind::WorkTable { .. });
+        Identity {
+            fingerprint: xxh3_128(&codec::encode(&(&node.kind, &node.schema, fingerprints))),
+            costly: costly || node.inputs.iter().any(|input| self.identities[*input].costly),
+            unique: unique || children.iter().any(|child| child.unique),
+        }
+    }
+
+    fn scalars_in(&self, expressions: &[Expr]) -> Result<Vec<(usize, NodeIndex)>> {
+        let mut found = Vec::new();
+        for expression in expressions {
+            expression.apply(|part| {
+                if let Some(subquery) = part.downcast_ref::<ScalarSubqueryExpr>() {
+                    let number = subquery.index().as_usize();
+                    let node = self.scalars.get(&number);
+                    found.push((number, *node.ok_or_else(|| internal_datafusion_err!("a subquery is out of scope"))?));
+                }
+                Ok(TreeNodeRecursion::Continue)
+            })?;
+        }
+        found.sort_unstable();
+        found.dedup();
+        Ok(found)
+    }
+}
+
+pub fn row_bytes(schema: &Schema) -> u32 {
+    const VARIABLE_BYTES: usize = 24;
+    let widths = schema.fields().iter().map(|field| field.data_type().primitive_width().unwrap_or(VARIABLE_BYTES));
+    widths.sum::<usize>().max(1) as u32
+}
+
+fn describe(operator: &Exec) -> String {
+    std::fmt::from_fn(|f| operator.fmt_as(DisplayFormatType::Default, f)).to_string()
+}

@@ -1,0 +1,55 @@
+//! The allow-list of computations whose rows do not depend on the order of their input.
+//!
+//! To leave something off costs a write to the store. To put something on wrongly may cost an answer.
+
+use datafusion::arrow::datatypes::{DataType, FieldRef, Schema};
+use datafusion::logical_expr::WindowFrameUnits;
+use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
+use datafusion::physical_expr::window::{PlainAggregateWindowExpr, SlidingAggregateWindowExpr, StandardWindowExpr};
+use datafusion::physical_plan::aggregates::AggregateExec;
+use datafusion::physical_plan::windows::WindowUDFExpr;
+use datafusion::physical_plan::{ExecutionPlan, WindowExpr};
+
+pub fn is_exact_aggregation(aggregate: &AggregateExec) -> bool {
+    let (input, output) = (aggregate.input_schema(), aggregate.schema());
+    has_plain_equality(&output.fields()[..aggregate.group_expr().expr().len()])
+        && aggregate.aggr_expr().iter().all(|function| is_exact_aggregate(function, &input))
+}
+
+pub fn is_exact_window(function: &dyn WindowExpr, input: &Schema) -> bool {
+    let any = function.as_any();
+    if let Some(standard) = any.downcast_ref::<StandardWindowExpr>() {
+        // These give peers one value. `row_number`, `lag` and the rest tell peers apart by their order of arrival.
+        let udf = standard.get_standard_func_expr().as_any().downcast_ref::<WindowUDFExpr>();
+        return udf.is_some_and(|udf| matches!(udf.fun().name(), "rank" | "dense_rank" | "percent_rank" | "cume_dist"));
+    }
+    let plain = any.downcast_ref::<PlainAggregateWindowExpr>().map(|plain| plain.get_aggregate_expr());
+    let sliding = any.downcast_ref::<SlidingAggregateWindowExpr>().map(|sliding| sliding.get_aggregate_expr());
+    let frame = function.get_window_frame();
+    let never_parts_peers =
+        frame.units != WindowFrameUnits::Rows || (frame.start_bound.is_unbounded() && frame.end_bound.is_unbounded());
+    never_parts_peers && plain.or(sliding).is_some_and(|aggregate| is_exact_aggregate(aggregate, input))
+}
+
+fn is_exact_aggregate(function: &AggregateFunctionExpr, input: &Schema) -> bool {
+    let arguments = function.expressions();
+    let all = |test: fn(&DataType) -> bool| arguments.iter().all(|arg| arg.data_type(input).is_ok_and(|t| test(&t)));
+    match function.fun().name() {
+        "count" | "bool_and" | "bool_or" | "bit_and" | "bit_or" | "bit_xor" => true,
+        "min" | "max" => all(is_plain),
+        "sum" | "avg" => all(|data_type| data_type.is_integer() || data_type.is_decimal()),
+        _ => false,
+    }
+}
+
+/// Whether values that are equal cannot be told apart, as 0.0 and -0.0 can, so that it is no matter which is kept.
+pub fn has_plain_equality(fields: &[FieldRef]) -> bool {
+    fields.iter().all(|field| is_plain(field.data_type()))
+}
+
+fn is_plain(data_type: &DataType) -> bool {
+    match data_type {
+        DataType::Dictionary(_, values) => is_plain(values),
+        other => !other.is_floating() && !other.is_nested(),
+    }
+}

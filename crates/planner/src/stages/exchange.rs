@@ -1,0 +1,177 @@
+//! Moving rows between tasks: ending a fragment as a stage, and starting one from a stage's outputs.
+
+use std::sync::Arc;
+
+use holdfast_protocol::{Repeatability, Sink, Stage, StageId, StageSizes, codec};
+use itertools::Itertools;
+
+use super::fragment::{Fragment, HashKeys, Source, Spread};
+use super::progress::{Kept, Layout};
+use super::{Decided, Waiting, Walk};
+use crate::body::{Action, Body, Operator, Port, Routing};
+use crate::explain::Account;
+use crate::graph::{Kind, NodeIndex};
+use crate::template::EncodedSchema;
+
+impl Walk<'_> {
+    /// All of the node's rows in one task.
+    pub(super) fn gather(&mut self, index: NodeIndex) -> Decided<Fragment> {
+        if self.survey.is_shared(index) || self.progress.kept_for(index, &[]).is_some() {
+            let stage = self.keep(index, &[])?;
+            return Ok(self.read_whole(stage));
+        }
+        let fragment = self.compute(index)?;
+        if fragment.is_single() {
+            return Ok(fragment);
+        }
+        let stage = self.cut(index, fragment, &[], 1);
+        Ok(self.read_whole(stage))
+    }
+
+    /// The node's rows, with those that are equal in `keys` in one task.
+    pub(super) fn group(&mut self, index: NodeIndex, keys: &[usize]) -> Decided<Fragment> {
+        let fragment = self.distribute(index, keys)?;
+        if fragment.is_single() || fragment.hash_keys().is_some_and(|own| own.within(keys)) {
+            return Ok(fragment);
+        }
+        let partitions = self.sizing.partitions(self.guess_bytes(index, &fragment));
+        let stage = self.cut(index, fragment, keys, partitions);
+        self.read(stage)
+    }
+
+    /// A stage that makes the node's rows. If it has to be defined, it is partitioned by `wish`.
+    pub(super) fn keep(&mut self, index: NodeIndex, wish: &[usize]) -> Decided<StageId> {
+        if let Some(kept) = self.progress.kept_for(index, wish) {
+            return Ok(kept.stage);
+        }
+        let fragment = self.compute(index)?;
+        let keys = match &fragment.spread {
+            // It may be in an order that a second reader counts on.
+            Spread::Single if self.survey.is_shared(index) => Vec::new(),
+            Spread::Hashed { keys, .. } if wish.is_empty() && self.survey.is_shared(index) => {
+                keys.columns().unwrap_or_default()
+            }
+            _ => wish.to_vec(),
+        };
+        let partitions = if keys.is_empty() { 1 } else { self.sizing.partitions(self.guess_bytes(index, &fragment)) };
+        Ok(self.cut(index, fragment, &keys, partitions))
+    }
+
+    pub(super) fn sizes(&mut self, stage: StageId) -> Decided<Size> {
+        let Some(StageSizes { rows, bytes, .. }) = self.progress.get(stage).sizes else {
+            self.awaited.insert(stage);
+            return Err(Waiting);
+        };
+        Ok(Size { rows, bytes })
+    }
+
+    /// Real if the fragment only reads a stage.
+    pub(super) fn guess_bytes(&self, index: NodeIndex, fragment: &Fragment) -> u64 {
+        let read = match fragment.root.action {
+            Action::Read { port, .. } => self.stage_at(port).sizes.as_ref(),
+            _ => None,
+        };
+        read.map_or_else(|| self.bytes(index, fragment.rows), |sizes| sizes.bytes)
+    }
+
+    pub(super) fn stage_at(&self, port: Port) -> &Kept {
+        match self.ports[port] {
+            Source::Read(stage) => self.progress.get(stage),
+            other => unreachable!("port {port} is {other:?}"),
+        }
+    }
+
+    /// A stage's rows, spread as its size deserves.
+    pub(super) fn read(&mut self, stage: StageId) -> Decided<Fragment> {
+        let bytes = self.sizes(stage)?.bytes;
+        let kept = self.progress.get(stage);
+        Ok(match &kept.layout {
+            _ if self.sizing.is_small(bytes) => self.read_whole(stage),
+            Layout::Hashed(keys) if self.sizing.enough_partitions(kept.partitions, bytes) => {
+                let keys = HashKeys::new(keys);
+                self.read_spread(stage, |port| Spread::Hashed { reads: vec![port], keys })
+            }
+            _ => self.read_spread(stage, Spread::Producers),
+        })
+    }
+
+    pub(super) fn read_spread(&mut self, stage: StageId, spread: impl FnOnce(Port) -> Spread) -> Fragment {
+        let mut fragment = self.read_whole(stage);
+        let port = fragment.whole.remove(0);
+        Fragment { spread: spread(port), ..fragment }
+    }
+
+    pub(super) fn read_whole(&mut self, stage: StageId) -> Fragment {
+        let Kept { node, guessed_rows, ref sizes, .. } = *self.progress.get(stage);
+        let rows = sizes.as_ref().map_or(guessed_rows, |sizes| sizes.rows as f64);
+        let port = self.port(Source::Read(stage));
+        let read = Action::Read { port, schema: self.graph.nodes[node].schema.clone() };
+        Fragment::single(Operator::new(node, read, Vec::new()), vec![port], rows)
+    }
+
+    /// Ends the fragment as a stage that makes the rows of node `index`.
+    pub(super) fn cut(&mut self, index: NodeIndex, fragment: Fragment, keys: &[usize], partitions: u32) -> StageId {
+        let routing = if partitions == 1 { Routing::Single } else { Routing::Hash { keys: keys.to_vec(), partitions } };
+        let layout = if keys.is_empty() { Layout::Plain } else { Layout::Hashed(keys.to_vec()) };
+        let partial = matches!(self.graph.nodes[index].kind, Kind::Partial(..));
+        let at_best = if partial { Repeatability::Equivalent } else { Repeatability::Exact };
+        self.define_kept(index, fragment, (routing, layout, partitions), at_best)
+    }
+
+    pub(super) fn define_kept(
+        &mut self,
+        node: NodeIndex,
+        fragment: Fragment,
+        (routing, layout, partitions): (Routing, Layout, u32),
+        at_best: Repeatability,
+    ) -> StageId {
+        let (schema, guessed_rows) = (self.graph.nodes[node].schema.clone(), fragment.rows);
+        let stage = self.define(fragment, schema, routing, Sink::Shuffle { partitions }, at_best);
+        let tasks = stage.tasks.len() as u32;
+        self.progress.kept.push(Kept { stage: stage.id, node, layout, tasks, partitions, guessed_rows, sizes: None });
+        stage.id
+    }
+
+    pub(super) fn define(
+        &mut self,
+        fragment: Fragment,
+        schema: EncodedSchema,
+        routing: Routing,
+        sink: Sink,
+        at_best: Repeatability,
+    ) -> Arc<Stage> {
+        let mut body = Body { root: fragment.root, schema, inputs: Vec::new(), routing };
+        let mut ports = Vec::new();
+        let mut labels = Vec::new();
+        body.for_each(&mut |operator| match &operator.action {
+            Action::Read { port, .. } => ports.push(*port),
+            Action::Sample { .. } => labels.push("sample"),
+            Action::Bounds { .. } => labels.push("choose ranges"),
+            Action::Text(_) => labels.push("explain"),
+            _ => labels.push(self.graph.nodes[operator.node].label.as_str()),
+        });
+        let label = labels.into_iter().filter(|label| !label.is_empty()).unique().join(", ");
+        body.inputs = ports;
+        let stage = Arc::new(Stage {
+            id: StageId(self.progress.stages),
+            label: if label.is_empty() { "exchange".to_owned() } else { label },
+            body: codec::encode(&body),
+            inputs: body.inputs.iter().map(|port| self.stage_at(*port).stage).collect(),
+            tasks: self.tasks(&fragment.spread, &fragment.whole, &body.inputs),
+            repeatability: if fragment.volatile { Repeatability::Volatile } else { at_best },
+            sink,
+        });
+        self.progress.stages += 1;
+        if self.graph.explain {
+            self.progress.accounts.push(Account::new(self.graph, &stage, &body));
+        }
+        self.defined.push(Arc::clone(&stage));
+        stage
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Size {
+    pub rows: u64,
+    pub bytes: u64,
+}

@@ -1,0 +1,129 @@
+//! Operators that will run in the same tasks, before they have become a stage.
+
+use holdfast_protocol::StageId;
+
+use crate::body::{Action, Operator, Port};
+use crate::graph::{Node, NodeIndex, Origin};
+use crate::template::Template;
+
+#[derive(Clone, Copy, Debug)]
+pub enum Source {
+    Scan(NodeIndex),
+    Read(StageId),
+    Union,
+}
+
+#[derive(Debug)]
+pub struct Fragment {
+    pub root: Operator,
+    pub spread: Spread,
+    /// The scans and reads of which every task gets all.
+    pub whole: Vec<Port>,
+    pub volatile: bool,
+    /// A guess, for all tasks together.
+    pub rows: f64,
+}
+
+/// How a fragment's work is divided among tasks.
+#[derive(Debug)]
+pub enum Spread {
+    Single,
+    /// Each task gets some of a scan's splits.
+    Splits(Port),
+    /// Each task gets all that some of a stage's tasks made.
+    Producers(Port),
+    /// Each task gets one range of hashes from all of `reads`.
+    Hashed {
+        reads: Vec<Port>,
+        keys: HashKeys,
+    },
+    /// Each task gets one range of the sort keys, and the tasks are in their order.
+    Ranges(Port),
+    /// Each task runs one input of a union, which has a spread and whole ports of its own.
+    Branches(Port, Vec<(Spread, Vec<Port>)>),
+}
+
+/// For each value that went into the hash, the columns that still hold it.
+#[derive(Clone, Debug)]
+pub struct HashKeys(Vec<Vec<usize>>);
+
+impl HashKeys {
+    pub fn new(columns: &[usize]) -> Self {
+        Self(columns.iter().map(|column| vec![*column]).collect())
+    }
+
+    /// Whether rows that are equal in `columns` are in one task.
+    pub fn within(&self, columns: &[usize]) -> bool {
+        self.0.iter().all(|holders| holders.iter().any(|holder| columns.contains(holder)))
+    }
+
+    /// Whether hashing `columns`, in this order, would put every row where it is.
+    pub fn are(&self, columns: &[usize]) -> bool {
+        self.0.len() == columns.len() && self.0.iter().zip(columns).all(|(holders, column)| holders.contains(column))
+    }
+
+    pub fn columns(&self) -> Option<Vec<usize>> {
+        self.0.iter().map(|holders| holders.first().copied()).collect()
+    }
+
+    /// The same keys in the output of `node`, given that these are in its input number `input`.
+    pub fn through(&self, node: &Node, input: usize) -> Self {
+        let copies = |holders: &Vec<usize>| {
+            let is_holder = |origin: &Origin| origin.input == input && holders.contains(&origin.column);
+            (0..node.origins.len()).filter(|column| node.origins[*column].iter().any(is_holder)).collect()
+        };
+        Self(self.0.iter().map(copies).collect())
+    }
+
+    pub fn merge(mut self, other: Self) -> Self {
+        self.0.iter_mut().zip(other.0).for_each(|(holders, more)| holders.extend(more));
+        self
+    }
+}
+
+impl Spread {
+    pub fn through(self, node: &Node, input: usize) -> Self {
+        match self {
+            Self::Hashed { reads, keys } => Self::Hashed { reads, keys: keys.through(node, input) },
+            other => other,
+        }
+    }
+}
+
+impl Fragment {
+    pub fn single(root: Operator, whole: Vec<Port>, rows: f64) -> Self {
+        Self { root, spread: Spread::Single, whole, volatile: false, rows }
+    }
+
+    /// An operator over several fragments, as one task. A caller that knows better sets the spread.
+    pub fn combine(node: NodeIndex, action: Action, inputs: Vec<Self>) -> Self {
+        let mut combined = Self::single(Operator::new(node, action, Vec::new()), Vec::new(), 1.0);
+        for input in inputs {
+            combined.root.inputs.push(input.root);
+            combined.whole.extend(input.whole);
+            combined.volatile |= input.volatile;
+            combined.rows = combined.rows.max(input.rows);
+        }
+        combined
+    }
+
+    pub fn apply(self, index: NodeIndex, node: &Node, template: &Template) -> Self {
+        let root = Operator::new(index, Action::Apply(template.clone()), vec![self.root]);
+        Self { root, spread: self.spread.through(node, 0), ..self }
+    }
+
+    pub fn is_single(&self) -> bool {
+        matches!(self.spread, Spread::Single)
+    }
+
+    pub fn is_ordered(&self) -> bool {
+        matches!(self.spread, Spread::Ranges(_))
+    }
+
+    pub fn hash_keys(&self) -> Option<&HashKeys> {
+        match &self.spread {
+            Spread::Hashed { keys, .. } => Some(keys),
+            _ => None,
+        }
+    }
+}

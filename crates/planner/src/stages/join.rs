@@ -1,0 +1,116 @@
+//! Chooses how the two sides of a join meet, from their real sizes.
+//!
+//! The left side, which is expected to be the smaller, always runs first. If it is small enough it is broadcast, and
+//! the right side is joined where it is made, without ever being shuffled. Otherwise both are partitioned.
+
+use holdfast_protocol::StageId;
+
+use super::fragment::{Fragment, HashKeys, Spread};
+use super::{Decided, Walk};
+use crate::body::Action;
+use crate::graph::{Join, NodeIndex};
+
+const LEFT: usize = 0;
+const RIGHT: usize = 1;
+
+impl Walk<'_> {
+    pub(super) fn join(&mut self, index: NodeIndex, join: &Join) -> Decided<Fragment> {
+        let inputs = &self.graph.nodes[index].inputs;
+        let left = self.keep(inputs[LEFT], &join.keys_of(LEFT));
+        let left = left.and_then(|stage| Ok((stage, self.sizes(stage)?)));
+        let right = self.distribute(inputs[RIGHT], &join.keys_of(RIGHT));
+        let ((left, size), right) = (left?, right?);
+
+        let both_small = right.is_single() && self.sizing.is_small(size.bytes);
+        if both_small || (join.sides[LEFT].replicable && self.sizing.broadcasts(size.bytes, size.rows, right.rows)) {
+            return Ok(self.broadcast(index, join, LEFT, left, right));
+        }
+        if join.keys.is_empty() {
+            return self.join_without_keys(index, join, left, right);
+        }
+        if let Some(kept) = self.progress.kept_for(inputs[RIGHT], &join.keys_of(RIGHT)).map(|kept| kept.stage) {
+            let other = self.sizes(kept)?;
+            if join.sides[RIGHT].replicable && self.sizing.broadcasts(other.bytes, other.rows, size.rows as f64) {
+                let left = self.read(left)?;
+                return Ok(self.broadcast(index, join, RIGHT, kept, left));
+            }
+        }
+        self.partition_both(index, join, left, right)
+    }
+
+    /// Gives all of the side `build` to every task of the other.
+    fn broadcast(
+        &mut self,
+        index: NodeIndex,
+        join: &Join,
+        build: usize,
+        stage: StageId,
+        mut probe: Fragment,
+    ) -> Fragment {
+        let spread = std::mem::replace(&mut probe.spread, Spread::Single).through(&self.graph.nodes[index], 1 - build);
+        let table = self.read_whole(stage);
+        let rows = if join.keys.is_empty() { table.rows * probe.rows } else { table.rows.max(probe.rows) };
+        let action =
+            Action::Join { template: join.template.clone(), build, broadcast: !matches!(spread, Spread::Single) };
+        let inputs = if build == LEFT { vec![table, probe] } else { vec![probe, table] };
+        Fragment { spread, rows, ..Fragment::combine(index, action, inputs) }
+    }
+
+    /// Any row may match any other, so one side goes to every task however large it is, or one task does it all.
+    fn join_without_keys(
+        &mut self,
+        index: NodeIndex,
+        join: &Join,
+        left: StageId,
+        right: Fragment,
+    ) -> Decided<Fragment> {
+        let input = self.graph.nodes[index].inputs[RIGHT];
+        let right = match self.progress.kept_for(input, &[]) {
+            Some(kept) => kept.stage,
+            None => self.cut(input, right, &[], 1),
+        };
+        let (stages, sizes) = ([left, right], [self.sizes(left)?, self.sizes(right)?]);
+        let build = if sizes[LEFT].bytes <= sizes[RIGHT].bytes { LEFT } else { RIGHT };
+        let probe = stages[1 - build];
+        let probe = if join.sides[build].replicable { self.read(probe)? } else { self.read_whole(probe) };
+        Ok(self.broadcast(index, join, build, stages[build], probe))
+    }
+
+    fn partition_both(&mut self, index: NodeIndex, join: &Join, left: StageId, right: Fragment) -> Decided<Fragment> {
+        let node = &self.graph.nodes[index];
+        let bytes = self.sizes(left)?.bytes.saturating_add(self.guess_bytes(node.inputs[RIGHT], &right));
+        let left = self.read(left)?;
+        let left = self.partition(node.inputs[LEFT], left, &join.keys_of(LEFT), bytes);
+        let right = self.partition(node.inputs[RIGHT], right, &join.keys_of(RIGHT), bytes);
+        let mut sides = [left?, right?];
+
+        let side_bytes = [LEFT, RIGHT].map(|side| self.guess_bytes(node.inputs[side], &sides[side]));
+        let build = if side_bytes[LEFT] <= side_bytes[RIGHT] { LEFT } else { RIGHT };
+        let spreads =
+            [LEFT, RIGHT].map(|side| std::mem::replace(&mut sides[side].spread, Spread::Single).through(node, side));
+        let [Spread::Hashed { reads, keys }, Spread::Hashed { reads: more_reads, keys: more_keys }] = spreads else {
+            unreachable!("both sides were just partitioned");
+        };
+        let spread = Spread::Hashed { reads: [reads, more_reads].concat(), keys: keys.merge(more_keys) };
+        let action = Action::Join { template: join.template.clone(), build, broadcast: false };
+        Ok(Fragment { spread, ..Fragment::combine(index, action, sides.into()) })
+    }
+
+    /// One side, hashed by exactly `keys`, finely enough for a join of `bytes` in all.
+    fn partition(&mut self, index: NodeIndex, side: Fragment, keys: &[usize], bytes: u64) -> Decided<Fragment> {
+        let fine = |partitions| self.sizing.enough_partitions(partitions, bytes);
+        if let Spread::Hashed { reads, keys: own } = &side.spread
+            && own.are(keys)
+            && reads.iter().all(|port| fine(self.stage_at(*port).partitions))
+        {
+            return Ok(side);
+        }
+        let kept = self.progress.all_for(index).find(|kept| kept.is_hashed_by(keys) && fine(kept.partitions));
+        let stage = match kept {
+            Some(kept) => kept.stage,
+            None => self.cut(index, side, keys, self.sizing.partitions(bytes)),
+        };
+        self.sizes(stage)?;
+        Ok(self.read_spread(stage, |port| Spread::Hashed { reads: vec![port], keys: HashKeys::new(keys) }))
+    }
+}

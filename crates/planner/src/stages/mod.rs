@@ -1,0 +1,247 @@
+//! Cuts the graph into stages, a step at a time.
+//!
+//! Each step walks down from the root and stops at nodes whose rows a stage already makes. On the way up it grows
+//! *fragments*: operators that can run in the same tasks. Where rows must move, the fragment becomes a stage. Where a
+//! choice needs the size of a stage that has not finished, that part of the walk is `Waiting`, and the rest goes on.
+//!
+//! A step remembers only the stages that it defined. Every other choice is made again next time, and may then come
+//! out differently, since nothing was built on it.
+
+mod exchange;
+mod fragment;
+mod join;
+mod order;
+mod progress;
+mod shares;
+mod sizing;
+mod survey;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use holdfast_protocol::{PlanStep, Repeatability, Sink, Stage, StageId, codec};
+
+pub use progress::Progress;
+pub use sizing::Sizing;
+
+use crate::body::{Action, Operator, Port, Routing};
+use crate::explain::{self, Figures};
+use crate::graph::{Graph, Kind, NodeIndex, Shrink};
+use fragment::{Fragment, Source, Spread};
+use survey::Survey;
+
+/// The answer depends on a stage that has not finished.
+#[derive(Clone, Copy, Debug)]
+struct Waiting;
+
+type Decided<T> = Result<T, Waiting>;
+
+pub fn step(graph: &Graph, progress: Progress, sizing: Sizing) -> PlanStep {
+    let (mut step, progress) = Walk::new(graph, progress, sizing, Figures::Measured).run();
+    if !step.awaited.is_empty() {
+        step.progress = codec::encode(&progress);
+    }
+    step
+}
+
+/// Takes every step with guessed sizes, and gives one stage that tells of them.
+pub fn rehearse(graph: &Graph, sizing: Sizing) -> PlanStep {
+    let mut progress = Progress::default();
+    loop {
+        let (mut step, next) = Walk::new(graph, progress, sizing, Figures::Guessed).run();
+        if let (true, Some(account)) = (step.awaited.is_empty(), step.stages.pop()) {
+            step.stages = vec![Arc::new(Stage { id: StageId(0), ..Arc::unwrap_or_clone(account) })];
+            return step;
+        }
+        progress = next;
+        progress.take_guesses_for_sizes(graph);
+    }
+}
+
+struct Walk<'a> {
+    graph: &'a Graph,
+    survey: Survey,
+    sizing: Sizing,
+    figures: Figures,
+    progress: Progress,
+    /// What each port stands for.
+    ports: Vec<Source>,
+    defined: Vec<Arc<Stage>>,
+    awaited: BTreeSet<StageId>,
+}
+
+impl<'a> Walk<'a> {
+    fn new(graph: &'a Graph, progress: Progress, sizing: Sizing, figures: Figures) -> Self {
+        let survey = Survey::of(graph, sizing);
+        Self { graph, survey, sizing, figures, progress, ports: vec![], defined: vec![], awaited: BTreeSet::new() }
+    }
+
+    fn run(mut self) -> (PlanStep, Progress) {
+        let result = if self.graph.explain { self.account() } else { self.distribute(self.graph.root, &[]) };
+        let mut step = PlanStep { stages: vec![], open: vec![], awaited: vec![], progress: Default::default() };
+        match result {
+            Ok(fragment) => self.define_result(fragment),
+            Err(Waiting) => {
+                step.open = self.progress.close_unreachable(self.graph);
+                step.awaited = self.awaited.into_iter().collect();
+            }
+        }
+        step.stages = self.defined;
+        (step, self.progress)
+    }
+
+    fn define_result(&mut self, fragment: Fragment) {
+        let sink = Sink::Result { ordered: fragment.is_ordered() };
+        let schema = if self.graph.explain { explain::encoded_schema() } else { self.graph.result_schema.clone() };
+        self.define(fragment, schema, Routing::Single, sink, Repeatability::Exact);
+    }
+
+    /// Runs the query to its end, and answers with an account of its stages.
+    fn account(&mut self) -> Decided<Fragment> {
+        let last = self.keep(self.graph.root, &[])?;
+        self.sizes(last)?;
+        let text = Action::Text(explain::lines(&self.progress.accounts, self.figures));
+        Ok(Fragment::single(Operator::new(self.graph.root, text, Vec::new()), Vec::new(), 0.0))
+    }
+
+    /// A fragment that makes the node's rows. If several stages hold them, one partitioned by `wish` is preferred.
+    fn distribute(&mut self, index: NodeIndex, wish: &[usize]) -> Decided<Fragment> {
+        if self.survey.is_shared(index) || self.progress.kept_for(index, wish).is_some() {
+            let stage = self.keep(index, wish)?;
+            return self.read(stage);
+        }
+        self.compute(index)
+    }
+
+    fn compute(&mut self, index: NodeIndex) -> Decided<Fragment> {
+        if self.survey.is_local(index) {
+            return Ok(self.local(index));
+        }
+        let node = &self.graph.nodes[index];
+        // The subqueries and the inputs each get as far as they can, whether or not the others wait.
+        let scalars: Vec<_> = node.scalars.iter().map(|(_, scalar)| self.keep(*scalar, &[])).collect();
+        let fragment = self.place(index);
+        let mut fragment = fragment?;
+        for ((number, _), stage) in node.scalars.iter().zip(scalars) {
+            let scalar = self.read_whole(stage?);
+            fragment.whole.extend(scalar.whole);
+            fragment.root.scalars.push((*number, scalar.root));
+        }
+        fragment.volatile |= node.volatile;
+        Ok(fragment)
+    }
+
+    /// Spreads the node's inputs as it needs them, and puts it on top.
+    fn place(&mut self, index: NodeIndex) -> Decided<Fragment> {
+        let node = &self.graph.nodes[index];
+        match &node.kind {
+            Kind::Scan(scan) => {
+                let port = self.port(Source::Scan(index));
+                let root = Operator::new(index, Action::Scan { port, spec: scan.spec.clone() }, Vec::new());
+                Ok(Fragment { spread: Spread::Splits(port), ..Fragment::single(root, Vec::new(), scan.rows as f64) })
+            }
+            Kind::RowWise(template) => Ok(self.distribute(node.inputs[0], &[])?.apply(index, node, template)),
+            Kind::Partial(template, shrink) => {
+                let mut input = self.distribute(node.inputs[0], &[])?;
+                if input.is_single() && node.scalars.is_empty() && matches!(shrink, Shrink::Any(_) | Shrink::First(_)) {
+                    // The limit above will be in the same task.
+                    return Ok(input);
+                }
+                input.rows = input.rows.min(shrink.rows_per_task() * self.sizing.slots());
+                Ok(input.apply(index, node, template))
+            }
+            Kind::Grouped { template, keys } if !keys.is_empty() => {
+                Ok(self.group(node.inputs[0], keys)?.apply(index, node, template))
+            }
+            Kind::Grouped { template, .. } => {
+                let inputs = self.each_input(index, Self::gather)?;
+                Ok(Fragment::combine(index, Action::Apply(template.clone()), inputs))
+            }
+            Kind::Join(join) => self.join(index, join),
+            Kind::Union => self.union(index),
+            Kind::Order { template, keys } => Ok(self.order(node.inputs[0], keys)?.apply(index, node, template)),
+            Kind::Recursive { .. } | Kind::WorkTable { .. } => Ok(self.local(index)),
+        }
+    }
+
+    fn union(&mut self, index: NodeIndex) -> Decided<Fragment> {
+        let mut branches = self.each_input(index, |walk, input| walk.distribute(input, &[]))?;
+        let port = self.port(Source::Union);
+        let action = Action::Union { port, schema: self.graph.nodes[index].schema.clone() };
+        let rows: f64 = branches.iter().map(|branch| branch.rows).sum();
+        if branches.iter().all(Fragment::is_single) && self.sizing.is_small(self.bytes(index, rows)) {
+            return Ok(Fragment { rows, ..Fragment::combine(index, action, branches) });
+        }
+        let spreads = branches
+            .iter_mut()
+            .map(|branch| (std::mem::replace(&mut branch.spread, Spread::Single), std::mem::take(&mut branch.whole)));
+        let spread = Spread::Branches(port, spreads.collect());
+        Ok(Fragment { rows, spread, ..Fragment::combine(index, action, branches) })
+    }
+
+    /// The node and all beneath it, in one task.
+    fn local(&mut self, index: NodeIndex) -> Fragment {
+        let node = &self.graph.nodes[index];
+        let inputs = node.inputs.iter().map(|input| self.local(*input)).collect();
+        let mut port = None;
+        let action = match &node.kind {
+            Kind::Scan(scan) => {
+                Action::Scan { port: *port.insert(self.port(Source::Scan(index))), spec: scan.spec.clone() }
+            }
+            Kind::RowWise(template)
+            | Kind::Partial(template, _)
+            | Kind::Grouped { template, .. }
+            | Kind::Order { template, .. } => Action::Apply(template.clone()),
+            Kind::Join(join) => Action::Join { template: join.template.clone(), build: 0, broadcast: false },
+            Kind::Union => Action::Union { port: self.port(Source::Union), schema: node.schema.clone() },
+            Kind::Recursive { name, distinct } => {
+                Action::Recursive { name: name.clone(), distinct: *distinct, schema: node.schema.clone() }
+            }
+            Kind::WorkTable { name, schema, projection } => {
+                Action::WorkTable { name: name.clone(), schema: schema.clone(), projection: projection.clone() }
+            }
+        };
+        let mut fragment = Fragment::combine(index, action, inputs);
+        fragment.whole.extend(port);
+        fragment.volatile |= node.volatile;
+        if let Kind::Scan(scan) = &node.kind {
+            fragment.rows = scan.rows as f64;
+        }
+        for (number, scalar) in &node.scalars {
+            let scalar = self.local(*scalar);
+            fragment.whole.extend(scalar.whole);
+            fragment.volatile |= scalar.volatile;
+            fragment.root.scalars.push((*number, scalar.root));
+        }
+        fragment
+    }
+
+    /// Takes every input as far as it goes, and only then waits.
+    fn each_input(
+        &mut self,
+        index: NodeIndex,
+        visit: impl Fn(&mut Self, NodeIndex) -> Decided<Fragment>,
+    ) -> Decided<Vec<Fragment>> {
+        let visited: Vec<_> = self.graph.nodes[index].inputs.iter().map(|input| visit(self, *input)).collect();
+        visited.into_iter().collect()
+    }
+
+    fn port(&mut self, source: Source) -> Port {
+        self.ports.push(source);
+        self.ports.len() - 1
+    }
+
+    fn bytes(&self, index: NodeIndex, rows: f64) -> u64 {
+        (rows * f64::from(self.graph.nodes[index].row_bytes)) as u64
+    }
+}
+
+impl Shrink {
+    fn rows_per_task(self) -> f64 {
+        match self {
+            Self::Groups => f64::INFINITY,
+            Self::Totals => 1.0,
+            Self::Any(rows) | Self::First(rows) => rows as f64,
+        }
+    }
+}

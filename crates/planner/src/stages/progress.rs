@@ -1,0 +1,97 @@
+//! What one step hands to the next.
+
+use holdfast_protocol::{StageId, StageSizes};
+use serde::{Deserialize, Serialize};
+
+use crate::explain::Account;
+use crate::graph::{Graph, NodeIndex};
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Progress {
+    /// How many stages have been defined.
+    pub(super) stages: u32,
+    /// The stages that a later one may read, in the order of their ids.
+    pub(super) kept: Vec<Kept>,
+    /// Of every stage, if the query is being explained.
+    pub(super) accounts: Vec<Account>,
+}
+
+/// A stage that makes the rows of a node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Kept {
+    pub stage: StageId,
+    pub node: NodeIndex,
+    pub layout: Layout,
+    pub tasks: u32,
+    pub partitions: u32,
+    pub guessed_rows: f64,
+    pub sizes: Option<StageSizes>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Layout {
+    /// One partition, in the order in which each task made its rows.
+    Plain,
+    Hashed(Vec<usize>),
+    Ranges,
+    /// Not the node's rows, but something drawn from them, such as a sample.
+    Aside,
+}
+
+impl Kept {
+    pub fn is_hashed_by(&self, keys: &[usize]) -> bool {
+        matches!(&self.layout, Layout::Hashed(own) if own == keys)
+    }
+}
+
+impl Progress {
+    pub fn learn(&mut self, finished: &[StageSizes]) {
+        for sizes in finished {
+            if let Some(kept) = self.kept.iter_mut().find(|kept| kept.stage == sizes.stage) {
+                kept.sizes = Some(sizes.clone());
+            }
+            if let Some(account) = self.accounts.get_mut(sizes.stage.index()) {
+                account.made = Some((sizes.rows, sizes.bytes));
+            }
+        }
+    }
+
+    pub(super) fn take_guesses_for_sizes(&mut self, graph: &Graph) {
+        let guess = |kept: &Kept| {
+            let rows = kept.guessed_rows as u64;
+            let bytes = rows.saturating_mul(u64::from(graph.nodes[kept.node].row_bytes));
+            StageSizes { stage: kept.stage, tasks: kept.tasks, rows, bytes, partition_bytes: Vec::new() }
+        };
+        self.learn(&self.kept.iter().map(guess).collect::<Vec<_>>());
+    }
+
+    pub(super) fn get(&self, stage: StageId) -> &Kept {
+        self.kept.iter().find(|kept| kept.stage == stage).expect("a walk meets only stages that are kept")
+    }
+
+    pub(super) fn all_for(&self, node: NodeIndex) -> impl DoubleEndedIterator<Item = &Kept> {
+        self.kept.iter().filter(move |kept| kept.node == node && kept.layout != Layout::Aside)
+    }
+
+    /// The latest stage that is partitioned by `wish`, or else the first, which alone may have kept an order.
+    pub(super) fn kept_for(&self, node: NodeIndex, wish: &[usize]) -> Option<&Kept> {
+        self.all_for(node).rfind(|kept| kept.is_hashed_by(wish)).or_else(|| self.all_for(node).next())
+    }
+
+    /// Forgets the stages that no later walk can come to, and gives the open ones.
+    pub(super) fn close_unreachable(&mut self, graph: &Graph) -> Vec<StageId> {
+        if graph.explain {
+            // Only open stages have their sizes reported.
+            return (0..self.stages).map(StageId).collect();
+        }
+        let mut reached = vec![false; graph.nodes.len()];
+        reached[graph.root] = true;
+        for (index, node) in graph.nodes.iter().enumerate().rev() {
+            if reached[index] && self.all_for(index).next().is_none() {
+                node.children().for_each(|child| reached[child] = true);
+            }
+        }
+        self.kept.retain(|kept| reached[kept.node]);
+        self.kept.iter().map(|kept| kept.stage).collect()
+    }
+}

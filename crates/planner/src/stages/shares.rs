@@ -1,0 +1,174 @@
+//! Deals a fragment's splits and reads out to tasks.
+
+use std::ops::Range;
+
+use holdfast_catalog::Split;
+use holdfast_protocol::{Read, Task, codec};
+
+use super::Walk;
+use super::fragment::{Source, Spread};
+use super::progress::Kept;
+use crate::body::{Assignment, Port};
+use crate::graph::{Kind, NodeIndex, Scan};
+
+/// What one task gets.
+#[derive(Default)]
+struct Share {
+    assignment: Assignment,
+    reads: Vec<(Port, Read)>,
+    affinity: Option<u64>,
+}
+
+impl Share {
+    fn reading(reads: impl IntoIterator<Item = (Port, Read)>) -> Self {
+        Self { reads: reads.into_iter().collect(), ..Self::default() }
+    }
+
+    fn add_splits(&mut self, port: Port, splits: Vec<Split>) {
+        self.affinity = self.affinity.or(splits.first().map(Split::affinity));
+        self.assignment.splits.push((port, splits));
+    }
+}
+
+impl Walk<'_> {
+    pub(super) fn tasks(&self, spread: &Spread, whole: &[Port], inputs: &[Port]) -> Vec<Task> {
+        let task = |share: Share| {
+            let read = |port: &Port| match share.reads.iter().find(|(own, _)| own == port) {
+                Some((_, read)) => read.clone(),
+                None => Read { producers: 0..0, partitions: 0..0 },
+            };
+            let reads = inputs.iter().map(read).collect();
+            Task { splits: codec::encode(&share.assignment), reads, affinity: share.affinity }
+        };
+        self.shares(spread, whole).into_iter().map(task).collect()
+    }
+
+    fn shares(&self, spread: &Spread, whole: &[Port]) -> Vec<Share> {
+        let mut shares = match spread {
+            Spread::Single => vec![Share::default()],
+            Spread::Splits(port) => self.deal_splits(*port),
+            Spread::Producers(port) => self.deal_producers(*port),
+            Spread::Hashed { reads, .. } => self.deal_hashes(reads),
+            Spread::Ranges(port) => {
+                let kept = self.stage_at(*port);
+                let range = |partition| (*port, Read { partitions: partition..partition + 1, ..kept.everything() });
+                (0..kept.partitions).map(|partition| Share::reading([range(partition)])).collect()
+            }
+            Spread::Branches(port, branches) => {
+                let each = branches.iter().enumerate().flat_map(|(branch, (spread, whole))| {
+                    let mut shares = self.shares(spread, whole);
+                    shares.iter_mut().for_each(|share| share.assignment.branches.push((*port, branch)));
+                    shares
+                });
+                each.collect()
+            }
+        };
+        for share in &mut shares {
+            for port in whole {
+                match self.ports[*port] {
+                    Source::Scan(index) => share.add_splits(*port, self.scan(index).splits.clone()),
+                    _ => share.reads.push((*port, self.stage_at(*port).everything())),
+                }
+            }
+        }
+        shares
+    }
+
+    fn scan(&self, index: NodeIndex) -> &Scan {
+        match &self.graph.nodes[index].kind {
+            Kind::Scan(scan) => scan,
+            _ => unreachable!("node {index} is not a scan"),
+        }
+    }
+
+    fn deal_splits(&self, port: Port) -> Vec<Share> {
+        /// Splits are cut to this fraction of a task, so that tasks come out even.
+        const PIECES_PER_TASK: u64 = 8;
+        let Source::Scan(index) = self.ports[port] else { unreachable!("port {port} is not a scan") };
+        let scan = self.scan(index);
+        let (bytes, tasks) = (scan.stored_bytes(), self.sizing.scan_tasks(scan.stored_bytes()));
+        let piece_bytes = (bytes / tasks / PIECES_PER_TASK).max(1);
+        let pieces: Vec<Split> = scan.splits.iter().flat_map(|split| split.cut(piece_bytes)).collect();
+        let share = |run: Range<usize>| {
+            let mut share = Share::default();
+            share.add_splits(port, pieces[run].to_vec());
+            share
+        };
+        even_runs(&pieces.iter().map(Split::bytes).collect::<Vec<_>>(), tasks).into_iter().map(share).collect()
+    }
+
+    fn deal_producers(&self, port: Port) -> Vec<Share> {
+        let kept = self.stage_at(port);
+        let runs = even_runs(&vec![1; kept.tasks as usize], self.sizing.read_tasks(kept.bytes()));
+        let read = |run: Range<usize>| Read { producers: run.start as u32..run.end as u32, ..kept.everything() };
+        runs.into_iter().map(|run| Share::reading([(port, read(run))])).collect()
+    }
+
+    /// The inputs may have different numbers of partitions. Tasks are cut at the bounds of the coarsest.
+    fn deal_hashes(&self, ports: &[Port]) -> Vec<Share> {
+        let inputs: Vec<&Kept> = ports.iter().map(|port| self.stage_at(*port)).collect();
+        let ranges = inputs.iter().map(|kept| kept.partitions).min().unwrap_or(1);
+        let partitions_of = |kept: &Kept, run: &Range<usize>| {
+            let each = kept.partitions / ranges;
+            run.start as u32 * each..run.end as u32 * each
+        };
+        let bytes_in = |range| inputs.iter().map(move |kept| kept.bytes_in(partitions_of(kept, &(range..range + 1))));
+        let weights: Vec<u64> = (0..ranges as usize).map(|range| bytes_in(range).sum()).collect();
+        let share = |run: Range<usize>| {
+            let read = |kept: &&Kept| Read { partitions: partitions_of(kept, &run), ..kept.everything() };
+            Share::reading(ports.iter().copied().zip(inputs.iter().map(read)))
+        };
+        even_runs(&weights, self.sizing.read_tasks(weights.iter().sum())).into_iter().map(share).collect()
+    }
+}
+
+impl Kept {
+    fn everything(&self) -> Read {
+        Read { producers: 0..self.tasks, partitions: 0..self.partitions }
+    }
+
+    fn bytes(&self) -> u64 {
+        self.sizes.as_ref().map_or(0, |sizes| sizes.bytes)
+    }
+
+    fn bytes_in(&self, partitions: Range<u32>) -> u64 {
+        let range = partitions.start as usize..partitions.end as usize;
+        match self.sizes.as_ref().and_then(|sizes| sizes.partition_bytes.get(range)) {
+            Some(measured) => measured.iter().sum(),
+            None => self.bytes() / u64::from(self.partitions) * partitions.len() as u64,
+        }
+    }
+}
+
+/// Cuts `0..weights.len()` into at most `count` runs of about equal weight. They cover it all, the weightless too,
+/// and there is always one.
+fn even_runs(weights: &[u64], count: u64) -> Vec<Range<usize>> {
+    let total = weights.iter().map(|weight| u128::from(*weight)).sum::<u128>().max(1);
+    let mut runs: Vec<Range<usize>> = Vec::new();
+    let (mut before, mut current) = (0, 0);
+    for (index, weight) in weights.iter().map(|weight| u128::from(*weight)).enumerate() {
+        // An item goes to the run in which its middle lies.
+        let run = ((2 * before + weight) * u128::from(count) / (2 * total)).min(u128::from(count) - 1);
+        match runs.last_mut() {
+            Some(last) if run == current => last.end = index + 1,
+            _ => runs.push(index..index + 1),
+        }
+        (before, current) = (before + weight, run);
+    }
+    if runs.is_empty() {
+        runs.push(0..0);
+    }
+    runs
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn runs_are_even_and_cover_items_that_seem_empty() {
+        assert_eq!(even_runs(&[1; 8], 4), [0..2, 2..4, 4..6, 6..8]);
+        assert_eq!(even_runs(&[0, 5, 0, 5, 0], 2), [0..2, 2..5]);
+        assert_eq!(even_runs(&[0, 0], 2).into_iter().flatten().collect::<Vec<_>>(), [0, 1]);
+    }
+}

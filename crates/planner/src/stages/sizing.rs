@@ -1,0 +1,88 @@
+//! How many tasks and partitions a given amount of data deserves.
+
+use crate::{Fleet, PlannerSettings};
+
+/// Keeps an output's index, and a plan's record of sizes, small.
+const MAX_PARTITIONS: u64 = 4096;
+
+/// A plan that is made while no worker is up should still suit the workers that come.
+const ASSUMED_SLOTS: u32 = 8;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Sizing {
+    split_bytes: u64,
+    partition_bytes: u64,
+    broadcast_bytes: u64,
+    single_task_bytes: u64,
+    slots: u64,
+}
+
+impl Sizing {
+    pub fn new(settings: &PlannerSettings, fleet: Fleet) -> Self {
+        // A hash table takes about twice its rows, and a task may hold several.
+        let fits = if fleet.slot_memory_bytes == 0 { u64::MAX } else { fleet.slot_memory_bytes / 8 };
+        Self {
+            split_bytes: settings.split_bytes.max(1),
+            partition_bytes: settings.partition_bytes.min(fits).max(1),
+            broadcast_bytes: settings.broadcast_bytes.min(fits),
+            single_task_bytes: settings.single_task_bytes,
+            slots: u64::from(if fleet.slots == 0 { ASSUMED_SLOTS } else { fleet.slots }),
+        }
+    }
+
+    pub fn slots(self) -> f64 {
+        self.slots as f64
+    }
+
+    pub fn scans_little(self, stored_bytes: u64) -> bool {
+        stored_bytes <= self.single_task_bytes
+    }
+
+    /// Whether one task gets through these rows in about the time that one more stage would cost.
+    pub fn is_small(self, bytes: u64) -> bool {
+        bytes <= self.small_bytes()
+    }
+
+    fn small_bytes(self) -> u64 {
+        (self.single_task_bytes / 4).min(self.partition_bytes)
+    }
+
+    /// Sorting by ranges takes three more stages.
+    pub fn sorts_in_one_task(self, bytes: u64) -> bool {
+        bytes <= self.single_task_bytes.min(self.partition_bytes)
+    }
+
+    pub fn scan_tasks(self, stored_bytes: u64) -> u64 {
+        self.tasks(stored_bytes, self.single_task_bytes / 2, self.split_bytes)
+    }
+
+    pub fn read_tasks(self, bytes: u64) -> u64 {
+        self.tasks(bytes, self.small_bytes() / 2, self.partition_bytes).min(MAX_PARTITIONS)
+    }
+
+    /// One task for each slot if none is then under `least` bytes, and more, in whole rounds, if one is over `most`.
+    fn tasks(self, bytes: u64, least: u64, most: u64) -> u64 {
+        match bytes.div_ceil(most) {
+            needed if needed > self.slots => needed.next_multiple_of(self.slots),
+            needed => (bytes / least.max(1)).min(self.slots).max(needed).max(1),
+        }
+    }
+
+    /// A power of two, so that the partitions of any two shuffles nest. More than the tasks that will read them, so
+    /// that those can be evened out, and because `bytes` is a guess.
+    pub fn partitions(self, bytes: u64) -> u32 {
+        (self.read_tasks(bytes.saturating_mul(2)) * 3 / 2).next_power_of_two().min(MAX_PARTITIONS) as u32
+    }
+
+    /// Whether it is better to make do with so many partitions than to shuffle the rows again.
+    pub fn enough_partitions(self, partitions: u32, bytes: u64) -> bool {
+        u64::from(partitions) * 4 > self.read_tasks(bytes)
+    }
+
+    /// A broadcast has every worker build the whole table. A shuffle moves the other side, but all slots share that.
+    pub fn broadcasts(self, bytes: u64, rows: u64, other_rows: f64) -> bool {
+        const SLOTS_THAT_COUNT: u64 = 64;
+        let cheaper = (rows * self.slots.min(SLOTS_THAT_COUNT)) as f64 <= 2.0 * other_rows;
+        bytes <= self.broadcast_bytes && (cheaper || self.is_small(bytes))
+    }
+}

@@ -1,0 +1,53 @@
+//! What can be said of each node before any stage runs.
+
+use super::Sizing;
+use crate::graph::{Graph, Kind, NodeIndex};
+
+pub struct Survey {
+    mentions: Vec<u32>,
+    local: Vec<bool>,
+}
+
+impl Survey {
+    pub fn of(graph: &Graph, sizing: Sizing) -> Self {
+        let mut mentions = vec![0; graph.nodes.len()];
+        mentions[graph.root] = 1;
+        for (index, node) in graph.nodes.iter().enumerate().rev() {
+            if mentions[index] > 0 {
+                node.children().for_each(|child| mentions[child] += 1);
+            }
+        }
+
+        let mut stored_bytes: Vec<u64> = Vec::with_capacity(graph.nodes.len());
+        let mut shares: Vec<bool> = Vec::with_capacity(graph.nodes.len());
+        for node in &graph.nodes {
+            let own = if let Kind::Scan(scan) = &node.kind { scan.stored_bytes() } else { 0 };
+            stored_bytes.push(node.children().fold(own, |sum, child| sum.saturating_add(stored_bytes[child])));
+            shares.push(node.children().any(|child| mentions[child] > 1 || shares[child]));
+        }
+        // One task computes a shared subplan once for each mention. Two float sums of it might then differ.
+        let mut repeats_volatile: Vec<bool> = Vec::with_capacity(graph.nodes.len());
+        let mut volatile: Vec<bool> = Vec::with_capacity(graph.nodes.len());
+        for node in &graph.nodes {
+            let repeated = |input: &NodeIndex| mentions[*input] > 1 && volatile[*input];
+            let beneath = node.children().any(|child| repeats_volatile[child]);
+            repeats_volatile.push(beneath || node.inputs.iter().any(repeated));
+            volatile.push(node.volatile || node.children().any(|child| volatile[child]));
+        }
+        let is_local = |index: NodeIndex| {
+            let self_contained = !shares[index] || (index == graph.root && !repeats_volatile[index]);
+            self_contained && sizing.scans_little(stored_bytes[index])
+        };
+        Self { local: (0..graph.nodes.len()).map(is_local).collect(), mentions }
+    }
+
+    /// Whether several operators read the node. It then gets a stage, so that all see one execution of it.
+    pub fn is_shared(&self, index: NodeIndex) -> bool {
+        self.mentions[index] > 1
+    }
+
+    /// Whether the node and all beneath it should run in one task.
+    pub fn is_local(&self, index: NodeIndex) -> bool {
+        self.local[index]
+    }
+}

@@ -1,0 +1,162 @@
+//! Puts a stage's operators together over one task's splits and reads.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use datafusion::arrow::array::{RecordBatch, StringArray};
+use datafusion::arrow::compute::concat_batches;
+use datafusion::common::{DataFusionError, Result, ScalarValue, internal_datafusion_err};
+use datafusion::execution::TaskContext;
+use datafusion::logical_expr::physical_planning_context::{ScalarSubqueryResults, SubqueryIndex};
+use datafusion::physical_optimizer::PhysicalOptimizerRule;
+use datafusion::physical_optimizer::combine_partial_final_agg::CombinePartialFinalAggregate;
+use datafusion::physical_optimizer::filter_pushdown::FilterPushdown;
+use datafusion::physical_plan::recursive_query::RecursiveQueryExec;
+use datafusion::physical_plan::sorts::sort::SortExec;
+use datafusion::physical_plan::work_table::WorkTableExec;
+use datafusion::physical_plan::{ChildrenPropertiesMode, ReplaceChildrenOptions};
+use futures::future::BoxFuture;
+use futures::{FutureExt, TryStreamExt};
+use holdfast_protocol::{ErrorCode, Generation, QueryError, StageId};
+
+use super::concat::ConcatExec;
+use super::{Input, TaskEnv, ranges, source};
+use crate::body::{Action, Assignment, Operator, Port};
+use crate::explain;
+use crate::graph::NodeIndex;
+use crate::template::{Exec, Template};
+
+pub struct Assembler {
+    pub context: Arc<TaskContext>,
+    pub env: TaskEnv,
+    /// Tasks with the same scope get the same rows from a broadcast.
+    pub scope: (StageId, Generation),
+    /// Whether an earlier attempt ran out of memory.
+    pub frugal: bool,
+    pub inputs: HashMap<Port, Arc<dyn Input>>,
+    pub assignment: Assignment,
+    /// The subqueries that have been evaluated. Each is evaluated once, however many operators use it.
+    pub scalars: HashMap<NodeIndex, ScalarValue>,
+}
+
+impl Assembler {
+    /// A plan that is ready to execute.
+    pub async fn plan(&mut self, operator: &Operator) -> Result<Exec> {
+        let plan = self.operator(operator).await?;
+        let options = self.context.session_config().options();
+        let plan = CombinePartialFinalAggregate::new().optimize(plan, options)?;
+        let mut recursive = false;
+        operator.for_each(&mut |part| recursive |= matches!(part.action, Action::Recursive { .. }));
+        // Dynamic filters only skip rows that a join or a top-k in this same task would drop. But one that a round of
+        // a recursion left behind would be wrong for the next.
+        if recursive { Ok(plan) } else { FilterPushdown::new_post_optimization().optimize(plan, options) }
+    }
+
+    /// For inputs that are known to be small.
+    pub async fn collect(&mut self, operator: &Operator) -> Result<RecordBatch> {
+        let plan = self.plan(operator).await?;
+        let batches: Vec<_> = plan.execute(0, Arc::clone(&self.context))?.try_collect().await?;
+        Ok(concat_batches(&plan.schema(), &batches)?)
+    }
+
+    pub(super) fn operator<'a>(&'a mut self, operator: &'a Operator) -> BoxFuture<'a, Result<Exec>> {
+        async move {
+            match &operator.action {
+                Action::Scan { port, spec } => {
+                    let splits = self.assignment.splits.iter().find(|(own, _)| own == port);
+                    let (_, splits) = splits.ok_or_else(|| internal_datafusion_err!("a scan was given no splits"))?;
+                    Ok(Arc::new(self.env.scans.scan(spec, splits.clone(), &self.context)?) as Exec)
+                }
+                Action::Read { port, schema } => {
+                    let input = self.inputs.get(port).ok_or_else(|| internal_datafusion_err!("a read has no input"))?;
+                    let (input, schema) = (Arc::clone(input), schema.decode()?);
+                    source::from_fn(Arc::clone(&schema), move |_| Ok(input.open(Arc::clone(&schema))))
+                }
+                Action::Apply(template) => {
+                    let inputs = self.operators(&operator.inputs).await?;
+                    with_required_sorts(self.decode(template, operator, inputs).await?)
+                }
+                Action::Join { template, build, broadcast } => self.join(operator, template, *build, *broadcast).await,
+                Action::Union { port, schema } => {
+                    let branch = self.assignment.branches.iter().find(|(own, _)| own == port);
+                    let branches = branch.map_or(&operator.inputs[..], |(_, one)| &operator.inputs[*one..=*one]);
+                    Ok(Arc::new(ConcatExec::new(schema.decode()?, self.operators(branches).await?)) as Exec)
+                }
+                Action::Recursive { name, distinct, schema } => {
+                    let (seed, step) =
+                        (self.operator(&operator.inputs[0]).await?, self.operator(&operator.inputs[1]).await?);
+                    Ok(Arc::new(RecursiveQueryExec::try_new(name.clone(), schema.decode()?, seed, step, *distinct)?)
+                        as Exec)
+                }
+                Action::WorkTable { name, schema, projection } => {
+                    Ok(Arc::new(WorkTableExec::new(name.clone(), schema.decode()?, Some(projection.clone()))?) as Exec)
+                }
+                Action::Sample { stride } => ranges::sample(self.operator(&operator.inputs[0]).await?, *stride),
+                Action::Bounds { keys, ranges } => {
+                    source::from_batch(ranges::bounds(&self.collect(&operator.inputs[0]).await?, keys, *ranges)?)
+                }
+                Action::Text(lines) => {
+                    let lines = Arc::new(StringArray::from_iter_values(lines));
+                    source::from_batch(RecordBatch::try_new(explain::schema(), vec![lines])?)
+                }
+            }
+        }
+        .boxed()
+    }
+
+    pub(super) async fn operators(&mut self, operators: &[Operator]) -> Result<Vec<Exec>> {
+        let mut plans = Vec::new();
+        for operator in operators {
+            plans.push(self.operator(operator).await?);
+        }
+        Ok(plans)
+    }
+
+    pub(super) async fn decode(&mut self, template: &Template, operator: &Operator, inputs: Vec<Exec>) -> Result<Exec> {
+        let values = ScalarSubqueryResults::new(operator.scalars.iter().map(|(n, _)| n + 1).max().unwrap_or(0));
+        for (number, subquery) in &operator.scalars {
+            values.set(SubqueryIndex::new(*number), self.scalar(subquery).await?)?;
+        }
+        template.decode(inputs, values, &self.context)
+    }
+
+    async fn scalar(&mut self, subquery: &Operator) -> Result<ScalarValue> {
+        if let Some(value) = self.scalars.get(&subquery.node) {
+            return Ok(value.clone());
+        }
+        let plan = self.plan(subquery).await?;
+        let mut batches = plan.execute(0, Arc::clone(&self.context))?;
+        let (mut rows, mut value) = (0, ScalarValue::try_new_null(plan.schema().field(0).data_type())?);
+        while let Some(batch) = batches.try_next().await? {
+            rows += batch.num_rows();
+            if rows > 1 {
+                let error = QueryError::new(ErrorCode::InvalidValue, "a scalar subquery returned more than one row");
+                return Err(DataFusionError::External(Box::new(error)));
+            }
+            if batch.num_rows() == 1 {
+                value = ScalarValue::try_from_array(batch.column(0), 0)?;
+            }
+        }
+        self.scalars.insert(subquery.node, value.clone());
+        Ok(value)
+    }
+}
+
+/// Sorts each input that does not come in the order that the operator needs, as a window's does not.
+pub(super) fn with_required_sorts(operator: Exec) -> Result<Exec> {
+    let required = operator.required_input_ordering();
+    if required.iter().all(Option::is_none) {
+        return Ok(operator);
+    }
+    let mut inputs = Vec::new();
+    for (input, required) in operator.children().into_iter().cloned().zip(required) {
+        let order = required.map(|required| required.into_single());
+        inputs.push(match order {
+            Some(order) if !input.properties().eq_properties.ordering_satisfy_requirement(order.clone())? => {
+                Arc::new(SortExec::new(order.into(), input))
+            }
+            _ => input,
+        });
+    }
+    operator.replace_children(inputs, ReplaceChildrenOptions::new(ChildrenPropertiesMode::Recompute))
+}

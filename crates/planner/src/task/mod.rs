@@ -1,0 +1,144 @@
+//! From a launch to a running DataFusion plan.
+//!
+//! A task's plan has one partition, and its leaves hold that task's splits and reads and nothing else. So no operator
+//! has a sibling to wait for, to share state with or to steal work from.
+
+mod assemble;
+mod concat;
+mod join;
+mod ranges;
+mod shared;
+mod source;
+
+use std::collections::HashMap;
+use std::sync::{Arc, LazyLock, OnceLock};
+
+use datafusion::arrow::array::RecordBatch;
+use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::common::{Result, internal_datafusion_err};
+use datafusion::execution::TaskContext;
+use datafusion::execution::runtime_env::RuntimeEnv;
+use datafusion::prelude::SessionConfig;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use holdfast_catalog::ScanReader;
+use holdfast_protocol::{Launch, codec};
+use holdfast_shuffle::{Route, Routed};
+
+pub use shared::SharedBuilds;
+
+use crate::body::{Assignment, Body, Routing};
+use crate::template::Exec;
+use assemble::Assembler;
+use ranges::Ranges;
+
+pub type Batches = BoxStream<'static, Result<RecordBatch>>;
+
+/// The rows of one of a task's reads.
+pub trait Input: Send + Sync {
+    /// May be called never, or several times.
+    fn open(&self, schema: SchemaRef) -> Batches;
+}
+
+/// What a worker lends to a task.
+#[derive(Clone)]
+pub struct TaskEnv {
+    pub scans: Arc<ScanReader>,
+    /// Holds the task's memory pool and its folder for spills.
+    pub runtime: Arc<RuntimeEnv>,
+    pub shared: Arc<SharedBuilds>,
+}
+
+pub struct TaskPlan {
+    pub schema: SchemaRef,
+    pub batches: BoxStream<'static, Result<Routed>>,
+    pub metrics: TaskCounters,
+}
+
+/// What a task's operators have counted so far.
+#[derive(Clone, Default)]
+pub struct TaskCounters(Arc<OnceLock<Exec>>);
+
+impl TaskCounters {
+    pub fn spilled_bytes(&self) -> u64 {
+        let mut pending: Vec<&Exec> = self.0.get().into_iter().collect();
+        let mut total = 0;
+        while let Some(plan) = pending.pop() {
+            total += plan.metrics().and_then(|metrics| metrics.spilled_bytes()).unwrap_or(0) as u64;
+            pending.extend(plan.children());
+        }
+        total
+    }
+}
+
+/// Nothing is read until the batches are polled. `inputs` has one for each of the task's reads.
+pub fn build_task(launch: &Launch, inputs: Vec<Arc<dyn Input>>, env: &TaskEnv) -> Result<TaskPlan> {
+    let malformed = |error| internal_datafusion_err!("task {} is malformed: {error}", launch.id);
+    let body: Body = codec::decode(&launch.body).map_err(malformed)?;
+    let assignment: Assignment = codec::decode(&launch.task.splits).map_err(malformed)?;
+    let assembler = Assembler {
+        context: task_context(&env.runtime),
+        env: env.clone(),
+        scope: (launch.id.task.stage, launch.basis),
+        frugal: launch.frugality > 0,
+        inputs: body.inputs.iter().copied().zip(inputs).collect(),
+        assignment,
+        scalars: HashMap::new(),
+    };
+    let (schema, metrics) = (body.schema.decode()?, TaskCounters::default());
+    let batches = stream::once(start(body, Arc::clone(&schema), assembler, metrics.clone())).try_flatten().boxed();
+    Ok(TaskPlan { schema, batches, metrics })
+}
+
+async fn start(
+    body: Body,
+    schema: SchemaRef,
+    mut assembler: Assembler,
+    metrics: TaskCounters,
+) -> Result<BoxStream<'static, Result<Routed>>> {
+    let router = Router::new(body.routing, &mut assembler).await?;
+    let plan = assembler.plan(&body.root).await?;
+    let batches = metrics.0.get_or_init(|| plan).execute(0, assembler.context)?;
+    let routed = batches.map(move |batch| {
+        let batch = concat::conform(batch?, &schema)?;
+        Ok(Routed { route: router.route(&batch)?, batch })
+    });
+    Ok(routed.boxed())
+}
+
+enum Router {
+    Single,
+    Hash { keys: Vec<usize>, partitions: u32 },
+    Range(Ranges),
+}
+
+impl Router {
+    async fn new(routing: Routing, assembler: &mut Assembler) -> Result<Self> {
+        Ok(match routing {
+            Routing::Single => Self::Single,
+            Routing::Hash { keys, partitions } => Self::Hash { keys, partitions },
+            Routing::Range { keys, bounds } => Self::Range(Ranges::new(keys, &assembler.collect(&bounds).await?)?),
+        })
+    }
+
+    fn route(&self, batch: &RecordBatch) -> Result<Route> {
+        Ok(match self {
+            Self::Single => Route::Partition(0),
+            Self::Hash { keys, partitions } => {
+                let keys: Vec<_> = keys.iter().map(|key| Arc::clone(batch.column(*key))).collect();
+                Route::by_hash(&keys, batch.num_rows(), 0..*partitions)?
+            }
+            Self::Range(ranges) => Route::PerRow(ranges.of(batch)?),
+        })
+    }
+}
+
+fn task_context(runtime: &Arc<RuntimeEnv>) -> Arc<TaskContext> {
+    static CONFIG: LazyLock<SessionConfig> = LazyLock::new(|| {
+        let mut config = holdfast_sql::session().config().clone().with_target_partitions(1);
+        config.options_mut().execution.sort_spill_reservation_bytes = 2 << 20;
+        config
+    });
+    let context = TaskContext::from(holdfast_sql::session());
+    Arc::new(context.with_session_config(CONFIG.clone()).with_runtime(Arc::clone(runtime)))
+}

@@ -1,0 +1,57 @@
+//! Leaves for a task's plan.
+
+use std::fmt;
+use std::sync::Arc;
+
+use datafusion::arrow::array::RecordBatch;
+use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::common::Result;
+use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
+use datafusion::physical_plan::streaming::{PartitionStream, StreamingTableExec};
+use futures::{StreamExt, TryStreamExt, stream};
+
+use super::Batches;
+use super::shared::Rows;
+use crate::template::Exec;
+
+/// Calls `open` at the first poll of each execution. A join executes both its inputs at once, and the second should
+/// not start to fetch until it is wanted.
+pub fn from_fn(
+    schema: SchemaRef,
+    open: impl Fn(Arc<TaskContext>) -> Result<Batches> + Send + Sync + 'static,
+) -> Result<Exec> {
+    let source = Arc::new(Source { schema: Arc::clone(&schema), open: Arc::new(open) });
+    Ok(Arc::new(StreamingTableExec::try_new(schema, vec![source], None, [], false, None)?))
+}
+
+pub fn from_batch(batch: RecordBatch) -> Result<Exec> {
+    from_fn(batch.schema(), move |_| Ok(stream::iter([Ok(batch.clone())]).boxed()))
+}
+
+pub fn from_rows(rows: Arc<Rows>) -> Result<Exec> {
+    from_fn(Arc::clone(&rows.schema), move |_| Ok(stream::iter(rows.batches.clone()).map(Ok).boxed()))
+}
+
+struct Source {
+    schema: SchemaRef,
+    open: Arc<dyn Fn(Arc<TaskContext>) -> Result<Batches> + Send + Sync>,
+}
+
+impl fmt::Debug for Source {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Source").field("schema", &self.schema).finish_non_exhaustive()
+    }
+}
+
+impl PartitionStream for Source {
+    fn schema(&self) -> &SchemaRef {
+        &self.schema
+    }
+
+    fn execute(&self, context: Arc<TaskContext>) -> SendableRecordBatchStream {
+        let open = Arc::clone(&self.open);
+        let batches = stream::once(async move { open(context) }).try_flatten();
+        Box::pin(RecordBatchStreamAdapter::new(Arc::clone(&self.schema), batches))
+    }
+}

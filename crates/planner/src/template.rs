@@ -1,0 +1,126 @@
+//! DataFusion operators and schemas as bytes.
+//!
+//! An operator is encoded alone, with a numbered hole for each input, and decoded on top of whatever inputs a task
+//! gives it. DataFusion then derives orderings and equivalences from those inputs, so nothing that was true only of
+//! the undivided plan can leak into a task.
+
+use std::cell::{Cell, RefCell};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use datafusion::arrow::datatypes::{Schema, SchemaRef};
+use datafusion::common::{Result, internal_datafusion_err};
+use datafusion::execution::TaskContext;
+use datafusion::logical_expr::physical_planning_context::ScalarSubqueryResults;
+use datafusion::physical_plan::{ExecutionPlan, PhysicalExpr};
+use datafusion_proto::physical_plan::to_proto::serialize_physical_expr_with_converter;
+use datafusion_proto::physical_plan::{
+    DefaultPhysicalExtensionCodec, PhysicalExtensionCodec, PhysicalPlanDecodeContext, PhysicalPlanNodeExt,
+    PhysicalProtoConverterExtension,
+};
+use datafusion_proto::protobuf::physical_expr_node::ExprType;
+use datafusion_proto::protobuf::physical_plan_node::PhysicalPlanType;
+use datafusion_proto::protobuf::{
+    self, PhysicalExprNode, PhysicalExtensionExprNode, PhysicalExtensionNode, PhysicalPlanNode,
+};
+use prost::Message;
+use serde::{Deserialize, Serialize};
+
+pub type Exec = Arc<dyn ExecutionPlan>;
+pub type Expr = Arc<dyn PhysicalExpr>;
+
+/// Protobuf decoders refuse messages that nest 100 deep, which a sum of 40 columns would. So at every so many levels
+/// the rest of an expression becomes a message of its own.
+const DEPTH_PER_MESSAGE: usize = 16;
+
+const CODEC: DefaultPhysicalExtensionCodec = DefaultPhysicalExtensionCodec {};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Template(Bytes);
+
+impl Template {
+    /// Also gives every expression that went into the encoding, so that none can escape inspection.
+    pub fn encode(operator: &Exec) -> Result<(Self, Vec<Expr>)> {
+        let holes = Holes { inputs: operator.children().into_iter().cloned().collect(), ..Holes::default() };
+        let node = PhysicalPlanNode::try_from_physical_plan_with_converter(Arc::clone(operator), &CODEC, &holes)?;
+        Ok((Self(node.encode_to_vec().into()), holes.seen.into_inner()))
+    }
+
+    pub fn decode(&self, inputs: Vec<Exec>, scalars: ScalarSubqueryResults, context: &TaskContext) -> Result<Exec> {
+        let node: PhysicalPlanNode = decode(&self.0)?;
+        let context = PhysicalPlanDecodeContext::new(context, &CODEC).with_scalar_subquery_results(scalars);
+        node.try_into_physical_plan_with_context(&context, &Holes { inputs, ..Holes::default() })
+    }
+}
+
+#[derive(Default)]
+struct Holes {
+    inputs: Vec<Exec>,
+    seen: RefCell<Vec<Expr>>,
+    /// Within the expression that is being encoded.
+    depth: Cell<usize>,
+}
+
+impl PhysicalProtoConverterExtension for Holes {
+    fn execution_plan_to_proto(&self, input: &Exec, _: &dyn PhysicalExtensionCodec) -> Result<PhysicalPlanNode> {
+        let number = self.inputs.iter().position(|known| Arc::ptr_eq(known, input));
+        let number = number.and_then(|number| u8::try_from(number).ok());
+        let number = number.ok_or_else(|| internal_datafusion_err!("{} is not an input", input.name()))?;
+        let hole = PhysicalExtensionNode { node: vec![number], ..Default::default() };
+        Ok(PhysicalPlanNode { physical_plan_type: Some(PhysicalPlanType::Extension(hole)) })
+    }
+
+    fn proto_to_execution_plan(&self, hole: &PhysicalPlanNode, _: &PhysicalPlanDecodeContext<'_>) -> Result<Exec> {
+        let input = match &hole.physical_plan_type {
+            Some(PhysicalPlanType::Extension(hole)) => hole.node.first().and_then(|n| self.inputs.get(usize::from(*n))),
+            _ => None,
+        };
+        input.cloned().ok_or_else(|| internal_datafusion_err!("an operator lacks an input"))
+    }
+
+    fn physical_expr_to_proto(&self, expr: &Expr, codec: &dyn PhysicalExtensionCodec) -> Result<PhysicalExprNode> {
+        let depth = self.depth.get();
+        if depth == 0 {
+            self.seen.borrow_mut().push(Arc::clone(expr));
+        }
+        self.depth.set(depth + 1);
+        let node = serialize_physical_expr_with_converter(expr, codec, self)?;
+        self.depth.set(depth);
+        if !(depth + 1).is_multiple_of(DEPTH_PER_MESSAGE) {
+            return Ok(node);
+        }
+        let wrapped = PhysicalExtensionExprNode { expr: node.encode_to_vec(), ..Default::default() };
+        Ok(PhysicalExprNode { expr_type: Some(ExprType::Extension(wrapped)), ..Default::default() })
+    }
+
+    fn proto_to_physical_expr(
+        &self,
+        expr: &PhysicalExprNode,
+        schema: &Schema,
+        context: &PhysicalPlanDecodeContext<'_>,
+    ) -> Result<Expr> {
+        match &expr.expr_type {
+            Some(ExprType::Extension(wrapped)) => {
+                self.default_proto_to_physical_expr(&decode(&wrapped.expr)?, schema, context)
+            }
+            _ => self.default_proto_to_physical_expr(expr, schema, context),
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EncodedSchema(Bytes);
+
+impl EncodedSchema {
+    pub fn encode(schema: &Schema) -> Result<Self> {
+        Ok(Self(protobuf::Schema::try_from(schema)?.encode_to_vec().into()))
+    }
+
+    pub fn decode(&self) -> Result<SchemaRef> {
+        Ok(Arc::new(Schema::try_from(&decode::<protobuf::Schema>(&self.0)?)?))
+    }
+}
+
+fn decode<M: Message + Default>(bytes: &[u8]) -> Result<M> {
+    M::decode(bytes).map_err(|error| internal_datafusion_err!("{error}"))
+}
