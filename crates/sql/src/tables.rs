@@ -22,6 +22,17 @@ pub trait Tables: Send + Sync {
     }
 }
 
+#[async_trait]
+impl Tables for Catalog {
+    async fn table_names(&self) -> Result<Vec<String>, QueryError> {
+        Catalog::table_names(self).await
+    }
+
+    async fn pin(&self, name: &str) -> Result<Option<Arc<dyn TableProvider>>, QueryError> {
+        Catalog::pin(self, name).await
+    }
+}
+
 /// Tables that are already pinned.
 #[derive(Clone, Debug, Default)]
 pub struct MemoryTables(pub BTreeMap<String, Arc<dyn TableProvider>>);
