@@ -47,14 +47,3 @@ impl Tables for MemoryTables {
         Ok(self.0.get(name).cloned())
     }
 }
-
-#[async_trait]
-impl Tables for Catalog {
-    async fn table_names(&self) -> Result<Vec<String>, QueryError> {
-        Catalog::table_names(self).await
-    }
-
-    async fn pin(&self, name: &str) -> Result<Option<Arc<dyn TableProvider>>, QueryError> {
-        Catalog::pin(self, name).await
-    }
-}
