@@ -1,1 +1,27 @@
 //! The node that accepts, schedules and serves queries.
+//!
+//! It is a shell. [`holdfast_scheduler`] decides what runs where and who takes over what; this crate connects those
+//! state machines to clients, workers, the ledger and the store.
+//!
+//! - `http` speaks to clients and to other nodes, and `service` is what it says, free of any protocol.
+//! - `driver` feeds the scheduler and carries out its actions.
+//! - `survey` beats, watches the other coordinators, and finds orphans.
+//! - `collector` deletes what the ledger says is garbage.
+
+mod clock;
+mod collector;
+mod driver;
+mod http;
+mod json;
+mod logs;
+mod metrics;
+mod node;
+mod orphan;
+mod planning;
+mod roster;
+mod service;
+mod settings;
+mod survey;
+
+pub use node::{StartError, run};
+pub use settings::Settings;

@@ -11,8 +11,6 @@ use std::process::ExitCode;
 use clap::{CommandFactory, FromArgMatches, Parser};
 
 // Each of these two lines goes once its crate exports `Settings` and `run`.
-use pending as holdfast_coordinator;
-
 use pending as holdfast_worker;
 
 mod pending {

@@ -39,7 +39,7 @@ impl Gate {
 }
 
 /// The person or program behind a request. Without a users file, everyone is the same admin.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct User {
     pub name: String,
     pub admin: bool,

@@ -1,21 +1,23 @@
 //! What steers the choice between correct plans.
 
+use holdfast_protocol::parse_bytes;
+
 const MIB: u64 = 1 << 20;
 
 /// Sizes that decide how widely a query is spread. Any values give right answers.
 #[derive(Clone, Debug, clap::Args)]
 pub struct PlannerSettings {
     /// The most table data, as stored, that one task scans.
-    #[arg(long, value_name = "BYTES", default_value_t = Self::default().split_bytes)]
+    #[arg(long, value_name = "BYTES", value_parser = parse_bytes, default_value_t = Self::default().split_bytes)]
     pub split_bytes: u64,
     /// The most shuffled data that one task should read.
-    #[arg(long, value_name = "BYTES", default_value_t = Self::default().partition_bytes)]
+    #[arg(long, value_name = "BYTES", value_parser = parse_bytes, default_value_t = Self::default().partition_bytes)]
     pub partition_bytes: u64,
     /// The largest side of a join that may be sent to every worker.
-    #[arg(long, value_name = "BYTES", default_value_t = Self::default().broadcast_bytes)]
+    #[arg(long, value_name = "BYTES", value_parser = parse_bytes, default_value_t = Self::default().broadcast_bytes)]
     pub broadcast_bytes: u64,
     /// A query, or a part of one, that scans no more table data than this runs as one task.
-    #[arg(long, value_name = "BYTES", default_value_t = Self::default().single_task_bytes)]
+    #[arg(long, value_name = "BYTES", value_parser = parse_bytes, default_value_t = Self::default().single_task_bytes)]
     pub single_task_bytes: u64,
 }
 

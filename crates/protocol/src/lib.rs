@@ -12,6 +12,7 @@ mod message;
 mod output;
 mod profile;
 mod query;
+mod size;
 mod stage;
 
 pub use error::{ErrorCode, QueryError};
@@ -24,6 +25,7 @@ pub use message::{
 pub use output::{Generation, Output, Pages, TaskMetrics};
 pub use profile::{AttemptEnd, AttemptSpan, Mark, MarkKind, Profile, QueryStats, StageProfile, Waits};
 pub use query::{Class, Column, Durability, QueryContext, QueryState};
+pub use size::{InvalidSize, parse_bytes};
 pub use stage::{PlanStep, Read, Repeatability, Sink, Stage, StageSizes, Task};
 
 /// Nodes of different versions never work on one query. Raise it whenever a message, a ledger entry, the plan

@@ -1,0 +1,39 @@
+//! The time that the state machines are told.
+
+use std::sync::atomic::{AtomicI64, Ordering};
+use std::time::{Duration, Instant, SystemTime};
+
+use holdfast_scheduler::Time;
+
+/// Starts at the wall clock and then advances monotonically, so that a stepped clock fires no timeout.
+#[derive(Clone, Copy)]
+pub struct Clock {
+    started: Instant,
+    started_us: u64,
+}
+
+impl Clock {
+    pub fn start() -> Self {
+        Self { started: Instant::now(), started_us: wall_us() as u64 }
+    }
+
+    pub fn now(self) -> Time {
+        Time::from_micros(self.started_us + self.started.elapsed().as_micros() as u64)
+    }
+}
+
+/// Microseconds since 1970.
+pub fn wall_us() -> i64 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_micros() as i64)
+}
+
+/// Later than every earlier answer.
+pub fn unique_wall_us() -> i64 {
+    static LAST: AtomicI64 = AtomicI64::new(0);
+    LAST.fetch_max(wall_us(), Ordering::Relaxed);
+    LAST.fetch_add(1, Ordering::Relaxed)
+}
+
+pub fn wall_us_before(age: Duration) -> i64 {
+    wall_us().saturating_sub(age.as_micros().try_into().unwrap_or(i64::MAX))
+}

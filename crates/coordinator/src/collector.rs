@@ -1,0 +1,190 @@
+//! Deletes what the ledger says is garbage.
+//!
+//! Every sweep lists the store first and asks the ledger afterwards, and deletes only on facts that can never be
+//! undone: a query has ended, was retired, has expired. So any coordinator may sweep at any time, even a zombie. What
+//! a zombie writes later is found by a later sweep.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use holdfast_ledger::{Found, LedgerError, RECORDS, Reading};
+use holdfast_protocol::keys::{self, OUTPUTS, PAGES};
+use holdfast_protocol::{QueryId, QueryState};
+use holdfast_scheduler::owner::NodeState;
+use object_store::path::Path;
+use object_store::{ObjectMeta, ObjectStore};
+use tokio::time::{Instant, sleep};
+
+use crate::clock::wall_us_before;
+use crate::service::QueryService;
+
+/// Outputs are large and only live queries should have any, so they are swept often.
+const QUICK_SWEEP_INTERVAL: Duration = Duration::from_secs(2);
+/// An object that the ledger knows nothing of may belong to an acceptance that is still being written.
+const STRAY_LIFETIME: Duration = Duration::from_secs(3600);
+const QUERIES_AT_ONCE: usize = 8;
+
+pub struct Collector {
+    service: Arc<QueryService>,
+    store: Arc<dyn ObjectStore>,
+    /// The folders that held nothing but what their query needs: how many objects that was, and when the query ended.
+    /// Until one gains an object or is due to expire, the ledger is not asked about it again.
+    clean: HashMap<Path, (usize, i64)>,
+}
+
+impl Collector {
+    pub fn new(service: Arc<QueryService>, store: Arc<dyn ObjectStore>) -> Self {
+        Self { service, store, clean: HashMap::new() }
+    }
+
+    pub async fn run(mut self) {
+        let settings = self.service.settings.clone();
+        let interval = Duration::from_secs(settings.sweep_seconds.min(settings.retention_seconds / 2).max(1));
+        let mut swept_at = Instant::now();
+        loop {
+            sleep(QUICK_SWEEP_INTERVAL.min(interval)).await;
+            if !self.is_my_turn() {
+                continue;
+            }
+            let mut outcome = self.sweep_quickly().await;
+            if swept_at.elapsed() >= interval {
+                swept_at = Instant::now();
+                outcome = outcome.and(self.sweep_fully().await);
+            }
+            if let Err(error) = outcome {
+                tracing::warn!(%error, "a sweep was cut short");
+            }
+        }
+    }
+
+    /// Only saves work. Several coordinators may think so at once.
+    fn is_my_turn(&self) -> bool {
+        let active = self.service.roster.members().into_iter().filter(|member| member.state == NodeState::Active);
+        active.min_by_key(|member| (!member.stable, member.id)).is_some_and(|first| first.id == self.service.id)
+    }
+
+    fn retention(&self) -> Duration {
+        Duration::from_secs(self.service.settings.retention_seconds)
+    }
+
+    async fn sweep_quickly(&self) -> Result<(), LedgerError> {
+        self.service.ledger.expire(wall_us_before(self.retention())).await?;
+        let folders = self.store.list_with_delimiter(Some(&OUTPUTS.into())).await?.common_prefixes;
+        let sweeps = stream::iter(folders).map(|folder| self.sweep_outputs(folder));
+        sweeps.buffer_unordered(QUERIES_AT_ONCE).try_collect().await
+    }
+
+    async fn sweep_outputs(&self, folder: Path) -> Result<(), LedgerError> {
+        let Some(query) = folder.filename().and_then(|name| name.parse().ok()) else { return Ok(()) };
+        // A live query can have a great many outputs, so here the ledger is asked before the listing too.
+        if !matches!(self.service.logs.read(&query).await?, Found::Query(reading) if reading.log.ending.is_none()) {
+            self.sweep_folder(OUTPUTS, &query, self.store.list(Some(&folder)).try_collect().await?).await?;
+        }
+        Ok(())
+    }
+
+    async fn sweep_fully(&mut self) -> Result<(), LedgerError> {
+        let settings = &self.service.settings;
+        let tombstone_lifetime = Duration::from_secs(u64::from(settings.tombstone_days) * 86_400);
+        self.service.ledger.forget(wall_us_before(self.retention().saturating_add(tombstone_lifetime))).await?;
+        self.service.ledger.tidy().await?;
+
+        let mut clean = HashMap::new();
+        for root in [PAGES, RECORDS] {
+            let sweeps =
+                stream::iter(self.folders(root).await?).map(|(query, objects)| self.resweep(root, query, objects));
+            let swept: Vec<_> = sweeps.buffer_unordered(QUERIES_AT_ONCE).try_collect().await?;
+            clean.extend(swept.into_iter().flatten());
+        }
+        self.clean = clean;
+        holdfast_store::collect_unfinished_uploads(
+            &settings.store,
+            STRAY_LIFETIME.min(self.retention().max(Duration::from_secs(30))),
+        )
+        .await?;
+        Ok(())
+    }
+
+    async fn folders(&self, root: &str) -> Result<BTreeMap<QueryId, Vec<ObjectMeta>>, LedgerError> {
+        let mut folders = BTreeMap::<_, Vec<_>>::new();
+        let mut objects = self.store.list(Some(&root.into()));
+        while let Some(object) = objects.try_next().await? {
+            let query = object.location.parts().nth(1).and_then(|name| name.as_ref().parse().ok());
+            if let Some(query) = query {
+                folders.entry(query).or_default().push(object);
+            }
+        }
+        Ok(folders)
+    }
+
+    async fn resweep(
+        &self,
+        root: &str,
+        query: QueryId,
+        objects: Vec<ObjectMeta>,
+    ) -> Result<Option<(Path, (usize, i64))>, LedgerError> {
+        let folder = Path::from_iter([root, query.as_str()]);
+        let clean = match self.clean.get(&folder) {
+            Some(&(count, ended_at_us)) if count == objects.len() && ended_at_us > wall_us_before(self.retention()) => {
+                Some((count, ended_at_us))
+            }
+            _ => self.sweep_folder(root, &query, objects).await?,
+        };
+        Ok(clean.map(|clean| (folder, clean)))
+    }
+
+    /// For a retired query, returns how many objects are left and when it ended.
+    async fn sweep_folder(
+        &self,
+        root: &str,
+        query: &QueryId,
+        mut objects: Vec<ObjectMeta>,
+    ) -> Result<Option<(usize, i64)>, LedgerError> {
+        let listed = objects.len();
+        let mut ended_at_us = None;
+        match self.service.ledger.read(query, self.service.logs.cached(query)).await? {
+            Found::Nothing => {
+                let cutoff_us = wall_us_before(STRAY_LIFETIME.max(self.retention()));
+                objects.retain(|object| object.last_modified.timestamp_micros() < cutoff_us);
+            }
+            Found::Expired { .. } => {}
+            Found::Query(reading) => {
+                let Some(needed) = needed(root, &reading) else { return Ok(None) };
+                objects.retain(|object| !needed.contains(&object.location));
+                ended_at_us = reading.log.ended_at_us();
+            }
+        }
+        let left = listed - objects.len();
+        if !objects.is_empty() {
+            tracing::debug!(%query, root, objects = objects.len(), "collecting");
+            self.delete(objects).await?;
+        }
+        Ok(ended_at_us.map(|ended_at_us| (left, ended_at_us)))
+    }
+
+    async fn delete(&self, objects: Vec<ObjectMeta>) -> Result<(), LedgerError> {
+        let mut deletions = self.store.delete_stream(stream::iter(objects).map(|object| Ok(object.location)).boxed());
+        while let Some(deletion) = deletions.next().await {
+            match deletion {
+                Ok(_) | Err(object_store::Error::NotFound { .. }) => self.service.metrics.object_collected(),
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(())
+    }
+}
+
+/// All that a query will ever need under `root`, or `None` while that can still change.
+fn needed(root: &str, reading: &Reading) -> Option<HashSet<Path>> {
+    let log = &reading.log;
+    log.ending.as_ref()?;
+    match root {
+        RECORDS => Some(reading.retired.clone()?.into_iter().collect()),
+        PAGES if log.state() == QueryState::Complete => {
+            Some(log.segments.iter().map(|(_, segment)| keys::pages(&log.id, segment.output).into()).collect())
+        }
+        _ => Some(HashSet::new()),
+    }
+}

@@ -1,0 +1,94 @@
+//! The actions of the scheduler that take time.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use bytes::Bytes;
+use holdfast_ledger::{Appended, Found, Ledger, LedgerError};
+use holdfast_planner::Fleet;
+use holdfast_protocol::{Profile, QueryId, Record, StageSizes};
+use holdfast_scheduler::owner::AppendOutcome;
+
+use super::{Driver, Event};
+use crate::Settings;
+use crate::logs::Logs;
+use crate::metrics::Metrics;
+use crate::planning::crashed;
+
+pub struct Effects {
+    pub settings: Arc<Settings>,
+    pub ledger: Ledger,
+    pub logs: Arc<Logs>,
+    pub metrics: Arc<Metrics>,
+    pub driver: Driver,
+}
+
+impl Effects {
+    pub(super) async fn append(self: Arc<Self>, query: QueryId, position: u32, record: Arc<Record>) {
+        let started = Instant::now();
+        let outcome = match self.ledger.append(&query, position, &record).await {
+            Ok(Appended::Written) => {
+                self.logs.appended(&query, position, &record);
+                AppendOutcome::Written
+            }
+            Ok(Appended::Conflict) => {
+                tracing::info!(%query, position, "another coordinator has written to the log");
+                AppendOutcome::Conflict
+            }
+            Err(error) => {
+                tracing::warn!(%query, position, %error, "an append has an unknown outcome");
+                AppendOutcome::Unknown
+            }
+        };
+        self.metrics.appended(outcome, started.elapsed());
+        self.driver.post(Event::Appended { query, position, outcome }).await;
+    }
+
+    pub(super) async fn read_log(self: Arc<Self>, query: QueryId) {
+        if let Ok(Found::Query(reading)) = self.logs.read(&query).await {
+            self.driver.log_read(reading.log).await;
+        }
+    }
+
+    pub(super) async fn plan(
+        self: Arc<Self>,
+        query: QueryId,
+        step: u32,
+        plan: Bytes,
+        progress: Bytes,
+        finished: Vec<StageSizes>,
+        fleet: Fleet,
+    ) {
+        // A step is short, so it does not queue behind the planning of new queries.
+        let settings = self.settings.clone();
+        let advance = move || holdfast_planner::advance(&plan, &progress, &finished, &settings.planner, fleet);
+        let result = tokio::task::spawn_blocking(advance).await.unwrap_or_else(|panic| Err(crashed(&panic)));
+        self.driver.post(Event::Planned { query, step, result }).await;
+    }
+
+    /// If this fails, the query stays in the live index, and a survey retires it without its profile.
+    pub(super) fn retire(self: Arc<Self>, query: QueryId, profile: Box<Profile>) -> impl Future<Output = ()> {
+        let busy = self.driver.busy_with(&query);
+        async move {
+            if let Err(error) = self.try_retire(&query, &profile).await {
+                tracing::warn!(%query, %error, "could not retire the query yet");
+            }
+            drop(busy);
+        }
+    }
+
+    async fn try_retire(&self, query: &QueryId, profile: &Profile) -> Result<(), LedgerError> {
+        let log = match self.logs.cached(query).filter(|log| log.ending.is_some()) {
+            Some(log) => log,
+            None => match self.logs.read(query).await? {
+                Found::Query(reading) => reading.log,
+                Found::Nothing | Found::Expired { .. } => return Ok(()),
+            },
+        };
+        let Some(ending) = &log.ending else { return Ok(()) };
+        let (error, stats) = (log.error().map(|error| error.to_string()), ending.stats);
+        tracing::info!(%query, state = ?log.state(), error, ending.elapsed_ms, stats.tasks, stats.tasks_rerun, "ended");
+        self.metrics.ended(&log);
+        self.ledger.retire(&log, Some(profile)).await
+    }
+}

@@ -1,0 +1,199 @@
+//! The one task that owns the scheduler.
+//!
+//! Everything reaches it through an inbox. It takes all that is waiting, tells the scheduler, and only then asks what
+//! to do, so that under load one round of decisions serves many events. It never waits: whatever an action needs of
+//! the ledger or the planner is done by another task, which posts the answer to the inbox.
+
+mod effects;
+mod links;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+pub use effects::Effects;
+use holdfast_planner::Fleet;
+use holdfast_protocol::{Envelope, NodeId, PlanStep, QueryError, QueryId, QueryLog, ToCoordinator};
+use holdfast_scheduler::Time;
+use holdfast_scheduler::owner::{Action, AppendOutcome, NodeState, Scheduler};
+use links::{Links, Outbox};
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::MissedTickBehavior;
+
+use crate::clock::Clock;
+
+/// Senders wait when it is full, which in the end slows the workers' reports.
+const INBOX_EVENTS: usize = 16_384;
+const EVENTS_PER_ROUND: usize = 2048;
+const TICK: Duration = Duration::from_millis(50);
+
+type Inspection = Box<dyn FnOnce(&Scheduler, Time) + Send>;
+
+enum Event {
+    Connected { worker: NodeId, session: u64, outbox: Outbox },
+    Message { worker: NodeId, envelope: Envelope<ToCoordinator> },
+    Disconnected { worker: NodeId, session: u64 },
+    Accepted(Arc<QueryLog>),
+    Orphan(Arc<QueryLog>),
+    LogRead(Arc<QueryLog>),
+    Appended { query: QueryId, position: u32, outcome: AppendOutcome },
+    Planned { query: QueryId, step: u32, result: Result<PlanStep, QueryError> },
+    Notice,
+    Inspect(Inspection),
+}
+
+/// A handle on the task.
+#[derive(Clone)]
+pub struct Driver {
+    inbox: mpsc::Sender<Event>,
+    busy: Arc<Mutex<HashMap<QueryId, usize>>>,
+}
+
+/// The task itself, not yet running.
+pub struct Engine {
+    scheduler: Scheduler,
+    inbox: mpsc::Receiver<Event>,
+    links: Links,
+    clock: Clock,
+}
+
+impl Driver {
+    pub fn new(scheduler: Scheduler, clock: Clock) -> (Self, Engine) {
+        let (sender, inbox) = mpsc::channel(INBOX_EVENTS);
+        (Self { inbox: sender, busy: Arc::default() }, Engine { scheduler, inbox, links: Links::default(), clock })
+    }
+
+    async fn post(&self, event: Event) {
+        // The task ends only when the node does.
+        let _ = self.inbox.send(event).await;
+    }
+
+    /// This node has just written the query's acceptance.
+    pub async fn accepted(&self, log: Arc<QueryLog>) {
+        self.post(Event::Accepted(log)).await;
+    }
+
+    pub async fn take_over(&self, log: Arc<QueryLog>) {
+        self.post(Event::Orphan(log)).await;
+    }
+
+    pub async fn log_read(&self, log: Arc<QueryLog>) {
+        self.post(Event::LogRead(log)).await;
+    }
+
+    pub async fn notice(&self) {
+        self.post(Event::Notice).await;
+    }
+
+    /// Looks at the scheduler once it has handled all that this caller has posted.
+    pub async fn inspect<T: Send + 'static>(&self, look: impl FnOnce(&Scheduler, Time) -> T + Send + 'static) -> T {
+        let (reply, answer) = oneshot::channel();
+        self.post(Event::Inspect(Box::new(|scheduler, now| drop(reply.send(look(scheduler, now)))))).await;
+        match answer.await {
+            Ok(answer) => answer,
+            Err(_) => std::future::pending().await,
+        }
+    }
+
+    /// Marks a query as being in this node's hands though the scheduler does not have it: while it is being accepted,
+    /// retired or examined. A survey leaves such a query alone.
+    pub fn busy_with(&self, query: &QueryId) -> Busy {
+        *self.busy.lock().entry(query.clone()).or_default() += 1;
+        Busy { driver: self.clone(), query: query.clone() }
+    }
+
+    pub fn is_busy_with(&self, query: &QueryId) -> bool {
+        self.busy.lock().contains_key(query)
+    }
+
+    pub fn is_busy(&self) -> bool {
+        !self.busy.lock().is_empty()
+    }
+}
+
+pub struct Busy {
+    driver: Driver,
+    query: QueryId,
+}
+
+impl Drop for Busy {
+    fn drop(&mut self) {
+        let mut busy = self.driver.busy.lock();
+        match busy.get_mut(&self.query) {
+            Some(count) if *count > 1 => *count -= 1,
+            _ => drop(busy.remove(&self.query)),
+        }
+    }
+}
+
+impl Engine {
+    pub async fn run(mut self, effects: Arc<Effects>) {
+        let mut ticks = tokio::time::interval(TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut events = Vec::with_capacity(EVENTS_PER_ROUND);
+        loop {
+            let ticked = tokio::select! {
+                _ = self.inbox.recv_many(&mut events, EVENTS_PER_ROUND) => false,
+                _ = ticks.tick() => true,
+            };
+            let (started, now) = (std::time::Instant::now(), self.clock.now());
+            if ticked {
+                self.scheduler.handle_tick(now);
+            }
+            let inspections: Vec<Inspection> = events.drain(..).filter_map(|event| self.handle(now, event)).collect();
+            for action in self.scheduler.poll(now) {
+                self.perform(action, &effects);
+            }
+            inspections.into_iter().for_each(|look| look(&self.scheduler, now));
+            effects.metrics.round_finished(started.elapsed());
+        }
+    }
+
+    /// Hands an inspection back, to be made when the round's decisions have been.
+    fn handle(&mut self, now: Time, event: Event) -> Option<Inspection> {
+        let scheduler = &mut self.scheduler;
+        match event {
+            Event::Connected { worker, session, outbox } => self.links.open(worker, session, outbox),
+            Event::Message { worker, envelope } => scheduler.handle_message(now, worker, envelope),
+            Event::Disconnected { worker, session } => {
+                self.links.close(worker, session);
+                scheduler.handle_disconnected(now, worker, session);
+            }
+            Event::Accepted(log) => scheduler.handle_accepted(now, Arc::unwrap_or_clone(log)),
+            Event::Orphan(log) => scheduler.handle_orphan(now, Arc::unwrap_or_clone(log)),
+            Event::LogRead(log) => scheduler.handle_log(now, &log),
+            Event::Appended { query, position, outcome } => scheduler.handle_appended(now, &query, position, outcome),
+            Event::Planned { query, step, result } => scheduler.handle_planned(now, &query, step, result),
+            Event::Notice => scheduler.handle_notice(now),
+            Event::Inspect(look) => return Some(look),
+        }
+        None
+    }
+
+    fn perform(&mut self, action: Action, effects: &Arc<Effects>) {
+        let effects = || effects.clone();
+        match action {
+            Action::Send { worker, envelope } => self.links.send(worker, envelope),
+            Action::Disconnect { worker, session } => self.links.close(worker, session),
+            Action::Append { query, position, record } => drop(tokio::spawn(effects().append(query, position, record))),
+            Action::ReadLog { query } => drop(tokio::spawn(effects().read_log(query))),
+            Action::Plan { query, step, plan, progress, finished } => {
+                let fleet = fleet(&self.scheduler);
+                tokio::spawn(effects().plan(query, step, plan, progress, finished, fleet));
+            }
+            Action::Ended { query, profile } => drop(tokio::spawn(effects().retire(query, profile))),
+        }
+    }
+}
+
+/// What the planner may count on.
+pub fn fleet(scheduler: &Scheduler) -> Fleet {
+    let workers = scheduler.workers();
+    let active = workers.iter().filter(|worker| worker.state == NodeState::Active).map(|worker| &worker.info);
+    Fleet {
+        workers: active.clone().count() as u32,
+        slots: active.clone().map(|info| info.slots).sum(),
+        slot_memory_bytes: active.map(|info| info.memory_bytes / u64::from(info.slots.max(1))).min().unwrap_or(0),
+    }
+}

@@ -1,0 +1,49 @@
+//! What a coordinator shows of itself and the cluster, and the door for workers.
+
+use axum::Json;
+use axum::extract::{FromRequestParts, State};
+use axum::http::request::Parts;
+use axum::response::Response;
+use holdfast_net::{ApiError, LinkRequest, Peer, User};
+use holdfast_scheduler::owner::NodeState;
+use serde_json::{Value, json};
+
+use super::Service;
+
+pub struct UserOrPeer;
+
+impl<S: Sync> FromRequestParts<S> for UserOrPeer {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, ApiError> {
+        if Peer::from_request_parts(parts, state).await.is_err() {
+            User::from_request_parts(parts, state).await?;
+        }
+        Ok(Self)
+    }
+}
+
+pub async fn health(State(service): Service) -> Json<Value> {
+    Json(json!({ "id": service.id }))
+}
+
+pub async fn nodes(State(service): Service, _: UserOrPeer) -> Json<Value> {
+    Json(json!({ "nodes": service.nodes().await }))
+}
+
+/// Those that a worker should dial, and that a client may move to.
+pub async fn coordinators(State(service): Service, _: UserOrPeer) -> Json<Value> {
+    let members = service.roster.members().into_iter().filter(|member| member.state != NodeState::Gone);
+    let coordinators: Vec<Value> = members.map(|member| json!({ "id": member.id, "url": member.url })).collect();
+    Json(json!({ "coordinators": coordinators }))
+}
+
+pub async fn metrics(State(service): Service, _: User) -> Response {
+    let snapshot = service.driver.inspect(|scheduler, _| crate::metrics::Snapshot::of(scheduler)).await;
+    holdfast_net::metrics_response(&service.metrics.registry(snapshot))
+}
+
+pub async fn link(State(service): Service, request: LinkRequest) -> Response {
+    let driver = service.driver.clone();
+    request.accept(service.id, |link| driver.serve_link(link))
+}

@@ -1,0 +1,50 @@
+//! Answers to the requests of other coordinators, which `roster` makes.
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::extract::{DefaultBodyLimit, State};
+use axum::http::HeaderMap;
+use axum::routing::{MethodRouter, post};
+use bytes::Bytes;
+use holdfast_net::{ApiError, MAX_BODY_BYTES, Peer};
+use holdfast_protocol::{ErrorCode, QueryId, codec};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::roster::{ADDRESSEE, calls, path};
+use crate::service::{Forwarded, LONGEST_WAIT, QueryService};
+
+type Service = Arc<QueryService>;
+
+pub fn router() -> Router<Service> {
+    Router::new()
+        .route(
+            &path(calls::SUBMIT),
+            call(async |service: Service, request: Forwarded| service.submit_here(request).await),
+        )
+        .route(&path(calls::VIEW), call(async |service: Service, query: QueryId| service.view_here(&query).await))
+        .route(&path(calls::PROFILE), call(async |service: Service, query: QueryId| service.profile_here(&query).await))
+        .route(&path(calls::CHANGED), call(async |service: Service, query: QueryId| service.log_changed(&query).await))
+        .route(&path(calls::SURVEY), call(async |service: Service, (): ()| service.survey_now.notify_one()))
+        .route(&path(calls::WAIT), call(wait))
+        .layer(DefaultBodyLimit::max(2 * MAX_BODY_BYTES))
+}
+
+async fn wait(service: Service, (query, length): (QueryId, u32)) {
+    service.closing.run_until_cancelled(tokio::time::timeout(LONGEST_WAIT, service.logs.grown(&query, length))).await;
+}
+
+fn call<Q, F>(answer: impl FnOnce(Service, Q) -> F + Clone + Send + Sync + 'static) -> MethodRouter<Service>
+where
+    Q: DeserializeOwned + Send + 'static,
+    F: Future<Output: Serialize> + Send + 'static,
+{
+    post(async move |State(service): State<Service>, _: Peer, headers: HeaderMap, body: Bytes| {
+        if headers.get(ADDRESSEE).is_none_or(|addressee| *addressee != service.id.to_string()) {
+            return Err(ApiError::new(ErrorCode::NotFound, format!("this is {}", service.id)));
+        }
+        let request = codec::decode(&body).map_err(|error| ApiError::new(ErrorCode::BadRequest, error.to_string()))?;
+        Ok(codec::encode(&answer(service, request).await))
+    })
+}

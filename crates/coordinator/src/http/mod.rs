@@ -1,0 +1,48 @@
+//! The routes on a coordinator's port. docs/api.md describes those for clients.
+
+mod cluster;
+mod internal;
+mod pages;
+mod queries;
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::extract::{FromRequestParts, RawPathParams, State};
+use axum::http::request::Parts;
+use axum::routing::{get, post, put};
+use holdfast_net::{ApiError, LINK_PATH};
+use holdfast_protocol::QueryId;
+
+use crate::service::{QueryService, not_found};
+
+type Service = State<Arc<QueryService>>;
+
+pub fn router(service: Arc<QueryService>) -> Router {
+    Router::new()
+        .route("/v1/queries", get(queries::list))
+        .route("/v1/queries/{id}", put(queries::submit).get(queries::status).delete(queries::cancel))
+        .route("/v1/queries/{id}/profile", get(queries::profile))
+        .route("/v1/queries/{id}/pages/{page}", get(pages::page))
+        .route("/v1/queries/{id}/ack", post(pages::acknowledge))
+        .route("/v1/health", get(cluster::health))
+        .route("/v1/cluster", get(cluster::nodes))
+        .route("/v1/coordinators", get(cluster::coordinators))
+        .route("/metrics", get(cluster::metrics))
+        .route(LINK_PATH, get(cluster::link))
+        .merge(internal::router())
+        .with_state(service)
+}
+
+/// The `{id}` of a query that should exist. One that is not valid was never accepted.
+struct Id(QueryId);
+
+impl<S: Send + Sync> FromRequestParts<S> for Id {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, ApiError> {
+        let parameters = RawPathParams::from_request_parts(parts, state).await.ok();
+        let id = parameters.iter().flatten().find(|(name, _)| *name == "id").map_or("", |(_, id)| id);
+        id.parse().map(Self).map_err(|_| not_found(id).into())
+    }
+}

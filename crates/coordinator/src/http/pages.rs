@@ -1,0 +1,72 @@
+//! Pages, as JSON or Arrow, and their acknowledgement.
+
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::{Path, State};
+use axum::http::header::{ACCEPT, CONTENT_TYPE};
+use axum::http::{HeaderMap, StatusCode};
+use axum::response::{IntoResponse, Response};
+use holdfast_net::{ApiError, JsonBody, User};
+use holdfast_protocol::{ErrorCode, QueryError};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::{Id, Service};
+use crate::json::{ISO_8601, write_rows};
+use crate::planning::crashed;
+use crate::service::{NumberedPage, PageReply};
+
+const ARROW: &str = "application/vnd.apache.arrow.stream";
+const WAIT: Duration = Duration::from_secs(5);
+/// A page of up to this many values is encoded in less time than it takes to hand it to another thread and back.
+const VALUES_ENCODED_IN_PLACE: u64 = 2000;
+
+pub async fn page(
+    State(service): Service,
+    user: User,
+    Id(query): Id,
+    Path((_, number)): Path<(String, u64)>,
+    headers: HeaderMap,
+) -> Result<Response, ApiError> {
+    let page = match service.page(&user, &query, number, WAIT).await? {
+        PageReply::Ready(page) => page,
+        PageReply::NotYet => return Ok((StatusCode::ACCEPTED, Json(json!({ "ready": false }))).into_response()),
+        PageReply::Never(error) => return Err(ApiError::from(error).with_status(StatusCode::CONFLICT)),
+    };
+    let labels = [("holdfast-page", page.number.to_string()), ("holdfast-last", page.last.to_string())];
+    if headers.get_all(ACCEPT).iter().any(|accepted| accepted.to_str().is_ok_and(|accepted| accepted.contains(ARROW))) {
+        return Ok((labels, [(CONTENT_TYPE, ARROW)], page.page.ipc).into_response());
+    }
+    let body = if page.page.rows * page.log.acceptance.columns.len() as u64 <= VALUES_ENCODED_IN_PLACE {
+        to_json(&page)?
+    } else {
+        tokio::task::spawn_blocking(move || to_json(&page)).await.map_err(|panic| crashed(&panic))??
+    };
+    Ok((labels, [(CONTENT_TYPE, "application/json")], body).into_response())
+}
+
+fn to_json(page: &NumberedPage) -> Result<Vec<u8>, QueryError> {
+    let NumberedPage { number, last, page, log } = page;
+    let columns = json!(log.acceptance.columns);
+    let mut body = format!(r#"{{"page":{number},"last":{last},"columns":{columns},"rows":"#).into_bytes();
+    page.batches().and_then(|batches| write_rows(&mut body, &batches, &ISO_8601)).map_err(|error| {
+        QueryError::new(ErrorCode::InvalidValue, format!("page {number} has no JSON form; ask for {ARROW}: {error}"))
+    })?;
+    body.push(b'}');
+    Ok(body)
+}
+
+#[derive(Deserialize)]
+pub struct Acknowledgement {
+    page: u64,
+}
+
+pub async fn acknowledge(
+    State(service): Service,
+    user: User,
+    Id(query): Id,
+    JsonBody(Acknowledgement { page }): JsonBody<Acknowledgement>,
+) -> Result<Json<Value>, ApiError> {
+    Ok(Json(json!({ "acknowledged": service.acknowledge(&user, &query, page).await? })))
+}

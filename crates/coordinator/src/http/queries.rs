@@ -1,0 +1,55 @@
+//! Submitting, watching and cancelling queries.
+
+use axum::Json;
+use axum::extract::{Path, Query, State};
+use axum::http::StatusCode;
+use holdfast_net::{ApiError, JsonBody, User};
+use holdfast_protocol::{ErrorCode, InvalidId};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::{Id, Service};
+use crate::service::{Status, Submission};
+
+const DEFAULT_LISTED: usize = 100;
+const MOST_LISTED: usize = 10_000;
+
+pub async fn submit(
+    State(service): Service,
+    user: User,
+    Path(id): Path<String>,
+    JsonBody(submission): JsonBody<Submission>,
+) -> Result<(StatusCode, Json<Status>), ApiError> {
+    let query = id.parse().map_err(|error: InvalidId| ApiError::new(ErrorCode::BadRequest, error.to_string()))?;
+    let submitted = service.submit(&user, query, submission).await?;
+    Ok((if submitted.created { StatusCode::CREATED } else { StatusCode::OK }, Json(submitted.status)))
+}
+
+pub async fn status(State(service): Service, user: User, Id(query): Id) -> Result<Json<Status>, ApiError> {
+    Ok(Json(service.status(&user, &query).await?))
+}
+
+pub async fn cancel(State(service): Service, user: User, Id(query): Id) -> Result<Json<Status>, ApiError> {
+    Ok(Json(service.cancel(&user, &query).await?))
+}
+
+pub async fn profile(State(service): Service, user: User, Id(query): Id) -> Result<Json<Value>, ApiError> {
+    let log = service.log(&user, &query).await?;
+    let mut profile = json!(service.profile(&user, &query).await?);
+    profile["sql"] = json!(log.acceptance.sql);
+    Ok(Json(profile))
+}
+
+#[derive(Deserialize)]
+pub struct Listing {
+    limit: Option<usize>,
+}
+
+pub async fn list(
+    State(service): Service,
+    user: User,
+    Query(listing): Query<Listing>,
+) -> Result<Json<Value>, ApiError> {
+    let queries = service.list(&user, listing.limit.unwrap_or(DEFAULT_LISTED).min(MOST_LISTED)).await?;
+    Ok(Json(json!({ "queries": queries })))
+}

@@ -1,0 +1,119 @@
+//! A bounded cache of folded logs, and a way to wait for one to grow.
+//!
+//! A cached log is a true prefix of the real one. What it says has happened has happened, but it cannot show that
+//! something has not: only [`Logs::read`] can.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use holdfast_ledger::{Found, Ledger, LedgerError};
+use holdfast_protocol::{QueryId, QueryLog, Record};
+use moka::policy::EvictionPolicy;
+use moka::sync::Cache;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+/// Far shorter than a tombstone lasts, so that a log is never mistaken for that of a later query with the same id.
+const CACHED_FOR: Duration = Duration::from_secs(3600);
+
+pub struct Logs {
+    ledger: Ledger,
+    cache: Cache<QueryId, Arc<QueryLog>>,
+    watched: Mutex<HashMap<QueryId, watch::Sender<u32>>>,
+}
+
+impl Logs {
+    pub fn new(ledger: Ledger, capacity_bytes: u64) -> Self {
+        let cache = Cache::builder()
+            .max_capacity(capacity_bytes)
+            .weigher(|_, log: &Arc<QueryLog>| size_bytes(log).try_into().unwrap_or(u32::MAX))
+            .eviction_policy(EvictionPolicy::lru())
+            .time_to_live(CACHED_FOR)
+            .build();
+        Self { ledger, cache, watched: Mutex::default() }
+    }
+
+    pub fn cached(&self, query: &QueryId) -> Option<Arc<QueryLog>> {
+        self.cache.get(query)
+    }
+
+    /// Asks the ledger for what the cache lacks.
+    pub async fn read(&self, query: &QueryId) -> Result<Found, LedgerError> {
+        let found = self.ledger.read(query, self.cached(query)).await?;
+        match &found {
+            Found::Query(reading) => self.remember(reading.log.clone()),
+            Found::Expired { .. } => self.cache.invalidate(query),
+            Found::Nothing => {}
+        }
+        Ok(found)
+    }
+
+    /// Takes note of a record that is in the ledger.
+    pub fn appended(&self, query: &QueryId, position: u32, record: &Record) {
+        match self.cached(query) {
+            Some(mut log) if log.next_position == position => {
+                Arc::make_mut(&mut log).apply(record);
+                self.remember(log);
+            }
+            _ => self.wake(query, position + 1),
+        }
+    }
+
+    pub fn remember(&self, log: Arc<QueryLog>) {
+        let (query, length) = (log.id.clone(), log.next_position);
+        let compact = || if log.ending.is_some() { Arc::new(holdfast_ledger::shrink(&log)) } else { log.clone() };
+        self.cache.entry_by_ref(&query).or_insert_with_if(compact, |cached| cached.next_position < length);
+        self.wake(&query, length);
+    }
+
+    fn wake(&self, query: &QueryId, length: u32) {
+        if let Some(watchers) = self.watched.lock().get(query) {
+            watchers.send_modify(|known| *known = length.max(*known));
+        }
+    }
+
+    /// Returns once this node knows that the log holds more than `length` records.
+    pub async fn grown(&self, query: &QueryId, length: u32) {
+        let receiver = self.watched.lock().entry(query.clone()).or_default().subscribe();
+        let mut watcher = Watcher { logs: self, query, receiver: Some(receiver) };
+        if self.cached(query).is_none_or(|log| log.next_position <= length)
+            && let Some(receiver) = &mut watcher.receiver
+        {
+            let _ = receiver.wait_for(|known| *known > length).await;
+        }
+    }
+}
+
+/// The last watcher of a query to leave takes its channel away.
+struct Watcher<'a> {
+    logs: &'a Logs,
+    query: &'a QueryId,
+    receiver: Option<watch::Receiver<u32>>,
+}
+
+impl Drop for Watcher<'_> {
+    fn drop(&mut self) {
+        let mut watched = self.logs.watched.lock();
+        self.receiver = None;
+        if watched.get(self.query).is_some_and(watch::Sender::is_closed) {
+            watched.remove(self.query);
+        }
+    }
+}
+
+/// An estimate, which counts what can be large.
+fn size_bytes(log: &QueryLog) -> usize {
+    let acceptance = &log.acceptance;
+    let stages = log.steps.iter().flat_map(|step| &step.stages);
+    let tasks = stages.clone().flat_map(|stage| &stage.tasks);
+    let inline = log.segments.iter().filter_map(|(_, segment)| segment.inline.as_ref());
+    1024 + acceptance.sql.len()
+        + acceptance.plan.len()
+        + acceptance.schema.len() * 2
+        + stages.map(|stage| stage.body.len()).sum::<usize>()
+        + tasks.map(|task| size_of_val(task) + task.splits.len() + size_of_val(&task.reads[..])).sum::<usize>()
+        + inline.map(bytes::Bytes::len).sum::<usize>()
+        + size_of_val(&log.segments[..])
+        + size_of_val(&log.saved[..])
+}

@@ -1,0 +1,167 @@
+//! What `/metrics` shows.
+
+use std::time::Duration;
+
+use holdfast_protocol::{Class, QueryError, QueryLog, QueryState};
+use holdfast_scheduler::Counters;
+use holdfast_scheduler::owner::{AppendOutcome, NodeState, Scheduler, WorkerView};
+use holdfast_shuffle::Page;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+
+type Labels<const N: usize> = [(&'static str, String); N];
+type Histograms<const N: usize> = Family<Labels<N>, Histogram, fn() -> Histogram>;
+
+pub struct Metrics {
+    submissions: Histograms<1>,
+    queries: Histograms<2>,
+    appends: Histograms<1>,
+    rounds: Histogram,
+    pages: Counter,
+    page_rows: Counter,
+    collected: Counter,
+}
+
+/// From a quarter of a millisecond to over half an hour.
+fn seconds() -> Histogram {
+    Histogram::new(exponential_buckets(0.000_25, 2.0, 24))
+}
+
+fn label(value: impl std::fmt::Debug) -> String {
+    format!("{value:?}").to_lowercase()
+}
+
+impl Default for Metrics {
+    fn default() -> Self {
+        Self {
+            submissions: Family::new_with_constructor(seconds),
+            queries: Family::new_with_constructor(seconds),
+            appends: Family::new_with_constructor(seconds),
+            rounds: seconds(),
+            pages: Counter::default(),
+            page_rows: Counter::default(),
+            collected: Counter::default(),
+        }
+    }
+}
+
+impl Metrics {
+    pub fn submitted(&self, created: Result<bool, &QueryError>, took: Duration) {
+        let outcome = match created {
+            Ok(true) => "accepted".into(),
+            Ok(false) => "repeated".into(),
+            Err(error) => error.code.name().to_lowercase(),
+        };
+        self.submissions.get_or_create(&[("outcome", outcome)]).observe(took.as_secs_f64());
+    }
+
+    pub fn ended(&self, log: &QueryLog) {
+        let labels = [("class", label(log.acceptance.context.class)), ("state", label(log.state()))];
+        let elapsed_ms = log.ending.as_ref().map_or(0, |ending| ending.elapsed_ms);
+        self.queries.get_or_create(&labels).observe(elapsed_ms as f64 / 1000.0);
+    }
+
+    pub fn appended(&self, outcome: AppendOutcome, took: Duration) {
+        self.appends.get_or_create(&[("outcome", label(outcome))]).observe(took.as_secs_f64());
+    }
+
+    pub fn round_finished(&self, took: Duration) {
+        self.rounds.observe(took.as_secs_f64());
+    }
+
+    pub fn page_served(&self, page: &Page) {
+        self.pages.inc();
+        self.page_rows.inc_by(page.rows);
+    }
+
+    pub fn object_collected(&self) {
+        self.collected.inc();
+    }
+
+    pub fn registry(&self, snapshot: Snapshot) -> Registry {
+        let mut registry = Registry::with_prefix("holdfast");
+        registry.register("submit_seconds", "Time to answer a submission", self.submissions.clone());
+        registry.register(
+            "query_seconds",
+            "Time from acceptance to the end, of queries owned here",
+            self.queries.clone(),
+        );
+        registry.register("ledger_append_seconds", "Time to append to a query's log", self.appends.clone());
+        registry.register("scheduler_round_seconds", "Time to handle one batch of events", self.rounds.clone());
+        registry.register("pages_served", "Pages sent to clients", self.pages.clone());
+        registry.register("rows_served", "Rows sent to clients", self.page_rows.clone());
+        registry.register("objects_collected", "Objects deleted from the store", self.collected.clone());
+        let store = holdfast_store::requests();
+        for (name, help, count) in [
+            ("store_gets", "Reads from the store and tables", store.gets),
+            ("store_puts", "Writes to the store", store.puts),
+            ("store_lists", "Listings of the store and tables", store.lists),
+            ("store_deletes", "Deletions from the store", store.deletes),
+            ("store_failures", "Requests to the store that failed", store.failures),
+        ] {
+            registry.register(name, help, ConstCounter::new(count));
+        }
+        snapshot.register(&mut registry);
+        registry
+    }
+}
+
+/// What the scheduler shows at one moment.
+pub struct Snapshot {
+    counters: Counters,
+    workers: Vec<WorkerView>,
+    queries: Vec<QueryState>,
+    slots: u32,
+    admits: [(Class, bool); 2],
+}
+
+impl Snapshot {
+    pub fn of(scheduler: &Scheduler) -> Self {
+        Self {
+            counters: scheduler.counters().clone(),
+            workers: scheduler.workers(),
+            queries: scheduler.owned().filter_map(|query| Some(scheduler.query(query)?.state)).collect(),
+            slots: scheduler.total_slots(),
+            admits: [Class::Dashboard, Class::Adhoc].map(|class| (class, scheduler.admits(class))),
+        }
+    }
+
+    fn register(self, registry: &mut Registry) {
+        let events = Family::<Labels<1>, Counter>::default();
+        for (event, count) in self.counters.iter() {
+            events.get_or_create(&[("event", event.name().into())]).inc_by(count);
+        }
+        registry.register("scheduler_events", "What the scheduler has done and met", events);
+
+        let states = [NodeState::Active, NodeState::Draining, NodeState::Suspect, NodeState::Gone];
+        let count = |state| (state, self.workers.iter().filter(|worker| worker.state == state).count());
+        registry.register("workers", "Workers as this coordinator sees them", gauges("state", states.map(count)));
+        let count = |state| (state, self.queries.iter().filter(|owned| **owned == state).count());
+        let owned = [QueryState::Queued, QueryState::Running].map(count);
+        registry.register("queries", "Queries owned here", gauges("state", owned));
+        let admits = self.admits.map(|(class, admits)| (class, usize::from(admits)));
+        registry.register("admitting", "1 unless new queries are refused for load", gauges("class", admits));
+
+        let present = || self.workers.iter().filter(|worker| worker.state != NodeState::Gone);
+        let attempts: u32 = present().map(|worker| worker.attempts).sum();
+        let unsaved_bytes: u64 = present().map(|worker| worker.unsaved_bytes).sum();
+        let occupancy = f64::from(attempts) / f64::from(self.slots.max(1));
+        registry.register("slots", "Slots of the workers that take tasks", ConstGauge::new(i64::from(self.slots)));
+        registry.register("fleet_occupancy", "Queued and running attempts for each slot", ConstGauge::new(occupancy));
+        registry.register("unsaved_bytes", "Outputs held by a worker alone", ConstGauge::new(unsaved_bytes as i64));
+    }
+}
+
+fn gauges<T: std::fmt::Debug>(
+    name: &'static str,
+    values: impl IntoIterator<Item = (T, usize)>,
+) -> Family<Labels<1>, Gauge> {
+    let gauges = Family::<Labels<1>, Gauge>::default();
+    for (key, value) in values {
+        gauges.get_or_create(&[(name, label(key))]).set(value as i64);
+    }
+    gauges
+}

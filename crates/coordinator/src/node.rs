@@ -1,0 +1,137 @@
+//! Starts the parts of a coordinator, and stops them after a notice.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use holdfast_catalog::Catalog;
+use holdfast_ledger::{Ledger, LedgerError};
+use holdfast_net::{Listener, Notices, SetupError};
+use holdfast_protocol::{ENGINE_VERSION, NodeId, QueryError, Role};
+use holdfast_scheduler::owner::{NodeState, Scheduler};
+use object_store::ObjectStore;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use crate::clock::Clock;
+use crate::collector::Collector;
+use crate::driver::{Driver, Effects, Engine};
+use crate::logs::Logs;
+use crate::metrics::Metrics;
+use crate::planning::Planning;
+use crate::roster::{Member, Roster};
+use crate::service::{PageReader, QueryService};
+use crate::survey::{Pulse, Survey};
+use crate::{Settings, http};
+
+/// Time for peers and workers to learn of the notice, and so to stop sending work here.
+const LINGER: Duration = Duration::from_millis(700);
+const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error(transparent)]
+    Node(#[from] SetupError),
+    #[error("--store: {0}")]
+    Store(#[from] holdfast_store::OpenError),
+    #[error("--ledger: {0}")]
+    Ledger(#[from] LedgerError),
+    #[error("--tables: {}", .0.message)]
+    Tables(#[from] QueryError),
+    #[error("cannot start the planning threads: {0}")]
+    Threads(#[from] std::io::Error),
+    #[error("a part of the coordinator stopped: {0}")]
+    Crashed(#[from] tokio::task::JoinError),
+}
+
+/// Runs a coordinator until it has drained after a notice.
+pub async fn run(settings: Settings) -> Result<(), StartError> {
+    let listener = Listener::bind(&settings.node).await?;
+    let (notice_routes, notices) = holdfast_net::notices(&settings.node)?;
+    let store = holdfast_store::open(&settings.store)?;
+    let clock = Clock::start();
+    let (service, engine) = assemble(Arc::new(settings), &listener, store.clone(), clock)?;
+    let effects = Effects {
+        settings: service.settings.clone(),
+        ledger: service.ledger.clone(),
+        logs: service.logs.clone(),
+        metrics: service.metrics.clone(),
+        driver: service.driver.clone(),
+    };
+
+    let mut parts = JoinSet::new();
+    parts.spawn(engine.run(Arc::new(effects)));
+    let (mut pulse, mut survey) = (Pulse::new(service.clone(), listener.url()), Survey::new(service.clone(), clock));
+    // Peers should know of this node, and it of them, before it takes a query. If the ledger is down it serves anyway.
+    pulse.beat().await;
+    let _ = survey.read_beats().await;
+    parts.spawn(pulse.run());
+    parts.spawn(survey.run());
+    parts.spawn(Collector::new(service.clone(), store).run());
+
+    tracing::info!(id = %service.id, url = listener.url(), "ready");
+    holdfast_net::announce(service.id, listener.url());
+    let router = http::router(service.clone()).merge(notice_routes);
+    tokio::select! {
+        () = listener.serve(router, drain(&service, notices)) => {}
+        // A coordinator with a part missing would hold its queries for ever. One that has exited is taken over.
+        Some(Err(crash)) = parts.join_next() => return Err(crash.into()),
+    }
+    parts.shutdown().await;
+    let _ = timeout(LINGER, service.ledger.remove_beat(service.id)).await;
+    tracing::info!("drained");
+    Ok(())
+}
+
+fn assemble(
+    settings: Arc<Settings>,
+    listener: &Listener,
+    store: Arc<dyn ObjectStore>,
+    clock: Clock,
+) -> Result<(Arc<QueryService>, Engine), StartError> {
+    let id = NodeId::new(Role::Coordinator, rand::random());
+    let ledger = Ledger::open(&settings.ledger, store.clone())?;
+    let (driver, engine) = Driver::new(Scheduler::new(id, settings.scheduler(), clock.now()), clock);
+    let me = Member {
+        id,
+        url: listener.url().into(),
+        stable: settings.stable,
+        engine_version: ENGINE_VERSION,
+        workers: 0,
+        state: NodeState::Active,
+    };
+    let service = QueryService {
+        id,
+        logs: Arc::new(Logs::new(ledger.clone(), settings.log_cache_bytes)),
+        ledger,
+        catalog: Catalog::open(&settings.tables)?,
+        planning: Planning::new(settings.planning_threads.into(), settings.planning_queue)?,
+        driver,
+        roster: Arc::new(Roster::new(me, listener.client())),
+        pages: Arc::new(PageReader::new(store)),
+        metrics: Arc::new(Metrics::default()),
+        survey_now: Default::default(),
+        draining: Default::default(),
+        closing: Default::default(),
+        settings,
+    };
+    Ok((Arc::new(service), engine))
+}
+
+/// Waits for a notice, and then until the peers have taken every query or the time is up.
+async fn drain(service: &QueryService, mut notices: Notices) {
+    let remaining = notices.next().await;
+    tracing::info!(?remaining, "draining");
+    service.driver.notice().await;
+    service.draining.cancel();
+
+    let handed_off = async {
+        sleep(LINGER).await;
+        while service.driver.inspect(|scheduler, _| scheduler.owned().len() > 0).await || service.driver.is_busy() {
+            sleep(DRAIN_POLL_INTERVAL).await;
+        }
+    };
+    if timeout(remaining, handed_off).await.is_err() {
+        tracing::warn!("the notice ran out; any queries still here wait in the ledger for another coordinator");
+    }
+    service.closing.cancel();
+}

@@ -1,0 +1,39 @@
+//! What to do with a live query that seems to have no owner, once its log has been read.
+
+use std::time::Duration;
+
+use holdfast_ledger::{Found, LedgerError};
+use holdfast_protocol::{ENGINE_VERSION, Entry, ErrorCode, NodeId, Outcome, QueryError, QueryId, Record};
+
+use crate::service::{QueryService, ending};
+
+/// `hint` is the owner that the live index names. `unseen_for` says how long an engine version has had no coordinator.
+pub async fn settle(
+    service: &QueryService,
+    query: &QueryId,
+    hint: Option<NodeId>,
+    unseen_for: impl Fn(u32) -> Duration,
+) -> Result<(), LedgerError> {
+    let ledger = &service.ledger;
+    let log = match service.logs.read(query).await? {
+        Found::Query(reading) => reading.log,
+        Found::Expired { .. } => return ledger.unlist_expired(query).await,
+        Found::Nothing => return Ok(()),
+    };
+    let version = log.acceptance.engine_version;
+    if log.ending.is_some() {
+        ledger.retire(&log, None).await?;
+    } else if hint != Some(log.owner) {
+        // Most likely another coordinator has just taken it. The next survey judges the real owner.
+        ledger.correct_owner(&log).await?;
+    } else if version == ENGINE_VERSION {
+        tracing::info!(%query, from = %log.owner, "taking over");
+        service.driver.take_over(log).await;
+    } else if unseen_for(version) > Duration::from_secs(service.settings.version_wait_seconds) {
+        let message = format!("no coordinator of engine version {version} is left; submit the query under a new id");
+        let outcome = Outcome::Failed(QueryError::new(ErrorCode::VersionGone, message));
+        let record = Record { writer: service.id, entries: vec![Entry::Ended(ending(&log, outcome))] };
+        ledger.append(query, log.next_position, &record).await?;
+    }
+    Ok(())
+}

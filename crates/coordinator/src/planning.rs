@@ -1,0 +1,51 @@
+//! Runs the planner on threads of its own, so that a huge query stalls neither the scheduler nor the network.
+
+use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::sync::Semaphore;
+
+use holdfast_protocol::{ErrorCode, QueryError};
+
+/// Plans are walked, and dropped, recursively. Only the pages that a deep plan touches cost memory.
+const STACK_BYTES: usize = 256 << 20;
+
+pub struct Planning {
+    /// Only its pool of blocking threads is used.
+    threads: Option<Runtime>,
+    places: Semaphore,
+}
+
+impl Planning {
+    pub fn new(threads: usize, queue: usize) -> std::io::Result<Self> {
+        let pool = Builder::new_current_thread()
+            .max_blocking_threads(threads)
+            .thread_stack_size(STACK_BYTES)
+            .thread_name("planning")
+            .build()?;
+        Ok(Self { threads: Some(pool), places: Semaphore::new(threads + queue) })
+    }
+
+    /// Runs `work` on one thread from start to end. Its I/O is driven by the caller's runtime.
+    pub async fn run<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = Result<T, QueryError>> + Send + 'static,
+    ) -> Result<T, QueryError> {
+        let (Some(threads), Ok(_place)) = (&self.threads, self.places.try_acquire()) else {
+            return Err(QueryError::new(ErrorCode::Overloaded, "too many queries are waiting to be planned"));
+        };
+        let caller = Handle::current();
+        threads.spawn_blocking(move || caller.block_on(work)).await.unwrap_or_else(|panic| Err(crashed(&panic)))
+    }
+}
+
+impl Drop for Planning {
+    fn drop(&mut self) {
+        // A plain drop would wait for the threads, which an async task may not do.
+        if let Some(threads) = self.threads.take() {
+            threads.shutdown_background();
+        }
+    }
+}
+
+pub fn crashed(panic: &tokio::task::JoinError) -> QueryError {
+    QueryError::new(ErrorCode::Internal, panic.to_string())
+}

@@ -1,0 +1,123 @@
+//! The other coordinators, and the requests that one makes of another.
+//!
+//! No answer depends on these requests: each one only saves time, and its caller falls back on the ledger.
+
+use std::error::Error;
+use std::io;
+use std::iter::successors;
+use std::sync::Arc;
+use std::time::Duration;
+
+use holdfast_protocol::{ENGINE_VERSION, NodeId, QueryId, codec};
+use holdfast_scheduler::owner::NodeState;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::sync::watch;
+
+/// The last part of the path `/internal/<engine version>/...`. A node of another version answers 404.
+pub mod calls {
+    pub const SUBMIT: &str = "submit";
+    pub const VIEW: &str = "view";
+    pub const PROFILE: &str = "profile";
+    pub const WAIT: &str = "wait";
+    pub const CHANGED: &str = "changed";
+    pub const SURVEY: &str = "survey";
+}
+
+/// How long a client waits for a coordinator that may be frozen.
+pub const BRIEFLY: Duration = Duration::from_millis(400);
+const PROBE_TIMEOUT: Duration = Duration::from_millis(100);
+
+pub fn path(call: &str) -> String {
+    format!("/internal/{ENGINE_VERSION}/{call}")
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Member {
+    pub id: NodeId,
+    pub url: Arc<str>,
+    pub stable: bool,
+    pub engine_version: u32,
+    /// How many workers it could give tasks to.
+    pub workers: u32,
+    pub state: NodeState,
+}
+
+pub struct Roster {
+    me: Member,
+    client: reqwest::Client,
+    /// As of the last survey. This node is among them.
+    members: watch::Sender<Vec<Member>>,
+}
+
+impl Roster {
+    pub fn new(me: Member, client: reqwest::Client) -> Self {
+        Self { members: watch::Sender::new(vec![me.clone()]), me, client }
+    }
+
+    pub fn members(&self) -> Vec<Member> {
+        self.members.borrow().clone()
+    }
+
+    pub fn replace(&self, members: impl Iterator<Item = Member>) {
+        let mut members: Vec<Member> = members.collect();
+        // A peer removes the beat of a node that was frozen for long.
+        members.retain(|member| member.id != self.me.id || member.state != NodeState::Gone);
+        if members.iter().all(|member| member.id != self.me.id) {
+            members.push(self.me.clone());
+        }
+        members.sort_by_key(|member| member.id);
+        if *self.members.borrow() != members {
+            self.members.send_replace(members);
+        }
+    }
+
+    /// The other coordinators that could take a query from this one.
+    pub fn active_peers(&self) -> Vec<Member> {
+        let suits = |member: &&Member| {
+            member.id != self.me.id && member.state == NodeState::Active && member.engine_version == ENGINE_VERSION
+        };
+        self.members.borrow().iter().filter(suits).cloned().collect()
+    }
+
+    /// Asks a coordinator, for as long as it seems to be alive. `None` stands for every way of not answering.
+    pub async fn call<R: DeserializeOwned>(&self, node: NodeId, call: &str, request: &impl Serialize) -> Option<R> {
+        let url = answering(&self.members.borrow(), node)?;
+        let reply = async {
+            let sent = self.client.post(format!("{url}{}", path(call))).header(ADDRESSEE, node.to_string());
+            let response = sent.body(codec::encode(request)).send().await.ok()?.error_for_status().ok()?;
+            codec::decode(&response.bytes().await.ok()?).ok()
+        };
+        let mut members = self.members.subscribe();
+        tokio::select! {
+            reply = reply => reply,
+            _ = members.wait_for(|members| answering(members, node).is_none()) => None,
+        }
+    }
+
+    /// Whether the node's port is closed or belongs to another node. Silence proves nothing.
+    pub async fn has_exited(&self, node: NodeId, url: &str) -> bool {
+        #[derive(serde::Deserialize)]
+        struct Health {
+            id: NodeId,
+        }
+        match self.client.get(format!("{url}/v1/health")).timeout(PROBE_TIMEOUT).send().await {
+            Ok(response) => response.json::<Health>().await.is_ok_and(|health| health.id != node),
+            Err(error) => successors(error.source(), |&cause| cause.source())
+                .filter_map(|cause| cause.downcast_ref::<io::Error>())
+                .any(|cause| cause.kind() == io::ErrorKind::ConnectionRefused),
+        }
+    }
+
+    pub async fn ask_briefly<R: DeserializeOwned>(&self, node: NodeId, call: &str, query: &QueryId) -> Option<R> {
+        tokio::time::timeout(BRIEFLY, self.call(node, call, query)).await.ok()?
+    }
+}
+
+/// Names the node that a request is for. Another may have taken its address.
+pub const ADDRESSEE: &str = "holdfast-addressee";
+
+fn answering(members: &[Member], node: NodeId) -> Option<Arc<str>> {
+    let member = members.iter().find(|member| member.id == node)?;
+    matches!(member.state, NodeState::Active | NodeState::Draining).then(|| member.url.clone())
+}

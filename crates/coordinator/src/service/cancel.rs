@@ -1,0 +1,60 @@
+//! Cancelling: any coordinator writes the end of the log itself, and so fences the owner.
+
+use std::time::{Duration, Instant};
+
+use holdfast_ledger::{Appended, Found};
+use holdfast_net::User;
+use holdfast_protocol::{Ending, Entry, ErrorCode, Outcome, QueryError, QueryId, QueryLog, Record};
+
+use super::{QueryService, Status};
+use crate::clock::wall_us;
+use crate::roster::calls;
+
+/// How long to race an owner that keeps taking the next position first.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+impl QueryService {
+    /// Cancels the query, unless it has ended.
+    pub async fn cancel(&self, user: &User, query: &QueryId) -> Result<Status, QueryError> {
+        let started = Instant::now();
+        let mut reading = self.read(user, query).await?;
+        let stats = self.view(&reading.log).await.map(|view| view.stats);
+        while reading.log.ending.is_none() {
+            if started.elapsed() > PATIENCE {
+                return Err(QueryError::new(ErrorCode::LedgerUnavailable, "the query is not cancelled yet; ask again"));
+            }
+            let log = &reading.log;
+            let record = Record {
+                writer: self.id,
+                entries: vec![Entry::Ended(Ending {
+                    stats: stats.unwrap_or(log.stats),
+                    ..ending(log, Outcome::Cancelled)
+                })],
+            };
+            if self.ledger.append(query, log.next_position, &record).await? == Appended::Written {
+                tracing::info!(%query, user = user.name, "cancelled");
+                self.logs.appended(query, log.next_position, &record);
+                if log.owner == self.id {
+                    self.log_changed(query).await;
+                } else {
+                    self.roster.ask_briefly::<()>(log.owner, calls::CHANGED, query).await;
+                }
+            }
+            reading = self.read(user, query).await?;
+        }
+        Ok(Status::new(&reading.log, reading.acknowledged, None))
+    }
+
+    /// Tells the scheduler now what it would otherwise learn at its next append or survey.
+    pub async fn log_changed(&self, query: &QueryId) {
+        if let Ok(Found::Query(reading)) = self.logs.read(query).await {
+            self.driver.log_read(reading.log).await;
+        }
+    }
+}
+
+/// An end that is written by someone other than the query's scheduler.
+pub fn ending(log: &QueryLog, outcome: Outcome) -> Ending {
+    let elapsed_us = wall_us().saturating_sub(log.acceptance.context.accepted_at_us);
+    Ending { outcome, stats: log.stats, elapsed_ms: elapsed_us.max(0) as u64 / 1000 }
+}

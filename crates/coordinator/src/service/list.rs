@@ -1,0 +1,107 @@
+//! Lists of queries and of nodes.
+
+use std::cmp::Reverse;
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use futures::{StreamExt, stream};
+use holdfast_ledger::{Digest, Found};
+use holdfast_net::User;
+use holdfast_protocol::{NodeId, QueryError, QueryId, Role};
+use holdfast_scheduler::owner::{NodeState, WorkerView};
+use serde::Serialize;
+
+use super::QueryService;
+
+/// How far back the history is searched for the queries of one user.
+const HISTORY_SEARCHED: usize = 10_000;
+const READS_AT_ONCE: usize = 32;
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Node {
+    pub id: NodeId,
+    pub role: Role,
+    pub state: NodeState,
+    pub url: Arc<str>,
+    #[serde(flatten)]
+    pub details: NodeDetails,
+}
+
+#[derive(Clone, Debug, Serialize)]
+#[serde(untagged)]
+pub enum NodeDetails {
+    Coordinator { stable: bool, engine_version: u32 },
+    Worker(WorkerDetails),
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct WorkerDetails {
+    pub pool: Arc<str>,
+    pub slots: u32,
+    pub memory_bytes: u64,
+    pub attempts: u32,
+    pub unsaved_bytes: u64,
+    pub saved_bytes: u64,
+}
+
+impl Node {
+    pub fn worker(&self) -> Option<&WorkerDetails> {
+        match &self.details {
+            NodeDetails::Worker(details) => Some(details),
+            NodeDetails::Coordinator { .. } => None,
+        }
+    }
+}
+
+impl QueryService {
+    /// Up to `limit` of the queries that the user may see: the live ones, and then the newest.
+    pub async fn list(&self, user: &User, limit: usize) -> Result<Vec<Digest>, QueryError> {
+        // In this order, a query that is retired in between is seen twice rather than never.
+        let live = self.ledger.live_queries().await?.into_iter().map(|query| query.id);
+        let live = stream::iter(live).map(|query| self.live_digest(user, query)).buffer_unordered(READS_AT_ONCE);
+        let mut digests: Vec<Digest> = live.filter_map(std::future::ready).take(limit).collect().await;
+        let history = self.ledger.history(if user.admin { limit } else { HISTORY_SEARCHED.max(limit) }).await?;
+
+        let listed: HashSet<QueryId> = digests.iter().map(|digest| digest.id.clone()).collect();
+        digests.extend(history.into_iter().filter(|digest| user.may_see(&digest.user) && !listed.contains(&digest.id)));
+        digests.sort_by_key(|digest| (digest.elapsed_ms.is_some(), Reverse(digest.accepted_at_us)));
+        digests.truncate(limit);
+        Ok(digests)
+    }
+
+    async fn live_digest(&self, user: &User, query: QueryId) -> Option<Digest> {
+        let Ok(Found::Query(reading)) = self.logs.read(&query).await else { return None };
+        let digest = Some(Digest::of(&reading.log)).filter(|digest| user.may_see(&digest.user))?;
+        Some(match self.view(&reading.log).await {
+            Some(live) => Digest { state: live.state, stats: live.stats, ..digest },
+            None => digest,
+        })
+    }
+
+    /// The cluster as this coordinator sees it.
+    pub async fn nodes(&self) -> Vec<Node> {
+        let coordinators = self.roster.members().into_iter().map(|member| Node {
+            id: member.id,
+            role: Role::Coordinator,
+            state: member.state,
+            url: member.url,
+            details: NodeDetails::Coordinator { stable: member.stable, engine_version: member.engine_version },
+        });
+        let workers = self.driver.inspect(|scheduler, _| scheduler.workers()).await;
+        coordinators.chain(workers.into_iter().map(worker_node)).collect()
+    }
+}
+
+fn worker_node(view: WorkerView) -> Node {
+    let WorkerView { info, state, attempts, unsaved_bytes, saved_bytes } = view;
+    let (slots, memory_bytes) = (info.slots, info.memory_bytes);
+    let details = NodeDetails::Worker(WorkerDetails {
+        pool: info.pool,
+        slots,
+        memory_bytes,
+        attempts,
+        unsaved_bytes,
+        saved_bytes,
+    });
+    Node { id: info.id, role: Role::Worker, state, url: info.url, details }
+}

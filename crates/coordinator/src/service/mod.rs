@@ -1,0 +1,82 @@
+//! What a client can do with a query, in no particular protocol. Any coordinator does all of it for any query.
+
+mod cancel;
+mod list;
+mod page_reader;
+mod pages;
+mod status;
+mod submit;
+mod system;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+pub use cancel::ending;
+use holdfast_catalog::Catalog;
+use holdfast_ledger::{Found, Ledger, Reading};
+use holdfast_net::User;
+use holdfast_protocol::{ErrorCode, NodeId, QueryError, QueryId, QueryLog};
+pub use page_reader::PageReader;
+pub use pages::{LONGEST_WAIT, NumberedPage, PageReply};
+pub use status::Status;
+pub use submit::{Forwarded, Submission};
+use tokio_util::sync::CancellationToken;
+
+use crate::Settings;
+use crate::clock::wall_us_before;
+use crate::driver::Driver;
+use crate::logs::Logs;
+use crate::metrics::Metrics;
+use crate::planning::Planning;
+use crate::roster::Roster;
+
+pub struct QueryService {
+    pub id: NodeId,
+    pub settings: Arc<Settings>,
+    pub ledger: Ledger,
+    pub logs: Arc<Logs>,
+    pub catalog: Catalog,
+    pub planning: Planning,
+    pub driver: Driver,
+    pub roster: Arc<Roster>,
+    pub pages: Arc<PageReader>,
+    pub metrics: Arc<Metrics>,
+    /// Starts the next survey without waiting for its time.
+    pub survey_now: tokio::sync::Notify,
+    /// Cancelled when the node gets a notice.
+    pub draining: CancellationToken,
+    /// Cancelled when the node stops serving, which cuts long polls short.
+    pub closing: CancellationToken,
+}
+
+impl QueryService {
+    /// The query as the ledger has it now.
+    pub async fn read(&self, user: &User, query: &QueryId) -> Result<Reading, QueryError> {
+        match self.logs.read(query).await? {
+            Found::Query(reading) if user.may_see(&reading.log.acceptance.context.user) => Ok(reading),
+            Found::Expired { user: submitter } if user.may_see(&submitter) => Err(expired(query)),
+            _ => Err(not_found(query.as_str())),
+        }
+    }
+
+    /// The log as it is now. That of an ended query cannot change before it expires, so the cache can answer for it.
+    pub async fn log(&self, user: &User, query: &QueryId) -> Result<Arc<QueryLog>, QueryError> {
+        let oldest_kept_us = wall_us_before(Duration::from_secs(self.settings.retention_seconds));
+        match self.cached(user, query).filter(|log| log.ended_at_us() > Some(oldest_kept_us)) {
+            Some(log) => Ok(log),
+            None => Ok(self.read(user, query).await?.log),
+        }
+    }
+
+    fn cached(&self, user: &User, query: &QueryId) -> Option<Arc<QueryLog>> {
+        self.logs.cached(query).filter(|log| user.may_see(&log.acceptance.context.user))
+    }
+}
+
+pub fn not_found(query: &str) -> QueryError {
+    QueryError::new(ErrorCode::NotFound, format!("there is no query {query:.80}"))
+}
+
+fn expired(query: &QueryId) -> QueryError {
+    QueryError::new(ErrorCode::Expired, format!("query {query} has expired; submit it again under a new id"))
+}

@@ -1,0 +1,112 @@
+//! Waiting for a page, and acknowledging one.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use holdfast_net::User;
+use holdfast_protocol::{ErrorCode, PageLookup, QueryError, QueryId, QueryLog};
+use holdfast_shuffle::Page;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use super::QueryService;
+use crate::roster::calls;
+
+/// A waiter reads the ledger at least this often, because the owner that it waits on may have been replaced.
+pub const LONGEST_WAIT: Duration = Duration::from_secs(1);
+/// How often it does so while the owner cannot be asked.
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+pub enum PageReply {
+    Ready(NumberedPage),
+    NotYet,
+    /// The query failed or was cancelled.
+    Never(QueryError),
+}
+
+pub struct NumberedPage {
+    pub number: u64,
+    pub last: bool,
+    pub page: Page,
+    pub log: Arc<QueryLog>,
+}
+
+impl QueryService {
+    pub async fn page(
+        &self,
+        user: &User,
+        query: &QueryId,
+        number: u64,
+        wait: Duration,
+    ) -> Result<PageReply, QueryError> {
+        let deadline = Instant::now() + wait;
+        // The owner hears of each record first, so it need not ask the ledger before it starts to wait.
+        if let Some(log) = self.cached(user, query)
+            && log.owner == self.id
+            && log.page(number) == PageLookup::NotYet
+        {
+            self.await_growth(&log, deadline).await;
+        }
+        loop {
+            let log = self.log(user, query).await?;
+            let (page, last) = match log.page(number) {
+                PageLookup::Ready(address) => (self.read_page(user, &log, number).await?, address.last),
+                PageLookup::OnlyEmptyPage => (Page { ipc: log.acceptance.schema.clone(), rows: 0 }, true),
+                PageLookup::Never => return Ok(log.error().map_or(PageReply::NotYet, PageReply::Never)),
+                PageLookup::PastTheEnd => return Err(out_of_range(&log, number)),
+                PageLookup::NotYet if Instant::now() >= deadline || self.closing.is_cancelled() => {
+                    return Ok(PageReply::NotYet);
+                }
+                PageLookup::NotYet => {
+                    self.await_growth(&log, deadline).await;
+                    continue;
+                }
+            };
+            self.metrics.page_served(&page);
+            return Ok(PageReply::Ready(NumberedPage { number, last, page, log }));
+        }
+    }
+
+    async fn read_page(&self, user: &User, log: &Arc<QueryLog>, number: u64) -> Result<Page, QueryError> {
+        let page = self.pages.read(log, number).await;
+        if page.is_err() {
+            // The collector may have been there first, and then the query's expiry is the better answer.
+            self.read(user, &log.id).await?;
+        }
+        page
+    }
+
+    /// Returns when the log may have grown, and by the deadline at the latest.
+    async fn await_growth(&self, log: &QueryLog, deadline: Instant) {
+        let told_by_owner = async {
+            if log.owner == self.id {
+                std::future::pending().await
+            } else if self.roster.call::<()>(log.owner, calls::WAIT, &(&log.id, log.next_position)).await.is_none() {
+                sleep(POLL_INTERVAL).await;
+            }
+        };
+        let either = async {
+            tokio::select! {
+                () = self.logs.grown(&log.id, log.next_position) => {}
+                () = told_by_owner => {}
+            }
+        };
+        // A little longer than the owner waits, so that the connection to it is kept.
+        let patience = timeout(LONGEST_WAIT + POLL_INTERVAL, either);
+        self.closing.run_until_cancelled(timeout_at(deadline, patience)).await;
+    }
+
+    /// Returns the mark, which may be higher than `page`.
+    pub async fn acknowledge(&self, user: &User, query: &QueryId, page: u64) -> Result<u64, QueryError> {
+        let log = self.log(user, query).await?;
+        if page >= log.published_pages() {
+            return Err(out_of_range(&log, page));
+        }
+        self.ledger.acknowledge(query, page).await?;
+        Ok(self.read(user, query).await?.acknowledged.unwrap_or(page))
+    }
+}
+
+fn out_of_range(log: &QueryLog, number: u64) -> QueryError {
+    let message = format!("there is no page {number}: query {} has {} pages, from 0", log.id, log.published_pages());
+    QueryError::new(ErrorCode::PageOutOfRange, message)
+}

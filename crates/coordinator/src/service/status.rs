@@ -1,0 +1,149 @@
+//! A query's status and profile: the ledger says what is settled, and the owner what is under way.
+
+use std::time::Duration;
+
+use holdfast_ledger::Reading;
+use holdfast_net::{ErrorBody, User};
+use holdfast_protocol::{Class, Column, NodeId, Profile, QueryError, QueryId, QueryLog, QueryState, QueryStats};
+use serde::{Deserialize, Serialize};
+
+use super::QueryService;
+use crate::roster::calls;
+
+/// Its owner retires a query, with its profile, right after the end.
+const RETIREMENT_POLLS: u32 = 40;
+const RETIREMENT_POLL_INTERVAL: Duration = Duration::from_millis(25);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    pub id: QueryId,
+    pub state: QueryState,
+    pub owner: NodeId,
+    /// Those published so far.
+    pub pages: u64,
+    pub acknowledged: Option<u64>,
+    pub error: Option<ErrorBody>,
+    pub stats: Stats,
+    pub user: String,
+    pub class: Class,
+    pub columns: Vec<Column>,
+    pub accepted_at_us: i64,
+    /// Present once the query has ended.
+    pub elapsed_ms: Option<u64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Stats {
+    pub tasks: u64,
+    pub tasks_finished: u64,
+    pub tasks_rerun: u64,
+    pub takeovers: u32,
+    /// Those that run its tasks or hold its outputs now.
+    pub workers: Vec<NodeId>,
+    pub wasted_ms: u64,
+    pub cpu_ms: u64,
+    pub scanned_bytes: u64,
+    pub shuffled_bytes: u64,
+}
+
+/// What only the owner knows.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LiveView {
+    pub state: QueryState,
+    pub stats: QueryStats,
+    pub workers: Vec<NodeId>,
+}
+
+impl Status {
+    pub(super) fn new(log: &QueryLog, acknowledged: Option<u64>, live: Option<LiveView>) -> Self {
+        let LiveView { state, stats, workers } =
+            live.unwrap_or(LiveView { state: log.state(), stats: log.stats, workers: Vec::new() });
+        let QueryStats { tasks, tasks_finished, tasks_rerun, wasted_ms, cpu_ms, scanned_bytes, shuffled_bytes, .. } =
+            stats;
+        let takeovers = log.epoch.0 - 1;
+        let context = &log.acceptance.context;
+        Self {
+            id: log.id.clone(),
+            state,
+            owner: log.owner,
+            pages: log.published_pages(),
+            acknowledged,
+            error: log.error().as_ref().map(ErrorBody::from),
+            stats: Stats {
+                tasks,
+                tasks_finished,
+                tasks_rerun,
+                takeovers,
+                workers,
+                wasted_ms,
+                cpu_ms,
+                scanned_bytes,
+                shuffled_bytes,
+            },
+            user: context.user.clone(),
+            class: context.class,
+            columns: log.acceptance.columns.clone(),
+            accepted_at_us: context.accepted_at_us,
+            elapsed_ms: log.ending.as_ref().map(|ending| ending.elapsed_ms),
+        }
+    }
+}
+
+impl QueryService {
+    pub async fn status(&self, user: &User, query: &QueryId) -> Result<Status, QueryError> {
+        Ok(self.status_of(self.read(user, query).await?).await)
+    }
+
+    pub(super) async fn status_of(&self, reading: Reading) -> Status {
+        let Reading { mut log, acknowledged, .. } = reading;
+        let live = self.view(&log).await;
+        // An owner that no longer has the query has most likely just ended it.
+        if live.is_none()
+            && log.ending.is_none()
+            && let Ok(holdfast_ledger::Found::Query(later)) = self.logs.read(&log.id).await
+        {
+            log = later.log;
+        }
+        Status::new(&log, acknowledged, live)
+    }
+
+    pub(super) async fn view(&self, log: &QueryLog) -> Option<LiveView> {
+        match log.owner {
+            _ if log.ending.is_some() => None,
+            owner if owner == self.id => self.view_here(&log.id).await,
+            owner => self.roster.ask_briefly(owner, calls::VIEW, &log.id).await?,
+        }
+    }
+
+    pub async fn view_here(&self, query: &QueryId) -> Option<LiveView> {
+        let query = query.clone();
+        let view = self.driver.inspect(move |scheduler, _| scheduler.query(&query)).await?;
+        Some(LiveView { state: view.state, stats: view.stats, workers: view.workers })
+    }
+
+    /// Holds only the totals if the owner does not answer, or was lost just after the end.
+    pub async fn profile(&self, user: &User, query: &QueryId) -> Result<Profile, QueryError> {
+        let mut reading = self.read(user, query).await?;
+        let live = match reading.log.owner {
+            _ if reading.log.ending.is_some() => None,
+            owner if owner == self.id => self.profile_here(query).await,
+            owner => self.roster.ask_briefly(owner, calls::PROFILE, query).await.flatten(),
+        };
+        if let Some(profile) = live {
+            return Ok(profile);
+        }
+        for _ in 0..RETIREMENT_POLLS {
+            if reading.retired.is_some() {
+                break;
+            }
+            tokio::time::sleep(RETIREMENT_POLL_INTERVAL).await;
+            reading = self.read(user, query).await?;
+        }
+        Ok(self.ledger.profile(query).await?.unwrap_or(Profile { stats: reading.log.stats, ..Profile::default() }))
+    }
+
+    pub async fn profile_here(&self, query: &QueryId) -> Option<Profile> {
+        let query = query.clone();
+        self.driver.inspect(move |scheduler, now| scheduler.profile(now, &query)).await
+    }
+}

@@ -1,0 +1,164 @@
+//! Accepting a query: plan it, write it to the ledger, and only then tell the scheduler and the client.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use holdfast_ledger::{Appended, Found};
+use holdfast_net::User;
+use holdfast_protocol::{
+    Acceptance, Class, ENGINE_VERSION, Entry, ErrorCode, QueryContext, QueryError, QueryId, QueryLog, Record,
+};
+use holdfast_shuffle::Page;
+use rand::seq::IndexedRandom;
+use serde::{Deserialize, Serialize};
+
+use super::system::VisibleTables;
+use super::{QueryService, Status, expired};
+use crate::clock::unique_wall_us;
+use crate::driver::fleet;
+use crate::planning::crashed;
+use crate::roster::calls;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Submission {
+    pub sql: String,
+    pub class: Option<Class>,
+    pub page_rows: Option<u64>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Submitted {
+    /// False if an earlier request got there first.
+    pub created: bool,
+    pub status: Status,
+}
+
+/// A submission with what the front end that received it knew.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Forwarded {
+    user: User,
+    query: QueryId,
+    submission: Submission,
+}
+
+impl QueryService {
+    /// Returns once the query is durable. It may be repeated, and after a retryable error it should be.
+    pub async fn submit(
+        self: &Arc<Self>,
+        user: &User,
+        query: QueryId,
+        submission: Submission,
+    ) -> Result<Submitted, QueryError> {
+        if submission.page_rows == Some(0) {
+            return Err(QueryError::new(ErrorCode::BadRequest, "page_rows must be at least 1"));
+        }
+        let started = Instant::now();
+        let request = Forwarded { user: user.clone(), query, submission };
+        let submitted = match self.forward(&request).await {
+            Some(answer) => answer,
+            None => self.submit_here(request).await,
+        };
+        self.metrics.submitted(submitted.as_ref().map(|submitted| submitted.created), started.elapsed());
+        submitted
+    }
+
+    /// A node with a notice should own nothing new, and a stable one is kept free to be the front door. If the peer
+    /// fails in any way, the query is submitted here as well: only one acceptance can be written.
+    async fn forward(&self, request: &Forwarded) -> Option<Result<Submitted, QueryError>> {
+        let draining = self.draining.is_cancelled();
+        if !draining && !self.settings.stable {
+            return None;
+        }
+        let mut peers = self.roster.active_peers();
+        peers.retain(|peer| draining || (!peer.stable && peer.workers > 0));
+        let peer = peers.choose(&mut rand::rng())?.id;
+        let answer: Result<Submitted, QueryError> = self.roster.call(peer, calls::SUBMIT, request).await?;
+        (!answer.as_ref().is_err_and(|error| error.code.retryable())).then_some(answer)
+    }
+
+    pub async fn submit_here(self: &Arc<Self>, request: Forwarded) -> Result<Submitted, QueryError> {
+        // A task of its own, so that a client that hangs up cannot stop it between the ledger and the scheduler.
+        let service = self.clone();
+        tokio::spawn(async move { service.accept_or_find(&request).await }).await.map_err(|panic| crashed(&panic))?
+    }
+
+    /// Nearly every id is new, so the ledger is read only when accepting fails. It must be read then: a repeated
+    /// request is answered by what became of the first, even if it would be refused now.
+    async fn accept_or_find(self: &Arc<Self>, request: &Forwarded) -> Result<Submitted, QueryError> {
+        let refusal = match self.logs.cached(&request.query) {
+            Some(_) => unsettled(),
+            None => match self.accept(request).await {
+                Ok(Some(status)) => return Ok(Submitted { created: true, status }),
+                Ok(None) => unsettled(),
+                Err(error) if error.code == ErrorCode::LedgerUnavailable => return Err(error),
+                Err(refusal) => refusal,
+            },
+        };
+        let Forwarded { user, query, submission } = request;
+        match self.logs.read(query).await? {
+            Found::Nothing => Err(refusal),
+            Found::Expired { user: submitter } if submitter == user.name => Err(expired(query)),
+            Found::Query(reading)
+                if reading.log.acceptance.context.user == user.name && reading.log.acceptance.sql == submission.sql =>
+            {
+                Ok(Submitted { created: false, status: self.status_of(reading).await })
+            }
+            _ => Err(QueryError::new(ErrorCode::IdConflict, format!("the id {query} belongs to another query"))),
+        }
+    }
+
+    /// `None` if the id is taken.
+    async fn accept(self: &Arc<Self>, request: &Forwarded) -> Result<Option<Status>, QueryError> {
+        let query = &request.query;
+        let record = self.plan(request).await?;
+        let _busy = self.driver.busy_with(query);
+        if self.ledger.append(query, 0, &record).await? == Appended::Conflict {
+            return Ok(None);
+        }
+        let log = Arc::new(QueryLog::new(query.clone(), &record).expect("the record starts with an acceptance"));
+        tracing::info!(%query, user = request.user.name, class = ?log.acceptance.context.class, "accepted");
+        self.logs.remember(log.clone());
+        self.driver.accepted(log.clone()).await;
+        Ok(Some(Status::new(&log, None, self.view_here(query).await)))
+    }
+
+    async fn plan(self: &Arc<Self>, request: &Forwarded) -> Result<Record, QueryError> {
+        let Submission { sql, class, page_rows } = request.submission.clone();
+        let class = class.unwrap_or_default();
+        let Some(fleet) =
+            self.driver.inspect(move |scheduler, _| scheduler.admits(class).then(|| fleet(scheduler))).await
+        else {
+            return Err(QueryError::new(ErrorCode::Overloaded, "too many queries are queued; try again shortly"));
+        };
+        let context = Arc::new(QueryContext {
+            user: request.user.name.clone(),
+            class,
+            durability: self.settings.durability,
+            page_rows: page_rows.map_or(self.settings.page_rows, |rows| rows.try_into().unwrap_or(u32::MAX)),
+            // Of two racing requests, only one may find its own bytes in the ledger and start the query.
+            accepted_at_us: unique_wall_us(),
+        });
+        let (service, user) = (self.clone(), request.user.clone());
+        let planning = async move {
+            let (tables, settings) = (VisibleTables { service: &service, user: &user }, &service.settings.planner);
+            let planned = holdfast_planner::plan(&sql, &tables, &context, settings, fleet).await?;
+            let no_schema =
+                |error| QueryError::new(ErrorCode::NotSupported, format!("the result has no Arrow form: {error}"));
+            let acceptance = Acceptance {
+                sql,
+                context,
+                engine_version: ENGINE_VERSION,
+                columns: holdfast_sql::columns(&planned.schema),
+                schema: Page::empty(&planned.schema).map_err(no_schema)?.ipc,
+                plan: planned.plan,
+            };
+            let entries = vec![Entry::Accepted(acceptance.into()), Entry::Planned(planned.first.into())];
+            Ok(Record { writer: service.id, entries })
+        };
+        self.planning.run(planning).await
+    }
+}
+
+fn unsettled() -> QueryError {
+    QueryError::new(ErrorCode::LedgerUnavailable, "it is not known whether the query was accepted; send it again")
+}

@@ -1,0 +1,96 @@
+//! The tables `system.runtime.queries` and `system.runtime.nodes`. Their rows are fixed when the query is planned.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringArray, TimestampMicrosecondArray};
+use arrow::error::ArrowError;
+use async_trait::async_trait;
+use datafusion::catalog::TableProvider;
+use holdfast_ledger::Digest;
+use holdfast_net::User;
+use holdfast_protocol::{ErrorCode, QueryError};
+use holdfast_sql::Tables;
+use serde::Serialize;
+
+use super::QueryService;
+use super::list::Node;
+
+const QUERIES_LISTED: usize = 10_000;
+
+/// The catalog's tables, and the system tables as one user may see them.
+pub struct VisibleTables<'a> {
+    pub service: &'a QueryService,
+    pub user: &'a User,
+}
+
+#[async_trait]
+impl Tables for VisibleTables<'_> {
+    async fn table_names(&self) -> Result<Vec<String>, QueryError> {
+        self.service.catalog.table_names().await
+    }
+
+    async fn pin(&self, name: &str) -> Result<Option<Arc<dyn TableProvider>>, QueryError> {
+        self.service.catalog.pin(name).await
+    }
+
+    async fn runtime_table(&self, name: &str) -> Result<Option<RecordBatch>, QueryError> {
+        let rows = match name {
+            "queries" => queries(&self.service.list(self.user, QUERIES_LISTED).await?),
+            "nodes" => nodes(&self.service.nodes().await),
+            _ => return Ok(None),
+        };
+        rows.map(Some).map_err(|error| QueryError::new(ErrorCode::Internal, error.to_string()))
+    }
+}
+
+fn queries(rows: &[Digest]) -> Result<RecordBatch, ArrowError> {
+    let accepted_at = TimestampMicrosecondArray::from_iter_values(rows.iter().map(|row| row.accepted_at_us));
+    table([
+        ("id", texts(rows, |row| &row.id)),
+        ("user", texts(rows, |row| &row.user)),
+        ("class", texts(rows, |row| row.class)),
+        ("state", texts(rows, |row| row.state)),
+        ("error_code", texts(rows, |row| row.error)),
+        ("owner", texts(rows, |row| row.owner)),
+        ("accepted_at", Arc::new(accepted_at.with_timezone("UTC"))),
+        ("elapsed_ms", counts(rows, |row| row.elapsed_ms)),
+        ("rows", counts(rows, |row| row.rows)),
+        ("tasks", counts(rows, |row| row.stats.tasks)),
+        ("tasks_finished", counts(rows, |row| row.stats.tasks_finished)),
+        ("tasks_rerun", counts(rows, |row| row.stats.tasks_rerun)),
+        ("takeovers", counts(rows, |row| u64::from(row.stats.takeovers))),
+        ("cpu_ms", counts(rows, |row| row.stats.cpu_ms)),
+        ("wasted_ms", counts(rows, |row| row.stats.wasted_ms)),
+        ("scanned_bytes", counts(rows, |row| row.stats.scanned_bytes)),
+        ("shuffled_bytes", counts(rows, |row| row.stats.shuffled_bytes)),
+        ("sql", texts(rows, |row| &row.sql)),
+    ])
+}
+
+fn nodes(rows: &[Node]) -> Result<RecordBatch, ArrowError> {
+    table([
+        ("id", texts(rows, |row| row.id)),
+        ("role", texts(rows, |row| row.role)),
+        ("state", texts(rows, |row| row.state)),
+        ("url", texts(rows, |row| &row.url)),
+        ("pool", texts(rows, |row| row.worker().map(|worker| &worker.pool))),
+        ("slots", counts(rows, |row| row.worker().map(|worker| u64::from(worker.slots)))),
+        ("memory_bytes", counts(rows, |row| row.worker().map(|worker| worker.memory_bytes))),
+        ("attempts", counts(rows, |row| row.worker().map(|worker| u64::from(worker.attempts)))),
+        ("unsaved_bytes", counts(rows, |row| row.worker().map(|worker| worker.unsaved_bytes))),
+    ])
+}
+
+fn table<const N: usize>(columns: [(&str, ArrayRef); N]) -> Result<RecordBatch, ArrowError> {
+    RecordBatch::try_from_iter_with_nullable(columns.map(|(name, values)| (name, values, true)))
+}
+
+/// Each value as the HTTP API spells it.
+fn texts<'a, R, V: Serialize>(rows: &'a [R], value: impl Fn(&'a R) -> V) -> ArrayRef {
+    let text = |row| serde_json::json!(value(row)).as_str().map(str::to_owned);
+    Arc::new(rows.iter().map(text).collect::<StringArray>())
+}
+
+fn counts<R, V: Into<Option<u64>>>(rows: &[R], value: impl Fn(&R) -> V) -> ArrayRef {
+    Arc::new(rows.iter().map(|row| value(row).into().map(|count| count as i64)).collect::<Int64Array>())
+}

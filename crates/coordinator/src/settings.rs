@@ -1,0 +1,140 @@
+//! Everything that can be set on a coordinator.
+
+use std::time::Duration;
+
+use clap::value_parser;
+use holdfast_net::NodeSettings;
+use holdfast_planner::PlannerSettings;
+use holdfast_protocol::{Durability, parse_bytes};
+use holdfast_scheduler::owner;
+use serde::Deserialize;
+use serde::de::value::{Error, StrDeserializer};
+
+#[derive(Clone, Debug, clap::Args)]
+#[group(id = "coordinator")]
+pub struct Settings {
+    #[command(flatten)]
+    pub node: NodeSettings,
+
+    /// Where queries are recorded: etcd://HOST:PORT[,HOST:PORT...][/PREFIX] or file:///PATH.
+    #[arg(long, value_name = "URL")]
+    pub ledger: String,
+
+    /// Where pages and saved outputs are kept: s3://BUCKET/PREFIX or file:///PATH.
+    #[arg(long, value_name = "URL")]
+    pub store: String,
+
+    /// A folder or S3 prefix with one folder for each table, or the URL of an Iceberg REST catalog.
+    #[arg(long, value_name = "PATH|URL")]
+    pub tables: String,
+
+    /// This machine is not reclaimable. It is a front door, and gives new queries to the other coordinators.
+    #[arg(long)]
+    pub stable: bool,
+
+    /// What is spent in advance to make a loss cheap: restart, lineage, drain, write-through or adaptive.
+    #[arg(long, value_name = "MODE", default_value = "adaptive", value_parser = durability)]
+    pub durability: Durability,
+
+    /// The most rows in a page, for a query that does not say.
+    #[arg(long, value_name = "N", default_value_t = 20_000, value_parser = value_parser!(u32).range(1..))]
+    pub page_rows: u32,
+
+    /// How long a query's status and pages are kept after it ends.
+    #[arg(long, value_name = "SECONDS", default_value_t = 24 * 3600)]
+    pub retention_seconds: u64,
+
+    /// How long after that its id answers 410 and cannot be used again.
+    #[arg(long, value_name = "DAYS", default_value_t = 30, value_parser = value_parser!(u32).range(1..))]
+    pub tombstone_days: u32,
+
+    /// How often the store is searched for expired and unnamed pages, and the ledger compacted.
+    #[arg(long, value_name = "SECONDS", default_value_t = 30)]
+    pub sweep_seconds: u64,
+
+    /// A coordinator that is silent for this long loses its queries.
+    #[arg(long, value_name = "MS", default_value_t = 2500, value_parser = value_parser!(u64).range(1500..))]
+    pub takeover_after_ms: u64,
+
+    /// How long a query waits for a coordinator of the engine version that accepted it, before it fails.
+    #[arg(long, value_name = "SECONDS", default_value_t = 60)]
+    pub version_wait_seconds: u64,
+
+    /// A worker that is silent for this long gets backups for its tasks.
+    #[arg(long, value_name = "MS", default_value_t = defaults().suspect_after.as_millis() as u64)]
+    pub suspect_after_ms: u64,
+
+    /// A worker that is silent for this long is dead, and nothing that it holds is used.
+    #[arg(long, value_name = "SECONDS", default_value_t = defaults().dead_after.as_secs())]
+    pub dead_after_seconds: u64,
+
+    /// A query fails once it has finished no task for this long, while attempts fail or there are no workers.
+    #[arg(long, value_name = "SECONDS", default_value_t = defaults().stall_timeout.as_secs())]
+    pub stall_seconds: u64,
+
+    /// A query fails once it has run for this long.
+    #[arg(long, value_name = "SECONDS", default_value_t = defaults().time_limit.as_secs())]
+    pub time_limit_seconds: u64,
+
+    /// Ad hoc queries that one coordinator runs at once. The rest are queued.
+    #[arg(long, value_name = "N", default_value_t = defaults().max_running_adhoc)]
+    pub max_running_adhoc: usize,
+
+    /// Queries of each class that may be queued on one coordinator. More are refused with 429.
+    #[arg(long, value_name = "N", default_value_t = defaults().max_queued)]
+    pub max_queued: usize,
+
+    /// The whole fleet's budget for drains, rebuilds and write-behind.
+    #[arg(long, value_name = "BYTES", value_parser = parse_bytes, default_value_t = defaults().recovery_bytes_per_s)]
+    pub recovery_bytes_per_s: u64,
+
+    /// A result up to this size goes into the ledger without a round trip to the store.
+    #[arg(long, value_name = "BYTES", value_parser = parse_bytes, default_value_t = defaults().inline_result_bytes.into())]
+    pub inline_result_bytes: u64,
+
+    /// Queries that are planned at once.
+    #[arg(long, value_name = "N", default_value_t = 16, value_parser = value_parser!(u16).range(1..))]
+    pub planning_threads: u16,
+
+    /// Queries that may wait to be planned. More are refused with 429.
+    #[arg(long, value_name = "N", default_value_t = 2048)]
+    pub planning_queue: usize,
+
+    /// Memory for the logs of recently served queries.
+    #[arg(long, value_name = "BYTES", value_parser = parse_bytes, default_value = "256MiB")]
+    pub log_cache_bytes: u64,
+
+    #[command(flatten)]
+    pub planner: PlannerSettings,
+
+    /// Switches a safety rule off, to show that the tests notice: fencing, winner or volatile.
+    #[cfg(feature = "sabotage")]
+    #[arg(long, value_name = "RULE")]
+    pub sabotage: Option<holdfast_scheduler::Sabotage>,
+}
+
+impl Settings {
+    pub(crate) fn scheduler(&self) -> owner::Settings {
+        owner::Settings {
+            suspect_after: Duration::from_millis(self.suspect_after_ms),
+            dead_after: Duration::from_secs(self.dead_after_seconds),
+            stall_timeout: Duration::from_secs(self.stall_seconds),
+            time_limit: Duration::from_secs(self.time_limit_seconds),
+            max_running_adhoc: self.max_running_adhoc,
+            max_queued: self.max_queued,
+            recovery_bytes_per_s: self.recovery_bytes_per_s,
+            inline_result_bytes: self.inline_result_bytes.try_into().unwrap_or(u32::MAX),
+            #[cfg(feature = "sabotage")]
+            sabotage: self.sabotage,
+            ..defaults()
+        }
+    }
+}
+
+fn defaults() -> owner::Settings {
+    owner::Settings::default()
+}
+
+fn durability(text: &str) -> Result<Durability, Error> {
+    Durability::deserialize(StrDeserializer::new(text))
+}

@@ -1,0 +1,207 @@
+//! Twice a second: beat, read everyone's beats and the live queries, and take over those that [`Peers`] says to.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use holdfast_ledger::{LedgerError, LiveQuery};
+use holdfast_protocol::{ENGINE_VERSION, NodeId, QueryId};
+use holdfast_scheduler::owner::NodeState;
+use holdfast_scheduler::peers::{Beat, Peers};
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use crate::clock::Clock;
+use crate::orphan;
+use crate::roster::{BRIEFLY, Member, calls};
+use crate::service::QueryService;
+
+const INTERVAL: Duration = Duration::from_millis(500);
+const SUSPECT_AFTER: Duration = Duration::from_millis(1400);
+/// How long a coordinator that has gone keeps its beat, and then its place in the list of nodes.
+const REMEMBERED_FOR: Duration = Duration::from_secs(60);
+/// Paces a mass takeover.
+const EXAMINED_AT_ONCE: usize = 32;
+
+/// Writes this node's beat.
+pub struct Pulse {
+    service: Arc<QueryService>,
+    beat: Beat,
+}
+
+impl Pulse {
+    pub fn new(service: Arc<QueryService>, url: &str) -> Self {
+        let (id, stable) = (service.id, service.settings.stable);
+        let beat =
+            Beat { id, url: url.into(), count: 0, engine_version: ENGINE_VERSION, stable, draining: false, workers: 0 };
+        Self { service, beat }
+    }
+
+    pub async fn beat(&mut self) {
+        self.beat.count += 1;
+        self.beat.draining = self.service.draining.is_cancelled();
+        // Asking the driver also makes the beat stand still if the driver does.
+        self.beat.workers = self.service.driver.inspect(|scheduler, _| scheduler.active_workers()).await;
+        if let Err(error) = self.service.ledger.beat(self.beat.id, &self.beat).await {
+            tracing::warn!(%error, "could not beat");
+        }
+    }
+
+    /// Has the peers look at the ledger now, rather than at their next survey.
+    pub async fn alert_peers(&self) {
+        let roster = &self.service.roster;
+        let alerts = roster.active_peers().into_iter().map(|peer| roster.call::<()>(peer.id, calls::SURVEY, &()));
+        let _ = timeout(BRIEFLY, join_all(alerts)).await;
+    }
+
+    pub async fn run(mut self) {
+        self.alert_peers().await;
+        let draining = self.service.draining.clone();
+        while draining.run_until_cancelled(sleep(INTERVAL)).await.is_some() {
+            self.beat().await;
+        }
+        loop {
+            self.beat().await;
+            tokio::join!(self.alert_peers(), sleep(INTERVAL));
+        }
+    }
+}
+
+pub struct Survey {
+    service: Arc<QueryService>,
+    clock: Clock,
+    peers: Peers,
+    started: Instant,
+    /// When a live coordinator of each engine version was last seen.
+    versions: HashMap<u32, Instant>,
+    /// Every coordinator in the roster, with when its beat was last in the ledger.
+    members: HashMap<NodeId, (Member, Instant)>,
+    examinations: Arc<Semaphore>,
+}
+
+impl Survey {
+    pub fn new(service: Arc<QueryService>, clock: Clock) -> Self {
+        Self {
+            peers: Peers::new(service.id, Duration::from_millis(service.settings.takeover_after_ms)),
+            service,
+            clock,
+            started: Instant::now(),
+            versions: HashMap::new(),
+            members: HashMap::new(),
+            examinations: Arc::new(Semaphore::new(EXAMINED_AT_ONCE)),
+        }
+    }
+
+    pub async fn run(mut self) {
+        loop {
+            let next = Instant::now() + INTERVAL;
+            if let Err(error) = self.survey().await {
+                tracing::warn!(%error, "could not survey the ledger");
+            }
+            tokio::select! {
+                () = sleep_until(next) => {}
+                () = self.service.survey_now.notified() => {}
+            }
+        }
+    }
+
+    async fn survey(&mut self) -> Result<(), LedgerError> {
+        // In this order, every query that was owned is in the index, and every owner in the index has beaten.
+        let owned = self.service.driver.inspect(|scheduler, _| scheduler.owned().cloned().collect()).await;
+        let live = self.service.ledger.live_queries().await?;
+        self.read_beats().await?;
+        self.check_ownership(&owned, &live);
+        self.find_orphans(&owned, live);
+        Ok(())
+    }
+
+    pub async fn read_beats(&mut self) -> Result<(), LedgerError> {
+        let ledger = &self.service.ledger;
+        let (mut beats, mut stale) = (Vec::new(), Vec::new());
+        for (node, beat) in ledger.beats::<Beat>().await? {
+            match beat {
+                Some(beat) => beats.push(beat),
+                None => stale.push(node),
+            }
+        }
+        self.peers.handle_beats(self.clock.now(), beats);
+        stale.extend(self.peers.all().filter(|(_, still)| *still > REMEMBERED_FOR).map(|(beat, _)| beat.id));
+        join_all(stale.into_iter().map(|node| ledger.remove_beat(node))).await;
+
+        let alive: HashSet<NodeId> = self.peers.alive().map(|beat| beat.id).collect();
+        let late = self.peers.all().filter(|(beat, still)| !still.is_zero() && alive.contains(&beat.id));
+        let probes =
+            late.map(async |(beat, _)| self.service.roster.has_exited(beat.id, &beat.url).await.then_some(beat.id));
+        for node in join_all(probes).await.into_iter().flatten() {
+            self.peers.handle_refused(node);
+        }
+        self.update_roster();
+        Ok(())
+    }
+
+    fn update_roster(&mut self) {
+        let now = Instant::now();
+        let alive: HashSet<NodeId> = self.peers.alive().map(|beat| beat.id).collect();
+        self.versions.extend(self.peers.alive().map(|beat| (beat.engine_version, now)));
+        self.members.retain(|_, (member, seen)| {
+            member.state = NodeState::Gone;
+            now - *seen < REMEMBERED_FOR
+        });
+        for (beat, still) in self.peers.all() {
+            let state = match () {
+                () if !alive.contains(&beat.id) => NodeState::Gone,
+                () if still >= SUSPECT_AFTER => NodeState::Suspect,
+                () if beat.draining => NodeState::Draining,
+                () => NodeState::Active,
+            };
+            let Beat { id, stable, engine_version, workers, .. } = *beat;
+            let member = Member { id, url: beat.url.as_str().into(), stable, engine_version, workers, state };
+            self.members.insert(id, (member, now));
+        }
+        self.service.roster.replace(self.members.values().map(|(member, _)| member.clone()));
+    }
+
+    /// An owner with nothing to append would otherwise never learn that its query was cancelled or taken.
+    fn check_ownership(&self, owned: &HashSet<QueryId>, live: &[LiveQuery]) {
+        let mine = live.iter().filter(|query| query.owner == Some(self.service.id));
+        let confirmed: HashSet<&QueryId> = mine.map(|query| &query.id).collect();
+        for query in owned.iter().filter(|query| !confirmed.contains(query)) {
+            self.examine(query.clone(), async |service, query| service.log_changed(&query).await);
+        }
+    }
+
+    fn find_orphans(&mut self, owned: &HashSet<QueryId>, live: Vec<LiveQuery>) {
+        let me = self.service.id;
+        let hints: HashMap<QueryId, Option<NodeId>> =
+            live.into_iter().filter(|query| !owned.contains(&query.id)).map(|query| (query.id, query.owner)).collect();
+        // A query without a hint is everybody's to look at.
+        let owners = hints.iter().map(|(query, hint)| (query.clone(), hint.unwrap_or(me)));
+        for query in self.peers.orphans(self.clock.now(), owners) {
+            let (hint, versions, started) = (hints[&query], self.versions.clone(), self.started);
+            let unseen_for = move |version| versions.get(&version).unwrap_or(&started).elapsed();
+            self.examine(query, async move |service, query| {
+                if let Err(error) = orphan::settle(&service, &query, hint, unseen_for).await {
+                    tracing::warn!(%query, %error, "could not look at an orphan");
+                }
+            });
+        }
+    }
+
+    /// Runs `work` in the background, unless something is being done about the query already.
+    fn examine<F>(&self, query: QueryId, work: impl FnOnce(Arc<QueryService>, QueryId) -> F)
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        if self.service.driver.is_busy_with(&query) {
+            return;
+        }
+        let (busy, examinations) = (self.service.driver.busy_with(&query), self.examinations.clone());
+        let work = work(self.service.clone(), query);
+        tokio::spawn(async move {
+            let _turn = examinations.acquire().await;
+            work.await;
+            drop(busy);
+        });
+    }
+}

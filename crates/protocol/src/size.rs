@@ -1,0 +1,33 @@
+//! Sizes as people write them in settings.
+
+#[derive(Debug, thiserror::Error, PartialEq, Eq)]
+#[error("expected a size such as 4096, 256KiB, 64MiB, 1.5GiB or 10GB")]
+pub struct InvalidSize;
+
+pub fn parse_bytes(text: &str) -> Result<u64, InvalidSize> {
+    let (number, unit) = text.split_at(text.find(|c: char| !c.is_ascii_digit() && c != '.').unwrap_or(text.len()));
+    let unit_bytes: u64 = match unit.trim().to_ascii_lowercase().as_str() {
+        "" | "b" => 1,
+        "kb" => 1_000,
+        "mb" => 1_000_000,
+        "gb" => 1_000_000_000,
+        "tb" => 1_000_000_000_000,
+        "k" | "ki" | "kib" => 1 << 10,
+        "m" | "mi" | "mib" => 1 << 20,
+        "g" | "gi" | "gib" => 1 << 30,
+        "t" | "ti" | "tib" => 1 << 40,
+        _ => return Err(InvalidSize),
+    };
+    Ok((number.parse::<f64>().map_err(|_| InvalidSize)? * unit_bytes as f64) as u64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_size_needs_a_number_and_may_have_a_unit() {
+        assert_eq!(["0", "1.5GiB", "2 kB"].map(parse_bytes), [Ok(0), Ok(3 << 29), Ok(2000)]);
+        assert!(["", "GiB", "-1", "4 cows"].iter().all(|text| parse_bytes(text).is_err()));
+    }
+}
