@@ -10,21 +10,6 @@ use std::process::ExitCode;
 
 use clap::{CommandFactory, FromArgMatches, Parser};
 
-// Each of these two lines goes once its crate exports `Settings` and `run`.
-use pending as holdfast_worker;
-
-mod pending {
-    #[derive(clap::Args)]
-    pub struct Settings {
-        #[command(flatten)]
-        node: holdfast_net::NodeSettings,
-    }
-
-    pub async fn run(_: Settings) -> anyhow::Result<()> {
-        anyhow::bail!("this kind of node is not written yet")
-    }
-}
-
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
@@ -67,8 +52,8 @@ fn run() -> anyhow::Result<ExitCode> {
     let matches = settings::parse(&command, std::env::args_os().collect()).unwrap_or_else(|error| error.exit());
     match Command::from_arg_matches(&matches)? {
         Command::Up(settings) => on_this_thread(up::run(settings, up::NodeArguments::new(&command, &matches))),
-        Command::Coordinator(settings) => node::run(settings, holdfast_coordinator::run),
-        Command::Worker(settings) => node::run(settings, holdfast_worker::run),
+        Command::Coordinator(settings) => node::run(settings, |_| None, holdfast_coordinator::run),
+        Command::Worker(settings) => node::run(settings, |it| Some(it.network_threads()), holdfast_worker::run),
         Command::Sql(settings) => on_this_thread(client::sql(settings)),
         Command::Attach(settings) => on_this_thread(client::attach(settings)),
         Command::Notice(settings) => on_this_thread(client::notice(settings)),

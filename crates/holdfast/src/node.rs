@@ -33,8 +33,10 @@ enum LogFormat {
     Json,
 }
 
+/// `threads` sizes the runtime, which otherwise has one for each core.
 pub fn run<Role: clap::Args, E: Into<anyhow::Error>>(
     settings: Settings<Role>,
+    threads: impl FnOnce(&Role) -> Option<usize>,
     node: impl AsyncFnOnce(Role) -> Result<(), E>,
 ) -> anyhow::Result<ExitCode> {
     if let Some(supervisor) = settings.supervisor {
@@ -44,7 +46,11 @@ pub fn run<Role: clap::Args, E: Into<anyhow::Error>>(
     }
     start_logging(&settings.log_level, settings.log_format)?;
     raise_open_file_limit();
-    let runtime = tokio::runtime::Runtime::new()?;
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    if let Some(threads) = threads(&settings.role) {
+        runtime.worker_threads(threads).max_blocking_threads(8 * threads);
+    }
+    let runtime = runtime.enable_all().build()?;
     let outcome = runtime.block_on(node(settings.role));
     // Nothing that is still running matters: whatever had to be durable was so before anyone was told.
     runtime.shutdown_background();

@@ -17,7 +17,7 @@ mod tables;
 mod types;
 
 pub use analyze::{Analyzed, analyze};
-pub use classify::classify;
+pub use classify::{causes, classify};
 pub use parse::Mode;
 pub use session::{CATALOG, SCHEMA, session};
 pub use tables::{MemoryTables, Tables};

@@ -1,1 +1,94 @@
-//! The node that runs tasks.
+//! The node that runs tasks: a shell round [`holdfast_scheduler::worker::Worker`], which makes all the decisions.
+//!
+//! There are two runtimes. Tasks compute on one of `--cores` threads. Everything that others wait for, which is
+//! heartbeats, peers' reads and requests to the store, runs on the one that calls [`run`], and so never waits behind
+//! a task.
+
+mod attempt;
+mod cloud;
+mod data_dir;
+mod discovery;
+mod driver;
+mod failure;
+mod link;
+mod memory;
+mod metrics;
+mod peers;
+mod queries;
+mod settings;
+
+use std::io;
+use std::sync::Arc;
+
+use axum::routing::get;
+use axum::{Json, Router};
+use holdfast_net::{Listener, SetupError, User};
+use holdfast_protocol::{NodeId, Role, WorkerInfo};
+use holdfast_shuffle::Throttle;
+pub use settings::Settings;
+use tokio::sync::mpsc;
+
+use crate::attempt::Runner;
+use crate::data_dir::DataDir;
+use crate::discovery::Discovery;
+use crate::driver::Driver;
+use crate::metrics::Metrics;
+
+/// Beyond this, links stop reading and coordinators feel the backpressure.
+const LINK_EVENTS: usize = 1024;
+
+/// Why a worker cannot start.
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error(transparent)]
+    Network(#[from] SetupError),
+    #[error("--store: {0}")]
+    Store(#[from] holdfast_store::OpenError),
+    #[error("cannot use {0}; give --data-dir a folder that this process may write to")]
+    DataDir(io::Error),
+    #[error("cannot start the threads for tasks: {0}")]
+    Threads(io::Error),
+    #[error("cannot set up the client for --notice-source: {0}")]
+    Cloud(#[from] reqwest::Error),
+}
+
+/// Returns once the worker has had a notice and has drained.
+pub async fn run(settings: Settings) -> Result<(), StartError> {
+    let id = NodeId::new(Role::Worker, rand::random());
+    let listener = Listener::bind(&settings.node).await?;
+    let (notice_routes, notices) = holdfast_net::notices(&settings.node)?;
+    let cloud = cloud::Watch::start(settings.notice_source, &settings.metadata_url)?;
+    let data_dir = DataDir::claim(&settings.data_dir, id).map_err(StartError::DataDir)?;
+    let sending = Throttle::new(settings.bandwidth);
+    let runner = Arc::new(Runner::new(id, &settings, &data_dir, listener.client(), sending.clone())?);
+    let metrics = Arc::new(Metrics::new(runner.clone()));
+
+    let info = WorkerInfo {
+        id,
+        url: listener.url().into(),
+        pool: settings.pool.as_str().into(),
+        slots: settings.cores.get(),
+        memory_bytes: settings.memory,
+    };
+    let (link_sender, link_events) = mpsc::channel(LINK_EVENTS);
+    let discovery = Discovery::new(id, listener.client(), &settings.join, link_sender);
+    let router = notice_routes.merge(peers::routes(runner.outputs.clone(), sending)).merge(routes(id, metrics.clone()));
+    let driver = Driver::new(info, &settings, runner, metrics);
+
+    tracing::info!(%id, url = listener.url(), cores = settings.cores, memory_bytes = settings.memory, "worker ready");
+    holdfast_net::announce(id, listener.url());
+    let until_drained = async {
+        tokio::select! {
+            () = driver.run(link_events, notices, cloud) => {}
+            () = discovery.run() => {}
+        }
+    };
+    listener.serve(router, until_drained).await;
+    Ok(())
+}
+
+fn routes(id: NodeId, metrics: Arc<Metrics>) -> Router {
+    Router::new()
+        .route("/v1/health", get(async move || Json(serde_json::json!({ "id": id.to_string() }))))
+        .route("/metrics", get(async move |_: User| metrics.response()))
+}

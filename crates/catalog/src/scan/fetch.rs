@@ -26,6 +26,10 @@ impl Chunks {
         Ok(Self { pieces: ranges.iter().map(|range| range.start).zip(bytes).collect() })
     }
 
+    pub fn bytes(&self) -> usize {
+        self.pieces.iter().map(|(_, bytes)| bytes.len()).sum()
+    }
+
     fn starting_at(&self, start: u64, at_least: usize) -> Result<Bytes, ParquetError> {
         let piece = self.pieces[..self.pieces.partition_point(|(offset, _)| *offset <= start)].last();
         let skipped = piece.map(|(offset, bytes)| ((start - offset) as usize, bytes));

@@ -29,13 +29,16 @@ pub struct Scan {
     batch_rows: usize,
     output_rows: Count,
     pruned_row_groups: Count,
+    scanned_bytes: Count,
 }
 
 impl Scan {
     pub fn new(exec: ScanExec, batch_rows: usize) -> Arc<Self> {
         let output_rows = MetricBuilder::new(&exec.metrics).output_rows(0);
         let pruned_row_groups = MetricBuilder::new(&exec.metrics).counter("pruned_row_groups", 0);
-        Arc::new(Self { schema: schema_of(&exec.spec.columns), exec, batch_rows, output_rows, pruned_row_groups })
+        let scanned_bytes = MetricBuilder::new(&exec.metrics).counter("scanned_bytes", 0);
+        let schema = schema_of(&exec.spec.columns);
+        Arc::new(Self { schema, exec, batch_rows, output_rows, pruned_row_groups, scanned_bytes })
     }
 
     pub fn into_stream(self: Arc<Self>) -> BoxStream<'static, Result<RecordBatch>> {
@@ -88,6 +91,7 @@ impl Scan {
         row_group: RowGroup,
         chunks: Chunks,
     ) -> impl Iterator<Item = Result<RecordBatch>> + use<> {
+        self.scanned_bytes.add(chunks.bytes());
         let decoded = file.clone().decode(row_group, chunks, self.schema.clone(), self.batch_rows);
         let filtered = decoded.map(move |batch| self.filter(batch.map_err(external)?));
         filtered.filter(|batch| !matches!(batch, Ok(batch) if batch.num_rows() == 0))

@@ -18,6 +18,7 @@ use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::execution::TaskContext;
 use datafusion::execution::runtime_env::RuntimeEnv;
+use datafusion::physical_plan::metrics::MetricsSet;
 use datafusion::prelude::SessionConfig;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
@@ -61,10 +62,19 @@ pub struct TaskCounters(Arc<OnceLock<Exec>>);
 
 impl TaskCounters {
     pub fn spilled_bytes(&self) -> u64 {
+        self.sum(MetricsSet::spilled_bytes)
+    }
+
+    /// Of table files, as stored.
+    pub fn scanned_bytes(&self) -> u64 {
+        self.sum(|metrics| Some(metrics.sum_by_name("scanned_bytes")?.as_usize()))
+    }
+
+    fn sum(&self, metric: impl Fn(&MetricsSet) -> Option<usize>) -> u64 {
         let mut pending: Vec<&Exec> = self.0.get().into_iter().collect();
         let mut total = 0;
         while let Some(plan) = pending.pop() {
-            total += plan.metrics().and_then(|metrics| metrics.spilled_bytes()).unwrap_or(0) as u64;
+            total += plan.metrics().and_then(|metrics| metric(&metrics)).unwrap_or(0) as u64;
             pending.extend(plan.children());
         }
         total

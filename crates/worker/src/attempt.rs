@@ -1,0 +1,228 @@
+//! Runs one attempt: from a launch and its inputs to an output or pages.
+
+use std::panic::AssertUnwindSafe;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Instant;
+
+use datafusion::arrow::array::RecordBatch;
+use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::error::Result;
+use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
+use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
+use futures::stream::BoxStream;
+use futures::{FutureExt, StreamExt, TryStreamExt};
+use holdfast_catalog::ScanReader;
+use holdfast_planner::{SharedBuilds, TaskEnv, TaskPlan, build_task};
+use holdfast_protocol::{Failure, Launch, NodeId, Output, QueryId, Repeatability, Saving, Sink, TaskMetrics};
+use holdfast_shuffle::{
+    Compression, Fetcher, HeldOutput, Input, OutputWriter, Outputs, PageLimits, PageWriter, StoreAccess, Throttle,
+    WriterSettings,
+};
+use nix::sys::resource::{UsageWho, getrusage};
+use nix::sys::time::TimeValLike;
+use tokio::runtime::{Builder, Handle};
+
+use crate::data_dir::DataDir;
+use crate::failure::{self, wrap};
+use crate::memory::{Budget, TaskMemory, TaskPool};
+use crate::settings::CompressWhen;
+use crate::{Settings, StartError, peers};
+
+/// What a coordinator must hold to serve one page.
+const PAGE_BYTES: usize = 8 << 20;
+/// Plans are walked recursively. Only the pages that are touched cost memory.
+const STACK_BYTES: usize = 32 << 20;
+
+/// What all attempts on this worker share.
+pub struct Runner {
+    pub outputs: Arc<Outputs>,
+    pub fetcher: Arc<Fetcher>,
+    pub store: StoreAccess,
+    pub memory: Arc<TaskMemory>,
+    /// The runtime of `--cores` threads.
+    pub compute: Handle,
+    scans: Arc<ScanReader>,
+    runtime: RuntimeEnv,
+    budget: Budget,
+    compression: CompressWhen,
+}
+
+pub struct Job {
+    pub query: QueryId,
+    pub launch: Launch,
+    pub inputs: Vec<Input>,
+    pub pool: Arc<TaskPool>,
+    pub shared: Arc<SharedBuilds>,
+}
+
+pub struct Finished {
+    pub report: Output,
+    /// Absent for pages, which the worker does not keep.
+    pub held: Option<HeldOutput>,
+}
+
+impl Runner {
+    pub fn new(
+        me: NodeId,
+        settings: &Settings,
+        data_dir: &DataDir,
+        client: reqwest::Client,
+        sending: Throttle,
+    ) -> Result<Self, StartError> {
+        let budget = Budget::new(settings.memory, settings.cores.get());
+        let outputs = Outputs::new(data_dir.outputs(), budget.output_bytes);
+        let store = StoreAccess { store: holdfast_store::open(&settings.store)?, io: Handle::current(), sending };
+        let fetcher = Fetcher {
+            me,
+            outputs: outputs.clone(),
+            transport: Box::new(peers::Http(client)),
+            store: store.store.clone(),
+            io: Handle::current(),
+            receiving: Throttle::new(settings.bandwidth),
+            piece_bytes: budget.piece_bytes,
+        };
+        let disk = DiskManagerBuilder::default().with_mode(DiskManagerMode::Directories(vec![data_dir.spill()]));
+        let runtime = RuntimeEnvBuilder::new().with_disk_manager_builder(disk.with_max_temp_directory_size(u64::MAX));
+        Ok(Self {
+            outputs,
+            fetcher: Arc::new(fetcher),
+            store,
+            memory: TaskMemory::new(budget.operator_bytes, settings.cores.get()),
+            compute: start_compute(settings.cores.get() as usize).map_err(StartError::Threads)?,
+            scans: Arc::new(ScanReader::new(budget.cache_bytes)),
+            runtime: runtime.build().map_err(|error| StartError::DataDir(error.into()))?,
+            budget,
+            compression: settings.compression,
+        })
+    }
+
+    /// Belongs on `compute`. Dropping the future stops the attempt and frees all that it has.
+    pub async fn run(&self, job: Job) -> Result<Finished, Failure> {
+        let (started, mut cpu_us) = (Instant::now(), 0);
+        let mut work = pin!(AssertUnwindSafe(self.execute(job)).catch_unwind());
+        let outcome = std::future::poll_fn(|context| {
+            let before = thread_cpu_us();
+            let poll = work.poll_unpin(context);
+            cpu_us += thread_cpu_us() - before;
+            poll
+        });
+        let outcome = outcome.await.map_err(|panic| failure::from_panic(&*panic))?;
+        let mut finished = outcome.map_err(|error| failure::from_error(&error))?;
+        finished.report.metrics.run_us = started.elapsed().as_micros() as u64;
+        finished.report.metrics.cpu_us = cpu_us;
+        Ok(finished)
+    }
+
+    async fn execute(&self, Job { query, launch, inputs, pool, shared }: Job) -> Result<Finished> {
+        let runtime = Arc::new(RuntimeEnv { memory_pool: pool, ..self.runtime.clone() });
+        let inputs = inputs.into_iter().map(|input| Arc::new(PlanInput(input)) as _).collect();
+        let mut plan = build_task(&launch, inputs, &TaskEnv { scans: self.scans.clone(), runtime, shared })?;
+        let mut finished = match launch.sink {
+            Sink::Shuffle { partitions } => self.write_output(&query, &launch, partitions, &mut plan).await?,
+            Sink::Result { .. } => self.write_pages(&query, &launch, &mut plan).await?,
+        };
+        finished.report.metrics.scanned_bytes = plan.metrics.scanned_bytes();
+        finished.report.metrics.spilled_bytes += plan.metrics.spilled_bytes();
+        drop(plan);
+        if let (Some(held), Saving::BeforeReport) = (&finished.held, launch.saving) {
+            held.save(self.store.clone(), &query, launch.id).await.map_err(wrap)?;
+            finished.report.saved = true;
+        }
+        Ok(finished)
+    }
+
+    async fn write_output(
+        &self,
+        query: &QueryId,
+        launch: &Launch,
+        partitions: u32,
+        plan: &mut TaskPlan,
+    ) -> Result<Finished> {
+        let settings = WriterSettings {
+            partitions,
+            digest: launch.repeatability == Repeatability::Exact,
+            compression: self.compression(launch),
+            staging_bytes: self.budget.staging_bytes as usize,
+        };
+        let mut writer = OutputWriter::new(self.outputs.clone(), query, launch.id, settings);
+        while let Some(routed) = plan.batches.try_next().await? {
+            writer.write(&routed).map_err(wrap)?;
+            tokio::task::coop::consume_budget().await;
+        }
+        let written = writer.finish().map_err(wrap)?;
+        let report = Output {
+            bytes: written.partition_bytes.iter().sum(),
+            digest: written.digest,
+            partition_bytes: if launch.report_partition_bytes { written.partition_bytes } else { Vec::new() },
+            metrics: TaskMetrics { spilled_bytes: written.spilled_bytes, ..TaskMetrics::default() },
+            ..report(launch, written.rows)
+        };
+        Ok(Finished { report, held: Some(written.output) })
+    }
+
+    async fn write_pages(&self, query: &QueryId, launch: &Launch, plan: &mut TaskPlan) -> Result<Finished> {
+        let limits = PageLimits {
+            page_rows: launch.context.page_rows as usize,
+            page_bytes: PAGE_BYTES,
+            inline_bytes: launch.inline_limit_bytes as usize,
+        };
+        let mut writer = PageWriter::new(self.store.clone(), query, launch.id, plan.schema.clone(), limits);
+        while let Some(routed) = plan.batches.try_next().await? {
+            writer.write(&routed.batch).await.map_err(wrap)?;
+            tokio::task::coop::consume_budget().await;
+        }
+        let written = writer.finish().await.map_err(wrap)?;
+        let report =
+            Output { bytes: written.bytes, pages: Some(written.pages), saved: true, ..report(launch, written.rows) };
+        Ok(Finished { report, held: None })
+    }
+
+    fn compression(&self, launch: &Launch) -> Compression {
+        match self.compression {
+            CompressWhen::Never => Compression::Never,
+            CompressWhen::Auto if launch.saving == Saving::Later && !self.store.sending.is_capped() => {
+                Compression::UnderPressure
+            }
+            CompressWhen::Auto | CompressWhen::Always => Compression::Always,
+        }
+    }
+}
+
+fn report(launch: &Launch, rows: u64) -> Output {
+    Output {
+        id: launch.id,
+        basis: launch.basis,
+        rows,
+        bytes: 0,
+        digest: None,
+        partition_bytes: Vec::new(),
+        pages: None,
+        saved: false,
+        metrics: TaskMetrics::default(),
+    }
+}
+
+struct PlanInput(Input);
+
+impl holdfast_planner::Input for PlanInput {
+    fn open(&self, schema: SchemaRef) -> BoxStream<'static, Result<RecordBatch>> {
+        self.0.open(schema).map_err(wrap).boxed()
+    }
+}
+
+/// The runtime lasts as long as the process: a worker that leaves does not wait for its tasks.
+fn start_compute(threads: usize) -> std::io::Result<Handle> {
+    let mut builder = Builder::new_multi_thread();
+    builder
+        .worker_threads(threads)
+        .max_blocking_threads(2 * threads)
+        .thread_name("task")
+        .thread_stack_size(STACK_BYTES);
+    Ok(Box::leak(Box::new(builder.enable_time().build()?)).handle().clone())
+}
+
+fn thread_cpu_us() -> u64 {
+    let usage = getrusage(UsageWho::RUSAGE_THREAD);
+    usage.map_or(0, |usage| (usage.user_time() + usage.system_time()).num_microseconds() as u64)
+}

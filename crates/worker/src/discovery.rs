@@ -1,0 +1,103 @@
+//! Learns of every coordinator from any of them, and keeps a link to each.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use holdfast_protocol::NodeId;
+use reqwest::{Client, Url};
+use serde::Deserialize;
+use tokio::sync::{Notify, mpsc};
+use tokio::task::JoinHandle;
+use tokio::time::{sleep, timeout};
+
+use crate::link::{Dialler, LinkEvent};
+
+const ASK_EVERY: Duration = Duration::from_secs(1);
+/// However many links break, and however fast coordinators refuse.
+const ASK_AT_MOST_EVERY: Duration = Duration::from_millis(100);
+const ANSWER_WITHIN: Duration = Duration::from_secs(1);
+
+#[derive(Deserialize)]
+struct Listing {
+    coordinators: Vec<Listed>,
+}
+
+#[derive(Deserialize)]
+struct Listed {
+    url: String,
+}
+
+struct Known {
+    dialling: JoinHandle<()>,
+    /// Being left out stops the redialling, but never a link that is up: the list may be out of date.
+    listed: Arc<AtomicBool>,
+}
+
+pub struct Discovery {
+    dialler: Dialler,
+    join: Vec<String>,
+    /// By address, not by id: whoever answers there says who it is.
+    known: BTreeMap<String, Known>,
+    turn: usize,
+    failing: bool,
+}
+
+impl Discovery {
+    pub fn new(me: NodeId, client: Client, join: &[Url], events: mpsc::Sender<LinkEvent>) -> Self {
+        let dialler = Dialler { me, client, events, broken: Arc::new(Notify::new()) };
+        let join = join.iter().map(|url| url.origin().ascii_serialization()).collect();
+        Self { dialler, join, known: BTreeMap::new(), turn: me.number() as usize, failing: false }
+    }
+
+    /// Never returns.
+    pub async fn run(mut self) {
+        loop {
+            let answered = self.ask_next().await;
+            sleep(ASK_AT_MOST_EVERY).await;
+            if answered {
+                let _ = timeout(ASK_EVERY - ASK_AT_MOST_EVERY, self.dialler.broken.notified()).await;
+            }
+        }
+    }
+
+    /// Coordinators are asked in turn, so that one which is cut off from the ledger hides nobody for long.
+    async fn ask_next(&mut self) -> bool {
+        let others = self.join.iter().filter(|url| !self.known.contains_key(*url));
+        let addresses: Vec<&String> = self.known.keys().chain(others).collect();
+        self.turn += 1;
+        let address = addresses[self.turn % addresses.len()];
+        match self.ask(address).await {
+            Ok(listing) => {
+                self.failing = false;
+                self.follow(&listing);
+                !listing.coordinators.is_empty()
+            }
+            Err(error) => {
+                if self.known.is_empty() && !std::mem::replace(&mut self.failing, true) {
+                    tracing::warn!(address, %error, "cannot join yet; check --join and HOLDFAST_CLUSTER_SECRET");
+                }
+                false
+            }
+        }
+    }
+
+    async fn ask(&self, address: &str) -> reqwest::Result<Listing> {
+        let request = self.dialler.client.get(format!("{address}/v1/coordinators")).timeout(ANSWER_WITHIN);
+        request.send().await?.error_for_status()?.json().await
+    }
+
+    fn follow(&mut self, listing: &Listing) {
+        self.known.retain(|_, known| !known.dialling.is_finished());
+        for (url, known) in &self.known {
+            known.listed.store(listing.coordinators.iter().any(|listed| listed.url == *url), Relaxed);
+        }
+        for Listed { url } in &listing.coordinators {
+            self.known.entry(url.clone()).or_insert_with(|| {
+                let listed = Arc::new(AtomicBool::new(true));
+                Known { dialling: tokio::spawn(self.dialler.clone().keep_linked(url.clone(), listed.clone())), listed }
+            });
+        }
+    }
+}

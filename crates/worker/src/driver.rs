@@ -1,0 +1,217 @@
+//! The loop round the state machine: events in, actions out.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use datafusion::common::human_readable_size;
+use holdfast_net::Notices;
+use holdfast_protocol::{AttemptId, ErrorCode, Failure, NodeId, QueryError, QueryId, WorkerInfo};
+use holdfast_scheduler::Time;
+use holdfast_scheduler::worker::{Action, Worker};
+use holdfast_shuffle::ShuffleError;
+use tokio::sync::mpsc;
+use tokio::time::{MissedTickBehavior, interval, timeout};
+
+use crate::attempt::Runner;
+use crate::link::{LinkEvent, Outbox};
+use crate::memory::Guard;
+use crate::metrics::Metrics;
+use crate::queries::{Event, EventKind, Queries};
+use crate::{Settings, cloud};
+
+const TICK: Duration = Duration::from_millis(50);
+/// How long goodbyes may take to leave.
+const FLUSH: Duration = Duration::from_secs(1);
+
+pub struct Driver {
+    machine: Worker,
+    queries: Queries,
+    events: mpsc::UnboundedReceiver<Event>,
+    /// With the number of the session.
+    links: HashMap<NodeId, (u64, Outbox)>,
+    guard: Guard,
+    metrics: Arc<Metrics>,
+    clock: Clock,
+    drained: bool,
+}
+
+impl Driver {
+    pub fn new(info: WorkerInfo, settings: &Settings, runner: Arc<Runner>, metrics: Arc<Metrics>) -> Self {
+        let (clock, (queries, events)) = (Clock::start(), Queries::new(runner));
+        let machine = Worker::new(info, settings.machine(), clock.now());
+        let guard = Guard::new(settings.memory);
+        Self { machine, queries, events, links: HashMap::new(), guard, metrics, clock, drained: false }
+    }
+
+    /// Returns when the drain is over.
+    pub async fn run(mut self, mut links: mpsc::Receiver<LinkEvent>, mut notices: Notices, mut cloud: cloud::Watch) {
+        let mut ticks = interval(TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        while !self.drained {
+            tokio::select! {
+                Some(event) = links.recv() => self.on_link(event),
+                Some(event) = self.events.recv() => self.on_event(event),
+                remaining = notices.next() => self.on_notice(remaining),
+                remaining = cloud.next() => self.on_notice(remaining),
+                _ = ticks.tick() => self.on_tick(),
+            }
+            self.act();
+        }
+        drop(links);
+        let flushes = self.links.into_values().map(|(_, outbox)| outbox.close());
+        let _ = timeout(FLUSH, futures::future::join_all(flushes)).await;
+        tracing::info!("drained");
+    }
+
+    fn on_link(&mut self, event: LinkEvent) {
+        let now = self.clock.now();
+        match event {
+            LinkEvent::Connected { coordinator, outbox, session: answer } => {
+                let session = self.machine.handle_connected(now, coordinator);
+                self.links.insert(coordinator, (session, outbox));
+                let _ = answer.send(session);
+            }
+            LinkEvent::Message { coordinator, envelope } => self.machine.handle_message(now, coordinator, *envelope),
+            LinkEvent::Disconnected { coordinator, session } => {
+                self.cut(coordinator, session);
+                self.machine.handle_disconnected(now, coordinator, session);
+            }
+        }
+    }
+
+    fn on_event(&mut self, event: Event) {
+        if !self.queries.is_current(&event) {
+            return;
+        }
+        let (now, query) = (self.clock.now(), &event.query);
+        match event.kind {
+            EventKind::Ended(_, Ok(finished)) => {
+                if let Some(output) = self.queries.finish(query, *finished) {
+                    self.metrics.finished(&output);
+                    self.machine.handle_finished(now, query, output);
+                }
+            }
+            EventKind::Ended(attempt, Err(failure)) => self.fail(query, attempt, failure),
+            EventKind::Saved(output, outcome) => self.on_saved(query, output, outcome),
+            EventKind::Missing(misses) => {
+                tracing::info!(%query, count = misses.len(), first = ?misses.first(), "inputs are missing");
+                self.metrics.misses.inc_by(misses.len() as u64);
+                self.machine.handle_missing(now, query, misses);
+            }
+            EventKind::Blocked(wait, blocked) => {
+                self.queries.note_wait(query, wait, blocked);
+                self.report_blocking(query);
+            }
+        }
+    }
+
+    fn on_saved(&mut self, query: &QueryId, output: AttemptId, outcome: Result<(), ShuffleError>) {
+        if !self.queries.end_save(query, output) {
+            return;
+        }
+        let now = self.clock.now();
+        let Err(error) = outcome else {
+            self.metrics.saves.inc();
+            return self.machine.handle_saved(now, query, output);
+        };
+        tracing::warn!(%query, %output, %error, "cannot save an output");
+        self.machine.handle_save_failed(now, query, output);
+        if !matches!(error, ShuffleError::Store(_)) {
+            self.queries.discard(query, output);
+            self.machine.handle_dropped(now, query, output);
+        }
+    }
+
+    fn on_notice(&mut self, remaining: Duration) {
+        tracing::info!(remaining_s = remaining.as_secs_f64(), "draining");
+        self.metrics.draining.set(1);
+        self.machine.handle_notice(self.clock.now(), remaining);
+    }
+
+    fn on_tick(&mut self) {
+        self.machine.handle_tick(self.clock.now());
+        self.metrics.running.set(self.queries.running() as i64);
+        self.metrics.links.set(self.links.len() as i64);
+        if let Some((query, attempt)) = self.queries.largest()
+            && let Some(resident_bytes) = self.guard.overrun()
+        {
+            let size = human_readable_size(resident_bytes as usize);
+            let message = format!("the worker grew to {size}, beyond its --memory, and this was its largest task");
+            self.fail(&query, attempt, Failure::OutOfMemory(QueryError::new(ErrorCode::OutOfMemory, message)));
+        }
+    }
+
+    fn fail(&mut self, query: &QueryId, attempt: AttemptId, failure: Failure) {
+        if self.queries.stop(query, attempt) {
+            tracing::warn!(%query, %attempt, ?failure, "an attempt failed");
+            self.metrics.failed(&failure);
+            self.machine.handle_failed(self.clock.now(), query, attempt, failure);
+        }
+    }
+
+    fn report_blocking(&mut self, query: &QueryId) {
+        for (attempt, blocked) in self.queries.blocking_changes(query) {
+            self.machine.handle_blocked(self.clock.now(), query, attempt, blocked);
+        }
+    }
+
+    /// Until nothing is left to do: an action may itself be an event.
+    fn act(&mut self) {
+        while let actions = self.machine.poll(self.clock.now())
+            && !actions.is_empty()
+        {
+            actions.into_iter().for_each(|action| self.perform(action));
+        }
+    }
+
+    fn perform(&mut self, action: Action) {
+        match action {
+            Action::Send { coordinator, envelope } => {
+                let session = envelope.session;
+                let link = self.links.get(&coordinator).filter(|(current, _)| *current == session);
+                if link.is_some_and(|(_, outbox)| !outbox.send(envelope)) {
+                    self.cut(coordinator, session);
+                }
+            }
+            Action::Disconnect { coordinator, session } => self.cut(coordinator, session),
+            Action::Start { query, launch } => {
+                self.queries.start(query.clone(), *launch);
+                self.report_blocking(&query);
+            }
+            Action::Discard { query, attempt } => self.queries.discard(&query, attempt),
+            Action::Directory { query, directory } => self.queries.patch(&query, &directory),
+            Action::Save { query, output } => {
+                if !self.queries.save(&query, output) {
+                    self.machine.handle_save_failed(self.clock.now(), &query, output);
+                    self.machine.handle_dropped(self.clock.now(), &query, output);
+                }
+            }
+            Action::Cool { query, stage } => self.queries.cool(&query, stage),
+            Action::Forget { query } => self.queries.forget(&query),
+            Action::Exit => self.drained = true,
+        }
+    }
+
+    fn cut(&mut self, coordinator: NodeId, session: u64) {
+        if self.links.get(&coordinator).is_some_and(|(current, _)| *current == session) {
+            self.links.remove(&coordinator);
+        }
+    }
+}
+
+/// The time of day at the start, advanced by a clock that never jumps.
+struct Clock {
+    started: Instant,
+    since_1970: Duration,
+}
+
+impl Clock {
+    fn start() -> Self {
+        Self { started: Instant::now(), since_1970: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default() }
+    }
+
+    fn now(&self) -> Time {
+        Time::from_micros((self.since_1970 + self.started.elapsed()).as_micros() as u64)
+    }
+}

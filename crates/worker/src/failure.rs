@@ -1,0 +1,64 @@
+//! Sorts what ended an attempt by what its owner should do about it.
+
+use std::any::Any;
+
+use datafusion::error::DataFusionError;
+use holdfast_protocol::{ErrorCode, Failure, QueryError};
+use holdfast_shuffle::ShuffleError;
+
+/// Carries an error of the shuffle through DataFusion's operators.
+pub fn wrap(error: ShuffleError) -> DataFusionError {
+    DataFusionError::External(Box::new(error))
+}
+
+pub fn from_error(error: &DataFusionError) -> Failure {
+    let error = match holdfast_sql::causes(error).find_map(|cause| cause.downcast_ref::<ShuffleError>()) {
+        Some(ShuffleError::Vanished(_)) => return Failure::Returned,
+        Some(ours) => ours.into(),
+        None => holdfast_sql::classify(error),
+    };
+    match error.code {
+        ErrorCode::OutOfMemory => Failure::OutOfMemory(error),
+        ErrorCode::Internal | ErrorCode::OutputLost => Failure::Crashed(error),
+        // Retryable as a new query, with a new snapshot, but not as another attempt.
+        ErrorCode::SnapshotGone => Failure::Fatal(error),
+        code if code.retryable() => Failure::Transient(error),
+        _ => Failure::Fatal(error),
+    }
+}
+
+pub fn from_panic(panic: &(dyn Any + Send)) -> Failure {
+    let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+    Failure::Crashed(QueryError::new(ErrorCode::Internal, format!("a task panicked: {}", message.unwrap_or("?"))))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io;
+    use std::sync::Arc;
+
+    use datafusion::arrow::error::ArrowError;
+    use holdfast_protocol::{Attempt, AttemptId, Epoch, StageId, TaskId};
+
+    use super::*;
+
+    /// As it comes out of a hash join whose build side is shared.
+    fn buried(error: DataFusionError) -> Failure {
+        let error = DataFusionError::from(ArrowError::ExternalError(Box::new(error.context("reading"))));
+        from_error(&DataFusionError::Shared(Arc::new(error)).context("joining"))
+    }
+
+    #[test]
+    fn a_failure_is_recognized_under_every_wrapper() {
+        let (task, attempt) = (TaskId { stage: StageId(0), index: 0 }, Attempt { epoch: Epoch::FIRST, number: 0 });
+        assert_eq!(buried(wrap(ShuffleError::Vanished(AttemptId { task, attempt }))), Failure::Returned);
+        let full = || io::Error::from(io::ErrorKind::StorageFull);
+        for error in [wrap(full().into()), full().into()] {
+            assert!(matches!(buried(error), Failure::Transient(error) if error.code == ErrorCode::DiskFull));
+        }
+        assert!(matches!(buried(DataFusionError::ResourcesExhausted("no".into())), Failure::OutOfMemory(_)));
+        assert!(matches!(buried(ArrowError::DivideByZero.into()), Failure::Fatal(_)));
+        let gone = QueryError::new(ErrorCode::SnapshotGone, "overwritten");
+        assert_eq!(buried(DataFusionError::External(Box::new(gone.clone()))), Failure::Fatal(gone));
+    }
+}

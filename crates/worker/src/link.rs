@@ -1,0 +1,111 @@
+//! The link to one coordinator: dials, carries messages, and dials again.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use holdfast_net::{Link, LinkError, LinkReceiver};
+use holdfast_protocol::{Envelope, NodeId, ToCoordinator, ToWorker};
+use tokio::sync::{Notify, mpsc, oneshot};
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+/// A coordinator that is this far behind loses its link, and catches up through a new session.
+const OUTBOX_MESSAGES: usize = 16_384;
+const FIRST_PAUSE: Duration = Duration::from_millis(10);
+const LONGEST_PAUSE: Duration = Duration::from_millis(500);
+
+pub enum LinkEvent {
+    /// Answered with the number of the session.
+    Connected {
+        coordinator: NodeId,
+        outbox: Outbox,
+        session: oneshot::Sender<u64>,
+    },
+    Message {
+        coordinator: NodeId,
+        envelope: Box<Envelope<ToWorker>>,
+    },
+    Disconnected {
+        coordinator: NodeId,
+        session: u64,
+    },
+}
+
+/// The driver's end of a link. Dropping it cuts the link at once.
+pub struct Outbox {
+    messages: mpsc::Sender<Envelope<ToCoordinator>>,
+    cut: DropGuard,
+}
+
+impl Outbox {
+    /// If this fails, the session has lost a message and must end.
+    pub fn send(&self, envelope: Envelope<ToCoordinator>) -> bool {
+        self.messages.try_send(envelope).is_ok()
+    }
+
+    /// Returns once everything has been written, or the link has broken.
+    pub async fn close(self) {
+        drop(self.messages);
+        self.cut.disarm().cancelled().await;
+    }
+}
+
+#[derive(Clone)]
+pub struct Dialler {
+    pub me: NodeId,
+    pub client: reqwest::Client,
+    pub events: mpsc::Sender<LinkEvent>,
+    /// Told whenever a link breaks, since the coordinator may have a successor.
+    pub broken: Arc<Notify>,
+}
+
+impl Dialler {
+    pub async fn keep_linked(self, url: String, listed: Arc<AtomicBool>) {
+        let (mut pause, mut warned) = (FIRST_PAUSE, false);
+        while listed.load(Relaxed) && !self.events.is_closed() {
+            match Link::dial(&self.client, &url, self.me).await {
+                Ok(link) => {
+                    let since = Instant::now();
+                    self.carry(link).await;
+                    self.broken.notify_one();
+                    if since.elapsed() > LONGEST_PAUSE {
+                        pause = FIRST_PAUSE;
+                    }
+                    warned = false;
+                }
+                Err(error) if !std::mem::replace(&mut warned, true) => tracing::warn!(url, %error, "cannot link"),
+                Err(_) => {}
+            }
+            // Spread out, because a whole fleet loses a coordinator at the same moment.
+            tokio::time::sleep(pause.mul_f64(rand::random_range(0.5..1.0))).await;
+            pause = LONGEST_PAUSE.min(pause * 2);
+        }
+    }
+
+    async fn carry(&self, link: Link) {
+        let coordinator = link.peer();
+        let (mut sender, receiver) = link.split();
+        let (messages, mut queued) = mpsc::channel(OUTBOX_MESSAGES);
+        let (cut, (session, numbered)) = (CancellationToken::new(), oneshot::channel());
+        let outbox = Outbox { messages, cut: cut.clone().drop_guard() };
+        let _ = self.events.send(LinkEvent::Connected { coordinator, outbox, session }).await;
+        let Ok(session) = numbered.await else { return };
+        tracing::info!(%coordinator, session, "linked");
+        let outcome = tokio::select! {
+            outcome = sender.send_all(&mut queued) => outcome,
+            outcome = self.receive(coordinator, receiver) => outcome,
+            () = cut.cancelled() => Ok(()),
+        };
+        tracing::info!(%coordinator, session, error = outcome.err().map(tracing::field::display), "the link ended");
+        cut.cancel();
+        let _ = self.events.send(LinkEvent::Disconnected { coordinator, session }).await;
+    }
+
+    async fn receive(&self, coordinator: NodeId, mut receiver: LinkReceiver) -> Result<(), LinkError> {
+        while let Some(envelope) = receiver.recv().await? {
+            // A driver that has stopped listening may still have a goodbye on its way out.
+            let _ = self.events.send(LinkEvent::Message { coordinator, envelope }).await;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,40 @@
+//! How `--memory` is divided, and what keeps the process within it.
+
+mod guard;
+mod pool;
+
+pub use guard::{Guard, resident_bytes};
+pub use pool::{TaskMemory, TaskPool};
+
+const MIB: u64 = 1 << 20;
+/// Code, threads and connections.
+const FIXED_BYTES: u64 = 64 * MIB;
+
+/// The parts leave a tenth over for what nobody accounts for: batches on their way between operators, and the
+/// allocator's slack.
+#[derive(Clone, Copy, Debug)]
+pub struct Budget {
+    /// Hash tables, sorts and the like, of all tasks together.
+    pub operator_bytes: u64,
+    pub output_bytes: u64,
+    /// Table data and footers.
+    pub cache_bytes: u64,
+    /// For each task that writes an output.
+    pub staging_bytes: u64,
+    /// For each request of a reader.
+    pub piece_bytes: u64,
+}
+
+impl Budget {
+    pub fn new(memory_bytes: u64, slots: u32) -> Self {
+        let usable = memory_bytes.saturating_sub(FIXED_BYTES);
+        let per_slot = usable / u64::from(slots);
+        Self {
+            operator_bytes: usable / 100 * 45,
+            output_bytes: usable / 100 * 20,
+            cache_bytes: usable / 100 * 15,
+            staging_bytes: (per_slot / 32).clamp(MIB, 64 * MIB),
+            piece_bytes: (per_slot / 64).clamp(MIB, 16 * MIB),
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! The memory that operators ask for.
+//!
+//! Each slot has an equal share. An operator that can spill does so at its task's share. One that cannot, such as a
+//! hash join, may also borrow whatever the other tasks are not using, since its alternative is to fail.
+
+use std::fmt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use datafusion::common::{DataFusionError, Result, human_readable_size};
+use datafusion::execution::memory_pool::{MemoryLimit, MemoryPool, MemoryReservation};
+
+/// Any operator may have this fraction of a share whatever the others hold, or it could not even spill.
+const FLOOR_DIVISOR: usize = 8;
+
+#[derive(Debug)]
+pub struct TaskMemory {
+    limit_bytes: usize,
+    share_bytes: usize,
+    used_bytes: AtomicUsize,
+}
+
+impl TaskMemory {
+    pub fn new(limit_bytes: u64, slots: u32) -> Arc<Self> {
+        let limit_bytes = limit_bytes as usize;
+        Arc::new(Self { limit_bytes, share_bytes: limit_bytes / slots as usize, used_bytes: AtomicUsize::new(0) })
+    }
+
+    pub fn pool(self: &Arc<Self>) -> Arc<TaskPool> {
+        Arc::new(TaskPool { all: self.clone(), used_bytes: AtomicUsize::new(0) })
+    }
+
+    pub fn used_bytes(&self) -> usize {
+        self.used_bytes.load(Relaxed)
+    }
+}
+
+/// Of one attempt, or of what the attempts of one query share.
+#[derive(Debug)]
+pub struct TaskPool {
+    all: Arc<TaskMemory>,
+    used_bytes: AtomicUsize,
+}
+
+impl TaskPool {
+    fn allows(&self, reservation: &MemoryReservation, more: usize) -> bool {
+        let within_floor = reservation.size().saturating_add(more) <= self.all.share_bytes / FLOOR_DIVISOR;
+        let within_share = self.reserved().saturating_add(more) <= self.all.share_bytes;
+        let unused = self.all.used_bytes().saturating_add(more) <= self.all.limit_bytes;
+        within_floor || (unused && (within_share || !reservation.consumer().can_spill()))
+    }
+}
+
+impl MemoryPool for TaskPool {
+    fn name(&self) -> &str {
+        "task"
+    }
+
+    fn grow(&self, _: &MemoryReservation, more: usize) {
+        self.used_bytes.fetch_add(more, Relaxed);
+        self.all.used_bytes.fetch_add(more, Relaxed);
+    }
+
+    fn shrink(&self, _: &MemoryReservation, less: usize) {
+        self.used_bytes.fetch_sub(less, Relaxed);
+        self.all.used_bytes.fetch_sub(less, Relaxed);
+    }
+
+    fn try_grow(&self, reservation: &MemoryReservation, more: usize) -> Result<()> {
+        if !self.allows(reservation, more) {
+            let (operator, wanted) = (reservation.consumer().name(), reservation.size().saturating_add(more));
+            let message = format!("{operator} needs at least {}, and {self}", human_readable_size(wanted));
+            return Err(DataFusionError::ResourcesExhausted(message));
+        }
+        self.grow(reservation, more);
+        Ok(())
+    }
+
+    fn reserved(&self) -> usize {
+        self.used_bytes.load(Relaxed)
+    }
+
+    fn memory_limit(&self) -> MemoryLimit {
+        MemoryLimit::Finite(self.all.share_bytes)
+    }
+}
+
+impl fmt::Display for TaskPool {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [used, limit] = [self.all.used_bytes(), self.all.limit_bytes].map(human_readable_size);
+        write!(f, "the worker's tasks hold {used} of the {limit} that its --memory leaves them")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use datafusion::execution::memory_pool::MemoryConsumer;
+
+    use super::*;
+
+    fn operator(memory: &Arc<TaskMemory>, can_spill: bool) -> MemoryReservation {
+        MemoryConsumer::new("operator").with_can_spill(can_spill).register(&(memory.pool() as Arc<dyn MemoryPool>))
+    }
+
+    #[test]
+    fn a_sort_spills_at_its_share_and_a_join_borrows_what_is_free() {
+        let memory = TaskMemory::new(1600, 2);
+        let (sort, join) = (operator(&memory, true), operator(&memory, false));
+        assert!(sort.try_grow(801).is_err() && sort.try_grow(300).is_ok());
+        assert!(join.try_grow(1301).is_err() && join.try_grow(1300).is_ok());
+        sort.free();
+        join.try_grow(300).unwrap();
+        assert!(sort.try_grow(101).is_err() && sort.try_grow(100).is_ok());
+        drop((sort, join));
+        assert_eq!(memory.used_bytes(), 0);
+    }
+}

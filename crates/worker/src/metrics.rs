@@ -1,0 +1,107 @@
+//! What `/metrics` shows.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+
+use axum::response::Response;
+use holdfast_protocol::{Failure, Output};
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::registry::{Metric, Registry};
+
+use crate::attempt::Runner;
+use crate::memory::resident_bytes;
+
+pub struct Metrics {
+    pub running: Gauge,
+    pub links: Gauge,
+    pub draining: Gauge,
+    pub saves: Counter,
+    pub misses: Counter,
+    attempts: Family<[(&'static str, &'static str); 1], Counter>,
+    cpu_seconds: Counter<f64, AtomicU64>,
+    output_bytes: Counter,
+    fetched_bytes: Counter,
+    spilled_bytes: Counter,
+    registry: Registry,
+}
+
+impl Metrics {
+    pub fn new(runner: Arc<Runner>) -> Self {
+        fn add<M: Metric + Clone + Default>(registry: &mut Registry, name: &str, help: &str) -> M {
+            let metric = M::default();
+            registry.register(name, help, metric.clone());
+            metric
+        }
+        let mut registry = Registry::with_prefix("holdfast_worker");
+        registry.register_collector(Box::new(Readings(runner)));
+        let into = &mut registry;
+        Self {
+            running: add(into, "running_attempts", "Attempts that have started and not ended"),
+            links: add(into, "links", "Coordinators that the worker has a link to"),
+            draining: add(into, "draining", "1 once the worker has had a notice"),
+            saves: add(into, "saves", "Outputs saved by a drain, by write-behind or at the owner's request"),
+            misses: add(into, "misses", "Reports of an input that was in none of its places"),
+            attempts: add(into, "attempts", "Attempts that ended, by how"),
+            cpu_seconds: add(into, "task_cpu_seconds", "Processor time of finished attempts"),
+            output_bytes: add(into, "output_bytes", "Bytes of outputs and pages made, before compression"),
+            fetched_bytes: add(into, "fetched_bytes", "Bytes that finished attempts read from peers and the store"),
+            spilled_bytes: add(into, "spilled_bytes", "Bytes that finished attempts wrote to the data folder"),
+            registry,
+        }
+    }
+
+    pub fn finished(&self, output: &Output) {
+        self.attempts.get_or_create(&[("end", "finished")]).inc();
+        self.cpu_seconds.inc_by(output.metrics.cpu_us as f64 / 1e6);
+        self.output_bytes.inc_by(output.bytes);
+        self.fetched_bytes.inc_by(output.metrics.fetched_bytes);
+        self.spilled_bytes.inc_by(output.metrics.spilled_bytes);
+    }
+
+    pub fn failed(&self, failure: &Failure) {
+        let end = match failure {
+            Failure::Returned => "returned",
+            Failure::Transient(_) => "transient",
+            Failure::OutOfMemory(_) => "out_of_memory",
+            Failure::Crashed(_) => "crashed",
+            Failure::Fatal(_) => "fatal",
+        };
+        self.attempts.get_or_create(&[("end", end)]).inc();
+    }
+
+    pub fn response(&self) -> Response {
+        holdfast_net::metrics_response(&self.registry)
+    }
+}
+
+/// What is counted elsewhere, read when it is asked for.
+struct Readings(Arc<Runner>);
+
+impl std::fmt::Debug for Readings {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("Readings")
+    }
+}
+
+impl Collector for Readings {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> std::fmt::Result {
+        let (runner, store) = (&self.0, holdfast_store::requests());
+        let mut put = |name, help, metric: &dyn EncodeMetric| {
+            metric.encode(encoder.encode_descriptor(name, help, None, metric.metric_type())?)
+        };
+        let gauge = |value: u64| ConstGauge::new(value as i64);
+        put("resident_bytes", "The size of the process in memory", &gauge(resident_bytes()))?;
+        put("operator_bytes", "Memory that operators hold", &gauge(runner.memory.used_bytes() as u64))?;
+        put("held_memory_bytes", "Outputs in memory", &gauge(runner.outputs.memory_bytes()))?;
+        put("held_disk_bytes", "Outputs in the data folder", &gauge(runner.outputs.disk_bytes()))?;
+        put("store_gets", "Reads from the store, tables included", &ConstCounter::new(store.gets))?;
+        put("store_puts", "Writes to the store", &ConstCounter::new(store.puts))?;
+        put("store_failures", "Requests to the store that failed", &ConstCounter::new(store.failures))?;
+        put("store_read_bytes", "Bytes read from the store, tables included", &ConstCounter::new(store.bytes_read))?;
+        put("store_written_bytes", "Bytes written to the store", &ConstCounter::new(store.bytes_written))
+    }
+}

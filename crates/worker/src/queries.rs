@@ -1,0 +1,249 @@
+//! Carries out what the state machine decides about attempts and outputs, and tells the driver what came of it.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use datafusion::execution::memory_pool::MemoryPool;
+use holdfast_planner::SharedBuilds;
+use holdfast_protocol::{AttemptId, Directory, Failure, Generation, Launch, Miss, Output, QueryId, Read, StageId};
+use holdfast_shuffle::{Input, Observer, ShuffleError, Sources};
+use tokio::sync::{mpsc, watch};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::attempt::{Finished, Job, Runner};
+use crate::memory::TaskPool;
+
+/// The number of these under way is bounded by the number of attempts and saves.
+pub struct Event {
+    pub query: QueryId,
+    /// Tells a query that was forgotten from the same query launched again.
+    visit: u64,
+    pub kind: EventKind,
+}
+
+pub enum EventKind {
+    Ended(AttemptId, Result<Box<Finished>, Failure>),
+    Saved(AttemptId, Result<(), ShuffleError>),
+    Missing(Vec<Miss>),
+    Blocked(Wait, bool),
+}
+
+/// A read of one history of one stage.
+type Wait = ((StageId, Generation), Read);
+
+pub struct Queries {
+    runner: Arc<Runner>,
+    events: mpsc::UnboundedSender<Event>,
+    queries: HashMap<QueryId, Query>,
+    visits: u64,
+}
+
+struct Query {
+    visit: u64,
+    directories: HashMap<(StageId, Generation), watch::Sender<Sources>>,
+    shared: Arc<SharedBuilds>,
+    running: HashMap<AttemptId, Running>,
+    saving: HashMap<AttemptId, AbortOnDropHandle<()>>,
+    /// One for each reader that is blocked.
+    waits: Vec<Wait>,
+}
+
+struct Running {
+    _task: AbortOnDropHandle<()>,
+    pool: Arc<TaskPool>,
+    reads: Vec<Wait>,
+    fetched_bytes: Arc<AtomicU64>,
+    blocked_since: Option<Instant>,
+    blocked_for: Duration,
+}
+
+impl Queries {
+    pub fn new(runner: Arc<Runner>) -> (Self, mpsc::UnboundedReceiver<Event>) {
+        let (events, received) = mpsc::unbounded_channel();
+        (Self { runner, events, queries: HashMap::new(), visits: 0 }, received)
+    }
+
+    pub fn start(&mut self, id: QueryId, launch: Launch) {
+        let (runner, reporter) = (self.runner.clone(), self.reporter(&id));
+        let (query, attempt) = (self.query(&id), launch.id);
+        let reads: Vec<Wait> = launch.inputs.iter().copied().zip(launch.task.reads.iter().cloned()).collect();
+        let fetched_bytes = Arc::new(AtomicU64::new(0));
+        let input = |wait: &Wait| Input {
+            fetcher: runner.fetcher.clone(),
+            query: id.clone(),
+            stage: wait.0.0,
+            read: wait.1.clone(),
+            sources: query.directories.entry(wait.0).or_default().subscribe(),
+            observer: Arc::new(Watcher {
+                reporter: reporter.clone(),
+                wait: wait.clone(),
+                bytes: fetched_bytes.clone(),
+            }),
+        };
+        let (inputs, pool) = (reads.iter().map(input).collect(), runner.memory.pool());
+        let job = Job { query: id, launch, inputs, pool: pool.clone(), shared: query.shared.clone() };
+        let task = runner.compute.clone().spawn(async move {
+            reporter.report(EventKind::Ended(attempt, runner.run(job).await.map(Box::new)));
+        });
+        let _task = AbortOnDropHandle::new(task);
+        let running = Running { _task, pool, reads, fetched_bytes, blocked_since: None, blocked_for: Duration::ZERO };
+        query.running.insert(attempt, running);
+    }
+
+    /// Holds the output of an attempt that is still wanted, and returns its report.
+    pub fn finish(&mut self, id: &QueryId, Finished { mut report, held }: Finished) -> Option<Output> {
+        let running = self.queries.get_mut(id)?.running.remove(&report.id)?;
+        report.metrics.fetched_bytes = running.fetched_bytes.load(Relaxed);
+        report.metrics.blocked_us = running.blocked_for.as_micros() as u64;
+        if let Some(held) = held {
+            self.runner.outputs.hold(id, report.id, held);
+        }
+        Some(report)
+    }
+
+    /// Returns whether the attempt was running.
+    pub fn stop(&mut self, id: &QueryId, attempt: AttemptId) -> bool {
+        self.queries.get_mut(id).is_some_and(|query| query.running.remove(&attempt).is_some())
+    }
+
+    pub fn discard(&mut self, id: &QueryId, attempt: AttemptId) {
+        self.stop(id, attempt);
+        self.end_save(id, attempt);
+        if let Some(output) = self.runner.outputs.remove(id, attempt) {
+            dispose(output);
+        }
+    }
+
+    pub fn forget(&mut self, id: &QueryId) {
+        if let Some(Query { shared, .. }) = self.queries.remove(id) {
+            dispose((shared, self.runner.outputs.remove_query(id)));
+        }
+    }
+
+    pub fn patch(&mut self, id: &QueryId, directory: &Directory) {
+        let sources = self.query(id).directories.entry((directory.stage, directory.history)).or_default();
+        sources.send_modify(|sources| sources.apply(directory));
+    }
+
+    pub fn cool(&self, id: &QueryId, stage: StageId) {
+        self.runner.outputs.cool(id, stage);
+    }
+
+    /// Returns false if there is no such output.
+    pub fn save(&mut self, id: &QueryId, attempt: AttemptId) -> bool {
+        let Some(output) = self.runner.outputs.get(id, attempt) else { return false };
+        let (store, reporter) = (self.runner.store.clone(), self.reporter(id));
+        let task = tokio::spawn(async move {
+            reporter.report(EventKind::Saved(attempt, output.save(store, &reporter.query, attempt).await));
+        });
+        self.query(id).saving.insert(attempt, AbortOnDropHandle::new(task));
+        true
+    }
+
+    /// Returns whether the output was being saved.
+    pub fn end_save(&mut self, id: &QueryId, attempt: AttemptId) -> bool {
+        self.queries.get_mut(id).is_some_and(|query| query.saving.remove(&attempt).is_some())
+    }
+
+    pub fn is_current(&self, event: &Event) -> bool {
+        self.queries.get(&event.query).is_some_and(|query| query.visit == event.visit)
+    }
+
+    pub fn note_wait(&mut self, id: &QueryId, wait: Wait, blocked: bool) {
+        let waits = &mut self.query(id).waits;
+        match waits.iter().position(|known| *known == wait) {
+            Some(position) if !blocked => drop(waits.swap_remove(position)),
+            _ => waits.push(wait),
+        }
+    }
+
+    /// The attempts that have become blocked, or have ceased to be.
+    ///
+    /// An attempt is blocked if any reader of one of its reads is, its own or not: the tasks of a broadcast join wait
+    /// for one of them to build the table, and must not keep the rebuild from getting a slot.
+    pub fn blocking_changes(&mut self, id: &QueryId) -> Vec<(AttemptId, bool)> {
+        let Some(Query { running, waits, .. }) = self.queries.get_mut(id) else { return Vec::new() };
+        let change = |(attempt, running): (&AttemptId, &mut Running)| {
+            let blocked = running.reads.iter().any(|read| waits.contains(read));
+            match (running.blocked_since, blocked) {
+                (None, true) => running.blocked_since = Some(Instant::now()),
+                (Some(since), false) => {
+                    (running.blocked_since, running.blocked_for) = (None, running.blocked_for + since.elapsed())
+                }
+                _ => return None,
+            }
+            Some((*attempt, blocked))
+        };
+        running.iter_mut().filter_map(change).collect()
+    }
+
+    pub fn running(&self) -> usize {
+        self.queries.values().map(|query| query.running.len()).sum()
+    }
+
+    /// The attempt whose operators hold the most.
+    pub fn largest(&self) -> Option<(QueryId, AttemptId)> {
+        let all = self.queries.iter().flat_map(|(id, query)| query.running.iter().map(move |running| (id, running)));
+        let (id, (attempt, _)) = all.max_by_key(|(_, (_, running))| running.pool.reserved())?;
+        Some((id.clone(), *attempt))
+    }
+
+    fn query(&mut self, id: &QueryId) -> &mut Query {
+        self.queries.entry(id.clone()).or_insert_with(|| {
+            self.visits += 1;
+            Query {
+                visit: self.visits,
+                directories: HashMap::new(),
+                shared: Arc::new(SharedBuilds::new(self.runner.memory.pool())),
+                running: HashMap::new(),
+                saving: HashMap::new(),
+                waits: Vec::new(),
+            }
+        })
+    }
+
+    fn reporter(&mut self, id: &QueryId) -> Reporter {
+        Reporter { query: id.clone(), visit: self.query(id).visit, events: self.events.clone() }
+    }
+}
+
+/// Freeing gigabytes and deleting files take long enough to delay a heartbeat.
+fn dispose(garbage: impl Send + 'static) {
+    tokio::task::spawn_blocking(|| drop(garbage));
+}
+
+#[derive(Clone)]
+struct Reporter {
+    query: QueryId,
+    visit: u64,
+    events: mpsc::UnboundedSender<Event>,
+}
+
+impl Reporter {
+    fn report(&self, kind: EventKind) {
+        // Nobody listens once the worker is leaving.
+        let _ = self.events.send(Event { query: self.query.clone(), visit: self.visit, kind });
+    }
+}
+
+struct Watcher {
+    reporter: Reporter,
+    wait: Wait,
+    bytes: Arc<AtomicU64>,
+}
+
+impl Observer for Watcher {
+    fn fetched(&self, bytes: u64) {
+        self.bytes.fetch_add(bytes, Relaxed);
+    }
+
+    fn missing(&self, misses: Vec<Miss>) {
+        self.reporter.report(EventKind::Missing(misses));
+    }
+
+    fn blocked(&self, blocked: bool) {
+        self.reporter.report(EventKind::Blocked(self.wait.clone(), blocked));
+    }
+}

@@ -1,0 +1,126 @@
+//! Everything about a worker that can be set.
+
+use std::num::NonZero;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use holdfast_net::NodeSettings;
+use holdfast_protocol::parse_bytes;
+use holdfast_scheduler::worker;
+use reqwest::Url;
+
+use crate::cloud::Cloud;
+
+const MIN_MEMORY_BYTES: u64 = 128 << 20;
+
+#[derive(Clone, Debug, clap::Args)]
+#[group(skip)]
+pub struct Settings {
+    #[command(flatten)]
+    pub node: NodeSettings,
+
+    /// Coordinators to ask for the list of all of them. Any one that answers will do.
+    #[arg(long, value_name = "URL", value_delimiter = ',', required = true, value_parser = parse_url)]
+    pub join: Vec<Url>,
+
+    /// Where saved outputs and pages go: s3://bucket/prefix or file:///path. The same on every node.
+    #[arg(long, value_name = "URL")]
+    pub store: String,
+
+    /// A local folder for what does not fit in memory. Nothing in it outlives the worker that wrote it.
+    #[arg(long, value_name = "DIR")]
+    pub data_dir: PathBuf,
+
+    /// How many tasks compute at once. [default: this machine's cores]
+    #[arg(long, value_name = "N", default_value_t = machine_cores(), hide_default_value = true)]
+    pub cores: NonZero<u32>,
+
+    /// The memory of the whole process: tasks, outputs and caches.
+    #[arg(long, value_name = "BYTES", default_value = "4GiB", value_parser = parse_memory)]
+    pub memory: u64,
+
+    /// The capacity pool of this machine. Machines of one pool tend to be reclaimed together.
+    #[arg(long, value_name = "NAME", default_value = "default")]
+    pub pool: String,
+
+    /// The cloud whose metadata service to ask for notices, besides SIGTERM and POST /v1/notice.
+    #[arg(long, value_name = "CLOUD")]
+    pub notice_source: Option<Cloud>,
+
+    /// Where the metadata service is.
+    #[arg(long, value_name = "URL", default_value = "http://169.254.169.254", value_parser = parse_url)]
+    pub metadata_url: Url,
+
+    /// The most bytes a second of outputs and pages that the worker sends, and the most that it receives.
+    #[arg(long, value_name = "BYTES", value_parser = parse_bytes)]
+    pub bandwidth: Option<u64>,
+
+    /// When outputs are compressed. `auto` compresses if they are bound for the store, if --bandwidth is set, or if
+    /// memory for outputs runs short.
+    #[arg(long, value_name = "WHEN", default_value = "auto")]
+    pub compression: CompressWhen,
+
+    /// How long an output must have been needed before it is saved in the background.
+    #[arg(long, value_name = "MS", default_value_t = defaults().write_behind_after.as_millis() as u64)]
+    pub write_behind_after_ms: u64,
+
+    /// The most that may be needed and unsaved: about what the worker can upload in half its shortest notice.
+    #[arg(long, value_name = "BYTES", value_parser = parse_bytes, default_value_t = defaults().unsaved_cap_bytes)]
+    pub unsaved_cap_bytes: u64,
+
+    /// How long the outputs of a query without an owner are kept for the next one.
+    #[arg(long, value_name = "SECONDS", default_value_t = defaults().orphan_timeout.as_secs())]
+    pub orphan_seconds: u64,
+
+    /// Switches a safety rule off, to show that the tests notice: fencing, winner or volatile.
+    #[cfg(feature = "sabotage")]
+    #[arg(long, value_name = "RULE")]
+    pub sabotage: Option<holdfast_scheduler::Sabotage>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum CompressWhen {
+    Never,
+    Auto,
+    Always,
+}
+
+impl Settings {
+    /// The threads that the runtime which calls [`run`](crate::run) should have.
+    pub fn network_threads(&self) -> usize {
+        (self.cores.get() as usize / 2).clamp(2, 16)
+    }
+
+    pub(crate) fn machine(&self) -> worker::Settings {
+        worker::Settings {
+            write_behind_after: Duration::from_millis(self.write_behind_after_ms),
+            unsaved_cap_bytes: self.unsaved_cap_bytes,
+            orphan_timeout: Duration::from_secs(self.orphan_seconds),
+            #[cfg(feature = "sabotage")]
+            sabotage: self.sabotage,
+            ..defaults()
+        }
+    }
+}
+
+fn defaults() -> worker::Settings {
+    worker::Settings::default()
+}
+
+fn machine_cores() -> NonZero<u32> {
+    std::thread::available_parallelism().ok().and_then(|cores| cores.try_into().ok()).unwrap_or(NonZero::<u32>::MIN)
+}
+
+fn parse_url(text: &str) -> Result<Url, String> {
+    let url = Url::parse(text).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
+    url.ok_or_else(|| "expected a URL such as http://HOST:PORT".into())
+}
+
+fn parse_memory(text: &str) -> Result<u64, String> {
+    let bytes = parse_bytes(text).map_err(|error| error.to_string())?;
+    if bytes < MIN_MEMORY_BYTES {
+        Err(format!("a worker needs at least {}MiB", MIN_MEMORY_BYTES >> 20))
+    } else {
+        Ok(bytes)
+    }
+}
