@@ -1,5 +1,6 @@
 //! From DataFusion's plan for one partition to our [`Graph`].
 
+mod initial;
 mod join;
 mod operators;
 mod repeatable;
@@ -10,13 +11,10 @@ use std::sync::Arc;
 use datafusion::arrow::datatypes::{Schema, SchemaRef};
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{Result, internal_datafusion_err, not_impl_datafusion_err, not_impl_err};
-use datafusion::execution::SessionStateBuilder;
 use datafusion::physical_expr::scalar_subquery::ScalarSubqueryExpr;
 use datafusion::physical_expr_common::physical_expr::is_volatile;
-use datafusion::physical_optimizer::projection_pushdown::ProjectionPushdown;
 use datafusion::physical_plan::DisplayFormatType;
 use datafusion::physical_plan::scalar_subquery::ScalarSubqueryExec;
-use datafusion::physical_planner::{DefaultPhysicalPlanner, PhysicalPlanner};
 use holdfast_protocol::codec;
 use holdfast_sql::{Analyzed, Mode};
 use xxhash_rust::xxh3::xxh3_128;
@@ -29,13 +27,7 @@ const MAX_DEPTH: usize = 400;
 
 /// Gives the graph and the schema of the query's rows.
 pub async fn lower(analyzed: &Analyzed) -> Result<(Graph, SchemaRef)> {
-    // With one partition and almost no rules, the plan has no exchanges and leans on no order or partitioning.
-    let state = SessionStateBuilder::new_from_existing(analyzed.state.clone())
-        .with_config(analyzed.state.config().clone().with_target_partitions(1))
-        .with_physical_optimizer_rules(vec![Arc::new(ProjectionPushdown::new())])
-        .build();
-    let plan = DefaultPhysicalPlanner::default().create_physical_plan(&analyzed.plan, &state).await?;
-
+    let plan = initial::plan(analyzed).await?;
     let explain = !matches!(analyzed.mode, Mode::Run);
     let mut lowering = Lowering { explain, ..Lowering::default() };
     let root = lowering.lower(&plan, Place::Result)?;

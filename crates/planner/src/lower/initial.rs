@@ -1,0 +1,87 @@
+//! Gets DataFusion's physical plan before it has been made fit to run.
+//!
+//! For one partition and without DataFusion's rules, a plan has no exchanges and leans on no order or partitioning,
+//! so it can be cut anywhere.
+
+use std::fmt;
+use std::sync::{Arc, LazyLock};
+
+use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::common::{Result, internal_datafusion_err, internal_err};
+use datafusion::config::ConfigOptions;
+use datafusion::execution::{SendableRecordBatchStream, SessionState, SessionStateBuilder, TaskContext};
+use datafusion::physical_optimizer::PhysicalOptimizerRule;
+use datafusion::physical_optimizer::projection_pushdown::ProjectionPushdown;
+use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
+use datafusion::physical_planner::{DefaultPhysicalPlanner, PhysicalPlanner};
+use holdfast_sql::Analyzed;
+
+use crate::template::{Exec, Expr};
+
+pub async fn plan(analyzed: &Analyzed) -> Result<Exec> {
+    // `now()` has been folded into a literal by now, so one state serves all queries.
+    static STATE: LazyLock<SessionState> = LazyLock::new(|| {
+        let session = holdfast_sql::session();
+        SessionStateBuilder::new_from_existing(session.clone())
+            .with_config(session.config().clone().with_target_partitions(1))
+            .with_physical_optimizer_rules(vec![Arc::new(ProjectionPushdown::new()), Arc::new(Seal)])
+            .build()
+    });
+    let sealed = DefaultPhysicalPlanner::default().create_physical_plan(&analyzed.plan, &*STATE).await?;
+    let sealed = sealed.downcast_ref::<SealedExec>().ok_or_else(|| internal_datafusion_err!("the plan is unsealed"))?;
+    Ok(Arc::clone(&sealed.0))
+}
+
+/// DataFusion's planner ends by checking that windows have their sorts, and so on. Those are added in each task, so
+/// the plan is hidden from the check inside a leaf.
+#[derive(Debug)]
+struct Seal;
+
+impl PhysicalOptimizerRule for Seal {
+    fn optimize(&self, plan: Exec, _: &ConfigOptions) -> Result<Exec> {
+        Ok(Arc::new(SealedExec(plan)))
+    }
+
+    fn name(&self) -> &str {
+        "Seal"
+    }
+
+    fn schema_check(&self) -> bool {
+        false
+    }
+}
+
+#[derive(Debug)]
+struct SealedExec(Exec);
+
+impl DisplayAs for SealedExec {
+    fn fmt_as(&self, _: DisplayFormatType, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(self.name())
+    }
+}
+
+impl ExecutionPlan for SealedExec {
+    fn name(&self) -> &str {
+        "SealedExec"
+    }
+
+    fn properties(&self) -> &Arc<PlanProperties> {
+        self.0.properties()
+    }
+
+    fn children(&self) -> Vec<&Exec> {
+        Vec::new()
+    }
+
+    fn apply_expressions(&self, _: &mut dyn FnMut(&Expr) -> Result<TreeNodeRecursion>) -> Result<TreeNodeRecursion> {
+        Ok(TreeNodeRecursion::Continue)
+    }
+
+    fn with_new_children(self: Arc<Self>, _: Vec<Exec>) -> Result<Exec> {
+        Ok(self)
+    }
+
+    fn execute(&self, _: usize, _: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
+        internal_err!("a sealed plan is only for lowering")
+    }
+}

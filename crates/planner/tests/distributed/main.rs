@@ -1,0 +1,7 @@
+//! Queries spread over many tasks must answer as single-node DataFusion does.
+
+mod harness;
+mod queries;
+mod repeatability;
+mod shapes;
+mod traps;
