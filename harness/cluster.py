@@ -62,6 +62,12 @@ class Node:
         deadline.start()
         return deadline
 
+    def metric(self, name: str) -> float:
+        """From /metrics, without the prefix `holdfast_<role>_`, and with any labels. 0 if it is not there."""
+        lines = Connections().request("GET", self.url, "/metrics").body.decode().splitlines()
+        values = dict(line.rsplit(" ", 1) for line in lines if not line.startswith("#"))
+        return float(values.get(f"holdfast_{self.role}_{name}", 0))
+
     def kill(self) -> None:
         """Its connections are reset, so its peers learn at once."""
         self.cpu_seconds()

@@ -10,6 +10,7 @@ import pytest
 from harness import Cluster, History, Oracle, tpc
 from harness.etcd import Etcd
 from harness.s3 import S3
+from harness.stalled import StalledScan
 from harness.store_proxy import StoreProxy
 
 
@@ -71,3 +72,10 @@ def history(tmp_path: Path) -> Iterator[History]:
     yield history
     history.save(tmp_path / "history.jsonl")
     history.check()
+
+
+@pytest.fixture
+def stalled_scan(new_cluster, tpch_on_s3, services, s3, proxy, history) -> Callable[..., StalledScan]:
+    """Takes the durability and the settings of the holder."""
+    cluster = new_cluster(tpch_on_s3, **services, worker_env=proxy.env)
+    return lambda durability, **holder: StalledScan(cluster, s3, proxy, history, durability, **holder)

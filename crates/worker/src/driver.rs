@@ -132,6 +132,7 @@ impl Driver {
     fn on_tick(&mut self) {
         self.machine.handle_tick(self.clock.now());
         self.metrics.running.set(self.queries.running() as i64);
+        self.metrics.unsaved_bytes.set(self.machine.unsaved_bytes() as i64);
         self.metrics.links.set(self.links.len() as i64);
         if let Some((query, attempt)) = self.queries.largest()
             && let Some(resident_bytes) = self.guard.overrun()

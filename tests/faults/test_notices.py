@@ -1,0 +1,79 @@
+"""A worker with a notice takes no more tasks, saves what is needed, serves reads to the end and says goodbye."""
+
+import signal
+
+import pytest
+
+from harness import wait_until
+from harness.metadata import MetadataService
+from harness.stalled import StalledScan
+
+
+def wait_until_draining(scan: StalledScan) -> None:
+    wait_until(lambda: scan.client.nodes()[scan.holder.id]["state"] == "draining", "the coordinator to hear")
+
+
+@pytest.mark.parametrize("source", ["http", "sigterm"])
+def test_a_drained_worker_costs_none_of_its_finished_tasks(source, stalled_scan, tpch_oracle):
+    scan = stalled_scan("drain", notice_seconds=600)
+    scan.add_workers()
+    assert not scan.saved()
+
+    if source == "http":
+        scan.holder.notice(600)
+    else:
+        scan.holder.process.signal(signal.SIGTERM)
+    wait_until_draining(scan)
+    scan.wait_until_saved()
+    # The deadline comes while every output is still needed, so all of them are read from the store.
+    scan.holder.notice(0)
+
+    assert scan.holder.process.wait() == 0
+    assert not scan.finish(tpch_oracle) & scan.won
+    assert scan.client.profile(scan.query).marked("drained") == [scan.holder.id]
+    assert not any(scan.holder.data_dir.iterdir())
+
+
+def test_a_draining_worker_serves_reads_takes_no_tasks_and_leaves_when_done(stalled_scan, tpch_oracle):
+    scan = stalled_scan("lineage")
+    scan.add_workers()
+    scan.holder.notice(600)
+    wait_until_draining(scan)
+    before = {attempt.task for attempt in scan.client.profile(scan.query).where(worker=scan.holder.id)}
+
+    # Under `lineage` nothing is saved, so the readers can only have had these outputs from the holder.
+    assert not scan.finish(tpch_oracle) & scan.won
+    assert {attempt.task for attempt in scan.client.profile(scan.query).where(worker=scan.holder.id)} == before
+    assert scan.holder.process.wait() == 0
+
+
+def test_a_drain_cut_short_is_only_a_loss(stalled_scan, tpch_oracle):
+    # At this rate the outputs would take minutes to upload.
+    scan = stalled_scan("drain", bandwidth="100KB")
+    scan.add_workers()
+    scan.holder.notice(600)
+    wait_until(scan.saved, "the first output to be saved")
+
+    scan.holder.kill()
+
+    lost = scan.won - scan.saved().keys()
+    assert lost
+    assert lost <= scan.finish(tpch_oracle)
+
+
+@pytest.mark.parametrize("cloud", ["aws", "gcp", "azure"])
+def test_a_notice_from_the_metadata_service(cloud, stalled_scan, tpch_oracle):
+    with MetadataService(cloud) as metadata:
+        scan = stalled_scan("drain", notice_source=cloud, metadata_url=metadata.url, cluster_secret="not-for-the-cloud")
+        scan.add_workers()
+        wait_until(lambda: metadata.polls >= 4, "a few polls")
+        assert scan.holder.metric("draining") == 0
+
+        metadata.give_notice(120)
+        wait_until_draining(scan)
+
+        assert not scan.finish(tpch_oracle) & scan.won
+        assert scan.holder.process.wait() == 0
+        remaining = float(scan.holder.process.log.read_text().partition('"remaining_s":')[2].partition(",")[0])
+        assert remaining == 30 if cloud == "gcp" else 30 < remaining <= 120
+        assert not any("holdfast" in header for header in metadata.headers_seen)

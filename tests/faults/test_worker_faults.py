@@ -1,0 +1,132 @@
+"""Damage within one worker or one saved output costs time or gives a clear error, and never changes an answer."""
+
+import shlex
+from pathlib import Path
+
+import pytest
+
+from harness import Cluster, Node, QueryFailed, wait_until
+from harness.cluster import DISTRIBUTE
+from harness.s3 import BUCKET
+from harness.stalled import WIDE_SHUFFLE
+
+# So little that most outputs go to the data folder.
+SMALL = {"memory": "256MiB", "compression": "never"}
+
+
+def flip_a_bit(data: bytes) -> bytes:
+    middle = len(data) // 2
+    return data[:middle] + bytes([data[middle] ^ 1]) + data[middle + 1 :]
+
+
+def cut_in_half(data: bytes) -> bytes:
+    return data[: len(data) // 2]
+
+
+def task_of(file: Path) -> tuple[int, int]:
+    stage, index = file.name.split("-")[-5:-3]
+    return int(stage[1:]), int(index[1:])
+
+
+@pytest.mark.parametrize("damage", [flip_a_bit, cut_in_half])
+def test_an_output_damaged_on_disk_is_rebuilt(damage, stalled_scan, tpch_oracle):
+    scan = stalled_scan("lineage", **SMALL)
+    scan.add_workers()
+    files = [file for file in scan.holder.data_dir.glob("*/outputs/*") if task_of(file) in scan.won][:2]
+    assert files
+
+    for file in files:
+        file.write_bytes(damage(file.read_bytes()))
+
+    assert scan.finish(tpch_oracle) & scan.won == set(map(task_of, files))
+
+
+@pytest.mark.parametrize("damage", [flip_a_bit, cut_in_half, None])
+def test_a_saved_output_that_is_damaged_or_gone_is_rebuilt(damage, stalled_scan, s3, tpch_oracle):
+    scan = stalled_scan("write-through")
+    scan.holder.kill()
+    victim = min(scan.won)
+    place = {"Bucket": BUCKET, "Key": f"{scan.cluster.store.removeprefix(f's3://{BUCKET}/')}/{scan.saved()[victim]}"}
+
+    if damage:
+        s3.client.put_object(**place, Body=damage(s3.client.get_object(**place)["Body"].read()))
+    else:
+        s3.client.delete_object(**place)
+    scan.add_workers()
+
+    assert scan.finish(tpch_oracle) & scan.won == {victim}
+
+
+def add_worker_with_a_tiny_disk(cluster: Cluster) -> Node:
+    """The disk is mounted in a namespace of the worker's own, so it goes when the worker does."""
+    disk, script, binary = cluster.folder / "tiny-disk", cluster.folder / "on-tiny-disk", cluster.binary
+    disk.mkdir()
+    inside = f'mount -t tmpfs -o size=256k tmpfs {shlex.quote(str(disk))} && exec "$0" "$@"'
+    script.write_text(f'#!/bin/sh\nexec unshare --mount sh -c {shlex.quote(inside)} {shlex.quote(str(binary))} "$@"\n')
+    script.chmod(0o755)
+    cluster.binary = script
+    worker = cluster.add_worker(data_dir=disk, **SMALL)
+    cluster.binary = binary
+    cluster.wait_ready()
+    return worker
+
+
+def test_tasks_move_away_from_a_full_disk(new_cluster, tpch, history, tpch_oracle):
+    cluster = new_cluster(tpch, coordinator=DISTRIBUTE).start(workers=0)
+    full = add_worker_with_a_tiny_disk(cluster)
+    client = cluster.client(history=history)
+    query = client.submit(WIDE_SHUFFLE)["id"]
+    wait_until(lambda: full.metric('attempts_total{end="transient"}'), "the disk to fill")
+
+    cluster.add_worker()
+
+    tpch_oracle.check(WIDE_SHUFFLE, client.result(query))
+    assert full.alive
+
+
+def test_with_every_disk_full_a_query_fails_retryably_and_alone(new_cluster, tpch, history, tpch_oracle):
+    cluster = new_cluster(tpch, coordinator=DISTRIBUTE | {"stall_seconds": 5}).start(workers=0)
+    add_worker_with_a_tiny_disk(cluster)
+    client = cluster.client(history=history)
+
+    with pytest.raises(QueryFailed) as failure:
+        client.query(WIDE_SHUFFLE)
+
+    assert (failure.value.code, failure.value.retryable) == ("DISK_FULL", True)
+    small = "SELECT l_returnflag, count(*) FROM lineitem GROUP BY 1"
+    tpch_oracle.check(small, client.query(small))
+
+
+def test_a_panic_fails_the_task_and_not_the_node(stalled_scan, tpch_oracle):
+    scan = stalled_scan("lineage")
+    # DataFusion allocates as many centroids as it is asked for, and no vector can be that long.
+    panics = f"SELECT approx_percentile_cont(r_regionkey, 0.5, {2**63 - 1}) FROM region"
+
+    with pytest.raises(QueryFailed) as failure:
+        scan.client.query(panics)
+
+    assert failure.value.code == "INTERNAL"
+    assert "panicked" in failure.value.message
+    assert scan.holder.metric('attempts_total{end="crashed"}') > 0
+    assert not scan.finish(tpch_oracle)
+
+
+def test_a_frozen_holder_does_not_hold_up_readers_of_saved_outputs(stalled_scan, tpch_oracle):
+    scan = stalled_scan("write-through")
+    scan.add_workers()
+
+    scan.holder.vanish()
+
+    assert not scan.finish(tpch_oracle) & scan.won
+
+
+def test_a_new_worker_removes_what_a_dead_one_left(stalled_scan):
+    scan = stalled_scan("lineage", **SMALL)
+    folder = scan.holder.data_dir
+    (folder / "notes.txt").write_text("not ours")
+    scan.holder.process.kill()
+    assert any(folder.glob("*/outputs/*"))
+
+    successor = scan.cluster.add_worker(data_dir=folder)
+
+    wait_until(lambda: {path.name for path in folder.iterdir()} == {"notes.txt", successor.id}, "the clean-up")
