@@ -2,9 +2,9 @@ import argparse
 import signal
 import sys
 
-from . import suites
+from . import crowd, hit, machines, mix, suites, targets
 
-MODULES = (suites,)
+MODULES = (suites, mix, hit, targets, crowd, machines)
 
 
 def main() -> int:

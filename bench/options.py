@@ -22,13 +22,17 @@ def add_command(commands: Commands, name: str, run: Callable[[Options], bool]) -
     return parser
 
 
-def add_node_options(parser: argparse.ArgumentParser, *, workers: int = 8, coordinators: int = 1) -> None:
+def add_node_options(
+    parser: argparse.ArgumentParser, *, workers: int = 8, coordinators: int = 1, stable: int = 0
+) -> None:
     add = parser.add_argument_group("nodes").add_argument
     add("--binary", type=absolute, default=paths.BINARY, help="the build to measure")
     add("--workers", type=int, default=workers, help="how many")
     add("--worker-cores", type=int, default=2, help="each worker is pinned to this many cores of its own")
     add("--worker-memory", default="4GiB", help="each worker's limit")
-    add("--coordinators", type=int, default=coordinators, help="how many")
+    add("--coordinators", type=int, default=coordinators, help="how many, beside the stable ones")
+    add("--stable", type=int, default=stable, help="how many coordinators are on machines that are never reclaimed")
+    parser.set_defaults(fleet_cores_only=False, front_door=False, mbit=None)
     for flag, role in (("--set", "coordinator"), ("--worker-set", "worker")):
         add(flag, type=_setting, action="append", default=[], metavar="NAME=VALUE", help=f"a setting of every {role}")
 

@@ -6,7 +6,6 @@ from collections import defaultdict
 from dataclasses import asdict, dataclass, field
 
 from harness import Oracle, tpc
-from harness.client import rows_of
 from harness.compare import Expected
 from harness.process import memory_bytes
 
@@ -83,7 +82,7 @@ def _one_pass(engine: engines.Engine, queries: dict[str, str], expected: dict[st
             finally:
                 result.seconds[name] = time.perf_counter() - started
                 result.cpu_seconds += engine.cpu_seconds() - cpu_before
-            expected[name].check(rows_of(answer))
+            expected[name].check(engines.rows_from(engine, answer))
         except Exception as fault:
             result.faults[name] = f"{type(fault).__name__}: {fault}"
             print(name, result.faults[name][:600])

@@ -33,14 +33,12 @@ def flags(settings: Mapping[str, Any]) -> list[str]:
 class Node:
     """One process. Like the machine it stands for, it never comes back once it is gone."""
 
-    def __init__(self, role: str, process: Process, data_dir: Path | None, host: Host | None):
-        self.role, self.process, self.data_dir, self.host = role, process, data_dir, host
+    def __init__(self, id: str, url: str, role: str, process: Process, data_dir: Path | None, host: Host | None):
+        self.id, self.url, self.role = id, url, role
+        self.process, self.data_dir, self.host = process, data_dir, host
         self.pid = process.pid
         self.vanished = False
         self._cpu_seconds = 0.0
-        ready = process.wait_for(self._ready_line, f"the {role} was ready")
-        self.id: str = ready["id"]
-        self.url: str = ready["url"]
 
     def __repr__(self) -> str:
         return f"<{self.id} at {self.url}>"
@@ -99,12 +97,13 @@ class Node:
         if self.data_dir:
             shutil.rmtree(self.data_dir, ignore_errors=True)
 
-    def _ready_line(self) -> dict | None:
-        for line in self.process.log.read_text(errors="replace").splitlines():
-            with contextlib.suppress(ValueError):
-                if (ready := json.loads(line)).keys() >= {"id", "url"}:
-                    return ready
-        return None
+
+def _ready_line(log: Path) -> dict | None:
+    for line in log.read_text(errors="replace").splitlines():
+        with contextlib.suppress(ValueError):
+            if (ready := json.loads(line)).keys() >= {"id", "url"}:
+                return ready
+    return None
 
 
 class Cluster:
@@ -180,8 +179,8 @@ class Cluster:
         """Pass the port of a dead coordinator to be found by workers that knew only that one."""
         return self._add("coordinator", port or free_port(), cpus, settings)
 
-    def add_worker(self, *, cpus: Iterable[int] | None = None, **settings: Any) -> Node:
-        return self._add("worker", 0, cpus, {"join": ",".join(self.urls()), **settings})
+    def add_worker(self, *, port: int = 0, cpus: Iterable[int] | None = None, **settings: Any) -> Node:
+        return self._add("worker", port, cpus, {"join": ",".join(self.urls()), **settings})
 
     def wait_ready(self, **client_options: Any) -> None:
         """Until every coordinator counts every live node as active."""
@@ -205,6 +204,7 @@ class Cluster:
         log.unlink(missing_ok=True)
         process = Process(command, log, env=self.env[role], cpus=cpus)
         self._processes.append(process)
-        node = Node(role, process, settings["data_dir"], host)
+        ready = process.wait_for(lambda: _ready_line(log), f"the {role} was ready")
+        node = Node(ready["id"], ready["url"], role, process, settings["data_dir"], host)
         self.nodes.append(node)
         return node

@@ -20,6 +20,10 @@ class WrongAnswer(AssertionError):
     pass
 
 
+class Rounded(Decimal):
+    """From an engine that divides decimals into decimals. Against a float, its last digit may be off by one."""
+
+
 @dataclass(frozen=True)
 class Run:
     rows: list[tuple]
@@ -64,7 +68,8 @@ def same_value(actual: Any, expected: Any) -> bool:
         return False
     if math.isnan(actual) or math.isnan(expected):
         return math.isnan(actual) and math.isnan(expected)
-    return math.isclose(actual, expected, rel_tol=RELATIVE_TOLERANCE, abs_tol=ABSOLUTE_TOLERANCE)
+    slack = 10.0 ** actual.as_tuple().exponent if isinstance(actual, Rounded) else ABSOLUTE_TOLERANCE
+    return math.isclose(actual, expected, rel_tol=RELATIVE_TOLERANCE, abs_tol=slack)
 
 
 def _stray_row(rows: Sequence[tuple], allowed: Sequence[tuple]) -> tuple | None:

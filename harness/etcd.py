@@ -14,12 +14,13 @@ from .wire import Connections, answers
 
 
 class Member:
-    def __init__(self, folder: Path, name: str, address: str, host: Host | None):
+    def __init__(self, folder: Path, name: str, address: str, host: Host | None, ports: tuple[int, int] | None = None):
+        client_port, peer_port = ports or (free_port(), free_port())
         self.name, self.host = name, host
         self.data_dir = folder / name
-        self.endpoint = f"{address}:{free_port()}"
+        self.endpoint = f"{address}:{client_port}"
         self.url = f"http://{self.endpoint}"
-        self.peer_url = f"http://{address}:{free_port()}"
+        self.peer_url = f"http://{address}:{peer_port}"
         self.process: Process | None = None
 
     def start(self, peers: str, state: str) -> None:

@@ -72,7 +72,7 @@ class OnHost(Protocol):
 
 class Network:
     # The caller's own, on the bridge. It is on no side of a partition, unless a host is told to `ignore` it.
-    address = "10.77.0.1"
+    address = "10.213.0.1"
 
     def __init__(self, folder: Path):
         self._folder = folder

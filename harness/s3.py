@@ -1,10 +1,12 @@
-"""A real S3 service: SeaweedFS, with every object on two of its three volume servers."""
+"""A real S3 service: SeaweedFS, with every object on two of its volume servers."""
 
 import shutil
 import uuid
+from collections.abc import Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Self
+from urllib.parse import urlsplit
 
 import boto3
 import botocore.config
@@ -16,76 +18,73 @@ from .process import Process, free_port
 BUCKET = "holdfast"
 CREDENTIALS = {"AWS_ACCESS_KEY_ID": "holdfast", "AWS_SECRET_ACCESS_KEY": "not-a-secret"}
 
+# For HTTP and for gRPC.
+Ports = tuple[int, int]
+
 
 def s3_env(endpoint: str) -> dict[str, str]:
     return {**CREDENTIALS, "AWS_ENDPOINT_URL": endpoint, "AWS_REGION": "us-east-1", "AWS_ALLOW_HTTP": "true"}
 
 
-class S3:
-    """Nodes need `env`. `volumes` are the processes that hold the replicas."""
+def s3_client(env: Mapping[str, str]):
+    return boto3.client(
+        "s3",
+        endpoint_url=env.get("AWS_ENDPOINT_URL"),
+        region_name=env.get("AWS_REGION"),
+        aws_access_key_id=env.get("AWS_ACCESS_KEY_ID"),
+        aws_secret_access_key=env.get("AWS_SECRET_ACCESS_KEY"),
+        config=botocore.config.Config(retries={"total_max_attempts": 2}, proxies={}),
+    )
 
-    def __init__(self, folder: Path, *, address: str = "127.0.0.1", volumes: int = 3, cpus: list[int] | None = None):
-        self._folder, self._address, self._volume_count, self._cpus = folder, address, volumes, cpus
-        self._port = free_port()
+
+def upload(client, folder: Path, url: str) -> None:
+    place = urlsplit(url)
+
+    def put(file: Path) -> None:
+        client.upload_file(str(file), place.netloc, f"{place.path.strip('/')}/{file.relative_to(folder)}")
+
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(put, (path for path in folder.rglob("*") if path.is_file())))
+
+
+class _Seaweed:
+    """The servers on one machine. The master places objects, the filer names them, and the gateway speaks S3."""
+
+    def __init__(self, folder: Path, address: str, port: int, leader: str, master: Ports, filer: Ports):
+        self._folder, self._address, self._port = folder, address, port
+        self._leader, self._master, self._filer = leader, master, filer
         self._processes: list[Process] = []
-        self.endpoint = f"http://{address}:{self._port}"
+        self.endpoint = f"http://{address}:{port}"
         self.env = s3_env(self.endpoint)
-        self.volumes: list[Process] = []
-        self.client = boto3.client(
-            "s3",
-            endpoint_url=self.endpoint,
-            region_name=self.env["AWS_REGION"],
-            aws_access_key_id=CREDENTIALS["AWS_ACCESS_KEY_ID"],
-            aws_secret_access_key=CREDENTIALS["AWS_SECRET_ACCESS_KEY"],
-            config=botocore.config.Config(retries={"total_max_attempts": 1}, proxies={}),
-        )
-
-    def __enter__(self) -> Self:
-        port, grpc = free_port(), free_port()
-        master = f"-master={self._address}:{port}.{grpc}"
-        sizes = ["-defaultReplication=001", "-volumeSizeLimitMB=4096"]
-        self._start("master", "master", "-mdir=.", "-peers=none", "-telemetry=false", *sizes, port=port, grpc=grpc)
-        for number in range(self._volume_count):
-            room = ["-dir=.", "-max=64", "-minFreeSpace=64MiB"]
-            self.volumes.append(self._start(f"volume-{number}", "volume", master, *room))
-        port, grpc = free_port(), free_port()
-        self._start("filer", "filer", master, "-defaultStoreDir=.", "-localSocket=filer.sock", port=port, grpc=grpc)
-        options = [f"-filer={self._address}:{port}.{grpc}", "-port.iceberg=0", "-port.lance=0", "-localSocket=s3.sock"]
-        self._start("gateway", "s3", *options, port=self._port).wait_for(self._takes_writes, "S3 took a write")
-        return self
+        self.client = s3_client(self.env)
 
     def __exit__(self, *_: object) -> None:
         for process in self._processes:
             process.kill()
             shutil.rmtree(process.log.parent, ignore_errors=True)
 
-    def new_url(self) -> str:
-        """A prefix that nobody else uses, for --store or --tables."""
-        return f"s3://{BUCKET}/{uuid.uuid4().hex[:12]}"
+    def _start_master_and_filer(self) -> None:
+        placement = ["-defaultReplication=001", "-volumeSizeLimitMB=4096"]
+        self._start("master", self._master, "-mdir=.", "-peers=none", "-telemetry=false", *placement)
+        self._start("filer", self._filer, self._find("master"), "-defaultStoreDir=.", "-localSocket=filer.sock")
 
-    def upload(self, folder: Path, url: str | None = None) -> str:
-        """Copies a folder of tables, and returns its URL."""
-        url = url or self.new_url()
+    def _start_volume(self) -> Process:
+        room = ["-dir=.", "-max=64", "-minFreeSpace=64MiB"]
+        return self._start("volume", (free_port(), free_port()), self._find("master"), *room)
 
-        def put(file: Path) -> None:
-            self.client.upload_file(str(file), BUCKET, f"{_key(url)}/{file.relative_to(folder)}")
+    def _start_gateway(self) -> None:
+        options = [self._find("filer"), "-port.iceberg=0", "-port.lance=0", "-localSocket=s3.sock"]
+        self._start("s3", (self._port, free_port()), *options).wait_for(self._takes_writes, "S3 took a write")
 
-        with ThreadPoolExecutor(8) as pool:
-            list(pool.map(put, (path for path in folder.rglob("*") if path.is_file())))
-        return url
+    def _find(self, role: str) -> str:
+        http, grpc = self._master if role == "master" else self._filer
+        return f"-{role}={self._leader}:{http}.{grpc}"
 
-    def objects(self, url: str) -> dict[str, int]:
-        """The size of each object below the URL, by its path from there."""
-        prefix = f"{_key(url)}/"
-        listing = self.client.get_paginator("list_objects_v2").paginate(Bucket=BUCKET, Prefix=prefix)
-        return {item["Key"].removeprefix(prefix): item["Size"] for page in listing for item in page.get("Contents", [])}
-
-    def _start(self, name: str, role: str, *options: str, port: int | None = None, grpc: int | None = None) -> Process:
-        ports = [f"-port={port or free_port()}", f"-port.grpc={grpc or free_port()}"]
-        command = [tool("weed"), "-logtostderr", role, f"-ip={self._address}", *ports, *options]
-        process = Process(command, self._folder / name / "weed.log", env=CREDENTIALS, cpus=self._cpus)
-        self._processes.append(process)
-        return process
+    def _start(self, role: str, ports: Ports, *options: str) -> Process:
+        listen = [f"-ip={self._address}", f"-port={ports[0]}", f"-port.grpc={ports[1]}"]
+        log = self._folder / f"{role}-{ports[0]}" / "weed.log"
+        self._processes.append(Process([tool("weed"), "-logtostderr", role, *listen, *options], log, env=CREDENTIALS))
+        return self._processes[-1]
 
     def _takes_writes(self) -> bool:
         try:
@@ -97,5 +96,44 @@ class S3:
         return True
 
 
-def _key(url: str) -> str:
-    return url.removeprefix(f"s3://{BUCKET}/")
+class S3(_Seaweed):
+    """All of the service, on free ports. Nodes need `env`. `volumes` are the three processes that hold replicas."""
+
+    def __init__(self, folder: Path, *, address: str = "127.0.0.1"):
+        super().__init__(folder, address, free_port(), address, (free_port(), free_port()), (free_port(), free_port()))
+        self.volumes: list[Process] = []
+
+    def __enter__(self) -> Self:
+        self._start_master_and_filer()
+        self.volumes = [self._start_volume() for _ in range(3)]
+        self._start_gateway()
+        return self
+
+    def new_url(self) -> str:
+        """A prefix that nobody else uses, for --store or --tables."""
+        return f"s3://{BUCKET}/{uuid.uuid4().hex[:12]}"
+
+    def upload(self, folder: Path, url: str | None = None) -> str:
+        """Copies a folder of tables, and returns its URL."""
+        upload(self.client, folder, url := url or self.new_url())
+        return url
+
+    def objects(self, url: str) -> dict[str, int]:
+        """The size of each object below the URL, by its path from there."""
+        prefix = f"{urlsplit(url).path.strip('/')}/"
+        listing = self.client.get_paginator("list_objects_v2").paginate(Bucket=BUCKET, Prefix=prefix)
+        return {item["Key"].removeprefix(prefix): item["Size"] for page in listing for item in page.get("Contents", [])}
+
+
+class S3Part(_Seaweed):
+    """One machine's share of a service on two or more. Each holds replicas and is an endpoint, on port 8333."""
+
+    def __init__(self, folder: Path, hosts: list[str], index: int):
+        super().__init__(folder, hosts[index], 8333, hosts[0], (9333, 9334), (8888, 8889))
+
+    def __enter__(self) -> Self:
+        if self._address == self._leader:
+            self._start_master_and_filer()
+        self._start_volume()
+        self._start_gateway()
+        return self

@@ -53,7 +53,7 @@ class StoreProxy:
 
 
 def proxy_counters(endpoint: str) -> dict[str, int]:
-    """Requests passed on, by method (GET, PUT, LIST, ...), and those "held", "throttled" or "dropped"."""
+    """Requests passed on, by method (GET, PUT, LIST, ...); those "held", "throttled" or "dropped"; "bytes_written"."""
     return Connections().request("GET", endpoint, "/_proxy").json()
 
 

@@ -64,14 +64,15 @@ fn relay_requests(client: &TcpStream, mut server: &TcpStream) -> io::Result<()> 
         if let Some(query) = target.strip_prefix("/_proxy") {
             answer(client, "200 OK", &control(query))?;
         } else if condition("down") > 0.0 {
-            count("dropped");
+            count("dropped", 1);
             break;
         } else if uniform() < condition("throttle") {
-            count("throttled");
+            count("throttled", 1);
             io::copy(&mut body, &mut io::sink())?;
             answer(client, "503 Slow Down", if method == "HEAD" { "" } else { SLOW_DOWN })?;
         } else {
-            count(if target.contains("list-type=") { "LIST" } else { method });
+            count(if target.contains("list-type=") { "LIST" } else { method }, 1);
+            count("bytes_written", body.limit());
             wait_while_held(target);
             thread::sleep(latency());
             server.write_all(head.as_bytes())?;
@@ -121,7 +122,7 @@ fn wait_while_held(target: &str) {
     let is_held = |text: &mut String| !text.is_empty() && target.contains(text.as_str());
     let mut text = HOLD.lock().unwrap();
     if is_held(&mut text) {
-        count("held");
+        count("held", 1);
         drop(HOLD_CHANGED.wait_while(text, is_held));
     }
 }
@@ -130,8 +131,8 @@ fn condition(name: &str) -> f64 {
     CONDITIONS.lock().unwrap().get(name).copied().unwrap_or(0.0)
 }
 
-fn count(name: &str) {
-    *COUNTERS.lock().unwrap().entry(name.to_owned()).or_default() += 1;
+fn count(name: &str, amount: u64) {
+    *COUNTERS.lock().unwrap().entry(name.to_owned()).or_default() += amount;
 }
 
 /// Log-normal, through the median and the 99th percentile.

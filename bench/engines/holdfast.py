@@ -1,37 +1,59 @@
-"""A fleet of Holdfast nodes on this machine."""
+"""Holdfast's nodes on this machine."""
 
 import contextlib
 import shutil
 import tempfile
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Any
 
 import pyarrow as pa
 
-from harness import Cluster, Node
+from harness import Client, Cluster, History, Node
+from harness.process import free_port
 
+from ..churn import pool_of
 from ..cores import Cores
+from ..directory import Directory
+from ..load import Sender, holdfast_sender
 from ..options import Options
 from ..site import Site
 
+PATIENCE_SECONDS = 3600
+
 
 class Holdfast:
-    """Each worker has a slot, which stands for a machine: its replacement gets the same cores."""
-
     def __init__(self, options: Options, cluster: Cluster):
         self.cluster = cluster
-        self.client = cluster.client(patience=1800)
+        self.client = cluster.client(patience=PATIENCE_SECONDS)
+        self.reclaimable_coordinators = options.coordinators
+        self._options = options
         self._cores = Cores(options.workers, options.worker_cores)
-        self._coordinator_cpus = self._cores.fleet if getattr(options, "fleet_cores_only", False) else self._cores.spare
+        self._coordinator_cpus = self._cores.fleet if options.fleet_cores_only else self._cores.spare
         cluster.settings["coordinator"].update(options.set)
         cluster.settings["worker"].update(options.worker_set, cores=options.worker_cores, memory=options.worker_memory)
 
-    def add_coordinator(self, **settings: Any) -> Node:
-        return self.cluster.add_coordinator(cpus=self._coordinator_cpus, **settings)
+    def start_stable_coordinator(self, port: int | None = None) -> None:
+        self.cluster.add_coordinator(port=port, cpus=self._coordinator_cpus, stable=True)
 
-    def add_worker(self, slot: int, **settings: Any) -> Node:
-        return self.cluster.add_worker(cpus=self._cores.of_worker(slot), **settings)
+    def start_node(self, role: str, slot: int) -> Node:
+        if role == "coordinator":
+            return self.cluster.add_coordinator(cpus=self._coordinator_cpus)
+        # Firewalls between machines often let through only the lower ports.
+        port = 0 if self.cluster.address.startswith("127.") else free_port()
+        cpus = self._cores.of_worker(slot % self._options.workers)
+        node = self.cluster.add_worker(port=port, cpus=cpus, pool=pool_of(slot))
+        if self._options.mbit:
+            node.host.cap_bandwidth(self._options.mbit)
+        return node
+
+    def wait_ready(self) -> None:
+        self.cluster.wait_ready()
+
+    @contextlib.contextmanager
+    def sender(self, history: History) -> Iterator[Sender]:
+        stable = self.cluster.urls()[: self._options.stable or None]
+        with Directory(stable, discover=not self._options.front_door) as directory:
+            yield holdfast_sender(Client(directory.urls, history=history, patience=PATIENCE_SECONDS))
 
     def query(self, sql: str) -> pa.Table:
         return self.client.query(sql).table
@@ -39,27 +61,21 @@ class Holdfast:
     def cpu_seconds(self) -> float:
         return sum(node.cpu_seconds() for node in self.cluster.nodes)
 
+    def worker_cpu_seconds(self) -> float:
+        return sum(node.cpu_seconds() for node in self.cluster.nodes if node.role == "worker")
+
 
 @contextlib.contextmanager
-def empty_fleet(options: Options, site: Site) -> Iterator[Holdfast]:
-    """With a ledger and a store that nothing has used, and no node yet."""
-    store = site.s3 and site.s3.new_url()
+def open_holdfast(options: Options, site: Site) -> Iterator[Holdfast]:
+    """On a ledger and a store that nothing has used."""
+    ledger, store = site.etcd and site.etcd.new_url(), site.s3 and site.s3.new_url()
+    places = {"ledger": ledger, "store": store, "env": site.env, "network": site.network}
     with tempfile.TemporaryDirectory(dir=site.scratch) as folder:
-        ledger = site.etcd and site.etcd.new_url()
-        places = {"ledger": ledger, "store": store, "env": site.env, "network": site.network}
         try:
             with Cluster(Path(folder), site.tables, binary=options.binary, **places) as cluster:
-                yield Holdfast(options, cluster)
+                fleet = Holdfast(options, cluster)
+                for _ in range(options.stable):
+                    fleet.start_stable_coordinator()
+                yield fleet
         finally:
             shutil.copytree(Path(folder, "logs"), site.new_log_folder("holdfast"))
-
-
-@contextlib.contextmanager
-def start_holdfast(options: Options, site: Site) -> Iterator[Holdfast]:
-    with empty_fleet(options, site) as fleet:
-        for _ in range(options.coordinators):
-            fleet.add_coordinator()
-        for slot in range(options.workers):
-            fleet.add_worker(slot)
-        fleet.cluster.wait_ready()
-        yield fleet

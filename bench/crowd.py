@@ -1,0 +1,100 @@
+"""A thousand worker processes on one machine: what each costs when idle, and a storm among them under load."""
+
+import os
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from harness import History, Node
+from harness.process import memory_bytes
+
+from . import churn, engines, load
+from .figures import percentile, publish, table
+from .freight import tables
+from .freight.answers import Checker
+from .freight.queries import Templates
+from .mix import add_data_options, warm_up
+from .options import Commands, Options, add_command, add_node_options, add_service_options
+from .reclaimer import Reclaimer
+from .site import open_site
+
+
+def add_commands(commands: Commands) -> None:
+    parser = add_command(commands, "crowd", run_crowd)
+    parser.add_argument("--duration", type=float, default=120, help="seconds of load, once calm and once in the storm")
+    parser.add_argument("--rate", type=float, default=3, help="queries a second")
+    add_data_options(parser, scale=1)
+    add_node_options(parser, workers=1000, coordinators=0, stable=3)
+    add_service_options(parser, ledger="etcd", store="s3")
+    parser.set_defaults(worker_cores=1, worker_memory="512MiB")
+
+
+def run_crowd(options: Options) -> bool:
+    """1,000 workers, sharing this machine's cores, when idle, under load, and with 12% of them given notice."""
+    folder, history = tables.tables(options.scale, options.data_seed), History()
+    counts = load.mixed_counts(options.rate, options.duration)
+    planned = load.arrivals(Templates(1, options.rounds), counts, options.duration, 1)
+    latencies, answers = [], []
+    with open_site(options, folder) as site, engines.FLEETS["holdfast"](options, site) as fleet:
+        started, waits = _start_all(fleet, options)
+        fleet.wait_ready()
+        footprints = _footprints(fleet, "idle")
+        reclaimer = Reclaimer(lambda *slot: started.pop(slot, None) or fleet.start_node(*slot), list(started))
+        with reclaimer, fleet.sender(history) as send:
+            warm_up(send, Templates(0, options.rounds))
+            for profile in ("calm", "storm"):
+                reclaimer.start = time.time()
+                reclaimer.play(churn.schedule(profile, churn.Span(options.workers, 0, options.duration), 1))
+                outcomes, its_answers = load.play(planned, send, start=reclaimer.start, grace=300)
+                answers += its_answers
+                latencies += _latencies(profile, outcomes)
+                footprints += _footprints(fleet, f"after {profile}")
+            believed = fleet.client.nodes()
+            noticed = {fault["node"] for fault in reclaimer.played}
+            healthy = [node for node in fleet.cluster.workers if node.id not in noticed]
+            doubted = sum(believed.get(node.id, {}).get("state") != "active" for node in healthy)
+    faults = Checker(folder).faults(answers) + history.violations()
+    report = [
+        f"{options.workers} workers and {options.stable} coordinators on one machine of {os.cpu_count()} cores",
+        table(["largest of", "when", "resident MiB", "private MiB", "threads", "sockets"], footprints),
+        table(["class", "churn", "queries", "completed", "p50", "p95"], latencies),
+        f"a worker was ready in {percentile(waits, 0.5):.3f} s (slowest {max(waits):.3f} s); {len(noticed)} got notice; "
+        f"{doubted} of the others were not counted as active at the end",
+        *faults[:5],
+        f"{len(answers)} answers checked, {len(faults)} wrong answers or broken promises",
+    ]
+    publish(options.out, report, {"footprints": footprints, "latencies": latencies})
+    return not faults
+
+
+def _start_all(fleet: engines.Holdfast, options: Options) -> tuple[dict[tuple[str, int], Node], list[float]]:
+    """Also returns how long each took from its start until it listened."""
+    waits = []
+
+    def start(slot: tuple[str, int]) -> Node:
+        began = time.perf_counter()
+        node = fleet.start_node(*slot)
+        waits.append(time.perf_counter() - began)
+        return node
+
+    slots = engines.slots(fleet, options)
+    with ThreadPoolExecutor(4) as pool:
+        return dict(zip(slots, pool.map(start, slots), strict=True)), waits
+
+
+def _footprints(fleet: engines.Holdfast, when: str) -> list[list]:
+    def footprint(node: Node) -> tuple[int, ...]:
+        files = Path(f"/proc/{node.pid}/fd").iterdir()
+        memory = (memory_bytes(node.pid, field) // 2**20 for field in ("VmRSS", "RssAnon"))
+        return *memory, len(os.listdir(f"/proc/{node.pid}/task")), sum(file.is_socket() for file in files)
+
+    roles = {"workers": fleet.cluster.workers, "coordinators": fleet.cluster.coordinators}
+    return [[role, when, *map(max, zip(*map(footprint, nodes), strict=True))] for role, nodes in roles.items()]
+
+
+def _latencies(profile: str, outcomes: list[load.Outcome]) -> list[list]:
+    classes = {kind: [outcome.seconds for outcome in outcomes if outcome.kind == kind] for kind in load.SHARES}
+    return [
+        [kind, profile, len(its), sum(s < float("inf") for s in its), percentile(its, 0.5), percentile(its, 0.95)]
+        for kind, its in classes.items()
+    ]

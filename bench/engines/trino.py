@@ -1,0 +1,218 @@
+"""Trino, from its Maven artifact: streaming as it ships, or with task retries over a spooled exchange."""
+
+import contextlib
+import itertools
+import os
+import re
+import subprocess
+import tarfile
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import pyarrow as pa
+import trino
+
+from harness import History, Node, Oracle, wait_until
+from harness.paths import CACHE, build_once
+from harness.process import Process, free_port
+from harness.wire import Connections
+
+from ..cores import Cores
+from ..freight.queries import Query
+from ..load import Retry, Sender
+from ..options import Options
+from ..site import Site
+
+VERSION = 476
+PARTS = ("lib", "secrets-plugin", "plugin/hive", "plugin/exchange-filesystem")
+JVM = [
+    "-XX:+ExitOnOutOfMemoryError",
+    "-XX:G1HeapRegionSize=32M",
+    "-XX:ReservedCodeCacheSize=512M",
+    "-XX:PerMethodRecompilationCutoff=10000",
+    "-XX:PerBytecodeRecompilationCutoff=10000",
+    "-XX:+EnableDynamicAgentLoading",
+    "-Djdk.attach.allowAttachSelf=true",
+    "-Djdk.nio.maxCachedBufferSize=2000000",
+    "--add-modules=jdk.incubator.vector",
+    "--enable-native-access=ALL-UNNAMED",
+]
+# By default it takes minutes to give up on a worker, which would be no contest.
+QUICK_TO_NOTICE = {"query.remote-task.max-error-duration": "5s", "shutdown.grace-period": "1s"}
+RETRIES = {
+    "retry-policy": "TASK",
+    "retry-initial-delay": "100ms",
+    "task-retry-attempts-per-task": 20,
+    "fault-tolerant-execution-task-memory": "512MB",
+    "fault-tolerant-execution-coordinator-task-memory": "256MB",
+}
+SPELLINGS = {"md5": "lower(to_hex(md5(to_utf8({}))))", "ascii": "codepoint(CAST({} AS varchar(1)))"}
+
+
+class TrinoNode(Node):
+    def notice(self, seconds: float, *, token: str | None = None) -> None:
+        Connections().request("PUT", self.url, "/v1/info/state", "SHUTTING_DOWN", {"X-Trino-User": "bench"})
+
+
+class Trino:
+    # A Trino cluster has one coordinator and does not outlive it, so it gets a stable machine.
+    reclaimable_coordinators = 0
+
+    def __init__(self, options: Options, site: Site, retries: bool):
+        self._options, self._site, self._retries = options, site, retries
+        self._cores = Cores(options.workers, options.worker_cores)
+        self._logs, self._numbers = site.new_log_folder("trino"), itertools.count()
+        self._address, self._port = site.network.address if site.network else "127.0.0.1", free_port()
+        self.nodes: list[Node] = []
+
+    def start_node(self, role: str, slot: int) -> Node:
+        is_worker = role == "worker"
+        folder = self._logs / f"{role}-{next(self._numbers)}"
+        host = self._site.network.add_host() if is_worker and self._site.network else None
+        address, port = host.address if host else self._address, free_port() if is_worker else self._port
+        self._configure(folder, is_worker, address, port)
+        heap = self._options.worker_memory.removesuffix("iB") if is_worker else "8G"
+        java = [_java(), f"-Xmx{heap}", *JVM, "-Dconfig=etc/config.properties", "-cp", f"{home()}/lib/*"]
+        coordinator_cpus = self._cores.fleet if self._options.fleet_cores_only else self._cores.spare
+        cpus = self._cores.of_worker(slot) if is_worker else coordinator_cpus
+        process = Process(
+            [*(host.enter if host else []), *java, "io.trino.server.TrinoServer"], folder / "log", cpus=cpus
+        )
+        if host and self._options.mbit:
+            host.cap_bandwidth(self._options.mbit)
+        self.nodes.append(TrinoNode(folder.name, f"http://{address}:{port}", role, process, None, host))
+        return self.nodes[-1]
+
+    def wait_ready(self) -> None:
+        def all_joined() -> bool:
+            for node in self.nodes:
+                assert node.alive, node.process.tail()
+            with contextlib.suppress(trino.exceptions.Error, trino.exceptions.HttpError):
+                return len(self.query("SELECT * FROM system.runtime.nodes WHERE state = 'active'")) == len(self.nodes)
+            return False
+
+        wait_until(all_joined, "Trino's workers", timeout=600, interval=1)
+        if not len(self.query("SHOW SCHEMAS LIKE 'bench'")):
+            self._declare_tables()
+
+    @contextlib.contextmanager
+    def sender(self, history: History) -> Iterator[Sender]:
+        def send(query: Query, accepted: Callable[[], None]) -> pa.Table:
+            try:
+                table = self.query(query.sql)
+            except (trino.exceptions.TrinoInternalError, trino.exceptions.TrinoExternalError) as error:
+                raise Retry(error.error_name) from error
+            # It lists files as it goes, so any that came before the end may be in the answer.
+            accepted()
+            return table
+
+        yield send
+
+    def query(self, sql: str) -> pa.Table:
+        with trino.dbapi.connect(self._address, self._port, "bench", catalog="hive", schema="bench") as connection:
+            cursor = connection.cursor().execute(_respell(sql))
+            rows = cursor.fetchall()
+            names = [column.name for column in cursor.description or ()]
+        return pa.table([[row[n] for row in rows] for n in range(len(names))], names=names)
+
+    def cpu_seconds(self) -> float:
+        return sum(node.cpu_seconds() for node in self.nodes)
+
+    def worker_cpu_seconds(self) -> float:
+        return sum(node.cpu_seconds() for node in self.nodes if node.role == "worker")
+
+    def _declare_tables(self) -> None:
+        """With statistics, which its join ordering needs. The metastore lasts as long as the site."""
+        self.query("CREATE SCHEMA bench")
+        oracle, root = Oracle(self._site.folder), self._site.tables if self._site.s3 else f"local://{self._site.tables}"
+        for (table,) in oracle.rows("SHOW TABLES"):
+            columns = ", ".join(f"{name} {kind}" for name, kind, *_ in oracle.rows(f"DESCRIBE {table}"))
+            if table != "dbgen_version":
+                self.query(
+                    f"CREATE TABLE {table} ({columns}) WITH (format='PARQUET', external_location='{root}/{table}')"
+                )
+                self.query(f"ANALYZE {table}")
+
+    def _configure(self, folder: Path, is_worker: bool, address: str, port: int) -> None:
+        site, env = self._site, self._site.env
+        config = {
+            "coordinator": not is_worker,
+            "node.environment": "bench",
+            "node.internal-address": address,
+            "node.bind-ip": address,
+            "http-server.http.port": port,
+            "http-server.log.enabled": False,
+            "discovery.uri": f"http://{self._address}:{self._port}",
+            "plugin.dir": home() / "plugin",
+            "query.max-memory": "1TB",
+            **({} if is_worker else {"node-scheduler.include-coordinator": False}),
+            **QUICK_TO_NOTICE,
+            **(RETRIES if self._retries else {}),
+        }
+        hive = {
+            "connector.name": "hive",
+            "hive.metastore": "file",
+            "hive.metastore.catalog.dir": f"local://{site.scratch}/metastore",
+            "hive.metastore-cache-ttl": "1h",
+            "hive.non-managed-table-writes-enabled": True,
+            "fs.native-local.enabled": True,
+            "local.location": "/",
+        }
+        exchange = {"exchange-manager.name": "filesystem", "exchange.base-directories": site.scratch / "exchange"}
+        if site.s3:
+            keys = {"aws-access-key": "AWS_ACCESS_KEY_ID", "aws-secret-key": "AWS_SECRET_ACCESS_KEY"}
+            keys |= {"endpoint": "AWS_ENDPOINT_URL", "region": "AWS_REGION"}
+            s3 = {f"s3.{key}": env[variable] for key, variable in keys.items()} | {"s3.path-style-access": True}
+            hive |= {"fs.native-s3.enabled": True, **s3}
+            exchange |= {f"exchange.{key}": value for key, value in s3.items()}
+            exchange["exchange.base-directories"] = f"{site.tables}-exchange"
+        files = {"config": config, "catalog/hive": hive} | ({"exchange-manager": exchange} if self._retries else {})
+        (folder / "etc/catalog").mkdir(parents=True)
+        for name, properties in files.items():
+            lines = (f"{key}={str(v).lower() if isinstance(v, bool) else v}\n" for key, v in properties.items())
+            (folder / f"etc/{name}.properties").write_text("".join(lines))
+
+
+@contextlib.contextmanager
+def open_trino(options: Options, site: Site, *, retries: bool = False) -> Iterator[Trino]:
+    fleet = Trino(options, site, retries)
+    try:
+        fleet.start_node("coordinator", 0)
+        yield fleet
+    finally:
+        for node in fleet.nodes:
+            node.kill()
+
+
+def _respell(sql: str) -> str:
+    """Rewrites calls of the functions that Trino spells differently, last first, so that each is met once."""
+    for call in reversed(list(re.finditer(rf"\b({'|'.join(SPELLINGS)})\(", sql))):
+        depths = itertools.accumulate((char == "(") - (char == ")") for char in sql[call.end() :])
+        end = call.end() + next(n for n, depth in enumerate(depths) if depth < 0)
+        sql = sql[: call.start()] + SPELLINGS[call[1]].format(sql[call.end() : end]) + sql[end + 1 :]
+    return sql
+
+
+def _java() -> Path:
+    """Trino needs Java 24 or later."""
+    jdk = os.environ.get("HARNESS_TRINO_JAVA") or next(Path("/usr/lib/jvm").glob("*-25-*"), None)
+    if jdk is None:
+        raise FileNotFoundError("install Java 25, or set HARNESS_TRINO_JAVA to its home")
+    return Path(jdk, "bin/java")
+
+
+def home() -> Path:
+    def build(folder: Path) -> None:
+        artifact = f"-Dartifact=io.trino:trino-server:{VERSION}:tar.gz"
+        subprocess.run(
+            ["mvn", "--quiet", "--batch-mode", "dependency:copy", artifact, f"-DoutputDirectory={folder}"], check=True
+        )
+        archive = folder / f"trino-server-{VERSION}.tar.gz"
+        with tarfile.open(archive) as contents:
+            wanted = tuple(f"trino-server-{VERSION}/{part}/" for part in PARTS)
+            contents.extractall(
+                folder, [member for member in contents if member.name.startswith(wanted)], filter="data"
+            )
+        archive.unlink()
+
+    return build_once(CACHE / "trino", build) / f"trino-server-{VERSION}"

@@ -1,0 +1,1 @@
+"""A made-up freight company: its tables, its queries, and their right answers."""

@@ -1,0 +1,146 @@
+"""The main job, on one machine: the same mixed load on a calm fleet and under churn."""
+
+import contextlib
+import math
+import os
+import shutil
+import tempfile
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+from harness import History, paths
+
+from . import churn, engines, load
+from .cascade import play_cascade
+from .cores import Cores
+from .freight import tables, writer
+from .freight.answers import Checker
+from .freight.queries import Query, Templates
+from .options import Commands, Options, add_command, add_node_options, add_service_options, names, with_settings
+from .reclaimer import Reclaimer
+from .record import Meter, Record, network_bytes
+from .report import report
+from .site import Site, open_site
+
+STORM_MBIT = 1000
+
+
+def add_commands(commands: Commands) -> None:
+    parser = add_command(commands, "mix", run_mix)
+    add = parser.add_argument
+    add("--profiles", type=names, default="calm,harsh", help=f"any of {','.join(churn.PROFILES)}")
+    add("--seeds", type=names, default="1,2,3", help="of the arrivals, the parameters and the faults")
+    add("--durability", type=names, default="", help="settings to run under churn beside the default")
+    add("--peers", type=names, default="", help="trino, trino-fte or both")
+    add("--mbit", type=int, help=f"each worker's bandwidth; {STORM_MBIT} if one of the profiles is storm")
+    add_load_options(parser)
+    add_node_options(parser, coordinators=2, stable=1)
+    add_service_options(parser, ledger="etcd", store="cloud")
+
+
+def add_data_options(parser, scale: float = 3) -> None:
+    parser.add_argument("--scale", type=float, default=scale, help="1 is 10 million shipments, in 0.7 GB")
+    parser.add_argument("--data-seed", type=int, default=1, help="of the tables")
+    parser.add_argument("--rounds", type=int, default=1, help="hashing per row in long queries, to make them longer")
+
+
+def add_load_options(parser) -> None:
+    add_data_options(parser)
+    add = parser.add_argument
+    add("--duration", type=float, default=300, help="seconds in which queries arrive")
+    add("--grace", type=float, default=300, help="seconds after that until a query counts as never finished")
+    add("--busy", type=float, default=0.6, help="the share of a calm fleet's cores that the load should use")
+    add("--rate", type=float, help="queries a second, in place of measuring what --busy takes")
+    add("--front-door", action="store_true", help="clients use only the stable coordinators")
+
+
+def live_files(options: Options) -> list[Path]:
+    return tables.live_events(options.scale, options.data_seed, math.ceil(options.duration / writer.INTERVAL_SECONDS))
+
+
+def run_mix(options: Options) -> bool:
+    """Dashboards, ad hoc, long and export queries, calm and under churn. Needs root, for network namespaces."""
+    base = tables.tables(options.scale, options.data_seed)
+    checker, records = Checker(base, live_files(options)), []
+    engines.install(options.peers)
+    options.mbit = options.mbit or (STORM_MBIT if "storm" in options.profiles else None)
+    with _linked_copy(base) as folder, open_site(options, folder, hosts=True) as site:
+        rate = options.rate or _calibrate(options, site)
+        for seed in map(int, options.seeds):
+            counts = load.mixed_counts(rate, options.duration)
+            planned = load.arrivals(Templates(seed, options.rounds), counts, options.duration, seed)
+            for label, profile, its_options in _contestants(options):
+                record = Record(label, profile, seed, options.duration)
+                answers = _run(record, planned, its_options, site)
+                record.violations += checker.faults(answers)
+                record.save(options.out, "all")
+                records.append(record)
+                print(f"seed {seed}, {label}, {profile}: {len(answers)} of {len(planned)} queries completed")
+    fleet = Cores(options.workers, options.worker_cores).describe()
+    return report(records, options.out, f"{fleet}; freight scale {options.scale:g}, {rate:.2f} queries a second")
+
+
+def _contestants(options: Options) -> Iterator[tuple[str, str, Options]]:
+    for profile in options.profiles:
+        yield "holdfast", profile, options
+        for durability in options.durability if profile != "calm" else ():
+            yield f"holdfast+{durability}", profile, with_settings(options, durability=durability)
+        for peer in options.peers:
+            yield peer, profile, options
+
+
+@contextlib.contextmanager
+def _linked_copy(folder: Path) -> Iterator[Path]:
+    """For the other writer to add to."""
+    with tempfile.TemporaryDirectory(dir=paths.DATA, prefix=".mix-") as copy:
+        yield shutil.copytree(folder, Path(copy, "tables"), copy_function=os.link)
+
+
+def _calibrate(options: Options, site: Site) -> float:
+    with engines.start("holdfast", options, site) as fleet:
+
+        def cost(query: Query) -> float:
+            before = fleet.worker_cpu_seconds()
+            load.holdfast_sender(fleet.client)(query, lambda: None)
+            return fleet.worker_cpu_seconds() - before
+
+        cores = options.busy * options.workers * options.worker_cores
+        return load.rate_for(cores, Templates(0, options.rounds), cost)
+
+
+def _run(record: Record, planned: list[load.Arrival], options: Options, site: Site) -> list:
+    history = History()
+    with engines.FLEETS[record.engine.partition("+")[0]](options, site) as fleet:
+        span = churn.Span(options.workers, fleet.reclaimable_coordinators, options.duration)
+        reclaimer = Reclaimer(fleet.start_node, engines.slots(fleet, options))
+        fleet.wait_ready()
+        with fleet.sender(history) as send:
+            warm_up(send, Templates(0, options.rounds))
+            start = reclaimer.start = time.time() + 1
+            appender = writer.Writer(live_files(options), site.tables, site.s3 and site.s3.client)
+            with reclaimer, appender, meter_for(reclaimer, fleet, options, site.store_requests) as meter:
+                reclaimer.play(churn.schedule(record.profile, span, record.seed))
+                if record.profile == "cascade":
+                    reclaimer.spawn(play_cascade, reclaimer, fleet.client, span, record.seed)
+                record.outcomes, answers = load.play(planned, send, start=start, grace=options.grace, writer=appender)
+    record.faults, record.readings, record.violations = reclaimer.played, [meter.readings], history.violations()
+    return answers
+
+
+def warm_up(send: load.Sender, templates: Templates) -> None:
+    """The fleet has been running for a while when the measured period begins. Only replacements start cold."""
+    for kind, its in templates.by_kind.items():
+        for number in range(len(its)):
+            send(templates.query(kind, number), lambda: None)
+
+
+def meter_for(reclaimer: Reclaimer, fleet: engines.Fleet, options: Options, store_requests) -> Meter:
+    def levels() -> dict:
+        return {"workers": reclaimer.workers_up(), "cores": options.workers * options.worker_cores}
+
+    def totals() -> dict:
+        cpu = {"cpu_seconds": fleet.cpu_seconds(), "worker_cpu_seconds": fleet.worker_cpu_seconds()}
+        return cpu | {"network_bytes": network_bytes()} | store_requests()
+
+    return Meter(reclaimer.start, levels, totals)

@@ -1,0 +1,48 @@
+"""The plots of the mix."""
+
+import itertools
+import math
+from pathlib import Path
+
+from matplotlib.figure import Figure
+
+from .record import Record
+
+
+def plot_class(groups: dict[tuple[str, str], list[Record]], kind: str, file: Path) -> None:
+    """The share of the class's queries that finished within each time. Unfinished ones keep a line below 100%."""
+    figure = Figure(figsize=(8, 4.5), layout="constrained")
+    axes = figure.subplots()
+    for (engine, profile), records in groups.items():
+        seconds = sorted(o.seconds for record in records for o in record.outcomes if o.kind == kind)
+        finished = [value for value in seconds if math.isfinite(value)]
+        shares = [100 * (n + 1) / len(seconds) for n in range(len(finished))]
+        style = "--" if profile == "calm" else "-"
+        axes.step(finished, shares, style, where="post", label=f"{engine}, {profile}")
+    axes.axhline(95, color="grey", linewidth=0.5)
+    axes.set(title=f"{kind} queries", xscale="log", xlabel="seconds from submit to last page", ylabel="% finished")
+    axes.legend(frameon=False)
+    figure.savefig(file, dpi=110)
+
+
+def plot_timeline(record: Record, file: Path) -> None:
+    figure = Figure(figsize=(10, 8), layout="constrained")
+    latency, fleet, traffic = figure.subplots(3, sharex=True, height_ratios=[2, 1, 1])
+    for kind in sorted({outcome.kind for outcome in record.outcomes}):
+        points = [(o.at, o.seconds) for o in record.outcomes if o.kind == kind]
+        latency.scatter(*zip(*points, strict=True), s=8, label=kind)
+    title = f"{record.engine}, {record.profile}, seed {record.seed}"
+    latency.set(title=title, yscale="log", ylabel="seconds to last page")
+    latency.legend(frameon=False, ncols=4)
+    timeline = record.timeline()
+    fleet.plot([reading["workers"] for reading in timeline])
+    for kind, colour in {"notice": "orange", "vanish": "red", "freeze": "purple", "cut": "brown"}.items():
+        if times := [fault["at"] for fault in record.faults if fault["kind"] == kind]:
+            fleet.plot(times, [0] * len(times), "|", color=colour, markersize=14, label=kind)
+            fleet.legend(frameon=False, ncols=4)
+    fleet.set(ylabel="workers up")
+    for name, label in {"network_bytes": "all traffic", "bytes_written": "written to the store"}.items():
+        traffic.plot([(now[name] - then[name]) / 1e6 for then, now in itertools.pairwise(timeline)], label=label)
+    traffic.set(xlabel="seconds", ylabel="MB/s")
+    traffic.legend(frameon=False, ncols=2)
+    figure.savefig(file, dpi=110)
