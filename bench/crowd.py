@@ -58,7 +58,7 @@ def run_crowd(options: Options) -> bool:
         f"{options.workers} workers and {options.stable} coordinators on one machine of {os.cpu_count()} cores",
         table(["largest of", "when", "resident MiB", "private MiB", "threads", "sockets"], footprints),
         table(["class", "churn", "queries", "completed", "p50", "p95"], latencies),
-        f"a worker was ready in {percentile(waits, 0.5):.3f} s (slowest {max(waits):.3f} s); {len(noticed)} got notice; "
+        f"ready in {percentile(waits, 0.5):.3f} s (slowest {max(waits):.3f} s); {len(noticed)} got notice; "
         f"{doubted} of the others were not counted as active at the end",
         *faults[:5],
         f"{len(answers)} answers checked, {len(faults)} wrong answers or broken promises",

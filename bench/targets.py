@@ -1,4 +1,4 @@
-"""One command for each narrow question about a calm fleet: small queries, a burst, skew, exports, the cost of safety."""
+"""A command for each narrow question about a calm fleet: small queries, a burst, skew, exports, the cost of safety."""
 
 import functools
 import math
