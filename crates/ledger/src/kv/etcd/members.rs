@@ -1,18 +1,19 @@
 //! Gets an answer from whichever member of etcd can give one.
 
+use std::collections::HashMap;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout_at};
 use tonic::Status;
 use tonic::codegen::http::uri::PathAndQuery;
 use tonic::metadata::MetadataValue;
 use tonic::transport::{Channel, Endpoint};
 
-use super::wire::TxnResponse;
+use super::wire::{TXN, TxnRequest, TxnResponse};
 use crate::LedgerError;
 
 /// A member that is cut off or frozen says nothing, and one that forwarded a request to a dead leader says nothing
@@ -51,6 +52,7 @@ impl Members {
     where
         M: prost::Message + Clone + 'static,
     {
+        let cluster_id = self.cluster_id().await?;
         let first = self.preferred.load(Ordering::Relaxed);
         let deadline = Instant::now() + DEADLINE;
         let mut next_at = Instant::now();
@@ -68,6 +70,7 @@ impl Members {
             tokio::select! {
                 biased;
                 Some((member, reply)) = under_way.next() => match reply {
+                    Ok(response) if response.header.cluster_id != cluster_id => next_at = Instant::now() + PAUSE_AFTER_REFUSALS,
                     Ok(response) => {
                         self.preferred.store(member, Ordering::Relaxed);
                         return Ok(response);
@@ -87,6 +90,30 @@ impl Members {
         Err(LedgerError::Unavailable(refusal))
     }
 
+    /// The cluster that most of the members that answer belong to. It is found once, and then never doubted.
+    async fn cluster_id(&self) -> Result<u64, LedgerError> {
+        if let Some(id) = self.cluster_id.get() {
+            return Ok(*id);
+        }
+        let ask = |member| self.ask(member, TXN, TxnRequest::default());
+        let mut replies: FuturesUnordered<_> = (0..self.channels.len()).map(ask).collect();
+        let (mut votes, mut deadline) = (HashMap::<u64, usize>::new(), Instant::now() + DEADLINE);
+        while votes.values().all(|count| count * 2 <= self.channels.len())
+            && let Ok(Some(reply)) = timeout_at(deadline, replies.next()).await
+        {
+            if let Ok(response) = reply {
+                *votes.entry(response.header.cluster_id).or_default() += 1;
+                deadline = deadline.min(Instant::now() + DEADLINE / 4);
+            }
+        }
+        let answers: usize = votes.values().sum();
+        match votes.into_iter().find(|(_, count)| count * 2 > answers) {
+            Some((id, _)) => Ok(*self.cluster_id.get_or_init(|| id)),
+            None if answers == 0 => Err(LedgerError::Unavailable("no member of etcd has answered yet".into())),
+            None => Err(LedgerError::Unavailable("the members of etcd belong to different clusters".into())),
+        }
+    }
+
     async fn ask<M>(&self, member: usize, method: &'static str, message: M) -> Result<TxnResponse, Status>
     where
         M: prost::Message + 'static,
@@ -97,10 +124,6 @@ impl Members {
         // Asks a member without a leader to refuse at once.
         request.metadata_mut().insert("hasleader", MetadataValue::from_static("true"));
         let codec = tonic_prost::ProstCodec::<M, TxnResponse>::default();
-        let response = client.unary(request, PathAndQuery::from_static(method), codec).await?.into_inner();
-        if response.header.cluster_id != *self.cluster_id.get_or_init(|| response.header.cluster_id) {
-            return Err(Status::failed_precondition("a member belongs to another etcd cluster"));
-        }
-        Ok(response)
+        Ok(client.unary(request, PathAndQuery::from_static(method), codec).await?.into_inner())
     }
 }

@@ -1,0 +1,74 @@
+"""What a query leaves in the store and the ledger is collected, but never while it is needed."""
+
+import secrets
+from collections import Counter
+from pathlib import Path
+
+import pytest
+
+from harness import QueryFailed, wait_until
+from harness.cluster import DISTRIBUTE
+from harness.s3 import BUCKET
+
+JOIN = "SELECT o_orderkey, o_comment, sum(l_quantity) FROM orders JOIN lineitem ON o_orderkey = l_orderkey GROUP BY 1, 2"
+SAVE_EVERYTHING = DISTRIBUTE | {"durability": "write-through", "sweep_seconds": 1}
+
+
+def files(folder: Path) -> Counter[str]:
+    """How many files there are below each folder in `folder`."""
+    return Counter(path.relative_to(folder).parts[0] for path in folder.rglob("*") if path.is_file())
+
+
+def test_outputs_go_when_their_query_ends_and_pages_stay(new_cluster, tpch_on_s3, services, s3, proxy, tpch_oracle):
+    cluster = new_cluster(tpch_on_s3, **services, worker_env=proxy.env, coordinator=SAVE_EVERYTHING).start(2, 2)
+    client = cluster.client()
+
+    def stored(root: str) -> set[str]:
+        return {path for path in s3.objects(cluster.store) if path.startswith(root)}
+
+    def plant(path: str) -> None:
+        """Writes as a zombie would, under a name that no owner chose."""
+        s3.client.put_object(Bucket=BUCKET, Key=f"{cluster.store.split('/', 3)[3]}/{path}", Body=b"late")
+
+    ended = client.query(JOIN)
+    pages = stored(f"pages/{ended.id}/")
+    proxy.hold("/lineitem/11.parquet")
+    live, cancelled = (client.submit(JOIN) for _ in range(2))
+    live_outputs = wait_until(lambda: stored(f"outputs/{live['id']}/"), "outputs to be saved")
+    wait_until(lambda: stored(f"outputs/{cancelled['id']}/"), "outputs to be saved")
+    client.cancel(cancelled["id"])
+    cluster.node(live["owner"]).kill()
+
+    for _ in range(2):
+        late = {f"{root}/{query}/s9-t9-e1-a9" for root in ("outputs", "pages") for query in (ended.id, cancelled["id"])}
+        for path in late:
+            plant(path)
+        wait_until(lambda late=late: not late & stored(""), "a sweep", interval=0.2)
+    assert live_outputs <= stored("outputs/")
+
+    proxy.release()
+    tpch_oracle.check(JOIN, client.result(live["id"]))
+    wait_until(lambda: not stored("outputs/"), "the outputs to go", interval=0.2)
+    assert stored(f"pages/{ended.id}/") <= pages
+    assert client.result(ended.id).table == ended.table
+
+
+def test_only_tombstones_outlast_the_retention(new_cluster, tpch, history):
+    cluster = new_cluster(tpch, coordinator=SAVE_EVERYTHING | {"retention_seconds": 10}).start(2, 2)
+    client = cluster.client(history=history)
+    large_record = f"SELECT length('{secrets.token_hex(200_000)}')"
+    queries = {client.submit(sql)["id"]: sql for sql in (JOIN, "SELECT 1", large_record)}
+    for query in queries:
+        client.acknowledge(query, client.page(query, 0).number)
+    assert files(cluster.folder / "store").keys() >= {"pages", "records"}
+    cluster.coordinators[0].kill()
+
+    def only_tombstones() -> bool:
+        return files(cluster.folder / "ledger").keys() <= {"beat", "ended", "graves"} and not files(cluster.folder / "store")
+
+    wait_until(only_tombstones, "everything to be collected", interval=0.2)
+    for query, sql in queries.items():
+        for request in (client.status, client.cancel, client.result, lambda query, sql=sql: client.submit(sql, id=query)):
+            with pytest.raises(QueryFailed, match="410 EXPIRED"):
+                request(query)
+    wait_until(lambda: not any(files(worker.data_dir) for worker in cluster.workers), "the workers' disks to empty")
