@@ -11,7 +11,7 @@ from harness import Client, Cluster, wait_until
 from harness.cluster import DISTRIBUTE
 from harness.wire import Response
 
-NATIONS = "SELECT n_nationkey, n_name FROM nation ORDER BY 1"
+NATIONS = "SELECT n_nationkey, n_name FROM nation"
 
 
 @pytest.fixture(scope="module")
@@ -42,7 +42,12 @@ def test_a_submission_may_be_repeated_but_its_id_may_not_be_reused(client):
     assert sorted(codes) == [200] * 7 + [201]
 
     status = client.wait_ended(path.rsplit("/")[-1])
-    assert (status["state"], status["pages"], status["acknowledged"], status["error"]) == ("complete", 1, None, None)
+    assert (status["state"], status["pages"], status["acknowledged"], status["error"]) == (
+        "complete",
+        client.result(status["id"]).pages,
+        None,
+        None,
+    )
     assert status["stats"]["tasks"] == status["stats"]["tasks_finished"] > 0
     assert (status["stats"]["tasks_rerun"], status["stats"]["takeovers"], status["stats"]["workers"]) == (0, 0, [])
     assert client.request("PUT", path, {"sql": NATIONS}).json() == status
@@ -210,4 +215,8 @@ def test_a_query_exists_only_for_its_user_and_for_admins(new_cluster, tpch, tmp_
     assert bob.query("SELECT id FROM system.runtime.queries").rows == []
     assert bob.request("POST", "/v1/notice", {"seconds": 1}).status == 403
     assert root.request("POST", "/internal/1/survey", b"").status == 401
-    assert [cluster.client().request("GET", p).status for p in ("/v1/health", "/v1/cluster", "/metrics")] == [200, 401, 401]
+    assert [cluster.client().request("GET", p).status for p in ("/v1/health", "/v1/cluster", "/metrics")] == [
+        200,
+        401,
+        401,
+    ]

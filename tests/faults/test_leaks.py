@@ -10,7 +10,9 @@ from harness import QueryFailed, wait_until
 from harness.cluster import DISTRIBUTE
 from harness.s3 import BUCKET
 
-JOIN = "SELECT o_orderkey, o_comment, sum(l_quantity) FROM orders JOIN lineitem ON o_orderkey = l_orderkey GROUP BY 1, 2"
+JOIN = (
+    "SELECT o_orderkey, o_comment, sum(l_quantity) FROM orders JOIN lineitem ON o_orderkey = l_orderkey GROUP BY 1, 2"
+)
 SAVE_EVERYTHING = DISTRIBUTE | {"durability": "write-through", "sweep_seconds": 1}
 
 
@@ -64,11 +66,18 @@ def test_only_tombstones_outlast_the_retention(new_cluster, tpch, history):
     cluster.coordinators[0].kill()
 
     def only_tombstones() -> bool:
-        return files(cluster.folder / "ledger").keys() <= {"beat", "ended", "graves"} and not files(cluster.folder / "store")
+        return files(cluster.folder / "ledger").keys() <= {"beat", "ended", "graves"} and not files(
+            cluster.folder / "store"
+        )
 
     wait_until(only_tombstones, "everything to be collected", interval=0.2)
     for query, sql in queries.items():
-        for request in (client.status, client.cancel, client.result, lambda query, sql=sql: client.submit(sql, id=query)):
+        for request in (
+            client.status,
+            client.cancel,
+            client.result,
+            lambda query, sql=sql: client.submit(sql, id=query),
+        ):
             with pytest.raises(QueryFailed, match="410 EXPIRED"):
                 request(query)
     wait_until(lambda: not any(files(worker.data_dir) for worker in cluster.workers), "the workers' disks to empty")

@@ -1,6 +1,7 @@
 //! Starts the parts of a coordinator, and stops them after a notice.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use holdfast_catalog::Catalog;
@@ -9,7 +10,7 @@ use holdfast_net::{Listener, Notices, SetupError};
 use holdfast_protocol::{ENGINE_VERSION, NodeId, QueryError, Role};
 use holdfast_scheduler::owner::{NodeState, Scheduler};
 use object_store::ObjectStore;
-use tokio::task::JoinSet;
+use tokio::task::{JoinError, JoinSet};
 use tokio::time::{sleep, timeout};
 
 use crate::clock::Clock;
@@ -25,7 +26,8 @@ use crate::{Settings, http};
 
 /// Time for peers and workers to learn of the notice, and so to stop sending work here.
 const LINGER: Duration = Duration::from_millis(700);
-const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const LONGEST_WAIT_FOR_WORKERS: Duration = Duration::from_secs(3);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
@@ -40,7 +42,7 @@ pub enum StartError {
     #[error("cannot start the planning threads: {0}")]
     Threads(#[from] std::io::Error),
     #[error("a part of the coordinator stopped: {0}")]
-    Crashed(#[from] tokio::task::JoinError),
+    Crashed(#[from] JoinError),
 }
 
 /// Runs a coordinator until it has drained after a notice.
@@ -68,13 +70,12 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
     parts.spawn(survey.run());
     parts.spawn(Collector::new(service.clone(), store).run());
 
-    tracing::info!(id = %service.id, url = listener.url(), "ready");
-    holdfast_net::announce(service.id, listener.url());
+    parts.spawn(become_ready(service.clone(), listener.url().into()));
     let router = http::router(service.clone()).merge(notice_routes);
     tokio::select! {
         () = listener.serve(router, drain(&service, notices)) => {}
         // A coordinator with a part missing would hold its queries for ever. One that has exited is taken over.
-        Some(Err(crash)) = parts.join_next() => return Err(crash.into()),
+        crash = first_crash(&mut parts) => return Err(crash.into()),
     }
     parts.shutdown().await;
     let _ = timeout(LINGER, service.ledger.remove_beat(service.id)).await;
@@ -110,11 +111,37 @@ fn assemble(
         pages: Arc::new(PageReader::new(store)),
         metrics: Arc::new(Metrics::default()),
         survey_now: Default::default(),
+        ready: Default::default(),
         draining: Default::default(),
         closing: Default::default(),
         settings,
     };
     Ok((Arc::new(service), engine))
+}
+
+async fn first_crash(parts: &mut JoinSet<()>) -> JoinError {
+    loop {
+        match parts.join_next().await {
+            Some(Err(crash)) => return crash,
+            Some(Ok(())) => {}
+            None => std::future::pending().await,
+        }
+    }
+}
+
+/// Workers learn of a coordinator only from its peers. If the peers were replaced before that, as they are once this
+/// node says that it is ready, the fleet would be left knowing nobody.
+async fn become_ready(service: Arc<QueryService>, url: String) {
+    let peers_workers = || service.roster.active_peers().iter().map(|peer| peer.workers).max().unwrap_or(0);
+    let found_by_workers = async {
+        while service.driver.inspect(|scheduler, _| scheduler.active_workers()).await < peers_workers() {
+            sleep(POLL_INTERVAL).await;
+        }
+    };
+    let _ = timeout(LONGEST_WAIT_FOR_WORKERS, found_by_workers).await;
+    service.ready.store(true, Ordering::Relaxed);
+    tracing::info!(id = %service.id, url, "ready");
+    holdfast_net::announce(service.id, &url);
 }
 
 /// Waits for a notice, and then until the peers have taken every query or the time is up.
@@ -127,7 +154,7 @@ async fn drain(service: &QueryService, mut notices: Notices) {
     let handed_off = async {
         sleep(LINGER).await;
         while service.driver.inspect(|scheduler, _| scheduler.owned().len() > 0).await || service.driver.is_busy() {
-            sleep(DRAIN_POLL_INTERVAL).await;
+            sleep(POLL_INTERVAL).await;
         }
     };
     if timeout(remaining, handed_off).await.is_err() {

@@ -130,7 +130,11 @@ impl Survey {
         join_all(stale.into_iter().map(|node| ledger.remove_beat(node))).await;
 
         let alive: HashSet<NodeId> = self.peers.alive().map(|beat| beat.id).collect();
-        let late = self.peers.all().filter(|(beat, still)| !still.is_zero() && alive.contains(&beat.id));
+        // A beat that is late, or that is seen for the first time, may be all that is left of its node.
+        let late = self.peers.all().filter(|(beat, still)| {
+            let doubtful = !still.is_zero() || !self.members.contains_key(&beat.id);
+            doubtful && alive.contains(&beat.id) && beat.id != self.service.id
+        });
         let probes =
             late.map(async |(beat, _)| self.service.roster.has_exited(beat.id, &beat.url).await.then_some(beat.id));
         for node in join_all(probes).await.into_iter().flatten() {

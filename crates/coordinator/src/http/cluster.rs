@@ -1,10 +1,14 @@
 //! What a coordinator shows of itself and the cluster, and the door for workers.
 
+use std::sync::atomic::Ordering;
+
 use axum::Json;
 use axum::extract::{FromRequestParts, State};
+use axum::http::StatusCode;
 use axum::http::request::Parts;
 use axum::response::Response;
 use holdfast_net::{ApiError, LinkRequest, Peer, User};
+use holdfast_protocol::ErrorCode;
 use holdfast_scheduler::owner::NodeState;
 use serde_json::{Value, json};
 
@@ -23,8 +27,12 @@ impl<S: Sync> FromRequestParts<S> for UserOrPeer {
     }
 }
 
-pub async fn health(State(service): Service) -> Json<Value> {
-    Json(json!({ "id": service.id }))
+pub async fn health(State(service): Service) -> Result<Json<Value>, ApiError> {
+    if !service.ready.load(Ordering::Relaxed) {
+        let starting = ApiError::new(ErrorCode::Overloaded, "the workers are still connecting");
+        return Err(starting.with_status(StatusCode::SERVICE_UNAVAILABLE));
+    }
+    Ok(Json(json!({ "id": service.id })))
 }
 
 pub async fn nodes(State(service): Service, _: UserOrPeer) -> Json<Value> {

@@ -9,6 +9,7 @@ mod submit;
 mod system;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 pub use cancel::ending;
@@ -43,6 +44,8 @@ pub struct QueryService {
     pub metrics: Arc<Metrics>,
     /// Starts the next survey without waiting for its time.
     pub survey_now: tokio::sync::Notify,
+    /// Whether the workers have had time to find this node.
+    pub ready: AtomicBool,
     /// Cancelled when the node gets a notice.
     pub draining: CancellationToken,
     /// Cancelled when the node stops serving, which cuts long polls short.
