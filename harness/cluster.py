@@ -168,11 +168,11 @@ class Cluster:
     def client(self, **options: Any) -> Client:
         return Client(self.urls, **options)
 
-    def start(self, coordinators: int = 1, workers: int = 3) -> Self:
+    def start(self, coordinators: int = 1, workers: int = 3, **client_options: Any) -> Self:
         with ThreadPoolExecutor(8) as pool:
             list(pool.map(lambda _: self.add_coordinator(), range(coordinators)))
             list(pool.map(lambda _: self.add_worker(), range(workers)))
-        self.wait_ready()
+        self.wait_ready(**client_options)
         return self
 
     def add_coordinator(self, *, port: int | None = None, cpus: Iterable[int] | None = None, **settings: Any) -> Node:

@@ -1,6 +1,6 @@
 //! Arrow batches as JSON rows.
 
-use arrow::array::{Array, ArrayRef, AsArray, GenericListArray, OffsetSizeTrait, RecordBatch};
+use arrow::array::{Array, ArrayRef, AsArray, GenericListArray, LargeStringArray, OffsetSizeTrait, RecordBatch};
 use arrow::compute::cast;
 use arrow::datatypes::{ArrowPrimitiveType, DataType, Float32Type, Float64Type, Int64Type, UInt64Type};
 use arrow::error::ArrowError;
@@ -12,16 +12,22 @@ use serde::Serialize;
 pub const ISO_8601: FormatOptions<'static> =
     FormatOptions::new().with_display_error(false).with_datetime_format(Some("%Y-%m-%d"));
 
-/// Writes `[[...], ...]`. `formats` spells the values that become strings without being text.
-pub fn write_rows(
-    out: &mut Vec<u8>,
-    batches: &[RecordBatch],
-    formats: &FormatOptions<'static>,
-) -> Result<(), ArrowError> {
+/// What differs between the protocols.
+#[derive(Clone, Copy)]
+pub struct Spelling {
+    /// For values that become strings without being text, such as dates and decimals.
+    pub texts: fn(&ArrayRef) -> Result<LargeStringArray, ArrowError>,
+    pub structs_as_arrays: bool,
+}
+
+pub const NATIVE: Spelling = Spelling { texts: |array| formatted(array, &ISO_8601), structs_as_arrays: false };
+
+/// Writes `[[...], ...]`.
+pub fn write_rows(out: &mut Vec<u8>, batches: &[RecordBatch], spelling: Spelling) -> Result<(), ArrowError> {
     out.push(b'[');
     let start = out.len();
     for batch in batches {
-        let columns = batch.columns().iter().map(|column| Encoder::new(column, formats));
+        let columns = batch.columns().iter().map(|column| Encoder::new(column, spelling));
         let columns = columns.collect::<Result<Vec<_>, _>>()?;
         for row in 0..batch.num_rows() {
             if out.len() > start {
@@ -43,7 +49,7 @@ struct Encoder {
 }
 
 impl Encoder {
-    fn new(array: &ArrayRef, formats: &FormatOptions<'static>) -> Result<Self, ArrowError> {
+    fn new(array: &ArrayRef, spelling: Spelling) -> Result<Self, ArrowError> {
         use DataType::*;
         let value: WriteValue = match array.data_type() {
             Boolean => by_value(array.as_boolean().clone(), |array, row| array.value(row)),
@@ -59,15 +65,15 @@ impl Encoder {
                 let array = cast(array, &LargeBinary)?.as_binary::<i64>().clone();
                 by_value(array, |array, row| BASE64_STANDARD.encode(array.value(row)))
             }
-            List(_) => lists(array.as_list::<i32>(), formats)?,
+            List(_) => lists(array.as_list::<i32>(), spelling)?,
             LargeList(item) | FixedSizeList(item, _) | ListView(item) | LargeListView(item) => {
-                lists(cast(array, &LargeList(item.clone()))?.as_list::<i64>(), formats)?
+                lists(cast(array, &LargeList(item.clone()))?.as_list::<i64>(), spelling)?
             }
-            Struct(_) => structs(array, formats)?,
-            Map(..) => maps(array, formats)?,
-            Dictionary(_, values) => return Self::new(&cast(array, values)?, formats),
+            Struct(_) => structs(array, spelling)?,
+            Map(..) => maps(array, spelling)?,
+            Dictionary(_, values) => return Self::new(&cast(array, values)?, spelling),
             _ => {
-                let texts = texts(array, formats)?;
+                let texts = (spelling.texts)(array)?;
                 Box::new(move |out, row| write(out, texts.value(row)))
             }
         };
@@ -122,7 +128,7 @@ fn floats<T: ArrowPrimitiveType<Native: Serialize + Into<f64>>>(array: &ArrayRef
     }))
 }
 
-fn texts(array: &ArrayRef, formats: &FormatOptions<'static>) -> Result<arrow::array::LargeStringArray, ArrowError> {
+pub fn formatted(array: &ArrayRef, formats: &FormatOptions) -> Result<LargeStringArray, ArrowError> {
     let formatter = ArrayFormatter::try_new(array, formats)?;
     let mut texts = arrow::array::LargeStringBuilder::with_capacity(array.len(), array.len() * 16);
     for row in 0..array.len() {
@@ -132,29 +138,29 @@ fn texts(array: &ArrayRef, formats: &FormatOptions<'static>) -> Result<arrow::ar
     Ok(texts.finish())
 }
 
-fn lists<O: OffsetSizeTrait>(
-    array: &GenericListArray<O>,
-    formats: &FormatOptions<'static>,
-) -> Result<WriteValue, ArrowError> {
-    let (offsets, items) = (array.offsets().clone(), Encoder::new(array.values(), formats)?);
+fn lists<O: OffsetSizeTrait>(array: &GenericListArray<O>, spelling: Spelling) -> Result<WriteValue, ArrowError> {
+    let (offsets, items) = (array.offsets().clone(), Encoder::new(array.values(), spelling)?);
     Ok(Box::new(move |out, row| {
         write_joined(out, b"[]", offsets[row].as_usize()..offsets[row + 1].as_usize(), |out, at| items.write(out, at))
     }))
 }
 
-fn structs(array: &ArrayRef, formats: &FormatOptions<'static>) -> Result<WriteValue, ArrowError> {
+fn structs(array: &ArrayRef, spelling: Spelling) -> Result<WriteValue, ArrowError> {
     let array = array.as_struct();
     let fields = array.fields().iter().zip(array.columns());
-    let fields = fields.map(|(field, column)| Ok((field.name().clone(), Encoder::new(column, formats)?)));
+    let fields = fields.map(|(field, column)| Ok((field.name().clone(), Encoder::new(column, spelling)?)));
     let fields = fields.collect::<Result<Vec<_>, ArrowError>>()?;
     Ok(Box::new(move |out, row| {
+        if spelling.structs_as_arrays {
+            return write_joined(out, b"[]", &fields, |out, (_, values)| values.write(out, row));
+        }
         write_joined(out, b"{}", &fields, |out, (name, values)| write_member(out, name, values, row))
     }))
 }
 
-fn maps(array: &ArrayRef, formats: &FormatOptions<'static>) -> Result<WriteValue, ArrowError> {
+fn maps(array: &ArrayRef, spelling: Spelling) -> Result<WriteValue, ArrowError> {
     let array = array.as_map();
-    let (keys, values) = (texts(array.keys(), formats)?, Encoder::new(array.values(), formats)?);
+    let (keys, values) = ((spelling.texts)(array.keys())?, Encoder::new(array.values(), spelling)?);
     let offsets = array.offsets().clone();
     Ok(Box::new(move |out, row| {
         let entries = offsets[row] as usize..offsets[row + 1] as usize;
@@ -180,7 +186,7 @@ mod tests {
     fn json(array: impl Array + 'static) -> String {
         let batch = RecordBatch::try_from_iter([("c", Arc::new(array) as ArrayRef)]).unwrap();
         let mut out = Vec::new();
-        write_rows(&mut out, &[batch.slice(0, 0), batch.slice(0, 1), batch.slice(1, batch.num_rows() - 1)], &ISO_8601)
+        write_rows(&mut out, &[batch.slice(0, 0), batch.slice(0, 1), batch.slice(1, batch.num_rows() - 1)], NATIVE)
             .unwrap();
         String::from_utf8(out).unwrap()
     }

@@ -4,12 +4,14 @@
 //! state machines to clients, workers, the ledger and the store.
 //!
 //! - `http` speaks to clients and to other nodes, and `service` is what it says, free of any protocol.
+//! - `trino` says the same in Trino's protocol, and `console` is the web page that shows it.
 //! - `driver` feeds the scheduler and carries out its actions.
 //! - `survey` beats, watches the other coordinators, and finds orphans.
 //! - `collector` deletes what the ledger says is garbage.
 
 mod clock;
 mod collector;
+mod console;
 mod driver;
 mod http;
 mod json;
@@ -22,6 +24,7 @@ mod roster;
 mod service;
 mod settings;
 mod survey;
+mod trino;
 
 pub use node::{StartError, run};
 pub use settings::Settings;

@@ -8,7 +8,7 @@ use datafusion::sql::sqlparser::ast::{
     Expr, FunctionArguments, LimitClause, Query, Select, SetExpr, Statement, TableFactor, Value, VisitMut, VisitorMut,
 };
 
-use crate::{CATALOG, SCHEMA};
+use crate::{CATALOG, SCHEMA, like, literals};
 
 pub fn rewrite(statement: &mut Statement, user: &str) -> Result<()> {
     statement.visit(&mut Rewriter { user }).break_value().map_or(Ok(()), Err)
@@ -34,6 +34,8 @@ impl VisitorMut for Rewriter<'_> {
     }
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Self::Break> {
+        literals::rewrite(expr);
+        like::rewrite(expr);
         if let Some(value) = self.session_value(expr) {
             *expr = Expr::value(Value::SingleQuotedString(value.to_owned()));
         }

@@ -31,6 +31,8 @@ pub fn router(service: Arc<QueryService>) -> Router {
         .route("/metrics", get(cluster::metrics))
         .route(LINK_PATH, get(cluster::link))
         .merge(internal::router())
+        .merge(crate::trino::router())
+        .merge(crate::console::router())
         .with_state(service)
 }
 

@@ -13,7 +13,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::{Id, Service};
-use crate::json::{ISO_8601, write_rows};
+use crate::json::{NATIVE, write_rows};
 use crate::planning::crashed;
 use crate::service::{NumberedPage, PageReply};
 
@@ -50,7 +50,7 @@ fn to_json(page: &NumberedPage) -> Result<Vec<u8>, QueryError> {
     let NumberedPage { number, last, page, log } = page;
     let columns = json!(log.acceptance.columns);
     let mut body = format!(r#"{{"page":{number},"last":{last},"columns":{columns},"rows":"#).into_bytes();
-    page.batches().and_then(|batches| write_rows(&mut body, &batches, &ISO_8601)).map_err(|error| {
+    page.batches().and_then(|batches| write_rows(&mut body, &batches, NATIVE)).map_err(|error| {
         QueryError::new(ErrorCode::InvalidValue, format!("page {number} has no JSON form; ask for {ARROW}: {error}"))
     })?;
     body.push(b'}');

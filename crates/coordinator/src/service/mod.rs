@@ -21,6 +21,7 @@ pub use page_reader::PageReader;
 pub use pages::{LONGEST_WAIT, NumberedPage, PageReply};
 pub use status::Status;
 pub use submit::{Forwarded, Submission};
+pub use system::VisibleTables;
 use tokio_util::sync::CancellationToken;
 
 use crate::Settings;

@@ -70,13 +70,24 @@ impl QueryService {
             return None;
         }
         let mut peers = self.roster.active_peers();
-        peers.retain(|peer| draining || (!peer.stable && peer.workers > 0));
+        peers.retain(|peer| draining || !peer.stable);
+        // Beats lag behind a cluster that has just started, so if none tells of workers, any peer is worth asking.
+        if peers.iter().any(|peer| peer.workers > 0) {
+            peers.retain(|peer| peer.workers > 0);
+        }
         let peer = peers.choose(&mut rand::rng())?.id;
         let answer: Result<Submitted, QueryError> = self.roster.call(peer, calls::SUBMIT, request).await?;
         (!answer.as_ref().is_err_and(|error| error.code.retryable())).then_some(answer)
     }
 
-    pub async fn submit_here(self: &Arc<Self>, request: Forwarded) -> Result<Submitted, QueryError> {
+    pub async fn submit_for_peer(self: &Arc<Self>, request: Forwarded) -> Result<Submitted, QueryError> {
+        if self.driver.inspect(|scheduler, _| scheduler.active_workers()).await == 0 {
+            return Err(QueryError::new(ErrorCode::Overloaded, "this coordinator reaches no worker"));
+        }
+        self.submit_here(request).await
+    }
+
+    async fn submit_here(self: &Arc<Self>, request: Forwarded) -> Result<Submitted, QueryError> {
         // A task of its own, so that a client that hangs up cannot stop it between the ledger and the scheduler.
         let service = self.clone();
         tokio::spawn(async move { service.accept_or_find(&request).await }).await.map_err(|panic| crashed(&panic))?

@@ -20,7 +20,7 @@ use crate::client::{fresh_id, progress};
 
 const NOTICE: Duration = Duration::from_secs(2);
 /// How many tasks finish between one blow and the next.
-const TASKS_BETWEEN_BLOWS: u64 = 12;
+const TASKS_BETWEEN_BLOWS: u64 = 24;
 
 #[derive(clap::Args)]
 pub struct Settings {}

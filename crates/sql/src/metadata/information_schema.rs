@@ -34,6 +34,7 @@ pub async fn rows(table: &str, tables: &dyn Tables) -> Result<Option<RecordBatch
             .blank(&["column_default"])
             .text("is_nullable", |column| yes_or_no(column.field.is_nullable()))
             .text("data_type", |column| type_name(column.field.data_type()))
+            .blank(&["comment"])
             .finish(),
         "views" => {
             Rows::<()>::of(&[]).blank(&["table_catalog", "table_schema", "table_name", "view_definition"]).finish()

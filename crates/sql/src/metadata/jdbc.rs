@@ -24,6 +24,30 @@ const TYPES: [(&str, i64); 14] = [
     ("varbinary", -3),
     ("varchar", 12),
 ];
+/// Tables of things that there are none of, each with its columns. Tools ask for them all the same.
+const ALWAYS_EMPTY: [(&str, &str); 7] = [
+    (
+        "attributes",
+        "type_cat type_schem type_name attr_name data_type attr_type_name attr_size decimal_digits num_prec_radix \
+         nullable remarks attr_def sql_data_type sql_datetime_sub char_octet_length ordinal_position is_nullable \
+         scope_catalog scope_schema scope_table source_data_type",
+    ),
+    ("procedures", "procedure_cat procedure_schem procedure_name remarks procedure_type specific_name"),
+    (
+        "procedure_columns",
+        "procedure_cat procedure_schem procedure_name column_name column_type data_type type_name precision length \
+         scale radix nullable remarks column_def sql_data_type sql_datetime_sub char_octet_length ordinal_position \
+         is_nullable specific_name",
+    ),
+    (
+        "pseudo_columns",
+        "table_cat table_schem table_name column_name data_type column_size decimal_digits num_prec_radix \
+         column_usage remarks char_octet_length is_nullable",
+    ),
+    ("super_tables", "table_cat table_schem table_name supertable_name"),
+    ("super_types", "type_cat type_schem type_name supertype_cat supertype_schem supertype_name"),
+    ("udts", "type_cat type_schem type_name class_name data_type remarks base_type"),
+];
 const TIMESTAMP_WITH_TIMEZONE: i64 = 2014;
 const JAVA_OBJECT: i64 = 2000;
 
@@ -44,7 +68,10 @@ pub async fn rows(table: &str, tables: &dyn Tables) -> Result<Option<RecordBatch
             .finish(),
         "columns" => columns(&all_columns(tables).await?),
         "types" => types(),
-        _ => return Ok(None),
+        _ => match ALWAYS_EMPTY.iter().find(|(name, _)| *name == table) {
+            Some((_, columns)) => Rows::<()>::of(&[]).blank(&columns.split_whitespace().collect::<Vec<_>>()).finish(),
+            None => return Ok(None),
+        },
     }))
 }
 

@@ -27,6 +27,10 @@ pub async fn table(
     let rows = match (&*name.catalog, &*name.schema) {
         (CATALOG, INFORMATION_SCHEMA) => information_schema::rows(&name.table, tables).await?,
         (SYSTEM_CATALOG, "jdbc") => jdbc::rows(&name.table, tables).await?,
+        // SQLAlchemy cannot reflect a table without it.
+        (SYSTEM_CATALOG, "metadata") if &*name.table == "table_comments" => {
+            Some(Rows::<()>::of(&[]).blank(&["catalog_name", "schema_name", "table_name", "comment"]).finish())
+        }
         (SYSTEM_CATALOG, "runtime") => tables.runtime_table(&name.table).await?,
         _ => None,
     };

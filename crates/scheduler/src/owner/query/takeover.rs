@@ -236,7 +236,9 @@ impl Query {
         let since = shared.now - self.checkpoints.last;
         let reruns = self.tasks_rerun();
         let has_news = self.checkpoints.has_news || reruns > self.checkpoints.reruns_recorded;
-        let in_time = shared.leaving || since >= CHECKPOINT_EVERY || self.writer.is_due();
+        // A count that only waited its turn could read 0 after a takeover. This costs a logarithmic number of records.
+        let reruns_doubled = reruns > 2 * self.checkpoints.reruns_recorded;
+        let in_time = shared.leaving || reruns_doubled || since >= CHECKPOINT_EVERY || self.writer.is_due();
         let overdue = self.admitted && since >= IDLE_CHECKPOINT_EVERY;
         if !(overdue || has_news && in_time) {
             return;

@@ -1,0 +1,56 @@
+// Chooses the view from the address, and asks for a token when the coordinator wants one.
+
+import { Refusal, events, token } from "./api.js";
+import { card, failure, fill, html, note } from "./dom.js";
+import { showEditor } from "./editor.js";
+import { showFleet } from "./fleet.js";
+import { showQueries } from "./queries.js";
+import { showQuery } from "./query.js";
+
+const main = document.querySelector("main");
+const connection = document.getElementById("connection");
+const signOut = document.getElementById("sign-out");
+let current = new AbortController();
+
+async function route() {
+  current.abort();
+  const { signal } = (current = new AbortController());
+  const [, section = "queries", id] = location.hash.split("/");
+  for (const link of document.querySelectorAll("nav a")) link.classList.toggle("current", link.hash === `#/${section}`);
+  signOut.hidden = !token.get();
+  const show = { editor: showEditor, fleet: showFleet }[section] ?? (id ? showQuery : showQueries);
+  try {
+    await show(fill(main), signal, id);
+  } catch (error) {
+    if (signal.aborted) return;
+    if (!(error instanceof Refusal)) throw error;
+    fill(main, failure(error));
+  }
+}
+
+function askForToken() {
+  current.abort();
+  const wasRefused = token.get() !== null;
+  token.forget();
+  signOut.hidden = true;
+  const input = html("input", { type: "password", "aria-label": "Token", placeholder: "Token", required: "", pattern: "[ -~]+" });
+  const onsubmit = (event) => {
+    event.preventDefault();
+    token.set(input.value.trim());
+    route();
+  };
+  fill(main, html("form", { class: "sign-in", onsubmit }, card("Sign in", null,
+    note(wasRefused ? "That token belongs to no user." : "This cluster needs your token. It is kept until this tab closes."),
+    html("div", { class: "toolbar" }, input, html("button", {}, "Sign in")))));
+  input.focus();
+}
+
+signOut.onclick = () => {
+  token.forget();
+  route();
+};
+events.addEventListener("unauthenticated", askForToken);
+events.addEventListener("unreachable", () => fill(connection, "The coordinator is busy or away. Trying again…"));
+events.addEventListener("reachable", () => fill(connection));
+addEventListener("hashchange", route);
+route();

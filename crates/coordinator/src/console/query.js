@@ -1,0 +1,83 @@
+// One query: what it did, what churn cost it, and why it waited.
+
+import { call, poll } from "./api.js";
+import { badge, card, failure, figures, fill, html, meter, note, refill, table } from "./dom.js";
+import { showResults } from "./results.js";
+import { stageGraph, stageName } from "./stages.js";
+import { legend, timeline } from "./timeline.js";
+import { bytes, count, duration, elapsed, isLive, moment, number, sum } from "./units.js";
+
+const WAITS = {
+  admission_ms: "In the queue, behind other queries",
+  slots_ms: "For a free slot on a worker",
+  planning_ms: "For its next stages to be planned",
+  ledger_ms: "For the ledger",
+  takeover_ms: "For a new owner to take over",
+};
+
+const STAGE_COLUMNS = [
+  ["Stage", stageName],
+  ["Tasks", (stage) => `${number(stage.tasks_finished)} / ${number(stage.tasks)}`, "number"],
+  ["Re-run", (stage) => stage.tasks_rerun || "", "number churn"],
+  ["Rows out", (stage) => number(stage.rows), "number"],
+  ["Bytes out", (stage) => bytes(stage.bytes), "number"],
+  ["Scanned", (stage) => (stage.metrics.scanned_bytes ? bytes(stage.metrics.scanned_bytes) : ""), "number"],
+  ["Spilled", (stage) => (stage.metrics.spilled_bytes ? bytes(stage.metrics.spilled_bytes) : ""), "number"],
+  ["CPU", (stage) => duration(stage.metrics.cpu_us / 1000), "number"],
+  ["Slowest task", (stage) => duration(stage.slowest_task_us / 1000), "number"],
+  ["Repeatable", (stage) => stage.repeatability.toLowerCase(), "dim"],
+];
+
+export async function showQuery(main, signal, id) {
+  const [body, results] = [html("div"), html("div")];
+  fill(main, body, results);
+  const path = `queries/${encodeURIComponent(id)}`;
+  const cancel = () => call(signal, "DELETE", path);
+  await poll(signal, async () => {
+    const status = await call(signal, "GET", path);
+    const profile = await call(signal, "GET", `${path}/profile`);
+    const width = main.clientWidth;
+    refill(body,
+      title(status, cancel),
+      status.error && failure(status.error),
+      summary(status, profile),
+      card("Timeline", legend(), profile.attempts.length ? timeline(profile, elapsed(status), width) : note("No task is on record.")),
+      profile.stages.length > 0 && card("Stages", null, stageGraph(profile.stages), table(STAGE_COLUMNS, profile.stages)),
+      html("div", { class: "pair" }, card("SQL", null, html("pre", { class: "scroll" }, profile.sql)), waits(profile.waits)));
+    if (status.state === "complete") await showResults(results, signal, id);
+    return isLive(status);
+  });
+}
+
+function title(status, cancel) {
+  return html("div", { class: "title" },
+    html("h1", {}, status.id), badge(status.state),
+    html("span", { class: "dim" }, `${status.user} · ${status.class} · ${moment(status.accepted_at_us)} · owner ${status.owner}`),
+    isLive(status) && html("button", { class: "danger", onclick: cancel }, "Cancel"));
+}
+
+function summary(status, { marks }) {
+  const { stats } = status;
+  const nodes = (kind) => new Set(marks.filter((mark) => mark.kind === kind).map((mark) => mark.node)).size;
+  const events = [[nodes("notice"), "notice"], [nodes("lost"), "loss", "losses"], [stats.takeovers, "takeover"]];
+  const happened = events.filter(([times]) => times).map((event) => count(...event)).join(", ");
+  const kind = stats.tasks_rerun || happened ? "churn" : "";
+  return figures(
+    ["Time", duration(elapsed(status)), `${duration(stats.cpu_ms)} of CPU`],
+    ["Tasks", `${number(stats.tasks_finished)} / ${number(stats.tasks)}`, `${count(status.pages, "page")} published`],
+    ["Scanned", bytes(stats.scanned_bytes), `${bytes(stats.shuffled_bytes)} shuffled`],
+    ["Re-run", count(stats.tasks_rerun, "task"), happened || "no churn", kind],
+    ["Churn cost", duration(stats.wasted_ms), "of task time, lost or spent again", kind],
+  );
+}
+
+function waits(all) {
+  const causes = Object.keys(WAITS).filter((cause) => all[cause] > 0).sort((a, b) => all[b] - all[a]);
+  const total = sum(causes, (cause) => all[cause]);
+  const columns = [
+    ["It waited", (cause) => WAITS[cause]],
+    ["", (cause) => meter(all[cause] / total)],
+    ["Time", (cause) => duration(all[cause]), "number"],
+  ];
+  return card("Why it waited", null, total ? table(columns, causes) : note("It did not wait."));
+}

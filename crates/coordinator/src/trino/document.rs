@@ -1,0 +1,122 @@
+//! The one kind of document that answers every request of a statement.
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::Schema;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
+use holdfast_protocol::{ErrorCode, QueryError, QueryId, QueryState, QueryStats};
+use serde_json::{Value, json};
+
+use super::types;
+use super::values::TRINO;
+use crate::json::write_rows;
+
+/// A document without `nextUri` is the last. So a client takes one that lacks both it and an error for success.
+pub struct Document {
+    fields: Value,
+    /// Rows, already as JSON.
+    data: Option<Vec<u8>>,
+    statement_url: String,
+}
+
+impl Document {
+    /// The last document of a statement that went well.
+    pub fn new(base_url: &str, query: &QueryId) -> Self {
+        let fields = json!({ "id": query, "infoUri": format!("{base_url}/#/queries/{query}"), "warnings": [] });
+        let statement_url = format!("{base_url}/v1/statement/{query}");
+        Self { fields, data: None, statement_url }.progress(QueryState::Complete, &QueryStats::default(), 0, 0)
+    }
+
+    pub fn progress(mut self, state: QueryState, stats: &QueryStats, workers: usize, elapsed_ms: u64) -> Self {
+        let name = match state {
+            QueryState::Queued => "QUEUED",
+            QueryState::Running => "RUNNING",
+            QueryState::Complete => "FINISHED",
+            QueryState::Failed | QueryState::Cancelled => "FAILED",
+        };
+        let unfinished = stats.tasks.saturating_sub(stats.tasks_finished);
+        let percentage = |tasks: u64| 100.0 * tasks as f64 / stats.tasks.max(1) as f64;
+        self.fields["stats"] = json!({
+            "state": name, "queued": state == QueryState::Queued, "scheduled": state != QueryState::Queued,
+            "progressPercentage": percentage(stats.tasks_finished), "runningPercentage": percentage(unfinished),
+            "nodes": workers, "totalSplits": stats.tasks, "queuedSplits": 0, "runningSplits": unfinished,
+            "completedSplits": stats.tasks_finished, "cpuTimeMillis": stats.cpu_ms, "wallTimeMillis": elapsed_ms,
+            "queuedTimeMillis": 0, "elapsedTimeMillis": elapsed_ms, "processedRows": 0,
+            "processedBytes": stats.scanned_bytes, "physicalInputBytes": stats.scanned_bytes,
+            "internalNetworkInputBytes": stats.shuffled_bytes, "peakMemoryBytes": 0, "spilledBytes": 0,
+        });
+        self
+    }
+
+    pub fn continued_at(mut self, page: u64) -> Self {
+        self.fields["nextUri"] = format!("{}/{page}", self.statement_url).into();
+        if self.fields["stats"]["state"] == "FINISHED" {
+            self.fields["stats"]["state"] = "RUNNING".into();
+        }
+        self
+    }
+
+    pub fn rows(mut self, schema: &Schema, batches: &[RecordBatch]) -> Result<Self, QueryError> {
+        self.fields["columns"] = json!(types::columns(schema));
+        if batches.iter().any(|batch| batch.num_rows() > 0) {
+            let unfit =
+                |error| QueryError::new(ErrorCode::InvalidValue, format!("a value has no form in Trino: {error}"));
+            write_rows(self.data.insert(Vec::new()), batches, TRINO).map_err(unfit)?;
+        }
+        Ok(self)
+    }
+
+    /// For a statement that changes the session, such as `PREPARE`.
+    pub fn update(mut self, kind: &str) -> Self {
+        self.fields["updateType"] = kind.into();
+        self.fields["columns"] = json!([]);
+        self
+    }
+
+    pub fn failed(mut self, error: &QueryError) -> Self {
+        let (number, name, kind) = trino_error(error.code);
+        let message =
+            format!("{}{}", error.message, if error.code.retryable() { " (it may work if run again)" } else { "" });
+        self.fields["stats"]["state"] = "FAILED".into();
+        self.fields["error"] = json!({
+            "message": message, "errorCode": number, "errorName": name, "errorType": kind,
+            "failureInfo": { "type": error.code.name(), "message": message, "suppressed": [], "stack": [] },
+        });
+        self
+    }
+}
+
+/// Trino's own name where it has one for the same thing. Only an error that is not retryable is a `USER_ERROR`.
+fn trino_error(code: ErrorCode) -> (u32, &'static str, &'static str) {
+    const USER: &str = "USER_ERROR";
+    const RESOURCES: &str = "INSUFFICIENT_RESOURCES";
+    match code {
+        ErrorCode::SyntaxError => (1, code.name(), USER),
+        ErrorCode::Cancelled => (3, "USER_CANCELED", USER),
+        ErrorCode::PermissionDenied => (4, code.name(), USER),
+        ErrorCode::NotFound => (5, code.name(), USER),
+        ErrorCode::FunctionNotFound => (6, code.name(), USER),
+        ErrorCode::DivisionByZero => (8, code.name(), USER),
+        ErrorCode::NotSupported => (13, code.name(), USER),
+        ErrorCode::NumericOverflow => (19, "NUMERIC_VALUE_OUT_OF_RANGE", USER),
+        ErrorCode::TableNotFound => (46, code.name(), USER),
+        ErrorCode::ColumnNotFound => (47, code.name(), USER),
+        ErrorCode::Overloaded => (131_074, "QUERY_QUEUE_FULL", RESOURCES),
+        ErrorCode::OutOfMemory | ErrorCode::DiskFull => (131_072, code.name(), RESOURCES),
+        _ if code.retryable() => (65_536, code.name(), "INTERNAL_ERROR"),
+        _ => (0, code.name(), USER),
+    }
+}
+
+impl IntoResponse for Document {
+    fn into_response(self) -> Response {
+        let mut body = self.fields.to_string().into_bytes();
+        if let Some(data) = self.data {
+            body.pop();
+            body.extend_from_slice(b",\"data\":");
+            body.extend_from_slice(&data);
+            body.push(b'}');
+        }
+        ([(CONTENT_TYPE, "application/json")], body).into_response()
+    }
+}

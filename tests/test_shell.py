@@ -1,0 +1,126 @@
+"""`holdfast sql`, `attach` and `notice`: in a pipe, and on a terminal."""
+
+import contextlib
+import json
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from harness import Cluster, paths, wait_until
+from harness.cluster import DISTRIBUTE
+from harness.process import free_port
+from harness.terminal import Terminal
+
+KEYS = "SELECT o_orderkey FROM orders ORDER BY 1"
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory, tpch) -> Iterator[Cluster]:
+    with Cluster(tmp_path_factory.mktemp("shell"), tpch, coordinator=DISTRIBUTE) as cluster:
+        yield cluster.start()
+
+
+def command(cluster: Cluster, *words: object) -> list[str]:
+    return [str(paths.BINARY), *map(str, words), "--url", ",".join(cluster.urls())]
+
+
+def run(cluster: Cluster, *words: object, stdin: str = "", code: int = 0) -> str:
+    """Standard output, or standard error if it is meant to fail."""
+    done = subprocess.run(command(cluster, *words), input=stdin, capture_output=True, text=True, timeout=120)
+    assert done.returncode == code, done.stderr
+    return done.stderr if code else done.stdout
+
+
+@contextlib.contextmanager
+def shell(cluster: Cluster, history: Path) -> Iterator[Terminal]:
+    with Terminal(command(cluster, "sql", "--history", history)) as terminal:
+        terminal.expect("holdfast> ")
+        yield terminal
+
+
+def test_formats(cluster):
+    sql = "SELECT r_regionkey AS k, r_name AS name, NULL AS nothing, 1.50 AS d FROM region WHERE r_regionkey = 4"
+    assert run(cluster, "sql", "-c", sql, "--format", "csv") == "k,name,nothing,d\n4,MIDDLE EAST,,1.50\n"
+    row = json.loads(run(cluster, "sql", "-c", sql, "--format", "json"))
+    assert row == {"k": 4, "name": "MIDDLE EAST", "nothing": None, "d": "1.50"}
+    assert run(cluster, "sql", "-c", sql).splitlines()[1::2] == [
+        "│ k │ name        │ nothing │ d    │",
+        "│ 4 │ MIDDLE EAST │ NULL    │ 1.50 │",
+    ]
+
+
+def test_a_script_stops_at_its_first_error(cluster, tmp_path):
+    assert run(cluster, "sql", "--format", "csv", stdin="SELECT ';' AS a; -- and\nSELECT 2 AS b") == "a\n;\nb\n2\n"
+    (tmp_path / "script.sql").write_text("SELECT n_nam FROM nation; SELECT 1 / 0")
+    error = run(cluster, "sql", "-f", tmp_path / "script.sql", code=1)
+    assert "COLUMN_NOT_FOUND" in error and "n_name" in error and "DIVISION" not in error
+
+
+def test_attach_resumes_after_the_last_acknowledged_page(cluster):
+    sql = "SELECT n_nationkey FROM nation ORDER BY 1"
+    assert run(cluster, "sql", "-c", sql, "--id", "nations", "--page-rows", 1, "--detach") == "nations\n"
+    client = cluster.client()
+    client.wait_ended("nations")
+    client.acknowledge("nations", 21)
+    assert run(cluster, "attach", "nations", "--format", "csv").split() == ["n_nationkey", "22", "23", "24"]
+    assert run(cluster, "attach", "nations", "--format", "csv") == ""
+    assert run(cluster, "attach", "nations", "--format", "csv", "--from-page", 24).split() == ["n_nationkey", "24"]
+    assert "NOT_FOUND" in run(cluster, "attach", "never-submitted", code=1)
+
+
+def test_the_client_outlives_every_coordinator_that_it_was_given(new_cluster, tpch, tpch_oracle):
+    cluster = new_cluster(tpch, coordinator=DISTRIBUTE)
+    ports = [free_port(), free_port()]
+    first, second = (cluster.add_coordinator(port=port) for port in ports)
+    cluster.start(coordinators=0)
+    words = command(cluster, "sql", "-c", KEYS, "--format", "csv", "--page-rows", 500)
+    # The pipe fills, so the client is in the middle of the result at each kill.
+    with subprocess.Popen(words, stdout=subprocess.PIPE, text=True) as client:
+        lines = [client.stdout.readline() for _ in range(1000)]
+        first.kill()
+        lines += [client.stdout.readline() for _ in range(50_000)]
+        second.kill()
+        cluster.add_coordinator(port=ports[0])
+        lines += client.stdout.readlines()
+    assert client.returncode == 0
+    assert [(int(line),) for line in lines[1:]] == tpch_oracle.rows(KEYS)
+
+
+def test_notice_drains_a_worker(new_cluster, tpch):
+    cluster = new_cluster(tpch).start(workers=1)
+    [worker] = cluster.workers
+    subprocess.run([paths.BINARY, "notice", worker.url, "--seconds", "5"], check=True, timeout=120)
+    wait_until(lambda: cluster.client().nodes()[worker.id]["state"] in ("draining", "gone"), "the drain")
+
+
+def test_the_shell_recalls_a_statement_of_several_lines_in_its_next_run(cluster, tmp_path):
+    with shell(cluster, tmp_path / "history") as terminal:
+        terminal.type("SELECT nothing FROM nation;\r")
+        terminal.expect("(?s)COLUMN_NOT_FOUND.*holdfast> ")
+        terminal.type("SELECT 'a;' AS a,\r  6 * 7 AS b;\r")
+        terminal.expect(r"(?s)│ a; │ 42 │.*1 row in .*holdfast> ")
+        terminal.type("\x04")
+        assert terminal.process.wait(120) == 0
+    with shell(cluster, tmp_path / "history") as terminal:
+        terminal.type("\x1b[A\r")
+        terminal.expect("(?s)│ a; │ 42 │.*holdfast> ")
+        terminal.type("\\format csv\r")
+        terminal.expect("(?s)\n.*holdfast> ")
+        terminal.type("SELECT 1 AS x, 2 AS y;\r")
+        terminal.expect("x,y\r\n1,2")
+
+
+def test_the_shell_shows_progress_and_ctrl_c_cancels(new_cluster, tpch, tmp_path):
+    cluster = new_cluster(tpch).start(workers=0)
+    with shell(cluster, tmp_path / "history") as terminal:
+        terminal.type(KEYS + ";\r")
+        terminal.expect(r"queued|0/\d+ tasks")
+        terminal.type("\x03")
+        query_id = terminal.expect(r"Cancelled ([\w-]+)\.")[1].decode()
+        assert cluster.client().status(query_id)["state"] == "cancelled"
+        terminal.expect("holdfast> ")
+        cluster.add_worker()
+        terminal.type("SELECT count(*) FROM nation;\r")
+        terminal.expect("│ +25 │")

@@ -1,0 +1,116 @@
+"""`holdfast up`, and where settings come from."""
+
+import os
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from harness import Up, paths, wait_until
+from harness.process import free_port
+
+COUNT = "SELECT count(*) FROM nation"
+
+
+def is_running(pid: int) -> bool:
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] != "Z"
+    except OSError:
+        return False
+
+
+def arguments(node: dict) -> list[str]:
+    return Path(f"/proc/{node['pid']}/cmdline").read_text().split("\0")
+
+
+def refusal(*words: object, env: dict | None = None) -> str:
+    command = [paths.BINARY, *map(str, words)]
+    done = subprocess.run(command, capture_output=True, text=True, timeout=120, env=os.environ | (env or {}))
+    assert done.returncode != 0
+    return done.stderr
+
+
+def replace(up: Up, victims: list[dict]) -> None:
+    count, gone = len(up.nodes()), {node["id"] for node in victims}
+    for node in victims:
+        os.kill(node["pid"], signal.SIGKILL)
+    wait_until(lambda: len([node for node in up.nodes() if node["id"] not in gone]) == count, "the replacements")
+
+
+def test_cluster_json_lists_nodes_that_are_ready(tmp_path, tpch):
+    port = free_port()
+    with Up(tmp_path, tpch, coordinators=2, workers=3, port=port) as up:
+        client = up.client()
+        assert [node["role"] for node in up.nodes()] == ["coordinator"] * 2 + ["worker"] * 3
+        assert up.urls()[0] == f"http://127.0.0.1:{port}"
+        assert {id for id, node in client.nodes().items() if node["state"] == "active"} == {n["id"] for n in up.nodes()}
+        for node in up.nodes():
+            assert client.request("GET", "/v1/health", url=node["url"]).json()["id"] == node["id"]
+        assert client.query(COUNT).rows == [(25,)]
+
+
+@pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM, signal.SIGKILL])
+def test_no_node_outlives_up_even_a_frozen_one(tmp_path, number):
+    with Up(tmp_path) as up:
+        pids = [node["pid"] for node in up.nodes()]
+        os.kill(pids[-1], signal.SIGSTOP)
+        up.process.signal(number)
+        assert up.process.wait() == (-number if number == signal.SIGKILL else 0)
+        wait_until(lambda: not any(map(is_running, pids)), "every node to be gone")
+
+
+def test_a_replacement_is_a_new_node_with_an_empty_disk(tmp_path, tpch):
+    def data_dir(node: dict) -> Path:
+        return Path(arguments(node)[arguments(node).index("--data-dir") + 1])
+
+    with Up(tmp_path, tpch, workers=1, replace_after=0) as up:
+        [old] = up.nodes("worker")
+        old_dir = data_dir(old)
+        replace(up, [old])
+        assert data_dir(up.nodes("worker")[0]) != old_dir and not old_dir.exists()
+        assert up.client().query(COUNT).rows == [(25,)]
+
+
+def test_workers_find_the_coordinators_after_all_were_replaced(tmp_path, tpch):
+    with Up(tmp_path, tpch, coordinators=2, workers=2, replace_after=0.5) as up:
+        workers = up.nodes("worker")
+        replace(up, up.nodes("coordinator"))
+        assert up.client().query("SELECT count(*) FROM nation WHERE n_name LIKE '%A%'").rows == [(21,)]
+        assert up.nodes("worker") == workers
+
+
+def test_a_second_up_carries_on_with_the_accepted_queries(tmp_path, tpch):
+    with Up(tmp_path, tpch, workers=0) as up:
+        query_id = up.client().submit("SELECT sum(n_nationkey) FROM nation")["id"]
+        assert "another `holdfast up` is using" in refusal("up", "--dir", tmp_path, "--port", 0)
+        up.kill_all()
+    with Up(tmp_path, tpch) as up:
+        assert up.client().result(query_id).rows == [(300,)]
+
+
+def test_a_flag_beats_a_variable_which_beats_the_file(tmp_path):
+    config = tmp_path / "holdfast.toml"
+    config.write_text('coordinators = 3\n[up]\nworkers = 5\nworker_memory = "1GiB"\ndurability = "lineage"\n')
+    env = {
+        "HOLDFAST_CONFIG": str(config),
+        "HOLDFAST_WORKERS": "4",
+        "HOLDFAST_COORDINATORS": "1",
+        "HOLDFAST_POOL": "spot",
+    }
+    with Up(tmp_path, env=env, workers=2) as up:
+        [coordinator], [worker, _] = up.nodes("coordinator"), up.nodes("worker")
+        assert "--durability=lineage" in arguments(coordinator)
+        assert {"--memory=1GiB", "--pool=spot"} <= set(arguments(worker))
+
+
+def test_a_bad_setting_says_what_to_change(tmp_path):
+    up = ["up", "--dir", tmp_path, "--port", 0]
+    (tmp_path / "bad.toml").write_text("workrs = 3")
+    assert "did you mean 'workers'" in refusal(*up, "--config", tmp_path / "bad.toml")
+    assert "seconds, or 'never'" in refusal(*up, env={"HOLDFAST_REPLACE_AFTER": "soon"})
+    assert "etcd://" in refusal(*up, "--ledger", "zookeeper://host")
+    assert "s3://" in refusal(*up, "--store", "ftp://host")
+    assert "GiB" in refusal(*up, "--worker-memory", "plenty")
+    assert "--allow-unauthenticated" in refusal(*up, "--host", "0.0.0.0")
+    assert not (tmp_path / "cluster.json").exists()
