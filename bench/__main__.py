@@ -2,9 +2,9 @@ import argparse
 import signal
 import sys
 
-from . import crowd, hit, machines, mix, suites, targets
+from . import control, crowd, hit, machines, mix, suites, targets
 
-MODULES = (suites, mix, hit, targets, crowd, machines)
+MODULES = (suites, mix, hit, targets, control, crowd, machines)
 
 
 def main() -> int:

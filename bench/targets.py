@@ -64,7 +64,7 @@ def run_small(options: Options) -> bool:
             answers += [Answer.keep(query, answer) for query, (_, answer) in zip(queries, timed, strict=True)]
             for label, share in (("p95", 0.95), ("median", 0.5)):
                 figures[f"{name} {label}, ms"].append(1000 * percentile((s for s, _ in timed[50:]), share))
-    return _publish(options, figures, Checker(folder).faults(answers))
+    return publish_figures(options, figures, Checker(folder).faults(answers))
 
 
 def run_burst(options: Options) -> bool:
@@ -87,7 +87,7 @@ def run_burst(options: Options) -> bool:
                     figures[f"{label}: p95, s"].append(percentile(seconds, 0.95))
             figures["p95 beside / alone"].append(percentile(seconds, 0.95) / figures["alone: p95, s"][-1])
     figures["refusals in all"] = [sum(exchange.code == 429 for exchange in history.exchanges)]
-    return _publish(options, figures, Checker(folder).faults(answers) + history.violations())
+    return publish_figures(options, figures, Checker(folder).faults(answers) + history.violations())
 
 
 def _burst(
@@ -127,7 +127,7 @@ def run_skew(options: Options) -> bool:
     figures["hot / even"] = [
         hot / even for hot, even in zip(figures["hot keys, s"], figures["even keys, s"], strict=True)
     ]
-    return _publish(options, figures, [])
+    return publish_figures(options, figures, [])
 
 
 def _skew_tables(options: Options, folder: Path) -> None:
@@ -164,7 +164,7 @@ def run_export(options: Options) -> bool:
             figures[f"{query.template}: coordinator grew, MiB"].append(growth / 2**20)
             figures[f"{query.template}: million rows a second"].append(len(answer) / seconds / 1e6)
             answers.append(Answer.keep(query, answer))
-    return _publish(options, figures, Checker(folder).faults(answers))
+    return publish_figures(options, figures, Checker(folder).faults(answers))
 
 
 def run_calm_cost(options: Options) -> bool:
@@ -191,7 +191,7 @@ def run_calm_cost(options: Options) -> bool:
         for durability in options.durability[1:]:
             ratios = [seconds / yardstick for seconds in figures[f"{label}, {durability}: s"]]
             figures[f"{label}, {durability} / {options.durability[0]}"] = ratios
-    return _publish(options, figures, [])
+    return publish_figures(options, figures, [])
 
 
 def _timed(send: Callable[..., pa.Table], *arguments: object) -> tuple[float, pa.Table]:
@@ -200,7 +200,7 @@ def _timed(send: Callable[..., pa.Table], *arguments: object) -> tuple[float, pa
     return time.perf_counter() - started, answer
 
 
-def _publish(options: Options, figures: Figures, faults: list[str]) -> bool:
+def publish_figures(options: Options, figures: Figures, faults: list[str]) -> bool:
     fleet = Cores(options.workers, options.worker_cores).describe()
     report = [
         f"{fleet}; scale {options.scale:g}; ledger: {options.ledger}, store: {options.store}",

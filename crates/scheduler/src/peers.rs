@@ -31,6 +31,8 @@ struct Peer {
     changed: Time,
     /// Its port refused a connection since its last beat, so there is no need to wait for the silence.
     refused: bool,
+    /// Since when its beats have said that it reaches no worker while another's have said otherwise.
+    stranded_since: Option<Time>,
 }
 
 #[derive(Debug)]
@@ -57,9 +59,15 @@ impl Peers {
         for beat in beats {
             let peer = match known.remove(&beat.id) {
                 Some(peer) if peer.beat.count >= beat.count => Peer { changed: peer.changed + blind, ..peer },
-                _ => Peer { beat, changed: now, refused: false },
+                before => {
+                    Peer { beat, changed: now, refused: false, stranded_since: before.and_then(|it| it.stranded_since) }
+                }
             };
             self.peers.insert(peer.beat.id, peer);
+        }
+        let stranded: Vec<bool> = self.peers.values().map(|peer| self.is_stranded(&peer.beat)).collect();
+        for (peer, stranded) in self.peers.values_mut().zip(stranded) {
+            peer.stranded_since = stranded.then(|| peer.stranded_since.unwrap_or(now));
         }
     }
 
@@ -117,13 +125,21 @@ impl Peers {
     }
 
     fn keeps_its_queries(&self, owner: NodeId) -> bool {
-        self.peers.get(&owner).is_some_and(|peer| self.is_alive(peer) && self.is_fit(&peer.beat))
+        // Beats lag, so when the first workers arrive every coordinator but one seems stranded for a moment.
+        let long_stranded = |peer: &Peer| {
+            peer.stranded_since.zip(self.last_read).is_some_and(|(since, read)| read - since >= self.silence)
+        };
+        self.peers.get(&owner).is_some_and(|peer| self.is_alive(peer) && !peer.beat.draining && !long_stranded(peer))
     }
 
     fn is_fit(&self, beat: &Beat) -> bool {
+        !beat.draining && !self.is_stranded(beat)
+    }
+
+    fn is_stranded(&self, beat: &Beat) -> bool {
         let better_placed =
             |other: &Beat| other.workers > 0 && !other.draining && other.engine_version == beat.engine_version;
-        !beat.draining && (beat.workers > 0 || !self.alive().any(better_placed))
+        beat.workers == 0 && self.alive().any(better_placed)
     }
 
     fn is_alive(&self, peer: &Peer) -> bool {
@@ -132,5 +148,33 @@ impl Peers {
 
     fn stillness(&self, peer: &Peer) -> Duration {
         self.last_read.map_or(Duration::ZERO, |read| read - peer.changed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use holdfast_protocol::Role;
+
+    use super::*;
+
+    #[test]
+    fn an_owner_without_workers_loses_its_queries_only_if_that_lasts() {
+        let [me, owner] = [1, 2].map(|number| NodeId::new(Role::Coordinator, number));
+        let mut peers = Peers::new(me, Duration::from_secs(2));
+        let taken = (0..4).map(|second| {
+            let beat = |id, workers| Beat {
+                id,
+                url: String::new(),
+                count: second,
+                engine_version: 1,
+                stable: false,
+                draining: false,
+                workers,
+            };
+            let now = Time::from_micros(second * 1_000_000);
+            peers.handle_beats(now, vec![beat(me, 1), beat(owner, 0)]);
+            peers.orphans(now, [("q".parse().unwrap(), owner)]).len()
+        });
+        assert_eq!(taken.collect::<Vec<_>>(), [0, 0, 1, 1]);
     }
 }

@@ -1,0 +1,137 @@
+"""What the coordinators and the ledger can bear: tasks a second, and bytes for each query."""
+
+import itertools
+import time
+from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from harness import Client, wait_until
+from harness.etcd import Etcd
+from harness.paths import DATA, build_once
+from harness.wire import Connections
+
+from . import engines
+from .cores import Cores
+from .freight import tables
+from .freight.queries import Templates
+from .mix import add_data_options
+from .options import Commands, Options, add_command, add_node_options, add_service_options, with_settings
+from .site import open_site
+from .targets import publish_figures
+
+CRUMBS = 2000
+QUERIES_A_DAY = 37_800
+
+
+def add_commands(commands: Commands) -> None:
+    for name, run in (("task-rate", run_task_rate), ("ledger-size", run_ledger_size)):
+        parser = add_command(commands, name, run)
+        parser.add_argument("--runs", type=int, default=3, help="each on a fresh fleet")
+        parser.add_argument("--duration", type=float, default=10, help="seconds of load in each run")
+        add_data_options(parser, 1)
+        add_node_options(parser, workers=12, coordinators=4 if name == "task-rate" else 1)
+        add_service_options(parser, ledger="etcd")
+
+
+def run_task_rate(options: Options) -> bool:
+    """Queries of 2,000 tasks of two rows each, on one coordinator and then on several. Each has one core."""
+    folder = build_once(DATA / f"crumbs-{CRUMBS}", _write_crumbs)
+    options = with_settings(options, split_bytes=1, single_task_bytes=0)
+    figures = defaultdict(list)
+    with open_site(options, folder) as site:
+        for count in [1, options.coordinators] * options.runs:
+            with engines.FLEETS["holdfast"](options, site) as fleet:
+                for core in itertools.islice(
+                    itertools.cycle(Cores(options.workers, options.worker_cores).spare), count
+                ):
+                    fleet.cluster.add_coordinator(cpus=[core])
+                for slot in range(options.workers):
+                    fleet.start_node("worker", slot)
+                fleet.wait_ready()
+                nodes = {"coordinator": fleet.cluster.coordinators, "worker": fleet.cluster.workers}
+                _sum_crumbs(fleet.cluster.urls(), 1)
+                cpu_before = {role: sum(node.cpu_seconds() for node in nodes[role]) for role in nodes}
+                writes_before, started = _revision(site.etcd), time.perf_counter()
+                tasks = _sum_crumbs(fleet.cluster.urls(), options.duration)
+                seconds = time.perf_counter() - started
+                figures[f"{count} coordinators: tasks a second"].append(tasks / seconds)
+                for role, before in cpu_before.items():
+                    spent = sum(node.cpu_seconds() for node in nodes[role]) - before
+                    figures[f"{count} coordinators: {role} CPU per task, µs"].append(1e6 * spent / tasks)
+                writes = _revision(site.etcd) - writes_before
+                figures[f"{count} coordinators: etcd writes a second"].append(writes / seconds)
+    return publish_figures(options, figures, [])
+
+
+def _write_crumbs(folder: Path) -> None:
+    (folder / "crumbs").mkdir(parents=True)
+    for n in range(CRUMBS):
+        pq.write_table(pa.table({"x": [n, n + 1]}), folder / "crumbs" / f"{n}.parquet")
+
+
+def _sum_crumbs(urls: list[str], seconds: float) -> int:
+    """Keeps four queries running on each coordinator, and returns how many tasks they had."""
+    deadline = time.monotonic() + seconds
+
+    def repeat(url: str) -> int:
+        client, tasks = Client([url]), 0
+        while time.monotonic() < deadline:
+            result = client.query("SELECT sum(x) FROM crumbs")
+            assert result.rows == [(CRUMBS**2,)], result.rows
+            tasks += client.status(result.id)["stats"]["tasks_finished"]
+        return tasks
+
+    with ThreadPoolExecutor(4 * len(urls)) as pool:
+        return sum(pool.map(repeat, urls * 4))
+
+
+def run_ledger_size(options: Options) -> bool:
+    """What a query takes of etcd until it expires, and as a tombstone: three dashboards to each ad hoc query."""
+    figures = defaultdict(list)
+    for label, retention in [("kept", 86_400), ("expired", 1)] * options.runs:
+        settings = with_settings(options, retention_seconds=retention, sweep_seconds=1)
+        with (
+            open_site(settings, tables.tables(options.scale, options.data_seed)) as site,
+            engines.start("holdfast", settings, site) as fleet,
+        ):
+            before, writes_before = _bytes_in_use(site.etcd), _revision(site.etcd)
+            queries = _play_mix(fleet.client, options)
+            figures[f"{label}: queries"].append(queries)
+            figures[f"{label}: etcd writes for each"].append((_revision(site.etcd) - writes_before) / queries)
+            if label == "expired":
+                wait_until(lambda: not fleet.client.request("GET", "/v1/queries").json()["queries"], "expiry")
+            # Two sweeps, so that one has compacted after the last write.
+            time.sleep(3)
+            each = (_bytes_in_use(site.etcd) - before) / queries
+        figures[f"{label}: bytes for each"].append(each)
+        figures[f"{label}: MiB for a day of the customer's queries"].append(each * QUERIES_A_DAY / 2**20)
+    return publish_figures(options, figures, [])
+
+
+def _play_mix(client: Client, options: Options) -> int:
+    templates, deadline = Templates(1, options.rounds), time.monotonic() + options.duration
+
+    def repeat(first: int) -> int:
+        count = 0
+        while time.monotonic() < deadline:
+            kind = "adhoc" if count % 4 == 3 else "dashboard"
+            client.query(templates.query(kind, first + count).sql, query_class=kind, acknowledge=True)
+            count += 1
+        return count
+
+    with ThreadPoolExecutor(16) as pool:
+        return sum(pool.map(repeat, range(0, 16_000_000, 1_000_001)))
+
+
+def _revision(etcd: Etcd) -> int:
+    return int(etcd.members[0].status()["header"]["revision"])
+
+
+def _bytes_in_use(etcd: Etcd) -> int:
+    """Not the size of the file, which also holds free pages that etcd will use again."""
+    metrics = Connections().request("GET", etcd.members[0].url, "/metrics").body.decode().splitlines()
+    return int(next(float(m.split()[1]) for m in metrics if m.startswith("etcd_mvcc_db_total_size_in_use_in_bytes")))
