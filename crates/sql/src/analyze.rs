@@ -15,7 +15,7 @@ use tokio::runtime::{Builder, Runtime};
 use crate::diagnose::diagnose;
 use crate::parse::{Mode, Request, parse};
 use crate::scope::Scope;
-use crate::{Tables, limits, metadata, session};
+use crate::{Tables, limits, metadata, names, session};
 
 pub struct Analyzed {
     /// Already optimized. Under `EXPLAIN`, the plan of the query that is explained.
@@ -47,14 +47,15 @@ fn plan(request: Request, scope: Scope) -> Result<Analyzed> {
     let mut plan = bind(request.query, &scope)?;
     limits::check_plan(&plan)?;
     if request.describe {
-        plan = metadata::describe(plan.schema().as_arrow())?;
+        plan = metadata::describe(session().optimize(&plan)?.schema().as_arrow())?;
     }
     let state = scope.into_state();
     let plan = state.optimize(&plan)?;
     Ok(Analyzed { plan, state, mode: request.mode })
 }
 
-fn bind(query: Box<Query>, scope: &Scope) -> Result<LogicalPlan> {
+fn bind(mut query: Box<Query>, scope: &Scope) -> Result<LogicalPlan> {
+    names::match_capitals(&mut query, scope.column_names());
     let options = ParserOptions::new()
         .with_parse_float_as_decimal(true)
         .with_collect_spans(true)

@@ -5,7 +5,8 @@ use std::ops::ControlFlow;
 
 use datafusion::common::{DataFusionError, Result, not_impl_err};
 use datafusion::sql::sqlparser::ast::{
-    Expr, FunctionArguments, LimitClause, Query, Select, SetExpr, Statement, TableFactor, Value, VisitMut, VisitorMut,
+    DataType, Expr, FunctionArguments, LimitClause, Query, Select, SetExpr, Statement, TableFactor, TypedString, Value,
+    VisitMut, VisitorMut,
 };
 
 use crate::{CATALOG, SCHEMA, like, literals};
@@ -39,6 +40,7 @@ impl VisitorMut for Rewriter<'_> {
         if let Some(value) = self.session_value(expr) {
             *expr = Expr::value(Value::SingleQuotedString(value.to_owned()));
         }
+        exponent_to_double(expr);
         ControlFlow::Continue(())
     }
 }
@@ -54,6 +56,18 @@ impl Rewriter<'_> {
         };
         let values = [("current_user", self.user), ("current_catalog", CATALOG), ("current_schema", SCHEMA)];
         values.into_iter().find(|(keyword, _)| name.value.eq_ignore_ascii_case(keyword)).map(|(_, value)| value)
+    }
+}
+
+/// `1.5` is a decimal and `1.5e0` a double, as the standard has it.
+fn exponent_to_double(expr: &mut Expr) {
+    if let Expr::Value(literal) = expr
+        && let Value::Number(digits, _) = &literal.value
+        && digits.contains(['e', 'E'])
+    {
+        let value = Value::SingleQuotedString(digits.clone()).with_span(literal.span);
+        let data_type = DataType::DoublePrecision;
+        *expr = Expr::TypedString(TypedString { data_type, value, uses_odbc_syntax: false });
     }
 }
 

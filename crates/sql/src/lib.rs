@@ -4,6 +4,7 @@
 //! arithmetic fails, and in which order tables are joined. It knows nothing of stages, tasks or workers.
 
 mod analyze;
+mod bounded;
 mod classify;
 mod diagnose;
 mod dialect;
@@ -12,6 +13,7 @@ mod like;
 mod limits;
 mod literals;
 mod metadata;
+mod names;
 mod parse;
 mod scope;
 mod session;

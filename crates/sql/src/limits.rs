@@ -3,9 +3,9 @@
 use std::collections::HashMap;
 use std::ops::ControlFlow;
 
-use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{DataFusionError, Result};
-use datafusion::logical_expr::LogicalPlan;
+use datafusion::logical_expr::{Expr as PlanExpr, LogicalPlan};
 use datafusion::sql::sqlparser::ast::{Expr, ObjectName, Query, Select, Statement, Visit, Visitor};
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use holdfast_protocol::{ErrorCode, QueryError};
@@ -18,6 +18,7 @@ const MAX_EXPRESSION_DEPTH: usize = 500;
 /// SELECTs and tables, with each CTE counted as often as it is used.
 const MAX_RELATIONS: usize = 1_000;
 const MAX_OPERATORS: usize = 5_000;
+const MAX_INLINED_SIZE: usize = 150_000;
 
 pub fn exceeded(what: impl std::fmt::Display) -> DataFusionError {
     DataFusionError::External(Box::new(QueryError::new(ErrorCode::QueryTooComplex, format!("the query has {what}"))))
@@ -111,5 +112,53 @@ pub fn check_plan(plan: &LogicalPlan) -> Result<()> {
         }
         Ok(TreeNodeRecursion::Continue)
     })?;
-    Ok(())
+    inlined_sizes(plan).map(drop)
+}
+
+/// For each column of `plan`, the size of its expression with the columns that it uses written out. The optimizer
+/// does write them out, to push a filter down or fold a constant, so a few lines can double a few dozen times.
+fn inlined_sizes(plan: &LogicalPlan) -> Result<HashMap<String, usize>> {
+    let mut sizes = HashMap::new();
+    for input in plan.inputs() {
+        for (name, size) in inlined_sizes(input)? {
+            sizes.entry(name).and_modify(|other: &mut usize| *other = size.max(*other)).or_insert(size);
+        }
+    }
+    plan.apply_subqueries(|subquery| inlined_sizes(subquery.inputs()[0]).map(|_| TreeNodeRecursion::Continue))?;
+    let mut own = Vec::new();
+    plan.apply_expressions(|expr| {
+        own.push(inlined_size(expr, &sizes)?);
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    if let LogicalPlan::Projection(projection) = plan {
+        sizes = projection.schema.fields().iter().map(|field| field.name().clone()).zip(own).collect();
+    }
+    Ok(sizes)
+}
+
+fn inlined_size(expr: &PlanExpr, columns: &HashMap<String, usize>) -> Result<usize> {
+    const BYTES_PER_NODE: usize = 64;
+    let mut size = match expr {
+        PlanExpr::Column(column) => return Ok(columns.get(&column.name).copied().unwrap_or(1)),
+        PlanExpr::Literal(value, _) => 1 + value.try_as_str().flatten().map_or(0, str::len) / BYTES_PER_NODE,
+        _ => 1,
+    };
+    let mut first_operand = None;
+    expr.apply_children(|operand| {
+        let operand = inlined_size(operand, columns)?;
+        first_operand.get_or_insert(operand);
+        size += operand;
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    // These are simplified into forms that repeat their operands.
+    size += match expr {
+        PlanExpr::Between(_) => first_operand.unwrap_or(0),
+        PlanExpr::InList(list) if list.list.len() <= 3 => first_operand.unwrap_or(0) * 2,
+        PlanExpr::ScalarFunction(call) if ["coalesce", "nvl"].contains(&call.name()) => size,
+        _ => 0,
+    };
+    if size > MAX_INLINED_SIZE {
+        return Err(exceeded("an expression that grows too large when the columns it uses are written out"));
+    }
+    Ok(size)
 }

@@ -11,7 +11,7 @@ use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::Tokenizer;
 
-use crate::{CATALOG, SCHEMA, dialect, limits};
+use crate::{CATALOG, SCHEMA, dialect, limits, names};
 
 /// What to do with the plan.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,6 +33,7 @@ pub struct Request {
 pub fn parse(sql: &str, user: &str) -> Result<Request> {
     let mut statement = parse_statement(sql)?;
     limits::check_statement(&statement)?;
+    names::name_columns(&mut statement);
     dialect::rewrite(&mut statement, user)?;
     let (statement, mode, describe) = match statement {
         Statement::Explain { describe_alias: DescribeAlias::Describe | DescribeAlias::Desc, statement, .. } => {

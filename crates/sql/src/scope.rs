@@ -47,6 +47,11 @@ impl Scope {
         Ok(Self { state, tables: pinned })
     }
 
+    pub fn column_names(&self) -> impl Iterator<Item = String> {
+        let schemas = self.tables.values().map(|table| table.schema());
+        schemas.flat_map(|schema| schema.fields().iter().map(|field| field.name().clone()).collect_vec())
+    }
+
     pub fn into_state(self) -> SessionState {
         self.state
     }
@@ -72,7 +77,10 @@ async fn find(
 impl ContextProvider for Scope {
     fn get_table_source(&self, name: TableReference) -> Result<Arc<dyn TableSource>> {
         let name = resolve(name);
-        let table = self.tables.get(&name).ok_or_else(|| plan_datafusion_err!("table '{name}' not found"))?;
+        // A table that shares its name with a column has been given that column's capitals.
+        let lowercase = ResolvedTableReference { table: name.table.to_ascii_lowercase().into(), ..name.clone() };
+        let table = self.tables.get(&name).or_else(|| self.tables.get(&lowercase));
+        let table = table.ok_or_else(|| plan_datafusion_err!("table '{name}' not found"))?;
         Ok(provider_as_source(Arc::clone(table)))
     }
 

@@ -3,8 +3,10 @@
 use std::sync::{Arc, LazyLock};
 
 use datafusion::execution::{SessionState, SessionStateBuilder, SessionStateDefaults};
+use datafusion::optimizer::Analyzer;
 use datafusion::prelude::SessionConfig;
 
+use crate::bounded::bound;
 use crate::exact;
 
 pub const CATALOG: &str = "holdfast";
@@ -18,19 +20,23 @@ pub fn session() -> &'static SessionState {
 }
 
 fn build() -> SessionState {
-    let mut scalar_functions = SessionStateDefaults::default_scalar_functions();
+    let mut scalar_functions: Vec<_> =
+        SessionStateDefaults::default_scalar_functions().into_iter().map(bound).collect();
     scalar_functions.extend(exact::scalar_functions());
     let mut aggregate_functions = SessionStateDefaults::default_aggregate_functions();
     aggregate_functions.extend(exact::aggregate_functions());
     let mut expr_planners = SessionStateDefaults::default_expr_planners();
     expr_planners.insert(0, Arc::new(exact::DivideDecimalsAsDoubles));
+    let mut analyzer_rules = Analyzer::new().rules;
+    analyzer_rules.insert(1, Arc::new(exact::PreferFloats));
+    analyzer_rules.push(Arc::new(exact::CheckArithmetic));
 
     SessionStateBuilder::new_with_default_features()
         .with_config(config())
         .with_scalar_functions(scalar_functions)
         .with_aggregate_functions(aggregate_functions)
         .with_expr_planners(expr_planners)
-        .with_analyzer_rule(Arc::new(exact::CheckArithmetic))
+        .with_analyzer_rules(analyzer_rules)
         .build()
 }
 

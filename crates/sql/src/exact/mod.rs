@@ -6,15 +6,17 @@
 mod accumulator;
 mod aggregate;
 mod arithmetic;
+mod check;
+mod floats;
 mod groups;
-mod rules;
 
 use datafusion::common::DataFusionError;
 use holdfast_protocol::{ErrorCode, QueryError};
 
 pub use aggregate::aggregate_functions;
 pub use arithmetic::scalar_functions;
-pub use rules::{CheckArithmetic, DivideDecimalsAsDoubles};
+pub use check::CheckArithmetic;
+pub use floats::{DivideDecimalsAsDoubles, PreferFloats};
 
 /// The largest magnitude of 38 digits. An `i128` holds a little more, which a decimal must not.
 const MAX_DECIMAL: u128 = 10_u128.pow(38) - 1;

@@ -1,15 +1,12 @@
-//! The rewrites that put exact arithmetic into a plan.
+//! The rewrite that puts checked arithmetic into a plan.
 
-use arrow::datatypes::DataType;
 use datafusion::common::config::ConfigOptions;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
-use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr};
 use datafusion::logical_expr::utils::merge_schema;
-use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, cast, lit};
+use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, lit};
 use datafusion::optimizer::AnalyzerRule;
-use datafusion::sql::sqlparser::ast::BinaryOperator;
 
 use super::arithmetic::Operation;
 
@@ -57,25 +54,5 @@ fn check_expr(expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
             Ok(Transformed::yes(Operation::Subtract.function().call(vec![zero, *value])))
         }
         other => Ok(Transformed::no(other)),
-    }
-}
-
-/// A quotient has no exact decimal form. DataFusion cuts it off four digits after the dividend's scale, so that
-/// `1.0 / 300000` is zero; a double keeps fifteen significant digits at any magnitude.
-#[derive(Debug)]
-pub struct DivideDecimalsAsDoubles;
-
-impl ExprPlanner for DivideDecimalsAsDoubles {
-    fn plan_binary_op(&self, expr: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<RawBinaryExpr>> {
-        if expr.op != BinaryOperator::Divide {
-            return Ok(PlannerResult::Original(expr));
-        }
-        match (expr.left.get_type(schema), expr.right.get_type(schema)) {
-            (Ok(left), Ok(right)) if (left.is_decimal() || right.is_decimal()) && left.is_numeric() => {
-                let operands = [expr.left, expr.right].map(|operand| cast(operand, DataType::Float64));
-                Ok(PlannerResult::Planned(Operation::Divide.function().call(operands.into())))
-            }
-            _ => Ok(PlannerResult::Original(expr)),
-        }
     }
 }
