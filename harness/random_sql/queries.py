@@ -122,7 +122,10 @@ class _Generator:
             right = self.source(depth)
             columns = left.columns + right.columns
             if left.rows * right.rows < 3_000 and self.chance(0.3):
-                on, rows = self.correlation(left.columns, right.columns, self.rng.choice(COMPARISONS)), left.rows * right.rows
+                on, rows = (
+                    self.correlation(left.columns, right.columns, self.rng.choice(COMPARISONS)),
+                    left.rows * right.rows,
+                )
             elif left.rows * right.rows < MAX_ROWS:
                 on, rows = self.correlation(left.columns, right.columns, "="), left.rows * right.rows // 3 + left.rows
             elif (unique := right.columns[0].sql).endswith(".id"):

@@ -24,7 +24,22 @@ SCHEMA = pa.schema(
     ]
 )
 # Arrow keeps a string of up to 12 bytes inside its view, so some of these share that much and then differ.
-WORDS = ["", " ", "a", "A", "ab", "a%", "é", "e\u0301", "Zürich", "東京", "🚚", "twelve bytes", "twelve bytes!", "twelve bytes?"]
+WORDS = [
+    "",
+    " ",
+    "a",
+    "A",
+    "ab",
+    "a%",
+    "é",
+    "e\u0301",
+    "Zürich",
+    "東京",
+    "🚚",
+    "twelve bytes",
+    "twelve bytes!",
+    "twelve bytes?",
+]
 FIRST_DAY = datetime.date(2023, 12, 20)
 HOT_KEY = 7
 

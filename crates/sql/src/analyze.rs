@@ -15,7 +15,7 @@ use tokio::runtime::{Builder, Runtime};
 use crate::diagnose::diagnose;
 use crate::parse::{Mode, Request, parse};
 use crate::scope::Scope;
-use crate::{Tables, limits, metadata, names, session};
+use crate::{Tables, limits, metadata, names, repair, session};
 
 pub struct Analyzed {
     /// Already optimized. Under `EXPLAIN`, the plan of the query that is explained.
@@ -51,6 +51,7 @@ fn plan(request: Request, scope: Scope) -> Result<Analyzed> {
     }
     let state = scope.into_state();
     let plan = state.optimize(&plan)?;
+    repair::refuse_correlated(&plan)?;
     Ok(Analyzed { plan, state, mode: request.mode })
 }
 

@@ -15,6 +15,7 @@ mod literals;
 mod metadata;
 mod names;
 mod parse;
+mod repair;
 mod scope;
 mod session;
 mod tables;

@@ -8,8 +8,10 @@ use datafusion::sql::sqlparser::ast::{
     Statement, Value,
 };
 use datafusion::sql::sqlparser::dialect::GenericDialect;
+use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
-use datafusion::sql::sqlparser::tokenizer::Tokenizer;
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
+use itertools::Itertools;
 
 use crate::{CATALOG, SCHEMA, dialect, limits, names};
 
@@ -57,15 +59,38 @@ pub fn parse(sql: &str, user: &str) -> Result<Request> {
 }
 
 fn parse_statement(sql: &str) -> Result<Statement> {
-    let tokens = Tokenizer::new(&GenericDialect, sql).tokenize_with_location().map_err(ParserError::from)?;
+    let tokens = tokenize(sql)?;
     limits::check_tokens(&tokens)?;
-    let mut parser =
-        Parser::new(&GenericDialect).with_recursion_limit(limits::MAX_NESTING).with_tokens_with_locations(tokens);
-    let mut statements = parser.parse_statements()?;
+    let mut statements = parser(tokens).parse_statements().map_err(|error| innermost_error(sql).unwrap_or(error))?;
     if statements.len() > 1 {
         return Err(syntax_error("a query is one statement; send each by itself"));
     }
     statements.pop().ok_or_else(|| syntax_error("the query is empty"))
+}
+
+fn tokenize(sql: &str) -> Result<Vec<TokenWithSpan>, ParserError> {
+    Ok(Tokenizer::new(&GenericDialect, sql).tokenize_with_location()?)
+}
+
+fn parser(tokens: Vec<TokenWithSpan>) -> Parser<'static> {
+    Parser::new(&GenericDialect).with_recursion_limit(limits::MAX_NESTING).with_tokens_with_locations(tokens)
+}
+
+/// When a subquery in `FROM` does not parse, the parser tries it as a join and reports that failure, far from the
+/// mistake. Parsing subqueries by themselves, from the last to the first, finds the mistake itself.
+fn innermost_error(sql: &str) -> Option<ParserError> {
+    const MAX_TOKENS: usize = 10_000;
+    let mut tokens = tokenize(sql).ok()?;
+    tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
+    let opens_subquery = |pair: &[TokenWithSpan]| match (&pair[0].token, &pair[1].token) {
+        (Token::LParen, Token::Word(word)) => matches!(word.keyword, Keyword::SELECT | Keyword::WITH),
+        _ => false,
+    };
+    let starts = tokens.windows(2).positions(opens_subquery).filter(|_| tokens.len() <= MAX_TOKENS);
+    starts.rev().take(limits::MAX_NESTING).find_map(|start| {
+        let mut parser = parser(tokens[start + 1..].to_vec());
+        parser.parse_query().and_then(|_| parser.expect_token(&Token::RParen)).err()
+    })
 }
 
 fn syntax_error(message: &str) -> DataFusionError {

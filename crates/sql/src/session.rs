@@ -3,11 +3,14 @@
 use std::sync::{Arc, LazyLock};
 
 use datafusion::execution::{SessionState, SessionStateBuilder, SessionStateDefaults};
-use datafusion::optimizer::Analyzer;
+use datafusion::logical_expr::planner::ExprPlanner;
+use datafusion::optimizer::AnalyzerRule;
+use datafusion::optimizer::analyzer::resolve_grouping_function::ResolveGroupingFunction;
+use datafusion::optimizer::analyzer::type_coercion::TypeCoercion;
 use datafusion::prelude::SessionConfig;
 
 use crate::bounded::bound;
-use crate::exact;
+use crate::{exact, repair};
 
 pub const CATALOG: &str = "holdfast";
 pub const SCHEMA: &str = "default";
@@ -25,24 +28,35 @@ fn build() -> SessionState {
     scalar_functions.extend(exact::scalar_functions());
     let mut aggregate_functions = SessionStateDefaults::default_aggregate_functions();
     aggregate_functions.extend(exact::aggregate_functions());
-    let mut expr_planners = SessionStateDefaults::default_expr_planners();
-    expr_planners.insert(0, Arc::new(exact::DivideDecimalsAsDoubles));
-    let mut analyzer_rules = Analyzer::new().rules;
-    analyzer_rules.insert(1, Arc::new(exact::PreferFloats));
-    analyzer_rules.push(Arc::new(exact::CheckArithmetic));
+    let mut expr_planners: Vec<Arc<dyn ExprPlanner>> =
+        vec![Arc::new(exact::DivideDecimalsAsDoubles), Arc::new(repair::NameCastArguments)];
+    expr_planners.extend(SessionStateDefaults::default_expr_planners());
 
     SessionStateBuilder::new_with_default_features()
         .with_config(config())
         .with_scalar_functions(scalar_functions)
         .with_aggregate_functions(aggregate_functions)
         .with_expr_planners(expr_planners)
-        .with_analyzer_rules(analyzer_rules)
+        .with_analyzer_rules(analyzer_rules())
         .build()
+}
+
+fn analyzer_rules() -> Vec<Arc<dyn AnalyzerRule + Send + Sync>> {
+    vec![
+        Arc::new(ResolveGroupingFunction::new()),
+        Arc::new(exact::PreferFloats),
+        Arc::new(TypeCoercion::new()),
+        Arc::new(exact::CheckArithmetic),
+        Arc::new(repair::NumberCopies),
+        Arc::new(repair::NameSubqueryValues),
+    ]
 }
 
 fn config() -> SessionConfig {
     SessionConfig::new()
         .with_default_catalog_and_schema(CATALOG, SCHEMA)
         .set_str("datafusion.execution.time_zone", "+00:00")
+        // The check fails whenever a rewrite, such as of a correlated `count`, loses track of a column having no NULLs.
+        .set_bool("datafusion.execution.skip_physical_aggregate_schema_check", true)
         .set_bool("datafusion.sql_parser.parse_float_as_decimal", true)
 }
