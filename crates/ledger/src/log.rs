@@ -51,7 +51,7 @@ impl Ledger {
     /// Writes a record if its position is free. Position 0 accepts the query. After an error the outcome is unknown.
     pub async fn append(&self, query: &QueryId, position: u32, record: &Record) -> Result<Appended, LedgerError> {
         let takes_ownership =
-            record.entries.iter().any(|entry| matches!(entry, Entry::Accepted(_) | Entry::Claimed(_)));
+            record.entries.iter().any(|entry| matches!(entry, Entry::Accepted(_) | Entry::Claimed { .. }));
         let create = Create {
             key: keys::record(query, position),
             value: codec::encode(&self.pack(query, record, INLINE_RECORD_BYTES).await?),

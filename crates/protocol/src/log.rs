@@ -27,8 +27,12 @@ pub enum Entry {
     /// First in the first record, whose writer is the first owner. The first `Planned` follows in the same record.
     Accepted(Arc<Acceptance>),
     Planned(Arc<PlanStep>),
-    /// The record's writer is the owner from here on.
-    Claimed(Epoch),
+    /// The record's writer is the owner from here on. `serial` counts the writer's claims: one that is made from a
+    /// stale read must not find its earlier self at the position, and run the same epoch a second time.
+    Claimed {
+        epoch: Epoch,
+        serial: u64,
+    },
     Chosen(Choice),
     /// Saved winners that a successor could not learn of from the workers.
     Saved(Vec<Output>),
@@ -159,7 +163,7 @@ impl QueryLog {
                 self.stats.tasks += step.stages.iter().map(|stage| stage.tasks.len() as u64).sum::<u64>();
                 self.steps.push(step.clone());
             }
-            Entry::Claimed(epoch) => {
+            Entry::Claimed { epoch, .. } => {
                 (self.owner, self.epoch) = (writer, *epoch);
                 self.stats.takeovers += 1;
             }

@@ -181,10 +181,9 @@ pub enum ToWorker {
         stage: StageId,
         hold: Hold,
     },
-    /// The coordinator has lost the query. The worker keeps what it has for a while, for the next owner.
+    /// The coordinator does not own the query. The worker keeps what it has for a while, for the next owner.
     Disown {
         query: QueryId,
-        epoch: Epoch,
     },
     /// The ledger says that the query has ended.
     End {

@@ -36,7 +36,7 @@ fn acceptance(plan_bytes: usize) -> Record {
 }
 
 fn claim(writer: u64) -> Record {
-    Record { writer: node(writer), entries: vec![Entry::Claimed(Epoch(2))] }
+    Record { writer: node(writer), entries: vec![Entry::Claimed { epoch: Epoch(2), serial: 0 }] }
 }
 
 fn completion(writer: u64, elapsed_ms: u64) -> Record {

@@ -104,7 +104,8 @@ impl Scheduler {
     pub fn handle_orphan(&mut self, now: Time, log: QueryLog) {
         self.set_time(now);
         if log.ending.is_none() && !self.owns(&log.id) {
-            self.insert(Query::claiming(&self.shared, log));
+            self.round += 1;
+            self.insert(Query::claiming(&self.shared, log, self.round));
         }
     }
 

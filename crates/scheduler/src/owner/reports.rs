@@ -96,6 +96,10 @@ impl Scheduler {
             let holding = holdings.remove(&id);
             self.with_query(&id, |query, shared| query.handle_inventory(shared, worker, round, holding));
         }
+        // These ended or moved while the claim was on its way, when nobody knew to tell this worker.
+        for query in holdings.into_keys() {
+            self.shared.fleet.send(worker, ToWorker::Disown { query });
+        }
     }
 
     /// Asks every worker what it has of the queries that have just been taken over.

@@ -18,8 +18,8 @@ impl Worker {
                 self.tenants.remove(&query);
                 self.ended.insert(query, self.now);
             }
-            ToWorker::Disown { query, epoch } => {
-                if let Some(tenant) = self.tenants.get_mut(&query).filter(|tenant| tenant.epoch == epoch) {
+            ToWorker::Disown { query } => {
+                if let Some(tenant) = self.tenants.get_mut(&query).filter(|tenant| tenant.owner == from) {
                     tenant.orphaned_since.get_or_insert(self.now);
                 }
             }

@@ -248,7 +248,7 @@ impl Query {
     pub fn disown(mut self, shared: &mut Shared) {
         self.abandon_attempts(shared);
         for &worker in &self.workers {
-            shared.fleet.send(worker, ToWorker::Disown { query: self.id.clone(), epoch: self.epoch });
+            shared.fleet.send(worker, ToWorker::Disown { query: self.id.clone() });
         }
     }
 

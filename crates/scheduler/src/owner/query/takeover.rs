@@ -43,10 +43,10 @@ impl Checkpoints {
 }
 
 impl Query {
-    pub fn claiming(shared: &Shared, log: QueryLog) -> Self {
+    pub fn claiming(shared: &Shared, log: QueryLog, serial: u64) -> Self {
         let mut query = Self::from_log(shared, &log);
         query.epoch = log.epoch.next();
-        query.writer.push(Entry::Claimed(query.epoch));
+        query.writer.push(Entry::Claimed { epoch: query.epoch, serial });
         if query.phase == Phase::Running {
             query.phase = Phase::Claiming;
             query.restore(log);
@@ -144,7 +144,7 @@ impl Query {
     pub fn handle_inventory(&mut self, shared: &mut Shared, worker: NodeId, round: u64, holding: Option<Holding>) {
         if self.phase == Phase::Claiming {
             // It answers a claim from an earlier spell as this query's owner.
-            return;
+            return shared.fleet.send(worker, ToWorker::Disown { query: self.id.clone() });
         }
         let (running, outputs) = holding.map(|it| (it.running, it.outputs)).unwrap_or_default();
         if self.awaits(worker, round) {

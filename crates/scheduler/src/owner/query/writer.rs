@@ -137,7 +137,7 @@ impl Query {
         let record = self.writer.in_flight.take().expect("checked by the caller");
         if record.entries.iter().any(|entry| matches!(entry, Entry::Ended(_))) {
             Standing::Ended
-        } else if record.entries.iter().any(|entry| matches!(entry, Entry::Claimed(_))) {
+        } else if record.entries.iter().any(|entry| matches!(entry, Entry::Claimed { .. })) {
             Standing::Claimed
         } else {
             Standing::Unchanged
