@@ -73,7 +73,7 @@ class _Seaweed:
         return self._start("volume", (free_port(), free_port()), self._find("master"), *room)
 
     def _start_gateway(self) -> None:
-        options = [self._find("filer"), "-port.iceberg=0", "-port.lance=0", "-localSocket=s3.sock"]
+        options = [self._find("filer"), f"-port.iceberg={self._catalog_port}", "-port.lance=0", "-localSocket=s3.sock"]
         self._start("s3", (self._port, free_port()), *options).wait_for(self._takes_writes, "S3 took a write")
 
     def _find(self, role: str) -> str:

@@ -11,6 +11,7 @@ use object_store::path::PathPart;
 use crate::error::Result;
 use crate::folder::Folders;
 use crate::footer::Footers;
+use crate::iceberg::{Iceberg, RestCatalog};
 use crate::storage::{Storage, parse_address};
 use crate::table::{Snapshot, Table};
 
@@ -22,24 +23,42 @@ const PIN_PAUSES: [Duration; 3] = [Duration::from_millis(10), Duration::from_mil
 /// The tables of a cluster. Clones share their caches.
 #[derive(Clone, Debug)]
 pub struct Catalog {
-    root: Address,
+    root: Root,
     storage: Storage,
     folders: Folders,
+    iceberg: Iceberg,
+}
+
+#[derive(Clone, Debug)]
+enum Root {
+    Folder(Address),
+    Rest(Arc<RestCatalog>),
 }
 
 impl Catalog {
-    /// `tables` is a folder, on disk or in S3, with a folder in it for each table. Nothing is read until it is needed.
+    /// `tables` is the URL of an Iceberg REST catalog, or a folder, on disk or in S3, with a folder in it for each
+    /// table. Nothing is read until it is needed.
     pub fn open(tables: &str) -> Result<Self> {
+        let root = match tables.split_once("://") {
+            Some(("http" | "https", _)) => Root::Rest(Arc::new(RestCatalog::new(tables)?)),
+            _ => Root::Folder(parse_address(tables)?),
+        };
         let storage = Storage::default();
         let footers = Footers::new(storage.clone(), FOOTER_CACHE_BYTES);
-        Ok(Self { root: parse_address(tables)?, folders: Folders::new(storage.clone(), footers), storage })
+        let folders = Folders::new(storage.clone(), footers.clone());
+        Ok(Self { root, folders, iceberg: Iceberg::new(storage.clone(), footers), storage })
     }
 
     /// In order.
     pub async fn table_names(&self) -> Result<Vec<String>> {
-        let folders = self.storage.children(&self.root).await?.common_prefixes;
-        let names = folders.iter().filter_map(|folder| folder.filename()).filter(|name| folder_name(name).is_some());
-        let mut names: Vec<_> = names.map(str::to_owned).collect();
+        let mut names = match &self.root {
+            Root::Rest(rest) => rest.table_names().await?,
+            Root::Folder(root) => {
+                let folders = self.storage.children(root).await?.common_prefixes;
+                let names = folders.iter().filter_map(|folder| folder.filename());
+                names.filter(|name| folder_name(name).is_some()).map(str::to_owned).collect()
+            }
+        };
         names.sort();
         Ok(names)
     }
@@ -73,13 +92,22 @@ impl Catalog {
 
     /// An empty listing is an empty table only if its folder is known to exist.
     async fn snapshot(&self, name: &str, exists: bool) -> Result<Option<Arc<dyn Snapshot>>> {
-        let Some(name) = folder_name(name) else { return Ok(None) };
-        let location = self.root.at(self.root.path.clone().join(name));
+        let location = match (&self.root, folder_name(name)) {
+            (Root::Folder(root), Some(name)) => root.at(root.path.clone().join(name)),
+            (Root::Folder(_), None) => return Ok(None),
+            (Root::Rest(rest), _) => {
+                let Some(table) = rest.load_table(name).await? else { return Ok(None) };
+                return Ok(Some(self.iceberg.pin_loaded(table).await?));
+            }
+        };
         let children = self.storage.children(&location).await?;
         if children.objects.is_empty() && children.common_prefixes.is_empty() && !exists {
             return Ok(None);
         }
-        Ok(Some(self.folders.pin(&location, children).await?))
+        Ok(Some(match self.iceberg.pin_folder(&location, &children).await? {
+            Some(snapshot) => snapshot,
+            None => self.folders.pin(&location, children).await?,
+        }))
     }
 }
 

@@ -7,6 +7,7 @@ use arrow::array::{BooleanArray, UInt64Array};
 use arrow::compute::nullif;
 use arrow::datatypes::{DataType, Field, Fields, Schema, TimeUnit};
 use bytes::Bytes;
+use datafusion::scalar::ScalarValue;
 use holdfast_protocol::ErrorCode;
 use holdfast_store::Address;
 use moka::future::Cache;
@@ -20,7 +21,7 @@ use parquet::file::metadata::{ColumnChunkMetaData, FooterTail, ParquetMetaData, 
 use crate::error::{Result, corrupt, decoding, overwritten, unsupported};
 use crate::prune::Bounds;
 use crate::schema::{TableColumn, canonical};
-use crate::split::{PinnedFile, Version};
+use crate::split::{DataFile, PinnedFile, Version};
 use crate::storage::{Storage, parse_address, same_e_tag};
 
 /// Most footers fit, and so cost one request.
@@ -70,7 +71,16 @@ pub struct Footer {
 pub struct RowGroup {
     pub index: usize,
     pub offset: u64,
+    /// Its number in the file.
+    pub first_row: u64,
     pub rows: u64,
+}
+
+/// Where a file's values for a column of its table come from.
+pub enum Source {
+    /// A top-level field.
+    Stored(usize),
+    Constant(ScalarValue),
 }
 
 impl Footer {
@@ -120,13 +130,21 @@ impl Footer {
     }
 
     /// What the statistics of each row group say about a column of the table.
-    pub fn bounds(&self, column: &TableColumn) -> Bounds {
+    pub fn bounds(&self, file: &DataFile, column: &TableColumn) -> Bounds {
         let data_type = column.field.data_type();
-        match column.identity.find(self.fields()) {
-            Some(field) => self.stored_bounds(field).and_then(|bounds| bounds.cast(data_type)),
-            None => Some(Bounds::all_null(data_type, self.row_counts())),
+        let bounds = match self.source(file, column) {
+            Source::Stored(field) => self.stored_bounds(field),
+            Source::Constant(value) => Some(Bounds::constant(&value, self.row_counts())),
+        };
+        bounds.and_then(|bounds| bounds.cast(data_type)).unwrap_or_else(|| Bounds::unknown(data_type, self.row_groups.len()))
+    }
+
+    pub fn source(&self, file: &DataFile, column: &TableColumn) -> Source {
+        match (file.constant(column), column.identity.find(self.fields())) {
+            (Some(value), _) => Source::Constant(value.clone()),
+            (None, Some(field)) => Source::Stored(field),
+            (None, None) => Source::Constant(column.default.clone()),
         }
-        .unwrap_or_else(|| Bounds::unknown(data_type, self.row_groups.len()))
     }
 
     fn stored_bounds(&self, field: usize) -> Option<Bounds> {
@@ -170,7 +188,8 @@ fn row_groups(metadata: &ParquetMetaData, data_bytes: u64) -> Result<Vec<RowGrou
         let (Ok(rows), true) = (u64::try_from(group.num_rows()), in_order && in_file) else {
             return Err(ParquetError::General(format!("the footer misplaces row group {index}")));
         };
-        row_groups.push(RowGroup { index, offset, rows });
+        let first_row = row_groups.last().map_or(0, |previous| previous.first_row + previous.rows);
+        row_groups.push(RowGroup { index, offset, first_row, rows });
     }
     Ok(row_groups)
 }

@@ -28,7 +28,7 @@ use crate::split::Split;
 pub struct ScanSpec {
     table: String,
     /// Those that are read, for the output or for a filter.
-    pub(crate) columns: Vec<TableColumn>,
+    pub(crate) columns: Arc<[TableColumn]>,
     /// Positions in `columns`.
     pub(crate) output: Vec<usize>,
     /// Encoded expressions over `columns`. A row must pass them all.
@@ -44,8 +44,7 @@ impl ScanSpec {
     ) -> Result<Self> {
         let encode = |filter| Ok(serialize_physical_expr(filter, &DefaultPhysicalExtensionCodec {})?.encode_to_vec());
         Ok(Self {
-            table: table.to_owned(),
-            columns,
+            table: table.to_owned(), columns: columns.into(),
             output,
             filters: filters.iter().map(encode).collect::<Result<_>>()?,
         })
@@ -61,7 +60,7 @@ impl ScanSpec {
     }
 
     pub(crate) fn decode_filters(&self, context: &TaskContext) -> Result<Vec<Arc<dyn PhysicalExpr>>> {
-        let schema = schema_of(&self.columns);
+        let schema = schema_of(self.columns.iter());
         let decode = |bytes: &Vec<u8>| {
             let node =
                 PhysicalExprNode::decode(bytes.as_slice()).map_err(|error| internal_datafusion_err!("{error}"))?;

@@ -9,8 +9,11 @@ use arrow::compute::{cast, concat};
 use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::common::Column;
 use datafusion::physical_expr::PhysicalExpr;
+use datafusion::physical_expr::utils::Guarantee;
 use datafusion::physical_optimizer::pruning::{PruningPredicate, PruningPredicateBuilder, PruningStatistics};
 use datafusion::scalar::ScalarValue;
+
+use crate::schema::null;
 
 /// What is known of one column in each of several containers of rows. NULL means unknown.
 #[derive(Clone, Debug)]
@@ -36,6 +39,23 @@ impl Bounds {
             Ok(values) => Self { min: values.clone(), max: values, nulls: UInt64Array::from_value(0, rows.len()) },
             Err(_) => Self::unknown(&value.data_type(), rows.len()),
         }
+    }
+
+    /// From the least value, the greatest value and the count of NULLs of each container.
+    pub fn from_scalars(data_type: &DataType, containers: Vec<(Option<ScalarValue>, Option<ScalarValue>, Option<u64>)>) -> Self {
+        let unknown = null(data_type);
+        let array = |values: Vec<Option<ScalarValue>>| {
+            ScalarValue::iter_to_array(values.into_iter().map(|value| value.unwrap_or_else(|| unknown.clone())))
+        };
+        let (min, max, nulls): (Vec<_>, Vec<_>, Vec<_>) = containers.into_iter().collect();
+        match (array(min), array(max)) {
+            (Ok(min), Ok(max)) => Self { min, max, nulls: nulls.into() },
+            _ => Self::unknown(data_type, nulls.len()),
+        }
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.min.get_array_memory_size() + self.max.get_array_memory_size() + self.nulls.get_array_memory_size()
     }
 
     /// Sound only for casts that keep order, as those from a file's type to its table's do.
@@ -65,6 +85,14 @@ impl Pruner {
             PruningPredicateBuilder::new().with_file_schema(schema.clone()).build(filter.clone())
         };
         Self { schema: schema.clone(), predicates: filters.into_iter().filter_map(build).collect() }
+    }
+
+    /// Sets of values, in every one of which a passing row has its value of this column.
+    pub fn required_values(&self, column: usize) -> impl Iterator<Item = Vec<&ScalarValue>> {
+        let guarantees = self.predicates.iter().flat_map(|predicate| predicate.literal_guarantees());
+        let name = self.schema.field(column).name();
+        let required = guarantees.filter(move |found| found.guarantee == Guarantee::In && found.column.name == *name);
+        required.map(|found| found.literals.iter().collect())
     }
 
     /// Which containers may hold a passing row. `bounds` is asked only for the columns that matter, by their position.

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, FieldRef, Fields, Schema, SchemaRef};
+use datafusion::scalar::ScalarValue;
 use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
 use serde::{Deserialize, Serialize};
 
@@ -11,7 +12,8 @@ use serde::{Deserialize, Serialize};
 pub struct Identity {
     /// Iceberg's field id, which outlives a rename. It decides wherever the file has ids too.
     pub id: Option<i32>,
-    pub names: Vec<String>,
+    /// What it is called in files without ids. `None` if such files cannot be read at all.
+    pub names: Option<Vec<String>>,
     /// One for each field of a struct, the item of a list, or the entries of a map.
     pub children: Vec<Identity>,
 }
@@ -19,13 +21,13 @@ pub struct Identity {
 impl Identity {
     pub fn by_name(field: &Field) -> Self {
         let children = children(field.data_type()).iter().map(|child| Self::by_name(child)).collect();
-        Self { id: None, names: vec![field.name().clone()], children }
+        Self { id: None, names: Some(vec![field.name().clone()]), children }
     }
 
     pub fn find(&self, fields: &Fields) -> Option<usize> {
         fields.iter().position(|field| match self.id.and_then(|id| Some((id, field_id(field)?))) {
             Some((wanted, found)) => wanted == found,
-            None => self.names.contains(field.name()),
+            None => self.names.iter().flatten().any(|name| name == field.name()),
         })
     }
 }
@@ -47,6 +49,21 @@ pub struct TableColumn {
     #[serde(with = "crate::wire")]
     pub field: Field,
     pub identity: Identity,
+    /// Stands for the column in a split's constants.
+    pub key: i32,
+    /// The value in files that were written without the column.
+    #[serde(with = "crate::wire")]
+    pub default: ScalarValue,
+}
+
+impl TableColumn {
+    pub fn by_name(key: i32, field: Field) -> Self {
+        Self { identity: Identity::by_name(&field), key, default: null(field.data_type()), field }
+    }
+}
+
+pub fn null(data_type: &DataType) -> ScalarValue {
+    ScalarValue::try_new_null(data_type).unwrap_or(ScalarValue::Null)
 }
 
 pub fn schema_of<'a>(columns: impl IntoIterator<Item = &'a TableColumn>) -> SchemaRef {

@@ -8,6 +8,8 @@ use datafusion::scalar::ScalarValue;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::schema::TableColumn;
+
 /// What tells the pinned contents of a file from any others under the same name.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum Version {
@@ -32,8 +34,8 @@ impl fmt::Display for PinnedFile {
 /// A column with one value throughout a file, known without reading it: a partition.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Constant {
-    /// Among the spec's columns.
-    pub column: usize,
+    /// The column's key.
+    pub column: i32,
     #[serde(with = "crate::wire")]
     pub value: ScalarValue,
 }
@@ -42,6 +44,22 @@ pub(crate) struct Constant {
 pub(crate) struct DataFile {
     pub pinned: PinnedFile,
     pub constants: Vec<Constant>,
+    pub deletes: Vec<Delete>,
+}
+
+impl DataFile {
+    pub fn constant(&self, column: &TableColumn) -> Option<&ScalarValue> {
+        self.constants.iter().find(|constant| constant.column == column.key).map(|constant| &constant.value)
+    }
+}
+
+/// An Iceberg delete file that applies to a data file.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Delete {
+    /// Lists row numbers by data file. `path` is how it spells this one.
+    Positions { file: Arc<PinnedFile>, path: Arc<str> },
+    /// Lists values of `columns`. Every row that has them is deleted.
+    Equality { file: Arc<PinnedFile>, columns: Arc<[TableColumn]> },
 }
 
 /// Stands for the row groups that start within `bytes`, so extents that do not overlap never share a row.
@@ -113,7 +131,7 @@ mod tests {
         let pinned = PinnedFile { url: "file:///t/a".into(), size: 1000, version: Version::Commit(1) };
         let starts = [4, 100, 110, 500, 900, 1000];
         let extents = starts.windows(2).map(|pair| Extent { bytes: pair[0]..pair[1], rows: 1 }).collect();
-        let split = Split { file: Arc::new(DataFile { pinned, constants: vec![] }), extents };
+        let split = Split { file: Arc::new(DataFile { pinned, constants: vec![], deletes: vec![] }), extents };
         for max_bytes in [0, 1, 150, 500, 996, u64::MAX] {
             let pieces = split.cut(max_bytes);
             for start in &starts[..5] {

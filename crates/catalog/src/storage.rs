@@ -48,6 +48,11 @@ impl Storage {
         self.store(folder)?.list(Some(&folder.path)).try_collect().await.map_err(|error| from_store(folder, error))
     }
 
+    /// All of a file that is never changed once it is written.
+    pub async fn read(&self, file: &Address) -> Result<Bytes> {
+        body(file, self.get(file, None, None).await?).await
+    }
+
     /// The last `bytes` of whichever version is there now, and which version that is.
     pub async fn read_tail(&self, file: &Address, bytes: u64) -> Result<(Bytes, ObjectMeta)> {
         let response = self.get(file, Some(GetRange::Suffix(bytes)), None).await?;

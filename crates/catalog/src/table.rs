@@ -29,8 +29,7 @@ pub trait Snapshot: Debug + Send + Sync {
     /// Estimates only. Nothing is marked exact, so the optimizer can never answer a query from them.
     fn statistics(&self) -> &Statistics;
 
-    /// The splits that `pruner` cannot rule out. Its schema, and the splits' constants, go by position in `read`, which
-    /// lists columns of the table.
+    /// The splits that `pruner` cannot rule out. Its schema has the table's columns at the positions in `read`.
     async fn splits(&self, read: &[usize], pruner: &Pruner) -> Result<Vec<Split>>;
 }
 

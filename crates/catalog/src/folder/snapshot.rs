@@ -12,7 +12,7 @@ use super::hive;
 use crate::error::{Result, corrupt, unsupported};
 use crate::footer::Footer;
 use crate::prune::{Bounds, Pruner};
-use crate::schema::{Identity, TableColumn, canonical, widen};
+use crate::schema::{TableColumn, canonical, widen};
 use crate::split::{Constant, DataFile, Extent, PinnedFile, Split};
 use crate::statistics;
 use crate::table::Snapshot;
@@ -22,8 +22,7 @@ type Partitions = Vec<(String, Option<String>)>;
 #[derive(Debug)]
 struct File {
     footer: Arc<Footer>,
-    /// By position in the table.
-    constants: Vec<(usize, ScalarValue)>,
+    data: Arc<DataFile>,
 }
 
 #[derive(Debug)]
@@ -45,17 +44,15 @@ impl FolderSnapshot {
         let partitions: Vec<Partitions> = footers.iter().map(relative).collect();
         let mut fields = merge_fields(&footers)?;
         add_partition_fields(&mut fields, &partitions);
-        let files =
-            footers.into_iter().zip(partitions).map(|(footer, partitions)| File::new(footer, partitions, &fields));
+        let columns: Vec<_> = (0..).zip(fields).map(|(key, field)| TableColumn::by_name(key, field)).collect();
+        let files = footers.into_iter().zip(partitions).map(|(footer, partitions)| File::new(footer, partitions, &columns));
         let files: Vec<File> = files.collect::<Result<_>>()?;
 
-        let columns: Vec<_> =
-            fields.into_iter().map(|field| TableColumn { identity: Identity::by_name(&field), field }).collect();
-        let bound = |(position, column): (usize, &TableColumn)| {
-            let parts: Vec<_> = files.iter().map(|file| file.bounds(position, column)).collect();
+        let bound = |column: &TableColumn| {
+            let parts: Vec<_> = files.iter().map(|file| file.footer.bounds(&file.data, column)).collect();
             Bounds::concat(column.field.data_type(), &parts)
         };
-        let bounds: Vec<Bounds> = columns.iter().enumerate().map(bound).collect();
+        let bounds: Vec<Bounds> = columns.iter().map(bound).collect();
         let rows: UInt64Array = files.iter().flat_map(|file| &file.footer.row_groups).map(|group| group.rows).collect();
         let total = rows.values().iter().sum();
         let footers: Vec<&Footer> = files.iter().map(|file| file.footer.as_ref()).collect();
@@ -87,46 +84,30 @@ impl Snapshot for FolderSnapshot {
         let mut keep = pruner.keep(&self.rows, |column| self.bounds[read[column]].clone()).into_iter();
         let split = |file: &File| {
             let extents: Vec<_> = file.extents().filter(|_| keep.next() != Some(false)).collect();
-            (!extents.is_empty()).then(|| Split { file: Arc::new(file.to_read(read)), extents })
+            (!extents.is_empty()).then(|| Split { file: file.data.clone(), extents })
         };
         Ok(self.files.iter().filter_map(split).collect())
     }
 }
 
 impl File {
-    fn new(footer: Arc<Footer>, partitions: Partitions, fields: &[Field]) -> Result<Self> {
+    fn new(footer: Arc<Footer>, partitions: Partitions, columns: &[TableColumn]) -> Result<Self> {
         let mut constants = Vec::new();
-        for (position, field) in fields.iter().enumerate() {
-            if let Some((name, value)) = partitions.iter().find(|(name, _)| name == field.name()) {
-                let value = ScalarValue::Utf8(value.clone()).cast_to(field.data_type());
+        for column in columns {
+            if let Some((name, value)) = partitions.iter().find(|(name, _)| name == column.field.name()) {
+                let value = ScalarValue::Utf8(value.clone()).cast_to(column.field.data_type());
                 let misfit = |error| corrupt(&footer.file, format!("its path has a bad value for {name}: {error}"));
-                constants.push((position, value.map_err(misfit)?));
+                constants.push(Constant { column: column.key, value: value.map_err(misfit)? });
             }
         }
-        Ok(Self { footer, constants })
-    }
-
-    fn constant(&self, position: usize) -> Option<&ScalarValue> {
-        self.constants.iter().find(|(other, _)| *other == position).map(|(_, value)| value)
-    }
-
-    fn bounds(&self, position: usize, column: &TableColumn) -> Bounds {
-        match self.constant(position) {
-            Some(value) => Bounds::constant(value, self.footer.row_counts()),
-            None => self.footer.bounds(column),
-        }
+        let data = Arc::new(DataFile { pinned: footer.file.clone(), constants, deletes: Vec::new() });
+        Ok(Self { footer, data })
     }
 
     fn extents(&self) -> impl Iterator<Item = Extent> {
         let groups = &self.footer.row_groups;
         let ends = groups.iter().skip(1).map(|next| next.offset).chain([self.footer.file.size]);
         groups.iter().zip(ends).map(|(group, end)| Extent { bytes: group.offset..end, rows: group.rows })
-    }
-
-    fn to_read(&self, read: &[usize]) -> DataFile {
-        let constant =
-            |(column, position): (usize, &usize)| Some(Constant { column, value: self.constant(*position)?.clone() });
-        DataFile { pinned: self.footer.file.clone(), constants: read.iter().enumerate().filter_map(constant).collect() }
     }
 }
 

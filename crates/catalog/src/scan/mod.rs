@@ -1,6 +1,7 @@
 //! Reading splits on a worker, one row group at a time: prune, fetch, decode, filter.
 
 mod conform;
+mod deletes;
 mod exec;
 mod fetch;
 mod row_group;
@@ -16,6 +17,7 @@ use futures::FutureExt;
 use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 
+use self::deletes::DeleteFiles;
 pub use self::exec::ScanExec;
 use crate::error::{self, internal};
 use crate::footer::Footers;
@@ -27,13 +29,15 @@ use crate::storage::Storage;
 #[derive(Clone, Debug)]
 pub struct ScanReader {
     footers: Footers,
+    deletes: DeleteFiles,
     io: Handle,
 }
 
 impl ScanReader {
     /// Reads will run on the current tokio runtime, so that they proceed while a task's own thread decodes.
     pub fn new(cache_bytes: u64) -> Self {
-        Self { footers: Footers::new(Storage::default(), cache_bytes / 8), io: Handle::current() }
+        let footers = Footers::new(Storage::default(), cache_bytes / 8);
+        Self { deletes: DeleteFiles::new(footers.clone(), cache_bytes / 8), footers, io: Handle::current() }
     }
 
     /// `context` supplies the functions that the spec's filters call.

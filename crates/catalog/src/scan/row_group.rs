@@ -2,49 +2,41 @@
 
 use std::sync::Arc;
 
-use arrow::array::{RecordBatch, RecordBatchOptions};
+use arrow::array::{RecordBatch, RecordBatchOptions, new_null_array};
 use arrow::datatypes::SchemaRef;
 use datafusion::error::DataFusionError;
-use datafusion::scalar::ScalarValue;
 use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 
 use super::conform::conform;
 use super::fetch::Chunks;
-use crate::error::{Result, corrupt, decoding};
-use crate::footer::{Footer, RowGroup};
-use crate::plan::ScanSpec;
+use crate::error::{Result, corrupt, decoding, unsupported};
+use crate::footer::{Footer, RowGroup, Source};
 use crate::prune::Bounds;
+use crate::schema::{TableColumn, field_id, schema_of};
 use crate::split::DataFile;
-
-enum Source {
-    /// A top-level field of the file.
-    Stored(usize),
-    Constant(ScalarValue),
-    Absent,
-}
 
 pub struct OpenFile {
     pub footer: Arc<Footer>,
-    spec: Arc<ScanSpec>,
-    /// For each of the spec's columns.
+    pub data: Arc<DataFile>,
+    columns: Arc<[TableColumn]>,
+    /// For each of the columns.
     sources: Vec<Source>,
 }
 
 impl OpenFile {
-    pub fn new(spec: Arc<ScanSpec>, file: &DataFile, footer: Arc<Footer>) -> Self {
-        let source = |position: usize| match file.constants.iter().find(|constant| constant.column == position) {
-            Some(constant) => Source::Constant(constant.value.clone()),
-            None => spec.columns[position].identity.find(footer.fields()).map_or(Source::Absent, Source::Stored),
-        };
-        Self { sources: (0..spec.columns.len()).map(source).collect(), footer, spec }
+    pub fn new(columns: Arc<[TableColumn]>, data: Arc<DataFile>, footer: Arc<Footer>) -> Result<Arc<Self>> {
+        let has_ids = footer.fields().iter().any(|field| field_id(field).is_some());
+        if !has_ids && columns.iter().any(|column| column.identity.names.is_none()) {
+            let remedy = "set the table property schema.name-mapping.default";
+            return Err(unsupported(format!("{} has no Iceberg field ids to find its columns by; {remedy}", footer.file)));
+        }
+        let sources = columns.iter().map(|column| footer.source(&data, column)).collect();
+        Ok(Arc::new(Self { footer, data, columns, sources }))
     }
 
     pub fn bounds(&self, column: usize) -> Bounds {
-        match &self.sources[column] {
-            Source::Constant(value) => Bounds::constant(value, self.footer.row_counts()),
-            Source::Stored(_) | Source::Absent => self.footer.bounds(&self.spec.columns[column]),
-        }
+        self.footer.bounds(&self.data, &self.columns[column])
     }
 
     /// In the order of the file.
@@ -59,10 +51,9 @@ impl OpenFile {
         self: Arc<Self>,
         row_group: RowGroup,
         chunks: Chunks,
-        schema: SchemaRef,
         batch_rows: usize,
     ) -> impl Iterator<Item = Result<RecordBatch>> {
-        let fields = self.stored_fields();
+        let (fields, schema) = (self.stored_fields(), schema_of(self.columns.iter()));
         let mut reader = decoding(&self.footer.file, || {
             ParquetRecordBatchReaderBuilder::new_with_metadata(chunks, self.footer.reader.clone())
                 .with_row_groups(vec![row_group.index])
@@ -86,15 +77,15 @@ impl OpenFile {
         schema: &SchemaRef,
     ) -> Result<RecordBatch, DataFusionError> {
         let rows = stored.num_rows();
-        let array = |(source, column): (&Source, &crate::schema::TableColumn)| match source {
+        let array = |(source, column): (&Source, &TableColumn)| match source {
             Source::Stored(field) => {
                 let array = stored.column(fields.partition_point(|other| other < field));
                 Ok(conform(array, column.field.data_type(), &column.identity)?)
             }
+            Source::Constant(value) if value.is_null() => Ok(new_null_array(column.field.data_type(), rows)),
             Source::Constant(value) => value.to_array_of_size(rows),
-            Source::Absent => Ok(arrow::array::new_null_array(column.field.data_type(), rows)),
         };
-        let arrays = self.sources.iter().zip(&self.spec.columns).map(array).collect::<Result<_, _>>()?;
+        let arrays = self.sources.iter().zip(self.columns.iter()).map(array).collect::<Result<_, _>>()?;
         Ok(RecordBatch::try_new_with_options(
             schema.clone(),
             arrays,

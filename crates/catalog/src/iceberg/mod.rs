@@ -1,0 +1,81 @@
+//! Apache Iceberg tables. A snapshot is one metadata file, and all that it leads to is immutable.
+//!
+//! The `iceberg` crate parses the metadata. It is built on another version of Arrow, so nothing of Arrow passes through
+//! it, and data files are read just as those of a folder are.
+
+mod deletes;
+mod location;
+mod manifest;
+mod partitions;
+mod rest;
+mod snapshot;
+mod statistics;
+mod types;
+
+use std::sync::Arc;
+
+use holdfast_store::Address;
+use moka::future::Cache;
+use object_store::ListResult;
+
+use self::location::Locator;
+use self::manifest::Manifests;
+use self::rest::LoadedTable;
+pub use self::rest::RestCatalog;
+use self::snapshot::IcebergSnapshot;
+use crate::error::{Result, decoding, internal};
+use crate::footer::Footers;
+use crate::storage::Storage;
+
+const SNAPSHOT_CACHE_BYTES: u64 = 128 << 20;
+
+#[derive(Clone, Debug)]
+pub struct Iceberg {
+    storage: Storage,
+    footers: Footers,
+    manifests: Manifests,
+    /// By metadata file and ETag. Which file is current is asked anew for each query.
+    snapshots: Cache<(String, Option<String>), Arc<IcebergSnapshot>>,
+}
+
+impl Iceberg {
+    pub fn new(storage: Storage, footers: Footers) -> Self {
+        let weigh = |_: &_, snapshot: &Arc<IcebergSnapshot>| snapshot.memory_bytes().try_into().unwrap_or(u32::MAX);
+        let snapshots = Cache::builder().max_capacity(SNAPSHOT_CACHE_BYTES).weigher(weigh).build();
+        Self { manifests: Manifests::new(storage.clone()), storage, footers, snapshots }
+    }
+
+    /// `None` if the folder, which holds `children`, is not an Iceberg table.
+    pub async fn pin_folder(&self, folder: &Address, children: &ListResult) -> Result<Option<Arc<IcebergSnapshot>>> {
+        let Some(current) = location::current_metadata(&self.storage, folder, children).await? else { return Ok(None) };
+        let file = folder.at(current.location);
+        let load = async {
+            let metadata = location::read_metadata(&self.storage, &file).await?;
+            IcebergSnapshot::load(self, Locator::found_at(folder, &metadata), metadata).await
+        };
+        self.cached((file.to_string(), current.e_tag), load).await.map(Some)
+    }
+
+    pub async fn pin_loaded(&self, table: LoadedTable) -> Result<Arc<IcebergSnapshot>> {
+        let key = (table.metadata_location.clone(), None);
+        let load = async {
+            let locator = Locator::catalogued_at(&table.metadata_location)?;
+            let parse = move || decoding(&table.metadata_location, || serde_json::from_str(table.metadata.get()));
+            IcebergSnapshot::load(self, locator, off_thread(parse).await?).await
+        };
+        self.cached(key, load).await
+    }
+
+    async fn cached(
+        &self,
+        key: (String, Option<String>),
+        load: impl Future<Output = Result<IcebergSnapshot>>,
+    ) -> Result<Arc<IcebergSnapshot>> {
+        self.snapshots.try_get_with(key, async { load.await.map(Arc::new) }).await.map_err(Arc::unwrap_or_clone)
+    }
+}
+
+/// Keeps work whose size the table decides away from the threads that serve other queries.
+async fn off_thread<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
+    tokio::task::spawn_blocking(work).await.map_err(internal)?
+}

@@ -1,0 +1,153 @@
+//! What partition values reveal about the columns that they were derived from.
+//!
+//! A transform that keeps order is undone into bounds on its source: the day 2026-01-02 holds the timestamps from its
+//! first microsecond to its last. The one pruner then serves for partitions and statistics alike, whatever the filter.
+
+use arrow::datatypes::{DataType, TimeUnit};
+use chrono::{Months, NaiveDate};
+use datafusion::scalar::ScalarValue;
+use iceberg::spec::{Datum, FieldSummary, PartitionField, PartitionSpec, PrimitiveLiteral, PrimitiveType, Transform, Type};
+use iceberg::transform::create_transform_function;
+
+use super::types;
+use crate::schema::TableColumn;
+
+/// The least value, the greatest value and the count of NULLs, where known.
+pub type Range = (Option<ScalarValue>, Option<ScalarValue>, Option<u64>);
+
+/// The field of a spec that bounds a column, with its position.
+fn ordering_field<'a>(spec: &'a PartitionSpec, column: &TableColumn) -> Option<(usize, &'a PartitionField)> {
+    let orders = |field: &PartitionField| field.source_id == column.key && field.transform.preserves_order();
+    spec.fields().iter().enumerate().rfind(|(_, field)| orders(field))
+}
+
+/// For a file of `rows` rows in this partition.
+pub fn range_of_file(spec: &PartitionSpec, partition: &[Option<PrimitiveLiteral>], rows: u64, column: &TableColumn) -> Range {
+    match ordering_field(spec, column).and_then(|(position, field)| Some((field, partition.get(position)?))) {
+        Some((field, Some(value))) => {
+            let (min, max) = sources(field.transform, value, column.field.data_type());
+            (min, max, Some(0))
+        }
+        Some((_, None)) => (None, None, Some(rows)),
+        None => (None, None, None),
+    }
+}
+
+/// For a manifest with these summaries of its partitions. `source` is the column's type.
+pub fn range_of_manifest(spec: &PartitionSpec, summaries: &[FieldSummary], column: &TableColumn, source: &Type) -> Range {
+    let range = || {
+        let (position, field) = ordering_field(spec, column)?;
+        let (summary, stored) = (summaries.get(position)?, field.transform.result_type(source).ok()?);
+        let undo = |bytes: &[u8]| {
+            let value = Datum::try_from_bytes(bytes, stored.as_primitive_type().filter(|kind| fits(bytes, kind))?.clone()).ok()?;
+            Some(sources(field.transform, value.literal(), column.field.data_type()))
+        };
+        let min = summary.lower_bound.as_ref().and_then(|bytes| undo(bytes)?.0);
+        let max = summary.upper_bound.as_ref().and_then(|bytes| undo(bytes)?.1);
+        Some((min, max, (!summary.contains_null).then_some(0)))
+    };
+    range().unwrap_or_default()
+}
+
+/// The bound of a date column that has since become a timestamp still counts days.
+fn fits(bytes: &[u8], stored: &PrimitiveType) -> bool {
+    bytes.len() == 8 || !matches!(types::data_type(stored), DataType::Timestamp(..))
+}
+
+/// Bounds on the values that `transform` maps to `value`.
+fn sources(transform: Transform, value: &PrimitiveLiteral, data_type: &DataType) -> (Option<ScalarValue>, Option<ScalarValue>) {
+    use PrimitiveLiteral::{Int, Int128, Long, String};
+    let scalar = |literal: Option<PrimitiveLiteral>| types::scalar(&literal?, data_type);
+    match (transform, value) {
+        (Transform::Identity, _) => (types::scalar(value, data_type), types::scalar(value, data_type)),
+        (Transform::Truncate(width), _) => {
+            let last = match value {
+                Int(first) => first.checked_add_unsigned(width.saturating_sub(1)).map(Int),
+                Long(first) => first.checked_add(i64::from(width) - 1).map(Long),
+                Int128(first) => first.checked_add(i128::from(width) - 1).map(Int128),
+                String(prefix) => beyond_prefix(prefix).map(String),
+                _ => None,
+            };
+            // Truncating a number near the least of its type wraps round, which is just when the last one overflows.
+            let wrapped = last.is_none() && matches!(value, Int(_) | Long(_));
+            (types::scalar(value, data_type).filter(|_| !wrapped), scalar(last))
+        }
+        (Transform::Year | Transform::Month | Transform::Day | Transform::Hour, Int(unit)) => {
+            // Early writers rounded times before 1970 up instead of down.
+            let first = if *unit <= 0 { i64::from(*unit) - 1 } else { i64::from(*unit) };
+            let at = |unit, offset| instant(start_hour(transform, unit)?, offset, data_type);
+            (scalar(at(first, 0)), scalar(at(i64::from(*unit) + 1, -1)))
+        }
+        _ => (None, None),
+    }
+}
+
+/// A string that sorts after all that begin with `prefix`.
+fn beyond_prefix(prefix: &str) -> Option<String> {
+    let mut characters = prefix.chars();
+    let next = char::from_u32(u32::from(characters.next_back()?) + 1)?;
+    Some(format!("{}{next}", characters.as_str()))
+}
+
+/// Both count from 1970.
+fn start_hour(transform: Transform, unit: i64) -> Option<i64> {
+    let months = match transform {
+        Transform::Hour => return Some(unit),
+        Transform::Day => return Some(unit * 24),
+        Transform::Month => unit,
+        _ => unit * 12,
+    };
+    let (epoch, distance) = (NaiveDate::default(), Months::new(months.unsigned_abs().try_into().ok()?));
+    let start = if months < 0 { epoch.checked_sub_months(distance) } else { epoch.checked_add_months(distance) }?;
+    Some((start - epoch).num_hours())
+}
+
+/// The value that is `offset` of the type's smallest steps from the start of an hour.
+fn instant(hour: i64, offset: i64, data_type: &DataType) -> Option<PrimitiveLiteral> {
+    let ticks = |per_second: i64| Some(PrimitiveLiteral::Long(hour.checked_mul(3600 * per_second)?.checked_add(offset)?));
+    match data_type {
+        DataType::Date32 => (hour.div_euclid(24) + offset).try_into().ok().map(PrimitiveLiteral::Int),
+        DataType::Timestamp(TimeUnit::Microsecond, _) => ticks(1_000_000),
+        DataType::Timestamp(TimeUnit::Nanosecond, _) => ticks(1_000_000_000),
+        _ => None,
+    }
+}
+
+/// The buckets that hold these values, if all of them can be worked out.
+pub fn buckets(transform: Transform, values: &[&ScalarValue]) -> Option<Vec<PrimitiveLiteral>> {
+    let hash = create_transform_function(&transform).ok().filter(|_| matches!(transform, Transform::Bucket(_)))?;
+    let bucket = |value: &&ScalarValue| {
+        let datum = match value {
+            ScalarValue::Int32(Some(number)) => Datum::int(*number),
+            ScalarValue::Int64(Some(number)) => Datum::long(*number),
+            ScalarValue::Date32(Some(days)) => Datum::date(*days),
+            other => Datum::string(other.try_as_str()??),
+        };
+        Some(hash.transform_literal(&datum).ok()??.literal().clone())
+    };
+    values.iter().map(bucket).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_partition_is_undone_into_the_values_that_it_holds() {
+        use PrimitiveLiteral::{Int, String};
+        let micros = DataType::Timestamp(TimeUnit::Microsecond, None);
+        for (transform, value, data_type, expected) in [
+            (Transform::Month, Int(1), DataType::Date32, "1970-02-01 1970-02-28"),
+            (Transform::Year, Int(-1), DataType::Date32, "1968-01-01 1969-12-31"),
+            (Transform::Hour, Int(1), micros, "3600000000 7199999999"),
+            (Transform::Truncate(10), Int(-10), DataType::Int64, "-10 -1"),
+            (Transform::Truncate(10), Int(i32::MAX - 1), DataType::Int32, "? ?"),
+            (Transform::Truncate(2), String("az".into()), DataType::Utf8View, "az a{"),
+            (Transform::Bucket(4), Int(1), DataType::Int32, "? ?"),
+        ] {
+            let (min, max) = sources(transform, &value, &data_type);
+            let shown = [min, max].map(|bound| bound.map_or("?".into(), |bound| bound.to_string()));
+            assert_eq!(shown.join(" "), expected);
+        }
+    }
+}

@@ -1,0 +1,218 @@
+//! One Iceberg snapshot. Pinning it reads the list of its manifests; a scan reads only those that it cannot rule out.
+
+use std::sync::Arc;
+
+use arrow::array::UInt64Array;
+use async_trait::async_trait;
+use datafusion::common::Statistics;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use iceberg::spec::{
+    DataContentType, ManifestContentType, ManifestFile, ManifestList, PartitionSpec, TableMetadata, Transform,
+};
+use tokio::sync::Semaphore;
+
+use super::deletes::DeleteIndex;
+use super::location::Locator;
+use super::manifest::{Entry, Manifest, Manifests};
+use super::types::{self, Names};
+use super::{Iceberg, off_thread, partitions, statistics};
+use crate::error::{Result, corrupt, decoding, unsupported};
+use crate::prune::{Bounds, Pruner};
+use crate::schema::{TableColumn, null};
+use crate::split::{Constant, DataFile, Extent, Split};
+use crate::storage::parse_address;
+use crate::table::Snapshot;
+
+/// For each scan. Fetches hide the store's latency; parsers are few, so that a huge scan leaves the cores to others.
+const CONCURRENT_FETCHES: usize = 16;
+pub const CONCURRENT_PARSERS: usize = 4;
+
+/// Bounds the memory that planning one scan takes. At 256 MiB a file this is 128 TiB.
+const MOST_FILES_IN_A_SCAN: usize = 500_000;
+
+/// What is known without reading a manifest.
+#[derive(Debug)]
+pub struct Metadata {
+    pub iceberg: TableMetadata,
+    pub locator: Locator,
+    pub columns: Vec<TableColumn>,
+    pub listed: Vec<ManifestFile>,
+    /// For each manifest.
+    pub rows: UInt64Array,
+    /// For each column, over the manifests, from their partitions.
+    pub bounds: Vec<Bounds>,
+}
+
+#[derive(Debug)]
+pub struct IcebergSnapshot {
+    table: Arc<Metadata>,
+    manifests: Manifests,
+    statistics: Statistics,
+}
+
+impl IcebergSnapshot {
+    pub async fn load(readers: &Iceberg, locator: Locator, metadata: TableMetadata) -> Result<Self> {
+        let list = match metadata.current_snapshot() {
+            Some(current) => {
+                let url = locator.url(current.manifest_list())?;
+                Some((readers.storage.read(&parse_address(&url)?).await?, url))
+            }
+            None => None,
+        };
+        let parse = move || {
+            let listed = list.map(|(bytes, url)| parse_list(&bytes, &url, &metadata)).transpose()?.unwrap_or_default();
+            Metadata::new(metadata, locator, listed).map(Arc::new)
+        };
+        let table = off_thread(parse).await?;
+        let statistics = statistics::estimate(readers, &table).await;
+        Ok(Self { table, manifests: readers.manifests.clone(), statistics })
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        const BYTES_PER_RECORD: usize = 600;
+        (self.table.listed.len() + self.table.iceberg.snapshots().len() + self.table.columns.len()) * BYTES_PER_RECORD
+    }
+
+    /// The manifests at these positions in the list, in order.
+    fn read<'a>(&'a self, chosen: Vec<usize>, parsers: &'a Semaphore) -> impl Stream<Item = Result<(usize, Arc<Manifest>)>> + 'a {
+        let get = move |position: usize| async move {
+            Ok((position, self.manifests.get(&self.table.listed[position], &self.table.locator, parsers).await?))
+        };
+        stream::iter(chosen).map(get).buffered(CONCURRENT_FETCHES)
+    }
+}
+
+#[async_trait]
+impl Snapshot for IcebergSnapshot {
+    fn columns(&self) -> &[TableColumn] {
+        &self.table.columns
+    }
+
+    fn statistics(&self) -> &Statistics {
+        &self.statistics
+    }
+
+    async fn splits(&self, read: &[usize], pruner: &Pruner) -> Result<Vec<Split>> {
+        let table = &self.table;
+        // A delete file reaches no further than its partition, so manifests of deletes are ruled out like the others.
+        let keep = pruner.keep(&table.rows, |column| table.bounds[read[column]].clone());
+        let kept = (0..table.listed.len()).filter(|position| keep[*position]);
+        let (of_data, of_deletes) = kept.partition(|position| table.listed[*position].content == ManifestContentType::Data);
+        let parsers = Semaphore::new(CONCURRENT_PARSERS);
+
+        let mut deletes = DeleteIndex::default();
+        let mut manifests = self.read(of_deletes, &parsers);
+        while let Some((position, manifest)) = manifests.try_next().await? {
+            let spec = table.spec(&table.listed[position])?;
+            manifest.entries.iter().try_for_each(|entry| deletes.add(table, spec, entry))?;
+        }
+
+        let scan = Arc::new(Scan { table: table.clone(), read: read.to_vec(), pruner: pruner.clone(), deletes });
+        let mut splits = Vec::new();
+        let mut manifests = self.read(of_data, &parsers);
+        while let Some((position, manifest)) = manifests.try_next().await? {
+            let scan = scan.clone();
+            splits.extend(off_thread(move || scan.splits(&scan.table.listed[position], &manifest)).await?);
+            if splits.len() > MOST_FILES_IN_A_SCAN {
+                let (location, remedy) = (table.iceberg.location(), "filter on its partition columns");
+                return Err(unsupported(format!("a scan may read at most {MOST_FILES_IN_A_SCAN} files of {location}; {remedy}")));
+            }
+        }
+        Ok(splits)
+    }
+}
+
+fn parse_list(bytes: &[u8], url: &str, metadata: &TableMetadata) -> Result<Vec<ManifestFile>> {
+    let list = decoding(url, || ManifestList::parse_with_version(bytes, metadata.format_version()))?;
+    // A list that was cut off after its header would parse as an empty table.
+    let files = metadata.current_snapshot().and_then(|current| current.summary().additional_properties.get("total-data-files"));
+    match files.filter(|files| list.entries().is_empty() && *files != "0") {
+        Some(files) => Err(corrupt(url, format!("it lists no manifests for a snapshot of {files} files"))),
+        None => Ok(list.consume_entries().into_iter().collect()),
+    }
+}
+
+impl Metadata {
+    fn new(iceberg: TableMetadata, locator: Locator, listed: Vec<ManifestFile>) -> Result<Self> {
+        let (names, fields) = (Names::of(&iceberg)?, iceberg.current_schema().as_struct().fields().to_vec());
+        let columns = fields.iter().map(|field| types::column(field, &names)).collect::<Result<_>>()?;
+        let rows = listed.iter().map(|manifest| Some(manifest.added_rows_count? + manifest.existing_rows_count?)).collect();
+        let mut table = Self { iceberg, locator, columns, listed, rows, bounds: Vec::new() };
+        for (column, field) in table.columns.iter().zip(fields) {
+            let range = |manifest: &ManifestFile| {
+                let summaries = manifest.partitions.as_deref().unwrap_or_default();
+                Ok(partitions::range_of_manifest(table.spec(manifest)?, summaries, column, &field.field_type))
+            };
+            let ranges = table.listed.iter().map(range).collect::<Result<_>>()?;
+            table.bounds.push(Bounds::from_scalars(column.field.data_type(), ranges));
+        }
+        Ok(table)
+    }
+
+    fn spec(&self, manifest: &ManifestFile) -> Result<&PartitionSpec> {
+        let spec = self.iceberg.partition_spec_by_id(manifest.partition_spec_id);
+        spec.map(Arc::as_ref).ok_or_else(|| corrupt(&manifest.manifest_path, "its partition spec is not in the table"))
+    }
+}
+
+/// What it takes to turn a manifest into splits.
+struct Scan {
+    table: Arc<Metadata>,
+    read: Vec<usize>,
+    pruner: Pruner,
+    deletes: DeleteIndex,
+}
+
+impl Scan {
+    fn splits(&self, listed: &ManifestFile, manifest: &Manifest) -> Result<Vec<Split>> {
+        let spec = self.table.spec(listed)?;
+        let column = |position: usize| &self.table.columns[self.read[position]];
+        let by_statistics = self.pruner.keep(&manifest.rows, |position| manifest.bounds(column(position)));
+        let by_partition = self.pruner.keep(&manifest.rows, |position| {
+            let range = |entry: &Entry| partitions::range_of_file(spec, &entry.partition, entry.rows, column(position));
+            Bounds::from_scalars(column(position).field.data_type(), manifest.entries.iter().map(range).collect())
+        });
+        let mut buckets = Vec::new();
+        for (position, field) in spec.fields().iter().enumerate() {
+            let source = (0..self.read.len()).find(|source| column(*source).key == field.source_id);
+            let required = source.into_iter().flat_map(|source| self.pruner.required_values(source));
+            buckets.extend(required.filter_map(|values| Some((position, partitions::buckets(field.transform, &values)?))));
+        }
+        let in_buckets = |entry: &Entry| {
+            buckets.iter().all(|(position, wanted)| match entry.partition.get(*position) {
+                Some(Some(bucket)) => wanted.contains(bucket),
+                _ => true,
+            })
+        };
+        let kept = manifest.entries.iter().enumerate().filter(|(n, entry)| by_statistics[*n] && by_partition[*n] && in_buckets(entry));
+        kept.map(|(_, entry)| self.split(spec, entry)).collect()
+    }
+
+    fn split(&self, spec: &PartitionSpec, entry: &Entry) -> Result<Split> {
+        if entry.content != DataContentType::Data {
+            return Err(corrupt(&entry.path, "it is a delete file in a manifest of data"));
+        }
+        let mut constants = Vec::new();
+        for (field, value) in spec.fields().iter().zip(&entry.partition) {
+            let column = self.table.columns.iter().find(|column| column.key == field.source_id);
+            let Some(column) = column.filter(|_| field.transform == Transform::Identity) else { continue };
+            let data_type = column.field.data_type();
+            let value = value.as_ref().map_or_else(|| Some(null(data_type)), |value| types::scalar(value, data_type));
+            let value = value.ok_or_else(|| corrupt(&entry.path, format!("its partition {} does not fit the column", field.name)))?;
+            constants.push(Constant { column: column.key, value });
+        }
+        let deletes = self.deletes.applying_to(spec, entry)?;
+        let file = Arc::new(DataFile { pinned: entry.pin(&self.table.locator)?, constants, deletes });
+        Ok(Split { file, extents: extents(entry) })
+    }
+}
+
+/// They cover the file from end to end, so offsets that are wrong or missing cost balance but never a row.
+fn extents(entry: &Entry) -> Vec<Extent> {
+    let inner = entry.split_offsets.iter().skip(1).filter_map(|offset| u64::try_from(*offset).ok());
+    let mut cuts: Vec<u64> = inner.filter(|offset| *offset < entry.size).chain([0, entry.size.max(1)]).collect();
+    cuts.sort_unstable();
+    cuts.dedup();
+    let rows = entry.rows.div_ceil(cuts.len() as u64 - 1);
+    cuts.windows(2).map(|pair| Extent { bytes: pair[0]..pair[1], rows }).collect()
+}

@@ -1,0 +1,89 @@
+"""Iceberg tables, written by pyiceberg: in a folder, or behind the S3 service's REST catalog."""
+
+import uuid
+from collections.abc import Sequence
+from pathlib import Path
+from unittest import mock
+
+import boto3
+import pyarrow as pa
+import pyarrow.parquet as pq
+from pyiceberg.catalog import Catalog
+from pyiceberg.catalog.rest import RestCatalog
+from pyiceberg.catalog.sql import SqlCatalog
+from pyiceberg.io.pyarrow import schema_to_pyarrow
+from pyiceberg.manifest import DataFile, DataFileContent, FileFormat, ManifestContent, ManifestWriterV2
+from pyiceberg.table import Table
+from pyiceberg.typedef import Record
+
+from .s3 import CREDENTIALS, S3
+
+NAMESPACE = "tables"
+
+
+def folder_catalog(folder: Path) -> tuple[Catalog, Path]:
+    """A catalog for the writer, and the folder for --tables in which the tables of `NAMESPACE` appear."""
+    tables = folder / NAMESPACE
+    tables.mkdir(parents=True)
+    catalog = SqlCatalog("writer", uri=f"sqlite:///{folder}/catalog.db", warehouse=f"file://{folder}")
+    catalog.create_namespace(NAMESPACE, {"location": f"file://{tables}"})
+    return catalog, tables
+
+
+def rest_catalog(s3: S3) -> tuple[Catalog, str, dict[str, str]]:
+    """A fresh warehouse: a catalog for the writer, the URL for --tables, and the variables that coordinators need."""
+    key, secret = CREDENTIALS.values()
+    region, bucket = s3.env["AWS_REGION"], f"warehouse-{uuid.uuid4().hex[:12]}"
+    keys = {"aws_access_key_id": key, "aws_secret_access_key": secret}
+    boto3.client("s3tables", endpoint_url=s3.endpoint, region_name=region, **keys).create_table_bucket(name=bucket)
+    files = {"s3.endpoint": s3.endpoint, "s3.region": region, "s3.access-key-id": key, "s3.secret-access-key": secret}
+    credential, warehouse = f"{key}:{secret}", f"s3://{bucket}"
+    catalog = RestCatalog("writer", uri=s3.catalog_url, warehouse=warehouse, credential=credential, **files)
+    catalog.create_namespace(NAMESPACE)
+    return catalog, f"{s3.catalog_url}?warehouse={warehouse}", {"ICEBERG_CREDENTIAL": credential}
+
+
+def data_files(table: Table) -> list[DataFile]:
+    """Oldest first."""
+    manifests = [m for m in table.current_snapshot().manifests(table.io) if m.content == ManifestContent.DATA]
+    entries = [entry for manifest in manifests for entry in manifest.fetch_manifest_entry(table.io)]
+    return [entry.data_file for entry in sorted(entries, key=lambda entry: entry.sequence_number)]
+
+
+def delete_positions(table: Table, file: DataFile, positions: Sequence[int], **description: object) -> None:
+    fields = [("file_path", pa.string(), "2147483546"), ("pos", pa.int64(), "2147483545")]
+    schema = pa.schema(pa.field(name, kind, False, {"PARQUET:field_id": id}) for name, kind, id in fields)
+    rows = pa.table({"file_path": [file.file_path] * len(positions), "pos": sorted(positions)}, schema)
+    _commit_deletes(table, rows, content=DataFileContent.POSITION_DELETES, partition=file.partition, **description)
+
+
+def delete_equal(table: Table, keys: dict[str, list], partition: Sequence = ()) -> None:
+    schema = table.schema().select(*keys)
+    rows, ids = pa.table(keys, schema_to_pyarrow(schema)), [field.field_id for field in schema.fields]
+    content = DataFileContent.EQUALITY_DELETES
+    _commit_deletes(table, rows, content=content, partition=Record(*partition), equality_ids=ids)
+
+
+class _DeleteManifestWriter(ManifestWriterV2):
+    def content(self) -> ManifestContent:
+        return ManifestContent.DELETES
+
+    @property
+    def _meta(self) -> dict[str, str]:
+        return super()._meta | {"content": "deletes"}
+
+
+def _commit_deletes(table: Table, rows: pa.Table, **description: object) -> None:
+    """pyiceberg deletes only by rewriting data files, so its append is made to write a manifest of deletes."""
+    output = table.io.new_output(f"{table.location()}/data/deletes-{uuid.uuid4()}.parquet")
+    with output.create() as stream:
+        pq.write_table(rows, stream, row_group_size=3)
+    basics = {"file_path": output.location, "file_format": FileFormat.PARQUET, "record_count": len(rows)}
+    file = DataFile.from_args(**basics | {"file_size_in_bytes": len(output)} | description)
+    file.spec_id = table.spec().spec_id
+    with (
+        mock.patch("pyiceberg.manifest.ManifestWriterV2", _DeleteManifestWriter),
+        table.transaction() as transaction,
+        transaction.update_snapshot().fast_append() as append,
+    ):
+        append.append_data_file(file)

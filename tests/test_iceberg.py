@@ -1,0 +1,253 @@
+"""Iceberg tables that pyiceberg wrote, read through a real cluster."""
+
+import datetime as dt
+import re
+import shutil
+import uuid
+from decimal import Decimal
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from pyiceberg import transforms, types
+from pyiceberg.manifest import FileFormat
+from pyiceberg.table import Table
+
+from harness import Cluster, QueryFailed
+from harness.cluster import DISTRIBUTE
+from harness.iceberg import NAMESPACE, data_files, delete_equal, delete_positions, folder_catalog
+
+SMALL_ROW_GROUPS = {"write.parquet.row-group-limit": "10"}
+
+
+class Lake:
+    def __init__(self, catalog, folder: Path, client):
+        self.catalog, self.folder, self.client = catalog, folder, client
+
+    def create(self, schema: pa.Schema, **properties: str) -> Table:
+        name = f"{NAMESPACE}.t{uuid.uuid4().hex[:8]}"
+        return self.catalog.create_table(name, schema, properties=SMALL_ROW_GROUPS | properties)
+
+    def rows(self, table: Table, sql: str) -> list[tuple]:
+        """`{}` stands for the table."""
+        return self.client.query(sql.format(table.name()[-1])).rows
+
+    def ids(self, table: Table, where: str = "true") -> list[int]:
+        return [id for (id,) in self.rows(table, f"SELECT id FROM {{}} WHERE {where} ORDER BY id")]
+
+    def files_scanned(self, table: Table, where: str) -> int:
+        plan = str(self.rows(table, f"EXPLAIN SELECT id FROM {{}} WHERE {where}"))
+        return int(re.search(r"files=(\d+)", plan)[1])
+
+    def failure(self, table: Table) -> QueryFailed:
+        with pytest.raises(QueryFailed) as failure:
+            self.rows(table, "SELECT * FROM {}")
+        return failure.value
+
+
+@pytest.fixture(scope="module")
+def lake(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("iceberg")
+    catalog, tables = folder_catalog(folder)
+    with Cluster(folder / "cluster", tables, coordinator=DISTRIBUTE | {"split_bytes": 1}) as cluster:
+        yield Lake(catalog, tables, cluster.start(workers=2).client())
+
+
+def numbered(ids, **columns) -> pa.Table:
+    return pa.table({"id": pa.array(ids, pa.int64()), **columns})
+
+
+@pytest.mark.parametrize("version", ["1", "2"])
+def test_every_type_and_every_commit_is_read(lake, version):
+    values = {
+        "flag": (pa.bool_(), True),
+        "small": (pa.int32(), -7),
+        "real": (pa.float32(), 1.5),
+        "money": (pa.decimal128(20, 2), Decimal("-12.34")),
+        "day": (pa.date32(), dt.date(1969, 12, 31)),
+        "time": (pa.time64("us"), dt.time(1, 2, 3, 4)),
+        "local": (pa.timestamp("us"), dt.datetime(2026, 1, 2, 3, 4, 5, 6)),
+        "instant": (pa.timestamp("us", "UTC"), dt.datetime(2026, 1, 2, tzinfo=dt.UTC)),
+        "text": (pa.string(), "Ünïcode, and longer than a bound"),
+        "blob": (pa.binary(), b"\0\xff"),
+        "list": (pa.list_(pa.string()), ["a", None]),
+        "record": (pa.struct([("x", pa.int64())]), {"x": 1}),
+        "map": (pa.map_(pa.string(), pa.int64()), [("k", 1)]),
+    }
+    data = numbered([1, 2], **{name: pa.array([value, None], kind) for name, (kind, value) in values.items()})
+    table = lake.create(data.schema, **{"format-version": version})
+    assert lake.ids(table) == []
+    table.append(data)
+    read = lake.client.query(f"SELECT * FROM {table.name()[-1]} ORDER BY id").table
+    assert read.to_pylist() == data.to_pylist()
+    table.delete("id = 1")
+    assert lake.ids(table) == [2]
+
+
+START = dt.datetime(1969, 12, 30)
+DAY = "at >= TIMESTAMP '1970-01-02 00:00:00' AND at < TIMESTAMP '1970-01-03 00:00:00'"
+
+
+@pytest.mark.parametrize(
+    ("column", "transform", "where", "expected", "most_files"),
+    [
+        ("at", transforms.DayTransform(), DAY, range(12, 16), 1),
+        ("at", transforms.HourTransform(), DAY, range(12, 16), 4),
+        ("at", transforms.MonthTransform(), "at < TIMESTAMP '1969-12-31 00:00:00'", range(4), 2),
+        ("at", transforms.YearTransform(), DAY, range(12, 16), 1),
+        ("id", transforms.BucketTransform(8), "id IN (3, 30)", [3, 30], 2),
+        ("id", transforms.TruncateTransform(10), "id BETWEEN 19 AND 20", [19, 20], 2),
+        ("name", transforms.TruncateTransform(2), "name = 'n25'", [25], 1),
+        ("name", transforms.BucketTransform(8), "name = 'n25'", [25], 1),
+        ("name", transforms.IdentityTransform(), "name IS NULL", [39], 1),
+    ],
+    ids=str,
+)
+def test_partitions_prune_without_statistics(lake, column, transform, where, expected, most_files):
+    times = [START + dt.timedelta(hours=6 * n) for n in range(40)]
+    data = numbered(range(40), at=times, name=[f"n{n:02}" for n in range(39)] + [None])
+    table = lake.create(data.schema, **{"write.metadata.metrics.default": "none"})
+    with table.update_spec() as spec:
+        spec.add_field(column, transform, "part")
+    table.append(data)
+    where = where.replace("at ", '"at" ')
+    assert lake.ids(table, where) == list(expected)
+    assert lake.files_scanned(table, where) <= most_files
+    assert lake.ids(table) == list(range(40))
+
+
+def test_statistics_prune_and_ruled_out_manifests_are_not_read(lake):
+    table = lake.create(numbered([], part=pa.array([], pa.int64())).schema)
+    table.append(numbered([0, 1], part=[0, 0]))
+    with table.update_spec() as spec:
+        spec.add_identity("part")
+    for part in (1, 2):
+        table.append(numbered([10 * part], part=[part]))
+    newest = table.current_snapshot().manifests(table.io)[0]
+    Path(newest.manifest_path.removeprefix("file://")).unlink()
+
+    assert lake.files_scanned(table, "part < 2 AND id < 5") == 1
+    assert lake.ids(table, "part < 2") == [0, 1, 10]
+    error = lake.failure(table)
+    assert error.code == "SNAPSHOT_GONE" and Path(newest.manifest_path).name in error.message
+
+
+def test_columns_are_followed_by_id_through_schema_changes(lake):
+    record = pa.array([{"x": 1, "y": 2}], pa.struct([("x", pa.int32()), ("y", pa.int32())]))
+    data = numbered([1], a=["a"], b=["b"], reborn=["old"], n=pa.array([5], pa.int32()), record=record)
+    table = lake.create(data.schema)
+    table.append(data)
+    for change in (
+        lambda schema: schema.rename_column("a", "spare").delete_column("reborn").delete_column("record.y"),
+        lambda schema: schema.rename_column("b", "a").update_column("n", types.LongType()),
+        lambda schema: schema.rename_column("spare", "b").add_column("reborn", types.StringType()),
+        lambda schema: schema.rename_column("record.x", "z").add_column(("record", "y"), types.IntegerType()),
+    ):
+        with table.update_schema() as schema:
+            change(schema)
+    new = {"id": 2, "a": "A", "b": "B", "reborn": "new", "n": 2**40, "record": {"z": 3, "y": 4}}
+    table.append(pa.Table.from_pylist([new], table.schema().as_arrow()))
+
+    assert lake.rows(table, "SELECT a, b, reborn, n, record FROM {} ORDER BY id") == [
+        ("b", "a", None, 5, {"z": 1, "y": None}),
+        ("A", "B", "new", 2**40, {"z": 3, "y": 4}),
+    ]
+    assert lake.ids(table, "a = 'b' AND reborn IS NULL AND n = 5") == [1]
+
+
+def test_a_file_without_field_ids_needs_the_name_mapping(lake, tmp_path):
+    data = numbered([1], old=["x"])
+    pq.write_table(data, tmp_path / "imported.parquet")
+    table = lake.create(data.schema)
+    table.add_files([f"file://{tmp_path}/imported.parquet"])
+    with table.update_schema() as schema:
+        schema.rename_column("old", "new")
+    assert lake.rows(table, "SELECT id, new FROM {}") == [(1, "x")]
+
+    table.transaction().remove_properties("schema.name-mapping.default").commit_transaction()
+    error = lake.failure(table)
+    assert error.code == "NOT_SUPPORTED" and "imported.parquet" in error.message
+
+
+def test_position_deletes_apply_across_row_groups(lake):
+    table = lake.create(numbered([]).schema)
+    table.append(numbered(range(50)))
+    table.append(numbered(range(50, 100)))
+    first, second = data_files(table)
+    delete_positions(table, first, [0, 9, 10, 33, 49])
+    delete_positions(table, first, [33, 34])
+    delete_positions(table, second, [1])
+    live = sorted(set(range(100)) - {0, 9, 10, 33, 34, 49, 51})
+    assert lake.ids(table) == live
+    assert lake.ids(table, "id >= 30") == [id for id in live if id >= 30]
+    assert lake.rows(table, "SELECT count(*), min(id) FROM {}") == [(93, 1)]
+
+
+def test_equality_deletes_apply_to_older_rows_in_their_scope(lake):
+    def rows(ids):
+        return numbered(ids, part=[id % 2 for id in ids], key=[("a", "b", None)[id % 3] for id in ids])
+
+    table = lake.create(rows([0]).schema)
+    with table.update_spec() as spec:
+        spec.add_identity("part")
+    table.append(rows(range(12)))
+    delete_equal(table, {"key": ["a"]}, partition=[0])
+    assert lake.ids(table) == [1, 2, 3, 4, 5, 7, 8, 9, 10, 11]
+
+    with table.update_spec() as spec:
+        spec.remove_field("part")
+    delete_equal(table, {"part": [1, 0], "key": [None, "b"]})
+    table.append(rows([16, 17, 18]))
+    with table.update_schema() as schema:
+        schema.delete_column("key")
+    assert lake.ids(table) == [1, 2, 3, 7, 8, 9, 16, 17, 18]
+    assert lake.ids(table, "part = 1") == [1, 3, 7, 9, 17]
+    assert lake.rows(table, "SELECT count(*) FROM {}") == [(9,)]
+
+
+def test_deletion_vectors_are_refused_by_name(lake):
+    table = lake.create(numbered([]).schema)
+    table.append(numbered([1]))
+    delete_positions(table, data_files(table)[0], [0], file_format=FileFormat.PUFFIN)
+    error = lake.failure(table)
+    assert error.code == "NOT_SUPPORTED" and "deletion vector" in error.message
+
+
+@pytest.mark.parametrize("pattern", ["data/0*", "data/deletes-*"])
+def test_a_missing_file_is_named(lake, pattern):
+    table = lake.create(numbered([]).schema)
+    table.append(numbered([1, 2]))
+    delete_positions(table, data_files(table)[0], [0])
+    (file,) = (lake.folder / table.name()[-1]).glob(pattern)
+    file.unlink()
+    error = lake.failure(table)
+    assert error.code == "SNAPSHOT_GONE" and file.name in error.message
+
+
+@pytest.mark.parametrize("pattern", ["*-m0.avro", "snap-*.avro", "00001-*.json"])
+def test_metadata_that_is_cut_short_is_named(lake, pattern):
+    table = lake.create(numbered([]).schema)
+    table.append(numbered([1]))
+    (file,) = (lake.folder / table.name()[-1] / "metadata").glob(pattern)
+    contents = file.read_bytes()
+    # Avro ends its header and each block with the same marker, and a header alone is a valid file without records.
+    file.write_bytes(contents[: contents.index(contents[-16:]) + 16] if file.suffix == ".avro" else contents[:-9])
+    error = lake.failure(table)
+    assert error.code == "CORRUPT_FILE" and file.name in error.message
+
+
+def test_a_moved_table_is_read_where_it_is(lake):
+    table = lake.create(numbered([]).schema)
+    table.append(numbered([1, 2]))
+    delete_positions(table, data_files(table)[0], [0])
+    shutil.move(lake.folder / table.name()[-1], lake.folder / "moved")
+    assert lake.client.query("SELECT id FROM moved").rows == [(2,)]
+
+
+def test_a_table_made_anew_beside_the_files_of_a_dropped_one_is_refused(lake):
+    table = lake.create(numbered([]).schema)
+    table.append(numbered([1]))
+    lake.catalog.drop_table(table.name())
+    table = lake.catalog.create_table(table.name(), numbered([]).schema)
+    assert lake.failure(table).code == "NOT_SUPPORTED"

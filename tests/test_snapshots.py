@@ -1,0 +1,120 @@
+"""Writers change a table on S3 while a query reads it. The store holds the query's reads until they have done so."""
+
+import io
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from harness import QueryFailed, wait_until
+from harness.cluster import DISTRIBUTE
+from harness.iceberg import NAMESPACE, data_files, delete_positions, rest_catalog
+from harness.s3 import BUCKET
+
+TOTAL = "SELECT count(*), sum(n) FROM t"
+
+
+def numbers(start: int, stop: int) -> pa.Table:
+    return pa.table({"n": range(start, stop)})
+
+
+def total(start: int, stop: int) -> list[tuple]:
+    return [(stop - start, sum(range(start, stop)))]
+
+
+def submit_and_hold(client, proxy) -> str:
+    held = proxy.count("held")
+    proxy.hold(".parquet")
+    query = client.submit(TOTAL)["id"]
+    wait_until(lambda: proxy.count("held") > held, "a worker to start reading")
+    return query
+
+
+@pytest.fixture
+def folder(s3):
+    url = s3.new_url()
+
+    def put(name: str, rows: pa.Table) -> None:
+        pq.write_table(rows, buffer := io.BytesIO(), row_group_size=100)
+        s3.client.put_object(Bucket=BUCKET, Key=f"{url.split('/', 3)[3]}/t/{name}", Body=buffer.getvalue())
+
+    put("city=S%C3%A3o Paulo/a.parquet", numbers(0, 1000))
+    return url, put
+
+
+def test_a_file_added_during_a_query_is_only_in_the_next(folder, new_cluster, services, proxy, history):
+    url, put = folder
+    client = new_cluster(url, **services, worker_env=proxy.env, coordinator=DISTRIBUTE).start().client(history=history)
+    query = submit_and_hold(client, proxy)
+    put("city=Oslo/b.parquet", numbers(1000, 2000))
+    proxy.release()
+    assert client.result(query).rows == total(0, 1000)
+    assert client.query(TOTAL).rows == total(0, 2000)
+    assert client.query(f"{TOTAL} WHERE city = 'São Paulo'").rows == total(0, 1000)
+
+
+@pytest.mark.parametrize("footer_is_cached", [False, True])
+def test_a_file_overwritten_during_a_query_fails_it(footer_is_cached, folder, new_cluster, services, proxy, history):
+    url, put = folder
+    client = new_cluster(url, **services, worker_env=proxy.env).start(workers=1).client(history=history)
+    if footer_is_cached:
+        client.query("SELECT count(*) FROM t")
+    query = submit_and_hold(client, proxy)
+    put("city=S%C3%A3o Paulo/a.parquet", numbers(5, 10))
+    proxy.release()
+    with pytest.raises(QueryFailed) as failure:
+        client.result(query)
+    assert (failure.value.code, failure.value.retryable) == ("SNAPSHOT_GONE", True)
+    assert "a.parquet" in failure.value.message
+    assert client.query(TOTAL).rows == total(5, 10)
+
+
+def test_a_store_that_is_down_is_reported_as_such(folder, new_cluster, proxy):
+    client = new_cluster(folder[0], env=proxy.env).start(workers=1).client()
+    proxy.set(down=True)
+    response = client.request("PUT", "/v1/queries/down", {"sql": TOTAL})
+    assert (response.status, response.json()["error"]["code"]) == (503, "STORE_UNAVAILABLE")
+    proxy.set(throttle=0.5)
+    assert client.query(TOTAL).rows == total(0, 1000)
+
+
+@pytest.fixture
+def warehouse(s3, new_cluster, services, proxy, history):
+    catalog, url, env = rest_catalog(s3)
+    options = services | {"env": services["env"] | env}
+    cluster = new_cluster(url, **options, worker_env=proxy.env, coordinator=DISTRIBUTE)
+    return catalog, cluster.start().client(history=history)
+
+
+def test_commits_during_a_query_do_not_change_its_answer(warehouse, proxy):
+    catalog, client = warehouse
+    table = catalog.create_table(f"{NAMESPACE}.t", numbers(0, 1).schema)
+    table.append(numbers(0, 1000))
+    commits = [
+        (lambda: table.append(numbers(1000, 2000)), total(0, 2000)),
+        (lambda: table.overwrite(numbers(7, 70)), total(7, 70)),
+        (lambda: delete_positions(table, data_files(table)[0], [0, 1]), total(9, 70)),
+    ]
+    before = total(0, 1000)
+    for commit, after in commits:
+        query = submit_and_hold(client, proxy)
+        commit()
+        proxy.release()
+        assert client.result(query).rows == before
+        before = after
+    assert client.query(TOTAL).rows == before
+
+
+def test_the_tables_of_a_rest_catalog_are_found_by_name(warehouse):
+    catalog, client = warehouse
+    catalog.create_namespace("other")
+    for name, stop in {f"{NAMESPACE}.t": 1, "other.t": 2, "other.single": 3}.items():
+        catalog.create_table(name, numbers(0, 1).schema).append(numbers(0, stop))
+    listed = {name for row in client.query("SHOW TABLES").rows for name in row}
+    assert {"single", "other.t", f"{NAMESPACE}.t"} <= listed
+    for name, count in {f"{NAMESPACE}.t": 1, "other.t": 2, "single": 3}.items():
+        assert client.query(f"SELECT count(*) FROM {name}").rows == [(count,)]
+    for name in ("t", "missing", "nowhere.t", '"../other/t"', 'other."%2e%2e"'):
+        with pytest.raises(QueryFailed) as failure:
+            client.query(f"SELECT * FROM {name}")
+        assert failure.value.code == "TABLE_NOT_FOUND"
