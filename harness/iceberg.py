@@ -38,7 +38,8 @@ def rest_catalog(s3: S3) -> tuple[Catalog, str, dict[str, str]]:
     boto3.client("s3tables", endpoint_url=s3.endpoint, region_name=region, **keys).create_table_bucket(name=bucket)
     files = {"s3.endpoint": s3.endpoint, "s3.region": region, "s3.access-key-id": key, "s3.secret-access-key": secret}
     credential, warehouse = f"{key}:{secret}", f"s3://{bucket}"
-    catalog = RestCatalog("writer", uri=s3.catalog_url, warehouse=warehouse, credential=credential, **files)
+    login = {"credential": credential, "oauth2-server-uri": f"{s3.catalog_url}/v1/oauth/tokens"}
+    catalog = RestCatalog("writer", uri=s3.catalog_url, warehouse=warehouse, **login, **files)
     catalog.create_namespace(NAMESPACE)
     return catalog, f"{s3.catalog_url}?warehouse={warehouse}", {"ICEBERG_CREDENTIAL": credential}
 

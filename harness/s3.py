@@ -55,6 +55,8 @@ class _Seaweed:
         self._leader, self._master, self._filer = leader, master, filer
         self._processes: list[Process] = []
         self.endpoint = f"http://{address}:{port}"
+        self._catalog_port = free_port()
+        self.catalog_url = f"http://{address}:{self._catalog_port}"  # Iceberg REST
         self.env = s3_env(self.endpoint)
         self.client = s3_client(self.env)
 

@@ -130,7 +130,7 @@ def test_statistics_prune_and_ruled_out_manifests_are_not_read(lake):
     assert lake.files_scanned(table, "part < 2 AND id < 5") == 1
     assert lake.ids(table, "part < 2") == [0, 1, 10]
     error = lake.failure(table)
-    assert error.code == "SNAPSHOT_GONE" and Path(newest.manifest_path).name in error.message
+    assert error.code == "CORRUPT_FILE" and Path(newest.manifest_path).name in error.message
 
 
 def test_columns_are_followed_by_id_through_schema_changes(lake):

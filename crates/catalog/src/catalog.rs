@@ -17,6 +17,9 @@ use crate::table::{Snapshot, Table};
 
 const FOOTER_CACHE_BYTES: u64 = 256 << 20;
 
+/// A client is waiting for the pin. It is better told soon that the store is down, and to send its query again.
+const RETRY_FOR: Duration = Duration::from_secs(4);
+
 /// A pin that meets a writer sees a file vanish or half written. It looks again after each of these pauses.
 const PIN_PAUSES: [Duration; 3] = [Duration::from_millis(10), Duration::from_millis(50), Duration::from_millis(250)];
 
@@ -43,7 +46,7 @@ impl Catalog {
             Some(("http" | "https", _)) => Root::Rest(Arc::new(RestCatalog::new(tables)?)),
             _ => Root::Folder(parse_address(tables)?),
         };
-        let storage = Storage::default();
+        let storage = Storage::new(RETRY_FOR);
         let footers = Footers::new(storage.clone(), FOOTER_CACHE_BYTES);
         let folders = Folders::new(storage.clone(), footers.clone());
         Ok(Self { root, folders, iceberg: Iceberg::new(storage.clone(), footers), storage })
@@ -72,9 +75,14 @@ impl Catalog {
                 (Err(error), Some(pause)) if matches!(error.code, ErrorCode::SnapshotGone | ErrorCode::CorruptFile) => {
                     tokio::time::sleep(*pause).await;
                 }
-                (found, _) => return Ok(found?.map(|snapshot| Arc::new(Table::new(name, snapshot)) as _)),
+                (found, _) => return Ok(found?.map(|snapshot| Arc::new(Table::new(self.clone(), name, snapshot)) as _)),
             }
         }
+    }
+
+    /// Whether a snapshot is still its table's current one, as far as can be told.
+    pub(crate) async fn is_current(&self, name: &str, snapshot: &Arc<dyn Snapshot>) -> bool {
+        matches!(self.find(name).await, Ok(Some(current)) if Arc::ptr_eq(&current, snapshot))
     }
 
     async fn find(&self, name: &str) -> Result<Option<Arc<dyn Snapshot>>> {

@@ -136,7 +136,9 @@ impl Footer {
             Source::Stored(field) => self.stored_bounds(field),
             Source::Constant(value) => Some(Bounds::constant(&value, self.row_counts())),
         };
-        bounds.and_then(|bounds| bounds.cast(data_type)).unwrap_or_else(|| Bounds::unknown(data_type, self.row_groups.len()))
+        bounds
+            .and_then(|bounds| bounds.cast(data_type))
+            .unwrap_or_else(|| Bounds::unknown(data_type, self.row_groups.len()))
     }
 
     pub fn source(&self, file: &DataFile, column: &TableColumn) -> Source {

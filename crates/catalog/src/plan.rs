@@ -44,7 +44,8 @@ impl ScanSpec {
     ) -> Result<Self> {
         let encode = |filter| Ok(serialize_physical_expr(filter, &DefaultPhysicalExtensionCodec {})?.encode_to_vec());
         Ok(Self {
-            table: table.to_owned(), columns: columns.into(),
+            table: table.to_owned(),
+            columns: columns.into(),
             output,
             filters: filters.iter().map(encode).collect::<Result<_>>()?,
         })

@@ -42,7 +42,10 @@ impl Bounds {
     }
 
     /// From the least value, the greatest value and the count of NULLs of each container.
-    pub fn from_scalars(data_type: &DataType, containers: Vec<(Option<ScalarValue>, Option<ScalarValue>, Option<u64>)>) -> Self {
+    pub fn from_scalars(
+        data_type: &DataType,
+        containers: Vec<(Option<ScalarValue>, Option<ScalarValue>, Option<u64>)>,
+    ) -> Self {
         let unknown = null(data_type);
         let array = |values: Vec<Option<ScalarValue>>| {
             ScalarValue::iter_to_array(values.into_iter().map(|value| value.unwrap_or_else(|| unknown.clone())))

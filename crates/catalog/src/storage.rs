@@ -5,6 +5,7 @@ use std::fs::File;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use chrono::{DateTime, Utc};
@@ -22,18 +23,23 @@ pub fn parse_address(url: &str) -> Result<Address> {
 }
 
 /// One client for each volume that tables are on.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub struct Storage {
     volumes: Arc<Mutex<HashMap<Volume, Arc<dyn ObjectStore>>>>,
+    retry_for: Duration,
 }
 
 impl Storage {
+    pub fn new(retry_for: Duration) -> Self {
+        Self { volumes: Arc::default(), retry_for }
+    }
+
     fn store(&self, address: &Address) -> Result<Arc<dyn ObjectStore>> {
         let mut volumes = self.volumes.lock();
         if let Some(store) = volumes.get(&address.volume) {
             return Ok(store.clone());
         }
-        let store = holdfast_store::open_volume(&address.volume).map_err(internal)?;
+        let store = holdfast_store::open_volume(&address.volume, self.retry_for).map_err(internal)?;
         volumes.insert(address.volume.clone(), store.clone());
         Ok(store)
     }
@@ -125,7 +131,7 @@ mod tests {
         File::open(&path).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
         let address = parse_address(path.to_str().unwrap()).unwrap();
 
-        let opened = Storage::default().get(&address, None, None).await.unwrap();
+        let opened = Storage::new(Duration::ZERO).get(&address, None, None).await.unwrap();
         std::fs::write(&path, "after!").unwrap();
 
         assert_eq!(body(&address, opened).await.unwrap_err().code, ErrorCode::SnapshotGone);

@@ -13,7 +13,9 @@ use datafusion::error::Result as DataFusionResult;
 use datafusion::logical_expr::expr_rewriter::unnormalize_col;
 use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableType};
 use datafusion::physical_plan::ExecutionPlan;
+use holdfast_protocol::{ErrorCode, QueryError};
 
+use crate::catalog::Catalog;
 use crate::error::{Result, external};
 use crate::plan::{ScanSpec, TableScanExec};
 use crate::prune::Pruner;
@@ -34,14 +36,29 @@ pub trait Snapshot: Debug + Send + Sync {
 }
 
 pub struct Table {
+    catalog: Catalog,
     name: String,
     schema: SchemaRef,
     snapshot: Arc<dyn Snapshot>,
 }
 
 impl Table {
-    pub fn new(name: &str, snapshot: Arc<dyn Snapshot>) -> Self {
-        Self { name: name.to_owned(), schema: schema_of(snapshot.columns()), snapshot }
+    pub fn new(catalog: Catalog, name: &str, snapshot: Arc<dyn Snapshot>) -> Self {
+        Self { catalog, name: name.to_owned(), schema: schema_of(snapshot.columns()), snapshot }
+    }
+
+    /// Metadata that is missing from an outdated snapshot has expired. From the current one, it is damage, and trying
+    /// again will not help.
+    async fn splits(&self, read: &[usize], pruner: &Pruner) -> Result<Vec<Split>> {
+        match self.snapshot.splits(read, pruner).await {
+            Err(error)
+                if error.code == ErrorCode::SnapshotGone
+                    && self.catalog.is_current(&self.name, &self.snapshot).await =>
+            {
+                Err(QueryError { code: ErrorCode::CorruptFile, ..error })
+            }
+            other => other,
+        }
     }
 }
 
@@ -98,7 +115,7 @@ impl TableProvider for Table {
         let physical = |filter: &Expr| state.create_physical_expr(unnormalize_col(filter.clone()), &input);
         let filters = filters.iter().map(physical).collect::<DataFusionResult<Vec<_>>>()?;
 
-        let splits = self.snapshot.splits(&read, &Pruner::new(&read_schema, &filters)).await.map_err(external)?;
+        let splits = self.splits(&read, &Pruner::new(&read_schema, &filters)).await.map_err(external)?;
         let output: Vec<usize> = output.iter().map(|column| read.partition_point(|other| other < column)).collect();
         let unfiltered = self.snapshot.statistics().clone().project(Some(&read));
         let statistics = statistics::after_filters(unfiltered, &filters, &splits).project(Some(&output));

@@ -9,6 +9,7 @@ mod s3;
 mod unfinished;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use object_store::ObjectStore;
 use object_store::local::LocalFileSystem;
@@ -18,6 +19,9 @@ pub use address::{Address, Volume};
 use counted::Counted;
 pub use counted::{Requests, requests};
 pub use unfinished::collect_unfinished_uploads;
+
+/// How long a request is retried while S3 is throttling or down. It outlasts a restart of the service.
+pub const RETRY_FOR: Duration = Duration::from_secs(15);
 
 /// A store that cannot be used as it is configured.
 #[derive(Debug, thiserror::Error)]
@@ -34,7 +38,7 @@ pub enum OpenError {
 pub fn open(url: &str) -> Result<Arc<dyn ObjectStore>, OpenError> {
     let address = Address::parse(url)?;
     match &address.volume {
-        Volume::Bucket(name) => Ok(Arc::new(Counted(PrefixStore::new(s3::connect(name)?, address.path)))),
+        Volume::Bucket(name) => Ok(Arc::new(Counted(PrefixStore::new(s3::connect(name, RETRY_FOR)?, address.path)))),
         Volume::Disk => {
             let path = format!("/{}", address.path);
             create_durably(path.as_ref()).map_err(|source| OpenError::Folder { path: path.clone(), source })?;
@@ -46,9 +50,9 @@ pub fn open(url: &str) -> Result<Arc<dyn ObjectStore>, OpenError> {
 }
 
 /// Opens a whole bucket or the whole file system, for readers of tables, whose files are named by full addresses.
-pub fn open_volume(volume: &Volume) -> Result<Arc<dyn ObjectStore>, OpenError> {
+pub fn open_volume(volume: &Volume, retry_for: Duration) -> Result<Arc<dyn ObjectStore>, OpenError> {
     Ok(match volume {
-        Volume::Bucket(name) => Arc::new(Counted(s3::connect(name)?)),
+        Volume::Bucket(name) => Arc::new(Counted(s3::connect(name, retry_for)?)),
         Volume::Disk => Arc::new(Counted(LocalFileSystem::new())),
     })
 }

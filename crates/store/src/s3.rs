@@ -2,36 +2,60 @@
 
 use std::time::Duration;
 
+use async_trait::async_trait;
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
-use object_store::{BackoffConfig, ClientConfigKey, RetryConfig};
+use object_store::client::{
+    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService, ReqwestConnector,
+};
+use object_store::{BackoffConfig, ClientOptions, RetryConfig};
 
-/// Outlasts a restart of the service, yet lets a caller report the outage while someone still waits for the answer.
-const RETRY_FOR: Duration = Duration::from_secs(15);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// An object may be large, so a request is limited by how long the service says nothing, not by its duration.
+const LONGEST_SILENCE: Duration = Duration::from_secs(7);
+/// The service is silent while a body is being sent, so a write is also given the time that its body takes at this rate.
+const SLOWEST_UPLOAD_BYTES_PER_SECOND: f64 = 128e3;
 
-/// Used where the `AWS_*` variables say nothing. An object may be large, so a request is mainly limited by its silence.
-const DEFAULTS: [(ClientConfigKey, &str, &str); 3] = [
-    (ClientConfigKey::ConnectTimeout, "AWS_CONNECT_TIMEOUT", "2s"),
-    (ClientConfigKey::ReadTimeout, "AWS_READ_TIMEOUT", "10s"),
-    (ClientConfigKey::Timeout, "AWS_TIMEOUT", "120s"),
-];
-
-pub fn connect(bucket: &str) -> object_store::Result<AmazonS3> {
+pub fn connect(bucket: &str, retry_for: Duration) -> object_store::Result<AmazonS3> {
     let backoff =
         BackoffConfig { init_backoff: Duration::from_millis(25), max_backoff: Duration::from_secs(2), base: 3. };
-    let mut builder = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(RetryConfig {
-        backoff,
-        max_retries: 100,
-        retry_timeout: RETRY_FOR,
-    });
-    for (key, variable, value) in DEFAULTS {
-        if std::env::var_os(variable).is_none() {
-            builder = builder.with_config(AmazonS3ConfigKey::Client(key), value);
-        }
-    }
+    let mut builder = AmazonS3Builder::from_env()
+        .with_bucket_name(bucket)
+        .with_http_connector(Connector)
+        .with_retry(RetryConfig { backoff, max_retries: 100, retry_timeout: retry_for });
     // Whoever names an http:// endpoint has already chosen to do without TLS.
     let endpoints = [AmazonS3ConfigKey::Endpoint, AmazonS3ConfigKey::S3Endpoint];
     if endpoints.iter().filter_map(|key| builder.get_config_value(key)).any(|url| url.starts_with("http://")) {
         builder = builder.with_allow_http(true);
     }
     builder.build()
+}
+
+#[derive(Debug)]
+struct Connector;
+
+impl HttpConnector for Connector {
+    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
+        let options = options.clone().with_connect_timeout(CONNECT_TIMEOUT).with_timeout_disabled();
+        let reads = ReqwestConnector::default().connect(&options.clone().with_read_timeout(LONGEST_SILENCE))?;
+        let writes = ReqwestConnector::default().connect(&options.with_read_timeout_disabled())?;
+        Ok(HttpClient::new(Clients { reads, writes }))
+    }
+}
+
+#[derive(Debug)]
+struct Clients {
+    reads: HttpClient,
+    writes: HttpClient,
+}
+
+#[async_trait]
+impl HttpService for Clients {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        if request.method().is_safe() {
+            return self.reads.execute(request).await;
+        }
+        let sending = Duration::from_secs_f64(request.body().content_length() as f64 / SLOWEST_UPLOAD_BYTES_PER_SECOND);
+        let answer = tokio::time::timeout(LONGEST_SILENCE + sending, self.writes.execute(request)).await;
+        answer.map_err(|elapsed| HttpError::new(HttpErrorKind::Timeout, elapsed))?
+    }
 }

@@ -13,7 +13,7 @@ use object_store::signer::{SignedUrlOptions, Signer};
 use object_store::{ClientOptions, Error, Result};
 use serde::Deserialize;
 
-use crate::{Address, Volume, s3};
+use crate::{Address, RETRY_FOR, Volume, s3};
 
 /// Removes the unfinished uploads below `url` that are at least `older_than` old, and says how many there were.
 ///
@@ -22,7 +22,7 @@ pub async fn collect_unfinished_uploads(url: &str, older_than: Duration) -> Resu
     let address = Address::parse(url).map_err(failed)?;
     let cutoff = SystemTime::now() - older_than;
     match &address.volume {
-        Volume::Bucket(name) => abort_uploads(&s3::connect(name)?, &address.path, cutoff.into()).await,
+        Volume::Bucket(name) => abort_uploads(&s3::connect(name, RETRY_FOR)?, &address.path, cutoff.into()).await,
         Volume::Disk => {
             let folder = format!("/{}", address.path);
             tokio::task::spawn_blocking(move || remove_staged_files(folder.as_ref(), cutoff)).await?.map_err(failed)

@@ -23,7 +23,9 @@ pub fn data_files(location: &Address, objects: Vec<ObjectMeta>) -> Result<Vec<Pi
             return Err(unsupported(format!("{location} is a table in the {format} format, which is not supported")));
         }
         if relative.ends_with(".metadata.json") {
-            return Err(unsupported(format!("{location} is not a table but has an Iceberg table within it: {relative}")));
+            return Err(unsupported(format!(
+                "{location} is not a table but has an Iceberg table within it: {relative}"
+            )));
         }
         if relative.is_empty() || relative.split('/').any(is_hidden) {
             continue;

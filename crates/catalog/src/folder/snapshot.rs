@@ -45,7 +45,8 @@ impl FolderSnapshot {
         let mut fields = merge_fields(&footers)?;
         add_partition_fields(&mut fields, &partitions);
         let columns: Vec<_> = (0..).zip(fields).map(|(key, field)| TableColumn::by_name(key, field)).collect();
-        let files = footers.into_iter().zip(partitions).map(|(footer, partitions)| File::new(footer, partitions, &columns));
+        let files =
+            footers.into_iter().zip(partitions).map(|(footer, partitions)| File::new(footer, partitions, &columns));
         let files: Vec<File> = files.collect::<Result<_>>()?;
 
         let bound = |column: &TableColumn| {

@@ -48,7 +48,9 @@ pub struct DeleteIndex {
 impl DeleteIndex {
     pub fn add(&mut self, table: &Metadata, spec: &PartitionSpec, entry: &Entry) -> Result<()> {
         let (scope, columns) = match (entry.content, &entry.target) {
-            (DataContentType::Data, _) => return Err(corrupt(&entry.path, "it is a data file in a manifest of deletes")),
+            (DataContentType::Data, _) => {
+                return Err(corrupt(&entry.path, "it is a data file in a manifest of deletes"));
+            }
             (DataContentType::PositionDeletes, Some(path)) => (Scope::File(path.clone()), None),
             (DataContentType::PositionDeletes, None) => (Scope::partition(spec, entry), None),
             (DataContentType::EqualityDeletes, _) => {
@@ -95,7 +97,10 @@ impl DeleteIndex {
         let names = Names::of(&table.iceberg)?;
         let column = |id: &i32| match schemas.iter().rev().find_map(|schema| schema.as_struct().field_by_id(*id)) {
             Some(field) => types::column(field, &names),
-            None => Err(unsupported(format!("{} is an equality delete on a nested field, which is not supported", entry.path))),
+            None => Err(unsupported(format!(
+                "{} is an equality delete on a nested field, which is not supported",
+                entry.path
+            ))),
         };
         let columns: Arc<[TableColumn]> = entry.equality_ids.iter().map(column).collect::<Result<_>>()?;
         self.columns_by_ids.insert(entry.equality_ids.clone(), columns.clone());

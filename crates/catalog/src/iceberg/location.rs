@@ -11,12 +11,17 @@ use crate::error::{Result, decoding, unsupported};
 use crate::storage::{Storage, parse_address};
 
 /// The metadata file with the highest version. A `version-hint.text` can only lag behind it, so it is not read.
-pub async fn current_metadata(storage: &Storage, folder: &Address, children: &ListResult) -> Result<Option<ObjectMeta>> {
+pub async fn current_metadata(
+    storage: &Storage,
+    folder: &Address,
+    children: &ListResult,
+) -> Result<Option<ObjectMeta>> {
     let Some(metadata) = children.common_prefixes.iter().find(|child| child.filename() == Some("metadata")) else {
         return Ok(None);
     };
     let files = storage.children(&folder.at(metadata.clone())).await?.objects;
-    let mut versions: Vec<_> = files.into_iter().filter_map(|file| Some((version(file.location.filename()?)?, file))).collect();
+    let mut versions: Vec<_> =
+        files.into_iter().filter_map(|file| Some((version(file.location.filename()?)?, file))).collect();
     versions.sort_by_key(|(version, _)| *version);
     let Some((highest, current)) = versions.pop() else { return Ok(None) };
 
@@ -31,7 +36,8 @@ pub async fn current_metadata(storage: &Storage, folder: &Address, children: &Li
     // A later file with a lower version is from a copy, or from a new table in the folder of a dropped one.
     let newest = versions.iter().map(|(_, file)| file).max_by_key(|file| file.last_modified);
     if let Some(newest) = newest.filter(|newest| newest.last_modified > current.last_modified) {
-        let uuid = async |file: &ObjectMeta| read_metadata(storage, &folder.at(file.location.clone())).await.map(|m| m.uuid());
+        let uuid =
+            async |file: &ObjectMeta| read_metadata(storage, &folder.at(file.location.clone())).await.map(|m| m.uuid());
         if uuid(newest).await? != uuid(&current).await? {
             return Err(ambiguous(newest));
         }
@@ -76,7 +82,8 @@ impl Locator {
     pub fn found_at(folder: &Address, metadata: &TableMetadata) -> Self {
         let written = format!("{}/", metadata.location().trim_end_matches('/'));
         let own_metadata = format!("{written}metadata/");
-        let whole = metadata.current_snapshot().is_some_and(|current| current.manifest_list().starts_with(&own_metadata));
+        let whole =
+            metadata.current_snapshot().is_some_and(|current| current.manifest_list().starts_with(&own_metadata));
         Self { moved: whole.then(|| (written, format!("{folder}/"))), on_disk: folder.volume == Volume::Disk }
     }
 
@@ -85,7 +92,8 @@ impl Locator {
     }
 
     pub fn url(&self, path: &str) -> Result<String> {
-        let moved = self.moved.as_ref().and_then(|(written, now)| Some(format!("{now}{}", path.strip_prefix(written)?)));
+        let moved =
+            self.moved.as_ref().and_then(|(written, now)| Some(format!("{now}{}", path.strip_prefix(written)?)));
         let url = moved.unwrap_or_else(|| path.to_owned());
         // Whoever may write to a bucket must not thereby be able to read the disks of our nodes.
         if !self.on_disk && parse_address(&url)?.volume == Volume::Disk {

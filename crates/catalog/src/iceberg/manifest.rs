@@ -54,15 +54,20 @@ impl Entry {
             DataFileFormat::Avro => refuse("an Iceberg file in the Avro format"),
             DataFileFormat::Orc => refuse("an Iceberg file in the ORC format"),
             DataFileFormat::Parquet if self.encrypted => refuse("an encrypted Iceberg file"),
-            DataFileFormat::Parquet => {
-                Ok(PinnedFile { url: locator.url(&self.path)?, size: self.size, version: Version::Commit(self.added_by) })
-            }
+            DataFileFormat::Parquet => Ok(PinnedFile {
+                url: locator.url(&self.path)?,
+                size: self.size,
+                version: Version::Commit(self.added_by),
+            }),
         }
     }
 
     fn new(entry: &ManifestEntry, listed: &ManifestFile) -> Self {
         let file = entry.data_file();
-        let only_path = file.lower_bounds().get(&DELETED_PATH_ID).filter(|path| file.upper_bounds().get(&DELETED_PATH_ID) == Some(path));
+        let only_path = file
+            .lower_bounds()
+            .get(&DELETED_PATH_ID)
+            .filter(|path| file.upper_bounds().get(&DELETED_PATH_ID) == Some(path));
         // Bounds may be cut short, but a shortened upper bound is raised, so equal bounds are a whole path.
         let only_path = only_path.map(Datum::to_human_string);
         Self {
@@ -93,11 +98,16 @@ pub struct Manifest {
 impl Manifest {
     fn parse(bytes: &[u8], listed: &ManifestFile) -> iceberg::Result<Self> {
         let manifest = iceberg::spec::Manifest::parse_avro(bytes)?;
-        let live: Vec<&ManifestEntry> = manifest.entries().iter().map(Arc::as_ref).filter(|entry| entry.is_alive()).collect();
+        let live: Vec<&ManifestEntry> =
+            manifest.entries().iter().map(Arc::as_ref).filter(|entry| entry.is_alive()).collect();
         // Avro that is cut off between two blocks still parses, as a manifest with fewer files.
-        let expected = listed.added_files_count.unwrap_or(0) as usize + listed.existing_files_count.unwrap_or(0) as usize;
+        let expected =
+            listed.added_files_count.unwrap_or(0) as usize + listed.existing_files_count.unwrap_or(0) as usize;
         if live.len() < expected {
-            return Err(iceberg::Error::new(ErrorKind::DataInvalid, format!("it has {} of {expected} files", live.len())));
+            return Err(iceberg::Error::new(
+                ErrorKind::DataInvalid,
+                format!("it has {} of {expected} files", live.len()),
+            ));
         }
         let fields = manifest.metadata().schema.as_struct().fields();
         Ok(Self {

@@ -6,7 +6,9 @@
 use arrow::datatypes::{DataType, TimeUnit};
 use chrono::{Months, NaiveDate};
 use datafusion::scalar::ScalarValue;
-use iceberg::spec::{Datum, FieldSummary, PartitionField, PartitionSpec, PrimitiveLiteral, PrimitiveType, Transform, Type};
+use iceberg::spec::{
+    Datum, FieldSummary, PartitionField, PartitionSpec, PrimitiveLiteral, PrimitiveType, Transform, Type,
+};
 use iceberg::transform::create_transform_function;
 
 use super::types;
@@ -22,7 +24,12 @@ fn ordering_field<'a>(spec: &'a PartitionSpec, column: &TableColumn) -> Option<(
 }
 
 /// For a file of `rows` rows in this partition.
-pub fn range_of_file(spec: &PartitionSpec, partition: &[Option<PrimitiveLiteral>], rows: u64, column: &TableColumn) -> Range {
+pub fn range_of_file(
+    spec: &PartitionSpec,
+    partition: &[Option<PrimitiveLiteral>],
+    rows: u64,
+    column: &TableColumn,
+) -> Range {
     match ordering_field(spec, column).and_then(|(position, field)| Some((field, partition.get(position)?))) {
         Some((field, Some(value))) => {
             let (min, max) = sources(field.transform, value, column.field.data_type());
@@ -34,12 +41,19 @@ pub fn range_of_file(spec: &PartitionSpec, partition: &[Option<PrimitiveLiteral>
 }
 
 /// For a manifest with these summaries of its partitions. `source` is the column's type.
-pub fn range_of_manifest(spec: &PartitionSpec, summaries: &[FieldSummary], column: &TableColumn, source: &Type) -> Range {
+pub fn range_of_manifest(
+    spec: &PartitionSpec,
+    summaries: &[FieldSummary],
+    column: &TableColumn,
+    source: &Type,
+) -> Range {
     let range = || {
         let (position, field) = ordering_field(spec, column)?;
         let (summary, stored) = (summaries.get(position)?, field.transform.result_type(source).ok()?);
         let undo = |bytes: &[u8]| {
-            let value = Datum::try_from_bytes(bytes, stored.as_primitive_type().filter(|kind| fits(bytes, kind))?.clone()).ok()?;
+            let value =
+                Datum::try_from_bytes(bytes, stored.as_primitive_type().filter(|kind| fits(bytes, kind))?.clone())
+                    .ok()?;
             Some(sources(field.transform, value.literal(), column.field.data_type()))
         };
         let min = summary.lower_bound.as_ref().and_then(|bytes| undo(bytes)?.0);
@@ -55,7 +69,11 @@ fn fits(bytes: &[u8], stored: &PrimitiveType) -> bool {
 }
 
 /// Bounds on the values that `transform` maps to `value`.
-fn sources(transform: Transform, value: &PrimitiveLiteral, data_type: &DataType) -> (Option<ScalarValue>, Option<ScalarValue>) {
+fn sources(
+    transform: Transform,
+    value: &PrimitiveLiteral,
+    data_type: &DataType,
+) -> (Option<ScalarValue>, Option<ScalarValue>) {
     use PrimitiveLiteral::{Int, Int128, Long, String};
     let scalar = |literal: Option<PrimitiveLiteral>| types::scalar(&literal?, data_type);
     match (transform, value) {
@@ -104,7 +122,8 @@ fn start_hour(transform: Transform, unit: i64) -> Option<i64> {
 
 /// The value that is `offset` of the type's smallest steps from the start of an hour.
 fn instant(hour: i64, offset: i64, data_type: &DataType) -> Option<PrimitiveLiteral> {
-    let ticks = |per_second: i64| Some(PrimitiveLiteral::Long(hour.checked_mul(3600 * per_second)?.checked_add(offset)?));
+    let ticks =
+        |per_second: i64| Some(PrimitiveLiteral::Long(hour.checked_mul(3600 * per_second)?.checked_add(offset)?));
     match data_type {
         DataType::Date32 => (hour.div_euclid(24) + offset).try_into().ok().map(PrimitiveLiteral::Int),
         DataType::Timestamp(TimeUnit::Microsecond, _) => ticks(1_000_000),

@@ -81,7 +81,8 @@ impl std::fmt::Debug for RestCatalog {
 impl RestCatalog {
     /// `url` may carry `warehouse` and `namespace` in its query.
     pub fn new(url: &str) -> Result<Self> {
-        let mut base = Url::parse(url).map_err(|error| unsupported(format!("the catalog's URL is malformed: {error}")))?;
+        let mut base =
+            Url::parse(url).map_err(|error| unsupported(format!("the catalog's URL is malformed: {error}")))?;
         let mut options: HashMap<String, String> = base.query_pairs().into_owned().collect();
         let (warehouse, namespace) = (options.remove("warehouse"), options.remove("namespace").as_deref().map(levels));
         if let Some(unknown) = options.keys().next() {
@@ -115,7 +116,8 @@ impl RestCatalog {
             }
         };
         // A server may decode a name and use it as a path.
-        let plain = |part: &str| !part.is_empty() && !part.contains(['/', '\\', '%']) && !part.contains(char::is_control);
+        let plain =
+            |part: &str| !part.is_empty() && !part.contains(['/', '\\', '%']) && !part.contains(char::is_control);
         let allowed = self.namespace.as_ref().is_none_or(|only| *only == namespace);
         if !(allowed && plain(name) && namespace.iter().all(|level| plain(level))) {
             return Ok(None);
@@ -129,7 +131,8 @@ impl RestCatalog {
             Some(only) => vec![only.clone()],
             None => self.list(&["namespaces"]).await?,
         };
-        let list = async |namespace: &Namespace| self.list(&["namespaces", &namespace.join(LEVEL_SEPARATOR), "tables"]).await;
+        let list =
+            async |namespace: &Namespace| self.list(&["namespaces", &namespace.join(LEVEL_SEPARATOR), "tables"]).await;
         Ok(try_join_all(namespaces.iter().map(list)).await?.into_iter().flatten().collect())
     }
 
@@ -148,10 +151,14 @@ impl RestCatalog {
         let configure = async || {
             let query: Vec<_> = self.warehouse.iter().map(|warehouse| ("warehouse", warehouse.clone())).collect();
             let found: Option<Configuration> = self.get(self.url(["config"]), &query).await?;
-            let Configuration { defaults, overrides } = found.ok_or_else(|| unavailable("it has no /v1/config for this warehouse"))?;
+            let Configuration { defaults, overrides } =
+                found.ok_or_else(|| unavailable("it has no /v1/config for this warehouse"))?;
             let prefix = overrides.get("prefix").or(defaults.get("prefix"));
-            let segments = prefix.into_iter().flat_map(|prefix| prefix.split('/')).filter(|segment| !segment.is_empty());
-            Ok(segments.map(|segment| percent_encoding::percent_decode_str(segment).decode_utf8_lossy().into()).collect())
+            let segments =
+                prefix.into_iter().flat_map(|prefix| prefix.split('/')).filter(|segment| !segment.is_empty());
+            Ok(segments
+                .map(|segment| percent_encoding::percent_decode_str(segment).decode_utf8_lossy().into())
+                .collect())
         };
         let prefix = self.prefix.get_or_try_init::<QueryError, _, _>(configure).await?;
         Ok(self.url(prefix.iter().map(String::as_str).chain(segments.iter().copied())))
@@ -185,7 +192,12 @@ impl RestCatalog {
         let mut grant = self.grant.lock().await;
         if grant.as_ref().is_none_or(|(_, renewal)| *renewal <= Instant::now()) {
             let (id, secret) = credential.split_once(':').unwrap_or(("", &credential));
-            let fields = [("grant_type", "client_credentials"), ("scope", "catalog"), ("client_id", id), ("client_secret", secret)];
+            let fields = [
+                ("grant_type", "client_credentials"),
+                ("scope", "catalog"),
+                ("client_id", id),
+                ("client_secret", secret),
+            ];
             let form = url::form_urlencoded::Serializer::new(String::new()).extend_pairs(fields).finish();
             let request = self.client.post(self.url(["oauth", "tokens"]));
             let request = request.header("content-type", "application/x-www-form-urlencoded").body(form);
@@ -213,7 +225,10 @@ async fn send<T: DeserializeOwned>(request: RequestBuilder) -> Result<Option<T>>
         StatusCode::NOT_FOUND | StatusCode::BAD_REQUEST => Ok(None),
         status @ (StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN) => {
             let remedy = format!("check {TOKEN_VARIABLE} or {CREDENTIAL_VARIABLE}");
-            Err(QueryError::new(ErrorCode::PermissionDenied, format!("the Iceberg catalog answered {status}; {remedy}")))
+            Err(QueryError::new(
+                ErrorCode::PermissionDenied,
+                format!("the Iceberg catalog answered {status}; {remedy}"),
+            ))
         }
         status if status.is_success() => response.json().await.map(Some).map_err(unavailable),
         status => Err(unavailable(format!("it answered {status}"))),

@@ -74,7 +74,11 @@ impl IcebergSnapshot {
     }
 
     /// The manifests at these positions in the list, in order.
-    fn read<'a>(&'a self, chosen: Vec<usize>, parsers: &'a Semaphore) -> impl Stream<Item = Result<(usize, Arc<Manifest>)>> + 'a {
+    fn read<'a>(
+        &'a self,
+        chosen: Vec<usize>,
+        parsers: &'a Semaphore,
+    ) -> impl Stream<Item = Result<(usize, Arc<Manifest>)>> + 'a {
         let get = move |position: usize| async move {
             Ok((position, self.manifests.get(&self.table.listed[position], &self.table.locator, parsers).await?))
         };
@@ -97,7 +101,8 @@ impl Snapshot for IcebergSnapshot {
         // A delete file reaches no further than its partition, so manifests of deletes are ruled out like the others.
         let keep = pruner.keep(&table.rows, |column| table.bounds[read[column]].clone());
         let kept = (0..table.listed.len()).filter(|position| keep[*position]);
-        let (of_data, of_deletes) = kept.partition(|position| table.listed[*position].content == ManifestContentType::Data);
+        let (of_data, of_deletes) =
+            kept.partition(|position| table.listed[*position].content == ManifestContentType::Data);
         let parsers = Semaphore::new(CONCURRENT_PARSERS);
 
         let mut deletes = DeleteIndex::default();
@@ -115,7 +120,9 @@ impl Snapshot for IcebergSnapshot {
             splits.extend(off_thread(move || scan.splits(&scan.table.listed[position], &manifest)).await?);
             if splits.len() > MOST_FILES_IN_A_SCAN {
                 let (location, remedy) = (table.iceberg.location(), "filter on its partition columns");
-                return Err(unsupported(format!("a scan may read at most {MOST_FILES_IN_A_SCAN} files of {location}; {remedy}")));
+                return Err(unsupported(format!(
+                    "a scan may read at most {MOST_FILES_IN_A_SCAN} files of {location}; {remedy}"
+                )));
             }
         }
         Ok(splits)
@@ -125,7 +132,8 @@ impl Snapshot for IcebergSnapshot {
 fn parse_list(bytes: &[u8], url: &str, metadata: &TableMetadata) -> Result<Vec<ManifestFile>> {
     let list = decoding(url, || ManifestList::parse_with_version(bytes, metadata.format_version()))?;
     // A list that was cut off after its header would parse as an empty table.
-    let files = metadata.current_snapshot().and_then(|current| current.summary().additional_properties.get("total-data-files"));
+    let files =
+        metadata.current_snapshot().and_then(|current| current.summary().additional_properties.get("total-data-files"));
     match files.filter(|files| list.entries().is_empty() && *files != "0") {
         Some(files) => Err(corrupt(url, format!("it lists no manifests for a snapshot of {files} files"))),
         None => Ok(list.consume_entries().into_iter().collect()),
@@ -136,7 +144,8 @@ impl Metadata {
     fn new(iceberg: TableMetadata, locator: Locator, listed: Vec<ManifestFile>) -> Result<Self> {
         let (names, fields) = (Names::of(&iceberg)?, iceberg.current_schema().as_struct().fields().to_vec());
         let columns = fields.iter().map(|field| types::column(field, &names)).collect::<Result<_>>()?;
-        let rows = listed.iter().map(|manifest| Some(manifest.added_rows_count? + manifest.existing_rows_count?)).collect();
+        let rows =
+            listed.iter().map(|manifest| Some(manifest.added_rows_count? + manifest.existing_rows_count?)).collect();
         let mut table = Self { iceberg, locator, columns, listed, rows, bounds: Vec::new() };
         for (column, field) in table.columns.iter().zip(fields) {
             let range = |manifest: &ManifestFile| {
@@ -176,15 +185,20 @@ impl Scan {
         for (position, field) in spec.fields().iter().enumerate() {
             let source = (0..self.read.len()).find(|source| column(*source).key == field.source_id);
             let required = source.into_iter().flat_map(|source| self.pruner.required_values(source));
-            buckets.extend(required.filter_map(|values| Some((position, partitions::buckets(field.transform, &values)?))));
+            buckets
+                .extend(required.filter_map(|values| Some((position, partitions::buckets(field.transform, &values)?))));
         }
         let in_buckets = |entry: &Entry| {
             buckets.iter().all(|(position, wanted)| match entry.partition.get(*position) {
-                Some(Some(bucket)) => wanted.contains(bucket),
-                _ => true,
+                Some(bucket) => bucket.as_ref().is_some_and(|bucket| wanted.contains(bucket)),
+                None => true,
             })
         };
-        let kept = manifest.entries.iter().enumerate().filter(|(n, entry)| by_statistics[*n] && by_partition[*n] && in_buckets(entry));
+        let kept = manifest
+            .entries
+            .iter()
+            .enumerate()
+            .filter(|(n, entry)| by_statistics[*n] && by_partition[*n] && in_buckets(entry));
         kept.map(|(_, entry)| self.split(spec, entry)).collect()
     }
 
@@ -198,7 +212,8 @@ impl Scan {
             let Some(column) = column.filter(|_| field.transform == Transform::Identity) else { continue };
             let data_type = column.field.data_type();
             let value = value.as_ref().map_or_else(|| Some(null(data_type)), |value| types::scalar(value, data_type));
-            let value = value.ok_or_else(|| corrupt(&entry.path, format!("its partition {} does not fit the column", field.name)))?;
+            let value = value
+                .ok_or_else(|| corrupt(&entry.path, format!("its partition {} does not fit the column", field.name)))?;
             constants.push(Constant { column: column.key, value });
         }
         let deletes = self.deletes.applying_to(spec, entry)?;

@@ -25,12 +25,14 @@ pub async fn estimate(readers: &Iceberg, table: &Metadata) -> Statistics {
     let manifests: Vec<Arc<Manifest>> = manifests.into_iter().flatten().collect();
     let mut entries: Vec<_> = manifests.iter().flat_map(|manifest| &manifest.entries).collect();
     entries.sort_by_key(|entry| std::cmp::Reverse(entry.rows));
-    let largest: Vec<_> = entries.iter().take(SAMPLED_FOOTERS).filter_map(|entry| entry.pin(&table.locator).ok()).collect();
+    let largest: Vec<_> =
+        entries.iter().take(SAMPLED_FOOTERS).filter_map(|entry| entry.pin(&table.locator).ok()).collect();
     let footers = join_all(largest.iter().map(|file| readers.footers.get(file))).await;
     let footers: Vec<_> = footers.iter().flatten().map(Arc::as_ref).collect();
 
     let sampled_rows = entries.iter().map(|entry| entry.rows).sum();
-    let of_data = table.listed.iter().zip(&table.rows).filter(|(listed, _)| listed.content == ManifestContentType::Data);
+    let of_data =
+        table.listed.iter().zip(&table.rows).filter(|(listed, _)| listed.content == ManifestContentType::Data);
     let rows = of_data.filter_map(|(_, rows)| rows).sum::<u64>().max(sampled_rows);
     let estimate = |(column, partitions): (&TableColumn, &Bounds)| {
         let mut parts: Vec<_> = manifests.iter().map(|manifest| manifest.bounds(column)).collect();

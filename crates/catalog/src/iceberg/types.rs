@@ -5,8 +5,7 @@ use std::sync::Arc;
 use arrow::datatypes::{DataType, Field, TimeUnit};
 use datafusion::scalar::ScalarValue;
 use iceberg::spec::{
-    Literal, MappedField, NameMapping, NestedField, PrimitiveLiteral, PrimitiveType,
-    TableMetadata, Type,
+    Literal, MappedField, NameMapping, NestedField, PrimitiveLiteral, PrimitiveType, TableMetadata, Type,
 };
 
 use crate::error::{Result, decoding, unsupported};
@@ -20,7 +19,8 @@ pub struct Names(Option<Vec<Arc<MappedField>>>);
 impl Names {
     pub fn of(metadata: &TableMetadata) -> Result<Self> {
         let Some(json) = metadata.properties().get(NAME_MAPPING_PROPERTY) else { return Ok(Self(None)) };
-        let mapping: NameMapping = decoding(format!("the name mapping of {}", metadata.location()), || serde_json::from_str(json))?;
+        let mapping: NameMapping =
+            decoding(format!("the name mapping of {}", metadata.location()), || serde_json::from_str(json))?;
         let mut fields: Vec<_> = mapping.fields().iter().cloned().map(Arc::new).collect();
         let mut visited = 0;
         while let Some(field) = fields.get(visited).cloned() {
@@ -59,7 +59,8 @@ fn convert(field: &NestedField, names: &Names) -> Result<(DataType, Identity)> {
     let (data_type, children) = match field.field_type.as_ref() {
         Type::Primitive(primitive) => (data_type(primitive), Vec::new()),
         Type::Struct(record) => {
-            let member = |child: &Arc<NestedField>| nested(child).map(|(kind, id)| (Field::new(&child.name, kind, true), id));
+            let member =
+                |child: &Arc<NestedField>| nested(child).map(|(kind, id)| (Field::new(&child.name, kind, true), id));
             let (fields, children): (Vec<_>, _) = record.fields().iter().map(member).collect::<Result<_>>()?;
             (DataType::Struct(fields.into()), children)
         }
@@ -69,7 +70,10 @@ fn convert(field: &NestedField, names: &Names) -> Result<(DataType, Identity)> {
             (map_of(key, value), vec![Identity { children: vec![key_id, value_id], ..Default::default() }])
         }
         Type::Variant(_) => {
-            return Err(unsupported(format!("the field {} has Iceberg's variant type, which is not supported", field.name)));
+            return Err(unsupported(format!(
+                "the field {} has Iceberg's variant type, which is not supported",
+                field.name
+            )));
         }
     };
     Ok((data_type, Identity { id: Some(field.id), names: names.of_field(field.id), children }))
@@ -100,9 +104,13 @@ pub fn data_type(primitive: &PrimitiveType) -> DataType {
 pub fn scalar(literal: &PrimitiveLiteral, data_type: &DataType) -> Option<ScalarValue> {
     use PrimitiveLiteral::*;
     let plain = match (literal, data_type) {
-        (Int128(unscaled), DataType::Decimal128(precision, scale)) => ScalarValue::Decimal128(Some(*unscaled), *precision, *scale),
+        (Int128(unscaled), DataType::Decimal128(precision, scale)) => {
+            ScalarValue::Decimal128(Some(*unscaled), *precision, *scale)
+        }
         (Int(days), DataType::Date32 | DataType::Timestamp(..)) => ScalarValue::Date32(Some(*days)),
-        (Long(ticks), DataType::Timestamp(TimeUnit::Microsecond, zone)) => ScalarValue::TimestampMicrosecond(Some(*ticks), zone.clone()),
+        (Long(ticks), DataType::Timestamp(TimeUnit::Microsecond, zone)) => {
+            ScalarValue::TimestampMicrosecond(Some(*ticks), zone.clone())
+        }
         (Boolean(value), _) => (*value).into(),
         (Int(value), _) => (*value).into(),
         (Long(value), _) => (*value).into(),

@@ -50,19 +50,29 @@ impl DeleteFiles {
         let mut by_columns: Vec<(&Arc<[TableColumn]>, Vec<_>)> = Vec::new();
         for delete in &file.data.deletes {
             match delete {
-                Delete::Positions { file, path } => deleted_positions.push(self.spared_by_position(file, path, row_group)),
-                Delete::Equality { file, columns } => match by_columns.iter_mut().find(|(known, _)| *known == columns) {
-                    Some((_, files)) => files.push(file),
-                    None => by_columns.push((columns, vec![file])),
-                },
+                Delete::Positions { file, path } => {
+                    deleted_positions.push(self.spared_by_position(file, path, row_group))
+                }
+                Delete::Equality { file, columns } => {
+                    match by_columns.iter_mut().find(|(known, _)| *known == columns) {
+                        Some((_, files)) => files.push(file),
+                        None => by_columns.push((columns, vec![file])),
+                    }
+                }
             }
         }
-        let by_equality = by_columns.iter().map(|(columns, files)| self.spared_by_equality(files, columns, file, row_group));
+        let by_equality =
+            by_columns.iter().map(|(columns, files)| self.spared_by_equality(files, columns, file, row_group));
         let (first, second) = tokio::try_join!(try_join_all(deleted_positions), try_join_all(by_equality))?;
         Ok(first.into_iter().chain(second).reduce(|a, b| &a & &b))
     }
 
-    async fn spared_by_position(&self, file: &Arc<PinnedFile>, path: &str, row_group: RowGroup) -> Result<BooleanBuffer> {
+    async fn spared_by_position(
+        &self,
+        file: &Arc<PinnedFile>,
+        path: &str,
+        row_group: RowGroup,
+    ) -> Result<BooleanBuffer> {
         let column = |key, name, data_type| TableColumn::by_name(key, Field::new(name, data_type, false));
         let columns = [column(0, "file_path", DataType::Utf8View), column(1, "pos", DataType::Int64)];
         let load = self.read_whole(file, columns.into(), |positions: &mut Positions, batch| {

@@ -36,7 +36,7 @@ pub struct ScanReader {
 impl ScanReader {
     /// Reads will run on the current tokio runtime, so that they proceed while a task's own thread decodes.
     pub fn new(cache_bytes: u64) -> Self {
-        let footers = Footers::new(Storage::default(), cache_bytes / 8);
+        let footers = Footers::new(Storage::new(holdfast_store::RETRY_FOR), cache_bytes / 8);
         Self { deletes: DeleteFiles::new(footers.clone(), cache_bytes / 8), footers, io: Handle::current() }
     }
 

@@ -29,7 +29,10 @@ impl OpenFile {
         let has_ids = footer.fields().iter().any(|field| field_id(field).is_some());
         if !has_ids && columns.iter().any(|column| column.identity.names.is_none()) {
             let remedy = "set the table property schema.name-mapping.default";
-            return Err(unsupported(format!("{} has no Iceberg field ids to find its columns by; {remedy}", footer.file)));
+            return Err(unsupported(format!(
+                "{} has no Iceberg field ids to find its columns by; {remedy}",
+                footer.file
+            )));
         }
         let sources = columns.iter().map(|column| footer.source(&data, column)).collect();
         Ok(Arc::new(Self { footer, data, columns, sources }))

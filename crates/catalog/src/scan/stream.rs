@@ -75,7 +75,8 @@ impl Scan {
     fn row_groups(&self, split: &Split, file: Arc<OpenFile>) -> Vec<(Arc<OpenFile>, RowGroup)> {
         let pruner = Pruner::new(&self.schema, self.exec.filters.iter().chain(&self.exec.hints));
         let keep = pruner.keep(&file.footer.row_counts(), |column| file.bounds(column));
-        let in_split = file.footer.row_groups.iter().zip(keep).filter(|(group, _)| split.holds_row_group_at(group.offset));
+        let in_split =
+            file.footer.row_groups.iter().zip(keep).filter(|(group, _)| split.holds_row_group_at(group.offset));
         let (kept, pruned): (Vec<_>, Vec<_>) = in_split.partition(|(_, keep)| *keep);
         self.pruned_row_groups.add(pruned.len());
         kept.into_iter().map(|(row_group, _)| (file.clone(), *row_group)).collect()
