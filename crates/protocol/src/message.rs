@@ -87,7 +87,7 @@ pub enum ToCoordinator {
         query: QueryId,
         misses: Vec<Miss>,
     },
-    /// The worker has heard from a later owner, and refused a message.
+    /// The worker has heard from a later owner, and obeys this one no longer.
     Fenced {
         query: QueryId,
         epoch: Epoch,

@@ -1,1 +1,36 @@
 //! Seeded faults against the production scheduler.
+//!
+//! The three state machines of [`holdfast_scheduler`] run here unchanged, in one thread and in simulated time. All
+//! else is a model: the ledger, the store, the network, the planner, the tasks and their data. Nothing reads a clock
+//! or an unseeded source of chance, so a seed replays exactly.
+//!
+//! | module | what it is |
+//! |---|---|
+//! | `world` | The state of everything, and the loop over events |
+//! | `node`, `client` | The shells around the machines, and those who use them |
+//! | `model` | The stand-ins |
+//! | `faults` | What can go wrong |
+//! | [`check`] | One checker for each promise |
+//! | [`fuzz`] | Random clusters, queries and faults, from a seed |
+//! | [`script`], [`sweep`] | Stories and experiments, written as text |
+//! | `profiles`, `figures` | The customer's traffic and churn, and what a run comes to |
+
+mod agenda;
+pub mod check;
+mod client;
+mod faults;
+mod figures;
+pub mod fuzz;
+mod measure;
+mod model;
+mod node;
+mod parallel;
+mod profiles;
+mod random;
+pub mod script;
+mod settings;
+pub mod sweep;
+mod world;
+
+pub use measure::Sample;
+use settings::Settings;

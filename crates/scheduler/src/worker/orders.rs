@@ -59,6 +59,10 @@ impl Worker {
             self.send(from, ToCoordinator::Fenced { query: query.clone(), epoch: known });
             return None;
         }
+        // An owner that is cut off from the ledger would otherwise keep its slots reserved for as long as that lasts.
+        if let Some(deposed) = self.tenants.get(query).map(|tenant| tenant.owner).filter(|&owner| owner != from) {
+            self.send(deposed, ToCoordinator::Fenced { query: query.clone(), epoch });
+        }
         let tenant = self.tenants.entry(query.clone()).or_insert_with(|| Tenant::new(from, epoch, self.now));
         (tenant.owner, tenant.epoch) = (from, epoch);
         Some(tenant)

@@ -1,0 +1,48 @@
+//! A query fails only for a reason that is true, and only its own fault makes the error one that cannot be retried.
+//! Losing nodes, however many, is no such reason.
+
+use std::collections::BTreeMap;
+
+use holdfast_protocol::{ErrorCode, Failure, QueryLog, TaskId};
+
+use super::Promise::JustifiedErrors;
+use super::Violation;
+use crate::model::planner::{Flaw, Shape};
+
+/// What has befallen a query that could excuse a failure.
+#[derive(Debug, Default)]
+pub struct History {
+    pub cancelled: bool,
+    pub store_lost_output: bool,
+    /// The store was gone for as long as a query may stall.
+    pub long_outage: bool,
+    crashes: BTreeMap<TaskId, u32>,
+    out_of_memory: BTreeMap<TaskId, u32>,
+}
+
+impl History {
+    pub fn note_failure(&mut self, task: TaskId, failure: &Failure) {
+        match failure {
+            Failure::Crashed(_) => *self.crashes.entry(task).or_default() += 1,
+            Failure::OutOfMemory(_) => *self.out_of_memory.entry(task).or_default() += 1,
+            Failure::Returned | Failure::Transient(_) | Failure::Fatal(_) => {}
+        }
+    }
+}
+
+pub fn ending(log: &QueryLog, shape: &Shape, history: &History) -> Result<(), Violation> {
+    let Some(error) = log.error() else { return Ok(()) };
+    let has_flaw = |flaw| shape.stages.iter().any(|stage| stage.work.flaw == Some(flaw));
+    let justified = match error.code {
+        ErrorCode::Cancelled => history.cancelled,
+        ErrorCode::DivisionByZero => has_flaw(Flaw::DividesByZero),
+        code if !code.retryable() => false,
+        ErrorCode::NotRepeatable => has_flaw(Flaw::SecretlyVolatile),
+        ErrorCode::OutputLost => history.store_lost_output && !log.segments.is_empty(),
+        ErrorCode::Internal => history.crashes.values().any(|&crashes| crashes >= 3),
+        ErrorCode::OutOfMemory => history.out_of_memory.values().any(|&times| times >= 4),
+        ErrorCode::NoProgress | ErrorCode::StoreUnavailable => history.long_outage,
+        _ => false,
+    };
+    JustifiedErrors.requires(justified, || format!("{} failed with {error}", log.id))
+}

@@ -1,0 +1,25 @@
+//! Once every query has ended and the timeouts have passed, no node has anything left.
+
+use super::Promise::NoLeaks;
+use super::Violation;
+use crate::world::World;
+
+pub fn at_rest(world: &World) -> Result<(), Violation> {
+    for (index, worker) in world.workers.iter().enumerate() {
+        let known = worker.machine.as_ref().map_or((0, 0), |machine| machine.inventory_size());
+        let left = (known, worker.runs.len(), worker.outputs.len(), worker.views.len());
+        NoLeaks.requires(left == Default::default(), || {
+            format!("worker {index} has (known attempts and outputs, runs, outputs, directories) = {left:?}")
+        })?;
+    }
+    for (id, scheduler) in world.coordinators.iter().filter_map(|it| Some((it.id, it.scheduler.as_ref()?))) {
+        NoLeaks.requires(scheduler.owned().len() == 0, || format!("{id} still has a query"))?;
+        let (workers, alive) = (scheduler.workers(), world.live_workers().count());
+        let counted =
+            workers.iter().find(|it| it.attempts > 0 && world.workers[it.info.id.number() as usize].host.is_up());
+        NoLeaks.requires(counted.is_none(), || format!("{id} still counts attempts on {counted:?}"))?;
+        let active = scheduler.active_workers() as usize;
+        NoLeaks.requires(active == alive, || format!("{id} uses {active} workers, of {alive} that are alive"))?;
+    }
+    Ok(())
+}

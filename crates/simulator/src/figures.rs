@@ -1,0 +1,103 @@
+//! The numbers that a run comes to, by name. Scripts expect them, and the command line shows them.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use holdfast_protocol::{ErrorCode, QueryState};
+
+use crate::client::Query;
+use crate::model::data::Execution;
+use crate::world::{QueryIndex, World};
+
+pub type Figures = BTreeMap<String, f64>;
+
+impl World {
+    pub(crate) fn figures(&self) -> Figures {
+        let mut figures: Figures = self.counters().iter().map(|(it, count)| (it.name().into(), count as f64)).collect();
+        figures.extend(self.outcomes());
+        figures.extend(self.latencies());
+        figures.extend(self.costs().into_iter().chain(self.takeovers()).map(|(name, value)| (name.into(), value)));
+        figures.extend(self.queries.first().map(stages).unwrap_or_default());
+        figures
+    }
+
+    fn outcomes(&self) -> Vec<(String, f64)> {
+        let logs = || (0..self.queries.len()).filter_map(|query| self.ledger.log(QueryIndex(query)));
+        let complete = logs().filter(|log| log.state() == QueryState::Complete).count();
+        let failed_with = |code| logs().filter(|log| log.error().is_some_and(|error| error.code == code)).count();
+        let counts = [("queries", self.queries.len()), ("complete", complete)].into_iter();
+        let counts = counts.chain(ErrorCode::ALL.iter().map(|&code| (code.name(), failed_with(code))));
+        counts.map(|(name, count)| (name.into(), count as f64)).collect()
+    }
+
+    /// In seconds, from the planned submit to the last page. A query that is not complete takes for ever.
+    fn latencies(&self) -> Vec<(String, f64)> {
+        let mut by_label = BTreeMap::<&str, Vec<f64>>::new();
+        for (index, query) in self.queries.iter().enumerate() {
+            let complete = self.ledger.log(QueryIndex(index)).is_some_and(|log| log.state() == QueryState::Complete);
+            let took = query.ended.filter(|_| complete).map(|ended| (ended - query.planned_for).as_secs_f64());
+            by_label.entry(&query.shape.label).or_default().push(took.unwrap_or(f64::INFINITY));
+        }
+        let mut figures = Vec::new();
+        for (label, mut times) in by_label {
+            times.sort_by(f64::total_cmp);
+            let percentile = |share: f64| times[(share * times.len() as f64).ceil() as usize - 1];
+            figures.push((format!("{label}.count"), times.len() as f64));
+            for (name, share) in [("p50", 0.5), ("p95", 0.95), ("max", 1.0)] {
+                figures.push((format!("{label}.{name}"), percentile(share)));
+            }
+        }
+        figures
+    }
+
+    fn costs(&self) -> Vec<(&'static str, f64)> {
+        let (usage, measures) = (self.store.usage, &self.measures);
+        let runs = || self.queries.iter().flat_map(|query| query.executions.runs_by_task());
+        let (tasks, reruns) = (runs().count() as f64, runs().map(|runs| runs - 1).sum::<usize>() as f64);
+        let core_seconds: f64 = measures.samples.iter().map(|it| f64::from(it.workers * self.settings.slots)).sum();
+        let moved = |sample: &crate::Sample| sample.uploaded_bytes + sample.downloaded_bytes;
+        let peak_bytes = measures.samples.windows(11).map(|it| (moved(&it[10]) - moved(&it[0])) / 10).max();
+        vec![
+            ("tasks", tasks),
+            ("reruns", reruns),
+            ("rerun_share", reruns / tasks),
+            ("cpu_s", measures.cpu.as_secs_f64()),
+            ("busy_share", measures.cpu.as_secs_f64() / core_seconds),
+            ("shuffled_gb", measures.shuffled_bytes as f64 / 1e9),
+            ("orders_gb", measures.order_bytes as f64 / 1e9),
+            ("puts", usage.puts as f64),
+            ("put_gb", usage.put_bytes as f64 / 1e9),
+            ("gets", usage.gets as f64),
+            ("got_gb", usage.got_bytes as f64 / 1e9),
+            ("peak_store_gb_per_s", peak_bytes.unwrap_or(0) as f64 / 1e9),
+            ("dollars", usage.recovery_dollars()),
+            ("scan_gets", usage.scan_gets as f64),
+            ("scan_dollars", usage.scan_dollars()),
+            ("ledger_writes", self.ledger.writes as f64),
+            ("ledger_mb", self.ledger.written_bytes as f64 / 1e6),
+        ]
+    }
+
+    /// The longest times from an owner's notice, death or freeze until its successor had claimed the query, and until
+    /// that gave workers something to do.
+    fn takeovers(&self) -> Vec<(&'static str, f64)> {
+        let all = || self.queries.iter().flat_map(|query| &query.takeovers);
+        let longest = |times: Vec<Duration>| times.into_iter().max().map_or(f64::NAN, |it| it.as_secs_f64());
+        vec![
+            ("claim_s", longest(all().filter_map(|it| Some(it.claimed - it.cause?)).collect())),
+            ("takeover_s", longest(all().filter_map(|it| Some(it.resumed? - it.cause?)).collect())),
+        ]
+    }
+}
+
+fn stages(query: &Query) -> Vec<(String, f64)> {
+    let mut figures = Vec::new();
+    for stage in 0..query.shape.stages.len() {
+        let tasks = || query.executions.by_task(stage);
+        let remade =
+            |executions: &[Execution]| executions.iter().filter(|it| it.finished.is_some()).count().saturating_sub(1);
+        figures.push((format!("stage{stage}.reruns"), tasks().map(|it| it.len() - 1).sum::<usize>() as f64));
+        figures.push((format!("stage{stage}.remade"), tasks().map(remade).sum::<usize>() as f64));
+    }
+    figures
+}

@@ -1,0 +1,154 @@
+//! Random runs. A seed picks a small cluster, its settings, its queries and a mix of faults. Then the faults stop,
+//! and everything must end, rightly, and leave nothing behind.
+
+mod mischief;
+mod queries;
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::time::Duration;
+
+use holdfast_protocol::{Durability, QueryState};
+use holdfast_scheduler::{Counters, Sabotage};
+
+use crate::check::{self, Promise, Violation};
+use crate::random::{Random, Stream};
+use crate::world::{QueryIndex, World};
+use crate::{Settings, client, parallel, world};
+
+/// After the last fault has begun. Less than the engine's stall timeout, which would otherwise hide a hang.
+const TIME_TO_CONVERGE: Duration = Duration::from_secs(280);
+/// For timeouts to clear up what nobody was told of.
+const TIME_TO_TIDY: Duration = Duration::from_secs(400);
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Options {
+    /// Has no effect without the `sabotage` feature.
+    pub sabotage: Option<Sabotage>,
+    pub trace: bool,
+}
+
+/// What some seeds came to.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Summary {
+    pub seeds: u64,
+    pub simulated: Duration,
+    pub complete: u64,
+    pub failed: u64,
+    pub cancelled: u64,
+    pub counters: Counters,
+    /// Of every event of every seed.
+    pub fingerprint: u64,
+    pub violations: Vec<(u64, Violation)>,
+}
+
+pub fn run_seed(seed: u64, options: Options) -> Summary {
+    let mut random = Random::new(seed, Stream::Queries);
+    let mut world = World::new(settings(&mut random, options.sabotage), seed);
+    world.trace = options.trace;
+    let ran = catch_unwind(AssertUnwindSafe(|| play(&mut world, &mut random)));
+    let result = ran.unwrap_or_else(|_| Err(Promise::NoPanics.broken(format!("after {:?}", world.elapsed()))));
+    let logs = || (0..world.queries.len()).filter_map(|query| world.ledger.log(QueryIndex(query)));
+    let count = |state| logs().filter(|log| log.state() == state).count() as u64;
+    Summary {
+        seeds: 1,
+        simulated: world.elapsed(),
+        complete: count(QueryState::Complete),
+        failed: count(QueryState::Failed),
+        cancelled: count(QueryState::Cancelled),
+        counters: world.counters(),
+        fingerprint: world.fingerprint(),
+        violations: result.err().map(|violation| (seed, violation)).into_iter().collect(),
+    }
+}
+
+/// On all cores.
+pub fn run_seeds(seeds: Range<u64>, options: Options) -> Summary {
+    parallel::map(seeds, |seed| run_seed(seed, options)).into_iter().fold(Summary::default(), Summary::plus)
+}
+
+/// Timeouts and limits are often set low, to reach in seconds what would otherwise take hours or terabytes.
+fn settings(random: &mut Random, sabotage: Option<Sabotage>) -> Settings {
+    use Durability::{Adaptive, Drain, Lineage, Restart, WriteThrough};
+    let mut settings = Settings {
+        durability: random.one_of([Restart, Lineage, Drain, WriteThrough, Adaptive, Adaptive]),
+        slots: random.within(1..5),
+        pools: random.within(1..4),
+        network_delay: random.seconds(0.0001..0.01),
+        ledger_delay: random.seconds(0.001..0.1),
+        planning: random.seconds(0.001..0.5),
+        clock_skew: random.seconds(0.001..10.0),
+        hint_chance: random.one_of([0.0, 0.5, 1.0]),
+        ..Settings::default()
+    };
+    settings.owner.max_running_adhoc = random.one_of([1, 2, 64]);
+    settings.owner.max_queued = random.one_of([1, 4096]);
+    settings.owner.recovery_bytes_per_s = random.one_of([64 << 20, 32 << 30]);
+    settings.worker.orphan_timeout = Duration::from_secs(random.one_of([5, 20, 20, 300]));
+    settings.worker.write_behind_after = random.seconds(0.1..5.0);
+    settings.worker.unsaved_cap_bytes = random.one_of([4 << 20, 1 << 30]);
+    (settings.owner.sabotage, settings.worker.sabotage) = (sabotage, sabotage);
+    settings
+}
+
+fn play(world: &mut World, random: &mut Random) -> Result<(), Violation> {
+    world.add_workers(random.within(1..9));
+    (0..random.within(1..4)).for_each(|index| world.add_coordinator(index == 2));
+    let span = random.seconds(4.0..40.0);
+    for _ in 0..random.within(1..7) {
+        let after = random.between(Duration::ZERO..span / 2);
+        let query = world.submit(after, queries::any(random));
+        if random.chance(0.1) {
+            world.after(after + random.seconds(0.001..10.0), world::Event::Client(query, client::Event::Cancel));
+        }
+    }
+    let healed = mischief::plan(world, random, span);
+    if world.trace {
+        println!("{:#?}", world.settings);
+    }
+    world.run_for(span)?;
+    world.run_until(TIME_TO_CONVERGE, |world| world.open_queries == 0)?;
+    check::progress::all_ended(world)?;
+    world.run_for(healed.saturating_sub(world.elapsed()))?;
+    for _ in 0..TIME_TO_TIDY.as_secs() {
+        if check::leaks::at_rest(world).is_ok() {
+            break;
+        }
+        world.run_for(Duration::from_secs(1))?;
+    }
+    check::leaks::at_rest(world)
+}
+
+impl Summary {
+    fn plus(mut self, other: Self) -> Self {
+        self.seeds += other.seeds;
+        self.simulated += other.simulated;
+        self.complete += other.complete;
+        self.failed += other.failed;
+        self.cancelled += other.cancelled;
+        self.counters.add(&other.counters);
+        self.fingerprint ^= other.fingerprint;
+        self.violations.extend(other.violations);
+        self
+    }
+}
+
+impl fmt::Display for Summary {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for (event, count) in self.counters.iter() {
+            writeln!(f, "{:>24} {count}", event.name())?;
+        }
+        let mut by_promise = BTreeMap::<_, Vec<_>>::new();
+        self.violations.iter().for_each(|it| by_promise.entry(it.1.promise).or_default().push(it));
+        for (promise, violations) in by_promise {
+            writeln!(f, "{promise:?} is broken by {} seeds:", violations.len())?;
+            violations.iter().take(12).try_for_each(|(seed, it)| writeln!(f, "  seed {seed}: {}", it.detail))?;
+        }
+        let Self { seeds, complete, failed, cancelled, .. } = self;
+        let (hours, broken) = (self.simulated.as_secs_f64() / 3600.0, self.violations.len());
+        writeln!(f, "{seeds} seeds, {hours:.1} simulated hours, {broken} with a broken promise")?;
+        write!(f, "queries: {complete} complete, {failed} failed for cause, {cancelled} cancelled")
+    }
+}

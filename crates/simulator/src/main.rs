@@ -1,0 +1,99 @@
+//! Runs seeds and scripts from the command line.
+
+use std::error::Error;
+use std::fs;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use clap::Parser;
+use holdfast_scheduler::Sabotage;
+use holdfast_simulator::{Sample, fuzz, script, sweep};
+
+/// Drives the production scheduler through simulated faults.
+#[derive(Parser)]
+enum Command {
+    /// Runs many random seeds, and says how often each rare path was reached.
+    Fuzz {
+        #[arg(long, default_value_t = 0)]
+        from: u64,
+        #[arg(long, default_value_t = 2000)]
+        seeds: u64,
+        /// Switches off fencing, winner or volatile. Needs a build with the `sabotage` feature.
+        #[arg(long)]
+        sabotage: Option<Sabotage>,
+    },
+    /// Runs one seed again, and prints all that happens.
+    Replay { seed: u64 },
+    /// Plays a script once, and prints every figure that is not zero.
+    Play {
+        script: PathBuf,
+        /// NAME=VALUE, in place of the script's own `let`.
+        #[arg(value_parser = variable)]
+        variables: Vec<(String, String)>,
+        #[arg(long, default_value_t = 0)]
+        seed: u64,
+        /// Writes the state of the fleet in each second to this CSV file.
+        #[arg(long)]
+        timeline: Option<PathBuf>,
+    },
+    /// Plays a script with every combination of the values, and prints a table.
+    Sweep {
+        script: PathBuf,
+        /// NAME=VALUE,VALUE,...
+        #[arg(value_parser = variable)]
+        variables: Vec<(String, String)>,
+        #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u64).range(1..))]
+        seeds: u64,
+        /// The figures to show.
+        #[arg(long, value_delimiter = ',', required = true)]
+        show: Vec<String>,
+    },
+    /// Prints the stages of a real query as lines of a script.
+    Stages {
+        /// A file with the reply to `GET /v1/queries/{id}/profile`.
+        profile: PathBuf,
+    },
+}
+
+fn variable(text: &str) -> Result<(String, String), &'static str> {
+    text.split_once('=').map(|(name, value)| (name.into(), value.into())).ok_or("expected NAME=VALUE")
+}
+
+fn main() -> ExitCode {
+    run(Command::parse()).unwrap_or_else(|error| {
+        eprintln!("{error}");
+        ExitCode::FAILURE
+    })
+}
+
+fn run(command: Command) -> Result<ExitCode, Box<dyn Error>> {
+    match command {
+        Command::Fuzz { from, seeds, sabotage } => {
+            return Ok(verdict(&fuzz::run_seeds(from..from + seeds, fuzz::Options { sabotage, trace: false })));
+        }
+        Command::Replay { seed } => {
+            return Ok(verdict(&fuzz::run_seed(seed, fuzz::Options { sabotage: None, trace: true })));
+        }
+        Command::Play { script, variables, seed, timeline } => {
+            let outcome = script::play(&fs::read_to_string(script)?, seed, variables.into_iter().collect())?;
+            for (name, value) in outcome.figures.into_iter().filter(|(_, value)| *value > 0.0) {
+                println!("{name} {}", sweep::rounded(value));
+            }
+            timeline.map(|path| fs::write(path, Sample::csv(&outcome.samples))).transpose()?;
+        }
+        Command::Sweep { script, variables, seeds, show } => {
+            let split = |(name, values): (String, String)| (name, values.split(',').map(Into::into).collect());
+            let choices: Vec<_> = variables.into_iter().map(split).collect();
+            print!("{}", sweep::table(&fs::read_to_string(script)?, &choices, 0..seeds, &show)?);
+        }
+        Command::Stages { profile } => {
+            print!("{}", script::stages_of_profile(&serde_json::from_slice(&fs::read(profile)?)?));
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn verdict(summary: &fuzz::Summary) -> ExitCode {
+    println!("{summary}");
+    if summary.violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}

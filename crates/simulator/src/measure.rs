@@ -1,0 +1,80 @@
+//! What a run used, in total and second by second.
+
+use std::time::Duration;
+
+use holdfast_protocol::ToWorker;
+
+use crate::world::{Event, World};
+
+/// The byte counts are totals since the start.
+#[derive(Clone, Copy, Debug)]
+pub struct Sample {
+    pub workers: u32,
+    pub draining: u32,
+    pub running: u32,
+    pub rebuilding: u32,
+    pub blocked: u32,
+    pub uploaded_bytes: u64,
+    pub downloaded_bytes: u64,
+}
+
+impl Sample {
+    pub fn csv(samples: &[Self]) -> String {
+        let row = |(second, sample): (usize, &Self)| {
+            let Self { workers, draining, running, rebuilding, blocked, uploaded_bytes, downloaded_bytes } = sample;
+            format!(
+                "{second},{workers},{draining},{running},{rebuilding},{blocked},{uploaded_bytes},{downloaded_bytes}\n"
+            )
+        };
+        let header = "second,workers,draining,running,rebuilding,blocked,uploaded_bytes,downloaded_bytes\n";
+        header.to_owned() + &samples.iter().enumerate().map(row).collect::<String>()
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Measures {
+    pub cpu: Duration,
+    /// Between workers.
+    pub shuffled_bytes: u64,
+    /// From coordinators to workers.
+    pub order_bytes: u64,
+    pub samples: Vec<Sample>,
+}
+
+impl Measures {
+    pub fn note_order(&mut self, order: &ToWorker) {
+        self.order_bytes += wire_bytes(order);
+    }
+
+    pub fn workers(&self) -> u64 {
+        self.samples.last().map_or(0, |sample| sample.workers.into())
+    }
+}
+
+/// About what the message takes when it is encoded, with a real plan and real addresses in it.
+pub fn wire_bytes(order: &ToWorker) -> u64 {
+    let payload = match order {
+        ToWorker::Launch { .. } => 4000,
+        ToWorker::Directory { directory, .. } => directory.sources.len() * 12 + directory.holders.len() * 32,
+        ToWorker::Claim { queries, .. } => queries.len() * 40,
+        _ => 0,
+    };
+    payload as u64 + 100
+}
+
+impl World {
+    pub(crate) fn sample(&mut self) {
+        let workers = || self.workers.iter().filter(|worker| worker.host.is_up());
+        let runs = || workers().flat_map(|worker| worker.runs.values());
+        self.measures.samples.push(Sample {
+            workers: workers().count() as u32,
+            draining: workers().filter(|worker| worker.noticed).count() as u32,
+            running: runs().filter(|run| !run.is_blocked()).count() as u32,
+            rebuilding: runs().filter(|run| run.is_rebuild()).count() as u32,
+            blocked: runs().filter(|run| run.is_blocked()).count() as u32,
+            uploaded_bytes: self.store.usage.put_bytes,
+            downloaded_bytes: self.store.usage.got_bytes,
+        });
+        self.after(Duration::from_secs(1), Event::Sample);
+    }
+}

@@ -1,0 +1,160 @@
+//! What tasks compute, reduced to what it takes to tell a right answer from a wrong one.
+//!
+//! An output is one number. A task's number is a hash of the sum of all that it read, so a piece that is missing,
+//! repeated or taken from the wrong place changes every number downstream. A volatile task also hashes in a draw of
+//! its own, and every output carries the draws that it rests on, so that two executions of one task cannot meet
+//! unnoticed.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::rc::Rc;
+
+use holdfast_protocol::{Attempt, AttemptId, Generation, TaskId};
+use holdfast_scheduler::Time;
+
+use crate::random::mix;
+
+/// What these partitions of an output add to a reader's sum. It is additive both over producers and over adjoining
+/// ranges, so how a read is cut up makes no difference.
+pub fn piece(value: u64, partitions: &Range<u32>) -> u64 {
+    value.wrapping_mul(mix(1, partitions.end.into()).wrapping_sub(mix(1, partitions.start.into())))
+}
+
+/// `salt` stands for the planner's choices, and `sums` has one sum for each input.
+pub fn value(salt: u64, task: u32, sums: impl IntoIterator<Item = u64>, draw: Option<u64>) -> u64 {
+    sums.into_iter().chain(draw).fold(mix(salt, task.into()), mix)
+}
+
+/// Even whether a result task has any rows depends on its history.
+pub fn page_count(value: u64) -> u32 {
+    (value % 4) as u32
+}
+
+/// The executions of volatile tasks that something was made from, each known by its draw.
+#[derive(Clone, Debug, Default)]
+pub struct Draws {
+    draws: Option<Rc<BTreeMap<TaskId, u64>>>,
+    /// A task of which two executions have met.
+    pub mixed: Option<TaskId>,
+}
+
+impl Draws {
+    pub fn get(&self, task: TaskId) -> Option<u64> {
+        self.draws.as_ref()?.get(&task).copied()
+    }
+
+    pub fn add(&mut self, task: TaskId, draw: u64) {
+        match self.get(task) {
+            Some(known) => self.mixed = self.mixed.or((known != draw).then_some(task)),
+            None => drop(Rc::make_mut(self.draws.get_or_insert_default()).insert(task, draw)),
+        }
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        self.mixed = self.mixed.or(other.mixed);
+        match (&self.draws, &other.draws) {
+            (_, None) => {}
+            (None, theirs) => self.draws = theirs.clone(),
+            (Some(ours), Some(theirs)) if Rc::ptr_eq(ours, theirs) => {}
+            (_, Some(theirs)) => theirs.iter().for_each(|(&task, &draw)| self.add(task, draw)),
+        }
+    }
+}
+
+/// The truth about one attempt, whatever anybody believes.
+#[derive(Debug)]
+pub struct Execution {
+    pub attempt: Attempt,
+    pub basis: Generation,
+    pub worker: usize,
+    /// When the owner sent it.
+    pub launched: Time,
+    pub running: bool,
+    pub finished: Option<Time>,
+    pub value: u64,
+    pub draws: Draws,
+    pub bytes: u64,
+    /// Its worker has the output.
+    pub held: bool,
+    /// Since when the store has the output.
+    pub stored: Option<Time>,
+    /// A reader has taken something from it, so it was a winner.
+    pub read: bool,
+}
+
+impl Execution {
+    pub fn new(attempt: Attempt, basis: Generation, worker: usize, launched: Time) -> Self {
+        let (finished, value, draws, bytes, held, stored, read) = Default::default();
+        Self { attempt, basis, worker, launched, running: true, finished, value, draws, bytes, held, stored, read }
+    }
+}
+
+/// Every execution of one query, by stage and task, oldest first.
+#[derive(Debug, Default)]
+pub struct Executions {
+    stages: Vec<Vec<Vec<Execution>>>,
+    progress: Vec<Progress>,
+}
+
+/// How many of a stage's tasks have ever started, and ever finished.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Progress {
+    pub started: u32,
+    pub finished: u32,
+}
+
+impl Executions {
+    pub fn add(&mut self, task: TaskId, execution: Execution) {
+        let tasks = grown(&mut self.stages, task.stage.index());
+        let executions = grown(tasks, task.index as usize);
+        grown(&mut self.progress, task.stage.index()).started += u32::from(executions.is_empty());
+        executions.reserve_exact(1);
+        executions.push(execution);
+    }
+
+    pub fn finish(&mut self, now: Time, id: AttemptId) -> &Execution {
+        let is_first = self.of(id.task).iter().all(|execution| execution.finished.is_none());
+        self.progress[id.task.stage.index()].finished += u32::from(is_first);
+        let execution = self.get_mut(id).expect("added at its start");
+        (execution.finished, execution.held) = (Some(now), true);
+        execution
+    }
+
+    pub fn progress(&self, stage: usize) -> Progress {
+        self.progress.get(stage).copied().unwrap_or_default()
+    }
+
+    pub fn runs_by_task(&self) -> impl Iterator<Item = usize> {
+        (0..self.stages.len()).flat_map(|stage| self.by_task(stage)).map(<[Execution]>::len)
+    }
+
+    pub fn of(&self, task: TaskId) -> &[Execution] {
+        self.stages.get(task.stage.index()).and_then(|tasks| tasks.get(task.index as usize)).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn get(&self, id: AttemptId) -> Option<&Execution> {
+        self.of(id.task).iter().find(|execution| execution.attempt == id.attempt)
+    }
+
+    pub fn get_mut(&mut self, id: AttemptId) -> Option<&mut Execution> {
+        let executions = self.stages.get_mut(id.task.stage.index())?.get_mut(id.task.index as usize)?;
+        executions.iter_mut().find(|execution| execution.attempt == id.attempt)
+    }
+
+    /// The executions of each task of the stage that has had any.
+    pub fn by_task(&self, stage: usize) -> impl Iterator<Item = &[Execution]> {
+        self.stages.get(stage).into_iter().flatten().map(Vec::as_slice).filter(|executions| !executions.is_empty())
+    }
+
+    pub fn all_mut(&mut self) -> impl Iterator<Item = (usize, &mut Execution)> {
+        let stages = self.stages.iter_mut().enumerate();
+        stages.flat_map(|(stage, tasks)| tasks.iter_mut().flatten().map(move |execution| (stage, execution)))
+    }
+}
+
+fn grown<T: Default>(items: &mut Vec<T>, index: usize) -> &mut T {
+    if items.len() <= index {
+        items.resize_with(index + 1, T::default);
+    }
+    &mut items[index]
+}

@@ -1,0 +1,121 @@
+//! The ledger: a log for each query, and a beat for each coordinator.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use holdfast_protocol::{Entry, NodeId, QueryLog, Record, codec};
+use holdfast_scheduler::Time;
+use holdfast_scheduler::owner::AppendOutcome;
+use holdfast_scheduler::peers::Beat;
+
+use super::network::Endpoint;
+use crate::check;
+use crate::node::coordinator;
+use crate::world::{Event, QueryIndex, World};
+
+/// How long a coordinator waits for an answer that does not come.
+const TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Who is waiting for an append.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    Accept,
+    Own,
+    Cancel,
+}
+
+#[derive(Debug)]
+pub struct Append {
+    pub from: usize,
+    pub purpose: Purpose,
+    pub query: QueryIndex,
+    pub position: u32,
+    pub record: Arc<Record>,
+}
+
+#[derive(Debug, Default)]
+pub struct Ledger {
+    records: BTreeMap<QueryIndex, Vec<Arc<Record>>>,
+    logs: BTreeMap<QueryIndex, QueryLog>,
+    live: BTreeSet<QueryIndex>,
+    pub beats: BTreeMap<usize, Beat>,
+    pub down_until: Time,
+    /// Until then it is slow, and often leaves the outcome of a write unknown.
+    pub shaky_until: Time,
+    pub writes: u64,
+    pub written_bytes: u64,
+}
+
+impl Ledger {
+    pub fn log(&self, query: QueryIndex) -> Option<&QueryLog> {
+        self.logs.get(&query)
+    }
+
+    pub fn live(&self) -> impl Iterator<Item = (QueryIndex, NodeId)> {
+        self.live.iter().map(|query| (*query, self.logs[query].owner))
+    }
+
+    fn add(&mut self, query: QueryIndex, record: &Arc<Record>) {
+        self.writes += 1;
+        self.written_bytes += codec::encode(record).len() as u64;
+        self.records.entry(query).or_default().push(record.clone());
+        let first = || QueryLog::new(query.id(), record).expect("a log starts with an acceptance");
+        let log = self.logs.entry(query).and_modify(|log| log.apply(record)).or_insert_with(first);
+        match log.ending {
+            Some(_) => self.live.remove(&query),
+            None => self.live.insert(query),
+        };
+    }
+}
+
+impl World {
+    /// How long a request takes, or `None` if it gets no answer.
+    pub(crate) fn ledger_round_trip(&mut self, from: usize) -> Option<Duration> {
+        let connects = self.network.connects(self.now, Endpoint::Coordinator(from), Endpoint::Ledger);
+        let slowness = if self.now < self.ledger.shaky_until { self.random.magnitude(1.0..400.0) } else { 1.0 };
+        let delay = self.settings.ledger_delay.mul_f64(slowness * self.random.factor(0.3));
+        (connects && self.ledger.down_until <= self.now).then_some(delay)
+    }
+
+    pub(crate) fn append(&mut self, append: Append) {
+        let shaky = self.now < self.ledger.shaky_until && self.random.chance(0.3);
+        if let Some(delay) = self.ledger_round_trip(append.from).filter(|_| !shaky) {
+            return self.after(delay / 2, Event::Append { append, answer_after: Some(delay / 2) });
+        }
+        let timeout = self.random.between(Duration::ZERO..TIMEOUT);
+        self.answer_append(&append, AppendOutcome::Unknown, timeout);
+        // The write may still land, even long after its writer has given up on it.
+        if self.random.chance(0.5) {
+            let lands = self.now.max(self.ledger.down_until) + self.random.seconds(0.001..10.0);
+            self.agenda.add(lands, Event::Append { append, answer_after: None });
+        }
+    }
+
+    pub(crate) fn land_append(&mut self, append: &Append, answer_after: Option<Duration>) {
+        let Append { query, position, ref record, .. } = *append;
+        let present = self.ledger.records.get(&query).and_then(|records| records.get(position as usize));
+        let outcome = match present {
+            Some(present) if present != record => AppendOutcome::Conflict,
+            Some(_) => AppendOutcome::Written,
+            None => {
+                self.note(check::fence::append(self.ledger.log(query), append));
+                self.ledger.add(query, record);
+                if record.entries.iter().any(|entry| matches!(entry, Entry::Claimed { .. })) {
+                    self.queries[query].note_claim(self.now);
+                }
+                self.log_grew(query);
+                self.spring_ambush(append);
+                AppendOutcome::Written
+            }
+        };
+        if let Some(delay) = answer_after {
+            self.answer_append(append, outcome, delay);
+        }
+    }
+
+    fn answer_append(&mut self, append: &Append, outcome: AppendOutcome, delay: Duration) {
+        let append = Append { record: append.record.clone(), ..*append };
+        self.after(delay, Event::Coordinator(append.from, coordinator::Event::Appended(append, outcome)));
+    }
+}

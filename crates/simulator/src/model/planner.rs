@@ -1,0 +1,145 @@
+//! A planner that defines a given shape step by step.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use holdfast_protocol::{Class, PlanStep, Read, Repeatability, Sink, Stage, StageId, StageSizes, Task, codec};
+use serde::{Deserialize, Serialize};
+
+use crate::random::{Random, mix};
+
+/// About what the real planner needs to describe a task's files.
+const SPLITS: &[u8] = &[0; 120];
+
+/// A query, as far as it can be known without running it. The last stage is the result.
+#[derive(Clone, Debug, Default)]
+pub struct Shape {
+    /// Queries with the same label are reported together.
+    pub label: String,
+    pub class: Class,
+    pub user: u32,
+    pub stages: Vec<StageShape>,
+}
+
+#[derive(Clone, Debug)]
+pub struct StageShape {
+    pub tasks: u32,
+    pub sink: Sink,
+    pub repeatability: Repeatability,
+    pub inputs: Vec<(StageId, Pattern)>,
+    /// The stages whose sizes the planner wants before it defines this one.
+    pub awaits: Vec<StageId>,
+    pub work: Work,
+}
+
+/// How the tasks of a stage share an input.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Pattern {
+    /// Each takes some partitions of every producer.
+    Partitioned,
+    Broadcast,
+    /// Each takes all partitions of some producers.
+    Forwarded,
+    /// Each takes any rectangle at all, perhaps an empty one.
+    Scattered,
+}
+
+/// What each task of a stage does. It travels as the stage's body.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Work {
+    /// The mean.
+    pub cpu_us: u64,
+    /// How much tasks differ: the standard deviation of the logarithm of their time.
+    pub spread: f64,
+    pub scan_bytes: u64,
+    pub output_bytes: u64,
+    pub flaw: Option<Flaw>,
+    /// Stands for the planner's choices. It differs each time that the stage is planned, and changes the answer.
+    pub salt: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Flaw {
+    /// The stage's first task fails whenever it runs.
+    DividesByZero,
+    /// The stage is volatile, whatever it is declared to be.
+    SecretlyVolatile,
+}
+
+impl Work {
+    pub fn of(body: &Bytes) -> Self {
+        codec::decode(body).expect("the model planner wrote it")
+    }
+
+    pub fn is_volatile(&self, declared: Repeatability) -> bool {
+        declared == Repeatability::Volatile || self.flaw == Some(Flaw::SecretlyVolatile)
+    }
+}
+
+impl Shape {
+    /// `progress` is empty for the first step.
+    pub fn next_step(&self, progress: &Bytes, finished: &[StageSizes], random: &mut Random) -> PlanStep {
+        let first: usize = codec::decode(progress).unwrap_or(0);
+        let is_finished = |id: &StageId| finished.iter().any(|sizes| sizes.stage == *id);
+        let end = first + self.stages[first..].iter().take_while(|stage| stage.awaits.iter().all(is_finished)).count();
+        let later = &self.stages[end..];
+        let used = later.iter().flat_map(|stage| stage.inputs.iter().map(|(id, _)| id).chain(&stage.awaits));
+        PlanStep {
+            stages: (first..end).map(|index| Arc::new(self.define(index, random))).collect(),
+            open: used.copied().filter(|id| id.index() < end).collect::<BTreeSet<_>>().into_iter().collect(),
+            awaited: later
+                .iter()
+                .take(1)
+                .flat_map(|next| &next.awaits)
+                .copied()
+                .filter(|id| !is_finished(id))
+                .collect(),
+            progress: codec::encode(&end),
+        }
+    }
+
+    fn define(&self, index: usize, random: &mut Random) -> Stage {
+        let shape = &self.stages[index];
+        let scans = shape.work.scan_bytes > 0;
+        let body = codec::encode(&Work { salt: random.number(), ..shape.work });
+        let mut task = |task: u32| Task {
+            splits: if scans { Bytes::from_static(SPLITS) } else { Bytes::new() },
+            reads: shape.inputs.iter().map(|&input| self.read(input, task, shape.tasks, random)).collect(),
+            affinity: scans.then(|| mix(u64::from(self.user) << 8 | index as u64, task.into())),
+        };
+        Stage {
+            id: StageId(index as u32),
+            label: format!("stage {index}"),
+            body,
+            inputs: shape.inputs.iter().map(|(id, _)| *id).collect(),
+            tasks: (0..shape.tasks).map(&mut task).collect(),
+            repeatability: shape.repeatability,
+            sink: shape.sink,
+        }
+    }
+
+    fn read(&self, (input, pattern): (StageId, Pattern), task: u32, tasks: u32, random: &mut Random) -> Read {
+        let input = &self.stages[input.index()];
+        let (producers, partitions) = (input.tasks, partitions(input.sink));
+        let edge = |of: u32, task: u32| (u64::from(of) * u64::from(task) / u64::from(tasks)) as u32;
+        let share = |of: u32| edge(of, task)..edge(of, task + 1);
+        let mut any = |of: u32| {
+            let start = random.within(0..of);
+            start..random.within(start..of + 1)
+        };
+        match pattern {
+            Pattern::Partitioned => Read { producers: 0..producers, partitions: share(partitions) },
+            Pattern::Broadcast => Read { producers: 0..producers, partitions: 0..partitions },
+            Pattern::Forwarded => Read { producers: share(producers), partitions: 0..partitions },
+            Pattern::Scattered => Read { producers: any(producers), partitions: any(partitions) },
+        }
+    }
+}
+
+pub fn partitions(sink: Sink) -> u32 {
+    match sink {
+        Sink::Shuffle { partitions } => partitions,
+        Sink::Result { .. } => 1,
+    }
+}

@@ -1,0 +1,105 @@
+//! The object store: how long its requests take, and what they cost. What it holds is in `data::Execution`.
+
+use std::time::Duration;
+
+use holdfast_scheduler::Time;
+
+use super::pipe::Pipe;
+use crate::Settings;
+use crate::random::Random;
+
+const PART_BYTES: u64 = 8 << 20;
+const SCAN_REQUEST_BYTES: u64 = 8 << 20;
+/// Makes the 99th percentile of the delay eight times its median.
+const DELAY_SPREAD: f64 = 0.89;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Usage {
+    pub scan_gets: u64,
+    /// For saved outputs.
+    pub gets: u64,
+    pub puts: u64,
+    pub got_bytes: u64,
+    pub put_bytes: u64,
+}
+
+impl Usage {
+    /// For all but the scans, at S3 Standard's list prices in us-east-1.
+    pub fn recovery_dollars(&self) -> f64 {
+        self.gets as f64 * 0.4e-6 + self.puts as f64 * 5e-6
+    }
+
+    pub fn scan_dollars(&self) -> f64 {
+        self.scan_gets as f64 * 0.4e-6
+    }
+}
+
+/// The request allowance of one query's folder.
+#[derive(Debug)]
+pub struct Prefix {
+    gets: Pipe,
+    puts: Pipe,
+}
+
+impl Prefix {
+    pub fn new(settings: &Settings) -> Self {
+        Self { gets: Pipe::new(settings.store_gets_per_s), puts: Pipe::new(settings.store_puts_per_s) }
+    }
+}
+
+/// Each request returns when it is done.
+#[derive(Debug)]
+pub struct Store {
+    delay: Duration,
+    bytes: Pipe,
+    pub down_until: Time,
+    pub slow_until: Time,
+    pub usage: Usage,
+}
+
+impl Store {
+    pub fn new(settings: &Settings) -> Self {
+        Self {
+            delay: settings.store_delay,
+            bytes: Pipe::new(settings.store_bytes_per_s),
+            down_until: Time::default(),
+            slow_until: Time::default(),
+            usage: Usage::default(),
+        }
+    }
+
+    /// Tables are spread over many prefixes, so only their bytes are limited.
+    pub fn scan(&mut self, now: Time, random: &mut Random, bytes: u64) -> Time {
+        self.usage.scan_gets += 1 + bytes.div_ceil(SCAN_REQUEST_BYTES);
+        self.bytes.pass(now, bytes) + self.delay(now, random)
+    }
+
+    /// The requests are made `at_once` at a time.
+    pub fn get(&mut self, now: Time, random: &mut Random, prefix: &mut Prefix, gets: Gets) -> Time {
+        self.usage.gets += gets.requests;
+        self.usage.got_bytes += gets.bytes;
+        let mean_delay = self.delay.mul_f64((DELAY_SPREAD * DELAY_SPREAD / 2.0).exp());
+        let in_turn = now + self.delay(now, random) + mean_delay * (gets.requests.div_ceil(gets.at_once) - 1) as u32;
+        in_turn.max(prefix.gets.pass(now, gets.requests)).max(self.bytes.pass(now, gets.bytes))
+    }
+
+    pub fn put(&mut self, now: Time, random: &mut Random, prefix: &mut Prefix, bytes: u64) -> Time {
+        // An upload in parts has to be opened and closed.
+        let (requests, rounds) = if bytes > PART_BYTES { (bytes.div_ceil(PART_BYTES) + 2, 3) } else { (1, 1) };
+        self.usage.puts += requests;
+        self.usage.put_bytes += bytes;
+        let through = prefix.puts.pass(now, requests).max(self.bytes.pass(now, bytes));
+        (0..rounds).fold(through, |at, _| at + self.delay(now, random))
+    }
+
+    pub fn delay(&self, now: Time, random: &mut Random) -> Duration {
+        self.delay.mul_f64(random.factor(DELAY_SPREAD) * if now < self.slow_until { 50.0 } else { 1.0 })
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Gets {
+    pub requests: u64,
+    pub bytes: u64,
+    pub at_once: u64,
+}

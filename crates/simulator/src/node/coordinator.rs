@@ -1,0 +1,235 @@
+//! A coordinator: the production scheduler, wired to the simulated ledger, planner and workers.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use holdfast_protocol::{
+    Acceptance, ENGINE_VERSION, Ending, Entry, Envelope, NodeId, Outcome, PlanStep, QueryContext, QueryLog, Record,
+    Role, ToCoordinator, ToWorker,
+};
+use holdfast_scheduler::Time;
+use holdfast_scheduler::owner::{Action, AppendOutcome, Scheduler};
+
+use super::survey::{Findings, Survey};
+use super::{TICK, worker};
+use crate::client;
+use crate::model::ledger::{Append, Purpose};
+use crate::model::network::{Endpoint, Host};
+use crate::world::{self, QueryIndex, World};
+
+/// Events that arrive within this time of the first share one round of decisions.
+const ROUND: Duration = Duration::from_micros(200);
+
+#[derive(Debug)]
+pub enum Event {
+    Tick,
+    Poll,
+    Message(usize, Envelope<ToCoordinator>),
+    Disconnected {
+        worker: usize,
+        session: u64,
+    },
+    Submit(QueryIndex),
+    Cancel(QueryIndex),
+    Appended(Append, AppendOutcome),
+    Planned {
+        query: QueryIndex,
+        step: u32,
+        result: PlanStep,
+    },
+    /// Another coordinator has cancelled the query.
+    Hint(QueryIndex),
+    Log(Box<QueryLog>),
+    Orphan(Box<QueryLog>),
+    Beat,
+    /// One that is not `regular` was asked for by a peer with a notice.
+    Survey {
+        regular: bool,
+    },
+    Surveyed(Findings),
+    Notice,
+}
+
+impl Event {
+    pub fn is_routine(&self) -> bool {
+        matches!(
+            self,
+            Self::Tick
+                | Self::Poll
+                | Self::Beat
+                | Self::Survey { .. }
+                | Self::Surveyed(_)
+                | Self::Message(_, Envelope { message: ToCoordinator::Heartbeat(_), .. })
+        )
+    }
+}
+
+pub struct Coordinator {
+    pub id: NodeId,
+    pub host: Host,
+    /// It is never reclaimed.
+    pub stable: bool,
+    pub draining: bool,
+    /// Until it dies.
+    pub scheduler: Option<Box<Scheduler>>,
+    pub(super) survey: Survey,
+    poll_due: bool,
+}
+
+impl World {
+    pub fn add_coordinator(&mut self, stable: bool) {
+        let (index, host) = (self.coordinators.len(), self.new_host());
+        let id = NodeId::new(Role::Coordinator, index as u64);
+        let scheduler = Some(Box::new(Scheduler::new(id, self.settings.owner.clone(), self.now + host.skew)));
+        let survey = Survey::new(id, self.settings.takeover_after);
+        self.coordinators.push(Coordinator { id, host, stable, draining: false, scheduler, survey, poll_due: false });
+        for event in [Event::Tick, Event::Beat, Event::Survey { regular: true }] {
+            let phase = self.random.between(Duration::ZERO..TICK);
+            self.tell_coordinator(index, phase, event);
+        }
+    }
+
+    pub(crate) fn tell_coordinator(&mut self, index: usize, delay: Duration, event: Event) {
+        self.after(delay, world::Event::Coordinator(index, event));
+    }
+
+    pub(crate) fn at_coordinator(&mut self, index: usize, event: Event) {
+        let node = &mut self.coordinators[index];
+        let now = self.now + node.host.skew;
+        let Some(scheduler) = node.scheduler.as_mut() else { return };
+        match event {
+            Event::Poll => {
+                node.poll_due = false;
+                return scheduler.poll(now).into_iter().for_each(|action| self.perform_for_owner(index, action));
+            }
+            Event::Tick => {
+                scheduler.handle_tick(now);
+                self.tell_coordinator(index, TICK, Event::Tick);
+            }
+            Event::Message(worker, envelope) => scheduler.handle_message(now, worker::id(worker), envelope),
+            Event::Disconnected { worker, session } => scheduler.handle_disconnected(now, worker::id(worker), session),
+            Event::Submit(query) => self.accept(index, now, query),
+            Event::Cancel(query) => self.cancel(index, query),
+            Event::Appended(append, outcome) => self.appended(index, now, &append, outcome),
+            Event::Planned { query, step, result } => scheduler.handle_planned(now, &query.id(), step, Ok(result)),
+            Event::Hint(query) => self.read_log(index, query, Event::Log),
+            Event::Log(log) => scheduler.handle_log(now, &log),
+            Event::Orphan(log) => scheduler.handle_orphan(now, *log),
+            Event::Beat => self.beat(index),
+            Event::Survey { regular } => self.start_survey(index, regular),
+            Event::Surveyed(findings) => self.finish_survey(index, now, findings),
+            Event::Notice => {
+                scheduler.handle_notice(now);
+                node.draining = true;
+                self.write_beat(index);
+            }
+        }
+        if !std::mem::replace(&mut self.coordinators[index].poll_due, true) {
+            self.tell_coordinator(index, ROUND, Event::Poll);
+        }
+    }
+
+    fn perform_for_owner(&mut self, index: usize, action: Action) {
+        match action {
+            Action::Send { worker, envelope } => {
+                self.measures.note_order(&envelope.message);
+                if let ToWorker::Launch { query, epoch, .. } | ToWorker::Directory { query, epoch, .. } =
+                    &envelope.message
+                {
+                    self.queries[QueryIndex::of(query)].note_work(self.now, *epoch);
+                }
+                if let ToWorker::Launch { query, launch, .. } = &envelope.message {
+                    self.queries[QueryIndex::of(query)].launches.insert(launch.id, self.now);
+                }
+                let bytes = crate::measure::wire_bytes(&envelope.message);
+                self.send_to_worker(index, worker.number() as usize, bytes, || {
+                    worker::Event::Message(index, envelope.clone())
+                });
+            }
+            Action::Disconnect { worker, session } => self.send_to_worker(index, worker.number() as usize, 0, || {
+                worker::Event::Disconnected { coordinator: index, session }
+            }),
+            Action::Append { query, position, record } => {
+                self.append(Append {
+                    from: index,
+                    purpose: Purpose::Own,
+                    query: QueryIndex::of(&query),
+                    position,
+                    record,
+                });
+            }
+            Action::ReadLog { query } => self.read_log(index, QueryIndex::of(&query), Event::Log),
+            Action::Plan { query, step, progress, finished, .. } => {
+                let query = QueryIndex::of(&query);
+                let result = self.queries[query].shape.next_step(&progress, &finished, &mut self.random);
+                let delay = self.settings.planning.mul_f64(self.random.factor(0.5) / 10.0);
+                self.tell_coordinator(index, delay, Event::Planned { query, step, result });
+            }
+            Action::Ended { .. } => {}
+        }
+    }
+
+    fn send_to_worker(&mut self, from: usize, to: usize, bytes: u64, event: impl Fn() -> worker::Event) {
+        let sent = self.coordinators[from].host.sending.pass(self.now, bytes);
+        let ends = (Endpoint::Coordinator(from), Endpoint::Worker(to));
+        let in_order = &mut self.workers[to].link(from).last_to_worker;
+        let (first, second) = self.network.carry(&mut self.random, sent, ends, in_order);
+        first.into_iter().chain(second).for_each(|at| self.agenda.add(at, world::Event::Worker(to, event())));
+    }
+
+    /// The answer is as old as the request, which is the stalest that a strictly serializable read can be.
+    pub(super) fn read_log(&mut self, index: usize, query: QueryIndex, answer: fn(Box<QueryLog>) -> Event) {
+        if let Some((delay, log)) = self.ledger_round_trip(index).zip(self.ledger.log(query)) {
+            self.tell_coordinator(index, delay, answer(Box::new(log.clone())));
+        }
+    }
+
+    fn accept(&mut self, index: usize, now: Time, query: QueryIndex) {
+        let (node, shape) = (&self.coordinators[index], &self.queries[query].shape);
+        if !node.scheduler.as_ref().is_some_and(|scheduler| scheduler.admits(shape.class)) {
+            return;
+        }
+        let context = Arc::new(QueryContext {
+            user: format!("u{}", shape.user),
+            class: shape.class,
+            durability: self.settings.durability,
+            page_rows: client::PAGE_ROWS,
+            accepted_at_us: now.as_micros() as i64,
+        });
+        let (sql, columns, schema, plan) = Default::default();
+        let acceptance = Acceptance { sql, context, engine_version: ENGINE_VERSION, columns, schema, plan };
+        let first = shape.next_step(&Bytes::new(), &[], &mut self.random);
+        let entries = vec![Entry::Accepted(Arc::new(acceptance)), Entry::Planned(Arc::new(first))];
+        let record = Arc::new(Record { writer: node.id, entries });
+        self.append(Append { from: index, purpose: Purpose::Accept, query, position: 0, record });
+    }
+
+    /// Any coordinator can cancel any query, by taking the next position of its log.
+    fn cancel(&mut self, index: usize, query: QueryIndex) {
+        let Some(log) = self.ledger.log(query).filter(|log| log.ending.is_none()) else { return };
+        let ending = Ending { outcome: Outcome::Cancelled, stats: log.stats, elapsed_ms: 0 };
+        let record = Arc::new(Record { writer: self.coordinators[index].id, entries: vec![Entry::Ended(ending)] });
+        self.append(Append { from: index, purpose: Purpose::Cancel, query, position: log.next_position, record });
+    }
+
+    fn appended(&mut self, index: usize, now: Time, append: &Append, outcome: AppendOutcome) {
+        let Some(scheduler) = self.coordinators[index].scheduler.as_mut() else { return };
+        let id = self.queries[append.query].id.clone();
+        match (append.purpose, outcome) {
+            (Purpose::Own, _) => scheduler.handle_appended(now, &id, append.position, outcome),
+            (Purpose::Accept, AppendOutcome::Written | AppendOutcome::Conflict) => {
+                if let Some(log) = QueryLog::new(id, &append.record).filter(|_| outcome == AppendOutcome::Written) {
+                    scheduler.handle_accepted(now, log);
+                }
+                self.after(self.settings.network_delay, world::Event::Client(append.query, client::Event::Accepted));
+            }
+            (Purpose::Cancel, AppendOutcome::Written) if self.random.chance(self.settings.hint_chance) => {
+                let owner = self.ledger.log(append.query).map_or(index, |log| log.owner.number() as usize);
+                self.tell_coordinator(owner, self.settings.network_delay, Event::Hint(append.query));
+            }
+            // The client asks again.
+            (Purpose::Accept | Purpose::Cancel, _) => {}
+        }
+    }
+}

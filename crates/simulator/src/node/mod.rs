@@ -1,0 +1,11 @@
+//! The shells around the production state machines, doing in simulated time what the servers do in real time.
+
+pub mod coordinator;
+mod reader;
+mod run;
+mod survey;
+pub mod worker;
+
+use std::time::Duration;
+
+const TICK: Duration = Duration::from_millis(50);

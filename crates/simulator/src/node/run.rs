@@ -1,0 +1,337 @@
+//! One attempt on one worker. It goes in steps, each of which fetches some input and computes at the same time.
+
+use std::time::Duration;
+
+use holdfast_protocol::{
+    AttemptId, Directory, ErrorCode, Failure, Launch, Output, Pages, QueryError, Repeatability, Saving, Sink,
+    TaskMetrics, codec,
+};
+use holdfast_scheduler::Time;
+
+use super::reader::{Errand, Haul, Reader};
+use super::worker::Event;
+use crate::check;
+use crate::client::PAGE_ROWS;
+use crate::model::data::{self, Draws, Execution};
+use crate::model::planner::{self, Flaw, Work};
+use crate::model::store::Gets;
+use crate::random::{factor_of, mix};
+use crate::world::{QueryIndex, World};
+
+/// More would follow a loss in mid-read more closely, and take longer to simulate.
+const STEPS_PER_READ: u32 = 8;
+const REPORT_EVERY: Duration = Duration::from_secs(1);
+/// As in the real reader.
+const HOLDER_REQUESTS: u64 = 3;
+const STORE_REQUESTS: u64 = 4;
+const REQUEST_BYTES: u64 = 2 << 20;
+
+pub type RunId = (QueryIndex, AttemptId);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Doing {
+    /// Until the step's work is done, and its input has arrived.
+    Computing {
+        input_arrives: Time,
+    },
+    Resting,
+    WaitingForInput,
+    Uploading,
+}
+
+#[derive(Debug)]
+pub struct Run {
+    launch: Launch,
+    work: Work,
+    started: Time,
+    cpu: Duration,
+    /// The steps of work besides reading that are still to do: the scan, if there is one.
+    own_steps: u32,
+    readers: Vec<Reader>,
+    doing: Doing,
+    alarm: u32,
+    blocked_since: Option<Time>,
+    next_report: Time,
+    metrics: TaskMetrics,
+}
+
+impl Run {
+    pub fn is_rebuild(&self) -> bool {
+        self.launch.rebuild
+    }
+
+    pub fn is_blocked(&self) -> bool {
+        self.blocked_since.is_some()
+    }
+
+    /// A scan counts for as much as all the reads together.
+    fn cpu_for(&self, pieces: u32) -> Duration {
+        let all: u32 = self.readers.iter().map(|reader| reader.pieces).sum();
+        let reads = if all == 0 {
+            0.0
+        } else if self.work.scan_bytes > 0 {
+            0.5
+        } else {
+            1.0
+        };
+        self.cpu.mul_f64(if pieces == 0 { 1.0 - reads } else { reads * f64::from(pieces) / f64::from(all) })
+    }
+}
+
+impl World {
+    pub(super) fn start_run(&mut self, worker: usize, query: QueryIndex, launch: Launch) {
+        self.note(check::fence::start(self, query, &launch));
+        let (id, work, shape) = (launch.id, Work::of(&launch.body), &self.queries[query].shape);
+        // The same task takes the same time in every attempt and in every run of the same queries.
+        let luck = mix(mix(query.0 as u64, id.task.stage.0.into()), id.task.index.into());
+        let cpu_us = work.cpu_us as f64 * factor_of(luck, work.spread) / (work.spread * work.spread / 2.0).exp();
+        let readers = (launch.inputs.iter().zip(&launch.task.reads))
+            .map(|(&input, read)| {
+                Reader::new(input, read.clone(), planner::partitions(shape.stages[input.0.index()].sink), luck)
+            })
+            .collect();
+        let launched = self.queries[query].launches.remove(&id).unwrap_or(self.now);
+        self.queries[query].executions.add(id.task, Execution::new(id.attempt, launch.basis, worker, launched));
+        let run = Run {
+            launch,
+            work,
+            started: self.now,
+            cpu: Duration::from_micros(cpu_us as u64),
+            own_steps: 1,
+            readers,
+            doing: Doing::Resting,
+            alarm: 0,
+            blocked_since: None,
+            next_report: self.now,
+            metrics: TaskMetrics::default(),
+        };
+        self.workers[worker].runs.insert((query, id), Box::new(run));
+        let overhead = self.settings.task_overhead + self.mischief.task_delay(self.now);
+        self.set_alarm(worker, (query, id), self.now + overhead);
+    }
+
+    fn set_alarm(&mut self, worker: usize, id: RunId, at: Time) {
+        let Some(run) = self.workers[worker].runs.get_mut(&id) else { return };
+        run.alarm += 1;
+        let alarm = run.alarm;
+        self.tell_worker(worker, at, Event::Wake { run: id, alarm });
+    }
+
+    pub(super) fn wake(&mut self, worker: usize, id: RunId, alarm: u32) {
+        if self.workers[worker].runs.get(&id).is_some_and(|run| run.alarm == alarm) {
+            self.step(worker, id);
+        }
+    }
+
+    pub(super) fn collect_cpu(&mut self, worker: usize) {
+        let node = &mut self.workers[worker];
+        if node.cpu_alarm.take_if(|at| *at <= self.now).is_none() {
+            return;
+        }
+        for id in node.cpu.take_finished(self.now) {
+            match self.workers[worker].runs.get(&id).map(|run| run.doing) {
+                Some(Doing::Computing { input_arrives }) if input_arrives > self.now => {
+                    self.set_alarm(worker, id, input_arrives);
+                }
+                _ => self.step(worker, id),
+            }
+        }
+        self.watch_cpu(worker);
+    }
+
+    fn watch_cpu(&mut self, worker: usize) {
+        let node = &mut self.workers[worker];
+        if let Some(at) = node.cpu.next_finish().filter(|&at| node.cpu_alarm.is_none_or(|alarm| at < alarm)) {
+            node.cpu_alarm = Some(at);
+            self.tell_worker(worker, at.max(self.now), Event::CpuAlarm);
+        }
+    }
+
+    pub(super) fn show_patch_to_runs(&mut self, worker: usize, query: QueryIndex, patch: &Directory) {
+        let node = &mut self.workers[worker];
+        let (view, mut woken) = (&node.views[&(query, patch.stage, patch.history)], Vec::new());
+        for (&id, run) in node.runs.iter_mut().filter(|(id, _)| id.0 == query) {
+            let readers = run.readers.iter_mut().filter(|it| (it.stage, it.history) == (patch.stage, patch.history));
+            let moved = readers.fold(false, |moved, reader| reader.follow(self.now, patch, view) | moved);
+            woken.extend((moved && run.doing == Doing::WaitingForInput).then_some(id));
+        }
+        woken.into_iter().for_each(|id| self.set_alarm(worker, id, self.now));
+    }
+
+    fn step(&mut self, worker: usize, id: RunId) {
+        let Some(mut run) = self.workers[worker].runs.remove(&id) else { return };
+        let next = self.choose_step(worker, id.0, &mut run);
+        let blocked = matches!(next, Step::Wait { blocked: true, .. });
+        self.report_reading(worker, id, &mut run, blocked);
+        run.doing = match next {
+            Step::Compute { cpu, input_arrives } => {
+                run.metrics.cpu_us += cpu.as_micros() as u64;
+                self.measures.cpu += cpu;
+                self.workers[worker].cpu.start(self.now, id, cpu);
+                self.watch_cpu(worker);
+                Doing::Computing { input_arrives }
+            }
+            Step::Wait { .. } => Doing::WaitingForInput,
+            Step::Finish | Step::Fail(_) => Doing::Uploading,
+        };
+        // An alarm that is still set is for a wait that is over.
+        run.alarm += 1;
+        self.workers[worker].runs.insert(id, run);
+        match next {
+            Step::Wait { until: Some(at), .. } => self.set_alarm(worker, id, at),
+            Step::Finish => self.finish_run(worker, id),
+            Step::Fail(failure) => self.fail_run(worker, id, failure),
+            Step::Wait { .. } | Step::Compute { .. } => {}
+        }
+    }
+
+    fn choose_step(&mut self, worker: usize, query: QueryIndex, run: &mut Run) -> Step {
+        if let Some(failure) = self.mischief.task_failure(self.now) {
+            return Step::Fail(failure);
+        }
+        if let Some(at) = run.readers.iter().position(|reader| !reader.is_done()) {
+            let reader = &mut run.readers[at];
+            let key = (query, reader.stage, reader.history);
+            let view = self.workers[worker].views.remove(&key).unwrap_or_default();
+            let most = reader.pieces.div_ceil(STEPS_PER_READ);
+            let haul = self.read_some(Errand { worker, query, view: &view }, reader, most);
+            self.workers[worker].views.insert(key, view);
+            let input_arrives = self.carry_haul(worker, query, reader.pieces, &haul);
+            run.metrics.fetched_bytes += haul.peer_bytes + haul.store_bytes;
+            return match haul.pieces {
+                0 => Step::Wait { until: reader.next_retry(), blocked: reader.is_blocked() },
+                pieces => Step::Compute { cpu: run.cpu_for(pieces), input_arrives },
+            };
+        }
+        if std::mem::take(&mut run.own_steps) == 0 {
+            return match run.work.flaw {
+                Some(Flaw::DividesByZero) if run.launch.id.task.index == 0 => {
+                    Step::Fail(Failure::Fatal(QueryError::new(ErrorCode::DivisionByZero, "division by zero")))
+                }
+                _ => Step::Finish,
+            };
+        }
+        let (bytes, mut input_arrives) = (run.work.scan_bytes, self.now);
+        if bytes > 0 && !self.reaches_store(worker) {
+            return Step::Fail(store_unavailable());
+        } else if bytes > 0 {
+            let received = self.workers[worker].host.receiving.pass(self.now, bytes);
+            input_arrives = self.store.scan(self.now, &mut self.random, bytes).max(received);
+            run.metrics.scanned_bytes = bytes;
+        }
+        Step::Compute { cpu: run.cpu_for(0), input_arrives }
+    }
+
+    /// Returns when all of it has arrived.
+    fn carry_haul(&mut self, worker: usize, query: QueryIndex, pieces: u32, haul: &Haul) -> Time {
+        self.measures.shuffled_bytes += haul.peer_bytes;
+        // One request takes all that a holder has for the reader.
+        let holders = haul.peer_pieces * u64::from(pieces).min(self.measures.workers()) / u64::from(pieces);
+        let rounds = holders.max(haul.peer_bytes.div_ceil(REQUEST_BYTES)).div_ceil(HOLDER_REQUESTS);
+        let asked = self.now + self.settings.network_delay * 2 * rounds as u32;
+        let received = self.workers[worker].host.receiving.pass(self.now, haul.peer_bytes + haul.store_bytes);
+        let from_peers = asked.max(received).max(haul.sent);
+        if haul.store_requests == 0 {
+            return from_peers;
+        }
+        let gets = Gets { requests: haul.store_requests, bytes: haul.store_bytes, at_once: STORE_REQUESTS };
+        self.store.get(self.now, &mut self.random, &mut self.queries[query].prefix, gets).max(from_peers)
+    }
+
+    fn report_reading(&mut self, worker: usize, (query, attempt): RunId, run: &mut Run, blocked: bool) {
+        let id = self.queries[query].id.clone();
+        if blocked != run.is_blocked() {
+            if let Some(since) = std::mem::replace(&mut run.blocked_since, blocked.then_some(self.now)) {
+                run.metrics.blocked_us += (self.now - since).as_micros() as u64;
+            }
+            self.feed(worker, |machine, now| machine.handle_blocked(now, &id, attempt, blocked));
+        }
+        if run.next_report <= self.now {
+            let misses: Vec<_> = run.readers.iter().flat_map(Reader::misses).collect();
+            if !misses.is_empty() {
+                run.next_report = self.now + REPORT_EVERY;
+                self.feed(worker, |machine, now| machine.handle_missing(now, &id, misses));
+            }
+        }
+    }
+
+    fn finish_run(&mut self, worker: usize, id: RunId) {
+        let (run, task) = (&self.workers[worker].runs[&id], id.1.task);
+        let draw = run.work.is_volatile(run.launch.repeatability).then(|| self.random.number());
+        let mut draws = Draws::default();
+        run.readers.iter().for_each(|reader| draws.merge(&reader.draws));
+        draw.inspect(|&draw| draws.add(task, draw));
+        let execution = self.queries[id.0].executions.get_mut(id.1).expect("added at its start");
+        execution.value = data::value(run.work.salt, task.index, run.readers.iter().map(|it| it.sum), draw);
+        (execution.draws, execution.bytes) = (draws, run.work.output_bytes);
+        let must_upload = match run.launch.sink {
+            Sink::Result { .. } => data::page_count(execution.value) > 0 && !is_inline(run),
+            Sink::Shuffle { .. } => run.launch.saving == Saving::BeforeReport,
+        };
+        if must_upload { self.upload(worker, id.0, id.1) } else { self.conclude_run(worker, id, true) }
+    }
+
+    /// The run has made its output and has uploaded it, or failed to, if it had to.
+    pub(super) fn conclude_run(&mut self, worker: usize, id: RunId, uploaded: bool) {
+        if !uploaded {
+            return self.fail_run(worker, id, store_unavailable());
+        }
+        self.note(check::rebuilds::finish(self, id.0, id.1));
+        let Some(run) = self.end_run(worker, id) else { return };
+        let query = &mut self.queries[id.0];
+        let execution = query.executions.finish(self.now, id.1);
+        let (output, query) = (describe(&run, execution, self.now), query.id.clone());
+        self.workers[worker].outputs.insert(id);
+        self.feed(worker, |machine, now| machine.handle_finished(now, &query, output));
+    }
+
+    fn fail_run(&mut self, worker: usize, id: RunId, failure: Failure) {
+        self.end_run(worker, id);
+        self.queries[id.0].history.note_failure(id.1.task, &failure);
+        let query = self.queries[id.0].id.clone();
+        self.feed(worker, |machine, now| machine.handle_failed(now, &query, id.1, failure));
+    }
+
+    pub(super) fn end_run(&mut self, worker: usize, id: RunId) -> Option<Box<Run>> {
+        let run = self.workers[worker].runs.remove(&id)?;
+        self.measures.cpu = self.measures.cpu.saturating_sub(self.workers[worker].cpu.stop(self.now, id));
+        self.watch_cpu(worker);
+        self.queries[id.0].executions.get_mut(id.1)?.running = false;
+        Some(run)
+    }
+}
+
+enum Step {
+    Compute { cpu: Duration, input_arrives: Time },
+    Wait { until: Option<Time>, blocked: bool },
+    Finish,
+    Fail(Failure),
+}
+
+fn is_inline(run: &Run) -> bool {
+    run.work.output_bytes <= run.launch.inline_limit_bytes.into()
+}
+
+fn store_unavailable() -> Failure {
+    Failure::Transient(QueryError::new(ErrorCode::StoreUnavailable, "the store does not answer"))
+}
+
+fn describe(run: &Run, execution: &Execution, now: Time) -> Output {
+    let (launch, bytes) = (&run.launch, execution.bytes);
+    let pages = matches!(launch.sink, Sink::Result { .. }).then(|| Pages {
+        count: data::page_count(execution.value),
+        inline: is_inline(run).then(|| codec::encode(&execution.value)),
+    });
+    let partitions = if launch.report_partition_bytes { planner::partitions(launch.sink) } else { 0 };
+    Output {
+        id: launch.id,
+        basis: launch.basis,
+        rows: pages.as_ref().map_or(bytes / 100, |pages| u64::from(pages.count * PAGE_ROWS)),
+        bytes,
+        digest: (launch.repeatability == Repeatability::Exact && pages.is_none()).then_some(execution.value),
+        partition_bytes: vec![bytes / u64::from(partitions.max(1)); partitions as usize],
+        pages,
+        saved: execution.stored.is_some(),
+        metrics: TaskMetrics { run_us: (now - run.started).as_micros() as u64, ..run.metrics },
+    }
+}

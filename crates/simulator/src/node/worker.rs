@@ -1,0 +1,267 @@
+//! A worker: the production state machine, wired to simulated links, cores and the store.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use holdfast_protocol::{AttemptId, Directory, Envelope, Generation, NodeId, Role, StageId, ToWorker, WorkerInfo};
+use holdfast_scheduler::Time;
+use holdfast_scheduler::worker::{self as machine, Action};
+
+use super::run::{Run, RunId};
+use super::{TICK, coordinator};
+use crate::model::cpu::Cpu;
+use crate::model::network::{Endpoint, Host, Life};
+use crate::model::view::View;
+use crate::world::{self, QueryIndex, World};
+
+/// How often a worker asks which coordinators there are.
+const DISCOVER_EVERY: Duration = Duration::from_secs(1);
+const REDIAL_AFTER: Duration = Duration::from_millis(100);
+
+#[derive(Debug)]
+#[expect(clippy::large_enum_variant, reason = "most events are messages, and a box for each would slow large runs")]
+pub enum Event {
+    Tick,
+    Discover,
+    Dial(usize),
+    Message(usize, Envelope<ToWorker>),
+    Disconnected {
+        coordinator: usize,
+        session: u64,
+    },
+    CpuAlarm,
+    /// Only a run's latest alarm counts.
+    Wake {
+        run: RunId,
+        alarm: u32,
+    },
+    Uploaded {
+        query: QueryIndex,
+        output: AttemptId,
+        succeeded: bool,
+    },
+    Notice(Duration),
+    /// The worker finds that its copy of this output is damaged.
+    Damaged(QueryIndex, AttemptId),
+}
+
+impl Event {
+    pub fn is_routine(&self) -> bool {
+        matches!(
+            self,
+            Self::Tick
+                | Self::Discover
+                | Self::CpuAlarm
+                | Self::Wake { .. }
+                | Self::Message(_, Envelope { message: ToWorker::Heartbeat { .. }, .. })
+        )
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Link {
+    pub session: Option<u64>,
+    pub last_to_worker: Time,
+    last_to_coordinator: Time,
+}
+
+pub struct Worker {
+    pub host: Host,
+    pub pool: u32,
+    pub noticed: bool,
+    /// Until it dies.
+    pub machine: Option<Box<machine::Worker>>,
+    /// By coordinator.
+    links: Vec<Link>,
+    pub cpu: Cpu<RunId>,
+    pub(super) cpu_alarm: Option<Time>,
+    pub runs: BTreeMap<RunId, Box<Run>>,
+    pub outputs: BTreeSet<(QueryIndex, AttemptId)>,
+    pub views: BTreeMap<(QueryIndex, StageId, Generation), View>,
+}
+
+impl Worker {
+    pub fn link(&mut self, coordinator: usize) -> &mut Link {
+        if self.links.len() <= coordinator {
+            self.links.resize(coordinator + 1, Link::default());
+        }
+        &mut self.links[coordinator]
+    }
+}
+
+pub fn id(index: usize) -> NodeId {
+    NodeId::new(Role::Worker, index as u64)
+}
+
+impl World {
+    pub fn add_workers(&mut self, count: u32) {
+        (0..count).for_each(|_| self.add_worker(self.workers.len() as u32 % self.settings.pools));
+    }
+
+    pub(crate) fn add_worker(&mut self, pool: u32) {
+        let (index, host, slots) = (self.workers.len(), self.new_host(), self.settings.slots);
+        let (url, memory_bytes) = (Arc::default(), u64::from(slots) << 32);
+        let info = WorkerInfo { id: id(index), url, pool: format!("p{pool}").into(), slots, memory_bytes };
+        let machine = machine::Worker::new(info, self.settings.worker.clone(), self.now + host.skew);
+        self.workers.push(Worker {
+            host,
+            pool,
+            noticed: false,
+            machine: Some(Box::new(machine)),
+            links: Vec::new(),
+            cpu: Cpu::new(slots),
+            cpu_alarm: None,
+            runs: BTreeMap::new(),
+            outputs: BTreeSet::new(),
+            views: BTreeMap::new(),
+        });
+        for (event, period) in [(Event::Tick, TICK), (Event::Discover, DISCOVER_EVERY)] {
+            let phase = self.random.between(Duration::ZERO..period);
+            self.tell_worker(index, self.now + phase, event);
+        }
+    }
+
+    pub(crate) fn tell_worker(&mut self, index: usize, at: Time, event: Event) {
+        self.agenda.add(at, world::Event::Worker(index, event));
+    }
+
+    /// Tells the worker's state machine something, by the worker's own clock.
+    pub(super) fn feed(&mut self, index: usize, tell: impl FnOnce(&mut machine::Worker, Time)) {
+        let node = &mut self.workers[index];
+        if let Some(machine) = node.machine.as_mut() {
+            tell(machine, self.now + node.host.skew);
+        }
+    }
+
+    pub(crate) fn at_worker(&mut self, index: usize, event: Event) {
+        match event {
+            Event::Tick => {
+                self.feed(index, machine::Worker::handle_tick);
+                self.tell_worker(index, self.now + TICK, Event::Tick);
+            }
+            Event::Discover => {
+                (0..self.coordinators.len()).for_each(|coordinator| self.dial(index, coordinator));
+                self.tell_worker(index, self.now + DISCOVER_EVERY, Event::Discover);
+            }
+            Event::Dial(coordinator) => self.dial(index, coordinator),
+            Event::Message(from, envelope) => {
+                let from = self.coordinators[from].id;
+                self.feed(index, |machine, now| machine.handle_message(now, from, envelope));
+            }
+            Event::Disconnected { coordinator, session } => {
+                let from = self.coordinators[coordinator].id;
+                self.feed(index, |machine, now| machine.handle_disconnected(now, from, session));
+            }
+            Event::CpuAlarm => self.collect_cpu(index),
+            Event::Wake { run, alarm } => self.wake(index, run, alarm),
+            Event::Uploaded { query, output, succeeded } => self.uploaded(index, query, output, succeeded),
+            Event::Notice(remaining) => self.feed(index, |machine, now| machine.handle_notice(now, remaining)),
+            Event::Damaged(query, output) => {
+                self.feed(index, |machine, now| machine.handle_dropped(now, &query.id(), output));
+            }
+        }
+        loop {
+            let mut actions = Vec::new();
+            self.feed(index, |machine, now| actions = machine.poll(now));
+            if actions.is_empty() {
+                return;
+            }
+            actions.into_iter().for_each(|action| self.perform_for_worker(index, action));
+        }
+    }
+
+    fn dial(&mut self, index: usize, coordinator: usize) {
+        let to = &self.coordinators[coordinator];
+        if !to.host.is_responsive(self.now)
+            || self.workers[index].link(coordinator).session.is_some()
+            || !self.network.connects(self.now, Endpoint::Worker(index), Endpoint::Coordinator(coordinator))
+        {
+            return;
+        }
+        let (to, mut session) = (to.id, None);
+        self.feed(index, |machine, now| session = Some(machine.handle_connected(now, to)));
+        *self.workers[index].link(coordinator) = Link { session, ..Link::default() };
+    }
+
+    fn perform_for_worker(&mut self, index: usize, action: Action) {
+        match action {
+            Action::Send { coordinator, envelope } => {
+                self.send_to_coordinator(index, coordinator.number() as usize, || {
+                    coordinator::Event::Message(index, envelope.clone())
+                });
+            }
+            Action::Disconnect { coordinator, session } => {
+                let coordinator = coordinator.number() as usize;
+                self.hang_up(index, coordinator, session);
+                self.tell_worker(index, self.now + REDIAL_AFTER, Event::Dial(coordinator));
+            }
+            Action::Start { query, launch } => self.start_run(index, QueryIndex::of(&query), *launch),
+            Action::Discard { query, attempt } => self.discard(index, (QueryIndex::of(&query), attempt)),
+            Action::Directory { query, directory } => self.apply_directory(index, QueryIndex::of(&query), &directory),
+            Action::Save { query, output } => self.upload(index, QueryIndex::of(&query), output),
+            Action::Cool { .. } => {}
+            Action::Forget { query } => self.forget(index, |of| of == QueryIndex::of(&query)),
+            Action::Exit => self.stop(Endpoint::Worker(index), Life::Killed),
+        }
+    }
+
+    fn send_to_coordinator(&mut self, from: usize, to: usize, event: impl Fn() -> coordinator::Event) {
+        let ends = (Endpoint::Worker(from), Endpoint::Coordinator(to));
+        let in_order = &mut self.workers[from].link(to).last_to_coordinator;
+        let (first, second) = self.network.carry(&mut self.random, self.now, ends, in_order);
+        first.into_iter().chain(second).for_each(|at| self.agenda.add(at, world::Event::Coordinator(to, event())));
+    }
+
+    pub(crate) fn hang_up(&mut self, worker: usize, coordinator: usize, session: u64) {
+        self.workers[worker].link(coordinator).session.take_if(|open| *open == session);
+        self.send_to_coordinator(worker, coordinator, || coordinator::Event::Disconnected { worker, session });
+    }
+
+    fn apply_directory(&mut self, index: usize, query: QueryIndex, directory: &Arc<Directory>) {
+        self.workers[index].views.entry((query, directory.stage, directory.history)).or_default().apply(directory);
+        self.show_patch_to_runs(index, query, directory);
+    }
+
+    fn discard(&mut self, index: usize, id: RunId) {
+        self.end_run(index, id);
+        self.workers[index].outputs.remove(&id);
+        if let Some(execution) = self.queries[id.0].executions.get_mut(id.1) {
+            execution.held = false;
+        }
+    }
+
+    pub(crate) fn forget(&mut self, index: usize, concerns: impl Fn(QueryIndex) -> bool) {
+        let node = &mut self.workers[index];
+        node.views.retain(|&(query, ..), _| !concerns(query));
+        let ids: Vec<_> = node.runs.keys().chain(&node.outputs).filter(|id| concerns(id.0)).copied().collect();
+        ids.into_iter().for_each(|id| self.discard(index, id));
+    }
+
+    pub(super) fn upload(&mut self, index: usize, query: QueryIndex, output: AttemptId) {
+        let state = &mut self.queries[query];
+        let bytes = state.executions.get(output).map_or(0, |execution| execution.bytes);
+        let sent = self.workers[index].host.sending.pass(self.now, bytes);
+        let stored = self.store.put(self.now, &mut self.random, &mut state.prefix, bytes).max(sent);
+        let succeeded = self.reaches_store(index);
+        let at = if succeeded { stored } else { self.now + self.random.seconds(0.01..20.0) };
+        self.tell_worker(index, at, Event::Uploaded { query, output, succeeded });
+    }
+
+    fn uploaded(&mut self, index: usize, query: QueryIndex, output: AttemptId, succeeded: bool) {
+        let state = &mut self.queries[query];
+        if let Some(execution) = state.executions.get_mut(output).filter(|_| succeeded) {
+            execution.stored = Some(self.now);
+        }
+        let id = state.id.clone();
+        match (self.workers[index].runs.contains_key(&(query, output)), succeeded) {
+            (true, _) => self.conclude_run(index, (query, output), succeeded),
+            (false, true) => self.feed(index, |machine, now| machine.handle_saved(now, &id, output)),
+            (false, false) => self.feed(index, |machine, now| machine.handle_save_failed(now, &id, output)),
+        }
+    }
+
+    pub(super) fn reaches_store(&self, index: usize) -> bool {
+        self.store.down_until <= self.now && self.network.connects(self.now, Endpoint::Worker(index), Endpoint::Store)
+    }
+}

@@ -1,0 +1,248 @@
+//! Stories told in text. A script sets up a cluster, describes queries, and then alternates waiting with doing harm.
+//! Every checker runs throughout, whatever else the script expects.
+//!
+//! ```text
+//! let durability lineage          # a default for $durability, which the command line can change
+//! set durability=$durability      # see `configure` for the settings
+//! workers 8
+//! coordinators 2 stable=1
+//! stage tasks=16 partitions=4 cpu=1s scan=64MiB output=1MiB
+//! result tasks=4 reads=0 cpu=2s   # also reads=0,1:broadcast repeat=volatile ordered=true
+//! submit                          # also label= class= count= over=
+//! until finished 0 share=0.5      # or: running STAGE, rebuilding, claimed N, pages N, ended
+//! vanish holder:0                 # or: kill, notice WHO 30s, freeze WHO 15s, cut WHO WHOM 10s
+//! churn brief 1h                  # see `profiles`, also for `traffic`
+//! until ended
+//! expect complete = 1             # any of `figures`, with =, <= or >=
+//! ```
+
+mod line;
+mod profile;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use holdfast_protocol::{Repeatability, Sink, StageId};
+
+use self::line::{Line, parse};
+pub use self::profile::stages_of_profile;
+use crate::check::Violation;
+use crate::faults::{Direction, Fault, Harm};
+use crate::figures::Figures;
+use crate::model::planner::{Pattern, Shape, StageShape, Work};
+use crate::random::{Random, Stream};
+use crate::world::{QueryIndex, World};
+use crate::{Sample, Settings, profiles};
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("did not expect '{0}'")]
+    Unexpected(String),
+    #[error("the line ends too soon")]
+    Incomplete,
+    #[error("it never came to that")]
+    Never,
+    #[error("there is nobody like that")]
+    Nobody,
+    #[error("it is {0}")]
+    Disappointed(f64),
+    #[error(transparent)]
+    Broken(#[from] Violation),
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("line {number}, '{text}': {error}")]
+pub struct Failure {
+    pub number: usize,
+    pub text: String,
+    pub error: Error,
+}
+
+pub struct Outcome {
+    pub figures: Figures,
+    /// One for each second.
+    pub samples: Vec<Sample>,
+}
+
+pub fn play(script: &str, seed: u64, mut variables: BTreeMap<String, String>) -> Result<Outcome, Failure> {
+    let mut player = Player {
+        world: World::new(Settings::default(), seed),
+        seed,
+        random: Random::new(seed, Stream::Queries),
+        stages: Vec::new(),
+    };
+    for (number, text) in (1..).zip(script.lines()) {
+        let text = text.split('#').next().unwrap_or_default().trim();
+        // In reverse, so that a name goes before any that it begins with.
+        let text =
+            variables.iter().rev().fold(text.to_owned(), |it, (name, value)| it.replace(&format!("${name}"), value));
+        if let Some((name, value)) = text.strip_prefix("let ").and_then(|rest| rest.split_once(' ')) {
+            variables.entry(name.to_owned()).or_insert_with(|| value.trim().to_owned());
+        } else if !text.is_empty() {
+            player.perform(Line::new(&text)).map_err(|error| Failure { number, text, error })?;
+        }
+    }
+    Ok(Outcome { figures: player.world.figures(), samples: player.world.measures.samples })
+}
+
+struct Player {
+    world: World,
+    seed: u64,
+    random: Random,
+    /// Of the next query.
+    stages: Vec<StageShape>,
+}
+
+impl Player {
+    fn perform(&mut self, mut line: Line) -> Result<(), Error> {
+        let world = &mut self.world;
+        match line.word::<String>()?.as_str() {
+            "set" if world.workers.is_empty() && world.coordinators.is_empty() => {
+                *world = World::new(configure(world.settings.clone(), &mut line)?, self.seed);
+            }
+            "workers" => world.add_workers(line.word()?),
+            "coordinators" => {
+                let (count, stable): (u32, u32) = (line.word()?, line.or("stable", 0)?);
+                (0..count).for_each(|index| world.add_coordinator(index < stable));
+            }
+            kind @ ("stage" | "result") => self.stages.push(stage(kind == "result", &mut line)?),
+            "submit" => self.submit(&mut line)?,
+            "traffic" => profiles::traffic(world, &mut self.random, line.word()?, line.or("scale", 1.0)?),
+            "churn" => {
+                let profile: String = line.word()?;
+                profiles::churn(world, &profile, line.word()?, line.or("times", 1.0)?)
+                    .ok_or(Error::Unexpected(profile))?;
+            }
+            "wait" => world.run_for(line.word()?)?,
+            "until" => self.until(&mut line)?,
+            "expect" => self.expect(&mut line)?,
+            fault => self.inflict(fault, &mut line)?,
+        }
+        line.finish()
+    }
+
+    fn submit(&mut self, line: &mut Line) -> Result<(), Error> {
+        let (label, class) = (line.or("label", "query".to_owned())?, line.or("class", Default::default())?);
+        let (count, over) = (line.or("count", 1)?, line.or("over", Duration::ZERO)?);
+        let stages = std::mem::take(&mut self.stages);
+        for user in 0..count {
+            let shape = Shape { label: label.clone(), class, user, stages: stages.clone() };
+            self.world.submit(self.random.between(Duration::ZERO..over), shape);
+        }
+        Ok(())
+    }
+
+    /// All but `ended` are about the first query.
+    fn until(&mut self, line: &mut Line) -> Result<(), Error> {
+        let first = QueryIndex(0);
+        let condition: Box<dyn Fn(&World) -> bool> = match line.word::<String>()?.as_str() {
+            "ended" => Box::new(|world| world.open_queries == 0),
+            state @ ("finished" | "running") => {
+                let (stage, share): (usize, f64) = (line.word()?, line.or("share", 1.0)?);
+                let finished = state == "finished";
+                Box::new(move |world| {
+                    let query = &world.queries[first];
+                    let progress = query.executions.progress(stage);
+                    let count = if finished { progress.finished } else { progress.started };
+                    f64::from(count) >= share * f64::from(query.shape.stages[stage].tasks)
+                })
+            }
+            "rebuilding" => Box::new(|world| world.live_workers().any(|index| world.is_rebuilding(index))),
+            "claimed" => {
+                let times: usize = line.word()?;
+                Box::new(move |world| world.queries[first].takeovers.len() >= times)
+            }
+            "pages" => {
+                let pages: usize = line.word()?;
+                Box::new(move |world| world.queries[first].pages.len() >= pages)
+            }
+            other => return Err(Error::Unexpected(other.to_owned())),
+        };
+        let (limit, may_not) = (line.or("limit", Duration::from_secs(3600))?, line.or("or-give-up", false)?);
+        if self.world.run_until(limit, condition)? || may_not { Ok(()) } else { Err(Error::Never) }
+    }
+
+    fn expect(&mut self, line: &mut Line) -> Result<(), Error> {
+        let figures = self.world.figures();
+        let value = |word: String| figures.get(&word).copied().map_or_else(|| parse(&word), Ok);
+        let (actual, relation, expected) = (value(line.word()?)?, line.word::<String>()?, value(line.word()?)?);
+        let holds = match relation.as_str() {
+            "=" => actual == expected,
+            "<=" => actual <= expected,
+            ">=" => actual >= expected,
+            _ => return Err(Error::Unexpected(relation)),
+        };
+        if holds { Ok(()) } else { Err(Error::Disappointed(actual)) }
+    }
+
+    fn inflict(&mut self, name: &str, line: &mut Line) -> Result<(), Error> {
+        let replaced_after = line.optional("replaced")?.map(|after: Duration| after..after);
+        let harm = |victims, harm| Fault::Harm { victims, harm, replaced_after };
+        let fault = match name {
+            "kill" => harm(line.word()?, Harm::Kill),
+            "vanish" => harm(line.word()?, Harm::Vanish),
+            "freeze" => harm(line.word()?, Harm::Freeze(line.word()?)),
+            "notice" => {
+                let (victims, warning) = (line.word()?, line.word()?);
+                harm(victims, Harm::Notice { warning, lasts: line.or("lasts", warning)? })
+            }
+            "cut" => {
+                let (victims, others, lasts) = (line.word()?, line.word()?, line.word()?);
+                Fault::Cut { victims, others, direction: Direction::Both, lasts, loses: false }
+            }
+            "ledger-down" => Fault::LedgerDown(line.word()?),
+            "store-down" => Fault::StoreDown(line.word()?),
+            "store-loses" => Fault::StoreLosesOutput(Some(line.word()?)),
+            _ => return Err(Error::Unexpected(name.to_owned())),
+        };
+        if let Fault::Harm { victims, .. } | Fault::Cut { victims, .. } = fault
+            && self.world.resolve(victims).is_empty()
+        {
+            return Err(Error::Nobody);
+        }
+        self.world.inflict(fault);
+        Ok(())
+    }
+}
+
+fn configure(mut settings: Settings, line: &mut Line) -> Result<Settings, Error> {
+    line.update("durability", &mut settings.durability)?;
+    line.update("slots", &mut settings.slots)?;
+    line.update("pools", &mut settings.pools)?;
+    line.update("network-delay", &mut settings.network_delay)?;
+    line.update("ledger-delay", &mut settings.ledger_delay)?;
+    line.update("store-delay", &mut settings.store_delay)?;
+    line.update("store-gets", &mut settings.store_gets_per_s)?;
+    line.update("planning", &mut settings.planning)?;
+    line.update("task-overhead", &mut settings.task_overhead)?;
+    line.update("recovery-bandwidth", &mut settings.owner.recovery_bytes_per_s)?;
+    line.update("write-behind-after", &mut settings.worker.write_behind_after)?;
+    line.update("unsaved-cap", &mut settings.worker.unsaved_cap_bytes)?;
+    settings.node_bytes_per_s = line.or("bandwidth", settings.node_bytes_per_s as u64)? as f64;
+    Ok(settings)
+}
+
+/// As with the real planner, a stage is defined once the sizes of its inputs are known.
+fn stage(is_result: bool, line: &mut Line) -> Result<StageShape, Error> {
+    let reads: Vec<(u32, Pattern)> = line.or("reads", Vec::new())?;
+    let inputs: Vec<_> = reads.into_iter().map(|(stage, pattern)| (StageId(stage), pattern)).collect();
+    let adaptive = line.or("adaptive", true)?;
+    Ok(StageShape {
+        tasks: line.or("tasks", 1)?,
+        sink: match is_result {
+            true => Sink::Result { ordered: line.or("ordered", false)? },
+            false => Sink::Shuffle { partitions: line.or("partitions", 1)? },
+        },
+        repeatability: line.or("repeat", Repeatability::Exact)?,
+        awaits: inputs.iter().map(|(stage, _)| *stage).filter(|_| adaptive).collect(),
+        inputs,
+        work: Work {
+            cpu_us: line.or("cpu", Duration::from_millis(100))?.as_micros() as u64,
+            spread: line.or("spread", 0.2)?,
+            scan_bytes: line.or("scan", 0)?,
+            output_bytes: line.or("output", 1000)?,
+            flaw: line.optional("flaw")?,
+            salt: 0,
+        },
+    })
+}

@@ -1,0 +1,64 @@
+//! The simulated machines and services, and how the engine on them is set.
+
+use std::time::Duration;
+
+use holdfast_protocol::Durability;
+use holdfast_scheduler::{owner, worker};
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    pub durability: Durability,
+    pub owner: owner::Settings,
+    pub worker: worker::Settings,
+    /// How long a coordinator's beat may stand still before it loses its queries.
+    pub takeover_after: Duration,
+    /// The cores of each worker.
+    pub slots: u32,
+    /// Workers are dealt out over this many capacity pools.
+    pub pools: u32,
+    /// For each node, each way.
+    pub node_bytes_per_s: f64,
+    /// One way, between any two nodes.
+    pub network_delay: Duration,
+    pub ledger_delay: Duration,
+    /// The median time to the first byte. One request in a hundred takes eight times as long.
+    pub store_delay: Duration,
+    /// For the whole fleet.
+    pub store_bytes_per_s: f64,
+    /// For the saved outputs of one query, which share a prefix.
+    pub store_gets_per_s: f64,
+    pub store_puts_per_s: f64,
+    /// From SQL to the first stages.
+    pub planning: Duration,
+    /// What every attempt costs before it does any work.
+    pub task_overhead: Duration,
+    pub clock_skew: Duration,
+    /// How likely one coordinator is to hear from another that a query has moved or was cancelled. No promise
+    /// depends on such hints.
+    pub hint_chance: f64,
+}
+
+/// Small cloud machines, etcd in the same region, and the limits that S3 documents for one prefix.
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            durability: Durability::default(),
+            owner: owner::Settings::default(),
+            worker: worker::Settings::default(),
+            takeover_after: Duration::from_millis(2500),
+            slots: 4,
+            pools: 5,
+            node_bytes_per_s: 3.125e9 / 8.0,
+            network_delay: Duration::from_micros(250),
+            ledger_delay: Duration::from_millis(4),
+            store_delay: Duration::from_millis(25),
+            store_bytes_per_s: 400e9,
+            store_gets_per_s: 5500.0,
+            store_puts_per_s: 3500.0,
+            planning: Duration::from_millis(15),
+            task_overhead: Duration::from_millis(2),
+            clock_skew: Duration::ZERO,
+            hint_chance: 1.0,
+        }
+    }
+}

@@ -1,0 +1,58 @@
+//! The promises hold for every seed and in every scenario.
+
+use std::fs;
+use std::path::Path;
+
+use holdfast_simulator::fuzz::{self, Options};
+use holdfast_simulator::script;
+
+#[test]
+fn ten_thousand_seeds_keep_every_promise_and_reach_every_rare_path() {
+    let summary = fuzz::run_seeds(0..10_000, Options::default());
+    println!("{summary}");
+    assert_eq!(summary.violations, []);
+    let unreached: Vec<_> = summary.counters.iter().filter(|(_, count)| *count == 0).collect();
+    assert_eq!(unreached, []);
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    let run = |seeds| fuzz::run_seeds(seeds, Options::default());
+    assert_eq!(run(0..200), run(0..200));
+    assert_ne!(run(0..1).fingerprint, run(1..2).fingerprint);
+}
+
+#[test]
+fn every_scenario_goes_as_it_says() {
+    let mut failures = Vec::new();
+    for entry in fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("scenarios")).unwrap() {
+        let path = entry.unwrap().path();
+        let text = fs::read_to_string(&path).unwrap();
+        let failure = (0..5).find_map(|seed| Some((seed, script::play(&text, seed, Default::default()).err()?)));
+        failures.extend(failure.map(|(seed, failure)| format!("{}, seed {seed}, {failure}", path.display())));
+    }
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
+fn a_script_that_expects_wrongly_or_is_misspelt_fails() {
+    for text in ["expect complete = 1", "workers 1 slost=2", "expect compleet = 0", "kill owner"] {
+        assert!(script::play(text, 0, Default::default()).is_err(), "{text}");
+    }
+}
+
+#[cfg(feature = "sabotage")]
+#[test]
+fn each_safety_rule_is_missed_when_it_is_switched_off() {
+    use holdfast_scheduler::Sabotage;
+    use holdfast_simulator::check::Promise::{Fencing, RightAnswer, StablePages};
+
+    for (sabotage, promise) in
+        [(Sabotage::Fencing, Fencing), (Sabotage::Winner, StablePages), (Sabotage::Volatile, RightAnswer)]
+    {
+        let summary = fuzz::run_seeds(0..2000, Options { sabotage: Some(sabotage), trace: false });
+        let caught = summary.violations.iter().filter(|(_, violation)| violation.promise == promise).count();
+        println!("{sabotage:?}: {caught} of {} seeds break {promise:?}", summary.seeds);
+        assert!(caught > 0);
+    }
+}
