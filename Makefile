@@ -26,6 +26,7 @@ lint: install
 # The contract tests of the ledger and the store run against etcd and S3 too when they find them.
 test-rust: install
 	scripts/services $(CARGO) test --release --workspace
+	$(CARGO) test --release --package holdfast-simulator --features sabotage --test simulation switched_off
 
 test-python: install sabotage
 	$(CARGO) build --release
