@@ -8,6 +8,7 @@ use datafusion::arrow::compute::concat_batches;
 use datafusion::common::{DataFusionError, Result, ScalarValue, internal_datafusion_err};
 use datafusion::execution::TaskContext;
 use datafusion::logical_expr::physical_planning_context::{ScalarSubqueryResults, SubqueryIndex};
+use datafusion::physical_expr::LexRequirement;
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_optimizer::combine_partial_final_agg::CombinePartialFinalAggregate;
 use datafusion::physical_optimizer::filter_pushdown::FilterPushdown;
@@ -152,11 +153,20 @@ pub(super) fn with_required_sorts(operator: Exec) -> Result<Exec> {
     for (input, required) in operator.children().into_iter().cloned().zip(required) {
         let order = required.map(|required| required.into_single());
         inputs.push(match order {
-            Some(order) if !input.properties().eq_properties.ordering_satisfy_requirement(order.clone())? => {
-                Arc::new(SortExec::new(order.into(), input))
+            Some(order) if !is_plainly_sorted(&input, &order) => {
+                // The concatenation forgets what was known of the input's order, so that the sort really happens.
+                Arc::new(SortExec::new(order.into(), Arc::new(ConcatExec::new(input.schema(), vec![input]))))
             }
             _ => input,
         });
     }
     operator.replace_children(inputs, ReplaceChildrenOptions::new(ChildrenPropertiesMode::Recompute))
+}
+
+/// DataFusion can also infer an order through casts and equal columns, but its windows then fail to find it.
+fn is_plainly_sorted(input: &Exec, required: &LexRequirement) -> bool {
+    input.properties().output_ordering().is_some_and(|given| {
+        given.len() >= required.len()
+            && given.iter().zip(required.iter()).all(|(given, required)| given.satisfy(required, &input.schema()))
+    })
 }
