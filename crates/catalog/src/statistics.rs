@@ -45,7 +45,10 @@ pub fn of_column(
 
     let sample = sample_chunks(column, footers);
     let by_range = min.get_value().zip(max.get_value()).and_then(|(min, max)| values_between(min, max));
-    let by_sample = distinct_in_sample(&sample, values).or_else(|| distinct_constants(bounds));
+    // Where rows are clustered by the column, each chunk holds only its own stretch of the values.
+    let stretches = by_range.zip(typical_values_between(bounds)).map_or(1., |(all, one)| all / one);
+    let by_sample = distinct_in_sample(&sample, values).map(|distinct| distinct * stretches);
+    let by_sample = by_sample.or_else(|| distinct_constants(bounds));
     let distinct = [by_range, by_sample].into_iter().flatten().reduce(f64::min);
     ColumnStatistics {
         null_count: Inexact((nulls * rows as f64) as usize),
@@ -90,6 +93,15 @@ fn values_between(min: &ScalarValue, max: &ScalarValue) -> Option<f64> {
         _ => None,
     };
     Some(ordinal(max)? - ordinal(min)? + 1.)
+}
+
+/// How many values the bounds of one container span, on average over some of them.
+fn typical_values_between(bounds: &Bounds) -> Option<f64> {
+    let value = |bounds: &ArrayRef, container| ScalarValue::try_from_array(bounds, container).ok();
+    let sampled = (0..bounds.min.len()).step_by(bounds.min.len().div_ceil(SAMPLED_FILES).max(1));
+    let spans: Vec<f64> =
+        sampled.filter_map(|at| values_between(&value(&bounds.min, at)?, &value(&bounds.max, at)?)).collect();
+    (!spans.is_empty()).then(|| spans.iter().sum::<f64>() / spans.len() as f64)
 }
 
 /// Counts the values of a column that has only one in each container, as a partition column does.
@@ -154,9 +166,11 @@ fn distinct_in_chunk(chunk: &ColumnChunkMetaData, values: f64) -> Option<f64> {
         Type::FIXED_LEN_BYTE_ARRAY => f64::from(chunk.column_descr().type_length()),
         _ => 4. + chunk.unencoded_byte_array_data_bytes().map_or(12., |bytes| bytes as f64 / values.max(1.)),
     };
-    // The pages of indices hardly compress, so what compression saved was saved on the dictionary.
+    // The pages of indices hardly compress, so what compression saved was saved on the dictionary. Indices that go
+    // round in a cycle are the exception, so the saving is capped at what a dictionary of this size could yield.
     const PAGE_HEADER_BYTES: i64 = 14;
-    let saved = chunk.uncompressed_size() - chunk.compressed_size();
-    let dictionary_bytes = chunk.data_page_offset() - dictionary_offset + saved - PAGE_HEADER_BYTES;
-    Some((dictionary_bytes as f64 / entry_bytes).max(1.))
+    let stored = (chunk.data_page_offset() - dictionary_offset - PAGE_HEADER_BYTES).max(1) as f64;
+    let saved =
+        ((chunk.uncompressed_size() - chunk.compressed_size()) as f64).clamp(0., stored * (stored / 256.).min(8.));
+    Some(((stored + saved) / entry_bytes).max(1.))
 }
