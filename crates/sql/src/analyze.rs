@@ -13,9 +13,10 @@ use holdfast_protocol::{ErrorCode, QueryContext, QueryError};
 use tokio::runtime::{Builder, Runtime};
 
 use crate::diagnose::diagnose;
+use crate::optimize::optimize;
 use crate::parse::{Mode, Request, parse};
 use crate::scope::Scope;
-use crate::{Tables, limits, metadata, names, repair, session};
+use crate::{Tables, limits, metadata, names, session};
 
 pub struct Analyzed {
     /// Already optimized. Under `EXPLAIN`, the plan of the query that is explained.
@@ -50,8 +51,7 @@ fn plan(request: Request, scope: Scope) -> Result<Analyzed> {
         plan = metadata::describe(session().optimize(&plan)?.schema().as_arrow())?;
     }
     let state = scope.into_state();
-    let plan = state.optimize(&plan)?;
-    repair::refuse_correlated(&plan)?;
+    let plan = optimize(plan, &state)?;
     Ok(Analyzed { plan, state, mode: request.mode })
 }
 

@@ -14,6 +14,7 @@ mod limits;
 mod literals;
 mod metadata;
 mod names;
+mod optimize;
 mod parse;
 mod repair;
 mod scope;
@@ -23,6 +24,7 @@ mod types;
 
 pub use analyze::{Analyzed, analyze};
 pub use classify::{causes, classify};
+pub use optimize::estimate_rows;
 pub use parse::Mode;
 pub use session::{CATALOG, SCHEMA, session};
 pub use tables::{MemoryTables, Tables};

@@ -1,0 +1,73 @@
+//! From a plan as it was written to one that is cheap to run.
+//!
+//! DataFusion's rules simplify, decorrelate and push down. They leave joins in the order of the `FROM` clause, so
+//! ours follow, with estimates from the catalog's statistics.
+
+mod estimate;
+mod joins;
+mod selectivity;
+
+use std::sync::Arc;
+
+use datafusion::common::Result;
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::execution::SessionState;
+use datafusion::logical_expr::LogicalPlan;
+use datafusion::optimizer::OptimizerRule;
+use datafusion::optimizer::optimize_projections::OptimizeProjections;
+
+use estimate::Estimate;
+
+pub fn optimize(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {
+    let plan = state.optimize(&plan)?;
+    crate::repair::refuse_correlated(&plan)?;
+    if !contains(&plan, |node| matches!(node, LogicalPlan::Join(_)))? {
+        return Ok(plan);
+    }
+    let plan = by_cost(plan)?.plan;
+    Ok(OptimizeProjections::new().rewrite(plan, state)?.data)
+}
+
+/// How many rows a plan is expected to give.
+pub fn estimate_rows(plan: &LogicalPlan) -> f64 {
+    Estimate::of(plan).rows
+}
+
+fn contains(plan: &LogicalPlan, wanted: impl Fn(&LogicalPlan) -> bool) -> Result<bool> {
+    let look =
+        |node: &LogicalPlan| Ok(if wanted(node) { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue });
+    Ok(plan.apply_with_subqueries(look)? == TreeNodeRecursion::Stop)
+}
+
+#[derive(Clone)]
+struct Estimated {
+    plan: LogicalPlan,
+    estimate: Estimate,
+}
+
+/// Makes the choices that depend on sizes, from the leaves up.
+fn by_cost(plan: LogicalPlan) -> Result<Estimated> {
+    if joins::can_reorder(&plan) {
+        return joins::reorder(plan);
+    }
+    let mut inputs = Vec::new();
+    let plan = with_subqueries_by_cost(plan)?.map_children(|input| {
+        let Estimated { plan, estimate } = by_cost(input)?;
+        inputs.push(estimate);
+        Ok(Transformed::yes(plan))
+    })?;
+    match plan.data {
+        LogicalPlan::Join(join) => joins::choose_sides(join, inputs),
+        plan => Ok(Estimated { estimate: Estimate::over(&plan, inputs), plan }),
+    }
+}
+
+fn with_subqueries_by_cost(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let plan =
+        plan.map_subqueries(|subquery| subquery.map_children(|plan| Ok(Transformed::yes(by_cost(plan)?.plan))))?;
+    Ok(plan.data)
+}
+
+fn unshare(plan: Arc<LogicalPlan>) -> LogicalPlan {
+    Arc::unwrap_or_clone(plan)
+}
