@@ -2,9 +2,9 @@ import argparse
 import signal
 import sys
 
-from . import control, crowd, hit, machines, mix, suites, targets
+from . import control, crowd, hit, machines, mix, remote, suites, targets
 
-MODULES = (suites, mix, hit, targets, control, crowd, machines)
+MODULES = (suites, mix, hit, targets, control, crowd, machines, remote)
 
 
 def main() -> int:
