@@ -52,8 +52,12 @@ impl Peers {
 
     /// Takes every beat in the ledger, this node's included.
     pub fn handle_beats(&mut self, now: Time, beats: Vec<Beat>) {
-        // While the ledger was out of reach the others may not have reached it either, so that time does not count.
-        let blind = self.last_read.map(|last| now - last).filter(|gap| *gap > self.silence / 2).unwrap_or_default();
+        // While this node could not read the ledger, or could not write to it, the others may have fared no better, so
+        // that time does not count.
+        let own_count = beats.iter().find(|beat| beat.id == self.me).map(|beat| beat.count);
+        let unheard = self.peers.get(&self.me).is_some_and(|me| Some(me.beat.count) == own_count);
+        let gap = self.last_read.map(|last| now - last);
+        let blind = gap.filter(|gap| unheard || *gap > self.silence / 2).unwrap_or_default();
         self.last_read = Some(now);
         let mut known = std::mem::take(&mut self.peers);
         for beat in beats {
@@ -157,24 +161,31 @@ mod tests {
 
     use super::*;
 
+    fn beat(id: NodeId, count: u64, workers: u32) -> Beat {
+        Beat { id, url: String::new(), count, engine_version: 1, stable: false, draining: false, workers }
+    }
+
     #[test]
     fn an_owner_without_workers_loses_its_queries_only_if_that_lasts() {
         let [me, owner] = [1, 2].map(|number| NodeId::new(Role::Coordinator, number));
         let mut peers = Peers::new(me, Duration::from_secs(2));
         let taken = (0..4).map(|second| {
-            let beat = |id, workers| Beat {
-                id,
-                url: String::new(),
-                count: second,
-                engine_version: 1,
-                stable: false,
-                draining: false,
-                workers,
-            };
             let now = Time::from_micros(second * 1_000_000);
-            peers.handle_beats(now, vec![beat(me, 1), beat(owner, 0)]);
+            peers.handle_beats(now, vec![beat(me, second, 1), beat(owner, second, 0)]);
             peers.orphans(now, [("q".parse().unwrap(), owner)]).len()
         });
         assert_eq!(taken.collect::<Vec<_>>(), [0, 0, 1, 1]);
+    }
+
+    #[test]
+    fn nobody_is_blamed_while_the_ledger_takes_no_writes() {
+        let [me, owner] = [1, 2].map(|number| NodeId::new(Role::Coordinator, number));
+        let mut peers = Peers::new(me, Duration::from_secs(2));
+        let taken = [0, 0, 0, 0, 1, 2].into_iter().zip(0..).map(|(own_count, second)| {
+            let now = Time::from_micros(second * 1_000_000);
+            peers.handle_beats(now, vec![beat(me, own_count, 1), beat(owner, 0, 1)]);
+            peers.orphans(now, [("q".parse().unwrap(), owner)]).len()
+        });
+        assert_eq!(taken.collect::<Vec<_>>(), [0, 0, 0, 0, 0, 1]);
     }
 }
