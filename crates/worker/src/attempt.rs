@@ -21,8 +21,9 @@ use holdfast_shuffle::{
 };
 use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
-use tokio::runtime::{Builder, Handle};
+use tokio::runtime::Handle;
 
+use crate::compute::Compute;
 use crate::data_dir::DataDir;
 use crate::failure::{self, wrap};
 use crate::memory::{Budget, TaskMemory, TaskPool};
@@ -31,8 +32,6 @@ use crate::{Settings, StartError, peers};
 
 /// What a coordinator must hold to serve one page.
 const PAGE_BYTES: usize = 8 << 20;
-/// Plans are walked recursively. Only the pages that are touched cost memory.
-const STACK_BYTES: usize = 32 << 20;
 
 /// What all attempts on this worker share.
 pub struct Runner {
@@ -40,8 +39,7 @@ pub struct Runner {
     pub fetcher: Arc<Fetcher>,
     pub store: StoreAccess,
     pub memory: Arc<TaskMemory>,
-    /// The runtime of `--cores` threads.
-    pub compute: Handle,
+    pub compute: Compute,
     scans: Arc<ScanReader>,
     runtime: RuntimeEnv,
     budget: Budget,
@@ -89,7 +87,7 @@ impl Runner {
             fetcher: Arc::new(fetcher),
             store,
             memory: TaskMemory::new(budget.operator_bytes, settings.cores.get()),
-            compute: start_compute(settings.cores.get() as usize).map_err(StartError::Threads)?,
+            compute: Compute::start(settings.cores.get() as usize, settings.adhoc_nice).map_err(StartError::Threads)?,
             scans: Arc::new(ScanReader::new(budget.cache_bytes)),
             runtime: runtime.build().map_err(|error| StartError::DataDir(error.into()))?,
             budget,
@@ -209,17 +207,6 @@ impl holdfast_planner::Input for PlanInput {
     fn open(&self, schema: SchemaRef) -> BoxStream<'static, Result<RecordBatch>> {
         self.0.open(schema).map_err(wrap).boxed()
     }
-}
-
-/// The runtime lasts as long as the process: a worker that leaves does not wait for its tasks.
-fn start_compute(threads: usize) -> std::io::Result<Handle> {
-    let mut builder = Builder::new_multi_thread();
-    builder
-        .worker_threads(threads)
-        .max_blocking_threads(2 * threads)
-        .thread_name("task")
-        .thread_stack_size(STACK_BYTES);
-    Ok(Box::leak(Box::new(builder.enable_time().build()?)).handle().clone())
 }
 
 fn thread_cpu_us() -> u64 {

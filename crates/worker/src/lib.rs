@@ -1,11 +1,11 @@
 //! The node that runs tasks: a shell round [`holdfast_scheduler::worker::Worker`], which makes all the decisions.
 //!
-//! There are two runtimes. Tasks compute on one of `--cores` threads. Everything that others wait for, which is
-//! heartbeats, peers' reads and requests to the store, runs on the one that calls [`run`], and so never waits behind
-//! a task.
+//! Tasks compute on threads of their own. Everything that others wait for, which is heartbeats, peers' reads and
+//! requests to the store, runs on the runtime that calls [`run`], and so never waits behind a task.
 
 mod attempt;
 mod cloud;
+mod compute;
 mod data_dir;
 mod discovery;
 mod driver;

@@ -83,8 +83,9 @@ impl Queries {
             }),
         };
         let (inputs, pool) = (reads.iter().map(input).collect(), runner.memory.pool());
+        let compute = runner.compute.of(launch.context.class).clone();
         let job = Job { query: id, launch, inputs, pool: pool.clone(), shared: query.shared.clone() };
-        let task = runner.compute.clone().spawn(async move {
+        let task = compute.spawn(async move {
             reporter.report(EventKind::Ended(attempt, runner.run(job).await.map(Box::new)));
         });
         let _task = AbortOnDropHandle::new(task);

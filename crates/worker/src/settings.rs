@@ -35,6 +35,10 @@ pub struct Settings {
     #[arg(long, value_name = "N", default_value_t = machine_cores(), hide_default_value = true)]
     pub cores: NonZero<u32>,
 
+    /// How much lower the priority of ad hoc tasks is than that of dashboards, as a niceness from 0 to 19.
+    #[arg(long, value_name = "N", default_value_t = 10, value_parser = clap::value_parser!(u8).range(..20))]
+    pub adhoc_nice: u8,
+
     /// The memory of the whole process: tasks, outputs and caches.
     #[arg(long, value_name = "BYTES", default_value = "4GiB", value_parser = parse_memory)]
     pub memory: u64,

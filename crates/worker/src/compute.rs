@@ -1,0 +1,49 @@
+//! The threads that tasks compute on: one set for each class, so that the kernel decides between them.
+//!
+//! A sort or a join can compute for seconds without yielding. On shared threads a dashboard would wait for that, in
+//! spite of having a slot.
+
+use std::io;
+
+use holdfast_protocol::Class;
+use tokio::runtime::{Builder, Handle};
+
+/// Plans are walked recursively. Only the pages that are touched cost memory.
+const STACK_BYTES: usize = 32 << 20;
+
+pub struct Compute {
+    dashboard: Handle,
+    adhoc: Handle,
+}
+
+impl Compute {
+    pub fn start(cores: usize, adhoc_nice: u8) -> io::Result<Self> {
+        Ok(Self { dashboard: runtime("dashboard", cores, 0)?, adhoc: runtime("adhoc", cores, adhoc_nice)? })
+    }
+
+    pub fn of(&self, class: Class) -> &Handle {
+        match class {
+            Class::Dashboard => &self.dashboard,
+            Class::Adhoc => &self.adhoc,
+        }
+    }
+}
+
+/// It lasts as long as the process: a worker that leaves does not wait for its tasks.
+fn runtime(name: &str, threads: usize, nice: u8) -> io::Result<Handle> {
+    let mut builder = Builder::new_multi_thread();
+    builder
+        .worker_threads(threads)
+        .max_blocking_threads(2 * threads)
+        .thread_name(name)
+        .thread_stack_size(STACK_BYTES)
+        .on_thread_start(move || lower_priority(nice));
+    Ok(Box::leak(Box::new(builder.enable_time().build()?)).handle().clone())
+}
+
+/// On Linux this affects only the calling thread. If it fails, the classes share the cores evenly.
+#[allow(unsafe_code)]
+fn lower_priority(nice: u8) {
+    // SAFETY: the call takes an integer and touches no memory.
+    unsafe { nix::libc::nice(nice.into()) };
+}
