@@ -19,7 +19,7 @@ from .cores import Cores
 from .freight import tables
 from .freight.queries import Templates
 from .mix import add_data_options
-from .options import Commands, Options, add_command, add_node_options, add_service_options, with_settings
+from .options import Commands, Options, add_command, add_node_options, add_service_options, changed, with_settings
 from .site import open_site
 from .targets import publish_figures
 
@@ -92,8 +92,10 @@ def _sum_crumbs(urls: list[str], seconds: float) -> int:
 def run_ledger_size(options: Options) -> bool:
     """What a query takes of etcd until it expires, and as a tombstone: three dashboards to each ad hoc query."""
     figures = defaultdict(list)
-    for label, retention in [("kept", 86_400), ("expired", 1)] * options.runs:
-        settings = with_settings(options, retention_seconds=retention, sweep_seconds=1)
+    for run, (label, retention) in enumerate([("kept", 86_400), ("expired", 2)] * options.runs):
+        settings = with_settings(
+            changed(options, out=options.out / str(run)), retention_seconds=retention, sweep_seconds=1
+        )
         with (
             open_site(settings, tables.tables(options.scale, options.data_seed)) as site,
             engines.start("holdfast", settings, site) as fleet,

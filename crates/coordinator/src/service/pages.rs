@@ -39,13 +39,7 @@ impl QueryService {
         wait: Duration,
     ) -> Result<PageReply, QueryError> {
         let deadline = Instant::now() + wait;
-        // The owner hears of each record first, so it need not ask the ledger before it starts to wait.
-        if let Some(log) = self.cached(user, query)
-            && log.owner == self.id
-            && log.page(number) == PageLookup::NotYet
-        {
-            self.await_growth(&log, deadline).await;
-        }
+        self.follow_own_log(user, query, number, deadline).await;
         loop {
             let log = self.log(user, query).await?;
             let (page, last) = match log.page(number) {
@@ -63,6 +57,19 @@ impl QueryService {
             };
             self.metrics.page_served(&page);
             return Ok(PageReply::Ready(NumberedPage { number, last, page, log }));
+        }
+    }
+
+    /// The owner hears of each record first, so while its log keeps growing it need not ask the ledger.
+    async fn follow_own_log(&self, user: &User, query: &QueryId, number: u64, deadline: Instant) {
+        let mut seen = 0;
+        while let Some(log) = self.cached(user, query)
+            && log.owner == self.id
+            && log.next_position > seen
+            && log.page(number) == PageLookup::NotYet
+        {
+            seen = log.next_position;
+            self.await_growth(&log, deadline).await;
         }
     }
 

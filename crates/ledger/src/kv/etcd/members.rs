@@ -1,8 +1,8 @@
 //! Gets an answer from whichever member of etcd can give one.
 
 use std::collections::HashMap;
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -13,7 +13,7 @@ use tonic::codegen::http::uri::PathAndQuery;
 use tonic::metadata::MetadataValue;
 use tonic::transport::{Channel, Endpoint};
 
-use super::wire::{TXN, TxnRequest, TxnResponse};
+use super::wire::{STATUS, StatusResponse, TXN, TxnRequest, TxnResponse};
 use crate::LedgerError;
 
 /// A member that is cut off or frozen says nothing, and one that forwarded a request to a dead leader says nothing
@@ -23,11 +23,13 @@ const ASK_NEXT_AFTER: Duration = Duration::from_millis(400);
 const PAUSE_AFTER_REFUSALS: Duration = Duration::from_millis(100);
 /// Outlasts an election at etcd's default timeouts.
 const DEADLINE: Duration = Duration::from_secs(4);
+const SEEK_LEADER_EVERY: Duration = Duration::from_secs(5);
 
 pub struct Members {
     channels: Vec<Channel>,
-    /// The last to answer.
+    /// The leader, or else the last to answer.
     preferred: AtomicUsize,
+    leader_sought_at: Mutex<Option<Instant>>,
     /// A member that lost its disk can come back as a new, empty cluster. It must not be believed.
     cluster_id: OnceLock<u64>,
 }
@@ -45,14 +47,20 @@ impl Members {
             Some(endpoint.connect_lazy())
         };
         let channels = addresses.split(',').map(connect).collect::<Option<_>>()?;
-        Some(Self { channels, preferred: AtomicUsize::new(0), cluster_id: OnceLock::new() })
+        Some(Self {
+            channels,
+            preferred: AtomicUsize::new(0),
+            leader_sought_at: Mutex::default(),
+            cluster_id: OnceLock::new(),
+        })
     }
 
-    pub async fn call<M>(&self, method: &'static str, request: M) -> Result<TxnResponse, LedgerError>
+    pub async fn call<M>(self: &Arc<Self>, method: &'static str, request: M) -> Result<TxnResponse, LedgerError>
     where
         M: prost::Message + Clone + 'static,
     {
         let cluster_id = self.cluster_id().await?;
+        self.seek_leader(cluster_id);
         let first = self.preferred.load(Ordering::Relaxed);
         let deadline = Instant::now() + DEADLINE;
         let mut next_at = Instant::now();
@@ -62,30 +70,31 @@ impl Members {
         while Instant::now() < deadline {
             if Instant::now() >= next_at {
                 let member = (first + asked) % self.channels.len();
-                let reply = self.ask(member, method, request.clone());
+                let reply = self.ask::<M, TxnResponse>(member, method, request.clone());
                 under_way.push(async move { (member, reply.await) });
                 asked += 1;
                 next_at = Instant::now() + ASK_NEXT_AFTER;
             }
             tokio::select! {
-                biased;
-                Some((member, reply)) = under_way.next() => match reply {
-                    Ok(response) if response.header.cluster_id != cluster_id => next_at = Instant::now() + PAUSE_AFTER_REFUSALS,
-                    Ok(response) => {
-                        self.preferred.store(member, Ordering::Relaxed);
-                        return Ok(response);
-                    }
-                    Err(status) if status.code() == tonic::Code::OutOfRange => {
-                        return Err(LedgerError::Unavailable(status.message().into()));
-                    }
-                    Err(status) => {
-                        refusal = status.message().into();
-                        let all_asked = asked % self.channels.len() == 0;
-                        next_at = Instant::now() + if all_asked { PAUSE_AFTER_REFUSALS } else { Duration::ZERO };
-                    }
-                },
-                () = sleep_until(next_at.min(deadline)) => {}
-            }
+                           biased;
+                           Some((member, reply)) = under_way.next() => match reply {
+                               Ok(response) if response.header.cluster_id != cluster_id => next_at = Instant::now() + PAUSE_AFTER_REFUSALS,
+                               Ok(response) => {
+                                   if member != first {
+            self.preferred.store(member, Ordering::Relaxed); }
+                                   return Ok(response);
+                               }
+                               Err(status) if status.code() == tonic::Code::OutOfRange => {
+                                   return Err(LedgerError::Unavailable(status.message().into()));
+                               }
+                               Err(status) => {
+                                   refusal = status.message().into();
+                                   let all_asked = asked % self.channels.len() == 0;
+                                   next_at = Instant::now() + if all_asked { PAUSE_AFTER_REFUSALS } else { Duration::ZERO };
+                               }
+                           },
+                           () = sleep_until(next_at.min(deadline)) => {}
+                       }
         }
         Err(LedgerError::Unavailable(refusal))
     }
@@ -95,7 +104,7 @@ impl Members {
         if let Some(id) = self.cluster_id.get() {
             return Ok(*id);
         }
-        let ask = |member| self.ask(member, TXN, TxnRequest::default());
+        let ask = |member| self.ask::<_, TxnResponse>(member, TXN, TxnRequest::default());
         let mut replies: FuturesUnordered<_> = (0..self.channels.len()).map(ask).collect();
         let (mut votes, mut deadline) = (HashMap::<u64, usize>::new(), Instant::now() + DEADLINE);
         while votes.values().all(|count| count * 2 <= self.channels.len())
@@ -114,16 +123,37 @@ impl Members {
         }
     }
 
-    async fn ask<M>(&self, member: usize, method: &'static str, message: M) -> Result<TxnResponse, Status>
+    /// Any member will do, but the others forward each request to the leader, which adds a round trip.
+    fn seek_leader(self: &Arc<Self>, cluster_id: u64) {
+        let Ok(mut sought_at) = self.leader_sought_at.try_lock() else { return };
+        if sought_at.is_some_and(|at| at.elapsed() < SEEK_LEADER_EVERY) {
+            return;
+        }
+        *sought_at = Some(Instant::now());
+        for member in 0..self.channels.len() {
+            let members = self.clone();
+            tokio::spawn(async move {
+                let status = timeout_at(Instant::now() + ASK_NEXT_AFTER, members.ask(member, STATUS, ())).await;
+                if let Ok(Ok(StatusResponse { header, leader })) = status
+                    && (header.cluster_id, header.member_id) == (cluster_id, leader)
+                {
+                    members.preferred.store(member, Ordering::Relaxed);
+                }
+            });
+        }
+    }
+
+    async fn ask<M, R>(&self, member: usize, method: &'static str, message: M) -> Result<R, Status>
     where
         M: prost::Message + 'static,
+        R: prost::Message + Default + 'static,
     {
         let mut client = tonic::client::Grpc::new(self.channels[member].clone()).max_decoding_message_size(usize::MAX);
         client.ready().await.map_err(|error| Status::unavailable(error.to_string()))?;
         let mut request = tonic::Request::new(message);
         // Asks a member without a leader to refuse at once.
         request.metadata_mut().insert("hasleader", MetadataValue::from_static("true"));
-        let codec = tonic_prost::ProstCodec::<M, TxnResponse>::default();
+        let codec = tonic_prost::ProstCodec::<M, R>::default();
         Ok(client.unary(request, PathAndQuery::from_static(method), codec).await?.into_inner())
     }
 }

@@ -3,6 +3,8 @@
 mod members;
 mod wire;
 
+use std::sync::Arc;
+
 use async_trait::async_trait;
 use bytes::Bytes;
 use members::Members;
@@ -12,7 +14,7 @@ use super::{Create, Created, Kv, Pair, Read, Write, numbered};
 use crate::LedgerError;
 
 pub struct Etcd {
-    members: Members,
+    members: Arc<Members>,
     /// Starts every key, so that several clusters can share one etcd.
     root: String,
 }
@@ -22,7 +24,7 @@ impl Etcd {
     pub fn open(location: &str) -> Option<Self> {
         let (addresses, prefix) = location.split_once('/').unwrap_or((location, ""));
         let prefix = Some(prefix.trim_matches('/')).filter(|prefix| !prefix.is_empty()).unwrap_or("holdfast");
-        Some(Self { members: Members::new(addresses)?, root: format!("/{prefix}/") })
+        Some(Self { members: Arc::new(Members::new(addresses)?), root: format!("/{prefix}/") })
     }
 
     fn key(&self, key: &str) -> Bytes {

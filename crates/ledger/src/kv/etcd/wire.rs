@@ -1,4 +1,4 @@
-//! The few messages and fields of etcd's v3 KV service that the ledger uses, declared by hand so that building needs
+//! The few messages and fields of etcd's v3 API that the ledger uses, declared by hand so that building needs
 //! no `protoc`. The tags are those of `etcdserverpb`.
 
 use bytes::Bytes;
@@ -6,13 +6,24 @@ use prost::{Message, Oneof};
 
 pub const TXN: &str = "/etcdserverpb.KV/Txn";
 pub const COMPACT: &str = "/etcdserverpb.KV/Compact";
+pub const STATUS: &str = "/etcdserverpb.Maintenance/Status";
 
 #[derive(Clone, PartialEq, Message)]
 pub struct Header {
     #[prost(uint64, tag = "1")]
     pub cluster_id: u64,
+    #[prost(uint64, tag = "2")]
+    pub member_id: u64,
     #[prost(int64, tag = "3")]
     pub revision: i64,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct StatusResponse {
+    #[prost(message, required, tag = "1")]
+    pub header: Header,
+    #[prost(uint64, tag = "4")]
+    pub leader: u64,
 }
 
 #[derive(Clone, PartialEq, Message)]
