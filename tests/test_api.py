@@ -1,6 +1,8 @@
 """The HTTP API as docs/api.md describes it. Each request goes to any of two coordinators, at random."""
 
 import hashlib
+import itertools
+import re
 import uuid
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -178,6 +180,13 @@ def test_queries_and_nodes_are_listed_over_http_and_in_sql(cluster, client):
     for url in cluster.urls():
         assert client.request("GET", f"/v1/queries/{query}/profile", url=url).json()["stages"]
         assert b'holdfast_workers{state="active"} 2' in client.request("GET", "/metrics", url=url).body
+
+
+def test_explain_analyze_tells_what_each_stage_took(client):
+    lines = [line for (line,) in client.query("EXPLAIN ANALYZE SELECT o_custkey, count(*) FROM orders GROUP BY 1").rows]
+    efforts = [after for line, after in itertools.pairwise(lines) if line.startswith("Stage")]
+    assert len(efforts) > 1
+    assert all(re.match(r"  \[\d+ ms, \d+ ms of CPU, skew [\d.]+x, \d+ re-run", line) for line in efforts), lines
 
 
 def test_a_stable_coordinator_gives_queries_away_while_it_can(new_cluster, tpch, history):

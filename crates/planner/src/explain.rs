@@ -1,10 +1,11 @@
 //! The text of EXPLAIN and EXPLAIN ANALYZE.
 
+use std::num::NonZero;
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::common::human_readable_size;
-use holdfast_protocol::{Repeatability, Stage};
+use holdfast_protocol::{Effort, Repeatability, Stage, StageSizes};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +35,7 @@ pub struct Account {
     operators: Vec<String>,
     /// Rows and bytes.
     pub made: Option<(u64, u64)>,
+    pub effort: Option<String>,
 }
 
 impl Account {
@@ -57,8 +59,22 @@ impl Account {
             }
         };
         let heading = format!("Stage {} ({}): {tasks}, {repeatability}", stage.id.0, stage.label);
-        Self { heading, routing, operators: outline.lines, made: None }
+        Self { heading, routing, operators: outline.lines, made: None, effort: None }
     }
+}
+
+/// `None` for a stage that has not really run.
+pub fn effort(sizes: &StageSizes) -> Option<String> {
+    let Effort { elapsed_ms, metrics, slowest_task_us, tasks_rerun } = sizes.effort;
+    let skew = (slowest_task_us * u64::from(sizes.tasks)) as f64 / NonZero::new(metrics.run_us)?.get() as f64;
+    let mut line =
+        format!("  [{elapsed_ms} ms, {} ms of CPU, skew {skew:.1}x, {tasks_rerun} re-run", metrics.cpu_us / 1000);
+    for (what, bytes) in [("scanned", metrics.scanned_bytes), ("spilled", metrics.spilled_bytes)] {
+        if bytes > 0 {
+            line += &format!(", {what} {}", human_readable_size(bytes as usize));
+        }
+    }
+    Some(line + "]")
 }
 
 /// The last stage first, as the root of a plan comes first.
@@ -75,6 +91,7 @@ pub fn lines(accounts: &[Account], figures: Figures) -> Vec<String> {
         );
         let destination = if index + 1 == accounts.len() { "as the result" } else { &account.routing };
         lines.push(format!("{}; makes {made} {destination}", account.heading));
+        lines.extend(account.effort.clone());
         lines.extend(account.operators.iter().cloned());
     }
     lines

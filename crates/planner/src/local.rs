@@ -189,7 +189,14 @@ impl Input for Rectangle {
 }
 
 fn sizes(stage: StageId, outputs: &[Output]) -> StageSizes {
-    let mut sizes = StageSizes { stage, tasks: outputs.len() as u32, rows: 0, bytes: 0, partition_bytes: Vec::new() };
+    let mut sizes = StageSizes {
+        stage,
+        tasks: outputs.len() as u32,
+        rows: 0,
+        bytes: 0,
+        partition_bytes: Vec::new(),
+        effort: Default::default(),
+    };
     for output in outputs {
         sizes.partition_bytes.resize(output.len(), 0);
         for (batches, partition_bytes) in output.iter().zip(&mut sizes.partition_bytes) {

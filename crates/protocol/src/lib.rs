@@ -26,7 +26,7 @@ pub use output::{Generation, Output, Pages, TaskMetrics};
 pub use profile::{AttemptEnd, AttemptSpan, Mark, MarkKind, Profile, QueryStats, StageProfile, Waits};
 pub use query::{Class, Column, Durability, QueryContext, QueryState};
 pub use size::{InvalidSize, parse_bytes};
-pub use stage::{PlanStep, Read, Repeatability, Sink, Stage, StageSizes, Task};
+pub use stage::{Effort, PlanStep, Read, Repeatability, Sink, Stage, StageSizes, Task};
 
 /// Nodes of different versions never work on one query. Raise it whenever a message, a ledger entry, the plan
 /// encoding, the partition hash or the output format changes.

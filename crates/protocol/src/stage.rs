@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::StageId;
+use crate::{StageId, TaskMetrics};
 
 /// What two attempts of a task have in common, given the same inputs in any order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -83,4 +83,14 @@ pub struct StageSizes {
     pub bytes: u64,
     /// Estimated from a sample of the tasks when there are many.
     pub partition_bytes: Vec<u64>,
+    pub effort: Effort,
+}
+
+/// What a stage took. It is only ever shown, by EXPLAIN ANALYZE.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Effort {
+    pub elapsed_ms: u64,
+    pub metrics: TaskMetrics,
+    pub slowest_task_us: u64,
+    pub tasks_rerun: u32,
 }

@@ -3,7 +3,7 @@
 use holdfast_protocol::{StageId, StageSizes};
 use serde::{Deserialize, Serialize};
 
-use crate::explain::Account;
+use crate::explain::{self, Account};
 use crate::graph::{Graph, NodeIndex};
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -52,6 +52,7 @@ impl Progress {
             }
             if let Some(account) = self.accounts.get_mut(sizes.stage.index()) {
                 account.made = Some((sizes.rows, sizes.bytes));
+                account.effort = explain::effort(sizes);
             }
         }
     }
@@ -60,7 +61,14 @@ impl Progress {
         let guess = |kept: &Kept| {
             let rows = kept.guessed_rows as u64;
             let bytes = rows.saturating_mul(u64::from(graph.nodes[kept.node].row_bytes));
-            StageSizes { stage: kept.stage, tasks: kept.tasks, rows, bytes, partition_bytes: Vec::new() }
+            StageSizes {
+                stage: kept.stage,
+                tasks: kept.tasks,
+                rows,
+                bytes,
+                partition_bytes: Vec::new(),
+                effort: Default::default(),
+            }
         };
         self.learn(&self.kept.iter().map(guess).collect::<Vec<_>>());
     }

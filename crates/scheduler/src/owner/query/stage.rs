@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use holdfast_protocol::{
-    AttemptId, Choice, Generation, Hold, NodeId, Output, Repeatability, Sink, Stage, StageId, StageProfile, StageSizes,
-    TaskId, TaskMetrics,
+    AttemptId, Choice, Effort, Generation, Hold, NodeId, Output, Repeatability, Sink, Stage, StageId, StageProfile,
+    StageSizes, TaskId, TaskMetrics,
 };
 
 use super::directory::Readers;
@@ -213,6 +213,9 @@ impl StageState {
                 self.sampled_partition_bytes.iter().map(|sum| sum * u64::from(tasks) / u64::from(sampled)).collect()
             }
         };
-        StageSizes { stage: self.id(), tasks, rows, bytes, partition_bytes }
+        let StageProfile { metrics, slowest_task_us, tasks_rerun, started_ms, finished_ms, .. } = self.profile;
+        let elapsed_ms = finished_ms.zip(started_ms).map_or(0, |(finished, started)| finished.saturating_sub(started));
+        let effort = Effort { elapsed_ms, metrics, slowest_task_us, tasks_rerun };
+        StageSizes { stage: self.id(), tasks, rows, bytes, partition_bytes, effort }
     }
 }
