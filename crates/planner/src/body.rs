@@ -38,6 +38,8 @@ pub enum Action {
         schema: EncodedSchema,
     },
     Apply(Template),
+    /// Drops rows of its first input that match none of its second, which is a broadcast.
+    Filter(KeyFilter),
     /// Holds the input `build` in memory. If that is `broadcast`, it is the same in every task.
     Join {
         template: Template,
@@ -69,6 +71,16 @@ pub enum Action {
     },
     /// A row for each line.
     Text(Vec<String>),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct KeyFilter {
+    pub column: usize,
+    /// The column of the broadcast.
+    pub key: usize,
+    pub nulls_match: bool,
+    /// A guess at the number of values in `column`.
+    pub distinct: u64,
 }
 
 /// How rows find their partition: always by what they hold, never by when they arrive.

@@ -52,9 +52,7 @@ impl Account {
             Routing::Single => "in one partition".to_owned(),
             Routing::Range { .. } => "in ranges of the sort keys".to_owned(),
             Routing::Hash { keys, partitions } => {
-                let name = |key: &usize| {
-                    body.schema.decode().map_or_else(|_| key.to_string(), |s| s.field(*key).name().clone())
-                };
+                let name = |key: &usize| column_name(&body.schema, *key);
                 format!("in {partitions} partitions by hash of {}", keys.iter().map(name).join(", "))
             }
         };
@@ -97,6 +95,10 @@ pub fn lines(accounts: &[Account], figures: Figures) -> Vec<String> {
     lines
 }
 
+fn column_name(schema: &EncodedSchema, column: usize) -> String {
+    schema.decode().map_or_else(|_| column.to_string(), |schema| schema.field(column).name().clone())
+}
+
 struct Outline<'a> {
     graph: &'a Graph,
     stage: &'a Stage,
@@ -111,6 +113,10 @@ impl Outline<'_> {
                 let inputs = self.body.inputs.iter().zip(&self.stage.inputs);
                 format!("Read: stage {}", inputs.filter(|(own, _)| *own == port).map(|(_, stage)| stage.0).join(""))
             }
+            Action::Filter(filter) => {
+                format!("RuntimeFilter: {}", column_name(&self.graph.nodes[operator.node].schema, filter.column))
+            }
+            Action::Union { .. } => "Union".to_owned(),
             Action::Sample { stride } => format!("Sample: one row in {stride}"),
             Action::Bounds { ranges, .. } => format!("Bounds: {ranges} ranges"),
             _ => self.graph.nodes[operator.node].description.replace("mode=CollectLeft, ", ""),
@@ -123,6 +129,7 @@ impl Outline<'_> {
             let role = match operator.action {
                 Action::Join { build, broadcast: true, .. } if build == number => "[broadcast] ",
                 Action::Join { build, .. } if build == number => "[build] ",
+                Action::Filter(_) if number == 1 => "[keys] ",
                 _ => "",
             };
             self.add(input, depth + 1, role);

@@ -81,6 +81,8 @@ pub struct Scan {
     pub splits: Vec<Split>,
     /// A guess at the rows that pass its filters.
     pub rows: u64,
+    /// A guess at the number of values in each column.
+    pub distinct: Vec<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -101,6 +103,7 @@ pub struct Join {
     pub template: Template,
     /// Pairs of left and right columns, of one type, in which matching rows are equal.
     pub keys: Vec<[usize; 2]>,
+    pub nulls_match: bool,
     pub sides: [Side; 2],
 }
 

@@ -16,6 +16,9 @@ pub struct PlannerSettings {
     /// The largest side of a join that may be sent to every worker.
     #[arg(long, value_name = "BYTES", value_parser = parse_bytes, default_value_t = Self::default().broadcast_bytes)]
     pub broadcast_bytes: u64,
+    /// The largest side of a join whose keys may filter the other side's scans. 0 turns runtime filters off.
+    #[arg(long, value_name = "BYTES", value_parser = parse_bytes, default_value_t = Self::default().filter_bytes)]
+    pub filter_bytes: u64,
     /// A query, or a part of one, that scans no more table data than this runs as one task.
     #[arg(long, value_name = "BYTES", value_parser = parse_bytes, default_value_t = Self::default().single_task_bytes)]
     pub single_task_bytes: u64,
@@ -27,6 +30,7 @@ impl Default for PlannerSettings {
             split_bytes: 256 * MIB,
             partition_bytes: 64 * MIB,
             broadcast_bytes: 64 * MIB,
+            filter_bytes: 128 * MIB,
             single_task_bytes: 8 * MIB,
         }
     }

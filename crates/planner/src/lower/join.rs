@@ -1,6 +1,6 @@
 //! What distribution needs to know of a join.
 
-use datafusion::common::{JoinSide, JoinType, Result};
+use datafusion::common::{JoinSide, JoinType, NullEquality, Result};
 use datafusion::physical_plan::joins::utils::build_join_schema;
 use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec, NestedLoopJoinExec};
 
@@ -39,9 +39,13 @@ impl<'a> Shape<'a> {
             let draft = Draft::encoding(operator, inputs, |template| Kind::Grouped { template, keys: Vec::new() })?;
             return Ok(draft.labelled("join"));
         }
+        let nulls_match = operator
+            .downcast_ref::<HashJoinExec>()
+            .is_some_and(|join| join.null_equality == NullEquality::NullEqualsNull);
         let (origins, sides) = (self.origins(operator), Side::both(self.join_type));
-        let draft =
-            Draft::encoding(operator, inputs, |template| Kind::Join(Join { template, keys: self.keys, sides }))?;
+        let draft = Draft::encoding(operator, inputs, |template| {
+            Kind::Join(Join { template, keys: self.keys, nulls_match, sides })
+        })?;
         Ok(Draft { origins, ..draft.labelled("join") })
     }
 

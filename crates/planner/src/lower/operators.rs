@@ -179,7 +179,14 @@ fn table_scan(scan: &TableScanExec) -> Result<Draft> {
     let statistics = StatisticsContext::new().compute(scan, &StatisticsArgs::new())?;
     let rows =
         statistics.num_rows.get_value().map_or_else(|| scan.splits().iter().map(Split::rows).sum(), |n| *n as u64);
-    let kind = Kind::Scan(Scan { spec: scan.spec().clone(), splits: scan.splits().to_vec(), rows });
+    let distinct =
+        statistics.column_statistics.iter().map(|column| column.distinct_count.get_value().map_or(rows, |n| *n as u64));
+    let kind = Kind::Scan(Scan {
+        spec: scan.spec().clone(),
+        splits: scan.splits().to_vec(),
+        rows,
+        distinct: distinct.collect(),
+    });
     Ok(Draft::new(kind, Vec::new()).labelled(format!("scan {}", scan.spec().table())))
 }
 

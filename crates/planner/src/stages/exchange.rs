@@ -24,6 +24,9 @@ impl Walk<'_> {
         if fragment.is_single() {
             return Ok(fragment);
         }
+        if let (Some(enough), Spread::Splits(..)) = (self.enough_rows(index), &fragment.spread) {
+            return self.gather_in_waves(index, fragment, enough);
+        }
         let stage = self.cut(index, fragment, &[], 1);
         Ok(self.read_whole(stage))
     }
@@ -145,6 +148,7 @@ impl Walk<'_> {
         let mut labels = Vec::new();
         body.for_each(&mut |operator| match &operator.action {
             Action::Read { port, .. } => ports.push(*port),
+            Action::Filter(_) => {}
             Action::Sample { .. } => labels.push("sample"),
             Action::Bounds { .. } => labels.push("choose ranges"),
             Action::Text(_) => labels.push("explain"),

@@ -1,5 +1,7 @@
 //! Operators that will run in the same tasks, before they have become a stage.
 
+use std::ops::Range;
+
 use holdfast_protocol::StageId;
 
 use crate::body::{Action, Operator, Port};
@@ -28,14 +30,20 @@ pub struct Fragment {
 #[derive(Debug)]
 pub enum Spread {
     Single,
-    /// Each task gets some of a scan's splits.
-    Splits(Port),
+    /// Each task gets some of these splits of a scan.
+    Splits(Port, Range<usize>),
     /// Each task gets all that some of a stage's tasks made.
     Producers(Port),
     /// Each task gets one range of hashes from all of `reads`.
     Hashed {
         reads: Vec<Port>,
         keys: HashKeys,
+    },
+    /// As `Hashed`, but a range in which `divided` has too many rows is dealt to several tasks by producer, and each
+    /// of them gets all of that range from `repeated`.
+    Skewed {
+        divided: Port,
+        repeated: Port,
     },
     /// Each task gets one range of the sort keys, and the tasks are in their order.
     Ranges(Port),

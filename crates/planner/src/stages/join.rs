@@ -18,6 +18,7 @@ impl Walk<'_> {
         let inputs = &self.graph.nodes[index].inputs;
         let left = self.keep(inputs[LEFT], &join.keys_of(LEFT));
         let left = left.and_then(|stage| Ok((stage, self.sizes(stage)?)));
+        self.offer_filters(index, join, left);
         let right = self.distribute(inputs[RIGHT], &join.keys_of(RIGHT));
         let ((left, size), right) = (left?, right?);
 
@@ -86,14 +87,30 @@ impl Walk<'_> {
 
         let side_bytes = [LEFT, RIGHT].map(|side| self.guess_bytes(node.inputs[side], &sides[side]));
         let build = if side_bytes[LEFT] <= side_bytes[RIGHT] { LEFT } else { RIGHT };
+        let skewed = self.skewed(join, &sides);
         let spreads =
             [LEFT, RIGHT].map(|side| std::mem::replace(&mut sides[side].spread, Spread::Single).through(node, side));
         let [Spread::Hashed { reads, keys }, Spread::Hashed { reads: more_reads, keys: more_keys }] = spreads else {
             unreachable!("both sides were just partitioned");
         };
-        let spread = Spread::Hashed { reads: [reads, more_reads].concat(), keys: keys.merge(more_keys) };
+        let spread =
+            skewed.unwrap_or(Spread::Hashed { reads: [reads, more_reads].concat(), keys: keys.merge(more_keys) });
         let action = Action::Join { template: join.template.clone(), build, broadcast: false };
         Ok(Fragment { spread, ..Fragment::combine(index, action, sides.into()) })
+    }
+
+    /// A hot partition can be divided if its rows come straight from a stage, and the other side's may be repeated.
+    fn skewed(&self, join: &Join, sides: &[Fragment; 2]) -> Option<Spread> {
+        let (&Action::Read { port: left, .. }, &Action::Read { port: right, .. }) =
+            (&sides[LEFT].root.action, &sides[RIGHT].root.action)
+        else {
+            return None;
+        };
+        let choices = [(right, left, join.sides[LEFT]), (left, right, join.sides[RIGHT])];
+        let (divided, repeated, _) = choices
+            .into_iter()
+            .find(|(divided, repeated, other)| other.replicable && self.has_hot_range(*divided, *repeated))?;
+        Some(Spread::Skewed { divided, repeated })
     }
 
     /// One side, hashed by exactly `keys`, finely enough for a join of `bytes` in all.

@@ -8,6 +8,7 @@
 //! out differently, since nothing was built on it.
 
 mod exchange;
+mod filters;
 mod fragment;
 mod join;
 mod order;
@@ -15,6 +16,7 @@ mod progress;
 mod shares;
 mod sizing;
 mod survey;
+mod waves;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -27,6 +29,7 @@ pub use sizing::Sizing;
 use crate::body::{Action, Operator, Port, Routing};
 use crate::explain::{self, Figures};
 use crate::graph::{Graph, Kind, NodeIndex, Shrink};
+use filters::Pushed;
 use fragment::{Fragment, Source, Spread};
 use survey::Survey;
 
@@ -66,14 +69,26 @@ struct Walk<'a> {
     progress: Progress,
     /// What each port stands for.
     ports: Vec<Source>,
+    /// By node.
+    pushed: Vec<Vec<Pushed>>,
     defined: Vec<Arc<Stage>>,
     awaited: BTreeSet<StageId>,
 }
 
 impl<'a> Walk<'a> {
     fn new(graph: &'a Graph, progress: Progress, sizing: Sizing, figures: Figures) -> Self {
-        let survey = Survey::of(graph, sizing);
-        Self { graph, survey, sizing, figures, progress, ports: vec![], defined: vec![], awaited: BTreeSet::new() }
+        let (survey, pushed) = (Survey::of(graph, sizing), vec![Vec::new(); graph.nodes.len()]);
+        Self {
+            graph,
+            survey,
+            sizing,
+            figures,
+            progress,
+            ports: vec![],
+            pushed,
+            defined: vec![],
+            awaited: BTreeSet::new(),
+        }
     }
 
     fn run(mut self) -> (PlanStep, Progress) {
@@ -114,14 +129,16 @@ impl<'a> Walk<'a> {
     }
 
     fn compute(&mut self, index: NodeIndex) -> Decided<Fragment> {
-        if self.survey.is_local(index) {
-            return Ok(self.local(index));
-        }
+        let filters = self.push_filters(index);
+        let fragment = if self.survey.is_local(index) { self.local(index) } else { self.spread(index)? };
+        self.apply_filters(fragment, &filters)
+    }
+
+    fn spread(&mut self, index: NodeIndex) -> Decided<Fragment> {
         let node = &self.graph.nodes[index];
         // The subqueries and the inputs each get as far as they can, whether or not the others wait.
         let scalars: Vec<_> = node.scalars.iter().map(|(_, scalar)| self.keep(*scalar, &[])).collect();
-        let fragment = self.place(index);
-        let mut fragment = fragment?;
+        let mut fragment = self.place(index)?;
         for ((number, _), stage) in node.scalars.iter().zip(scalars) {
             let scalar = self.read_whole(stage?);
             fragment.whole.extend(scalar.whole);
@@ -138,7 +155,10 @@ impl<'a> Walk<'a> {
             Kind::Scan(scan) => {
                 let port = self.port(Source::Scan(index));
                 let root = Operator::new(index, Action::Scan { port, spec: scan.spec.clone() }, Vec::new());
-                Ok(Fragment { spread: Spread::Splits(port), ..Fragment::single(root, Vec::new(), scan.rows as f64) })
+                Ok(Fragment {
+                    spread: Spread::Splits(port, 0..scan.splits.len()),
+                    ..Fragment::single(root, Vec::new(), scan.rows as f64)
+                })
             }
             Kind::RowWise(template) => Ok(self.distribute(node.inputs[0], &[])?.apply(index, node, template)),
             Kind::Partial(template, shrink) => {

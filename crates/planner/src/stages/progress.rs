@@ -34,6 +34,11 @@ pub(super) enum Layout {
     Plain,
     Hashed(Vec<usize>),
     Ranges,
+    /// Only those that come from the scan's splits before `end`, and after the wave before.
+    Wave {
+        scan: NodeIndex,
+        end: usize,
+    },
     /// Not the node's rows, but something drawn from them, such as a sample.
     Aside,
 }
@@ -78,7 +83,9 @@ impl Progress {
     }
 
     pub(super) fn all_for(&self, node: NodeIndex) -> impl DoubleEndedIterator<Item = &Kept> {
-        self.kept.iter().filter(move |kept| kept.node == node && kept.layout != Layout::Aside)
+        self.kept
+            .iter()
+            .filter(move |kept| kept.node == node && !matches!(kept.layout, Layout::Aside | Layout::Wave { .. }))
     }
 
     /// The latest stage that is partitioned by `wish`, or else the first, which alone may have kept an order.

@@ -46,7 +46,8 @@ impl Walk<'_> {
     fn shares(&self, spread: &Spread, whole: &[Port]) -> Vec<Share> {
         let mut shares = match spread {
             Spread::Single => vec![Share::default()],
-            Spread::Splits(port) => self.deal_splits(*port),
+            Spread::Splits(port, splits) => self.deal_splits(*port, splits.clone()),
+            Spread::Skewed { divided, repeated } => self.deal_skewed(*divided, *repeated),
             Spread::Producers(port) => self.deal_producers(*port),
             Spread::Hashed { reads, .. } => self.deal_hashes(reads),
             Spread::Ranges(port) => {
@@ -74,21 +75,22 @@ impl Walk<'_> {
         shares
     }
 
-    fn scan(&self, index: NodeIndex) -> &Scan {
+    pub(super) fn scan(&self, index: NodeIndex) -> &Scan {
         match &self.graph.nodes[index].kind {
             Kind::Scan(scan) => scan,
             _ => unreachable!("node {index} is not a scan"),
         }
     }
 
-    fn deal_splits(&self, port: Port) -> Vec<Share> {
+    fn deal_splits(&self, port: Port, splits: Range<usize>) -> Vec<Share> {
         /// Splits are cut to this fraction of a task, so that tasks come out even.
         const PIECES_PER_TASK: u64 = 8;
         let Source::Scan(index) = self.ports[port] else { unreachable!("port {port} is not a scan") };
-        let scan = self.scan(index);
-        let (bytes, tasks) = (scan.stored_bytes(), self.sizing.scan_tasks(scan.stored_bytes()));
+        let splits = &self.scan(index).splits[splits];
+        let bytes = splits.iter().map(Split::bytes).sum();
+        let tasks = self.sizing.scan_tasks(bytes);
         let piece_bytes = (bytes / tasks / PIECES_PER_TASK).max(1);
-        let pieces: Vec<Split> = scan.splits.iter().flat_map(|split| split.cut(piece_bytes)).collect();
+        let pieces: Vec<Split> = splits.iter().flat_map(|split| split.cut(piece_bytes)).collect();
         let share = |run: Range<usize>| {
             let mut share = Share::default();
             share.add_splits(port, pieces[run].to_vec());
@@ -104,21 +106,76 @@ impl Walk<'_> {
         runs.into_iter().map(|run| Share::reading([(port, read(run))])).collect()
     }
 
-    /// The inputs may have different numbers of partitions. Tasks are cut at the bounds of the coarsest.
     fn deal_hashes(&self, ports: &[Port]) -> Vec<Share> {
-        let inputs: Vec<&Kept> = ports.iter().map(|port| self.stage_at(*port)).collect();
-        let ranges = inputs.iter().map(|kept| kept.partitions).min().unwrap_or(1);
-        let partitions_of = |kept: &Kept, run: &Range<usize>| {
-            let each = kept.partitions / ranges;
-            run.start as u32 * each..run.end as u32 * each
-        };
-        let bytes_in = |range| inputs.iter().map(move |kept| kept.bytes_in(partitions_of(kept, &(range..range + 1))));
-        let weights: Vec<u64> = (0..ranges as usize).map(|range| bytes_in(range).sum()).collect();
-        let share = |run: Range<usize>| {
-            let read = |kept: &&Kept| Read { partitions: partitions_of(kept, &run), ..kept.everything() };
-            Share::reading(ports.iter().copied().zip(inputs.iter().map(read)))
-        };
-        even_runs(&weights, self.sizing.read_tasks(weights.iter().sum())).into_iter().map(share).collect()
+        let hashes = Hashes::of(self, ports);
+        even_runs(&hashes.weights, hashes.tasks).into_iter().map(|run| hashes.share(run)).collect()
+    }
+
+    pub(super) fn has_hot_range(&self, divided: Port, repeated: Port) -> bool {
+        let hashes = Hashes::of(self, &[divided, repeated]);
+        (0..hashes.weights.len()).any(|range| hashes.pieces(range) > 1)
+    }
+
+    fn deal_skewed(&self, divided: Port, repeated: Port) -> Vec<Share> {
+        let hashes = Hashes::of(self, &[divided, repeated]);
+        let producers = vec![1; self.stage_at(divided).tasks as usize];
+        let (mut hot, mut rest) = (Vec::new(), Vec::new());
+        for range in 0..hashes.weights.len() {
+            let pieces = even_runs(&producers, hashes.pieces(range));
+            let shares = if pieces.len() > 1 { &mut hot } else { &mut rest };
+            shares.extend(pieces.into_iter().map(|run| {
+                let mut share = hashes.share(range..range + 1);
+                share.reads[0].1.producers = run.start as u32..run.end as u32;
+                share
+            }));
+        }
+        hot.into_iter().chain(rest).collect()
+    }
+}
+
+/// Stages that are hashed alike. They may have different numbers of partitions, so they are divided into the ranges
+/// of the coarsest.
+struct Hashes<'a> {
+    inputs: Vec<(Port, &'a Kept)>,
+    /// The bytes in each range.
+    weights: Vec<u64>,
+    tasks: u64,
+}
+
+impl<'a> Hashes<'a> {
+    fn of(walk: &'a Walk, ports: &[Port]) -> Self {
+        let inputs: Vec<_> = ports.iter().map(|port| (*port, walk.stage_at(*port))).collect();
+        let ranges = inputs.iter().map(|(_, kept)| kept.partitions).min().unwrap_or(1) as usize;
+        let mut hashes = Self { inputs, weights: vec![0; ranges], tasks: 1 };
+        hashes.weights =
+            (0..ranges).map(|range| (0..ports.len()).map(|input| hashes.bytes(input, range)).sum()).collect();
+        hashes.tasks = walk.sizing.read_tasks(hashes.weights.iter().sum());
+        hashes
+    }
+
+    fn partitions(&self, kept: &Kept, run: &Range<usize>) -> Range<u32> {
+        let each = kept.partitions / self.weights.len() as u32;
+        run.start as u32 * each..run.end as u32 * each
+    }
+
+    fn bytes(&self, input: usize, range: usize) -> u64 {
+        let (_, kept) = self.inputs[input];
+        kept.bytes_in(self.partitions(kept, &(range..range + 1)))
+    }
+
+    fn share(&self, run: Range<usize>) -> Share {
+        let read = |kept| Read { partitions: self.partitions(kept, &run), ..Kept::everything(kept) };
+        Share::reading(self.inputs.iter().map(|(port, kept)| (*port, read(kept))))
+    }
+
+    /// Into how many tasks the first input's part of a range should be divided: several if it would make one task
+    /// twice as long as the others.
+    fn pieces(&self, range: usize) -> u64 {
+        let ranges = self.weights.len() as u64;
+        let total: u64 = self.inputs.iter().map(|(_, kept)| kept.bytes()).sum();
+        let (bytes, usual) = (self.bytes(0, range), (total / self.tasks.min(ranges)).max(1));
+        // Each piece has to take in the other input's part again.
+        if bytes > 2 * usual { bytes.div_ceil(usual / 2 + self.bytes(1, range) + 1) } else { 1 }
     }
 }
 

@@ -1,5 +1,6 @@
 //! How many tasks and partitions a given amount of data deserves.
 
+use super::exchange::Size;
 use crate::{Fleet, PlannerSettings};
 
 /// Keeps an output's index, and a plan's record of sizes, small.
@@ -8,11 +9,15 @@ const MAX_PARTITIONS: u64 = 4096;
 /// A plan that is made while no worker is up should still suit the workers that come.
 const ASSUMED_SLOTS: u32 = 8;
 
+/// In a larger fleet most slots are busy with other queries, and do not wait for this one's broadcast.
+const SLOTS_THAT_COUNT: u64 = 64;
+
 #[derive(Clone, Copy, Debug)]
 pub struct Sizing {
     split_bytes: u64,
     partition_bytes: u64,
     broadcast_bytes: u64,
+    filter_bytes: u64,
     single_task_bytes: u64,
     slots: u64,
 }
@@ -25,6 +30,7 @@ impl Sizing {
             split_bytes: settings.split_bytes.max(1),
             partition_bytes: settings.partition_bytes.min(fits).max(1),
             broadcast_bytes: settings.broadcast_bytes.min(fits),
+            filter_bytes: settings.filter_bytes.min(fits),
             single_task_bytes: settings.single_task_bytes,
             slots: u64::from(if fleet.slots == 0 { ASSUMED_SLOTS } else { fleet.slots }),
         }
@@ -79,9 +85,18 @@ impl Sizing {
         u64::from(partitions) * 4 > self.read_tasks(bytes)
     }
 
+    /// Whether a runtime filter from a side of this size saves more than it costs every worker to fetch and build.
+    /// One from a small side is always tried, because its tasks can count the keys and so know better.
+    pub(super) fn filters(self, keys: Size, selectivity: f64, filtered_rows: u64) -> bool {
+        /// How many keys can be fetched and put in a set for the cost of shuffling and joining one row.
+        const KEYS_PER_ROW: f64 = 6.0;
+        let cost = (keys.rows * self.slots.min(SLOTS_THAT_COUNT)) as f64 / KEYS_PER_ROW;
+        let pays = selectivity < 0.6 && cost <= (1.0 - selectivity) * filtered_rows as f64;
+        keys.bytes <= self.filter_bytes && (pays || (self.is_small(keys.bytes) && keys.rows < filtered_rows))
+    }
+
     /// A broadcast has every worker build the whole table. A shuffle moves the other side, but all slots share that.
     pub fn broadcasts(self, bytes: u64, rows: u64, other_rows: f64) -> bool {
-        const SLOTS_THAT_COUNT: u64 = 64;
         let cheaper = (rows * self.slots.min(SLOTS_THAT_COUNT)) as f64 <= 2.0 * other_rows;
         bytes <= self.broadcast_bytes && (cheaper || self.is_small(bytes))
     }

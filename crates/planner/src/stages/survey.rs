@@ -6,6 +6,7 @@ use crate::graph::{Graph, Kind, NodeIndex};
 pub struct Survey {
     mentions: Vec<u32>,
     local: Vec<bool>,
+    volatile: Vec<bool>,
 }
 
 impl Survey {
@@ -38,12 +39,17 @@ impl Survey {
             let self_contained = !shares[index] || (index == graph.root && !repeats_volatile[index]);
             self_contained && sizing.scans_little(stored_bytes[index])
         };
-        Self { local: (0..graph.nodes.len()).map(is_local).collect(), mentions }
+        Self { local: (0..graph.nodes.len()).map(is_local).collect(), mentions, volatile }
     }
 
     /// Whether several operators read the node. It then gets a stage, so that all see one execution of it.
     pub fn is_shared(&self, index: NodeIndex) -> bool {
         self.mentions[index] > 1
+    }
+
+    /// Whether the node or any beneath it is.
+    pub fn is_volatile(&self, index: NodeIndex) -> bool {
+        self.volatile[index]
     }
 
     /// Whether the node and all beneath it should run in one task.

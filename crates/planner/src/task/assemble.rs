@@ -6,6 +6,7 @@ use std::sync::Arc;
 use datafusion::arrow::array::{RecordBatch, StringArray};
 use datafusion::arrow::compute::concat_batches;
 use datafusion::common::{DataFusionError, Result, ScalarValue, internal_datafusion_err};
+use datafusion::config::ConfigOptions;
 use datafusion::execution::TaskContext;
 use datafusion::logical_expr::physical_planning_context::{ScalarSubqueryResults, SubqueryIndex};
 use datafusion::physical_expr::LexRequirement;
@@ -21,6 +22,7 @@ use futures::{FutureExt, TryStreamExt};
 use holdfast_protocol::{ErrorCode, Generation, QueryError, StageId};
 
 use super::concat::ConcatExec;
+use super::shared::Broadcast;
 use super::{Input, TaskEnv, ranges, source};
 use crate::body::{Action, Assignment, Operator, Port};
 use crate::explain;
@@ -30,8 +32,8 @@ use crate::template::{Exec, Template};
 pub struct Assembler {
     pub context: Arc<TaskContext>,
     pub env: TaskEnv,
-    /// Tasks with the same scope get the same rows from a broadcast.
-    pub scope: (StageId, Generation),
+    /// The stage and the history of it that each port reads.
+    pub sources: HashMap<Port, (StageId, Generation)>,
     /// Whether an earlier attempt ran out of memory.
     pub frugal: bool,
     pub inputs: HashMap<Port, Arc<dyn Input>>,
@@ -46,11 +48,20 @@ impl Assembler {
         let plan = self.operator(operator).await?;
         let options = self.context.session_config().options();
         let plan = CombinePartialFinalAggregate::new().optimize(plan, options)?;
-        let mut recursive = false;
-        operator.for_each(&mut |part| recursive |= matches!(part.action, Action::Recursive { .. }));
+        let (mut recursive, mut filtered) = (false, false);
+        operator.for_each(&mut |part| {
+            recursive |= matches!(part.action, Action::Recursive { .. });
+            filtered |= matches!(part.action, Action::Join { broadcast: true, .. });
+        });
         // Dynamic filters only skip rows that a join or a top-k in this same task would drop. But one that a round of
         // a recursion left behind would be wrong for the next.
-        if recursive { Ok(plan) } else { FilterPushdown::new_post_optimization().optimize(plan, options) }
+        if recursive {
+            return Ok(plan);
+        }
+        let mut options = ConfigOptions::clone(options);
+        // A broadcast join has a runtime filter already, if one pays.
+        options.optimizer.enable_join_dynamic_filter_pushdown = !filtered;
+        FilterPushdown::new_post_optimization().optimize(plan, &options)
     }
 
     /// For inputs that are known to be small.
@@ -77,6 +88,7 @@ impl Assembler {
                     let inputs = self.operators(&operator.inputs).await?;
                     with_required_sorts(self.decode(template, operator, inputs).await?)
                 }
+                Action::Filter(filter) => self.filter(operator, filter).await,
                 Action::Join { template, build, broadcast } => self.join(operator, template, *build, *broadcast).await,
                 Action::Union { port, schema } => {
                     let branch = self.assignment.branches.iter().find(|(own, _)| own == port);
@@ -111,6 +123,12 @@ impl Assembler {
             plans.push(self.operator(operator).await?);
         }
         Ok(plans)
+    }
+
+    pub(super) async fn broadcast(&mut self, read: &Operator) -> Result<Broadcast> {
+        let source = if let Action::Read { port, .. } = &read.action { self.sources.get(port) } else { None };
+        let source = *source.ok_or_else(|| internal_datafusion_err!("a broadcast is not a read"))?;
+        Ok(Broadcast { source, plan: self.operator(read).await?, context: Arc::clone(&self.context) })
     }
 
     pub(super) async fn decode(&mut self, template: &Template, operator: &Operator, inputs: Vec<Exec>) -> Result<Exec> {

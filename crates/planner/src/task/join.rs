@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use datafusion::arrow::compute::SortOptions;
-use datafusion::common::{Result, internal_err};
+use datafusion::common::{JoinType, Result, internal_err};
+use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_plan::joins::{
     CrossJoinExec, HashJoinExec, NestedLoopJoinExec, PartitionMode, SortMergeJoinExec,
 };
@@ -11,7 +12,7 @@ use datafusion::physical_plan::joins::{
 use super::assemble::{Assembler, with_required_sorts};
 use super::source;
 use crate::body::Operator;
-use crate::template::{Exec, Template};
+use crate::template::{Exec, Expr, Template};
 
 impl Assembler {
     pub(super) async fn join(
@@ -21,18 +22,40 @@ impl Assembler {
         build: usize,
         broadcast: bool,
     ) -> Result<Exec> {
-        let mut inputs = self.operators(&operator.inputs).await?;
-        if broadcast && !self.frugal {
-            let rows = self.env.shared.rows((self.scope, operator.node), &inputs[build], &self.context).await?;
-            inputs[build] = source::from_rows(rows)?;
-        }
+        let mut shared = None;
+        let held = if broadcast && !self.frugal {
+            let broadcast = shared.insert(self.broadcast(&operator.inputs[build]).await?);
+            source::from_rows(broadcast.plan.schema(), self.env.shared.rows(broadcast).await?)?
+        } else {
+            self.operator(&operator.inputs[build]).await?
+        };
+        let mut inputs = vec![self.operator(&operator.inputs[1 - build]).await?];
+        inputs.insert(build, held);
         let join = self.decode(template, operator, inputs).await?;
-        match join.downcast_ref::<HashJoinExec>() {
-            Some(hash) if self.frugal => by_sorting(hash),
-            _ if build == 0 => Ok(join),
-            _ => swap(&join),
+        let join = match join.downcast_ref::<HashJoinExec>() {
+            Some(hash) if self.frugal => return by_sorting(hash),
+            _ if build == 0 => join,
+            _ => swap(&join)?,
+        };
+        match (join.downcast_ref::<HashJoinExec>(), shared) {
+            (Some(hash), Some(broadcast)) if can_share_table(hash) => {
+                let table = self.env.shared.table(&broadcast, operator.node, hash).await?;
+                hash.builder().with_prepared_build(table).build_exec()
+            }
+            _ => Ok(join),
         }
     }
+}
+
+/// DataFusion shares no other tables. For those, each task builds its own from the shared rows.
+fn can_share_table(join: &HashJoinExec) -> bool {
+    let (left, right) = (join.left().schema(), join.right().schema());
+    let is_plain = |(a, b): &(Expr, Expr)| {
+        a.is::<Column>() && b.is::<Column>() && a.data_type(&left).ok() == b.data_type(&right).ok()
+    };
+    join.join_type == JoinType::Inner
+        && join.on().iter().all(is_plain)
+        && left.fields().iter().all(|field| field.data_type().primitive_width().is_some())
 }
 
 /// The same join with the same columns, but with the right side held in memory.

@@ -5,7 +5,9 @@
 
 mod assemble;
 mod concat;
+mod filter;
 mod join;
+mod key_set;
 mod ranges;
 mod shared;
 mod source;
@@ -89,7 +91,7 @@ pub fn build_task(launch: &Launch, inputs: Vec<Arc<dyn Input>>, env: &TaskEnv) -
     let assembler = Assembler {
         context: task_context(&env.runtime),
         env: env.clone(),
-        scope: (launch.id.task.stage, launch.basis),
+        sources: body.inputs.iter().copied().zip(launch.inputs.iter().copied()).collect(),
         frugal: launch.frugality > 0,
         inputs: body.inputs.iter().copied().zip(inputs).collect(),
         assignment,
@@ -108,6 +110,7 @@ async fn start(
 ) -> Result<BoxStream<'static, Result<Routed>>> {
     let router = Router::new(body.routing, &mut assembler).await?;
     let plan = assembler.plan(&body.root).await?;
+    assembler.env.shared.release_idle();
     let batches = metrics.0.get_or_init(|| plan).execute(0, assembler.context)?;
     let routed = batches.map(move |batch| {
         let batch = concat::conform(batch?, &schema)?;

@@ -1,19 +1,22 @@
-//! What the tasks of one query on one worker make once, and all use.
+//! What the tasks of one query on one worker make once, and all use: broadcast rows, hash tables and key sets.
 
+use std::any::Any;
 use std::collections::HashMap;
-use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use datafusion::arrow::array::RecordBatch;
-use datafusion::arrow::datatypes::SchemaRef;
-use datafusion::common::Result;
 use datafusion::common::utils::memory::get_record_batch_memory_size;
-use datafusion::execution::TaskContext;
+use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryPool, MemoryReservation};
+use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::physical_plan::joins::{HashJoinExec, PreparedHashJoinBuild};
+use datafusion::physical_plan::memory::MemoryStream;
 use futures::TryStreamExt;
 use holdfast_protocol::{Generation, StageId};
 use parking_lot::Mutex;
 
+use super::key_set::KeySet;
 use crate::graph::NodeIndex;
 use crate::template::Exec;
 
@@ -21,17 +24,39 @@ use crate::template::Exec;
 /// cannot know it of a task that waits here. So that one soon fetches for itself.
 const PATIENCE: Duration = Duration::from_secs(1);
 
-type Key = ((StageId, Generation), NodeIndex);
+/// What no task holds is kept this long for the next task of its stage.
+const LINGER: Duration = Duration::from_millis(500);
+
+/// All of a stage's rows. Under one history they are the same for every reader, since no join reads a stage that is
+/// merely `Equivalent`.
+pub struct Broadcast {
+    pub source: (StageId, Generation),
+    pub plan: Exec,
+    pub context: Arc<TaskContext>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Product {
+    Rows,
+    KeySet { column: usize },
+    Table { join: NodeIndex },
+}
+
+type Made = Arc<dyn Any + Send + Sync>;
+
+struct Slot {
+    made: Arc<tokio::sync::Mutex<Option<Made>>>,
+    wanted_at: Instant,
+}
 
 pub struct SharedBuilds {
     pool: Arc<dyn MemoryPool>,
-    slots: Mutex<HashMap<Key, Arc<tokio::sync::Mutex<Weak<Rows>>>>>,
+    slots: Mutex<HashMap<(StageId, Generation, Product), Slot>>,
 }
 
-/// Rows in memory, charged to a pool for as long as anyone holds them.
-pub struct Rows {
-    pub schema: SchemaRef,
-    pub batches: Vec<RecordBatch>,
+/// Charged to the pool for as long as anyone holds it.
+pub struct Charged<T> {
+    pub value: T,
     _reservation: MemoryReservation,
 }
 
@@ -40,27 +65,85 @@ impl SharedBuilds {
         Self { pool, slots: Mutex::default() }
     }
 
-    /// The rows of `plan`, which must be the same for every task that asks with this key.
-    pub(super) async fn rows(&self, key: Key, plan: &Exec, context: &Arc<TaskContext>) -> Result<Arc<Rows>> {
-        let slot = Arc::clone(self.slots.lock().entry(key).or_default());
-        let Ok(mut slot) = tokio::time::timeout(PATIENCE, slot.lock()).await else {
-            return self.collect(plan, context).await;
+    pub(super) async fn rows(&self, broadcast: &Broadcast) -> Result<Arc<Charged<Vec<RecordBatch>>>> {
+        let collect = async {
+            let reservation = MemoryConsumer::new("broadcast").register(&self.pool);
+            let (mut stream, mut batches) = (broadcast.plan.execute(0, Arc::clone(&broadcast.context))?, Vec::new());
+            while let Some(batch) = stream.try_next().await? {
+                reservation.try_grow(get_record_batch_memory_size(&batch))?;
+                batches.push(batch);
+            }
+            Ok(Arc::new(Charged { value: batches, _reservation: reservation }))
         };
-        if let Some(rows) = slot.upgrade() {
-            return Ok(rows);
-        }
-        let rows = self.collect(plan, context).await?;
-        *slot = Arc::downgrade(&rows);
-        Ok(rows)
+        self.once(broadcast, Product::Rows, collect).await
     }
 
-    async fn collect(&self, plan: &Exec, context: &Arc<TaskContext>) -> Result<Arc<Rows>> {
-        let reservation = MemoryConsumer::new("broadcast").register(&self.pool);
-        let (mut stream, mut batches) = (plan.execute(0, Arc::clone(context))?, Vec::new());
-        while let Some(batch) = stream.try_next().await? {
-            reservation.try_grow(get_record_batch_memory_size(&batch))?;
-            batches.push(batch);
-        }
-        Ok(Arc::new(Rows { schema: plan.schema(), batches, _reservation: reservation }))
+    pub(super) async fn key_set(&self, broadcast: &Broadcast, column: usize) -> Result<Arc<KeySet>> {
+        let build = async {
+            let key = |batch: &RecordBatch| Arc::clone(batch.column(column));
+            let (stage, history) = broadcast.source;
+            let wanted_whole = self.slots.lock().contains_key(&(stage, history, Product::Rows));
+            let keys: Vec<_> = if wanted_whole {
+                self.rows(broadcast).await?.value.iter().map(key).collect()
+            } else {
+                broadcast
+                    .plan
+                    .execute(0, Arc::clone(&broadcast.context))?
+                    .map_ok(|batch| key(&batch))
+                    .try_collect()
+                    .await?
+            };
+            Ok(Arc::new(KeySet::new(&keys)?))
+        };
+        self.once(broadcast, Product::KeySet { column }, build).await
+    }
+
+    pub(super) async fn table(
+        &self,
+        broadcast: &Broadcast,
+        node: NodeIndex,
+        join: &HashJoinExec,
+    ) -> Result<Arc<PreparedHashJoinBuild>> {
+        let build = async {
+            let rows = self.rows(broadcast).await?.value.clone();
+            let rows: SendableRecordBatchStream = Box::pin(MemoryStream::try_new(rows, broadcast.plan.schema(), None)?);
+            let options = Arc::clone(broadcast.context.session_config().options());
+            join.prepare_build(rows, Arc::clone(&self.pool), options).await
+        };
+        self.once(broadcast, Product::Table { join: node }, build).await
+    }
+
+    /// Drops what no task has wanted lately. A task that still uses it has it from its own reference.
+    pub(super) fn release_idle(&self) {
+        self.slots.lock().retain(|_, slot| slot.wanted_at.elapsed() < LINGER || slot.is_in_use());
+    }
+
+    async fn once<T: Any + Send + Sync>(
+        &self,
+        broadcast: &Broadcast,
+        product: Product,
+        make: impl Future<Output = Result<Arc<T>>>,
+    ) -> Result<Arc<T>> {
+        let slot = {
+            let mut slots = self.slots.lock();
+            let empty = || Slot { made: Arc::default(), wanted_at: Instant::now() };
+            let slot = slots.entry((broadcast.source.0, broadcast.source.1, product)).or_insert_with(empty);
+            slot.wanted_at = Instant::now();
+            Arc::clone(&slot.made)
+        };
+        let Ok(mut slot) = tokio::time::timeout(PATIENCE, slot.lock()).await else {
+            return make.await;
+        };
+        let made = match &*slot {
+            Some(made) => Arc::clone(made),
+            None => Arc::clone(slot.insert(make.await?)),
+        };
+        made.downcast().map_err(|_| internal_datafusion_err!("two shared builds have one name"))
+    }
+}
+
+impl Slot {
+    fn is_in_use(&self) -> bool {
+        self.made.try_lock().map_or(true, |made| made.as_ref().is_some_and(|made| Arc::strong_count(made) > 1))
     }
 }

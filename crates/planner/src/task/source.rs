@@ -12,7 +12,7 @@ use datafusion::physical_plan::streaming::{PartitionStream, StreamingTableExec};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::Batches;
-use super::shared::Rows;
+use super::shared::Charged;
 use crate::template::Exec;
 
 /// Calls `open` at the first poll of each execution. A join executes both its inputs at once, and the second should
@@ -29,8 +29,8 @@ pub fn from_batch(batch: RecordBatch) -> Result<Exec> {
     from_fn(batch.schema(), move |_| Ok(stream::iter([Ok(batch.clone())]).boxed()))
 }
 
-pub fn from_rows(rows: Arc<Rows>) -> Result<Exec> {
-    from_fn(Arc::clone(&rows.schema), move |_| Ok(stream::iter(rows.batches.clone()).map(Ok).boxed()))
+pub fn from_rows(schema: SchemaRef, rows: Arc<Charged<Vec<RecordBatch>>>) -> Result<Exec> {
+    from_fn(schema, move |_| Ok(stream::iter(rows.value.clone()).map(Ok).boxed()))
 }
 
 struct Source {

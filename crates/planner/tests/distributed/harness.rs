@@ -47,8 +47,13 @@ pub struct World {
 }
 
 pub fn partitioned() -> Runner {
-    let settings =
-        PlannerSettings { split_bytes: 2000, partition_bytes: 2000, broadcast_bytes: 0, single_task_bytes: 0 };
+    let settings = PlannerSettings {
+        split_bytes: 2000,
+        partition_bytes: 2000,
+        broadcast_bytes: 0,
+        single_task_bytes: 0,
+        ..PlannerSettings::default()
+    };
     Runner { rerun: true, ..Runner::new(settings) }
 }
 
@@ -59,7 +64,9 @@ pub fn broadcast() -> Runner {
 }
 
 pub fn frugal() -> Runner {
-    Runner { frugality: 1, ..partitioned() }
+    let mut runner = Runner { frugality: 1, ..partitioned() };
+    runner.settings.filter_bytes = 0;
+    runner
 }
 
 /// Scans are spread, but most of what they make is small enough for one task.
