@@ -5,14 +5,15 @@ use std::sync::Arc;
 
 use datafusion::arrow::array::{RecordBatch, StringArray};
 use datafusion::arrow::compute::concat_batches;
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{DataFusionError, Result, ScalarValue, internal_datafusion_err};
 use datafusion::config::ConfigOptions;
 use datafusion::execution::TaskContext;
 use datafusion::logical_expr::physical_planning_context::{ScalarSubqueryResults, SubqueryIndex};
 use datafusion::physical_expr::LexRequirement;
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
-use datafusion::physical_optimizer::combine_partial_final_agg::CombinePartialFinalAggregate;
 use datafusion::physical_optimizer::filter_pushdown::FilterPushdown;
+use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::recursive_query::RecursiveQueryExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::work_table::WorkTableExec;
@@ -23,7 +24,7 @@ use holdfast_protocol::{ErrorCode, Generation, QueryError, StageId};
 
 use super::concat::ConcatExec;
 use super::shared::Broadcast;
-use super::{Input, TaskEnv, ranges, source};
+use super::{Input, TaskEnv, aggregate, ranges, source};
 use crate::body::{Action, Assignment, Operator, Port};
 use crate::explain;
 use crate::graph::NodeIndex;
@@ -46,22 +47,22 @@ impl Assembler {
     /// A plan that is ready to execute.
     pub async fn plan(&mut self, operator: &Operator) -> Result<Exec> {
         let plan = self.operator(operator).await?;
-        let options = self.context.session_config().options();
-        let plan = CombinePartialFinalAggregate::new().optimize(plan, options)?;
         let (mut recursive, mut filtered) = (false, false);
         operator.for_each(&mut |part| {
             recursive |= matches!(part.action, Action::Recursive { .. });
             filtered |= matches!(part.action, Action::Join { broadcast: true, .. });
         });
-        // Dynamic filters only skip rows that a join or a top-k in this same task would drop. But one that a round of
-        // a recursion left behind would be wrong for the next.
         if recursive {
+            // A dynamic filter that one round left behind would be wrong for the next.
             return Ok(plan);
         }
-        let mut options = ConfigOptions::clone(options);
-        // A broadcast join has a runtime filter already, if one pays.
+        // Dynamic filters only skip rows that a join or a top-k in this same task would drop. A broadcast join has a
+        // runtime filter already, if one pays.
+        let mut options = ConfigOptions::clone(self.context.session_config().options());
         options.optimizer.enable_join_dynamic_filter_pushdown = !filtered;
-        FilterPushdown::new_post_optimization().optimize(plan, &options)
+        let plan = FilterPushdown::new_post_optimization().optimize(plan, &options)?;
+        let plan = plan.transform_down(fuse_aggregates).data()?;
+        if self.frugal { Ok(plan) } else { aggregate::take_over(plan) }
     }
 
     /// For inputs that are known to be small.
@@ -187,4 +188,14 @@ fn is_plainly_sorted(input: &Exec, required: &LexRequirement) -> bool {
         given.len() >= required.len()
             && given.iter().zip(required.iter()).all(|(given, required)| given.satisfy(required, &input.schema()))
     })
+}
+
+/// A final aggregate straight above its partial one needs only one table. Grouping sets are better left in two.
+fn fuse_aggregates(operator: Exec) -> Result<Transformed<Exec>> {
+    let beneath =
+        operator.downcast_ref::<AggregateExec>().and_then(|last| last.input().downcast_ref::<AggregateExec>());
+    if beneath.is_some_and(|partial| !partial.group_expr().has_grouping_set()) {
+        return AggregateExec::try_combine_partial_final(operator);
+    }
+    Ok(Transformed::no(operator))
 }

@@ -3,6 +3,7 @@
 //! A task's plan has one partition, and its leaves hold that task's splits and reads and nothing else. So no operator
 //! has a sibling to wait for, to share state with or to steal work from.
 
+mod aggregate;
 mod assemble;
 mod concat;
 mod filter;

@@ -70,7 +70,7 @@ pub fn frugal() -> Runner {
 }
 
 /// Scans are spread, but most of what they make is small enough for one task.
-fn mixed() -> Runner {
+pub fn mixed() -> Runner {
     let settings = PlannerSettings { split_bytes: 8000, single_task_bytes: 12_000, ..PlannerSettings::default() };
     Runner { rerun: true, ..Runner::new(settings) }
 }
@@ -108,6 +108,10 @@ impl World {
 
     /// Every runner must give the rows that DataFusion gives alone, and in its order if the query ends by sorting.
     pub async fn check(&self, sql: &str) {
+        self.check_with(every_runner(), sql).await;
+    }
+
+    pub async fn check_with(&self, runners: impl IntoIterator<Item = (&str, Runner)>, sql: &str) {
         let ordered = sql.rsplit(')').next().is_some_and(|tail| tail.contains("order by"));
         let comparable = |mut rows: Vec<String>| {
             if !ordered {
@@ -116,7 +120,7 @@ impl World {
             rows
         };
         let expected = comparable(self.single_node(sql).await);
-        for (name, runner) in every_runner() {
+        for (name, runner) in runners {
             let answer = runner.run(sql, &self.catalog).await.unwrap_or_else(|error| panic!("{name}: {sql}: {error}"));
             let rows = comparable(printed(&answer.batches));
             let first = (0..rows.len().max(expected.len())).find(|row| rows.get(*row) != expected.get(*row));

@@ -1,6 +1,6 @@
 //! Each kind of operator, under every way of spreading it.
 
-use crate::harness::World;
+use crate::harness::{World, mixed, single};
 
 async fn check_all(queries: &[&str]) {
     let world = World::new().await;
@@ -64,6 +64,31 @@ async fn aggregates() {
         "select distinct on (k) k, id from facts order by k, id desc",
     ])
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn group_keys_of_every_width_with_nulls_beside_zeros_and_empty_strings() {
+    check_all(&[
+        "select k, g, s, amount, count(*) from facts group by 1, 2, 3, 4",
+        "select nullif(g, 1), cast(k % 3 as tinyint), cast(-k as smallint), s, s || 'x', count(*) from facts group by 1, 2, 3, 4, 5",
+        "select cast(k as decimal(38, 0)) * 100000000000000000000, -amount, count(*) from facts group by 1, 2",
+        "select cast(k as date), to_timestamp(g), k > 9, count(*) from facts group by 1, 2, 3",
+        "select s, g, sum(100 / g) filter (where g > 0) from facts group by grouping sets ((s), (g), (s), (), (s, g))",
+    ])
+    .await;
+}
+
+/// Partial tables are emptied when keys come in runs, and given up when keys do not come back.
+#[tokio::test(flavor = "multi_thread")]
+async fn many_groups() {
+    let world = World::new().await;
+    let rows = "(select id * 500 + n as i, g, s from (select id, g, s, unnest(range(500)) n from facts))";
+    for keys in ["i / 4", "i * 7919 % 1000003", "i % 50000, g", "rollup (g, s, i / 2)"] {
+        let groups =
+            format!("select count(*) n, sum(i) total, max(s) filter (where g = 1) last from {rows} group by {keys}");
+        let sql = format!("select n, count(*), sum(total % 1000), count(last) from ({groups}) group by n");
+        world.check_with([("mixed", mixed()), ("single", single())], &sql).await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -46,6 +46,36 @@ async fn a_cte_is_computed_once() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_runtime_filter_keeps_doomed_rows_out_of_the_shuffle() {
+    let sql = "explain analyze select n from (select id from dims where id % 50 = 1) d
+        join (select id, count(*) n from facts group by id) f using (id)";
+    let account = World::new().await.rows(&partitioned(), sql).await;
+    let scan = account.iter().find(|line| line.contains("scan facts")).unwrap();
+    assert!(scan.contains("makes 4 rows"), "{account:#?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_hot_key_is_divided_among_tasks() {
+    let sql = "select f.id, f.s, d.id from facts f left join dims d using (k)";
+    let world = World::new().await;
+    world.check(sql).await;
+    let stages = world.run(&partitioned(), sql).await.stages;
+    let reads = stages.last().unwrap().tasks.iter().flat_map(|task| &task.reads);
+    assert!(reads.filter(|read| read.producers.start > 0).count() > 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_limit_stops_a_scan_early_unless_its_row_count_could_change() {
+    let world = World::new().await;
+    for (filter, waves) in [("id % 2 = 0", 1), ("id % 100 = 0", 2), ("id % 1000 = 0", 3), ("random() < 2", 1)] {
+        let answer = world.run(&partitioned(), &format!("select id from facts where {filter} limit 10")).await;
+        assert_eq!(answer.stages.len() - 1, waves, "{filter}");
+        let reads_it_all = answer.stages[0].tasks.len() >= 6;
+        assert_eq!(reads_it_all, filter.contains("random"), "{filter}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn explain_guesses_and_explain_analyze_measures() {
     let world = World::new().await;
     let guessed = world.run(&partitioned(), "explain select g, count(*) from facts group by g").await;

@@ -1,0 +1,149 @@
+//! One table of groups with its accumulators, and when a partial one gives up its rows.
+
+use std::sync::Arc;
+
+use datafusion::arrow::array::{ArrayRef, AsArray};
+use datafusion::arrow::datatypes::FieldRef;
+use datafusion::common::Result;
+use datafusion::execution::memory_pool::MemoryReservation;
+use datafusion::logical_expr::{EmitTo, GroupsAccumulator};
+use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
+
+use super::keys::{self, Keys};
+
+/// A table of this many groups still fits the core's own cache.
+const CACHED_GROUPS: usize = 16_384;
+
+/// By this many groups it shows whether keys will come back.
+const TRIAL_GROUPS: usize = 100_000;
+
+/// Keys, and for each function its arguments, its state or its result.
+#[derive(Clone)]
+pub struct Rows {
+    pub count: usize,
+    pub keys: Vec<ArrayRef>,
+    pub values: Vec<Vec<ArrayRef>>,
+}
+
+impl Rows {
+    pub fn into_columns(self) -> Vec<ArrayRef> {
+        self.keys.into_iter().chain(self.values.into_iter().flatten()).collect()
+    }
+}
+
+#[derive(Clone, Copy)]
+pub enum Terms<'a> {
+    /// With each function's FILTER.
+    Arguments(&'a [Option<ArrayRef>]),
+    States,
+}
+
+pub struct Grouping {
+    fields: Vec<FieldRef>,
+    functions: Vec<Arc<AggregateFunctionExpr>>,
+    /// Whether it gives states, and so may give a group more than once.
+    partial: bool,
+    keys: Box<dyn Keys>,
+    accumulators: Vec<Box<dyn GroupsAccumulator>>,
+    reservation: MemoryReservation,
+    /// The group of each row of the last batch.
+    groups: Vec<usize>,
+    /// Rows taken in since the table was last empty.
+    rows: usize,
+    given_up: bool,
+}
+
+impl Grouping {
+    pub fn new(
+        fields: Vec<FieldRef>,
+        functions: Vec<Arc<AggregateFunctionExpr>>,
+        partial: bool,
+        reservation: MemoryReservation,
+    ) -> Result<Self> {
+        let (keys, accumulators) = (keys::new(&fields)?, accumulators(&functions)?);
+        Ok(Self {
+            fields,
+            functions,
+            partial,
+            keys,
+            accumulators,
+            reservation,
+            groups: vec![],
+            rows: 0,
+            given_up: false,
+        })
+    }
+
+    /// A partial grouping may answer with states at any time.
+    pub fn add(&mut self, rows: Rows, terms: Terms) -> Result<Option<Rows>> {
+        if self.given_up {
+            return self.pass(rows, terms).map(Some);
+        }
+        let known = self.keys.len();
+        self.keys.intern(&rows.keys, rows.count, &mut self.groups)?;
+        for (index, (accumulator, values)) in self.accumulators.iter_mut().zip(&rows.values).enumerate() {
+            match terms {
+                Terms::Arguments(filters) => {
+                    let filter = filters[index].as_ref().map(|filter| filter.as_boolean());
+                    accumulator.update_batch(values, &self.groups, filter, self.keys.len())?;
+                }
+                Terms::States => accumulator.merge_batch(values, &self.groups, self.keys.len())?,
+            }
+        }
+        self.rows += rows.count;
+        let bytes = self.keys.bytes() + self.accumulators.iter().map(|state| state.size()).sum::<usize>();
+        match self.reservation.try_resize(bytes) {
+            Err(error) if !self.partial => Err(error),
+            Err(_) => self.drain(),
+            Ok(()) if self.partial && self.should_drain(known) => self.drain(),
+            Ok(()) => Ok(None),
+        }
+    }
+
+    /// A table is worth its cache misses only while rows come back to the groups that were `known` before their batch.
+    fn should_drain(&mut self, known: usize) -> bool {
+        let groups = self.keys.len();
+        if known < CACHED_GROUPS {
+            return false;
+        }
+        let returned = self.groups.iter().filter(|group| **group < known).count() as f64 / self.groups.len() as f64;
+        if groups as f64 <= 0.7 * self.rows as f64 {
+            // Equal keys come in runs, as those of a sorted file do, and a small table merges them just as well.
+            return returned < 0.01;
+        }
+        self.given_up = groups >= TRIAL_GROUPS && returned < 0.15;
+        self.given_up
+    }
+
+    /// Makes each row a group of its own.
+    fn pass(&self, mut rows: Rows, terms: Terms) -> Result<Rows> {
+        if let Terms::Arguments(filters) = terms {
+            for ((accumulator, values), filter) in self.accumulators.iter().zip(&mut rows.values).zip(filters) {
+                *values = accumulator.convert_to_state(values, filter.as_ref().map(|filter| filter.as_boolean()))?;
+            }
+        }
+        Ok(rows)
+    }
+
+    /// Gives all groups, and starts again.
+    pub fn drain(&mut self) -> Result<Option<Rows>> {
+        let count = self.keys.len();
+        if count == 0 {
+            return Ok(None);
+        }
+        let keys = std::mem::replace(&mut self.keys, keys::new(&self.fields)?).finish()?;
+        let finish = |mut accumulator: Box<dyn GroupsAccumulator>| match self.partial {
+            true => accumulator.state(EmitTo::All),
+            false => Ok(vec![accumulator.evaluate(EmitTo::All)?]),
+        };
+        let values = std::mem::replace(&mut self.accumulators, accumulators(&self.functions)?);
+        let values = values.into_iter().map(finish).collect::<Result<_>>()?;
+        self.rows = 0;
+        self.reservation.free();
+        Ok(Some(Rows { count, keys, values }))
+    }
+}
+
+fn accumulators(functions: &[Arc<AggregateFunctionExpr>]) -> Result<Vec<Box<dyn GroupsAccumulator>>> {
+    functions.iter().map(|function| function.create_groups_accumulator()).collect()
+}

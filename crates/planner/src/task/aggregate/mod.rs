@@ -1,0 +1,193 @@
+//! GROUP BY with DataFusion's accumulators, but our own table of groups and our own rule for when to empty it.
+//!
+//! It cannot spill, and takes only the common cases. DataFusion's operator runs the rest, and every attempt after one
+//! that ran out of memory.
+
+mod grouping;
+mod keys;
+mod sets;
+
+use std::fmt;
+use std::sync::Arc;
+
+use datafusion::arrow::array::{ArrayRef, RecordBatch};
+use datafusion::common::Result;
+use datafusion::common::cast::as_boolean_array;
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::execution::memory_pool::MemoryConsumer;
+use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::physical_expr::EquivalenceProperties;
+use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode, aggregate_expressions, evaluate_many};
+use datafusion::physical_plan::empty::EmptyExec;
+use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
+use datafusion::physical_plan::{
+    ChildrenPropertiesMode, DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties, ReplaceChildrenOptions,
+    collect,
+};
+use futures::{StreamExt, TryStreamExt, stream};
+
+use crate::template::{Exec, Expr};
+use grouping::{Grouping, Rows, Terms};
+use sets::Sets;
+
+/// Replaces each of the plan's aggregates that we can run.
+pub fn take_over(plan: Exec) -> Result<Exec> {
+    let replace = |operator: Exec| {
+        Ok(match operator.downcast_ref::<AggregateExec>().filter(|aggregate| is_common(aggregate)) {
+            Some(aggregate) => Transformed::yes(Arc::new(GroupExec::new(aggregate.clone())) as Exec),
+            None => Transformed::no(operator),
+        })
+    };
+    plan.transform_up(replace).data()
+}
+
+fn is_common(aggregate: &AggregateExec) -> bool {
+    let (groups, schema) = (aggregate.group_expr(), aggregate.schema());
+    let keys = &schema.fields()[..groups.expr().len()];
+    !keys.is_empty()
+        && keys.iter().all(|key| keys::is_supported(key.data_type()))
+        && aggregate.aggr_expr().iter().all(|f| f.groups_accumulator_supported() && f.order_bys().is_empty())
+        && match aggregate.mode() {
+            AggregateMode::Partial => true,
+            AggregateMode::Final | AggregateMode::Single => !groups.has_grouping_set(),
+            _ => false,
+        }
+}
+
+#[derive(Debug)]
+struct GroupExec {
+    aggregate: Arc<AggregateExec>,
+    properties: Arc<PlanProperties>,
+}
+
+impl GroupExec {
+    fn new(aggregate: AggregateExec) -> Self {
+        let unordered = EquivalenceProperties::new(aggregate.schema());
+        let properties = Arc::new(aggregate.properties().as_ref().clone().with_eq_properties(unordered));
+        Self { aggregate: Arc::new(aggregate), properties }
+    }
+}
+
+impl DisplayAs for GroupExec {
+    fn fmt_as(&self, format: DisplayFormatType, f: &mut fmt::Formatter) -> fmt::Result {
+        self.aggregate.fmt_as(format, f)
+    }
+}
+
+impl ExecutionPlan for GroupExec {
+    fn name(&self) -> &str {
+        "GroupExec"
+    }
+
+    fn properties(&self) -> &Arc<PlanProperties> {
+        &self.properties
+    }
+
+    fn children(&self) -> Vec<&Exec> {
+        self.aggregate.children()
+    }
+
+    fn apply_expressions(
+        &self,
+        visit: &mut dyn FnMut(&Expr) -> Result<TreeNodeRecursion>,
+    ) -> Result<TreeNodeRecursion> {
+        self.aggregate.apply_expressions(visit)
+    }
+
+    fn with_new_children(self: Arc<Self>, inputs: Vec<Exec>) -> Result<Exec> {
+        with_inputs(&self.aggregate, inputs)
+    }
+
+    fn execute(&self, _: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
+        let run = Run::new(Arc::clone(&self.aggregate), context)?;
+        let steps = stream::try_unfold(Some(run), async |run| match run {
+            Some(run) => run.step().await.map(Some),
+            None => Ok(None),
+        });
+        let batches = steps.map_ok(|batches| stream::iter(batches).map(Ok)).try_flatten();
+        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
+    }
+}
+
+fn with_inputs(aggregate: &Arc<AggregateExec>, inputs: Vec<Exec>) -> Result<Exec> {
+    Arc::clone(aggregate).replace_children(inputs, ReplaceChildrenOptions::new(ChildrenPropertiesMode::Recompute))
+}
+
+/// One execution.
+struct Run {
+    aggregate: Arc<AggregateExec>,
+    context: Arc<TaskContext>,
+    input: SendableRecordBatchStream,
+    arguments: Vec<Vec<Expr>>,
+    grouping: Grouping,
+    sets: Option<Sets>,
+    saw_rows: bool,
+}
+
+impl Run {
+    fn new(aggregate: Arc<AggregateExec>, context: Arc<TaskContext>) -> Result<Self> {
+        let (groups, mode, schema) = (aggregate.group_expr(), *aggregate.mode(), aggregate.schema());
+        let keys = schema.fields()[..groups.expr().len()].to_vec();
+        let partial = mode == AggregateMode::Partial;
+        let reservation = MemoryConsumer::new("GroupExec").register(context.memory_pool());
+        let sets = groups.has_grouping_set().then(|| Sets::new(&aggregate, &reservation)).transpose()?;
+        Ok(Self {
+            input: aggregate.input().execute(0, Arc::clone(&context))?,
+            arguments: aggregate_expressions(aggregate.aggr_expr(), &mode, keys.len())?,
+            grouping: Grouping::new(keys, aggregate.aggr_expr().to_vec(), partial, reservation)?,
+            sets,
+            saw_rows: false,
+            aggregate,
+            context,
+        })
+    }
+
+    /// Takes in one batch, or the end of the input, and gives what then comes out.
+    async fn step(mut self) -> Result<(Vec<RecordBatch>, Option<Self>)> {
+        let batch = self.input.try_next().await?;
+        let ended = batch.is_none();
+        let grouped = match batch {
+            Some(batch) if batch.num_rows() == 0 => None,
+            Some(batch) => self.add(&batch)?,
+            None if !self.saw_rows && self.sets.is_some() => {
+                // The set of no columns has a group even now, and DataFusion knows what is in it.
+                let nothing = Arc::new(EmptyExec::new(self.aggregate.input().schema()));
+                return Ok((collect(with_inputs(&self.aggregate, vec![nothing])?, self.context).await?, None));
+            }
+            None => self.grouping.drain()?,
+        };
+        let made: Vec<Vec<ArrayRef>> = match &mut self.sets {
+            Some(sets) => sets.add(grouped, ended)?,
+            None => grouped.into_iter().map(Rows::into_columns).collect(),
+        };
+        let (batch_rows, mut batches) = (self.context.session_config().batch_size(), Vec::new());
+        for columns in made {
+            let all = RecordBatch::try_new(self.aggregate.schema(), columns)?;
+            let slice = |start: usize| all.slice(start, batch_rows.min(all.num_rows() - start));
+            batches.extend((0..all.num_rows()).step_by(batch_rows).map(slice));
+        }
+        Ok((batches, (!ended).then_some(self)))
+    }
+
+    fn add(&mut self, batch: &RecordBatch) -> Result<Option<Rows>> {
+        self.saw_rows = true;
+        let evaluate = |expr: &Expr| expr.evaluate(batch)?.into_array(batch.num_rows());
+        let keys = self.aggregate.group_expr().expr().iter().map(|(key, _)| evaluate(key)).collect::<Result<_>>()?;
+        if *self.aggregate.mode() == AggregateMode::Final {
+            let values = evaluate_many(&self.arguments, batch)?;
+            return self.grouping.add(Rows { count: batch.num_rows(), keys, values }, Terms::States);
+        }
+        let (mut values, mut filters) = (Vec::new(), Vec::new());
+        for (arguments, filter) in self.arguments.iter().zip(self.aggregate.filter_expr()) {
+            let filter = filter.as_ref().map(evaluate).transpose()?;
+            // An argument may fail on the very rows that its FILTER leaves out.
+            let argument = |expr: &Expr| match filter.as_deref().map(as_boolean_array).transpose()? {
+                Some(wanted) => expr.evaluate_selection(batch, wanted)?.into_array(batch.num_rows()),
+                None => evaluate(expr),
+            };
+            values.push(arguments.iter().map(argument).collect::<Result<_>>()?);
+            filters.push(filter);
+        }
+        self.grouping.add(Rows { count: batch.num_rows(), keys, values }, Terms::Arguments(&filters))
+    }
+}
