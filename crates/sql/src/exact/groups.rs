@@ -64,11 +64,17 @@ fn add_terms<T: Copy + Into<i128>>(
     let mut any_overflowed = false;
     for_each_row(groups, terms, wanted, |group, term| {
         let before = totals[group];
-        let (after, overflowed) = (if before == EMPTY { 0 } else { before }).overflowing_add(term.into());
+        let (after, overflowed) = (if is_marked(before) { 0 } else { before }).overflowing_add(term.into());
         totals[group] = after;
-        any_overflowed |= overflowed | (after == EMPTY);
+        any_overflowed |= overflowed | is_marked(after);
     });
     any_overflowed
+}
+
+/// Looks at the high half alone, which no total of 38 digits shares with `EMPTY`. A test of all 128 bits becomes one
+/// wide load, and that stalls on the two narrow stores of the row before.
+fn is_marked(total: i128) -> bool {
+    (total >> 64) as i64 == (EMPTY >> 64) as i64
 }
 
 #[inline(always)]

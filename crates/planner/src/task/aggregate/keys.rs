@@ -255,24 +255,23 @@ fn place<const WORDS: usize>(keys: &mut [[u64; WORDS]], word: usize, shift: u32,
 /// Strings that come from a dictionary or a join repeat as the very same view, so most rows need no look at the text.
 fn number_strings(strings: &mut dyn GroupValues, column: &ArrayRef) -> Result<Vec<u32>> {
     const RECENT: usize = 1024;
-    let views = column.as_string_view().views();
+    let (views, nulls) = (column.as_string_view().views(), column.nulls());
     // No view has all its bits set: that string would not fit its buffer.
     let mut recent = [(u128::MAX, 0); RECENT];
     let (mut numbers, mut novel) = (vec![0; views.len()], Vec::new());
-    let mut visit = |row: usize| {
-        let view = views[row];
+    for (row, (&view, number)) in views.iter().zip(&mut numbers).enumerate() {
+        if nulls.is_some_and(|nulls| nulls.is_null(row)) {
+            continue;
+        }
         let hash = (view as u64 ^ ((view >> 64) as u64).rotate_left(7)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
         let entry = &mut recent[(hash >> (u64::BITS - RECENT.trailing_zeros())) as usize];
         if entry.0 != view {
             *entry = (view, novel.len() as u32);
             novel.push(row as u32);
         }
-        numbers[row] = entry.1;
-    };
-    match column.nulls() {
-        Some(nulls) => nulls.valid_indices().for_each(visit),
-        None => (0..views.len()).for_each(&mut visit),
+        *number = entry.1;
     }
+
     if !novel.is_empty() {
         let mut known = Vec::new();
         strings.intern(&[take(column, &UInt32Array::from(novel), None)?], &mut known)?;

@@ -44,7 +44,9 @@ pub fn take_over(plan: Exec) -> Result<Exec> {
 fn is_common(aggregate: &AggregateExec) -> bool {
     let (groups, schema) = (aggregate.group_expr(), aggregate.schema());
     let keys = &schema.fields()[..groups.expr().len()];
-    !keys.is_empty()
+    // An operator above may count on the order that DataFusion's would keep.
+    aggregate.properties().output_ordering().is_none()
+        && !keys.is_empty()
         && keys.iter().all(|key| keys::is_supported(key.data_type()))
         && aggregate.aggr_expr().iter().all(|f| f.groups_accumulator_supported() && f.order_bys().is_empty())
         && match aggregate.mode() {
