@@ -37,10 +37,9 @@ pub struct Driver {
 }
 
 impl Driver {
-    pub fn new(info: WorkerInfo, settings: &Settings, runner: Arc<Runner>, metrics: Arc<Metrics>) -> Self {
+    pub fn new(info: WorkerInfo, settings: &Settings, runner: Arc<Runner>, guard: Guard, metrics: Arc<Metrics>) -> Self {
         let (clock, (queries, events)) = (Clock::start(), Queries::new(runner));
         let machine = Worker::new(info, settings.machine(), clock.now());
-        let guard = Guard::new(settings.memory);
         Self { machine, queries, events, links: HashMap::new(), guard, metrics, clock, drained: false }
     }
 
@@ -54,6 +53,7 @@ impl Driver {
                 Some(event) = self.events.recv() => self.on_event(event),
                 remaining = notices.next() => self.on_notice(remaining),
                 remaining = cloud.next() => self.on_notice(remaining),
+                Some(resident_bytes) = self.guard.overrun() => self.on_overrun(resident_bytes),
                 _ = ticks.tick() => self.on_tick(),
             }
             self.act();
@@ -131,12 +131,15 @@ impl Driver {
 
     fn on_tick(&mut self) {
         self.machine.handle_tick(self.clock.now());
-        self.metrics.running.set(self.queries.running() as i64);
+        let running = self.queries.running();
+        self.guard.set_busy(running > 0);
+        self.metrics.running.set(running as i64);
         self.metrics.unsaved_bytes.set(self.machine.unsaved_bytes() as i64);
         self.metrics.links.set(self.links.len() as i64);
-        if let Some((query, attempt)) = self.queries.largest()
-            && let Some(resident_bytes) = self.guard.overrun()
-        {
+    }
+
+    fn on_overrun(&mut self, resident_bytes: u64) {
+        if let Some((query, attempt)) = self.queries.largest() {
             let size = human_readable_size(resident_bytes as usize);
             let message = format!("the worker grew to {size}, beyond its --memory, and this was its largest task");
             self.fail(&query, attempt, Failure::OutOfMemory(QueryError::new(ErrorCode::OutOfMemory, message)));
@@ -177,6 +180,7 @@ impl Driver {
             }
             Action::Disconnect { coordinator, session } => self.cut(coordinator, session),
             Action::Start { query, launch } => {
+                self.guard.set_busy(true);
                 self.queries.start(query.clone(), *launch);
                 self.report_blocking(&query);
             }

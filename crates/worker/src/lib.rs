@@ -32,6 +32,7 @@ use crate::attempt::Runner;
 use crate::data_dir::DataDir;
 use crate::discovery::Discovery;
 use crate::driver::Driver;
+use crate::memory::Guard;
 use crate::metrics::Metrics;
 
 /// Beyond this, links stop reading and coordinators feel the backpressure.
@@ -46,7 +47,7 @@ pub enum StartError {
     Store(#[from] holdfast_store::OpenError),
     #[error("cannot use {0}; give --data-dir a folder that this process may write to")]
     DataDir(io::Error),
-    #[error("cannot start the threads for tasks: {0}")]
+    #[error("cannot start a thread: {0}")]
     Threads(io::Error),
     #[error("cannot set up the client for --notice-source: {0}")]
     Cloud(#[from] reqwest::Error),
@@ -73,7 +74,8 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
     let (link_sender, link_events) = mpsc::channel(LINK_EVENTS);
     let discovery = Discovery::new(id, listener.client(), &settings.join, link_sender);
     let router = notice_routes.merge(peers::routes(runner.outputs.clone(), sending)).merge(routes(id, metrics.clone()));
-    let driver = Driver::new(info, &settings, runner, metrics);
+    let guard = Guard::start(settings.memory, settings.cores.get()).map_err(StartError::Threads)?;
+    let driver = Driver::new(info, &settings, runner, guard, metrics);
 
     tracing::info!(%id, url = listener.url(), cores = settings.cores, memory_bytes = settings.memory, "worker ready");
     holdfast_net::announce(id, listener.url());

@@ -1,33 +1,112 @@
-//! The last defence. Pools see only what operators admit to, and a worker that the kernel kills takes all its outputs
-//! with it, so a task is failed first.
+//! Watches the size of the process. Pools see only what operators admit to, and a worker that the kernel kills takes
+//! all its outputs with it. So near the limit freed memory goes back to the system, and beyond it a task is failed.
 
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
-/// After a task is failed, its memory needs a moment to go back to the system.
-const SETTLE: Duration = Duration::from_millis(250);
-const PAGE_BYTES: u64 = 4096;
+use tokio::sync::mpsc;
+
+use super::allocator;
+
+/// About the fastest that one thread can touch new memory. It says how soon to look again.
+const GROWTH_BYTES_PER_S: f64 = 4e9;
+const LOOK_AT_MOST_EVERY: Duration = Duration::from_millis(4);
+const LOOK_AT_LEAST_EVERY: Duration = Duration::from_millis(250);
+/// A task that was failed stops at its next batch, and needs a moment to free what it had.
+const SETTLE: Duration = Duration::from_millis(100);
+/// A worker without tasks for this long gives back what it has freed.
+const IDLE: Duration = Duration::from_secs(10);
 
 pub struct Guard {
-    limit_bytes: u64,
-    quiet_until: Instant,
+    overruns: mpsc::Receiver<u64>,
+    busy: Arc<AtomicBool>,
+    thread: Thread,
 }
 
 impl Guard {
-    pub fn new(memory_bytes: u64) -> Self {
-        Self { limit_bytes: memory_bytes + memory_bytes / 10, quiet_until: Instant::now() }
+    pub fn start(memory_bytes: u64, cores: u32) -> io::Result<Self> {
+        allocator::keep_freed_memory();
+        let ((sender, overruns), busy) = (mpsc::channel(1), Arc::new(AtomicBool::new(false)));
+        let watch = Watch { memory_bytes, cores, tight: false, quiet_until: Instant::now(), overruns: sender };
+        let is_busy = busy.clone();
+        let thread = thread::Builder::new().name("memory".into()).spawn(move || watch.run(&is_busy))?;
+        Ok(Self { overruns, busy, thread: thread.thread().clone() })
     }
 
-    /// The size of the process, if a task must go.
-    pub fn overrun(&mut self) -> Option<u64> {
-        let resident =
-            Some(resident_bytes()).filter(|bytes| *bytes > self.limit_bytes && Instant::now() >= self.quiet_until)?;
-        self.quiet_until = Instant::now() + SETTLE;
-        Some(resident)
+    /// Whether any task runs.
+    pub fn set_busy(&self, busy: bool) {
+        if !self.busy.swap(busy, Relaxed) && busy {
+            self.thread.unpark();
+        }
+    }
+
+    /// The size of the process, each time that a task must go.
+    pub async fn overrun(&mut self) -> Option<u64> {
+        self.overruns.recv().await
+    }
+}
+
+struct Watch {
+    memory_bytes: u64,
+    cores: u32,
+    /// Whether the process has lately been near its limit.
+    tight: bool,
+    quiet_until: Instant,
+    overruns: mpsc::Sender<u64>,
+}
+
+impl Watch {
+    fn run(mut self, busy: &AtomicBool) {
+        while !self.overruns.is_closed() {
+            let pause = self.look();
+            if busy.load(Relaxed) {
+                thread::sleep(pause);
+                continue;
+            }
+            let resting = Instant::now();
+            thread::park_timeout(IDLE);
+            if resting.elapsed() >= IDLE {
+                allocator::release();
+            }
+        }
+    }
+
+    /// Returns when to look again.
+    fn look(&mut self) -> Duration {
+        let mut resident = resident_bytes();
+        if resident > self.percent(90) {
+            self.set_tight(true);
+            allocator::release();
+            resident = resident_bytes();
+        } else if resident < self.percent(25) {
+            self.set_tight(false);
+        }
+        if resident > self.percent(108) && Instant::now() >= self.quiet_until {
+            self.quiet_until = Instant::now() + SETTLE;
+            let _ = self.overruns.try_send(resident);
+        }
+        let headroom = self.memory_bytes.saturating_sub(resident) as f64;
+        let soonest = Duration::from_secs_f64(headroom / GROWTH_BYTES_PER_S / f64::from(self.cores));
+        soonest.clamp(LOOK_AT_MOST_EVERY, LOOK_AT_LEAST_EVERY)
+    }
+
+    fn set_tight(&mut self, tight: bool) {
+        if std::mem::replace(&mut self.tight, tight) != tight {
+            allocator::use_huge_pages(!tight);
+        }
+    }
+
+    fn percent(&self, percent: u64) -> u64 {
+        self.memory_bytes / 100 * percent
     }
 }
 
 /// 0 where the system does not tell.
 pub fn resident_bytes() -> u64 {
-    let pages = std::fs::read_to_string("/proc/self/statm").ok().and_then(|text| text.split(' ').nth(1)?.parse().ok());
-    pages.unwrap_or(0) * PAGE_BYTES
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let kibibytes = status.lines().find_map(|line| line.strip_prefix("VmRSS:")?.strip_suffix("kB")?.trim().parse().ok());
+    kibibytes.unwrap_or(0) << 10
 }

@@ -1,5 +1,6 @@
 //! How `--memory` is divided, and what keeps the process within it.
 
+mod allocator;
 mod guard;
 mod pool;
 
