@@ -36,7 +36,7 @@ pub struct WrittenOutput {
     pub output: HeldOutput,
     pub rows: u64,
     pub digest: Option<u64>,
-    /// Before any compression.
+    /// As Arrow, which is what a reader needs to hold them.
     pub partition_bytes: Vec<u64>,
     pub spilled_bytes: u64,
 }
@@ -130,7 +130,7 @@ impl OutputWriter {
         };
         let entry = &mut self.index[partition as usize];
         entry.rows += draft.rows;
-        self.partition_bytes[partition as usize] += draft.plain_bytes() as u64;
+        self.partition_bytes[partition as usize] += draft.arrow_bytes;
         let block = draft.seal(self.name, partition, entry.bytes, compress);
         entry.bytes += block.len() as u64;
         self.outputs.make_room(block.len() as u64);

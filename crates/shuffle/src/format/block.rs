@@ -28,41 +28,29 @@ pub(crate) struct Block {
     stored: Bytes,
 }
 
-/// A block that has its columns, and room for its header.
-pub(crate) struct Draft {
-    pub(super) bytes: Vec<u8>,
+/// The columns of a block that has no place yet.
+pub(crate) struct Draft<'a> {
+    pub(super) body: &'a [u8],
     pub(super) fingerprint: u64,
     pub rows: u64,
+    /// What a reader needs to hold the rows.
+    pub arrow_bytes: u64,
 }
 
-impl Draft {
-    pub fn plain_bytes(&self) -> usize {
-        self.bytes.len() - HEADER_BYTES
-    }
-
+impl Draft<'_> {
     /// With `compress`, the body is compressed if that saves at least a quarter.
-    pub fn seal(self, name: Name, partition: u32, offset: u64, compress: bool) -> Bytes {
-        let plain_bytes = self.plain_bytes();
-        let mut bytes = compress.then(|| self.compressed()).flatten().unwrap_or(self.bytes);
-        let stored_bytes = bytes.len() - HEADER_BYTES;
-        buffers::pad(&mut bytes);
-        let mut header = &mut bytes[8..HEADER_BYTES];
-        for field in [self.fingerprint, offset, self.rows, stored_bytes as u64, plain_bytes as u64] {
-            header.put_u64_le(field);
+    pub fn seal(&self, name: Name, partition: u32, offset: u64, compress: bool) -> Bytes {
+        let compressed = compress.then(|| lz4_flex::block::compress(self.body));
+        let stored = compressed.as_deref().filter(|it| it.len() < self.body.len() / 4 * 3).unwrap_or(self.body);
+        let mut bytes = Vec::with_capacity((HEADER_BYTES + stored.len()).next_multiple_of(ALIGNMENT));
+        for field in [0, self.fingerprint, offset, self.rows, stored.len() as u64, self.body.len() as u64] {
+            bytes.put_u64_le(field);
         }
+        bytes.put_slice(stored);
+        buffers::pad(&mut bytes);
         let checksum = name.checksum(partition, &bytes[8..]);
         bytes[..8].copy_from_slice(&checksum.to_le_bytes());
         bytes.into()
-    }
-
-    fn compressed(&self) -> Option<Vec<u8>> {
-        let body = lz4_flex::block::compress(&self.bytes[HEADER_BYTES..]);
-        (body.len() < self.plain_bytes() / 4 * 3).then(|| {
-            let mut bytes = Vec::with_capacity(HEADER_BYTES + body.len() + ALIGNMENT);
-            bytes.put_bytes(0, HEADER_BYTES);
-            bytes.put_slice(&body);
-            bytes
-        })
     }
 }
 

@@ -6,13 +6,18 @@ use bytes::{Buf, BufMut, Bytes};
 use super::ALIGNMENT;
 use crate::Corrupt;
 
-/// The most that `put` adds to a buffer's own bytes.
-pub(super) const OVERHEAD_BYTES: usize = 2 * ALIGNMENT;
-
 pub(super) fn put(out: &mut Vec<u8>, buffer: &[u8]) {
     out.put_u128_le(buffer.len() as u128);
     out.extend_from_slice(buffer);
     pad(out);
+}
+
+/// Returns the new buffer, to be filled in.
+pub(super) fn put_zeros(out: &mut Vec<u8>, length: usize) -> &mut [u8] {
+    out.put_u128_le(length as u128);
+    let start = out.len();
+    out.resize((start + length).next_multiple_of(ALIGNMENT), 0);
+    &mut out[start..start + length]
 }
 
 pub(super) fn pad(out: &mut Vec<u8>) {

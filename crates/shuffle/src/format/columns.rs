@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayData, ArrayRef, RecordBatch, RecordBatchOptions, make_array};
-use arrow::buffer::Buffer;
+use arrow::array::{ArrayData, ArrayRef, BinaryArray, BinaryViewArray, BooleanArray, StringArray, StringViewArray, RecordBatch, RecordBatchOptions, make_array};
+use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer, OffsetBuffer};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use arrow::error::ArrowError;
@@ -14,18 +14,17 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::block::Block;
 use super::buffers;
+use super::words::widen;
 use crate::{Corrupt, ShuffleError};
 
 /// All but `Other` begin with a validity bitmap, which is empty if there are no nulls.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Kind {
-    /// Values of this many bytes.
-    Fixed(usize),
+    /// Values of this many bytes, perhaps narrowed.
+    Words(usize),
     Bits,
-    /// 32-bit offsets, then data.
-    Offsets,
-    /// Views, then the one data buffer that they all refer to.
-    Views,
+    /// Their lengths as words, then their bytes.
+    Strings,
     /// An Arrow IPC stream of one column. Nested types and dictionaries are too rare to earn code of their own.
     Other,
 }
@@ -34,9 +33,10 @@ impl Kind {
     pub fn of(data_type: &DataType) -> Self {
         match data_type {
             DataType::Boolean => Self::Bits,
-            DataType::Utf8 | DataType::Binary => Self::Offsets,
-            DataType::Utf8View | DataType::BinaryView => Self::Views,
-            other => other.primitive_width().map_or(Self::Other, Self::Fixed),
+            DataType::Utf8 | DataType::Binary | DataType::Utf8View | DataType::BinaryView => Self::Strings,
+            // No integer has their size and alignment.
+            DataType::Interval(_) | DataType::Decimal256(..) => Self::Other,
+            other => other.primitive_width().map_or(Self::Other, Self::Words),
         }
     }
 }
@@ -70,18 +70,48 @@ impl Layout {
 }
 
 fn decode_column(data_type: &DataType, rows: usize, body: &mut Bytes) -> Result<ArrayRef, ShuffleError> {
-    let count = match Kind::of(data_type) {
-        Kind::Fixed(_) | Kind::Bits => 1,
-        Kind::Offsets | Kind::Views => 2,
-        Kind::Other => return decode_other(data_type, buffers::take(body)?),
-    };
-    let validity = Some(buffers::take(body)?).filter(|bits| !bits.is_empty());
-    if validity.as_ref().is_some_and(|bits| bits.len() < rows.div_ceil(8)) {
-        return Err(Corrupt("a validity bitmap is cut short").into());
+    let kind = Kind::of(data_type);
+    if kind == Kind::Other {
+        return decode_other(data_type, buffers::take(body)?);
     }
-    let buffers = (0..count).map(|_| buffers::take(body)).collect::<Result<_, _>>()?;
-    let data = ArrayData::builder(data_type.clone()).len(rows).null_bit_buffer(validity).buffers(buffers);
-    Ok(make_array(data.align_buffers(true).build()?))
+    let nulls = Some(buffers::take(body)?).filter(|validity| !validity.is_empty());
+    let nulls = nulls.map(|validity| bits(validity, rows).map(NullBuffer::new)).transpose()?;
+    let stored = buffers::take(body)?;
+    let values = match kind {
+        Kind::Words(1) => widen::<i8>(stored, rows)?,
+        Kind::Words(2) => widen::<i16>(stored, rows)?,
+        Kind::Words(4) => widen::<i32>(stored, rows)?,
+        Kind::Words(8) => widen::<i64>(stored, rows)?,
+        Kind::Words(_) => widen::<i128>(stored, rows)?,
+        Kind::Bits => return Ok(Arc::new(BooleanArray::new(bits(stored, rows)?, nulls))),
+        _ => return decode_strings(data_type, widen::<i32>(stored, rows)?.typed_data(), buffers::take(body)?, nulls),
+    };
+    Ok(make_array(ArrayData::builder(data_type.clone()).len(rows).nulls(nulls).add_buffer(values).build()?))
+}
+
+fn bits(buffer: Buffer, rows: usize) -> Result<BooleanBuffer, Corrupt> {
+    let fits = buffer.len() >= rows.div_ceil(8);
+    fits.then(|| BooleanBuffer::new(buffer, 0, rows)).ok_or(Corrupt("a bitmap is cut short"))
+}
+
+/// Views are made by way of offsets, because then UTF-8 is checked in one pass and not string by string.
+fn decode_strings(
+    data_type: &DataType,
+    lengths: &[i32],
+    data: Buffer,
+    nulls: Option<NullBuffer>,
+) -> Result<ArrayRef, ShuffleError> {
+    let total: u64 = lengths.iter().map(|length| u64::from(*length as u32)).sum();
+    if total != data.len() as u64 || total > i32::MAX as u64 {
+        return Err(Corrupt("strings do not add up to their lengths").into());
+    }
+    let offsets = OffsetBuffer::from_lengths(lengths.iter().map(|length| *length as usize));
+    Ok(match data_type {
+        DataType::Utf8 => Arc::new(StringArray::try_new(offsets, data, nulls)?),
+        DataType::Binary => Arc::new(BinaryArray::try_new(offsets, data, nulls)?),
+        DataType::Utf8View => Arc::new(StringViewArray::from(&StringArray::try_new(offsets, data, nulls)?)),
+        _ => Arc::new(BinaryViewArray::from(&BinaryArray::try_new(offsets, data, nulls)?)),
+    })
 }
 
 pub(super) fn encode_other(column: ArrayRef) -> Result<Vec<u8>, ArrowError> {

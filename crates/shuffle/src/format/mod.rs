@@ -3,7 +3,7 @@
 //! ```text
 //! output    = index | blocks of partition 0 | blocks of partition 1 | ...
 //! block     = header | column | column | ...          the columns perhaps compressed as one
-//! column    = buffer | buffer | ...                   Arrow's own buffers, so reading copies nothing
+//! column    = buffer | buffer | ...                   like Arrow's, with integers narrowed to what they need
 //! ```
 //!
 //! An output has the same bytes wherever it is, so a reader that loses one place carries on from another at the same
@@ -18,6 +18,8 @@ mod name;
 mod staging;
 #[cfg(test)]
 mod tests;
+mod values;
+mod words;
 
 pub(crate) use columns::Layout;
 pub(crate) use name::Name;

@@ -42,10 +42,14 @@ fn every_type(rows: usize) -> RecordBatch {
     RecordBatch::try_from_iter_with_nullable(columns.into_iter().map(|column| ("c", column, true))).unwrap()
 }
 
-fn draft(batch: &RecordBatch) -> Draft {
+fn staged(batch: &RecordBatch) -> Staging {
     let mut staging = Staging::new(batch.schema(), 1);
     staging.append(batch, &Route::Partition(0)).unwrap();
-    staging.draft(0).unwrap().unwrap()
+    staging
+}
+
+fn sealed(batch: &RecordBatch, compress: bool) -> Bytes {
+    staged(batch).draft(0).unwrap().unwrap().seal(name(), 0, 0, compress)
 }
 
 fn decode(mut sealed: Bytes, schema: SchemaRef) -> Option<RecordBatch> {
@@ -73,12 +77,12 @@ fn every_type_comes_back_in_order_from_slices_and_reused_buffers() {
 #[test]
 fn rows_without_columns_keep_their_count() {
     let batch = every_type(5).project(&[]).unwrap();
-    assert_eq!(decode(draft(&batch).seal(name(), 0, 0, true), batch.schema()).unwrap().num_rows(), 5);
+    assert_eq!(decode(sealed(&batch, true), batch.schema()).unwrap().num_rows(), 5);
 }
 
 #[test]
 fn a_slice_does_not_drag_the_rest_along() {
-    assert!(draft(&every_type(100_000).slice(50_000, 2)).plain_bytes() < 8 << 10);
+    assert!(sealed(&every_type(100_000).slice(50_000, 2), false).len() < 8 << 10);
 }
 
 #[test]
@@ -86,7 +90,7 @@ fn a_block_is_compressed_only_if_that_pays() {
     let mut random = ChaCha8Rng::seed_from_u64(1);
     let sealed_bytes = |values: Vec<i64>| {
         let batch = RecordBatch::try_from_iter([("c", Arc::new(Int64Array::from(values)) as ArrayRef)]).unwrap();
-        draft(&batch).seal(name(), 0, 0, true).len()
+        sealed(&batch, true).len()
     };
     assert!(sealed_bytes(vec![7; 1000]) < 200);
     assert_eq!(sealed_bytes((0..1000).map(|_| random.random()).collect()), HEADER_BYTES + 32 + 8000);
@@ -95,7 +99,7 @@ fn a_block_is_compressed_only_if_that_pays() {
 #[test]
 fn a_block_is_refused_if_damaged_or_in_any_other_place() {
     let batch = every_type(10);
-    let sealed = draft(&batch).seal(name(), 0, 0, false);
+    let sealed = sealed(&batch, false);
     let take = |bytes: &[u8], name, partition, offset| -> Result<(), Corrupt> {
         Block::take(&mut Bytes::copy_from_slice(bytes), name, partition, offset).map(drop)
     };
@@ -115,13 +119,15 @@ fn a_block_is_refused_if_damaged_or_in_any_other_place() {
 #[test]
 fn garbage_under_a_good_checksum_is_an_error_and_not_a_panic() {
     let mut random = ChaCha8Rng::seed_from_u64(2);
-    let batch = every_type(40).project(&[0, 1, 2, 3, 4, 5, 6, 7, 9, 10]).unwrap();
+    let batch = every_type(40).project(&[0, 1, 2, 3, 4, 5, 7, 9, 10]).unwrap();
+    let mut staging = staged(&batch);
+    let intact = staging.draft(0).unwrap().unwrap();
     for _ in 0..20_000 {
-        let mut draft = draft(&batch);
+        let mut body = intact.body.to_vec();
         for _ in 0..random.random_range(1..4) {
-            let at = random.random_range(HEADER_BYTES..draft.bytes.len());
-            draft.bytes[at] = random.random();
+            body[random.random_range(0..intact.body.len())] = random.random();
         }
+        let mut draft = Draft { body: &body, ..intact };
         if random.random_bool(0.1) {
             draft.rows = random.random::<u64>() >> random.random_range(0..64);
         }

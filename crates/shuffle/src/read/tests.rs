@@ -20,6 +20,8 @@ use crate::*;
 
 const PARTITIONS: u32 = 4;
 const PLENTY: u64 = 1 << 30;
+/// Added to every value, so that each is stored in eight bytes.
+const WIDE: i64 = 1 << 40;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Fault {
@@ -151,7 +153,8 @@ impl Fleet {
             sources: self.sources.subscribe(),
             observer: Arc::new(self.network.clone()),
         };
-        input.open(batch(0..0).schema()).map_ok(|batch| batch.column(0).as_primitive::<Int64Type>().values().to_vec())
+        let values = |column: &ArrayRef| column.as_primitive::<Int64Type>().values().iter().map(|it| it - WIDE).collect();
+        input.open(batch(0..0).schema()).map_ok(move |batch| values(batch.column(0)))
     }
 
     fn assert_complete(&self, mut values: Vec<i64>, producers: Range<u32>, partitions: Range<u32>) {
@@ -189,7 +192,7 @@ fn node(holder: usize) -> NodeId {
 }
 
 fn batch(values: impl Iterator<Item = i64>) -> RecordBatch {
-    RecordBatch::try_from_iter([("x", Arc::new(Int64Array::from_iter_values(values)) as ArrayRef)]).unwrap()
+    RecordBatch::try_from_iter([("x", Arc::new(Int64Array::from_iter_values(values.map(|value| value + WIDE))) as ArrayRef)]).unwrap()
 }
 
 #[tokio::test]
