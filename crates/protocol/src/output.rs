@@ -38,8 +38,10 @@ pub struct Output {
     pub id: AttemptId,
     pub basis: Generation,
     pub rows: u64,
-    /// Size in memory, before any compression.
+    /// Size as Arrow, which is what a reader needs to hold it.
     pub bytes: u64,
+    /// Size as it is held, sent and saved.
+    pub stored_bytes: u64,
     /// Independent of row order. Present for `Exact` shuffle stages.
     pub digest: Option<u64>,
     /// Present if the launch asked for it, and otherwise empty.

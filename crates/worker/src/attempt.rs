@@ -151,6 +151,7 @@ impl Runner {
         let written = writer.finish().map_err(wrap)?;
         let report = Output {
             bytes: written.partition_bytes.iter().sum(),
+            stored_bytes: written.stored_bytes,
             digest: written.digest,
             partition_bytes: if launch.report_partition_bytes { written.partition_bytes } else { Vec::new() },
             metrics: TaskMetrics { spilled_bytes: written.spilled_bytes, ..TaskMetrics::default() },
@@ -172,7 +173,7 @@ impl Runner {
         }
         let written = writer.finish().await.map_err(wrap)?;
         let report =
-            Output { bytes: written.bytes, pages: Some(written.pages), saved: true, ..report(launch, written.rows) };
+            Output { bytes: written.bytes, stored_bytes: written.bytes, pages: Some(written.pages), saved: true, ..report(launch, written.rows) };
         Ok(Finished { report, held: None })
     }
 
@@ -193,6 +194,7 @@ fn report(launch: &Launch, rows: u64) -> Output {
         basis: launch.basis,
         rows,
         bytes: 0,
+        stored_bytes: 0,
         digest: None,
         partition_bytes: Vec::new(),
         pages: None,

@@ -107,7 +107,7 @@ impl Saver {
 impl Held {
     /// Microseconds to make a mebibyte of it again, guessing that each stage upstream would cost as much once more.
     fn worth(&self) -> u64 {
-        (self.cost_us() << 20) / self.output.bytes.max(1)
+        (self.cost_us() << 20) / self.output.stored_bytes.max(1)
     }
 
     fn cost_us(&self) -> u64 {
@@ -116,7 +116,7 @@ impl Held {
     }
 
     fn is_ripe(&self, now: Time, settings: &Settings) -> bool {
-        let cheaper_to_save = self.output.bytes / UPLOAD_BYTES_PER_US < self.cost_us();
+        let cheaper_to_save = self.output.stored_bytes / UPLOAD_BYTES_PER_US < self.cost_us();
         now - self.since >= settings.write_behind_after * if cheaper_to_save { 1 } else { 4 }
     }
 
@@ -153,7 +153,7 @@ impl Worker {
             if saver.uploading.is_empty() {
                 saver.last_success = self.now;
             }
-            saver.pacer.spend(held.output.bytes);
+            saver.pacer.spend(held.output.stored_bytes);
             saver.uploading.insert((query.clone(), output), reason);
             self.actions.push(Action::Save { query, output });
         }
@@ -165,7 +165,7 @@ impl Worker {
         let written_behind = |needed: bool, held: &Held| needed && held.durability == Durability::Adaptive;
         let unsaved_bytes = (unsaved.clone())
             .filter(|(_, tenant, held)| written_behind(tenant.is_needed(held.output.id), held))
-            .map(|(.., held)| held.output.bytes)
+            .map(|(.., held)| held.output.stored_bytes)
             .sum();
         let near_cap = unsaved_bytes > self.settings.unsaved_cap_bytes / 2;
 
@@ -210,7 +210,7 @@ impl Worker {
             Reason::Drain | Reason::DrainSpare => Event::SavedByDrain,
             Reason::WriteBehind => Event::SavedBehind,
         });
-        self.saver.saved_bytes += held.output.bytes;
+        self.saver.saved_bytes += held.output.stored_bytes;
         (self.saver.last_success, self.saver.failing) = (now, false);
         if self.saver.over_cap {
             self.saver.review();

@@ -105,7 +105,7 @@ impl Worker {
         let Job { durability, depth, .. } = job;
         let held = Held { output: output.clone(), since: now, durability, depth, requested: false, not_before: now };
         self.tenants.get_mut(query).expect("it had a job").outputs.insert(output.id, held);
-        self.saver.note_output(output.bytes, self.drain.is_some(), &self.settings);
+        self.saver.note_output(output.stored_bytes, self.drain.is_some(), &self.settings);
         self.report(query, |query| ToCoordinator::Finished { query, output });
     }
 
