@@ -12,7 +12,7 @@ from .store_proxy import StoreProxy
 
 Task = tuple[int, int]
 
-# Shuffles the whole of lineitem: about 50 MB of outputs at scale factor 0.1.
+# Shuffles every row of lineitem, with its strings.
 WIDE_SHUFFLE = """
     SELECT place, count(*), sum(l_extendedprice), min(l_comment), max(l_shipinstruct)
     FROM (

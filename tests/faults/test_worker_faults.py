@@ -11,7 +11,7 @@ from harness.s3 import BUCKET
 from harness.stalled import WIDE_SHUFFLE
 
 # So little that most outputs go to the data folder.
-SMALL = {"memory": "256MiB", "compression": "never"}
+SMALL = {"output_memory": "1MiB", "compression": "never"}
 
 
 def flip_a_bit(data: bytes) -> bytes:

@@ -42,8 +42,8 @@ def test_write_through_saves_every_output_before_it_counts(stalled_scan, tpch_or
 
 def test_unsaved_bytes_stay_near_their_cap(new_cluster, tpch, history, tpch_oracle):
     # The worker makes outputs many times faster than it may upload them, and age never triggers a save.
-    cap = 4 << 20
-    worker = {"cores": 1, "unsaved_cap_bytes": cap, "bandwidth": "4MiB", "write_behind_after_ms": NEVER_MS}
+    cap = 1 << 20
+    worker = {"cores": 1, "unsaved_cap_bytes": cap, "bandwidth": "2MiB", "write_behind_after_ms": NEVER_MS}
     cluster = new_cluster(tpch, coordinator=DISTRIBUTE, worker=worker).start(workers=1)
     client, unsaved = cluster.client(history=history), []
     query = client.submit(WIDE_SHUFFLE)["id"]
@@ -55,7 +55,7 @@ def test_unsaved_bytes_stay_near_their_cap(new_cluster, tpch, history, tpch_orac
     wait_until(ended, "the query to end")
 
     tpch_oracle.check(WIDE_SHUFFLE, client.result(query))
-    scan = client.profile(query).stages[0]
-    assert scan["bytes"] > 8 * cap
+    made = cluster.workers[0].metric("stored_bytes_total")
+    assert made > 8 * cap
     # The task that crosses the cap still finishes.
-    assert cap / 2 < max(unsaved) <= cap + 3 * scan["bytes"] / scan["tasks"]
+    assert cap / 2 < max(unsaved) <= cap + 3 * made / client.profile(query).stages[0]["tasks"]

@@ -30,4 +30,4 @@ pub use stage::{Effort, PlanStep, Read, Repeatability, Sink, Stage, StageSizes, 
 
 /// Nodes of different versions never work on one query. Raise it whenever a message, a ledger entry, the plan
 /// encoding, the partition hash or the output format changes.
-pub const ENGINE_VERSION: u32 = 1;
+pub const ENGINE_VERSION: u32 = 2;

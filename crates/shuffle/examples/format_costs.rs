@@ -15,8 +15,8 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 use holdfast_protocol::*;
 use holdfast_shuffle::*;
-use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
+use nix::time::ClockId;
 use tpchgen::generators::LineItemGenerator;
 use tpchgen_arrow::LineItemArrow;
 
@@ -30,7 +30,8 @@ type Cost = (u64, i64, i64);
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<()> {
-    let lineitem = LineItemArrow::new(LineItemGenerator::new(10.0, 1, 60)).collect::<std::result::Result<Vec<_>, _>>()?;
+    let lineitem =
+        LineItemArrow::new(LineItemGenerator::new(10.0, 1, 60)).collect::<std::result::Result<Vec<_>, _>>()?;
     let rows = lineitem.iter().map(RecordBatch::num_rows).sum::<usize>() as f64;
     println!("| columns | partitions | format | bytes a row | write, ns a row | read, ns a row |");
     for (label, columns) in [("keys and prices", vec![0, 1, 2, 4, 5, 6]), ("all 16", (0..16).collect())] {
@@ -50,7 +51,8 @@ async fn main() -> Result<()> {
                     };
                     best = (cost.0, best.1.min(cost.1), best.2.min(cost.2));
                 }
-                let [bytes, write, read] = [best.0 as f64, best.1 as f64 * 1e3, best.2 as f64 * 1e3].map(|it| it / rows);
+                let [bytes, write, read] =
+                    [best.0 as f64, best.1 as f64 * 1e3, best.2 as f64 * 1e3].map(|it| it / rows);
                 println!("| {label} | {partitions} | {format} | {bytes:.0} | {write:.0} | {read:.0} |");
             }
         }
@@ -115,7 +117,8 @@ async fn ours(input: &[Routed], partitions: u32, lz4: bool, digest: bool) -> Res
         receiving: Throttle::default(),
         piece_bytes: 16 << 20,
     });
-    let (directory, read) = (tokio::sync::watch::Sender::new(sources), Read { producers: 0..1, partitions: 0..partitions });
+    let (directory, read) =
+        (tokio::sync::watch::Sender::new(sources), Read { producers: 0..1, partitions: 0..partitions });
     let reader = Input { fetcher, query, stage, read, sources: directory.subscribe(), observer: Arc::new(Alone) };
     reader.open(input[0].batch.schema()).try_for_each(async |_| Ok(())).await?;
     Ok((bytes, written - start, cpu_us() - written))
@@ -137,5 +140,5 @@ impl Observer for Alone {
 }
 
 fn cpu_us() -> i64 {
-    getrusage(UsageWho::RUSAGE_THREAD).map_or(0, |usage| (usage.user_time() + usage.system_time()).num_microseconds())
+    ClockId::CLOCK_THREAD_CPUTIME_ID.now().map_or(0, |time| time.num_microseconds())
 }

@@ -19,8 +19,8 @@ use holdfast_shuffle::{
     Compression, Fetcher, HeldOutput, Input, OutputWriter, Outputs, PageLimits, PageWriter, StoreAccess, Throttle,
     WriterSettings,
 };
-use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
+use nix::time::ClockId;
 use tokio::runtime::Handle;
 
 use crate::compute::Compute;
@@ -68,7 +68,7 @@ impl Runner {
         client: reqwest::Client,
         sending: Throttle,
     ) -> Result<Self, StartError> {
-        let budget = Budget::new(settings.memory, settings.cores.get());
+        let budget = Budget::new(settings);
         let outputs = Outputs::new(data_dir.outputs(), budget.output_bytes);
         let store = StoreAccess { store: holdfast_store::open(&settings.store)?, io: Handle::current(), sending };
         let fetcher = Fetcher {
@@ -172,8 +172,13 @@ impl Runner {
             tokio::task::coop::consume_budget().await;
         }
         let written = writer.finish().await.map_err(wrap)?;
-        let report =
-            Output { bytes: written.bytes, stored_bytes: written.bytes, pages: Some(written.pages), saved: true, ..report(launch, written.rows) };
+        let report = Output {
+            bytes: written.bytes,
+            stored_bytes: written.bytes,
+            pages: Some(written.pages),
+            saved: true,
+            ..report(launch, written.rows)
+        };
         Ok(Finished { report, held: None })
     }
 
@@ -212,6 +217,5 @@ impl holdfast_planner::Input for PlanInput {
 }
 
 fn thread_cpu_us() -> u64 {
-    let usage = getrusage(UsageWho::RUSAGE_THREAD);
-    usage.map_or(0, |usage| (usage.user_time() + usage.system_time()).num_microseconds() as u64)
+    ClockId::CLOCK_THREAD_CPUTIME_ID.now().map_or(0, |time| time.num_microseconds() as u64)
 }

@@ -37,7 +37,13 @@ pub struct Driver {
 }
 
 impl Driver {
-    pub fn new(info: WorkerInfo, settings: &Settings, runner: Arc<Runner>, guard: Guard, metrics: Arc<Metrics>) -> Self {
+    pub fn new(
+        info: WorkerInfo,
+        settings: &Settings,
+        runner: Arc<Runner>,
+        guard: Guard,
+        metrics: Arc<Metrics>,
+    ) -> Self {
         let (clock, (queries, events)) = (Clock::start(), Queries::new(runner));
         let machine = Worker::new(info, settings.machine(), clock.now());
         Self { machine, queries, events, links: HashMap::new(), guard, metrics, clock, drained: false }

@@ -25,6 +25,7 @@ pub struct Metrics {
     attempts: Family<[(&'static str, &'static str); 1], Counter>,
     cpu_seconds: Counter<f64, AtomicU64>,
     output_bytes: Counter,
+    stored_bytes: Counter,
     fetched_bytes: Counter,
     spilled_bytes: Counter,
     registry: Registry,
@@ -49,7 +50,8 @@ impl Metrics {
             misses: add(into, "misses", "Reports of an input that was in none of its places"),
             attempts: add(into, "attempts", "Attempts that ended, by how"),
             cpu_seconds: add(into, "task_cpu_seconds", "Processor time of finished attempts"),
-            output_bytes: add(into, "output_bytes", "Bytes of outputs and pages made, before compression"),
+            output_bytes: add(into, "output_bytes", "Bytes of outputs and pages made, as Arrow"),
+            stored_bytes: add(into, "stored_bytes", "Bytes of outputs and pages made, as they are held and sent"),
             fetched_bytes: add(into, "fetched_bytes", "Bytes that finished attempts read from peers and the store"),
             spilled_bytes: add(into, "spilled_bytes", "Bytes that finished attempts wrote to the data folder"),
             registry,
@@ -60,6 +62,7 @@ impl Metrics {
         self.attempts.get_or_create(&[("end", "finished")]).inc();
         self.cpu_seconds.inc_by(output.metrics.cpu_us as f64 / 1e6);
         self.output_bytes.inc_by(output.bytes);
+        self.stored_bytes.inc_by(output.stored_bytes);
         self.fetched_bytes.inc_by(output.metrics.fetched_bytes);
         self.spilled_bytes.inc_by(output.metrics.spilled_bytes);
     }

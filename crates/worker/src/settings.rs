@@ -43,6 +43,14 @@ pub struct Settings {
     #[arg(long, value_name = "BYTES", default_value = "4GiB", value_parser = parse_memory)]
     pub memory: u64,
 
+    /// The part of --memory for outputs. Those beyond it go to --data-dir. [default: about a fifth]
+    #[arg(long, value_name = "BYTES", value_parser = parse_bytes)]
+    pub output_memory: Option<u64>,
+
+    /// The part of --memory for caching table data. [default: about a seventh]
+    #[arg(long, value_name = "BYTES", value_parser = parse_bytes)]
+    pub cache_memory: Option<u64>,
+
     /// The capacity pool of this machine. Machines of one pool tend to be reclaimed together.
     #[arg(long, value_name = "NAME", default_value = "default")]
     pub pool: String,

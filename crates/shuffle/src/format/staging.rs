@@ -10,9 +10,9 @@ use arrow::datatypes::SchemaRef;
 use arrow::error::ArrowError;
 
 use super::block::Draft;
+use super::buffers;
 use super::columns::{Kind, Layout};
 use super::values::{self, Values};
-use super::buffers;
 use crate::Route;
 
 /// A partition becomes a block once it has this many rows, or `BLOCK_BYTES`.
@@ -49,7 +49,15 @@ impl Staging {
     pub fn new(schema: SchemaRef, partitions: u32) -> Self {
         let kinds = schema.fields().iter().map(|field| Kind::of(field.data_type())).collect();
         let partitions = (0..partitions).map(|_| Partition::default()).collect();
-        Self { layout: Layout::new(schema), kinds, partitions, bytes: 0, order: Vec::new(), groups: Vec::new(), body: Vec::new() }
+        Self {
+            layout: Layout::new(schema),
+            kinds,
+            partitions,
+            bytes: 0,
+            order: Vec::new(),
+            groups: Vec::new(),
+            body: Vec::new(),
+        }
     }
 
     pub fn accepts(&self, batch: &RecordBatch) -> bool {
@@ -94,7 +102,8 @@ impl Staging {
         self.bytes -= staged;
         self.body.clear();
         partition.columns.iter_mut().try_for_each(|column| column.drain_into(&mut self.body))?;
-        let (fingerprint, arrow_bytes) = (self.layout.fingerprint, (staged + rows.div_ceil(8) * self.kinds.len()) as u64);
+        let (fingerprint, arrow_bytes) =
+            (self.layout.fingerprint, (staged + rows.div_ceil(8) * self.kinds.len()) as u64);
         Ok(Some(Draft { body: &self.body, fingerprint, rows: rows as u64, arrow_bytes }))
     }
 

@@ -153,7 +153,8 @@ impl Fleet {
             sources: self.sources.subscribe(),
             observer: Arc::new(self.network.clone()),
         };
-        let values = |column: &ArrayRef| column.as_primitive::<Int64Type>().values().iter().map(|it| it - WIDE).collect();
+        let values =
+            |column: &ArrayRef| column.as_primitive::<Int64Type>().values().iter().map(|it| it - WIDE).collect();
         input.open(batch(0..0).schema()).map_ok(move |batch| values(batch.column(0)))
     }
 
@@ -192,7 +193,11 @@ fn node(holder: usize) -> NodeId {
 }
 
 fn batch(values: impl Iterator<Item = i64>) -> RecordBatch {
-    RecordBatch::try_from_iter([("x", Arc::new(Int64Array::from_iter_values(values.map(|value| value + WIDE))) as ArrayRef)]).unwrap()
+    RecordBatch::try_from_iter([(
+        "x",
+        Arc::new(Int64Array::from_iter_values(values.map(|value| value + WIDE))) as ArrayRef,
+    )])
+    .unwrap()
 }
 
 #[tokio::test]

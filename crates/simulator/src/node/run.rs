@@ -328,6 +328,7 @@ fn describe(run: &Run, execution: &Execution, now: Time) -> Output {
         basis: launch.basis,
         rows: pages.as_ref().map_or(bytes / 100, |pages| u64::from(pages.count * PAGE_ROWS)),
         bytes,
+        stored_bytes: bytes,
         digest: (launch.repeatability == Repeatability::Exact && pages.is_none()).then_some(execution.value),
         partition_bytes: vec![bytes / u64::from(partitions.max(1)); partitions as usize],
         pages,

@@ -7,6 +7,8 @@ mod pool;
 pub use guard::{Guard, resident_bytes};
 pub use pool::{TaskMemory, TaskPool};
 
+use crate::Settings;
+
 const MIB: u64 = 1 << 20;
 /// Code, threads and connections.
 const FIXED_BYTES: u64 = 64 * MIB;
@@ -27,13 +29,15 @@ pub struct Budget {
 }
 
 impl Budget {
-    pub fn new(memory_bytes: u64, slots: u32) -> Self {
-        let usable = memory_bytes.saturating_sub(FIXED_BYTES);
-        let per_slot = usable / u64::from(slots);
+    pub fn new(settings: &Settings) -> Self {
+        let usable = settings.memory.saturating_sub(FIXED_BYTES);
+        let per_slot = usable / u64::from(settings.cores.get());
+        let output_bytes = settings.output_memory.unwrap_or(usable / 100 * 20);
+        let cache_bytes = settings.cache_memory.unwrap_or(usable / 100 * 15);
         Self {
-            operator_bytes: usable / 100 * 45,
-            output_bytes: usable / 100 * 20,
-            cache_bytes: usable / 100 * 15,
+            operator_bytes: (usable / 100 * 80).saturating_sub(output_bytes + cache_bytes).max(usable / 10),
+            output_bytes,
+            cache_bytes,
             staging_bytes: (per_slot / 32).clamp(MIB, 64 * MIB),
             piece_bytes: (per_slot / 64).clamp(MIB, 16 * MIB),
         }
