@@ -21,6 +21,13 @@ pub enum ShuffleError {
     Arrow(#[from] ArrowError),
 }
 
+impl ShuffleError {
+    /// Whether the bytes are gone or damaged, as opposed to out of reach.
+    pub fn is_loss(&self) -> bool {
+        matches!(self, Self::Vanished(_) | Self::Corrupt(_) | Self::Store(object_store::Error::NotFound { .. }))
+    }
+}
+
 /// Bytes that are not what their name and checksum say.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("corrupt data: {0}")]
@@ -29,12 +36,10 @@ pub struct Corrupt(pub &'static str);
 impl From<&ShuffleError> for QueryError {
     fn from(error: &ShuffleError) -> Self {
         let code = match error {
-            ShuffleError::Vanished(_)
-            | ShuffleError::Corrupt(_)
-            | ShuffleError::Store(object_store::Error::NotFound { .. }) => ErrorCode::OutputLost,
+            _ if error.is_loss() => ErrorCode::OutputLost,
             ShuffleError::Disk(_) => ErrorCode::DiskFull,
             ShuffleError::Store(_) => ErrorCode::StoreUnavailable,
-            ShuffleError::Arrow(_) => ErrorCode::Internal,
+            _ => ErrorCode::Internal,
         };
         Self::new(code, error.to_string())
     }

@@ -12,6 +12,7 @@ mod held;
 mod pages;
 mod piece;
 mod read;
+mod restore;
 mod route;
 #[cfg(test)]
 mod testing;

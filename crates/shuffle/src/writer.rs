@@ -38,7 +38,6 @@ pub struct WrittenOutput {
     pub digest: Option<u64>,
     /// As Arrow, which is what a reader needs to hold them.
     pub partition_bytes: Vec<u64>,
-    pub stored_bytes: u64,
     pub spilled_bytes: u64,
 }
 
@@ -88,12 +87,11 @@ impl OutputWriter {
 
     pub fn finish(mut self) -> Result<WrittenOutput, ShuffleError> {
         self.flush()?;
-        self.blocks.finish()?;
+        self.blocks.flush()?;
         Ok(WrittenOutput {
             rows: self.index.iter().map(|entry| entry.rows).sum(),
             digest: self.digest.map(Digest::finish),
             partition_bytes: self.partition_bytes,
-            stored_bytes: self.index.iter().map(|entry| entry.bytes).sum(),
             spilled_bytes: self.blocks.disk_bytes(),
             output: HeldOutput::new(self.name, self.index, self.blocks),
         })

@@ -151,7 +151,7 @@ impl Runner {
         let written = writer.finish().map_err(wrap)?;
         let report = Output {
             bytes: written.partition_bytes.iter().sum(),
-            stored_bytes: written.stored_bytes,
+            stored_bytes: written.output.stored_bytes(),
             digest: written.digest,
             partition_bytes: if launch.report_partition_bytes { written.partition_bytes } else { Vec::new() },
             metrics: TaskMetrics { spilled_bytes: written.spilled_bytes, ..TaskMetrics::default() },

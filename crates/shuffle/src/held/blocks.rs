@@ -90,8 +90,13 @@ impl Blocks {
     }
 
     /// Makes what was pushed readable.
-    pub fn finish(&mut self) -> io::Result<()> {
-        self.file.take().map_or(Ok(()), |(_, mut file)| file.flush())
+    pub fn flush(&mut self) -> io::Result<()> {
+        self.file.as_mut().map_or(Ok(()), |(_, file)| file.flush())
+    }
+
+    /// Closes the file, once nothing more will be pushed.
+    pub(super) fn close(&mut self) {
+        self.file = None;
     }
 
     pub fn disk_bytes(&self) -> u64 {
@@ -112,7 +117,8 @@ impl Blocks {
             let on_disk = on_disk.collect::<io::Result<_>>()?;
             copy.partitions.push(on_disk);
         }
-        copy.finish()?;
+        copy.flush()?;
+        copy.close();
         copy.count_on_disk(self.disk_bytes);
         Ok(Some(copy))
     }

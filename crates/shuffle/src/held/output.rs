@@ -25,13 +25,18 @@ pub struct HeldOutput {
 }
 
 impl HeldOutput {
-    pub(crate) fn new(name: Name, mut index: Vec<Entry>, blocks: Blocks) -> Self {
+    pub(crate) fn new(name: Name, mut index: Vec<Entry>, mut blocks: Blocks) -> Self {
+        blocks.close();
         let mut start = (index.len() * ENTRY_BYTES) as u64;
         for entry in &mut index {
             entry.start = start;
             start = entry.end();
         }
         Self { name, index, blocks: Mutex::new(Arc::new(blocks)), spilling: Mutex::new(()) }
+    }
+
+    pub fn stored_bytes(&self) -> u64 {
+        self.index.iter().map(|entry| entry.bytes).sum()
     }
 
     /// Uploads the output under the key that readers derive. Every block is checked on the way, so that a bad disk

@@ -135,8 +135,8 @@ impl Fleet {
         self.network.record.lock().faults.insert(holder, fault);
     }
 
-    fn open(&self, producers: Range<u32>, partitions: Range<u32>) -> impl Stream<Item = Values> + use<> {
-        let fetcher = Fetcher {
+    fn fetcher(&self) -> Fetcher {
+        Fetcher {
             me: node(0),
             outputs: self.network.holders[0].clone(),
             transport: Box::new(self.network.clone()),
@@ -144,9 +144,12 @@ impl Fleet {
             io: self.store.io.clone(),
             receiving: Throttle::default(),
             piece_bytes: 50_000,
-        };
+        }
+    }
+
+    fn open(&self, producers: Range<u32>, partitions: Range<u32>) -> impl Stream<Item = Values> + use<> {
         let input = Input {
-            fetcher: Arc::new(fetcher),
+            fetcher: Arc::new(self.fetcher()),
             query: query(),
             stage: StageId(0),
             read: Read { producers, partitions },
@@ -310,6 +313,7 @@ async fn a_saved_output_that_is_missing_or_damaged_never_reads_as_empty() {
         }
         assert!(fleet.available(&mut pin!(fleet.open(0..1, 0..4))).await.unwrap().is_empty());
         assert_eq!(fleet.reasons(), [(0, MissReason::StoreLostIt)]);
+        assert!(fleet.fetcher().restore(&query(), attempt(0, 0), PARTITIONS + 1).await.is_err_and(|it| it.is_loss()));
     }
 }
 
@@ -364,5 +368,19 @@ async fn mangled_requests_and_replies_cause_no_panic() {
         if let Ok([Answer::Piece(piece), ..]) = wire::decode_reply(mangle(&reply).into()).as_deref() {
             drop(piece.verify(Name::new(&query(), want.output), &mut want.clone()));
         }
+    }
+}
+
+#[tokio::test]
+async fn a_restored_output_is_served_like_the_original() {
+    for (rows, memory_bytes) in [(0, PLENTY), (1_000_000, PLENTY), (1_000_000, 1 << 20)] {
+        let fleet = Fleet::new(rows, memory_bytes);
+        fleet.produce(0, 0, 1);
+        fleet.save(0, 1).await.unwrap();
+        let restored = fleet.fetcher().restore(&query(), attempt(0, 0), PARTITIONS + 1).await.unwrap();
+        fleet.store.store.delete(&keys::output(&query(), attempt(0, 0)).into()).await.unwrap();
+        fleet.network.holders[2].hold(&query(), attempt(0, 0), restored);
+        fleet.name(0, 0, Some(2), false);
+        fleet.assert_complete(fleet.open(0..1, 0..5).try_concat().await.unwrap(), 0..1, 0..5);
     }
 }

@@ -1,0 +1,102 @@
+//! Brings a saved output back from the store, so that its many readers can have it from a peer again.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::{Buf, Bytes, BytesMut};
+use futures::TryStreamExt;
+use futures::stream::BoxStream;
+use holdfast_protocol::{AttemptId, QueryId, keys};
+use object_store::ObjectStoreExt;
+use tokio::time::timeout;
+
+use crate::format::Name;
+use crate::format::block::{self, Block, HEADER_BYTES};
+use crate::format::index::{self, ENTRY_BYTES};
+use crate::held::Blocks;
+use crate::{Corrupt, Fetcher, HeldOutput, Outputs, ShuffleError, Throttle};
+
+const LONGEST_SILENCE: Duration = Duration::from_secs(20);
+/// Blocks are put away in batches of this size, since that may mean the disk.
+const STEP_BYTES: usize = 4 << 20;
+
+impl Fetcher {
+    /// One request, checked as it comes. [`ShuffleError::is_loss`] tells whether the store has no good copy.
+    pub async fn restore(&self, query: &QueryId, id: AttemptId, partitions: u32) -> Result<HeldOutput, ShuffleError> {
+        let (name, path) = (Name::new(query, id), keys::output(query, id).into());
+        let body = patiently(self.store.get(&path)).await?.into_stream();
+        let mut download = Download { body, buffer: BytesMut::new(), receiving: &self.receiving };
+        let index = index::decode(name, 0, &download.take(partitions as usize * ENTRY_BYTES).await?)?;
+        let mut blocks = self.outputs.new_blocks(query, id, index.len());
+        let (mut step, mut step_bytes) = (Vec::new(), 0);
+        for (partition, entry) in (0..).zip(&index) {
+            let (mut offset, mut rows) = (0, 0);
+            while offset < entry.bytes {
+                let bytes = download.take_block(entry.bytes - offset).await?;
+                rows += Block::take(&mut bytes.clone(), name, partition, offset)?.header.rows;
+                offset += bytes.len() as u64;
+                step_bytes += bytes.len();
+                step.push((partition, bytes));
+                if step_bytes >= STEP_BYTES {
+                    blocks = put_away(self.outputs.clone(), blocks, std::mem::take(&mut step)).await?;
+                    step_bytes = 0;
+                }
+            }
+            if rows != entry.rows {
+                return Err(Corrupt("a partition does not add up to its index entry").into());
+            }
+        }
+        if !download.buffer.is_empty() || patiently(download.body.try_next()).await?.is_some() {
+            return Err(Corrupt("an output is longer than its index says").into());
+        }
+        Ok(HeldOutput::new(name, index, put_away(self.outputs.clone(), blocks, step).await?))
+    }
+}
+
+struct Download<'a> {
+    body: BoxStream<'static, object_store::Result<Bytes>>,
+    buffer: BytesMut,
+    receiving: &'a Throttle,
+}
+
+impl Download<'_> {
+    async fn take_block(&mut self, most_bytes: u64) -> Result<Bytes, ShuffleError> {
+        self.fill(HEADER_BYTES).await?;
+        let length = block::claimed_bytes(&self.buffer).filter(|length| *length <= most_bytes);
+        self.take(length.ok_or(Corrupt("a block is longer than its partition"))? as usize).await
+    }
+
+    /// Copied, so that it is aligned and is freed by itself.
+    async fn take(&mut self, length: usize) -> Result<Bytes, ShuffleError> {
+        self.fill(length).await?;
+        let taken = Bytes::copy_from_slice(&self.buffer[..length]);
+        self.buffer.advance(length);
+        Ok(taken)
+    }
+
+    async fn fill(&mut self, length: usize) -> Result<(), ShuffleError> {
+        while self.buffer.len() < length {
+            let chunk = patiently(self.body.try_next()).await?.ok_or(Corrupt("an output is cut short"))?;
+            self.receiving.pass(chunk.len()).await;
+            self.buffer.extend_from_slice(&chunk);
+        }
+        Ok(())
+    }
+}
+
+async fn patiently<T>(request: impl Future<Output = object_store::Result<T>>) -> object_store::Result<T> {
+    let silent = |elapsed| object_store::Error::Generic { store: "store", source: Box::new(elapsed) };
+    timeout(LONGEST_SILENCE, request).await.map_err(silent)?
+}
+
+async fn put_away(outputs: Arc<Outputs>, mut blocks: Blocks, step: Vec<(u32, Bytes)>) -> std::io::Result<Blocks> {
+    let push = move || {
+        for (partition, block) in step {
+            outputs.make_room(block.len() as u64);
+            blocks.push(partition, block)?;
+        }
+        blocks.flush()?;
+        Ok(blocks)
+    };
+    tokio::task::spawn_blocking(push).await?
+}
