@@ -1,22 +1,23 @@
 //! Parquet footers, checked once and cached by the version of their file.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use arrow::array::{BooleanArray, UInt64Array};
 use arrow::compute::nullif;
 use arrow::datatypes::{DataType, Field, Fields, Schema, TimeUnit};
 use bytes::Bytes;
 use datafusion::scalar::ScalarValue;
-use holdfast_protocol::ErrorCode;
-use holdfast_store::Address;
+use holdfast_protocol::{ErrorCode, codec};
+use holdfast_store::{Address, Volume};
 use moka::future::Cache;
 use parquet::arrow::arrow_reader::statistics::StatisticsConverter;
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
-use parquet::basic::{SortOrder, Type};
+use parquet::basic::{Encoding, SortOrder, Type};
 use parquet::errors::ParquetError;
 use parquet::file::FOOTER_SIZE;
 use parquet::file::metadata::{ColumnChunkMetaData, FooterTail, ParquetMetaData, ParquetMetaDataReader};
+use xxhash_rust::xxh3::xxh3_128;
 
 use crate::error::{Result, corrupt, decoding, overwritten, unsupported};
 use crate::prune::Bounds;
@@ -39,6 +40,10 @@ impl Footers {
         Self { storage, cache: Cache::builder().max_capacity(capacity_bytes).weigher(weigh).build() }
     }
 
+    pub fn has(&self, file: &PinnedFile) -> bool {
+        self.cache.contains_key(file)
+    }
+
     pub async fn get(&self, file: &PinnedFile) -> Result<Arc<Footer>> {
         let load = async { Footer::load(&self.storage, file).await.map(Arc::new) };
         self.cache.try_get_with_by_ref(file, load).await.map_err(Arc::unwrap_or_clone)
@@ -58,7 +63,11 @@ impl Footers {
 #[derive(Debug)]
 pub struct Footer {
     pub file: PinnedFile,
-    pub reader: ArrowReaderMetadata,
+    /// Stands for these contents of the file in the keys of a cache.
+    pub fingerprint: u128,
+    reader: ArrowReaderMetadata,
+    /// The same, but leaving strings in their dictionaries and decimals in 64 bits.
+    narrow_reader: OnceLock<ArrowReaderMetadata>,
     /// Those with rows.
     pub row_groups: Vec<RowGroup>,
     address: Address,
@@ -108,7 +117,9 @@ impl Footer {
             let metadata = ParquetMetaDataReader::decode_metadata(&encoded)?;
             let (row_groups, leaves) = (row_groups(&metadata, start)?, leaves(&metadata));
             let reader = reader_metadata(Arc::new(metadata), &leaves)?;
-            Ok::<_, ParquetError>(Self { file: file.clone(), reader, row_groups, address, e_tag: found.e_tag, leaves })
+            let (file, e_tag, narrow_reader) = (file.clone(), found.e_tag, OnceLock::new());
+            let fingerprint = xxh3_128(&codec::encode(&(&file, &e_tag)));
+            Ok::<_, ParquetError>(Self { file, fingerprint, reader, narrow_reader, row_groups, address, e_tag, leaves })
         })
     }
 
@@ -117,12 +128,41 @@ impl Footer {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.reader.metadata().memory_size() + 2 * self.fields().size()
+        self.reader.metadata().memory_size() + 4 * self.fields().size()
     }
 
     /// The column chunks that store one top-level field of a row group.
     pub fn chunks(&self, row_group: &RowGroup, field: usize) -> &[ColumnChunkMetaData] {
         &self.reader.metadata().row_group(row_group.index).columns()[self.leaves[field].clone()]
+    }
+
+    pub fn is_on_disk(&self) -> bool {
+        self.address.volume == Volume::Disk
+    }
+
+    /// What decodes a field of a row group into the fewest bytes.
+    pub fn reader_for(&self, row_group: &RowGroup, field: usize) -> &ArrowReaderMetadata {
+        let [chunk] = self.chunks(row_group, field) else { return &self.reader };
+        if chunk.column_type() == Type::BYTE_ARRAY && !is_dictionary_encoded(chunk) {
+            return &self.reader;
+        }
+        self.narrow_reader.get_or_init(|| {
+            let narrow = |(field, leaves): (&Arc<Field>, &Range<usize>)| {
+                let stored = self.reader.parquet_schema().column(leaves.start);
+                let is_short = stored.physical_type() != Type::BYTE_ARRAY && stored.type_length() <= 8;
+                field.as_ref().clone().with_data_type(match field.data_type() {
+                    DataType::Utf8View => DataType::Dictionary(DataType::Int32.into(), DataType::Utf8.into()),
+                    DataType::Decimal128(precision @ ..=18, scale) if is_short => {
+                        DataType::Decimal64(*precision, *scale)
+                    }
+                    other => other.clone(),
+                })
+            };
+            let schema = Schema::new(self.fields().iter().zip(&self.leaves).map(narrow).collect::<Fields>());
+            let options = ArrowReaderOptions::new().with_schema(schema.into());
+            ArrowReaderMetadata::try_new(self.reader.metadata().clone(), options)
+                .unwrap_or_else(|_| self.reader.clone())
+        })
     }
 
     pub fn row_counts(&self) -> UInt64Array {
@@ -170,6 +210,15 @@ impl Footer {
 pub fn byte_range(chunk: &ColumnChunkMetaData) -> Range<u64> {
     let (start, length) = chunk.byte_range();
     start..start + length
+}
+
+/// Writers give up on a dictionary in mid-chunk when few values repeat.
+pub fn is_dictionary_encoded(chunk: &ColumnChunkMetaData) -> bool {
+    let uses_dictionary = |encoding| matches!(encoding, Encoding::RLE_DICTIONARY | Encoding::PLAIN_DICTIONARY);
+    match chunk.page_encoding_stats_mask() {
+        Some(data_pages) => data_pages.encodings().all(uses_dictionary),
+        None => chunk.encodings().any(uses_dictionary),
+    }
 }
 
 /// Old writers compared everything as signed bytes or numbers, which misorders text, decimals and unsigned integers.

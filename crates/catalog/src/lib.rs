@@ -10,6 +10,7 @@ mod catalog;
 mod error;
 mod folder;
 mod footer;
+mod hedge;
 mod iceberg;
 mod plan;
 mod prune;

@@ -10,10 +10,10 @@ use datafusion::functions_aggregate::min_max::{MaxAccumulator, MinAccumulator};
 use datafusion::logical_expr::Accumulator;
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::scalar::ScalarValue;
-use parquet::basic::{Encoding, Type};
+use parquet::basic::Type;
 use parquet::file::metadata::ColumnChunkMetaData;
 
-use crate::footer::Footer;
+use crate::footer::{Footer, is_dictionary_encoded};
 use crate::prune::Bounds;
 use crate::schema::TableColumn;
 use crate::split::Split;
@@ -155,9 +155,7 @@ fn distinct_in_chunk(chunk: &ColumnChunkMetaData, values: f64) -> Option<f64> {
     if let Some(distinct) = chunk.statistics().and_then(|statistics| statistics.distinct_count_opt()) {
         return Some(distinct as f64);
     }
-    // Writers give up on a dictionary when few values repeat.
-    let gave_up = chunk.page_encoding_stats_mask().is_some_and(|pages| pages.is_set(Encoding::PLAIN));
-    let (Some(dictionary_offset), false) = (chunk.dictionary_page_offset(), gave_up) else {
+    let Some(dictionary_offset) = chunk.dictionary_page_offset().filter(|_| is_dictionary_encoded(chunk)) else {
         return (chunk.column_type() == Type::BYTE_ARRAY).then_some(values);
     };
     let entry_bytes = match chunk.column_type() {

@@ -17,6 +17,7 @@ use object_store::{GetOptions, GetRange, GetResult, GetResultPayload, ListResult
 use parking_lot::Mutex;
 
 use crate::error::{Result, from_store, internal, overwritten, unsupported};
+use crate::hedge::Hedge;
 
 pub fn parse_address(url: &str) -> Result<Address> {
     Address::parse(url).map_err(|error| unsupported(error.to_string()))
@@ -27,11 +28,12 @@ pub fn parse_address(url: &str) -> Result<Address> {
 pub struct Storage {
     volumes: Arc<Mutex<HashMap<Volume, Arc<dyn ObjectStore>>>>,
     retry_for: Duration,
+    hedge: Arc<Hedge>,
 }
 
 impl Storage {
     pub fn new(retry_for: Duration) -> Self {
-        Self { volumes: Arc::default(), retry_for }
+        Self { volumes: Arc::default(), retry_for, hedge: Arc::default() }
     }
 
     fn store(&self, address: &Address) -> Result<Arc<dyn ObjectStore>> {
@@ -75,8 +77,10 @@ impl Storage {
 
     async fn get(&self, file: &Address, range: Option<GetRange>, e_tag: Option<&str>) -> Result<GetResult> {
         let options = GetOptions { range, if_match: e_tag.map(str::to_owned), ..Default::default() };
-        let response =
-            self.store(file)?.get_opts(&file.path, options).await.map_err(|error| from_store(file, error))?;
+        let store = self.store(file)?;
+        let send = || store.get_opts(&file.path, options.clone());
+        let response = if file.volume == Volume::Disk { send().await } else { self.hedge.run(send).await };
+        let response = response.map_err(|error| from_store(file, error))?;
         // Not every service that speaks S3 honours If-Match.
         match e_tag {
             Some(e_tag) if !same_e_tag(e_tag, &response.meta) => Err(overwritten(file)),

@@ -11,14 +11,13 @@ use futures::future::try_join_all;
 use moka::future::Cache;
 use roaring::RoaringTreemap;
 
-use super::fetch::Chunks;
-use super::row_group::OpenFile;
+use super::block::Rows as BlockRows;
+use super::column::ColumnCache;
+use super::row_group::{OpenFile, Wanted};
 use crate::error::{Result, corrupt, internal};
 use crate::footer::{Footers, RowGroup};
-use crate::schema::TableColumn;
+use crate::schema::{TableColumn, schema_of};
 use crate::split::{DataFile, Delete, PinnedFile};
-
-const BATCH_ROWS: usize = 8192;
 
 /// Row numbers by the path of their data file.
 type Positions = HashMap<String, RoaringTreemap>;
@@ -28,20 +27,21 @@ type Keys = HashSet<Box<[u8]>>;
 #[derive(Clone, Debug)]
 pub struct DeleteFiles {
     footers: Footers,
+    columns: ColumnCache,
     positions: Cache<Arc<PinnedFile>, Arc<Positions>>,
     /// The same file has other keys once a column's type has been promoted.
     keys: Cache<(Arc<PinnedFile>, Vec<DataType>), Arc<Keys>>,
 }
 
 impl DeleteFiles {
-    pub fn new(footers: Footers, capacity_bytes: u64) -> Self {
+    pub fn new(footers: Footers, columns: ColumnCache, capacity_bytes: u64) -> Self {
         let weight = |bytes: usize| bytes.try_into().unwrap_or(u32::MAX);
         let positions = Cache::builder().max_capacity(capacity_bytes / 2).weigher(move |_, files: &Arc<Positions>| {
             weight(files.iter().map(|(path, rows)| path.len() + rows.serialized_size() + 128).sum())
         });
         let keys = Cache::builder().max_capacity(capacity_bytes / 2);
         let keys = keys.weigher(move |_, keys: &Arc<Keys>| weight(keys.iter().map(|key| key.len() + 32).sum()));
-        Self { footers, positions: positions.build(), keys: keys.build() }
+        Self { footers, columns, positions: positions.build(), keys: keys.build() }
     }
 
     /// `None` if no delete file applies.
@@ -130,7 +130,7 @@ impl DeleteFiles {
     ) -> Result<Arc<T>> {
         let data = Arc::new(DataFile { pinned: pinned.clone(), constants: Vec::new(), deletes: Vec::new() });
         let file = OpenFile::new(columns.clone(), data, self.footers.get(pinned).await?)?;
-        if file.stored_fields().len() != columns.len() {
+        if file.fields().any(|field| field.is_none()) {
             return Err(corrupt(pinned, "it is a delete file that lacks a column which it deletes by"));
         }
         let mut all = T::default();
@@ -147,10 +147,13 @@ impl DeleteFiles {
         mut state: T,
         add: impl Fn(&mut T, &RecordBatch) -> Result<()> + Send + 'static,
     ) -> Result<T> {
-        let chunks = Chunks::fetch(&self.footers, &file.footer, &row_group, file.stored_fields()).await?;
-        let file = file.clone();
+        let mut reader = Wanted::new(file.clone(), row_group, &self.columns).fetch(&self.footers).await?;
+        let (schema, all): (_, Vec<_>) = (schema_of(file.columns.iter()), (0..file.columns.len()).collect());
         let decode = move || {
-            file.decode(row_group, chunks, BATCH_ROWS).try_for_each(|batch| add(&mut state, &batch?))?;
+            while !reader.current().is_empty() {
+                add(&mut state, &reader.batch(&all, &schema, &BlockRows::Run(0..reader.current().len()))?)?;
+                reader.advance();
+            }
             Ok(state)
         };
         tokio::task::spawn_blocking(decode).await.map_err(internal)?

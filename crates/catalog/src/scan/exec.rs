@@ -54,7 +54,7 @@ impl ScanExec {
         Ok(self)
     }
 
-    /// Adds a filter over the scan's output that is applied only as far as it pays.
+    /// Adds a filter over the scan's output that rules out row groups and, if it is dynamic and that pays, rows.
     pub fn with_hint(mut self, hint: Arc<dyn PhysicalExpr>) -> Result<Self> {
         self.hints.push(self.over_columns_read(hint)?);
         Ok(self)
@@ -68,6 +68,11 @@ impl ScanExec {
         };
         expr.transform_up(remap).data()
     }
+}
+
+/// Whether it changes as a join or a top-k in the same task learns more.
+pub fn is_dynamic(filter: &Arc<dyn PhysicalExpr>) -> bool {
+    DynamicFilterTracking::classify(filter).contains_dynamic_filter()
 }
 
 impl DisplayAs for ScanExec {
@@ -112,7 +117,6 @@ impl ExecutionPlan for ScanExec {
         _: &ConfigOptions,
     ) -> Result<FilterPushdownPropagation<Arc<dyn ExecutionPlan>>> {
         let verdicts = vec![PushedDown::No; offered.parent_filters.len()];
-        let is_dynamic = |filter: &_| DynamicFilterTracking::classify(filter).contains_dynamic_filter();
         let mut hints = offered.parent_filters.into_iter().map(|offer| offer.filter).filter(is_dynamic);
         let hinted = hints.try_fold(self.clone(), Self::with_hint)?;
         Ok(FilterPushdownPropagation::with_parent_pushdown_result(verdicts).with_updated_node(Arc::new(hinted) as _))

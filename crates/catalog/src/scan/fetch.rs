@@ -1,6 +1,7 @@
 //! Fetches column chunks in few requests, and hands them to the decoder as if they were the file.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
 use parquet::errors::ParquetError;
@@ -9,21 +10,39 @@ use parquet::file::reader::{ChunkReader, Length};
 use crate::error::Result;
 use crate::footer::{Footer, Footers, RowGroup, byte_range};
 
-/// Reading this many unwanted bytes costs less than another request.
-const GAP_BYTES: u64 = 64 << 10;
+/// From a bucket, reading this many unwanted bytes costs less than another request.
+const GAP_BYTES: u64 = 256 << 10;
+/// One connection is slower than several, so ranges are not merged beyond this.
+const REQUEST_BYTES: u64 = 8 << 20;
 
-#[derive(Clone, Default)]
+/// The column chunks of one field of a row group.
+#[derive(Clone)]
 pub struct Chunks {
-    /// Pieces of the file by their offset, in order.
-    pieces: Vec<(u64, Bytes)>,
+    /// By their offset in the file, in order.
+    pieces: Arc<[(u64, Bytes)]>,
 }
 
 impl Chunks {
-    pub async fn fetch(footers: &Footers, footer: &Footer, row_group: &RowGroup, fields: Vec<usize>) -> Result<Self> {
-        let wanted = fields.iter().flat_map(|field| footer.chunks(row_group, *field)).map(byte_range);
-        let ranges = coalesce(wanted.collect(), GAP_BYTES);
-        let bytes = footers.read(footer, &ranges).await?;
-        Ok(Self { pieces: ranges.iter().map(|range| range.start).zip(bytes).collect() })
+    /// One for each of `fields`.
+    pub async fn fetch(
+        footers: &Footers,
+        footer: &Footer,
+        row_group: &RowGroup,
+        fields: &[usize],
+    ) -> Result<Vec<Self>> {
+        let ranges_of =
+            |field: &usize| merge(footer.chunks(row_group, *field).iter().map(byte_range).collect(), 0, u64::MAX);
+        let wanted: Vec<Vec<Range<u64>>> = fields.iter().map(ranges_of).collect();
+        let requests = merge(wanted.concat(), GAP_BYTES, if footer.is_on_disk() { 0 } else { REQUEST_BYTES });
+        let answers = footers.read(footer, &requests).await?;
+        let piece = |range: Range<u64>| {
+            let request = requests.partition_point(|request| request.start <= range.start) - 1;
+            let (start, bytes) = (requests[request].start, &answers[request]);
+            // A slice would keep the whole answer in memory for as long as this column is cached.
+            let part = || Bytes::copy_from_slice(&bytes[(range.start - start) as usize..(range.end - start) as usize]);
+            (range.start, if range == requests[request] { bytes.clone() } else { part() })
+        };
+        Ok(wanted.into_iter().map(|ranges| Self { pieces: ranges.into_iter().map(piece).collect() }).collect())
     }
 
     pub fn bytes(&self) -> usize {
@@ -40,11 +59,13 @@ impl Chunks {
     }
 }
 
-fn coalesce(mut ranges: Vec<Range<u64>>, gap_bytes: u64) -> Vec<Range<u64>> {
+/// Gives ranges that do not overlap, in order, with each of the given ones inside one of them.
+fn merge(mut ranges: Vec<Range<u64>>, gap_bytes: u64, longest: u64) -> Vec<Range<u64>> {
     ranges.retain(|range| !range.is_empty());
     ranges.sort_unstable_by_key(|range| range.start);
     ranges.dedup_by(|next, merged| {
-        let near = next.start <= merged.end + gap_bytes;
+        let near =
+            next.start < merged.end || (next.start <= merged.end + gap_bytes && next.end - merged.start <= longest);
         if near {
             merged.end = merged.end.max(next.end);
         }

@@ -1,9 +1,12 @@
 //! Reading splits on a worker, one row group at a time: prune, fetch, decode, filter.
 
+mod block;
+mod column;
 mod conform;
 mod deletes;
 mod exec;
 mod fetch;
+mod filter;
 mod row_group;
 mod stream;
 
@@ -14,9 +17,11 @@ use datafusion::error::Result;
 use datafusion::execution::TaskContext;
 use datafusion::physical_plan::ExecutionPlan;
 use futures::FutureExt;
+use futures::future::BoxFuture;
 use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 
+use self::column::ColumnCache;
 use self::deletes::DeleteFiles;
 pub use self::exec::ScanExec;
 use crate::error::{self, internal};
@@ -30,14 +35,26 @@ use crate::storage::Storage;
 pub struct ScanReader {
     footers: Footers,
     deletes: DeleteFiles,
+    columns: ColumnCache,
+    /// How much one scan may fetch before it is needed.
+    ahead_bytes: u32,
     io: Handle,
 }
 
 impl ScanReader {
     /// Reads will run on the current tokio runtime, so that they proceed while a task's own thread decodes.
     pub fn new(cache_bytes: u64) -> Self {
-        let footers = Footers::new(Storage::new(holdfast_store::RETRY_FOR), cache_bytes / 8);
-        Self { deletes: DeleteFiles::new(footers.clone(), cache_bytes / 8), footers, io: Handle::current() }
+        let sixteenth = cache_bytes / 16;
+        let footers = Footers::new(Storage::new(holdfast_store::RETRY_FOR), sixteenth);
+        let columns = ColumnCache::new(14 * sixteenth);
+        let deletes = DeleteFiles::new(footers.clone(), columns.clone(), sixteenth);
+        Self {
+            footers,
+            deletes,
+            columns,
+            ahead_bytes: sixteenth.clamp(4 << 20, 64 << 20) as u32,
+            io: Handle::current(),
+        }
     }
 
     /// `context` supplies the functions that the spec's filters call.
@@ -54,12 +71,18 @@ impl ScanReader {
         plan.transform_up(bind).data()
     }
 
-    /// Starts `read` at once, and abandons it if the returned future is dropped.
-    fn start<T, F>(&self, read: F) -> impl Future<Output = error::Result<T>> + use<T, F>
-    where
-        T: Send + 'static,
-        F: Future<Output = error::Result<T>> + Send + 'static,
-    {
-        AbortOnDropHandle::new(self.io.spawn(read)).map(|joined| joined.map_err(internal)?)
+    /// Starts `read` at once, and abandons it if the returned future is dropped. One that the caches can answer is not
+    /// worth another thread, and only moves there if it has to wait after all.
+    fn start<T: Send + 'static>(
+        &self,
+        is_cached: bool,
+        read: impl Future<Output = error::Result<T>> + Send + 'static,
+    ) -> BoxFuture<'static, error::Result<T>> {
+        let _io = self.io.enter();
+        let mut read = read.boxed();
+        match is_cached.then(|| (&mut read).now_or_never()).flatten() {
+            Some(result) => std::future::ready(result).boxed(),
+            None => AbortOnDropHandle::new(self.io.spawn(read)).map(|joined| joined.map_err(internal)?).boxed(),
+        }
     }
 }

@@ -1,25 +1,24 @@
-//! Decodes the row groups of one file into the columns of its table.
+//! A row group of one file, read as columns of its table.
 
 use std::sync::Arc;
 
-use arrow::array::{RecordBatch, RecordBatchOptions, new_null_array};
+use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
 use arrow::datatypes::SchemaRef;
-use datafusion::error::DataFusionError;
-use parquet::arrow::ProjectionMask;
-use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 
+use super::block::{Block, Rows};
+use super::column::{BLOCK_ROWS, Column, ColumnCache, Contents};
 use super::conform::conform;
 use super::fetch::Chunks;
 use crate::error::{Result, corrupt, decoding, unsupported};
-use crate::footer::{Footer, RowGroup, Source};
+use crate::footer::{Footer, Footers, RowGroup, Source};
 use crate::prune::Bounds;
-use crate::schema::{TableColumn, field_id, schema_of};
+use crate::schema::{TableColumn, field_id};
 use crate::split::DataFile;
 
 pub struct OpenFile {
     pub footer: Arc<Footer>,
     pub data: Arc<DataFile>,
-    columns: Arc<[TableColumn]>,
+    pub columns: Arc<[TableColumn]>,
     /// For each of the columns.
     sources: Vec<Source>,
 }
@@ -42,57 +41,116 @@ impl OpenFile {
         self.footer.bounds(&self.data, &self.columns[column])
     }
 
-    /// In the order of the file.
-    pub fn stored_fields(&self) -> Vec<usize> {
-        let stored = |source: &Source| if let Source::Stored(field) = source { Some(*field) } else { None };
-        let mut fields: Vec<_> = self.sources.iter().filter_map(stored).collect();
-        fields.sort_unstable();
-        fields
+    /// For each column, the field that stores it.
+    pub fn fields(&self) -> impl Iterator<Item = Option<usize>> {
+        self.sources.iter().map(|source| if let Source::Stored(field) = source { Some(*field) } else { None })
+    }
+}
+
+/// A row group that is about to be read, holding on to what the cache had of it.
+pub struct Wanted {
+    file: Arc<OpenFile>,
+    row_group: RowGroup,
+    cache: ColumnCache,
+    /// For each column that is stored, its field.
+    stored: Vec<Option<(usize, Option<Contents>)>>,
+}
+
+impl Wanted {
+    pub fn new(file: Arc<OpenFile>, row_group: RowGroup, cache: &ColumnCache) -> Self {
+        let look_up = |field| (field, cache.get(&file.footer, &row_group, field));
+        Self { stored: file.fields().map(|field| field.map(look_up)).collect(), file, row_group, cache: cache.clone() }
     }
 
-    pub fn decode(
-        self: Arc<Self>,
-        row_group: RowGroup,
-        chunks: Chunks,
-        batch_rows: usize,
-    ) -> impl Iterator<Item = Result<RecordBatch>> {
-        let (fields, schema) = (self.stored_fields(), schema_of(self.columns.iter()));
-        let mut reader = decoding(&self.footer.file, || {
-            ParquetRecordBatchReaderBuilder::new_with_metadata(chunks, self.footer.reader.clone())
-                .with_row_groups(vec![row_group.index])
-                .with_projection(ProjectionMask::roots(self.footer.reader.parquet_schema(), fields.clone()))
-                .with_batch_size(batch_rows)
-                .build()
-        });
-        (0..row_group.rows).step_by(batch_rows).map(move |start| {
-            let (file, rows) = (&self.footer.file, (row_group.rows - start).min(batch_rows as u64) as usize);
-            let reader = reader.as_mut().map_err(|error| error.clone())?;
-            let stored = decoding(file, || reader.next().transpose())?.filter(|batch| batch.num_rows() == rows);
-            let stored = stored.ok_or_else(|| corrupt(file, "a row group has fewer rows than the footer says"))?;
-            decoding(file, || self.assemble(&stored, &fields, &schema))
+    /// The stored size of its columns, and of those among them that have to be fetched.
+    pub fn bytes(&self) -> (u64, u64) {
+        let size = |field: usize| {
+            self.file.footer.chunks(&self.row_group, field).iter().map(|chunk| chunk.byte_range().1).sum::<u64>()
+        };
+        (self.stored.iter().flatten().map(|(field, _)| size(*field)).sum(), self.missing().map(size).sum())
+    }
+
+    fn missing(&self) -> impl Iterator<Item = usize> {
+        self.stored.iter().flatten().filter(|(_, cached)| cached.is_none()).map(|(field, _)| *field)
+    }
+
+    pub async fn fetch(self, footers: &Footers) -> Result<RowGroupReader> {
+        let (footer, missing) = (&self.file.footer, self.missing().collect::<Vec<_>>());
+        let mut fetched = Chunks::fetch(footers, footer, &self.row_group, &missing).await?.into_iter();
+        let mut column = |(field, cached): (usize, Option<Contents>)| {
+            let contents =
+                cached.or_else(|| fetched.next().map(Contents::Encoded)).expect("what was not cached was fetched");
+            Column::new(footer.clone(), self.row_group, field, self.cache.clone(), contents)
+        };
+        let columns: Vec<_> = self.stored.into_iter().map(|stored| stored.map(&mut column)).collect();
+        Ok(RowGroupReader {
+            blocks: vec![None; columns.len()],
+            columns,
+            file: self.file,
+            rows: self.row_group.rows as usize,
+            number: 0,
         })
     }
+}
 
-    fn assemble(
-        &self,
-        stored: &RecordBatch,
-        fields: &[usize],
-        schema: &SchemaRef,
-    ) -> Result<RecordBatch, DataFusionError> {
-        let rows = stored.num_rows();
-        let array = |(source, column): (&Source, &TableColumn)| match source {
-            Source::Stored(field) => {
-                let array = stored.column(fields.partition_point(|other| other < field));
-                Ok(conform(array, column.field.data_type(), &column.identity)?)
+/// Stands at one block of rows at a time, beginning with the first.
+pub struct RowGroupReader {
+    file: Arc<OpenFile>,
+    rows: usize,
+    /// `None` for a constant.
+    columns: Vec<Option<Column>>,
+    number: usize,
+    /// Those of the current rows that have been asked for.
+    blocks: Vec<Option<Arc<Block>>>,
+}
+
+impl RowGroupReader {
+    /// The rows of the row group that are in the current block. Empty at the end.
+    pub fn current(&self) -> std::ops::Range<usize> {
+        (self.number * BLOCK_ROWS).min(self.rows)..((self.number + 1) * BLOCK_ROWS).min(self.rows)
+    }
+
+    pub fn advance(&mut self) {
+        self.number += 1;
+        self.blocks.fill(None);
+        if self.current().is_empty() {
+            self.columns.drain(..).flatten().for_each(Column::finish);
+        }
+    }
+
+    pub fn block(&mut self, column: usize) -> Result<Arc<Block>> {
+        if let Some(block) = &self.blocks[column] {
+            return Ok(block.clone());
+        }
+        let block = match (&mut self.columns[column], &self.file.sources[column]) {
+            (Some(stored), _) => stored.block(self.number)?,
+            (None, Source::Constant(value)) => {
+                let value = value.to_array().map_err(|error| corrupt(&self.file.footer.file, error))?;
+                Arc::new(Block::constant(value, self.current().len()))
             }
-            Source::Constant(value) if value.is_null() => Ok(new_null_array(column.field.data_type(), rows)),
-            Source::Constant(value) => value.to_array_of_size(rows),
+            (None, Source::Stored(_)) => unreachable!("a stored column is fetched"),
         };
-        let arrays = self.sources.iter().zip(self.columns.iter()).map(array).collect::<Result<_, _>>()?;
-        Ok(RecordBatch::try_new_with_options(
-            schema.clone(),
-            arrays,
-            &RecordBatchOptions::new().with_row_count(Some(rows)),
-        )?)
+        Ok(self.blocks[column].insert(block).clone())
+    }
+
+    /// Makes values from a block of the column into values of the table's type.
+    pub fn conform(
+        &self,
+        column: usize,
+        take: impl FnOnce() -> Result<ArrayRef, arrow::error::ArrowError>,
+    ) -> Result<ArrayRef> {
+        let column = &self.file.columns[column];
+        decoding(&self.file.footer.file, || conform(&take()?, column.field.data_type(), &column.identity))
+    }
+
+    /// Some rows of the current block. `schema` has the fields of `columns`.
+    pub fn batch(&mut self, columns: &[usize], schema: &SchemaRef, rows: &Rows) -> Result<RecordBatch> {
+        let array = |column: &usize| {
+            let block = self.block(*column)?;
+            self.conform(*column, || block.take_owned(rows))
+        };
+        let arrays = columns.iter().map(array).collect::<Result<_>>()?;
+        let options = RecordBatchOptions::new().with_row_count(Some(rows.len()));
+        decoding(&self.file.footer.file, || RecordBatch::try_new_with_options(schema.clone(), arrays, &options))
     }
 }

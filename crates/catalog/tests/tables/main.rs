@@ -2,4 +2,5 @@
 
 mod fixture;
 mod folders;
+mod scans;
 mod snapshots;
