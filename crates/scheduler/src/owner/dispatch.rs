@@ -6,7 +6,6 @@ use std::collections::{BTreeMap, BinaryHeap};
 use holdfast_protocol::Class;
 
 use super::Scheduler;
-use super::placement::Urgency;
 use super::query::Query;
 
 impl Scheduler {
@@ -25,7 +24,7 @@ impl Scheduler {
 
     /// Hands out slots one at a time, each to the query with the best claim on it.
     pub(super) fn dispatch(&mut self, class: Class) {
-        if !self.shared.fleet.placement.has_room(class, Urgency::Rebuild) {
+        if !self.shared.fleet.placement.has_any_room(class) {
             return;
         }
         let admitted = self.admissions[class as usize].running();

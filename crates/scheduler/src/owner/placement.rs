@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use holdfast_protocol::{Class, Load, NodeId};
 
 use crate::hash;
+use crate::worker::TASKS_PER_SLOT;
 
 /// Points on the hash ring for each worker. More would even out the shares, and cost more at each join and leave.
 const RING_POINTS: u64 = 64;
@@ -45,9 +46,11 @@ pub(super) enum Urgency {
     Backlog,
     /// Readers may be waiting for it in the very slots that it needs, so their slots count as free.
     Rebuild,
+    /// Every slot is taken, but by other queries, so it may share a core with one of their tasks.
+    Sharing,
 }
 
-const URGENCIES: [Urgency; 3] = [Urgency::Ordinary, Urgency::Backlog, Urgency::Rebuild];
+const URGENCIES: [Urgency; 4] = [Urgency::Ordinary, Urgency::Backlog, Urgency::Rebuild, Urgency::Sharing];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Candidate {
@@ -66,6 +69,7 @@ impl Candidate {
             Urgency::Ordinary => mine < share,
             Urgency::Backlog => mine <= share,
             Urgency::Rebuild => mine.saturating_sub(self.occupancy.reported.blocked) <= self.slots,
+            Urgency::Sharing => self.lane_load(class) < self.slots * TASKS_PER_SLOT,
         }
     }
 
@@ -87,7 +91,7 @@ pub(super) struct Placement {
     salt: u64,
     candidates: BTreeMap<NodeId, Candidate>,
     /// Those with room, by class and urgency.
-    with_room: [[BTreeSet<Rank>; 3]; 2],
+    with_room: [[BTreeSet<Rank>; URGENCIES.len()]; 2],
     ring: BTreeMap<u64, NodeId>,
     slots: u32,
     safe_workers: usize,
@@ -151,8 +155,12 @@ impl Placement {
         self.candidates.len()
     }
 
-    pub fn has_room(&self, class: Class, urgency: Urgency) -> bool {
-        !self.with_room[class as usize][urgency as usize].is_empty()
+    pub fn has_any_room(&self, class: Class) -> bool {
+        self.with_room[class as usize].iter().any(|workers| !workers.is_empty())
+    }
+
+    pub fn slots_of(&self, id: NodeId) -> u32 {
+        self.candidates.get(&id).map_or(0, |candidate| candidate.slots)
     }
 
     /// Whether a task sent to this worker would start at once.

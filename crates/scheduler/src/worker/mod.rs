@@ -22,6 +22,7 @@ use self::links::Link;
 use self::saving::Saver;
 pub use self::settings::Settings;
 use self::slots::Slots;
+pub(crate) use self::slots::TASKS_PER_SLOT;
 use self::tenant::Tenant;
 use crate::{Counters, Time};
 

@@ -23,6 +23,9 @@ const RETRY_AFTER: Duration = Duration::from_millis(500);
 const STORE_PATIENCE: Duration = Duration::from_secs(5);
 /// What an upload is taken to cost, to set against the time that it took to make the output.
 const UPLOAD_BYTES_PER_US: u64 = 100;
+/// An output that costs as much to upload as to make again is saved once it has been needed for this long. That is
+/// much shorter than a worker's life, because a loss also holds up every reader.
+const LOSS_HORIZON: Duration = Duration::from_secs(100);
 
 /// Why an output is saved, most pressing first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -90,7 +93,7 @@ impl Saver {
 
     pub fn note_output(&mut self, bytes: u64, draining: bool, settings: &Settings) {
         self.unsaved_bytes += bytes;
-        if draining || self.unsaved_bytes > settings.unsaved_cap_bytes / 2 {
+        if draining || self.unsaved_bytes > settings.unsaved_cap_bytes / 4 * 3 {
             self.review();
         }
     }
@@ -112,12 +115,16 @@ impl Held {
 
     fn cost_us(&self) -> u64 {
         let metrics = &self.output.metrics;
-        (metrics.run_us.saturating_sub(metrics.blocked_us) * u64::from(1 + self.depth)).min(1 << 40)
+        // Not the time that it ran: that grows on a congested fleet, which is the last place for more uploads.
+        let own = metrics.cpu_us + (metrics.scanned_bytes + metrics.fetched_bytes) / UPLOAD_BYTES_PER_US;
+        (own * u64::from(1 + self.depth)).clamp(1, 1 << 40)
     }
 
+    /// The longer an output has been needed, the longer it probably will be, and so the likelier it is to be lost.
     fn is_ripe(&self, now: Time, settings: &Settings) -> bool {
-        let cheaper_to_save = self.output.stored_bytes / UPLOAD_BYTES_PER_US < self.cost_us();
-        now - self.since >= settings.write_behind_after * if cheaper_to_save { 1 } else { 4 }
+        let upload_us = self.output.stored_bytes / UPLOAD_BYTES_PER_US;
+        let break_even = LOSS_HORIZON.mul_f64(upload_us as f64 / self.cost_us() as f64);
+        now - self.since >= break_even.clamp(settings.write_behind_after, settings.write_behind_after * 15)
     }
 
     pub fn is_saved_by_drain(&self) -> bool {
@@ -167,7 +174,7 @@ impl Worker {
             .filter(|(_, tenant, held)| written_behind(tenant.is_needed(held.output.id), held))
             .map(|(.., held)| held.output.stored_bytes)
             .sum();
-        let near_cap = unsaved_bytes > self.settings.unsaved_cap_bytes / 2;
+        let near_cap = unsaved_bytes > self.settings.unsaved_cap_bytes / 4 * 3;
 
         let mut backlog = Vec::new();
         for (query, tenant, held) in unsaved.filter(|(.., held)| held.not_before <= self.now) {

@@ -11,7 +11,7 @@ pub struct Settings {
     pub link_timeout: Duration,
     /// How long a query without an owner is kept for the next one.
     pub orphan_timeout: Duration,
-    /// How long an output must have been needed before it is worth saving in the background.
+    /// The least time for which an output must have been needed before it is worth saving in the background.
     pub write_behind_after: Duration,
     /// The most that may be needed and unsaved: about what the worker can upload in half its shortest notice.
     pub unsaved_cap_bytes: u64,
@@ -25,7 +25,7 @@ impl Default for Settings {
             link_timeout: Duration::from_secs(10),
             orphan_timeout: Duration::from_secs(300),
             write_behind_after: Duration::from_secs(3),
-            unsaved_cap_bytes: 1 << 30,
+            unsaved_cap_bytes: 2 << 30,
             sabotage: None,
         }
     }

@@ -14,6 +14,10 @@ use crate::Time;
 /// Coordinators send little more than there is room for, so this is reached only if there are very many of them.
 const QUEUED_PER_SLOT: usize = 32;
 
+/// Tasks of different queries may share a slot. They spend much of their time waiting for the store and for peers, and
+/// a short query should not have to wait for a long one's task to end.
+pub const TASKS_PER_SLOT: u32 = 2;
+
 /// Rebuilds come first; then, of ad hoc queries, the one that has had the least; then the oldest query.
 type Priority = (bool, u64, i64, QueryId, AttemptId);
 
@@ -61,6 +65,7 @@ impl Worker {
             durability: context.durability,
             depth: launch.depth,
             expected_ms: launch.expected_ms,
+            frugal: launch.frugality > 0,
             started: None,
             blocked: false,
         };
@@ -75,9 +80,9 @@ impl Worker {
 
     pub(super) fn start_queued(&mut self) {
         for class in [Class::Dashboard, Class::Adhoc] {
-            while self.may_start(class) {
+            while let Some(next) = self.next_to_start(class) {
                 let lane = &mut self.slots.lanes[class as usize];
-                let Some(((.., query, id), launch)) = lane.queue.pop_first() else { break };
+                let Some(((.., query, id), launch)) = lane.queue.remove_entry(&next) else { break };
                 lane.active += 1;
                 let job = self.tenants.get_mut(&query).and_then(|tenant| tenant.jobs.get_mut(&id));
                 job.expect("a queued attempt has a job").started = Some(self.now);
@@ -86,14 +91,24 @@ impl Worker {
         }
     }
 
-    fn may_start(&self, class: Class) -> bool {
-        let lane = &self.slots.lanes[class as usize];
-        let Some((_, next)) = lane.queue.first_key_value() else { return false };
-        if next.rebuild {
-            // One more than there are slots, in case the readers in them have yet to notice that they are blocked.
-            return lane.active <= self.info.slots;
-        }
-        lane.active < self.info.slots && !(class == Class::Adhoc && self.saver.holds_back_tasks())
+    fn next_to_start(&self, class: Class) -> Option<Priority> {
+        let (lane, slots) = (&self.slots.lanes[class as usize], self.info.slots);
+        let is_held_back = class == Class::Adhoc && self.saver.holds_back_tasks();
+        let active = |query: &QueryId| self.tenants[query].jobs.values().filter(|job| job.is_active()).count();
+        // An attempt that ran out of memory before gets a slot to itself.
+        let has_frugal =
+            || self.tenants.values().flat_map(|it| it.jobs.values()).any(|job| job.is_active() && job.frugal);
+        let may_start = |query: &QueryId, launch: &Launch| match launch {
+            // One more than there is room for, in case the readers have yet to notice that they are blocked.
+            Launch { rebuild: true, .. }
+                if lane.active <= slots * TASKS_PER_SLOT && active(query) <= slots as usize =>
+            {
+                true
+            }
+            _ if is_held_back || lane.active >= slots * TASKS_PER_SLOT => false,
+            _ => lane.active < slots || (launch.frugality == 0 && active(query) < slots as usize && !has_frugal()),
+        };
+        lane.queue.iter().find(|((.., query, _), launch)| may_start(query, launch)).map(|(next, _)| next.clone())
     }
 
     pub fn handle_finished(&mut self, now: Time, query: &QueryId, mut output: Output) {

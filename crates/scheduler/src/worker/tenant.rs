@@ -16,9 +16,16 @@ pub(super) struct Job {
     pub durability: Durability,
     pub depth: u32,
     pub expected_ms: Option<u32>,
+    pub frugal: bool,
     /// `None` while it is queued.
     pub started: Option<Time>,
     pub blocked: bool,
+}
+
+impl Job {
+    pub fn is_active(&self) -> bool {
+        self.started.is_some() && !self.blocked
+    }
 }
 
 #[derive(Debug)]

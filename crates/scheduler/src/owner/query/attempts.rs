@@ -46,6 +46,7 @@ impl Query {
 
     pub(super) fn track(&mut self, shared: &mut Shared, id: AttemptId, attempt: Running) {
         shared.fleet.attempt_started(attempt.worker, self.context().class);
+        *self.attempts_by_worker.entry(attempt.worker).or_default() += 1;
         self.running.insert(id, attempt);
     }
 
@@ -53,6 +54,7 @@ impl Query {
     pub(super) fn retire(&mut self, shared: &mut Shared, id: AttemptId, end: AttemptEnd) -> Option<Running> {
         let attempt = self.running.remove(&id)?;
         shared.fleet.attempt_ended(attempt.worker, self.context().class);
+        self.attempts_by_worker.entry(attempt.worker).and_modify(|attempts| *attempts -= 1);
         self.story.attempt_ended(shared.now, id, &attempt, end);
         Some(attempt)
     }

@@ -76,7 +76,13 @@ impl Query {
         let is_ideal = |index, worker| placement.is_free(worker, class) && suits(index, worker);
         let homes = |index: u32| stage.definition.tasks[index as usize].affinity.map(|key| placement.homes(key));
 
-        let fallback = placement.least_busy(class, urgency, |worker| suits(first, worker));
+        let least_busy = placement.least_busy(class, urgency, |worker| suits(first, worker));
+        let is_without_us =
+            |worker| self.attempts_by_worker.get(&worker).is_none_or(|&n| n < placement.slots_of(worker));
+        let may_share = self.running.len() < placement.slots() as usize
+            && least_busy.is_none_or(|worker| !placement.is_free(worker, class));
+        let shared_core = || placement.least_busy(class, Urgency::Sharing, |it| is_without_us(it) && suits(first, it));
+        let fallback = (may_share && urgency != Urgency::Rebuild).then(shared_core).flatten().or(least_busy);
         if fallback.is_none() {
             // The first task may be particular about its worker, which must not hold up the others.
             let mut others = stage.pending.iter().enumerate().skip(1).take(4);

@@ -75,6 +75,8 @@ pub(super) struct Query {
     planning: Planning,
     stages: Vec<StageState>,
     running: BTreeMap<AttemptId, Running>,
+    /// How many of those are on each worker.
+    attempts_by_worker: BTreeMap<NodeId, u32>,
     attempts_launched: u32,
     /// Every worker that may have something of this query.
     workers: BTreeSet<NodeId>,
@@ -114,6 +116,7 @@ impl Query {
             planning: Planning::default(),
             stages: Vec::new(),
             running: BTreeMap::new(),
+            attempts_by_worker: BTreeMap::new(),
             attempts_launched: 0,
             workers: BTreeSet::new(),
             awaited_inventories: BTreeMap::new(),
