@@ -16,8 +16,8 @@ use holdfast_catalog::ScanReader;
 use holdfast_planner::{SharedBuilds, TaskEnv, TaskPlan, build_task};
 use holdfast_protocol::{Failure, Launch, NodeId, Output, QueryId, Repeatability, Saving, Sink, TaskMetrics};
 use holdfast_shuffle::{
-    Compression, Fetcher, HeldOutput, Input, OutputWriter, Outputs, PageLimits, PageWriter, StoreAccess, Throttle,
-    WriterSettings,
+    Compression, Fetcher, HeldOutput, Input, OutputWriter, Outputs, PageLimits, PageWriter, SilentPeers, StoreAccess,
+    Throttle, WriterSettings,
 };
 use nix::sys::time::TimeValLike;
 use nix::time::ClockId;
@@ -75,6 +75,7 @@ impl Runner {
             me,
             outputs: outputs.clone(),
             transport: Box::new(peers::Http(client)),
+            silent: SilentPeers::default(),
             store: store.store.clone(),
             io: Handle::current(),
             receiving: Throttle::new(settings.bandwidth),

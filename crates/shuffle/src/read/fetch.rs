@@ -15,6 +15,7 @@ use object_store::{GetOptions, ObjectStore};
 use tokio::runtime::Handle;
 use tokio::time::timeout;
 
+use super::silence::SilentPeers;
 use super::sources::Holder;
 use crate::format::index::{self, ENTRY_BYTES};
 use crate::format::{Name, block};
@@ -38,6 +39,7 @@ pub struct Fetcher {
     pub me: NodeId,
     pub outputs: Arc<Outputs>,
     pub transport: Box<dyn Transport>,
+    pub silent: SilentPeers,
     pub store: Arc<dyn ObjectStore>,
     /// Runs the requests, so that they go on while the task computes.
     pub io: Handle,
@@ -69,7 +71,9 @@ impl Fetcher {
             let reply = timeout(patience, self.transport.request(&holder.url, codec::encode(request))).await??;
             self.receive(reply, patience).await
         };
-        let reply = reply.await.map_err(|error| no_answer(&holder.url, &error))?;
+        let reply = reply.await.inspect_err(|_| self.silent.note_silence(holder.id));
+        let reply = reply.map_err(|error| no_answer(&holder.url, &error))?;
+        self.silent.note_answer(holder.id);
         Ok(wire::decode_reply(reply).unwrap_or_else(|_| vec![Answer::Lost]))
     }
 

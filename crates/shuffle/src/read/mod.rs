@@ -2,6 +2,7 @@
 
 mod fetch;
 mod progress;
+mod silence;
 mod sources;
 #[cfg(test)]
 mod tests;
@@ -17,6 +18,7 @@ use arrow::datatypes::SchemaRef;
 pub use fetch::{Fetcher, Reply, Transport};
 use futures::{FutureExt, Stream};
 use holdfast_protocol::{Miss, QueryId, Read, StageId};
+pub use silence::SilentPeers;
 pub use sources::Sources;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
@@ -166,8 +168,11 @@ impl Reader {
         let (fetcher, holder, patience) = (self.input.fetcher.clone(), errand.holder.clone(), errand.patience);
         let request =
             Request { query: self.input.query.clone(), wants: errand.wants.clone(), limits: fetcher.limits() };
+        let again = errand.again;
         let outcome = self.input.fetcher.io.spawn(async move {
             match holder {
+                // The store and the owner come first. A later round asks the holder, and finds out if it is back.
+                Some(holder) if !again && fetcher.silent.contains(holder.id) => Err(NoAnswer),
                 Some(holder) => fetcher.ask_holder(&holder, &request, patience).await,
                 None => Ok(vec![fetcher.ask_store(&request.query, &request.wants[0], patience).await?]),
             }
