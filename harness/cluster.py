@@ -62,9 +62,11 @@ class Node:
 
     def metric(self, name: str) -> float:
         """From /metrics, without the prefix `holdfast_<role>_`, and with any labels. 0 if it is not there."""
-        lines = Connections().request("GET", self.url, "/metrics").body.decode().splitlines()
-        values = dict(line.rsplit(" ", 1) for line in lines if not line.startswith("#"))
-        return float(values.get(f"holdfast_{self.role}_{name}", 0))
+        return float(self._metrics().get(f"holdfast_{self.role}_{name}", 0))
+
+    def events(self, name: str) -> float:
+        """How often a coordinator's scheduler has met this event."""
+        return float(self._metrics()[f'holdfast_scheduler_events_total{{event="{name}"}}'])
 
     def kill(self) -> None:
         """Its connections are reset, so its peers learn at once."""
@@ -92,6 +94,10 @@ class Node:
         with contextlib.suppress(OSError):
             self._cpu_seconds = max(self._cpu_seconds, cpu_seconds(self.pid))
         return self._cpu_seconds
+
+    def _metrics(self) -> dict[str, str]:
+        lines = Connections().request("GET", self.url, "/metrics").body.decode().splitlines()
+        return dict(line.rsplit(" ", 1) for line in lines if not line.startswith("#"))
 
     def _lose_disk(self) -> None:
         if self.data_dir:
@@ -192,6 +198,12 @@ class Cluster:
                 return all(node.id in active for node in self.nodes if node.alive)
 
             wait_until(sees_all, f"{url} to see every node")
+
+    def wait_until_gone(self, node: Node) -> None:
+        """Until every other coordinator has given the node up."""
+        for url in set(self.urls()) - {node.url}:
+            client = Client([url])
+            wait_until(lambda c=client: c.nodes().get(node.id, {"state": "gone"})["state"] == "gone", f"{node} to go")
 
     def _add(self, role: str, port: int, cpus: Iterable[int] | None, settings: dict[str, Any]) -> Node:
         name = f"{role}-{next(self._numbers)}"

@@ -38,12 +38,12 @@ class StoreProxy:
         conditions = {"median_ms": median_ms, "p99_ms": p99_ms, "throttle": throttle, "down": int(down)}
         Connections().request("GET", self.endpoint, f"/_proxy?{urlencode(conditions)}")
 
-    def hold(self, text: str) -> None:
-        """Keeps requests whose path contains the text waiting. This stops a query at a known point, on any machine."""
-        Connections().request("GET", self.endpoint, f"/_proxy/hold?{text}")
+    def hold(self, *texts: str) -> None:
+        """Keeps just the requests whose path contains one of these waiting, which stops a query at a known point."""
+        Connections().request("GET", self.endpoint, f"/_proxy/hold?{','.join(texts)}")
 
     def release(self) -> None:
-        self.hold("")
+        self.hold()
 
     def count(self, name: str) -> int:
         return self.counters().get(name, 0)
@@ -53,7 +53,7 @@ class StoreProxy:
 
 
 def proxy_counters(endpoint: str) -> dict[str, int]:
-    """Requests passed on, by method (GET, PUT, LIST, ...); those "held", "throttled" or "dropped"; "bytes_written"."""
+    """Requests by method (GET, PUT, LIST, ...); "throttled", "dropped", "held" and "held TEXT"; "bytes_written"."""
     return Connections().request("GET", endpoint, "/_proxy").json()
 
 

@@ -1,7 +1,7 @@
 //! Stands between nodes and an S3 service, to make it slow, throttle or fail, and to count its requests.
 //!
 //! Usage: `store_proxy LISTEN UPSTREAM`. `GET /_proxy?median_ms=25&p99_ms=200&throttle=0.01&down=0` replaces the
-//! conditions, and `GET /_proxy/hold?TEXT` keeps requests whose path contains the text waiting, until the text changes.
+//! conditions, and `GET /_proxy/hold?A,B` keeps requests waiting while their path contains one of the texts.
 //! Any `/_proxy` request is answered with the counters. Other requests pass unchanged, so signatures hold.
 //! It needs only `rustc`, and a thread for each direction of a connection lets the kernel move the bytes.
 
@@ -119,11 +119,12 @@ fn control(query: &str) -> String {
 }
 
 fn wait_while_held(target: &str) {
-    let is_held = |text: &mut String| !text.is_empty() && target.contains(text.as_str());
-    let mut text = HOLD.lock().unwrap();
-    if is_held(&mut text) {
+    let reason = |texts: &str| texts.split_terminator(',').find(|text| target.contains(text)).map(str::to_owned);
+    let texts = HOLD.lock().unwrap();
+    if let Some(text) = reason(&texts) {
         count("held", 1);
-        drop(HOLD_CHANGED.wait_while(text, is_held));
+        count(&format!("held {text}"), 1);
+        drop(HOLD_CHANGED.wait_while(texts, |texts| reason(texts).is_some()));
     }
 }
 

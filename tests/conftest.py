@@ -9,6 +9,7 @@ import pytest
 
 from harness import Cluster, History, Oracle, tpc
 from harness.etcd import Etcd
+from harness.load import Load, mixed_queries
 from harness.s3 import S3
 from harness.stalled import StalledScan
 from harness.store_proxy import StoreProxy
@@ -72,6 +73,14 @@ def history(tmp_path: Path) -> Iterator[History]:
     yield history
     history.save(tmp_path / "history.jsonl")
     history.check()
+
+
+@pytest.fixture
+def new_load(history: History, tpch_oracle: Oracle) -> Callable[..., Load]:
+    """Takes a cluster on TPC-H, and the options of `Load`."""
+    return lambda cluster, **options: Load(
+        cluster.client(history=history), tpch_oracle, mixed_queries(), page_rows=20_000, **options
+    )
 
 
 @pytest.fixture

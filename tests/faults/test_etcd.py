@@ -1,61 +1,22 @@
 """etcd is in trouble while queries run. That costs time, and nothing that was confirmed is lost."""
 
-import contextlib
-import itertools
 import shutil
-import threading
 import uuid
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from harness import Client, Cluster, Oracle, tpc, wait_until
 from harness.cluster import DISTRIBUTE
 from harness.etcd import Etcd
+from harness.load import Load
 from harness.network import Network
 
-READERS = 4
 
-
-class Load:
-    """Clients that run queries one after another, acknowledge every page, and check every answer."""
-
-    def __init__(self, client: Client, oracle: Oracle):
-        self._client, self._oracle = client, oracle
-        self._queries = itertools.cycle(tpc.queries("tpch")[name] for name in ("q01", "q03", "q06", "q10", "q12"))
-        self._results, self._readers, self._stop = [], [], threading.Event()
-
-    @contextlib.contextmanager
-    def running(self) -> Iterator["Load"]:
-        with ThreadPoolExecutor(READERS) as pool:
-            self._readers = [pool.submit(self._read, [next(self._queries) for _ in range(5)]) for _ in range(READERS)]
-            try:
-                self.advances()
-                yield self
-                self.advances()
-            finally:
-                self._stop.set()
-        for reader in self._readers:
-            reader.result()
-        for sql, result in self._results:
-            self._oracle.check(sql, result)
-            status = self._client.status(result.id)
-            assert (status["state"], status["acknowledged"]) == ("complete", result.pages - 1)
-
-    def advances(self) -> None:
-        """Waits until queries that start from now on have completed."""
-        goal = len(self._results) + 2 * READERS
-
-        def reached() -> bool:
-            assert not any(reader.done() and not reader.result() for reader in self._readers)
-            return len(self._results) >= goal
-
-        wait_until(reached, "queries to complete")
-
-    def _read(self, queries: list[str]) -> None:
-        for sql in itertools.takewhile(lambda _: not self._stop.is_set(), itertools.cycle(queries)):
-            self._results.append((sql, self._client.query(sql, page_rows=4, acknowledge=True)))
+def light_load(client: Client, oracle: Oracle) -> Load:
+    """With so few rows in a page, most of it is writes to the ledger."""
+    queries = [tpc.queries("tpch")[name] for name in ("q01", "q03", "q06", "q10", "q12")]
+    return Load(client, oracle, queries, page_rows=4)
 
 
 @pytest.fixture
@@ -71,7 +32,7 @@ def cluster(new_cluster, tpch, own_etcd) -> Cluster:
 
 @pytest.fixture
 def load(cluster, history, tpch_oracle) -> Iterator[Load]:
-    with Load(cluster.client(history=history), tpch_oracle).running() as load:
+    with light_load(cluster.client(history=history), tpch_oracle).running() as load:
         yield load
 
 
@@ -147,7 +108,7 @@ def test_the_leader_is_cut_off_together_with_a_coordinator(tmp_path, tpch, histo
         Cluster(tmp_path / "cluster", tpch, ledger=etcd.url, coordinator=DISTRIBUTE, network=net) as cluster,
     ):
         cluster.start(2, 2)
-        with Load(cluster.client(history=history), tpch_oracle).running() as load:
+        with light_load(cluster.client(history=history), tpch_oracle).running() as load:
             leader, (stranded, other) = etcd.leader(), cluster.coordinators
             net.partition([leader, stranded], [*(member for member in etcd.members if member is not leader), other])
             load.advances()

@@ -1,0 +1,57 @@
+"""What feeds a stage of 2,000 tasks is lost, and so are the workers that rebuild it, three times over."""
+
+from collections import Counter
+
+from harness import wait_until
+from harness.cluster import DISTRIBUTE
+
+WIDE = "SELECT l_orderkey, l_linenumber, max(l_comment), count(*) FROM lineitem GROUP BY l_orderkey, l_linenumber"
+CORES = 8
+SETTINGS = DISTRIBUTE | {
+    "split_bytes": "4MiB",
+    "partition_bytes": "8KiB",
+    "durability": "lineage",
+    "inline_result_bytes": 0,
+}
+
+
+def test_each_output_is_rebuilt_once_and_no_reader_starts_over(
+    new_cluster, tpch_on_s3, services, proxy, history, tpch_oracle
+):
+    cluster = new_cluster(tpch_on_s3, **services, worker_env=proxy.env, coordinator=SETTINGS).start(workers=1)
+    client, holder = cluster.client(history=history), cluster.workers[0]
+    proxy.hold("/pages/")
+    query = client.submit(WIDE)["id"]
+    wait_until(lambda: proxy.count("held"), "the readers to start")
+    producers, readers = client.profile(query).stages
+    assert readers["tasks"] >= 2000
+    for _ in range(4):
+        cluster.add_worker(cores=CORES)
+    cluster.wait_ready()
+
+    # Only the holder has the table in its cache, so each rebuild stalls on it while the readers wait.
+    proxy.hold("/lineitem/", "/pages/")
+    victims = [holder.id]
+    holder.kill()
+    proxy.hold("/lineitem/")
+
+    def rebuilders() -> list[str]:
+        running = client.profile(query).where(stage=producers["id"], end="running")
+        return [attempt.worker for attempt in running if attempt.worker not in victims]
+
+    for _ in range(3):
+        victims.append(wait_until(rebuilders, "a rebuild")[0])
+        cluster.node(victims[-1]).kill()
+        cluster.add_worker(cores=CORES)
+    proxy.release()
+
+    tpch_oracle.check(WIDE, client.result(query))
+    client.wait_ended(query)
+    profile = client.profile(query)
+    rebuilt = Counter(attempt.task for attempt in profile.where(stage=producers["id"], rerun=True, end="won"))
+    assert (len(rebuilt), set(rebuilt.values())) == (producers["tasks"], {1})
+    # A worker that lived finished every attempt that it was given, so all other reruns make up for the victims'.
+    assert {attempt.end for attempt in profile.attempts if attempt.worker not in victims} == {"won"}
+    finished = sum(worker.metric('attempts_total{end="finished"}') for worker in cluster.workers)
+    assert finished <= producers["tasks"] + readers["tasks"]
+    assert profile.stages[-1]["tasks_rerun"] <= len(victims) * 2 * CORES

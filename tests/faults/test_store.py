@@ -1,0 +1,65 @@
+"""The store is slow, throttles, goes down or loses a replica. That costs time, or gives an error that says to retry."""
+
+import pytest
+
+from harness import Cluster, wait_until
+from harness.cluster import DISTRIBUTE
+from harness.s3 import S3
+
+EXPORT = "SELECT o_orderkey, o_comment FROM orders"
+# So that every output and every page passes through the store.
+THROUGH_THE_STORE = DISTRIBUTE | {"durability": "write-through", "inline_result_bytes": 0}
+
+
+@pytest.fixture
+def cluster(new_cluster, tpch_on_s3, services, proxy) -> Cluster:
+    places = services | {"env": proxy.env}
+    return new_cluster(tpch_on_s3, **places, coordinator=THROUGH_THE_STORE, worker={"cores": 4}).start(2, 3)
+
+
+@pytest.mark.parametrize(
+    "conditions", [{"median_ms": 50, "p99_ms": 1000}, {"throttle": 0.25}], ids=["slow", "throttling"]
+)
+def test_no_query_fails_while_it_is_strained_and_a_worker_dies(conditions, cluster, proxy, new_load):
+    with new_load(cluster).running() as load:
+        proxy.set(**conditions)
+        cluster.workers[0].kill()
+        load.advances()
+        proxy.set()
+
+
+def test_queries_go_on_after_an_outage(cluster, proxy, new_load):
+    with new_load(cluster, may_fail=True).running():
+        proxy.set(down=True)
+        cluster.workers[0].kill()
+        wait_until(lambda: proxy.count("dropped") >= 100, "nodes to keep trying")
+        proxy.set()
+
+
+def test_no_page_is_published_that_the_store_does_not_have(new_cluster, tpch, services, proxy, history, tpch_oracle):
+    cluster = new_cluster(tpch, **services | {"env": proxy.env}, coordinator=DISTRIBUTE).start()
+    client = cluster.client(history=history)
+    proxy.set(down=True)
+    query = client.submit(EXPORT)["id"]
+    wait_until(lambda: cluster.coordinators[0].events("attempt_failed"), "a task to give up on the store")
+    assert client.status(query)["pages"] == 0
+
+    proxy.set()
+    tpch_oracle.check(EXPORT, client.result(query))
+
+
+def test_a_lost_replica_loses_no_table_output_or_page(tmp_path, new_cluster, tpch, etcd, new_load, history):
+    with S3(tmp_path) as s3:
+        places = {"ledger": etcd.new_url(), "store": s3.new_url(), "env": s3.env}
+        cluster = new_cluster(s3.upload(tpch), **places, coordinator=THROUGH_THE_STORE).start()
+        client = cluster.client(history=history)
+        before = client.query(EXPORT, page_rows=5000)
+        with new_load(cluster).running():
+            s3.volumes[0].kill()
+            # New nodes have nothing in their caches.
+            for add, old in ((cluster.add_coordinator, cluster.coordinators), (cluster.add_worker, cluster.workers)):
+                for node in old:
+                    add()
+                    cluster.wait_ready()
+                    node.kill()
+        assert client.result(before.id) == before

@@ -1,0 +1,73 @@
+"""The benchmarks do what docs/benchmarks.md says, and would notice a wrong answer."""
+
+import itertools
+import math
+import subprocess
+import sys
+import time
+
+import pyarrow as pa
+import pytest
+
+from bench import churn, load
+from bench.figures import percentile
+from bench.freight import tables
+from bench.freight.answers import Answer, Checker
+from bench.freight.queries import Templates
+from harness import Oracle, paths
+
+SCALE = 0.02
+
+
+@pytest.mark.parametrize(("profile", "period"), [("brief", 600), ("harsh", 30)])
+def test_a_tenth_of_each_role_goes_in_each_period_and_a_fifth_of_those_unwarned(profile, period):
+    span = churn.Span(workers=100, coordinators=10, duration=10 * period)
+    faults = churn.schedule(profile, span, seed=1)
+    assert faults == churn.schedule(profile, span, seed=1) != churn.schedule(profile, span, seed=2)
+    for role, count in (("worker", 100), ("coordinator", 10)):
+        its = sorted((fault for fault in faults if fault.role == role), key=lambda fault: (fault.slot, fault.at))
+        assert (len(its), sum(fault.kind == "vanish" for fault in its)) == (count, count / 5)
+        assert all(first.over < then.at for first, then in itertools.pairwise(its) if first.slot == then.slot)
+
+
+def test_a_storm_and_a_dry_pool_have_their_size_and_speed():
+    span = churn.Span(workers=2500, coordinators=0, duration=1000)
+    storm, dry = (churn.schedule(profile, span, seed=1) for profile in ("storm", "dry-pool"))
+    assert len({fault.slot for fault in storm}) == 300 and storm[-1].at - storm[0].at <= 60
+    assert len(dry) == 1000 and max(fault.over - fault.refill for fault in dry) - dry[0].at <= 180
+
+
+def test_a_query_that_never_succeeds_counts_as_infinite():
+    def send(query, accepted):
+        raise load.Retry
+
+    planned = [load.Arrival(0, Templates(1, 1).query("dashboard", 0))]
+    outcomes, answers = load.play(planned, send, start=time.time(), grace=0.3)
+    assert (answers, outcomes[0].seconds) == ([], math.inf)
+    assert percentile([1] * 18 + [math.inf] * 2, 0.95) == math.inf
+
+
+def test_the_checker_wants_the_right_snapshot_and_every_row_in_order():
+    folder, live = tables.tables(SCALE, 1), tables.live_events(SCALE, 1, 3)
+    checker, oracle, templates = Checker(folder, live), Oracle(folder), Templates(1, 1)
+    oracle.register("tracking_events", [*folder.glob("tracking_events/*"), *live[:2]])
+    events, export = templates.query("adhoc", 2), templates.query("export", 0)
+    counts, rows = (oracle.db.sql(query.sql).to_arrow_table() for query in (events, export))
+
+    assert not checker.faults([Answer.keep(events, counts, range(1, 3)), Answer.keep(export, rows)])
+    swapped = pa.concat_tables([rows[1:2], rows[:1], rows[2:]])
+    wrong = [Answer.keep(events, counts, range(2)), Answer.keep(export, rows[1:]), Answer.keep(export, swapped)]
+    assert len(checker.faults(wrong)) == 3
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        "tpch --scale 0.1 --runs 1 --workers 2",
+        f"mix --scale {SCALE} --profiles harsh,calm --seeds 1 --duration 15 --rate 4 --workers 20 --worker-cores 1",
+    ],
+    ids=lambda command: command.split()[0],
+)
+def test_a_small_run_checks_every_answer(command, tmp_path):
+    subprocess.run([sys.executable, "-m", "bench", *command.split(), "--out", tmp_path], cwd=paths.ROOT, check=True)
+    assert "inf" not in (tmp_path / "report.md").read_text()
