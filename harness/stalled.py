@@ -27,9 +27,18 @@ class StalledScan:
     `holder` is started with the given settings, and has finished at least the tasks in `won`.
     """
 
-    def __init__(self, cluster: Cluster, s3: S3, proxy: StoreProxy, history: History, durability: str, **holder: Any):
+    def __init__(
+        self,
+        cluster: Cluster,
+        s3: S3,
+        proxy: StoreProxy,
+        history: History,
+        durability: str,
+        coordinator: dict[str, Any] | None = None,
+        **holder: Any,
+    ):
         self.cluster, self._s3, self._proxy = cluster, s3, proxy
-        cluster.add_coordinator(**DISTRIBUTE, durability=durability)
+        cluster.add_coordinator(**DISTRIBUTE, **coordinator or {}, durability=durability)
         # With slots to spare for the tasks that the store keeps waiting.
         self.holder = cluster.add_worker(**{"cores": 8, **holder})
         cluster.wait_ready()

@@ -30,6 +30,17 @@ def test_outputs_that_stay_needed_are_saved_and_outlive_a_kill(stalled_scan, tpc
     assert len(scan.finish(tpch_oracle) & scan.won) < len(scan.won) / 2
 
 
+def test_saved_outputs_with_many_readers_get_new_holders(stalled_scan, tpch_oracle):
+    scan = stalled_scan("write-through", coordinator={"restore_for_readers": 1})
+    scan.add_workers()
+    heirs = [worker for worker in scan.cluster.workers if worker is not scan.holder]
+
+    scan.holder.kill()
+
+    wait_until(lambda: sum(heir.metric("restores_total") for heir in heirs) >= len(scan.won), "the restores")
+    assert not scan.finish(tpch_oracle) & scan.won
+
+
 def test_write_through_saves_every_output_before_it_counts(stalled_scan, tpch_oracle):
     scan = stalled_scan("write-through")
     assert scan.won <= scan.saved().keys()

@@ -88,6 +88,10 @@ pub struct Settings {
     #[arg(long, value_name = "BYTES", value_parser = parse_bytes, default_value_t = defaults().recovery_bytes_per_s)]
     pub recovery_bytes_per_s: u64,
 
+    /// A saved output whose worker has gone is downloaded and served by another, if this many tasks have yet to read it.
+    #[arg(long, value_name = "N", default_value_t = defaults().restore_for_readers, value_parser = value_parser!(u32).range(1..))]
+    pub restore_for_readers: u32,
+
     /// A result up to this size goes into the ledger without a round trip to the store.
     #[arg(long, value_name = "BYTES", value_parser = parse_bytes, default_value_t = defaults().inline_result_bytes.into())]
     pub inline_result_bytes: u64,
@@ -123,6 +127,7 @@ impl Settings {
             max_running_adhoc: self.max_running_adhoc,
             max_queued: self.max_queued,
             recovery_bytes_per_s: self.recovery_bytes_per_s,
+            restore_for_readers: self.restore_for_readers,
             inline_result_bytes: self.inline_result_bytes.try_into().unwrap_or(u32::MAX),
             #[cfg(feature = "sabotage")]
             sabotage: self.sabotage,

@@ -77,7 +77,12 @@ pub enum ToCoordinator {
         query: QueryId,
         output: AttemptId,
     },
-    /// The worker no longer has its copy of the output.
+    /// The worker has downloaded the output, and serves it.
+    Restored {
+        query: QueryId,
+        output: AttemptId,
+    },
+    /// The worker no longer has its copy of the output, or could not restore it.
     Dropped {
         query: QueryId,
         output: AttemptId,
@@ -175,6 +180,13 @@ pub enum ToWorker {
         epoch: Epoch,
         outputs: Vec<AttemptId>,
     },
+    /// Download this saved output, whose holder has gone or is going, and serve it.
+    Restore {
+        query: QueryId,
+        epoch: Epoch,
+        output: Output,
+        partitions: u32,
+    },
     Hold {
         query: QueryId,
         epoch: Epoch,
@@ -243,7 +255,7 @@ pub struct Directory {
     pub stage: StageId,
     pub history: Generation,
     pub holders: Vec<(NodeId, Arc<str>)>,
-    /// By task index. `None`, like a task that is not listed, is being rebuilt: wait for a patch.
+    /// By task index. `None`, like a task that is not listed, is being rebuilt or restored: wait for a patch.
     pub sources: Vec<(u32, Option<Source>)>,
 }
 

@@ -2,6 +2,9 @@
 
 use crate::Time;
 
+/// On a large fleet some worker is always draining, and must not reserve more of the budget than it could use.
+const FASTEST_DRAIN_BYTES_PER_S: u64 = 1 << 30;
+
 /// Lets work start while it is not in debt, so that something larger than a second's allowance can start at all.
 #[derive(Debug, Default)]
 pub(crate) struct Pacer {
@@ -39,13 +42,15 @@ pub(crate) struct Shares {
 }
 
 impl Shares {
-    pub fn of(budget_bytes_per_s: u64, draining: usize, active: usize) -> Self {
-        let drains = if draining == 0 { 0 } else { budget_bytes_per_s / 4 * 3 };
+    /// `writing` counts the other workers that have something unsaved. One that has just got something waits for it
+    /// to ripen, and by then the shares have been worked out again.
+    pub fn of(budget_bytes_per_s: u64, draining: usize, writing: usize) -> Self {
+        let drains = (budget_bytes_per_s / 4 * 3).min(draining as u64 * FASTEST_DRAIN_BYTES_PER_S);
         let rebuilds = (budget_bytes_per_s - drains) / 2;
         Self {
             each_drain: drains / draining.max(1) as u64,
             rebuilds,
-            each_write_behind: (budget_bytes_per_s - drains - rebuilds) / active.max(1) as u64,
+            each_write_behind: (budget_bytes_per_s - drains - rebuilds) / writing.max(1) as u64,
         }
     }
 }
@@ -62,6 +67,11 @@ mod tests {
                 shares.each_drain * draining as u64 + shares.rebuilds + shares.each_write_behind * active as u64;
             assert!(total <= 1 << 30);
         }
+    }
+
+    #[test]
+    fn a_few_drains_leave_most_of_a_large_budget_to_the_rest() {
+        assert!(Shares::of(128 << 30, 27, 1).each_write_behind > 48 << 30);
     }
 
     #[test]

@@ -29,6 +29,8 @@ events! {
     OutputLost = "output_lost",
     HolderDoubted = "holder_doubted",
     StoreCopyLost = "store_copy_lost",
+    OutputRestored = "output_restored",
+    RestoreFailed = "restore_failed",
     StageReleased = "stage_released",
     WinnersChosen = "winners_chosen",
     Rollback = "rollback",

@@ -288,7 +288,10 @@ impl World {
             Endpoint::Coordinator(coordinator) => {
                 let node = &mut self.coordinators[coordinator];
                 node.host.life = life;
-                node.scheduler.take().inspect(|scheduler| self.past_counters.add(scheduler.counters()));
+                if let Some(scheduler) = node.scheduler.take() {
+                    self.past_counters.add(scheduler.counters());
+                    self.weigh(scheduler);
+                }
                 for index in (0..self.workers.len()).filter(|_| life == Life::Killed) {
                     let link = *self.workers[index].link(coordinator);
                     if let Some(session) = link.session {
@@ -321,7 +324,7 @@ impl World {
         let Some(&Endpoint::Worker(index)) = self.resolve(Victims::BusyWorker).first() else { return };
         let held: Vec<_> = self.workers[index].outputs.iter().copied().collect();
         let Some((query, output)) = self.mischief.random.pick(&held) else { return };
-        self.queries[query].executions.get_mut(output).expect("it has run").held = false;
+        self.queries[query].executions.drop_copy(output, index);
         if noticed {
             self.tell_worker(index, self.now, worker::Event::Damaged(query, output));
         }

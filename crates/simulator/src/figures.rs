@@ -56,6 +56,7 @@ impl World {
         let (tasks, reruns) = (runs().count() as f64, runs().map(|runs| runs - 1).sum::<usize>() as f64);
         let core_seconds: f64 = measures.samples.iter().map(|it| f64::from(it.workers * self.settings.slots)).sum();
         let moved = |sample: &crate::Sample| sample.uploaded_bytes + sample.downloaded_bytes;
+        let watches = || self.coordinators.iter().map(|it| &it.stopwatch);
         let peak_bytes = measures.samples.windows(11).map(|it| (moved(&it[10]) - moved(&it[0])) / 10).max();
         vec![
             ("tasks", tasks),
@@ -73,6 +74,9 @@ impl World {
             ("dollars", usage.recovery_dollars()),
             ("scan_gets", usage.scan_gets as f64),
             ("scan_dollars", usage.scan_dollars()),
+            ("scheduler_mib", measures.scheduler_bytes as f64 / f64::from(1 << 20)),
+            ("scheduler_real_s", watches().map(|it| it.total.as_secs_f64()).sum()),
+            ("longest_round_real_ms", watches().map(|it| it.longest_round.as_secs_f64() * 1e3).fold(0.0, f64::max)),
             ("ledger_writes", self.ledger.writes as f64),
             ("ledger_mb", self.ledger.written_bytes as f64 / 1e6),
         ]

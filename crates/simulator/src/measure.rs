@@ -1,10 +1,11 @@
 //! What a run used, in total and second by second.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use holdfast_protocol::ToWorker;
+use holdfast_scheduler::owner::Scheduler;
 
-use crate::world::{Event, World};
+use crate::world::{Event, QueryIndex, World};
 
 /// The byte counts are totals since the start.
 #[derive(Clone, Copy, Debug)]
@@ -31,8 +32,33 @@ impl Sample {
     }
 }
 
+/// The real time that a scheduler's own code takes. It is only reported, and never feeds back into the simulation.
+#[derive(Debug, Default)]
+pub struct Stopwatch {
+    pub total: Duration,
+    pub longest_round: Duration,
+    round: Duration,
+}
+
+impl Stopwatch {
+    #[expect(clippy::disallowed_methods, reason = "nothing that is simulated depends on it")]
+    pub fn time<T>(&mut self, work: impl FnOnce() -> T) -> T {
+        let started = Instant::now();
+        let result = work();
+        self.round += started.elapsed();
+        result
+    }
+
+    pub fn end_round(&mut self) {
+        self.longest_round = self.longest_round.max(self.round);
+        self.total += std::mem::take(&mut self.round);
+    }
+}
+
 #[derive(Debug, Default)]
 pub struct Measures {
+    /// The most that any scheduler held when it died, with the plans that it shared with the ledger.
+    pub scheduler_bytes: u64,
     pub cpu: Duration,
     /// Between workers.
     pub shuffled_bytes: u64,
@@ -63,6 +89,15 @@ pub fn wire_bytes(order: &ToWorker) -> u64 {
 }
 
 impl World {
+    /// Drops a dead coordinator's scheduler, which is the one way to learn how much memory it had.
+    pub(crate) fn weigh(&mut self, scheduler: Box<Scheduler>) {
+        let logs = scheduler.owned().filter_map(|query| self.ledger.log(QueryIndex::of(query)));
+        let tasks = logs.flat_map(|log| &log.steps).flat_map(|step| &step.stages).flat_map(|stage| &stage.tasks);
+        let plans: usize = tasks.map(|task| size_of_val(task) + task.splits.len() + size_of_val(&*task.reads)).sum();
+        let freed = allocation_counter::measure(|| drop(scheduler)).bytes_current.unsigned_abs();
+        self.measures.scheduler_bytes = self.measures.scheduler_bytes.max(freed + plans as u64);
+    }
+
     pub(crate) fn sample(&mut self) {
         let workers = || self.workers.iter().filter(|worker| worker.host.is_up());
         let runs = || workers().flat_map(|worker| worker.runs.values());

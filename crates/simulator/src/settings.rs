@@ -32,6 +32,8 @@ pub struct Settings {
     pub planning: Duration,
     /// What every attempt costs before it does any work.
     pub task_overhead: Duration,
+    /// How often a worker is ticked while nothing happens to it. Ticks are most of the cost of a large run.
+    pub quiet_tick: Duration,
     pub clock_skew: Duration,
     /// How likely one coordinator is to hear from another that a query has moved or was cancelled. No promise
     /// depends on such hints.
@@ -57,6 +59,7 @@ impl Default for Settings {
             store_puts_per_s: 3500.0,
             planning: Duration::from_millis(15),
             task_overhead: Duration::from_millis(2),
+            quiet_tick: Duration::from_millis(50),
             clock_skew: Duration::ZERO,
             hint_chance: 1.0,
         }

@@ -9,7 +9,7 @@ use holdfast_net::Notices;
 use holdfast_protocol::{AttemptId, ErrorCode, Failure, NodeId, QueryError, QueryId, WorkerInfo};
 use holdfast_scheduler::Time;
 use holdfast_scheduler::worker::{Action, Worker};
-use holdfast_shuffle::ShuffleError;
+use holdfast_shuffle::{HeldOutput, ShuffleError};
 use tokio::sync::mpsc;
 use tokio::time::{MissedTickBehavior, interval, timeout};
 
@@ -100,6 +100,7 @@ impl Driver {
             }
             EventKind::Ended(attempt, Err(failure)) => self.fail(query, attempt, failure),
             EventKind::Saved(output, outcome) => self.on_saved(query, output, outcome),
+            EventKind::Restored(output, outcome) => self.on_restored(query, output, outcome),
             EventKind::Missing(misses) => {
                 tracing::info!(%query, count = misses.len(), first = ?misses.first(), "inputs are missing");
                 self.metrics.misses.inc_by(misses.len() as u64);
@@ -113,7 +114,7 @@ impl Driver {
     }
 
     fn on_saved(&mut self, query: &QueryId, output: AttemptId, outcome: Result<(), ShuffleError>) {
-        if !self.queries.end_save(query, output) {
+        if !self.queries.end_transfer(query, output) {
             return;
         }
         let now = self.clock.now();
@@ -126,6 +127,23 @@ impl Driver {
         if !matches!(error, ShuffleError::Store(_)) {
             self.queries.discard(query, output);
             self.machine.handle_dropped(now, query, output);
+        }
+    }
+
+    fn on_restored(&mut self, query: &QueryId, output: AttemptId, outcome: Result<HeldOutput, ShuffleError>) {
+        if !self.queries.end_transfer(query, output) {
+            return;
+        }
+        match outcome {
+            Ok(held) => {
+                self.metrics.restores.inc();
+                self.queries.hold(query, output, held);
+                self.machine.handle_restored(self.clock.now(), query, output);
+            }
+            Err(error) => {
+                tracing::warn!(%query, %output, %error, "cannot restore an output");
+                self.machine.handle_restore_failed(self.clock.now(), query, output);
+            }
         }
     }
 
@@ -198,6 +216,7 @@ impl Driver {
                     self.machine.handle_dropped(self.clock.now(), &query, output);
                 }
             }
+            Action::Restore { query, output, partitions } => self.queries.restore(&query, output, partitions),
             Action::Cool { query, stage } => self.queries.cool(&query, stage),
             Action::Forget { query } => self.queries.forget(&query),
             Action::Exit => self.drained = true,

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use datafusion::execution::memory_pool::MemoryPool;
 use holdfast_planner::SharedBuilds;
 use holdfast_protocol::{AttemptId, Directory, Failure, Generation, Launch, Miss, Output, QueryId, Read, StageId};
-use holdfast_shuffle::{Input, Observer, ShuffleError, Sources};
+use holdfast_shuffle::{HeldOutput, Input, Observer, ShuffleError, Sources};
 use tokio::sync::{mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -26,6 +26,7 @@ pub struct Event {
 pub enum EventKind {
     Ended(AttemptId, Result<Box<Finished>, Failure>),
     Saved(AttemptId, Result<(), ShuffleError>),
+    Restored(AttemptId, Result<HeldOutput, ShuffleError>),
     Missing(Vec<Miss>),
     Blocked(Wait, bool),
 }
@@ -45,7 +46,8 @@ struct Query {
     directories: HashMap<(StageId, Generation), watch::Sender<Sources>>,
     shared: Arc<SharedBuilds>,
     running: HashMap<AttemptId, Running>,
-    saving: HashMap<AttemptId, AbortOnDropHandle<()>>,
+    /// Saves and restores.
+    transfers: HashMap<AttemptId, AbortOnDropHandle<()>>,
     /// One for each reader that is blocked.
     waits: Vec<Wait>,
 }
@@ -111,7 +113,7 @@ impl Queries {
 
     pub fn discard(&mut self, id: &QueryId, attempt: AttemptId) {
         self.stop(id, attempt);
-        self.end_save(id, attempt);
+        self.end_transfer(id, attempt);
         if let Some(output) = self.runner.outputs.remove(id, attempt) {
             dispose(output);
         }
@@ -139,13 +141,25 @@ impl Queries {
         let task = tokio::spawn(async move {
             reporter.report(EventKind::Saved(attempt, output.save(store, &reporter.query, attempt).await));
         });
-        self.query(id).saving.insert(attempt, AbortOnDropHandle::new(task));
+        self.query(id).transfers.insert(attempt, AbortOnDropHandle::new(task));
         true
     }
 
-    /// Returns whether the output was being saved.
-    pub fn end_save(&mut self, id: &QueryId, attempt: AttemptId) -> bool {
-        self.queries.get_mut(id).is_some_and(|query| query.saving.remove(&attempt).is_some())
+    pub fn restore(&mut self, id: &QueryId, attempt: AttemptId, partitions: u32) {
+        let (fetcher, reporter) = (self.runner.fetcher.clone(), self.reporter(id));
+        let task = tokio::spawn(async move {
+            reporter.report(EventKind::Restored(attempt, fetcher.restore(&reporter.query, attempt, partitions).await));
+        });
+        self.query(id).transfers.insert(attempt, AbortOnDropHandle::new(task));
+    }
+
+    pub fn hold(&self, id: &QueryId, attempt: AttemptId, output: HeldOutput) {
+        self.runner.outputs.hold(id, attempt, output);
+    }
+
+    /// Returns whether the output was being saved or restored.
+    pub fn end_transfer(&mut self, id: &QueryId, attempt: AttemptId) -> bool {
+        self.queries.get_mut(id).is_some_and(|query| query.transfers.remove(&attempt).is_some())
     }
 
     pub fn is_current(&self, event: &Event) -> bool {
@@ -199,7 +213,7 @@ impl Queries {
                 directories: HashMap::new(),
                 shared: Arc::new(SharedBuilds::new(self.runner.memory.pool())),
                 running: HashMap::new(),
-                saving: HashMap::new(),
+                transfers: HashMap::new(),
                 waits: Vec::new(),
             }
         })

@@ -153,7 +153,12 @@ impl Fleet {
     }
 
     pub fn set_load(&mut self, id: NodeId, load: Load) {
-        self.update(id, |member| member.occupancy.reported = load);
+        // Most heartbeats change nothing that placement looks at.
+        let tasks = |load: Load| (load.others, load.others_dashboard, load.blocked);
+        let Some(member) = self.members.get_mut(&id) else { return };
+        if tasks(std::mem::replace(&mut member.occupancy.reported, load)) != tasks(load) {
+            self.reindex(id);
+        }
     }
 
     pub fn attempt_started(&mut self, id: NodeId, class: Class) {
@@ -192,7 +197,8 @@ impl Fleet {
     pub fn shares(&self, settings: &Settings) -> Shares {
         let present = self.members.values().filter(|member| member.gone_since.is_none());
         let draining = present.clone().filter(|member| member.draining).count();
-        Shares::of(settings.recovery_bytes_per_s, draining, present.count() - draining)
+        let writing = present.filter(|member| !member.draining && member.occupancy.reported.unsaved_bytes > 0).count();
+        Shares::of(settings.recovery_bytes_per_s, draining, writing)
     }
 
     pub fn send_heartbeats(&mut self, now: Time, settings: &Settings, shares: Shares) {

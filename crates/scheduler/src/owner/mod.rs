@@ -22,12 +22,12 @@ use self::admission::Admission;
 use self::fleet::Fleet;
 use self::query::{Query, Standing};
 pub use self::settings::Settings;
-use crate::budget::Pacer;
+use crate::budget::{Pacer, Shares};
 use crate::{Counters, Event, Sabotage, Time};
 
 /// A gap between two events that only a pause of this process explains, given that ticks come every 50 ms.
 const OWN_PAUSE: Duration = Duration::from_millis(700);
-const POOL_REVIEW: Duration = Duration::from_secs(1);
+const REVIEW_EVERY: Duration = Duration::from_secs(1);
 
 /// What all of a coordinator's queries work with.
 #[derive(Debug)]
@@ -42,7 +42,7 @@ struct Shared {
     settings: Settings,
     fleet: Fleet,
     rebuilds: Pacer,
-    rebuild_bytes_per_s: u64,
+    shares: Shares,
     counters: Counters,
 }
 
@@ -63,7 +63,7 @@ pub struct Scheduler {
     just_claimed: Vec<QueryId>,
     /// Numbers the claims, so that an inventory can be matched to the one that it answers.
     round: u64,
-    pools_reviewed: Time,
+    reviewed: Time,
 }
 
 impl Scheduler {
@@ -76,7 +76,7 @@ impl Scheduler {
             leaving: false,
             fleet: Fleet::new(me),
             rebuilds: Pacer::default(),
-            rebuild_bytes_per_s: settings.recovery_bytes_per_s,
+            shares: Shares::of(settings.recovery_bytes_per_s, 0, 0),
             settings,
             counters: Counters::default(),
         };
@@ -87,7 +87,7 @@ impl Scheduler {
             stirred: BTreeSet::new(),
             just_claimed: Vec::new(),
             round: 0,
-            pools_reviewed: now,
+            reviewed: now,
         }
     }
 
@@ -148,14 +148,14 @@ impl Scheduler {
     pub fn handle_tick(&mut self, now: Time) {
         self.set_time(now);
         self.check_liveness();
-        let shares = self.shared.fleet.shares(&self.shared.settings);
-        self.shared.fleet.send_heartbeats(now, &self.shared.settings, shares);
-        self.shared.rebuild_bytes_per_s = shares.rebuilds;
-        self.shared.rebuilds.advance(now, shares.rebuilds);
-        if now - self.pools_reviewed >= POOL_REVIEW {
-            self.pools_reviewed = now;
+        if now - self.reviewed >= REVIEW_EVERY {
+            self.reviewed = now;
+            self.shared.shares = self.shared.fleet.shares(&self.shared.settings);
             self.shared.fleet.review_pools(now);
+            self.queries.values_mut().for_each(|query| query.check_overdue(&mut self.shared));
         }
+        self.shared.fleet.send_heartbeats(now, &self.shared.settings, self.shared.shares);
+        self.shared.rebuilds.advance(now, self.shared.shares.rebuilds);
         for query in self.queries.values_mut() {
             query.handle_tick(&mut self.shared);
             query.settle(&mut self.shared);

@@ -174,6 +174,12 @@ impl Placement {
         self.ring.range(point..).chain(self.ring.range(..point)).map(|(_, &id)| id)
     }
 
+    /// The first of the `homes` whose pool is not drying up, if one is near.
+    pub fn safe_home(&self, affinity: u64) -> Option<NodeId> {
+        let safe = self.homes(affinity).take(SEARCH_LIMIT).find(|id| !self.candidates[id].occupancy.at_risk);
+        safe.or_else(|| self.homes(affinity).next())
+    }
+
     pub fn least_busy(&self, class: Class, urgency: Urgency, allowed: impl Fn(NodeId) -> bool) -> Option<NodeId> {
         let shuns_risk = urgency == Urgency::Rebuild && self.safe_workers > 0;
         (self.with_room[class as usize][urgency as usize].iter().take(SEARCH_LIMIT))

@@ -39,6 +39,8 @@ impl Scheduler {
             ToCoordinator::Heartbeat(load) => self.shared.fleet.set_load(worker, load),
             ToCoordinator::Draining { .. } => {
                 if self.shared.fleet.set_draining(worker) {
+                    // Its share of the budget cannot wait for the next review.
+                    self.reviewed = Time::default();
                     self.tell_queries(worker, Event::WorkerDraining, MarkKind::Notice);
                 }
             }
@@ -54,7 +56,10 @@ impl Scheduler {
                 self.with_query(&query, |query, shared| query.handle_saved(shared, output));
             }
             ToCoordinator::Dropped { query, output } => {
-                self.with_query(&query, |query, shared| query.lose_copy(shared, output));
+                self.with_query(&query, |query, shared| query.handle_dropped(shared, worker, output));
+            }
+            ToCoordinator::Restored { query, output } => {
+                self.with_query(&query, |query, shared| query.handle_restored(shared, worker, output));
             }
             ToCoordinator::Missing { query, misses } => {
                 self.with_query(&query, |query, shared| query.handle_misses(shared, misses));

@@ -20,6 +20,8 @@ pub struct Settings {
     pub max_queued: usize,
     /// For drains, rebuilds and write-behind together, over the whole fleet.
     pub recovery_bytes_per_s: u64,
+    /// A saved output without a holder is given a new one if it has at least this many readers left.
+    pub restore_for_readers: u32,
     /// A result up to this size goes into the ledger and never touches the store.
     pub inline_result_bytes: u32,
     pub sabotage: Option<Sabotage>,
@@ -35,7 +37,8 @@ impl Default for Settings {
             time_limit: Duration::from_secs(12 * 3600),
             max_running_adhoc: 64,
             max_queued: 4096,
-            recovery_bytes_per_s: 32 << 30,
+            recovery_bytes_per_s: 128 << 30,
+            restore_for_readers: 64,
             inline_result_bytes: 16 << 10,
             sabotage: None,
         }

@@ -6,6 +6,7 @@ mod action;
 mod drain;
 mod links;
 mod orders;
+mod restoring;
 mod saving;
 mod settings;
 mod slots;
@@ -123,7 +124,8 @@ impl Worker {
     fn discard(&mut self, query: &QueryId, attempt: AttemptId) {
         let was_running = self.take_job(query, attempt).is_some_and(|job| job.started.is_some());
         let was_held = self.tenants.get_mut(query).is_some_and(|tenant| tenant.outputs.remove(&attempt).is_some());
-        if was_running || was_held {
+        let was_coming = self.tenants.get_mut(query).is_some_and(|tenant| tenant.restoring.remove(&attempt).is_some());
+        if was_running || was_held || was_coming {
             self.saver.forget(query, Some(attempt));
             self.actions.push(Action::Discard { query: query.clone(), attempt });
         }

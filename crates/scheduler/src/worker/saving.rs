@@ -51,7 +51,8 @@ pub(super) struct Saver {
     /// When an upload last succeeded, or the first one started after a rest.
     last_success: Time,
     failing: bool,
-    over_cap: bool,
+    /// While the worker is over its cap: the queries with more than their share of it.
+    held_back: Vec<QueryId>,
 }
 
 impl Saver {
@@ -66,7 +67,7 @@ impl Saver {
             saved_bytes: 0,
             last_success: now,
             failing: false,
-            over_cap: false,
+            held_back: Vec::new(),
         }
     }
 
@@ -82,8 +83,8 @@ impl Saver {
         self.saved_bytes
     }
 
-    pub fn holds_back_tasks(&self) -> bool {
-        self.over_cap
+    pub fn holds_back(&self, query: &QueryId) -> bool {
+        self.held_back.contains(query)
     }
 
     /// Asks for the backlog to be worked out again at the next poll.
@@ -101,7 +102,7 @@ impl Saver {
     /// The output, or all of the query's, is gone, so no answer about its upload is waited for.
     pub fn forget(&mut self, query: &QueryId, output: Option<AttemptId>) {
         self.uploading.retain(|(of, id), _| of != query || output.is_some_and(|output| output != *id));
-        if self.over_cap {
+        if !self.held_back.is_empty() {
             self.review();
         }
     }
@@ -170,10 +171,13 @@ impl Worker {
         let all = self.tenants.iter().flat_map(|(query, it)| it.outputs.values().map(move |held| (query, it, held)));
         let unsaved = all.filter(|(.., held)| !held.output.saved);
         let written_behind = |needed: bool, held: &Held| needed && held.durability == Durability::Adaptive;
-        let unsaved_bytes = (unsaved.clone())
-            .filter(|(_, tenant, held)| written_behind(tenant.is_needed(held.output.id), held))
-            .map(|(.., held)| held.output.stored_bytes)
-            .sum();
+        let mut by_query = BTreeMap::<&QueryId, u64>::new();
+        for (query, _, held) in
+            unsaved.clone().filter(|(_, it, held)| written_behind(it.is_needed(held.output.id), held))
+        {
+            *by_query.entry(query).or_default() += held.output.stored_bytes;
+        }
+        let unsaved_bytes = by_query.values().sum();
         let near_cap = unsaved_bytes > self.settings.unsaved_cap_bytes / 4 * 3;
 
         let mut backlog = Vec::new();
@@ -201,10 +205,12 @@ impl Worker {
         let store_is_well =
             !saver.failing && (saver.uploading.is_empty() || self.now - saver.last_success < STORE_PATIENCE);
         let over_cap = unsaved_bytes > self.settings.unsaved_cap_bytes && store_is_well;
-        if over_cap && !saver.over_cap {
+        if over_cap && saver.held_back.is_empty() {
             self.counters.count(Event::UnsavedCapReached);
         }
-        saver.over_cap = over_cap;
+        let share = self.settings.unsaved_cap_bytes / by_query.len().max(1) as u64;
+        let heavy = by_query.into_iter().filter(|&(_, bytes)| over_cap && bytes > share);
+        saver.held_back = heavy.map(|(query, _)| query.clone()).collect();
     }
 
     pub fn handle_saved(&mut self, now: Time, query: &QueryId, output: AttemptId) {
@@ -219,7 +225,7 @@ impl Worker {
         });
         self.saver.saved_bytes += held.output.stored_bytes;
         (self.saver.last_success, self.saver.failing) = (now, false);
-        if self.saver.over_cap {
+        if !self.saver.held_back.is_empty() {
             self.saver.review();
         }
         self.report(query, |query| ToCoordinator::Saved { query, output });

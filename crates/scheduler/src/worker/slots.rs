@@ -93,7 +93,7 @@ impl Worker {
 
     fn next_to_start(&self, class: Class) -> Option<Priority> {
         let (lane, slots) = (&self.slots.lanes[class as usize], self.info.slots);
-        let is_held_back = class == Class::Adhoc && self.saver.holds_back_tasks();
+        let is_held_back = |query: &QueryId| class == Class::Adhoc && self.saver.holds_back(query);
         let active = |query: &QueryId| self.tenants[query].jobs.values().filter(|job| job.is_active()).count();
         // An attempt that ran out of memory before gets a slot to itself.
         let has_frugal =
@@ -105,7 +105,7 @@ impl Worker {
             {
                 true
             }
-            _ if is_held_back || lane.active >= slots * TASKS_PER_SLOT => false,
+            _ if is_held_back(query) || lane.active >= slots * TASKS_PER_SLOT => false,
             _ => lane.active < slots || (launch.frugality == 0 && active(query) < slots as usize && !has_frugal()),
         };
         lane.queue.iter().find(|((.., query, _), launch)| may_start(query, launch)).map(|(next, _)| next.clone())

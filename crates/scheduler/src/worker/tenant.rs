@@ -47,6 +47,8 @@ pub(super) struct Tenant {
     pub orphaned_since: Option<Time>,
     pub jobs: BTreeMap<AttemptId, Job>,
     pub outputs: BTreeMap<AttemptId, Held>,
+    /// Outputs on their way from the store.
+    pub restoring: BTreeMap<AttemptId, Output>,
     /// Stages whose consumers have all finished.
     pub spare: BTreeSet<StageId>,
 }
@@ -59,6 +61,7 @@ impl Tenant {
             orphaned_since: Some(now),
             jobs: BTreeMap::new(),
             outputs: BTreeMap::new(),
+            restoring: BTreeMap::new(),
             spare: BTreeSet::new(),
         }
     }

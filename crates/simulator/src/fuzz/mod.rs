@@ -86,6 +86,7 @@ fn settings(random: &mut Random, sabotage: Option<Sabotage>) -> Settings {
     settings.owner.max_running_adhoc = random.one_of([1, 2, 64]);
     settings.owner.max_queued = random.one_of([1, 4096]);
     settings.owner.recovery_bytes_per_s = random.one_of([64 << 20, 32 << 30]);
+    settings.owner.restore_for_readers = random.one_of([1, 3, 64]);
     settings.worker.orphan_timeout = Duration::from_secs(random.one_of([5, 20, 20, 300]));
     settings.worker.write_behind_after = random.seconds(0.1..5.0);
     settings.worker.unsaved_cap_bytes = random.one_of([4 << 20, 1 << 30]);

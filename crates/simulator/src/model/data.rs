@@ -76,6 +76,8 @@ pub struct Execution {
     pub bytes: u64,
     /// Its worker has the output.
     pub held: bool,
+    /// Other workers that have it.
+    pub copies: Vec<usize>,
     /// Since when the store has the output.
     pub stored: Option<Time>,
     /// A reader has taken something from it, so it was a winner.
@@ -84,8 +86,22 @@ pub struct Execution {
 
 impl Execution {
     pub fn new(attempt: Attempt, basis: Generation, worker: usize, launched: Time) -> Self {
-        let (finished, value, draws, bytes, held, stored, read) = Default::default();
-        Self { attempt, basis, worker, launched, running: true, finished, value, draws, bytes, held, stored, read }
+        let (finished, value, draws, bytes, held, copies, stored, read) = Default::default();
+        Self {
+            attempt,
+            basis,
+            worker,
+            launched,
+            running: true,
+            finished,
+            value,
+            draws,
+            bytes,
+            held,
+            copies,
+            stored,
+            read,
+        }
     }
 }
 
@@ -118,6 +134,13 @@ impl Executions {
         let execution = self.get_mut(id).expect("added at its start");
         (execution.finished, execution.held) = (Some(now), true);
         execution
+    }
+
+    pub fn drop_copy(&mut self, id: AttemptId, worker: usize) {
+        if let Some(execution) = self.get_mut(id) {
+            execution.held &= execution.worker != worker;
+            execution.copies.retain(|&holder| holder != worker);
+        }
     }
 
     pub fn progress(&self, stage: usize) -> Progress {

@@ -14,6 +14,7 @@ use holdfast_scheduler::owner::{Action, AppendOutcome, Scheduler};
 use super::survey::{Findings, Survey};
 use super::{TICK, worker};
 use crate::client;
+use crate::measure::{self, Stopwatch};
 use crate::model::ledger::{Append, Purpose};
 use crate::model::network::{Endpoint, Host};
 use crate::world::{self, QueryIndex, World};
@@ -74,6 +75,7 @@ pub struct Coordinator {
     /// Until it dies.
     pub scheduler: Option<Box<Scheduler>>,
     pub(super) survey: Survey,
+    pub stopwatch: Stopwatch,
     poll_due: bool,
 }
 
@@ -83,7 +85,8 @@ impl World {
         let id = NodeId::new(Role::Coordinator, index as u64);
         let scheduler = Some(Box::new(Scheduler::new(id, self.settings.owner.clone(), self.now + host.skew)));
         let survey = Survey::new(id, self.settings.takeover_after);
-        self.coordinators.push(Coordinator { id, host, stable, draining: false, scheduler, survey, poll_due: false });
+        let (draining, stopwatch, poll_due) = Default::default();
+        self.coordinators.push(Coordinator { id, host, stable, draining, scheduler, survey, stopwatch, poll_due });
         for event in [Event::Tick, Event::Beat, Event::Survey { regular: true }] {
             let phase = self.random.between(Duration::ZERO..TICK);
             self.tell_coordinator(index, phase, event);
@@ -98,16 +101,21 @@ impl World {
         let node = &mut self.coordinators[index];
         let now = self.now + node.host.skew;
         let Some(scheduler) = node.scheduler.as_mut() else { return };
+        let watch = &mut node.stopwatch;
         match event {
             Event::Poll => {
                 node.poll_due = false;
-                return scheduler.poll(now).into_iter().for_each(|action| self.perform_for_owner(index, action));
+                let actions = watch.time(|| scheduler.poll(now));
+                watch.end_round();
+                return actions.into_iter().for_each(|action| self.perform_for_owner(index, action));
             }
             Event::Tick => {
-                scheduler.handle_tick(now);
+                watch.time(|| scheduler.handle_tick(now));
                 self.tell_coordinator(index, TICK, Event::Tick);
             }
-            Event::Message(worker, envelope) => scheduler.handle_message(now, worker::id(worker), envelope),
+            Event::Message(worker, envelope) => {
+                watch.time(|| scheduler.handle_message(now, worker::id(worker), envelope))
+            }
             Event::Disconnected { worker, session } => scheduler.handle_disconnected(now, worker::id(worker), session),
             Event::Submit(query) => self.accept(index, now, query),
             Event::Cancel(query) => self.cancel(index, query),
@@ -115,7 +123,7 @@ impl World {
             Event::Planned { query, step, result } => scheduler.handle_planned(now, &query.id(), step, Ok(result)),
             Event::Hint(query) => self.read_log(index, query, Event::Log),
             Event::Log(log) => scheduler.handle_log(now, &log),
-            Event::Orphan(log) => scheduler.handle_orphan(now, *log),
+            Event::Orphan(log) => watch.time(|| scheduler.handle_orphan(now, *log)),
             Event::Beat => self.beat(index),
             Event::Survey { regular } => self.start_survey(index, regular),
             Event::Surveyed(findings) => self.finish_survey(index, now, findings),
@@ -142,7 +150,7 @@ impl World {
                 if let ToWorker::Launch { query, launch, .. } = &envelope.message {
                     self.queries[QueryIndex::of(query)].launches.insert(launch.id, self.now);
                 }
-                let bytes = crate::measure::wire_bytes(&envelope.message);
+                let bytes = measure::wire_bytes(&envelope.message);
                 self.send_to_worker(index, worker.number() as usize, bytes, || {
                     worker::Event::Message(index, envelope.clone())
                 });

@@ -4,6 +4,7 @@ pub mod coordinator;
 mod reader;
 mod run;
 mod survey;
+mod transfer;
 pub mod worker;
 
 use std::time::Duration;

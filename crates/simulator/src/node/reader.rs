@@ -207,7 +207,8 @@ impl World {
                 let patience = if place.saved { PATIENCE / 4 } else { PATIENCE };
                 return Err(Lack { hopeful: true, retry_at: Some(now + patience), ..lack });
             }
-            from_holder = answers && execution.held && execution.worker == holder;
+            from_holder =
+                answers && ((execution.held && execution.worker == holder) || execution.copies.contains(&holder));
             lack.holder_miss = Some(if answers { MissReason::HolderLostIt } else { MissReason::HolderUnreachable });
             if from_holder && holder != worker {
                 (haul.peer_pieces, haul.peer_bytes) = (haul.peer_pieces + 1, haul.peer_bytes + bytes);

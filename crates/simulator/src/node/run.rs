@@ -8,6 +8,7 @@ use holdfast_protocol::{
 };
 use holdfast_scheduler::Time;
 
+use super::TICK;
 use super::reader::{Errand, Haul, Reader};
 use super::worker::Event;
 use crate::check;
@@ -245,6 +246,7 @@ impl World {
                 run.metrics.blocked_us += (self.now - since).as_micros() as u64;
             }
             self.feed(worker, |machine, now| machine.handle_blocked(now, &id, attempt, blocked));
+            self.tick_within(worker, TICK);
         }
         if run.next_report <= self.now {
             let misses: Vec<_> = run.readers.iter().flat_map(Reader::misses).collect();
@@ -296,6 +298,7 @@ impl World {
         let run = self.workers[worker].runs.remove(&id)?;
         self.measures.cpu = self.measures.cpu.saturating_sub(self.workers[worker].cpu.stop(self.now, id));
         self.watch_cpu(worker);
+        self.tick_within(worker, TICK);
         self.queries[id.0].executions.get_mut(id.1)?.running = false;
         Some(run)
     }

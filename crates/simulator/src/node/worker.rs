@@ -41,6 +41,11 @@ pub enum Event {
         output: AttemptId,
         succeeded: bool,
     },
+    Downloaded {
+        query: QueryIndex,
+        output: AttemptId,
+        succeeded: bool,
+    },
     Notice(Duration),
     /// The worker finds that its copy of this output is damaged.
     Damaged(QueryIndex, AttemptId),
@@ -74,10 +79,12 @@ pub struct Worker {
     pub machine: Option<Box<machine::Worker>>,
     /// By coordinator.
     links: Vec<Link>,
+    next_tick: Option<Time>,
     pub cpu: Cpu<RunId>,
     pub(super) cpu_alarm: Option<Time>,
     pub runs: BTreeMap<RunId, Box<Run>>,
-    pub outputs: BTreeSet<(QueryIndex, AttemptId)>,
+    pub outputs: BTreeSet<RunId>,
+    pub downloads: BTreeSet<RunId>,
     pub views: BTreeMap<(QueryIndex, StageId, Generation), View>,
 }
 
@@ -110,16 +117,17 @@ impl World {
             noticed: false,
             machine: Some(Box::new(machine)),
             links: Vec::new(),
+            next_tick: None,
             cpu: Cpu::new(slots),
             cpu_alarm: None,
             runs: BTreeMap::new(),
             outputs: BTreeSet::new(),
+            downloads: BTreeSet::new(),
             views: BTreeMap::new(),
         });
-        for (event, period) in [(Event::Tick, TICK), (Event::Discover, DISCOVER_EVERY)] {
-            let phase = self.random.between(Duration::ZERO..period);
-            self.tell_worker(index, self.now + phase, event);
-        }
+        let phase = self.random.between(Duration::ZERO..DISCOVER_EVERY);
+        self.tell_worker(index, self.now + phase, Event::Discover);
+        self.tick_within(index, phase.mul_f64(self.settings.quiet_tick.div_duration_f64(DISCOVER_EVERY)));
     }
 
     pub(crate) fn tell_worker(&mut self, index: usize, at: Time, event: Event) {
@@ -134,11 +142,24 @@ impl World {
         }
     }
 
+    pub(super) fn tick_within(&mut self, index: usize, delay: Duration) {
+        let (due, at) = (&mut self.workers[index].next_tick, self.now + delay);
+        if due.is_none_or(|due| at < due) {
+            *due = Some(at);
+            self.tell_worker(index, at, Event::Tick);
+        }
+    }
+
     pub(crate) fn at_worker(&mut self, index: usize, event: Event) {
         match event {
             Event::Tick => {
+                let node = &mut self.workers[index];
+                if node.next_tick.take_if(|due| *due <= self.now).is_none() {
+                    return;
+                }
+                let delay = if node.noticed { TICK } else { self.settings.quiet_tick };
                 self.feed(index, machine::Worker::handle_tick);
-                self.tell_worker(index, self.now + TICK, Event::Tick);
+                self.tick_within(index, delay);
             }
             Event::Discover => {
                 (0..self.coordinators.len()).for_each(|coordinator| self.dial(index, coordinator));
@@ -156,6 +177,7 @@ impl World {
             Event::CpuAlarm => self.collect_cpu(index),
             Event::Wake { run, alarm } => self.wake(index, run, alarm),
             Event::Uploaded { query, output, succeeded } => self.uploaded(index, query, output, succeeded),
+            Event::Downloaded { query, output, succeeded } => self.downloaded(index, (query, output), succeeded),
             Event::Notice(remaining) => self.feed(index, |machine, now| machine.handle_notice(now, remaining)),
             Event::Damaged(query, output) => {
                 self.feed(index, |machine, now| machine.handle_dropped(now, &query.id(), output));
@@ -200,6 +222,7 @@ impl World {
             Action::Discard { query, attempt } => self.discard(index, (QueryIndex::of(&query), attempt)),
             Action::Directory { query, directory } => self.apply_directory(index, QueryIndex::of(&query), &directory),
             Action::Save { query, output } => self.upload(index, QueryIndex::of(&query), output),
+            Action::Restore { query, output, .. } => self.download(index, QueryIndex::of(&query), output),
             Action::Cool { .. } => {}
             Action::Forget { query } => self.forget(index, |of| of == QueryIndex::of(&query)),
             Action::Exit => self.stop(Endpoint::Worker(index), Life::Killed),
@@ -226,42 +249,15 @@ impl World {
     fn discard(&mut self, index: usize, id: RunId) {
         self.end_run(index, id);
         self.workers[index].outputs.remove(&id);
-        if let Some(execution) = self.queries[id.0].executions.get_mut(id.1) {
-            execution.held = false;
-        }
+        self.workers[index].downloads.remove(&id);
+        self.queries[id.0].executions.drop_copy(id.1, index);
     }
 
     pub(crate) fn forget(&mut self, index: usize, concerns: impl Fn(QueryIndex) -> bool) {
         let node = &mut self.workers[index];
         node.views.retain(|&(query, ..), _| !concerns(query));
-        let ids: Vec<_> = node.runs.keys().chain(&node.outputs).filter(|id| concerns(id.0)).copied().collect();
+        let ids: Vec<_> =
+            node.runs.keys().chain(&node.outputs).chain(&node.downloads).filter(|id| concerns(id.0)).copied().collect();
         ids.into_iter().for_each(|id| self.discard(index, id));
-    }
-
-    pub(super) fn upload(&mut self, index: usize, query: QueryIndex, output: AttemptId) {
-        let state = &mut self.queries[query];
-        let bytes = state.executions.get(output).map_or(0, |execution| execution.bytes);
-        let sent = self.workers[index].host.sending.pass(self.now, bytes);
-        let stored = self.store.put(self.now, &mut self.random, &mut state.prefix, bytes).max(sent);
-        let succeeded = self.reaches_store(index);
-        let at = if succeeded { stored } else { self.now + self.random.seconds(0.01..20.0) };
-        self.tell_worker(index, at, Event::Uploaded { query, output, succeeded });
-    }
-
-    fn uploaded(&mut self, index: usize, query: QueryIndex, output: AttemptId, succeeded: bool) {
-        let state = &mut self.queries[query];
-        if let Some(execution) = state.executions.get_mut(output).filter(|_| succeeded) {
-            execution.stored = Some(self.now);
-        }
-        let id = state.id.clone();
-        match (self.workers[index].runs.contains_key(&(query, output)), succeeded) {
-            (true, _) => self.conclude_run(index, (query, output), succeeded),
-            (false, true) => self.feed(index, |machine, now| machine.handle_saved(now, &id, output)),
-            (false, false) => self.feed(index, |machine, now| machine.handle_save_failed(now, &id, output)),
-        }
-    }
-
-    pub(super) fn reaches_store(&self, index: usize) -> bool {
-        self.store.down_until <= self.now && self.network.connects(self.now, Endpoint::Worker(index), Endpoint::Store)
     }
 }

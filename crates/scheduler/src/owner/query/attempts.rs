@@ -7,7 +7,7 @@ use holdfast_protocol::{
 };
 
 use super::lineage::RELEASE_DELAY;
-use super::stage::Winner;
+use super::stage::{StageState, Winner};
 use super::{Phase, Query};
 use crate::owner::Shared;
 use crate::{Event, Sabotage, Time};
@@ -40,8 +40,13 @@ impl Query {
         self.running.range(first..).take_while(move |(id, _)| id.task == task)
     }
 
-    pub(super) fn has_reliable_attempt(&self, shared: &Shared, task: TaskId) -> bool {
-        self.attempts_of(task).any(|(_, attempt)| !attempt.overdue && !shared.fleet.is_suspect(attempt.worker))
+    /// For each task of the stage, whether it has an attempt that can be relied on.
+    pub(super) fn reliable_attempts(&self, shared: &Shared, stage: &StageState) -> Vec<bool> {
+        let mut reliable = vec![false; stage.tasks.len()];
+        for (id, attempt) in self.running.iter().filter(|(id, _)| id.task.stage == stage.id()) {
+            reliable[id.task.index as usize] |= !attempt.overdue && !shared.fleet.is_suspect(attempt.worker);
+        }
+        reliable
     }
 
     pub(super) fn track(&mut self, shared: &mut Shared, id: AttemptId, attempt: Running) {
@@ -133,7 +138,7 @@ impl Query {
         let task = &mut stage.tasks[index as usize];
         task.launched = true;
         task.digest = output.digest.filter(|_| exact);
-        let replaced = task.winner.replace(Winner { output, holder, recorded: false, doubted_since: None });
+        let replaced = task.winner.replace(Winner::new(output, holder));
         if std::mem::take(&mut task.missing) {
             stage.missing -= 1;
             self.stale |= stage.missing == 0;

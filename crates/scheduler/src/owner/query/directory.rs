@@ -89,6 +89,9 @@ fn list(stage: &StageState, fleet: &Fleet, tasks: impl Iterator<Item = u32>) -> 
         let winner = stage.tasks[index as usize].winner.as_ref().filter(|winner| winner.is_available(fleet))?;
         // Readers do better to wait for a rebuild, or go to the store, than to hang on a silent holder.
         let holder = winner.holder.filter(|&holder| !fleet.is_suspect(holder)).and_then(|holder| fleet.info(holder));
+        if holder.is_none() && stage.restores && winner.restore_failed.is_none() {
+            return None;
+        }
         let holder = holder.map(|info| {
             *places.entry(info.id).or_insert_with(|| {
                 holders.push((info.id, info.url.clone()));

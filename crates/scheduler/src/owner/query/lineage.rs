@@ -19,20 +19,25 @@ pub(super) const RELEASE_DELAY: Duration = Duration::from_secs(1);
 
 /// The tasks of one stage whose outputs are wanted.
 #[derive(Clone, Debug, Default)]
-struct Demand(Vec<Range<u32>>);
+struct Demand {
+    ranges: Vec<Range<u32>>,
+    /// Each reader of each output counts once.
+    reads: u64,
+}
 
 impl Demand {
     fn add(&mut self, range: Range<u32>) {
+        self.reads += range.len() as u64;
         // The tasks of a stage mostly read the same producers, which keeps this short.
-        if !range.is_empty() && self.0.last() != Some(&range) {
-            self.0.push(range);
+        if !range.is_empty() && self.ranges.last() != Some(&range) {
+            self.ranges.push(range);
         }
     }
 
     fn into_flags(mut self, tasks: usize) -> Vec<bool> {
-        self.0.sort_unstable_by_key(|range| range.start);
+        self.ranges.sort_unstable_by_key(|range| range.start);
         let (mut flags, mut covered) = (vec![false; tasks], 0);
-        for range in self.0 {
+        for range in self.ranges {
             let start = range.start.max(covered);
             covered = range.end.max(start);
             flags[start as usize..covered as usize].fill(true);
@@ -55,6 +60,7 @@ impl Query {
         self.cancel_unwanted(shared);
         for index in 0..self.stages.len() {
             self.queue_missing(shared, index);
+            self.queue_restores(shared, index);
             self.choose_winners(shared, index);
         }
         self.update_holds(shared);
@@ -69,7 +75,9 @@ impl Query {
             if stage.is_result() || open.contains(&stage.id()) || (stage.volatile && stage.choice.is_none()) {
                 demand.add(0..stage.tasks.len() as u32);
             }
-            stage.wanted = !demand.0.is_empty();
+            stage.wanted = !demand.ranges.is_empty();
+            let to_come = if open.contains(&stage.id()) { stage.partitions() } else { 0 };
+            stage.readers_per_output = to_come.max((demand.reads / stage.tasks.len() as u64) as u32);
             stage.missing = 0;
             let wanted = demand.into_flags(stage.tasks.len());
             for ((task, definition), wanted) in stage.tasks.iter_mut().zip(&stage.definition.tasks).zip(wanted) {
@@ -96,11 +104,12 @@ impl Query {
 
     fn queue_missing(&mut self, shared: &Shared, stage_index: usize) {
         let stage = &self.stages[stage_index];
+        let reliable = self.reliable_attempts(shared, stage);
         let (mut pending, mut next_retry) = (std::collections::VecDeque::new(), None);
         for (index, task) in (0..).zip(&stage.tasks).filter(|(_, task)| task.missing) {
             if task.not_before > shared.now {
                 next_retry = Some(next_retry.map_or(task.not_before, |at| task.not_before.min(at)));
-            } else if !self.has_reliable_attempt(shared, stage.task_id(index)) {
+            } else if !reliable[index as usize] {
                 pending.push_back(index);
             }
         }

@@ -21,10 +21,11 @@ impl Query {
             self.story.mark(shared.now, kind, Some(worker));
         }
         self.checkpoints.has_news = true;
+        self.move_restores_from(worker);
         match kind {
             MarkKind::Drained | MarkKind::Lost => self.lose_worker(shared, worker),
             MarkKind::Suspected => self.review_holder(worker),
-            _ => return,
+            _ => return self.review_within(shared.now, Duration::ZERO),
         }
         if at_stake {
             self.note_trouble(shared.now, QueryError::new(ErrorCode::NoProgress, "its workers kept going away"));
@@ -79,7 +80,7 @@ impl Query {
         self.stale = true;
     }
 
-    fn winner_mut(&mut self, id: AttemptId) -> Option<&mut Winner> {
+    pub(super) fn winner_mut(&mut self, id: AttemptId) -> Option<&mut Winner> {
         self.task_mut(id.task)?.winner.as_mut().filter(|winner| winner.output.id == id)
     }
 
@@ -89,6 +90,7 @@ impl Query {
         winner.holder = None;
         if winner.output.saved {
             self.checkpoints.has_news = true;
+            self.stale |= self.stages[id.task.stage.index()].restores;
             self.stages[id.task.stage.index()].readers.note_change(id.task.index);
         } else {
             self.lose_output(shared, id);

@@ -10,6 +10,7 @@
 //! | `launch` | Which task starts next, and where? |
 //! | `attempts` | What happens when an attempt ends? |
 //! | `loss` | What is lost when a worker or an output goes? |
+//! | `restore` | Who serves a saved output once its holder has gone? |
 //! | `volatile` | How do stages that cannot be repeated keep to one history? |
 //! | `directory` | How do readers learn where their inputs are? |
 //! | `pages` | When are pages published? |
@@ -24,6 +25,7 @@ mod lineage;
 mod loss;
 mod pages;
 mod planning;
+mod restore;
 mod stage;
 mod story;
 mod takeover;
@@ -42,6 +44,7 @@ use holdfast_protocol::{
 use self::attempts::Running;
 use self::pages::Publication;
 use self::planning::Planning;
+use self::restore::Restoring;
 use self::stage::{StageState, TaskState};
 use self::story::Story;
 use self::takeover::Checkpoints;
@@ -77,6 +80,7 @@ pub(super) struct Query {
     running: BTreeMap<AttemptId, Running>,
     /// How many of those are on each worker.
     attempts_by_worker: BTreeMap<NodeId, u32>,
+    restoring: BTreeMap<AttemptId, Restoring>,
     attempts_launched: u32,
     /// Every worker that may have something of this query.
     workers: BTreeSet<NodeId>,
@@ -117,6 +121,7 @@ impl Query {
             stages: Vec::new(),
             running: BTreeMap::new(),
             attempts_by_worker: BTreeMap::new(),
+            restoring: BTreeMap::new(),
             attempts_launched: 0,
             workers: BTreeSet::new(),
             awaited_inventories: BTreeMap::new(),
@@ -174,8 +179,15 @@ impl Query {
         if self.review_at.is_some_and(|at| at <= shared.now) {
             (self.review_at, self.stale) = (None, true);
         }
-        self.back_up_overdue(shared);
         self.check_progress(shared);
+    }
+
+    /// Once a second, for what takes a pass over everything that is under way.
+    pub fn check_overdue(&mut self, shared: &mut Shared) {
+        if self.phase == Phase::Running {
+            self.back_up_overdue(shared);
+            self.give_up_overdue_restores(shared);
+        }
     }
 
     /// Does whatever follows from the events since the last call, except launching.
@@ -186,6 +198,7 @@ impl Query {
         }
         if self.phase == Phase::Running {
             self.inform_adopted(shared);
+            self.start_restores(shared);
             self.send_patches(shared);
             self.ask_planner(shared);
             self.publish(shared);
@@ -205,10 +218,20 @@ impl Query {
             self.note_trouble(shared.now, no_progress("no worker was available".into()));
         }
         let stalled = shared.now - self.last_progress;
-        if let Some(trouble) = self.trouble.as_ref().filter(|_| stalled >= shared.settings.stall_timeout) {
+        let stuck = stalled >= shared.settings.stall_timeout && !self.has_long_runner(shared);
+        if let Some(trouble) = self.trouble.as_ref().filter(|_| stuck) {
             let message = format!("no task finished for {} s: {}", stalled.as_secs(), trouble.message);
             self.fail(shared, QueryError::new(trouble.code, message));
         }
+    }
+
+    /// An attempt that has all its inputs and has outlived the trouble around it is a long task, not a stall.
+    fn has_long_runner(&self, shared: &Shared) -> bool {
+        self.running.iter().any(|(id, attempt)| {
+            let mut inputs = self.stages[id.task.stage.index()].definition.inputs.iter();
+            shared.now - attempt.started >= shared.settings.stall_timeout / 2
+                && inputs.all(|input| self.stages[input.index()].missing == 0)
+        })
     }
 
     /// The stall is timed from the first trouble, so that a long task is not blamed for a loss near its end.

@@ -24,9 +24,14 @@ pub(super) struct Winner {
     pub recorded: bool,
     /// When a reader first complained that a live holder did not answer.
     pub doubted_since: Option<Time>,
+    pub restore_failed: Option<Time>,
 }
 
 impl Winner {
+    pub fn new(output: Output, holder: Option<NodeId>) -> Self {
+        Self { output, holder, recorded: false, doubted_since: None, restore_failed: None }
+    }
+
     pub fn is_available(&self, fleet: &Fleet) -> bool {
         self.output.saved || self.holder.is_some_and(|holder| !fleet.is_suspect(holder))
     }
@@ -78,6 +83,11 @@ pub(super) struct StageState {
     pub pending: VecDeque<u32>,
     pub missing: u32,
     pub wanted: bool,
+    /// How many tasks have yet to read an average output. Until they are defined, one is assumed for each partition.
+    pub readers_per_output: u32,
+    /// Those are so many that they wait for a saved output to be restored, rather than each go to the store.
+    pub restores: bool,
+    pub to_restore: Vec<AttemptId>,
     /// Its consumers have been let go. From then on they start even while some of it is being rebuilt.
     pub opened: bool,
     /// Readers could not reach a live holder, so new outputs go through the store.
@@ -117,6 +127,9 @@ impl StageState {
             pending: VecDeque::new(),
             missing: 0,
             wanted: false,
+            readers_per_output: 0,
+            restores: false,
+            to_restore: Vec::new(),
             opened: false,
             save_first: false,
             hold: Hold::Needed,
@@ -137,6 +150,13 @@ impl StageState {
 
     pub fn is_result(&self) -> bool {
         matches!(self.definition.sink, Sink::Result { .. })
+    }
+
+    pub fn partitions(&self) -> u32 {
+        match self.definition.sink {
+            Sink::Shuffle { partitions } => partitions.max(1),
+            Sink::Result { .. } => 1,
+        }
     }
 
     pub fn is_exact(&self) -> bool {
@@ -203,10 +223,7 @@ impl StageState {
 
     pub fn sizes(&self) -> StageSizes {
         let StageProfile { tasks, rows, bytes, .. } = self.profile;
-        let partitions = match self.definition.sink {
-            Sink::Shuffle { partitions } => partitions.max(1),
-            Sink::Result { .. } => 1,
-        };
+        let partitions = self.partitions();
         let partition_bytes = match self.sampled_tasks {
             0 => vec![bytes / u64::from(partitions); partitions as usize],
             sampled => {

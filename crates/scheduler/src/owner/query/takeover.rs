@@ -132,6 +132,7 @@ impl Query {
 
     pub fn await_inventory(&mut self, worker: NodeId, round: u64) -> Epoch {
         self.awaited_inventories.insert(worker, round);
+        self.move_restores_from(worker);
         self.running.values_mut().filter(|attempt| attempt.worker == worker).for_each(|it| it.unconfirmed = true);
         self.stages.iter_mut().for_each(|stage| stage.readers.forget(worker));
         self.epoch
@@ -178,7 +179,10 @@ impl Query {
         let id = output.id;
         let known = self.task_mut(id.task).and_then(|task| task.winner.as_mut()).filter(|it| it.output.id == id);
         if let Some(winner) = known {
-            winner.holder = Some(worker);
+            // An output that was restored has two holders, until the first has drained.
+            if winner.holder.is_none() || !shared.fleet.is_draining(worker) {
+                winner.holder = Some(worker);
+            }
             winner.output.saved |= output.saved;
             self.stages[id.task.stage.index()].readers.note_change(id.task.index);
         } else if self.offer(shared, Some(worker), output) {

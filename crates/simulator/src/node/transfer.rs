@@ -1,0 +1,64 @@
+//! Whole outputs on their way to and from the store.
+
+use holdfast_protocol::AttemptId;
+
+use super::run::RunId;
+use super::worker::Event;
+use crate::model::network::Endpoint;
+use crate::model::store::Gets;
+use crate::world::{QueryIndex, World};
+
+impl World {
+    pub(super) fn upload(&mut self, index: usize, query: QueryIndex, output: AttemptId) {
+        let state = &mut self.queries[query];
+        let bytes = state.executions.get(output).map_or(0, |execution| execution.bytes);
+        let sent = self.workers[index].host.sending.pass(self.now, bytes);
+        let stored = self.store.put(self.now, &mut self.random, &mut state.prefix, bytes).max(sent);
+        let succeeded = self.reaches_store(index);
+        let at = if succeeded { stored } else { self.now + self.random.seconds(0.01..20.0) };
+        self.tell_worker(index, at, Event::Uploaded { query, output, succeeded });
+    }
+
+    pub(super) fn uploaded(&mut self, index: usize, query: QueryIndex, output: AttemptId, succeeded: bool) {
+        let state = &mut self.queries[query];
+        if let Some(execution) = state.executions.get_mut(output).filter(|_| succeeded) {
+            execution.stored = Some(self.now);
+        }
+        let id = state.id.clone();
+        match (self.workers[index].runs.contains_key(&(query, output)), succeeded) {
+            (true, _) => self.conclude_run(index, (query, output), succeeded),
+            (false, true) => self.feed(index, |machine, now| machine.handle_saved(now, &id, output)),
+            (false, false) => self.feed(index, |machine, now| machine.handle_save_failed(now, &id, output)),
+        }
+    }
+
+    pub(super) fn download(&mut self, index: usize, query: QueryIndex, output: AttemptId) {
+        let (reachable, state) = (self.reaches_store(index), &mut self.queries[query]);
+        let stored = state.executions.get(output).filter(|execution| reachable && execution.stored.is_some());
+        let (succeeded, bytes) = (stored.is_some(), stored.map_or(0, |execution| execution.bytes));
+        let received = self.workers[index].host.receiving.pass(self.now, bytes);
+        let got =
+            self.store.get(self.now, &mut self.random, &mut state.prefix, Gets { requests: 2, bytes, at_once: 1 });
+        let at = if reachable { got.max(received) } else { self.now + self.random.seconds(0.01..40.0) };
+        self.workers[index].downloads.insert((query, output));
+        self.tell_worker(index, at, Event::Downloaded { query, output, succeeded });
+    }
+
+    pub(super) fn downloaded(&mut self, index: usize, id @ (query, output): RunId, succeeded: bool) {
+        if !self.workers[index].downloads.remove(&id) {
+            return;
+        }
+        let name = self.queries[query].id.clone();
+        if succeeded {
+            self.queries[query].executions.get_mut(output).expect("it was stored").copies.push(index);
+            self.workers[index].outputs.insert(id);
+            self.feed(index, |machine, now| machine.handle_restored(now, &name, output));
+        } else {
+            self.feed(index, |machine, now| machine.handle_restore_failed(now, &name, output));
+        }
+    }
+
+    pub(super) fn reaches_store(&self, index: usize) -> bool {
+        self.store.down_until <= self.now && self.network.connects(self.now, Endpoint::Worker(index), Endpoint::Store)
+    }
+}
