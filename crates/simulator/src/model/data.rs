@@ -11,6 +11,7 @@ use std::rc::Rc;
 
 use holdfast_protocol::{Attempt, AttemptId, Generation, TaskId};
 use holdfast_scheduler::Time;
+use smallvec::SmallVec;
 
 use crate::random::mix;
 
@@ -108,7 +109,8 @@ impl Execution {
 /// Every execution of one query, by stage and task, oldest first.
 #[derive(Debug, Default)]
 pub struct Executions {
-    stages: Vec<Vec<Vec<Execution>>>,
+    /// Inline, because a large shuffle looks one up for each of its hundred million pieces.
+    stages: Vec<Vec<SmallVec<[Execution; 1]>>>,
     progress: Vec<Progress>,
 }
 
@@ -124,7 +126,6 @@ impl Executions {
         let tasks = grown(&mut self.stages, task.stage.index());
         let executions = grown(tasks, task.index as usize);
         grown(&mut self.progress, task.stage.index()).started += u32::from(executions.is_empty());
-        executions.reserve_exact(1);
         executions.push(execution);
     }
 
@@ -152,7 +153,10 @@ impl Executions {
     }
 
     pub fn of(&self, task: TaskId) -> &[Execution] {
-        self.stages.get(task.stage.index()).and_then(|tasks| tasks.get(task.index as usize)).map_or(&[], Vec::as_slice)
+        self.stages
+            .get(task.stage.index())
+            .and_then(|tasks| tasks.get(task.index as usize))
+            .map_or(&[], SmallVec::as_slice)
     }
 
     pub fn get(&self, id: AttemptId) -> Option<&Execution> {
@@ -166,7 +170,7 @@ impl Executions {
 
     /// The executions of each task of the stage that has had any.
     pub fn by_task(&self, stage: usize) -> impl Iterator<Item = &[Execution]> {
-        self.stages.get(stage).into_iter().flatten().map(Vec::as_slice).filter(|executions| !executions.is_empty())
+        self.stages.get(stage).into_iter().flatten().map(SmallVec::as_slice).filter(|executions| !executions.is_empty())
     }
 
     pub fn all_mut(&mut self) -> impl Iterator<Item = (usize, &mut Execution)> {
