@@ -14,16 +14,17 @@ use crate::world::World;
 const HOUR: Duration = Duration::from_secs(3600);
 /// 9,000 a day, all within eight working hours.
 const ADHOC_PER_HOUR: f64 = 1125.0;
-const DASHBOARDS_PER_HOUR: f64 = 1200.0;
+const DASHBOARDS_PER_HOUR: u32 = 1200;
 const SPLIT_BYTES: u64 = 250_000_000;
 
 fn seconds(range: Range<u64>) -> Range<Duration> {
     Duration::from_secs(range.start)..Duration::from_secs(range.end)
 }
 
-/// Working hours, which at a `scale` of 1 keep 10,000 cores about 60% busy. The dashboards come at half past, so that
-/// a short run meets them with the fleet already under load.
-pub fn traffic(world: &mut World, random: &mut Random, lasts: Duration, scale: f64) {
+/// Working hours, which keep 10,000 cores about 60% busy. The dashboards come at half past, so that
+/// a short run meets them with the fleet already under load. A task of a join reads `join_bytes`, or more if that
+/// would take over 2,000 tasks.
+pub fn traffic(world: &mut World, random: &mut Random, lasts: Duration, join_bytes: u64) {
     let mut at = Duration::ZERO;
     while at < lasts {
         let (label, scans, cpu) = match random.fraction() {
@@ -31,12 +32,12 @@ pub fn traffic(world: &mut World, random: &mut Random, lasts: Duration, scale: f
             ..0.97 => ("adhoc", 200.0..5000.0, Duration::from_secs(4)),
             _ => ("long", 5000.0..80_000.0, Duration::from_secs(15)),
         };
-        let (stages, user) = (join(random.magnitude(scans) as u32, cpu, random), random.within(0..600));
+        let (stages, user) = (join(random.magnitude(scans) as u32, cpu, join_bytes, random), random.within(0..600));
         world.submit(at, Shape { label: label.into(), class: Class::Adhoc, user, stages });
-        at += random.gap(HOUR.div_f64(ADHOC_PER_HOUR * scale));
+        at += random.gap(HOUR.div_f64(ADHOC_PER_HOUR));
     }
     for batch in (0..).map(|hour| HOUR * hour + lasts.min(HOUR) / 2).take_while(|at| *at < lasts) {
-        for _ in 0..(DASHBOARDS_PER_HOUR * scale) as u32 {
+        for _ in 0..DASHBOARDS_PER_HOUR {
             let (stages, user) = (tile(random.magnitude(1.0..33.0) as u32), 600 + random.within(0..20));
             let shape = Shape { label: "dashboard".into(), class: Class::Dashboard, user, stages };
             world.submit(batch + random.between(seconds(0..10)), shape);
@@ -66,13 +67,20 @@ fn tile(scans: u32) -> Vec<StageShape> {
 
 /// A dimension is broadcast to a scan, a quarter of whose bytes are shuffled into a join and on into an aggregation.
 /// One query in five sums floats, which makes the aggregation volatile.
-fn join(scans: u32, cpu: Duration, random: &mut Random) -> Vec<StageShape> {
-    let (joins, aggregations) = (scans.div_ceil(40), scans.div_ceil(400));
+fn join(scans: u32, cpu: Duration, join_bytes: u64, random: &mut Random) -> Vec<StageShape> {
+    let joins = (u64::from(scans) * SPLIT_BYTES / 4).div_ceil(join_bytes).min(2000) as u32;
+    let aggregations = scans.div_ceil(400);
     let (into, from) = (|partitions| Sink::Shuffle { partitions }, |stage| [(stage, Pattern::Partitioned)]);
     let mut stages = vec![
         stage(1, into(1), &[], Duration::from_millis(100), (16 << 20, 100_000)),
         stage(scans, into(joins), &[(0, Pattern::Broadcast)], cpu, (SPLIT_BYTES, SPLIT_BYTES / 4)),
-        stage(joins, into(aggregations), &from(1), cpu * scans / joins / 8, (0, SPLIT_BYTES / 4)),
+        stage(
+            joins,
+            into(aggregations),
+            &from(1),
+            cpu * scans / joins / 8,
+            (0, SPLIT_BYTES / 160 * u64::from(scans) / u64::from(joins)),
+        ),
         stage(aggregations, into(1), &from(2), cpu / 2, (0, 1 << 20)),
         stage(1, Sink::Result { ordered: true }, &from(3), Duration::from_millis(50), (0, 1 << 20)),
     ];

@@ -20,6 +20,7 @@ use holdfast_protocol::{Class, NodeId, PlanStep, Profile, QueryError, QueryId, Q
 pub use self::action::{Action, AppendOutcome, NodeState, QueryView, WorkerView};
 use self::admission::Admission;
 use self::fleet::Fleet;
+pub(crate) use self::query::OVERDUE_SLACK;
 use self::query::{Query, Standing};
 pub use self::settings::Settings;
 use crate::budget::{Pacer, Shares};

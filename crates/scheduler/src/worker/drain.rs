@@ -10,6 +10,7 @@ use holdfast_protocol::{Failure, NodeId, ToCoordinator};
 
 use super::tenant::{Job, Tenant};
 use super::{Action, Worker};
+use crate::owner::OVERDUE_SLACK;
 use crate::{Event, Time};
 
 /// The goodbye needs this long to get out before the machine goes.
@@ -33,8 +34,8 @@ impl Drain {
         let Some(started) = job.started.filter(|_| !job.blocked) else { return false };
         match job.expected_ms.map(|ms| started + Duration::from_millis(ms.into()) * 5 / 4) {
             Some(expected_end) if now < expected_end => expected_end <= last_finish,
-            // With no estimate to go by, it gets half the notice.
-            _ => now < self.noticed + notice / 2,
+            // With no estimate to go by it gets half the notice, or all of it once it is old enough to have a backup.
+            _ => now < self.noticed + notice / 2 || (now < last_finish && now - started >= OVERDUE_SLACK),
         }
     }
 }

@@ -2,21 +2,28 @@
 
 use holdfast_scheduler::Time;
 
-/// First come, first served. That is not how flows share a link, but it never carries more than its rate.
+/// Transfers of one size are served in turn. One that is smaller than those ahead of it gets its share of the rate
+/// instead of waiting for them, as it would over TCP, and delays those that come later.
 #[derive(Clone, Copy, Debug)]
 pub struct Pipe {
     us_per_unit: f64,
     free_at_us: f64,
+    /// What recent transfers took on average, from which follows how many the backlog holds.
+    typical_us: f64,
 }
 
 impl Pipe {
     pub fn new(units_per_s: f64) -> Self {
-        Self { us_per_unit: 1e6 / units_per_s, free_at_us: 0.0 }
+        Self { us_per_unit: 1e6 / units_per_s, free_at_us: 0.0, typical_us: 0.0 }
     }
 
     /// Returns when the last unit is through.
     pub fn pass(&mut self, now: Time, units: u64) -> Time {
-        self.free_at_us = self.free_at_us.max(now.as_micros() as f64) + units as f64 * self.us_per_unit;
-        Time::from_micros(self.free_at_us as u64)
+        let (now_us, own_us) = (now.as_micros() as f64, units as f64 * self.us_per_unit);
+        let backlog_us = (self.free_at_us - now_us).max(0.0);
+        let wait_us = if own_us < self.typical_us { backlog_us * own_us / self.typical_us } else { backlog_us };
+        self.free_at_us = now_us + backlog_us + own_us;
+        self.typical_us += (own_us - self.typical_us) * if backlog_us > 0.0 { 0.125 } else { 1.0 };
+        Time::from_micros((now_us + wait_us + own_us) as u64)
     }
 }

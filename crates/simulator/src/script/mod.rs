@@ -107,7 +107,7 @@ impl Player {
             }
             kind @ ("stage" | "result") => self.stages.push(stage(kind == "result", &mut line)?),
             "submit" => self.submit(&mut line)?,
-            "traffic" => profiles::traffic(world, &mut self.random, line.word()?, line.or("scale", 1.0)?),
+            "traffic" => profiles::traffic(world, &mut self.random, line.word()?, line.or("join", 250_000_000)?),
             "churn" => {
                 let profile: String = line.word()?;
                 profiles::churn(world, &profile, line.word()?, line.or("times", 1.0)?)

@@ -16,7 +16,7 @@ const MAX_CRASHES: u8 = 3;
 const MAX_FRUGALITY: u8 = 3;
 const FIRST_RETRY: Duration = Duration::from_millis(50);
 /// An attempt gets a backup once it has taken this much longer than four of its stage's average tasks.
-const OVERDUE_SLACK: Duration = Duration::from_secs(5);
+pub(crate) const OVERDUE_SLACK: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Running {
@@ -208,7 +208,8 @@ impl Query {
         }
     }
 
-    /// A worker can be alive and still get nowhere, for instance when it alone is cut off from the store.
+    /// A worker can be alive and still get nowhere, for instance when it alone is cut off from the store. And a
+    /// long attempt on a worker with a notice may or may not make it, so it races its backup.
     pub(super) fn back_up_overdue(&mut self, shared: &mut Shared) {
         let is_overdue = |id: &AttemptId, attempt: &Running| {
             let age = shared.now - attempt.started;
@@ -216,8 +217,9 @@ impl Query {
                 return false;
             }
             let stage = &self.stages[id.task.stage.index()];
+            let is_slow = stage.mean_run_us().is_some_and(|mean| age > Duration::from_micros(mean) * 4 + OVERDUE_SLACK);
             stage.pending.is_empty()
-                && stage.mean_run_us().is_some_and(|mean| age > Duration::from_micros(mean) * 4 + OVERDUE_SLACK)
+                && (is_slow || shared.fleet.is_draining(attempt.worker))
                 && stage.definition.inputs.iter().all(|input| self.stages[input.index()].missing == 0)
                 && self.attempts_of(id.task).count() == 1
         };

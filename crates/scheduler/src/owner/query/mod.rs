@@ -41,6 +41,7 @@ use holdfast_protocol::{
     QueryContext, QueryError, QueryId, QueryLog, StageId, TaskId, ToWorker,
 };
 
+pub(crate) use self::attempts::OVERDUE_SLACK;
 use self::attempts::Running;
 use self::pages::Publication;
 use self::planning::Planning;
