@@ -1,6 +1,7 @@
-"""What the coordinators and the ledger can bear: tasks a second, and bytes for each query."""
+"""What the coordinators and the ledger can bear: tasks a second, takeovers, and bytes for each query."""
 
 import itertools
+import random
 import time
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
@@ -9,7 +10,7 @@ from pathlib import Path
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from harness import Client, wait_until
+from harness import Client, Node, wait_until
 from harness.etcd import Etcd
 from harness.paths import DATA, build_once
 from harness.wire import Connections
@@ -28,12 +29,16 @@ QUERIES_A_DAY = 37_800
 
 
 def add_commands(commands: Commands) -> None:
-    for name, run in (("task-rate", run_task_rate), ("ledger-size", run_ledger_size)):
+    for name, run, coordinators in (
+        ("task-rate", run_task_rate, 4),
+        ("takeover", run_takeover, 3),
+        ("ledger-size", run_ledger_size, 1),
+    ):
         parser = add_command(commands, name, run)
         parser.add_argument("--runs", type=int, default=3, help="each on a fresh fleet")
         parser.add_argument("--duration", type=float, default=10, help="seconds of load in each run")
         add_data_options(parser, 1)
-        add_node_options(parser, workers=12, coordinators=4 if name == "task-rate" else 1)
+        add_node_options(parser, workers=12, coordinators=coordinators)
         add_service_options(parser, ledger="etcd")
 
 
@@ -87,6 +92,31 @@ def _sum_crumbs(urls: list[str], seconds: float) -> int:
 
     with ThreadPoolExecutor(4 * len(urls)) as pool:
         return sum(pool.map(repeat, urls * 4))
+
+
+def run_takeover(options: Options) -> bool:
+    """From a fault of the owner until another coordinator owns the query and has adopted its running task."""
+    faults = {"notice": lambda node: node.notice(30), "kill -9": Node.kill, "silence": Node.vanish}
+    figures = defaultdict(list)
+    with (
+        open_site(options, build_once(DATA / f"crumbs-{CRUMBS}", _write_crumbs)) as site,
+        engines.start("holdfast", options, site) as fleet,
+    ):
+        for name in [*faults] * options.runs:
+            status = fleet.client.submit("SELECT max(value % 7) FROM generate_series(1, 1000000000000)")
+            query, owner = status["id"], fleet.cluster.node(status["owner"])
+            fleet.client.wait_for(query, lambda status: status["stats"]["workers"])
+            others = Client([url for url in fleet.cluster.urls() if url != owner.url])
+            # A fault can come at any point between two beats.
+            time.sleep(1 + random.random())
+            started = time.perf_counter()
+            faults[name](owner)
+            others.wait_for(query, lambda now, was=owner.id: now["owner"] != was and now["stats"]["workers"])
+            figures[f"{name}: s"].append(time.perf_counter() - started)
+            figures[f"{name}: tasks run again"].append(others.cancel(query)["stats"]["tasks_rerun"])
+            owner.kill()
+            fleet.start_node("coordinator", 0)
+    return publish_figures(options, figures, [])
 
 
 def run_ledger_size(options: Options) -> bool:
