@@ -10,10 +10,12 @@ use moka::policy::EvictionPolicy;
 use object_store::ObjectStore;
 use tokio::sync::Semaphore;
 
-/// A client asks for one page at a time, so this many are fetched meanwhile to hide the store's latency.
-const PAGES_AHEAD: u64 = 6;
-const FETCHES_AHEAD: usize = 32;
-const AHEAD_BYTES: u64 = 64 << 20;
+/// A client asks for one page at a time, so this much is fetched meanwhile to hide the store's latency.
+const AHEAD_OF_READER_BYTES: usize = 32 << 20;
+const MOST_PAGES_AHEAD: u64 = 32;
+/// These two are for all readers together.
+const FETCHES_AHEAD: usize = 64;
+const AHEAD_BYTES: u64 = 96 << 20;
 const OPEN_OBJECTS: u64 = 1024;
 const KEPT_FOR: Duration = Duration::from_secs(20);
 
@@ -43,11 +45,15 @@ impl PageReader {
 
     /// The log must have published the page.
     pub async fn read(self: &Arc<Self>, log: &Arc<QueryLog>, number: u64) -> Result<Page, QueryError> {
-        (number + 1..log.published_pages().min(number + 1 + PAGES_AHEAD)).for_each(|next| self.read_ahead(log, next));
         let key = (log.id.clone(), number);
         let page = self.ahead.try_get_with_by_ref(&key, self.fetch(log, number)).await;
         self.ahead.invalidate(&key).await;
-        page.map_err(Arc::unwrap_or_clone)
+        let page = page.map_err(Arc::unwrap_or_clone)?;
+        // The window opens with the page number, so that a glance at the first page costs few requests.
+        let window =
+            ((AHEAD_OF_READER_BYTES / page.ipc.len().max(1)) as u64).min(MOST_PAGES_AHEAD).min(4 * (number + 1));
+        (number + 1..log.published_pages().min(number + 1 + window)).for_each(|next| self.read_ahead(log, next));
+        Ok(page)
     }
 
     fn read_ahead(self: &Arc<Self>, log: &Arc<QueryLog>, number: u64) {
