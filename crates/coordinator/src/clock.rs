@@ -1,6 +1,5 @@
 //! The time that the state machines are told.
 
-use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 
 use holdfast_scheduler::Time;
@@ -25,13 +24,6 @@ impl Clock {
 /// Microseconds since 1970.
 pub fn wall_us() -> i64 {
     SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_micros() as i64)
-}
-
-/// Later than every earlier answer.
-pub fn unique_wall_us() -> i64 {
-    static LAST: AtomicI64 = AtomicI64::new(0);
-    LAST.fetch_max(wall_us(), Ordering::Relaxed);
-    LAST.fetch_add(1, Ordering::Relaxed)
 }
 
 pub fn wall_us_before(age: Duration) -> i64 {

@@ -14,6 +14,7 @@ mod collector;
 mod console;
 mod driver;
 mod http;
+mod in_hand;
 mod json;
 mod logs;
 mod metrics;

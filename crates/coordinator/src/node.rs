@@ -58,6 +58,7 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
         logs: service.logs.clone(),
         metrics: service.metrics.clone(),
         driver: service.driver.clone(),
+        in_hand: service.in_hand.clone(),
     };
 
     let mut parts = JoinSet::new();
@@ -100,12 +101,14 @@ fn assemble(
         workers: 0,
         state: NodeState::Active,
     };
+    let planning = || Planning::new(settings.planning_threads.into(), settings.planning_queue);
     let service = QueryService {
         id,
         logs: Arc::new(Logs::new(ledger.clone(), settings.log_cache_bytes)),
         ledger,
         catalog: Catalog::open(&settings.tables)?,
-        planning: Planning::new(settings.planning_threads.into(), settings.planning_queue)?,
+        planning: [planning()?, planning()?],
+        in_hand: Default::default(),
         driver,
         roster: Arc::new(Roster::new(me, listener.client())),
         pages: Arc::new(PageReader::new(store)),
@@ -153,7 +156,7 @@ async fn drain(service: &QueryService, mut notices: Notices) {
 
     let handed_off = async {
         sleep(LINGER).await;
-        while service.driver.inspect(|scheduler, _| scheduler.owned().len() > 0).await || service.driver.is_busy() {
+        while service.driver.inspect(|scheduler, _| scheduler.owned().len() > 0).await || !service.in_hand.is_empty() {
             sleep(POLL_INTERVAL).await;
         }
     };

@@ -1,12 +1,14 @@
 //! Runs the planner on threads of its own, so that a huge query stalls neither the scheduler nor the network.
 
+use holdfast_net::MAX_BODY_BYTES;
+use holdfast_protocol::{ErrorCode, QueryError};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::Semaphore;
 
-use holdfast_protocol::{ErrorCode, QueryError};
-
 /// Plans are walked, and dropped, recursively. Only the pages that a deep plan touches cost memory.
 const STACK_BYTES: usize = 256 << 20;
+/// Long SQL takes several places in the queue, so that the queue's memory is bounded too.
+const SQL_BYTES_PER_PLACE: usize = 256 << 10;
 
 pub struct Planning {
     /// Only its pool of blocking threads is used.
@@ -21,15 +23,20 @@ impl Planning {
             .thread_stack_size(STACK_BYTES)
             .thread_name("planning")
             .build()?;
-        Ok(Self { threads: Some(pool), places: Semaphore::new(threads + queue) })
+        Ok(Self {
+            threads: Some(pool),
+            places: Semaphore::new(threads + queue.max(MAX_BODY_BYTES / SQL_BYTES_PER_PLACE)),
+        })
     }
 
     /// Runs `work` on one thread from start to end. Its I/O is driven by the caller's runtime.
     pub async fn run<T: Send + 'static>(
         &self,
+        sql_bytes: usize,
         work: impl Future<Output = Result<T, QueryError>> + Send + 'static,
     ) -> Result<T, QueryError> {
-        let (Some(threads), Ok(_place)) = (&self.threads, self.places.try_acquire()) else {
+        let places = 1 + (sql_bytes / SQL_BYTES_PER_PLACE) as u32;
+        let (Some(threads), Ok(_place)) = (&self.threads, self.places.try_acquire_many(places)) else {
             return Err(QueryError::new(ErrorCode::Overloaded, "too many queries are waiting to be planned"));
         };
         let caller = Handle::current();

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use holdfast_protocol::{ENGINE_VERSION, NodeId, QueryId, codec};
 use holdfast_scheduler::owner::NodeState;
+use moka::sync::Cache;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::watch;
@@ -26,6 +27,7 @@ pub mod calls {
 
 /// How long a client waits for a coordinator that may be frozen.
 pub const BRIEFLY: Duration = Duration::from_millis(400);
+const SHUNNED_FOR: Duration = Duration::from_secs(5);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(100);
 
 pub fn path(call: &str) -> String {
@@ -48,11 +50,13 @@ pub struct Roster {
     client: reqwest::Client,
     /// As of the last survey. This node is among them.
     members: watch::Sender<Vec<Member>>,
+    shunned: Cache<NodeId, ()>,
 }
 
 impl Roster {
     pub fn new(me: Member, client: reqwest::Client) -> Self {
-        Self { members: watch::Sender::new(vec![me.clone()]), me, client }
+        let shunned = Cache::builder().time_to_live(SHUNNED_FOR).build();
+        Self { shunned, members: watch::Sender::new(vec![me.clone()]), me, client }
     }
 
     pub fn members(&self) -> Vec<Member> {
@@ -78,6 +82,15 @@ impl Roster {
             member.id != self.me.id && member.state == NodeState::Active && member.engine_version == ENGINE_VERSION
         };
         self.members.borrow().iter().filter(suits).cloned().collect()
+    }
+
+    /// Notes for a while that a peer has failed to answer.
+    pub fn shun(&self, node: NodeId) {
+        self.shunned.insert(node, ());
+    }
+
+    pub fn is_shunned(&self, node: NodeId) -> bool {
+        self.shunned.contains_key(&node)
     }
 
     /// Asks a coordinator, for as long as it seems to be alive. `None` stands for every way of not answering.

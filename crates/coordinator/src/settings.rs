@@ -16,7 +16,8 @@ pub struct Settings {
     #[command(flatten)]
     pub node: NodeSettings,
 
-    /// Where queries are recorded: etcd://HOST:PORT[,HOST:PORT...][/PREFIX] or file:///PATH.
+    /// Where queries are recorded: etcd://HOST:PORT[,HOST:PORT...][/PREFIX] or file:///PATH. For TLS, write
+    /// etcds:// and end with ?ca=FILE[&cert=FILE&key=FILE].
     #[arg(long, value_name = "URL")]
     pub ledger: String,
 
@@ -96,11 +97,11 @@ pub struct Settings {
     #[arg(long, value_name = "BYTES", value_parser = parse_bytes, default_value_t = defaults().inline_result_bytes.into())]
     pub inline_result_bytes: u64,
 
-    /// Queries that are planned at once.
+    /// Queries of each class that are planned at once.
     #[arg(long, value_name = "N", default_value_t = 16, value_parser = value_parser!(u16).range(1..))]
     pub planning_threads: u16,
 
-    /// Queries that may wait to be planned. More are refused with 429.
+    /// Queries of each class that may wait to be planned. More are refused with 429.
     #[arg(long, value_name = "N", default_value_t = 2048)]
     pub planning_queue: usize,
 

@@ -197,15 +197,12 @@ impl Survey {
     where
         F: Future<Output = ()> + Send + 'static,
     {
-        if self.service.driver.is_busy_with(&query) {
-            return;
-        }
-        let (busy, examinations) = (self.service.driver.busy_with(&query), self.examinations.clone());
-        let work = work(self.service.clone(), query);
+        let Some(grip) = self.service.in_hand.try_take(&query) else { return };
+        let (work, examinations) = (work(self.service.clone(), query), self.examinations.clone());
         tokio::spawn(async move {
             let _turn = examinations.acquire().await;
             work.await;
-            drop(busy);
+            drop(grip);
         });
     }
 }

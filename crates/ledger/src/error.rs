@@ -7,6 +7,8 @@ use holdfast_protocol::{ErrorCode, QueryError};
 pub enum LedgerError {
     #[error("{0:?} is not a ledger: use etcd://host:port[,host:port...][/prefix] or file:///path")]
     BadUrl(String),
+    #[error("cannot set up TLS to etcd: {0}")]
+    Tls(String),
     /// A write that fails like this may still take effect, now or later.
     #[error("the ledger does not answer: {0}")]
     Unavailable(String),
@@ -33,7 +35,7 @@ impl From<LedgerError> for QueryError {
         let code = match error {
             LedgerError::Unavailable(_) => ErrorCode::LedgerUnavailable,
             LedgerError::Store(_) => ErrorCode::StoreUnavailable,
-            LedgerError::BadUrl(_) | LedgerError::Damaged(_) => ErrorCode::Internal,
+            LedgerError::BadUrl(_) | LedgerError::Tls(_) | LedgerError::Damaged(_) => ErrorCode::Internal,
         };
         Self::new(code, error.to_string())
     }

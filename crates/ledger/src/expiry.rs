@@ -8,8 +8,8 @@ use crate::kv::{MAX_WRITES, Read, Write};
 use crate::retire::Remains;
 use crate::{Digest, Ledger, LedgerError, keys};
 
-/// Each takes three writes, and the batch one more.
-const EXPIRED_AT_ONCE: usize = (MAX_WRITES - 1) / 3;
+/// Each takes four writes, and the batch one more.
+const EXPIRED_AT_ONCE: usize = (MAX_WRITES - 1) / 4;
 
 impl Ledger {
     /// Leaves only a tombstone of each retired query that ended by `cutoff_us`, and returns how many there were.
@@ -17,7 +17,7 @@ impl Ledger {
     pub async fn expire(&self, cutoff_us: i64) -> Result<usize, LedgerError> {
         let mut expired = 0;
         loop {
-            let from = keys::history_at(cutoff_us);
+            let from = keys::history_at(keys::HISTORY, cutoff_us);
             let due = Read::Range { prefix: keys::HISTORY.into(), from, limit: EXPIRED_AT_ONCE };
             let [due] = self.kv.read_each([due]).await?;
             let digests: Vec<Digest> = due.iter().map(|pair| codec::decode(&pair.value)).collect::<Result<_, _>>()?;
@@ -26,6 +26,7 @@ impl Ledger {
 
             let mut writes = vec![Write::Put(format!("{}{first}", keys::graves_at(cutoff_us)), codec::encode(&ids))];
             for (pair, Digest { id, user, .. }) in due.into_iter().zip(digests) {
+                writes.push(Write::Delete(pair.key.replacen(keys::HISTORY, &keys::user_history(&user), 1)));
                 writes.push(Write::Put(keys::ended(&id), codec::encode(&Remains::Tombstone { user })));
                 writes.push(Write::Delete(keys::ack(&id)));
                 writes.push(Write::Delete(pair.key));

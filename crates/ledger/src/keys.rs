@@ -3,6 +3,7 @@
 use std::str::FromStr;
 
 use holdfast_protocol::{NodeId, QueryId};
+use sha2::{Digest, Sha256};
 
 use crate::kv::numbered;
 
@@ -35,8 +36,18 @@ pub fn ack(query: &QueryId) -> String {
 }
 
 /// Sorts newest first, because etcd reads a whole range into memory to return its end.
-pub fn history_at(ended_at_us: i64) -> String {
-    format!("{HISTORY}{:016x}.", i64::MAX - ended_at_us.max(0))
+pub fn history_at(prefix: &str, ended_at_us: i64) -> String {
+    format!("{prefix}{:016x}.", i64::MAX - ended_at_us.max(0))
+}
+
+/// Hashed, because a name may hold any character.
+pub fn user_history(user: &str) -> String {
+    format!("user-history/{}.", hex::encode(&Sha256::digest(user)[..16]))
+}
+
+/// A retired query is listed in the history of all and in its user's.
+pub fn digests(query: &QueryId, user: &str, ended_at_us: i64) -> [String; 2] {
+    [&user_history(user), HISTORY].map(|prefix| format!("{}{query}", history_at(prefix, ended_at_us)))
 }
 
 pub fn graves_at(expired_at_us: i64) -> String {

@@ -10,6 +10,7 @@
 //! | `ended/<query>` | What is left of the log once it is retired, and later a tombstone. Fences all appends. | until forgotten |
 //! | `ack/<query>` | The acknowledged page. | until expired |
 //! | `history/<age>.<query>` | A digest for listings, newest first. Read from the far end, the queue for expiry. | until expired |
+//! | `user-history/<user>.<age>.<query>` | The same digest, so that listing one user's queries reads no others. | until expired |
 //! | `graves/<time>.<query>` | The queries that expired together. The queue for forgetting. | until forgotten |
 //! | `beat/<node>` | A coordinator's sign of life. | until a peer removes it |
 //!

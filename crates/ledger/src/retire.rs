@@ -72,9 +72,12 @@ impl Ledger {
             None => None,
         };
         let remains = Remains::Retired { log: self.pack(query, &shrink(log), INLINE_LOG_BYTES).await?, profile };
+        let digest = codec::encode(&Digest::of(log));
+        let [of_user, of_all] = keys::digests(query, &log.acceptance.context.user, ended_at_us);
         // The live key goes last: for as long as it is there, someone will come back to finish the job.
         let then = vec![
-            Write::Put(format!("{}{query}", keys::history_at(ended_at_us)), codec::encode(&Digest::of(log))),
+            Write::Hint(of_user, digest.clone()),
+            Write::Put(of_all, digest),
             Write::DeletePrefix(keys::log(query)),
             Write::Delete(keys::owner(query)),
             Write::Delete(keys::record(query, 0)),
@@ -96,11 +99,12 @@ impl Ledger {
         }
     }
 
-    /// Up to `limit` of the retired queries, the last to end first.
-    pub async fn history(&self, limit: usize) -> Result<Vec<Digest>, LedgerError> {
-        let range = Read::Range { prefix: keys::HISTORY.into(), from: keys::HISTORY.into(), limit: limit.max(1) };
+    /// Up to `limit` of the retired queries, of one user or of all, the last to end first.
+    pub async fn history(&self, user: Option<&str>, limit: usize) -> Result<Vec<Digest>, LedgerError> {
+        let prefix = user.map_or_else(|| keys::HISTORY.into(), keys::user_history);
+        let range = Read::Range { from: prefix.clone(), prefix, limit: limit.max(1) };
         let [pairs] = self.kv.read_each([range]).await?;
-        pairs.iter().map(|pair| Ok(codec::decode(&pair.value)?)).collect()
+        Ok(pairs.iter().filter_map(|pair| codec::decode(&pair.value).ok()).collect())
     }
 }
 

@@ -11,6 +11,7 @@ use holdfast_scheduler::owner::AppendOutcome;
 
 use super::{Driver, Event};
 use crate::Settings;
+use crate::in_hand::InHand;
 use crate::logs::Logs;
 use crate::metrics::Metrics;
 use crate::planning::crashed;
@@ -21,6 +22,7 @@ pub struct Effects {
     pub logs: Arc<Logs>,
     pub metrics: Arc<Metrics>,
     pub driver: Driver,
+    pub in_hand: InHand,
 }
 
 impl Effects {
@@ -67,13 +69,10 @@ impl Effects {
     }
 
     /// If this fails, the query stays in the live index, and a survey retires it without its profile.
-    pub(super) fn retire(self: Arc<Self>, query: QueryId, profile: Box<Profile>) -> impl Future<Output = ()> {
-        let busy = self.driver.busy_with(&query);
-        async move {
-            if let Err(error) = self.try_retire(&query, &profile).await {
-                tracing::warn!(%query, %error, "could not retire the query yet");
-            }
-            drop(busy);
+    pub(super) async fn retire(self: Arc<Self>, query: QueryId, profile: Box<Profile>) {
+        let _grip = self.in_hand.take(&query).await;
+        if let Err(error) = self.try_retire(&query, &profile).await {
+            tracing::warn!(%query, %error, "could not retire the query yet");
         }
     }
 

@@ -7,7 +7,6 @@
 mod effects;
 mod links;
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,7 +16,6 @@ use holdfast_protocol::{Envelope, NodeId, PlanStep, QueryError, QueryId, QueryLo
 use holdfast_scheduler::Time;
 use holdfast_scheduler::owner::{Action, AppendOutcome, NodeState, Scheduler};
 use links::{Links, Outbox};
-use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::MissedTickBehavior;
 
@@ -47,7 +45,6 @@ enum Event {
 #[derive(Clone)]
 pub struct Driver {
     inbox: mpsc::Sender<Event>,
-    busy: Arc<Mutex<HashMap<QueryId, usize>>>,
 }
 
 /// The task itself, not yet running.
@@ -61,7 +58,7 @@ pub struct Engine {
 impl Driver {
     pub fn new(scheduler: Scheduler, clock: Clock) -> (Self, Engine) {
         let (sender, inbox) = mpsc::channel(INBOX_EVENTS);
-        (Self { inbox: sender, busy: Arc::default() }, Engine { scheduler, inbox, links: Links::default(), clock })
+        (Self { inbox: sender }, Engine { scheduler, inbox, links: Links::default(), clock })
     }
 
     async fn post(&self, event: Event) {
@@ -93,36 +90,6 @@ impl Driver {
         match answer.await {
             Ok(answer) => answer,
             Err(_) => std::future::pending().await,
-        }
-    }
-
-    /// Marks a query as being in this node's hands though the scheduler does not have it: while it is being accepted,
-    /// retired or examined. A survey leaves such a query alone.
-    pub fn busy_with(&self, query: &QueryId) -> Busy {
-        *self.busy.lock().entry(query.clone()).or_default() += 1;
-        Busy { driver: self.clone(), query: query.clone() }
-    }
-
-    pub fn is_busy_with(&self, query: &QueryId) -> bool {
-        self.busy.lock().contains_key(query)
-    }
-
-    pub fn is_busy(&self) -> bool {
-        !self.busy.lock().is_empty()
-    }
-}
-
-pub struct Busy {
-    driver: Driver,
-    query: QueryId,
-}
-
-impl Drop for Busy {
-    fn drop(&mut self) {
-        let mut busy = self.driver.busy.lock();
-        match busy.get_mut(&self.query) {
-            Some(count) if *count > 1 => *count -= 1,
-            _ => drop(busy.remove(&self.query)),
         }
     }
 }

@@ -13,7 +13,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::roster::{ADDRESSEE, calls, path};
-use crate::service::{Forwarded, LONGEST_WAIT, QueryService};
+use crate::service::{LONGEST_WAIT, QueryService, Request};
 
 type Service = Arc<QueryService>;
 
@@ -21,7 +21,7 @@ pub fn router() -> Router<Service> {
     Router::new()
         .route(
             &path(calls::SUBMIT),
-            call(async |service: Service, request: Forwarded| service.submit_for_peer(request).await),
+            call(async |service: Service, request: Request| service.submit_for_peer(request).await),
         )
         .route(&path(calls::VIEW), call(async |service: Service, query: QueryId| service.view_here(&query).await))
         .route(&path(calls::PROFILE), call(async |service: Service, query: QueryId| service.profile_here(&query).await))

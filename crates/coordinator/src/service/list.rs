@@ -13,8 +13,6 @@ use serde::Serialize;
 
 use super::QueryService;
 
-/// How far back the history is searched for the queries of one user.
-const HISTORY_SEARCHED: usize = 10_000;
 const READS_AT_ONCE: usize = 32;
 
 #[derive(Clone, Debug, Serialize)]
@@ -60,16 +58,19 @@ impl QueryService {
         let live = self.ledger.live_queries().await?.into_iter().map(|query| query.id);
         let live = stream::iter(live).map(|query| self.live_digest(user, query)).buffer_unordered(READS_AT_ONCE);
         let mut digests: Vec<Digest> = live.filter_map(std::future::ready).take(limit).collect().await;
-        let history = self.ledger.history(if user.admin { limit } else { HISTORY_SEARCHED.max(limit) }).await?;
+        let history = self.ledger.history((!user.admin).then_some(&user.name), limit).await?;
 
         let listed: HashSet<QueryId> = digests.iter().map(|digest| digest.id.clone()).collect();
-        digests.extend(history.into_iter().filter(|digest| user.may_see(&digest.user) && !listed.contains(&digest.id)));
+        digests.extend(history.into_iter().filter(|digest| !listed.contains(&digest.id)));
         digests.sort_by_key(|digest| (digest.elapsed_ms.is_some(), Reverse(digest.accepted_at_us)));
         digests.truncate(limit);
         Ok(digests)
     }
 
     async fn live_digest(&self, user: &User, query: QueryId) -> Option<Digest> {
+        if self.logs.cached(&query).is_some_and(|log| !user.may_see(&log.acceptance.context.user)) {
+            return None;
+        }
         let Ok(Found::Query(reading)) = self.logs.read(&query).await else { return None };
         let digest = Some(Digest::of(&reading.log)).filter(|digest| user.may_see(&digest.user))?;
         Some(match self.view(&reading.log).await {

@@ -1,6 +1,7 @@
 //! What a client can do with a query, in no particular protocol. Any coordinator does all of it for any query.
 
 mod cancel;
+mod forward;
 mod list;
 mod page_reader;
 mod pages;
@@ -20,13 +21,14 @@ use holdfast_protocol::{ErrorCode, NodeId, QueryError, QueryId, QueryLog};
 pub use page_reader::PageReader;
 pub use pages::{LONGEST_WAIT, NumberedPage, PageReply};
 pub use status::Status;
-pub use submit::{Forwarded, Submission};
+pub use submit::{Request, Submission};
 pub use system::VisibleTables;
 use tokio_util::sync::CancellationToken;
 
 use crate::Settings;
 use crate::clock::wall_us_before;
 use crate::driver::Driver;
+use crate::in_hand::InHand;
 use crate::logs::Logs;
 use crate::metrics::Metrics;
 use crate::planning::Planning;
@@ -38,7 +40,9 @@ pub struct QueryService {
     pub ledger: Ledger,
     pub logs: Arc<Logs>,
     pub catalog: Catalog,
-    pub planning: Planning,
+    /// By class, so that no dashboard waits behind the planning of large queries.
+    pub planning: [Planning; 2],
+    pub in_hand: InHand,
     pub driver: Driver,
     pub roster: Arc<Roster>,
     pub pages: Arc<PageReader>,

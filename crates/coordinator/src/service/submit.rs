@@ -9,15 +9,13 @@ use holdfast_protocol::{
     Acceptance, Class, ENGINE_VERSION, Entry, ErrorCode, QueryContext, QueryError, QueryId, QueryLog, Record,
 };
 use holdfast_shuffle::Page;
-use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
 
 use super::system::VisibleTables;
 use super::{QueryService, Status, expired};
-use crate::clock::unique_wall_us;
+use crate::clock::wall_us;
 use crate::driver::fleet;
 use crate::planning::crashed;
-use crate::roster::calls;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Submission {
@@ -35,7 +33,7 @@ pub struct Submitted {
 
 /// A submission with what the front end that received it knew.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Forwarded {
+pub struct Request {
     user: User,
     query: QueryId,
     submission: Submission,
@@ -53,7 +51,7 @@ impl QueryService {
             return Err(QueryError::new(ErrorCode::BadRequest, "page_rows must be at least 1"));
         }
         let started = Instant::now();
-        let request = Forwarded { user: user.clone(), query, submission };
+        let request = Request { user: user.clone(), query, submission };
         let submitted = match self.forward(&request).await {
             Some(answer) => answer,
             None => self.submit_here(request).await,
@@ -62,32 +60,7 @@ impl QueryService {
         submitted
     }
 
-    /// A node with a notice should own nothing new, and a stable one is kept free to be the front door. If the peer
-    /// fails in any way, the query is submitted here as well: only one acceptance can be written.
-    async fn forward(&self, request: &Forwarded) -> Option<Result<Submitted, QueryError>> {
-        let draining = self.draining.is_cancelled();
-        if !draining && !self.settings.stable {
-            return None;
-        }
-        let mut peers = self.roster.active_peers();
-        peers.retain(|peer| draining || !peer.stable);
-        // Beats lag behind a cluster that has just started, so if none tells of workers, any peer is worth asking.
-        if peers.iter().any(|peer| peer.workers > 0) {
-            peers.retain(|peer| peer.workers > 0);
-        }
-        let peer = peers.choose(&mut rand::rng())?.id;
-        let answer: Result<Submitted, QueryError> = self.roster.call(peer, calls::SUBMIT, request).await?;
-        (!answer.as_ref().is_err_and(|error| error.code.retryable())).then_some(answer)
-    }
-
-    pub async fn submit_for_peer(self: &Arc<Self>, request: Forwarded) -> Result<Submitted, QueryError> {
-        if self.driver.inspect(|scheduler, _| scheduler.active_workers()).await == 0 {
-            return Err(QueryError::new(ErrorCode::Overloaded, "this coordinator reaches no worker"));
-        }
-        self.submit_here(request).await
-    }
-
-    async fn submit_here(self: &Arc<Self>, request: Forwarded) -> Result<Submitted, QueryError> {
+    pub(super) async fn submit_here(self: &Arc<Self>, request: Request) -> Result<Submitted, QueryError> {
         // A task of its own, so that a client that hangs up cannot stop it between the ledger and the scheduler.
         let service = self.clone();
         tokio::spawn(async move { service.accept_or_find(&request).await }).await.map_err(|panic| crashed(&panic))?
@@ -95,7 +68,8 @@ impl QueryService {
 
     /// Nearly every id is new, so the ledger is read only when accepting fails. It must be read then: a repeated
     /// request is answered by what became of the first, even if it would be refused now.
-    async fn accept_or_find(self: &Arc<Self>, request: &Forwarded) -> Result<Submitted, QueryError> {
+    async fn accept_or_find(self: &Arc<Self>, request: &Request) -> Result<Submitted, QueryError> {
+        let grip = self.in_hand.take(&request.query).await;
         let refusal = match self.logs.cached(&request.query) {
             Some(_) => unsettled(),
             None => match self.accept(request).await {
@@ -105,7 +79,8 @@ impl QueryService {
                 Err(refusal) => refusal,
             },
         };
-        let Forwarded { user, query, submission } = request;
+        drop(grip);
+        let Request { user, query, submission } = request;
         match self.logs.read(query).await? {
             Found::Nothing => Err(refusal),
             Found::Expired { user: submitter } if submitter == user.name => Err(expired(query)),
@@ -119,10 +94,9 @@ impl QueryService {
     }
 
     /// `None` if the id is taken.
-    async fn accept(self: &Arc<Self>, request: &Forwarded) -> Result<Option<Status>, QueryError> {
+    async fn accept(self: &Arc<Self>, request: &Request) -> Result<Option<Status>, QueryError> {
         let query = &request.query;
         let record = self.plan(request).await?;
-        let _busy = self.driver.busy_with(query);
         if self.ledger.append(query, 0, &record).await? == Appended::Conflict {
             return Ok(None);
         }
@@ -133,7 +107,7 @@ impl QueryService {
         Ok(Some(Status::new(&log, None, self.view_here(query).await)))
     }
 
-    async fn plan(self: &Arc<Self>, request: &Forwarded) -> Result<Record, QueryError> {
+    async fn plan(self: &Arc<Self>, request: &Request) -> Result<Record, QueryError> {
         let Submission { sql, class, page_rows } = request.submission.clone();
         let class = class.unwrap_or_default();
         let Some(fleet) =
@@ -146,8 +120,7 @@ impl QueryService {
             class,
             durability: self.settings.durability,
             page_rows: page_rows.map_or(self.settings.page_rows, |rows| rows.try_into().unwrap_or(u32::MAX)),
-            // Of two racing requests, only one may find its own bytes in the ledger and start the query.
-            accepted_at_us: unique_wall_us(),
+            accepted_at_us: wall_us(),
         });
         let (service, user) = (self.clone(), request.user.clone());
         let planning = async move {
@@ -166,7 +139,7 @@ impl QueryService {
             let entries = vec![Entry::Accepted(acceptance.into()), Entry::Planned(planned.first.into())];
             Ok(Record { writer: service.id, entries })
         };
-        self.planning.run(planning).await
+        self.planning[class as usize].run(request.submission.sql.len(), planning).await
     }
 }
 

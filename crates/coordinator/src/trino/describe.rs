@@ -26,12 +26,13 @@ pub async fn output(document: Document, service: &Service, user: &User, sql: Str
         page_rows: service.settings.page_rows,
         accepted_at_us: wall_us(),
     };
-    let (planner, user) = (service.clone(), user.clone());
+    let planning = &service.planning[context.class as usize];
+    let (planner, user, sql_bytes) = (service.clone(), user.clone(), sql.len());
     let analysis = async move {
         let analyzed = holdfast_sql::analyze(&sql, &VisibleTables { service: &planner, user: &user }, &context).await?;
         Ok(analyzed.plan.schema().inner().clone())
     };
-    let schema = service.planning.run(analysis).await?;
+    let schema = planning.run(sql_bytes, analysis).await?;
     let (fields, blank) = (schema.fields(), texts(std::iter::repeat_n("", schema.fields().len())));
     let columns = [
         ("Column Name", texts(fields.iter().map(|field| field.name()))),

@@ -130,7 +130,9 @@ async fn queries_expire_in_the_order_that_they_ended_and_then_are_forgotten() {
         }
         let cutoff_us = ACCEPTED_AT_US + 48_000;
         assert_eq!(ledger.expire(cutoff_us).await.unwrap(), 49);
-        let history = ledger.history(10).await.unwrap();
+        let history = ledger.history(None, 10).await.unwrap();
+        assert_eq!(ledger.history(Some("ada"), 10).await.unwrap(), history);
+        assert_eq!(ledger.history(Some("bob"), 10).await.unwrap(), []);
         assert_eq!(history.iter().map(|digest| digest.id.as_str()).collect::<Vec<_>>(), ["q50", "q49"]);
 
         ledger.forget(cutoff_us).await.unwrap();

@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 use tonic::Status;
 use tonic::codegen::http::uri::PathAndQuery;
 use tonic::metadata::MetadataValue;
-use tonic::transport::{Channel, Endpoint};
+use tonic::transport::{Channel, ClientTlsConfig, Endpoint};
 
 use super::wire::{STATUS, StatusResponse, TXN, TxnRequest, TxnResponse};
 use crate::LedgerError;
@@ -35,10 +35,13 @@ pub struct Members {
 }
 
 impl Members {
-    pub fn new(addresses: &str) -> Option<Self> {
+    pub fn new(addresses: &str, tls: Option<ClientTlsConfig>) -> Option<Self> {
         let connect = |address: &str| {
             address.rsplit_once(':')?.1.parse::<u16>().ok()?;
-            let endpoint = Endpoint::from_shared(format!("http://{address}")).ok()?;
+            let endpoint = match tls.clone() {
+                Some(tls) => Endpoint::from_shared(format!("https://{address}")).ok()?.tls_config(tls).ok()?,
+                None => Endpoint::from_shared(format!("http://{address}")).ok()?,
+            };
             let endpoint = endpoint
                 .connect_timeout(Duration::from_secs(1))
                 // etcd hangs up on a client that pings more often than every five seconds.

@@ -1,6 +1,7 @@
 //! etcd v3. Every call is one transaction; leases, watches and old revisions are not used.
 
 mod members;
+mod tls;
 mod wire;
 
 use std::sync::Arc;
@@ -8,6 +9,8 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use members::Members;
+pub use tls::tls;
+use tonic::transport::ClientTlsConfig;
 use wire::{CompactionRequest, Compare, DeleteRequest, Op, PutRequest, RangeRequest, RequestOp, TxnRequest};
 
 use super::{Create, Created, Kv, Pair, Read, Write, numbered};
@@ -21,10 +24,13 @@ pub struct Etcd {
 
 impl Etcd {
     /// Takes `host:port,host:port[/prefix]`.
-    pub fn open(location: &str) -> Option<Self> {
+    pub fn open(location: &str, tls: Option<ClientTlsConfig>) -> Option<Self> {
+        if location.contains('?') {
+            return None;
+        }
         let (addresses, prefix) = location.split_once('/').unwrap_or((location, ""));
         let prefix = Some(prefix.trim_matches('/')).filter(|prefix| !prefix.is_empty()).unwrap_or("holdfast");
-        Some(Self { members: Arc::new(Members::new(addresses)?), root: format!("/{prefix}/") })
+        Some(Self { members: Arc::new(Members::new(addresses, tls)?), root: format!("/{prefix}/") })
     }
 
     fn key(&self, key: &str) -> Bytes {
