@@ -3,13 +3,16 @@ VENV := .cache/venv/bin
 # Each Python test runs a cluster of several processes.
 TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 
-.PHONY: build demo install lint test test-rust test-python sabotage
+.PHONY: build demo docs install lint test test-rust test-python sabotage
 
 build:
 	$(CARGO) build --release
 
 demo: build
 	target/release/holdfast demo
+
+docs: build
+	target/release/holdfast settings > docs/settings.md
 
 install:
 	scripts/install

@@ -33,6 +33,8 @@ enum Command {
     Notice(client::NoticeSettings),
     /// Run a query on sample data while nodes are taken away, and check its answer
     Demo(demo::Settings),
+    /// Print the reference of every option, as Markdown
+    Settings,
 }
 
 /// The derived command, with what is added to it by rule.
@@ -58,6 +60,10 @@ fn run() -> anyhow::Result<ExitCode> {
         Command::Attach(settings) => on_this_thread(client::attach(settings)),
         Command::Notice(settings) => on_this_thread(client::notice(settings)),
         Command::Demo(settings) => on_this_thread(demo::run(settings)),
+        Command::Settings => {
+            print!("{}", settings::reference(&command));
+            Ok(ExitCode::SUCCESS)
+        }
     }
 }
 

@@ -21,7 +21,10 @@ pub fn node_client(settings: &NodeSettings) -> Result<Client, SetupError> {
         headers.insert(SECRET_HEADER, secret.header("").ok_or(SetupError::UnprintableSecret)?);
     }
     let builder = match (&settings.tls_ca, &settings.tls_cert) {
-        (Some(ca), _) => builder(headers).tls_certs_only(tls::roots("--tls-ca", ca)?),
+        (Some(ca), _) => match &settings.tls_name {
+            Some(name) => builder(headers).tls_backend_preconfigured(tls::expecting(name, ca)?),
+            None => builder(headers).tls_certs_only(tls::roots("--tls-ca", ca)?),
+        },
         (None, Some(cert)) => builder(headers).tls_certs_merge(tls::roots("--tls-cert", cert)?),
         (None, None) => builder(headers).tls_certs_only([]),
     };

@@ -31,7 +31,7 @@ pub struct NodeSettings {
     #[arg(long)]
     pub allow_unauthenticated: bool,
 
-    /// Serve TLS with this PEM certificate chain. It must name the host that the node advertises.
+    /// Serve TLS with this PEM certificate chain. It must bear the host that the node advertises, or --tls-name.
     #[arg(long, value_name = "FILE", requires = "tls_key")]
     pub tls_cert: Option<PathBuf>,
 
@@ -42,6 +42,10 @@ pub struct NodeSettings {
     /// Trust only these PEM certificates when dialling other nodes. By default, --tls-cert and the system's.
     #[arg(long, value_name = "FILE")]
     pub tls_ca: Option<PathBuf>,
+
+    /// The name that every node's certificate bears, whatever its address. One certificate then serves a whole fleet.
+    #[arg(long, value_name = "NAME", requires = "tls_ca")]
+    pub tls_name: Option<String>,
 
     /// Connections served at once. Further ones wait.
     #[arg(long, value_name = "N", default_value_t = DEFAULT_MAX_CONNECTIONS)]
@@ -64,6 +68,7 @@ impl Default for NodeSettings {
             tls_cert: None,
             tls_key: None,
             tls_ca: None,
+            tls_name: None,
             max_connections: DEFAULT_MAX_CONNECTIONS,
             notice_seconds: DEFAULT_NOTICE_SECONDS,
         }
@@ -90,6 +95,8 @@ pub enum SetupError {
     UnprintableSecret,
     #[error("--advertise must be a URL such as http://HOST:PORT or https://HOST:PORT")]
     Advertise,
+    #[error("--tls-name must be a DNS name such as nodes.holdfast.example")]
+    TlsName,
     #[error("{flag} {}: {reason}", path.display())]
     File { flag: &'static str, path: PathBuf, reason: String },
     #[error("cannot set up the HTTP client: {0:?}")]

@@ -22,8 +22,12 @@ fn worker() -> NodeId {
     NodeId::new(Role::Worker, 2)
 }
 
-/// Two users, a cluster secret and a self-signed certificate.
 fn secured(dir: &Path) -> NodeSettings {
+    secured_as("127.0.0.1", dir)
+}
+
+/// Two users, a cluster secret and a self-signed certificate.
+fn secured_as(host: &str, dir: &Path) -> NodeSettings {
     let write = |name: &str, text: String| {
         std::fs::write(dir.join(name), text).unwrap();
         Some(dir.join(name))
@@ -32,7 +36,7 @@ fn secured(dir: &Path) -> NodeSettings {
         let hash = hex::encode(Sha256::digest(format!("{name}'s:token")));
         format!("[[user]]\nname = '{name}'\ntoken_sha256 = '{hash}'\nadmin = {admin}\n")
     };
-    let certified = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
+    let certified = rcgen::generate_simple_self_signed([host.into()]).unwrap();
     NodeSettings {
         users: write("users.toml", user("ann", false) + &user("root", true)),
         cluster_secret: Some("open sesame".parse().unwrap()),
@@ -119,6 +123,21 @@ async fn a_link_needs_the_secret_a_trusted_certificate_and_the_same_version() {
     for text in texts {
         assert!(receiver.recv().await.unwrap() == Some((worker(), text)));
     }
+}
+
+#[tokio::test]
+async fn one_name_stands_for_every_address() {
+    let (dir, other_dir) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let settings = secured_as("fleet.example", dir.path());
+    let url = serve(&settings).await;
+    let links = async |settings: &NodeSettings, name: Option<&str>| {
+        let client = node_client(&NodeSettings { tls_name: name.map(Into::into), ..settings.clone() }).unwrap();
+        Link::dial(&client, &url, worker()).await.is_ok()
+    };
+    assert!(links(&settings, Some("fleet.example")).await);
+    assert!(!links(&settings, Some("other.example")).await);
+    assert!(!links(&settings, None).await);
+    assert!(!links(&secured_as("fleet.example", other_dir.path()), Some("fleet.example")).await);
 }
 
 #[tokio::test]

@@ -30,4 +30,6 @@ pub use stage::{Effort, PlanStep, Read, Repeatability, Sink, Stage, StageSizes, 
 
 /// Nodes of different versions never work on one query. Raise it whenever a message, a ledger entry, the plan
 /// encoding, the partition hash or the output format changes.
-pub const ENGINE_VERSION: u32 = 2;
+///
+/// A build that can be sabotaged counts as another version, so that it can never join a real cluster.
+pub const ENGINE_VERSION: u32 = 2 + if cfg!(feature = "sabotage") { 1_000_000 } else { 0 };

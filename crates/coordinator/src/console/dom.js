@@ -46,8 +46,13 @@ export const table = (columns, items) =>
     html("tbody", {}, items.map((item) =>
       html("tr", {}, columns.map(([, cell, kind]) => html("td", { class: kind }, cell(item))))))));
 
-/** Like `fill`, but what the user has scrolled stays scrolled. */
+/** Like `fill`, but what the user has scrolled stays scrolled, and what they are clicking stays until they let go. */
 export function refill(element, ...children) {
+  clearTimeout(element.postponed);
+  if (element.matches(":active")) {
+    element.postponed = setTimeout(refill, 100, element, ...children);
+    return;
+  }
   const offsets = [...element.querySelectorAll(".scroll")].map((box) => [box.scrollLeft, box.scrollTop]);
   fill(element, children).querySelectorAll(".scroll").forEach((box, index) => box.scrollTo(...(offsets[index] ?? [0, 0])));
 }

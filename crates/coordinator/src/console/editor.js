@@ -1,7 +1,7 @@
 // The SQL editor.
 
 import { Refusal, call, poll } from "./api.js";
-import { badge, card, failure, fill, html, meter } from "./dom.js";
+import { badge, card, failure, fill, html, meter, refill } from "./dom.js";
 import { showResults } from "./results.js";
 import { churn, duration, elapsed, isLive } from "./units.js";
 
@@ -41,7 +41,7 @@ export async function showEditor(main, viewSignal) {
     const ask = (method, body) => call(signal, method, `queries/${id}`, body);
     const refresh = async () => {
       const status = await ask("GET");
-      fill(state, progress(status, () => ask("DELETE")));
+      refill(state, progress(status, () => ask("DELETE")));
       return isLive(status);
     };
     fill(results);

@@ -58,8 +58,8 @@ function title(status, cancel) {
 
 function summary(status, { marks }) {
   const { stats } = status;
-  const nodes = (kind) => new Set(marks.filter((mark) => mark.kind === kind).map((mark) => mark.node)).size;
-  const events = [[nodes("notice"), "notice"], [nodes("lost"), "loss", "losses"], [stats.takeovers, "takeover"]];
+  const nodes = (...kinds) => new Set(marks.filter((mark) => kinds.includes(mark.kind)).map((mark) => mark.node)).size;
+  const events = [[nodes("notice"), "notice"], [nodes("suspected", "lost"), "silent worker"], [stats.takeovers, "takeover"]];
   const happened = events.filter(([times]) => times).map((event) => count(...event)).join(", ");
   const kind = stats.tasks_rerun || happened ? "churn" : "";
   return figures(
@@ -75,7 +75,7 @@ function waits(all) {
   const causes = Object.keys(WAITS).filter((cause) => all[cause] > 0).sort((a, b) => all[b] - all[a]);
   const total = sum(causes, (cause) => all[cause]);
   const columns = [
-    ["It waited", (cause) => WAITS[cause]],
+    ["Cause", (cause) => WAITS[cause]],
     ["", (cause) => meter(all[cause] / total)],
     ["Time", (cause) => duration(all[cause]), "number"],
   ];

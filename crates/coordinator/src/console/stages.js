@@ -3,8 +3,10 @@
 import { html, svg } from "./dom.js";
 import { brief, bytes, count } from "./units.js";
 
-const [WIDTH, HEIGHT, GAP_X, GAP_Y] = [196, 74, 48, 14];
-const LABEL_CHARACTERS = 24;
+const [WIDTH, HEIGHT, GAP_X, GAP_Y] = [160, 74, 30, 14];
+const LABEL_CHARACTERS = 20;
+/** A wide graph shrinks this far to fit, and then scrolls. */
+const SMALLEST_SCALE = 0.75;
 const COLOURS = 6;
 
 export const stageColour = (id) => `var(--stage-${id % COLOURS})`;
@@ -16,12 +18,14 @@ function layOut(stages) {
   const [places, taken] = [new Map(), []];
   const steps = new Map(stages.map((stage) => [stage.id, 0]));
   // A stage's inputs have lower numbers, so this order sees every consumer before its inputs.
-  const consumersFirst = stages.toReversed();
-  for (const { id, inputs } of consumersFirst) {
+  for (const { id, inputs } of stages.toReversed()) {
     for (const input of inputs) steps.set(input, Math.max(steps.get(input), steps.get(id) + 1));
   }
   const columns = Math.max(...steps.values()) + 1;
-  for (const { id } of consumersFirst) {
+  const depths = new Map();
+  for (const { id, inputs } of stages) depths.set(id, 1 + Math.max(0, ...inputs.map((input) => depths.get(input))));
+  // The longest chain chooses first, so that it runs straight.
+  for (const { id } of stages.toSorted((a, b) => steps.get(a.id) - steps.get(b.id) || depths.get(b.id) - depths.get(a.id))) {
     const column = columns - 1 - steps.get(id);
     const consumer = stages.find((stage) => stage.inputs.includes(id));
     let row = consumer ? places.get(consumer.id).row : 0;
@@ -35,7 +39,7 @@ function layOut(stages) {
 function edge(from, to) {
   const [x1, y1, x2, y2] = [from.x + WIDTH, from.y + HEIGHT / 2, to.x, to.y + HEIGHT / 2];
   const bend = x2 - GAP_X;
-  return svg("path", { class: "edge", d: `M${x1} ${y1}H${bend}C${x2 - GAP_X / 2} ${y1} ${x2 - GAP_X / 2} ${y2} ${x2} ${y2}m-6 -4l6 4l-6 4` });
+  return svg("path", { class: "edge", d: `M${x1} ${y1}H${bend}C${bend + GAP_X / 2} ${y1} ${bend + GAP_X / 4} ${y2} ${x2 - 6} ${y2}h6m-5 -3l5 3l-5 3` });
 }
 
 function box(stage, { x, y }) {
@@ -56,8 +60,9 @@ export function stageGraph(stages) {
   const places = layOut(stages);
   const extent = (axis) => Math.max(...[...places.values()].map((place) => place[axis]));
   const [width, height] = [extent("x") + WIDTH + 2, extent("y") + HEIGHT + 2];
+  const style = `width: clamp(${width * SMALLEST_SCALE}px, 100%, ${width}px)`;
   return html("div", { class: "scroll graph" },
-    svg("svg", { width, height, viewBox: `-1 -1 ${width} ${height}`, role: "img", "aria-label": "Stage graph" },
+    svg("svg", { style, viewBox: `-1 -1 ${width} ${height}`, role: "img", "aria-label": "Stage graph" },
       stages.flatMap((stage) => stage.inputs.map((input) => edge(places.get(input), places.get(stage.id)))),
       stages.map((stage) => box(stage, places.get(stage.id)))));
 }

@@ -1,4 +1,5 @@
 // Attempts over time, a row for each worker, with what happened to the workers and to the owner.
+// A bar starts when its attempt is sent, so it includes any time in the worker's queue.
 
 import { html, note, svg } from "./dom.js";
 import { stageColour } from "./stages.js";
@@ -104,6 +105,6 @@ export function timeline({ attempts, marks }, elapsedMs, pageWidth) {
     html("div", { class: "scroll timeline" },
       svg("svg", { width, height: top, role: "img", "aria-label": "Timeline of tasks by worker" }, ticks(endMs, x, top), rows, milestones)),
     hidden > 0 && note(`${count(hidden, "more worker")} had tasks too.`),
-    marks.some((mark) => mark.kind === "takeover") && note("What an earlier owner saw went with it. The work that it had finished was kept."),
+    marks.some((mark) => mark.kind === "takeover") && note("The timeline starts at the takeover. The work that was finished before it was adopted."),
   ];
 }

@@ -4,6 +4,7 @@
 //! declarations, so a new option gets its variable and its key without being named again.
 
 mod file;
+mod reference;
 
 use std::ffi::OsString;
 use std::path::PathBuf;
@@ -13,7 +14,9 @@ use clap::error::ErrorKind;
 use clap::parser::ValueSource;
 use clap::{Arg, ArgAction, ArgMatches, Command};
 
-pub const CONFIG: &str = "config";
+pub use self::reference::reference;
+
+const CONFIG: &str = "config";
 
 /// Gives every subcommand `--config`, and every long option its `HOLDFAST_*` variable.
 pub fn with_variables(command: Command) -> Command {
@@ -31,7 +34,7 @@ fn with_variable(option: Arg) -> Arg {
     if is_switch(&option) { option.value_parser(BoolishValueParser::new()) } else { option }
 }
 
-pub fn variable(long: &str) -> String {
+fn variable(long: &str) -> String {
     format!("HOLDFAST_{}", long.replace('-', "_").to_uppercase())
 }
 

@@ -58,6 +58,7 @@ impl NodeArguments {
             users: path("users"),
             tls_cert: path("tls_cert"),
             tls_ca: path("tls_ca"),
+            tls_name: given.get_one("tls_name").cloned(),
             cluster_secret: given.get_one("cluster_secret").cloned(),
             ..NodeSettings::default()
         };

@@ -1,0 +1,122 @@
+"""The console, in a real browser."""
+
+import csv
+import re
+from collections.abc import Iterator
+
+import pytest
+from playwright.sync_api import Page, expect, sync_playwright
+
+from harness import paths
+from harness.cluster import DISTRIBUTE
+from harness.security import Security
+
+SLOW = "SELECT l_partkey % 7, max(md5(repeat(l_comment, 300))) FROM lineitem GROUP BY 1"
+expect.set_options(timeout=120_000)
+
+
+@pytest.fixture
+def page() -> Iterator[Page]:
+    """Fails the test on a script error, on a breach of the content policy, or on a request to another machine."""
+    with sync_playwright() as playwright:
+        browser = playwright.chromium.launch(executable_path=paths.tool("chromium"))
+        page, faults = browser.new_page(ignore_https_errors=True), []
+        page.set_default_timeout(120_000)
+        page.on("pageerror", faults.append)
+        page.on("console", lambda message: "Content Security Policy" in message.text and faults.append(message.text))
+        page.on("request", lambda request: "://127.0.0.1:" in request.url or faults.append(request.url))
+        yield page
+        browser.close()
+    assert faults == []
+
+
+def run(page: Page, sql: str) -> None:
+    page.get_by_label("SQL").fill(sql)
+    page.get_by_role("button", name="Run").click()
+
+
+def test_the_editor_pages_through_a_result_and_downloads_all_of_it(page, new_cluster, tpch, tpch_oracle):
+    page.goto(new_cluster(tpch).start().urls()[0] + "/#/editor")
+    run(page, "SELECT o_order FROM orders")
+    expect(page.get_by_role("alert")).to_contain_text("COLUMN_NOT_FOUND")
+
+    sql = """SELECT o_orderkey + 9007199254740992, o_comment || ',"<img src=x onerror=alert(1)>', o_totalprice
+             FROM orders ORDER BY o_orderkey LIMIT 2500"""
+    expected = [[str(value) for value in row] for row in tpch_oracle.rows(sql)]
+    run(page, sql)
+    first_row = page.locator(".grid tbody tr").first.locator("td")
+    expect(first_row).to_have_text(expected[0])
+    page.get_by_role("button", name="Next").click()
+    expect(first_row).to_have_text(expected[1000])
+    with page.expect_download() as download:
+        page.get_by_role("button", name="Download CSV").click()
+    with open(download.value.path(), newline="") as file:
+        assert list(csv.reader(file))[1:] == expected
+    assert page.locator("main img").count() == 0
+
+
+def test_the_editor_cancels(page, new_cluster, tpch):
+    page.goto(new_cluster(tpch).start(workers=0).urls()[0] + "/#/editor")
+    run(page, SLOW)
+    page.get_by_role("button", name="Cancel").click()
+    expect(page.locator(".badge")).to_have_text("cancelled")
+
+
+def test_a_query_shows_its_churn_on_a_coordinator_that_never_saw_it(page, new_cluster, tpch):
+    cluster = new_cluster(tpch, coordinator=DISTRIBUTE, worker={"cores": 1}).start(coordinators=2, workers=4)
+    client = cluster.client()
+    status = client.submit(SLOW, id="survivor")
+    client.wait_for("survivor", lambda status: status["stats"]["tasks_finished"] > 0)
+    cluster.node(status["owner"]).kill()
+    done = client.wait_for("survivor", lambda status: status["stats"]["takeovers"])["stats"]["tasks_finished"]
+    client.wait_for("survivor", lambda s: s["stats"]["tasks_finished"] > done + 8 and len(s["stats"]["workers"]) == 4)
+    drained, killed, *_ = cluster.workers
+    drained.notice(30)
+    killed.kill()
+    client.result("survivor")
+    stages = client.profile("survivor")["stages"]
+    [last_witness], newcomer = cluster.coordinators, cluster.add_coordinator()
+    last_witness.kill()
+
+    page.goto(newcomer.url)
+    expect(page.locator("td.churn")).to_have_text(re.compile(r"\d+ re-runs?, 1 takeover"))
+    page.get_by_role("link", name="SELECT l_partkey").click()
+    expect(page.locator(".graph .stage")).to_have_count(len(stages))
+    expect(page.locator(".graph .edge")).to_have_count(sum(len(stage["inputs"]) for stage in stages))
+    timeline = page.locator(".timeline")
+    expect(timeline.locator(".milestone")).to_have_text(f"takeover by {last_witness.id}")
+    expect(timeline.locator(".worker", has_text=drained.id).locator(".sign.notice")).to_be_visible()
+    expect(timeline.locator(".worker", has_text=killed.id).locator(".suspected, .lost").first).to_be_visible()
+    expect(timeline.locator(".attempt.rerun").first).to_be_visible()
+    expect(page.locator(".figure.churn", has_text="Churn cost")).to_be_visible()
+    expect(page.get_by_text("For a new owner to take over")).to_be_visible()
+
+
+def test_the_fleet_is_shown_by_pool_and_follows_changes(page, new_cluster, tpch):
+    cluster = new_cluster(tpch, worker={"pool": "east"}).start(workers=2)
+    page.goto(cluster.urls()[0] + "/#/fleet")
+    worker = cluster.add_worker(pool="west")
+    west = page.locator(".card", has_text="Pool west")
+    expect(west).to_contain_text("1 active")
+    worker.notice(30)
+    expect(west).to_contain_text("1 gone")
+    expect(page.locator(".card", has_text="Pool east")).to_contain_text("2 active")
+
+
+def test_with_users_it_asks_for_a_token_and_shows_only_that_users_queries(page, new_cluster, tpch, tmp_path):
+    security = Security(tmp_path / "security")
+    cluster = new_cluster(tpch, **security.cluster_options()).start(**security.client_options())
+    for user in ("ann", "bob"):
+        cluster.client(**security.client_options(user)).query(f"SELECT '{user}'", id=user)
+
+    page.goto(cluster.urls()[0])
+    page.get_by_label("Token").fill("guess")
+    page.keyboard.press("Enter")
+    expect(page.get_by_text("belongs to no user")).to_be_visible()
+    page.get_by_label("Token").fill(security.tokens["ann"])
+    page.keyboard.press("Enter")
+    expect(page.locator("td.sql")).to_have_text(["SELECT 'ann'"])
+    page.goto(cluster.urls()[0] + "/#/queries/bob")
+    expect(page.get_by_role("alert")).to_contain_text("NOT_FOUND")
+    page.get_by_role("button", name="Sign out").click()
+    expect(page.get_by_label("Token")).to_be_visible()
