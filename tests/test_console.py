@@ -22,7 +22,7 @@ def page() -> Iterator[Page]:
         browser = playwright.chromium.launch(executable_path=paths.tool("chromium"))
         page, faults = browser.new_page(ignore_https_errors=True), []
         page.set_default_timeout(120_000)
-        page.on("pageerror", faults.append)
+        page.on("pageerror", lambda error: faults.append(error))
         page.on("console", lambda message: "Content Security Policy" in message.text and faults.append(message.text))
         page.on("request", lambda request: "://127.0.0.1:" in request.url or faults.append(request.url))
         yield page

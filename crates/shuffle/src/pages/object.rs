@@ -38,7 +38,7 @@ impl PageObject {
     }
 
     async fn read_index(store: Arc<dyn ObjectStore>, query: &QueryId, segment: &Segment) -> Result<Self, ShuffleError> {
-        let (path, name) = (Path::from(keys::pages(query, segment.output)), Name::new(query, segment.output));
+        let (path, name) = (Path::from(keys::pages(query, segment.output)), Name::of_pages(query, segment.output));
         let index_bytes = segment.pages as usize * ENTRY_BYTES;
         let (tail_start, tail) = match &segment.inline {
             Some(whole) => (0, whole.clone()),

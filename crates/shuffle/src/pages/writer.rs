@@ -48,7 +48,7 @@ pub struct PageWriter {
 impl PageWriter {
     pub fn new(store: StoreAccess, query: &QueryId, id: AttemptId, schema: SchemaRef, limits: PageLimits) -> Self {
         Self {
-            name: Name::new(query, id),
+            name: Name::of_pages(query, id),
             schema,
             limits: PageLimits { page_rows: limits.page_rows.max(1), ..limits },
             open: Vec::new(),
