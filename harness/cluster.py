@@ -171,6 +171,9 @@ class Cluster:
     def urls(self) -> list[str]:
         return self.join + [node.url for node in self.coordinators]
 
+    def engine_version(self, **client_options: Any) -> int:
+        return self.client(**client_options).nodes()[self.coordinators[0].id]["engine_version"]
+
     def client(self, **options: Any) -> Client:
         return Client(self.urls, **options)
 

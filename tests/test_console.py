@@ -74,7 +74,7 @@ def test_a_query_shows_its_churn_on_a_coordinator_that_never_saw_it(page, new_cl
     drained.notice(30)
     killed.kill()
     client.result("survivor")
-    stages = client.profile("survivor")["stages"]
+    stages = client.profile("survivor").stages
     [last_witness], newcomer = cluster.coordinators, cluster.add_coordinator()
     last_witness.kill()
 

@@ -150,13 +150,15 @@ def test_mangled_trino_statements_and_sessions(cluster):
 def test_mangled_calls_between_nodes(cluster):
     """Requests for outputs, calls between coordinators, and the frames of a link."""
     rng, connections, [coordinator] = random.Random(SEED), Connections(), cluster.coordinators
+    version = cluster.engine_version()
     seeds = [
         (cluster.workers[0].url, "/internal/outputs", b"\x01q\x01\x00\x00\x01\x00\x00\x04\x00\x00\x10\x10"),
-        (coordinator.url, "/internal/1/view", b"\x01q"),
-        (coordinator.url, "/internal/1/changed", b"\x01q"),
-        (coordinator.url, "/internal/1/submit", b"\x01a\x01\x01z\x08SELECT 1\x00\x00"),
+        (coordinator.url, f"/internal/{version}/view", b"\x01q"),
+        (coordinator.url, f"/internal/{version}/changed", b"\x01q"),
+        (coordinator.url, f"/internal/{version}/submit", b"\x01a\x01\x01z\x08SELECT 1\x00\x00"),
     ]
-    upgrade = b"GET /internal/link HTTP/1.1\r\nConnection: upgrade\r\nUpgrade: holdfast/1\r\nHoldfast-Node: w-1\r\n\r\n"
+    headers = f"Connection: upgrade\r\nUpgrade: holdfast/{version}\r\nHoldfast-Node: w-1"
+    upgrade = f"GET /internal/link HTTP/1.1\r\n{headers}\r\n\r\n".encode()
     hello = b"\x01\x00\x00\x01\x01\x12http://127.0.0.1:1\x01p\x01\x01"
     reports = [b"\x01\x01\x01\x00\x00\x00\x00\x00", b"\x01\x01\x02\x10", b"\x01\x01\x04\x01\x01\x01q\x00\x00"]
     for _ in range(ROUNDS):
@@ -165,9 +167,8 @@ def test_mangled_calls_between_nodes(cluster):
         assert_clear(connections.request("POST", url, path, sent, {"Holdfast-Addressee": coordinator.id}, 120), sent)
         messages = rng.choice([[mangle(rng, hello)], [hello, mangle(rng, rng.choice(reports))]])
         frames = b"".join(struct.pack(">I", len(message)) + message for message in messages)
-        assert exchange(coordinator.url, upgrade, rng.choice([frames, mangle(rng, frames)]) + b"\0").startswith(
-            b"HTTP/1.1 101"
-        )
+        sent = rng.choice([frames, mangle(rng, frames)]) + b"\0"
+        assert exchange(coordinator.url, upgrade, sent).startswith(b"HTTP/1.1 101")
     assert "w-0001" in cluster.client().nodes(), "no Hello was understood: the seeds are out of date"
 
 

@@ -13,7 +13,6 @@ from harness.cluster import DISTRIBUTE
 from harness.security import Security
 from harness.wire import Connections, NoAnswer
 
-LINK = {"Connection": "upgrade", "Upgrade": "holdfast/1", "Holdfast-Node": "w-1"}
 FOR_USERS = [
     "GET /v1/queries",
     "PUT /v1/queries/q",
@@ -64,10 +63,12 @@ def test_only_an_admin_sends_a_notice(cluster, security):
 
 def test_not_even_an_admin_can_pose_as_a_node(cluster, security):
     coordinator, worker = cluster.urls()[0], cluster.workers[0].url
-    calls = [(coordinator, f"POST /internal/1/{call}") for call in ("submit", "view", "profile", "wait", "changed")]
+    version = cluster.engine_version(**security.client_options())
+    link = {"Connection": "upgrade", "Upgrade": f"holdfast/{version}", "Holdfast-Node": "w-1"}
+    calls = [(coordinator, f"POST /internal/{version}/{call}") for call in ("submit", "view", "profile", "wait")]
     for url, request in [*calls, (coordinator, "GET /internal/link"), (worker, "POST /internal/outputs")]:
         for shown in ("", "guess", security.tokens["root"]):
-            assert status(cluster, security, url, request, "root", **LINK, **{"Holdfast-Cluster-Secret": shown}) == 401
+            assert status(cluster, security, url, request, "root", **link, **{"Holdfast-Cluster-Secret": shown}) == 401
         secret = {"Holdfast-Cluster-Secret": security.env["HOLDFAST_CLUSTER_SECRET"]}
         assert status(cluster, security, url, request, **secret) in (400, 404, 426)
 

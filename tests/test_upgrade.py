@@ -89,7 +89,7 @@ def test_an_upgrade_loses_no_query_and_never_mixes_versions(new_cluster, tpch, t
     owners = set()
     for query in client.request("GET", "/v1/queries?limit=10000").json()["queries"]:
         owners.add(version[query["owner"]])
-        workers = {attempt["worker"] for attempt in client.profile(query["id"])["attempts"]}
+        workers = {attempt.worker for attempt in client.profile(query["id"]).attempts}
         assert {version[worker] for worker in workers} <= {version[query["owner"]]}
     assert owners == {old, new}
 

@@ -3,10 +3,13 @@
 use std::collections::HashMap;
 use std::ops::ControlFlow;
 
+use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{DataFusionError, Result};
 use datafusion::logical_expr::{Expr as PlanExpr, LogicalPlan};
-use datafusion::sql::sqlparser::ast::{Expr, ObjectName, Query, Select, Statement, Visit, Visitor};
+use datafusion::sql::sqlparser::ast::{
+    Expr, GroupByExpr, GroupByWithModifier, ObjectName, Query, Select, Statement, Visit, Visitor,
+};
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use holdfast_protocol::{ErrorCode, QueryError};
 
@@ -19,6 +22,14 @@ const MAX_EXPRESSION_DEPTH: usize = 500;
 const MAX_RELATIONS: usize = 1_000;
 const MAX_OPERATORS: usize = 5_000;
 const MAX_INLINED_SIZE: usize = 150_000;
+/// Planning takes time that doubles with each subquery in an expression of another.
+const MAX_SUBQUERY_DEPTH: usize = 12;
+const MAX_COLUMNS: usize = 4_096;
+const MAX_GROUPING_SETS: usize = 4_096;
+/// Reading a number takes time by the square of its length.
+const MAX_NUMBER_CHARS: usize = 1_000;
+/// Arrays, maps and rows inside each other.
+const MAX_TYPE_DEPTH: usize = 16;
 
 pub fn exceeded(what: impl std::fmt::Display) -> DataFusionError {
     DataFusionError::External(Box::new(QueryError::new(ErrorCode::QueryTooComplex, format!("the query has {what}"))))
@@ -28,7 +39,55 @@ pub fn check_tokens(tokens: &[TokenWithSpan]) -> Result<()> {
     if tokens.iter().filter(|token| !matches!(token.token, Token::Whitespace(_))).count() > MAX_TOKENS {
         return Err(exceeded(format_args!("more than {MAX_TOKENS} tokens; put long lists of values in a table")));
     }
+    let (mut previous, mut dimensions) = (&Token::EOF, 0);
+    for token in tokens.iter().map(|token| &token.token).filter(|token| !matches!(token, Token::Whitespace(_))) {
+        dimensions = match (previous, token) {
+            (_, Token::Number(digits, _)) if digits.len() > MAX_NUMBER_CHARS => {
+                return Err(exceeded(format_args!("a number of more than {MAX_NUMBER_CHARS} digits")));
+            }
+            (Token::RBracket, Token::LBracket) => dimensions + 1,
+            (_, Token::LBracket) => 1,
+            _ => dimensions,
+        };
+        // The parser reads `INT[][]...` in a loop, so its limit on nesting does not see it.
+        if dimensions > MAX_TYPE_DEPTH {
+            return Err(type_too_deep());
+        }
+        previous = token;
+    }
     Ok(())
+}
+
+fn type_too_deep() -> DataFusionError {
+    exceeded(format_args!("a type more than {MAX_TYPE_DEPTH} levels deep"))
+}
+
+fn type_depth(data_type: &DataType) -> usize {
+    match data_type {
+        DataType::List(item)
+        | DataType::LargeList(item)
+        | DataType::FixedSizeList(item, _)
+        | DataType::Map(item, _) => 1 + type_depth(item.data_type()),
+        DataType::Struct(fields) => 1 + fields.iter().map(|field| type_depth(field.data_type())).max().unwrap_or(0),
+        _ => 0,
+    }
+}
+
+fn grouping_sets(select: &Select) -> usize {
+    let GroupByExpr::Expressions(items, modifiers) = &select.group_by else { return 1 };
+    let cube = |columns: usize| 2_usize.saturating_pow(columns as u32);
+    let sets = items.iter().map(|item| match item {
+        Expr::Cube(columns) => cube(columns.len()),
+        Expr::Rollup(columns) => columns.len() + 1,
+        Expr::GroupingSets(sets) => sets.len(),
+        _ => 1,
+    });
+    let with_cube = modifiers.contains(&GroupByWithModifier::Cube).then(|| cube(items.len()));
+    sets.chain(with_cube).fold(1, usize::saturating_mul)
+}
+
+fn is_subquery(expr: &Expr) -> bool {
+    matches!(expr, Expr::Subquery(_) | Expr::Exists { .. } | Expr::InSubquery { .. })
 }
 
 pub fn check_statement(statement: &Statement) -> Result<()> {
@@ -38,6 +97,7 @@ pub fn check_statement(statement: &Statement) -> Result<()> {
 #[derive(Default)]
 struct Measure {
     expression_depth: usize,
+    subquery_depth: usize,
     relations: usize,
     /// The value of `relations` at the start of each query that the visit is inside.
     relations_before: Vec<usize>,
@@ -78,7 +138,13 @@ impl Visitor for Measure {
         ControlFlow::Continue(())
     }
 
-    fn pre_visit_select(&mut self, _select: &Select) -> ControlFlow<Self::Break> {
+    fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<Self::Break> {
+        if select.projection.len() > MAX_COLUMNS {
+            return ControlFlow::Break(exceeded(format_args!("a SELECT of more than {MAX_COLUMNS} columns")));
+        }
+        if grouping_sets(select) > MAX_GROUPING_SETS {
+            return ControlFlow::Break(exceeded(format_args!("more than {MAX_GROUPING_SETS} grouping sets")));
+        }
         self.add_relations(1)
     }
 
@@ -87,7 +153,11 @@ impl Visitor for Measure {
         self.add_relations(name.and_then(|name| self.cte_relations.get(&name).copied()).unwrap_or(1))
     }
 
-    fn pre_visit_expr(&mut self, _expr: &Expr) -> ControlFlow<Self::Break> {
+    fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<Self::Break> {
+        self.subquery_depth += usize::from(is_subquery(expr));
+        if self.subquery_depth > MAX_SUBQUERY_DEPTH {
+            return ControlFlow::Break(exceeded(format_args!("subqueries more than {MAX_SUBQUERY_DEPTH} deep")));
+        }
         self.expression_depth += 1;
         if self.expression_depth > MAX_EXPRESSION_DEPTH {
             let what =
@@ -97,7 +167,8 @@ impl Visitor for Measure {
         ControlFlow::Continue(())
     }
 
-    fn post_visit_expr(&mut self, _expr: &Expr) -> ControlFlow<Self::Break> {
+    fn post_visit_expr(&mut self, expr: &Expr) -> ControlFlow<Self::Break> {
+        self.subquery_depth -= usize::from(is_subquery(expr));
         self.expression_depth -= 1;
         ControlFlow::Continue(())
     }
@@ -105,7 +176,10 @@ impl Visitor for Measure {
 
 pub fn check_plan(plan: &LogicalPlan) -> Result<()> {
     let mut operators = 0;
-    plan.apply_with_subqueries(|_| {
+    plan.apply_with_subqueries(|operator| {
+        if operator.schema().fields().iter().any(|field| type_depth(field.data_type()) > MAX_TYPE_DEPTH) {
+            return Err(type_too_deep());
+        }
         operators += 1;
         if operators > MAX_OPERATORS {
             return Err(exceeded(format_args!("more than {MAX_OPERATORS} operators")));

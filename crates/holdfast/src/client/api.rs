@@ -18,7 +18,7 @@ use serde_json::{Value, json};
 /// A coordinator answers a request for a page within 5 seconds, so one that is silent for longer is likely frozen.
 /// It doubles on every miss, for the request that really is slow.
 const FIRST_TIMEOUT: Duration = Duration::from_secs(8);
-/// An address that has never answered is more likely mistyped than failing over.
+/// An address that has never taken a connection is more likely mistyped than failing over.
 const PATIENCE_AT_FIRST: Duration = Duration::from_secs(15);
 const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_millis(250);
 
@@ -131,7 +131,10 @@ impl Api {
                     }
                 }
                 Err(error) => {
-                    timeout *= if error.is_timeout() { 2 } else { 1 };
+                    if error.is_timeout() && !error.is_connect() {
+                        self.has_connected.set(true);
+                        timeout *= 2;
+                    }
                     let reason = anyhow::Error::from(error).root_cause().to_string();
                     (Error::Unreachable { urls: self.urls.join(", "), reason }, None)
                 }

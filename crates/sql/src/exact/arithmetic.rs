@@ -11,8 +11,7 @@ use arrow::datatypes::*;
 use datafusion::common::{DataFusionError, Result, ScalarValue, internal_err};
 use datafusion::logical_expr::binary::BinaryTypeCoercer;
 use datafusion::logical_expr::{
-    ColumnarValue, Expr, Operator, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
-    Volatility, binary_expr,
+    ColumnarValue, Expr, Operator, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
 };
 
 use super::{MAX_DECIMAL, overflow};
@@ -81,7 +80,7 @@ impl ScalarUDFImpl for Checked {
     /// A column keeps the name that it has with the operator.
     fn schema_name(&self, args: &[Expr]) -> Result<String> {
         let [left, right] = args else { return internal_err!("{} takes two arguments", self.name()) };
-        Ok(binary_expr(left.clone(), self.operation.operator(), right.clone()).schema_name().to_string())
+        Ok(format!("{} {} {}", left.schema_name(), self.operation.operator(), right.schema_name()))
     }
 
     fn signature(&self) -> &Signature {
