@@ -7,9 +7,9 @@ from pathlib import Path
 
 
 class Security:
-    """Three users (`ann`, `bob` and the admin `root`), and a certificate for 127.0.0.1 from a new authority."""
+    """Three users (`ann`, `bob` and the admin `root`), and a certificate for `name` from a new authority."""
 
-    def __init__(self, folder: Path):
+    def __init__(self, folder: Path, name: str = "IP:127.0.0.1"):
         folder.mkdir(parents=True, exist_ok=True)
         self.tokens = {name: secrets.token_hex(16) for name in ("ann", "bob", "root")}
         self.env = {"HOLDFAST_CLUSTER_SECRET": secrets.token_hex(16)}
@@ -22,7 +22,7 @@ class Security:
         }
         self.settings["users"].write_text("".join(_user(name, token) for name, token in self.tokens.items()))
         _certificate(folder, "ca")
-        node = "-CA ca.pem -CAkey ca.key -addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:false"
+        node = f"-CA ca.pem -CAkey ca.key -addext subjectAltName={name} -addext basicConstraints=CA:false"
         _certificate(folder, "node", node)
 
     def cluster_options(self, **coordinator: object) -> dict:
