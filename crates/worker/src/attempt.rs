@@ -22,8 +22,9 @@ use holdfast_shuffle::{
 use nix::sys::time::TimeValLike;
 use nix::time::ClockId;
 use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
 
-use crate::compute::Compute;
+use crate::compute::{self, Compute};
 use crate::data_dir::DataDir;
 use crate::failure::{self, wrap};
 use crate::memory::{Budget, TaskMemory, TaskPool};
@@ -43,6 +44,7 @@ pub struct Runner {
     scans: Arc<ScanReader>,
     runtime: RuntimeEnv,
     budget: Budget,
+    giving_way: Arc<Semaphore>,
     compression: CompressWhen,
 }
 
@@ -92,8 +94,22 @@ impl Runner {
             scans: Arc::new(ScanReader::new(budget.cache_bytes)),
             runtime: runtime.build().map_err(|error| StartError::DataDir(error.into()))?,
             budget,
+            giving_way: Arc::new(Semaphore::new(1)),
             compression: settings.compression,
         })
+    }
+
+    /// See `memory::Guard`.
+    pub fn set_squeezed(&self, squeezed: bool) {
+        self.memory.set_squeezed(squeezed);
+        self.outputs.set_squeezed(squeezed);
+        if squeezed && let Ok(alone) = self.giving_way.clone().try_acquire_owned() {
+            let outputs = self.outputs.clone();
+            self.store.io.spawn_blocking(move || {
+                outputs.give_way();
+                drop(alone);
+            });
+        }
     }
 
     /// Belongs on `compute`. Dropping the future stops the attempt and frees all that it has.
@@ -101,6 +117,7 @@ impl Runner {
         let (started, mut cpu_us) = (Instant::now(), 0);
         let mut work = pin!(AssertUnwindSafe(self.execute(job)).catch_unwind());
         let outcome = std::future::poll_fn(|context| {
+            compute::shorten_turn(context);
             let before = thread_cpu_us();
             let poll = work.poll_unpin(context);
             cpu_us += thread_cpu_us() - before;

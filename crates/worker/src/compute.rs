@@ -4,6 +4,7 @@
 //! spite of having a slot.
 
 use std::io;
+use std::task::{Context, Poll};
 
 use holdfast_protocol::Class;
 use tokio::runtime::{Builder, Handle};
@@ -25,6 +26,16 @@ impl Compute {
         match class {
             Class::Dashboard => &self.dashboard,
             Class::Adhoc => &self.adhoc,
+        }
+    }
+}
+
+/// Tokio lets a task take 128 steps before it must yield, and in a plan a step is a batch. A task that is stopped for
+/// its memory would go on to read hundreds of megabytes more. So most of the allowance is spent in advance.
+pub fn shorten_turn(context: &mut Context<'_>) {
+    for _ in 0..120 {
+        if let Poll::Ready(step) = tokio::task::coop::poll_proceed(context) {
+            step.made_progress();
         }
     }
 }

@@ -74,7 +74,9 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
     let (link_sender, link_events) = mpsc::channel(LINK_EVENTS);
     let discovery = Discovery::new(id, listener.client(), &settings.join, link_sender);
     let router = notice_routes.merge(peers::routes(runner.outputs.clone(), sending)).merge(routes(id, metrics.clone()));
-    let guard = Guard::start(settings.memory, settings.cores.get()).map_err(StartError::Threads)?;
+    let squeezed = runner.clone();
+    let guard = Guard::start(settings.memory, settings.cores.get(), move |on| squeezed.set_squeezed(on))
+        .map_err(StartError::Threads)?;
     let driver = Driver::new(info, &settings, runner, guard, metrics);
 
     tracing::info!(%id, url = listener.url(), cores = settings.cores, memory_bytes = settings.memory, "worker ready");

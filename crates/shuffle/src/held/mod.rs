@@ -5,7 +5,7 @@ mod output;
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 pub(crate) use blocks::Blocks;
@@ -28,13 +28,15 @@ pub struct Outputs {
 #[derive(Debug, Default)]
 struct Usage {
     limit_bytes: u64,
+    /// Whether the process needs its memory for something else.
+    squeezed: AtomicBool,
     memory_bytes: AtomicU64,
     disk_bytes: AtomicU64,
 }
 
 impl Usage {
     fn has_room(&self, bytes: u64) -> bool {
-        self.memory_bytes.load(Relaxed) + bytes <= self.limit_bytes
+        !self.squeezed.load(Relaxed) && self.memory_bytes.load(Relaxed) + bytes <= self.limit_bytes
     }
 }
 
@@ -70,6 +72,21 @@ impl Outputs {
         let mut cool = self.cool.lock();
         cool.retain(|output| output.strong_count() > 0);
         cool.extend(outputs.map(|(_, output)| Arc::downgrade(output)));
+    }
+
+    /// While squeezed, new blocks go to the disk whatever the budget says.
+    pub fn set_squeezed(&self, squeezed: bool) {
+        self.usage.squeezed.store(squeezed, Relaxed);
+    }
+
+    /// Moves finished outputs to the disk for as long as the squeeze lasts. Blocks on the disk.
+    pub fn give_way(&self) {
+        let held: Vec<_> = self.held.lock().values().flat_map(BTreeMap::values).map(Arc::downgrade).collect();
+        self.make_room(0);
+        let mut held = held.iter().take_while(|_| !self.usage.has_room(0)).filter_map(Weak::upgrade);
+        if let Err(error) = held.try_for_each(|output| output.spill()) {
+            tracing::debug!(%error, "cannot move an output to the disk");
+        }
     }
 
     pub fn memory_bytes(&self) -> u64 {

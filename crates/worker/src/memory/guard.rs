@@ -1,5 +1,7 @@
 //! Watches the size of the process. Pools see only what operators admit to, and a worker that the kernel kills takes
-//! all its outputs with it. So near the limit freed memory goes back to the system, and beyond it a task is failed.
+//! all its outputs with it. So there are three steps. Near the limit, freed memory goes back to the
+//! system. If that is not enough, the worker is *squeezed*: whatever can go to the disk does. Beyond the limit, the
+//! largest task is failed.
 
 use std::io;
 use std::sync::Arc;
@@ -27,10 +29,17 @@ pub struct Guard {
 }
 
 impl Guard {
-    pub fn start(memory_bytes: u64, cores: u32) -> io::Result<Self> {
+    pub fn start(memory_bytes: u64, cores: u32, squeeze: impl Fn(bool) + Send + 'static) -> io::Result<Self> {
         allocator::keep_freed_memory();
         let ((sender, overruns), busy) = (mpsc::channel(1), Arc::new(AtomicBool::new(false)));
-        let watch = Watch { memory_bytes, cores, tight: false, quiet_until: Instant::now(), overruns: sender };
+        let watch = Watch {
+            memory_bytes,
+            cores,
+            squeeze: Box::new(squeeze),
+            tight: false,
+            quiet_until: Instant::now(),
+            overruns: sender,
+        };
         let is_busy = busy.clone();
         let thread = thread::Builder::new().name("memory".into()).spawn(move || watch.run(&is_busy))?;
         Ok(Self { overruns, busy, thread: thread.thread().clone() })
@@ -52,6 +61,7 @@ impl Guard {
 struct Watch {
     memory_bytes: u64,
     cores: u32,
+    squeeze: Box<dyn Fn(bool) + Send>,
     /// Whether the process has lately been near its limit.
     tight: bool,
     quiet_until: Instant,
@@ -84,6 +94,7 @@ impl Watch {
         } else if resident < self.percent(25) {
             self.set_tight(false);
         }
+        (self.squeeze)(resident > self.percent(90));
         if resident > self.percent(108) && Instant::now() >= self.quiet_until {
             self.quiet_until = Instant::now() + SETTLE;
             let _ = self.overruns.try_send(resident);

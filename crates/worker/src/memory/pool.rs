@@ -5,7 +5,7 @@
 
 use std::fmt;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use datafusion::common::{DataFusionError, Result, human_readable_size};
 use datafusion::execution::memory_pool::{MemoryLimit, MemoryPool, MemoryReservation};
@@ -17,17 +17,28 @@ const FLOOR_DIVISOR: usize = 8;
 pub struct TaskMemory {
     limit_bytes: usize,
     share_bytes: usize,
+    squeezed: AtomicBool,
     used_bytes: AtomicUsize,
 }
 
 impl TaskMemory {
     pub fn new(limit_bytes: u64, slots: u32) -> Arc<Self> {
         let limit_bytes = limit_bytes as usize;
-        Arc::new(Self { limit_bytes, share_bytes: limit_bytes / slots as usize, used_bytes: AtomicUsize::new(0) })
+        Arc::new(Self {
+            limit_bytes,
+            share_bytes: limit_bytes / slots as usize,
+            squeezed: AtomicBool::new(false),
+            used_bytes: AtomicUsize::new(0),
+        })
     }
 
     pub fn pool(self: &Arc<Self>) -> Arc<TaskPool> {
         Arc::new(TaskPool { all: self.clone(), used_bytes: AtomicUsize::new(0) })
+    }
+
+    /// While squeezed, whatever can spill does.
+    pub fn set_squeezed(&self, squeezed: bool) {
+        self.squeezed.store(squeezed, Relaxed);
     }
 
     pub fn used_bytes(&self) -> usize {
@@ -45,7 +56,8 @@ pub struct TaskPool {
 impl TaskPool {
     fn allows(&self, reservation: &MemoryReservation, more: usize) -> bool {
         let within_floor = reservation.size().saturating_add(more) <= self.all.share_bytes / FLOOR_DIVISOR;
-        let within_share = self.reserved().saturating_add(more) <= self.all.share_bytes;
+        let within_share =
+            self.reserved().saturating_add(more) <= self.all.share_bytes && !self.all.squeezed.load(Relaxed);
         let unused = self.all.used_bytes().saturating_add(more) <= self.all.limit_bytes;
         within_floor || (unused && (within_share || !reservation.consumer().can_spill()))
     }
@@ -108,6 +120,10 @@ mod tests {
         let (sort, join) = (operator(&memory, true), operator(&memory, false));
         assert!(sort.try_grow(801).is_err() && sort.try_grow(300).is_ok());
         assert!(join.try_grow(1301).is_err() && join.try_grow(1300).is_ok());
+        join.free();
+        memory.set_squeezed(true);
+        assert!(sort.try_grow(1).is_err() && join.try_grow(1300).is_ok());
+        memory.set_squeezed(false);
         sort.free();
         join.try_grow(300).unwrap();
         assert!(sort.try_grow(101).is_err() && sort.try_grow(100).is_ok());

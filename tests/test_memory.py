@@ -1,0 +1,74 @@
+"""A worker stays within its --memory: operators and outputs spill, and a query that is too big even so fails alone."""
+
+import pytest
+
+from harness import Cluster, Oracle, QueryFailed, tpc
+from harness.process import memory_bytes
+
+MIB = 1 << 20
+LIMIT = 256 * MIB
+
+# Each handles several times the memory of the two workers together.
+LARGE = {
+    "sort": """
+        SELECT count(*), sum(place * l_linenumber), max(text) FROM (
+            SELECT l_linenumber, l_comment || l_shipinstruct AS text,
+                row_number() OVER (ORDER BY l_comment, l_orderkey, l_linenumber) AS place
+            FROM lineitem
+        )""",
+    "aggregate": """
+        SELECT n, count(*), sum(total), min(l_comment) FROM (
+            SELECT l_comment, l_partkey, count(*) AS n, sum(l_extendedprice) AS total FROM lineitem GROUP BY 1, 2
+        ) GROUP BY n""",
+    "join": """
+        SELECT count(*), sum(a.l_quantity * b.l_tax), min(a.l_comment || b.l_comment)
+        FROM lineitem a JOIN lineitem b ON a.l_orderkey = b.l_orderkey AND a.l_linenumber = b.l_linenumber""",
+}
+
+
+@pytest.fixture
+def cluster(new_cluster) -> Cluster:
+    return new_cluster(tpc.tables("tpch", 1), worker={"memory": LIMIT}).start(workers=2)
+
+
+def assert_within_limit(cluster: Cluster) -> None:
+    assert len(cluster.workers) == 2
+    assert max(memory_bytes(worker.pid, "VmHWM") for worker in cluster.workers) <= LIMIT * 1.25
+
+
+@pytest.mark.parametrize("name", LARGE)
+def test_what_does_not_fit_is_spilled(name, cluster):
+    Oracle(tpc.tables("tpch", 1)).check(LARGE[name], cluster.client().query(LARGE[name]))
+
+    assert sum(worker.metric("spilled_bytes_total") for worker in cluster.workers) > 0
+    assert_within_limit(cluster)
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT length(string_agg(repeat(l_comment, 5), '')) FROM lineitem",
+        # This window keeps all its rows, and tells no memory pool.
+        """SELECT max(text || last) FROM (
+            SELECT text, max(text) OVER (ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING) AS last
+            FROM (SELECT repeat(l_comment, 10) AS text FROM lineitem)
+        )""",
+    ],
+    ids=["accounted", "unaccounted"],
+)
+def test_a_query_that_cannot_fit_fails_alone(sql, cluster):
+    client = cluster.client()
+
+    with pytest.raises(QueryFailed) as failure:
+        client.query(sql)
+
+    assert failure.value.code == "OUT_OF_MEMORY"
+    assert "--memory" in failure.value.message
+    assert client.query("SELECT count(*) FROM orders WHERE o_totalprice > 0").rows == [(1_500_000,)]
+    assert_within_limit(cluster)
+
+
+def test_an_idle_worker_is_small(new_cluster, tpch):
+    worker = new_cluster(tpch).start(coordinators=3, workers=1).workers[0]
+
+    assert memory_bytes(worker.pid) <= 50 * MIB
