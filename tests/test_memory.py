@@ -10,12 +10,12 @@ LIMIT = 256 * MIB
 
 # Each handles several times the memory of the two workers together.
 LARGE = {
-    "sort": """
-        SELECT count(*), sum(place * l_linenumber), max(text) FROM (
-            SELECT l_linenumber, l_comment || l_shipinstruct AS text,
-                row_number() OVER (ORDER BY l_comment, l_orderkey, l_linenumber) AS place
-            FROM lineitem
+    "sort in one task": """
+        SELECT count(*), sum(place * l_quantity), sum(l_extendedprice + l_tax + l_discount) FROM (
+            SELECT *, row_number() OVER (ORDER BY l_extendedprice, l_orderkey, l_linenumber) AS place FROM lineitem
         )""",
+    "sort of strings": """
+        SELECT l_comment, l_shipinstruct, l_orderkey FROM lineitem ORDER BY 1, 2, 3 LIMIT 100 OFFSET 6000000""",
     "aggregate": """
         SELECT n, count(*), sum(total), min(l_comment) FROM (
             SELECT l_comment, l_partkey, count(*) AS n, sum(l_extendedprice) AS total FROM lineitem GROUP BY 1, 2
