@@ -186,6 +186,8 @@ def open_trino(options: Options, site: Site, *, retries: bool = False) -> Iterat
 
 def _respell(sql: str) -> str:
     """Rewrites calls of the functions that Trino spells differently, last first, so that each is met once."""
+    # Trino does not group by an alias, as TPC-H's query 15 does.
+    sql = re.sub(r"GROUP BY\s+supplier_no", "GROUP BY l_suppkey", sql)
     for call in reversed(list(re.finditer(rf"\b({'|'.join(SPELLINGS)})\(", sql))):
         depths = itertools.accumulate((char == "(") - (char == ")") for char in sql[call.end() :])
         end = call.end() + next(n for n, depth in enumerate(depths) if depth < 0)
