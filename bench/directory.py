@@ -10,9 +10,9 @@ from harness.wire import Connections
 
 
 class Directory:
-    def __init__(self, known: Sequence[str], *, discover: bool = True):
+    def __init__(self, known: Sequence[str], *, discover: bool = True, **credentials: str):
         self._known, self._found = list(known), list(known)
-        self._connections = Connections()
+        self._connections = Connections(**credentials)
         self._discover = discover
         self._stopped = threading.Event()
 

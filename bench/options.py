@@ -32,9 +32,13 @@ def add_node_options(
     add("--worker-memory", default="4GiB", help="each worker's limit")
     add("--coordinators", type=int, default=coordinators, help="how many, beside the stable ones")
     add("--stable", type=int, default=stable, help="how many coordinators are on machines that are never reclaimed")
-    parser.set_defaults(fleet_cores_only=False, front_door=False, mbit=None)
+    parser.set_defaults(fleet_cores_only=False, front_door=False, mbit=None, secure=False)
     for flag, role in (("--set", "coordinator"), ("--worker-set", "worker")):
         add(flag, type=_setting, action="append", default=[], metavar="NAME=VALUE", help=f"a setting of every {role}")
+
+
+def add_secure_option(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--secure", action="store_true", help="with users, a cluster secret, and TLS on every port")
 
 
 def add_service_options(parser: argparse.ArgumentParser, *, ledger: str = "folder", store: str = "folder") -> None:

@@ -13,7 +13,17 @@ from . import engines
 from .cores import Cores
 from .engines.holdfast import Holdfast
 from .figures import publish, spread, table
-from .options import Commands, Options, absolute, add_command, add_node_options, add_service_options, changed, names
+from .options import (
+    Commands,
+    Options,
+    absolute,
+    add_command,
+    add_node_options,
+    add_secure_option,
+    add_service_options,
+    changed,
+    names,
+)
 from .site import open_site
 
 # Below this, a ratio to DuckDB says more about fixed costs than about the query.
@@ -47,6 +57,7 @@ def add_commands(commands: Commands) -> None:
         parser.add_argument("--baseline", type=absolute, help="another build of Holdfast to compare with")
         add_node_options(parser)
         add_service_options(parser)
+        add_secure_option(parser)
 
 
 def run_suite(options: Options) -> bool:
@@ -135,7 +146,8 @@ def _report(options: Options, runs: dict[str, list[list[Pass]]]) -> list[str]:
     return [
         table(["seconds", *runs], ([name, *its.values()] for name, its in medians.items())),
         f"{options.suite} SF{options.scale:g}, {Cores(options.workers, options.worker_cores).describe()}; "
-        f"ledger: {options.ledger}, store: {options.store}; median (range) of {options.runs} runs",
+        f"ledger: {options.ledger}, store: {options.store}{', secure' * options.secure}; "
+        f"median (range) of {options.runs} runs",
         table(["engine", "first pass, s", "last pass, s", "CPU, s", "failed or wrong"], totals),
         "\n".join(verdict),
     ]

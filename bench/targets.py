@@ -23,7 +23,16 @@ from .freight import tables
 from .freight.answers import Answer, Checker
 from .freight.queries import Query, Templates
 from .mix import add_data_options, warm_up
-from .options import Commands, Options, add_command, add_node_options, add_service_options, names, with_settings
+from .options import (
+    Commands,
+    Options,
+    add_command,
+    add_node_options,
+    add_secure_option,
+    add_service_options,
+    names,
+    with_settings,
+)
 from .site import open_site
 
 # Each named figure's value in each run.
@@ -37,6 +46,7 @@ def add_commands(commands: Commands) -> None:
         add_data_options(parser, scale)
         add_node_options(parser, workers=workers, coordinators=coordinators)
         add_service_options(parser, ledger="etcd", store=store)
+        add_secure_option(parser)
         return parser.add_argument
 
     add("small", run_small, scale=1.5)("--peers", type=names, default="duckdb", help=f"any of {engines.PEERS}")

@@ -5,6 +5,8 @@ import secrets
 import subprocess
 from pathlib import Path
 
+from .cluster import Cluster
+
 
 class Security:
     """Three users (`ann`, `bob` and the admin `root`), and a certificate for `name` from a new authority."""
@@ -27,6 +29,13 @@ class Security:
 
     def cluster_options(self, **coordinator: object) -> dict:
         return {"env": self.env, "coordinator": self.settings | coordinator, "worker": self.settings}
+
+    def protect(self, cluster: Cluster) -> dict:
+        """Applies to the nodes that start from now on. Returns the options of an admin's client."""
+        for role, settings in cluster.settings.items():
+            settings.update(self.settings)
+            cluster.env[role] = {**(cluster.env[role] or {}), **self.env}
+        return self.client_options()
 
     def client_options(self, user: str = "root") -> dict:
         return {"token": self.tokens[user], "ca_file": self.ca_file}

@@ -10,6 +10,7 @@ import pyarrow as pa
 
 from harness import Client, Cluster, History, Node
 from harness.process import free_port
+from harness.security import Security
 
 from ..churn import pool_of
 from ..cores import Cores
@@ -24,7 +25,8 @@ PATIENCE_SECONDS = 3600
 class Holdfast:
     def __init__(self, options: Options, cluster: Cluster):
         self.cluster = cluster
-        self.client = cluster.client(patience=PATIENCE_SECONDS)
+        self._credentials = Security(cluster.folder / "security").protect(cluster) if options.secure else {}
+        self.client = cluster.client(patience=PATIENCE_SECONDS, **self._credentials)
         self.reclaimable_coordinators = options.coordinators
         self._options = options
         self._cores = Cores(options.workers, options.worker_cores)
@@ -47,13 +49,14 @@ class Holdfast:
         return node
 
     def wait_ready(self) -> None:
-        self.cluster.wait_ready()
+        self.cluster.wait_ready(**self._credentials)
 
     @contextlib.contextmanager
     def sender(self, history: History) -> Iterator[Sender]:
         stable = self.cluster.urls()[: self._options.stable or None]
-        with Directory(stable, discover=not self._options.front_door) as directory:
-            yield holdfast_sender(Client(directory.urls, history=history, patience=PATIENCE_SECONDS))
+        with Directory(stable, discover=not self._options.front_door, **self._credentials) as directory:
+            client = Client(directory.urls, history=history, patience=PATIENCE_SECONDS, **self._credentials)
+            yield holdfast_sender(client)
 
     def query(self, sql: str) -> pa.Table:
         return self.client.query(sql).table
