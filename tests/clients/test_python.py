@@ -60,6 +60,16 @@ def test_values_that_only_a_query_makes(server):
     assert (rank, math.isnan(nan), interval) == (1, True, -dt.timedelta(days=1, hours=1, milliseconds=500))
 
 
+def test_trinos_shorthand_and_backslashes_in_like_agree_with_duckdb(server, tpch_oracle):
+    sql = r"""SELECT year(o_orderdate), quarter(o_orderdate), month(o_orderdate), week(o_orderdate), day(o_orderdate),
+                     count_if(o_totalprice > 1000), sum(if(o_orderstatus = 'F', o_totalprice, 0)),
+                     count_if(o_orderstatus || '\x' LIKE 'F\%'), count_if('F\_' LIKE o_orderstatus || '\_')
+              FROM orders GROUP BY 1, 2, 3, 4, 5"""
+    tpch_oracle.check(sql, [tuple(row) for row in rows(server.python(), sql)])
+    sql = "SELECT hour(moment), minute(moment), second(moment), doy(day), if(false, 1) FROM kinds WHERE yes"
+    assert rows(server.python(), sql) == [[23, 59, 58, 60, None]]
+
+
 def test_an_empty_result_has_columns(server):
     cursor = server.python().cursor().execute("SELECT n_name FROM nation WHERE n_nationkey < 0")
     assert (cursor.fetchall(), cursor.description[0].name) == ([], "n_name")

@@ -9,7 +9,7 @@ use datafusion::sql::sqlparser::ast::{
     VisitMut, VisitorMut,
 };
 
-use crate::{CATALOG, SCHEMA, like, literals};
+use crate::{CATALOG, SCHEMA, like, literals, shorthand};
 
 pub fn rewrite(statement: &mut Statement, user: &str) -> Result<()> {
     statement.visit(&mut Rewriter { user }).break_value().map_or(Ok(()), Err)
@@ -37,6 +37,7 @@ impl VisitorMut for Rewriter<'_> {
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Self::Break> {
         literals::rewrite(expr);
         like::rewrite(expr);
+        shorthand::rewrite(expr);
         if let Some(value) = self.session_value(expr) {
             *expr = Expr::value(Value::SingleQuotedString(value.to_owned()));
         }

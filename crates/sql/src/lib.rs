@@ -19,6 +19,7 @@ mod parse;
 mod repair;
 mod scope;
 mod session;
+mod shorthand;
 mod tables;
 mod types;
 

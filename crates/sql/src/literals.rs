@@ -1,31 +1,19 @@
 //! Trino's literals, in which its clients spell the parameters of a prepared statement.
 
-use datafusion::sql::sqlparser::ast::{
-    DataType, ExactNumberInfo, Expr, Function, FunctionArguments, TimezoneInfo, TypedString, Value,
-};
+use datafusion::sql::sqlparser::ast::{DataType, ExactNumberInfo, Expr, TimezoneInfo, TypedString, Value};
 
 /// Nanoseconds, DataFusion's default, reach only from 1677 to 2262, and `9999-12-31` is a common "never".
 const USUAL_FRACTION_DIGITS: u64 = 6;
 
 pub fn rewrite(expr: &mut Expr) {
-    match expr {
-        Expr::TypedString(TypedString { data_type, value, .. }) => {
-            if let Value::SingleQuotedString(text) = &mut value.value {
-                // Python calls a fixed offset `UTC+05:30`.
-                if matches!(data_type, DataType::Timestamp(..)) {
-                    *text = text.replace("UTC+", "+").replace("UTC-", "-");
-                }
-                infer_type(data_type, text.trim());
-            }
+    if let Expr::TypedString(TypedString { data_type, value, .. }) = expr
+        && let Value::SingleQuotedString(text) = &mut value.value
+    {
+        // Python calls a fixed offset `UTC+05:30`.
+        if matches!(data_type, DataType::Timestamp(..)) {
+            *text = text.replace("UTC+", "+").replace("UTC-", "-");
         }
-        Expr::Function(function) => {
-            if let Some(text) = non_finite(function) {
-                let value = Value::SingleQuotedString(text.to_owned()).with_empty_span();
-                let data_type = DataType::DoublePrecision;
-                *expr = Expr::TypedString(TypedString { data_type, value, uses_odbc_syntax: false });
-            }
-        }
-        _ => {}
+        infer_type(data_type, text.trim());
     }
 }
 
@@ -48,14 +36,5 @@ fn infer_type(data_type: &mut DataType, text: &str) {
             }
         }
         _ => {}
-    }
-}
-
-fn non_finite(function: &Function) -> Option<&'static str> {
-    let takes_nothing = matches!(&function.args, FunctionArguments::List(list) if list.args.is_empty());
-    match function.name.to_string().to_ascii_lowercase().as_str() {
-        "nan" if takes_nothing => Some("NaN"),
-        "infinity" if takes_nothing => Some("Infinity"),
-        _ => None,
     }
 }
