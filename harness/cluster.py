@@ -104,7 +104,7 @@ class Node:
             shutil.rmtree(self.data_dir, ignore_errors=True)
 
 
-def _ready_line(log: Path) -> dict | None:
+def ready_line(log: Path) -> dict | None:
     for line in log.read_text(errors="replace").splitlines():
         with contextlib.suppress(ValueError):
             if (ready := json.loads(line)).keys() >= {"id", "url"}:
@@ -219,7 +219,7 @@ class Cluster:
         log.unlink(missing_ok=True)
         process = Process(command, log, env=self.env[role], cpus=cpus)
         self._processes.append(process)
-        ready = process.wait_for(lambda: _ready_line(log), f"the {role} was ready")
+        ready = process.wait_for(lambda: ready_line(log), f"the {role} was ready")
         node = Node(ready["id"], ready["url"], role, process, settings["data_dir"], host)
         self.nodes.append(node)
         return node

@@ -15,7 +15,9 @@ class Terminal:
         self._screen, keyboard = os.openpty()
         termios.tcsetwinsize(keyboard, (40, 120))
         streams = dict.fromkeys(["stdin", "stdout", "stderr"], keyboard)
-        self.process = subprocess.Popen(["setsid", "--ctty", *words], env=os.environ | {"TERM": "xterm"}, **streams)
+        # Tests that were started in the background ignore SIGINT, and would pass that on.
+        command = ["env", "--default-signal", "setsid", "--ctty", *words]
+        self.process = subprocess.Popen(command, env=os.environ | {"TERM": "xterm"}, **streams)
         self._keyboard, self._unread = keyboard, b""
 
     def type(self, keys: str) -> None:

@@ -1,5 +1,6 @@
 """What can be checked of deploy/ without Docker or Kubernetes, and that the settings reference is current."""
 
+import functools
 import re
 import shutil
 import signal
@@ -13,6 +14,7 @@ import kubernetes_validate
 import yaml
 
 from harness import Node, paths
+from harness.cluster import ready_line
 from harness.process import Process, free_port
 from harness.security import Security
 
@@ -76,7 +78,9 @@ def test_the_pods_commands_make_a_cluster_that_answers_probes_and_drains(tmp_pat
             word.replace("$(POD_IP):8080", address).replace("/etc/", f"{tmp_path}/etc/") for word in container["args"]
         ]
         log = tmp_path / f"{deployment['metadata']['name']}.log"
-        nodes.append(Node(words[0], Process([paths.BINARY, *words], log, env=security.env), None, None))
+        process = Process([paths.BINARY, *words], log, env=security.env)
+        ready = process.wait_for(functools.partial(ready_line, log), "the node was ready")
+        nodes.append(Node(ready["id"], ready["url"], words[0], process, None, None))
         for probe in ("readinessProbe", "livenessProbe"):
             ask(nodes[-1].url + container[probe]["httpGet"]["path"])
 
