@@ -2,6 +2,7 @@
 
 import datetime as dt
 import math
+import re
 from decimal import Decimal
 from zoneinfo import ZoneInfo
 
@@ -9,6 +10,8 @@ import pandas as pd
 import pytest
 import sqlalchemy as sa
 import trino
+
+from harness import paths
 
 PARAMETERS = [
     None,
@@ -68,6 +71,22 @@ def test_trinos_shorthand_and_backslashes_in_like_agree_with_duckdb(server, tpch
     tpch_oracle.check(sql, [tuple(row) for row in rows(server.python(), sql)])
     sql = "SELECT hour(moment), minute(moment), second(moment), doy(day), if(false, 1) FROM kinds WHERE yes"
     assert rows(server.python(), sql) == [[23, 59, 58, 60, None]]
+
+
+def test_trinos_date_arithmetic(server):
+    sql = """SELECT date_add('month', 12, day), date_add('hour', -small, moment), day_of_week(date_add('day', 3, day)),
+                    date_diff('day', DATE '2024-01-01', day), date_diff('day', moment, TIMESTAMP '2024-03-02 00:00:00'),
+                    date_diff('week', day, DATE '2024-02-16'), date_diff('second', day, instant)
+             FROM kinds WHERE yes"""
+    earlier = dt.datetime(2024, 2, 29, 23, 59, 58, 123456) - dt.timedelta(hours=32767)
+    assert rows(server.python(), sql) == [[dt.date(2025, 2, 28), earlier, 7, 59, 1, -1, 86398]]
+
+
+def test_the_documented_differences_from_trino_are_true_of_us(server):
+    section = (paths.ROOT / "docs/trino.md").read_text().partition("### The same text")[2].partition("###")[0]
+    claims = dict(re.findall(r"(?m)^\| `(.+?)` \| `(.+?)`", section))
+    assert len(claims) > 5
+    assert {expr: str(rows(server.python(), f"SELECT {expr}")[0][0]) for expr in claims} == claims
 
 
 def test_an_empty_result_has_columns(server):

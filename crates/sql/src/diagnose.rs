@@ -42,7 +42,9 @@ pub fn diagnose(error: &DataFusionError, sql: &str) -> QueryError {
 }
 
 pub fn table_not_found(sql: &str, name: &ResolvedTableReference, tables: &[String]) -> QueryError {
-    let message = if (&*name.catalog, &*name.schema) == (CATALOG, SCHEMA) {
+    let message = if tables.is_empty() {
+        format!("table '{}' does not exist, nor any other; a table is a folder below --tables", name.table)
+    } else if (&*name.catalog, &*name.schema) == (CATALOG, SCHEMA) {
         not_found("table", &name.table, tables.iter().map(String::as_str))
     } else {
         format!("table '{name}' does not exist; tables are in {CATALOG}.{SCHEMA}")

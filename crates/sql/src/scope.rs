@@ -1,6 +1,6 @@
 //! What a query's names refer to: its pinned tables, and the session's functions.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, SchemaRef};
@@ -47,9 +47,14 @@ impl Scope {
         Ok(Self { state, tables: pinned })
     }
 
+    /// With those of the fields inside columns, unless a column has the same name in other capitals.
     pub fn column_names(&self) -> impl Iterator<Item = String> {
-        let schemas = self.tables.values().map(|table| table.schema());
-        schemas.flat_map(|schema| schema.fields().iter().map(|field| field.name().clone()).collect_vec())
+        let schemas = self.tables.values().map(|table| table.schema()).collect_vec();
+        let columns = schemas.iter().flat_map(|schema| schema.fields()).map(|field| field.name().clone()).collect_vec();
+        let taken: HashSet<String> = columns.iter().map(|name| name.to_ascii_lowercase()).collect();
+        let inner = schemas.iter().flat_map(|schema| schema.flattened_fields()).map(|field| field.name().clone());
+        let inner = inner.filter(|name| !taken.contains(&name.to_ascii_lowercase())).collect_vec();
+        columns.into_iter().chain(inner)
     }
 
     pub fn into_state(self) -> SessionState {

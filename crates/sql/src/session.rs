@@ -46,6 +46,7 @@ fn analyzer_rules() -> Vec<Arc<dyn AnalyzerRule + Send + Sync>> {
         Arc::new(ResolveGroupingFunction::new()),
         Arc::new(exact::PreferFloats),
         Arc::new(TypeCoercion::new()),
+        Arc::new(repair::CompareInMicroseconds),
         Arc::new(exact::CheckArithmetic),
         Arc::new(repair::NumberCopies),
         Arc::new(repair::NameSubqueryValues),

@@ -10,7 +10,8 @@ pub fn columns(schema: &Schema) -> Vec<Column> {
     fields.map(|field| Column { name: field.name().clone(), sql_type: type_name(field.data_type()) }).collect()
 }
 
-/// SQL has no unsigned integers, so each is named for the smallest type that holds it.
+/// SQL has no unsigned integers, so each is named for the smallest type that holds it. None holds the widest, which
+/// mostly comes from functions such as `rank` that are `bigint` everywhere else.
 pub fn type_name(data_type: &DataType) -> String {
     use DataType::*;
     match data_type {
@@ -19,8 +20,7 @@ pub fn type_name(data_type: &DataType) -> String {
         Int8 => "tinyint".into(),
         Int16 | UInt8 => "smallint".into(),
         Int32 | UInt16 => "integer".into(),
-        Int64 | UInt32 => "bigint".into(),
-        UInt64 => "decimal(20,0)".into(),
+        Int64 | UInt32 | UInt64 => "bigint".into(),
         Float16 | Float32 => "real".into(),
         Float64 => "double".into(),
         Decimal32(precision, scale)

@@ -7,6 +7,7 @@ use arrow::datatypes::{DataType, Field};
 use async_trait::async_trait;
 use datafusion::common::Statistics;
 use datafusion::scalar::ScalarValue;
+use itertools::Itertools;
 
 use super::hive;
 use crate::error::{Result, corrupt, unsupported};
@@ -120,6 +121,9 @@ fn merge_fields(footers: &[Arc<Footer>]) -> Result<Vec<Field>> {
         let is_first = previous.is_none();
         if previous.replace(footer.fields()) == Some(footer.fields()) {
             continue;
+        }
+        if let Some(name) = footer.fields().iter().map(|field| field.name()).duplicates().next() {
+            return Err(unsupported(format!("{} has two columns named {name}", footer.file)));
         }
         for known in merged.iter_mut().filter(|known| footer.fields().find(known.name()).is_none()) {
             known.set_nullable(true);

@@ -9,6 +9,7 @@ use parquet::errors::ParquetError;
 
 use super::block::Block;
 use super::fetch::Chunks;
+use super::interval::refuse_months;
 use crate::error::{Result, decoding};
 use crate::footer::{Footer, RowGroup};
 
@@ -96,6 +97,9 @@ impl Column {
             Contents::Encoded(chunks) => chunks.clone(),
         };
         let footer = self.footer.clone();
+        if self.decoder.is_none() {
+            refuse_months(&footer, &self.row_group, self.field, &chunks)?;
+        }
         let block = Arc::new(decoding(&footer.file, || self.decode(chunks, number))?);
         let fits = |blocks: &Vec<Arc<Block>>| {
             blocks.iter().map(|block| block.memory_bytes()).sum::<usize>() < self.cache.largest_bytes

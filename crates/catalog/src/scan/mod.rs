@@ -7,6 +7,7 @@ mod deletes;
 mod exec;
 mod fetch;
 mod filter;
+mod interval;
 mod row_group;
 mod stream;
 

@@ -57,7 +57,6 @@ impl Signature {
             Int8 => plain("tinyint"),
             Int16 | UInt8 => plain("smallint"),
             Int32 | UInt16 => plain("integer"),
-            // Trino has no unsigned type. This one comes from functions such as `rank`, which are `bigint` there.
             Int64 | UInt32 | UInt64 => plain("bigint"),
             Float16 | Float32 => plain("real"),
             Float64 => plain("double"),
