@@ -13,6 +13,7 @@ mod clock;
 mod collector;
 mod console;
 mod driver;
+mod fleet_log;
 mod http;
 mod in_hand;
 mod json;

@@ -22,7 +22,7 @@ use crate::planning::Planning;
 use crate::roster::{Member, Roster};
 use crate::service::{PageReader, QueryService};
 use crate::survey::{Pulse, Survey};
-use crate::{Settings, http};
+use crate::{Settings, fleet_log, http};
 
 /// Time for peers and workers to learn of the notice, and so to stop sending work here.
 const LINGER: Duration = Duration::from_millis(700);
@@ -38,7 +38,7 @@ pub enum StartError {
     #[error("--ledger: {0}")]
     Ledger(#[from] LedgerError),
     #[error("--tables: {}", .0.message)]
-    Tables(#[from] QueryError),
+    Tables(QueryError),
     #[error("cannot start the planning threads: {0}")]
     Threads(#[from] std::io::Error),
     #[error("a part of the coordinator stopped: {0}")]
@@ -70,6 +70,7 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
     parts.spawn(pulse.run());
     parts.spawn(survey.run());
     parts.spawn(Collector::new(service.clone(), store).run());
+    parts.spawn(fleet_log::run(service.driver.clone()));
 
     parts.spawn(become_ready(service.clone(), listener.url().into()));
     let router = http::router(service.clone()).merge(notice_routes);
@@ -106,7 +107,7 @@ fn assemble(
         id,
         logs: Arc::new(Logs::new(ledger.clone(), settings.log_cache_bytes)),
         ledger,
-        catalog: Catalog::open(&settings.tables)?,
+        catalog: Catalog::open(&settings.tables).map_err(StartError::Tables)?,
         planning: [planning()?, planning()?],
         in_hand: Default::default(),
         driver,

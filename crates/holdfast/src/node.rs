@@ -60,7 +60,9 @@ pub fn run<Role: clap::Args, E: Into<anyhow::Error>>(
 fn start_logging(filter: &str, format: Option<LogFormat>) -> anyhow::Result<()> {
     let filter = EnvFilter::try_new(filter).context("--log-level must be a level such as info or debug")?;
     let on_terminal = std::io::stderr().is_terminal();
-    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    // Its complaint about a full disk or a closed pipe would go to the same place, and panic.
+    let logger =
+        tracing_subscriber::fmt().log_internal_errors(false).with_env_filter(filter).with_writer(std::io::stderr);
     match format.unwrap_or(if on_terminal { LogFormat::Text } else { LogFormat::Json }) {
         LogFormat::Text => logger.with_ansi(on_terminal).init(),
         LogFormat::Json => logger.json().flatten_event(true).with_span_list(false).init(),
