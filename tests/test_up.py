@@ -114,3 +114,19 @@ def test_a_bad_setting_says_what_to_change(tmp_path):
     assert "GiB" in refusal(*up, "--worker-memory", "plenty")
     assert "--allow-unauthenticated" in refusal(*up, "--host", "0.0.0.0")
     assert not (tmp_path / "cluster.json").exists()
+
+
+def test_up_warns_of_no_tables_and_of_a_ledger_that_does_not_answer(tmp_path):
+    with Up(tmp_path, ledger=f"etcd://127.0.0.1:{free_port()}", coordinators=1, workers=0) as up:
+        wait_until(lambda: "check --ledger" in up.process.log.read_text(), "the warning")
+        assert "tables   none yet" in up.process.log.read_text()
+
+
+def test_up_outlives_a_moment_in_which_it_cannot_write_cluster_json(tmp_path):
+    with Up(tmp_path, coordinators=1, workers=1, replace_after=0) as up:
+        [victim] = up.nodes("worker")
+        (tmp_path / ".cluster.json").mkdir()
+        os.kill(victim["pid"], signal.SIGKILL)
+        wait_until(lambda: "cannot write cluster.json" in up.process.log.read_text(), "the complaint")
+        (tmp_path / ".cluster.json").rmdir()
+        wait_until(lambda: [node for node in up.nodes("worker") if node != victim], "the replacement")

@@ -33,6 +33,8 @@ enum Command {
     Notice(client::NoticeSettings),
     /// Run a query on sample data while nodes are taken away, and check its answer
     Demo(demo::Settings),
+    /// Write the demo's table, to have something to query
+    Sample(demo::SampleSettings),
     /// Print the reference of every option, as Markdown
     Settings,
 }
@@ -60,6 +62,7 @@ fn run() -> anyhow::Result<ExitCode> {
         Command::Attach(settings) => on_this_thread(client::attach(settings)),
         Command::Notice(settings) => on_this_thread(client::notice(settings)),
         Command::Demo(settings) => on_this_thread(demo::run(settings)),
+        Command::Sample(settings) => demo::sample(&settings),
         Command::Settings => {
             print!("{}", settings::reference(&command));
             Ok(ExitCode::SUCCESS)

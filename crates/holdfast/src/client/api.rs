@@ -72,6 +72,7 @@ pub struct Api {
     patience: Duration,
     current: Cell<usize>,
     has_connected: Cell<bool>,
+    has_sent: Cell<bool>,
 }
 
 struct Reply {
@@ -82,7 +83,19 @@ struct Reply {
 
 impl Api {
     pub fn new(http: reqwest::Client, urls: Vec<String>, patience: Duration) -> Self {
-        Self { http, urls, patience, current: Cell::new(0), has_connected: Cell::new(false) }
+        Self {
+            http,
+            urls,
+            patience,
+            current: Cell::new(0),
+            has_connected: Cell::new(false),
+            has_sent: Cell::new(false),
+        }
+    }
+
+    /// Whether any request can have reached a coordinator.
+    pub fn has_sent(&self) -> bool {
+        self.has_sent.get()
     }
 
     pub async fn submit(&self, id: &QueryId, submission: &Submission) -> Result<Status, Error> {
@@ -121,7 +134,9 @@ impl Api {
             let index = self.current.get();
             let request = self.http.request(method.clone(), format!("{}/v1/{path}", self.urls[index]));
             let request = body.iter().fold(request, |request, body| request.json(body));
-            let (error, pause) = match exchange(request.timeout(timeout)).await {
+            let outcome = exchange(request.timeout(timeout)).await;
+            self.has_sent.update(|has_sent| has_sent || !outcome.as_ref().is_err_and(reqwest::Error::is_connect));
+            let (error, pause) = match outcome {
                 Ok(reply) => {
                     self.has_connected.set(true);
                     match reply.status.as_u16() {

@@ -79,6 +79,9 @@ impl Session {
             }
             Some(Err(error)) => match (error.downcast_ref::<io::Error>(), error.downcast_ref()) {
                 (Some(error), _) if error.kind() == ErrorKind::BrokenPipe => Ok(Ending::OutputClosed),
+                (_, Some(Error::Unreachable { .. })) if !self.api.has_sent() => {
+                    Err(anyhow::anyhow!("{error}\n`holdfast up` starts a cluster, and --url names another."))
+                }
                 (_, Some(Error::Unreachable { .. })) => {
                     Err(anyhow::anyhow!("{error}\nIf the query was accepted, `holdfast attach {id}` resumes it."))
                 }

@@ -4,6 +4,7 @@
 
 mod folder;
 mod forward;
+mod ready;
 mod seat;
 
 use std::collections::BTreeMap;
@@ -96,14 +97,15 @@ pub async fn run(settings: Settings, arguments: NodeArguments) -> anyhow::Result
     let arguments = arguments.with_cluster_secret(&folder)?;
     let ports = reserve_ports(&settings)?;
     let addresses: Vec<SocketAddr> = ports.iter().map(TcpSocket::local_addr).try_collect()?;
-    let seats = seats(&settings, &arguments, &folder, &addresses)?;
+    let tables = settings.tables.clone().map_or_else(|| folder.tables(), Ok)?;
+    let seats = seats(&settings, &arguments, &folder, &tables, &addresses)?;
 
     let (events, mut inbox) = mpsc::channel(seats.len());
     let (stop, stopped) = watch::channel(());
     let keepers = seats.iter().map(|seat| seat.keep_filled(&folder, events.clone(), stopped.clone()));
     let supervise = async {
         let outcome = tokio::select! {
-            outcome = publish(&mut inbox, seats.len(), &folder, &arguments) => outcome,
+            outcome = publish(&mut inbox, seats.len(), &folder, &tables, &arguments) => outcome,
             _ = interrupt.recv() => Ok(()),
             _ = terminate.recv() => Ok(()),
         };
@@ -131,14 +133,15 @@ fn seats(
     settings: &Settings,
     arguments: &NodeArguments,
     folder: &Folder,
+    tables: &str,
     addresses: &[SocketAddr],
 ) -> anyhow::Result<Vec<Seat>> {
     let store = settings.store.clone().map_or_else(|| folder.url("store"), Ok)?;
     let ledger = settings.ledger.clone().map_or_else(|| folder.url("ledger"), Ok)?;
-    let tables = settings.tables.clone().map_or_else(|| folder.tables(), Ok)?;
     let coordinators = addresses.iter().enumerate().map(|(index, address)| {
-        let own = [("listen", &address.to_string()), ("ledger", &ledger), ("store", &store), ("tables", &tables)];
-        let mut own = own.map(|(name, value)| format!("--{name}={value}")).to_vec();
+        let own = [("listen", &*address.to_string()), ("ledger", &ledger), ("store", &store), ("tables", tables)]
+            .map(|(name, value)| format!("--{name}={value}"));
+        let mut own = own.to_vec();
         own.extend((index < settings.stable_coordinators).then(|| "--stable".into()));
         (Role::Coordinator, own)
     });
@@ -168,6 +171,7 @@ async fn publish(
     inbox: &mut mpsc::Receiver<(usize, Event)>,
     seats: usize,
     folder: &Folder,
+    tables: &str,
     arguments: &NodeArguments,
 ) -> anyhow::Result<()> {
     let mut nodes = BTreeMap::new();
@@ -187,36 +191,25 @@ async fn publish(
             Event::FailedToStart(error) if ready => say(format_args!("{error:#}")),
             Event::FailedToStart(error) => return Err(error),
         }
-        if !ready && nodes.len() == seats {
-            ready = true;
-            until_acquainted(&nodes.values().collect_vec(), &arguments.client()?).await;
-            let url = &nodes[&0].url;
-            say(format_args!("{seats} nodes are up, with logs in {}", folder.logs().display()));
-            say(format_args!("  console  {url}\n  shell    holdfast sql --url {url}"));
-        }
         if ready {
-            folder.publish(nodes.values())?;
+            republish(folder, &nodes).await;
+        } else if nodes.len() == seats {
+            ready = true;
+            let client = arguments.client()?;
+            ready::until_acquainted(&nodes.values().collect_vec(), &client).await;
+            folder.publish(nodes.values()).context("cannot write cluster.json")?;
+            say(format_args!("{seats} nodes are up, with logs in {}", folder.logs().display()));
+            tokio::spawn(ready::greet(nodes[&0].url.clone(), tables.into(), client));
         }
     }
     Ok(())
 }
 
-/// Waits until every coordinator knows every node, so that the first query sees the whole fleet. Queries are safe
-/// without that, so it does not wait for long.
-async fn until_acquainted(nodes: &[&Node], client: &reqwest::Client) {
-    let knows_all = async |url: &str| {
-        let cluster = client.get(format!("{url}/v1/cluster")).send().await?.text().await?;
-        reqwest::Result::Ok(nodes.iter().all(|node| cluster.contains(&node.id)))
-    };
-    let wait = async {
-        for coordinator in nodes.iter().filter(|node| node.role == Role::Coordinator) {
-            while !knows_all(&coordinator.url).await.unwrap_or(false) {
-                tokio::time::sleep(Duration::from_millis(20)).await;
-            }
-        }
-    };
-    if tokio::time::timeout(Duration::from_secs(10), wait).await.is_err() {
-        say(format_args!("some nodes have not found each other yet"));
+/// A disk that is full for a moment is no reason to stop the cluster.
+async fn republish(folder: &Folder, nodes: &BTreeMap<usize, Node>) {
+    while let Err(error) = folder.publish(nodes.values()) {
+        say(format_args!("cannot write cluster.json yet: {error}"));
+        tokio::time::sleep(Duration::from_secs(1)).await;
     }
 }
 
