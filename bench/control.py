@@ -165,5 +165,15 @@ def _revision(etcd: Etcd) -> int:
 
 def _bytes_in_use(etcd: Etcd) -> int:
     """Not the size of the file, which also holds free pages that etcd will use again."""
-    metrics = Connections().request("GET", etcd.members[0].url, "/metrics").body.decode().splitlines()
-    return int(next(float(m.split()[1]) for m in metrics if m.startswith("etcd_mvcc_db_total_size_in_use_in_bytes")))
+    return int(_metric(etcd.members[0].url, "etcd_mvcc_db_total_size_in_use_in_bytes"))
+
+
+def etcd_requests(etcd: Etcd) -> float:
+    """Reads and writes, of all members."""
+    return sum(_metric(member.url, "grpc_server_started_total") for member in etcd.members)
+
+
+def _metric(url: str, name: str) -> float:
+    """Summed over its labels."""
+    lines = Connections().request("GET", url, "/metrics").body.decode().splitlines()
+    return sum(float(line.split()[-1]) for line in lines if line.startswith(name))

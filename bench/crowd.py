@@ -1,7 +1,9 @@
 """A thousand worker processes on one machine: what each costs when idle, and a storm among them under load."""
 
+import contextlib
 import os
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -9,19 +11,23 @@ from harness import History, Node
 from harness.process import memory_bytes
 
 from . import churn, engines, load
+from .control import etcd_requests
 from .figures import percentile, publish, table
 from .freight import tables
 from .freight.answers import Checker
 from .freight.queries import Templates
 from .mix import add_data_options, warm_up
 from .options import Commands, Options, add_command, add_node_options, add_service_options
+from .plots import plot_timeline
 from .reclaimer import Reclaimer
-from .site import open_site
+from .record import Meter, Record
+from .site import Site, open_site
 
 
 def add_commands(commands: Commands) -> None:
     parser = add_command(commands, "crowd", run_crowd)
     parser.add_argument("--duration", type=float, default=120, help="seconds of load, once calm and once in the storm")
+    parser.add_argument("--grace", type=float, default=60, help="seconds after that until a query counts as unfinished")
     parser.add_argument("--rate", type=float, default=3, help="queries a second")
     add_data_options(parser, scale=1)
     add_node_options(parser, workers=1000, coordinators=0, stable=3)
@@ -34,37 +40,81 @@ def run_crowd(options: Options) -> bool:
     folder, history = tables.tables(options.scale, options.data_seed), History()
     counts = load.mixed_counts(options.rate, options.duration)
     planned = load.arrivals(Templates(1, options.rounds), counts, options.duration, 1)
-    latencies, answers = [], []
+    latencies, answers, costs = [], [], []
     with open_site(options, folder) as site, engines.FLEETS["holdfast"](options, site) as fleet:
         started, waits = _start_all(fleet, options)
         fleet.wait_ready()
         footprints = _footprints(fleet, "idle")
+        with _costs(fleet, site, "idle", costs):
+            time.sleep(5)
         reclaimer = Reclaimer(lambda *slot: started.pop(slot, None) or fleet.start_node(*slot), list(started))
         with reclaimer, fleet.sender(history) as send:
-            warm_up(send, Templates(0, options.rounds))
+            with _costs(fleet, site, "warm-up", costs):
+                warm_up(send, Templates(0, options.rounds))
             for profile in ("calm", "storm"):
                 reclaimer.start = time.time()
                 reclaimer.play(churn.schedule(profile, churn.Span(options.workers, 0, options.duration), 1))
-                outcomes, its_answers = load.play(planned, send, start=reclaimer.start, grace=300)
+                with _costs(fleet, site, profile, costs), _meter(reclaimer, site) as meter:
+                    outcomes, its_answers = load.play(planned, send, start=reclaimer.start, grace=options.grace)
+                    time.sleep(max(reclaimer.start + options.duration - time.time(), 0))
                 answers += its_answers
                 latencies += _latencies(profile, outcomes)
                 footprints += _footprints(fleet, f"after {profile}")
+                record = Record("holdfast", profile, 1, options.duration, outcomes, [], reclaimer.played)
+                record.readings.append(meter.readings)
+                plot_timeline(record, options.out / f"{profile}.png")
             believed = fleet.client.nodes()
             noticed = {fault["node"] for fault in reclaimer.played}
             healthy = [node for node in fleet.cluster.workers if node.id not in noticed]
             doubted = sum(believed.get(node.id, {}).get("state") != "active" for node in healthy)
     faults = Checker(folder).faults(answers) + history.violations()
     report = [
-        f"{options.workers} workers and {options.stable} coordinators on one machine of {os.cpu_count()} cores",
+        f"{options.workers} workers and {options.stable} coordinators on {len(os.sched_getaffinity(0))} cores",
         table(["largest of", "when", "resident MiB", "private MiB", "threads", "sockets"], footprints),
+        table(list(costs[0]), (row.values() for row in costs)),
         table(["class", "churn", "queries", "completed", "p50", "p95"], latencies),
         f"ready in {percentile(waits, 0.5):.3f} s (slowest {max(waits):.3f} s); {len(noticed)} got notice; "
         f"{doubted} of the others were not counted as active at the end",
         *faults[:5],
         f"{len(answers)} answers checked, {len(faults)} wrong answers or broken promises",
     ]
-    publish(options.out, report, {"footprints": footprints, "latencies": latencies})
+    publish(options.out, report, {"footprints": footprints, "costs": costs, "latencies": latencies})
     return not faults
+
+
+@contextlib.contextmanager
+def _costs(fleet: engines.Holdfast, site: Site, when: str, rows: list[dict]) -> Iterator[None]:
+    """Adds a row to `rows`: what was used each second, and how often each coordinator doubted a worker."""
+    coordinators = fleet.cluster.coordinators
+
+    def used() -> dict[str, float]:
+        workers = fleet.worker_cpu_seconds()
+        cores = {"workers' cores": workers, "coordinators' cores": fleet.cpu_seconds() - workers}
+        return cores | {"etcd requests a second": etcd_requests(site.etcd) if site.etcd else 0}
+
+    def events() -> dict[str, float]:
+        names = {
+            "suspected": "worker_suspected",
+            "declared dead": "worker_declared_dead",
+            "rebuilds": "rebuild_launched",
+        }
+        return {label: sum(node.events(name) for node in coordinators) for label, name in names.items()}
+
+    used_before, events_before, started = used(), events(), time.perf_counter()
+    yield
+    seconds = time.perf_counter() - started
+    rates = {name: (value - used_before[name]) / seconds for name, value in used().items()}
+    counts = {name: int(value - events_before[name]) for name, value in events().items()}
+    rows.append({"when": when, "seconds": seconds} | rates | counts)
+    print(rows[-1], flush=True)
+
+
+def _meter(reclaimer: Reclaimer, site: Site) -> Meter:
+    def totals() -> dict[str, int]:
+        loopback = next(line for line in Path("/proc/net/dev").read_text().splitlines() if "lo:" in line)
+        return {"network_bytes": int(loopback.partition(":")[2].split()[0])} | site.store_requests()
+
+    return Meter(reclaimer.start, lambda: {"workers": reclaimer.workers_up()}, totals)
 
 
 def _start_all(fleet: engines.Holdfast, options: Options) -> tuple[dict[tuple[str, int], Node], list[float]]:
