@@ -12,6 +12,10 @@ const ASSUMED_SLOTS: u32 = 8;
 /// In a larger fleet most slots are busy with other queries, and do not wait for this one's broadcast.
 const SLOTS_THAT_COUNT: u64 = 64;
 
+/// Every reader of a shuffle asks every producer, so its requests grow as the square of its width. Beyond this many
+/// tasks a stage widens only as the square root of its data, and what one request brings stops shrinking.
+const FREE_WIDTH: u64 = 32;
+
 #[derive(Clone, Copy, Debug)]
 pub struct Sizing {
     split_bytes: u64,
@@ -70,7 +74,10 @@ impl Sizing {
     fn tasks(self, bytes: u64, least: u64, most: u64) -> u64 {
         match bytes.div_ceil(most) {
             needed if needed > self.slots => needed.next_multiple_of(self.slots),
-            needed => (bytes / least.max(1)).min(self.slots).max(needed).max(1),
+            needed => {
+                let fit = bytes / least.max(1);
+                fit.min(fit.saturating_mul(FREE_WIDTH).isqrt()).min(self.slots).max(needed).max(1)
+            }
         }
     }
 
@@ -99,5 +106,19 @@ impl Sizing {
     pub fn broadcasts(self, bytes: u64, rows: u64, other_rows: f64) -> bool {
         let cheaper = (rows * self.slots.min(SLOTS_THAT_COUNT)) as f64 <= 2.0 * other_rows;
         bytes <= self.broadcast_bytes && (cheaper || self.is_small(bytes))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_large_fleet_does_not_cut_a_shuffle_into_crumbs() {
+        let fleet = Fleet { workers: 2500, slots: 10_000, slot_memory_bytes: 4 << 30 };
+        let sizing = Sizing::new(&PlannerSettings::default(), fleet);
+        for bytes in [100 << 20, 1 << 30, 50 << 30] {
+            assert!(bytes / sizing.read_tasks(bytes).pow(2) >= 32 << 10, "{bytes}");
+        }
     }
 }
