@@ -11,7 +11,7 @@ use crate::{NodeSettings, Secret, SetupError, tls};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Shorter than the listener's, so that the client is the one to close and never sends into a closing connection.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
+pub const KEEP_IDLE_FOR: Duration = Duration::from_secs(20);
 const IDLE_CONNECTIONS_PER_HOST: usize = 16;
 
 /// The client of one node for the others.
@@ -55,6 +55,6 @@ fn builder(headers: HeaderMap) -> ClientBuilder {
         .http1_only()
         .tcp_nodelay(true)
         .connect_timeout(CONNECT_TIMEOUT)
-        .pool_idle_timeout(IDLE_TIMEOUT)
+        .pool_idle_timeout(KEEP_IDLE_FOR)
         .pool_max_idle_per_host(IDLE_CONNECTIONS_PER_HOST)
 }

@@ -19,7 +19,7 @@ mod users;
 pub use api_error::{ApiError, ErrorBody};
 pub use auth::{Admin, Peer, User};
 pub use body::{JsonBody, MAX_BODY_BYTES, TextBody};
-pub use client::{node_client, user_client};
+pub use client::{KEEP_IDLE_FOR, node_client, user_client};
 pub use link::{LINK_PATH, Link, LinkError, LinkReceiver, LinkRequest, LinkSender};
 pub use listener::{Listener, announce};
 pub use metrics::metrics_response;

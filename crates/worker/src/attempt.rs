@@ -76,7 +76,7 @@ impl Runner {
         let fetcher = Fetcher {
             me,
             outputs: outputs.clone(),
-            transport: Box::new(peers::Http(client)),
+            transport: Box::new(peers::Http::new(client)),
             silent: SilentPeers::default(),
             store: store.store.clone(),
             io: Handle::current(),
