@@ -11,7 +11,7 @@ use holdfast_scheduler::Time;
 use holdfast_scheduler::worker::{Action, Worker};
 use holdfast_shuffle::{HeldOutput, ShuffleError};
 use tokio::sync::mpsc;
-use tokio::time::{MissedTickBehavior, interval, timeout};
+use tokio::time::{sleep_until, timeout};
 
 use crate::attempt::Runner;
 use crate::link::{LinkEvent, Outbox};
@@ -51,16 +51,21 @@ impl Driver {
 
     /// Returns when the drain is over.
     pub async fn run(mut self, mut links: mpsc::Receiver<LinkEvent>, mut notices: Notices, mut cloud: cloud::Watch) {
-        let mut ticks = interval(TICK);
-        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let (mut ticked, mut resting) = (tokio::time::Instant::now(), false);
         while !self.drained {
+            // Wake-ups are nearly all that an idle worker costs, and it needs none between two heartbeats.
+            resting &= self.machine.rest().is_some();
+            let pause = self.machine.rest().filter(|_| resting).unwrap_or(TICK);
             tokio::select! {
                 Some(event) = links.recv() => self.on_link(event),
                 Some(event) = self.events.recv() => self.on_event(event),
                 remaining = notices.next() => self.on_notice(remaining),
                 remaining = cloud.next() => self.on_notice(remaining),
                 Some(resident_bytes) = self.guard.overrun() => self.on_overrun(resident_bytes),
-                _ = ticks.tick() => self.on_tick(),
+                () = sleep_until(ticked + pause) => {
+                    self.on_tick();
+                    (ticked, resting) = (tokio::time::Instant::now(), true);
+                }
             }
             self.act();
         }

@@ -90,6 +90,11 @@ impl Worker {
         }
     }
 
+    /// While it has no task, no output and no notice: how long it can do without a tick.
+    pub fn rest(&self) -> Option<Duration> {
+        (self.drain.is_none() && self.tenants.values().all(Tenant::is_empty)).then_some(self.settings.heartbeat)
+    }
+
     pub fn poll(&mut self, now: Time) -> Vec<Action> {
         self.set_time(now);
         self.advance_drain();
