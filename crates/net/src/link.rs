@@ -10,15 +10,16 @@ use axum::http::header::{CONNECTION, UPGRADE};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
-use futures::{SinkExt, StreamExt};
+use bytes::Bytes;
+use futures::StreamExt;
 use holdfast_protocol::{ENGINE_VERSION, ErrorCode, NodeId, codec};
 use hyper::upgrade::OnUpgrade;
 use hyper_util::rt::TokioIo;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufWriter};
 use tokio::sync::mpsc;
-use tokio_util::codec::{FramedRead, FramedWrite, LengthDelimitedCodec};
+use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
 
 use crate::{ApiError, Peer};
 
@@ -70,9 +71,9 @@ impl Link {
 
     fn over(stream: impl AsyncRead + AsyncWrite + Send + 'static, peer: NodeId) -> Self {
         let (read, write) = tokio::io::split(stream);
-        let frames = || LengthDelimitedCodec::builder().max_frame_length(MAX_FRAME_BYTES).new_codec();
-        let sender = LinkSender(FramedWrite::new(Box::new(write), frames()));
-        Self { peer, sender, receiver: LinkReceiver(FramedRead::new(Box::new(read), frames())) }
+        let frames = LengthDelimitedCodec::builder().max_frame_length(MAX_FRAME_BYTES).new_codec();
+        let sender = LinkSender(BufWriter::new(Box::new(write)));
+        Self { peer, sender, receiver: LinkReceiver(FramedRead::new(Box::new(read), frames)) }
     }
 
     /// The node at the other end, which need not be the one that was last at its address.
@@ -86,17 +87,46 @@ impl Link {
     }
 }
 
-pub struct LinkSender(FramedWrite<Box<dyn AsyncWrite + Send + Unpin>, LengthDelimitedCodec>);
+/// What is larger than its buffer is written from where it is, so a link holds no copy of a large message.
+pub struct LinkSender(BufWriter<Box<dyn AsyncWrite + Send + Unpin>>);
 
 impl LinkSender {
     pub async fn send<T: Serialize>(&mut self, message: &T) -> Result<(), LinkError> {
-        Ok(self.0.send(codec::encode(message)).await?)
+        self.write_frame(&[codec::encode(message)]).await?;
+        Ok(self.0.flush().await?)
     }
 
     /// Sends until `outbox` is closed and empty. Messages that are already waiting share one write.
     pub async fn send_all<T: Serialize>(&mut self, outbox: &mut mpsc::Receiver<T>) -> Result<(), LinkError> {
-        let mut messages = futures::stream::poll_fn(|context| outbox.poll_recv(context));
-        Ok(self.0.send_all(&mut messages.by_ref().map(|message| Ok(codec::encode(&message)))).await?)
+        self.send_all_in_parts(outbox, |message| [codec::encode(&message)]).await
+    }
+
+    /// Like `send_all`, for messages whose encoding has parts that many links share.
+    pub async fn send_all_in_parts<T, const PARTS: usize>(
+        &mut self,
+        outbox: &mut mpsc::Receiver<T>,
+        encode: impl Fn(T) -> [Bytes; PARTS],
+    ) -> Result<(), LinkError> {
+        while let Some(message) = outbox.recv().await {
+            self.write_frame(&encode(message)).await?;
+            while let Ok(waiting) = outbox.try_recv() {
+                self.write_frame(&encode(waiting)).await?;
+            }
+            self.0.flush().await?;
+        }
+        Ok(())
+    }
+
+    async fn write_frame(&mut self, parts: &[Bytes]) -> io::Result<()> {
+        let length: usize = parts.iter().map(Bytes::len).sum();
+        if length > MAX_FRAME_BYTES {
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, "the message is too large"));
+        }
+        self.0.write_u32(length as u32).await?;
+        for part in parts {
+            self.0.write_all(part).await?;
+        }
+        Ok(())
     }
 }
 

@@ -6,6 +6,7 @@ use holdfast_net::{Link, LinkError, LinkReceiver};
 use holdfast_protocol::{Envelope, NodeId, ToCoordinator, ToWorker};
 use tokio::sync::{mpsc, oneshot};
 
+use super::encoding::{Outgoing, SharedEncodings};
 use super::{Driver, Event};
 
 /// A worker that falls this far behind loses its link, and catches up through the next one.
@@ -14,25 +15,28 @@ const HELLO_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(10);
 
 /// Dropping it closes the link, even one that is stuck in a write to a frozen worker.
 pub(super) struct Outbox {
-    messages: mpsc::Sender<Envelope<ToWorker>>,
+    messages: mpsc::Sender<Outgoing>,
     _open: oneshot::Sender<()>,
 }
 
 #[derive(Default)]
-pub(super) struct Links(HashMap<(NodeId, u64), Outbox>);
+pub(super) struct Links {
+    outboxes: HashMap<(NodeId, u64), Outbox>,
+    encodings: SharedEncodings,
+}
 
 impl Links {
     pub fn open(&mut self, worker: NodeId, session: u64, outbox: Outbox) {
-        self.0.insert((worker, session), outbox);
+        self.outboxes.insert((worker, session), outbox);
     }
 
     pub fn close(&mut self, worker: NodeId, session: u64) {
-        self.0.remove(&(worker, session));
+        self.outboxes.remove(&(worker, session));
     }
 
     pub fn send(&mut self, worker: NodeId, envelope: Envelope<ToWorker>) {
-        let session = envelope.session;
-        if self.0.get(&(worker, session)).is_some_and(|outbox| outbox.messages.try_send(envelope).is_err()) {
+        let (session, message) = (envelope.session, self.encodings.prepare(envelope));
+        if self.outboxes.get(&(worker, session)).is_some_and(|outbox| outbox.messages.try_send(message).is_err()) {
             self.close(worker, session);
         }
     }
@@ -54,7 +58,7 @@ impl Driver {
 
         // A failed write does not end the reading: the worker's last reports may still be in the socket.
         let write = async {
-            let _ = sender.send_all(&mut waiting).await;
+            let _ = sender.send_all_in_parts(&mut waiting, Outgoing::encode).await;
             std::future::pending().await
         };
         tokio::select! {

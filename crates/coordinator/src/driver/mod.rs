@@ -5,6 +5,7 @@
 //! the ledger or the planner is done by another task, which posts the answer to the inbox.
 
 mod effects;
+mod encoding;
 mod links;
 
 use std::sync::Arc;

@@ -1,0 +1,80 @@
+//! Encodes a large directory once, for all the workers that get it.
+//!
+//! That of 80,000 tasks is a megabyte, and goes to 2,000 readers in the same moment. A copy for each link would be
+//! most of the owner's memory.
+
+use std::sync::{Arc, Weak};
+
+use bytes::Bytes;
+use holdfast_protocol::{Directory, Envelope, ToWorker, codec};
+
+/// A smaller directory is not worth remembering.
+const SHARED_FROM_SOURCES: usize = 256;
+
+pub(super) struct Outgoing {
+    envelope: Envelope<ToWorker>,
+    /// The encoding of its directory, if that is shared.
+    directory: Option<Bytes>,
+}
+
+impl Outgoing {
+    /// Together the parts are the envelope's encoding, since the directory comes last in it.
+    pub fn encode(mut self) -> [Bytes; 2] {
+        let (Some(shared), ToWorker::Directory { directory, .. }) = (self.directory, &mut self.envelope.message) else {
+            return [codec::encode(&self.envelope), Bytes::new()];
+        };
+        *directory = Arc::new(Directory { holders: Vec::new(), sources: Vec::new(), ..**directory });
+        let stand_in_bytes = codec::encode(directory).len();
+        let whole = codec::encode(&self.envelope);
+        [whole.slice(..whole.len() - stand_in_bytes), shared]
+    }
+}
+
+#[derive(Default)]
+pub(super) struct SharedEncodings(Vec<(Weak<Directory>, Bytes)>);
+
+impl SharedEncodings {
+    pub fn prepare(&mut self, envelope: Envelope<ToWorker>) -> Outgoing {
+        let directory = match &envelope.message {
+            ToWorker::Directory { directory, .. } if directory.sources.len() >= SHARED_FROM_SOURCES => {
+                Some(self.of(directory))
+            }
+            _ => None,
+        };
+        Outgoing { envelope, directory }
+    }
+
+    fn of(&mut self, directory: &Arc<Directory>) -> Bytes {
+        self.0.retain(|(known, _)| known.strong_count() > 0);
+        if let Some((_, bytes)) = self.0.iter().find(|(known, _)| known.as_ptr() == Arc::as_ptr(directory)) {
+            return bytes.clone();
+        }
+        let bytes = codec::encode(directory);
+        self.0.push((Arc::downgrade(directory), bytes.clone()));
+        bytes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use holdfast_protocol::{Epoch, Generation, StageId};
+
+    use super::*;
+
+    #[test]
+    fn readers_get_the_same_message_from_one_copy_of_a_large_directory() {
+        let sources = (0..80_000).map(|task| (task, None)).collect();
+        let directory = Arc::new(Directory { stage: StageId(300), history: Generation(7), holders: vec![], sources });
+        let mut encodings = SharedEncodings::default();
+        let [first, second] = [1, 1000].map(|sequence| {
+            let message =
+                ToWorker::Directory { query: "q".parse().unwrap(), epoch: Epoch::FIRST, directory: directory.clone() };
+            let envelope = Envelope { session: 1, sequence, message };
+            let parts = encodings.prepare(envelope.clone()).encode();
+            assert_eq!(parts.concat(), codec::encode(&envelope));
+            assert!(parts[0].len() < 32);
+            parts
+        });
+        assert_eq!(first[1].as_ptr(), second[1].as_ptr());
+    }
+}
