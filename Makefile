@@ -2,8 +2,9 @@ CARGO ?= cargo
 VENV := .cache/venv/bin
 # Each Python test runs a cluster of several processes.
 TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
+AS_ROOT := $(if $(filter 0,$(shell id -u)),,sudo)
 
-.PHONY: build demo docs install lint test test-rust test-python sabotage
+.PHONY: build demo docs install lint test test-rust test-python test-check sabotage
 
 build:
 	$(CARGO) build --release
@@ -17,7 +18,7 @@ docs: build
 install:
 	scripts/install
 
-test: lint test-rust test-python
+test: lint test-rust test-python test-check
 
 lint: install
 	$(CARGO) fmt --all --check
@@ -34,6 +35,11 @@ test-rust: install
 test-python: install sabotage
 	$(CARGO) build --release
 	$(VENV)/pytest --numprocesses $(TEST_JOBS) --dist loadgroup --durations 10
+
+# The short form of the independent check. It makes network namespaces and loop devices.
+test-check: install build
+	$(AS_ROOT) rm -rf .cache/check
+	$(AS_ROOT) $(VENV)/python -m check local --seed 1 --seconds 90 --out .cache/check
 
 # A build whose safety rules can be switched off, to show that the tests notice. It must never stay in target/.
 sabotage:

@@ -1,0 +1,54 @@
+"""The check's own access to S3. It goes around the faulty proxies, and repeats each call until it succeeds."""
+
+import time
+
+import boto3
+from botocore.config import Config
+from botocore.exceptions import BotoCoreError, ClientError
+
+from check.plan import BUCKET, Plan
+
+PATIENCE_SECONDS = 240
+
+
+class Bucket:
+    def __init__(self, plan: Plan):
+        # A write that was given up on could land after its successor, so the wait for an answer is long.
+        config = Config(
+            connect_timeout=2,
+            read_timeout=PATIENCE_SECONDS,
+            retries={"total_max_attempts": 1},
+            request_checksum_calculation="when_required",
+        )
+        self.s3 = boto3.session.Session().client(
+            "s3",
+            endpoint_url=plan.url(plan.store, "s3"),
+            aws_access_key_id="check",
+            aws_secret_access_key="check",
+            region_name="us-east-1",
+            config=config,
+        )
+
+    def create(self) -> None:
+        def attempt():
+            if not any(bucket["Name"] == BUCKET for bucket in self.s3.list_buckets().get("Buckets", [])):
+                self.s3.create_bucket(Bucket=BUCKET)
+
+        _insist(attempt)
+
+    def put(self, key: str, body: bytes) -> None:
+        _insist(lambda: self.s3.put_object(Bucket=BUCKET, Key=key, Body=body))
+
+    def get(self, key: str) -> bytes:
+        return _insist(lambda: self.s3.get_object(Bucket=BUCKET, Key=key)["Body"].read())
+
+
+def _insist(call):
+    deadline = time.monotonic() + PATIENCE_SECONDS
+    while True:
+        try:
+            return call()
+        except (BotoCoreError, ClientError):
+            if time.monotonic() > deadline:
+                raise
+            time.sleep(0.5)

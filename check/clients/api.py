@@ -1,0 +1,132 @@
+"""Holdfast's own HTTP API, and the ways in which a user may treat a query through it."""
+
+import json
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from check.clients.client import ARROW, Client, Query
+from check.plan import ADMIN, USERS
+
+ACCEPTED = (200, 201)
+
+
+def _submission(query: Query, variant: int = 0) -> dict:
+    """Variants differ only in a comment: the same answer, but other SQL."""
+    request = query.request | ({"sql": f"{query.request['sql']} -- {variant}"} if variant else {})
+    path = f"/v1/queries/{query.id}"
+    return {"op": "submit", "method": "PUT", "path": path, "body": json.dumps(request), "variant": variant}
+
+
+def submit(client: Client, query: Query, variant: int = 0, **notes) -> bool:
+    return client.insist(query, **_submission(query, variant), **notes)["code"] in ACCEPTED
+
+
+def status(client: Client, query: Query, **notes) -> dict:
+    return client.insist(query, "status", "GET", f"/v1/queries/{query.id}", **notes)
+
+
+def page(client: Client, query: Query, number: int, **notes) -> dict:
+    headers = {"Accept": ARROW} if client.draw.random() < 0.3 else {}
+    path = f"/v1/queries/{query.id}/pages/{number}"
+    return client.insist(query, "page", "GET", path, headers=headers, page=number, **notes)
+
+
+def acknowledge(client: Client, query: Query, number: int, **notes) -> dict:
+    body = json.dumps({"page": number})
+    return client.insist(query, "ack", "POST", f"/v1/queries/{query.id}/ack", body=body, page=number, **notes)
+
+
+def cancel(client: Client, query: Query, **notes) -> dict:
+    return client.insist(query, "cancel", "DELETE", f"/v1/queries/{query.id}", **notes)
+
+
+def read_pages(client: Client, query: Query) -> None:
+    """Reads to the end. On the way it acknowledges, looks back, and crashes to resume on another coordinator."""
+    number, draw = 0, client.draw
+    while (answer := page(client, query, number))["code"] == 200:
+        if draw.random() < 0.25:
+            acknowledge(client, query, number if draw.random() < 0.8 else draw.randint(0, number))
+        if answer["body"].get("last", True):
+            query.read_whole = True
+            if draw.random() < 0.3:
+                page(client, query, number + 1)
+            break
+        number += 1
+        if draw.random() < 0.06:
+            client.move()
+            page(client, query, draw.randrange(number))
+        elif draw.random() < 0.06:
+            client.move()
+            mark = status(client, query)["body"].get("acknowledged")
+            number = 0 if mark is None else min(mark + 1, number)
+    status(client, query)
+
+
+def read(client: Client, query: Query) -> None:
+    if submit(client, query):
+        time.sleep(client.draw.uniform(0, 0.1))
+        status(client, query)
+        read_pages(client, query)
+
+
+def race(client: Client, query: Query) -> None:
+    """Submits one id at two coordinators at once, with the same SQL or with two."""
+    rival = Client(client.plan, client.record, query.id)
+    variant = client.draw.randrange(2)
+    with ThreadPoolExecutor(1) as pool:
+        other = pool.submit(submit, rival, query, variant)
+        accepted = [submit(client, query), other.result()]
+    rival.close()
+    if any(accepted):
+        read_pages(client, query)
+
+
+def cancel_midway(client: Client, query: Query) -> None:
+    if submit(client, query):
+        if client.draw.random() < 0.5:
+            page(client, query, 0)
+        else:
+            time.sleep(client.draw.uniform(0, 0.4))
+        client.move()
+        cancel(client, query)
+        client.move()
+        read_pages(client, query)
+
+
+def walk_away(client: Client, query: Query) -> None:
+    """Nobody asks after this query until the audit, and it must end all the same."""
+    submit(client, query)
+
+
+def hang_up(client: Client, query: Query) -> None:
+    """Leaves before the answer to the submission. The audit must find no query, or a whole one."""
+    client.send(query, **_submission(query), wait=client.draw.uniform(0.002, 0.05))
+
+
+def intrude(client: Client, query: Query) -> None:
+    """Another user tries everything on a running query, and its own user tries other SQL under its id."""
+    if submit(client, query):
+        stranger = next(user for user in USERS if user != query.user)
+        cancel(client, query, user=stranger)
+        submit(client, query, user=stranger)
+        submit(client, query, variant=1)
+        read_pages(client, query)
+        status(client, query, user=stranger)
+        page(client, query, 0, user=stranger)
+        acknowledge(client, query, 0, user=stranger)
+        status(client, query, user=ADMIN)
+        acknowledge(client, query, 1_000_000)
+
+
+def audit(client: Client, query: Query) -> None:
+    """Comes back to a query long after, to see that it has ended and that nothing about it has changed."""
+    while (answer := status(client, query, audit=True))["body"].get("state") in ("queued", "running"):
+        read_pages(client, query)
+    if answer["code"] not in (200, 410):
+        return
+    if query.request and client.draw.random() < 0.2:
+        submit(client, query)
+    if answer["body"].get("state") == "complete" and not query.read_whole:
+        read_pages(client, query)
+    else:
+        page(client, query, client.draw.randrange(answer["body"].get("pages") or 1))

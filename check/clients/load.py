@@ -1,0 +1,172 @@
+"""The client machine: it loads the tables, runs users and writers for the length of the run, and audits every query."""
+
+import contextlib
+import itertools
+import queue
+import random
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field
+
+from check import queries
+from check.bucket import Bucket
+from check.clients import api, trino
+from check.clients.client import Client, GaveUpError, Query
+from check.clients.writer import PAUSE_SECONDS, Writer, load_fixed_tables
+from check.cluster.machine import faults_file
+from check.cluster.schedule import Fault, schedule
+from check.journal import now, sleep_until
+from check.plan import ADMIN, RETENTION_SECONDS, SETTLE_SECONDS, USERS, WORKERS_PER_MACHINE, Plan
+from check.record import Record
+
+CLIENTS = 24
+AUDITORS = 8
+# A client starts a query at most this often, on average.
+PACE_SECONDS = 4
+# Besides that, a volley of queries starts in the moment before each fault, so that it finds them at every stage.
+VOLLEY = 8
+VOLLEY_SECONDS = 0.7
+VOLLEY_CLIENTS = 48
+# No fault lasts over 15 s, and no query needs over a few. One that takes this long hangs.
+PATIENCE_SECONDS = 180
+RECOVERY_SECONDS = 60
+HABITS = {api.read: 50, api.race: 6, api.cancel_midway: 7, api.walk_away: 8, api.hang_up: 3, api.intrude: 3}
+TRINO_SHARE = 0.2
+
+
+@dataclass(order=True)
+class Visit:
+    due: float
+    query: Query = field(compare=False)
+
+
+class Load:
+    def __init__(self, plan: Plan):
+        self._plan = plan
+        self._bucket = Bucket(plan)
+        self._bucket.create()
+        load_fixed_tables(plan, self._bucket)
+        self._record = Record(plan.out)
+        self._writers = [Writer(plan, self._record, kind) for kind in PAUSE_SECONDS]
+        self._numbers = itertools.count()
+        self._visits: queue.PriorityQueue[Visit] = queue.PriorityQueue()
+        self._users_done = threading.Event()
+
+    def run(self) -> None:
+        plan = self._plan
+        sleep_until(plan.start)
+        self._record.add(event="run", seed=plan.seed, seconds=plan.seconds, t0=now())
+        with ThreadPoolExecutor(CLIENTS + AUDITORS + len(self._writers) + 1) as pool:
+            audits = [pool.submit(self._audit, f"auditor {n}") for n in range(AUDITORS)]
+            work = [pool.submit(writer.run) for writer in self._writers]
+            work += [pool.submit(self._use, f"user {n}") for n in range(CLIENTS)]
+            work.append(pool.submit(self._fire_volleys))
+            try:
+                for future in work:
+                    future.result()
+            finally:
+                self._users_done.set()
+            for future in audits:
+                future.result()
+        self._await_recovery()
+        for machine in plan.machines:
+            (plan.out / faults_file(machine)).write_bytes(self._bucket.get(faults_file(machine)))
+
+    def _use(self, name: str) -> None:
+        client = Client(self._plan, self._record, name)
+        due = now() + client.draw.uniform(0, PACE_SECONDS)
+        while due < self._plan.end:
+            sleep_until(due)
+            due += client.draw.uniform(0, 2 * PACE_SECONDS)
+            self._one_query(client)
+            due = max(due, now())
+
+    def _fire_volleys(self) -> None:
+        draw = random.Random(f"{self._plan.seed} volleys")
+        shots = [(f.at - draw.uniform(0, VOLLEY_SECONDS), f) for f in schedule(self._plan) for _ in range(VOLLEY)]
+        with ThreadPoolExecutor(VOLLEY_CLIENTS) as pool:
+            fired = []
+            for number, (at, fault) in enumerate(sorted(shots, key=lambda shot: shot[0])):
+                sleep_until(at)
+                fired.append(pool.submit(self._shoot, f"shot {number}", fault))
+        for future in fired:
+            future.result()
+
+    def _shoot(self, name: str, fault: Fault) -> None:
+        # While the cluster is slow, shots wait for a free client, and those that have missed their fault are dropped.
+        if now() < fault.at + fault.seconds:
+            with contextlib.closing(Client(self._plan, self._record, name)) as client:
+                machine = client.draw.choice(fault.targets).partition("/")[0]
+                if machine.startswith("engine"):
+                    client.at = int(machine.removeprefix("engine"))
+                self._one_query(client)
+
+    def _one_query(self, client: Client) -> None:
+        draw = client.draw
+        (template,) = draw.choices(queries.TEMPLATES, [template.weight for template in queries.TEMPLATES])
+        values = {"a": draw.randrange(queries.VARIANTS), "table": draw.choice(self._writers).table}
+        sql = template.sql.format(**values)
+        query = Query(f"q{next(self._numbers)}", draw.choice(USERS), {}, self._deadline())
+        about = {"event": "query", "template": template.name, "values": values, "user": query.user, "t0": now()}
+        with self._patience(query):
+            if draw.random() < TRINO_SHARE:
+                self._record.add(**about, query=query.id, habit="trino")
+                answer = trino.start(client, query, sql)
+                if "id" not in answer["body"]:
+                    return
+                self._record.add(event="alias", query=query.id, id=answer["body"]["id"])
+                query.id = answer["body"]["id"]
+                trino.follow(client, query, answer)
+            else:
+                (habit,) = draw.choices(list(HABITS), list(HABITS.values()))
+                page_rows = max(1, template.rows // draw.choice([1, 2, 3, 5, 8, 25]))
+                query.request = {"sql": sql, "class": draw.choice(["adhoc", "dashboard"]), "page_rows": page_rows}
+                self._record.add(**about, query=query.id, habit=habit.__name__, page_rows=page_rows)
+                habit(client, query)
+        self._visits.put(Visit(now() + draw.uniform(10, 90), query))
+        # Some are visited again on either side of their expiry.
+        if draw.random() < 0.1 and (late := now() + RETENTION_SECONDS + draw.uniform(-60, 120)) < self._plan.end:
+            self._visits.put(Visit(late, query))
+
+    def _audit(self, name: str) -> None:
+        client = Client(self._plan, self._record, name)
+        while True:
+            hurry = self._users_done.is_set()
+            try:
+                visit = self._visits.get(timeout=0.2)
+            except queue.Empty:
+                if hurry:
+                    return
+                continue
+            if visit.due > now() and not hurry:
+                self._visits.put(visit)
+                time.sleep(0.2)
+                continue
+            visit.query.deadline = self._deadline()
+            with self._patience(visit.query):
+                api.audit(client, visit.query)
+
+    def _await_recovery(self) -> None:
+        """Once the faults are over, every coordinator must come to see every node as active."""
+        client = Client(self._plan, self._record, "operator")
+        nothing = Query("", ADMIN, {}, now() + RECOVERY_SECONDS)
+        nodes = len(self._plan.engines) * (1 + WORKERS_PER_MACHINE)
+        for client.at in range(len(self._plan.engines)):
+            while True:
+                listed = client.send(nothing, "cluster", "GET", "/v1/cluster")["body"].get("nodes", [])
+                active = sum(node["state"] == "active" for node in listed)
+                if active == nodes or now() > nothing.deadline:
+                    break
+                time.sleep(1)
+            self._record.add(event="recovery", coordinator=client.at, active=active, nodes=nodes)
+
+    def _deadline(self) -> float:
+        return min(now() + PATIENCE_SECONDS, self._plan.end + SETTLE_SECONDS)
+
+    @contextlib.contextmanager
+    def _patience(self, query: Query):
+        try:
+            yield
+        except GaveUpError:
+            self._record.add(event="gave up", query=query.id, t0=now())

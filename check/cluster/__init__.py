@@ -1,0 +1,1 @@
+"""The machines under test, and the faults that they suffer."""

@@ -1,0 +1,99 @@
+"""An engine machine: a coordinator and some workers, which reach the store through a faulty proxy."""
+
+import hashlib
+import signal
+import time
+
+import requests
+
+from check.cluster.process import Process
+from check.cluster.schedule import Fault
+from check.journal import now, sleep_until
+from check.plan import ADMIN, BUCKET, RETENTION_SECONDS, USERS, WORKERS_PER_MACHINE, Plan, token
+
+# The tables are small, so tasks are made small too. Coordinators differ on purpose: one that takes a query over must
+# keep to the cuts that were recorded, not make its own.
+TUNINGS = (
+    ["--split-bytes=400000", "--partition-bytes=400000", "--broadcast-bytes=20000"],
+    ["--split-bytes=250000", "--partition-bytes=1000000", "--broadcast-bytes=2000000", "--inline-result-bytes=0"],
+    ["--split-bytes=700000", "--partition-bytes=200000", "--broadcast-bytes=20000", "--filter-bytes=0"],
+    ["--split-bytes=400000", "--partition-bytes=400000", "--stable"],
+)
+# One worker of each machine saves its outputs early. The other keeps them on its disk, and caches little.
+WORKER_TUNINGS = (["--write-behind-after-ms=200"], ["--output-memory=1MiB", "--cache-memory=2MiB"])
+# The low bandwidth makes queries last long enough for faults to find them, at no cost in processor time.
+WORKER_SIZE = ("--cores=1", "--memory=1GiB", "--bandwidth=8MiB")
+
+
+class Node(Process):
+    def __init__(self, plan: Plan, machine: str, role: str, index: int, options: list[str]):
+        name = role if role == "coordinator" else f"{role}{index}"
+        self.url = plan.url(plan.machines[machine], role, index)
+        command = [
+            str(plan.binary),
+            role,
+            f"--listen=0.0.0.0:{plan.port(role, index)}",
+            f"--advertise={self.url}",
+            f"--store=s3://{BUCKET}/store",
+            f"--users={plan.data / 'users.toml'}",
+            "--notice-seconds=3",
+            *options,
+        ]
+        env = {
+            "AWS_ENDPOINT": plan.url("127.0.0.1", "proxy"),
+            "AWS_ALLOW_HTTP": "true",
+            "AWS_ACCESS_KEY_ID": "check",
+            "AWS_SECRET_ACCESS_KEY": "check",
+            "AWS_REGION": "us-east-1",
+            "HOLDFAST_CLUSTER_SECRET": "a-secret-that-is-only-for-this-check",
+        }
+        super().__init__(command, plan.data / name, plan.out / f"{machine}-{name}.log", env)
+
+    def suffer(self, fault: Fault) -> bool:
+        if fault.action not in ("notice", "sigterm"):
+            return super().suffer(fault)
+        deadline = now() + fault.seconds
+        if fault.action == "sigterm":
+            self.signal(signal.SIGTERM)
+        elif not self._notify(max(1, round(fault.seconds))):
+            return False
+        sleep_until(deadline)
+        self.kill()
+        time.sleep(0.5)
+        self.start()
+        return True
+
+    def _notify(self, seconds: int) -> bool:
+        headers = {"Authorization": f"Bearer {token(ADMIN)}"}
+        try:
+            return requests.post(f"{self.url}/v1/notice", json={"seconds": seconds}, headers=headers, timeout=2).ok
+        except requests.RequestException:
+            return False
+
+
+def processes(plan: Plan, machine: str) -> dict[str, Process]:
+    _write_users(plan)
+    members = ",".join(f"{address}:{plan.port('etcd')}" for address in plan.ledgers)
+    coordinator = [
+        f"--ledger=etcd://{members}",
+        f"--tables=s3://{BUCKET}/tables",
+        f"--retention-seconds={RETENTION_SECONDS}",
+        "--sweep-seconds=10",
+        "--page-rows=250",
+        "--single-task-bytes=50000",
+        *TUNINGS[int(machine.removeprefix("engine")) % len(TUNINGS)],
+    ]
+    nodes = {"coordinator": Node(plan, machine, "coordinator", 0, coordinator)}
+    join = ",".join(plan.url(address, "coordinator") for address in plan.engines)
+    for n in range(WORKERS_PER_MACHINE):
+        options = [f"--join={join}", f"--data-dir={plan.data}/worker{n}", f"--pool={machine}", *WORKER_TUNINGS[n]]
+        nodes[f"worker{n}"] = Node(plan, machine, "worker", n, [*options, *WORKER_SIZE])
+    return nodes
+
+
+def _write_users(plan: Plan) -> None:
+    entries = []
+    for user in (*USERS, ADMIN):
+        digest = hashlib.sha256(token(user).encode()).hexdigest()
+        entries.append(f'[[user]]\nname = "{user}"\ntoken_sha256 = "{digest}"\nadmin = {str(user == ADMIN).lower()}\n')
+    (plan.data / "users.toml").write_text("\n".join(entries))

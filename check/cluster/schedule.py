@@ -1,0 +1,152 @@
+"""The seeded schedule of faults. Every machine works out the same one, and plays only its own part.
+
+Lanes run side by side, so faults of different lanes overlap. Each lane deals from a shuffled deck, so that a short run
+meets many kinds and a long one meets each kind often.
+"""
+
+import random
+from dataclasses import dataclass
+
+from check.plan import VOLUME_SERVERS, WORKERS_PER_MACHINE, Plan
+
+# No machine can do these to itself.
+FROM_OUTSIDE = ("power", "cut", "cut one way")
+
+
+@dataclass(frozen=True)
+class Kind:
+    who: str
+    action: str
+    shortest: float
+    longest: float
+    cards: int = 1
+
+
+@dataclass(frozen=True)
+class Fault:
+    id: str
+    kind: str
+    action: str
+    at: float
+    seconds: float
+    # Machines, or processes as "machine/process".
+    targets: tuple[str, ...]
+    # For a cut: the machines on the other side.
+    others: tuple[str, ...]
+
+
+WORKERS = (
+    Kind("worker", "notice", 0.5, 5, cards=2),
+    Kind("worker", "sigterm", 1, 3),
+    Kind("worker", "kill", 0, 3, cards=2),
+    Kind("worker", "empty disk", 0, 3),
+    Kind("worker", "freeze", 0.5, 5, cards=2),
+    Kind("zombie worker", "freeze", 11, 15),
+    Kind("pool of workers", "notice", 1, 4),
+    Kind("pool of workers", "kill", 0, 3),
+)
+COORDINATORS = (
+    Kind("coordinator", "notice", 0.5, 4, cards=2),
+    Kind("coordinator", "sigterm", 1, 3),
+    Kind("coordinator", "kill", 0, 4, cards=3),
+    Kind("coordinator", "freeze", 1, 7, cards=3),
+    Kind("all coordinators", "kill", 0, 2),
+)
+LEDGER = (
+    Kind("etcd member", "kill", 1, 6),
+    Kind("etcd member", "freeze", 1, 6),
+    Kind("etcd member", "cut", 3, 8),
+    Kind("etcd member", "power", 1, 4),
+    Kind("etcd member", "empty disk", 1, 3),
+    Kind("etcd member", "impostor", 4, 7),
+    Kind("etcd leader", "kill", 1, 6),
+    Kind("etcd leader", "freeze", 2, 6),
+    Kind("etcd quorum", "kill", 3, 6),
+    Kind("etcd quorum", "freeze", 3, 6),
+    Kind("etcd and engines", "power", 0.5, 2),
+)
+STORE = (
+    Kind("store", "slow", 3, 8),
+    Kind("store", "errors", 3, 8),
+    Kind("store", "lost answers", 3, 8),
+    Kind("store", "torn answers", 3, 8),
+    Kind("store for one machine", "stall", 3, 12),
+    Kind("saved outputs", "lost", 5, 10),
+    Kind("saved outputs", "damaged", 5, 10),
+    Kind("store gateway", "kill", 0, 2),
+    Kind("store replica", "kill", 1, 4),
+    Kind("first store replica", "empty disk", 1, 3),
+)
+NETWORK = (
+    Kind("engine machine", "cut", 2, 14),
+    Kind("engine machine", "cut one way", 2, 8),
+    Kind("engine machine", "power", 0.5, 4, cards=2),
+    Kind("engine from etcd", "cut", 3, 8),
+    Kind("engine from engine", "cut", 3, 14),
+    Kind("half of the engines", "cut", 3, 14),
+)
+# Each lane's deck, and the range of its pause after a fault.
+LANES = {
+    "workers-a": (WORKERS, 1, 6),
+    "workers-b": (WORKERS, 1, 6),
+    "coordinators": (COORDINATORS, 3, 9),
+    "ledger": (LEDGER, 10, 18),
+    "store": (STORE, 8, 16),
+    "network": (NETWORK, 6, 14),
+}
+
+
+def schedule(plan: Plan) -> list[Fault]:
+    return sorted((fault for lane in LANES for fault in _lane(plan, lane)), key=lambda fault: fault.at)
+
+
+def _lane(plan: Plan, lane: str):
+    kinds, least_pause, most_pause = LANES[lane]
+    draw = random.Random(f"{plan.seed} {lane}")
+    at, deck, number = plan.start + draw.uniform(3, 10), [], 0
+    while True:
+        if not deck:
+            deck = [kind for kind in kinds for _ in range(kind.cards)]
+            draw.shuffle(deck)
+        kind = deck.pop()
+        seconds = draw.uniform(kind.shortest, kind.longest)
+        if at + seconds > plan.end:
+            return
+        targets, others = _aim(plan, kind.who, draw)
+        name = f"{kind.who}: {kind.action}"
+        yield Fault(f"{lane}-{number}", name, kind.action, at, seconds, tuple(targets), tuple(others))
+        at += seconds + draw.uniform(least_pause, most_pause)
+        number += 1
+
+
+def _aim(plan: Plan, who: str, draw: random.Random) -> tuple[list[str], list[str]]:
+    engines = draw.sample([f"engine{n}" for n in range(len(plan.engines))], len(plan.engines))
+    ledgers = draw.sample([f"ledger{n}" for n in range(len(plan.ledgers))], len(plan.ledgers))
+    half = len(engines) // 2
+    worker = [f"{engines[0]}/worker{draw.randrange(WORKERS_PER_MACHINE)}"]
+    return {
+        "worker": (worker, []),
+        "zombie worker": (worker, []),
+        "pool of workers": (
+            [f"{engine}/worker{n}" for engine in engines[:half] for n in range(WORKERS_PER_MACHINE)],
+            [],
+        ),
+        "coordinator": ([f"{engines[0]}/coordinator"], []),
+        "all coordinators": ([f"{engine}/coordinator" for engine in engines], []),
+        "etcd member": ([f"{ledgers[0]}/etcd"], ledgers[1:] + draw.choice([[], engines])),
+        "etcd leader": ([f"{ledger}/leader" for ledger in ledgers], []),
+        "etcd quorum": ([f"{ledger}/etcd" for ledger in ledgers[:2]], []),
+        "etcd and engines": (ledgers + engines, []),
+        "store": ([f"{engine}/proxy" for engine in engines], []),
+        "store for one machine": ([f"{engines[0]}/proxy"], []),
+        "saved outputs": (["store/outputs"], []),
+        "store gateway": (["store/gateway"], []),
+        "store replica": ([f"store/volume{draw.randrange(VOLUME_SERVERS)}"], []),
+        # Only one replica ever loses its disk, so the store itself never loses what it has confirmed.
+        "first store replica": (["store/volume0"], []),
+        # Clients still reach a machine that is cut off, so that it has the chance to tell them something stale.
+        "engine machine": (engines[:1], engines[1:] + ledgers + ["store"]),
+        "engine from etcd": (engines[:1], ledgers),
+        "engine from engine": (engines[:1], engines[1:2]),
+        "half of the engines": (engines[:half], engines[half:]),
+    }[who]

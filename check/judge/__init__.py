@@ -1,0 +1,1 @@
+"""The checkers, which hold a record against each promise."""

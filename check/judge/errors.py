@@ -1,0 +1,61 @@
+"""Checkers of refusals and failures: each is explicit, and only a fault of the query itself is final."""
+
+from collections.abc import Iterator
+
+from check.judge.history import Story
+
+# Besides these, any request may go unanswered or get 503.
+CODES = {
+    "submit": (200, 201, 400, 409, 410, 429),
+    "status": (200, 404, 410),
+    "page": (200, 202, 404, 409, 410, 416),
+    "ack": (200, 404, 410, 416),
+    "cancel": (200, 404, 410),
+    "trino start": (200, 429),
+    "trino next": (200,),
+    "trino cancel": (200, 204),
+}
+# Without INTERNAL, which is a bug by its own account.
+RETRYABLE = {
+    "OVERLOADED",
+    "LEDGER_UNAVAILABLE",
+    "STORE_UNAVAILABLE",
+    "CATALOG_UNAVAILABLE",
+    "SNAPSHOT_GONE",
+    "OUT_OF_MEMORY",
+    "DISK_FULL",
+    "OUTPUT_LOST",
+    "NOT_REPEATABLE",
+    "NO_PROGRESS",
+    "VERSION_GONE",
+}
+OF_REQUESTS = {"NOT_FOUND", "EXPIRED", "ID_CONFLICT", "PAGE_OUT_OF_RANGE", "CANCELLED"}
+OWN_FAULTS = {"division_by_zero": "DIVISION_BY_ZERO", "bad_sql": "COLUMN_NOT_FOUND"}
+
+
+def errors_are_explicit(story: Story) -> Iterator[str]:
+    for request in story.requests + story.intrusions:
+        op, code, body = request["op"], request["code"], request["body"]
+        if code not in (0, 503, *CODES[op]) or ("unreadable" in body and code not in (202, 204)):
+            yield f"{op} got {code} {body}"
+        elif code == 429 and not request["retry_after"]:
+            yield "a 429 came without Retry-After"
+        elif not op.startswith("trino") and (code >= 400 or body.get("state") in ("failed", "cancelled")):
+            error = body.get("error") or {}
+            if not error.get("message") or error.get("retryable") is not (
+                error.get("code") in RETRYABLE | {"INTERNAL"}
+            ):
+                yield f"{op} got {code} with the error {error}"
+            elif code in (429, 503) and not error["retryable"]:
+                yield f"{op} got {code}, but may not be tried again: {error}"
+
+
+def errors_are_deserved(story: Story) -> Iterator[str]:
+    deserved = RETRYABLE | OF_REQUESTS | {OWN_FAULTS.get(story.template.name)}
+    if not (story.template.rule == "snapshot" and story.about["values"]["table"].startswith("overwritten")):
+        deserved -= {"SNAPSHOT_GONE"}
+    for request in story.requests:
+        if error := request["body"].get("error"):
+            code = error.get("code") or error["failureInfo"]["type"]
+            if code not in deserved:
+                yield f"{request['op']} got {code}: {error['message']}"

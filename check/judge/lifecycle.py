@@ -1,0 +1,81 @@
+"""Checkers of a query's life: accepted once, never lost, ended once, and for a reason."""
+
+from collections.abc import Iterator
+
+from check.judge.history import FINAL, NEVER, Story
+from check.plan import RETENTION_SECONDS
+
+EXPIRY_SLACK_SECONDS = 90
+
+
+def never_lost(story: Story) -> Iterator[str]:
+    accepted_at = story.accepted_at
+    for request in story.requests:
+        if request["code"] == 404 and request["t0"] > accepted_at:
+            yield f"{request['op']} got 404 after the query was accepted"
+
+
+def ends(story: Story) -> Iterator[str]:
+    if story.gave_up:
+        yield "the client ran out of patience"
+    elif story.accepted_at < NEVER and not story.ending:
+        yield "it was accepted and never seen to end"
+
+
+def ends_once(story: Story) -> Iterator[str]:
+    if not (first := story.ending):
+        return
+    ending = first["body"]
+    for request in story.statuses:
+        status = request["body"]
+        if status["state"] in FINAL or request["t0"] > first["t1"]:
+            for name in ("state", "owner", "error"):
+                if status[name] != ending[name]:
+                    yield f"its final {name} changed from {ending[name]} to {status[name]}"
+    for request in story.sent("page"):
+        whole = request["code"] == 416 or request["body"].get("last")
+        if whole and ending["state"] != "complete":
+            yield f"page {request['page']} said that the result was whole, but the query is {ending['state']}"
+        if request["code"] == 409 and request["body"]["error"] != ending["error"]:
+            yield f"page {request['page']} gave {request['body']['error']}, but the status {ending['error']}"
+
+
+def one_query_for_an_id(story: Story) -> Iterator[str]:
+    submissions, accepted = story.sent("submit"), story.answered("submit")
+    if sum(request["code"] == 201 for request in submissions) > 1:
+        yield "it was created twice"
+    variants = {request["variant"] for request in accepted}
+    if len(variants) > 1:
+        yield "two different statements were accepted under one id"
+    refused = {request["variant"] for request in submissions if request["code"] == 409}
+    if refused & variants or (refused and refused == {request["variant"] for request in submissions}):
+        yield "a repeat of the same statement was refused as a conflict"
+    if len({(request["body"]["id"], request["body"]["accepted_at_us"]) for request in story.statuses}) > 1:
+        yield "its statuses are of two different queries"
+    if story.accepted_at < NEVER and any(request["code"] == 400 for request in submissions):
+        yield "it was refused with 400, and yet it exists"
+
+
+def cancels(story: Story) -> Iterator[str]:
+    for request in story.answered("cancel"):
+        if request["body"]["state"] not in FINAL:
+            yield f"it was still {request['body']['state']} in the answer to a cancel"
+    asked = min((request["t0"] for request in story.sent("cancel", "trino cancel")), default=NEVER)
+    if story.outcome == "cancelled" and story.ending["t1"] < asked:
+        yield "it was cancelled without its user asking"
+
+
+def expires_on_time(story: Story) -> Iterator[str]:
+    earliest = story.submitted_at + RETENTION_SECONDS
+    latest = story.ending["t1"] + RETENTION_SECONDS + EXPIRY_SLACK_SECONDS if story.ending else NEVER
+    for request in story.requests:
+        if request["code"] == 410 and request["t1"] < earliest:
+            yield f"it expired {earliest - request['t1']:.0f} s early"
+        if request["op"] == "status" and request["code"] == 200 and request["t0"] > latest:
+            yield "it has not expired"
+
+
+def private(story: Story) -> Iterator[str]:
+    for request in story.intrusions:
+        if request["code"] not in (0, 429, 503, 409 if request["op"] == "submit" else 404):
+            yield f"another user's {request['op']} got {request['code']}"

@@ -1,0 +1,71 @@
+"""Runs every checker over a record, and writes verdict.json, and the story of each query that broke a promise."""
+
+import dataclasses
+import json
+from collections import Counter
+from pathlib import Path
+
+from check.judge import doctor, errors, history, lifecycle, paging, whole_run
+from check.judge.answers import Answers
+
+OF_EACH_QUERY = (
+    lifecycle.never_lost,
+    lifecycle.ends,
+    lifecycle.ends_once,
+    lifecycle.one_query_for_an_id,
+    lifecycle.cancels,
+    lifecycle.expires_on_time,
+    lifecycle.private,
+    paging.pages_never_change,
+    paging.pages_are_numbered,
+    paging.pages_stay_published,
+    paging.acknowledgements_hold,
+    errors.errors_are_explicit,
+    errors.errors_are_deserved,
+)
+OF_THE_RUN = (whole_run.hard_enough, whole_run.mostly_answered, whole_run.recovers, whole_run.no_node_crashes)
+MOST_SHOWN = 40
+
+
+def judge(out: Path) -> bool:
+    run = history.load(out)
+    answers = Answers(run)
+    of_each_query = (*OF_EACH_QUERY, answers.right_rows, answers.right_trino_rows)
+    violations = [f"{checker.__name__}: {wrong}" for checker in OF_THE_RUN for wrong in checker(run)]
+    sound, broken = [], []
+    for story in run.stories:
+        found = [f"{checker.__name__}: {wrong}" for checker in of_each_query if (wrong := _objection(checker, story))]
+        violations += [f"{wrong} ({story.id}, {story.template.name})" for wrong in found]
+        (broken if found else sound).append(story)
+    forgeries = doctor.examine(run, sound, {checker.__name__: checker for checker in of_each_query + OF_THE_RUN})
+    violations += [f"a forgery was missed: {name}" for name, result in forgeries.items() if result == "missed"]
+    verdict = {
+        "passed": not violations,
+        "run": run.run,
+        "counts": whole_run.counts(run),
+        "failures": whole_run.failures(run),
+        "faults": dict(sorted(Counter(fault["kind"] for fault in run.faults).items())),
+        "forgeries": forgeries,
+        "violations": violations,
+    }
+    (out / "verdict.json").write_text(json.dumps(verdict, indent=1))
+    (out / "broken.jsonl").write_text("".join(json.dumps(dataclasses.asdict(story)) + "\n" for story in broken))
+    _report(verdict, out)
+    return not violations
+
+
+def _objection(checker, story: history.Story) -> str | None:
+    try:
+        return next(checker(story), None)
+    except (KeyError, IndexError, TypeError, ValueError) as error:
+        return f"an answer does not have the documented shape: {error!r}"
+
+
+def _report(verdict: dict, out: Path) -> None:
+    for name, count in verdict["counts"].items():
+        print(f"{count:>9,} {name}")
+    print(f"failures: {dict(verdict['failures'])}")
+    print(f"forgeries: {dict(Counter(verdict['forgeries'].values()))}")
+    for violation in verdict["violations"][:MOST_SHOWN]:
+        print(f"VIOLATION {violation}")
+    print("PASSED" if verdict["passed"] else f"FAILED, with {len(verdict['violations'])} violations: see {out}")

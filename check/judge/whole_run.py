@@ -1,0 +1,96 @@
+"""Checkers of the run as a whole: the cluster came through it, and it was hard enough to mean something."""
+
+from collections import Counter
+from collections.abc import Iterator
+
+from check.cluster.schedule import LANES
+from check.judge.history import History
+
+# The least that a run must show for each of its minutes.
+LEAST_A_MINUTE = {
+    "faults": 10,
+    "complete": 100,
+    "complete on several workers": 10,
+    "complete in several pages": 40,
+    "complete through Trino's protocol": 10,
+    "complete on a changing table": 8,
+    "complete and not repeatable": 20,
+    "complete after tasks were run again": 10,
+    "complete after a takeover": 2,
+    "cancelled": 2,
+    "requests that met a fault": 10,
+}
+# Of the queries that have an answer and that their user wanted to see.
+LEAST_SHARE_COMPLETE = 0.9
+
+
+def counts(history: History) -> dict[str, int]:
+    stories = history.stories
+    complete = [story for story in stories if story.outcome == "complete"]
+    requests = [request for story in stories for request in story.requests]
+    boots = [event["machine"] for event in history.incidents if event["event"] == "boot"]
+    rerun = [story for story in complete if story.most("tasks_rerun")]
+    return {
+        "queries": len(stories),
+        "requests": len(requests),
+        "requests that met a fault": sum(r["code"] == 503 or (r["code"] == 0 and "wait" not in r) for r in requests),
+        "faults": len(history.faults),
+        "boots after a power loss": len(boots) - len(set(boots)),
+        "commits": sum(map(len, history.commits.values())),
+        "complete": len(complete),
+        "complete on several workers": sum(
+            any(len(request["body"]["stats"]["workers"]) > 1 for request in story.statuses) for story in complete
+        ),
+        "complete in several pages": sum(len(story.pages) > 1 for story in complete),
+        "complete through Trino's protocol": sum(story.about["habit"] == "trino" for story in complete),
+        "complete on a changing table": sum(story.template.rule == "snapshot" for story in complete),
+        "complete and not repeatable": sum(bool(story.template.oracle) for story in complete),
+        "complete after tasks were run again": len(rerun),
+        "complete and not repeatable, after tasks were run again": sum(bool(story.template.oracle) for story in rerun),
+        "complete after a takeover": sum(story.most("takeovers") > 0 for story in complete),
+        "cancelled": sum(story.outcome == "cancelled" for story in stories),
+        "failed": sum(story.outcome == "failed" for story in stories),
+        "seen to expire": sum(any(request["code"] == 410 for request in story.requests) for story in stories),
+    }
+
+
+def failures(history: History) -> Counter:
+    return Counter(story.ending["body"]["error"]["code"] for story in history.stories if story.outcome == "failed")
+
+
+def hard_enough(history: History) -> Iterator[str]:
+    found, minutes = counts(history), history.run["seconds"] / 60
+    for name, least in LEAST_A_MINUTE.items():
+        if found[name] < least * minutes:
+            yield f"{name}: only {found[name]}, and {least * minutes:.0f} are needed"
+    for lane in set(LANES) - {fault["id"].rpartition("-")[0] for fault in history.faults}:
+        # On real machines, whoever runs the check cuts the network and the power.
+        if lane != "network":
+            yield f"no fault of the lane {lane} struck"
+
+
+def mostly_answered(history: History) -> Iterator[str]:
+    wanted = [
+        story
+        for story in history.stories
+        if story.template.rule != "must_fail" and story.outcome != "cancelled" and story.about["habit"] != "hang_up"
+    ]
+    complete = sum(story.outcome == "complete" for story in wanted)
+    if complete < LEAST_SHARE_COMPLETE * len(wanted):
+        yield f"only {complete} of {len(wanted)} queries completed"
+
+
+def recovers(history: History) -> Iterator[str]:
+    if not history.recoveries:
+        yield "the run did not reach its end"
+    for seen in history.recoveries:
+        if seen["active"] != seen["nodes"]:
+            yield f"after the faults, coordinator {seen['coordinator']} sees {seen['active']} of {seen['nodes']} nodes"
+
+
+def no_node_crashes(history: History) -> Iterator[str]:
+    for event in history.incidents:
+        # Rust exits with 101 after a panic.
+        crashed = event["event"] == "exit" and (event["code"] < 0 or event["code"] == 101)
+        if event["event"] == "panic" or (crashed and event["target"].startswith("engine")):
+            yield str(event)

@@ -1,0 +1,67 @@
+"""What every machine of a run is told, and all that follows from it."""
+
+from dataclasses import dataclass
+from pathlib import Path
+
+BUCKET = "check"
+ADMIN = "root"
+USERS = ("ada", "bob")
+WORKERS_PER_MACHINE = 2
+VOLUME_SERVERS = 3
+# Short enough for a long run to see queries expire.
+RETENTION_SECONDS = 600
+# How long machines stay up after the last fault, for the clients to finish and look at everything again.
+SETTLE_SECONDS = 240
+
+# Offsets from the base port. SeaweedFS also listens 10,000 above each of its own.
+PORTS = {"coordinator": 0, "worker": 1, "proxy": 9, "etcd": 10, "peer": 11}
+PORTS |= {"master": 12, "filer": 13, "s3": 14, "volume": 15}
+
+
+def token(user: str) -> str:
+    return f"token-of-{user}"
+
+
+@dataclass(frozen=True)
+class Plan:
+    store: str
+    ledgers: tuple[str, ...]
+    engines: tuple[str, ...]
+    seed: int
+    start: float
+    seconds: int
+    base_port: int
+    binary: Path
+    data: Path
+    out: Path
+
+    @property
+    def end(self) -> float:
+        return self.start + self.seconds
+
+    @property
+    def machines(self) -> dict[str, str]:
+        """The address of each machine but the client's, by name."""
+        ledgers = {f"ledger{n}": address for n, address in enumerate(self.ledgers)}
+        engines = {f"engine{n}": address for n, address in enumerate(self.engines)}
+        return {"store": self.store} | ledgers | engines
+
+    def port(self, service: str, index: int = 0) -> int:
+        return self.base_port + PORTS[service] + index
+
+    def url(self, address: str, service: str, index: int = 0) -> str:
+        return f"http://{address}:{self.port(service, index)}"
+
+    def arguments(self) -> list[str]:
+        """The command line that gives another process this plan, but for its data folder."""
+        return [
+            f"--store={self.store}",
+            f"--ledgers={','.join(self.ledgers)}",
+            f"--engines={','.join(self.engines)}",
+            f"--seed={self.seed}",
+            f"--start={self.start}",
+            f"--seconds={self.seconds}",
+            f"--base-port={self.base_port}",
+            f"--binary={self.binary}",
+            f"--out={self.out}",
+        ]

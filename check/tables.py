@@ -1,0 +1,77 @@
+"""The rows of every table, as a function of the seed. The writer and the oracle each make their own copy."""
+
+import io
+from decimal import Decimal
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+PORTS = 40
+CUSTOMERS = 8_000
+SHIPMENTS = 120_000
+LEGS = 300_000
+BATCH_ROWS = 2_000
+# Batches are the unit in which the tables that change do so.
+BATCHES = 64
+FILES = {"ports": 1, "customers": 4, "shipments": 12, "legs": 12}
+STATES = ["booked", "afloat", "held", "landed", "délivré"]
+
+
+def fixed(seed: int) -> dict[str, pa.Table]:
+    draw = np.random.default_rng(seed)
+    return {
+        "ports": pa.table({"id": np.arange(PORTS), "name": [f"port {n:02}" for n in range(PORTS)]}),
+        "customers": pa.table(
+            {
+                "id": np.arange(CUSTOMERS),
+                "name": [f"firm {n:x}" for n in draw.permutation(CUSTOMERS)],
+                "tier": draw.integers(0, 7, CUSTOMERS),
+            }
+        ),
+        "shipments": pa.table(
+            {
+                # Shuffled, so that a filter on it leaves some rows in every file.
+                "id": draw.permutation(SHIPMENTS),
+                # Skewed, and sometimes unknown.
+                "customer": pa.array(
+                    (draw.random(SHIPMENTS) ** 2 * CUSTOMERS).astype("int64"), mask=draw.random(SHIPMENTS) < 0.02
+                ),
+                "port": draw.integers(0, PORTS, SHIPMENTS),
+                "state": draw.choice(STATES, SHIPMENTS),
+                "sailed": pa.array(draw.integers(19_000, 19_400, SHIPMENTS, dtype="int32")).cast(pa.date32()),
+                "price": pa.array(
+                    [Decimal(int(cents)).scaleb(-2) for cents in draw.integers(-999, 999_999, SHIPMENTS)],
+                    pa.decimal128(12, 2),
+                ),
+                "tonnes": draw.random(SHIPMENTS),
+            }
+        ),
+        "legs": pa.table(
+            {
+                "id": np.arange(LEGS),
+                "shipment": draw.integers(0, SHIPMENTS, LEGS),
+                "vessel": draw.integers(0, 3_000, LEGS),
+                "miles": draw.integers(1, 9_000, LEGS),
+            }
+        ),
+    }
+
+
+def batch(seed: int, number: int) -> pa.Table:
+    """Every batch has the same ids, so that a join of a table with itself shows any mix of two versions."""
+    draw = np.random.default_rng([seed, number])
+    return pa.table(
+        {
+            "batch": np.full(BATCH_ROWS, number),
+            "id": np.arange(BATCH_ROWS),
+            "customer": draw.integers(0, CUSTOMERS, BATCH_ROWS),
+            "amount": draw.integers(0, 1 << 40, BATCH_ROWS),
+        }
+    )
+
+
+def parquet(table: pa.Table, **options) -> bytes:
+    sink = io.BytesIO()
+    pq.write_table(table, sink, **options)
+    return sink.getvalue()
