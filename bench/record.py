@@ -1,14 +1,13 @@
 """What one run of the mix leaves behind. Each machine writes its part, and parts of the same run add up."""
 
 import json
-import threading
 import time
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
-from typing import Self
 
+from .background import Background
 from .load import Outcome
 
 
@@ -52,22 +51,12 @@ def load_records(folders: Iterable[Path]) -> list[Record]:
     ]
 
 
-class Meter:
+class Meter(Background):
     """Takes a reading each second from `start` on. `levels` are kept as they are, and `totals` count from the start."""
 
     def __init__(self, start: float, levels: Callable[[], dict], totals: Callable[[], dict]):
         self.readings: list[dict[str, float]] = []
         self._start, self._levels, self._totals = start, levels, totals
-        self._stopped = threading.Event()
-        self._thread = threading.Thread(target=self._run)
-
-    def __enter__(self) -> Self:
-        self._thread.start()
-        return self
-
-    def __exit__(self, *_: object) -> None:
-        self._stopped.set()
-        self._thread.join()
 
     def _run(self) -> None:
         first = None

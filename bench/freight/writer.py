@@ -1,16 +1,16 @@
 """Another writer, which adds a file to tracking_events every few seconds while queries run."""
 
 import shutil
-import threading
 from collections.abc import Sequence
 from pathlib import Path
-from typing import Self
 from urllib.parse import urlsplit
+
+from ..background import Background
 
 INTERVAL_SECONDS = 5
 
 
-class Writer:
+class Writer(Background):
     """A snapshot holds at least the files `added` before the submit, and at most those `begun` by the acceptance.
 
     `tables` is a folder, or an s3:// URL with a client. The table is left as it was found.
@@ -20,23 +20,16 @@ class Writer:
         self.added = self.begun = 0
         self._files, self._place = files, urlsplit(f"{tables}/tracking_events")
         self._s3 = s3_client
-        self._stopped = threading.Event()
-        self._thread = threading.Thread(target=self._write)
-
-    def __enter__(self) -> Self:
-        self._thread.start()
-        return self
 
     def __exit__(self, *_: object) -> None:
-        self._stopped.set()
-        self._thread.join()
+        super().__exit__()
         for file in self._files[: self.begun]:
             if self._s3:
                 self._s3.delete_object(Bucket=self._place.netloc, Key=self._key(file))
             else:
                 Path(self._place.path, file.name).unlink(missing_ok=True)
 
-    def _write(self) -> None:
+    def _run(self) -> None:
         for file in self._files:
             if self._stopped.wait(INTERVAL_SECONDS):
                 return
