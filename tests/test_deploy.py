@@ -1,5 +1,6 @@
 """What can be checked of deploy/ without Docker or Kubernetes, and that the settings reference is current."""
 
+import contextlib
 import functools
 import re
 import shutil
@@ -7,13 +8,14 @@ import signal
 import ssl
 import subprocess
 import tomllib
+import urllib.error
 import urllib.request
 from pathlib import Path
 
 import kubernetes_validate
 import yaml
 
-from harness import Node, paths
+from harness import Node, paths, wait_until
 from harness.cluster import ready_line
 from harness.process import Process, free_port
 from harness.security import Security
@@ -70,6 +72,10 @@ def test_the_pods_commands_make_a_cluster_that_answers_probes_and_drains(tmp_pat
         request = urllib.request.Request(url, body, {"Authorization": f"Bearer {token}"}, method=method)
         return opener.open(request, timeout=120).read().decode()
 
+    def passes(probe: str) -> str | None:
+        with contextlib.suppress(urllib.error.HTTPError):
+            return ask(probe)
+
     nodes = []
     for deployment in (resource for resource in resources() if resource["kind"] == "Deployment"):
         [container] = deployment["spec"]["template"]["spec"]["containers"]
@@ -82,7 +88,7 @@ def test_the_pods_commands_make_a_cluster_that_answers_probes_and_drains(tmp_pat
         ready = process.wait_for(functools.partial(ready_line, log), "the node was ready")
         nodes.append(Node(ready["id"], ready["url"], words[0], process, None, None))
         for probe in ("readinessProbe", "livenessProbe"):
-            ask(nodes[-1].url + container[probe]["httpGet"]["path"])
+            wait_until(functools.partial(passes, nodes[-1].url + container[probe]["httpGet"]["path"]), probe)
 
     query, token = f"{nodes[0].url}/v1/queries/q", security.tokens["ann"]
     ask(query, b'{"sql": "SELECT sum(n_nationkey) FROM nation"}', "PUT", token)

@@ -78,6 +78,7 @@ def test_a_worker_without_the_secret_is_told_so_and_never_joins(cluster, securit
     intruder = new_cluster(None, join=cluster.urls(), **options).add_worker()
     wait_until(lambda: "HOLDFAST_CLUSTER_SECRET" in intruder.process.log.read_text(), "the worker's complaint")
     assert intruder.id not in cluster.client(**security.client_options()).nodes()
+    assert status(cluster, security, intruder.url, "GET /v1/linked") == 503
 
 
 def test_a_tls_port_speaks_nothing_else(cluster, security):

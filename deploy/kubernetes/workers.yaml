@@ -32,7 +32,7 @@ spec:
           ports:
             - {name: https, containerPort: 8080}
           readinessProbe:
-            httpGet: {path: /v1/health, port: https, scheme: HTTPS}
+            httpGet: {path: /v1/linked, port: https, scheme: HTTPS}
             periodSeconds: 2
           livenessProbe:
             httpGet: {path: /v1/health, port: https, scheme: HTTPS}

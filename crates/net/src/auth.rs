@@ -62,7 +62,8 @@ impl<S: Sync> FromRequestParts<S> for User {
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, ApiError> {
         let Some(users) = &Gate::of(parts)?.users else { return Ok(Self::anonymous()) };
         let refuse = |message| ApiError::new(ErrorCode::Unauthenticated, message);
-        let token = token(&parts.headers).ok_or_else(|| refuse("send a token, as 'Authorization: Bearer TOKEN'"))?;
+        let token =
+            token(&parts.headers).ok_or_else(|| refuse("send 'Authorization: Bearer TOKEN', or set HOLDFAST_TOKEN"))?;
         users.find(&token).cloned().ok_or_else(|| refuse("the token belongs to no user"))
     }
 }

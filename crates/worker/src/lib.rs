@@ -20,10 +20,11 @@ mod settings;
 use std::io;
 use std::sync::Arc;
 
+use axum::http::StatusCode;
 use axum::routing::get;
 use axum::{Json, Router};
-use holdfast_net::{Listener, SetupError, User};
-use holdfast_protocol::{NodeId, Role, WorkerInfo};
+use holdfast_net::{ApiError, Listener, SetupError, User};
+use holdfast_protocol::{ErrorCode, NodeId, Role, WorkerInfo};
 use holdfast_shuffle::Throttle;
 pub use settings::Settings;
 use tokio::sync::mpsc;
@@ -92,7 +93,15 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
 }
 
 fn routes(id: NodeId, metrics: Arc<Metrics>) -> Router {
+    // A rolling update must not count a worker that no coordinator lets in, or it would replace all that work.
+    let links = metrics.links.clone();
+    let linked = async move || match links.get() {
+        0 => Err(ApiError::new(ErrorCode::Overloaded, "no coordinator has let this worker in")
+            .with_status(StatusCode::SERVICE_UNAVAILABLE)),
+        links => Ok(Json(serde_json::json!({ "links": links }))),
+    };
     Router::new()
+        .route("/v1/linked", get(linked))
         .route("/v1/health", get(async move || Json(serde_json::json!({ "id": id.to_string() }))))
         .route("/metrics", get(async move |_: User| metrics.response()))
 }
