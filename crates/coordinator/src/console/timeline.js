@@ -22,6 +22,7 @@ export function legend() {
   const icon = (shape) => svg("svg", { width: 16, height: 16 }, shape);
   const bar = (kind) => icon(svg("rect", { class: `attempt ${kind}`, x: 1, y: 4, width: 14, height: 8, rx: 2 }));
   const items = [
+    [[0, 1, 2].map((stage) => icon(svg("rect", { x: 1, y: 4, width: 14, height: 8, rx: 2, fill: stageColour(stage) }))), "task, by stage"],
     [bar("rerun"), "rebuild or re-run"],
     [bar("wasted"), "wasted"],
     ...Object.entries(SIGNS).map(([kind, [name]]) => [icon(sign(kind, 8, 8)), name]),
@@ -105,6 +106,6 @@ export function timeline({ attempts, marks }, elapsedMs, pageWidth) {
     html("div", { class: "scroll timeline" },
       svg("svg", { width, height: top, role: "img", "aria-label": "Timeline of tasks by worker" }, ticks(endMs, x, top), rows, milestones)),
     hidden > 0 && note(`${count(hidden, "more worker")} had tasks too.`),
-    marks.some((mark) => mark.kind === "takeover") && note("The timeline starts at the takeover. The work that was finished before it was adopted."),
+    marks.some((mark) => mark.kind === "takeover") && note("Tasks from before the takeover are not drawn. The new owner adopted their outputs."),
   ];
 }
