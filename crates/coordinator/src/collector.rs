@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use holdfast_ledger::{Found, LedgerError, RECORDS, Reading};
+use holdfast_net::clock::wall_us_before;
 use holdfast_protocol::keys::{self, OUTPUTS, PAGES};
 use holdfast_protocol::{QueryId, QueryState};
 use holdfast_scheduler::owner::NodeState;
@@ -17,7 +18,6 @@ use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStore};
 use tokio::time::{Instant, sleep};
 
-use crate::clock::wall_us_before;
 use crate::service::QueryService;
 
 /// Outputs are large and only live queries should have any, so they are swept often.

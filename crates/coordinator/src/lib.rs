@@ -9,7 +9,6 @@
 //! - `survey` beats, watches the other coordinators, and finds orphans.
 //! - `collector` deletes what the ledger says is garbage.
 
-mod clock;
 mod collector;
 mod console;
 mod driver;

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use holdfast_catalog::Catalog;
 use holdfast_ledger::{Ledger, LedgerError};
+use holdfast_net::clock::Clock;
 use holdfast_net::{Listener, Notices, SetupError};
 use holdfast_protocol::{ENGINE_VERSION, NodeId, QueryError, Role};
 use holdfast_scheduler::owner::{NodeState, Scheduler};
@@ -13,7 +14,6 @@ use object_store::ObjectStore;
 use tokio::task::{JoinError, JoinSet};
 use tokio::time::{sleep, timeout};
 
-use crate::clock::Clock;
 use crate::collector::Collector;
 use crate::driver::{Driver, Effects, Engine};
 use crate::logs::Logs;

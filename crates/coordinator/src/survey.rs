@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use holdfast_ledger::{LedgerError, LiveQuery};
+use holdfast_net::clock::Clock;
 use holdfast_protocol::{ENGINE_VERSION, NodeId, QueryId};
 use holdfast_scheduler::owner::NodeState;
 use holdfast_scheduler::peers::{Beat, Peers};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::clock::Clock;
 use crate::orphan;
 use crate::roster::{BRIEFLY, Member, calls};
 use crate::service::QueryService;

@@ -1,4 +1,4 @@
-//! What every node needs to be on the network: one port, who may use it, and how to reach the others.
+//! What every node needs to be on the network: one port, who may use it, how to reach the others, and the time.
 //!
 //! The crate knows HTTP and TLS, and nothing of queries. A route says who may call it by the extractor that it takes:
 //! [`User`], [`Admin`] or [`Peer`].
@@ -7,6 +7,7 @@ mod api_error;
 mod auth;
 mod body;
 mod client;
+pub mod clock;
 mod link;
 mod listener;
 mod metrics;

@@ -17,6 +17,12 @@ impl Time {
     }
 }
 
+impl From<Duration> for Time {
+    fn from(since_1970: Duration) -> Self {
+        Self::default() + since_1970
+    }
+}
+
 impl Add<Duration> for Time {
     type Output = Self;
 

@@ -2,12 +2,12 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::Duration;
 
 use datafusion::common::human_readable_size;
 use holdfast_net::Notices;
+use holdfast_net::clock::Clock;
 use holdfast_protocol::{AttemptId, ErrorCode, Failure, NodeId, QueryError, QueryId, WorkerInfo};
-use holdfast_scheduler::Time;
 use holdfast_scheduler::worker::{Action, Worker};
 use holdfast_shuffle::{HeldOutput, ShuffleError};
 use tokio::sync::mpsc;
@@ -232,21 +232,5 @@ impl Driver {
         if self.links.get(&coordinator).is_some_and(|(current, _)| *current == session) {
             self.links.remove(&coordinator);
         }
-    }
-}
-
-/// The time of day at the start, advanced by a clock that never jumps.
-struct Clock {
-    started: Instant,
-    since_1970: Duration,
-}
-
-impl Clock {
-    fn start() -> Self {
-        Self { started: Instant::now(), since_1970: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default() }
-    }
-
-    fn now(&self) -> Time {
-        Time::from_micros((self.since_1970 + self.started.elapsed()).as_micros() as u64)
     }
 }

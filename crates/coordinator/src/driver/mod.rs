@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use effects::Effects;
+use holdfast_net::clock::Clock;
 use holdfast_planner::Fleet;
 use holdfast_protocol::{Envelope, NodeId, PlanStep, QueryError, QueryId, QueryLog, ToCoordinator};
 use holdfast_scheduler::Time;
@@ -19,8 +20,6 @@ use holdfast_scheduler::owner::{Action, AppendOutcome, NodeState, Scheduler};
 use links::{Links, Outbox};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::MissedTickBehavior;
-
-use crate::clock::Clock;
 
 /// Senders wait when it is full, which in the end slows the workers' reports.
 const INBOX_EVENTS: usize = 16_384;

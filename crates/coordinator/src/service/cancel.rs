@@ -4,10 +4,10 @@ use std::time::{Duration, Instant};
 
 use holdfast_ledger::{Appended, Found};
 use holdfast_net::User;
+use holdfast_net::clock::wall_us;
 use holdfast_protocol::{Ending, Entry, ErrorCode, Outcome, QueryError, QueryId, QueryLog, Record};
 
 use super::{QueryService, Status};
-use crate::clock::wall_us;
 use crate::roster::calls;
 
 /// How long to race an owner that keeps taking the next position first.

@@ -17,6 +17,7 @@ pub use cancel::ending;
 use holdfast_catalog::Catalog;
 use holdfast_ledger::{Found, Ledger, Reading};
 use holdfast_net::User;
+use holdfast_net::clock::wall_us_before;
 use holdfast_protocol::{ErrorCode, NodeId, QueryError, QueryId, QueryLog};
 pub use page_reader::PageReader;
 pub use pages::{LONGEST_WAIT, NumberedPage, PageReply};
@@ -26,7 +27,6 @@ pub use system::VisibleTables;
 use tokio_util::sync::CancellationToken;
 
 use crate::Settings;
-use crate::clock::wall_us_before;
 use crate::driver::Driver;
 use crate::in_hand::InHand;
 use crate::logs::Logs;

@@ -5,6 +5,7 @@ use std::time::Instant;
 
 use holdfast_ledger::{Appended, Found};
 use holdfast_net::User;
+use holdfast_net::clock::wall_us;
 use holdfast_protocol::{
     Acceptance, Class, ENGINE_VERSION, Entry, ErrorCode, QueryContext, QueryError, QueryId, QueryLog, Record,
 };
@@ -13,7 +14,6 @@ use serde::{Deserialize, Serialize};
 
 use super::system::VisibleTables;
 use super::{QueryService, Status, expired};
-use crate::clock::wall_us;
 use crate::driver::fleet;
 use crate::planning::crashed;
 

@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringArray};
 use holdfast_net::User;
+use holdfast_net::clock::wall_us;
 use holdfast_protocol::{QueryContext, QueryError};
 
 use super::Service;
 use super::document::Document;
 use super::types::Signature;
-use crate::clock::wall_us;
 use crate::service::VisibleTables;
 
 /// A parameter takes its type from its value, so before there is one it is unknown.

@@ -19,6 +19,7 @@ use axum::http::StatusCode;
 use axum::response::{AppendHeaders, IntoResponse, Response};
 use axum::routing::{delete, get, post};
 use axum::{Json, Router};
+use holdfast_net::clock::wall_us;
 use holdfast_net::{ApiError, TextBody, User};
 use holdfast_protocol::{ErrorCode, QueryError, QueryId, QueryStats};
 use holdfast_sql::{CATALOG, SCHEMA};
@@ -28,7 +29,6 @@ use tokio::time::{Instant, sleep, timeout};
 use self::document::Document;
 use self::session::{Session, check_property, encode};
 use self::statement::Statement;
-use crate::clock::wall_us;
 use crate::planning::crashed;
 use crate::service::{NumberedPage, PageReply, QueryService, Status};
 

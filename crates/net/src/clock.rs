@@ -2,8 +2,6 @@
 
 use std::time::{Duration, Instant, SystemTime};
 
-use holdfast_scheduler::Time;
-
 /// Starts at the wall clock and then advances monotonically, so that a stepped clock fires no timeout.
 #[derive(Clone, Copy)]
 pub struct Clock {
@@ -16,8 +14,9 @@ impl Clock {
         Self { started: Instant::now(), started_us: wall_us() as u64 }
     }
 
-    pub fn now(self) -> Time {
-        Time::from_micros(self.started_us + self.started.elapsed().as_micros() as u64)
+    /// Since 1970.
+    pub fn now<Time: From<Duration>>(self) -> Time {
+        (Duration::from_micros(self.started_us) + self.started.elapsed()).into()
     }
 }
 
