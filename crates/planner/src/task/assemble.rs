@@ -24,7 +24,7 @@ use holdfast_protocol::{ErrorCode, Generation, QueryError, StageId};
 
 use super::concat::ConcatExec;
 use super::shared::Broadcast;
-use super::{Input, TaskEnv, aggregate, ranges, source};
+use super::{DECODING, Input, TaskEnv, aggregate, ranges, source};
 use crate::body::{Action, Assignment, Operator, Port};
 use crate::explain;
 use crate::graph::NodeIndex;
@@ -78,7 +78,7 @@ impl Assembler {
                 Action::Scan { port, spec } => {
                     let splits = self.assignment.splits.iter().find(|(own, _)| own == port);
                     let (_, splits) = splits.ok_or_else(|| internal_datafusion_err!("a scan was given no splits"))?;
-                    Ok(Arc::new(self.env.scans.scan(spec, splits.clone(), &self.context)?) as Exec)
+                    Ok(Arc::new(self.env.scans.scan(spec, splits.clone(), &DECODING)?) as Exec)
                 }
                 Action::Read { port, schema } => {
                     let input = self.inputs.get(port).ok_or_else(|| internal_datafusion_err!("a read has no input"))?;
@@ -137,7 +137,7 @@ impl Assembler {
         for (number, subquery) in &operator.scalars {
             values.set(SubqueryIndex::new(*number), self.scalar(subquery).await?)?;
         }
-        template.decode(inputs, values, &self.context)
+        template.decode(inputs, values, &DECODING)
     }
 
     async fn scalar(&mut self, subquery: &Operator) -> Result<ScalarValue> {

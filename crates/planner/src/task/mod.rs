@@ -22,7 +22,6 @@ use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::execution::TaskContext;
 use datafusion::execution::runtime_env::RuntimeEnv;
 use datafusion::physical_plan::metrics::MetricsSet;
-use datafusion::prelude::SessionConfig;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use holdfast_catalog::ScanReader;
@@ -147,12 +146,16 @@ impl Router {
     }
 }
 
+/// For decoding plans. It knows every function, and copying those would be a large part of a small task.
+static DECODING: LazyLock<TaskContext> = LazyLock::new(|| {
+    let mut config = holdfast_sql::session().config().clone().with_target_partitions(1);
+    config.options_mut().execution.sort_spill_reservation_bytes = 2 << 20;
+    TaskContext::from(holdfast_sql::session()).with_session_config(config)
+});
+
+/// For running plans, which looks up no function.
 fn task_context(runtime: &Arc<RuntimeEnv>) -> Arc<TaskContext> {
-    static CONFIG: LazyLock<SessionConfig> = LazyLock::new(|| {
-        let mut config = holdfast_sql::session().config().clone().with_target_partitions(1);
-        config.options_mut().execution.sort_spill_reservation_bytes = 2 << 20;
-        config
-    });
-    let context = TaskContext::from(holdfast_sql::session());
-    Arc::new(context.with_session_config(CONFIG.clone()).with_runtime(Arc::clone(runtime)))
+    let (session, scalar, higher_order, aggregate, window) = Default::default();
+    let config = DECODING.session_config().clone();
+    Arc::new(TaskContext::new(None, session, config, scalar, higher_order, aggregate, window, Arc::clone(runtime)))
 }
