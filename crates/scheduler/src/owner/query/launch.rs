@@ -15,6 +15,10 @@ pub(super) const AFFINITY_WINDOW: u32 = 64;
 /// it is to meet a reclaim.
 const FEW_WORKERS: usize = 4;
 
+/// A query may put its tasks beside others' until it has had this much of every slot. If long queries did so too,
+/// there would be no second place left for the short ones that it is meant for.
+const SHARING_MS_PER_SLOT: u64 = 4000;
+
 impl Query {
     pub fn has_launchable(&self) -> bool {
         self.next_stage().is_some()
@@ -80,9 +84,10 @@ impl Query {
         let is_without_us =
             |worker| self.attempts_by_worker.get(&worker).is_none_or(|&n| n < placement.slots_of(worker));
         let may_share = self.running.len() < placement.slots() as usize
+            && self.service_ms() < SHARING_MS_PER_SLOT * u64::from(placement.slots())
             && least_busy.is_none_or(|worker| !placement.is_free(worker, class));
         let shared_core = || placement.least_busy(class, Urgency::Sharing, |it| is_without_us(it) && suits(first, it));
-        let fallback = (may_share && urgency != Urgency::Rebuild).then(shared_core).flatten().or(least_busy);
+        let fallback = (may_share && urgency == Urgency::Ordinary).then(shared_core).flatten().or(least_busy);
         if fallback.is_none() {
             // The first task may be particular about its worker, which must not hold up the others.
             let mut others = stage.pending.iter().enumerate().skip(1).take(4);
@@ -151,7 +156,11 @@ impl Query {
             frugality: stage.tasks[id.task.index as usize].frugality,
             expected_ms: stage.mean_run_us().map(|us| u32::try_from(us / 1000).unwrap_or(u32::MAX)),
             depth: stage.depth,
-            service_ms: self.stages.iter().map(|stage| stage.profile.metrics.run_us).sum::<u64>() / 1000,
+            service_ms: self.service_ms(),
         }
+    }
+
+    fn service_ms(&self) -> u64 {
+        self.stages.iter().map(|stage| stage.profile.metrics.run_us).sum::<u64>() / 1000
     }
 }
