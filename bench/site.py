@@ -14,6 +14,9 @@ from harness.store_proxy import CLOUD, StoreProxy
 from .cores import Cores, pinned
 from .options import Options
 
+# Counted across sites, because one command may open several that keep their logs in the same folder.
+_FLEET_NUMBERS = itertools.count()
+
 
 class Site:
     """Serves one fleet after another. `folder` holds the tables, and `tables` is where nodes find them."""
@@ -22,7 +25,7 @@ class Site:
         self.folder, self.network, self.tables = folder, network, str(folder)
         self.etcd = self.s3 = self.proxy = None
         self.env: dict[str, str] = {}
-        self._logs, self._fleets = options.out / "logs", itertools.count()
+        self._logs = options.out / "logs"
         self.scratch = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="holdfast-bench-")))
         address = network.address if network else "127.0.0.1"
         if options.ledger == "etcd":
@@ -35,7 +38,7 @@ class Site:
             self.env = self.proxy.env
 
     def new_log_folder(self, name: str) -> Path:
-        return self._logs / f"{next(self._fleets)}-{name}"
+        return self._logs / f"{next(_FLEET_NUMBERS)}-{name}"
 
     def store_requests(self) -> dict[str, int]:
         return self.proxy.counters() if self.proxy else {}

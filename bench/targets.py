@@ -130,6 +130,9 @@ def run_skew(options: Options) -> bool:
     with open_site(options, folder) as site:
         for _ in range(options.runs):
             with engines.start("holdfast", options, site) as fleet:
+                # Otherwise whichever join went first would pay for the cold caches.
+                for keys in ("even", "hot"):
+                    fleet.query(sql.format(keys))
                 for keys in ("even", "hot", "even", "hot"):
                     seconds, answer = _timed(fleet.query, sql.format(keys))
                     oracle.check(sql.format(keys), rows_of(answer))
