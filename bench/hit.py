@@ -16,7 +16,17 @@ from .freight import tables
 from .freight.answers import Answer, Checker
 from .freight.queries import Query, Templates
 from .mix import add_data_options
-from .options import Commands, Options, add_command, add_node_options, add_service_options, names, with_settings
+from .options import (
+    Commands,
+    Options,
+    absolute,
+    add_command,
+    add_node_options,
+    add_service_options,
+    names,
+    with_settings,
+)
+from .simulated import simulated_seconds
 from .site import Site, open_site
 
 
@@ -45,6 +55,7 @@ def add_commands(commands: Commands) -> None:
     add("--faults", type=names, default="notice,kill,freeze,kill-owner", help=f"any of {','.join(FAULTS)}")
     add("--durability", type=names, default="adaptive", help="the settings to try")
     add("--runs", type=int, default=3, help="of each fault, in turn with calm runs")
+    add("--simulator", type=absolute, help="a build of holdfast-simulator, to give its times beside the real ones")
     add_data_options(parser, scale=6)
     add_node_options(parser, coordinators=2)
     add_service_options(parser, ledger="etcd", store="cloud")
@@ -63,7 +74,7 @@ def run_hit(options: Options) -> bool:
                     halfway = trials[durability, "calm"][-1]["seconds"] / 2 if fault != "calm" else 0
                     its_options = with_settings(options, durability=durability)
                     trial, answer = _trial(its_options, site, query, fault, halfway, history)
-                    print(f"run {run + 1}, {durability}, {fault}: {trial}")
+                    print(f"run {run + 1}, {durability}, {fault}: {trial['seconds']} s")
                     trials[durability, fault].append(trial)
                     answers.append(answer)
     faults = Checker(folder).faults(answers) + history.violations()
@@ -72,6 +83,7 @@ def run_hit(options: Options) -> bool:
     report = [
         f"{fleet}; freight scale {options.scale:g}, store: {options.store}; median (range) of {options.runs} runs",
         table(header, (_row(key, its, trials[key[0], "calm"]) for key, its in trials.items())),
+        *([_beside_the_simulator(options, trials)] if options.simulator else []),
         *faults,
         f"{len(answers)} answers checked, {len(faults)} wrong answers or broken promises",
     ]
@@ -96,7 +108,13 @@ def _trial(
         written = site.store_requests().get("bytes_written", 0) - written
         costs = {"cpu_seconds": round(fleet.cpu_seconds(), 1), "written_mb": round(written / 1e6)}
         trial = {"seconds": round(seconds, 3), "tasks": stats["tasks"], "rerun": stats["tasks_rerun"], **costs}
+        if options.simulator and fault == "calm":
+            trial["profile"] = _profile(client, status["id"])
         return trial, Answer.keep(query, result.table)
+
+
+def _profile(client: Client, query: str) -> dict:
+    return client.request("GET", f"/v1/queries/{query}/profile").json()
 
 
 def _hit(cluster: Cluster, client: Client, query: str, fault: str) -> Client:
@@ -116,3 +134,12 @@ def _row(key: tuple[str, str], trials: list[dict], calm: list[dict]) -> list:
     calm_seconds = statistics.median(trial["seconds"] for trial in calm)
     ratios = spread([trial["seconds"] / calm_seconds for trial in trials])
     return [*key, column("seconds", 2), ratios, *map(column, ("tasks", "rerun", "cpu_seconds", "written_mb"))]
+
+
+def _beside_the_simulator(options: Options, trials: dict[tuple[str, str], list[dict]]) -> str:
+    rows = []
+    for (durability, fault), its in trials.items():
+        real = statistics.median(trial["seconds"] for trial in its)
+        simulated = simulated_seconds(options, trials[durability, "calm"][-1]["profile"], durability, fault)
+        rows.append([durability, fault, real, simulated, f"{simulated / real - 1:+.1%}"])
+    return table(["durability", "fault", "real seconds", "simulated", "error"], rows)

@@ -7,7 +7,7 @@
 //! workers 8
 //! coordinators 2 stable=1
 //! stage tasks=16 partitions=4 cpu=1s scan=64MiB output=1MiB
-//! result tasks=4 reads=0 cpu=2s   # also reads=0,1:broadcast repeat=volatile ordered=true
+//! result tasks=4 reads=0 cpu=2s   # also reads=0,1:broadcast after=2 repeat=volatile ordered=true
 //! submit                          # also label= class= count= over=
 //! until finished 0 share=0.5      # or: running STAGE, rebuilding, claimed N, pages N, ended
 //! vanish holder:0                 # or: kill, notice WHO 30s, freeze WHO 15s, cut WHO WHOM 10s
@@ -228,7 +228,7 @@ fn configure(mut settings: Settings, line: &mut Line) -> Result<Settings, Error>
 fn stage(is_result: bool, line: &mut Line) -> Result<StageShape, Error> {
     let reads: Vec<(u32, Pattern)> = line.or("reads", Vec::new())?;
     let inputs: Vec<_> = reads.into_iter().map(|(stage, pattern)| (StageId(stage), pattern)).collect();
-    let adaptive = line.or("adaptive", true)?;
+    let (adaptive, after) = (line.or("adaptive", true)?, line.optional("after")?.map(StageId));
     Ok(StageShape {
         tasks: line.or("tasks", 1)?,
         sink: match is_result {
@@ -236,7 +236,7 @@ fn stage(is_result: bool, line: &mut Line) -> Result<StageShape, Error> {
             false => Sink::Shuffle { partitions: line.or("partitions", 1)? },
         },
         repeatability: line.or("repeat", Repeatability::Exact)?,
-        awaits: inputs.iter().map(|(stage, _)| *stage).filter(|_| adaptive).collect(),
+        awaits: inputs.iter().map(|(stage, _)| *stage).filter(|_| adaptive).chain(after).collect(),
         inputs,
         work: Work {
             cpu_us: line.or("cpu", Duration::from_millis(100))?.as_micros() as u64,
