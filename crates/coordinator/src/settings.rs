@@ -97,6 +97,10 @@ pub struct Settings {
     #[arg(long, value_name = "BYTES", value_parser = parse_bytes, default_value_t = defaults().inline_result_bytes.into())]
     pub inline_result_bytes: u64,
 
+    /// Readers start as soon as the last of their producers has started.
+    #[arg(long)]
+    pub start_early: bool,
+
     /// Queries of each class that are planned at once.
     #[arg(long, value_name = "N", default_value_t = 16, value_parser = value_parser!(u16).range(1..))]
     pub planning_threads: u16,
@@ -129,6 +133,7 @@ impl Settings {
             max_queued: self.max_queued,
             recovery_bytes_per_s: self.recovery_bytes_per_s,
             restore_for_readers: self.restore_for_readers,
+            start_early: self.start_early,
             inline_result_bytes: self.inline_result_bytes.try_into().unwrap_or(u32::MAX),
             #[cfg(feature = "sabotage")]
             sabotage: self.sabotage,

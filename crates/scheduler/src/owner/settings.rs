@@ -24,6 +24,8 @@ pub struct Settings {
     pub restore_for_readers: u32,
     /// A result up to this size goes into the ledger and never touches the store.
     pub inline_result_bytes: u32,
+    /// Readers start as soon as the last of their producers has started.
+    pub start_early: bool,
     pub sabotage: Option<Sabotage>,
 }
 
@@ -40,6 +42,7 @@ impl Default for Settings {
             recovery_bytes_per_s: 128 << 30,
             restore_for_readers: 64,
             inline_result_bytes: 16 << 10,
+            start_early: false,
             sabotage: None,
         }
     }
