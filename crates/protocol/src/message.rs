@@ -186,6 +186,8 @@ pub enum ToWorker {
         epoch: Epoch,
         output: Output,
         partitions: u32,
+        /// The holder to copy it from, in place of the store.
+        from: Option<NodeId>,
     },
     Hold {
         query: QueryId,

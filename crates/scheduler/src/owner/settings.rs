@@ -26,6 +26,8 @@ pub struct Settings {
     pub inline_result_bytes: u32,
     /// Readers start as soon as the last of their producers has started.
     pub start_early: bool,
+    /// The outputs of a worker with a notice are copied to other workers.
+    pub drain_to_peers: bool,
     pub sabotage: Option<Sabotage>,
 }
 
@@ -43,6 +45,7 @@ impl Default for Settings {
             restore_for_readers: 64,
             inline_result_bytes: 16 << 10,
             start_early: false,
+            drain_to_peers: false,
             sabotage: None,
         }
     }
