@@ -28,6 +28,9 @@ pub struct Settings {
     pub start_early: bool,
     /// The outputs of a worker with a notice are copied to other workers.
     pub drain_to_peers: bool,
+    /// Probes left on workers for each task that could start. With 0, tasks are pushed.
+    pub probes_per_task: u32,
+    pub share_cores: bool,
     pub sabotage: Option<Sabotage>,
 }
 
@@ -46,6 +49,8 @@ impl Default for Settings {
             inline_result_bytes: 16 << 10,
             start_early: false,
             drain_to_peers: false,
+            probes_per_task: 0,
+            share_cores: true,
             sabotage: None,
         }
     }

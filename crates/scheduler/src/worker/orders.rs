@@ -13,6 +13,8 @@ impl Worker {
             ToWorker::Welcome { expelled: true } => self.drop_queries_of(from),
             ToWorker::Heartbeat { upload_bytes_per_s } => self.saver.set_rate(upload_bytes_per_s),
             ToWorker::Claim { round, queries } => self.answer_claim(from, round, queries),
+            ToWorker::Probe(class) => self.pulls[class as usize].probes.push_back(from),
+            ToWorker::Decline(class) => self.pulls[class as usize].answered(from),
             ToWorker::End { query } => {
                 self.forget(&query);
                 self.tenants.remove(&query);
@@ -24,6 +26,7 @@ impl Worker {
                 }
             }
             ToWorker::Launch { query, epoch, launch } => {
+                self.pulls[launch.context.class as usize].answered(from);
                 self.if_owner(from, query, epoch, |worker, query| worker.enqueue(query, launch));
             }
             ToWorker::Directory { query, epoch, directory } => {

@@ -218,6 +218,9 @@ fn configure(mut settings: Settings, line: &mut Line) -> Result<Settings, Error>
     if line.or("drain-to", "store".to_owned())? == "peers" {
         (settings.durability, settings.owner.drain_to_peers) = (holdfast_protocol::Durability::Lineage, true);
     }
+    if let Some(probes) = line.optional("probes")? {
+        (settings.owner.probes_per_task, settings.owner.share_cores) = (probes, false);
+    }
     line.update("planning", &mut settings.planning)?;
     line.update("task-overhead", &mut settings.task_overhead)?;
     line.update("recovery-bandwidth", &mut settings.owner.recovery_bytes_per_s)?;
