@@ -97,15 +97,6 @@ pub struct Settings {
     #[arg(long, value_name = "BYTES", value_parser = parse_bytes, default_value_t = defaults().inline_result_bytes.into())]
     pub inline_result_bytes: u64,
 
-    /// Readers start as soon as the last of their producers has started.
-    #[arg(long)]
-    pub start_early: bool,
-
-    /// Probes left on workers for each task that could start. With 0, tasks are pushed. Given, it stops
-    /// tasks from sharing a core.
-    #[arg(long, value_name = "N")]
-    pub probes_per_task: Option<u32>,
-
     /// Queries of each class that are planned at once.
     #[arg(long, value_name = "N", default_value_t = 16, value_parser = value_parser!(u16).range(1..))]
     pub planning_threads: u16,
@@ -138,9 +129,6 @@ impl Settings {
             max_queued: self.max_queued,
             recovery_bytes_per_s: self.recovery_bytes_per_s,
             restore_for_readers: self.restore_for_readers,
-            start_early: self.start_early,
-            probes_per_task: self.probes_per_task.unwrap_or(0),
-            share_cores: self.probes_per_task.is_none(),
             inline_result_bytes: self.inline_result_bytes.try_into().unwrap_or(u32::MAX),
             #[cfg(feature = "sabotage")]
             sabotage: self.sabotage,

@@ -56,8 +56,6 @@ pub enum ToCoordinator {
     Draining {
         remaining_ms: u64,
     },
-    /// Answers a `Probe`: a slot is free, and is kept until a `Launch` or a `Decline` comes.
-    Pull(crate::Class),
     /// The worker serves no more reads. What it has not reported as saved is lost.
     Goodbye,
     /// Answers `Claim`. Queries of which the worker has nothing are left out.
@@ -155,8 +153,6 @@ pub enum ToWorker {
     Heartbeat {
         upload_bytes_per_s: u64,
     },
-    Probe(crate::Class),
-    Decline(crate::Class),
     /// The coordinator owns these queries, and asks for an `Inventory`.
     Claim {
         round: u64,
@@ -190,8 +186,6 @@ pub enum ToWorker {
         epoch: Epoch,
         output: Output,
         partitions: u32,
-        /// The holder to copy it from, in place of the store.
-        from: Option<NodeId>,
     },
     Hold {
         query: QueryId,

@@ -221,7 +221,7 @@ impl Driver {
                     self.machine.handle_dropped(self.clock.now(), &query, output);
                 }
             }
-            Action::Restore { query, output, partitions, .. } => self.queries.restore(&query, output, partitions),
+            Action::Restore { query, output, partitions } => self.queries.restore(&query, output, partitions),
             Action::Cool { query, stage } => self.queries.cool(&query, stage),
             Action::Forget { query } => self.queries.forget(&query),
             Action::Exit => self.drained = true,

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use holdfast_protocol::{Class, Envelope, Load, NodeId, ToCoordinator, ToWorker, WorkerInfo};
 
-use super::placement::{Occupancy, Placement, Urgency};
+use super::placement::{Occupancy, Placement};
 use super::{Action, NodeState, Settings, WorkerView};
 use crate::Time;
 use crate::budget::Shares;
@@ -44,20 +44,13 @@ pub(super) enum Arrival {
 pub(super) struct Fleet {
     members: BTreeMap<NodeId, Member>,
     suspects: BTreeSet<NodeId>,
-    offers: [Vec<NodeId>; 2],
     pub placement: Placement,
     pub outbox: Vec<Action>,
 }
 
 impl Fleet {
     pub fn new(me: NodeId) -> Self {
-        Self {
-            members: BTreeMap::new(),
-            suspects: BTreeSet::new(),
-            offers: Default::default(),
-            placement: Placement::new(me),
-            outbox: Vec::new(),
-        }
+        Self { members: BTreeMap::new(), suspects: BTreeSet::new(), placement: Placement::new(me), outbox: Vec::new() }
     }
 
     /// Opens a session, unless a later one has been opened already.
@@ -169,38 +162,7 @@ impl Fleet {
     }
 
     pub fn attempt_started(&mut self, id: NodeId, class: Class) {
-        self.update(id, |member| {
-            member.occupancy.mine[class as usize] += 1;
-            member.occupancy.offers[class as usize] = member.occupancy.offers[class as usize].saturating_sub(1);
-        });
-    }
-
-    pub fn start_pulling(&mut self, id: NodeId) {
-        self.update(id, |it| (it.occupancy.pulls, it.occupancy.probes, it.occupancy.offers) = (true, [0; 2], [0; 2]));
-    }
-
-    pub fn offered(&mut self, id: NodeId, class: Class) {
-        self.offers[class as usize].push(id);
-        self.update(id, |member| {
-            member.occupancy.probes[class as usize] -= 1;
-            member.occupancy.offers[class as usize] += 1;
-        });
-    }
-
-    /// Declines the offers that are left, and tops up the probes.
-    pub fn probe(&mut self, class: Class, wanted: u32) {
-        for id in std::mem::take(&mut self.offers[class as usize]) {
-            if self.members.get(&id).is_some_and(|member| member.occupancy.offers[class as usize] > 0) {
-                self.update(id, |member| member.occupancy.offers[class as usize] -= 1);
-                self.send(id, ToWorker::Decline(class));
-            }
-        }
-        while self.placement.probes[class as usize] < wanted
-            && let Some(id) = self.placement.least_busy(class, Urgency::Backlog, |_| true)
-        {
-            self.update(id, |member| member.occupancy.probes[class as usize] += 1);
-            self.send(id, ToWorker::Probe(class));
-        }
+        self.update(id, |member| member.occupancy.mine[class as usize] += 1);
     }
 
     pub fn attempt_ended(&mut self, id: NodeId, class: Class) {

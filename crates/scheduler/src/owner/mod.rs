@@ -178,11 +178,6 @@ impl Scheduler {
         for class in [Class::Dashboard, Class::Adhoc] {
             self.admit_waiting(class);
             self.dispatch(class);
-            if self.shared.settings.probes_per_task > 0 {
-                let admitted = self.admissions[class as usize].running().iter().filter_map(|id| self.queries.get(id));
-                let launchable: usize = admitted.map(Query::launchable).sum();
-                self.shared.fleet.probe(class, launchable as u32 * self.shared.settings.probes_per_task);
-            }
         }
         std::mem::take(&mut self.shared.fleet.outbox)
     }

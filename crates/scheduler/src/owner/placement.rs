@@ -23,9 +23,6 @@ pub(super) struct Occupancy {
     pub reported: Load,
     /// Its pool is drying up.
     pub at_risk: bool,
-    pub pulls: bool,
-    pub probes: [u32; 2],
-    pub offers: [u32; 2],
 }
 
 impl Occupancy {
@@ -69,9 +66,6 @@ impl Candidate {
         let mine = self.occupancy.mine[class as usize];
         let share = self.slots.saturating_sub(self.occupancy.others(class)).max(1);
         match urgency {
-            // With pulling, this list holds the workers that have room for another probe.
-            Urgency::Backlog if self.occupancy.pulls => self.occupancy.probes[class as usize] < self.slots,
-            Urgency::Ordinary if self.occupancy.pulls => self.occupancy.offers[class as usize] > 0,
             Urgency::Ordinary => mine < share,
             Urgency::Backlog => mine <= share,
             Urgency::Rebuild => mine.saturating_sub(self.occupancy.reported.blocked) <= self.slots,
@@ -80,7 +74,7 @@ impl Candidate {
     }
 
     fn lane_load(&self, class: Class) -> u32 {
-        self.occupancy.mine[class as usize] + self.occupancy.others(class) + self.occupancy.probes[class as usize]
+        self.occupancy.mine[class as usize] + self.occupancy.others(class)
     }
 
     fn rank(&self, class: Class, id: NodeId, salt: u64) -> Rank {
@@ -101,7 +95,6 @@ pub(super) struct Placement {
     ring: BTreeMap<u64, NodeId>,
     slots: u32,
     safe_workers: usize,
-    pub probes: [u32; 2],
 }
 
 impl Placement {
@@ -113,7 +106,6 @@ impl Placement {
             ring: BTreeMap::new(),
             slots: 0,
             safe_workers: 0,
-            probes: [0; 2],
         }
     }
 
@@ -127,7 +119,6 @@ impl Placement {
             None => self.ring.extend(ring_points(id).map(|point| (point, id))),
         }
         self.slots += slots;
-        (0..2).for_each(|class| self.probes[class] += occupancy.probes[class]);
         self.safe_workers += usize::from(!occupancy.at_risk);
         self.each_list(id, candidate, |list, rank| list.insert(rank));
     }
@@ -143,7 +134,6 @@ impl Placement {
 
     fn unlist(&mut self, id: NodeId, candidate: Candidate) {
         self.slots -= candidate.slots;
-        (0..2).for_each(|class| self.probes[class] -= candidate.occupancy.probes[class]);
         self.safe_workers -= usize::from(!candidate.occupancy.at_risk);
         self.each_list(id, candidate, |list, rank| list.remove(&rank));
     }
@@ -175,10 +165,7 @@ impl Placement {
 
     /// Whether a task sent to this worker would start at once.
     pub fn is_free(&self, id: NodeId, class: Class) -> bool {
-        self.candidates.get(&id).is_some_and(|it| match it.occupancy.pulls {
-            true => it.occupancy.offers[class as usize] > 0,
-            false => !it.occupancy.at_risk && it.lane_load(class) < it.slots,
-        })
+        self.candidates.get(&id).is_some_and(|it| !it.occupancy.at_risk && it.lane_load(class) < it.slots)
     }
 
     /// The workers whose caches should hold the data with this key, best first. A join or a leave moves few keys.

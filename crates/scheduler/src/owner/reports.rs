@@ -44,7 +44,6 @@ impl Scheduler {
                     self.tell_queries(worker, Event::WorkerDraining, MarkKind::Notice);
                 }
             }
-            ToCoordinator::Pull(class) => self.shared.fleet.offered(worker, class),
             ToCoordinator::Goodbye => self.bury(worker, Event::WorkerLeft, MarkKind::Drained),
             ToCoordinator::Inventory { round, holdings } => self.handle_inventory(worker, round, holdings),
             ToCoordinator::Finished { query, output } => {
@@ -81,9 +80,6 @@ impl Scheduler {
             Some(Arrival::New) => {}
             Some(Arrival::Resumed) => self.shared.counters.count(Event::SessionResumed),
             Some(Arrival::Expelled) => self.shared.counters.count(Event::WorkerExpelled),
-        }
-        if self.shared.settings.probes_per_task > 0 {
-            self.shared.fleet.start_pulling(worker);
         }
         self.shared.last_arrival = self.shared.now;
         self.revive(worker);

@@ -24,13 +24,6 @@ pub struct Settings {
     pub restore_for_readers: u32,
     /// A result up to this size goes into the ledger and never touches the store.
     pub inline_result_bytes: u32,
-    /// Readers start as soon as the last of their producers has started.
-    pub start_early: bool,
-    /// The outputs of a worker with a notice are copied to other workers.
-    pub drain_to_peers: bool,
-    /// Probes left on workers for each task that could start. With 0, tasks are pushed.
-    pub probes_per_task: u32,
-    pub share_cores: bool,
     pub sabotage: Option<Sabotage>,
 }
 
@@ -47,10 +40,6 @@ impl Default for Settings {
             recovery_bytes_per_s: 128 << 30,
             restore_for_readers: 64,
             inline_result_bytes: 16 << 10,
-            start_early: false,
-            drain_to_peers: false,
-            probes_per_task: 0,
-            share_cores: true,
             sabotage: None,
         }
     }

@@ -70,10 +70,6 @@ impl Worker {
 
     fn close_link(&mut self, coordinator: NodeId) {
         let Some(link) = self.links.remove(&coordinator) else { return };
-        for pulls in &mut self.pulls {
-            pulls.probes.retain(|&it| it != coordinator);
-            pulls.asked.retain(|&it| it != coordinator);
-        }
         self.actions.push(Action::Disconnect { coordinator, session: link.session.id });
         for tenant in self.tenants.values_mut().filter(|tenant| tenant.owner == coordinator) {
             tenant.orphaned_since.get_or_insert(self.now);

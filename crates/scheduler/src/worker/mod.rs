@@ -6,7 +6,6 @@ mod action;
 mod drain;
 mod links;
 mod orders;
-mod pulling;
 mod restoring;
 mod saving;
 mod settings;
@@ -41,7 +40,6 @@ pub struct Worker {
     /// Queries that ended lately, and when. A zombie's launches for them are refused.
     ended: BTreeMap<QueryId, Time>,
     slots: Slots,
-    pulls: [pulling::Pulls; 2],
     saver: Saver,
     drain: Option<Drain>,
     swept: Time,
@@ -60,7 +58,6 @@ impl Worker {
             tenants: BTreeMap::new(),
             ended: BTreeMap::new(),
             slots: Slots::default(),
-            pulls: Default::default(),
             saver: Saver::new(now),
             drain: None,
             swept: now,
@@ -103,7 +100,6 @@ impl Worker {
         self.advance_drain();
         self.start_saves();
         self.start_queued();
-        self.pull();
         std::mem::take(&mut self.actions)
     }
 

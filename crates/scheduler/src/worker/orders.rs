@@ -13,8 +13,6 @@ impl Worker {
             ToWorker::Welcome { expelled: true } => self.drop_queries_of(from),
             ToWorker::Heartbeat { upload_bytes_per_s } => self.saver.set_rate(upload_bytes_per_s),
             ToWorker::Claim { round, queries } => self.answer_claim(from, round, queries),
-            ToWorker::Probe(class) => self.pulls[class as usize].probes.push_back(from),
-            ToWorker::Decline(class) => self.pulls[class as usize].answered(from),
             ToWorker::End { query } => {
                 self.forget(&query);
                 self.tenants.remove(&query);
@@ -26,7 +24,6 @@ impl Worker {
                 }
             }
             ToWorker::Launch { query, epoch, launch } => {
-                self.pulls[launch.context.class as usize].answered(from);
                 self.if_owner(from, query, epoch, |worker, query| worker.enqueue(query, launch));
             }
             ToWorker::Directory { query, epoch, directory } => {
@@ -38,8 +35,8 @@ impl Worker {
             ToWorker::Save { query, epoch, outputs } => {
                 self.if_owner(from, query, epoch, |worker, query| worker.request_saves(&query, outputs));
             }
-            ToWorker::Restore { query, epoch, output, partitions, from: holder } => {
-                self.if_owner(from, query, epoch, |worker, query| worker.restore(query, output, partitions, holder));
+            ToWorker::Restore { query, epoch, output, partitions } => {
+                self.if_owner(from, query, epoch, |worker, query| worker.restore(query, output, partitions));
             }
             ToWorker::Hold { query, epoch, stage, hold } => {
                 self.if_owner(from, query, epoch, |worker, query| worker.hold(query, stage, hold));

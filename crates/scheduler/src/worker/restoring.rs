@@ -1,20 +1,20 @@
 //! Downloading an output that another worker saved, in order to serve it in that worker's place.
 
-use holdfast_protocol::{AttemptId, Durability, NodeId, Output, QueryId, ToCoordinator};
+use holdfast_protocol::{AttemptId, Durability, Output, QueryId, ToCoordinator};
 
 use super::tenant::Held;
 use super::{Action, Worker};
 use crate::Time;
 
 impl Worker {
-    pub(super) fn restore(&mut self, query: QueryId, output: Output, partitions: u32, from: Option<NodeId>) {
+    pub(super) fn restore(&mut self, query: QueryId, output: Output, partitions: u32) {
         let Some(tenant) = self.tenants.get_mut(&query) else { return };
         let id = output.id;
         tenant.spare.remove(&id.task.stage);
         if tenant.outputs.contains_key(&id) {
             self.report(&query, |query| ToCoordinator::Restored { query, output: id });
         } else if tenant.restoring.insert(id, output).is_none() {
-            self.actions.push(Action::Restore { query, output: id, partitions, from });
+            self.actions.push(Action::Restore { query, output: id, partitions });
         }
     }
 
@@ -22,8 +22,9 @@ impl Worker {
         self.set_time(now);
         let Some(tenant) = self.tenants.get_mut(query) else { return };
         let Some(output) = tenant.restoring.remove(&id) else { return };
+        // It is saved, so what would decide when to save it does not matter.
         let held =
-            Held { output, since: now, durability: Durability::Lineage, depth: 0, requested: false, not_before: now };
+            Held { output, since: now, durability: Durability::default(), depth: 0, requested: false, not_before: now };
         tenant.outputs.insert(id, held);
         self.report(query, |query| ToCoordinator::Restored { query, output: id });
     }

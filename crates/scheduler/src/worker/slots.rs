@@ -35,10 +35,6 @@ pub(super) struct Slots {
 }
 
 impl Slots {
-    pub fn taken(&self, class: Class) -> usize {
-        self.lanes[class as usize].active as usize + self.lanes[class as usize].queue.len()
-    }
-
     pub fn release(&mut self, query: &QueryId, id: AttemptId, job: &Job) {
         let lane = &mut self.lanes[job.class as usize];
         match job.started {

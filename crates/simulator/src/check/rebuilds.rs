@@ -34,10 +34,6 @@ pub fn finish(world: &World, query: QueryIndex, id: AttemptId) -> Result<(), Vio
             && first.basis == again.basis
             && match first.finished {
                 None => first.running && is_young(again.launched),
-                // Once a peer has a copy, the owner forgets the one on the worker that is leaving.
-                Some(_) if first.held && world.settings.owner.drain_to_peers && world.workers[first.worker].noticed => {
-                    false
-                }
                 Some(at) if first.held => is_young(at) || long_before(at),
                 Some(_) => saved_winner && world.settings.durability != Durability::Restart,
             }

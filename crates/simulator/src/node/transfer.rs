@@ -44,15 +44,6 @@ impl World {
         self.tell_worker(index, at, Event::Downloaded { query, output, succeeded });
     }
 
-    pub(super) fn copy(&mut self, index: usize, id: RunId, from: usize) {
-        let bytes = self.queries[id.0].executions.get(id.1).map_or(0, |execution| execution.bytes);
-        let sent = self.workers[from].host.sending.pass(self.now, bytes);
-        let received = self.workers[index].host.receiving.pass(self.now, bytes);
-        self.measures.shuffled_bytes += bytes;
-        self.workers[index].downloads.insert(id);
-        self.tell_worker(index, sent.max(received) + self.settings.network_delay * 2, Event::Copied { id, from });
-    }
-
     pub(super) fn downloaded(&mut self, index: usize, id @ (query, output): RunId, succeeded: bool) {
         if !self.workers[index].downloads.remove(&id) {
             return;

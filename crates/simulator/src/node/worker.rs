@@ -41,10 +41,6 @@ pub enum Event {
         output: AttemptId,
         succeeded: bool,
     },
-    Copied {
-        id: RunId,
-        from: usize,
-    },
     Downloaded {
         query: QueryIndex,
         output: AttemptId,
@@ -182,7 +178,6 @@ impl World {
             Event::Wake { run, alarm } => self.wake(index, run, alarm),
             Event::Uploaded { query, output, succeeded } => self.uploaded(index, query, output, succeeded),
             Event::Downloaded { query, output, succeeded } => self.downloaded(index, (query, output), succeeded),
-            Event::Copied { id, from } => self.downloaded(index, id, self.workers[from].outputs.contains(&id)),
             Event::Notice(remaining) => self.feed(index, |machine, now| machine.handle_notice(now, remaining)),
             Event::Damaged(query, output) => {
                 self.feed(index, |machine, now| machine.handle_dropped(now, &query.id(), output));
@@ -227,9 +222,6 @@ impl World {
             Action::Discard { query, attempt } => self.discard(index, (QueryIndex::of(&query), attempt)),
             Action::Directory { query, directory } => self.apply_directory(index, QueryIndex::of(&query), &directory),
             Action::Save { query, output } => self.upload(index, QueryIndex::of(&query), output),
-            Action::Restore { query, output, from: Some(from), .. } => {
-                self.copy(index, (QueryIndex::of(&query), output), from.number() as usize)
-            }
             Action::Restore { query, output, .. } => self.download(index, QueryIndex::of(&query), output),
             Action::Cool { .. } => {}
             Action::Forget { query } => self.forget(index, |of| of == QueryIndex::of(&query)),

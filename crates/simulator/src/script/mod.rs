@@ -214,13 +214,6 @@ fn configure(mut settings: Settings, line: &mut Line) -> Result<Settings, Error>
     line.update("store-delay", &mut settings.store_delay)?;
     line.update("store-gets", &mut settings.store_gets_per_s)?;
     line.update("quiet-tick", &mut settings.quiet_tick)?;
-    line.update("start-early", &mut settings.owner.start_early)?;
-    if line.or("drain-to", "store".to_owned())? == "peers" {
-        (settings.durability, settings.owner.drain_to_peers) = (holdfast_protocol::Durability::Lineage, true);
-    }
-    if let Some(probes) = line.optional("probes")? {
-        (settings.owner.probes_per_task, settings.owner.share_cores) = (probes, false);
-    }
     line.update("planning", &mut settings.planning)?;
     line.update("task-overhead", &mut settings.task_overhead)?;
     line.update("recovery-bandwidth", &mut settings.owner.recovery_bytes_per_s)?;

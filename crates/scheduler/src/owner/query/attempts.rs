@@ -150,7 +150,6 @@ impl Query {
         if let Some(Winner { output, holder: Some(holder), .. }) = replaced {
             self.send_discard(shared, holder, vec![output.id]);
         }
-        self.stale |= shared.settings.drain_to_peers && holder.is_some_and(|holder| shared.fleet.is_draining(holder));
         if saved {
             self.note_saved(shared, holder);
         }

@@ -24,10 +24,6 @@ impl Query {
         self.next_stage().is_some()
     }
 
-    pub fn launchable(&self) -> usize {
-        self.next_stage().map_or(0, |stage| stage.pending.len())
-    }
-
     /// Earlier stages go first, which puts a rebuild ahead of the readers that would wait for it.
     fn next_stage(&self) -> Option<&StageState> {
         if self.phase != Phase::Running || !self.writer.is_sure_of_ownership() {
@@ -66,9 +62,7 @@ impl Query {
     fn urgency(&self, shared: &Shared, stage: &StageState) -> Urgency {
         if self.running.last_key_value().is_some_and(|(id, _)| id.task.stage > stage.id()) {
             Urgency::Rebuild
-        } else if shared.settings.probes_per_task == 0
-            && stage.pending.len() > 2 * shared.fleet.placement.slots() as usize
-        {
+        } else if stage.pending.len() > 2 * shared.fleet.placement.slots() as usize {
             Urgency::Backlog
         } else {
             Urgency::Ordinary
@@ -89,8 +83,7 @@ impl Query {
         let least_busy = placement.least_busy(class, urgency, |worker| suits(first, worker));
         let is_without_us =
             |worker| self.attempts_by_worker.get(&worker).is_none_or(|&n| n < placement.slots_of(worker));
-        let may_share = shared.settings.share_cores
-            && self.running.len() < placement.slots() as usize
+        let may_share = self.running.len() < placement.slots() as usize
             && self.service_ms() < SHARING_MS_PER_SLOT * u64::from(placement.slots())
             && least_busy.is_none_or(|worker| !placement.is_free(worker, class));
         let shared_core = || placement.least_busy(class, Urgency::Sharing, |it| is_without_us(it) && suits(first, it));

@@ -89,7 +89,7 @@ impl Query {
                     }
                 }
             }
-            stage.opened |= stage.wanted && (stage.missing == 0 || shared.settings.start_early);
+            stage.opened |= stage.wanted && stage.missing == 0;
         }
     }
 

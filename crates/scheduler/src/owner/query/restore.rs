@@ -7,11 +7,12 @@
 
 use std::time::Duration;
 
-use holdfast_protocol::{AttemptId, Hold, NodeId, Output, ToWorker};
+use holdfast_protocol::{AttemptId, NodeId, Output, ToWorker};
 
 use super::Query;
 use super::stage::Winner;
 use crate::owner::Shared;
+use crate::owner::fleet::Fleet;
 use crate::{Event, Time, hash};
 
 const PATIENCE: Duration = Duration::from_secs(20);
@@ -26,11 +27,7 @@ pub(super) struct Restoring {
 
 impl Winner {
     /// A holder with a notice still serves, so its successor can be ready before it goes.
-    fn needs_holder(&self, shared: &Shared) -> bool {
-        let fleet = &shared.fleet;
-        if shared.settings.drain_to_peers {
-            return self.holder.is_some_and(|holder| fleet.is_draining(holder) && !fleet.is_suspect(holder));
-        }
+    fn needs_holder(&self, fleet: &Fleet) -> bool {
         self.output.saved && self.holder.is_none_or(|holder| fleet.is_draining(holder) || fleet.is_suspect(holder))
     }
 }
@@ -38,15 +35,14 @@ impl Winner {
 impl Query {
     pub(super) fn queue_restores(&mut self, shared: &Shared, index: usize) {
         let stage = &mut self.stages[index];
-        let restores =
-            stage.readers_per_output >= shared.settings.restore_for_readers || shared.settings.drain_to_peers;
+        let restores = stage.readers_per_output >= shared.settings.restore_for_readers;
         let changed = std::mem::replace(&mut stage.restores, restores) != restores;
         stage.to_restore.clear();
         if !(restores || changed) {
             return;
         }
         for (index, task) in (0..).zip(&stage.tasks) {
-            let Some(winner) = task.winner.as_ref().filter(|it| it.needs_holder(shared)) else { continue };
+            let Some(winner) = task.winner.as_ref().filter(|it| it.needs_holder(&shared.fleet)) else { continue };
             if changed {
                 stage.readers.note_change(index);
             }
@@ -59,10 +55,10 @@ impl Query {
     pub(super) fn start_restores(&mut self, shared: &mut Shared) {
         for index in 0..self.stages.len() {
             while self.restoring.len() < AT_ONCE_PER_WORKER * shared.fleet.placement.workers()
-                && (shared.settings.drain_to_peers || shared.rebuilds.allows(shared.shares.rebuilds))
+                && shared.rebuilds.allows(shared.shares.rebuilds)
                 && let Some(id) = self.stages[index].to_restore.pop()
             {
-                let winner = self.winner_mut(id).filter(|winner| winner.needs_holder(shared));
+                let winner = self.winner_mut(id).filter(|winner| winner.needs_holder(&shared.fleet));
                 if let Some(output) = winner.map(|winner| winner.output.clone())
                     && !self.restoring.contains_key(&id)
                 {
@@ -76,26 +72,18 @@ impl Query {
         let partitions = self.stages[output.id.task.stage.index()].partitions();
         let key = hash::mix(shared.now.as_micros(), output.id.task.index.into());
         let Some(worker) = shared.fleet.placement.safe_home(key) else { return };
-        if output.saved {
-            shared.rebuilds.spend(output.stored_bytes);
-        }
-        let from = self.winner_mut(output.id).and_then(|winner| winner.holder).filter(|_| !output.saved);
+        shared.rebuilds.spend(output.stored_bytes);
         self.workers.insert(worker);
         self.restoring.insert(output.id, Restoring { worker, since: shared.now });
-        shared
-            .fleet
-            .send(worker, ToWorker::Restore { query: self.id.clone(), epoch: self.epoch, output, partitions, from });
+        shared.fleet.send(worker, ToWorker::Restore { query: self.id.clone(), epoch: self.epoch, output, partitions });
     }
 
     /// An earlier owner may have asked for it.
     pub fn handle_restored(&mut self, shared: &mut Shared, worker: NodeId, id: AttemptId) {
         self.restoring.remove(&id);
         self.workers.insert(worker);
-        let wanted = self
-            .stages
-            .get(id.task.stage.index())
-            .is_some_and(|stage| stage.wanted || (shared.settings.drain_to_peers && stage.hold == Hold::Spare));
-        let Some(winner) = self.winner_mut(id).filter(|winner| wanted && winner.needs_holder(shared)) else {
+        let wanted = self.stages.get(id.task.stage.index()).is_some_and(|stage| stage.wanted);
+        let Some(winner) = self.winner_mut(id).filter(|winner| wanted && winner.needs_holder(&shared.fleet)) else {
             if self.winner_mut(id).is_none_or(|winner| winner.holder != Some(worker)) {
                 self.send_discard(shared, worker, vec![id]);
             }
