@@ -81,7 +81,8 @@ pub struct Settings {
     #[arg(long, value_name = "N", default_value_t = defaults().max_running_adhoc)]
     pub max_running_adhoc: usize,
 
-    /// Queries of each class that may be queued on one coordinator. More are refused with 429.
+    /// Queries of each class that may be queued on one coordinator. More are refused with 429, except that a quarter
+    /// as many again are taken from users who have few queued.
     #[arg(long, value_name = "N", default_value_t = defaults().max_queued)]
     pub max_queued: usize,
 

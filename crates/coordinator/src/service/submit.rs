@@ -110,9 +110,9 @@ impl QueryService {
     async fn plan(self: &Arc<Self>, request: &Request) -> Result<Record, QueryError> {
         let Submission { sql, class, page_rows } = request.submission.clone();
         let class = class.unwrap_or_default();
-        let Some(fleet) =
-            self.driver.inspect(move |scheduler, _| scheduler.admits(class).then(|| fleet(scheduler))).await
-        else {
+        let user = request.user.name.clone();
+        let admitted = self.driver.inspect(move |it, _| it.admits_from(class, &user).then(|| fleet(it)));
+        let Some(fleet) = admitted.await else {
             return Err(QueryError::new(ErrorCode::Overloaded, "too many queries are queued; try again shortly"));
         };
         let context = Arc::new(QueryContext {

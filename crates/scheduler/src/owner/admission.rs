@@ -66,6 +66,12 @@ impl Admission {
     pub fn waiting(&self) -> usize {
         self.waiting
     }
+
+    /// Beyond `limit` there is a quarter more for users who have little waiting, so that a flood refuses only its own.
+    pub fn has_room_for(&self, user: &str, limit: usize) -> bool {
+        let own = self.users.get(user).map_or(0, |user| user.waiting.len());
+        self.waiting < limit || (self.waiting < limit + limit.div_ceil(4) && own < limit.div_ceil(256))
+    }
 }
 
 #[cfg(test)]
@@ -81,5 +87,19 @@ mod tests {
         let order: Vec<_> = std::iter::from_fn(|| admission.admit_next(3)).map(|id| id.to_string()).collect();
         assert_eq!(order, ["a1", "b1", "a2"]);
         assert_eq!(admission.waiting(), 1);
+    }
+
+    #[test]
+    fn a_full_queue_has_a_little_room_for_other_users() {
+        let mut admission = Admission::default();
+        let mut offer = |user: &str, query: usize| {
+            let has_room = admission.has_room_for(user, 8);
+            if has_room {
+                admission.enqueue(user, format!("{user}{query}").parse().unwrap());
+            }
+            has_room
+        };
+        let taken = ["ann", "bob", "cat", "dan"].map(|user| (0..20).filter(|query| offer(user, *query)).count());
+        assert_eq!(taken, [8, 1, 1, 0]);
     }
 }

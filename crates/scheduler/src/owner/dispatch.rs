@@ -8,6 +8,8 @@ use holdfast_protocol::Class;
 use super::Scheduler;
 use super::query::Query;
 
+type Claim = (usize, i64);
+
 impl Scheduler {
     pub(super) fn admit_waiting(&mut self, class: Class) {
         let limit = match class {
@@ -22,32 +24,39 @@ impl Scheduler {
         }
     }
 
-    /// Hands out slots one at a time, each to the query with the best claim on it.
+    /// Hands out slots one at a time, each to the user who has the fewest, and to the best claim among that user's.
     pub(super) fn dispatch(&mut self, class: Class) {
         if !self.shared.fleet.placement.has_any_room(class) {
             return;
         }
-        let admitted = self.admissions[class as usize].running();
-        let mut user_attempts = BTreeMap::<&str, usize>::new();
-        for query in admitted.iter().filter_map(|id| self.queries.get(id)) {
-            *user_attempts.entry(&query.context().user).or_default() += query.attempts();
+        let mut by_user = BTreeMap::<&str, (usize, BinaryHeap<_>)>::new();
+        for id in self.admissions[class as usize].running() {
+            let Some(query) = self.queries.get(id) else { continue };
+            let (attempts, claims) = by_user.entry(&query.context().user).or_default();
+            *attempts += query.attempts();
+            claims.extend(query.has_launchable().then(|| Reverse((claim(query), id))));
         }
-        let mut claims: BinaryHeap<_> = (admitted.iter())
-            .filter_map(|id| self.queries.get(id).filter(|query| query.has_launchable()).map(|query| (id, query)))
-            .map(|(id, query)| Reverse((user_attempts[&*query.context().user], claim(query), id)))
-            .collect();
-        while let Some(Reverse((user_attempts, _, id))) = claims.pop() {
+        let mut users: Vec<_> = by_user.into_values().collect();
+        let turn = |user: usize, (attempts, claims): &(usize, BinaryHeap<Reverse<(Claim, _)>>)| {
+            claims.peek().map(|Reverse((claim, _))| Reverse((*attempts, *claim, user)))
+        };
+        let mut turns: BinaryHeap<_> = users.iter().enumerate().filter_map(|(user, it)| turn(user, it)).collect();
+        while let Some(Reverse((.., user))) = turns.pop() {
+            let (attempts, claims) = &mut users[user];
+            let Reverse((_, id)) = claims.pop().expect("a user with a turn has a claim");
             let query = self.queries.get_mut(id).expect("the heap holds only owned queries");
             if query.launch_one(&mut self.shared) {
-                claims.push(Reverse((user_attempts + 1, claim(query), id)));
+                *attempts += 1;
+                claims.push(Reverse((claim(query), id)));
             }
+            turns.extend(turn(user, &users[user]));
         }
     }
 }
 
 /// Lower is better. Dashboards are alike and short, so they go first come, first served, which is best for the
 /// slowest of them. Ad hoc queries differ by orders of magnitude, so they share the slots evenly.
-fn claim(query: &Query) -> (usize, i64) {
+fn claim(query: &Query) -> Claim {
     let context = query.context();
     (if context.class == Class::Dashboard { 0 } else { query.attempts() }, context.accepted_at_us)
 }

@@ -187,6 +187,11 @@ impl Scheduler {
         self.admissions[class as usize].waiting() < self.shared.settings.max_queued
     }
 
+    /// Whether there is room for one from this user, which there may be when there is none for all.
+    pub fn admits_from(&self, class: Class, user: &str) -> bool {
+        self.admissions[class as usize].has_room_for(user, self.shared.settings.max_queued)
+    }
+
     /// Whether this node runs the query, or is claiming it.
     pub fn owns(&self, id: &QueryId) -> bool {
         self.queries.contains_key(id)
