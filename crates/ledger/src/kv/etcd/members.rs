@@ -78,26 +78,29 @@ impl Members {
                 asked += 1;
                 next_at = Instant::now() + ASK_NEXT_AFTER;
             }
-            tokio::select! {
-                           biased;
-                           Some((member, reply)) = under_way.next() => match reply {
-                               Ok(response) if response.header.cluster_id != cluster_id => next_at = Instant::now() + PAUSE_AFTER_REFUSALS,
-                               Ok(response) => {
-                                   if member != first {
-            self.preferred.store(member, Ordering::Relaxed); }
-                                   return Ok(response);
-                               }
-                               Err(status) if status.code() == tonic::Code::OutOfRange => {
-                                   return Err(LedgerError::Unavailable(status.message().into()));
-                               }
-                               Err(status) => {
-                                   refusal = status.message().into();
-                                   let all_asked = asked % self.channels.len() == 0;
-                                   next_at = Instant::now() + if all_asked { PAUSE_AFTER_REFUSALS } else { Duration::ZERO };
-                               }
-                           },
-                           () = sleep_until(next_at.min(deadline)) => {}
-                       }
+            let Ok(Some((member, reply))) = timeout_at(next_at.min(deadline), under_way.next()).await else {
+                sleep_until(next_at.min(deadline)).await;
+                continue;
+            };
+            match reply {
+                Ok(response) if response.header.cluster_id != cluster_id => {
+                    next_at = Instant::now() + PAUSE_AFTER_REFUSALS;
+                }
+                Ok(response) => {
+                    if member != first {
+                        self.preferred.store(member, Ordering::Relaxed);
+                    }
+                    return Ok(response);
+                }
+                Err(status) if status.code() == tonic::Code::OutOfRange => {
+                    return Err(LedgerError::Unavailable(status.message().into()));
+                }
+                Err(status) => {
+                    refusal = status.message().into();
+                    let all_asked = asked % self.channels.len() == 0;
+                    next_at = Instant::now() + if all_asked { PAUSE_AFTER_REFUSALS } else { Duration::ZERO };
+                }
+            }
         }
         Err(LedgerError::Unavailable(refusal))
     }
