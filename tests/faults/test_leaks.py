@@ -6,9 +6,9 @@ from pathlib import Path
 
 import pytest
 
-from harness import QueryFailed, wait_until
+from harness import Client, Cluster, QueryFailed, wait_until
 from harness.cluster import DISTRIBUTE
-from harness.s3 import BUCKET
+from harness.s3 import BUCKET, S3
 
 JOIN = (
     "SELECT o_orderkey, o_comment, sum(l_quantity) FROM orders JOIN lineitem ON o_orderkey = l_orderkey GROUP BY 1, 2"
@@ -21,16 +21,17 @@ def files(folder: Path) -> Counter[str]:
     return Counter(path.relative_to(folder).parts[0] for path in folder.rglob("*") if path.is_file())
 
 
+def plant(s3: S3, cluster: Cluster, path: str) -> None:
+    """Writes as a zombie would, under a name that no owner chose."""
+    s3.client.put_object(Bucket=BUCKET, Key=f"{cluster.store.split('/', 3)[3]}/{path}", Body=b"late")
+
+
 def test_outputs_go_when_their_query_ends_and_pages_stay(new_cluster, tpch_on_s3, services, s3, proxy, tpch_oracle):
     cluster = new_cluster(tpch_on_s3, **services, worker_env=proxy.env, coordinator=SAVE_EVERYTHING).start(2, 2)
     client = cluster.client()
 
     def stored(root: str) -> set[str]:
         return {path for path in s3.objects(cluster.store) if path.startswith(root)}
-
-    def plant(path: str) -> None:
-        """Writes as a zombie would, under a name that no owner chose."""
-        s3.client.put_object(Bucket=BUCKET, Key=f"{cluster.store.split('/', 3)[3]}/{path}", Body=b"late")
 
     ended = client.query(JOIN)
     pages = stored(f"pages/{ended.id}/")
@@ -44,7 +45,7 @@ def test_outputs_go_when_their_query_ends_and_pages_stay(new_cluster, tpch_on_s3
     for _ in range(2):
         late = {f"{root}/{query}/s9-t9-e1-a9" for root in ("outputs", "pages") for query in (ended.id, cancelled["id"])}
         for path in late:
-            plant(path)
+            plant(s3, cluster, path)
         wait_until(lambda late=late: not late & stored(""), "a sweep", interval=0.2)
     assert live_outputs <= stored("outputs/")
 
@@ -53,6 +54,31 @@ def test_outputs_go_when_their_query_ends_and_pages_stay(new_cluster, tpch_on_s3
     wait_until(lambda: not stored("outputs/"), "the outputs to go", interval=0.2)
     assert stored(f"pages/{ended.id}/") <= pages
     assert client.result(ended.id).table == ended.table
+
+
+def test_an_owner_that_wakes_from_a_freeze_deletes_nothing(new_cluster, tpch_on_s3, services, s3, proxy, tpch_oracle):
+    cluster = new_cluster(tpch_on_s3, **services, worker_env=proxy.env, coordinator=SAVE_EVERYTHING).start(2, 2)
+    client = cluster.client()
+    late = f"outputs/{client.query('SELECT 1').id}/s0-t0-e1-a0"
+    proxy.hold("/lineitem/11.parquet")
+    status = client.wait_for(client.submit(JOIN)["id"], lambda status: status["stats"]["tasks_finished"] >= 10)
+    query, zombie = status["id"], cluster.node(status["owner"])
+    others = Client([url for url in cluster.urls() if url != zombie.url])
+    lost_before = zombie.events("query_lost")
+    zombie.freeze()
+    others.wait_for(query, lambda status: status["owner"] != zombie.id, "a takeover")
+    saved = {path for path in s3.objects(cluster.store) if path.startswith(f"outputs/{query}/")}
+    assert saved
+
+    zombie.thaw()
+    wait_until(lambda: zombie.events("query_lost") > lost_before, "it to learn that the query is another's")
+    for _ in range(2):
+        plant(s3, cluster, late)
+        wait_until(lambda: late not in s3.objects(cluster.store), "a sweep", interval=0.2)
+
+    assert saved <= set(s3.objects(cluster.store))
+    proxy.release()
+    tpch_oracle.check(JOIN, others.result(query))
 
 
 def test_only_tombstones_outlast_the_retention(new_cluster, tpch, history):

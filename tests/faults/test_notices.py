@@ -47,6 +47,20 @@ def test_a_draining_worker_serves_reads_takes_no_tasks_and_leaves_when_done(stal
     assert scan.holder.process.wait() == 0
 
 
+def test_what_cannot_finish_in_time_is_handed_back_and_not_lost(stalled_scan, tpch_oracle):
+    scan = stalled_scan("drain")
+    scan.add_workers()
+
+    scan.holder.notice(8)
+    assert scan.holder.process.wait() == 0
+    scan.cluster.wait_until_gone(scan.holder)
+
+    ends = {attempt.end for attempt in scan.client.profile(scan.query).where(worker=scan.holder.id)}
+    assert "returned" in ends
+    assert "running" not in ends
+    scan.finish(tpch_oracle)
+
+
 def test_a_drain_cut_short_is_only_a_loss(stalled_scan, tpch_oracle):
     # At this rate the outputs would take minutes to upload.
     scan = stalled_scan("drain", bandwidth="100KB")
