@@ -1,5 +1,7 @@
 //! Fetches published pages from the store, a few ahead of each reader.
 
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,14 +10,17 @@ use holdfast_shuffle::{Page, PageObject};
 use moka::future::Cache;
 use moka::policy::EvictionPolicy;
 use object_store::ObjectStore;
-use tokio::sync::Semaphore;
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio_util::task::AbortOnDropHandle;
 
 /// A client asks for one page at a time, so this much is fetched meanwhile to hide the store's latency.
 const AHEAD_OF_READER_BYTES: usize = 32 << 20;
 const MOST_PAGES_AHEAD: u64 = 32;
-/// These two are for all readers together.
-const FETCHES_AHEAD: usize = 64;
-const AHEAD_BYTES: u64 = 96 << 20;
+/// For all readers together.
+const AHEAD_BYTES: usize = 96 << 20;
+/// What the smallest page counts as, which bounds the number of fetches.
+const LEAST_PAGE_BYTES: usize = 512 << 10;
 const OPEN_OBJECTS: u64 = 1024;
 const KEPT_FOR: Duration = Duration::from_secs(20);
 
@@ -23,50 +28,57 @@ pub struct PageReader {
     store: Arc<dyn ObjectStore>,
     /// Each holds the index of its pages.
     objects: Cache<(QueryId, AttemptId), PageObject>,
-    /// A page leaves once it has been served, so memory does not grow with the result.
-    ahead: Cache<(QueryId, u64), Page>,
-    fetches_ahead: Arc<Semaphore>,
+    /// Not a cache like `objects`, which frees what is removed from it only many removals later.
+    ahead: Mutex<HashMap<(QueryId, u64), Ahead>>,
+    ahead_bytes: Arc<Semaphore>,
+}
+
+struct Ahead {
+    page: oneshot::Receiver<Result<Page, QueryError>>,
+    /// Fetches the page, and later forgets it if nobody has asked.
+    _task: AbortOnDropHandle<()>,
+    _room: OwnedSemaphorePermit,
 }
 
 impl PageReader {
     pub fn new(store: Arc<dyn ObjectStore>) -> Self {
         let objects = Cache::builder().max_capacity(OPEN_OBJECTS).eviction_policy(EvictionPolicy::lru());
-        let ahead = Cache::builder()
-            .max_capacity(AHEAD_BYTES)
-            .weigher(|_, page: &Page| page.ipc.len().try_into().unwrap_or(u32::MAX))
-            .eviction_policy(EvictionPolicy::lru());
-        Self {
-            store,
-            objects: objects.time_to_idle(KEPT_FOR).build(),
-            ahead: ahead.time_to_live(KEPT_FOR).build(),
-            fetches_ahead: Arc::new(Semaphore::new(FETCHES_AHEAD)),
-        }
+        let ahead_bytes = Arc::new(Semaphore::new(AHEAD_BYTES));
+        Self { store, objects: objects.time_to_idle(KEPT_FOR).build(), ahead: Mutex::default(), ahead_bytes }
     }
 
     /// The log must have published the page.
     pub async fn read(self: &Arc<Self>, log: &Arc<QueryLog>, number: u64) -> Result<Page, QueryError> {
-        let key = (log.id.clone(), number);
-        let page = self.ahead.try_get_with_by_ref(&key, self.fetch(log, number)).await;
-        self.ahead.invalidate(&key).await;
-        let page = page.map_err(Arc::unwrap_or_clone)?;
+        let page = match self.take_ahead(&log.id, number).await {
+            Some(page) => page,
+            None => self.fetch(log, number).await?,
+        };
+        let bytes = page.ipc.len().clamp(LEAST_PAGE_BYTES, AHEAD_BYTES);
         // The window opens with the page number, so that a glance at the first page costs few requests.
-        let window =
-            ((AHEAD_OF_READER_BYTES / page.ipc.len().max(1)) as u64).min(MOST_PAGES_AHEAD).min(4 * (number + 1));
-        (number + 1..log.published_pages().min(number + 1 + window)).for_each(|next| self.read_ahead(log, next));
+        let window = ((AHEAD_OF_READER_BYTES / bytes) as u64).min(MOST_PAGES_AHEAD).min(4 * (number + 1));
+        for next in number + 1..log.published_pages().min(number + 1 + window) {
+            self.read_ahead(log, next, bytes as u32);
+        }
         Ok(page)
     }
 
-    fn read_ahead(self: &Arc<Self>, log: &Arc<QueryLog>, number: u64) {
-        let key = (log.id.clone(), number);
-        if !self.ahead.contains_key(&key)
-            && let Ok(permit) = self.fetches_ahead.clone().try_acquire_owned()
+    /// A failure may be old, so it counts for nothing.
+    async fn take_ahead(&self, query: &QueryId, number: u64) -> Option<Page> {
+        let mut ahead = self.ahead.lock().remove(&(query.clone(), number))?;
+        (&mut ahead.page).await.ok()?.ok()
+    }
+
+    fn read_ahead(self: &Arc<Self>, log: &Arc<QueryLog>, number: u64, guessed_bytes: u32) {
+        if let Entry::Vacant(place) = self.ahead.lock().entry((log.id.clone(), number))
+            && let Ok(_room) = self.ahead_bytes.clone().try_acquire_many_owned(guessed_bytes)
         {
-            let (reader, log) = (self.clone(), log.clone());
-            tokio::spawn(async move {
-                // A failure is met again, and reported, by the request that needs the page.
-                let _ = reader.ahead.try_get_with(key, reader.fetch(&log, number)).await;
-                drop(permit);
+            let (reader, log, (fetched, page)) = (self.clone(), log.clone(), oneshot::channel());
+            let task = tokio::spawn(async move {
+                let _ = fetched.send(reader.fetch(&log, number).await);
+                tokio::time::sleep(KEPT_FOR).await;
+                reader.ahead.lock().remove(&(log.id.clone(), number));
             });
+            place.insert(Ahead { page, _task: AbortOnDropHandle::new(task), _room });
         }
     }
 
