@@ -64,6 +64,11 @@ impl ColumnCache {
         self.entries.get(&(footer.fingerprint, row_group.index, field))
     }
 
+    pub fn clear(&self) {
+        self.entries.invalidate_all();
+        self.entries.run_pending_tasks();
+    }
+
     fn insert(&self, key: Key, contents: Contents) {
         if contents.memory_bytes() <= self.largest_bytes {
             self.entries.insert(key, contents);

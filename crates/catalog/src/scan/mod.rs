@@ -63,6 +63,11 @@ impl ScanReader {
         Ok(ScanExec::new(self.clone(), spec.clone(), splits, spec.decode_filters(context)?))
     }
 
+    /// For when the process needs the memory.
+    pub fn clear_cache(&self) {
+        self.columns.clear();
+    }
+
     /// Makes a whole plan runnable in this process.
     pub fn bind(&self, plan: Arc<dyn ExecutionPlan>, context: &TaskContext) -> Result<Arc<dyn ExecutionPlan>> {
         let bind = |node: Arc<dyn ExecutionPlan>| match node.downcast_ref::<TableScanExec>() {

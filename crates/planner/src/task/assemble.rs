@@ -14,6 +14,7 @@ use datafusion::physical_expr::LexRequirement;
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_optimizer::filter_pushdown::FilterPushdown;
 use datafusion::physical_plan::aggregates::AggregateExec;
+use datafusion::physical_plan::limit::LocalLimitExec;
 use datafusion::physical_plan::recursive_query::RecursiveQueryExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::work_table::WorkTableExec;
@@ -60,6 +61,7 @@ impl Assembler {
         // runtime filter already, if one pays.
         let mut options = ConfigOptions::clone(self.context.session_config().options());
         options.optimizer.enable_join_dynamic_filter_pushdown = !filtered;
+        let plan = if self.frugal { plan.transform_up(sort_instead_of_top_k).data()? } else { plan };
         let plan = FilterPushdown::new_post_optimization().optimize(plan, &options)?;
         let plan = plan.transform_down(fuse_aggregates).data()?;
         if self.frugal { Ok(plan) } else { aggregate::take_over(plan) }
@@ -198,4 +200,13 @@ fn fuse_aggregates(operator: Exec) -> Result<Transformed<Exec>> {
         return AggregateExec::try_combine_partial_final(operator);
     }
     Ok(Transformed::no(operator))
+}
+
+/// A top-k cannot spill, however large k is.
+fn sort_instead_of_top_k(operator: Exec) -> Result<Transformed<Exec>> {
+    let Some((sort, k)) = operator.downcast_ref::<SortExec>().and_then(|sort| Some((sort, sort.fetch()?))) else {
+        return Ok(Transformed::no(operator));
+    };
+    let whole = SortExec::new(sort.expr().clone(), Arc::clone(sort.input()));
+    Ok(Transformed::yes(Arc::new(LocalLimitExec::new(Arc::new(whole), k))))
 }

@@ -79,14 +79,16 @@ impl Outputs {
         self.usage.squeezed.store(squeezed, Relaxed);
     }
 
-    /// Moves finished outputs to the disk for as long as the squeeze lasts. Blocks on the disk.
-    pub fn give_way(&self) {
+    /// Moves finished outputs to the disk for as long as the squeeze lasts. Blocks on the disk. Returns whether
+    /// the squeeze outlasted them.
+    pub fn give_way(&self) -> bool {
         let held: Vec<_> = self.held.lock().values().flat_map(BTreeMap::values).map(Arc::downgrade).collect();
         self.make_room(0);
         let mut held = held.iter().take_while(|_| !self.usage.has_room(0)).filter_map(Weak::upgrade);
         if let Err(error) = held.try_for_each(|output| output.spill()) {
             tracing::debug!(%error, "cannot move an output to the disk");
         }
+        self.usage.squeezed.load(Relaxed)
     }
 
     pub fn memory_bytes(&self) -> u64 {

@@ -1,7 +1,7 @@
 //! Watches the size of the process. Pools see only what operators admit to, and a worker that the kernel kills takes
-//! all its outputs with it. So there are three steps. Near the limit, freed memory goes back to the
-//! system. If that is not enough, the worker is *squeezed*: whatever can go to the disk does. Beyond the limit, the
-//! largest task is failed.
+//! all its outputs with it. So there are three steps. Near the limit, freed memory goes back to the system. If that is
+//! not enough, the worker is *squeezed*: what can go to the disk does, and then the cache is emptied. Beyond the limit,
+//! the largest task is failed.
 
 use std::io;
 use std::sync::Arc;

@@ -32,8 +32,10 @@ impl Budget {
     pub fn new(settings: &Settings) -> Self {
         let usable = settings.memory.saturating_sub(FIXED_BYTES);
         let per_slot = usable / u64::from(settings.cores.get());
+        // Operators cannot do without their part, so a small worker favours them and a large one its cache.
+        let needed = usable.min(u64::from(settings.cores.get()) * 512 * MIB);
         let output_bytes = settings.output_memory.unwrap_or(usable / 100 * 20);
-        let cache_bytes = settings.cache_memory.unwrap_or(usable / 100 * 15);
+        let cache_bytes = settings.cache_memory.unwrap_or(needed / 100 * 15 + (usable - needed) / 100 * 35);
         Self {
             operator_bytes: (usable / 100 * 80).saturating_sub(output_bytes + cache_bytes).max(usable / 10),
             output_bytes,

@@ -1,7 +1,8 @@
 //! The memory that operators ask for.
 //!
 //! Each slot has an equal share. An operator that can spill does so at its task's share. One that cannot, such as a
-//! hash join, may also borrow whatever the other tasks are not using, since its alternative is to fail.
+//! hash join, may also borrow whatever the other tasks are not using, since its alternative is to fail. A task
+//! never fails within its own share for what another has borrowed; if the total is then too much, the guard steps in.
 
 use std::fmt;
 use std::sync::Arc;
@@ -56,10 +57,12 @@ pub struct TaskPool {
 impl TaskPool {
     fn allows(&self, reservation: &MemoryReservation, more: usize) -> bool {
         let within_floor = reservation.size().saturating_add(more) <= self.all.share_bytes / FLOOR_DIVISOR;
-        let within_share =
-            self.reserved().saturating_add(more) <= self.all.share_bytes && !self.all.squeezed.load(Relaxed);
+        let within_share = self.reserved().saturating_add(more) <= self.all.share_bytes;
         let unused = self.all.used_bytes().saturating_add(more) <= self.all.limit_bytes;
-        within_floor || (unused && (within_share || !reservation.consumer().can_spill()))
+        match reservation.consumer().can_spill() {
+            true => within_floor || (within_share && unused && !self.all.squeezed.load(Relaxed)),
+            false => within_floor || within_share || unused,
+        }
     }
 }
 
@@ -127,6 +130,7 @@ mod tests {
         sort.free();
         join.try_grow(300).unwrap();
         assert!(sort.try_grow(101).is_err() && sort.try_grow(100).is_ok());
+        assert!(operator(&memory, false).try_grow(801).is_err() && operator(&memory, false).try_grow(800).is_ok());
         drop((sort, join));
         assert_eq!(memory.used_bytes(), 0);
     }
