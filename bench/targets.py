@@ -1,6 +1,7 @@
 """A command for each narrow question about a calm fleet: small queries, a burst, skew, exports, the cost of safety."""
 
 import functools
+import itertools
 import math
 import statistics
 import threading
@@ -30,6 +31,7 @@ from .options import (
     add_node_options,
     add_secure_option,
     add_service_options,
+    changed,
     names,
     with_settings,
 )
@@ -53,6 +55,7 @@ def add_commands(commands: Commands) -> None:
     add("burst", run_burst, scale=1.5, workers=12, coordinators=2)("--queries", type=int, default=1200, help="in 10 s")
     add("skew", run_skew, scale=10)
     add("export", run_export, scale=1)
+    add("network", run_network, scale=1, workers=4)("--mbits", type=names, default="200,1000,5000,0", help="0: no cap")
     add("calm-cost", run_calm_cost, scale=6, store="cloud")(
         "--durability", type=names, default="restart,adaptive", help="the first is the yardstick"
     )
@@ -177,6 +180,24 @@ def run_export(options: Options) -> bool:
             figures[f"{query.template}: coordinator grew, MiB"].append(growth / 2**20)
             figures[f"{query.template}: million rows a second"].append(len(answer) / seconds / 1e6)
             answers.append(Answer.keep(query, answer))
+    return publish_figures(options, figures, Checker(folder).faults(answers))
+
+
+def run_network(options: Options) -> bool:
+    """The ad hoc and long queries between hosts with capped links, under each setting of --compression."""
+    folder, templates = tables.tables(options.scale, options.data_seed), Templates(1, 0)
+    queries = [*(templates.query("adhoc", n) for n in range(4)), templates.query("long", 0)]
+    figures, answers = defaultdict(list), []
+    with open_site(options, folder, hosts=True) as site:
+        for _, mbit, when in itertools.product(range(options.runs), options.mbits, ("never", "always", "auto")):
+            settings = changed(options, mbit=int(mbit), worker_set=[*options.worker_set, ("compression", when)])
+            with engines.start("holdfast", settings, site) as fleet:
+                timed = [_timed(fleet.query, query.sql) for query in queries]
+                sent = sum(worker.metric("fetched_bytes_total") for worker in fleet.cluster.workers)
+                figures[f"{mbit} Mbit/s, {when}: s"].append(sum(seconds for seconds, _ in timed))
+                figures[f"{mbit} Mbit/s, {when}: CPU, s"].append(fleet.worker_cpu_seconds())
+                figures[f"{mbit} Mbit/s, {when}: MB sent"].append(sent / 1e6)
+            answers += [Answer.keep(query, answer) for query, (_, answer) in zip(queries, timed, strict=True)]
     return publish_figures(options, figures, Checker(folder).faults(answers))
 
 

@@ -63,6 +63,11 @@ impl Listener {
         &self.url
     }
 
+    /// If so, only this machine reaches the node.
+    pub fn is_on_loopback(&self) -> bool {
+        self.socket.local_addr().is_ok_and(|address| address.ip().is_loopback())
+    }
+
     /// For requests to other nodes. It sets no deadline on a request: the caller knows what is too long.
     pub fn client(&self) -> reqwest::Client {
         self.client.clone()

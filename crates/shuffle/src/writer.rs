@@ -12,6 +12,10 @@ use crate::{Route, Routed, ShuffleError};
 
 /// Larger batches are cut, so that no block grows beyond twice this.
 const BATCH_ROWS: usize = 8192;
+/// Blocks of one output are alike. After one that LZ4 did not shrink, this many are not tried.
+const UNTRIED_AFTER_A_FAILURE: u32 = 15;
+/// A smaller block that does not shrink says little about the next.
+const TELLING_BYTES: usize = 2048;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Compression {
@@ -50,6 +54,7 @@ pub struct OutputWriter {
     index: Vec<Entry>,
     partition_bytes: Vec<u64>,
     blocks: Blocks,
+    blocks_to_leave_plain: u32,
     outputs: Arc<Outputs>,
 }
 
@@ -64,6 +69,7 @@ impl OutputWriter {
             index: vec![Entry::default(); partitions],
             partition_bytes: vec![0; partitions],
             blocks: outputs.new_blocks(query, id, partitions),
+            blocks_to_leave_plain: 0,
             outputs,
         }
     }
@@ -124,6 +130,7 @@ impl OutputWriter {
         let Some(staging) = &mut self.staging else { return Ok(()) };
         let Some(draft) = staging.draft(partition)? else { return Ok(()) };
         let compress = match self.settings.compression {
+            _ if self.blocks_to_leave_plain > 0 => false,
             Compression::Never => false,
             Compression::UnderPressure => self.outputs.is_under_pressure(),
             Compression::Always => true,
@@ -132,6 +139,9 @@ impl OutputWriter {
         entry.rows += draft.rows;
         self.partition_bytes[partition as usize] += draft.arrow_bytes;
         let block = draft.seal(self.name, partition, entry.bytes, compress);
+        let in_vain = compress && (TELLING_BYTES..=block.len()).contains(&draft.plain_bytes());
+        self.blocks_to_leave_plain =
+            if in_vain { UNTRIED_AFTER_A_FAILURE } else { self.blocks_to_leave_plain.saturating_sub(1) };
         entry.bytes += block.len() as u64;
         self.outputs.make_room(block.len() as u64);
         Ok(self.blocks.push(partition, block)?)

@@ -13,26 +13,30 @@ use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use holdfast_catalog::ScanReader;
+use holdfast_net::Listener;
 use holdfast_planner::{SharedBuilds, TaskEnv, TaskPlan, build_task};
 use holdfast_protocol::{Failure, Launch, NodeId, Output, QueryId, Repeatability, Saving, Sink, TaskMetrics};
 use holdfast_shuffle::{
-    Compression, Fetcher, HeldOutput, Input, OutputWriter, Outputs, PageLimits, PageWriter, SilentPeers, StoreAccess,
-    Throttle, WriterSettings,
+    Fetcher, HeldOutput, Input, OutputWriter, Outputs, PageLimits, PageWriter, SilentPeers, StoreAccess, Throttle,
+    WriterSettings,
 };
 use nix::sys::time::TimeValLike;
 use nix::time::ClockId;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
+use crate::compression::Policy;
 use crate::compute::{self, Compute};
 use crate::data_dir::DataDir;
 use crate::failure::{self, wrap};
 use crate::memory::{Budget, TaskMemory, TaskPool};
-use crate::settings::CompressWhen;
+use crate::peers::LinkSpeed;
 use crate::{Settings, StartError, peers};
 
 /// What a coordinator must hold to serve one page.
 const PAGE_BYTES: usize = 8 << 20;
+/// Left to itself, a merge of spilled runs borrows all the memory that it can get.
+const MERGE_FAN_IN: usize = 16;
 
 /// What all attempts on this worker share.
 pub struct Runner {
@@ -41,11 +45,12 @@ pub struct Runner {
     pub store: StoreAccess,
     pub memory: Arc<TaskMemory>,
     pub compute: Compute,
+    pub link: Arc<LinkSpeed>,
     scans: Arc<ScanReader>,
     runtime: RuntimeEnv,
     budget: Budget,
     giving_way: Arc<Semaphore>,
-    compression: CompressWhen,
+    compression: Policy,
 }
 
 pub struct Job {
@@ -67,16 +72,17 @@ impl Runner {
         me: NodeId,
         settings: &Settings,
         data_dir: &DataDir,
-        client: reqwest::Client,
+        listener: &Listener,
         sending: Throttle,
     ) -> Result<Self, StartError> {
         let budget = Budget::new(settings);
         let outputs = Outputs::new(data_dir.outputs(), budget.output_bytes);
         let store = StoreAccess { store: holdfast_store::open(&settings.store)?, io: Handle::current(), sending };
+        let link = Arc::new(LinkSpeed::default());
         let fetcher = Fetcher {
             me,
             outputs: outputs.clone(),
-            transport: Box::new(peers::Http::new(client)),
+            transport: Box::new(peers::Http::new(listener.client(), link.clone())),
             silent: SilentPeers::default(),
             store: store.store.clone(),
             io: Handle::current(),
@@ -84,6 +90,7 @@ impl Runner {
             piece_bytes: budget.piece_bytes,
         };
         let disk = DiskManagerBuilder::default().with_mode(DiskManagerMode::Directories(vec![data_dir.spill()]));
+        let disk = disk.with_max_spill_merge_fan_in(MERGE_FAN_IN);
         let runtime = RuntimeEnvBuilder::new().with_disk_manager_builder(disk.with_max_temp_directory_size(u64::MAX));
         Ok(Self {
             outputs,
@@ -95,7 +102,8 @@ impl Runner {
             runtime: runtime.build().map_err(|error| StartError::DataDir(error.into()))?,
             budget,
             giving_way: Arc::new(Semaphore::new(1)),
-            compression: settings.compression,
+            compression: Policy::new(settings, listener.is_on_loopback()),
+            link,
         })
     }
 
@@ -104,9 +112,11 @@ impl Runner {
         self.memory.set_squeezed(squeezed);
         self.outputs.set_squeezed(squeezed);
         if squeezed && let Ok(alone) = self.giving_way.clone().try_acquire_owned() {
-            let outputs = self.outputs.clone();
+            let (outputs, scans) = (self.outputs.clone(), self.scans.clone());
             self.store.io.spawn_blocking(move || {
-                outputs.give_way();
+                if outputs.give_way() {
+                    scans.clear_cache();
+                }
                 drop(alone);
             });
         }
@@ -158,7 +168,7 @@ impl Runner {
         let settings = WriterSettings {
             partitions,
             digest: launch.repeatability == Repeatability::Exact,
-            compression: self.compression(launch),
+            compression: self.compression.choose(launch.saving, self.link.bytes_per_s()),
             staging_bytes: self.budget.staging_bytes as usize,
         };
         let mut writer = OutputWriter::new(self.outputs.clone(), query, launch.id, settings);
@@ -198,16 +208,6 @@ impl Runner {
             ..report(launch, written.rows)
         };
         Ok(Finished { report, held: None })
-    }
-
-    fn compression(&self, launch: &Launch) -> Compression {
-        match self.compression {
-            CompressWhen::Never => Compression::Never,
-            CompressWhen::Auto if launch.saving == Saving::Later && !self.store.sending.is_capped() => {
-                Compression::UnderPressure
-            }
-            CompressWhen::Auto | CompressWhen::Always => Compression::Always,
-        }
     }
 }
 

@@ -5,6 +5,7 @@
 
 mod attempt;
 mod cloud;
+mod compression;
 mod compute;
 mod data_dir;
 mod discovery;
@@ -62,7 +63,7 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
     let cloud = cloud::Watch::start(settings.notice_source, &settings.metadata_url)?;
     let data_dir = DataDir::claim(&settings.data_dir, id).map_err(StartError::DataDir)?;
     let sending = Throttle::new(settings.bandwidth);
-    let runner = Arc::new(Runner::new(id, &settings, &data_dir, listener.client(), sending.clone())?);
+    let runner = Arc::new(Runner::new(id, &settings, &data_dir, &listener, sending.clone())?);
     let metrics = Arc::new(Metrics::new(runner.clone()));
 
     let info = WorkerInfo {

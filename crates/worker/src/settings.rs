@@ -47,7 +47,7 @@ pub struct Settings {
     #[arg(long, value_name = "BYTES", value_parser = parse_bytes)]
     pub output_memory: Option<u64>,
 
-    /// The part of --memory for caching table data. [default: about a seventh]
+    /// The part of --memory for caching table data. [default: from a seventh to a third]
     #[arg(long, value_name = "BYTES", value_parser = parse_bytes)]
     pub cache_memory: Option<u64>,
 
@@ -67,8 +67,8 @@ pub struct Settings {
     #[arg(long, value_name = "BYTES", value_parser = parse_bytes)]
     pub bandwidth: Option<u64>,
 
-    /// When outputs are compressed. `auto` compresses if they are bound for the store, if --bandwidth is set, or if
-    /// memory for outputs runs short.
+    /// When outputs are compressed. `auto` compresses if they are bound for the store, if reads from peers show that the
+    /// network is slower than compressing, or if memory for outputs runs short.
     #[arg(long, value_name = "WHEN", default_value = "auto")]
     pub compression: CompressWhen,
 

@@ -38,6 +38,10 @@ pub(crate) struct Draft<'a> {
 }
 
 impl Draft<'_> {
+    pub fn plain_bytes(&self) -> usize {
+        self.body.len()
+    }
+
     /// With `compress`, the body is compressed if that saves at least a quarter.
     pub fn seal(&self, name: Name, partition: u32, offset: u64, compress: bool) -> Bytes {
         let compressed = compress.then(|| lz4_flex::block::compress(self.body));
