@@ -69,10 +69,15 @@ impl Query {
     fn find_missing(&mut self, shared: &Shared) {
         let mut demands = vec![Demand::default(); self.stages.len()];
         let open: BTreeSet<StageId> = self.planning.open().collect();
+        // The planner may leave a stage behind that nothing reads. It must not keep asking for inputs that are gone.
+        let mut is_read = vec![false; self.stages.len()];
         for stage in self.stages.iter_mut().rev() {
             let mut demand = std::mem::take(&mut demands[stage.id().index()]);
+            let is_root = stage.is_result() || open.contains(&stage.id());
+            let matters = is_root || is_read[stage.id().index()];
+            stage.definition.inputs.iter().for_each(|input| is_read[input.index()] |= matters);
             // A choice needs every winner, whatever its readers want.
-            if stage.is_result() || open.contains(&stage.id()) || (stage.volatile && stage.choice.is_none()) {
+            if is_root || (matters && stage.volatile && stage.choice.is_none()) {
                 demand.add(0..stage.tasks.len() as u32);
             }
             stage.wanted = !demand.ranges.is_empty();
