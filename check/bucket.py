@@ -1,5 +1,7 @@
 """The check's own access to S3. It goes around the faulty proxies, and repeats each call until it succeeds."""
 
+import contextlib
+import random
 import time
 
 import boto3
@@ -20,7 +22,7 @@ class Bucket:
             retries={"total_max_attempts": 1},
             request_checksum_calculation="when_required",
         )
-        self.s3 = boto3.session.Session().client(
+        self._s3 = boto3.session.Session().client(
             "s3",
             endpoint_url=plan.url(plan.store, "s3"),
             aws_access_key_id="check",
@@ -31,16 +33,38 @@ class Bucket:
 
     def create(self) -> None:
         def attempt():
-            if not any(bucket["Name"] == BUCKET for bucket in self.s3.list_buckets().get("Buckets", [])):
-                self.s3.create_bucket(Bucket=BUCKET)
+            if not any(bucket["Name"] == BUCKET for bucket in self._s3.list_buckets().get("Buckets", [])):
+                self._s3.create_bucket(Bucket=BUCKET)
 
         _insist(attempt)
 
     def put(self, key: str, body: bytes) -> None:
-        _insist(lambda: self.s3.put_object(Bucket=BUCKET, Key=key, Body=body))
+        _insist(lambda: self._s3.put_object(Bucket=BUCKET, Key=key, Body=body))
 
     def get(self, key: str) -> bytes:
-        return _insist(lambda: self.s3.get_object(Bucket=BUCKET, Key=key)["Body"].read())
+        return _insist(lambda: self._s3.get_object(Bucket=BUCKET, Key=key)["Body"].read())
+
+    def newest(self, prefix: str, most: int) -> list[str]:
+        """Unlike the calls above, this and the next are tried only once."""
+        with contextlib.suppress(BotoCoreError, ClientError):
+            listed = self._s3.list_objects_v2(Bucket=BUCKET, Prefix=prefix).get("Contents", [])
+            return [entry["Key"] for entry in sorted(listed, key=lambda entry: entry["LastModified"]) if entry["Size"]][
+                -most:
+            ]
+        return []
+
+    def spoil(self, key: str, lose: bool) -> bool:
+        """Deletes an object, or flips a few of its bits."""
+        with contextlib.suppress(BotoCoreError, ClientError):
+            body = bytearray(self._s3.get_object(Bucket=BUCKET, Key=key)["Body"].read())
+            for _ in range(8):
+                body[random.randrange(len(body))] ^= 1
+            if lose:
+                self._s3.delete_object(Bucket=BUCKET, Key=key)
+            else:
+                self._s3.put_object(Bucket=BUCKET, Key=key, Body=bytes(body))
+            return True
+        return False
 
 
 def _insist(call):

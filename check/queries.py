@@ -30,6 +30,7 @@ def _counted(source: str) -> str:
 
 _SOME = "FROM shipments WHERE id % 60 = {a}"
 _TIED = f"SELECT id AS k, port, state, row_number() OVER (PARTITION BY port ORDER BY state) AS rn {_SOME}"
+_NOW = "CAST(date_part('microsecond', now()) AS BIGINT)"
 _TONNES = "FROM shipments WHERE customer % 5 = {a} % 5 GROUP BY customer"
 
 TEMPLATES = (
@@ -112,6 +113,14 @@ TEMPLATES = (
         " ON x.vessel = y.vessel AND x.id % 12 <> {a} GROUP BY 1) v"
         " LEFT JOIN shipments s ON s.customer = v.vessel GROUP BY 1, 2, 3",
         rows=3000,
+    ),
+    # Rows meet only if every task, under every owner, has the same `now()`.
+    Template(
+        "one_now",
+        2,
+        "bag",
+        f"SELECT s.port, count(*) AS n FROM shipments s JOIN legs l ON s.id + {_NOW} = l.shipment + {_NOW}"
+        " WHERE l.vessel % 12 = {a} GROUP BY 1",
     ),
     Template(
         "random_buckets",

@@ -4,7 +4,8 @@ import json
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from check.clients.client import ARROW, Client, Query
+from check.bucket import Bucket
+from check.clients.client import ARROW, TRY_AGAIN, Client, Query
 from check.plan import ADMIN, USERS
 
 ACCEPTED = (200, 201)
@@ -18,7 +19,14 @@ def _submission(query: Query, variant: int = 0) -> dict:
 
 
 def submit(client: Client, query: Query, variant: int = 0, **notes) -> bool:
-    return client.insist(query, **_submission(query, variant), **notes)["code"] in ACCEPTED
+    submission = _submission(query, variant) | notes
+    answer = client.send(query, **submission)
+    if answer["code"] == 429:
+        status(client, query)
+    if answer["code"] in TRY_AGAIN:
+        client.move()
+        answer = client.insist(query, **submission)
+    return answer["code"] in ACCEPTED
 
 
 def status(client: Client, query: Query, **notes) -> dict:
@@ -26,9 +34,10 @@ def status(client: Client, query: Query, **notes) -> dict:
 
 
 def page(client: Client, query: Query, number: int, **notes) -> dict:
+    ask = client.send if query.spoilt else client.insist
     headers = {"Accept": ARROW} if client.draw.random() < 0.3 else {}
     path = f"/v1/queries/{query.id}/pages/{number}"
-    return client.insist(query, "page", "GET", path, headers=headers, page=number, **notes)
+    return ask(query, "page", "GET", path, headers=headers, page=number, spoilt=query.spoilt, **notes)
 
 
 def acknowledge(client: Client, query: Query, number: int, **notes) -> dict:
@@ -116,6 +125,18 @@ def intrude(client: Client, query: Query) -> None:
         acknowledge(client, query, 0, user=stranger)
         status(client, query, user=ADMIN)
         acknowledge(client, query, 1_000_000)
+
+
+def spoil_pages(client: Client, query: Query) -> None:
+    """Damages a result in the store once it has been read. Then any page may be refused, but none may be different."""
+    read(client, query)
+    if query.read_whole:
+        query.spoilt, bucket = True, Bucket(client.plan)
+        for key in bucket.newest(f"store/pages/{query.id}/", 100):
+            bucket.spoil(key, lose=client.draw.random() < 0.3)
+        for number in range(status(client, query)["body"].get("pages", 0)):
+            client.move()
+            page(client, query, number)
 
 
 def audit(client: Client, query: Query) -> None:

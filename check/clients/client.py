@@ -35,6 +35,8 @@ class Query:
     request: dict
     deadline: float
     read_whole: bool = False
+    # The check has damaged its pages in the store.
+    spoilt: bool = False
 
 
 class Client:

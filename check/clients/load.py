@@ -31,7 +31,15 @@ VOLLEY_CLIENTS = 48
 # No fault lasts over 15 s, and no query needs over a few. One that takes this long hangs.
 PATIENCE_SECONDS = 180
 RECOVERY_SECONDS = 60
-HABITS = {api.read: 50, api.race: 6, api.cancel_midway: 7, api.walk_away: 8, api.hang_up: 3, api.intrude: 3}
+HABITS = {
+    api.read: 50,
+    api.race: 6,
+    api.cancel_midway: 7,
+    api.walk_away: 8,
+    api.hang_up: 3,
+    api.intrude: 3,
+    api.spoil_pages: 1,
+}
 TRINO_SHARE = 0.2
 
 

@@ -11,10 +11,11 @@ from check.cluster.schedule import Fault
 from check.journal import now, sleep_until
 from check.plan import ADMIN, BUCKET, RETENTION_SECONDS, USERS, WORKERS_PER_MACHINE, Plan, token
 
+SHORT_QUEUE = ("--max-running-adhoc=3", "--max-queued=3")
 # The tables are small, so tasks are made small too. Coordinators differ on purpose: one that takes a query over must
 # keep to the cuts that were recorded, not make its own.
 TUNINGS = (
-    ["--split-bytes=400000", "--partition-bytes=400000", "--broadcast-bytes=20000"],
+    ["--split-bytes=400000", "--partition-bytes=400000", "--broadcast-bytes=20000", *SHORT_QUEUE],
     ["--split-bytes=250000", "--partition-bytes=1000000", "--broadcast-bytes=2000000", "--inline-result-bytes=0"],
     ["--split-bytes=700000", "--partition-bytes=200000", "--broadcast-bytes=20000", "--filter-bytes=0"],
     ["--split-bytes=400000", "--partition-bytes=400000", "--stable"],

@@ -30,25 +30,18 @@ def run(seed: int, seconds: int, binary: Path, out: Path) -> int:
         # SeaweedFS names sockets in /tmp after its ports, so runs side by side need different ones.
         base_port=random.randrange(2000, 6000, 20),
         binary=binary,
-        data=out / "data",
+        data=Path("/run"),
         out=out,
     )
     boxes = {name: sandbox.Box(name, address) for name, address in (plan.machines | {"client": "10.0.0.1"}).items()}
     for name, box in boxes.items():
         # These two never lose power, and the store needs more room than the others.
-        data = plan.data / name
         if name not in ("store", "client"):
             box.add_disk()
-            data = box.disk
         role = ["client"] if name == "client" else ["machine", f"--me={box.address}"]
-        box.boot([sys.executable, "-m", "check", *role, *plan.arguments(), f"--data={data}"])
-    try:
-        _play_outside(plan, boxes)
-        return boxes["client"].program.wait()
-    finally:
-        for box in boxes.values():
-            box.kill()
-        shutil.rmtree(plan.data)
+        box.boot([sys.executable, "-m", "check", *role, *plan.arguments(), f"--data={box.disk}"])
+    _play_outside(plan, boxes)
+    return boxes["client"].program.wait()
 
 
 def _play_outside(plan: Plan, boxes: dict[str, sandbox.Box]) -> None:

@@ -55,7 +55,7 @@ class Box:
         self._command = command
         self.program = subprocess.Popen([*self._inside.split(), *command], start_new_session=True)
 
-    def kill(self) -> None:
+    def _kill(self) -> None:
         with contextlib.suppress(ProcessLookupError):
             os.killpg(self.program.pid, signal.SIGKILL)
             self.program.wait()
@@ -68,11 +68,13 @@ class Box:
         """Ends every program without a word to its peers, drops what was not synced, and boots again."""
         with self._power:
             _run(f"ip link set {self.name} nomaster")
-            self.kill()
+            self._kill()
             disk = os.open(self.disk, os.O_RDONLY)
             fcntl.ioctl(disk, EXT4_IOC_SHUTDOWN, NO_LOG_FLUSH)
             os.close(disk)
-            _run(f"umount {self.disk}")
+            # A child that another thread is starting holds a copy of that descriptor for a moment.
+            while subprocess.run(["umount", self.disk], stderr=subprocess.DEVNULL).returncode:
+                time.sleep(0.1)
             time.sleep(seconds)
             self._mount()
             _run(f"ip link set {self.name} master hub")

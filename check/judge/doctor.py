@@ -84,6 +84,7 @@ def _forgeries(history: History) -> Iterator[tuple[str, str, Callable, Callable]
         ("ends_once", "a new owner", lambda _, s: _status_again(s, owner="c-other")),
         ("one_query_for_an_id", "other SQL accepted", lambda _, s: _repeat(s, s.answered("submit")[0], variant=1)),
         ("one_query_for_an_id", "accepted again", lambda _, s: _status_again(s, accepted_at_us=1)),
+        ("refusals_are_true", "a 429 that ran", lambda _, s: [r.update(code=429) for r in s.sent("submit")]),
         ("cancels", "cancelled by nobody", _cancel_unasked),
         ("expires_on_time", "an early 410", lambda _, s: s.requests[0].update(code=410, t1=s.submitted_at)),
         ("private", "a stranger's read", lambda _, s: s.intrusions.append(s.answered("page")[0])),

@@ -36,7 +36,10 @@ OWN_FAULTS = {"division_by_zero": "DIVISION_BY_ZERO", "bad_sql": "COLUMN_NOT_FOU
 def errors_are_explicit(story: Story) -> Iterator[str]:
     for request in story.requests + story.intrusions:
         op, code, body = request["op"], request["code"], request["body"]
-        if code not in (0, 503, *CODES[op]) or ("unreadable" in body and code not in (202, 204)):
+        if request.get("spoilt") and code >= 400 and code != 410:
+            if not body["error"]["retryable"]:
+                yield f"a damaged page got {code} with the error {body['error']}"
+        elif code not in (0, 503, *CODES[op]) or ("unreadable" in body and code not in (202, 204)):
             yield f"{op} got {code} {body}"
         elif code == 429 and not request["retry_after"]:
             yield "a 429 came without Retry-After"

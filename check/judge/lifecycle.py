@@ -36,7 +36,7 @@ def ends_once(story: Story) -> Iterator[str]:
         whole = request["code"] == 416 or request["body"].get("last")
         if whole and ending["state"] != "complete":
             yield f"page {request['page']} said that the result was whole, but the query is {ending['state']}"
-        if request["code"] == 409 and request["body"]["error"] != ending["error"]:
+        if request["code"] == 409 and not request["spoilt"] and request["body"]["error"] != ending["error"]:
             yield f"page {request['page']} gave {request['body']['error']}, but the status {ending['error']}"
 
 
@@ -52,8 +52,17 @@ def one_query_for_an_id(story: Story) -> Iterator[str]:
         yield "a repeat of the same statement was refused as a conflict"
     if len({(request["body"]["id"], request["body"]["accepted_at_us"]) for request in story.statuses}) > 1:
         yield "its statuses are of two different queries"
-    if story.accepted_at < NEVER and any(request["code"] == 400 for request in submissions):
-        yield "it was refused with 400, and yet it exists"
+
+
+def refusals_are_true(story: Story) -> Iterator[str]:
+    submissions, accepted_at = story.sent("submit"), story.accepted_at
+    codes = {request["code"] for request in submissions if request["t0"] < accepted_at}
+    if accepted_at < NEVER and submissions and codes <= {400, 409, 429}:
+        yield f"it exists, though its submissions got only {codes}"
+    variants = {request["variant"] for request in story.answered("submit")}
+    for request in submissions:
+        if request["code"] in (400, 429) and request["t0"] > accepted_at and request["variant"] in variants:
+            yield f"a repeat of an accepted submission got {request['code']}"
 
 
 def cancels(story: Story) -> Iterator[str]:

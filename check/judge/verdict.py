@@ -1,6 +1,7 @@
 """Runs every checker over a record, and writes verdict.json, and the story of each query that broke a promise."""
 
 import dataclasses
+import gc
 import json
 from collections import Counter
 from pathlib import Path
@@ -13,6 +14,7 @@ OF_EACH_QUERY = (
     lifecycle.ends,
     lifecycle.ends_once,
     lifecycle.one_query_for_an_id,
+    lifecycle.refusals_are_true,
     lifecycle.cancels,
     lifecycle.expires_on_time,
     lifecycle.private,
@@ -28,6 +30,8 @@ MOST_SHOWN = 40
 
 
 def judge(out: Path) -> bool:
+    # The record is millions of objects without a cycle, which the collector would only walk again and again.
+    gc.disable()
     run = history.load(out)
     answers = Answers(run)
     of_each_query = (*OF_EACH_QUERY, answers.right_rows, answers.right_trino_rows)

@@ -33,7 +33,11 @@ def counts(history: History) -> dict[str, int]:
     return {
         "queries": len(stories),
         "requests": len(requests),
-        "requests that met a fault": sum(r["code"] == 503 or (r["code"] == 0 and "wait" not in r) for r in requests),
+        "requests that met a fault": sum(
+            r["code"] == 503 or (r["code"] == 0 and "wait" not in r) for r in requests if not r.get("spoilt")
+        ),
+        "submissions refused with 429": sum(r["code"] == 429 for r in requests),
+        "reads of damaged pages that were refused": sum(r["code"] >= 400 for r in requests if r.get("spoilt")),
         "faults": len(history.faults),
         "boots after a power loss": len(boots) - len(set(boots)),
         "commits": sum(map(len, history.commits.values())),
