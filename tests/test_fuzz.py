@@ -207,6 +207,19 @@ HOSTILE = {
     "repeat": lambda n: f"SELECT repeat('x', {n * 10**9})",
     "padding": lambda n: f"SELECT lpad(n_name, {n * 10**9}, 'x') FROM nation",
     "series": lambda n: f"SELECT range({n * 10**10})",
+    "nested hex": lambda n: "SELECT length(" + nest("encode(", "'x'", ", 'hex')", n) + ")",
+    "nested replace": lambda n: "SELECT length(" + nest("replace(", "'a'", ", 'a', 'aaa')", n) + ")",
+    "nested formats": lambda n: "SELECT " + nest("replace(to_char(current_date, ", "'%A'", "), 'a', '%A%A')", n // 3),
+    "nested separators": lambda n: "SELECT " + nest("array_to_string(range(100), ", "'x'", ")", n // 9),
+    "nested concat_ws": lambda n: "SELECT " + nest("concat_ws(", "'x'", ", 1, 2, 3, 4)", n),
+    "conditions": lambda n: "SELECT " + nest("CASE WHEN ", "n_name", " IS NULL THEN 1 END", n // 3) + " FROM nation",
+    "doubling conditions": lambda n: doubling(n // 2, "SELECT nvl2(x, NULL, 1) AS x FROM {t}"),
+    "windows": lambda n: (
+        "SELECT " + "".join(f"rank() OVER (ORDER BY {i} + x), " for i in range(n // 25)) + "x FROM (SELECT 1 x)"
+    ),
+    "fixed size": lambda n: f"SELECT CAST(NULL AS INT[{n * 10**4}]) IS NULL",
+    "fixed size by name": lambda n: f"SELECT arrow_cast(NULL, 'FixedSizeBinary({n * 10**4})') FROM nation",
+    "centroids": lambda n: f"SELECT approx_percentile_cont(n_nationkey, 0.5, {n * 10**12}) FROM nation",
     "array repeat": lambda n: f"SELECT array_repeat(n_nationkey, {n * 10**10}) FROM nation",
 }
 

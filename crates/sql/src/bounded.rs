@@ -17,6 +17,7 @@ use datafusion::logical_expr::{
 const MAX_BYTES: f64 = (256 << 20) as f64;
 /// A larger constant is not computed while planning, to be copied into the plan and the ledger.
 const MAX_FOLDED_BYTES: f64 = 1024.;
+const LARGE_VALUE_BYTES: f64 = (256 << 10) as f64;
 const ELEMENT_BYTES: f64 = 8.;
 
 /// Gives a function a bound if it needs one.
@@ -26,6 +27,9 @@ pub fn bound(function: Arc<ScalarUDF>) -> Arc<ScalarUDF> {
         "lpad" | "rpad" => Growth::Pad,
         "array_resize" => Growth::Resize,
         "replace" | "regexp_replace" => Growth::Replace,
+        "encode" | "to_char" => Growth::Spell,
+        "array_to_string" => Growth::JoinArray,
+        "concat_ws" => Growth::JoinArguments,
         "range" | "generate_series" => Growth::Series,
         _ => return function,
     };
@@ -38,6 +42,9 @@ enum Growth {
     Pad,
     Resize,
     Replace,
+    Spell,
+    JoinArray,
+    JoinArguments,
     Series,
 }
 
@@ -49,15 +56,23 @@ impl Growth {
             (Self::Pad, [_, width, ..]) => largest(width)?,
             (Self::Resize, [_, count, ..]) => ELEMENT_BYTES * largest(count)?,
             (Self::Replace, [text, pattern, replacement, ..]) => {
-                // Ordinary replacements are short, and grow a text by a small factor at worst.
-                let factor = mean_bytes(replacement)? / mean_bytes(pattern)?.clamp(1., 8.);
-                if factor > 16. { mean_bytes(text)? * factor } else { 0. }
+                scaled(mean_bytes(text)?, mean_bytes(replacement)? / mean_bytes(pattern)?.clamp(1., 8.))
             }
+            (Self::Spell, [value, format]) => scaled(mean_bytes(value)?.max(mean_bytes(format)?), 4.),
+            (Self::JoinArray, [array, separators @ ..]) => {
+                mean_bytes(array)? / ELEMENT_BYTES * separators.iter().map(mean_bytes).sum::<Result<f64>>()?
+            }
+            (Self::JoinArguments, [separator, parts @ ..]) => mean_bytes(separator)? * parts.len() as f64,
             (Self::Series, _) => return Ok(ELEMENT_BYTES * series_length(args, rows)?),
             _ => 0.,
         };
         Ok(per_row * rows as f64)
     }
+}
+
+/// A small factor counts only on a large value. That is where calls nested in each other lead, and ordinary ones do not.
+fn scaled(bytes: f64, factor: f64) -> f64 {
+    if factor > 16. || (factor > 1. && bytes > LARGE_VALUE_BYTES) { bytes * factor } else { 0. }
 }
 
 fn largest(numbers: &ColumnarValue) -> Result<f64> {
@@ -146,8 +161,9 @@ impl ScalarUDFImpl for Bounded {
     }
 
     fn should_evaluate_const(&self, args: &[&ScalarValue]) -> bool {
+        let is_small = args.iter().all(|arg| arg.size() as f64 <= MAX_FOLDED_BYTES);
         let args: Vec<_> = args.iter().map(|&arg| ColumnarValue::Scalar(arg.clone())).collect();
-        self.growth.bytes(&args, 1).is_ok_and(|bytes| bytes <= MAX_FOLDED_BYTES)
+        is_small && self.growth.bytes(&args, 1).is_ok_and(|bytes| bytes <= MAX_FOLDED_BYTES)
     }
 
     fn invoke_with_args(&self, args: ScalarFunctionArgs) -> Result<ColumnarValue> {

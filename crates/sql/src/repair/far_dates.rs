@@ -27,6 +27,9 @@ impl AnalyzerRule for CompareInMicroseconds {
 fn rewrite_operator(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     let (schema, names) = (merge_schema(&plan.inputs()), NamePreserver::new(&plan));
     let rewrite = |expr: Expr| {
+        if !expr.exists(|expr| Ok(in_microseconds(expr, &schema).is_some()))? {
+            return Ok(Transformed::no(expr));
+        }
         let name = names.save(&expr);
         let expr = expr.transform_up(|expr| Ok(rewrite_comparison(expr, &schema)))?;
         Ok(if expr.transformed { expr.update_data(|expr| name.restore(expr)) } else { expr })
