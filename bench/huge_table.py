@@ -45,7 +45,8 @@ def write(folder: Path, files: int, days_per_manifest: int) -> None:
         (folder / part).mkdir(parents=True)
     last = (LAST_DAY - dt.date(1970, 1, 1)).days
     days = range(last - DAYS + 1, last + 1)
-    runs = [days[start : start + days_per_manifest] for start in range(0, DAYS, days_per_manifest)]
+    # From the end, so that the last day is in a manifest of full size.
+    runs = [days[max(end - days_per_manifest, 0) : end] for end in range(DAYS, 0, -days_per_manifest)][::-1]
     with ProcessPoolExecutor(4) as pool:
         manifests = list(pool.map(partial(_write_manifest, folder, files_per_day(files)), runs))
 

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::array::UInt64Array;
-use iceberg::ErrorKind;
+use futures::future::try_join_all;
 use iceberg::spec::{
     DataContentType, DataFileFormat, Datum, Literal, ManifestEntry, ManifestFile, NestedField, PrimitiveLiteral,
 };
@@ -12,14 +12,16 @@ use moka::future::Cache;
 use tokio::sync::Semaphore;
 
 use super::location::Locator;
-use super::{off_thread, types};
-use crate::error::{Result, decoding, internal, unsupported};
+use super::{avro, off_thread, types};
+use crate::error::{Result, corrupt, decoding, internal, unsupported};
 use crate::prune::Bounds;
 use crate::schema::TableColumn;
 use crate::split::{PinnedFile, Version};
 use crate::storage::{Storage, parse_address};
 
 const CACHE_BYTES: u64 = 256 << 20;
+/// While it is parsed a manifest takes some 200 times its size, so a large one is parsed in parts of this size.
+const PART_BYTES: usize = 64 << 10;
 
 /// The field of a position delete file that names data files.
 const DELETED_PATH_ID: i32 = 2_147_483_546;
@@ -100,21 +102,23 @@ impl Manifest {
         let manifest = iceberg::spec::Manifest::parse_avro(bytes)?;
         let live: Vec<&ManifestEntry> =
             manifest.entries().iter().map(Arc::as_ref).filter(|entry| entry.is_alive()).collect();
-        // Avro that is cut off between two blocks still parses, as a manifest with fewer files.
-        let expected =
-            listed.added_files_count.unwrap_or(0) as usize + listed.existing_files_count.unwrap_or(0) as usize;
-        if live.len() < expected {
-            return Err(iceberg::Error::new(
-                ErrorKind::DataInvalid,
-                format!("it has {} of {expected} files", live.len()),
-            ));
-        }
         let fields = manifest.metadata().schema.as_struct().fields();
         Ok(Self {
             entries: live.iter().map(|entry| Entry::new(entry, listed)).collect(),
             rows: live.iter().map(|entry| entry.record_count()).collect(),
             bounds: fields.iter().filter_map(|field| Some((field.id, recorded_bounds(&live, field)?))).collect(),
         })
+    }
+
+    /// Of the parts of one file, which all have the same fields.
+    fn concat(parts: Vec<Self>) -> Self {
+        let of_field = |(id, first): (&i32, &Bounds)| {
+            let all: Vec<_> = parts.iter().map(|part| part.bounds[id].clone()).collect();
+            (*id, Bounds::concat(first.min.data_type(), &all))
+        };
+        let bounds = parts.iter().take(1).flat_map(|first| &first.bounds).map(of_field).collect();
+        let entries: Vec<_> = parts.into_iter().flat_map(|part| part.entries).collect();
+        Self { rows: entries.iter().map(|entry| entry.rows).collect(), entries, bounds }
     }
 
     /// What the writer recorded about a column for each entry.
@@ -163,9 +167,21 @@ impl Manifests {
         }
         let key = (url.clone(), listed.added_snapshot_id);
         let load = async {
-            let (bytes, listed) = (self.storage.read(&parse_address(&url)?).await?, listed.clone());
-            let _permit = parsers.acquire().await.map_err(internal)?;
-            off_thread(move || decoding(url, || Manifest::parse(&bytes, &listed)).map(Arc::new)).await
+            let file = self.storage.read(&parse_address(&url)?).await?;
+            let parse = async |part: avro::Part| {
+                let (url, listed) = (url.clone(), listed.clone());
+                let _permit = parsers.acquire().await.map_err(internal)?;
+                off_thread(move || decoding(url, || Manifest::parse(&part.to_file(), &listed))).await
+            };
+            let parts = try_join_all(avro::cut(&file, PART_BYTES).into_iter().map(parse)).await?;
+            let manifest = off_thread(move || Ok(Manifest::concat(parts))).await?;
+            // Avro that is cut off between two blocks still parses, as a manifest with fewer files.
+            let expected =
+                listed.added_files_count.unwrap_or(0) as usize + listed.existing_files_count.unwrap_or(0) as usize;
+            match manifest.entries.len() {
+                found if found < expected => Err(corrupt(&url, format!("it has {found} of {expected} files"))),
+                _ => Ok(Arc::new(manifest)),
+            }
         };
         self.cache.try_get_with(key, load).await.map_err(Arc::unwrap_or_clone)
     }

@@ -3,6 +3,7 @@
 //! The `iceberg` crate parses the metadata. It is built on another version of Arrow, so nothing of Arrow passes through
 //! it, and data files are read just as those of a folder are.
 
+mod avro;
 mod deletes;
 mod location;
 mod manifest;
