@@ -5,12 +5,16 @@
 
 use std::io;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use holdfast_protocol::Class;
+use nix::libc;
 use tokio::runtime::{Builder, Handle};
 
 /// Plans are walked recursively. Only the pages that are touched cost memory.
 const STACK_BYTES: usize = 32 << 20;
+/// The kernel's own is at most 3 ms.
+const LONG_SLICE: Duration = Duration::from_millis(5);
 
 pub struct Compute {
     dashboard: Handle,
@@ -53,8 +57,25 @@ fn runtime(name: &str, threads: usize, nice: u8) -> io::Result<Handle> {
 }
 
 /// On Linux this affects only the calling thread. If it fails, the classes share the cores evenly.
+///
+/// Niceness settles the shares, but a thread that wakes still waits for the running one's slice to end, unless its own
+/// slice is shorter. So the slice is made long, which kernels before 6.12 ignore.
 #[allow(unsafe_code)]
 fn lower_priority(nice: u8) {
-    // SAFETY: the call takes an integer and touches no memory.
-    unsafe { nix::libc::nice(nice.into()) };
+    if nice == 0 {
+        return;
+    }
+    let attributes = libc::sched_attr {
+        size: size_of::<libc::sched_attr>() as u32,
+        sched_policy: libc::SCHED_OTHER as u32,
+        sched_flags: 0,
+        // SAFETY: the call takes an integer and touches no memory.
+        sched_nice: unsafe { libc::nice(nice.into()) },
+        sched_priority: 0,
+        sched_runtime: LONG_SLICE.as_nanos() as u64,
+        sched_deadline: 0,
+        sched_period: 0,
+    };
+    // SAFETY: the kernel only reads `attributes`, and no further than its `size`.
+    unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };
 }
