@@ -10,6 +10,7 @@
 //! - `collector` deletes what the ledger says is garbage.
 
 mod collector;
+mod confirmed;
 mod console;
 mod driver;
 mod fleet_log;

@@ -114,6 +114,7 @@ fn assemble(
         roster: Arc::new(Roster::new(me, listener.client())),
         pages: Arc::new(PageReader::new(store)),
         metrics: Arc::new(Metrics::default()),
+        confirmed: Default::default(),
         survey_now: Default::default(),
         ready: Default::default(),
         draining: Default::default(),

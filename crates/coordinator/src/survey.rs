@@ -109,9 +109,10 @@ impl Survey {
     async fn survey(&mut self) -> Result<(), LedgerError> {
         // In this order, every query that was owned is in the index, and every owner in the index has beaten.
         let owned = self.service.driver.inspect(|scheduler, _| scheduler.owned().cloned().collect()).await;
+        let asked = Instant::now();
         let live = self.service.ledger.live_queries().await?;
         self.read_beats().await?;
-        self.check_ownership(&owned, &live);
+        self.service.confirmed.replace(asked, self.check_ownership(&owned, &live));
         self.find_orphans(&owned, live);
         Ok(())
     }
@@ -166,13 +167,15 @@ impl Survey {
         self.service.roster.replace(self.members.values().map(|(member, _)| member.clone()));
     }
 
-    /// An owner with nothing to append would otherwise never learn that its query was cancelled or taken.
-    fn check_ownership(&self, owned: &HashSet<QueryId>, live: &[LiveQuery]) {
-        let mine = live.iter().filter(|query| query.owner == Some(self.service.id));
-        let confirmed: HashSet<&QueryId> = mine.map(|query| &query.id).collect();
-        for query in owned.iter().filter(|query| !confirmed.contains(query)) {
+    /// An owner with nothing to append would otherwise never learn that its query was cancelled or taken. Returns
+    /// those that are still this node's.
+    fn check_ownership(&self, owned: &HashSet<QueryId>, live: &[LiveQuery]) -> HashSet<QueryId> {
+        let mine = live.iter().filter(|query| query.owner == Some(self.service.id) && owned.contains(&query.id));
+        let confirmed: HashSet<QueryId> = mine.map(|query| query.id.clone()).collect();
+        for query in owned.difference(&confirmed) {
             self.examine(query.clone(), async |service, query| service.log_changed(&query).await);
         }
+        confirmed
     }
 
     fn find_orphans(&mut self, owned: &HashSet<QueryId>, live: Vec<LiveQuery>) {

@@ -13,7 +13,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::roster::{ADDRESSEE, calls, path};
-use crate::service::{LONGEST_WAIT, QueryService, Request};
+use crate::service::{QueryService, Request};
 
 type Service = Arc<QueryService>;
 
@@ -31,8 +31,8 @@ pub fn router() -> Router<Service> {
         .layer(DefaultBodyLimit::max(2 * MAX_BODY_BYTES))
 }
 
-async fn wait(service: Service, (query, length): (QueryId, u32)) {
-    service.closing.run_until_cancelled(tokio::time::timeout(LONGEST_WAIT, service.logs.grown(&query, length))).await;
+async fn wait(service: Service, (query, length): (QueryId, u32)) -> bool {
+    service.closing.run_until_cancelled(service.stays_as_it_is(&query, length)).await.unwrap_or(false)
 }
 
 fn call<Q, F>(answer: impl FnOnce(Service, Q) -> F + Clone + Send + Sync + 'static) -> MethodRouter<Service>

@@ -20,13 +20,14 @@ use holdfast_net::User;
 use holdfast_net::clock::wall_us_before;
 use holdfast_protocol::{ErrorCode, NodeId, QueryError, QueryId, QueryLog};
 pub use page_reader::PageReader;
-pub use pages::{LONGEST_WAIT, NumberedPage, PageReply};
+pub use pages::{NumberedPage, PageReply};
 pub use status::Status;
 pub use submit::{Request, Submission};
 pub use system::VisibleTables;
 use tokio_util::sync::CancellationToken;
 
 use crate::Settings;
+use crate::confirmed::Confirmed;
 use crate::driver::Driver;
 use crate::in_hand::InHand;
 use crate::logs::Logs;
@@ -43,6 +44,7 @@ pub struct QueryService {
     /// By class, so that no dashboard waits behind the planning of large queries.
     pub planning: [Planning; 2],
     pub in_hand: InHand,
+    pub confirmed: Confirmed,
     pub driver: Driver,
     pub roster: Arc<Roster>,
     pub pages: Arc<PageReader>,

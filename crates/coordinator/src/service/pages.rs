@@ -11,9 +11,9 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use super::QueryService;
 use crate::roster::calls;
 
-/// A waiter reads the ledger at least this often, because the owner that it waits on may have been replaced.
-pub const LONGEST_WAIT: Duration = Duration::from_secs(1);
-/// How often it does so while the owner cannot be asked.
+/// The owner that a waiter waits on may have been replaced, so it must vouch for itself this often.
+const LONGEST_WAIT: Duration = Duration::from_secs(1);
+/// How often the ledger is read while the owner cannot be asked.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 pub enum PageReply {
@@ -84,22 +84,30 @@ impl QueryService {
 
     /// Returns when the log may have grown, and by the deadline at the latest.
     async fn await_growth(&self, log: &QueryLog, deadline: Instant) {
-        let told_by_owner = async {
+        let owner_vouches = async || {
             if log.owner == self.id {
-                std::future::pending().await
-            } else if self.roster.call::<()>(log.owner, calls::WAIT, &(&log.id, log.next_position)).await.is_none() {
+                return self.stays_as_it_is(&log.id, log.next_position).await;
+            }
+            let answer = self.roster.call(log.owner, calls::WAIT, &(&log.id, log.next_position)).await;
+            if answer.is_none() {
                 sleep(POLL_INTERVAL).await;
             }
+            answer.unwrap_or(false)
         };
+        // A little longer than the owner waits, so that the connection to it is kept.
+        let quiet = async { while timeout(LONGEST_WAIT + POLL_INTERVAL, owner_vouches()).await == Ok(true) {} };
         let either = async {
             tokio::select! {
                 () = self.logs.grown(&log.id, log.next_position) => {}
-                () = told_by_owner => {}
+                () = quiet => {}
             }
         };
-        // A little longer than the owner waits, so that the connection to it is kept.
-        let patience = timeout(LONGEST_WAIT + POLL_INTERVAL, either);
-        self.closing.run_until_cancelled(timeout_at(deadline, patience)).await;
+        self.closing.run_until_cancelled(timeout_at(deadline, either)).await;
+    }
+
+    /// Waits a while. True if the log has not grown beyond `length` and the query is still this node's.
+    pub async fn stays_as_it_is(&self, query: &QueryId, length: u32) -> bool {
+        timeout(LONGEST_WAIT, self.logs.grown(query, length)).await.is_err() && self.confirmed.contains(query)
     }
 
     /// Returns the mark, which may be higher than `page`.
