@@ -23,7 +23,7 @@ use crate::{Corrupt, ShuffleError};
 /// All but `Other` begin with a validity bitmap, which is empty if there are no nulls.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Kind {
-    /// Values of this many bytes, perhaps narrowed.
+    /// Values of this many bytes, perhaps packed.
     Words(usize),
     Bits,
     /// Their lengths as words, then their bytes.

@@ -3,7 +3,7 @@
 //! ```text
 //! output    = index | blocks of partition 0 | blocks of partition 1 | ...
 //! block     = header | column | column | ...          the columns perhaps compressed as one
-//! column    = buffer | buffer | ...                   like Arrow's, with integers narrowed to what they need
+//! column    = buffer | buffer | ...                   like Arrow's, with integers packed in the bits they need
 //! ```
 //!
 //! An output has the same bytes wherever it is, so a reader that loses one place carries on from another at the same

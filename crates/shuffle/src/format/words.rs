@@ -1,7 +1,11 @@
-//! Integers in as few bytes as the widest of a block needs.
+//! Integers in as few bits as their range within a block needs.
 //!
-//! Most of what is shuffled is keys, dates and decimals that fill a quarter of their type or less. Dropping the unused
-//! bytes costs less than copying them once, and they would be copied, checksummed and sent several times.
+//! ```text
+//! packed = each value less the least, in `bits` bits | the least (8 bytes) | bits (1 byte)
+//! ```
+//!
+//! Most of what is shuffled is keys, dates and decimals that fill a fraction of their type, and LZ4 finds little in
+//! them. Values are packed only if that is shorter, so the length tells which form a buffer has.
 
 use arrow::buffer::Buffer;
 use arrow::datatypes::{ArrowNativeType, ToByteSlice};
@@ -9,29 +13,32 @@ use arrow::datatypes::{ArrowNativeType, ToByteSlice};
 use super::buffers;
 use crate::Corrupt;
 
+/// Wherever a value starts within a byte, one load of eight bytes holds all of it.
+const MOST_BITS: usize = 56;
+/// It comes last, and so is also the room that those loads need at the end.
+const TRAILER_BYTES: usize = 9;
+
 /// Any fixed-width value, seen as a signed integer of its size.
-pub(super) trait Word: ArrowNativeType {
-    /// The fewest bytes, a power of two, that hold each of `words`.
-    fn width(words: &[Self]) -> usize;
-    fn narrow<const WIDTH: usize>(self) -> [u8; WIDTH];
-    fn widen(value: i64) -> Self;
+pub(super) trait Word: ArrowNativeType + Ord {
+    fn truncate(self) -> i64;
+    fn extend(value: i64) -> Self;
+    /// The least and the greatest, unless there are none or they do not fit.
+    fn range(words: &[Self]) -> Option<(i64, i64)> {
+        let first = *words.first()?;
+        let (least, most) = words.iter().fold((first, first), |(least, most), it| (least.min(*it), most.max(*it)));
+        let fitted = |word: Self| Some(word.truncate()).filter(|value| Self::extend(*value) == word);
+        fitted(least).zip(fitted(most))
+    }
 }
 
 macro_rules! words {
     ($($word:ty),*) => {$(
         impl Word for $word {
-            fn width(words: &[Self]) -> usize {
-                // Has its highest bit wherever a value's own highest bit differs from its sign.
-                let significant = words.iter().fold(0, |bits, word| bits | (word ^ (word << 1)));
-                (Self::BITS - significant.leading_zeros()).div_ceil(8).next_power_of_two() as usize
+            fn truncate(self) -> i64 {
+                self as i64
             }
 
-            fn narrow<const WIDTH: usize>(self) -> [u8; WIDTH] {
-                let bytes = (self as i64).to_le_bytes();
-                std::array::from_fn(|at| bytes[at])
-            }
-
-            fn widen(value: i64) -> Self {
+            fn extend(value: i64) -> Self {
                 value as Self
             }
         }
@@ -40,35 +47,51 @@ macro_rules! words {
 
 words!(i8, i16, i32, i64, i128);
 
-/// The width is not recorded: it follows from the buffer's length and the number of rows.
+fn packed_bytes(rows: usize, bits: usize) -> usize {
+    rows.saturating_mul(bits).div_ceil(8) + TRAILER_BYTES
+}
+
 pub(super) fn put<W: Word>(out: &mut Vec<u8>, words: &[W]) {
-    fn narrowed<W: Word, const WIDTH: usize>(out: &mut Vec<u8>, words: &[W]) {
-        let slots = buffers::put_zeros(out, words.len() * WIDTH).as_chunks_mut::<WIDTH>().0;
-        slots.iter_mut().zip(words).for_each(|(slot, word)| *slot = word.narrow());
-    }
-    match W::width(words) {
-        whole if whole == size_of::<W>() => buffers::put(out, words.to_byte_slice()),
-        1 => narrowed::<W, 1>(out, words),
-        2 => narrowed::<W, 2>(out, words),
-        4 => narrowed::<W, 4>(out, words),
-        _ => narrowed::<W, 8>(out, words),
+    // At least one bit, so that a buffer's length bounds the rows that it can claim.
+    let frame = W::range(words).map(|(least, most)| (least, (most.abs_diff(least) | 1).ilog2() as usize + 1));
+    match frame.filter(|(_, bits)| *bits <= MOST_BITS && packed_bytes(words.len(), *bits) < size_of_val(words)) {
+        Some((least, bits)) => pack(buffers::put_zeros(out, packed_bytes(words.len(), bits)), words, least, bits),
+        None => buffers::put(out, words.to_byte_slice()),
     }
 }
 
-/// Copies nothing if the words were not narrowed.
+fn pack<W: Word>(out: &mut [u8], words: &[W], least: i64, bits: usize) {
+    let (mut at, mut pending, mut pending_bits) = (0, 0_u64, 0);
+    for word in words {
+        pending |= (word.truncate().wrapping_sub(least) as u64) << pending_bits;
+        pending_bits += bits;
+        out[at..at + 8].copy_from_slice(&pending.to_le_bytes());
+        at += pending_bits / 8;
+        pending >>= pending_bits & !7;
+        pending_bits %= 8;
+    }
+    let trailer = out.last_chunk_mut::<TRAILER_BYTES>().expect("sized by packed_bytes");
+    trailer[..8].copy_from_slice(&least.to_le_bytes());
+    trailer[8] = bits as u8;
+}
+
+/// Copies nothing if the words were not packed.
 pub(super) fn widen<W: Word>(stored: Buffer, rows: usize) -> Result<Buffer, Corrupt> {
-    fn widened<W: Word, const WIDTH: usize>(stored: &[u8], value: impl Fn([u8; WIDTH]) -> i64) -> Buffer {
-        stored.as_chunks().0.iter().map(|bytes| W::widen(value(*bytes))).collect::<Vec<W>>().into()
+    if rows.checked_mul(size_of::<W>()) == Some(stored.len()) {
+        return Ok(if stored.as_ptr().cast::<W>().is_aligned() { stored } else { Buffer::from(stored.as_slice()) });
     }
-    match stored.len().checked_div(rows).filter(|width| width * rows == stored.len() && *width <= size_of::<W>()) {
-        Some(whole) if whole == size_of::<W>() && stored.as_ptr().cast::<W>().is_aligned() => Ok(stored),
-        Some(whole) if whole == size_of::<W>() => Ok(Buffer::from(stored.as_slice())),
-        Some(1) => Ok(widened::<W, 1>(&stored, |bytes| i8::from_le_bytes(bytes).into())),
-        Some(2) => Ok(widened::<W, 2>(&stored, |bytes| i16::from_le_bytes(bytes).into())),
-        Some(4) => Ok(widened::<W, 4>(&stored, |bytes| i32::from_le_bytes(bytes).into())),
-        Some(8) => Ok(widened::<W, 8>(&stored, i64::from_le_bytes)),
-        _ => Err(Corrupt("a column does not have one value for each row")),
+    let misfit = Corrupt("a column does not have one value for each row");
+    let [least @ .., bits] = *stored.last_chunk::<TRAILER_BYTES>().ok_or(misfit)?;
+    let (packed, least, bits) = (stored.as_slice(), i64::from_le_bytes(least), usize::from(bits));
+    if !(1..=MOST_BITS).contains(&bits) || packed_bytes(rows, bits) != packed.len() {
+        return Err(misfit);
     }
+    let mask = (1 << bits) - 1;
+    let value = |row: usize| {
+        let bytes = packed[row * bits / 8..].first_chunk().expect("the trailer follows");
+        W::extend(least.wrapping_add(((u64::from_le_bytes(*bytes) >> (row * bits % 8)) & mask) as i64))
+    };
+    Ok((0..rows).map(value).collect::<Vec<W>>().into())
 }
 
 #[cfg(test)]
@@ -77,28 +100,38 @@ mod tests {
 
     use super::*;
 
-    fn stored_width<W: Word>(words: &[W]) -> usize {
+    fn stored_bytes<W: Word>(words: &[W]) -> usize {
         let mut out = Vec::new();
         put(&mut out, words);
         let stored = buffers::take(&mut Bytes::from(out)).unwrap();
         assert_eq!(widen::<W>(stored.clone(), words.len()).unwrap().typed_data::<W>(), words);
-        stored.len() / words.len()
+        stored.len()
     }
 
     #[test]
-    fn values_on_either_side_of_each_boundary_come_back() {
-        for (bits, width) in [(7, 1), (15, 2), (31, 4), (63, 8)] {
-            let limit = 1_i128 << bits;
-            assert_eq!(stored_width(&[0, limit - 1, -limit]), width);
-            assert_eq!([stored_width(&[0, limit]), stored_width(&[-limit - 1, 0])], [2 * width; 2]);
+    fn values_take_the_bits_of_their_range() {
+        for bits in 1..=MOST_BITS {
+            let words: Vec<i128> = [-77, -77 + (1 << bits) - 1].repeat(40);
+            assert_eq!(stored_bytes(&words), 10 * bits + TRAILER_BYTES);
         }
-        for shift in 0..64 {
-            stored_width(&[1_i64 << shift, 0]);
-            stored_width(&[-1_i64 << shift]);
-            stored_width(&[(1_i64 << shift) as i32, -1]);
-            stored_width(&[(1_i64 << shift) as i16]);
-            stored_width(&[(1_i64 << shift) as i8]);
-            stored_width(&[i128::MIN >> shift, i128::MAX >> shift]);
+        assert_eq!(stored_bytes(&[0, 1_i64 << MOST_BITS].repeat(40)), 80 * 8);
+    }
+
+    #[test]
+    fn every_range_comes_back_at_every_length_from_every_corner_of_its_type() {
+        let corners = [0, -1, i128::from(i64::MAX), i128::from(i64::MIN), i128::from(i32::MAX), i128::MAX, i128::MIN];
+        let shapes = (0..70).flat_map(|bits| (1..20).chain([100, 101]).map(move |rows| (bits, rows)));
+        for (corner, (bits, rows)) in shapes.flat_map(|shape| corners.map(|corner| (corner, shape))) {
+            let mask = (1_i128 << bits) - 1;
+            let offset = |row: i128| row.wrapping_mul(0x9e37_79b9_7f4a_7c15_f39c_c060_5ced_c835_u128 as i128) & mask;
+            let below = (0..rows).map(|row| corner.wrapping_sub(offset(row)));
+            for words in [below.collect::<Vec<_>>(), (0..rows).map(|row| corner.wrapping_add(offset(row))).collect()] {
+                stored_bytes(&words);
+                stored_bytes(&words.iter().map(|word| *word as i64).collect::<Vec<_>>());
+                stored_bytes(&words.iter().map(|word| *word as i32).collect::<Vec<_>>());
+                stored_bytes(&words.iter().map(|word| *word as i16).collect::<Vec<_>>());
+                stored_bytes(&words.iter().map(|word| *word as i8).collect::<Vec<_>>());
+            }
         }
     }
 }

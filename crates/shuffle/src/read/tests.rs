@@ -20,8 +20,8 @@ use crate::*;
 
 const PARTITIONS: u32 = 4;
 const PLENTY: u64 = 1 << 30;
-/// Added to every value, so that each is stored in eight bytes.
-const WIDE: i64 = 1 << 40;
+/// Every value is rotated by this much, so that each is stored in eight bytes.
+const TWIST: u32 = 8;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Fault {
@@ -157,8 +157,9 @@ impl Fleet {
             sources: self.sources.subscribe(),
             observer: Arc::new(self.network.clone()),
         };
-        let values =
-            |column: &ArrayRef| column.as_primitive::<Int64Type>().values().iter().map(|it| it - WIDE).collect();
+        let values = |column: &ArrayRef| {
+            column.as_primitive::<Int64Type>().values().iter().map(|it| it.rotate_left(TWIST)).collect()
+        };
         input.open(batch(0..0).schema()).map_ok(move |batch| values(batch.column(0)))
     }
 
@@ -199,7 +200,7 @@ fn node(holder: usize) -> NodeId {
 fn batch(values: impl Iterator<Item = i64>) -> RecordBatch {
     RecordBatch::try_from_iter([(
         "x",
-        Arc::new(Int64Array::from_iter_values(values.map(|value| value + WIDE))) as ArrayRef,
+        Arc::new(Int64Array::from_iter_values(values.map(|value| value.rotate_right(TWIST)))) as ArrayRef,
     )])
     .unwrap()
 }
