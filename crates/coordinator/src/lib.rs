@@ -22,6 +22,7 @@ mod metrics;
 mod node;
 mod orphan;
 mod planning;
+mod pulse;
 mod roster;
 mod service;
 mod settings;

@@ -19,9 +19,10 @@ use crate::driver::{Driver, Effects, Engine};
 use crate::logs::Logs;
 use crate::metrics::Metrics;
 use crate::planning::Planning;
+use crate::pulse::Pulse;
 use crate::roster::{Member, Roster};
 use crate::service::{PageReader, QueryService};
-use crate::survey::{Pulse, Survey};
+use crate::survey::Survey;
 use crate::{Settings, fleet_log, http};
 
 /// Time for peers and workers to learn of the notice, and so to stop sending work here.

@@ -1,4 +1,4 @@
-//! Twice a second: beat, read everyone's beats and the live queries, and take over those that [`Peers`] says to.
+//! Twice a second: read everyone's beats and the live queries, and take over those that [`Peers`] says to.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -7,66 +7,22 @@ use std::time::Duration;
 use futures::future::join_all;
 use holdfast_ledger::{LedgerError, LiveQuery};
 use holdfast_net::clock::Clock;
-use holdfast_protocol::{ENGINE_VERSION, NodeId, QueryId};
+use holdfast_protocol::{NodeId, QueryId};
 use holdfast_scheduler::owner::NodeState;
 use holdfast_scheduler::peers::{Beat, Peers};
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until};
 
 use crate::orphan;
-use crate::roster::{BRIEFLY, Member, calls};
+use crate::roster::Member;
 use crate::service::QueryService;
 
-const INTERVAL: Duration = Duration::from_millis(500);
+pub const INTERVAL: Duration = Duration::from_millis(500);
 const SUSPECT_AFTER: Duration = Duration::from_millis(1400);
 /// How long a coordinator that has gone keeps its beat, and then its place in the list of nodes.
 const REMEMBERED_FOR: Duration = Duration::from_secs(60);
 /// Paces a mass takeover.
 const EXAMINED_AT_ONCE: usize = 32;
-
-/// Writes this node's beat.
-pub struct Pulse {
-    service: Arc<QueryService>,
-    beat: Beat,
-}
-
-impl Pulse {
-    pub fn new(service: Arc<QueryService>, url: &str) -> Self {
-        let (id, stable) = (service.id, service.settings.stable);
-        let beat =
-            Beat { id, url: url.into(), count: 0, engine_version: ENGINE_VERSION, stable, draining: false, workers: 0 };
-        Self { service, beat }
-    }
-
-    pub async fn beat(&mut self) {
-        self.beat.count += 1;
-        self.beat.draining = self.service.draining.is_cancelled();
-        // Asking the driver also makes the beat stand still if the driver does.
-        self.beat.workers = self.service.driver.inspect(|scheduler, _| scheduler.active_workers()).await;
-        if let Err(error) = self.service.ledger.beat(self.beat.id, &self.beat).await {
-            tracing::warn!(%error, "could not beat");
-        }
-    }
-
-    /// Has the peers look at the ledger now, rather than at their next survey.
-    pub async fn alert_peers(&self) {
-        let roster = &self.service.roster;
-        let alerts = roster.active_peers().into_iter().map(|peer| roster.call::<()>(peer.id, calls::SURVEY, &()));
-        let _ = timeout(BRIEFLY, join_all(alerts)).await;
-    }
-
-    pub async fn run(mut self) {
-        self.alert_peers().await;
-        let draining = self.service.draining.clone();
-        while draining.run_until_cancelled(sleep(INTERVAL)).await.is_some() {
-            self.beat().await;
-        }
-        loop {
-            self.beat().await;
-            tokio::join!(self.alert_peers(), sleep(INTERVAL));
-        }
-    }
-}
 
 pub struct Survey {
     service: Arc<QueryService>,
