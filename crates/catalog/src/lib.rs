@@ -24,5 +24,5 @@ mod wire;
 
 pub use catalog::Catalog;
 pub use plan::{ScanSpec, TableScanExec};
-pub use scan::{ScanExec, ScanReader};
+pub use scan::{DiskCache, HotColumns, ScanExec, ScanReader};
 pub use split::Split;

@@ -28,12 +28,13 @@ pub fn parse_address(url: &str) -> Result<Address> {
 pub struct Storage {
     volumes: Arc<Mutex<HashMap<Volume, Arc<dyn ObjectStore>>>>,
     retry_for: Duration,
-    hedge: Arc<Hedge>,
+    reads: Arc<Hedge>,
+    listings: Arc<Hedge>,
 }
 
 impl Storage {
     pub fn new(retry_for: Duration) -> Self {
-        Self { volumes: Arc::default(), retry_for, hedge: Arc::default() }
+        Self { volumes: Arc::default(), retry_for, reads: Arc::default(), listings: Arc::default() }
     }
 
     fn store(&self, address: &Address) -> Result<Arc<dyn ObjectStore>> {
@@ -48,7 +49,10 @@ impl Storage {
 
     /// The files and folders directly in `folder`.
     pub async fn children(&self, folder: &Address) -> Result<ListResult> {
-        self.store(folder)?.list_with_delimiter(Some(&folder.path)).await.map_err(|error| from_store(folder, error))
+        let store = self.store(folder)?;
+        let list = || store.list_with_delimiter(Some(&folder.path));
+        let listing = if folder.volume == Volume::Disk { list().await } else { self.listings.run(list).await };
+        listing.map_err(|error| from_store(folder, error))
     }
 
     /// Every file below `folder`.
@@ -79,7 +83,7 @@ impl Storage {
         let options = GetOptions { range, if_match: e_tag.map(str::to_owned), ..Default::default() };
         let store = self.store(file)?;
         let send = || store.get_opts(&file.path, options.clone());
-        let response = if file.volume == Volume::Disk { send().await } else { self.hedge.run(send).await };
+        let response = if file.volume == Volume::Disk { send().await } else { self.reads.run(send).await };
         let response = response.map_err(|error| from_store(file, error))?;
         // Not every service that speaks S3 honours If-Match.
         match e_tag {

@@ -49,7 +49,7 @@ impl Runner {
     /// Must be called within a tokio runtime.
     pub fn new(settings: PlannerSettings) -> Self {
         let fleet = Fleet { workers: 2, slots: 4, slot_memory_bytes: 1 << 30 };
-        let scans = Arc::new(ScanReader::new(1 << 30));
+        let scans = Arc::new(ScanReader::new(1 << 30, None));
         Self { settings, fleet, frugality: 0, rerun: false, scans, runtime: Arc::default() }
     }
 

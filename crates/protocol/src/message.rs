@@ -43,6 +43,8 @@ pub struct Load {
     pub others_dashboard: u32,
     /// This coordinator's attempts that wait for a lost input, and so leave their slot free.
     pub blocked: u32,
+    /// The worker is new, and still filling its cache.
+    pub warming: bool,
     pub unsaved_bytes: u64,
     /// Bytes uploaded by drains and write-behind since the worker started.
     pub saved_bytes: u64,

@@ -12,7 +12,7 @@ use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
 use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryStreamExt};
-use holdfast_catalog::ScanReader;
+use holdfast_catalog::{DiskCache, ScanReader};
 use holdfast_net::Listener;
 use holdfast_planner::{SharedBuilds, TaskEnv, TaskPlan, build_task};
 use holdfast_protocol::{Failure, Launch, NodeId, Output, QueryId, Repeatability, Saving, Sink, TaskMetrics};
@@ -46,7 +46,7 @@ pub struct Runner {
     pub memory: Arc<TaskMemory>,
     pub compute: Compute,
     pub link: Arc<LinkSpeed>,
-    scans: Arc<ScanReader>,
+    pub scans: Arc<ScanReader>,
     runtime: RuntimeEnv,
     budget: Budget,
     giving_way: Arc<Semaphore>,
@@ -89,6 +89,7 @@ impl Runner {
             receiving: Throttle::new(settings.bandwidth),
             piece_bytes: budget.piece_bytes,
         };
+        let disk_cache = (settings.cache_disk > 0).then(|| DiskCache::new(data_dir.cache(), settings.cache_disk));
         let disk = DiskManagerBuilder::default().with_mode(DiskManagerMode::Directories(vec![data_dir.spill()]));
         let disk = disk.with_max_spill_merge_fan_in(MERGE_FAN_IN);
         let runtime = RuntimeEnvBuilder::new().with_disk_manager_builder(disk.with_max_temp_directory_size(u64::MAX));
@@ -98,7 +99,7 @@ impl Runner {
             store,
             memory: TaskMemory::new(budget.operator_bytes, settings.cores.get()),
             compute: Compute::start(settings.cores.get() as usize, settings.adhoc_nice).map_err(StartError::Threads)?,
-            scans: Arc::new(ScanReader::new(budget.cache_bytes)),
+            scans: Arc::new(ScanReader::new(budget.cache_bytes, disk_cache)),
             runtime: runtime.build().map_err(|error| StartError::DataDir(error.into()))?,
             budget,
             giving_way: Arc::new(Semaphore::new(1)),

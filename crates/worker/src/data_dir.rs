@@ -28,6 +28,11 @@ impl DataDir {
         self.path.join("spill")
     }
 
+    /// For table data from the store.
+    pub fn cache(&self) -> PathBuf {
+        self.path.join("cache")
+    }
+
     fn create(root: &Path, id: NodeId) -> io::Result<Self> {
         fs::create_dir_all(root)?;
         // Keeps another starting worker from seeing our folder before it is locked.
@@ -45,6 +50,7 @@ impl DataDir {
         let claimed = Self { path, _lock: lock };
         fs::create_dir(claimed.outputs())?;
         fs::create_dir(claimed.spill())?;
+        fs::create_dir(claimed.cache())?;
         std::thread::spawn(move || remove(&abandoned));
         Ok(claimed)
     }

@@ -11,6 +11,7 @@ use holdfast_protocol::{AttemptId, ErrorCode, Failure, NodeId, QueryError, Query
 use holdfast_scheduler::worker::{Action, Worker};
 use holdfast_shuffle::{HeldOutput, ShuffleError};
 use tokio::sync::mpsc;
+use tokio::task::JoinHandle;
 use tokio::time::{sleep_until, timeout};
 
 use crate::attempt::Runner;
@@ -32,6 +33,7 @@ pub struct Driver {
     links: HashMap<NodeId, (u64, Outbox)>,
     guard: Guard,
     metrics: Arc<Metrics>,
+    warming: JoinHandle<()>,
     clock: Clock,
     drained: bool,
 }
@@ -43,10 +45,11 @@ impl Driver {
         runner: Arc<Runner>,
         guard: Guard,
         metrics: Arc<Metrics>,
+        warming: JoinHandle<()>,
     ) -> Self {
         let (clock, (queries, events)) = (Clock::start(), Queries::new(runner));
         let machine = Worker::new(info, settings.machine(), clock.now());
-        Self { machine, queries, events, links: HashMap::new(), guard, metrics, clock, drained: false }
+        Self { machine, queries, events, links: HashMap::new(), guard, metrics, warming, clock, drained: false }
     }
 
     /// Returns when the drain is over.
@@ -159,6 +162,7 @@ impl Driver {
     }
 
     fn on_tick(&mut self) {
+        self.machine.set_warming(!self.warming.is_finished());
         self.machine.handle_tick(self.clock.now());
         let running = self.queries.running();
         self.guard.set_busy(running > 0);

@@ -17,6 +17,7 @@ mod metrics;
 mod peers;
 mod queries;
 mod settings;
+mod warming;
 
 use std::io;
 use std::sync::Arc;
@@ -75,11 +76,15 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
     };
     let (link_sender, link_events) = mpsc::channel(LINK_EVENTS);
     let discovery = Discovery::new(id, listener.client(), &settings.join, link_sender);
-    let router = notice_routes.merge(peers::routes(runner.outputs.clone(), sending)).merge(routes(id, metrics.clone()));
+    let router = notice_routes
+        .merge(peers::routes(runner.outputs.clone(), sending))
+        .merge(warming::routes(runner.scans.clone()))
+        .merge(routes(id, metrics.clone()));
+    let warming = tokio::spawn(warming::warm(runner.scans.clone(), listener.client(), settings.join.clone()));
     let squeezed = runner.clone();
     let guard = Guard::start(settings.memory, settings.cores.get(), move |on| squeezed.set_squeezed(on))
         .map_err(StartError::Threads)?;
-    let driver = Driver::new(info, &settings, runner, guard, metrics);
+    let driver = Driver::new(info, &settings, runner, guard, metrics, warming);
 
     tracing::info!(%id, url = listener.url(), cores = settings.cores, memory_bytes = settings.memory, "worker ready");
     holdfast_net::announce(id, listener.url());

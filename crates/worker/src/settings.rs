@@ -51,6 +51,11 @@ pub struct Settings {
     #[arg(long, value_name = "BYTES", value_parser = parse_bytes)]
     pub cache_memory: Option<u64>,
 
+    /// The most table data from the store that is cached in --data-dir, up to a quarter of its free space. A new
+    /// worker fills this cache with what its peers read most. 0 turns both off.
+    #[arg(long, value_name = "BYTES", default_value = "16GiB", value_parser = parse_bytes)]
+    pub cache_disk: u64,
+
     /// The capacity pool of this machine. Machines of one pool tend to be reclaimed together.
     #[arg(long, value_name = "NAME", default_value = "default")]
     pub pool: String,

@@ -2,16 +2,18 @@
 
 use std::sync::Arc;
 
+use futures::future::join_all;
 use moka::sync::Cache;
 use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder};
 use parquet::errors::ParquetError;
 
 use super::block::Block;
+use super::disk::DiskCache;
 use super::fetch::Chunks;
 use super::interval::refuse_months;
 use crate::error::{Result, decoding};
-use crate::footer::{Footer, RowGroup};
+use crate::footer::{Footer, Footers, RowGroup};
 
 /// Makes one block of most writers' row groups, and bounds what is decoded at once from a huge one.
 pub const BLOCK_ROWS: usize = 1 << 17;
@@ -37,7 +39,7 @@ impl Contents {
 }
 
 /// The version of a file, a row group and a field.
-type Key = (u128, usize, usize);
+pub type Key = (u128, usize, usize);
 
 /// Holds a file's values and nothing that a query made of them. A column gets in only if it is asked for more often
 /// than the one that it would push out, so one huge scan does not empty the cache.
@@ -45,6 +47,7 @@ type Key = (u128, usize, usize);
 pub struct ColumnCache {
     entries: Cache<Key, Contents>,
     largest_bytes: usize,
+    disk: Option<Arc<DiskCache>>,
 }
 
 impl std::fmt::Debug for ColumnCache {
@@ -54,14 +57,46 @@ impl std::fmt::Debug for ColumnCache {
 }
 
 impl ColumnCache {
-    pub fn new(capacity_bytes: u64) -> Self {
+    pub fn new(capacity_bytes: u64, disk: Option<DiskCache>) -> Self {
         let weigh = |_: &Key, contents: &Contents| contents.memory_bytes().try_into().unwrap_or(u32::MAX);
         let entries = Cache::builder().max_capacity(capacity_bytes).weigher(weigh).build();
-        Self { entries, largest_bytes: (capacity_bytes / LARGEST_SHARE) as usize }
+        Self { entries, largest_bytes: (capacity_bytes / LARGEST_SHARE) as usize, disk: disk.map(Arc::new) }
+    }
+
+    pub fn disk(&self) -> Option<&Arc<DiskCache>> {
+        self.disk.as_ref()
     }
 
     pub fn get(&self, footer: &Footer, row_group: &RowGroup, field: usize) -> Option<Contents> {
-        self.entries.get(&(footer.fingerprint, row_group.index, field))
+        let key = (footer.fingerprint, row_group.index, field);
+        self.disk.iter().for_each(|disk| disk.note_use(&key));
+        self.entries.get(&key)
+    }
+
+    /// Columns that are not in memory: from the worker's disk, or else from the table.
+    pub async fn fetch(
+        &self,
+        footers: &Footers,
+        footer: &Footer,
+        row_group: &RowGroup,
+        fields: &[usize],
+    ) -> Result<Vec<Chunks>> {
+        let Some(disk) = self.disk().filter(|_| !footer.is_on_disk()) else {
+            return Chunks::fetch(footers, footer, row_group, fields).await;
+        };
+        let key = |field| (footer.fingerprint, row_group.index, field);
+        let kept = join_all(fields.iter().map(|&field| disk.read(key(field)))).await;
+        let missing: Vec<_> =
+            fields.iter().zip(&kept).filter(|(_, it)| it.is_none()).map(|(field, _)| *field).collect();
+        let fetched = Chunks::fetch(footers, footer, row_group, &missing).await?;
+        for (&field, chunks) in missing.iter().zip(&fetched) {
+            disk.offer(key(field), &footer.file, chunks);
+        }
+        let mut fetched = fetched.into_iter();
+        Ok(kept
+            .into_iter()
+            .map(|kept| kept.or_else(|| fetched.next()).expect("what was not kept was fetched"))
+            .collect())
     }
 
     pub fn clear(&self) {

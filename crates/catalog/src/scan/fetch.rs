@@ -23,6 +23,14 @@ pub struct Chunks {
 }
 
 impl Chunks {
+    pub fn new(pieces: Arc<[(u64, Bytes)]>) -> Self {
+        Self { pieces }
+    }
+
+    pub fn pieces(&self) -> &[(u64, Bytes)] {
+        &self.pieces
+    }
+
     /// One for each of `fields`.
     pub async fn fetch(
         footers: &Footers,

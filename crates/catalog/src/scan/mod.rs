@@ -4,9 +4,11 @@ mod block;
 mod column;
 mod conform;
 mod deletes;
+mod disk;
 mod exec;
 mod fetch;
 mod filter;
+mod inherit;
 mod interval;
 mod row_group;
 mod stream;
@@ -24,7 +26,9 @@ use tokio_util::task::AbortOnDropHandle;
 
 use self::column::ColumnCache;
 use self::deletes::DeleteFiles;
+pub use self::disk::DiskCache;
 pub use self::exec::ScanExec;
+pub use self::inherit::HotColumns;
 use crate::error::{self, internal};
 use crate::footer::Footers;
 use crate::plan::{ScanSpec, TableScanExec};
@@ -44,10 +48,10 @@ pub struct ScanReader {
 
 impl ScanReader {
     /// Reads will run on the current tokio runtime, so that they proceed while a task's own thread decodes.
-    pub fn new(cache_bytes: u64) -> Self {
+    pub fn new(cache_bytes: u64, disk: Option<DiskCache>) -> Self {
         let sixteenth = cache_bytes / 16;
         let footers = Footers::new(Storage::new(holdfast_store::RETRY_FOR), sixteenth);
-        let columns = ColumnCache::new(14 * sixteenth);
+        let columns = ColumnCache::new(14 * sixteenth, disk);
         let deletes = DeleteFiles::new(footers.clone(), columns.clone(), sixteenth);
         Self {
             footers,
@@ -56,6 +60,10 @@ impl ScanReader {
             ahead_bytes: sixteenth.clamp(4 << 20, 64 << 20) as u32,
             io: Handle::current(),
         }
+    }
+
+    pub fn disk_cache_bytes(&self) -> u64 {
+        self.columns.disk().map_or(0, |disk| disk.bytes())
     }
 
     /// `context` supplies the functions that the spec's filters call.

@@ -8,7 +8,6 @@ use arrow::datatypes::SchemaRef;
 use super::block::{Block, Rows};
 use super::column::{BLOCK_ROWS, Column, ColumnCache, Contents};
 use super::conform::conform;
-use super::fetch::Chunks;
 use crate::error::{Result, corrupt, decoding, unsupported};
 use crate::footer::{Footer, Footers, RowGroup, Source};
 use crate::prune::Bounds;
@@ -76,7 +75,7 @@ impl Wanted {
 
     pub async fn fetch(self, footers: &Footers) -> Result<RowGroupReader> {
         let (footer, missing) = (&self.file.footer, self.missing().collect::<Vec<_>>());
-        let mut fetched = Chunks::fetch(footers, footer, &self.row_group, &missing).await?.into_iter();
+        let mut fetched = self.cache.fetch(footers, footer, &self.row_group, &missing).await?.into_iter();
         let mut column = |(field, cached): (usize, Option<Contents>)| {
             let contents =
                 cached.or_else(|| fetched.next().map(Contents::Encoded)).expect("what was not cached was fetched");

@@ -1,5 +1,6 @@
 //! What a coordinator shows of itself and the cluster, and the door for workers.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use axum::Json;
@@ -10,6 +11,7 @@ use axum::response::Response;
 use holdfast_net::{ApiError, LinkRequest, Peer, User};
 use holdfast_protocol::ErrorCode;
 use holdfast_scheduler::owner::NodeState;
+use rand::seq::IteratorRandom;
 use serde_json::{Value, json};
 
 use super::Service;
@@ -44,6 +46,16 @@ pub async fn coordinators(State(service): Service, _: UserOrPeer) -> Json<Value>
     let members = service.roster.members().into_iter().filter(|member| member.state != NodeState::Gone);
     let coordinators: Vec<Value> = members.map(|member| json!({ "id": member.id, "url": member.url })).collect();
     Json(json!({ "coordinators": coordinators }))
+}
+
+/// The URLs of a few workers at random, which a new one asks what to cache.
+pub async fn some_workers(State(service): Service, _: Peer) -> Json<Vec<Arc<str>>> {
+    const HOW_MANY: usize = 6;
+    let urls = service.driver.inspect(|scheduler, _| {
+        let active = scheduler.workers().into_iter().filter(|worker| worker.state == NodeState::Active);
+        active.map(|worker| worker.info.url).choose_multiple(&mut rand::rng(), HOW_MANY)
+    });
+    Json(urls.await)
 }
 
 pub async fn metrics(State(service): Service, _: User) -> Response {

@@ -154,7 +154,7 @@ impl Fleet {
 
     pub fn set_load(&mut self, id: NodeId, load: Load) {
         // Most heartbeats change nothing that placement looks at.
-        let tasks = |load: Load| (load.others, load.others_dashboard, load.blocked);
+        let tasks = |load: Load| (load.others, load.others_dashboard, load.blocked, load.warming);
         let Some(member) = self.members.get_mut(&id) else { return };
         if tasks(std::mem::replace(&mut member.occupancy.reported, load)) != tasks(load) {
             self.reindex(id);

@@ -78,7 +78,9 @@ impl Candidate {
     }
 
     fn rank(&self, class: Class, id: NodeId, salt: u64) -> Rank {
-        let per_slot = |load: u32| load.saturating_mul(64) / self.slots;
+        // A scan on a cold worker takes longer than one that shares a core, so it counts as nearly full.
+        let cold = if self.occupancy.reported.warming { 63 } else { 0 };
+        let per_slot = |load: u32| load.saturating_mul(64) / self.slots + cold;
         let (lane, all) = (per_slot(self.lane_load(class)), per_slot(self.occupancy.total()));
         // The salt keeps coordinators from all breaking ties in favour of the same worker.
         (self.occupancy.at_risk, lane, all, hash::mix(salt, id.number()), id)
@@ -163,9 +165,10 @@ impl Placement {
         self.candidates.get(&id).map_or(0, |candidate| candidate.slots)
     }
 
-    /// Whether a task sent to this worker would start at once.
+    /// Whether a task sent to this worker would start at once, and as fast as anywhere.
     pub fn is_free(&self, id: NodeId, class: Class) -> bool {
-        self.candidates.get(&id).is_some_and(|it| !it.occupancy.at_risk && it.lane_load(class) < it.slots)
+        let is_sound = |it: &&Candidate| !it.occupancy.at_risk && !it.occupancy.reported.warming;
+        self.candidates.get(&id).filter(is_sound).is_some_and(|it| it.lane_load(class) < it.slots)
     }
 
     /// The workers whose caches should hold the data with this key, best first. A join or a leave moves few keys.

@@ -103,12 +103,13 @@ impl Worker {
                 others: all.active - own.active,
                 others_dashboard: all.dashboards - own.dashboards,
                 blocked: own.blocked,
+                warming: self.warming,
                 unsaved_bytes: self.saver.unsaved_bytes(),
                 saved_bytes: self.saver.saved_bytes(),
             };
             let link = self.links.get_mut(&coordinator).expect("just listed");
-            let has_news =
-                load.blocked != link.told.blocked || (load.others < link.told.others && all.active < self.info.slots);
+            let has_news = (load.blocked, load.warming) != (link.told.blocked, link.told.warming)
+                || (load.others < link.told.others && all.active < self.info.slots);
             if has_news || self.now - link.last_beat >= self.settings.heartbeat {
                 (link.last_beat, link.told) = (self.now, load);
                 self.send(coordinator, ToCoordinator::Heartbeat(load));

@@ -42,6 +42,7 @@ pub struct Worker {
     slots: Slots,
     saver: Saver,
     drain: Option<Drain>,
+    warming: bool,
     swept: Time,
     actions: Vec<Action>,
     counters: Counters,
@@ -60,6 +61,7 @@ impl Worker {
             slots: Slots::default(),
             saver: Saver::new(now),
             drain: None,
+            warming: false,
             swept: now,
             actions: Vec::new(),
             counters: Counters::default(),
@@ -77,6 +79,11 @@ impl Worker {
         self.set_time(now);
         self.discard(query, output);
         self.report(query, |query| ToCoordinator::Dropped { query, output });
+    }
+
+    /// While it fills its cache, coordinators prefer other workers.
+    pub fn set_warming(&mut self, warming: bool) {
+        self.warming = warming;
     }
 
     /// Call every 50 ms.
