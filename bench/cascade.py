@@ -19,7 +19,8 @@ from .reclaimer import Reclaimer
 
 WAVES = 4
 SHARE_PER_WAVE = 0.1
-POLL_SECONDS = 0.25
+# Every machine of a large fleet asks, and the answers are large.
+POLL_SECONDS = 0.5
 
 
 def play_cascade(reclaimer: Reclaimer, client: Client, span: Span, seed: int) -> None:

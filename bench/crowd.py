@@ -29,6 +29,7 @@ def add_commands(commands: Commands) -> None:
     parser.add_argument("--duration", type=float, default=120, help="seconds of load, once calm and once in the storm")
     parser.add_argument("--grace", type=float, default=60, help="seconds after that until a query counts as unfinished")
     parser.add_argument("--rate", type=float, default=3, help="queries a second")
+    parser.set_defaults(warm_seconds=0)
     add_data_options(parser, scale=1)
     add_node_options(parser, workers=1000, coordinators=0, stable=3)
     add_service_options(parser, ledger="etcd", store="s3")
@@ -50,7 +51,7 @@ def run_crowd(options: Options) -> bool:
         reclaimer = Reclaimer(lambda *slot: started.pop(slot, None) or fleet.start_node(*slot), list(started))
         with reclaimer, fleet.sender(history) as send:
             with _costs(fleet, site, "warm-up", costs):
-                warm_up(send, Templates(0, options.rounds))
+                warm_up(send, options, options.rate)
             for profile in ("calm", "storm"):
                 reclaimer.start = time.time()
                 reclaimer.play(churn.schedule(profile, churn.Span(options.workers, 0, options.duration), 1))

@@ -144,7 +144,7 @@ def run_load(options: Options) -> bool:
             return bool(options.calibrate)
         send, counts = load.holdfast_sender(client), load.mixed_counts(options.rate, options.duration)
         planned = load.arrivals(Templates(options.seed, options.rounds), counts, options.duration, options.seed)
-        warm_up(send, Templates(0, options.rounds))
+        warm_up(send, options, options.rate)
         if (late := time.time() - options.start_at) > 0:
             raise SystemExit(f"warming up ended {late:.0f} s after --start-at: choose a later time")
         time.sleep(-late)

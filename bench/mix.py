@@ -49,6 +49,7 @@ def add_load_options(parser) -> None:
     add_data_options(parser)
     add = parser.add_argument
     add("--duration", type=float, default=300, help="seconds in which queries arrive")
+    add("--warm-seconds", type=float, default=45, help="of the same load, unmeasured and calm, before that")
     add("--grace", type=float, default=300, help="seconds after that until a query counts as never finished")
     add("--busy", type=float, default=0.6, help="the share of a calm fleet's cores that the load should use")
     add("--rate", type=float, help="queries a second, in place of measuring what --busy takes")
@@ -116,7 +117,7 @@ def _run(record: Record, planned: list[load.Arrival], options: Options, site: Si
         reclaimer = Reclaimer(fleet.start_node, engines.slots(fleet, options))
         fleet.wait_ready()
         with fleet.sender(history) as send:
-            warm_up(send, Templates(0, options.rounds))
+            warm_up(send, options, len(planned) / options.duration)
             start = reclaimer.start = time.time() + 1
             appender = writer.Writer(live_files(options), site.tables, site.s3 and site.s3.client)
             with reclaimer, appender, meter_for(reclaimer, fleet, options, site.store_requests) as meter:
@@ -128,11 +129,15 @@ def _run(record: Record, planned: list[load.Arrival], options: Options, site: Si
     return answers
 
 
-def warm_up(send: load.Sender, templates: Templates) -> None:
-    """The fleet has been running for a while when the measured period begins. Only replacements start cold."""
+def warm_up(send: load.Sender, options: Options, rate: float) -> None:
+    """Only replacements should start cold. If the calm fleet's caches were still filling, churn would look cheap."""
+    templates = Templates(0, options.rounds)
     for kind, its in templates.by_kind.items():
         for number in range(len(its)):
             send(templates.query(kind, number), lambda: None)
+    if seconds := options.warm_seconds:
+        planned = load.arrivals(templates, load.mixed_counts(rate, seconds), seconds, 0)
+        load.play(planned, send, start=time.time(), grace=options.grace)
 
 
 def meter_for(reclaimer: Reclaimer, fleet: engines.Fleet, options: Options, store_requests) -> Meter:

@@ -77,7 +77,7 @@ pub struct Settings {
     #[arg(long, value_name = "WHEN", default_value = "auto")]
     pub compression: CompressWhen,
 
-    /// How long an output must have been needed before it is saved in the background.
+    /// The least age, from the start of its task, at which an output is saved in the background.
     #[arg(long, value_name = "MS", default_value_t = defaults().write_behind_after.as_millis() as u64)]
     pub write_behind_after_ms: u64,
 

@@ -121,11 +121,13 @@ impl Held {
         (own * u64::from(1 + self.depth)).clamp(1, 1 << 40)
     }
 
-    /// The longer an output has been needed, the longer it probably will be, and so the likelier it is to be lost.
-    fn is_ripe(&self, now: Time, settings: &Settings) -> bool {
+    /// The longer an output has been kept, the longer it probably will be, and so the likelier it is to be lost.
+    /// One that is only kept in case its readers' outputs are lost is saved too, but only if that is cheap.
+    fn is_ripe(&self, now: Time, needed: bool, settings: &Settings) -> bool {
         let upload_us = self.output.stored_bytes / UPLOAD_BYTES_PER_US;
         let break_even = LOSS_HORIZON.mul_f64(upload_us as f64 / self.cost_us() as f64);
-        now - self.since >= break_even.clamp(settings.write_behind_after, settings.write_behind_after * 15)
+        let latest = if needed { settings.write_behind_after * 15 } else { Duration::MAX };
+        now - self.since >= break_even.clamp(settings.write_behind_after, latest)
     }
 
     pub fn is_saved_by_drain(&self) -> bool {
@@ -170,10 +172,10 @@ impl Worker {
     fn review_backlog(&mut self) {
         let all = self.tenants.iter().flat_map(|(query, it)| it.outputs.values().map(move |held| (query, it, held)));
         let unsaved = all.filter(|(.., held)| !held.output.saved);
-        let written_behind = |needed: bool, held: &Held| needed && held.durability == Durability::Adaptive;
         let mut by_query = BTreeMap::<&QueryId, u64>::new();
-        for (query, _, held) in
-            unsaved.clone().filter(|(_, it, held)| written_behind(it.is_needed(held.output.id), held))
+        for (query, _, held) in unsaved
+            .clone()
+            .filter(|(_, it, held)| it.is_needed(held.output.id) && held.durability == Durability::Adaptive)
         {
             *by_query.entry(query).or_default() += held.output.stored_bytes;
         }
@@ -187,9 +189,8 @@ impl Worker {
                 _ if held.requested => Reason::Requested,
                 _ if self.drain.is_some() && held.is_saved_by_drain() && needed => Reason::Drain,
                 _ if self.drain.is_some() && held.is_saved_by_drain() => Reason::DrainSpare,
-                _ if written_behind(needed, held) && (near_cap || held.is_ripe(self.now, &self.settings)) => {
-                    Reason::WriteBehind
-                }
+                _ if held.durability != Durability::Adaptive => continue,
+                _ if (needed && near_cap) || held.is_ripe(self.now, needed, &self.settings) => Reason::WriteBehind,
                 _ => continue,
             };
             if !self.saver.uploading.contains_key(&(query.clone(), id)) {

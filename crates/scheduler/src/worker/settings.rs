@@ -11,7 +11,7 @@ pub struct Settings {
     pub link_timeout: Duration,
     /// How long a query without an owner is kept for the next one.
     pub orphan_timeout: Duration,
-    /// The least time for which an output must have been needed before it is worth saving in the background.
+    /// The least age, from the start of its attempt, at which an output is worth saving in the background.
     pub write_behind_after: Duration,
     /// The most that may be needed and unsaved: about what the worker can upload in half its shortest notice.
     pub unsaved_cap_bytes: u64,

@@ -117,8 +117,8 @@ impl Worker {
         let Some(job) = self.take_job(query, output.id) else {
             return self.actions.push(Action::Discard { query: query.clone(), attempt: output.id });
         };
-        let Job { durability, depth, .. } = job;
-        let held = Held { output: output.clone(), since: now, durability, depth, requested: false, not_before: now };
+        let (since, Job { durability, depth, .. }) = (job.started.unwrap_or(now), job);
+        let held = Held { output: output.clone(), since, durability, depth, requested: false, not_before: now };
         self.tenants.get_mut(query).expect("it had a job").outputs.insert(output.id, held);
         self.saver.note_output(output.stored_bytes, self.drain.is_some(), &self.settings);
         self.report(query, |query| ToCoordinator::Finished { query, output });

@@ -31,6 +31,7 @@ impl Job {
 #[derive(Debug)]
 pub(super) struct Held {
     pub output: Output,
+    /// When its attempt started: from then on, the loss of this worker would have cost that work.
     pub since: Time,
     pub durability: Durability,
     pub depth: u32,

@@ -6,6 +6,7 @@ use holdfast_protocol::{
     Attempt, AttemptEnd, AttemptId, Epoch, ErrorCode, Failure, NodeId, Output, QueryError, TaskId,
 };
 
+use super::caution::Caution;
 use super::lineage::RELEASE_DELAY;
 use super::stage::{StageState, Winner};
 use super::{Phase, Query};
@@ -123,7 +124,7 @@ impl Query {
 
     fn crown(&mut self, shared: &mut Shared, holder: Option<NodeId>, mut output: Output) {
         shared.counters.count(Event::AttemptWon);
-        (self.last_progress, self.trouble) = (shared.now, None);
+        (self.last_progress, self.trouble, self.caution) = (shared.now, None, Caution::default());
         let (id, index) = (output.id, output.id.task.index);
         let stage = &mut self.stages[id.task.stage.index()];
         if std::mem::replace(&mut stage.tasks[index as usize].finished, true) {

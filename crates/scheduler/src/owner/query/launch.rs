@@ -46,7 +46,7 @@ impl Query {
 
     /// Returns whether there was a task to start and a worker to take it.
     pub fn launch_one(&mut self, shared: &mut Shared) -> bool {
-        let Some(stage) = self.next_stage() else { return false };
+        let Some(stage) = self.next_stage().filter(|_| self.caution.allows_launch(shared.now)) else { return false };
         let urgency = self.urgency(shared, stage);
         let remakes_output = stage.tasks[stage.pending[0] as usize].finished;
         if remakes_output && !shared.rebuilds.allows(shared.shares.rebuilds) {
@@ -112,6 +112,7 @@ impl Query {
         let task_id = self.stages[stage_index].task_id(index);
         let id = AttemptId { task: task_id, attempt: Attempt { epoch: self.epoch, number: self.attempts_launched } };
         self.attempts_launched += 1;
+        self.caution.note_launch(shared.now);
         self.workers.insert(worker);
         self.send_directories(shared, task_id.stage, worker);
         let launch = self.describe(shared, id, urgency);

@@ -24,7 +24,7 @@ impl Query {
         self.move_restores_from(worker);
         match kind {
             MarkKind::Drained | MarkKind::Lost => self.lose_worker(shared, worker),
-            MarkKind::Suspected => self.review_holder(worker),
+            MarkKind::Suspected => self.suspect_worker(shared, worker),
             _ => return self.review_within(shared.now, Duration::ZERO),
         }
         if at_stake {
@@ -52,6 +52,14 @@ impl Query {
 
     pub(super) fn attempts_on(&self, worker: NodeId) -> Vec<AttemptId> {
         self.running.iter().filter(|(_, attempt)| attempt.worker == worker).map(|(&id, _)| id).collect()
+    }
+
+    fn suspect_worker(&mut self, shared: &Shared, worker: NodeId) {
+        let launches = self.running.values().filter(|attempt| attempt.worker == worker).map(|attempt| attempt.started);
+        if let Some(launched) = launches.max().filter(|_| !shared.fleet.is_draining(worker)) {
+            self.caution.note_loss(shared.now, launched);
+        }
+        self.review_holder(worker);
     }
 
     /// The worker has become suspect, or is no longer.

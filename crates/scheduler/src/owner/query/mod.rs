@@ -10,6 +10,7 @@
 //! | `launch` | Which task starts next, and where? |
 //! | `attempts` | What happens when an attempt ends? |
 //! | `loss` | What is lost when a worker or an output goes? |
+//! | `caution` | What if the query itself kills the workers? |
 //! | `restore` | Who serves a saved output once its holder has gone? |
 //! | `volatile` | How do stages that cannot be repeated keep to one history? |
 //! | `directory` | How do readers learn where their inputs are? |
@@ -19,6 +20,7 @@
 //! | `story` | What do people get to see of all this? |
 
 mod attempts;
+mod caution;
 mod directory;
 mod launch;
 mod lineage;
@@ -43,6 +45,7 @@ use holdfast_protocol::{
 
 pub(crate) use self::attempts::OVERDUE_SLACK;
 use self::attempts::Running;
+use self::caution::Caution;
 use self::pages::Publication;
 use self::planning::Planning;
 use self::restore::Restoring;
@@ -102,6 +105,7 @@ pub(super) struct Query {
     last_progress: Time,
     /// The latest thing to go wrong since then.
     trouble: Option<QueryError>,
+    caution: Caution,
     story: Story,
 }
 
@@ -136,6 +140,7 @@ impl Query {
             checkpoints: Checkpoints::new(shared.now),
             last_progress: shared.now,
             trouble: None,
+            caution: Caution::default(),
             story: Story::new(log, shared.now),
         };
         for step in &log.steps {
