@@ -40,11 +40,11 @@ pub enum Action {
     Apply(Template),
     /// Drops rows of its first input that match none of its second, which is a broadcast.
     Filter(KeyFilter),
-    /// Holds the input `build` in memory. If that is `broadcast`, it is the same in every task.
+    /// Holds the input `build` in memory.
     Join {
         template: Template,
         build: usize,
-        broadcast: bool,
+        meeting: Meeting,
     },
     Union {
         port: Port,
@@ -71,6 +71,16 @@ pub enum Action {
     },
     /// A row for each line.
     Text(Vec<String>),
+}
+
+/// How the rows of a join's sides came to be in one task.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Meeting {
+    /// The task makes both itself.
+    Local,
+    Partitioned,
+    /// The side that is held in memory is all of a stage's rows, and so the same in every task.
+    Broadcast,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -9,7 +9,7 @@ use holdfast_protocol::{Effort, Repeatability, Stage, StageSizes};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use crate::body::{Action, Body, Operator, Routing};
+use crate::body::{Action, Body, Meeting, Operator, Routing};
 use crate::graph::Graph;
 use crate::template::EncodedSchema;
 
@@ -127,7 +127,7 @@ impl Outline<'_> {
         }
         for (number, input) in operator.inputs.iter().enumerate() {
             let role = match operator.action {
-                Action::Join { build, broadcast: true, .. } if build == number => "[broadcast] ",
+                Action::Join { build, meeting: Meeting::Broadcast, .. } if build == number => "[broadcast] ",
                 Action::Join { build, .. } if build == number => "[build] ",
                 Action::Filter(_) if number == 1 => "[keys] ",
                 _ => "",

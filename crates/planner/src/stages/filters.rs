@@ -50,8 +50,7 @@ impl Walk<'_> {
                 continue;
             }
             let source = left.map(|(stage, size)| {
-                let known = self.reach(left_input, key).distinct;
-                let keys = if known == 0 { size.rows } else { size.rows.min(known) };
+                let keys = self.most_values(left_input, key);
                 let selectivity = (keys as f64 / reach.distinct.max(1) as f64).min(1.0);
                 (Source { stage, key, nulls_match: join.nulls_match, reach, selectivity }, size)
             });
@@ -60,6 +59,18 @@ impl Walk<'_> {
                 self.pushed[right].push(Pushed { column, source: source.map(|(source, _)| source) });
             }
         }
+    }
+
+    /// A guess at the most values that the column can have, from what has run.
+    fn most_values(&self, index: NodeIndex, column: usize) -> u64 {
+        let node = &self.graph.nodes[index];
+        let each = node.origins[column].iter().map(|origin| self.most_values(node.inputs[origin.input], origin.column));
+        let beneath = match &node.kind {
+            Kind::Scan(scan) => Some(scan.distinct[column]),
+            Kind::Union => each.reduce(u64::saturating_add),
+            _ => each.min(),
+        };
+        beneath.into_iter().chain(self.progress.rows.get(&index).copied()).min().unwrap_or(u64::MAX)
     }
 
     fn reach(&self, index: NodeIndex, column: usize) -> Reach {

@@ -7,7 +7,7 @@ use holdfast_protocol::StageId;
 
 use super::fragment::{Fragment, HashKeys, Spread};
 use super::{Decided, Walk};
-use crate::body::Action;
+use crate::body::{Action, Meeting};
 use crate::graph::{Join, NodeIndex};
 
 const LEFT: usize = 0;
@@ -51,8 +51,7 @@ impl Walk<'_> {
         let spread = std::mem::replace(&mut probe.spread, Spread::Single).through(&self.graph.nodes[index], 1 - build);
         let table = self.read_whole(stage);
         let rows = if join.keys.is_empty() { table.rows * probe.rows } else { table.rows.max(probe.rows) };
-        let action =
-            Action::Join { template: join.template.clone(), build, broadcast: !matches!(spread, Spread::Single) };
+        let action = Action::Join { template: join.template.clone(), build, meeting: Meeting::Broadcast };
         let inputs = if build == LEFT { vec![table, probe] } else { vec![probe, table] };
         Fragment { spread, rows, ..Fragment::combine(index, action, inputs) }
     }
@@ -95,7 +94,7 @@ impl Walk<'_> {
         };
         let spread =
             skewed.unwrap_or(Spread::Hashed { reads: [reads, more_reads].concat(), keys: keys.merge(more_keys) });
-        let action = Action::Join { template: join.template.clone(), build, broadcast: false };
+        let action = Action::Join { template: join.template.clone(), build, meeting: Meeting::Partitioned };
         Ok(Fragment { spread, ..Fragment::combine(index, action, sides.into()) })
     }
 

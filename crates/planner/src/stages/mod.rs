@@ -26,7 +26,7 @@ use holdfast_protocol::{PlanStep, Repeatability, Sink, Stage, StageId, codec};
 pub use progress::Progress;
 pub use sizing::Sizing;
 
-use crate::body::{Action, Operator, Port, Routing};
+use crate::body::{Action, Meeting, Operator, Port, Routing};
 use crate::explain::{self, Figures};
 use crate::graph::{Graph, Kind, NodeIndex, Shrink};
 use filters::Pushed;
@@ -212,7 +212,7 @@ impl<'a> Walk<'a> {
             | Kind::Partial(template, _)
             | Kind::Grouped { template, .. }
             | Kind::Order { template, .. } => Action::Apply(template.clone()),
-            Kind::Join(join) => Action::Join { template: join.template.clone(), build: 0, broadcast: false },
+            Kind::Join(join) => Action::Join { template: join.template.clone(), build: 0, meeting: Meeting::Local },
             Kind::Union => Action::Union { port: self.port(Source::Union), schema: node.schema.clone() },
             Kind::Recursive { name, distinct } => {
                 Action::Recursive { name: name.clone(), distinct: *distinct, schema: node.schema.clone() }

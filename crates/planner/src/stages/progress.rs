@@ -1,5 +1,7 @@
 //! What one step hands to the next.
 
+use std::collections::BTreeMap;
+
 use holdfast_protocol::{StageId, StageSizes};
 use serde::{Deserialize, Serialize};
 
@@ -12,6 +14,8 @@ pub struct Progress {
     pub(super) stages: u32,
     /// The stages that a later one may read, in the order of their ids.
     pub(super) kept: Vec<Kept>,
+    /// The rows that nodes turned out to have, which outlast their stages as a bound on what is made from them.
+    pub(super) rows: BTreeMap<NodeIndex, u64>,
     /// Of every stage, if the query is being explained.
     pub(super) accounts: Vec<Account>,
 }
@@ -44,6 +48,10 @@ pub(super) enum Layout {
 }
 
 impl Kept {
+    fn has_node_rows(&self) -> bool {
+        !matches!(self.layout, Layout::Aside | Layout::Wave { .. })
+    }
+
     pub fn is_hashed_by(&self, keys: &[usize]) -> bool {
         matches!(&self.layout, Layout::Hashed(own) if own == keys)
     }
@@ -54,6 +62,9 @@ impl Progress {
         for sizes in finished {
             if let Some(kept) = self.kept.iter_mut().find(|kept| kept.stage == sizes.stage) {
                 kept.sizes = Some(sizes.clone());
+                if kept.has_node_rows() {
+                    self.rows.insert(kept.node, sizes.rows);
+                }
             }
             if let Some(account) = self.accounts.get_mut(sizes.stage.index()) {
                 account.made = Some((sizes.rows, sizes.bytes));
@@ -83,9 +94,7 @@ impl Progress {
     }
 
     pub(super) fn all_for(&self, node: NodeIndex) -> impl DoubleEndedIterator<Item = &Kept> {
-        self.kept
-            .iter()
-            .filter(move |kept| kept.node == node && !matches!(kept.layout, Layout::Aside | Layout::Wave { .. }))
+        self.kept.iter().filter(move |kept| kept.node == node && kept.has_node_rows())
     }
 
     /// The latest stage that is partitioned by `wish`, or else the first, which alone may have kept an order.

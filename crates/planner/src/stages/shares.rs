@@ -1,5 +1,7 @@
 //! Deals a fragment's splits and reads out to tasks.
 
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 use std::ops::Range;
 
 use holdfast_catalog::Split;
@@ -84,19 +86,26 @@ impl Walk<'_> {
 
     fn deal_splits(&self, port: Port, splits: Range<usize>) -> Vec<Share> {
         /// Splits are cut to this fraction of a task, so that tasks come out even.
-        const PIECES_PER_TASK: u64 = 8;
+        const PIECES_PER_TASK: u64 = 32;
         let Source::Scan(index) = self.ports[port] else { unreachable!("port {port} is not a scan") };
         let splits = &self.scan(index).splits[splits];
         let bytes = splits.iter().map(Split::bytes).sum();
         let tasks = self.sizing.scan_tasks(bytes);
         let piece_bytes = (bytes / tasks / PIECES_PER_TASK).max(1);
         let pieces: Vec<Split> = splits.iter().flat_map(|split| split.cut(piece_bytes)).collect();
-        let share = |run: Range<usize>| {
+        let weights: Vec<u64> = pieces.iter().map(Split::bytes).collect();
+        let hands: Vec<Vec<usize>> = if self.sizing.is_one_round(tasks) && pieces.len() as u64 > tasks {
+            // A filter may leave only one stretch of a sorted table. Every task should have a part of that stretch.
+            in_turn(&weights, tasks)
+        } else {
+            even_runs(&weights, tasks).into_iter().map(Vec::from_iter).collect()
+        };
+        let share = |hand: Vec<usize>| {
             let mut share = Share::default();
-            share.add_splits(port, pieces[run].to_vec());
+            share.add_splits(port, hand.into_iter().map(|piece| pieces[piece].clone()).collect());
             share
         };
-        even_runs(&pieces.iter().map(Split::bytes).collect::<Vec<_>>(), tasks).into_iter().map(share).collect()
+        hands.into_iter().map(share).collect()
     }
 
     fn deal_producers(&self, port: Port) -> Vec<Share> {
@@ -216,6 +225,19 @@ fn even_runs(weights: &[u64], count: u64) -> Vec<Range<usize>> {
         runs.push(0..0);
     }
     runs
+}
+
+/// Gives each item, in order, to the one of `count` hands that has the least so far.
+fn in_turn(weights: &[u64], count: u64) -> Vec<Vec<usize>> {
+    let mut hands = vec![Vec::new(); count as usize];
+    let mut lightest: BinaryHeap<_> = (0..hands.len()).map(|hand| Reverse((0, hand))).collect();
+    for (index, weight) in weights.iter().enumerate() {
+        if let Some(Reverse((load, hand))) = lightest.peek_mut().as_deref_mut() {
+            hands[*hand].push(index);
+            *load += weight;
+        }
+    }
+    hands
 }
 
 #[cfg(test)]

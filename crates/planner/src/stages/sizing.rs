@@ -62,6 +62,11 @@ impl Sizing {
         bytes <= self.single_task_bytes.min(self.partition_bytes)
     }
 
+    /// Whether the tasks take up much of the fleet, but only once, so that the longest sets the pace.
+    pub fn is_one_round(self, tasks: u64) -> bool {
+        (self.slots / 2..=self.slots).contains(&tasks)
+    }
+
     pub fn scan_tasks(self, stored_bytes: u64) -> u64 {
         self.tasks(stored_bytes, self.single_task_bytes / 2, self.split_bytes)
     }
@@ -104,7 +109,7 @@ impl Sizing {
 
     /// A broadcast has every worker build the whole table. A shuffle moves the other side, but all slots share that.
     pub fn broadcasts(self, bytes: u64, rows: u64, other_rows: f64) -> bool {
-        let cheaper = (rows * self.slots.min(SLOTS_THAT_COUNT)) as f64 <= 2.0 * other_rows;
+        let cheaper = (rows * self.slots.min(SLOTS_THAT_COUNT)) as f64 <= other_rows;
         bytes <= self.broadcast_bytes && (cheaper || self.is_small(bytes))
     }
 }

@@ -7,7 +7,7 @@ use datafusion::arrow::array::{RecordBatch, StringArray};
 use datafusion::arrow::compute::concat_batches;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{DataFusionError, Result, ScalarValue, internal_datafusion_err};
-use datafusion::config::ConfigOptions;
+
 use datafusion::execution::TaskContext;
 use datafusion::logical_expr::physical_planning_context::{ScalarSubqueryResults, SubqueryIndex};
 use datafusion::physical_expr::LexRequirement;
@@ -48,21 +48,19 @@ impl Assembler {
     /// A plan that is ready to execute.
     pub async fn plan(&mut self, operator: &Operator) -> Result<Exec> {
         let plan = self.operator(operator).await?;
-        let (mut recursive, mut filtered) = (false, false);
-        operator.for_each(&mut |part| {
-            recursive |= matches!(part.action, Action::Recursive { .. });
-            filtered |= matches!(part.action, Action::Join { broadcast: true, .. });
-        });
+        self.tune(plan, operator)
+    }
+
+    pub(super) fn tune(&self, plan: Exec, operator: &Operator) -> Result<Exec> {
+        let mut recursive = false;
+        operator.for_each(&mut |part| recursive |= matches!(part.action, Action::Recursive { .. }));
         if recursive {
             // A dynamic filter that one round left behind would be wrong for the next.
             return Ok(plan);
         }
-        // Dynamic filters only skip rows that a join or a top-k in this same task would drop. A broadcast join has a
-        // runtime filter already, if one pays.
-        let mut options = ConfigOptions::clone(self.context.session_config().options());
-        options.optimizer.enable_join_dynamic_filter_pushdown = !filtered;
         let plan = if self.frugal { plan.transform_up(sort_instead_of_top_k).data()? } else { plan };
-        let plan = FilterPushdown::new_post_optimization().optimize(plan, &options)?;
+        // Dynamic filters only skip rows that a join or a top-k in this same task would drop.
+        let plan = FilterPushdown::new_post_optimization().optimize(plan, self.context.session_config().options())?;
         let plan = plan.transform_down(fuse_aggregates).data()?;
         if self.frugal { Ok(plan) } else { aggregate::take_over(plan) }
     }
@@ -92,7 +90,7 @@ impl Assembler {
                     with_required_sorts(self.decode(template, operator, inputs).await?)
                 }
                 Action::Filter(filter) => self.filter(operator, filter).await,
-                Action::Join { template, build, broadcast } => self.join(operator, template, *build, *broadcast).await,
+                Action::Join { template, build, meeting } => self.join(operator, template, *build, *meeting).await,
                 Action::Union { port, schema } => {
                     let branch = self.assignment.branches.iter().find(|(own, _)| own == port);
                     let branches = branch.map_or(&operator.inputs[..], |(_, one)| &operator.inputs[*one..=*one]);

@@ -15,6 +15,7 @@ use datafusion::logical_expr::ColumnarValue;
 use datafusion::physical_plan::PhysicalExpr;
 use holdfast_shuffle::hash_rows;
 
+use super::integers::{Integers, pack};
 use crate::template::Expr;
 
 /// With four bits set in one word for each key, about one stranger in 200 passes.
@@ -37,18 +38,14 @@ pub struct KeySet {
 impl KeySet {
     pub fn new(keys: &[ArrayRef]) -> Result<Self> {
         let count: usize = keys.iter().map(|keys| keys.len() - keys.logical_null_count()).sum();
-        let mut bounds: Option<(i64, i64)> = None;
-        for keys in keys {
-            for_each_integer(keys, |key| {
-                bounds = Some(bounds.map_or((key, key), |(min, max)| (min.min(key), max.max(key))))
-            });
-        }
+        let integers: Vec<Integers> = keys.iter().filter_map(Integers::of).collect();
+        let bounds = integers.iter().filter_map(Integers::bounds).reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)));
         let worth = (count as u64 * BITMAP_BITS_PER_KEY).clamp(CACHED_BITS, MAX_BITMAP_BITS);
         if let Some((min, max)) = bounds.filter(|(min, max)| max.abs_diff(*min) < worth) {
             // The spare word is where every key out of bounds is looked up.
             let mut words = vec![0; (max.abs_diff(min) / 64 + 2) as usize];
-            for keys in keys {
-                for_each_integer(keys, |key| words[(key.abs_diff(min) / 64) as usize] |= 1 << (key.abs_diff(min) % 64));
+            for keys in &integers {
+                keys.for_each(|key| words[(key.abs_diff(min) / 64) as usize] |= 1 << (key.abs_diff(min) % 64));
             }
             return Ok(Self { words, is_bitmap: true, bounds });
         }
@@ -56,7 +53,9 @@ impl KeySet {
         let last = words.len() - 1;
         let mut insert = |hash: u64| words[(hash >> 32) as usize & last] |= bloom_bits(hash);
         for keys in keys {
-            if !for_each_integer(keys, |key| insert(mix(key))) {
+            if let Some(keys) = Integers::of(keys) {
+                keys.for_each(|key| insert(mix(key)));
+            } else {
                 let (hashes, nulls) = (hash_rows(std::slice::from_ref(keys), keys.len())?, keys.logical_nulls());
                 let valid = (0..keys.len()).filter(|row| nulls.as_ref().is_none_or(|nulls| nulls.is_valid(*row)));
                 valid.for_each(|row| insert(hashes[row]));
@@ -88,18 +87,16 @@ impl KeySet {
     fn test(&self, values: &ArrayRef) -> Result<BooleanBuffer> {
         let (words, last) = (&self.words[..], self.words.len() - 1);
         let in_bloom = |hash: u64| !words[(hash >> 32) as usize & last] & bloom_bits(hash) == 0;
-        let tested = match self.bounds {
-            Some((min, _)) if self.is_bitmap => test_integers(values, |value| {
+        Ok(match (Integers::of(values), self.bounds) {
+            (Some(values), Some((min, _))) if self.is_bitmap => values.test(|value| {
                 let offset = value.wrapping_sub(min) as u64;
                 words[((offset / 64) as usize).min(last)] >> (offset % 64) & 1 == 1
             }),
-            Some((min, max)) => test_integers(values, |value| (min <= value) & (value <= max) & in_bloom(mix(value))),
-            None => None,
-        };
-        match tested {
-            Some(tested) => Ok(tested),
-            None => Ok(pack(&hash_rows(std::slice::from_ref(values), values.len())?, in_bloom)),
-        }
+            (Some(values), Some((min, max))) => {
+                values.test(|value| (min <= value) & (value <= max) & in_bloom(mix(value)))
+            }
+            _ => pack(&hash_rows(std::slice::from_ref(values), values.len())?, in_bloom),
+        })
     }
 }
 
@@ -110,40 +107,6 @@ fn mix(key: i64) -> u64 {
 
 fn bloom_bits(hash: u64) -> u64 {
     1 << (hash % 64) | 1 << ((hash >> 6) % 64) | 1 << ((hash >> 12) % 64) | 1 << ((hash >> 18) % 64)
-}
-
-fn pack<T: Copy>(values: &[T], test: impl Fn(T) -> bool) -> BooleanBuffer {
-    let word = |values: &[T]| values.iter().rev().fold(0, |word, value| word << 1 | u64::from(test(*value)));
-    let (whole, rest) = values.as_chunks::<64>();
-    let words: Vec<u64> = whole.iter().map(|values| word(values)).chain([word(rest)]).collect();
-    BooleanBuffer::new(words.into(), 0, values.len())
-}
-
-fn test_integers(values: &ArrayRef, test: impl Fn(i64) -> bool) -> Option<BooleanBuffer> {
-    let data = values.to_data();
-    match values.data_type() {
-        DataType::Int32 | DataType::Date32 => {
-            Some(pack(&data.buffer::<i32>(0)[..data.len()], |value| test(value.into())))
-        }
-        DataType::Int64 | DataType::Timestamp(..) => Some(pack(&data.buffer::<i64>(0)[..data.len()], test)),
-        _ => None,
-    }
-}
-
-/// Visits those that are not NULL. False if the keys are not whole numbers.
-fn for_each_integer(keys: &ArrayRef, mut visit: impl FnMut(i64)) -> bool {
-    fn each<T: Copy + Into<i64>>(keys: &ArrayRef, values: &[T], visit: &mut impl FnMut(i64)) {
-        match keys.nulls() {
-            Some(nulls) => nulls.valid_indices().for_each(|row| visit(values[row].into())),
-            None => values[..keys.len()].iter().for_each(|value| visit((*value).into())),
-        }
-    }
-    match keys.data_type() {
-        DataType::Int32 | DataType::Date32 => each(keys, keys.to_data().buffer::<i32>(0), &mut visit),
-        DataType::Int64 | DataType::Timestamp(..) => each(keys, keys.to_data().buffer::<i64>(0), &mut visit),
-        _ => return false,
-    }
-    true
 }
 
 /// True for every value that is in the set, and for few others.

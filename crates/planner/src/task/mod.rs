@@ -5,8 +5,10 @@
 
 mod aggregate;
 mod assemble;
+mod batches;
 mod concat;
 mod filter;
+mod integers;
 mod join;
 mod key_set;
 mod ranges;
@@ -28,14 +30,13 @@ use holdfast_catalog::ScanReader;
 use holdfast_protocol::{Launch, codec};
 use holdfast_shuffle::{Route, Routed};
 
+pub use batches::Batches;
 pub use shared::SharedBuilds;
 
 use crate::body::{Assignment, Body, Routing};
 use crate::template::Exec;
 use assemble::Assembler;
 use ranges::Ranges;
-
-pub type Batches = BoxStream<'static, Result<RecordBatch>>;
 
 /// The rows of one of a task's reads.
 pub trait Input: Send + Sync {
@@ -113,7 +114,7 @@ async fn start(
     assembler.env.shared.release_idle();
     let batches = metrics.0.get_or_init(|| plan).execute(0, assembler.context)?;
     let routed = batches.map(move |batch| {
-        let batch = concat::conform(batch?, &schema)?;
+        let batch = batches::conform(batch?, &schema)?;
         Ok(Routed { route: router.route(&batch)?, batch })
     });
     Ok(routed.boxed())

@@ -6,16 +6,16 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use datafusion::arrow::array::RecordBatch;
-use datafusion::common::utils::memory::get_record_batch_memory_size;
+use datafusion::arrow::compute::concat_batches;
+use datafusion::common::utils::memory::{RecordBatchMemoryCounter, get_record_batch_memory_size};
 use datafusion::common::{Result, internal_datafusion_err};
+use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryPool, MemoryReservation};
-use datafusion::execution::{SendableRecordBatchStream, TaskContext};
-use datafusion::physical_plan::joins::{HashJoinExec, PreparedHashJoinBuild};
-use datafusion::physical_plan::memory::MemoryStream;
 use futures::TryStreamExt;
 use holdfast_protocol::{Generation, StageId};
 use parking_lot::Mutex;
 
+use super::join::Table;
 use super::key_set::KeySet;
 use crate::graph::NodeIndex;
 use crate::template::Exec;
@@ -55,6 +55,7 @@ pub struct SharedBuilds {
 }
 
 /// Charged to the pool for as long as anyone holds it.
+#[derive(Debug)]
 pub struct Charged<T> {
     pub value: T,
     _reservation: MemoryReservation,
@@ -65,17 +66,8 @@ impl SharedBuilds {
         Self { pool, slots: Mutex::default() }
     }
 
-    pub(super) async fn rows(&self, broadcast: &Broadcast) -> Result<Arc<Charged<Vec<RecordBatch>>>> {
-        let collect = async {
-            let reservation = MemoryConsumer::new("broadcast").register(&self.pool);
-            let (mut stream, mut batches) = (broadcast.plan.execute(0, Arc::clone(&broadcast.context))?, Vec::new());
-            while let Some(batch) = stream.try_next().await? {
-                reservation.try_grow(get_record_batch_memory_size(&batch))?;
-                batches.push(batch);
-            }
-            Ok(Arc::new(Charged { value: batches, _reservation: reservation }))
-        };
-        self.once(broadcast, Product::Rows, collect).await
+    pub(super) async fn rows(&self, broadcast: &Broadcast) -> Result<Arc<Charged<RecordBatch>>> {
+        self.once(broadcast, Product::Rows, collect(&broadcast.plan, &broadcast.context, &self.pool)).await
     }
 
     pub(super) async fn key_set(&self, broadcast: &Broadcast, column: usize) -> Result<Arc<KeySet>> {
@@ -84,7 +76,7 @@ impl SharedBuilds {
             let (stage, history) = broadcast.source;
             let wanted_whole = self.slots.lock().contains_key(&(stage, history, Product::Rows));
             let keys: Vec<_> = if wanted_whole {
-                self.rows(broadcast).await?.value.iter().map(key).collect()
+                vec![key(&self.rows(broadcast).await?.value)]
             } else {
                 broadcast
                     .plan
@@ -101,16 +93,15 @@ impl SharedBuilds {
     pub(super) async fn table(
         &self,
         broadcast: &Broadcast,
-        node: NodeIndex,
-        join: &HashJoinExec,
-    ) -> Result<Arc<PreparedHashJoinBuild>> {
+        join: NodeIndex,
+        keys: &[usize],
+        nulls_match: bool,
+    ) -> Result<Arc<Table>> {
         let build = async {
-            let rows = self.rows(broadcast).await?.value.clone();
-            let rows: SendableRecordBatchStream = Box::pin(MemoryStream::try_new(rows, broadcast.plan.schema(), None)?);
-            let options = Arc::clone(broadcast.context.session_config().options());
-            join.prepare_build(rows, Arc::clone(&self.pool), options).await
+            let reservation = MemoryConsumer::new("broadcast join").register(&self.pool);
+            Ok(Arc::new(Table::build(self.rows(broadcast).await?, keys, nulls_match, reservation)?))
         };
-        self.once(broadcast, Product::Table { join: node }, build).await
+        self.once(broadcast, Product::Table { join }, build).await
     }
 
     /// Drops what no task has wanted lately. A task that still uses it has it from its own reference.
@@ -140,6 +131,27 @@ impl SharedBuilds {
         };
         made.downcast().map_err(|_| internal_datafusion_err!("two shared builds have one name"))
     }
+}
+
+/// All of a plan's rows as one batch.
+pub async fn collect(
+    plan: &Exec,
+    context: &Arc<TaskContext>,
+    pool: &Arc<dyn MemoryPool>,
+) -> Result<Arc<Charged<RecordBatch>>> {
+    let reservation = MemoryConsumer::new("rows of a join").register(pool);
+    let (mut stream, mut batches) = (plan.execute(0, Arc::clone(context))?, Vec::new());
+    let mut counter = RecordBatchMemoryCounter::new();
+    while let Some(batch) = stream.try_next().await? {
+        reservation.try_grow(counter.count_batch(&batch))?;
+        batches.push(batch);
+    }
+    // For a moment they are there twice.
+    reservation.try_grow(reservation.size())?;
+    let value = concat_batches(&plan.schema(), &batches)?;
+    drop(batches);
+    reservation.resize(get_record_batch_memory_size(&value));
+    Ok(Arc::new(Charged { value, _reservation: reservation }))
 }
 
 impl Slot {

@@ -29,8 +29,8 @@ pub fn from_batch(batch: RecordBatch) -> Result<Exec> {
     from_fn(batch.schema(), move |_| Ok(stream::iter([Ok(batch.clone())]).boxed()))
 }
 
-pub fn from_rows(schema: SchemaRef, rows: Arc<Charged<Vec<RecordBatch>>>) -> Result<Exec> {
-    from_fn(schema, move |_| Ok(stream::iter(rows.value.clone()).map(Ok).boxed()))
+pub fn from_rows(rows: Arc<Charged<RecordBatch>>) -> Result<Exec> {
+    from_fn(rows.value.schema(), move |_| Ok(stream::iter([Ok(rows.value.clone())]).boxed()))
 }
 
 struct Source {

@@ -12,8 +12,15 @@ async fn check_all(queries: &[&str]) {
 #[tokio::test(flavor = "multi_thread")]
 async fn joins_of_every_type_with_either_side_the_larger() {
     let world = World::new().await;
-    let conditions =
-        ["a.k = b.k", "a.k = b.k and a.id % 3 < b.id % 4", "a.k + 1 = b.id", "a.id < b.id - 190 and a.id + b.id < 220"];
+    let conditions = [
+        "a.k = b.k",
+        "a.k = b.k and a.id % 3 < b.id % 4",
+        "a.k + 1 = b.id",
+        "a.k = b.k and a.id % 2 = b.id % 2",
+        "a.k * 1000003 = b.k * 1000003",
+        "cast(a.k as varchar) = cast(b.k as varchar)",
+        "a.id < b.id - 190 and a.id + b.id < 220",
+    ];
     for (a, b) in [("facts", "dims"), ("dims", "facts"), ("dims", "nothing"), ("nothing", "dims")] {
         for on in conditions {
             for join in ["inner", "left", "right", "full"] {

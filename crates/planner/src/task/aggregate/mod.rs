@@ -16,7 +16,7 @@ use datafusion::common::cast::as_boolean_array;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::execution::memory_pool::MemoryConsumer;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
-use datafusion::physical_expr::EquivalenceProperties;
+
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode, aggregate_expressions, evaluate_many};
 use datafusion::physical_plan::empty::EmptyExec;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
@@ -26,6 +26,7 @@ use datafusion::physical_plan::{
 };
 use futures::{StreamExt, TryStreamExt, stream};
 
+use super::batches::{Batches, coalesced, plain_properties};
 use crate::template::{Exec, Expr};
 use grouping::{Grouping, Rows, Terms};
 use sets::Sets;
@@ -64,9 +65,7 @@ struct GroupExec {
 
 impl GroupExec {
     fn new(aggregate: AggregateExec) -> Self {
-        let unordered = EquivalenceProperties::new(aggregate.schema());
-        let properties = Arc::new(aggregate.properties().as_ref().clone().with_eq_properties(unordered));
-        Self { aggregate: Arc::new(aggregate), properties }
+        Self { properties: plain_properties(aggregate.schema()), aggregate: Arc::new(aggregate) }
     }
 }
 
@@ -119,7 +118,7 @@ fn with_inputs(aggregate: &Arc<AggregateExec>, inputs: Vec<Exec>) -> Result<Exec
 struct Run {
     aggregate: Arc<AggregateExec>,
     context: Arc<TaskContext>,
-    input: SendableRecordBatchStream,
+    input: Batches,
     arguments: Vec<Vec<Expr>>,
     grouping: Grouping,
     sets: Option<Sets>,
@@ -134,7 +133,7 @@ impl Run {
         let reservation = MemoryConsumer::new("GroupExec").register(context.memory_pool());
         let sets = groups.has_grouping_set().then(|| Sets::new(&aggregate, &reservation)).transpose()?;
         Ok(Self {
-            input: aggregate.input().execute(0, Arc::clone(&context))?,
+            input: coalesced(aggregate.input().execute(0, Arc::clone(&context))?),
             arguments: aggregate_expressions(aggregate.aggr_expr(), &mode, keys.len())?,
             grouping: Grouping::new(keys, aggregate.aggr_expr().to_vec(), partial, reservation)?,
             sets,

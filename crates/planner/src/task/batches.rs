@@ -1,0 +1,58 @@
+//! What our operators have in common.
+
+use std::sync::Arc;
+
+use datafusion::arrow::array::{RecordBatch, RecordBatchOptions};
+use datafusion::arrow::compute::{BatchCoalescer, CastOptions, cast_with_options};
+use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::common::Result;
+use datafusion::execution::SendableRecordBatchStream;
+use datafusion::physical_expr::EquivalenceProperties;
+use datafusion::physical_plan::execution_plan::{Boundedness, EmissionType};
+use datafusion::physical_plan::{Partitioning, PlanProperties};
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+
+pub type Batches = BoxStream<'static, Result<RecordBatch>>;
+
+/// Below this many rows, the work that an operator does once for each batch starts to show.
+const SMALL_BATCH_ROWS: usize = 512;
+
+/// One partition, and no promise of any order.
+pub fn plain_properties(schema: SchemaRef) -> Arc<PlanProperties> {
+    let (equivalences, one) = (EquivalenceProperties::new(schema), Partitioning::UnknownPartitioning(1));
+    Arc::new(PlanProperties::new(equivalences, one, EmissionType::Incremental, Boundedness::Bounded))
+}
+
+/// Joins small batches together, and may let large ones overtake them.
+pub fn coalesced(input: SendableRecordBatchStream) -> Batches {
+    let small = BatchCoalescer::new(input.schema(), 8 * SMALL_BATCH_ROWS);
+    let batches = stream::try_unfold((input.fuse(), small), async |(mut input, mut small)| {
+        while !small.has_completed_batch() {
+            match input.try_next().await? {
+                Some(batch) if batch.num_rows() >= SMALL_BATCH_ROWS => return Ok(Some((batch, (input, small)))),
+                Some(batch) => small.push_batch(batch)?,
+                None => {
+                    small.finish_buffered_batch()?;
+                    break;
+                }
+            }
+        }
+        Ok(small.next_completed_batch().map(|batch| (batch, (input, small))))
+    });
+    batches.boxed()
+}
+
+/// Gives a batch the names and the nullability of `schema`, inside nested types too.
+pub fn conform(batch: RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
+    let strict = CastOptions { safe: false, ..CastOptions::default() };
+    let columns = batch.columns().iter().zip(schema.fields()).map(|(column, field)| {
+        if column.data_type() == field.data_type() {
+            Ok(Arc::clone(column))
+        } else {
+            cast_with_options(column, field.data_type(), &strict)
+        }
+    });
+    let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
+    Ok(RecordBatch::try_new_with_options(Arc::clone(schema), columns.collect::<Result<_, _>>()?, &options)?)
+}

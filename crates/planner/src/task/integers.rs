@@ -1,0 +1,72 @@
+//! Columns of whole numbers, which keys nearly always are, whatever they count.
+
+use datafusion::arrow::array::{Array, ArrayRef};
+use datafusion::arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
+use datafusion::arrow::datatypes::DataType;
+
+pub struct Integers {
+    values: Values,
+    nulls: Option<NullBuffer>,
+}
+
+enum Values {
+    Narrow(ScalarBuffer<i32>),
+    Wide(ScalarBuffer<i64>),
+}
+
+impl Integers {
+    pub fn of(array: &ArrayRef) -> Option<Self> {
+        let data = array.to_data();
+        let buffer = data.buffers().first()?.clone();
+        let values = match array.data_type() {
+            DataType::Int32 | DataType::Date32 => Values::Narrow(ScalarBuffer::new(buffer, data.offset(), data.len())),
+            DataType::Int64 | DataType::Timestamp(..) => {
+                Values::Wide(ScalarBuffer::new(buffer, data.offset(), data.len()))
+            }
+            _ => return None,
+        };
+        Some(Self { values, nulls: array.nulls().filter(|nulls| nulls.null_count() > 0).cloned() })
+    }
+
+    /// Leaves out NULLs.
+    pub fn for_each(&self, mut visit: impl FnMut(i64)) {
+        match (&self.values, &self.nulls) {
+            (Values::Narrow(values), None) => values.iter().for_each(|value| visit(i64::from(*value))),
+            (Values::Wide(values), None) => values.iter().for_each(|value| visit(*value)),
+            (Values::Narrow(values), Some(nulls)) => nulls.valid_indices().for_each(|row| visit(values[row].into())),
+            (Values::Wide(values), Some(nulls)) => nulls.valid_indices().for_each(|row| visit(values[row])),
+        }
+    }
+
+    /// The least and the greatest, unless all are NULL.
+    pub fn bounds(&self) -> Option<(i64, i64)> {
+        let (mut least, mut greatest) = (i64::MAX, i64::MIN);
+        self.for_each(|value| (least, greatest) = (least.min(value), greatest.max(value)));
+        (least <= greatest).then_some((least, greatest))
+    }
+
+    /// A NULL comes as any number.
+    pub fn zip_into(&self, words: &mut [u64], visit: impl Fn(&mut u64, i64)) {
+        match &self.values {
+            Values::Narrow(values) => {
+                words.iter_mut().zip(values).for_each(|(word, value)| visit(word, (*value).into()))
+            }
+            Values::Wide(values) => words.iter_mut().zip(values).for_each(|(word, value)| visit(word, *value)),
+        }
+    }
+
+    /// A NULL is tested as any number.
+    pub fn test(&self, test: impl Fn(i64) -> bool) -> BooleanBuffer {
+        match &self.values {
+            Values::Narrow(values) => pack(values, |value| test(value.into())),
+            Values::Wide(values) => pack(values, test),
+        }
+    }
+}
+
+pub fn pack<T: Copy>(values: &[T], test: impl Fn(T) -> bool) -> BooleanBuffer {
+    let word = |values: &[T]| values.iter().rev().fold(0, |word, value| word << 1 | u64::from(test(*value)));
+    let (whole, rest) = values.as_chunks::<64>();
+    let words: Vec<u64> = whole.iter().map(|values| word(values)).chain([word(rest)]).collect();
+    BooleanBuffer::new(words.into(), 0, values.len())
+}
