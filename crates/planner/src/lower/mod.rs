@@ -19,6 +19,8 @@ use holdfast_protocol::codec;
 use holdfast_sql::{Analyzed, Mode};
 use xxhash_rust::xxh3::xxh3_128;
 
+pub use repeatable::is_plain;
+
 use crate::graph::{Graph, Kind, Node, NodeIndex, Origin};
 use crate::template::{EncodedSchema, Exec, Expr, Template};
 

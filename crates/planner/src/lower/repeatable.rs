@@ -47,7 +47,7 @@ pub fn has_plain_equality(fields: &[FieldRef]) -> bool {
     fields.iter().all(|field| is_plain(field.data_type()))
 }
 
-fn is_plain(data_type: &DataType) -> bool {
+pub fn is_plain(data_type: &DataType) -> bool {
     match data_type {
         DataType::Dictionary(_, values) => is_plain(values),
         other => !other.is_floating() && !other.is_nested(),

@@ -18,14 +18,14 @@ use datafusion::physical_plan::limit::LocalLimitExec;
 use datafusion::physical_plan::recursive_query::RecursiveQueryExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::work_table::WorkTableExec;
-use datafusion::physical_plan::{ChildrenPropertiesMode, ReplaceChildrenOptions};
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryStreamExt};
 use holdfast_protocol::{ErrorCode, Generation, QueryError, StageId};
 
 use super::concat::ConcatExec;
 use super::shared::Broadcast;
-use super::{DECODING, Input, TaskEnv, aggregate, ranges, source};
+use super::stand_in::{take_over, with_inputs};
+use super::{DECODING, Input, TaskEnv, ranges, source};
 use crate::body::{Action, Assignment, Operator, Port};
 use crate::explain;
 use crate::graph::NodeIndex;
@@ -62,7 +62,7 @@ impl Assembler {
         // Dynamic filters only skip rows that a join or a top-k in this same task would drop.
         let plan = FilterPushdown::new_post_optimization().optimize(plan, self.context.session_config().options())?;
         let plan = plan.transform_down(fuse_aggregates).data()?;
-        if self.frugal { Ok(plan) } else { aggregate::take_over(plan) }
+        if self.frugal { Ok(plan) } else { take_over(plan) }
     }
 
     /// For inputs that are known to be small.
@@ -179,7 +179,7 @@ pub(super) fn with_required_sorts(operator: Exec) -> Result<Exec> {
             _ => input,
         });
     }
-    operator.replace_children(inputs, ReplaceChildrenOptions::new(ChildrenPropertiesMode::Recompute))
+    with_inputs(operator, inputs)
 }
 
 /// DataFusion can also infer an order through casts and equal columns, but its windows then fail to find it.

@@ -43,6 +43,10 @@ pub fn coalesced(input: SendableRecordBatchStream) -> Batches {
     batches.boxed()
 }
 
+pub fn sliced(all: RecordBatch, batch_rows: usize) -> impl Iterator<Item = RecordBatch> {
+    (0..all.num_rows()).step_by(batch_rows).map(move |start| all.slice(start, batch_rows.min(all.num_rows() - start)))
+}
+
 /// Gives a batch the names and the nullability of `schema`, inside nested types too.
 pub fn conform(batch: RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
     let strict = CastOptions { safe: false, ..CastOptions::default() };

@@ -13,7 +13,10 @@ mod join;
 mod key_set;
 mod ranges;
 mod shared;
+mod sort;
 mod source;
+mod stand_in;
+mod window;
 
 use std::collections::HashMap;
 use std::sync::{Arc, LazyLock, OnceLock};

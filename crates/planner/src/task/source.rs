@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use datafusion::arrow::array::RecordBatch;
 use datafusion::arrow::datatypes::SchemaRef;
-use datafusion::common::Result;
+use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::streaming::{PartitionStream, StreamingTableExec};
 use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 
 use super::Batches;
 use super::shared::Charged;
@@ -23,6 +24,12 @@ pub fn from_fn(
 ) -> Result<Exec> {
     let source = Arc::new(Source { schema: Arc::clone(&schema), open: Arc::new(open) });
     Ok(Arc::new(StreamingTableExec::try_new(schema, vec![source], None, [], false, None)?))
+}
+
+/// It can be executed only once.
+pub fn from_stream(schema: SchemaRef, batches: Batches) -> Result<Exec> {
+    let batches = Mutex::new(Some(batches));
+    from_fn(schema, move |_| batches.lock().take().ok_or_else(|| internal_datafusion_err!("a stream is read twice")))
 }
 
 pub fn from_batch(batch: RecordBatch) -> Result<Exec> {

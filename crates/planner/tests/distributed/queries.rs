@@ -111,6 +111,20 @@ async fn windows() {
     .await;
 }
 
+/// Partitions of one row, and partitions that span several batches.
+#[tokio::test(flavor = "multi_thread")]
+async fn ranks_and_shifts_across_batches() {
+    let world = World::new().await;
+    let rows = "(select id * 20 + n as i, k, g, s from (select id, k, g, s, unnest(range(20)) n from facts))";
+    for keys in ["k", "s, g", "i / 2", "i % 2"] {
+        let sql = format!(
+            "select i, rank() over p, dense_rank() over p, row_number() over t, lag(s) over t, lead(k, 3) over t
+            from {rows} window p as (partition by {keys} order by s desc, g), t as (partition by {keys} order by -i)"
+        );
+        world.check_with([("mixed", mixed()), ("single", single())], &sql).await;
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn set_operations_and_literal_rows() {
     check_all(&[

@@ -7,39 +7,33 @@ mod grouping;
 mod keys;
 mod sets;
 
-use std::fmt;
 use std::sync::Arc;
 
 use datafusion::arrow::array::{ArrayRef, RecordBatch};
 use datafusion::common::Result;
 use datafusion::common::cast::as_boolean_array;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::MemoryConsumer;
-use datafusion::execution::{SendableRecordBatchStream, TaskContext};
-
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode, aggregate_expressions, evaluate_many};
 use datafusion::physical_plan::empty::EmptyExec;
-use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
-use datafusion::physical_plan::{
-    ChildrenPropertiesMode, DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties, ReplaceChildrenOptions,
-    collect,
-};
+use datafusion::physical_plan::{ExecutionPlan, collect};
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::batches::{Batches, coalesced, plain_properties};
+use super::batches::{Batches, coalesced, sliced};
+use super::stand_in::{self, with_inputs};
 use crate::template::{Exec, Expr};
 use grouping::{Grouping, Rows, Terms};
 use sets::Sets;
 
-/// Replaces each of the plan's aggregates that we can run.
-pub fn take_over(plan: Exec) -> Result<Exec> {
-    let replace = |operator: Exec| {
-        Ok(match operator.downcast_ref::<AggregateExec>().filter(|aggregate| is_common(aggregate)) {
-            Some(aggregate) => Transformed::yes(Arc::new(GroupExec::new(aggregate.clone())) as Exec),
-            None => Transformed::no(operator),
-        })
-    };
-    plan.transform_up(replace).data()
+pub fn stand_in(operator: &Exec) -> Option<stand_in::Run> {
+    let aggregate = Arc::new(operator.downcast_ref::<AggregateExec>().filter(|it| is_common(it))?.clone());
+    Some(Box::new(move |context| {
+        let steps = stream::try_unfold(Some(Run::new(Arc::clone(&aggregate), context)?), async |run| match run {
+            Some(run) => run.step().await.map(Some),
+            None => Ok(None),
+        });
+        Ok(steps.map_ok(|batches| stream::iter(batches).map(Ok)).try_flatten().boxed())
+    }))
 }
 
 fn is_common(aggregate: &AggregateExec) -> bool {
@@ -55,63 +49,6 @@ fn is_common(aggregate: &AggregateExec) -> bool {
             AggregateMode::Final | AggregateMode::Single => !groups.has_grouping_set(),
             _ => false,
         }
-}
-
-#[derive(Debug)]
-struct GroupExec {
-    aggregate: Arc<AggregateExec>,
-    properties: Arc<PlanProperties>,
-}
-
-impl GroupExec {
-    fn new(aggregate: AggregateExec) -> Self {
-        Self { properties: plain_properties(aggregate.schema()), aggregate: Arc::new(aggregate) }
-    }
-}
-
-impl DisplayAs for GroupExec {
-    fn fmt_as(&self, format: DisplayFormatType, f: &mut fmt::Formatter) -> fmt::Result {
-        self.aggregate.fmt_as(format, f)
-    }
-}
-
-impl ExecutionPlan for GroupExec {
-    fn name(&self) -> &str {
-        "GroupExec"
-    }
-
-    fn properties(&self) -> &Arc<PlanProperties> {
-        &self.properties
-    }
-
-    fn children(&self) -> Vec<&Exec> {
-        self.aggregate.children()
-    }
-
-    fn apply_expressions(
-        &self,
-        visit: &mut dyn FnMut(&Expr) -> Result<TreeNodeRecursion>,
-    ) -> Result<TreeNodeRecursion> {
-        self.aggregate.apply_expressions(visit)
-    }
-
-    fn with_new_children(self: Arc<Self>, inputs: Vec<Exec>) -> Result<Exec> {
-        with_inputs(&self.aggregate, inputs)
-    }
-
-    fn execute(&self, _: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        let run = Run::new(Arc::clone(&self.aggregate), context)?;
-        let steps = stream::try_unfold(Some(run), async |run| match run {
-            Some(run) => run.step().await.map(Some),
-            None => Ok(None),
-        });
-        let batches = steps.map_ok(|batches| stream::iter(batches).map(Ok)).try_flatten();
-        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
-    }
-}
-
-fn with_inputs(aggregate: &Arc<AggregateExec>, inputs: Vec<Exec>) -> Result<Exec> {
-    Arc::clone(aggregate).replace_children(inputs, ReplaceChildrenOptions::new(ChildrenPropertiesMode::Recompute))
 }
 
 /// One execution.
@@ -130,7 +67,7 @@ impl Run {
         let (groups, mode, schema) = (aggregate.group_expr(), *aggregate.mode(), aggregate.schema());
         let keys = schema.fields()[..groups.expr().len()].to_vec();
         let partial = mode == AggregateMode::Partial;
-        let reservation = MemoryConsumer::new("GroupExec").register(context.memory_pool());
+        let reservation = MemoryConsumer::new("groups").register(context.memory_pool());
         let sets = groups.has_grouping_set().then(|| Sets::new(&aggregate, &reservation)).transpose()?;
         Ok(Self {
             input: coalesced(aggregate.input().execute(0, Arc::clone(&context))?),
@@ -153,7 +90,7 @@ impl Run {
             None if !self.saw_rows && self.sets.is_some() => {
                 // The set of no columns has a group even now, and DataFusion knows what is in it.
                 let nothing = Arc::new(EmptyExec::new(self.aggregate.input().schema()));
-                return Ok((collect(with_inputs(&self.aggregate, vec![nothing])?, self.context).await?, None));
+                return Ok((collect(with_inputs(self.aggregate, vec![nothing])?, self.context).await?, None));
             }
             None => self.grouping.drain()?,
         };
@@ -163,9 +100,7 @@ impl Run {
         };
         let (batch_rows, mut batches) = (self.context.session_config().batch_size(), Vec::new());
         for columns in made {
-            let all = RecordBatch::try_new(self.aggregate.schema(), columns)?;
-            let slice = |start: usize| all.slice(start, batch_rows.min(all.num_rows() - start));
-            batches.extend((0..all.num_rows()).step_by(batch_rows).map(slice));
+            batches.extend(sliced(RecordBatch::try_new(self.aggregate.schema(), columns)?, batch_rows));
         }
         Ok((batches, (!ended).then_some(self)))
     }

@@ -1,0 +1,113 @@
+//! Sort keys as a sequence of unsigned words, so that rows compare as their words do.
+
+use datafusion::arrow::array::{Array, ArrayRef, AsArray};
+use datafusion::arrow::compute::SortColumn;
+use datafusion::arrow::datatypes::{ArrowNativeType, DataType, Decimal128Type};
+
+/// A word holds this many bytes of a string, and then how many of them there are.
+const STRING_BYTES: usize = 7;
+
+/// Strings that agree for longer are compared whole.
+const MAX_STRING_DIGITS: usize = 8;
+
+/// Gives one word for each of some rows.
+pub type Digit<'a> = Box<dyn Fn(&[u32]) -> Vec<u64> + 'a>;
+
+pub fn is_supported(data_type: &DataType) -> bool {
+    use DataType::*;
+    matches!(
+        data_type,
+        Int8 | Int16 | Int32 | Int64 | UInt64 | Date32 | Timestamp(..) | Decimal128(..) | Float64 | Boolean | Utf8View
+    )
+}
+
+/// The most significant first, and whether rows that agree in all of them have equal keys.
+pub fn of(keys: &[SortColumn]) -> (Vec<Digit<'_>>, bool) {
+    let mut all: Vec<Digit> = Vec::new();
+    for SortColumn { values, options } in keys {
+        let options = options.unwrap_or_default();
+        let nulls = values.nulls().filter(|nulls| nulls.null_count() > 0);
+        if let Some(nulls) = nulls {
+            all.push(each(move |row| u64::from(nulls.is_valid(row) == options.nulls_first)));
+        }
+        let (digits, complete) = of_values(values);
+        for digit in digits {
+            all.push(Box::new(move |rows| {
+                let mut words = digit(rows);
+                if options.descending {
+                    words.iter_mut().for_each(|word| *word = !*word);
+                }
+                if let Some(nulls) = nulls {
+                    // Any one word will do for all NULLs. One that occurs anyway keeps the range narrow.
+                    let is_valid = |row: &u32| nulls.is_valid(*row as usize);
+                    let filler = rows.iter().position(is_valid).map_or(0, |place| words[place]);
+                    words
+                        .iter_mut()
+                        .zip(rows)
+                        .for_each(|(word, row)| *word = if is_valid(row) { *word } else { filler });
+                }
+                words
+            }));
+        }
+        if !complete {
+            return (all, false);
+        }
+    }
+    (all, true)
+}
+
+fn of_values(values: &ArrayRef) -> (Vec<Digit<'_>>, bool) {
+    let fits = |value: &i128| i64::try_from(*value).is_ok();
+    let digits = match values.data_type() {
+        DataType::Int8 => vec![natives(values, |value: i8| signed(value.into()))],
+        DataType::Int16 => vec![natives(values, |value: i16| signed(value.into()))],
+        DataType::Int32 | DataType::Date32 => vec![natives(values, |value: i32| signed(value.into()))],
+        DataType::Int64 | DataType::Timestamp(..) => vec![natives(values, signed)],
+        DataType::UInt64 => vec![natives(values, |value: u64| value)],
+        // Arrow's total order: a negative number has its other bits turned round.
+        DataType::Float64 => vec![natives(values, |bits: i64| signed(bits ^ ((bits >> 63) as u64 >> 1) as i64))],
+        DataType::Decimal128(..) if values.as_primitive::<Decimal128Type>().values().iter().all(fits) => {
+            vec![natives(values, |value: i128| signed(value as i64))]
+        }
+        DataType::Decimal128(..) => {
+            vec![natives(values, |value: i128| signed((value >> 64) as i64)), natives(values, |low: i128| low as u64)]
+        }
+        DataType::Boolean => vec![each(|row| values.as_boolean().value(row).into())],
+        DataType::Utf8View => return of_strings(values),
+        _ => return (Vec::new(), false),
+    };
+    (digits, true)
+}
+
+fn of_strings(values: &ArrayRef) -> (Vec<Digit<'_>>, bool) {
+    let strings = values.as_string_view();
+    let needed = strings.lengths().max().map_or(0, |longest| (longest as usize).div_ceil(STRING_BYTES));
+    let digit = |number: usize| {
+        each(move |row| {
+            let rest = strings.value(row).as_bytes().get(number * STRING_BYTES..).unwrap_or_default();
+            match rest.first_chunk() {
+                Some(eight) => u64::from_be_bytes(*eight) & !0xff | STRING_BYTES as u64,
+                None => {
+                    (0..).zip(rest).fold(rest.len() as u64, |word, (n, byte)| word | u64::from(*byte) << (56 - 8 * n))
+                }
+            }
+        })
+    };
+    ((0..needed.min(MAX_STRING_DIGITS)).map(digit).collect(), needed <= MAX_STRING_DIGITS)
+}
+
+fn signed(value: i64) -> u64 {
+    value as u64 ^ 1 << 63
+}
+
+fn natives<'a, T: ArrowNativeType>(values: &ArrayRef, word: impl Fn(T) -> u64 + 'a) -> Digit<'a> {
+    let data = values.to_data();
+    Box::new(move |rows| {
+        let values = data.buffer::<T>(0);
+        rows.iter().map(|row| word(values[*row as usize])).collect()
+    })
+}
+
+fn each<'a>(word: impl Fn(usize) -> u64 + 'a) -> Digit<'a> {
+    Box::new(move |rows| rows.iter().map(|row| word(*row as usize)).collect())
+}

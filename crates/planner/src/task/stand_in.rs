@@ -1,0 +1,85 @@
+//! Our own way to run one of DataFusion's operators, in its place in a plan.
+
+use std::fmt;
+use std::sync::Arc;
+
+use datafusion::common::Result;
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::physical_plan::metrics::MetricsSet;
+use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
+use datafusion::physical_plan::{
+    ChildrenPropertiesMode, DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties, ReplaceChildrenOptions,
+};
+
+use super::batches::Batches;
+use super::{aggregate, sort, window};
+use crate::template::{Exec, Expr};
+
+/// Gives the operator's rows, in any order that the operator promises.
+pub type Run = Box<dyn Fn(Arc<TaskContext>) -> Result<Batches> + Send + Sync>;
+
+/// Replaces each of the plan's operators that we can run faster.
+pub fn take_over(plan: Exec) -> Result<Exec> {
+    let replace = |original: Exec| {
+        Ok(match [aggregate::stand_in, sort::stand_in, window::stand_in].iter().find_map(|ours| ours(&original)) {
+            Some(run) => Transformed::yes(Arc::new(StandIn { original, run }) as Exec),
+            None => Transformed::no(original),
+        })
+    };
+    plan.transform_up(replace).data()
+}
+
+pub fn with_inputs(operator: Exec, inputs: Vec<Exec>) -> Result<Exec> {
+    operator.replace_children(inputs, ReplaceChildrenOptions::new(ChildrenPropertiesMode::Recompute))
+}
+
+struct StandIn {
+    original: Exec,
+    run: Run,
+}
+
+impl fmt::Debug for StandIn {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("StandIn").field(&self.original).finish()
+    }
+}
+
+impl DisplayAs for StandIn {
+    fn fmt_as(&self, format: DisplayFormatType, f: &mut fmt::Formatter) -> fmt::Result {
+        self.original.fmt_as(format, f)
+    }
+}
+
+impl ExecutionPlan for StandIn {
+    fn name(&self) -> &str {
+        "StandIn"
+    }
+
+    fn properties(&self) -> &Arc<PlanProperties> {
+        self.original.properties()
+    }
+
+    fn children(&self) -> Vec<&Exec> {
+        self.original.children()
+    }
+
+    fn apply_expressions(
+        &self,
+        visit: &mut dyn FnMut(&Expr) -> Result<TreeNodeRecursion>,
+    ) -> Result<TreeNodeRecursion> {
+        self.original.apply_expressions(visit)
+    }
+
+    fn with_new_children(self: Arc<Self>, inputs: Vec<Exec>) -> Result<Exec> {
+        with_inputs(Arc::clone(&self.original), inputs)
+    }
+
+    fn execute(&self, _: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
+        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), (self.run)(context)?)))
+    }
+
+    fn metrics(&self) -> Option<MetricsSet> {
+        self.original.metrics()
+    }
+}
