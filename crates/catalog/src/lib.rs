@@ -7,6 +7,7 @@
 //! The crate knows nothing of stages, tasks or SQL text.
 
 mod catalog;
+mod clustering;
 mod error;
 mod folder;
 mod footer;
@@ -23,6 +24,7 @@ mod table;
 mod wire;
 
 pub use catalog::Catalog;
-pub use plan::{ScanSpec, TableScanExec};
+pub use clustering::Clustering;
+pub use plan::{ScanFacts, ScanSpec, TableScanExec};
 pub use scan::{ScanExec, ScanReader};
 pub use split::Split;

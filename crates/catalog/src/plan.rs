@@ -20,6 +20,7 @@ use datafusion_proto::protobuf::PhysicalExprNode;
 use prost::Message;
 use serde::{Deserialize, Serialize};
 
+use crate::clustering::Clustering;
 use crate::schema::{TableColumn, schema_of};
 use crate::split::Split;
 
@@ -91,13 +92,24 @@ impl ScanSpec {
     }
 }
 
+/// What is known of a scan before it runs.
+#[derive(Debug)]
+pub struct ScanFacts {
+    /// Estimates, of the rows that it gives.
+    pub statistics: Arc<Statistics>,
+    /// For each column that it gives, if the rows lie roughly in its order. These are certain.
+    pub clusterings: Vec<Option<Clustering>>,
+    /// How many of the table's columns it reads, from 0 to 1.
+    pub share_of_columns: f32,
+}
+
 /// The leaf that stands for a whole table in a plan that is yet to be cut into stages.
 #[derive(Debug)]
 pub struct TableScanExec {
     spec: ScanSpec,
     filters: Vec<Arc<dyn PhysicalExpr>>,
     splits: Vec<Split>,
-    statistics: Arc<Statistics>,
+    facts: ScanFacts,
     properties: Arc<PlanProperties>,
 }
 
@@ -106,13 +118,17 @@ impl TableScanExec {
         spec: ScanSpec,
         filters: Vec<Arc<dyn PhysicalExpr>>,
         splits: Vec<Split>,
-        statistics: Statistics,
+        facts: ScanFacts,
     ) -> Self {
-        Self { properties: spec.properties(), spec, filters, splits, statistics: Arc::new(statistics) }
+        Self { properties: spec.properties(), spec, filters, splits, facts }
     }
 
     pub fn spec(&self) -> &ScanSpec {
         &self.spec
+    }
+
+    pub fn facts(&self) -> &ScanFacts {
+        &self.facts
     }
 
     /// One for each file that the filters could not rule out.
@@ -161,6 +177,6 @@ impl ExecutionPlan for TableScanExec {
     }
 
     fn statistics_from_inputs(&self, _: &[Arc<Statistics>], _: &StatisticsArgs) -> Result<Arc<Statistics>> {
-        Ok(self.statistics.clone())
+        Ok(self.facts.statistics.clone())
     }
 }

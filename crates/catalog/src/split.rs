@@ -98,22 +98,26 @@ impl Split {
         xxh3_64_with_seed(self.file.pinned.url.as_bytes(), self.extents.first().map_or(0, |first| first.bytes.start))
     }
 
-    /// Cuts between row groups into pieces of similar size, about `max_bytes` at most. A row group is never cut.
-    pub fn cut(&self, max_bytes: u64) -> Vec<Self> {
-        let total = self.bytes().max(1);
-        let piece_bytes = total.div_ceil(total.div_ceil(max_bytes.max(1)));
-        let mut pieces: Vec<Self> = Vec::new();
-        let (mut before, mut current) = (0, None);
-        for extent in &self.extents {
-            let piece = Some((before + extent.len() / 2) / piece_bytes);
-            before += extent.len();
-            match pieces.last_mut() {
-                Some(last) if piece == current => last.extents.push(extent.clone()),
-                _ => pieces.push(Self { file: self.file.clone(), extents: vec![extent.clone()] }),
+    /// Its smallest parts, which are row groups where those are known.
+    pub fn extents(&self) -> impl Iterator<Item = Self> {
+        self.extents.iter().map(|extent| Self { file: self.file.clone(), extents: vec![extent.clone()] })
+    }
+
+    /// The same extents in as few splits as their order allows.
+    pub fn joined<'a>(parts: impl IntoIterator<Item = &'a Self>) -> Vec<Self> {
+        let mut splits: Vec<Self> = Vec::new();
+        for part in parts {
+            match splits.last_mut() {
+                Some(last) if last.comes_before(part) => last.extents.extend_from_slice(&part.extents),
+                _ => splits.push(part.clone()),
             }
-            current = piece;
         }
-        pieces
+        splits
+    }
+
+    fn comes_before(&self, other: &Self) -> bool {
+        let ends = self.extents.last().zip(other.extents.first());
+        Arc::ptr_eq(&self.file, &other.file) && ends.is_some_and(|(last, first)| last.bytes.end <= first.bytes.start)
     }
 
     pub(crate) fn holds_row_group_at(&self, offset: u64) -> bool {
@@ -132,12 +136,13 @@ mod tests {
         let starts = [4, 100, 110, 500, 900, 1000];
         let extents = starts.windows(2).map(|pair| Extent { bytes: pair[0]..pair[1], rows: 1 }).collect();
         let split = Split { file: Arc::new(DataFile { pinned, constants: vec![], deletes: vec![] }), extents };
-        for max_bytes in [0, 1, 150, 500, 996, u64::MAX] {
-            let pieces = split.cut(max_bytes);
+        let parts: Vec<Split> = split.extents().collect();
+        for (order, count) in [([0, 1, 2, 3, 4], 1), ([0, 2, 4, 1, 3], 2), ([4, 3, 2, 1, 0], 5)] {
+            let pieces = Split::joined(order.map(|part| &parts[part]));
+            assert_eq!(pieces.len(), count);
             for start in &starts[..5] {
                 assert_eq!(pieces.iter().filter(|piece| piece.holds_row_group_at(*start)).count(), 1);
             }
         }
-        assert_eq!([1, 500, 996].map(|max_bytes| split.cut(max_bytes).len()), [5, 2, 1]);
     }
 }

@@ -1,14 +1,11 @@
 //! Estimates of what a table holds, for choosing between correct plans. They come from footers alone.
 
-use std::sync::Arc;
-
 use arrow::array::ArrayRef;
 use arrow::datatypes::DataType;
 use datafusion::common::stats::Precision::{self, Absent, Inexact};
 use datafusion::common::{ColumnStatistics, Statistics};
 use datafusion::functions_aggregate::min_max::{MaxAccumulator, MinAccumulator};
 use datafusion::logical_expr::Accumulator;
-use datafusion::physical_expr::PhysicalExpr;
 use datafusion::scalar::ScalarValue;
 use parquet::basic::Type;
 use parquet::file::metadata::ColumnChunkMetaData;
@@ -60,10 +57,10 @@ pub fn of_column(
     }
 }
 
-pub fn after_filters(table: Statistics, filters: &[Arc<dyn PhysicalExpr>], splits: &[Split]) -> Statistics {
+pub fn after_filters(table: Statistics, filters: usize, splits: &[Split]) -> Statistics {
     let all = table.num_rows.get_value().copied().unwrap_or(0).max(1) as f64;
     let unpruned = splits.iter().map(Split::rows).sum::<u64>() as f64;
-    let rows = unpruned.min(all * FILTER_SELECTIVITY.powi(filters.len().min(4) as i32)).ceil();
+    let rows = unpruned.min(all * FILTER_SELECTIVITY.powi(filters.min(4) as i32)).ceil();
     let scale = |count: Precision<usize>| count.map(|count| (count as f64 * rows / all).ceil() as usize);
     let shrink = |column: ColumnStatistics| ColumnStatistics {
         null_count: scale(column.null_count),

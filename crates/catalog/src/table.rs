@@ -12,12 +12,14 @@ use datafusion::common::{DFSchema, Statistics};
 use datafusion::error::Result as DataFusionResult;
 use datafusion::logical_expr::expr_rewriter::unnormalize_col;
 use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableType};
+use datafusion::physical_expr::utils::collect_columns;
 use datafusion::physical_plan::ExecutionPlan;
 use holdfast_protocol::{ErrorCode, QueryError};
 
 use crate::catalog::Catalog;
+use crate::clustering::Clustering;
 use crate::error::{Result, external};
-use crate::plan::{ScanSpec, TableScanExec};
+use crate::plan::{ScanFacts, ScanSpec, TableScanExec};
 use crate::prune::Pruner;
 use crate::schema::{TableColumn, schema_of};
 use crate::split::Split;
@@ -32,7 +34,13 @@ pub trait Snapshot: Debug + Send + Sync {
     fn statistics(&self) -> &Statistics;
 
     /// The splits that `pruner` cannot rule out. Its schema has the table's columns at the positions in `read`.
-    async fn splits(&self, read: &[usize], pruner: &Pruner) -> Result<Vec<Split>>;
+    async fn splits(&self, read: &[usize], pruner: &Pruner) -> Result<Pruned>;
+}
+
+pub struct Pruned {
+    pub splits: Vec<Split>,
+    /// For each column that is read, if its bounds are known in every extent.
+    pub clusterings: Vec<Option<Clustering>>,
 }
 
 pub struct Table {
@@ -49,7 +57,7 @@ impl Table {
 
     /// Metadata that is missing from an outdated snapshot has expired. From the current one, it is damage, and trying
     /// again will not help.
-    async fn splits(&self, read: &[usize], pruner: &Pruner) -> Result<Vec<Split>> {
+    async fn splits(&self, read: &[usize], pruner: &Pruner) -> Result<Pruned> {
         match self.snapshot.splits(read, pruner).await {
             Err(error)
                 if error.code == ErrorCode::SnapshotGone
@@ -115,11 +123,22 @@ impl TableProvider for Table {
         let physical = |filter: &Expr| state.create_physical_expr(unnormalize_col(filter.clone()), &input);
         let filters = filters.iter().map(physical).collect::<DataFusionResult<Vec<_>>>()?;
 
-        let splits = self.splits(&read, &Pruner::new(&read_schema, &filters)).await.map_err(external)?;
+        let pruned = self.splits(&read, &Pruner::new(&read_schema, &filters)).await.map_err(external)?;
+        let mut clusterings = pruned.clusterings;
+        clusterings.iter_mut().for_each(|found| *found = found.take().filter(Clustering::is_marked));
+        // Pruning has already shown what a filter on a clustered column leaves.
+        let is_unproven = |filter: &&_| collect_columns(filter).iter().any(|it| clusterings[it.index()].is_none());
+        let unproven = filters.iter().filter(is_unproven).count();
         let output: Vec<usize> = output.iter().map(|column| read.partition_point(|other| other < column)).collect();
         let unfiltered = self.snapshot.statistics().clone().project(Some(&read));
-        let statistics = statistics::after_filters(unfiltered, &filters, &splits).project(Some(&output));
+        let facts = ScanFacts {
+            statistics: Arc::new(
+                statistics::after_filters(unfiltered, unproven, &pruned.splits).project(Some(&output)),
+            ),
+            clusterings: output.iter().map(|column| clusterings[*column].take()).collect(),
+            share_of_columns: read.len() as f32 / self.schema.fields().len().max(1) as f32,
+        };
         let spec = ScanSpec::new(&self.name, columns, output, &filters)?;
-        Ok(Arc::new(TableScanExec::new(spec, filters, splits, statistics)))
+        Ok(Arc::new(TableScanExec::new(spec, filters, pruned.splits, facts)))
     }
 }

@@ -1,5 +1,7 @@
 //! What a worker is told of a stage and of a task, inside `Stage::body` and `Task::splits`.
 
+use std::ops::RangeInclusive;
+
 use holdfast_catalog::{ScanSpec, Split};
 use serde::{Deserialize, Serialize};
 
@@ -40,6 +42,15 @@ pub enum Action {
     Apply(Template),
     /// Drops rows of its first input that match none of its second, which is a broadcast.
     Filter(KeyFilter),
+    /// Drops the rows in which this column is NULL, which a join above would drop.
+    NotNull(usize),
+    /// Keeps the rows of a scan whose `column` is in the task's stretch. It may also drop those that match no key of
+    /// one of `joins`, which are aligned joins above it, each with its key on the left.
+    Stretch {
+        port: Port,
+        column: usize,
+        joins: Vec<(NodeIndex, usize)>,
+    },
     /// Holds the input `build` in memory.
     Join {
         template: Template,
@@ -79,6 +90,8 @@ pub enum Meeting {
     /// The task makes both itself.
     Local,
     Partitioned,
+    /// The task scans the same stretch of keys on both sides.
+    Aligned,
     /// The side that is held in memory is all of a stage's rows, and so the same in every task.
     Broadcast,
 }
@@ -112,6 +125,7 @@ pub enum Routing {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Assignment {
     pub splits: Vec<(Port, Vec<Split>)>,
+    pub stretches: Vec<(Port, RangeInclusive<i64>)>,
     /// The one input that the task runs of a union. Of a union not listed, it runs them all.
     pub branches: Vec<(Port, usize)>,
 }

@@ -108,14 +108,15 @@ struct Outline<'a> {
 
 impl Outline<'_> {
     fn add(&mut self, operator: &Operator, depth: usize, role: &str) {
+        let schema = &self.graph.nodes[operator.node].schema;
         let text = match &operator.action {
             Action::Read { port, .. } => {
                 let inputs = self.body.inputs.iter().zip(&self.stage.inputs);
                 format!("Read: stage {}", inputs.filter(|(own, _)| *own == port).map(|(_, stage)| stage.0).join(""))
             }
-            Action::Filter(filter) => {
-                format!("RuntimeFilter: {}", column_name(&self.graph.nodes[operator.node].schema, filter.column))
-            }
+            Action::Filter(filter) => format!("RuntimeFilter: {}", column_name(schema, filter.column)),
+            Action::NotNull(column) => format!("NotNull: {}", column_name(schema, *column)),
+            Action::Stretch { column, .. } => format!("Stretch: {}", column_name(schema, *column)),
             Action::Union { .. } => "Union".to_owned(),
             Action::Sample { stride } => format!("Sample: one row in {stride}"),
             Action::Bounds { ranges, .. } => format!("Bounds: {ranges} ranges"),

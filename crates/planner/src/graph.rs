@@ -1,7 +1,7 @@
 //! A query's operators as plain data: all that is needed to distribute them, and nothing of how they work.
 
 use datafusion::common::JoinType;
-use holdfast_catalog::{ScanSpec, Split};
+use holdfast_catalog::{Clustering, ScanSpec, Split};
 use serde::{Deserialize, Serialize};
 
 use crate::template::{EncodedSchema, Template};
@@ -81,8 +81,18 @@ pub struct Scan {
     pub splits: Vec<Split>,
     /// A guess at the rows that pass its filters.
     pub rows: u64,
-    /// A guess at the number of values in each column.
-    pub distinct: Vec<u64>,
+    pub columns: Vec<ScanColumn>,
+    /// How many of the table's columns it reads, from 0 to 1.
+    pub share_of_columns: f32,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ScanColumn {
+    /// A guess at the number of values.
+    pub distinct: u64,
+    /// A guess at the share of rows that are NULL.
+    pub nulls: f32,
+    pub clustering: Option<Clustering>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -146,6 +156,11 @@ impl Node {
 impl Scan {
     pub fn stored_bytes(&self) -> u64 {
         self.splits.iter().map(Split::bytes).sum()
+    }
+
+    /// A guess at the stored bytes that it reads. However few columns those are, the rows must be worked on.
+    pub fn read_bytes(&self) -> u64 {
+        (self.stored_bytes() as f64 * f64::from(self.share_of_columns.max(0.25))).ceil() as u64
     }
 }
 

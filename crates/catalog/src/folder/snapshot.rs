@@ -10,13 +10,14 @@ use datafusion::scalar::ScalarValue;
 use itertools::Itertools;
 
 use super::hive;
+use crate::clustering::Clustering;
 use crate::error::{Result, corrupt, unsupported};
 use crate::footer::Footer;
 use crate::prune::{Bounds, Pruner};
 use crate::schema::{TableColumn, canonical, widen};
 use crate::split::{Constant, DataFile, Extent, PinnedFile, Split};
 use crate::statistics;
-use crate::table::Snapshot;
+use crate::table::{Pruned, Snapshot};
 
 type Partitions = Vec<(String, Option<String>)>;
 
@@ -82,13 +83,17 @@ impl Snapshot for FolderSnapshot {
         &self.statistics
     }
 
-    async fn splits(&self, read: &[usize], pruner: &Pruner) -> Result<Vec<Split>> {
-        let mut keep = pruner.keep(&self.rows, |column| self.bounds[read[column]].clone()).into_iter();
+    async fn splits(&self, read: &[usize], pruner: &Pruner) -> Result<Pruned> {
+        let keep = pruner.keep(&self.rows, |column| self.bounds[read[column]].clone());
+        let kept: Vec<usize> = (0..keep.len()).filter(|row_group| keep[*row_group]).collect();
+        let clustering = |column: &usize| Clustering::default().extended(self.bounds[*column].clone(), &kept);
+        let mut keep = keep.into_iter();
         let split = |file: &File| {
             let extents: Vec<_> = file.extents().filter(|_| keep.next() != Some(false)).collect();
             (!extents.is_empty()).then(|| Split { file: file.data.clone(), extents })
         };
-        Ok(self.files.iter().filter_map(split).collect())
+        let splits = self.files.iter().filter_map(split).collect();
+        Ok(Pruned { splits, clusterings: read.iter().map(clustering).collect() })
     }
 }
 

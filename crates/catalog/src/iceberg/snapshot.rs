@@ -16,12 +16,13 @@ use super::location::Locator;
 use super::manifest::{Entry, Manifest, Manifests};
 use super::types::{self, Names};
 use super::{Iceberg, off_thread, partitions, statistics};
+use crate::clustering::Clustering;
 use crate::error::{Result, corrupt, decoding, unsupported};
 use crate::prune::{Bounds, Pruner};
 use crate::schema::{TableColumn, null};
 use crate::split::{Constant, DataFile, Extent, Split};
 use crate::storage::parse_address;
-use crate::table::Snapshot;
+use crate::table::{Pruned, Snapshot};
 
 /// For each scan. Fetches hide the store's latency; parsers are few, so that a huge scan leaves the cores to others.
 const CONCURRENT_FETCHES: usize = 16;
@@ -96,7 +97,7 @@ impl Snapshot for IcebergSnapshot {
         &self.statistics
     }
 
-    async fn splits(&self, read: &[usize], pruner: &Pruner) -> Result<Vec<Split>> {
+    async fn splits(&self, read: &[usize], pruner: &Pruner) -> Result<Pruned> {
         let table = &self.table;
         // A delete file reaches no further than its partition, so manifests of deletes are ruled out like the others.
         let keep = pruner.keep(&table.rows, |column| table.bounds[read[column]].clone());
@@ -113,19 +114,19 @@ impl Snapshot for IcebergSnapshot {
         }
 
         let scan = Arc::new(Scan { table: table.clone(), read: read.to_vec(), pruner: pruner.clone(), deletes });
-        let mut splits = Vec::new();
+        let mut pruned = Pruned { splits: Vec::new(), clusterings: vec![Some(Clustering::default()); read.len()] };
         let mut manifests = self.read(of_data, &parsers);
         while let Some((position, manifest)) = manifests.try_next().await? {
             let scan = scan.clone();
-            splits.extend(off_thread(move || scan.splits(&scan.table.listed[position], &manifest)).await?);
-            if splits.len() > MOST_FILES_IN_A_SCAN {
+            pruned = off_thread(move || scan.extend(pruned, &scan.table.listed[position], &manifest)).await?;
+            if pruned.splits.len() > MOST_FILES_IN_A_SCAN {
                 let (location, remedy) = (table.iceberg.location(), "filter on its partition columns");
                 return Err(unsupported(format!(
                     "a scan may read at most {MOST_FILES_IN_A_SCAN} files of {location}; {remedy}"
                 )));
             }
         }
-        Ok(splits)
+        Ok(pruned)
     }
 }
 
@@ -173,7 +174,7 @@ struct Scan {
 }
 
 impl Scan {
-    fn splits(&self, listed: &ManifestFile, manifest: &Manifest) -> Result<Vec<Split>> {
+    fn extend(&self, mut pruned: Pruned, listed: &ManifestFile, manifest: &Manifest) -> Result<Pruned> {
         let spec = self.table.spec(listed)?;
         let column = |position: usize| &self.table.columns[self.read[position]];
         let by_statistics = self.pruner.keep(&manifest.rows, |position| manifest.bounds(column(position)));
@@ -199,7 +200,17 @@ impl Scan {
             .iter()
             .enumerate()
             .filter(|(n, entry)| by_statistics[*n] && by_partition[*n] && in_buckets(entry));
-        kept.map(|(_, entry)| self.split(spec, entry)).collect()
+        // A manifest has bounds only for whole files, so a file's extents all get the same.
+        let mut entries = Vec::new();
+        for (number, entry) in kept {
+            let split = self.split(spec, entry)?;
+            entries.extend(split.extents.iter().map(|_| number));
+            pruned.splits.push(split);
+        }
+        for (position, found) in pruned.clusterings.iter_mut().enumerate() {
+            *found = found.take().and_then(|found| found.extended(manifest.bounds(column(position)), &entries));
+        }
+        Ok(pruned)
     }
 
     fn split(&self, spec: &PartitionSpec, entry: &Entry) -> Result<Split> {

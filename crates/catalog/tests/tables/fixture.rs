@@ -84,7 +84,7 @@ pub fn row_groups(plan: &Arc<dyn ExecutionPlan>) -> Vec<Split> {
     let mut splits = Vec::new();
     let gather = |node: &Arc<dyn ExecutionPlan>| {
         let whole = node.downcast_ref::<TableScanExec>().map_or(&[][..], TableScanExec::splits);
-        splits.extend(whole.iter().flat_map(|split| split.cut(1)));
+        splits.extend(whole.iter().flat_map(|split| split.extents()));
         Ok(TreeNodeRecursion::Continue)
     };
     plan.apply(gather).unwrap();

@@ -19,11 +19,11 @@ use datafusion::physical_plan::union::UnionExec;
 use datafusion::physical_plan::unnest::UnnestExec;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use datafusion::physical_plan::work_table::WorkTableExec;
-use datafusion::physical_plan::{ExecutionPlan, StatisticsArgs, StatisticsContext, WindowExpr};
-use holdfast_catalog::{Split, TableScanExec};
+use datafusion::physical_plan::{ExecutionPlan, WindowExpr};
+use holdfast_catalog::{ScanFacts, Split, TableScanExec};
 
 use super::{Draft, Lowering, Place, join, repeatable};
-use crate::graph::{Kind, NodeIndex, Origin, Scan, Shrink, SortKey};
+use crate::graph::{Kind, NodeIndex, Origin, Scan, ScanColumn, Shrink, SortKey};
 use crate::template::{EncodedSchema, Exec, Expr};
 
 impl Lowering {
@@ -176,16 +176,20 @@ fn unknown(operator: &Exec, inputs: Vec<NodeIndex>) -> Result<Draft> {
 }
 
 fn table_scan(scan: &TableScanExec) -> Result<Draft> {
-    let statistics = StatisticsContext::new().compute(scan, &StatisticsArgs::new())?;
+    let ScanFacts { statistics, clusterings, share_of_columns } = scan.facts();
     let rows =
         statistics.num_rows.get_value().map_or_else(|| scan.splits().iter().map(Split::rows).sum(), |n| *n as u64);
-    let distinct =
-        statistics.column_statistics.iter().map(|column| column.distinct_count.get_value().map_or(rows, |n| *n as u64));
+    let columns = statistics.column_statistics.iter().zip(clusterings).map(|(column, clustering)| ScanColumn {
+        distinct: column.distinct_count.get_value().map_or(rows, |n| *n as u64),
+        nulls: column.null_count.get_value().map_or(0.0, |n| (*n as f32 / rows.max(1) as f32).min(1.0)),
+        clustering: clustering.clone(),
+    });
     let kind = Kind::Scan(Scan {
         spec: scan.spec().clone(),
         splits: scan.splits().to_vec(),
         rows,
-        distinct: distinct.collect(),
+        columns: columns.collect(),
+        share_of_columns: *share_of_columns,
     });
     Ok(Draft::new(kind, Vec::new()).labelled(format!("scan {}", scan.spec().table())))
 }

@@ -33,6 +33,10 @@ impl Walk<'_> {
 
     /// The node's rows, with those that are equal in `keys` in one task.
     pub(super) fn group(&mut self, index: NodeIndex, keys: &[usize]) -> Decided<Fragment> {
+        if let Some(fragment) = self.group_in_place(index, keys)? {
+            return Ok(fragment);
+        }
+        self.narrow(index, keys);
         let fragment = self.distribute(index, keys)?;
         if fragment.is_single() || fragment.hash_keys().is_some_and(|own| own.within(keys)) {
             return Ok(fragment);
@@ -40,6 +44,23 @@ impl Walk<'_> {
         let partitions = self.sizing.partitions(self.guess_bytes(index, &fragment));
         let stage = self.cut(index, fragment, keys, partitions);
         self.read(stage)
+    }
+
+    /// If the node's rows come from a finer grouping, as those of a window over an aggregate do, one shuffle by `keys`
+    /// serves both. That takes enough values to keep all tasks busy.
+    fn narrow(&mut self, index: NodeIndex, keys: &[usize]) {
+        let node = &self.graph.nodes[index];
+        let beneath: Option<Vec<usize>> = keys.iter().map(|key| Some(node.origins[*key].first()?.column)).collect();
+        match (&node.kind, beneath) {
+            (Kind::RowWise(_), Some(beneath)) => self.narrow(node.inputs[0], &beneath),
+            (Kind::Grouped { .. }, Some(beneath)) => {
+                let values = keys.iter().filter_map(|key| self.most_values(index, *key)).max();
+                if values.is_some_and(|values| self.sizing.spreads_well(values)) {
+                    self.narrowed.insert(index, beneath);
+                }
+            }
+            _ => {}
+        }
     }
 
     /// A stage that makes the node's rows. If it has to be defined, it is partitioned by `wish`.
@@ -148,7 +169,7 @@ impl Walk<'_> {
         let mut labels = Vec::new();
         body.for_each(&mut |operator| match &operator.action {
             Action::Read { port, .. } => ports.push(*port),
-            Action::Filter(_) => {}
+            Action::Filter(_) | Action::NotNull(_) | Action::Stretch { .. } => {}
             Action::Sample { .. } => labels.push("sample"),
             Action::Bounds { .. } => labels.push("choose ranges"),
             Action::Text(_) => labels.push("explain"),

@@ -9,16 +9,26 @@ use super::exchange::Size;
 use super::fragment::Fragment;
 use super::{Decided, Walk};
 use crate::body::{Action, KeyFilter, Operator};
-use crate::graph::{Join, Kind, NodeIndex, Origin};
+use crate::graph::{Join, Kind, NodeIndex, Origin, ScanColumn};
 
 /// A filter on its way down the graph.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Pushed {
     /// Of the node that it has reached.
     column: usize,
-    /// What it reaches must wait with it, or the rows that it would drop get shuffled.
-    source: Decided<Source>,
+    test: Test,
 }
+
+#[derive(Clone, Copy, Debug)]
+enum Test {
+    /// What it reaches must wait with it, or the rows that it would drop get shuffled.
+    Keys(Decided<Source>),
+    /// With a guess at the share of rows that pass.
+    NotNull(f64),
+}
+
+/// Fewer NULLs than this share are not worth a pass over the rows.
+const MIN_NULLS: f32 = 0.05;
 
 #[derive(Clone, Copy, Debug)]
 struct Source {
@@ -35,9 +45,25 @@ struct Source {
 struct Reach {
     rows: u64,
     distinct: u64,
+    nulls: f32,
 }
 
 impl Walk<'_> {
+    /// NULL keys match nothing, and would all be shuffled to one task.
+    pub(super) fn offer_null_filters(&mut self, index: NodeIndex, join: &Join) {
+        for (side, &input) in self.graph.nodes[index].inputs.iter().enumerate() {
+            if join.nulls_match || !join.sides[side].needs_match || self.survey.is_shared(input) {
+                continue;
+            }
+            for column in join.keys_of(side) {
+                let nulls = self.reach(input, column).nulls;
+                if nulls >= MIN_NULLS {
+                    self.pushed[input].push(Pushed { column, test: Test::NotNull(f64::from(1.0 - nulls)) });
+                }
+            }
+        }
+    }
+
     /// Hands a filter for each key of the join to its right side, where it promises to pay.
     pub(super) fn offer_filters(&mut self, index: NodeIndex, join: &Join, left: Decided<(StageId, Size)>) {
         let [left_input, right] = self.graph.nodes[index].inputs[..] else { return };
@@ -50,37 +76,42 @@ impl Walk<'_> {
                 continue;
             }
             let source = left.map(|(stage, size)| {
-                let keys = self.most_values(left_input, key);
+                let keys = self.most_values(left_input, key).unwrap_or(u64::MAX);
                 let selectivity = (keys as f64 / reach.distinct.max(1) as f64).min(1.0);
                 (Source { stage, key, nulls_match: join.nulls_match, reach, selectivity }, size)
             });
             let pays = |(source, size): (Source, Size)| self.sizing.filters(size, source.selectivity, reach.rows);
             if source.map_or(true, pays) {
-                self.pushed[right].push(Pushed { column, source: source.map(|(source, _)| source) });
+                self.pushed[right].push(Pushed { column, test: Test::Keys(source.map(|(source, _)| source)) });
             }
         }
     }
 
     /// A guess at the most values that the column can have, from what has run.
-    fn most_values(&self, index: NodeIndex, column: usize) -> u64 {
+    pub(super) fn most_values(&self, index: NodeIndex, column: usize) -> Option<u64> {
         let node = &self.graph.nodes[index];
         let each = node.origins[column].iter().map(|origin| self.most_values(node.inputs[origin.input], origin.column));
         let beneath = match &node.kind {
-            Kind::Scan(scan) => Some(scan.distinct[column]),
-            Kind::Union => each.reduce(u64::saturating_add),
-            _ => each.min(),
+            Kind::Scan(scan) => Some(scan.columns[column].distinct),
+            Kind::Union => each.reduce(|a, b| Some(a?.saturating_add(b?))).flatten(),
+            _ => each.flatten().min(),
         };
-        beneath.into_iter().chain(self.progress.rows.get(&index).copied()).min().unwrap_or(u64::MAX)
+        beneath.into_iter().chain(self.progress.rows.get(&index).copied()).min()
     }
 
     fn reach(&self, index: NodeIndex, column: usize) -> Reach {
         let node = &self.graph.nodes[index];
         if let Kind::Scan(scan) = &node.kind {
-            return Reach { rows: scan.rows, distinct: scan.distinct[column] };
+            let ScanColumn { distinct, nulls, .. } = scan.columns[column];
+            return Reach { rows: scan.rows, distinct, nulls };
         }
         let each = node.origins[column].iter().map(|origin| self.reach(node.inputs[origin.input], origin.column));
-        each.reduce(|a, b| Reach { rows: a.rows.saturating_add(b.rows), distinct: a.distinct.max(b.distinct) })
-            .unwrap_or_default()
+        each.reduce(|a, b| Reach {
+            rows: a.rows.saturating_add(b.rows),
+            distinct: a.distinct.max(b.distinct),
+            nulls: a.nulls.max(b.nulls),
+        })
+        .unwrap_or_default()
     }
 
     /// Hands the node's filters on to its inputs, and gives those that must be applied to its own rows.
@@ -110,15 +141,28 @@ impl Walk<'_> {
 
     /// The most selective comes first.
     pub(super) fn apply_filters(&mut self, mut fragment: Fragment, filters: &[Pushed]) -> Decided<Fragment> {
-        let ready = filters.iter().map(|filter| Ok((filter.column, filter.source?)));
-        let mut ready: Vec<(usize, Source)> = ready.collect::<Decided<_>>()?;
+        let (index, mut ready) = (fragment.root.node, Vec::new());
+        for &Pushed { column, test } in filters {
+            match test {
+                Test::Keys(source) => ready.push((column, source?)),
+                Test::NotNull(selectivity) => {
+                    fragment.root = Operator::new(index, Action::NotNull(column), vec![fragment.root]);
+                    fragment.rows *= selectivity;
+                }
+            }
+        }
+        if let Kind::Scan(scan) = &self.graph.nodes[index].kind
+            && ready.iter().any(|(column, _)| scan.columns[*column].clustering.is_some())
+        {
+            self.thinned.insert(index);
+        }
         ready.sort_by(|a, b| a.1.selectivity.total_cmp(&b.1.selectivity));
         let mut seen = Vec::new();
         for (column, Source { stage, key, nulls_match, reach, selectivity }) in ready {
             let keys = self.read_whole(stage);
             fragment.whole.extend(keys.whole);
             let filter = KeyFilter { column, key, nulls_match, distinct: reach.distinct };
-            fragment.root = Operator::new(fragment.root.node, Action::Filter(filter), vec![fragment.root, keys.root]);
+            fragment.root = Operator::new(index, Action::Filter(filter), vec![fragment.root, keys.root]);
             // Two filters on one column, or from one join, mostly drop the same rows.
             if !seen.iter().any(|(other_column, other_stage)| *other_column == column || *other_stage == stage) {
                 fragment.rows *= selectivity;

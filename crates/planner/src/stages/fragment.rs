@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use holdfast_protocol::StageId;
 
+use super::stretches::Hand;
 use crate::body::{Action, Operator, Port};
 use crate::graph::{Node, NodeIndex, Origin};
 use crate::template::Template;
@@ -32,6 +33,8 @@ pub enum Spread {
     Single,
     /// Each task gets some of these splits of a scan.
     Splits(Port, Range<usize>),
+    /// Each task gets one stretch of a key from each of these scans.
+    Stretches(Vec<Port>, Vec<Hand>),
     /// Each task gets all that some of a stage's tasks made.
     Producers(Port),
     /// Each task gets one range of hashes from all of `reads`.

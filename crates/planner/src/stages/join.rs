@@ -5,25 +5,27 @@
 
 use holdfast_protocol::StageId;
 
+use super::exchange::Size;
 use super::fragment::{Fragment, HashKeys, Spread};
 use super::{Decided, Walk};
 use crate::body::{Action, Meeting};
 use crate::graph::{Join, NodeIndex};
 
-const LEFT: usize = 0;
-const RIGHT: usize = 1;
+pub(super) const LEFT: usize = 0;
+pub(super) const RIGHT: usize = 1;
 
-impl Walk<'_> {
-    pub(super) fn join(&mut self, index: NodeIndex, join: &Join) -> Decided<Fragment> {
+impl<'a> Walk<'a> {
+    pub(super) fn join(&mut self, index: NodeIndex, join: &'a Join) -> Decided<Fragment> {
+        if let Some(fragment) = self.join_in_place(index, join)? {
+            return Ok(fragment);
+        }
         let inputs = &self.graph.nodes[index].inputs;
-        let left = self.keep(inputs[LEFT], &join.keys_of(LEFT));
-        let left = left.and_then(|stage| Ok((stage, self.sizes(stage)?)));
-        self.offer_filters(index, join, left);
+        let left = self.run_left(index, join);
         let right = self.distribute(inputs[RIGHT], &join.keys_of(RIGHT));
         let ((left, size), right) = (left?, right?);
 
         let both_small = right.is_single() && self.sizing.is_small(size.bytes);
-        if both_small || (join.sides[LEFT].replicable && self.sizing.broadcasts(size.bytes, size.rows, right.rows)) {
+        if both_small || (join.sides[LEFT].replicable && self.broadcasts(size, &right)) {
             return Ok(self.broadcast(index, join, LEFT, left, right));
         }
         if join.keys.is_empty() {
@@ -31,7 +33,7 @@ impl Walk<'_> {
         }
         if let Some(kept) = self.progress.kept_for(inputs[RIGHT], &join.keys_of(RIGHT)).map(|kept| kept.stage) {
             let other = self.sizes(kept)?;
-            if join.sides[RIGHT].replicable && self.sizing.broadcasts(other.bytes, other.rows, size.rows as f64) {
+            if join.sides[RIGHT].replicable && self.sizing.broadcasts(other, size) {
                 let left = self.read(left)?;
                 return Ok(self.broadcast(index, join, RIGHT, kept, left));
             }
@@ -39,8 +41,21 @@ impl Walk<'_> {
         self.partition_both(index, join, left, right)
     }
 
+    /// Gives the left side a stage, and offers its keys to the right side as filters.
+    pub(super) fn run_left(&mut self, index: NodeIndex, join: &Join) -> Decided<(StageId, Size)> {
+        self.offer_null_filters(index, join);
+        let stage = self.keep(self.graph.nodes[index].inputs[LEFT], &join.keys_of(LEFT));
+        let left = stage.and_then(|stage| Ok((stage, self.sizes(stage)?)));
+        self.offer_filters(index, join, left);
+        left
+    }
+
+    pub(super) fn broadcasts(&self, table: Size, probe: &Fragment) -> bool {
+        self.sizing.broadcasts(table, Size { rows: probe.rows as u64, bytes: self.guess_bytes(probe.root.node, probe) })
+    }
+
     /// Gives all of the side `build` to every task of the other.
-    fn broadcast(
+    pub(super) fn broadcast(
         &mut self,
         index: NodeIndex,
         join: &Join,

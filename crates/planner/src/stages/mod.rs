@@ -7,6 +7,7 @@
 //! A step remembers only the stages that it defined. Every other choice is made again next time, and may then come
 //! out differently, since nothing was built on it.
 
+mod aligned;
 mod exchange;
 mod filters;
 mod fragment;
@@ -15,10 +16,11 @@ mod order;
 mod progress;
 mod shares;
 mod sizing;
+mod stretches;
 mod survey;
 mod waves;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use holdfast_protocol::{PlanStep, Repeatability, Sink, Stage, StageId, codec};
@@ -71,6 +73,10 @@ struct Walk<'a> {
     ports: Vec<Source>,
     /// By node.
     pushed: Vec<Vec<Pushed>>,
+    /// Groupings that are to be partitioned by only some of their keys, to suit the one above.
+    narrowed: BTreeMap<NodeIndex, Vec<usize>>,
+    /// The scans that have a runtime filter on a clustered column.
+    thinned: BTreeSet<NodeIndex>,
     defined: Vec<Arc<Stage>>,
     awaited: BTreeSet<StageId>,
 }
@@ -86,6 +92,8 @@ impl<'a> Walk<'a> {
             progress,
             ports: vec![],
             pushed,
+            thinned: BTreeSet::new(),
+            narrowed: BTreeMap::new(),
             defined: vec![],
             awaited: BTreeSet::new(),
         }
@@ -171,7 +179,8 @@ impl<'a> Walk<'a> {
                 Ok(input.apply(index, node, template))
             }
             Kind::Grouped { template, keys } if !keys.is_empty() => {
-                Ok(self.group(node.inputs[0], keys)?.apply(index, node, template))
+                let keys = self.narrowed.remove(&index).unwrap_or_else(|| keys.clone());
+                Ok(self.group(node.inputs[0], &keys)?.apply(index, node, template))
             }
             Kind::Grouped { template, .. } => {
                 let inputs = self.each_input(index, Self::gather)?;

@@ -10,6 +10,7 @@ use holdfast_protocol::{Read, Task, codec};
 use super::Walk;
 use super::fragment::{Source, Spread};
 use super::progress::Kept;
+use super::stretches::Hand;
 use crate::body::{Assignment, Port};
 use crate::graph::{Kind, NodeIndex, Scan};
 
@@ -26,13 +27,22 @@ impl Share {
         Self { reads: reads.into_iter().collect(), ..Self::default() }
     }
 
+    fn of_stretch(ports: &[Port], hand: &Hand) -> Self {
+        let mut share = Self { affinity: Some(hand.affinity), ..Self::default() };
+        for (port, (stretch, splits)) in ports.iter().zip(&hand.parts) {
+            share.assignment.stretches.push((*port, stretch.clone()));
+            share.add_splits(*port, splits.clone());
+        }
+        share
+    }
+
     fn add_splits(&mut self, port: Port, splits: Vec<Split>) {
         self.affinity = self.affinity.or(splits.first().map(Split::affinity));
         self.assignment.splits.push((port, splits));
     }
 }
 
-impl Walk<'_> {
+impl<'a> Walk<'a> {
     pub(super) fn tasks(&self, spread: &Spread, whole: &[Port], inputs: &[Port]) -> Vec<Task> {
         let task = |share: Share| {
             let read = |port: &Port| match share.reads.iter().find(|(own, _)| own == port) {
@@ -49,6 +59,7 @@ impl Walk<'_> {
         let mut shares = match spread {
             Spread::Single => vec![Share::default()],
             Spread::Splits(port, splits) => self.deal_splits(*port, splits.clone()),
+            Spread::Stretches(ports, hands) => hands.iter().map(|hand| Share::of_stretch(ports, hand)).collect(),
             Spread::Skewed { divided, repeated } => self.deal_skewed(*divided, *repeated),
             Spread::Producers(port) => self.deal_producers(*port),
             Spread::Hashed { reads, .. } => self.deal_hashes(reads),
@@ -77,7 +88,7 @@ impl Walk<'_> {
         shares
     }
 
-    pub(super) fn scan(&self, index: NodeIndex) -> &Scan {
+    pub(super) fn scan(&self, index: NodeIndex) -> &'a Scan {
         match &self.graph.nodes[index].kind {
             Kind::Scan(scan) => scan,
             _ => unreachable!("node {index} is not a scan"),
@@ -85,24 +96,20 @@ impl Walk<'_> {
     }
 
     fn deal_splits(&self, port: Port, splits: Range<usize>) -> Vec<Share> {
-        /// Splits are cut to this fraction of a task, so that tasks come out even.
-        const PIECES_PER_TASK: u64 = 32;
         let Source::Scan(index) = self.ports[port] else { unreachable!("port {port} is not a scan") };
-        let splits = &self.scan(index).splits[splits];
-        let bytes = splits.iter().map(Split::bytes).sum();
-        let tasks = self.sizing.scan_tasks(bytes);
-        let piece_bytes = (bytes / tasks / PIECES_PER_TASK).max(1);
-        let pieces: Vec<Split> = splits.iter().flat_map(|split| split.cut(piece_bytes)).collect();
+        let pieces: Vec<Split> = self.scan(index).splits[splits].iter().flat_map(Split::extents).collect();
         let weights: Vec<u64> = pieces.iter().map(Split::bytes).collect();
-        let hands: Vec<Vec<usize>> = if self.sizing.is_one_round(tasks) && pieces.len() as u64 > tasks {
-            // A filter may leave only one stretch of a sorted table. Every task should have a part of that stretch.
+        let tasks = self.sizing.scan_tasks(weights.iter().sum());
+        let may_be_uneven = self.thinned.contains(&index) && self.sizing.is_one_round(tasks);
+        let hands: Vec<Vec<usize>> = if may_be_uneven && pieces.len() as u64 > tasks {
+            // The filter may leave only one stretch of the table. Every task should have a part of that stretch.
             in_turn(&weights, tasks)
         } else {
             even_runs(&weights, tasks).into_iter().map(Vec::from_iter).collect()
         };
         let share = |hand: Vec<usize>| {
             let mut share = Share::default();
-            share.add_splits(port, hand.into_iter().map(|piece| pieces[piece].clone()).collect());
+            share.add_splits(port, Split::joined(hand.into_iter().map(|piece| &pieces[piece])));
             share
         };
         hands.into_iter().map(share).collect()
@@ -208,7 +215,7 @@ impl Kept {
 
 /// Cuts `0..weights.len()` into at most `count` runs of about equal weight. They cover it all, the weightless too,
 /// and there is always one.
-fn even_runs(weights: &[u64], count: u64) -> Vec<Range<usize>> {
+pub(super) fn even_runs(weights: &[u64], count: u64) -> Vec<Range<usize>> {
     let total = weights.iter().map(|weight| u128::from(*weight)).sum::<u128>().max(1);
     let mut runs: Vec<Range<usize>> = Vec::new();
     let (mut before, mut current) = (0, 0);

@@ -24,6 +24,7 @@ pub struct Sizing {
     filter_bytes: u64,
     single_task_bytes: u64,
     slots: u64,
+    workers: u64,
 }
 
 impl Sizing {
@@ -37,6 +38,7 @@ impl Sizing {
             filter_bytes: settings.filter_bytes.min(fits),
             single_task_bytes: settings.single_task_bytes,
             slots: u64::from(if fleet.slots == 0 { ASSUMED_SLOTS } else { fleet.slots }),
+            workers: fleet.workers.max(1).into(),
         }
     }
 
@@ -44,8 +46,8 @@ impl Sizing {
         self.slots as f64
     }
 
-    pub fn scans_little(self, stored_bytes: u64) -> bool {
-        stored_bytes <= self.single_task_bytes
+    pub fn scans_little(self, read_bytes: u64) -> bool {
+        read_bytes <= self.single_task_bytes
     }
 
     /// Whether one task gets through these rows in about the time that one more stage would cost.
@@ -59,7 +61,7 @@ impl Sizing {
 
     /// Sorting by ranges takes three more stages.
     pub fn sorts_in_one_task(self, bytes: u64) -> bool {
-        bytes <= self.single_task_bytes.min(self.partition_bytes)
+        bytes <= self.single_task_bytes.saturating_mul(6).min(self.partition_bytes)
     }
 
     /// Whether the tasks take up much of the fleet, but only once, so that the longest sets the pace.
@@ -69,6 +71,19 @@ impl Sizing {
 
     pub fn scan_tasks(self, stored_bytes: u64) -> u64 {
         self.tasks(stored_bytes, self.single_task_bytes / 2, self.split_bytes)
+    }
+
+    /// `None` if `most` are too few.
+    pub fn stretch_tasks(self, stored_bytes: u64, held_bytes: u64, most: u64) -> Option<u64> {
+        let to_fit = held_bytes.div_ceil(self.partition_bytes.saturating_mul(2));
+        let needed = stored_bytes.div_ceil(self.split_bytes).max(to_fit).max(1);
+        let in_rounds = if needed > self.slots { needed.next_multiple_of(self.slots) } else { needed };
+        (needed <= most).then(|| self.scan_tasks(stored_bytes).max(in_rounds).min(most))
+    }
+
+    /// Whether hashing so many values gives tasks of about equal size.
+    pub fn spreads_well(self, values: u64) -> bool {
+        values >= 32 * self.slots
     }
 
     pub fn read_tasks(self, bytes: u64) -> u64 {
@@ -107,10 +122,13 @@ impl Sizing {
         keys.bytes <= self.filter_bytes && (pays || (self.is_small(keys.bytes) && keys.rows < filtered_rows))
     }
 
-    /// A broadcast has every worker build the whole table. A shuffle moves the other side, but all slots share that.
-    pub fn broadcasts(self, bytes: u64, rows: u64, other_rows: f64) -> bool {
-        let cheaper = (rows * self.slots.min(SLOTS_THAT_COUNT)) as f64 <= other_rows;
-        bytes <= self.broadcast_bytes && (cheaper || self.is_small(bytes))
+    /// A broadcast has each worker with a task fetch and build the whole table, while its slots wait. A shuffle moves
+    /// and stages the other side, which costs about twice as much for a row, but all slots share that.
+    pub(super) fn broadcasts(self, table: Size, other: Size) -> bool {
+        let tasks = self.read_tasks(other.bytes / 4);
+        let quicker = table.rows.saturating_mul(tasks.min(self.slots).min(SLOTS_THAT_COUNT)) / 2 <= other.rows;
+        let lighter = table.bytes.saturating_mul(tasks.min(self.workers)) / 2 <= other.bytes;
+        table.bytes <= self.broadcast_bytes && ((quicker && lighter) || self.is_small(table.bytes))
     }
 }
 

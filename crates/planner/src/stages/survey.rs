@@ -19,11 +19,11 @@ impl Survey {
             }
         }
 
-        let mut stored_bytes: Vec<u64> = Vec::with_capacity(graph.nodes.len());
+        let mut read_bytes: Vec<u64> = Vec::with_capacity(graph.nodes.len());
         let mut shares: Vec<bool> = Vec::with_capacity(graph.nodes.len());
         for node in &graph.nodes {
-            let own = if let Kind::Scan(scan) = &node.kind { scan.stored_bytes() } else { 0 };
-            stored_bytes.push(node.children().fold(own, |sum, child| sum.saturating_add(stored_bytes[child])));
+            let own = if let Kind::Scan(scan) = &node.kind { scan.read_bytes() } else { 0 };
+            read_bytes.push(node.children().fold(own, |sum, child| sum.saturating_add(read_bytes[child])));
             shares.push(node.children().any(|child| mentions[child] > 1 || shares[child]));
         }
         // One task computes a shared subplan once for each mention. Two float sums of it might then differ.
@@ -37,7 +37,7 @@ impl Survey {
         }
         let is_local = |index: NodeIndex| {
             let self_contained = !shares[index] || (index == graph.root && !repeats_volatile[index]);
-            self_contained && sizing.scans_little(stored_bytes[index])
+            self_contained && sizing.scans_little(read_bytes[index])
         };
         Self { local: (0..graph.nodes.len()).map(is_local).collect(), mentions, volatile }
     }

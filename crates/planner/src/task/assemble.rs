@@ -23,9 +23,9 @@ use futures::{FutureExt, TryStreamExt};
 use holdfast_protocol::{ErrorCode, Generation, QueryError, StageId};
 
 use super::concat::ConcatExec;
-use super::shared::Broadcast;
+use super::shared::{Broadcast, Charged};
 use super::stand_in::{take_over, with_inputs};
-use super::{DECODING, Input, TaskEnv, ranges, source};
+use super::{DECODING, Input, TaskCounters, TaskEnv, filter, ranges, source};
 use crate::body::{Action, Assignment, Operator, Port};
 use crate::explain;
 use crate::graph::NodeIndex;
@@ -42,6 +42,9 @@ pub struct Assembler {
     pub assignment: Assignment,
     /// The subqueries that have been evaluated. Each is evaluated once, however many operators use it.
     pub scalars: HashMap<NodeIndex, ScalarValue>,
+    /// The left side of each aligned join whose right side is being put together.
+    pub held: HashMap<NodeIndex, Arc<Charged<RecordBatch>>>,
+    pub counters: TaskCounters,
 }
 
 impl Assembler {
@@ -90,6 +93,11 @@ impl Assembler {
                     with_required_sorts(self.decode(template, operator, inputs).await?)
                 }
                 Action::Filter(filter) => self.filter(operator, filter).await,
+                Action::NotNull(column) => filter::not_null(self.operator(&operator.inputs[0]).await?, *column),
+                Action::Stretch { port, column, joins } => {
+                    let scan = self.operator(&operator.inputs[0]).await?;
+                    self.stretch(scan, *port, *column, joins)
+                }
                 Action::Join { template, build, meeting } => self.join(operator, template, *build, *meeting).await,
                 Action::Union { port, schema } => {
                     let branch = self.assignment.branches.iter().find(|(own, _)| own == port);

@@ -1,17 +1,20 @@
-//! Applies a runtime filter.
+//! Drops rows before they reach a join that would drop them, within the scan if there is one.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use datafusion::common::Result;
-use datafusion::logical_expr::Operator::{GtEq, LtEq};
-use datafusion::physical_expr::expressions::{BinaryExpr, Column, Literal};
+use datafusion::common::{Result, internal_datafusion_err};
+use datafusion::logical_expr::Operator::{And, GtEq, LtEq};
+use datafusion::physical_expr::expressions::{BinaryExpr, Column, IsNotNullExpr, Literal};
 use datafusion::physical_plan::empty::EmptyExec;
 use datafusion::physical_plan::filter::FilterExec;
 use holdfast_catalog::ScanExec;
 
 use super::assemble::Assembler;
-use super::key_set::MayMatch;
-use crate::body::{KeyFilter, Operator};
+use super::integers::typed;
+use super::key_set::{KeySet, MayMatch};
+use crate::body::{KeyFilter, Operator, Port};
+use crate::graph::NodeIndex;
 use crate::template::{Exec, Expr};
 
 /// A filter that has more than this share of all values among its keys is not worth testing rows against.
@@ -22,30 +25,63 @@ impl Assembler {
         let keys = self.broadcast(&operator.inputs[1]).await?;
         let set = self.env.shared.key_set(&keys, filter.key).await?;
         let input = self.operator(&operator.inputs[0]).await?;
-        let (schema, distinct) = (input.schema(), set.distinct());
-        if distinct == 0 && !filter.nulls_match {
-            return Ok(Arc::new(EmptyExec::new(schema)));
-        }
-        if distinct as f64 > MAX_SELECTIVITY * filter.distinct as f64 {
-            return Ok(input);
-        }
-        let field = schema.field(filter.column);
-        let value: Expr = Arc::new(Column::new(field.name(), filter.column));
-        let bounds = set.bounds(field.data_type()).filter(|_| !filter.nulls_match);
-        let test =
-            Arc::new(MayMatch { value: Arc::clone(&value), set: Arc::clone(&set), nulls_match: filter.nulls_match });
-        let Some(scan) = input.downcast_ref::<ScanExec>() else {
-            return Ok(Arc::new(FilterExec::try_new(test, input)?));
-        };
-        let mut scan = scan.clone().with_filter(test)?;
-        // These prune row groups. The set passes nothing outside them, so it is no matter how far they are applied.
-        for (bound, comparison) in bounds.into_iter().flatten().zip([GtEq, LtEq]) {
-            scan = scan.with_hint(Arc::new(BinaryExpr::new(
-                Arc::clone(&value),
-                comparison,
-                Arc::new(Literal::new(bound)),
-            )))?;
-        }
-        Ok(Arc::new(scan))
+        matching(input, filter.column, set, filter.nulls_match, filter.distinct)
     }
+
+    pub(super) fn stretch(&self, scan: Exec, port: Port, column: usize, joins: &[(NodeIndex, usize)]) -> Result<Exec> {
+        let stretch = self.assignment.stretches.iter().find(|(own, _)| *own == port);
+        let (_, stretch) = stretch.ok_or_else(|| internal_datafusion_err!("a scan was given no stretch"))?;
+        if stretch.is_empty() {
+            return Ok(Arc::new(EmptyExec::new(scan.schema())));
+        }
+        let test = between(&scan, column, stretch).ok_or_else(|| internal_datafusion_err!("a stretch does not fit"))?;
+        let mut rows = keep(scan, test)?;
+        // A frugal attempt joins by sorting, and so holds nothing.
+        for (held, key) in joins.iter().filter_map(|(join, key)| Some((self.held.get(join)?, *key))) {
+            let set = KeySet::new(std::slice::from_ref(held.value.column(key)))?;
+            rows = matching(rows, column, Arc::new(set), false, stretch.end().abs_diff(*stretch.start()))?;
+        }
+        Ok(rows)
+    }
+}
+
+pub fn not_null(input: Exec, column: usize) -> Result<Exec> {
+    let test = IsNotNullExpr::new(value(&input, column));
+    keep(input, Arc::new(test))
+}
+
+/// `values` is a guess at how many the column has.
+fn matching(input: Exec, column: usize, set: Arc<KeySet>, nulls_match: bool, values: u64) -> Result<Exec> {
+    if set.distinct() == 0 && !nulls_match {
+        return Ok(Arc::new(EmptyExec::new(input.schema())));
+    }
+    if set.distinct() as f64 > MAX_SELECTIVITY * values as f64 {
+        return Ok(input);
+    }
+    // This prunes row groups. The set passes nothing outside it, so it is no matter how far it is applied.
+    let hint = set.bounds().filter(|_| !nulls_match).and_then(|bounds| between(&input, column, &bounds));
+    let test = Arc::new(MayMatch { value: value(&input, column), set, nulls_match });
+    match (input.downcast_ref::<ScanExec>(), hint) {
+        (Some(scan), Some(hint)) => keep(Arc::new(scan.clone().with_hint(hint)?), test),
+        _ => keep(input, test),
+    }
+}
+
+fn keep(input: Exec, test: Expr) -> Result<Exec> {
+    Ok(match input.downcast_ref::<ScanExec>() {
+        Some(scan) => Arc::new(scan.clone().with_filter(test)?),
+        None => Arc::new(FilterExec::try_new(test, input)?),
+    })
+}
+
+fn between(input: &Exec, column: usize, bounds: &RangeInclusive<i64>) -> Option<Expr> {
+    let compare = |comparison, bound: &i64| {
+        let bound = Literal::new(typed(*bound, input.schema().field(column).data_type())?);
+        Some(Arc::new(BinaryExpr::new(value(input, column), comparison, Arc::new(bound))))
+    };
+    Some(Arc::new(BinaryExpr::new(compare(GtEq, bounds.start())?, And, compare(LtEq, bounds.end())?)))
+}
+
+fn value(input: &Exec, column: usize) -> Expr {
+    Arc::new(Column::new(input.schema().field(column).name(), column))
 }

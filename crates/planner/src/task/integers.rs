@@ -3,6 +3,7 @@
 use datafusion::arrow::array::{Array, ArrayRef};
 use datafusion::arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
 use datafusion::arrow::datatypes::DataType;
+use datafusion::common::ScalarValue;
 
 pub struct Integers {
     values: Values,
@@ -61,6 +62,14 @@ impl Integers {
             Values::Narrow(values) => pack(values, |value| test(value.into())),
             Values::Wide(values) => pack(values, test),
         }
+    }
+}
+
+/// A number that came from a column of this type, as a value of that type again.
+pub fn typed(number: i64, data_type: &DataType) -> Option<ScalarValue> {
+    match data_type {
+        DataType::Date32 => Some(ScalarValue::Date32(Some(number.try_into().ok()?))),
+        _ => ScalarValue::from(number).cast_to(data_type).ok(),
     }
 }
 

@@ -5,12 +5,13 @@
 
 use std::fmt;
 use std::hash::{Hash, Hasher};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use datafusion::arrow::array::{Array, ArrayRef, BooleanArray, RecordBatch};
 use datafusion::arrow::buffer::BooleanBuffer;
 use datafusion::arrow::datatypes::{DataType, Schema};
-use datafusion::common::{Result, ScalarValue};
+use datafusion::common::Result;
 use datafusion::logical_expr::ColumnarValue;
 use datafusion::physical_plan::PhysicalExpr;
 use holdfast_shuffle::hash_rows;
@@ -33,6 +34,7 @@ pub struct KeySet {
     is_bitmap: bool,
     /// Of keys that are whole numbers.
     bounds: Option<(i64, i64)>,
+    distinct: u64,
 }
 
 impl KeySet {
@@ -47,7 +49,7 @@ impl KeySet {
             for keys in &integers {
                 keys.for_each(|key| words[(key.abs_diff(min) / 64) as usize] |= 1 << (key.abs_diff(min) % 64));
             }
-            return Ok(Self { words, is_bitmap: true, bounds });
+            return Ok(Self::of_words(words, true, bounds));
         }
         let mut words = vec![0; (count * BLOOM_BITS_PER_KEY / 64).next_power_of_two()];
         let last = words.len() - 1;
@@ -61,26 +63,21 @@ impl KeySet {
                 valid.for_each(|row| insert(hashes[row]));
             }
         }
-        Ok(Self { words, is_bitmap: false, bounds })
+        Ok(Self::of_words(words, false, bounds))
+    }
+
+    fn of_words(words: Vec<u64>, is_bitmap: bool, bounds: Option<(i64, i64)>) -> Self {
+        let bits: u64 = words.iter().map(|word| u64::from(word.count_ones())).sum();
+        Self { words, is_bitmap, bounds, distinct: if is_bitmap { bits } else { bits.div_ceil(4) } }
     }
 
     /// Exact for a bitmap, and a little low for a Bloom filter. Zero only if there are no keys.
     pub fn distinct(&self) -> u64 {
-        let bits: u64 = self.words.iter().map(|word| u64::from(word.count_ones())).sum();
-        if self.is_bitmap { bits } else { bits.div_ceil(4) }
+        self.distinct
     }
 
-    /// The least and the greatest key, as values of their own type.
-    pub fn bounds(&self, data_type: &DataType) -> Option<[ScalarValue; 2]> {
-        let typed = |bound: i64| match data_type {
-            DataType::Date32 => Some(ScalarValue::Date32(Some(bound as i32))),
-            DataType::Timestamp(..) | DataType::Int32 | DataType::Int64 => {
-                ScalarValue::from(bound).cast_to(data_type).ok()
-            }
-            _ => None,
-        };
-        let (min, max) = self.bounds?;
-        Some([typed(min)?, typed(max)?])
+    pub fn bounds(&self) -> Option<RangeInclusive<i64>> {
+        self.bounds.map(|(min, max)| min..=max)
     }
 
     /// What it says of NULLs means nothing.

@@ -32,6 +32,7 @@ use futures::{StreamExt, TryStreamExt};
 use holdfast_catalog::ScanReader;
 use holdfast_protocol::{Launch, codec};
 use holdfast_shuffle::{Route, Routed};
+use parking_lot::Mutex;
 
 pub use batches::Batches;
 pub use shared::SharedBuilds;
@@ -64,7 +65,14 @@ pub struct TaskPlan {
 
 /// What a task's operators have counted so far.
 #[derive(Clone, Default)]
-pub struct TaskCounters(Arc<OnceLock<Exec>>);
+pub struct TaskCounters(Arc<Counted>);
+
+#[derive(Default)]
+struct Counted {
+    root: OnceLock<Exec>,
+    /// Of plans that ran while the root was put together. They are not kept, since they may hold tables.
+    earlier: Mutex<Vec<MetricsSet>>,
+}
 
 impl TaskCounters {
     pub fn spilled_bytes(&self) -> u64 {
@@ -76,15 +84,18 @@ impl TaskCounters {
         self.sum(|metrics| Some(metrics.sum_by_name("scanned_bytes")?.as_usize()))
     }
 
-    fn sum(&self, metric: impl Fn(&MetricsSet) -> Option<usize>) -> u64 {
-        let mut pending: Vec<&Exec> = self.0.get().into_iter().collect();
-        let mut total = 0;
-        while let Some(plan) = pending.pop() {
-            total += plan.metrics().and_then(|metrics| metric(&metrics)).unwrap_or(0) as u64;
-            pending.extend(plan.children());
-        }
-        total
+    fn add_finished(&self, plan: &Exec) {
+        self.0.earlier.lock().extend(metrics_of(plan));
     }
+
+    fn sum(&self, metric: impl Fn(&MetricsSet) -> Option<usize>) -> u64 {
+        let root = self.0.root.get().map(metrics_of).unwrap_or_default();
+        root.iter().chain(self.0.earlier.lock().iter()).filter_map(metric).sum::<usize>() as u64
+    }
+}
+
+fn metrics_of(plan: &Exec) -> Vec<MetricsSet> {
+    plan.children().into_iter().flat_map(metrics_of).chain(plan.metrics()).collect()
 }
 
 /// Nothing is read until the batches are polled. `inputs` has one for each of the task's reads.
@@ -100,9 +111,11 @@ pub fn build_task(launch: &Launch, inputs: Vec<Arc<dyn Input>>, env: &TaskEnv) -
         inputs: body.inputs.iter().copied().zip(inputs).collect(),
         assignment,
         scalars: HashMap::new(),
+        held: HashMap::new(),
+        counters: TaskCounters::default(),
     };
-    let (schema, metrics) = (body.schema.decode()?, TaskCounters::default());
-    let batches = stream::once(start(body, Arc::clone(&schema), assembler, metrics.clone())).try_flatten().boxed();
+    let (schema, metrics) = (body.schema.decode()?, assembler.counters.clone());
+    let batches = stream::once(start(body, Arc::clone(&schema), assembler)).try_flatten().boxed();
     Ok(TaskPlan { schema, batches, metrics })
 }
 
@@ -110,12 +123,11 @@ async fn start(
     body: Body,
     schema: SchemaRef,
     mut assembler: Assembler,
-    metrics: TaskCounters,
 ) -> Result<BoxStream<'static, Result<Routed>>> {
     let router = Router::new(body.routing, &mut assembler).await?;
     let plan = assembler.plan(&body.root).await?;
     assembler.env.shared.release_idle();
-    let batches = metrics.0.get_or_init(|| plan).execute(0, assembler.context)?;
+    let batches = assembler.counters.0.root.get_or_init(|| plan).execute(0, assembler.context)?;
     let routed = batches.map(move |batch| {
         let batch = batches::conform(batch?, &schema)?;
         Ok(Routed { route: router.route(&batch)?, batch })

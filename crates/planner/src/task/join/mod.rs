@@ -11,6 +11,7 @@ mod table;
 
 use std::sync::Arc;
 
+use datafusion::arrow::array::RecordBatch;
 use datafusion::arrow::compute::SortOptions;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{NullEquality, Result, internal_err};
@@ -23,7 +24,8 @@ use datafusion::physical_plan::joins::{
 pub use table::Table;
 
 use super::assemble::{Assembler, with_required_sorts};
-use super::{shared, source};
+use super::shared::{self, Charged};
+use super::source;
 use crate::body::{Meeting, Operator};
 use crate::template::{Exec, Expr, Template};
 use exec::ProbeExec;
@@ -41,10 +43,16 @@ impl Assembler {
             let read = self.broadcast(&operator.inputs[build]).await?;
             let rows = self.env.shared.rows(&read).await?;
             source::from_rows(Arc::clone(&broadcast.insert((read, rows)).1))?
+        } else if meeting == Meeting::Aligned && !self.frugal {
+            let left = self.plan(&operator.inputs[build]).await?;
+            let rows = self.hold(left).await?;
+            self.held.insert(operator.node, Arc::clone(&rows));
+            source::from_rows(rows)?
         } else {
             self.operator(&operator.inputs[build]).await?
         };
         let mut inputs = vec![self.operator(&operator.inputs[1 - build]).await?];
+        let collected = self.held.remove(&operator.node);
         inputs.insert(build, Arc::clone(&held));
         let join = self.decode(template, operator, inputs).await?;
         let hash = join.downcast_ref::<HashJoinExec>();
@@ -59,12 +67,20 @@ impl Assembler {
             Some((read, _)) => self.env.shared.table(&read, operator.node, &keys[build], nulls_match).await?,
             None => {
                 let pool = self.context.memory_pool();
-                let held = self.tune(held, &operator.inputs[build])?;
-                let rows = shared::collect(&held, &self.context, pool).await?;
+                let rows = match collected {
+                    Some(rows) => rows,
+                    None => self.hold(self.tune(held, &operator.inputs[build])?).await?,
+                };
                 Arc::new(Table::build(rows, &keys[build], nulls_match, MemoryConsumer::new("join").register(pool))?)
             }
         };
         Ok(Arc::new(ProbeExec::new(hash, build, table, std::mem::take(&mut keys[1 - build]))))
+    }
+
+    async fn hold(&self, plan: Exec) -> Result<Arc<Charged<RecordBatch>>> {
+        let rows = shared::collect(&plan, &self.context, self.context.memory_pool()).await?;
+        self.counters.add_finished(&plan);
+        Ok(rows)
     }
 }
 
