@@ -5,11 +5,14 @@ use std::ops::RangeInclusive;
 use holdfast_catalog::{ScanSpec, Split};
 use serde::{Deserialize, Serialize};
 
-use crate::graph::{NodeIndex, SortKey};
+use crate::graph::{Kind, NodeIndex, SortKey, TopRows};
 use crate::template::{EncodedSchema, Template};
 
 /// Names a scan, a read or a union within a stage, so that each task can be told its share of it.
 pub type Port = usize;
+
+/// A join, and the column of its left side that is a key.
+pub type LeftKey = (NodeIndex, usize);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Body {
@@ -42,14 +45,15 @@ pub enum Action {
     Apply(Template),
     /// Drops rows of its first input that match none of its second, which is a broadcast.
     Filter(KeyFilter),
+    Contenders(TopRows),
     /// Drops the rows in which this column is NULL, which a join above would drop.
     NotNull(usize),
     /// Keeps the rows of a scan whose `column` is in the task's stretch. It may also drop those that match no key of
-    /// one of `joins`, which are aligned joins above it, each with its key on the left.
+    /// one of `joins`, which are aligned joins above it.
     Stretch {
         port: Port,
         column: usize,
-        joins: Vec<(NodeIndex, usize)>,
+        joins: Vec<LeftKey>,
     },
     /// Holds the input `build` in memory.
     Join {
@@ -128,6 +132,20 @@ pub struct Assignment {
     pub stretches: Vec<(Port, RangeInclusive<i64>)>,
     /// The one input that the task runs of a union. Of a union not listed, it runs them all.
     pub branches: Vec<(Port, usize)>,
+}
+
+impl Action {
+    /// For the kinds that need to know nothing of their stage.
+    pub fn of(kind: &Kind) -> Self {
+        match kind {
+            Kind::RowWise(template)
+            | Kind::Partial(template, _)
+            | Kind::Grouped { template, .. }
+            | Kind::Order { template, .. } => Self::Apply(template.clone()),
+            Kind::Contenders(top) => Self::Contenders(top.clone()),
+            other => unreachable!("{other:?} is placed by its stage"),
+        }
+    }
 }
 
 impl Operator {

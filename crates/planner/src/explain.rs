@@ -117,6 +117,7 @@ impl Outline<'_> {
             Action::Filter(filter) => format!("RuntimeFilter: {}", column_name(schema, filter.column)),
             Action::NotNull(column) => format!("NotNull: {}", column_name(schema, *column)),
             Action::Stretch { column, .. } => format!("Stretch: {}", column_name(schema, *column)),
+            Action::Contenders(top) => format!("Contenders: the first {} of each partition", top.rows),
             Action::Union { .. } => "Union".to_owned(),
             Action::Sample { stride } => format!("Sample: one row in {stride}"),
             Action::Bounds { ranges, .. } => format!("Bounds: {ranges} ranges"),

@@ -1,5 +1,6 @@
 //! A query's operators as plain data: all that is needed to distribute them, and nothing of how they work.
 
+use datafusion::arrow::compute::SortOptions;
 use datafusion::common::JoinType;
 use holdfast_catalog::{Clustering, ScanSpec, Split};
 use serde::{Deserialize, Serialize};
@@ -51,6 +52,8 @@ pub enum Kind {
     RowWise(Template),
     /// Shrinks each task's rows for the [`Kind::Grouped`] above, which makes the same of any attempt's.
     Partial(Template, Shrink),
+    /// Drops some of the rows that the window above would rank too low. Which ones depends on their order.
+    Contenders(TopRows),
     /// Rows that are equal in `keys` must meet in one task. Without keys all rows must, which suits any operator.
     Grouped {
         template: Template,
@@ -144,6 +147,23 @@ pub struct SortKey {
     pub column: usize,
     pub descending: bool,
     pub nulls_first: bool,
+}
+
+/// The first `rows` in `order` of each group of equal `keys`, and any that tie with them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TopRows {
+    pub keys: Vec<usize>,
+    pub order: SortKey,
+    pub rows: u64,
+    /// The operators between the window and the end of its filter. The ranks of other rows vary from attempt to
+    /// attempt, so no stage may end there. With these in it, a subplan is shared only if they are shared too.
+    pub readers: Vec<Template>,
+}
+
+impl SortKey {
+    pub fn options(self) -> SortOptions {
+        SortOptions { descending: self.descending, nulls_first: self.nulls_first }
+    }
 }
 
 impl Node {

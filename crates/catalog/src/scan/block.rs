@@ -135,6 +135,12 @@ impl Block {
         }
     }
 
+    /// The least and the greatest value, if those are at hand and no row is NULL.
+    pub fn extremes(&self) -> Option<ArrayRef> {
+        let Self::Coded(_, meaning @ Meaning::Offset { greatest, has_nulls: false, .. }) = self else { return None };
+        meaning.of([0, *greatest].into_iter()).ok()
+    }
+
     /// Clears `keep`, which has a 0 or a 1 for each row, where the row's value is not `wanted`, which goes by `domain`.
     pub fn keep_wanted(&self, wanted: &BooleanBuffer, keep: &mut [u8]) {
         let Self::Coded(codes, _) = self else { unreachable!("a plain block has no domain") };

@@ -12,10 +12,12 @@ use arrow::buffer::BooleanBuffer;
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::error::Result;
+use datafusion::logical_expr::Operator::{Gt, GtEq, Lt, LtEq};
 use datafusion::physical_expr::PhysicalExpr;
+use datafusion::physical_expr::expressions::{BinaryExpr, Column, Literal};
 use datafusion::physical_expr::utils::collect_columns;
 
-use super::block::{Rows, to_bits};
+use super::block::{Block, Rows, to_bits};
 use super::row_group::RowGroupReader;
 use crate::error::external;
 
@@ -98,12 +100,25 @@ impl Filter {
     fn apply_to_codes(&self, reader: &mut RowGroupReader, keep: &mut [u8]) -> Result<bool> {
         let [column] = self.columns[..] else { return Ok(false) };
         let block = reader.block(column).map_err(external)?;
+        if self.passes_all(reader, column, &block) {
+            return Ok(true);
+        }
         let Some(domain) = block.domain((keep.len() / ROWS_PER_VALUE).max(1)) else { return Ok(false) };
         // A value that makes the filter fail may be in no row, or only in rows that another filter drops first.
         let values = domain.len();
         let wanted =
             reader.conform(column, || Ok(domain)).ok().and_then(|domain| self.passes(vec![domain], values).ok());
         Ok(wanted.map(|wanted| block.keep_wanted(&wanted, keep)).is_some())
+    }
+
+    /// A bound that the least and the greatest value meet is met by all.
+    fn passes_all(&self, reader: &RowGroupReader, column: usize, block: &Block) -> bool {
+        let is_bound = self.expr.downcast_ref::<BinaryExpr>().is_some_and(|it| {
+            matches!(it.op(), Lt | LtEq | Gt | GtEq) && it.left().is::<Column>() && it.right().is::<Literal>()
+        });
+        let extremes = is_bound.then(|| block.extremes()).flatten();
+        let extremes = extremes.and_then(|extremes| reader.conform(column, || Ok(extremes)).ok());
+        extremes.and_then(|it| self.passes(vec![it], 2).ok()).is_some_and(|passed| passed.count_set_bits() == 2)
     }
 
     /// `None` if all of them pass.

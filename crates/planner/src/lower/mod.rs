@@ -4,6 +4,7 @@ mod initial;
 mod join;
 mod operators;
 mod repeatable;
+mod top_rows;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -19,9 +20,9 @@ use holdfast_protocol::codec;
 use holdfast_sql::{Analyzed, Mode};
 use xxhash_rust::xxh3::xxh3_128;
 
-pub use repeatable::is_plain;
+pub use repeatable::{is_plain, window_function};
 
-use crate::graph::{Graph, Kind, Node, NodeIndex, Origin};
+use crate::graph::{Graph, Kind, Node, NodeIndex, Origin, TopRows};
 use crate::template::{EncodedSchema, Exec, Expr, Template};
 
 /// Plans are walked by recursion, here and on workers, and an overflowing stack would take the node down.
@@ -108,6 +109,8 @@ struct Lowering {
     scalars: HashMap<usize, NodeIndex>,
     /// The recursive CTEs in scope.
     work_tables: Vec<(String, SchemaRef)>,
+    /// Windows that are yet to be lowered, of whose input only the first few rows of each partition matter.
+    tops: Vec<(Exec, TopRows)>,
     depth: usize,
 }
 

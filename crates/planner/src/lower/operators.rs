@@ -22,7 +22,7 @@ use datafusion::physical_plan::work_table::WorkTableExec;
 use datafusion::physical_plan::{ExecutionPlan, WindowExpr};
 use holdfast_catalog::{ScanFacts, Split, TableScanExec};
 
-use super::{Draft, Lowering, Place, join, repeatable};
+use super::{Draft, Lowering, Place, join, repeatable, top_rows};
 use crate::graph::{Kind, NodeIndex, Origin, Scan, ScanColumn, Shrink, SortKey};
 use crate::template::{EncodedSchema, Exec, Expr};
 
@@ -36,7 +36,15 @@ impl Lowering {
             return self.recursive(operator, recursive);
         }
         let keeps_order = operator.is::<ProjectionExec>() || operator.is::<FilterExec>();
-        let inputs = self.lower_inputs(operator, if keeps_order { place } else { Place::Inner })?;
+        self.tops.extend(top_rows::under(operator));
+        let top = self.tops.pop_if(|(window, _)| Arc::ptr_eq(window, operator));
+        let mut inputs = self.lower_inputs(operator, if keeps_order { place } else { Place::Inner })?;
+        if let Some((_, top)) = top {
+            let input = operator.children()[0];
+            let copied: Vec<_> =
+                (0..input.schema().fields().len()).map(|at| top.keys.contains(&at).then_some(at)).collect();
+            inputs = vec![self.add(input, Draft::new(Kind::Contenders(top), inputs).copying(copied))?];
+        }
         if let Some(sort) = operator.downcast_ref::<SortExec>() {
             self.sort(operator, sort, inputs, place)
         } else if let Some(limit) = operator.downcast_ref::<GlobalLimitExec>() {

@@ -17,18 +17,22 @@ pub fn is_exact_aggregation(aggregate: &AggregateExec) -> bool {
 }
 
 pub fn is_exact_window(function: &dyn WindowExpr, input: &Schema) -> bool {
-    let any = function.as_any();
-    if let Some(standard) = any.downcast_ref::<StandardWindowExpr>() {
+    if let Some(call) = window_function(function) {
         // These give peers one value. `row_number`, `lag` and the rest tell peers apart by their order of arrival.
-        let udf = standard.get_standard_func_expr().as_any().downcast_ref::<WindowUDFExpr>();
-        return udf.is_some_and(|udf| matches!(udf.fun().name(), "rank" | "dense_rank" | "percent_rank" | "cume_dist"));
+        return matches!(call.fun().name(), "rank" | "dense_rank" | "percent_rank" | "cume_dist");
     }
+    let any = function.as_any();
     let plain = any.downcast_ref::<PlainAggregateWindowExpr>().map(|plain| plain.get_aggregate_expr());
     let sliding = any.downcast_ref::<SlidingAggregateWindowExpr>().map(|sliding| sliding.get_aggregate_expr());
     let frame = function.get_window_frame();
     let never_parts_peers =
         frame.units != WindowFrameUnits::Rows || (frame.start_bound.is_unbounded() && frame.end_bound.is_unbounded());
     never_parts_peers && plain.or(sliding).is_some_and(|aggregate| is_exact_aggregate(aggregate, input))
+}
+
+/// `None` for an aggregate.
+pub fn window_function(function: &dyn WindowExpr) -> Option<&WindowUDFExpr> {
+    function.as_any().downcast_ref::<StandardWindowExpr>()?.get_standard_func_expr().as_any().downcast_ref()
 }
 
 fn is_exact_aggregate(function: &AggregateFunctionExpr, input: &Schema) -> bool {

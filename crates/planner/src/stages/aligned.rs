@@ -8,7 +8,7 @@ use super::fragment::{Fragment, Source, Spread};
 use super::join::{LEFT, RIGHT};
 use super::stretches::{self, Member, Stretch, common, hull};
 use super::{Decided, Walk};
-use crate::body::{Action, Meeting, Operator, Port};
+use crate::body::{Action, LeftKey, Meeting, Operator, Port};
 use crate::graph::{Join, Kind, NodeIndex, Origin};
 
 /// How a column of `node` comes from tables that lie in its order.
@@ -29,6 +29,15 @@ enum Step<'a> {
     Probe(&'a Join, Box<Descent<'a>>),
     /// Both sides of a join, by the key that is this column on the left.
     Both(&'a Join, usize, Box<[Descent<'a>; 2]>),
+}
+
+/// What following a descent has come across.
+#[derive(Default)]
+struct Trail {
+    /// Of its scans, from left to right.
+    ports: Vec<Port>,
+    /// A guess at what the tasks will hold in memory between them.
+    held_bytes: u64,
 }
 
 impl<'a> Walk<'a> {
@@ -59,7 +68,7 @@ impl<'a> Walk<'a> {
                 (hull(&clustering.spans), Step::Scan { column })
             }
             // Only the keys of a grouping have an origin.
-            Kind::RowWise(_) | Kind::Partial(..) | Kind::Grouped { .. } => {
+            Kind::RowWise(_) | Kind::Partial(..) | Kind::Contenders(_) | Kind::Grouped { .. } => {
                 let input = beneath(origins.first()?)?;
                 (input.values.clone(), Step::Over(input))
             }
@@ -87,94 +96,83 @@ impl<'a> Walk<'a> {
         Some(Descent { node: index, values, step: Step::Both(join, pair[LEFT], Box::new(sides)) })
     }
 
-    /// `grouped` if all the rows will be held in memory.
+    /// `grouped` if the descent starts beneath the node that is being placed, which will hold all of its rows.
     fn align(&mut self, descent: &Descent<'a>, grouped: bool) -> Decided<Option<Fragment>> {
-        let (mut members, mut held_bytes) = (Vec::new(), 0);
-        self.members(descent, descent.values.clone(), grouped, &mut members, &mut held_bytes);
-        let Some(hands) = stretches::deal(&members, held_bytes, self.sizing) else { return Ok(None) };
-        let (pushed, mut ports) = (self.pushed.clone(), Vec::new());
+        let members = self.members(descent, descent.values.clone());
+        let Some(hands) = stretches::deal(&members, 0, self.sizing) else { return Ok(None) };
+        let (pushed, mut trail) = (self.pushed.clone(), Trail::default());
         let fragment =
-            if grouped { self.follow(descent, &[], &mut ports)? } else { self.step(descent, &[], &mut ports)? };
-        if fragment.is_none() {
-            // The ordinary way comes next, and needs the filters that this one has used up.
-            self.pushed = pushed;
+            if grouped { self.follow(descent, &[], &mut trail)? } else { self.step(descent, &[], &mut trail)? };
+        if let Some(fragment) = fragment {
+            let held_bytes = trail.held_bytes + if grouped { self.bytes(descent.node, fragment.rows) } else { 0 };
+            let fit = self.sizing.tasks_to_hold(held_bytes) <= hands.len() as u64;
+            if let Some(hands) = if fit { Some(hands) } else { stretches::deal(&members, held_bytes, self.sizing) } {
+                return Ok(Some(Fragment { spread: Spread::Stretches(trail.ports, hands), ..fragment }));
+            }
         }
-        Ok(fragment.map(|fragment| Fragment { spread: Spread::Stretches(ports, hands), ..fragment }))
+        // The ordinary way comes next, and needs the filters that this one has used up.
+        self.pushed = pushed;
+        Ok(None)
     }
 
-    fn members(&self, descent: &Descent, wanted: Stretch, held: bool, all: &mut Vec<Member<'a>>, held_bytes: &mut u64) {
+    fn members(&self, descent: &Descent, wanted: Stretch) -> Vec<Member<'a>> {
         match &descent.step {
             Step::Scan { column } => {
                 let scan = self.scan(descent.node);
                 let clustering =
                     scan.columns[*column].clustering.as_ref().expect("a descent ends in a clustered column");
-                *held_bytes += if held { self.bytes(descent.node, scan.rows as f64) } else { 0 };
-                all.push(Member { scan, clustering, wanted });
+                vec![Member { scan, clustering, wanted }]
             }
-            Step::Over(input) => {
-                let held = held || matches!(self.graph.nodes[descent.node].kind, Kind::Grouped { .. });
-                self.members(input, wanted, held, all, held_bytes);
-            }
-            Step::Probe(_, right) => self.members(right, wanted, held, all, held_bytes),
+            Step::Over(input) | Step::Probe(_, input) => self.members(input, wanted),
             Step::Both(join, _, sides) => {
-                for side in [LEFT, RIGHT] {
-                    let wanted = common(&wanted, &with_a_trace(join, sides, side));
-                    self.members(&sides[side], wanted, held || side == LEFT, all, held_bytes);
-                }
+                let of = |side| self.members(&sides[side], common(&wanted, &with_a_trace(join, sides, side)));
+                [LEFT, RIGHT].into_iter().flat_map(of).collect()
             }
         }
     }
 
-    /// Like `compute`. The rows must match the left side of each of `joins`. Adds the port of each member, in order.
-    fn follow(
-        &mut self,
-        descent: &Descent<'a>,
-        joins: &[(NodeIndex, usize)],
-        ports: &mut Vec<Port>,
-    ) -> Decided<Option<Fragment>> {
+    /// Like `compute`. Only rows that match the left side of each of `joins` matter.
+    fn follow(&mut self, descent: &Descent<'a>, joins: &[LeftKey], trail: &mut Trail) -> Decided<Option<Fragment>> {
         let filters = self.push_filters(descent.node);
-        let Some(mut fragment) = self.step(descent, joins, ports)? else { return Ok(None) };
+        let Some(mut fragment) = self.step(descent, joins, trail)? else { return Ok(None) };
         fragment.volatile |= self.graph.nodes[descent.node].volatile;
         self.apply_filters(fragment, &filters).map(Some)
     }
 
-    fn step(
-        &mut self,
-        descent: &Descent<'a>,
-        joins: &[(NodeIndex, usize)],
-        ports: &mut Vec<Port>,
-    ) -> Decided<Option<Fragment>> {
+    fn step(&mut self, descent: &Descent<'a>, joins: &[LeftKey], trail: &mut Trail) -> Decided<Option<Fragment>> {
         let (index, node) = (descent.node, &self.graph.nodes[descent.node]);
         Ok(match &descent.step {
             Step::Scan { column } => {
                 let (scan, port) = (self.scan(index), self.port(Source::Scan(index)));
-                ports.push(port);
+                trail.ports.push(port);
                 let all = Operator::new(index, Action::Scan { port, spec: scan.spec.clone() }, Vec::new());
                 let stretch = Action::Stretch { port, column: *column, joins: joins.to_vec() };
                 Some(Fragment::single(Operator::new(index, stretch, vec![all]), Vec::new(), scan.rows as f64))
             }
-            Step::Over(input) => {
-                let (Kind::RowWise(template) | Kind::Partial(template, _) | Kind::Grouped { template, .. }) =
-                    &node.kind
-                else {
-                    unreachable!("a descent passes no other operator with one input")
-                };
-                self.follow(input, joins, ports)?.map(|input| input.apply(index, node, template))
-            }
+            Step::Over(input) => self.follow(input, joins, trail)?.map(|input| {
+                if matches!(node.kind, Kind::Grouped { .. }) {
+                    trail.held_bytes += self.bytes(input.root.node, input.rows);
+                }
+                input.apply(index, node)
+            }),
             Step::Probe(join, right) => {
                 let left = self.run_left(index, join);
-                let right = self.follow(right, joins, ports);
-                let (left, right) = (left?, right?);
+                let right = self.follow(right, joins, trail);
+                let ((left, size), right) = (left?, right?);
                 right
-                    .filter(|right| self.broadcasts(left.1, right))
-                    .map(|right| self.broadcast(index, join, LEFT, left.0, right))
+                    .filter(|right| self.broadcasts(size, right))
+                    .map(|right| self.broadcast(index, join, LEFT, left, right))
             }
             Step::Both(join, key, sides) => {
                 let own = join.sides[RIGHT].needs_match.then_some((index, *key));
-                let left = self.follow(&sides[LEFT], joins, ports);
-                let right = self.follow(&sides[RIGHT], &Vec::from_iter(joins.iter().copied().chain(own)), ports);
-                let action = Action::Join { template: join.template.clone(), build: LEFT, meeting: Meeting::Aligned };
-                left?.zip(right?).map(|(left, right)| Fragment::combine(index, action, vec![left, right]))
+                let left = self.follow(&sides[LEFT], joins, trail);
+                let right = self.follow(&sides[RIGHT], &Vec::from_iter(joins.iter().copied().chain(own)), trail);
+                left?.zip(right?).map(|(left, right)| {
+                    trail.held_bytes += self.bytes(left.root.node, left.rows);
+                    let action =
+                        Action::Join { template: join.template.clone(), build: LEFT, meeting: Meeting::Aligned };
+                    Fragment::combine(index, action, vec![left, right])
+                })
             }
         })
     }

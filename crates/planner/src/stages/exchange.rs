@@ -31,38 +31,6 @@ impl Walk<'_> {
         Ok(self.read_whole(stage))
     }
 
-    /// The node's rows, with those that are equal in `keys` in one task.
-    pub(super) fn group(&mut self, index: NodeIndex, keys: &[usize]) -> Decided<Fragment> {
-        if let Some(fragment) = self.group_in_place(index, keys)? {
-            return Ok(fragment);
-        }
-        self.narrow(index, keys);
-        let fragment = self.distribute(index, keys)?;
-        if fragment.is_single() || fragment.hash_keys().is_some_and(|own| own.within(keys)) {
-            return Ok(fragment);
-        }
-        let partitions = self.sizing.partitions(self.guess_bytes(index, &fragment));
-        let stage = self.cut(index, fragment, keys, partitions);
-        self.read(stage)
-    }
-
-    /// If the node's rows come from a finer grouping, as those of a window over an aggregate do, one shuffle by `keys`
-    /// serves both. That takes enough values to keep all tasks busy.
-    fn narrow(&mut self, index: NodeIndex, keys: &[usize]) {
-        let node = &self.graph.nodes[index];
-        let beneath: Option<Vec<usize>> = keys.iter().map(|key| Some(node.origins[*key].first()?.column)).collect();
-        match (&node.kind, beneath) {
-            (Kind::RowWise(_), Some(beneath)) => self.narrow(node.inputs[0], &beneath),
-            (Kind::Grouped { .. }, Some(beneath)) => {
-                let values = keys.iter().filter_map(|key| self.most_values(index, *key)).max();
-                if values.is_some_and(|values| self.sizing.spreads_well(values)) {
-                    self.narrowed.insert(index, beneath);
-                }
-            }
-            _ => {}
-        }
-    }
-
     /// A stage that makes the node's rows. If it has to be defined, it is partitioned by `wish`.
     pub(super) fn keep(&mut self, index: NodeIndex, wish: &[usize]) -> Decided<StageId> {
         if let Some(kept) = self.progress.kept_for(index, wish) {
@@ -137,7 +105,7 @@ impl Walk<'_> {
     pub(super) fn cut(&mut self, index: NodeIndex, fragment: Fragment, keys: &[usize], partitions: u32) -> StageId {
         let routing = if partitions == 1 { Routing::Single } else { Routing::Hash { keys: keys.to_vec(), partitions } };
         let layout = if keys.is_empty() { Layout::Plain } else { Layout::Hashed(keys.to_vec()) };
-        let partial = matches!(self.graph.nodes[index].kind, Kind::Partial(..));
+        let partial = matches!(self.graph.nodes[index].kind, Kind::Partial(..) | Kind::Contenders(_));
         let at_best = if partial { Repeatability::Equivalent } else { Repeatability::Exact };
         self.define_kept(index, fragment, (routing, layout, partitions), at_best)
     }
@@ -175,6 +143,7 @@ impl Walk<'_> {
             Action::Text(_) => labels.push("explain"),
             _ => labels.push(self.graph.nodes[operator.node].label.as_str()),
         });
+        labels.extend(matches!(fragment.spread, Spread::Skewed { .. }).then_some("hot keys divided"));
         let label = labels.into_iter().filter(|label| !label.is_empty()).unique().join(", ");
         body.inputs = ports;
         let stage = Arc::new(Stage {

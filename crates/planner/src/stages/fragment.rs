@@ -7,7 +7,6 @@ use holdfast_protocol::StageId;
 use super::stretches::Hand;
 use crate::body::{Action, Operator, Port};
 use crate::graph::{Node, NodeIndex, Origin};
-use crate::template::Template;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Source {
@@ -118,8 +117,9 @@ impl Fragment {
         combined
     }
 
-    pub fn apply(self, index: NodeIndex, node: &Node, template: &Template) -> Self {
-        let root = Operator::new(index, Action::Apply(template.clone()), vec![self.root]);
+    /// Puts a node with one input on top.
+    pub fn apply(self, index: NodeIndex, node: &Node) -> Self {
+        let root = Operator::new(index, Action::of(&node.kind), vec![self.root]);
         Self { root, spread: self.spread.through(node, 0), ..self }
     }
 

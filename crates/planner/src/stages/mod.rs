@@ -11,6 +11,7 @@ mod aligned;
 mod exchange;
 mod filters;
 mod fragment;
+mod group;
 mod join;
 mod order;
 mod progress;
@@ -33,6 +34,7 @@ use crate::explain::{self, Figures};
 use crate::graph::{Graph, Kind, NodeIndex, Shrink};
 use filters::Pushed;
 use fragment::{Fragment, Source, Spread};
+use group::Narrowed;
 use survey::Survey;
 
 /// The answer depends on a stage that has not finished.
@@ -74,7 +76,7 @@ struct Walk<'a> {
     /// By node.
     pushed: Vec<Vec<Pushed>>,
     /// Groupings that are to be partitioned by only some of their keys, to suit the one above.
-    narrowed: BTreeMap<NodeIndex, Vec<usize>>,
+    narrowed: BTreeMap<NodeIndex, Narrowed>,
     /// The scans that have a runtime filter on a clustered column.
     thinned: BTreeSet<NodeIndex>,
     defined: Vec<Arc<Stage>>,
@@ -168,27 +170,24 @@ impl<'a> Walk<'a> {
                     ..Fragment::single(root, Vec::new(), scan.rows as f64)
                 })
             }
-            Kind::RowWise(template) => Ok(self.distribute(node.inputs[0], &[])?.apply(index, node, template)),
-            Kind::Partial(template, shrink) => {
+            Kind::RowWise(_) | Kind::Contenders(_) => Ok(self.distribute(node.inputs[0], &[])?.apply(index, node)),
+            Kind::Partial(_, shrink) => {
                 let mut input = self.distribute(node.inputs[0], &[])?;
                 if input.is_single() && node.scalars.is_empty() && matches!(shrink, Shrink::Any(_) | Shrink::First(_)) {
                     // The limit above will be in the same task.
                     return Ok(input);
                 }
                 input.rows = input.rows.min(shrink.rows_per_task() * self.sizing.slots());
-                Ok(input.apply(index, node, template))
+                Ok(input.apply(index, node))
             }
-            Kind::Grouped { template, keys } if !keys.is_empty() => {
-                let keys = self.narrowed.remove(&index).unwrap_or_else(|| keys.clone());
-                Ok(self.group(node.inputs[0], &keys)?.apply(index, node, template))
-            }
-            Kind::Grouped { template, .. } => {
+            Kind::Grouped { keys, .. } if !keys.is_empty() => Ok(self.group(index, keys)?.apply(index, node)),
+            Kind::Grouped { .. } => {
                 let inputs = self.each_input(index, Self::gather)?;
-                Ok(Fragment::combine(index, Action::Apply(template.clone()), inputs))
+                Ok(Fragment::combine(index, Action::of(&node.kind), inputs))
             }
             Kind::Join(join) => self.join(index, join),
             Kind::Union => self.union(index),
-            Kind::Order { template, keys } => Ok(self.order(node.inputs[0], keys)?.apply(index, node, template)),
+            Kind::Order { keys, .. } => Ok(self.order(node.inputs[0], keys)?.apply(index, node)),
             Kind::Recursive { .. } | Kind::WorkTable { .. } => Ok(self.local(index)),
         }
     }
@@ -217,10 +216,6 @@ impl<'a> Walk<'a> {
             Kind::Scan(scan) => {
                 Action::Scan { port: *port.insert(self.port(Source::Scan(index))), spec: scan.spec.clone() }
             }
-            Kind::RowWise(template)
-            | Kind::Partial(template, _)
-            | Kind::Grouped { template, .. }
-            | Kind::Order { template, .. } => Action::Apply(template.clone()),
             Kind::Join(join) => Action::Join { template: join.template.clone(), build: 0, meeting: Meeting::Local },
             Kind::Union => Action::Union { port: self.port(Source::Union), schema: node.schema.clone() },
             Kind::Recursive { name, distinct } => {
@@ -229,6 +224,7 @@ impl<'a> Walk<'a> {
             Kind::WorkTable { name, schema, projection } => {
                 Action::WorkTable { name: name.clone(), schema: schema.clone(), projection: projection.clone() }
             }
+            other => Action::of(other),
         };
         let mut fragment = Fragment::combine(index, action, inputs);
         fragment.whole.extend(port);

@@ -132,6 +132,13 @@ impl<'a> Walk<'a> {
         (0..hashes.weights.len()).any(|range| hashes.pieces(range) > 1)
     }
 
+    /// Whether one task would get over three times its share.
+    pub(super) fn is_lopsided(&self, port: Port) -> bool {
+        let hashes = Hashes::of(self, &[port]);
+        let usual = hashes.weights.iter().sum::<u64>() / hashes.tasks.min(hashes.weights.len() as u64);
+        hashes.weights.iter().any(|bytes| *bytes > 3 * usual && !self.sizing.is_small(bytes / 8))
+    }
+
     fn deal_skewed(&self, divided: Port, repeated: Port) -> Vec<Share> {
         let hashes = Hashes::of(self, &[divided, repeated]);
         let producers = vec![1; self.stage_at(divided).tasks as usize];

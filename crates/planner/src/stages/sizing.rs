@@ -73,10 +73,14 @@ impl Sizing {
         self.tasks(stored_bytes, self.single_task_bytes / 2, self.split_bytes)
     }
 
+    /// Guesses at what a task holds leave out what shrinks it, so it may seem to hold more than a partition.
+    pub fn tasks_to_hold(self, bytes: u64) -> u64 {
+        bytes.div_ceil(self.partition_bytes.saturating_mul(2))
+    }
+
     /// `None` if `most` are too few.
     pub fn stretch_tasks(self, stored_bytes: u64, held_bytes: u64, most: u64) -> Option<u64> {
-        let to_fit = held_bytes.div_ceil(self.partition_bytes.saturating_mul(2));
-        let needed = stored_bytes.div_ceil(self.split_bytes).max(to_fit).max(1);
+        let needed = stored_bytes.div_ceil(self.split_bytes).max(self.tasks_to_hold(held_bytes)).max(1);
         let in_rounds = if needed > self.slots { needed.next_multiple_of(self.slots) } else { needed };
         (needed <= most).then(|| self.scan_tasks(stored_bytes).max(in_rounds).min(most))
     }

@@ -14,7 +14,6 @@ use datafusion::physical_expr::LexRequirement;
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_optimizer::filter_pushdown::FilterPushdown;
 use datafusion::physical_plan::aggregates::AggregateExec;
-use datafusion::physical_plan::limit::LocalLimitExec;
 use datafusion::physical_plan::recursive_query::RecursiveQueryExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::work_table::WorkTableExec;
@@ -25,7 +24,7 @@ use holdfast_protocol::{ErrorCode, Generation, QueryError, StageId};
 use super::concat::ConcatExec;
 use super::shared::{Broadcast, Charged};
 use super::stand_in::{take_over, with_inputs};
-use super::{DECODING, Input, TaskCounters, TaskEnv, filter, ranges, source};
+use super::{DECODING, Input, TaskCounters, TaskEnv, contenders, filter, ranges, sort, source};
 use crate::body::{Action, Assignment, Operator, Port};
 use crate::explain;
 use crate::graph::NodeIndex;
@@ -61,7 +60,7 @@ impl Assembler {
             // A dynamic filter that one round left behind would be wrong for the next.
             return Ok(plan);
         }
-        let plan = if self.frugal { plan.transform_up(sort_instead_of_top_k).data()? } else { plan };
+        let plan = plan.transform_up(|operator| Ok(sort::without_large_heap(operator, self.frugal))).data()?;
         // Dynamic filters only skip rows that a join or a top-k in this same task would drop.
         let plan = FilterPushdown::new_post_optimization().optimize(plan, self.context.session_config().options())?;
         let plan = plan.transform_down(fuse_aggregates).data()?;
@@ -93,6 +92,7 @@ impl Assembler {
                     with_required_sorts(self.decode(template, operator, inputs).await?)
                 }
                 Action::Filter(filter) => self.filter(operator, filter).await,
+                Action::Contenders(top) => Ok(contenders::of(self.operator(&operator.inputs[0]).await?, top)),
                 Action::NotNull(column) => filter::not_null(self.operator(&operator.inputs[0]).await?, *column),
                 Action::Stretch { port, column, joins } => {
                     let scan = self.operator(&operator.inputs[0]).await?;
@@ -206,13 +206,4 @@ fn fuse_aggregates(operator: Exec) -> Result<Transformed<Exec>> {
         return AggregateExec::try_combine_partial_final(operator);
     }
     Ok(Transformed::no(operator))
-}
-
-/// A top-k cannot spill, however large k is.
-fn sort_instead_of_top_k(operator: Exec) -> Result<Transformed<Exec>> {
-    let Some((sort, k)) = operator.downcast_ref::<SortExec>().and_then(|sort| Some((sort, sort.fetch()?))) else {
-        return Ok(Transformed::no(operator));
-    };
-    let whole = SortExec::new(sort.expr().clone(), Arc::clone(sort.input()));
-    Ok(Transformed::yes(Arc::new(LocalLimitExec::new(Arc::new(whole), k))))
 }

@@ -13,8 +13,7 @@ use holdfast_catalog::ScanExec;
 use super::assemble::Assembler;
 use super::integers::typed;
 use super::key_set::{KeySet, MayMatch};
-use crate::body::{KeyFilter, Operator, Port};
-use crate::graph::NodeIndex;
+use crate::body::{KeyFilter, LeftKey, Operator, Port};
 use crate::template::{Exec, Expr};
 
 /// A filter that has more than this share of all values among its keys is not worth testing rows against.
@@ -28,7 +27,7 @@ impl Assembler {
         matching(input, filter.column, set, filter.nulls_match, filter.distinct)
     }
 
-    pub(super) fn stretch(&self, scan: Exec, port: Port, column: usize, joins: &[(NodeIndex, usize)]) -> Result<Exec> {
+    pub(super) fn stretch(&self, scan: Exec, port: Port, column: usize, joins: &[LeftKey]) -> Result<Exec> {
         let stretch = self.assignment.stretches.iter().find(|(own, _)| *own == port);
         let (_, stretch) = stretch.ok_or_else(|| internal_datafusion_err!("a scan was given no stretch"))?;
         if stretch.is_empty() {

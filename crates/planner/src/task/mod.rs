@@ -7,6 +7,7 @@ mod aggregate;
 mod assemble;
 mod batches;
 mod concat;
+mod contenders;
 mod filter;
 mod integers;
 mod join;
@@ -119,11 +120,7 @@ pub fn build_task(launch: &Launch, inputs: Vec<Arc<dyn Input>>, env: &TaskEnv) -
     Ok(TaskPlan { schema, batches, metrics })
 }
 
-async fn start(
-    body: Body,
-    schema: SchemaRef,
-    mut assembler: Assembler,
-) -> Result<BoxStream<'static, Result<Routed>>> {
+async fn start(body: Body, schema: SchemaRef, mut assembler: Assembler) -> Result<BoxStream<'static, Result<Routed>>> {
     let router = Router::new(body.routing, &mut assembler).await?;
     let plan = assembler.plan(&body.root).await?;
     assembler.env.shared.release_idle();

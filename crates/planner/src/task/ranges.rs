@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use datafusion::arrow::array::{ArrayRef, RecordBatch, UInt64Array};
-use datafusion::arrow::compute::{SortOptions, take_record_batch};
+use datafusion::arrow::compute::take_record_batch;
 use datafusion::arrow::row::{RowConverter, Rows, SortField};
 use datafusion::common::Result;
 use futures::StreamExt;
@@ -60,10 +60,8 @@ impl Ranges {
 }
 
 fn converter(batch: &RecordBatch, keys: &[SortKey]) -> Result<RowConverter> {
-    let field = |key: &SortKey| {
-        let options = SortOptions { descending: key.descending, nulls_first: key.nulls_first };
-        SortField::new_with_options(batch.column(key.column).data_type().clone(), options)
-    };
+    let field =
+        |key: &SortKey| SortField::new_with_options(batch.column(key.column).data_type().clone(), key.options());
     Ok(RowConverter::new(keys.iter().map(field).collect())?)
 }
 

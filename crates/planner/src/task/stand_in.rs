@@ -13,11 +13,12 @@ use datafusion::physical_plan::{
 };
 
 use super::batches::Batches;
+use super::concat::ConcatExec;
 use super::{aggregate, sort, window};
 use crate::template::{Exec, Expr};
 
-/// Gives the operator's rows, in any order that the operator promises.
-pub type Run = Box<dyn Fn(Arc<TaskContext>) -> Result<Batches> + Send + Sync>;
+/// Gives the operator's rows, in any order that it promises.
+pub type Run = Arc<dyn Fn(&Exec, Arc<TaskContext>) -> Result<Batches> + Send + Sync>;
 
 /// Replaces each of the plan's operators that we can run faster.
 pub fn take_over(plan: Exec) -> Result<Exec> {
@@ -28,6 +29,12 @@ pub fn take_over(plan: Exec) -> Result<Exec> {
         })
     };
     plan.transform_up(replace).data()
+}
+
+/// A step of our own over `input`, which keeps its columns.
+pub fn over(input: Exec, run: impl Fn(&Exec, Arc<TaskContext>) -> Result<Batches> + Send + Sync + 'static) -> Exec {
+    let original = Arc::new(ConcatExec::new(input.schema(), vec![input]));
+    Arc::new(StandIn { original, run: Arc::new(move |original, context| run(original.children()[0], context)) })
 }
 
 pub fn with_inputs(operator: Exec, inputs: Vec<Exec>) -> Result<Exec> {
@@ -72,11 +79,11 @@ impl ExecutionPlan for StandIn {
     }
 
     fn with_new_children(self: Arc<Self>, inputs: Vec<Exec>) -> Result<Exec> {
-        with_inputs(Arc::clone(&self.original), inputs)
+        Ok(Arc::new(Self { original: with_inputs(Arc::clone(&self.original), inputs)?, run: Arc::clone(&self.run) }))
     }
 
     fn execute(&self, _: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), (self.run)(context)?)))
+        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), (self.run)(&self.original, context)?)))
     }
 
     fn metrics(&self) -> Option<MetricsSet> {

@@ -18,7 +18,8 @@ use holdfast_planner::local::{Answer, Runner};
 use tempfile::TempDir;
 
 /// Name, files, and the rows. A third of `facts` has one key, and keys are NULL or unmatched on both sides.
-const TABLES: [(&str, usize, &str); 3] = [
+/// `facts` and `lines` lie in the order of their ids, which overlap in part.
+const TABLES: [(&str, usize, &str); 4] = [
     (
         "facts",
         6,
@@ -37,6 +38,13 @@ const TABLES: [(&str, usize, &str); 3] = [
         "select value as id, case when value % 20 = 0 then null else value % 170 + 5 end as k,
             cast(value % 7 as int) as g, repeat('é', value % 19) as s
         from range(200)",
+    ),
+    (
+        "lines",
+        5,
+        "select value / 3 * 2 + 700 as id, case when value % 7 > 0 then value / 3 * 2 + 700 end as maybe,
+            cast(value % 4 as int) as g
+        from range(4800)",
     ),
     ("nothing", 1, "select value as id, value as k from range(0)"),
 ];

@@ -1,5 +1,6 @@
 //! Queries spread over many tasks must answer as single-node DataFusion does.
 
+mod aligned;
 mod harness;
 mod queries;
 mod repeatability;

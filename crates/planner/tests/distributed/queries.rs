@@ -111,6 +111,38 @@ async fn windows() {
     .await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn running_and_whole_aggregates_over_windows() {
+    let functions = "count(s) over w, sum(k) over w, sum(amount) over w, min(s) over w, max(k) over w";
+    let world = World::new().await;
+    for window in [
+        "partition by g order by k",
+        "partition by k order by id desc rows unbounded preceding",
+        "partition by s, g",
+        "partition by k order by s groups unbounded preceding",
+    ] {
+        world.check(&format!("select id, {functions} from facts window w as ({window})")).await;
+    }
+    let huge = "cast(g as decimal(38, 0)) * 10000000000000000000000000000000000";
+    world.check(&format!("select id, sum({huge}) over (partition by g order by id) from facts")).await;
+    let overflowing = "select sum(id * 3000000000000000) over (partition by g order by id) from facts";
+    assert!(single().run(overflowing, &world.catalog).await.is_err());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_first_rows_of_each_partition() {
+    let world = World::new().await;
+    for partition in ["", "partition by g", "partition by k, g"] {
+        for order in ["amount desc", "k nulls first, s", "s desc nulls last, k", "k desc nulls first", "id"] {
+            let ranked = format!("select id, rank() over ({partition} order by {order}) r from facts");
+            world.check(&format!("select * from ({ranked}) where r <= 3 and id % 2 = 0")).await;
+        }
+    }
+    let ranked = "with t as (select id, row_number() over (partition by g order by k desc, id) r from facts)";
+    world.check(&format!("{ranked} select * from t where r = 2 union all select * from t where r < 40")).await;
+    world.check(&format!("{ranked} select id from t where r < 9 union all select r from t where r < 9")).await;
+}
+
 /// Partitions of one row, and partitions that span several batches.
 #[tokio::test(flavor = "multi_thread")]
 async fn ranks_and_shifts_across_batches() {

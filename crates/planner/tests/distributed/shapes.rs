@@ -55,6 +55,42 @@ async fn a_runtime_filter_keeps_doomed_rows_out_of_the_shuffle() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn null_keys_and_low_ranks_are_kept_out_of_the_shuffle() {
+    let world = World::new().await;
+    for (sql, most_rows) in [
+        ("select f.id from dims d left join facts f on d.s = f.s", 2800),
+        ("select id from (select id, rank() over (partition by g order by id) r from facts) where r <= 2", 500),
+    ] {
+        let mut runner = partitioned();
+        runner.settings.filter_bytes = 0;
+        let account = world.rows(&runner, &format!("explain analyze {sql}")).await;
+        let scan = account.iter().find(|line| line.contains("(scan facts")).unwrap();
+        let rows: u32 = scan.split("makes ").nth(1).unwrap().split(' ').next().unwrap().parse().unwrap();
+        assert!(rows <= most_rows, "{account:#?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_shuffle_serves_two_groupings_unless_a_key_is_hot() {
+    let world = World::new().await;
+    for (sql, labels) in [
+        (
+            "select k, rank() over (partition by k order by count(*)) from facts group by k, s",
+            vec!["aggregate, window"],
+        ),
+        ("select k, count(distinct s) from facts group by k", vec!["aggregate"]),
+        ("select k, count(distinct id % 2999) from facts group by k", vec!["exchange", "aggregate", "aggregate"]),
+    ] {
+        world.check(sql).await;
+        let mut runner = partitioned();
+        runner.fleet.slots = 2;
+        runner.settings.partition_bytes = if labels.len() > 1 { 2000 } else { 20_000 };
+        let stages = world.run(&runner, sql).await.stages;
+        assert_eq!(stages[1..].iter().map(|stage| stage.label.as_str()).collect::<Vec<_>>(), labels, "{sql}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_hot_key_is_divided_among_tasks() {
     let sql = "select f.id, f.s, d.id from facts f left join dims d using (k)";
     let world = World::new().await;

@@ -14,6 +14,8 @@ use datafusion::logical_expr::EmitTo;
 use datafusion::physical_plan::aggregates::group_values::{GroupValues, new_group_values};
 use datafusion::physical_plan::aggregates::order::GroupClustering;
 
+use super::dense::Dense;
+
 pub trait Keys: Send {
     /// Sets `groups` to the group of each row. New groups take the next numbers.
     fn intern(&mut self, columns: &[ArrayRef], rows: usize, groups: &mut Vec<usize>) -> Result<()>;
@@ -29,7 +31,9 @@ pub fn is_supported(data_type: &DataType) -> bool {
 
 pub fn new(fields: &[FieldRef]) -> Result<Box<dyn Keys>> {
     let is_one_string = matches!(fields, [only] if only.data_type() == &DataType::Utf8View);
+    let is_one_integer = matches!(fields, [only] if matches!(only.data_type(), DataType::Int32 | DataType::Int64));
     Ok(match lanes(fields)?.filter(|_| !is_one_string) {
+        Some((lanes, _)) if is_one_integer => Box::new(Dense::new(Box::new(Packed::<2>::new(lanes)))),
         Some((lanes, ..=1)) => Box::new(Packed::<2>::new(lanes)),
         Some((lanes, 2)) => Box::new(Packed::<3>::new(lanes)),
         Some((lanes, 3)) => Box::new(Packed::<4>::new(lanes)),

@@ -3,8 +3,9 @@
 //! It cannot spill, and takes only the common cases. DataFusion's operator runs the rest, and every attempt after one
 //! that ran out of memory.
 
+mod dense;
 mod grouping;
-mod keys;
+pub mod keys;
 mod sets;
 
 use std::sync::Arc;
@@ -26,9 +27,10 @@ use grouping::{Grouping, Rows, Terms};
 use sets::Sets;
 
 pub fn stand_in(operator: &Exec) -> Option<stand_in::Run> {
-    let aggregate = Arc::new(operator.downcast_ref::<AggregateExec>().filter(|it| is_common(it))?.clone());
-    Some(Box::new(move |context| {
-        let steps = stream::try_unfold(Some(Run::new(Arc::clone(&aggregate), context)?), async |run| match run {
+    operator.downcast_ref::<AggregateExec>().filter(|aggregate| is_common(aggregate))?;
+    Some(Arc::new(|operator, context| {
+        let aggregate = operator.downcast_ref::<AggregateExec>().expect("it stands in only for an aggregate");
+        let steps = stream::try_unfold(Some(Run::new(Arc::new(aggregate.clone()), context)?), async |run| match run {
             Some(run) => run.step().await.map(Some),
             None => Ok(None),
         });

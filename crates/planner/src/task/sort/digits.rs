@@ -1,7 +1,7 @@
 //! Sort keys as a sequence of unsigned words, so that rows compare as their words do.
 
 use datafusion::arrow::array::{Array, ArrayRef, AsArray};
-use datafusion::arrow::compute::SortColumn;
+use datafusion::arrow::compute::{SortColumn, SortOptions};
 use datafusion::arrow::datatypes::{ArrowNativeType, DataType, Decimal128Type};
 
 /// A word holds this many bytes of a string, and then how many of them there are.
@@ -56,6 +56,19 @@ pub fn of(keys: &[SortColumn]) -> (Vec<Digit<'_>>, bool) {
     (all, true)
 }
 
+/// A word for each value of a supported type, such that a smaller word means an earlier row, in whichever array.
+pub fn coarse(values: &ArrayRef, options: SortOptions) -> Vec<u64> {
+    let mut words = of_values(values).0[0](&Vec::from_iter(0..values.len() as u32));
+    if options.descending {
+        words.iter_mut().for_each(|word| *word = !*word);
+    }
+    if let Some(nulls) = values.nulls() {
+        (!nulls.inner()).set_indices().for_each(|row| words[row] = if options.nulls_first { 0 } else { u64::MAX });
+    }
+    words
+}
+
+/// The first digit of a value does not depend on the others in the array.
 fn of_values(values: &ArrayRef) -> (Vec<Digit<'_>>, bool) {
     let fits = |value: &i128| i64::try_from(*value).is_ok();
     let digits = match values.data_type() {
@@ -70,7 +83,9 @@ fn of_values(values: &ArrayRef) -> (Vec<Digit<'_>>, bool) {
             vec![natives(values, |value: i128| signed(value as i64))]
         }
         DataType::Decimal128(..) => {
-            vec![natives(values, |value: i128| signed((value >> 64) as i64)), natives(values, |low: i128| low as u64)]
+            let clamped = |value: i128| signed(value.clamp(i64::MIN.into(), i64::MAX.into()) as i64);
+            let (high, low) = (|value: i128| signed((value >> 64) as i64), |value: i128| value as u64);
+            vec![natives(values, clamped), natives(values, high), natives(values, low)]
         }
         DataType::Boolean => vec![each(|row| values.as_boolean().value(row).into())],
         DataType::Utf8View => return of_strings(values),
@@ -93,7 +108,7 @@ fn of_strings(values: &ArrayRef) -> (Vec<Digit<'_>>, bool) {
             }
         })
     };
-    ((0..needed.min(MAX_STRING_DIGITS)).map(digit).collect(), needed <= MAX_STRING_DIGITS)
+    ((0..needed.clamp(1, MAX_STRING_DIGITS)).map(digit).collect(), needed <= MAX_STRING_DIGITS)
 }
 
 fn signed(value: i64) -> u64 {

@@ -1,6 +1,6 @@
 //! Sorts in memory by packed keys. DataFusion's operator, which can spill, takes over if memory runs short.
 
-mod digits;
+pub mod digits;
 mod order;
 
 use std::sync::Arc;
@@ -8,10 +8,12 @@ use std::sync::Arc;
 use datafusion::arrow::array::{RecordBatch, UInt32Array};
 use datafusion::arrow::compute::{concat_batches, take_record_batch};
 use datafusion::common::Result;
+use datafusion::common::tree_node::Transformed;
 use datafusion::common::utils::memory::RecordBatchMemoryCounter;
 use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::physical_plan::ExecutionPlan;
+use datafusion::physical_plan::limit::GlobalLimitExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -26,10 +28,21 @@ const MAX_BYTES: usize = 1 << 30;
 pub fn stand_in(operator: &Exec) -> Option<Run> {
     let sort = operator.downcast_ref::<SortExec>().filter(|sort| sort.fetch().is_none())?;
     let first_key = sort.expr().first().expr.data_type(&sort.schema()).ok()?;
-    let operator = Arc::clone(operator);
-    digits::is_supported(&first_key).then(|| {
-        Box::new(move |context| Ok(stream::once(sorted(Arc::clone(&operator), context)).try_flatten().boxed())) as Run
-    })
+    let run: Run =
+        Arc::new(|operator, context| Ok(stream::once(sorted(Arc::clone(operator), context)).try_flatten().boxed()));
+    digits::is_supported(&first_key).then_some(run)
+}
+
+/// A top-k cannot spill, and its heap is slower than a sort once it is large.
+pub fn without_large_heap(operator: Exec, frugal: bool) -> Transformed<Exec> {
+    let most_rows = if frugal { 0 } else { 100_000 };
+    match (operator.downcast_ref::<SortExec>(), operator.fetch()) {
+        (Some(top), Some(rows)) if rows > most_rows => {
+            let sort = Arc::new(SortExec::new(top.expr().clone(), Arc::clone(top.input())));
+            Transformed::yes(Arc::new(GlobalLimitExec::new(sort, 0, Some(rows))))
+        }
+        _ => Transformed::no(operator),
+    }
 }
 
 async fn sorted(operator: Exec, context: Arc<TaskContext>) -> Result<Batches> {

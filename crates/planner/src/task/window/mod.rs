@@ -1,27 +1,30 @@
-//! Ranks, `lag` and `lead`, for many partitions at a time.
+//! The common window functions, for many partitions at a time.
 //!
 //! DataFusion keeps a state for each partition and steps through its rows one by one, which costs microseconds where
 //! partitions are small. It still runs the other functions, and every attempt after one that ran out of memory.
 
+mod aggregates;
+
+use std::iter::repeat_n;
 use std::ops::Range;
 use std::sync::Arc;
 
 use datafusion::arrow::array::{ArrayRef, RecordBatch, UInt64Array};
 use datafusion::arrow::compute::{concat_batches, partition, take};
-use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::arrow::datatypes::{Schema, SchemaRef};
 use datafusion::common::utils::memory::RecordBatchMemoryCounter;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::physical_expr::expressions::Literal;
-use datafusion::physical_expr::window::StandardWindowExpr;
-use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowUDFExpr};
-use datafusion::physical_plan::{ExecutionPlan, InputOrderMode, WindowExpr};
+use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
+use datafusion::physical_plan::{InputOrderMode, WindowExpr};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::batches::{Batches, sliced};
 use super::stand_in::Run;
-use crate::lower::is_plain;
+use crate::lower::{is_plain, window_function};
 use crate::template::{Exec, Expr};
+use aggregates::Aggregate;
 
 enum Function {
     RowNumber,
@@ -29,6 +32,7 @@ enum Function {
     DenseRank,
     /// The value so many rows later in the partition, or NULL.
     Shift(Expr, i64),
+    Aggregate(Box<Aggregate>),
 }
 
 struct Window {
@@ -39,12 +43,15 @@ struct Window {
 }
 
 pub fn stand_in(operator: &Exec) -> Option<Run> {
-    let exec = operator.downcast_ref::<BoundedWindowAggExec>()?;
-    let (window, input) = (Arc::new(Window::of(exec)?), Arc::clone(exec.input()));
-    Some(Box::new(move |context| {
+    let functions = match operator.downcast_ref::<BoundedWindowAggExec>() {
+        Some(exec) => (exec.input_order_mode == InputOrderMode::Sorted).then(|| exec.window_expr())?,
+        None => operator.downcast_ref::<WindowAggExec>()?.window_expr(),
+    };
+    let window = Arc::new(Window::of(functions, &operator.children()[0].schema(), operator.schema())?);
+    Some(Arc::new(move |operator, context| {
         let batch_rows = context.session_config().batch_size();
         let reservation = MemoryConsumer::new("window").register(context.memory_pool());
-        let input = input.execute(0, context)?.fuse().boxed();
+        let input = operator.children()[0].execute(0, context)?.fuse().boxed();
         let whole = WholePartitions { input, pending: Vec::new(), counter: Default::default(), reservation };
         let made = stream::try_unfold((whole, Arc::clone(&window)), async |(mut whole, window)| -> Result<_> {
             let Some(rows) = whole.next(&window.partition_keys).await? else { return Ok(None) };
@@ -55,17 +62,15 @@ pub fn stand_in(operator: &Exec) -> Option<Run> {
 }
 
 impl Window {
-    fn of(exec: &BoundedWindowAggExec) -> Option<Self> {
-        let (all, input) = (exec.window_expr(), exec.input().schema());
+    fn of(all: &[Arc<dyn WindowExpr>], input: &Schema, schema: SchemaRef) -> Option<Self> {
         let (partition_keys, order) = (all.first()?.partition_by().to_vec(), all.first()?.order_by());
         let order_keys: Vec<Expr> = order.iter().map(|key| Arc::clone(&key.expr)).collect();
         // One partition would have to be held whole, where DataFusion streams it.
         let suits = !partition_keys.is_empty()
-            && exec.input_order_mode == InputOrderMode::Sorted
             && all.iter().all(|function| function.partition_by() == partition_keys && function.order_by() == order)
-            && partition_keys.iter().chain(&order_keys).all(|key| key.data_type(&input).is_ok_and(|t| is_plain(&t)));
-        let functions = all.iter().map(|function| Function::of(function.as_ref())).collect::<Option<_>>()?;
-        suits.then(|| Self { partition_keys, order_keys, functions, schema: exec.schema() })
+            && partition_keys.iter().chain(&order_keys).all(|key| key.data_type(input).is_ok_and(|t| is_plain(&t)));
+        let functions = all.iter().map(|function| Function::of(function, input)).collect::<Option<_>>()?;
+        suits.then(|| Self { partition_keys, order_keys, functions, schema })
     }
 
     fn apply(&self, rows: &RecordBatch) -> Result<RecordBatch> {
@@ -80,6 +85,11 @@ impl Window {
                 }
                 Function::Rank => ranks(&partitions, &peers()?, Range::len),
                 Function::DenseRank => ranks(&partitions, &peers()?, |_| 1),
+                Function::Aggregate(aggregate) if aggregate.includes_peers => {
+                    let last_peers = peers()?.into_iter().flat_map(|run| repeat_n(run.end as u64 - 1, run.len()));
+                    take(&aggregate.evaluate(rows, &partitions)?, &UInt64Array::from_iter_values(last_peers), None)?
+                }
+                Function::Aggregate(aggregate) => aggregate.evaluate(rows, &partitions)?,
                 Function::Shift(value, offset) => {
                     let shift = |run: &Range<usize>| {
                         let run = run.start as u64..run.end as u64;
@@ -95,9 +105,10 @@ impl Window {
 }
 
 impl Function {
-    fn of(function: &dyn WindowExpr) -> Option<Self> {
-        let standard = function.as_any().downcast_ref::<StandardWindowExpr>()?;
-        let call = standard.get_standard_func_expr().as_any().downcast_ref::<WindowUDFExpr>()?;
+    fn of(function: &Arc<dyn WindowExpr>, input: &Schema) -> Option<Self> {
+        let Some(call) = window_function(function.as_ref()) else {
+            return Some(Self::Aggregate(Box::new(Aggregate::of(function, input)?)));
+        };
         let rows = |offset: &Expr| match offset.downcast_ref::<Literal>()?.value() {
             ScalarValue::Int64(Some(rows @ 0..)) => Some(*rows),
             _ => None,

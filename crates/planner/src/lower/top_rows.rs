@@ -1,0 +1,54 @@
+//! Recognizes "the first few rows of each group": a filter on a rank, straight above its window.
+
+use std::sync::Arc;
+
+use datafusion::common::ScalarValue;
+use datafusion::logical_expr::Operator::{Eq, Lt, LtEq};
+use datafusion::physical_expr::expressions::{BinaryExpr, Literal};
+use datafusion::physical_expr::split_conjunction;
+use datafusion::physical_plan::filter::FilterExec;
+use datafusion::physical_plan::projection::ProjectionExec;
+use datafusion::physical_plan::windows::BoundedWindowAggExec;
+
+use super::operators::column_index;
+use super::repeatable::{is_plain, window_function};
+use crate::graph::{SortKey, TopRows};
+use crate::template::{Exec, Expr, Template};
+
+/// With more, few rows would be dropped.
+const MOST_ROWS: u64 = 10_000;
+
+/// Gives the window under `operator`, and which of its input rows are all that `operator` can let through.
+pub fn under(operator: &Exec) -> Option<(Exec, TopRows)> {
+    let filter = operator.downcast_ref::<FilterExec>()?;
+    let projection = filter.input().downcast_ref::<ProjectionExec>();
+    let beneath = projection.map_or(filter.input(), ProjectionExec::input);
+    let window = beneath.downcast_ref::<BoundedWindowAggExec>()?;
+    // Any other function would miss the rows that are dropped.
+    let [function] = window.window_expr() else { return None };
+    window_function(function.as_ref()).filter(|call| matches!(call.fun().name(), "rank" | "row_number"))?;
+
+    let input = window.input().schema();
+    let is_rank = |column: usize| {
+        projection.map_or(Some(column), |it| column_index(&it.expr()[column].expr)) == Some(input.fields().len())
+    };
+    let limits = split_conjunction(filter.predicate()).into_iter().filter_map(upper_limit);
+    let rows = limits.filter(|(column, _)| is_rank(*column)).map(|(_, rows)| rows).min()?;
+    let plain = |key: &Expr| column_index(key).filter(|column| is_plain(input.field(*column).data_type()));
+    let (first, keys) =
+        (function.order_by().first()?, function.partition_by().iter().map(plain).collect::<Option<_>>()?);
+    let (descending, nulls_first) = (first.options.descending, first.options.nulls_first);
+    let order = SortKey { column: plain(&first.expr)?, descending, nulls_first };
+    let above = [operator].into_iter().chain(projection.map(|_| filter.input()));
+    let readers = above.map(|it| Some(Template::encode(it).ok()?.0)).collect::<Option<_>>()?;
+    (1..=MOST_ROWS).contains(&rows).then(|| (Arc::clone(beneath), TopRows { keys, order, rows, readers }))
+}
+
+/// A column, and a value that it may not exceed.
+fn upper_limit(condition: &Expr) -> Option<(usize, u64)> {
+    let comparison = condition.downcast_ref::<BinaryExpr>().filter(|it| matches!(it.op(), Eq | Lt | LtEq))?;
+    match comparison.right().downcast_ref::<Literal>()?.value() {
+        ScalarValue::UInt64(Some(limit)) => Some((column_index(comparison.left())?, *limit)),
+        _ => None,
+    }
+}

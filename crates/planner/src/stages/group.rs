@@ -1,0 +1,77 @@
+//! Brings rows with equal keys together for an aggregate or a window, with as few shuffles as will do.
+
+use super::fragment::{Fragment, Spread};
+use super::{Decided, Walk};
+use crate::body::Action;
+use crate::graph::{Kind, NodeIndex, Shrink};
+
+/// Some of a grouping's keys, by which a coarser grouping above wants the rows. One shuffle by them serves both.
+pub(super) struct Narrowed {
+    keys: Vec<usize>,
+    /// Whether the grouping above would get a hot key's rows in one task anyway, as a window does.
+    is_skewed_anyway: bool,
+}
+
+impl Walk<'_> {
+    /// The input of the node, with the rows that are equal in `keys` in one task.
+    pub(super) fn group(&mut self, index: NodeIndex, keys: &[usize]) -> Decided<Fragment> {
+        let (input, narrowed) = (self.graph.nodes[index].inputs[0], self.narrowed.remove(&index));
+        if let Some(fragment) = self.group_in_place(input, narrowed.as_ref().map_or(keys, |it| &it.keys))? {
+            return Ok(fragment);
+        }
+        match narrowed.filter(|_| !self.progress.all_for(input).any(|kept| kept.is_hashed_by(keys))) {
+            Some(narrowed) => self.shuffle_narrowly(input, keys, &narrowed),
+            None => self.shuffle(input, keys, keys),
+        }
+    }
+
+    /// If a shuffle is needed to bring equal `keys` together, it is by `hashed`, which are some of them.
+    fn shuffle(&mut self, index: NodeIndex, keys: &[usize], hashed: &[usize]) -> Decided<Fragment> {
+        self.narrow(index, hashed, true);
+        let mut fragment = self.distribute(index, hashed)?;
+        if fragment.is_single() || fragment.hash_keys().is_some_and(|own| own.within(keys)) {
+            return Ok(fragment);
+        }
+        if matches!(self.graph.nodes[index].kind, Kind::Partial(_, Shrink::Groups)) {
+            let values =
+                keys.iter().map(|key| self.most_values(index, *key).map_or(f64::INFINITY, |n| n.max(1) as f64));
+            fragment.rows = fragment.rows.min(values.product::<f64>() * self.sizing.slots());
+        }
+        let partitions = self.sizing.partitions(self.guess_bytes(index, &fragment));
+        let stage = self.cut(index, fragment, hashed, partitions);
+        self.read(stage)
+    }
+
+    fn shuffle_narrowly(&mut self, index: NodeIndex, keys: &[usize], narrowed: &Narrowed) -> Decided<Fragment> {
+        let fragment = self.shuffle(index, keys, &narrowed.keys)?;
+        match (&fragment.root.action, &fragment.spread) {
+            (&Action::Read { port, .. }, Spread::Hashed { .. })
+                if !narrowed.is_skewed_anyway && self.is_lopsided(port) =>
+            {
+                let (stage, partitions) = (self.stage_at(port).stage, self.stage_at(port).partitions);
+                let all = self.read_spread(stage, Spread::Producers);
+                let again = self.cut(index, all, keys, partitions);
+                self.read(again)
+            }
+            _ => Ok(fragment),
+        }
+    }
+
+    /// Looks beneath the node for a grouping by `keys` and more. Narrowing takes enough values to keep all tasks busy.
+    fn narrow(&mut self, index: NodeIndex, keys: &[usize], is_skewed_anyway: bool) {
+        let node = &self.graph.nodes[index];
+        let beneath = keys.iter().map(|key| Some(node.origins[*key].first()?.column)).collect::<Option<Vec<_>>>();
+        let Some(beneath) = beneath.filter(|_| !self.survey.is_shared(index)) else { return };
+        match &node.kind {
+            Kind::RowWise(_) => self.narrow(node.inputs[0], &beneath, is_skewed_anyway),
+            Kind::Partial(..) | Kind::Contenders(_) => self.narrow(node.inputs[0], &beneath, false),
+            Kind::Grouped { keys: own, .. } if own.len() > beneath.len() => {
+                let values = keys.iter().filter_map(|key| self.most_values(index, *key)).max();
+                if values.is_some_and(|values| self.sizing.spreads_well(values)) {
+                    self.narrowed.insert(index, Narrowed { keys: beneath, is_skewed_anyway });
+                }
+            }
+            _ => {}
+        }
+    }
+}
