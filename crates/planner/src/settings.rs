@@ -19,7 +19,7 @@ pub struct PlannerSettings {
     /// The largest side of a join whose keys may filter the other side's scans. 0 turns runtime filters off.
     #[arg(long, value_name = "BYTES", value_parser = parse_bytes, default_value_t = Self::default().filter_bytes)]
     pub filter_bytes: u64,
-    /// A query, or a part of one, that scans no more table data than this runs as one task.
+    /// A query, or a part of one, that reads no more table data than this runs as one task.
     #[arg(long, value_name = "BYTES", value_parser = parse_bytes, default_value_t = Self::default().single_task_bytes)]
     pub single_task_bytes: u64,
 }

@@ -16,7 +16,7 @@ impl Walk<'_> {
     /// The input of the node, with the rows that are equal in `keys` in one task.
     pub(super) fn group(&mut self, index: NodeIndex, keys: &[usize]) -> Decided<Fragment> {
         let (input, narrowed) = (self.graph.nodes[index].inputs[0], self.narrowed.remove(&index));
-        if let Some(fragment) = self.group_in_place(input, narrowed.as_ref().map_or(keys, |it| &it.keys))? {
+        if let Some(fragment) = self.group_in_place(input, keys)? {
             return Ok(fragment);
         }
         match narrowed.filter(|_| !self.progress.all_for(input).any(|kept| kept.is_hashed_by(keys))) {

@@ -57,7 +57,7 @@ impl<'a> Walk<'a> {
 
     fn shares(&self, spread: &Spread, whole: &[Port]) -> Vec<Share> {
         let mut shares = match spread {
-            Spread::Single => vec![Share::default()],
+            Spread::Single => vec![Share { affinity: self.neighbourhood(whole), ..Share::default() }],
             Spread::Splits(port, splits) => self.deal_splits(*port, splits.clone()),
             Spread::Stretches(ports, hands) => hands.iter().map(|hand| Share::of_stretch(ports, hand)).collect(),
             Spread::Skewed { divided, repeated } => self.deal_skewed(*divided, *repeated),
@@ -86,6 +86,15 @@ impl<'a> Walk<'a> {
             }
         }
         shares
+    }
+
+    /// Dashboards read weeks that overlap but start on different days. They should still meet the same cache.
+    fn neighbourhood(&self, whole: &[Port]) -> Option<u64> {
+        let scans = whole.iter().filter_map(|port| match self.ports[*port] {
+            Source::Scan(index) => Some(self.scan(index)),
+            _ => None,
+        });
+        scans.max_by_key(|scan| scan.stored_bytes())?.splits.first().map(Split::neighbourhood)
     }
 
     pub(super) fn scan(&self, index: NodeIndex) -> &'a Scan {

@@ -2,9 +2,11 @@
 
 use std::collections::HashSet;
 
+use datafusion::execution::runtime_env::RuntimeEnvBuilder;
+use holdfast_planner::local::Runner;
 use holdfast_protocol::ErrorCode;
 
-use crate::harness::{World, every_runner, partitioned};
+use crate::harness::{World, every_runner, frugal, partitioned, single};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_task_reads_only_its_own_splits_even_through_a_union() {
@@ -27,6 +29,19 @@ async fn a_null_anywhere_in_a_not_in_list_is_seen_by_every_row() {
     world.check("select id from facts where id not in (select k from dims)").await;
     world.check("select id from facts where k not in (select k from dims where k is not null)").await;
     world.check("select id from facts where k not in (select k from nothing)").await;
+}
+
+/// Either side is larger than the task's memory, so an answer means that the loop has spilled.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_nested_loop_that_spills_keeps_each_unmatched_row_once() {
+    let world = World::new().await;
+    let runtime = RuntimeEnvBuilder::new().with_memory_limit(200_000, 1.0).build_arc().unwrap();
+    let wide = "(select id, repeat('x', 100) || id as text from facts)";
+    for join in ["left", "right", "full"] {
+        let sql = format!("select a.text, b.text from {wide} a {join} join {wide} b on a.id > b.id + 2990");
+        let runners = [("single", single()), ("frugal", frugal())];
+        world.check_with(runners.map(|(name, it)| (name, Runner { runtime: runtime.clone(), ..it })), &sql).await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
