@@ -18,6 +18,8 @@ use crate::split::Split;
 /// How many files are looked at for the estimates that need more than bounds.
 const SAMPLED_FILES: usize = 16;
 
+const MANY_VALUES: f64 = 1_000.;
+
 /// A guess at the share of rows that pass one filter. The SQL layer, which orders joins, makes a better one.
 const FILTER_SELECTIVITY: f64 = 0.5;
 
@@ -44,7 +46,13 @@ pub fn of_column(
     let by_range = min.get_value().zip(max.get_value()).and_then(|(min, max)| values_between(min, max));
     // Where rows are clustered by the column, each chunk holds only its own stretch of the values.
     let stretches = by_range.zip(typical_values_between(bounds)).map_or(1., |(all, one)| all / one);
-    let by_sample = distinct_in_sample(&sample, values).map(|distinct| distinct * stretches);
+    // A key that comes in runs, as a customer does on the lines of an order, looks in one chunk as if it had few
+    // values. Keys are dense, so their range says more.
+    let is_key = |distinct: f64| data_type.is_integer() && distinct > MANY_VALUES && stretches < 2.;
+    let by_sample = distinct_in_sample(&sample, values).map(|distinct| match by_range {
+        Some(range) if is_key(distinct) && range < values => distinct.max(range / 2.),
+        _ => distinct * stretches,
+    });
     let by_sample = by_sample.or_else(|| distinct_constants(bounds));
     let distinct = [by_range, by_sample].into_iter().flatten().reduce(f64::min);
     ColumnStatistics {

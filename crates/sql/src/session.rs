@@ -10,7 +10,7 @@ use datafusion::optimizer::analyzer::type_coercion::TypeCoercion;
 use datafusion::prelude::SessionConfig;
 
 use crate::bounded::bound;
-use crate::{exact, repair};
+use crate::{exact, optimize, repair};
 
 pub const CATALOG: &str = "holdfast";
 pub const SCHEMA: &str = "default";
@@ -26,6 +26,7 @@ fn build() -> SessionState {
     let mut scalar_functions: Vec<_> =
         SessionStateDefaults::default_scalar_functions().into_iter().map(bound).collect();
     scalar_functions.extend(exact::scalar_functions());
+    scalar_functions.push(exact::mean());
     let mut aggregate_functions = SessionStateDefaults::default_aggregate_functions();
     aggregate_functions.extend(exact::aggregate_functions());
     let mut expr_planners: Vec<Arc<dyn ExprPlanner>> =
@@ -38,6 +39,7 @@ fn build() -> SessionState {
         .with_aggregate_functions(aggregate_functions)
         .with_expr_planners(expr_planners)
         .with_analyzer_rules(analyzer_rules())
+        .with_optimizer_rules(optimize::rules())
         .build()
 }
 

@@ -19,6 +19,7 @@ use datafusion::logical_expr::{
 
 use super::accumulator::{DistinctTotal, Total};
 use super::groups::GroupTotals;
+use super::mean::mean_of;
 use super::{MAX_DECIMAL, overflow};
 use crate::type_name;
 
@@ -192,8 +193,7 @@ impl Totaling {
         Ok(match (self.kind, &self.result) {
             (Kind::Avg, DataType::Float64) => {
                 let scale = if let DataType::Decimal128(_, scale) = self.input { scale } else { 0 };
-                let unit = 10_f64.powi(scale.into());
-                let means = with_counts().map(|(total, count)| total as f64 / (count as f64 * unit));
+                let means = with_counts().map(|(total, count)| mean_of(total, scale, count));
                 Arc::new(Float64Array::new(means.collect(), nulls))
             }
             (Kind::Avg, duration) => {

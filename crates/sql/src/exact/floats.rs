@@ -25,6 +25,9 @@ use super::arithmetic::Operation;
 /// Functions whose arguments are all cast to one type.
 const UNIFYING: [&str; 8] = ["coalesce", "nvl", "nvl2", "nullif", "greatest", "least", "make_array", "array"];
 
+/// Aggregates whose result lies between two values, and would be cut off at a decimal's scale.
+const INTERPOLATING: [&str; 2] = ["median", "percentile_cont"];
+
 /// A decimal beside a float becomes a float, and a cast to an integer rounds, as in Trino and PostgreSQL.
 #[derive(Debug)]
 pub struct PreferFloats;
@@ -88,6 +91,14 @@ fn rewrite_expr(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> 
             unify(tested, schema) | unify(results, schema)
         }
         Expr::ScalarFunction(call) if UNIFYING.contains(&call.name()) => unify(call.args.iter_mut().collect(), schema),
+        Expr::AggregateFunction(call) if INTERPOLATING.contains(&call.func.name()) => {
+            let values =
+                call.params.args.iter_mut().take(1).chain(call.params.order_by.iter_mut().map(|key| &mut key.expr));
+            values.fold(false, |changed, value| decimal_to_double(value, schema) | changed)
+        }
+        Expr::WindowFunction(call) if INTERPOLATING.contains(&call.fun.name()) => {
+            call.params.args.first_mut().is_some_and(|value| decimal_to_double(value, schema))
+        }
         Expr::InSubquery(test) => unify_with_subquery(&mut test.expr, &mut test.subquery, schema)?,
         Expr::SetComparison(test) => unify_with_subquery(&mut test.expr, &mut test.subquery, schema)?,
         Expr::Cast(Cast { expr: value, field }) | Expr::TryCast(TryCast { expr: value, field }) => {
@@ -118,6 +129,14 @@ fn unify(exprs: Vec<&mut Expr>, schema: &DFSchema) -> bool {
         *expr = cast(std::mem::take(expr), float.clone());
     }
     true
+}
+
+fn decimal_to_double(value: &mut Expr, schema: &DFSchema) -> bool {
+    let is_decimal = value.get_type(schema).is_ok_and(|from| from.is_decimal());
+    if is_decimal {
+        *value = cast(std::mem::take(value), DataType::Float64);
+    }
+    is_decimal
 }
 
 fn unify_with_subquery(value: &mut Expr, subquery: &mut Subquery, schema: &DFSchema) -> Result<bool> {

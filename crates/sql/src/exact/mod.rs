@@ -9,6 +9,7 @@ mod arithmetic;
 mod check;
 mod floats;
 mod groups;
+mod mean;
 
 use datafusion::common::DataFusionError;
 use holdfast_protocol::{ErrorCode, QueryError};
@@ -17,6 +18,7 @@ pub use aggregate::aggregate_functions;
 pub use arithmetic::scalar_functions;
 pub use check::CheckArithmetic;
 pub use floats::{DivideDecimalsAsDoubles, PreferFloats};
+pub use mean::mean;
 
 /// The largest magnitude of 38 digits. An `i128` holds a little more, which a decimal must not.
 const MAX_DECIMAL: u128 = 10_u128.pow(38) - 1;

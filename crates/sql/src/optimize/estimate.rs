@@ -26,6 +26,8 @@ pub struct Values {
     pub distinct: f64,
     /// How many values it had before filters on other columns thinned it out.
     pub domain: f64,
+    /// The rows of the scan that it comes from. Columns that agree in this are taken to come from the same one.
+    pub source_rows: Option<u64>,
     pub null_share: f64,
     pub range: Option<(f64, f64)>,
     pub bytes: f64,
@@ -33,7 +35,7 @@ pub struct Values {
 
 impl Values {
     pub fn unknown(distinct: f64) -> Self {
-        Self { distinct, domain: distinct, null_share: 0., range: None, bytes: DEFAULT_BYTES }
+        Self { distinct, domain: distinct, source_rows: None, null_share: 0., range: None, bytes: DEFAULT_BYTES }
     }
 
     fn from_statistics(statistics: &ColumnStatistics, rows: f64) -> Self {
@@ -139,6 +141,7 @@ impl Estimate {
         let combinations = |count: fn(&Values) -> f64| sources.iter().map(count).product::<f64>();
         Values {
             domain: combinations(|values| values.domain).min(self.unfiltered_rows),
+            source_rows: sources.iter().map(|values| values.source_rows).all_equal_value().ok().flatten(),
             ..Values::unknown(combinations(|values| values.distinct).min(self.rows))
         }
     }
@@ -157,15 +160,24 @@ impl Estimate {
         if let Some(projection) = &scan.projection {
             all.columns = projection.iter().map(|&index| all.columns[index]).collect();
         }
+        all.columns.iter_mut().for_each(|column| column.source_rows = Some(all.rows as u64));
         all.at_most(scan.fetch)
     }
 
     fn aggregate(&self, aggregate: &Aggregate) -> Self {
         let keys = grouping_set_to_exprlist(&aggregate.group_expr).unwrap_or_default();
         let columns = keys.into_iter().map(|key| self.values(key, aggregate.input.schema())).collect_vec();
-        let combinations = |count: fn(&Values) -> f64| columns.iter().map(count).product::<f64>();
-        let rows = combinations(|values| values.distinct).min(self.rows);
-        Self { rows, unfiltered_rows: combinations(|values| values.domain).min(self.unfiltered_rows), columns }
+        // A customer's name, city and birthday have no more combinations than there are customers.
+        let sources =
+            columns.iter().into_group_map_by(|values| values.source_rows).into_iter().sorted_by_key(|(rows, _)| *rows);
+        let combinations = sources.map(|(source_rows, keys)| {
+            let independent: f64 = keys.iter().map(|values| values.distinct).product();
+            source_rows.map_or(independent, |rows| independent.min(rows as f64))
+        });
+        let rows = combinations.product::<f64>().min(self.rows);
+        let unfiltered_rows =
+            (self.unfiltered_rows * rows / self.rows).min(columns.iter().map(|values| values.domain).product());
+        Self { rows, unfiltered_rows: unfiltered_rows.max(rows), columns }
     }
 
     fn union(mut self, other: Self) -> Self {
@@ -207,7 +219,18 @@ impl Estimate {
         };
         let columns = sides.iter().flat_map(|side| side.columns.iter().copied()).collect();
         let unfiltered_rows = sides.iter().map(|side| side.unfiltered_rows).fold(1., f64::max);
-        Self { rows, unfiltered_rows, columns }.with_rows(rows)
+        Self { rows, unfiltered_rows, columns }.with_rows(rows).with_keys_matched(join)
+    }
+
+    /// After an inner join, each key has only the values that its partner has too.
+    fn with_keys_matched(mut self, join: &Join) -> Self {
+        let index = |key: &Expr| column_index(key, &join.schema);
+        let pairs = join.on.iter().filter(|_| join.join_type == JoinType::Inner);
+        for (left, right) in pairs.filter_map(|(left, right)| index(left).zip(index(right))) {
+            let distinct = self.columns[left].distinct.min(self.columns[right].distinct);
+            (self.columns[left].distinct, self.columns[right].distinct) = (distinct, distinct);
+        }
+        self
     }
 }
 

@@ -3,6 +3,8 @@
 //! DataFusion's rules simplify, decorrelate and push down. They leave joins in the order of the `FROM` clause, so
 //! ours follow, with estimates from the catalog's statistics.
 
+mod early_totals;
+mod empty_scans;
 mod estimate;
 mod joins;
 mod selectivity;
@@ -13,14 +15,23 @@ use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::LogicalPlan;
-use datafusion::optimizer::OptimizerRule;
 use datafusion::optimizer::optimize_projections::OptimizeProjections;
+use datafusion::optimizer::{Optimizer, OptimizerRule};
 
+use crate::repair::refuse_correlated;
 use estimate::Estimate;
+
+/// DataFusion's rules, and ours that belong in its loop.
+pub fn rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
+    let mut rules = Optimizer::new().rules;
+    let propagation = rules.iter().position(|rule| rule.name() == "propagate_empty_relation");
+    rules.insert(propagation.unwrap_or_default(), Arc::new(empty_scans::EliminateEmptyScans));
+    rules
+}
 
 pub fn optimize(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {
     let plan = state.optimize(&plan)?;
-    crate::repair::refuse_correlated(&plan)?;
+    refuse_correlated(&plan)?;
     if !contains(&plan, |node| matches!(node, LogicalPlan::Join(_)))? {
         return Ok(plan);
     }
@@ -58,7 +69,7 @@ fn by_cost(plan: LogicalPlan) -> Result<Estimated> {
     })?;
     match plan.data {
         LogicalPlan::Join(join) => joins::choose_sides(join, inputs),
-        plan => Ok(Estimated { estimate: Estimate::over(&plan, inputs), plan }),
+        plan => Ok(Estimated { estimate: Estimate::over(&plan, inputs), plan: early_totals::rewrite(plan)? }),
     }
 }
 

@@ -60,7 +60,7 @@ fn build_tree(graph: &Graph, tree: &Tree) -> Result<Estimated> {
         }
         None => (inner_join(graph, (left_plan, first.relations), (right_plan, second.relations))?, Vec::new()),
     };
-    let (join, mut estimate) = if should_mirror(&join, first.size, second.size) {
+    let (join, estimate) = if should_mirror(&join, first.size, second.size) {
         let join = mirror(join)?;
         let estimate = Estimate::join(&join, &right.estimate, &left.estimate);
         (join, estimate)
@@ -68,19 +68,8 @@ fn build_tree(graph: &Graph, tree: &Tree) -> Result<Estimated> {
         let estimate = Estimate::join(&join, &left.estimate, &right.estimate);
         (join, estimate)
     };
-    narrow_keys(&join, &mut estimate);
     let Estimated { plan, estimate } = filter(Estimated { plan: LogicalPlan::Join(join), estimate }, conditions_after)?;
     Ok(Estimated { plan, estimate: estimate.with_rows(tree.size.rows) })
-}
-
-/// After an inner join, each key has only the values that its partner has too.
-fn narrow_keys(join: &Join, estimate: &mut Estimate) {
-    let index = |key: &Expr| join.schema.maybe_index_of_column(key.try_as_col()?);
-    let pairs = join.on.iter().filter(|_| join.join_type == JoinType::Inner);
-    for (left, right) in pairs.filter_map(|(left, right)| index(left).zip(index(right))) {
-        let distinct = estimate.columns[left].distinct.min(estimate.columns[right].distinct);
-        (estimate.columns[left].distinct, estimate.columns[right].distinct) = (distinct, distinct);
-    }
 }
 
 fn rejoin(join: &Join, left: Arc<LogicalPlan>, right: Arc<LogicalPlan>) -> Result<Join> {

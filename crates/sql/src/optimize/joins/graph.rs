@@ -13,7 +13,7 @@ use datafusion::logical_expr::utils::{can_hash, split_conjunction};
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Join, JoinType, LogicalPlan, Operator};
 
 use super::{Set, members};
-use crate::optimize::estimate::{Estimate, Values};
+use crate::optimize::estimate::{Estimate, Values, column_index};
 use crate::optimize::{Estimated, by_cost, unshare, with_subqueries_by_cost};
 
 pub struct Graph {
@@ -120,7 +120,7 @@ impl Parts {
                 self.conditions.extend(split_conjunction(&filter.predicate).into_iter().cloned());
                 self.collect(unshare(filter.input), prepare)
             }
-            LogicalPlan::Join(join) if join.join_type == JoinType::Inner => {
+            LogicalPlan::Join(join) if join.join_type == JoinType::Inner || self.drops_padded_rows(&join) => {
                 self.conditions.extend(join.on.into_iter().map(|(left, right)| left.eq(right)));
                 self.conditions.extend(join.filter.iter().flat_map(split_conjunction).cloned());
                 self.collect(unshare(join.left), prepare)?;
@@ -136,6 +136,19 @@ impl Parts {
             }
             other => internal_err!("{} is not part of a join tree", other.display()),
         }
+    }
+
+    /// Whether an equality above an outer join rejects the rows that it pads with NULLs, which makes it an inner one.
+    fn drops_padded_rows(&self, join: &Join) -> bool {
+        let padded = match (join.join_type, join.null_equality) {
+            (JoinType::Left, NullEquality::NullEqualsNothing) => join.right.schema(),
+            (JoinType::Right, NullEquality::NullEqualsNothing) => join.left.schema(),
+            _ => return false,
+        };
+        self.conditions.iter().any(|condition| {
+            matches!(condition, Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right })
+                if column_index(left, padded).or(column_index(right, padded)).is_some())
+        })
     }
 
     /// Every input's columns in one row. `None` if their names clash, as they may once projections are set aside.

@@ -12,7 +12,7 @@ use datafusion::logical_expr::LogicalPlan;
 use super::Estimated;
 pub use build::choose_sides;
 use graph::Graph;
-pub use graph::can_reorder;
+pub use graph::{can_reorder, mirror};
 
 /// A set of a graph's relations, a bit for each.
 type Set = u64;

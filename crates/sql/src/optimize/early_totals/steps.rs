@@ -1,0 +1,103 @@
+//! An aggregate as partial results, which can be merged any number of times and then finished.
+
+use std::sync::Arc;
+
+use arrow::datatypes::DataType;
+use datafusion::common::{Column, DFSchema, Result};
+use datafusion::logical_expr::expr::{AggregateFunction, AggregateFunctionParams};
+use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan, Projection, cast, lit, when};
+use itertools::Itertools;
+
+use crate::{exact, session};
+
+pub struct Steps {
+    pub partials: Vec<AggregateFunction>,
+    /// One for each of the original functions, over the partials' columns.
+    pub finals: Vec<Expr>,
+}
+
+impl Steps {
+    /// `None` unless every function can be split.
+    pub fn of(functions: &[Expr], input: &DFSchema) -> Option<Self> {
+        let mut steps = Self { partials: Vec::new(), finals: Vec::new() };
+        for function in functions {
+            let Expr::AggregateFunction(call) = function.clone().unalias_nested().data else { return None };
+            let finished = steps.split(&call, input).filter(|_| !function.is_volatile())?;
+            steps.finals.push(finished);
+        }
+        Some(steps)
+    }
+
+    fn split(&mut self, call: &AggregateFunction, input: &DFSchema) -> Option<Expr> {
+        let AggregateFunctionParams { args, distinct: false, filter, .. } = &call.params else { return None };
+        let [argument] = &args[..] else { return None };
+        let argument_type = argument.get_type(input).ok()?;
+        let mut partial =
+            |name: &str, argument: &Expr| self.column_of(aggregate(name, argument.clone(), filter.clone()));
+        match call.func.name() {
+            name @ ("sum" | "min" | "max") => Some(partial(name, argument)),
+            "count" => {
+                let count = partial("count", argument);
+                when(count.clone().is_null(), lit(0_i64)).otherwise(count).ok()
+            }
+            "avg" if argument_type.is_numeric() => {
+                // An average of bigints is in range even if their sum is not.
+                let is_integer = argument_type.is_integer();
+                let term = if is_integer { &cast(argument.clone(), DataType::Decimal128(20, 0)) } else { argument };
+                Some(exact::mean().call(vec![partial("sum", term), partial("count", argument)]))
+            }
+            _ => None,
+        }
+    }
+
+    fn column_of(&mut self, call: AggregateFunction) -> Expr {
+        let index = self.partials.iter().position(|other| *other == call).unwrap_or_else(|| {
+            self.partials.push(call);
+            self.partials.len() - 1
+        });
+        Expr::Column(Column::from_name(partial_name(index)))
+    }
+
+    /// The partial results of the original rows.
+    pub fn begin(&self, input: Arc<LogicalPlan>, keys: Vec<Expr>) -> Result<LogicalPlan> {
+        grouped(input, keys, self.partials.iter().cloned())
+    }
+
+    /// The partial results of coarser groups, from those of finer ones.
+    pub fn merge(&self, input: Arc<LogicalPlan>, keys: Vec<Expr>) -> Result<LogicalPlan> {
+        let merges = self.partials.iter().enumerate().map(|(index, call)| {
+            let function = if call.func.name() == "count" { "sum" } else { call.func.name() };
+            aggregate(function, Expr::Column(Column::from_name(partial_name(index))), None)
+        });
+        grouped(input, keys, merges)
+    }
+
+    /// Gives the columns of the original aggregate, or `None` if `merged` does not have as many keys.
+    pub fn finish(&self, merged: LogicalPlan, original: &DFSchema) -> Option<Result<LogicalPlan>> {
+        let keys = merged.schema().columns().into_iter().dropping_back(self.partials.len()).map(Expr::Column);
+        let values = keys.chain(self.finals.iter().cloned()).collect_vec();
+        (values.len() == original.fields().len()).then(|| {
+            let named = values.into_iter().zip(original.columns());
+            let named = named.map(|(value, name)| value.alias_qualified(name.relation, name.name)).collect();
+            Projection::try_new(named, Arc::new(merged)).map(LogicalPlan::Projection)
+        })
+    }
+}
+
+fn grouped(
+    input: Arc<LogicalPlan>,
+    keys: Vec<Expr>,
+    calls: impl Iterator<Item = AggregateFunction>,
+) -> Result<LogicalPlan> {
+    let named = calls.enumerate().map(|(index, call)| Expr::AggregateFunction(call).alias(partial_name(index)));
+    Aggregate::try_new(input, keys, named.collect()).map(LogicalPlan::Aggregate)
+}
+
+fn partial_name(index: usize) -> String {
+    format!("__partial_{index}")
+}
+
+fn aggregate(name: &str, argument: Expr, filter: Option<Box<Expr>>) -> AggregateFunction {
+    let function = Arc::clone(&session().aggregate_functions()[name]);
+    AggregateFunction::new_udf(function, vec![argument], false, filter, Vec::new(), None)
+}
