@@ -6,6 +6,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use datafusion::arrow::datatypes::{Schema, SchemaRef};
@@ -84,7 +85,8 @@ impl PhysicalProtoConverterExtension for Holes {
             self.seen.borrow_mut().push(Arc::clone(expr));
         }
         self.depth.set(depth + 1);
-        let node = serialize_physical_expr_with_converter(expr, codec, self)?;
+        // Each `min`, `max` and top-k numbers its dynamic filter, so two mentions of one CTE would look different.
+        let node = PhysicalExprNode { expr_id: None, ..serialize_physical_expr_with_converter(expr, codec, self)? };
         self.depth.set(depth);
         if !(depth + 1).is_multiple_of(DEPTH_PER_MESSAGE) {
             return Ok(node);
@@ -102,6 +104,12 @@ impl PhysicalProtoConverterExtension for Holes {
         match &expr.expr_type {
             Some(ExprType::Extension(wrapped)) => {
                 self.default_proto_to_physical_expr(&decode(&wrapped.expr)?, schema, context)
+            }
+            Some(ExprType::DynamicFilter(_)) => {
+                // From the other end of the numbers that DataFusion gives out.
+                static NEXT: AtomicU64 = AtomicU64::new(u64::MAX);
+                let numbered = PhysicalExprNode { expr_id: Some(NEXT.fetch_sub(1, Ordering::Relaxed)), ..expr.clone() };
+                self.default_proto_to_physical_expr(&numbered, schema, context)
             }
             _ => self.default_proto_to_physical_expr(expr, schema, context),
         }

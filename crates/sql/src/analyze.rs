@@ -8,14 +8,14 @@ use datafusion::execution::SessionState;
 use datafusion::execution::context::ExecutionProps;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::planner::{NullOrdering, ParserOptions, SqlToRel};
-use datafusion::sql::sqlparser::ast::{Query, Statement};
+use datafusion::sql::sqlparser::ast::{Query, Statement, TableFactor};
 use holdfast_protocol::{ErrorCode, QueryContext, QueryError};
 use tokio::runtime::{Builder, Runtime};
 
 use crate::diagnose::diagnose;
 use crate::optimize::optimize;
-use crate::parse::{Mode, Request, parse};
-use crate::repair::fit_for_wire;
+use crate::parse::{Mode, Request, parse, select_all};
+use crate::repair::{fit_for_wire, refuse_using, write_out_using};
 use crate::scope::Scope;
 use crate::{Tables, limits, metadata, names, session};
 
@@ -58,11 +58,24 @@ fn plan(request: Request, scope: Scope) -> Result<Analyzed> {
 
 fn bind(mut query: Box<Query>, scope: &Scope) -> Result<LogicalPlan> {
     names::match_capitals(&mut query, scope.column_names());
+    write_out_using(&mut query, &|table| columns_of(table, scope))?;
+    let plan = to_plan(Statement::Query(query), scope)?;
+    refuse_using(&plan)?;
+    Ok(plan)
+}
+
+/// `None` if the table cannot be planned by itself.
+fn columns_of(table: &TableFactor, scope: &Scope) -> Option<Vec<String>> {
+    let plan = to_plan(select_all(table).ok()?, scope).ok()?;
+    Some(plan.schema().fields().iter().map(|field| field.name().clone()).collect())
+}
+
+fn to_plan(statement: Statement, scope: &Scope) -> Result<LogicalPlan> {
     let options = ParserOptions::new()
         .with_parse_float_as_decimal(true)
         .with_collect_spans(true)
         .with_default_null_ordering(NullOrdering::NullsLast);
-    SqlToRel::new_with_options(scope, options).sql_statement_to_plan(Statement::Query(query))
+    SqlToRel::new_with_options(scope, options).sql_statement_to_plan(statement)
 }
 
 /// Planning is recursive and bound by the CPU, so it has threads of its own. Their stacks, which cost only address

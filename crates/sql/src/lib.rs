@@ -17,6 +17,7 @@ mod names;
 mod optimize;
 mod parse;
 mod repair;
+mod rewrite;
 mod scope;
 mod session;
 mod shorthand;

@@ -117,10 +117,10 @@ impl VisitorMut for Speller {
     }
 }
 
-fn normalize(name: &Ident) -> String {
+pub fn normalize(name: &Ident) -> String {
     if name.quote_style.is_some() { name.value.clone() } else { name.value.to_ascii_lowercase() }
 }
 
-fn quoted(name: String) -> Ident {
+pub fn quoted(name: String) -> Ident {
     Ident::with_quote('"', name)
 }

@@ -97,7 +97,7 @@ fn syntax_error(message: &str) -> DataFusionError {
     ParserError::ParserError(message.to_owned()).into()
 }
 
-fn select_all(table: &ObjectName) -> Result<Statement> {
+pub fn select_all(table: &impl std::fmt::Display) -> Result<Statement> {
     parse_statement(&format!("SELECT * FROM {table}"))
 }
 

@@ -25,12 +25,14 @@ pub fn session() -> &'static SessionState {
 fn build() -> SessionState {
     let mut scalar_functions: Vec<_> =
         SessionStateDefaults::default_scalar_functions().into_iter().map(bound).collect();
-    scalar_functions.extend(exact::scalar_functions());
-    scalar_functions.push(exact::mean());
+    scalar_functions.extend(exact::scalar_functions().chain(repair::span_functions().clone()));
     let mut aggregate_functions = SessionStateDefaults::default_aggregate_functions();
     aggregate_functions.extend(exact::aggregate_functions());
-    let mut expr_planners: Vec<Arc<dyn ExprPlanner>> =
-        vec![Arc::new(exact::DivideDecimalsAsDoubles), Arc::new(repair::NameCastArguments)];
+    let mut expr_planners: Vec<Arc<dyn ExprPlanner>> = vec![
+        Arc::new(exact::DivideDecimalsAsDoubles),
+        Arc::new(repair::KeepHoursOfDates),
+        Arc::new(repair::NameCastArguments),
+    ];
     expr_planners.extend(SessionStateDefaults::default_expr_planners());
 
     SessionStateBuilder::new_with_default_features()
@@ -46,10 +48,12 @@ fn build() -> SessionState {
 fn analyzer_rules() -> Vec<Arc<dyn AnalyzerRule + Send + Sync>> {
     vec![
         Arc::new(ResolveGroupingFunction::new()),
+        Arc::new(repair::CompareWithTotals),
         Arc::new(exact::PreferFloats),
         Arc::new(TypeCoercion::new()),
         Arc::new(repair::CompareInMicroseconds),
         Arc::new(exact::CheckArithmetic),
+        Arc::new(repair::JustifySpans),
         Arc::new(repair::NumberCopies),
         Arc::new(repair::NameSubqueryValues),
     ]

@@ -46,6 +46,15 @@ async fn a_cte_is_computed_once() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_cte_with_a_dynamic_filter_is_computed_once_too() {
+    for cte in ["select max(id) id from facts", "select id from facts order by k limit 3"] {
+        let sql = format!("with t as ({cte}) select * from t a full join t b on a.id = b.id");
+        let stages = World::new().await.run(&partitioned(), &sql).await.stages;
+        assert_eq!(stages.iter().filter(|stage| stage.label.contains("scan facts")).count(), 1, "{cte}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_runtime_filter_keeps_doomed_rows_out_of_the_shuffle() {
     let sql = "explain analyze select n from (select id from dims where id % 50 = 1) d
         join (select id, count(*) n from facts group by id) f using (id)";

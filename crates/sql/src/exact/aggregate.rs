@@ -20,6 +20,7 @@ use datafusion::logical_expr::{
 use super::accumulator::{DistinctTotal, Total};
 use super::groups::GroupTotals;
 use super::mean::mean_of;
+use super::sliding::SlidingDoubles;
 use super::{MAX_DECIMAL, overflow};
 use crate::type_name;
 
@@ -116,6 +117,9 @@ impl AggregateUDFImpl for Exact {
     fn create_sliding_accumulator(&self, args: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
         match self.totaling(&args) {
             Some(_) => self.accumulator(args),
+            None if args.return_type() == &DataType::Float64 && !args.is_distinct => {
+                Ok(Box::new(SlidingDoubles::new(self.kind)))
+            }
             None => self.inexact.create_sliding_accumulator(args),
         }
     }

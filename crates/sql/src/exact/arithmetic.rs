@@ -26,7 +26,7 @@ pub enum Operation {
     Divide,
 }
 
-pub fn scalar_functions() -> [Arc<ScalarUDF>; 4] {
+pub fn checked_functions() -> [Arc<ScalarUDF>; 4] {
     static FUNCTIONS: LazyLock<[Arc<ScalarUDF>; 4]> = LazyLock::new(|| {
         [Operation::Add, Operation::Subtract, Operation::Multiply, Operation::Divide].map(|operation| {
             Arc::new(ScalarUDF::from(Checked { operation, signature: Signature::any(2, Volatility::Immutable) }))
@@ -48,7 +48,7 @@ impl Operation {
     }
 
     pub fn function(self) -> Arc<ScalarUDF> {
-        Arc::clone(&scalar_functions()[self as usize])
+        Arc::clone(&checked_functions()[self as usize])
     }
 
     fn operator(self) -> Operator {

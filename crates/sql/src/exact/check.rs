@@ -1,17 +1,18 @@
 //! The rewrite that puts checked arithmetic into a plan.
 
 use datafusion::common::config::ConfigOptions;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, Result, ScalarValue};
-use datafusion::logical_expr::expr_rewriter::NamePreserver;
-use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, lit};
 use datafusion::optimizer::AnalyzerRule;
 
 use super::arithmetic::Operation;
+use super::round;
+use crate::rewrite::rewrite_expressions;
 
-/// Replaces integer and decimal `+`, `-`, `*` and negation with functions that fail on overflow. It runs after type
-/// coercion, when operand types are known, and before constant folding, which would wrap around too.
+/// Replaces integer and decimal `+`, `-`, `*` and negation with functions that fail on overflow, and `round` of a
+/// double with ours. It runs after type coercion, when operand types are known, and before constant folding,
+/// which would wrap around too.
 #[derive(Debug)]
 pub struct CheckArithmetic;
 
@@ -21,24 +22,8 @@ impl AnalyzerRule for CheckArithmetic {
     }
 
     fn analyze(&self, plan: LogicalPlan, _config: &ConfigOptions) -> Result<LogicalPlan> {
-        plan.transform_up_with_subqueries(check_operator).data()
+        rewrite_expressions(plan, check_expr)
     }
-}
-
-fn check_operator(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
-    let schema = merge_schema(&plan.inputs());
-    let names = NamePreserver::new(&plan);
-    plan.map_expressions(|expr| {
-        let is_arithmetic = |expr: &Expr| match expr {
-            Expr::BinaryExpr(binary) => Ok(Operation::of(binary.op).is_some()),
-            other => Ok(matches!(other, Expr::Negative(_))),
-        };
-        if !expr.exists(is_arithmetic)? {
-            return Ok(Transformed::no(expr));
-        }
-        let name = names.save(&expr);
-        Ok(expr.transform_up(|expr| check_expr(expr, &schema))?.update_data(|expr| name.restore(expr)))
-    })
 }
 
 fn check_expr(expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
@@ -52,6 +37,12 @@ fn check_expr(expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
         Expr::Negative(value) if value.get_type(schema)?.is_integer() => {
             let zero = lit(ScalarValue::new_zero(&value.get_type(schema)?)?);
             Ok(Transformed::yes(Operation::Subtract.function().call(vec![zero, *value])))
+        }
+        Expr::ScalarFunction(call)
+            if call.name() == "round"
+                && call.args.iter().flat_map(|arg| arg.get_type(schema)).eq(round::ARGUMENT_TYPES) =>
+        {
+            Ok(Transformed::yes(round::function().call(call.args)))
         }
         other => Ok(Transformed::no(other)),
     }

@@ -10,18 +10,27 @@ mod check;
 mod floats;
 mod groups;
 mod mean;
+mod round;
+mod sliding;
+
+use std::sync::Arc;
 
 use datafusion::common::DataFusionError;
+use datafusion::logical_expr::ScalarUDF;
 use holdfast_protocol::{ErrorCode, QueryError};
 
 pub use aggregate::aggregate_functions;
-pub use arithmetic::scalar_functions;
+pub use arithmetic::{Operation, checked_functions};
 pub use check::CheckArithmetic;
 pub use floats::{DivideDecimalsAsDoubles, PreferFloats};
 pub use mean::mean;
 
 /// The largest magnitude of 38 digits. An `i128` holds a little more, which a decimal must not.
 const MAX_DECIMAL: u128 = 10_u128.pow(38) - 1;
+
+pub fn scalar_functions() -> impl Iterator<Item = Arc<ScalarUDF>> {
+    checked_functions().into_iter().chain([mean(), round::function()])
+}
 
 fn overflow(operation: &str, type_name: &str) -> DataFusionError {
     let message = format!("the result of {operation} is out of range for {type_name}");

@@ -3,11 +3,15 @@
 mod far_dates;
 mod hidden_casts;
 mod multisets;
+mod spans;
 mod subqueries;
+mod using;
 mod wire;
 
 pub use far_dates::CompareInMicroseconds;
 pub use hidden_casts::NameCastArguments;
 pub use multisets::NumberCopies;
-pub use subqueries::{NameSubqueryValues, refuse_correlated};
+pub use spans::{JustifySpans, KeepHoursOfDates, span_functions};
+pub use subqueries::{CompareWithTotals, NameSubqueryValues, refuse_correlated};
+pub use using::{refuse_using, write_out_using};
 pub use wire::fit_for_wire;

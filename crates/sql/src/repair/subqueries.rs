@@ -3,11 +3,13 @@
 use std::sync::Arc;
 
 use datafusion::common::config::ConfigOptions;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Result, not_impl_err};
-use datafusion::logical_expr::expr_rewriter::NamePreserver;
-use datafusion::logical_expr::{Expr, LogicalPlan, Projection, Subquery};
+use datafusion::logical_expr::expr::Exists;
+use datafusion::logical_expr::{Expr, LogicalPlan, Operator, Projection, Subquery, binary_expr};
 use datafusion::optimizer::AnalyzerRule;
+
+use crate::rewrite::rewrite_expressions;
 
 /// Gives the value of an `IN` or `ANY` subquery a name of its own.
 ///
@@ -22,27 +24,15 @@ impl AnalyzerRule for NameSubqueryValues {
     }
 
     fn analyze(&self, plan: LogicalPlan, _config: &ConfigOptions) -> Result<LogicalPlan> {
-        plan.transform_up_with_subqueries(rewrite_operator).data()
-    }
-}
-
-fn rewrite_operator(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
-    let names = NamePreserver::new(&plan);
-    plan.map_expressions(|expr| {
-        if !expr.exists(|expr| Ok(matches!(expr, Expr::InSubquery(_) | Expr::SetComparison(_))))? {
-            return Ok(Transformed::no(expr));
-        }
-        let name = names.save(&expr);
-        let renamed = expr.transform_up(|mut expr| {
+        rewrite_expressions(plan, |mut expr, _| {
             match &mut expr {
                 Expr::InSubquery(test) => name_values(&mut test.subquery)?,
                 Expr::SetComparison(test) => name_values(&mut test.subquery)?,
-                _ => {}
+                _ => return Ok(Transformed::no(expr)),
             }
             Ok(Transformed::yes(expr))
-        });
-        Ok(renamed?.update_data(|expr| name.restore(expr)))
-    })
+        })
+    }
 }
 
 fn name_values(subquery: &mut Subquery) -> Result<()> {
@@ -59,6 +49,59 @@ fn name_values(subquery: &mut Subquery) -> Result<()> {
     Ok(())
 }
 
+/// Turns `IN`, `ANY` and `ALL` over the totals of correlated rows into a comparison with that one row.
+///
+/// As a join, the subquery has no row where nothing matches, although it should have one of NULLs and zeros. DataFusion
+/// makes up for that only in a scalar subquery, and only if all that is correlated lies beneath the totals.
+#[derive(Debug)]
+pub struct CompareWithTotals;
+
+impl AnalyzerRule for CompareWithTotals {
+    fn name(&self) -> &str {
+        "compare_with_totals"
+    }
+
+    fn analyze(&self, plan: LogicalPlan, _config: &ConfigOptions) -> Result<LogicalPlan> {
+        rewrite_expressions(plan, |expr, _| compare_with_totals(expr))
+    }
+}
+
+fn compare_with_totals(expr: Expr) -> Result<Transformed<Expr>> {
+    let (subquery, comparison) = match &expr {
+        Expr::InSubquery(test) => {
+            (&test.subquery, Some((&test.expr, if test.negated { Operator::NotEq } else { Operator::Eq })))
+        }
+        Expr::SetComparison(test) => (&test.subquery, Some((&test.expr, test.op))),
+        Expr::Exists(Exists { subquery, .. }) | Expr::ScalarSubquery(subquery) => (subquery, None),
+        _ => return Ok(Transformed::no(expr)),
+    };
+    let plan = &*subquery.subquery;
+    if !plan.exists(|operator| Ok(is_correlated_total(operator)))? {
+        return Ok(Transformed::no(expr));
+    }
+    let is_one_row = matches!(plan, LogicalPlan::Projection(projection) if is_correlated_total(&projection.input));
+    let is_correlated_above = |operator: &LogicalPlan| {
+        Ok(operator.contains_outer_reference() && operator.exists(|beneath| Ok(is_correlated_total(beneath)))?)
+    };
+    match comparison {
+        _ if plan.exists(is_correlated_above)? => cannot_be_joined(),
+        Some((value, op)) if is_one_row => {
+            Ok(Transformed::yes(binary_expr((**value).clone(), op, Expr::ScalarSubquery(subquery.clone()))))
+        }
+        Some(_) => cannot_be_joined(),
+        None => Ok(Transformed::no(expr)),
+    }
+}
+
+fn is_correlated_total(plan: &LogicalPlan) -> bool {
+    matches!(plan, LogicalPlan::Aggregate(aggregate) if aggregate.group_expr.is_empty())
+        && !plan.all_out_ref_exprs().is_empty()
+}
+
+fn cannot_be_joined<T>() -> Result<T> {
+    not_impl_err!("this subquery cannot be turned into a join; write it as a join, or move it to WHERE")
+}
+
 /// Refuses an optimized plan that still has a subquery to run for each row.
 pub fn refuse_correlated(plan: &LogicalPlan) -> Result<()> {
     let is_per_row = |expr: &Expr| match expr {
@@ -66,7 +109,7 @@ pub fn refuse_correlated(plan: &LogicalPlan) -> Result<()> {
         other => Ok(matches!(other, Expr::Exists(_) | Expr::InSubquery(_) | Expr::OuterReferenceColumn(..))),
     };
     let check = |expr: &Expr| match expr.exists(is_per_row)? {
-        true => not_impl_err!("this subquery cannot be turned into a join; write it as a join, or move it to WHERE"),
+        true => cannot_be_joined(),
         false => Ok(TreeNodeRecursion::Continue),
     };
     plan.apply_with_subqueries(|node| node.apply_expressions(check)).map(drop)

@@ -4,16 +4,17 @@
 //! grouping by all those strings, then see a row for each customer instead of one for each sale. It is right whether
 //! or not the key is unique: a partial total that joins twice is counted twice, as its rows would have been.
 
+mod harmless;
 mod steps;
 
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
-use datafusion::common::{Column, DFSchema, Result};
+use datafusion::common::{Column, DFSchema, ExprSchema, Result};
 use datafusion::logical_expr::{Aggregate, Expr, Join, JoinType, LogicalPlan};
 use itertools::Itertools;
 
-use crate::optimize::estimate::Estimate;
+use crate::optimize::estimate::{Estimate, column_index};
 use crate::optimize::joins::{choose_sides, mirror};
 use steps::Steps;
 
@@ -80,7 +81,7 @@ fn can_total_right(join: &Join, steps: &Steps) -> bool {
         let exprs = call.params.args.iter().chain(call.params.filter.as_deref());
         let is_own = exprs.flat_map(Expr::column_refs).all(|column| join.right.schema().has_column(column));
         // A row that a left join pads with NULLs has no partial total, so it must have added nothing.
-        is_own && (join.join_type != JoinType::Left || matches!(call.params.args[..], [Expr::Column(_)]))
+        is_own && (join.join_type != JoinType::Left || column_index(&call.params.args[0], &join.schema).is_some())
     })
 }
 
@@ -88,7 +89,9 @@ fn can_total_right(join: &Join, steps: &Steps) -> bool {
 fn total_right(join: Join, keys: &[Expr], steps: &Steps) -> Result<Option<LogicalPlan>> {
     let used = join.on.iter().map(|(_, right)| right).chain(&join.filter).chain(keys);
     let columns = columns_of(used, join.right.schema());
-    if columns.is_empty() {
+    // Grouping would make one value of 0.0 and -0.0, which an expression above may tell apart.
+    let is_float = |column| join.schema.field_from_column(column).is_ok_and(|field| field.data_type().is_floating());
+    if columns.is_empty() || columns.iter().any(is_float) {
         return Ok(None);
     }
     let partial = steps.begin(Arc::clone(&join.right), columns.into_iter().map_into().collect())?;

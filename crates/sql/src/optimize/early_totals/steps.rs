@@ -8,6 +8,7 @@ use datafusion::logical_expr::expr::{AggregateFunction, AggregateFunctionParams}
 use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan, Projection, cast, lit, when};
 use itertools::Itertools;
 
+use super::harmless::is_harmless;
 use crate::{exact, session};
 
 pub struct Steps {
@@ -22,7 +23,7 @@ impl Steps {
         let mut steps = Self { partials: Vec::new(), finals: Vec::new() };
         for function in functions {
             let Expr::AggregateFunction(call) = function.clone().unalias_nested().data else { return None };
-            let finished = steps.split(&call, input).filter(|_| !function.is_volatile())?;
+            let finished = steps.split(&call, input)?;
             steps.finals.push(finished);
         }
         Some(steps)
@@ -31,20 +32,25 @@ impl Steps {
     fn split(&mut self, call: &AggregateFunction, input: &DFSchema) -> Option<Expr> {
         let AggregateFunctionParams { args, distinct: false, filter, .. } = &call.params else { return None };
         let [argument] = &args[..] else { return None };
+        if !args.iter().chain(filter.as_deref()).all(|expr| is_harmless(expr, input)) {
+            return None;
+        }
         let argument_type = argument.get_type(input).ok()?;
         let mut partial =
             |name: &str, argument: &Expr| self.column_of(aggregate(name, argument.clone(), filter.clone()));
         match call.func.name() {
-            name @ ("sum" | "min" | "max") => Some(partial(name, argument)),
+            name @ ("min" | "max") => Some(partial(name, argument)),
             "count" => {
                 let count = partial("count", argument);
                 when(count.clone().is_null(), lit(0_i64)).otherwise(count).ok()
             }
-            "avg" if argument_type.is_numeric() => {
-                // An average of bigints is in range even if their sum is not.
-                let is_integer = argument_type.is_integer();
-                let term = if is_integer { &cast(argument.clone(), DataType::Decimal128(20, 0)) } else { argument };
-                Some(exact::mean().call(vec![partial("sum", term), partial("count", argument)]))
+            "sum" => {
+                let total = partial("sum", &term(argument, &argument_type)?);
+                Some(if argument_type.is_integer() { cast(total, argument_type) } else { total })
+            }
+            "avg" => {
+                let total = partial("sum", &term(argument, &argument_type)?);
+                Some(exact::mean().call(vec![total, partial("count", argument)]))
             }
             _ => None,
         }
@@ -81,6 +87,15 @@ impl Steps {
             let named = named.map(|(value, name)| value.alias_qualified(name.relation, name.name)).collect();
             Projection::try_new(named, Arc::new(merged)).map(LogicalPlan::Projection)
         })
+    }
+}
+
+/// The argument in a type whose partial sums cannot overflow, as those of bigints can although the whole sum does not.
+fn term(argument: &Expr, data_type: &DataType) -> Option<Expr> {
+    match data_type {
+        DataType::Int64 | DataType::UInt64 => Some(cast(argument.clone(), DataType::Decimal128(20, 0))),
+        DataType::Decimal128(..=28, _) | DataType::Float64 => Some(argument.clone()),
+        _ => None,
     }
 }
 
