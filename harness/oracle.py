@@ -6,9 +6,10 @@ from collections.abc import Iterable
 from pathlib import Path
 
 import duckdb
+import pyarrow as pa
 
 from .client import Result, rows_of
-from .compare import Expected, runs_of
+from .compare import Expected, WrongAnswer, runs_of
 
 # Where SQL leaves a choice, DuckDB is set to make Holdfast's.
 DIALECT = {"integer_division": True}
@@ -38,6 +39,16 @@ class Oracle:
     def check(self, sql: str, answer: Result | list[tuple]) -> None:
         """Raises WrongAnswer."""
         self.expected(sql).check(answer.rows if isinstance(answer, Result) else answer)
+
+    def check_exactly(self, sql: str, answer: pa.Table) -> None:
+        """For large answers that have no order and no rounded values. Raises WrongAnswer."""
+        with self.db.cursor() as cursor:
+            cursor.register("given", answer)
+            cursor.execute(f"CREATE TEMP TABLE answer AS FROM given; CREATE TEMP TABLE expected AS {sql}")
+            extra = cursor.sql("(FROM answer EXCEPT ALL FROM expected) LIMIT 3").fetchall()
+            missing = cursor.sql("(FROM expected EXCEPT ALL FROM answer) LIMIT 3").fetchall()
+        if extra or missing:
+            raise WrongAnswer(f"among its {len(answer)} rows are\n  {extra}\nbut not\n  {missing}")
 
     def expected(self, sql: str) -> Expected:
         if sql not in self._expected:

@@ -4,6 +4,7 @@ import json
 import time
 from decimal import Decimal
 
+import pyarrow as pa
 import pytest
 
 from harness import History, Oracle
@@ -32,6 +33,14 @@ def test_the_oracle_allows_exactly_the_orders_and_cuts_that_sql_does(sql, right,
     for letters in wrong:
         with pytest.raises(WrongAnswer):
             oracle.check(sql, [(letter,) for letter in letters])
+
+
+def test_the_exact_check_counts_copies():
+    sql = f"SELECT k FROM {ROWS}"
+    Oracle().check_exactly(sql, pa.table({"k": [3, 2, 2, 2, 1]}))
+    for wrong in [1, 2, 2, 3], [1, 2, 2, 2, 2, 3], [1, 1, 2, 2, 3], [1, 2, 2, 2, None]:
+        with pytest.raises(WrongAnswer):
+            Oracle().check_exactly(sql, pa.table({"k": wrong}))
 
 
 def test_the_oracle_sees_ties_far_past_the_limit():

@@ -1,49 +1,75 @@
-"""Random queries give DuckDB's answers, both spread over many tiny tasks and as one task of plain DataFusion.
+"""Random queries give DuckDB's answers: intricate ones over tiny tables, and plain ones over large tables.
 
-RANDOM_QUERIES=20000 runs more of them. A failure names its seed, which `random_query` turns back into the text.
+RANDOM_QUERIES=20000 runs more of them, and RANDOM_ROUND=1, 2, ... runs others, over other tables. A failure names its
+seed, which `random_query` or `large_query` turns back into the text.
 """
 
 import os
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from harness import Client, Oracle, QueryFailed
+from harness.client import Result
 from harness.compare import WrongAnswer
-from harness.random_sql import random_query, write_tables
+from harness.random_sql import large_query, random_query, write_large_tables, write_tables
 
 COUNT = int(os.environ.get("RANDOM_QUERIES", "1000"))
+LARGE_COUNT = COUNT // 20
+ROUND = int(os.environ.get("RANDOM_ROUND", "0"))
 SIZES = {
     "shuffled": {"split_bytes": "2KiB", "partition_bytes": "4KiB", "broadcast_bytes": 0, "single_task_bytes": 0},
     "mixed": {"split_bytes": "2KiB", "partition_bytes": "1KiB", "broadcast_bytes": "2KiB", "single_task_bytes": 0},
     "one-task": {"single_task_bytes": "1GiB"},
 }
+LARGE_SIZES = {
+    "shuffled": {"split_bytes": "256KiB", "partition_bytes": "2MiB", "broadcast_bytes": 0, "single_task_bytes": 0},
+    "broadcast": {"single_task_bytes": "128KiB"},
+    "one-task": {"single_task_bytes": "1GiB"},
+}
 
 
-def verdict(client: Client, oracle: Oracle, seed: int) -> str:
-    sql = random_query(seed)
-    try:
-        result = client.query(sql)
-        oracle.check(sql, result)
-    except QueryFailed as error:
-        return "refused" if error.code == "NOT_SUPPORTED" else f"seed {seed} failed: {error}\n{sql}"
-    except WrongAnswer as error:
-        return f"seed {seed} is wrong: {error}\n{sql}"
-    return "rows" if result.rows else "empty"
+def check_all(client: Client, queries: dict[int, str], check: Callable[[str, Result], None]) -> None:
+    def verdict(seed: int, sql: str) -> str:
+        try:
+            result = client.query(sql)
+            check(sql, result)
+        except QueryFailed as error:
+            return "refused" if error.code == "NOT_SUPPORTED" else f"seed {seed} failed: {error}\n{sql}"
+        except WrongAnswer as error:
+            return f"seed {seed} is wrong: {error}\n{sql}"
+        return "rows" if len(result.table) else "empty"
+
+    with ThreadPoolExecutor(4) as pool:
+        verdicts = list(pool.map(verdict, queries, queries.values()))
+
+    failures = sorted((text for text in verdicts if text not in ("rows", "empty", "refused")), key=len)
+    print(*failures, sep="\n\n")
+    assert not failures, f"{len(failures)} of {len(queries)}; the shortest: {failures[0]}"
+    assert verdicts.count("refused") < 0.01 * len(queries)
+    assert verdicts.count("rows") > 0.5 * len(queries), "the queries are too selective to show much"
 
 
 @pytest.mark.parametrize("sizes", SIZES)
 def test_random_queries(sizes, new_cluster, tmp_path):
-    number = list(SIZES).index(sizes)
+    number = ROUND * len(SIZES) + list(SIZES).index(sizes)
     tables = write_tables(tmp_path / "tables", seed=number)
     client = new_cluster(tables, coordinator=SIZES[sizes]).start(workers=3).client()
+    queries = {seed: random_query(seed) for seed in range(number * COUNT, (number + 1) * COUNT)}
+
+    check_all(client, queries, Oracle(tables, threads=1).check)
+
+
+@pytest.mark.parametrize("sizes", LARGE_SIZES)
+def test_random_queries_over_large_tables(sizes, new_cluster, tmp_path):
+    number, tables = ROUND * len(LARGE_SIZES) + list(LARGE_SIZES).index(sizes), tmp_path / "tables"
+    domains = write_large_tables(tables, seed=number)
+    client = new_cluster(tables, coordinator=LARGE_SIZES[sizes]).start(workers=3).client()
+    queries = {seed: large_query(seed, domains) for seed in range(number * LARGE_COUNT, (number + 1) * LARGE_COUNT)}
     oracle = Oracle(tables, threads=1)
 
-    with ThreadPoolExecutor(4) as pool:
-        seeds = range(number * COUNT, (number + 1) * COUNT)
-        verdicts = list(pool.map(lambda seed: verdict(client, oracle, seed), seeds))
+    def check(sql: str, result: Result) -> None:
+        return oracle.check(sql, result) if " LIMIT " in sql else oracle.check_exactly(sql, result.table)
 
-    failures = sorted((text for text in verdicts if text not in ("rows", "empty", "refused")), key=len)
-    assert not failures, f"{len(failures)} of {COUNT}; the shortest: {failures[0]}"
-    assert verdicts.count("refused") < 0.01 * COUNT
-    assert verdicts.count("rows") > 0.5 * COUNT, "the queries are too selective to show much"
+    check_all(client, queries, check)

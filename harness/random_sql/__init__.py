@@ -3,7 +3,9 @@
 Every query has one right answer as a multiset, up to ties in its last ORDER BY, and means the same to DuckDB.
 """
 
+from .large_queries import large_query
+from .large_tables import write_large_tables
 from .queries import random_query
 from .tables import write_tables
 
-__all__ = ["random_query", "write_tables"]
+__all__ = ["large_query", "random_query", "write_large_tables", "write_tables"]

@@ -59,6 +59,8 @@ TEMPLATES = {
         "({text} NOT IN ({#text}, {#text}))",
         "({text} LIKE 'twelve%')",
         "({text} NOT LIKE '_')",
+        "(CAST({date} AS TIMESTAMP) - CAST({date} AS TIMESTAMP) > INTERVAL '3' DAY)",
+        "({date} + INTERVAL '36' HOUR > {date})",
         "({decimal} < {float})",
         "({int} >= {decimal})",
     ],

@@ -110,11 +110,26 @@ class _Generator:
         elif depth > 1 and self.chance(0.45):
             query = self.query(self.types(), depth - 1)
             inner = Relation(f"({query.sql})", query.columns, query.rows)
+        elif self.chance(0.06):
+            inner = self.joined_by_name()
         else:
             table = self.rng.choice(TABLES)
             inner = Relation(table, [Column(*column) for column in COLUMNS.items()], ROWS[table])
         columns = [Column(f"{alias}.{column.sql}", column.type) for column in inner.columns]
         return Relation(f"{inner.sql} {alias}", columns, max(inner.rows, 1))
+
+    def joined_by_name(self) -> Relation:
+        """Two tables that share their keys, and have all the usual columns between them."""
+        keys = ["id", *self.rng.sample(["k", "b"], self.rng.choice([0, 0, 1]))]
+        others = [name for name in COLUMNS if name not in keys]
+        tables, aliases = self.rng.choices(TABLES, k=2), self.rng.sample(["x", "y"], 2)
+        left, right = (
+            f"(SELECT {', '.join(keys + others[side::2])} FROM {tables[side]}) {aliases[side]}" for side in (0, 1)
+        )
+        join = f"{self.rng.choice(JOINS[4:])} {right}"
+        join = f"NATURAL {join}" if self.chance(0.3) else f"{join} USING ({', '.join(keys)})"
+        sql = f"(SELECT {self.rng.choice(['*', ', '.join(COLUMNS)])} FROM {left} {join})"
+        return Relation(sql, [Column(*column) for column in COLUMNS.items()], sum(ROWS[table] for table in tables))
 
     def joined(self, depth: int) -> Relation:
         left = self.source(depth)
@@ -168,8 +183,9 @@ class _Generator:
         value, negation, kind = outer.of(type), self.rng.choice(["", "NOT "]), self.rng.random()
         if kind < 0.2:
             return f"({value} {self.rng.choice(COMPARISONS)} {self.scalar_subquery(outer, type)})"
-        inner, rest = self.subquery(outer, depth, ["=", "=", "=", "<>", "<"])
+        is_total = self.chance(0.15)
+        inner, rest = self.subquery(outer, depth, ["="] if is_total else ["=", "=", "=", "<>", "<"])
         if kind < 0.5:
             return f"({negation}EXISTS (SELECT 1{rest}))"
         test = f"{negation}IN" if kind < 0.9 else self.rng.choice(["> ALL", "< ANY", "<> ALL"])
-        return f"({value} {test} (SELECT {inner.of(type)}{rest}))"
+        return f"({value} {test} (SELECT {inner.aggregate(type) if is_total else inner.of(type)}{rest}))"

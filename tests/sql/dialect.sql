@@ -1,0 +1,15 @@
+-- Where we are not DuckDB.
+SELECT substr('abc', -2), 2 ^ 3, 'abc' SIMILAR TO 'a%'; -- gives abc, 1, True
+SELECT CAST(1.23456 AS DECIMAL); -- gives 1.2345600000
+SELECT x FROM (VALUES (1), (NULL), (2)) t(x) ORDER BY x DESC; -- gives 2; 1; None
+
+-- DataFusion would parse these and ignore them, or we could not send them to a worker.
+SELECT * FROM small TABLESAMPLE SYSTEM (10); -- fails NOT_SUPPORTED
+SELECT * FROM small ORDER BY k FETCH FIRST 1 ROW WITH TIES; -- fails NOT_SUPPORTED
+SELECT * FROM small FOR UPDATE; -- fails NOT_SUPPORTED
+SELECT count(*) FROM small GROUP BY GROUPING SETS (()); -- fails NOT_SUPPORTED
+CREATE TABLE t AS SELECT 1; -- fails NOT_SUPPORTED
+
+-- Plans without columns or rows.
+SELECT count(*) FROM generate_series(1, 10);
+SELECT count(*) FROM (SELECT 'a' AS x, id FROM big UNION ALL SELECT 'b', id FROM small) t WHERE x = 'b';

@@ -1,0 +1,33 @@
+-- Exact, or an error.
+SELECT 9223372036854775807 + 1; -- fails NUMERIC_OVERFLOW
+SELECT id * 9223372036854775807 FROM small; -- fails NUMERIC_OVERFLOW
+SELECT -(id - 9223372036854775807 - 1) FROM small; -- fails NUMERIC_OVERFLOW
+SELECT CAST(2147483647 AS INT) + i FROM small; -- fails NUMERIC_OVERFLOW
+SELECT 99999999999999999999999999999999999999 + id FROM small; -- fails NUMERIC_OVERFLOW
+SELECT sum(id + 9223372036854775000) FROM big; -- fails NUMERIC_OVERFLOW
+SELECT sum(CASE WHEN id < 250 THEN 9223372036854775807 ELSE -9223372036854775807 END) FROM big; -- gives 0
+SELECT avg(id + 9223372036854775000) FROM big;
+SELECT 2147483647 + 1; -- gives 2147483648
+
+-- Division.
+SELECT 7 / 2, -7 / 2, -7 % 2, 7.0 / 2, 1.0 / 300000;
+SELECT 1 / id FROM small; -- fails DIVISION_BY_ZERO
+SELECT 1.0 / id FROM small; -- fails DIVISION_BY_ZERO
+SELECT 1e0 / 0; -- gives inf
+SELECT count(*) FROM big WHERE CASE WHEN i <> 0 THEN 10 / i > 1 END;
+
+-- Doubles beside decimals.
+SELECT 1e-20 > 0.0, 1e20 > 0.0;
+SELECT median(d), avg(d) FROM big;
+
+-- Rounding.
+SELECT round(0.975e0, 2), round(0.285e0, 2), round(0.125e0, 2), round(-0.975e0, 2), round(1250e0, -2), round(1e308, 2);
+SELECT id, round(id / 200.0, 2), round(id / 2000e0, i) FROM big;
+SELECT round(0.975, 2), round(2.5), CAST(2.5 AS INT), CAST(-2.5 AS INT);
+SELECT CAST(2.5e0 AS INT); -- gives 3
+
+-- A value that has left a frame leaves no trace.
+SELECT sum(x) OVER w, avg(x) OVER w
+FROM (VALUES (1, 1e20), (2, 1e0), (3, 1e0), (4, CAST('inf' AS DOUBLE)), (5, NULL), (6, NULL), (7, 2e0)) t(n, x)
+WINDOW w AS (ORDER BY n ROWS 1 PRECEDING);
+SELECT id, sum(f) OVER (PARTITION BY b ORDER BY id RANGE BETWEEN 2 FOLLOWING AND 9 FOLLOWING) FROM big;

@@ -1,0 +1,84 @@
+"""What docs/sql.md says, case by case, from the files in tests/sql.
+
+A case ends with a semicolon. It must give DuckDB's answer, unless `-- gives ROWS` or `-- fails CODE` follows it.
+"""
+
+import re
+from collections.abc import Iterator
+from pathlib import Path
+
+import duckdb
+import pytest
+
+from harness import Client, Cluster, Oracle, QueryFailed
+from harness.random_sql import write_tables
+
+CASE = re.compile(r"^(?!--|$)(.*?);(?: +-- (gives|fails) ([^\n]*))?$", re.M | re.S)
+FILES = sorted((Path(__file__).parent / "sql").glob("*.sql"))
+SIZES = {"split_bytes": "2KiB", "partition_bytes": "4KiB", "broadcast_bytes": 0, "single_task_bytes": 0}
+pytestmark = pytest.mark.xdist_group("sql")
+
+
+def write_sales(tables: Path) -> None:
+    """Enough sales for each buyer to be totalled before the join. Those of buyer 0, who is unknown, are treacherous."""
+    for name, sql in {
+        "buyers": "SELECT n AS id, n % 3 || ' town' AS town, n % 7 || ' street' AS street, n % 70 || ' ltd' AS name "
+        "FROM (FROM range(1, 1100) UNION ALL SELECT 5) t(n)",
+        "sales": "SELECT nullif(n % 1000, 7) AS buyer, least(n % 1000, 3)::INT AS items, "
+        "nullif(n % 13, 2)::DECIMAL(9, 2) AS price, if(n % 1000 = 0, 9223372036854775807, n) AS points "
+        "FROM range(300000) t(n)",
+    }.items():
+        (tables / name).mkdir()
+        duckdb.connect().sql(sql).write_parquet(str(tables / name / "0.parquet"))
+
+
+@pytest.fixture(scope="module")
+def engines(tmp_path_factory) -> Iterator[tuple[Client, Oracle]]:
+    folder = tmp_path_factory.mktemp("sql")
+    tables = write_tables(folder / "tables", seed=0)
+    with Cluster(folder, tables, coordinator=SIZES) as cluster:
+        yield cluster.start(workers=2).client(), Oracle(tables)
+
+
+@pytest.fixture(scope="module")
+def engines_on_sales(tmp_path_factory) -> Iterator[tuple[Client, Oracle]]:
+    tables = tmp_path_factory.mktemp("tables")
+    write_sales(tables)
+    with Cluster(tmp_path_factory.mktemp("sales"), tables, coordinator={"single_task_bytes": "64KiB"}) as cluster:
+        yield cluster.start(workers=2).client(), Oracle(tables)
+
+
+@pytest.mark.parametrize(
+    ("sql", "kind", "expected"),
+    [
+        pytest.param(*case, id=f"{file.stem}-{number}")
+        for file in FILES
+        for number, case in enumerate(CASE.findall(file.read_text()))
+    ],
+)
+def test_case(sql, kind, expected, engines):
+    client, oracle = engines
+    if kind == "fails":
+        with pytest.raises(QueryFailed, match=expected):
+            client.query(sql)
+    elif kind == "gives":
+        assert "; ".join(", ".join(map(str, row)) for row in client.query(sql).rows) == expected
+    else:
+        oracle.check(sql, client.query(sql))
+
+
+@pytest.mark.parametrize("join", ["sales JOIN buyers", "sales RIGHT JOIN buyers", "buyers LEFT JOIN sales"])
+@pytest.mark.parametrize(
+    ("totals", "is_early"),
+    [
+        ("sum(price), avg(price), count(price), min(price), max(items), avg(items)", True),
+        ("sum(points), avg(points), sum(price) FILTER (WHERE items > 2)", True),
+        ("sum(price / items)", False),
+        ("sum(points + 1)", False),
+    ],
+)
+def test_totals_go_before_a_join_only_if_no_row_can_fail(join, totals, is_early, engines_on_sales):
+    client, oracle = engines_on_sales
+    sql = f"SELECT town, street, name, {totals} FROM {join} ON buyer = id GROUP BY ROLLUP (town, street, name)"
+    oracle.check(sql, client.query(sql))
+    assert ("__partial" in str(client.query(f"EXPLAIN {sql}").rows)) == is_early
