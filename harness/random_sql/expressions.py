@@ -41,7 +41,13 @@ TEMPLATES = {
         "extract(month FROM {date})",
         "CAST({decimal} AS BIGINT)",
     ],
-    "decimal": ["({decimal} + {decimal})", "({decimal} - {int})", "({decimal} * {#int})", "round({decimal}, 1)"],
+    "decimal": [
+        "({decimal} + {decimal})",
+        "({decimal} - {int})",
+        "({decimal} * {#int})",
+        # DuckDB would drop a digit where the sum of one with fewer places meets the others.
+        "CAST(round({decimal}, 1) AS DECIMAL(14,2))",
+    ],
     "float": ["({float} + {float})", "({float} - 0.25)", "least({float}, 1.5)", "CAST({int} AS DOUBLE)"],
     "text": ["({text} || {text})", "lower({text})", "substr({text}, 2, 11)", "CAST({int} AS VARCHAR)"],
     "date": ["CAST({date} + INTERVAL '1' MONTH AS DATE)", "CAST(date_trunc('month', {date}) AS DATE)"],

@@ -95,6 +95,9 @@ class _Generator:
         by_key = Expressions(self.rng, keys)
         is_key = [any(key.type == type for key in keys) and self.chance(0.6) for type in types]
         items = [by_key.column(type) if key else exprs.aggregate(type) for type, key in zip(types, is_key, strict=True)]
+        if self.chance(0.15) and len(items) > 1:
+            # A filter on a label becomes a condition without columns.
+            items[-1] = exprs.literal(types[-1])
         having = f" HAVING {exprs.aggregate('int')} > {exprs.literal('int')}" if self.chance(0.2) else ""
         if not keys:
             return items, having

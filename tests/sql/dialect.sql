@@ -13,3 +13,10 @@ CREATE TABLE t AS SELECT 1; -- fails NOT_SUPPORTED
 -- Plans without columns or rows.
 SELECT count(*) FROM generate_series(1, 10);
 SELECT count(*) FROM (SELECT 'a' AS x, id FROM big UNION ALL SELECT 'b', id FROM small) t WHERE x = 'b';
+
+-- A condition without columns stays above totals.
+SELECT * FROM (SELECT 'a' AS x, count(*) FROM big UNION ALL SELECT 'b', count(*) FROM small) t WHERE x = 'b';
+SELECT * FROM (SELECT 'a' AS x, count(*) FROM big GROUP BY ROLLUP (k) UNION ALL SELECT 'b', 1) t WHERE x = 'b';
+SELECT count(*) FROM big HAVING (SELECT count(*) FROM small) > 100;
+SELECT * FROM (SELECT max(i) FROM big) t JOIN small ON small.id = NULL;
+SELECT count(*) FROM (SELECT count(*) AS n FROM big GROUP BY id % 50 HAVING random() < 0.5) t WHERE n <> 10; -- gives 0

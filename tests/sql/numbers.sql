@@ -31,3 +31,8 @@ SELECT sum(x) OVER w, avg(x) OVER w
 FROM (VALUES (1, 1e20), (2, 1e0), (3, 1e0), (4, CAST('inf' AS DOUBLE)), (5, NULL), (6, NULL), (7, 2e0)) t(n, x)
 WINDOW w AS (ORDER BY n ROWS 1 PRECEDING);
 SELECT id, sum(f) OVER (PARTITION BY b ORDER BY id RANGE BETWEEN 2 FOLLOWING AND 9 FOLLOWING) FROM big;
+
+-- Both zeros are one key, and so are all NaNs.
+SELECT id, count(*) OVER (PARTITION BY f * 0), rank() OVER (ORDER BY CAST(f * 0 AS REAL)) FROM medium;
+SELECT id FROM medium ORDER BY f * 0, id;
+SELECT id FROM medium ORDER BY f * CAST('inf' AS DOUBLE) DESC, id LIMIT 5;

@@ -26,6 +26,7 @@ fn build() -> SessionState {
     let mut scalar_functions: Vec<_> =
         SessionStateDefaults::default_scalar_functions().into_iter().map(bound).collect();
     scalar_functions.extend(exact::scalar_functions().chain(repair::span_functions().clone()));
+    scalar_functions.push(repair::plain_float());
     let mut aggregate_functions = SessionStateDefaults::default_aggregate_functions();
     aggregate_functions.extend(exact::aggregate_functions());
     let mut expr_planners: Vec<Arc<dyn ExprPlanner>> = vec![
@@ -55,6 +56,7 @@ fn analyzer_rules() -> Vec<Arc<dyn AnalyzerRule + Send + Sync>> {
         Arc::new(exact::CheckArithmetic),
         Arc::new(repair::JustifySpans),
         Arc::new(repair::NumberCopies),
+        Arc::new(repair::PlainFloatKeys),
         Arc::new(repair::NameSubqueryValues),
     ]
 }

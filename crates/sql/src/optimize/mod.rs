@@ -18,12 +18,15 @@ use datafusion::logical_expr::LogicalPlan;
 use datafusion::optimizer::optimize_projections::OptimizeProjections;
 use datafusion::optimizer::{Optimizer, OptimizerRule};
 
-use crate::repair::refuse_correlated;
+use crate::repair::{PushDownFilterSafely, refuse_correlated};
 use estimate::Estimate;
 
 /// DataFusion's rules, and ours that belong in its loop.
 pub fn rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
     let mut rules = Optimizer::new().rules;
+    for rule in rules.iter_mut().filter(|rule| rule.name() == "push_down_filter") {
+        *rule = Arc::new(PushDownFilterSafely::default());
+    }
     let propagation = rules.iter().position(|rule| rule.name() == "propagate_empty_relation");
     rules.insert(propagation.unwrap_or_default(), Arc::new(empty_scans::EliminateEmptyScans));
     rules

@@ -1,16 +1,20 @@
 //! Shapes of query that DataFusion gets wrong or fails on, each rewritten into one that it gets right, or refused.
 
 mod far_dates;
+mod float_keys;
 mod hidden_casts;
 mod multisets;
+mod pushdown;
 mod spans;
 mod subqueries;
 mod using;
 mod wire;
 
 pub use far_dates::CompareInMicroseconds;
+pub use float_keys::{PlainFloatKeys, plain_float};
 pub use hidden_casts::NameCastArguments;
 pub use multisets::NumberCopies;
+pub use pushdown::PushDownFilterSafely;
 pub use spans::{JustifySpans, KeepHoursOfDates, span_functions};
 pub use subqueries::{CompareWithTotals, NameSubqueryValues, refuse_correlated};
 pub use using::{refuse_using, write_out_using};

@@ -132,7 +132,7 @@ impl Source {
         self.columns[ours].is_merged = true;
         self.columns[ours].value = match keeps {
             Keeps::Right => right_value.clone(),
-            Keeps::Both => fill("coalesce(?, ?)", &[&left_value, &right_value]),
+            Keeps::Both => fill("coalesce($1, $2)", &[&left_value, &right_value]),
             _ => left_value.clone(),
         };
         Ok(binary(left_value, BinaryOperator::Eq, right_value))
