@@ -1,14 +1,11 @@
 //! Estimates of what a table holds, for choosing between correct plans. They come from footers alone.
 
-use std::sync::Arc;
-
 use arrow::array::ArrayRef;
 use arrow::datatypes::DataType;
 use datafusion::common::stats::Precision::{self, Absent, Inexact};
 use datafusion::common::{ColumnStatistics, Statistics};
 use datafusion::functions_aggregate::min_max::{MaxAccumulator, MinAccumulator};
 use datafusion::logical_expr::Accumulator;
-use datafusion::physical_expr::PhysicalExpr;
 use datafusion::scalar::ScalarValue;
 use parquet::basic::Type;
 use parquet::file::metadata::ColumnChunkMetaData;
@@ -20,6 +17,8 @@ use crate::split::Split;
 
 /// How many files are looked at for the estimates that need more than bounds.
 const SAMPLED_FILES: usize = 16;
+
+const MANY_VALUES: f64 = 1_000.;
 
 /// A guess at the share of rows that pass one filter. The SQL layer, which orders joins, makes a better one.
 const FILTER_SELECTIVITY: f64 = 0.5;
@@ -47,7 +46,13 @@ pub fn of_column(
     let by_range = min.get_value().zip(max.get_value()).and_then(|(min, max)| values_between(min, max));
     // Where rows are clustered by the column, each chunk holds only its own stretch of the values.
     let stretches = by_range.zip(typical_values_between(bounds)).map_or(1., |(all, one)| all / one);
-    let by_sample = distinct_in_sample(&sample, values).map(|distinct| distinct * stretches);
+    // A key that comes in runs, as a customer does on the lines of an order, looks in one chunk as if it had few
+    // values. Keys are dense, so their range says more.
+    let is_key = |distinct: f64| data_type.is_integer() && distinct > MANY_VALUES && stretches < 2.;
+    let by_sample = distinct_in_sample(&sample, values).map(|distinct| match by_range {
+        Some(range) if is_key(distinct) && range < values => distinct.max(range / 2.),
+        _ => distinct * stretches,
+    });
     let by_sample = by_sample.or_else(|| distinct_constants(bounds));
     let distinct = [by_range, by_sample].into_iter().flatten().reduce(f64::min);
     ColumnStatistics {
@@ -60,10 +65,10 @@ pub fn of_column(
     }
 }
 
-pub fn after_filters(table: Statistics, filters: &[Arc<dyn PhysicalExpr>], splits: &[Split]) -> Statistics {
+pub fn after_filters(table: Statistics, filters: usize, splits: &[Split]) -> Statistics {
     let all = table.num_rows.get_value().copied().unwrap_or(0).max(1) as f64;
     let unpruned = splits.iter().map(Split::rows).sum::<u64>() as f64;
-    let rows = unpruned.min(all * FILTER_SELECTIVITY.powi(filters.len().min(4) as i32)).ceil();
+    let rows = unpruned.min(all * FILTER_SELECTIVITY.powi(filters.min(4) as i32)).ceil();
     let scale = |count: Precision<usize>| count.map(|count| (count as f64 * rows / all).ceil() as usize);
     let shrink = |column: ColumnStatistics| ColumnStatistics {
         null_count: scale(column.null_count),

@@ -1,13 +1,18 @@
 //! What a worker is told of a stage and of a task, inside `Stage::body` and `Task::splits`.
 
+use std::ops::RangeInclusive;
+
 use holdfast_catalog::{ScanSpec, Split};
 use serde::{Deserialize, Serialize};
 
-use crate::graph::{NodeIndex, SortKey};
+use crate::graph::{Kind, NodeIndex, SortKey, TopRows};
 use crate::template::{EncodedSchema, Template};
 
 /// Names a scan, a read or a union within a stage, so that each task can be told its share of it.
 pub type Port = usize;
+
+/// A join, and the column of its left side that is a key.
+pub type LeftKey = (NodeIndex, usize);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Body {
@@ -40,11 +45,21 @@ pub enum Action {
     Apply(Template),
     /// Drops rows of its first input that match none of its second, which is a broadcast.
     Filter(KeyFilter),
-    /// Holds the input `build` in memory. If that is `broadcast`, it is the same in every task.
+    Contenders(TopRows),
+    /// Drops the rows in which this column is NULL, which a join above would drop.
+    NotNull(usize),
+    /// Keeps the rows of a scan whose `column` is in the task's stretch. It may also drop those that match no key of
+    /// one of `joins`, which are aligned joins above it.
+    Stretch {
+        port: Port,
+        column: usize,
+        joins: Vec<LeftKey>,
+    },
+    /// Holds the input `build` in memory.
     Join {
         template: Template,
         build: usize,
-        broadcast: bool,
+        meeting: Meeting,
     },
     Union {
         port: Port,
@@ -71,6 +86,18 @@ pub enum Action {
     },
     /// A row for each line.
     Text(Vec<String>),
+}
+
+/// How the rows of a join's sides came to be in one task.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Meeting {
+    /// The task makes both itself.
+    Local,
+    Partitioned,
+    /// The task scans the same stretch of keys on both sides.
+    Aligned,
+    /// The side that is held in memory is all of a stage's rows, and so the same in every task.
+    Broadcast,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -102,8 +129,23 @@ pub enum Routing {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Assignment {
     pub splits: Vec<(Port, Vec<Split>)>,
+    pub stretches: Vec<(Port, RangeInclusive<i64>)>,
     /// The one input that the task runs of a union. Of a union not listed, it runs them all.
     pub branches: Vec<(Port, usize)>,
+}
+
+impl Action {
+    /// For the kinds that need to know nothing of their stage.
+    pub fn of(kind: &Kind) -> Self {
+        match kind {
+            Kind::RowWise(template)
+            | Kind::Partial(template, _)
+            | Kind::Grouped { template, .. }
+            | Kind::Order { template, .. } => Self::Apply(template.clone()),
+            Kind::Contenders(top) => Self::Contenders(top.clone()),
+            other => unreachable!("{other:?} is placed by its stage"),
+        }
+    }
 }
 
 impl Operator {

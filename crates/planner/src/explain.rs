@@ -9,7 +9,7 @@ use holdfast_protocol::{Effort, Repeatability, Stage, StageSizes};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use crate::body::{Action, Body, Operator, Routing};
+use crate::body::{Action, Body, Meeting, Operator, Routing};
 use crate::graph::Graph;
 use crate::template::EncodedSchema;
 
@@ -108,14 +108,16 @@ struct Outline<'a> {
 
 impl Outline<'_> {
     fn add(&mut self, operator: &Operator, depth: usize, role: &str) {
+        let schema = &self.graph.nodes[operator.node].schema;
         let text = match &operator.action {
             Action::Read { port, .. } => {
                 let inputs = self.body.inputs.iter().zip(&self.stage.inputs);
                 format!("Read: stage {}", inputs.filter(|(own, _)| *own == port).map(|(_, stage)| stage.0).join(""))
             }
-            Action::Filter(filter) => {
-                format!("RuntimeFilter: {}", column_name(&self.graph.nodes[operator.node].schema, filter.column))
-            }
+            Action::Filter(filter) => format!("RuntimeFilter: {}", column_name(schema, filter.column)),
+            Action::NotNull(column) => format!("NotNull: {}", column_name(schema, *column)),
+            Action::Stretch { column, .. } => format!("Stretch: {}", column_name(schema, *column)),
+            Action::Contenders(top) => format!("Contenders: the first {} of each partition", top.rows),
             Action::Union { .. } => "Union".to_owned(),
             Action::Sample { stride } => format!("Sample: one row in {stride}"),
             Action::Bounds { ranges, .. } => format!("Bounds: {ranges} ranges"),
@@ -127,7 +129,7 @@ impl Outline<'_> {
         }
         for (number, input) in operator.inputs.iter().enumerate() {
             let role = match operator.action {
-                Action::Join { build, broadcast: true, .. } if build == number => "[broadcast] ",
+                Action::Join { build, meeting: Meeting::Broadcast, .. } if build == number => "[broadcast] ",
                 Action::Join { build, .. } if build == number => "[build] ",
                 Action::Filter(_) if number == 1 => "[keys] ",
                 _ => "",

@@ -1,7 +1,8 @@
 //! A query's operators as plain data: all that is needed to distribute them, and nothing of how they work.
 
+use datafusion::arrow::compute::SortOptions;
 use datafusion::common::JoinType;
-use holdfast_catalog::{ScanSpec, Split};
+use holdfast_catalog::{Clustering, ScanSpec, Split};
 use serde::{Deserialize, Serialize};
 
 use crate::template::{EncodedSchema, Template};
@@ -51,6 +52,8 @@ pub enum Kind {
     RowWise(Template),
     /// Shrinks each task's rows for the [`Kind::Grouped`] above, which makes the same of any attempt's.
     Partial(Template, Shrink),
+    /// Drops some of the rows that the window above would rank too low. Which ones depends on their order.
+    Contenders(TopRows),
     /// Rows that are equal in `keys` must meet in one task. Without keys all rows must, which suits any operator.
     Grouped {
         template: Template,
@@ -81,8 +84,18 @@ pub struct Scan {
     pub splits: Vec<Split>,
     /// A guess at the rows that pass its filters.
     pub rows: u64,
-    /// A guess at the number of values in each column.
-    pub distinct: Vec<u64>,
+    pub columns: Vec<ScanColumn>,
+    /// How many of the table's columns it reads, from 0 to 1.
+    pub share_of_columns: f32,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ScanColumn {
+    /// A guess at the number of values.
+    pub distinct: u64,
+    /// A guess at the share of rows that are NULL.
+    pub nulls: f32,
+    pub clustering: Option<Clustering>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -136,6 +149,23 @@ pub struct SortKey {
     pub nulls_first: bool,
 }
 
+/// The first `rows` in `order` of each group of equal `keys`, and any that tie with them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TopRows {
+    pub keys: Vec<usize>,
+    pub order: SortKey,
+    pub rows: u64,
+    /// The operators between the window and the end of its filter. The ranks of other rows vary from attempt to
+    /// attempt, so no stage may end there. With these in it, a subplan is shared only if they are shared too.
+    pub readers: Vec<Template>,
+}
+
+impl SortKey {
+    pub fn options(self) -> SortOptions {
+        SortOptions { descending: self.descending, nulls_first: self.nulls_first }
+    }
+}
+
 impl Node {
     /// Its inputs and its scalar subqueries.
     pub fn children(&self) -> impl Iterator<Item = NodeIndex> + '_ {
@@ -146,6 +176,11 @@ impl Node {
 impl Scan {
     pub fn stored_bytes(&self) -> u64 {
         self.splits.iter().map(Split::bytes).sum()
+    }
+
+    /// A guess at the stored bytes that it reads. However few columns those are, the rows must be worked on.
+    pub fn read_bytes(&self) -> u64 {
+        (self.stored_bytes() as f64 * f64::from(self.share_of_columns.max(0.25))).ceil() as u64
     }
 }
 

@@ -10,7 +10,7 @@ use datafusion::optimizer::analyzer::type_coercion::TypeCoercion;
 use datafusion::prelude::SessionConfig;
 
 use crate::bounded::bound;
-use crate::{exact, repair};
+use crate::{exact, optimize, repair};
 
 pub const CATALOG: &str = "holdfast";
 pub const SCHEMA: &str = "default";
@@ -25,11 +25,15 @@ pub fn session() -> &'static SessionState {
 fn build() -> SessionState {
     let mut scalar_functions: Vec<_> =
         SessionStateDefaults::default_scalar_functions().into_iter().map(bound).collect();
-    scalar_functions.extend(exact::scalar_functions());
+    scalar_functions.extend(exact::scalar_functions().chain(repair::span_functions().clone()));
+    scalar_functions.push(repair::plain_float());
     let mut aggregate_functions = SessionStateDefaults::default_aggregate_functions();
     aggregate_functions.extend(exact::aggregate_functions());
-    let mut expr_planners: Vec<Arc<dyn ExprPlanner>> =
-        vec![Arc::new(exact::DivideDecimalsAsDoubles), Arc::new(repair::NameCastArguments)];
+    let mut expr_planners: Vec<Arc<dyn ExprPlanner>> = vec![
+        Arc::new(exact::DivideDecimalsAsDoubles),
+        Arc::new(repair::KeepHoursOfDates),
+        Arc::new(repair::NameCastArguments),
+    ];
     expr_planners.extend(SessionStateDefaults::default_expr_planners());
 
     SessionStateBuilder::new_with_default_features()
@@ -38,17 +42,21 @@ fn build() -> SessionState {
         .with_aggregate_functions(aggregate_functions)
         .with_expr_planners(expr_planners)
         .with_analyzer_rules(analyzer_rules())
+        .with_optimizer_rules(optimize::rules())
         .build()
 }
 
 fn analyzer_rules() -> Vec<Arc<dyn AnalyzerRule + Send + Sync>> {
     vec![
         Arc::new(ResolveGroupingFunction::new()),
+        Arc::new(repair::CompareWithTotals),
         Arc::new(exact::PreferFloats),
         Arc::new(TypeCoercion::new()),
         Arc::new(repair::CompareInMicroseconds),
         Arc::new(exact::CheckArithmetic),
+        Arc::new(repair::JustifySpans),
         Arc::new(repair::NumberCopies),
+        Arc::new(repair::PlainFloatKeys),
         Arc::new(repair::NameSubqueryValues),
     ]
 }

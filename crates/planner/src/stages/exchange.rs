@@ -31,17 +31,6 @@ impl Walk<'_> {
         Ok(self.read_whole(stage))
     }
 
-    /// The node's rows, with those that are equal in `keys` in one task.
-    pub(super) fn group(&mut self, index: NodeIndex, keys: &[usize]) -> Decided<Fragment> {
-        let fragment = self.distribute(index, keys)?;
-        if fragment.is_single() || fragment.hash_keys().is_some_and(|own| own.within(keys)) {
-            return Ok(fragment);
-        }
-        let partitions = self.sizing.partitions(self.guess_bytes(index, &fragment));
-        let stage = self.cut(index, fragment, keys, partitions);
-        self.read(stage)
-    }
-
     /// A stage that makes the node's rows. If it has to be defined, it is partitioned by `wish`.
     pub(super) fn keep(&mut self, index: NodeIndex, wish: &[usize]) -> Decided<StageId> {
         if let Some(kept) = self.progress.kept_for(index, wish) {
@@ -116,7 +105,7 @@ impl Walk<'_> {
     pub(super) fn cut(&mut self, index: NodeIndex, fragment: Fragment, keys: &[usize], partitions: u32) -> StageId {
         let routing = if partitions == 1 { Routing::Single } else { Routing::Hash { keys: keys.to_vec(), partitions } };
         let layout = if keys.is_empty() { Layout::Plain } else { Layout::Hashed(keys.to_vec()) };
-        let partial = matches!(self.graph.nodes[index].kind, Kind::Partial(..));
+        let partial = matches!(self.graph.nodes[index].kind, Kind::Partial(..) | Kind::Contenders(_));
         let at_best = if partial { Repeatability::Equivalent } else { Repeatability::Exact };
         self.define_kept(index, fragment, (routing, layout, partitions), at_best)
     }
@@ -148,12 +137,13 @@ impl Walk<'_> {
         let mut labels = Vec::new();
         body.for_each(&mut |operator| match &operator.action {
             Action::Read { port, .. } => ports.push(*port),
-            Action::Filter(_) => {}
+            Action::Filter(_) | Action::NotNull(_) | Action::Stretch { .. } => {}
             Action::Sample { .. } => labels.push("sample"),
             Action::Bounds { .. } => labels.push("choose ranges"),
             Action::Text(_) => labels.push("explain"),
             _ => labels.push(self.graph.nodes[operator.node].label.as_str()),
         });
+        labels.extend(matches!(fragment.spread, Spread::Skewed { .. }).then_some("hot keys divided"));
         let label = labels.into_iter().filter(|label| !label.is_empty()).unique().join(", ");
         body.inputs = ports;
         let stage = Arc::new(Stage {

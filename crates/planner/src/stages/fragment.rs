@@ -4,9 +4,9 @@ use std::ops::Range;
 
 use holdfast_protocol::StageId;
 
+use super::stretches::Hand;
 use crate::body::{Action, Operator, Port};
 use crate::graph::{Node, NodeIndex, Origin};
-use crate::template::Template;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Source {
@@ -32,6 +32,8 @@ pub enum Spread {
     Single,
     /// Each task gets some of these splits of a scan.
     Splits(Port, Range<usize>),
+    /// Each task gets one stretch of a key from each of these scans.
+    Stretches(Vec<Port>, Vec<Hand>),
     /// Each task gets all that some of a stage's tasks made.
     Producers(Port),
     /// Each task gets one range of hashes from all of `reads`.
@@ -115,8 +117,9 @@ impl Fragment {
         combined
     }
 
-    pub fn apply(self, index: NodeIndex, node: &Node, template: &Template) -> Self {
-        let root = Operator::new(index, Action::Apply(template.clone()), vec![self.root]);
+    /// Puts a node with one input on top.
+    pub fn apply(self, index: NodeIndex, node: &Node) -> Self {
+        let root = Operator::new(index, Action::of(&node.kind), vec![self.root]);
         Self { root, spread: self.spread.through(node, 0), ..self }
     }
 

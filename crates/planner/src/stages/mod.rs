@@ -7,18 +7,21 @@
 //! A step remembers only the stages that it defined. Every other choice is made again next time, and may then come
 //! out differently, since nothing was built on it.
 
+mod aligned;
 mod exchange;
 mod filters;
 mod fragment;
+mod group;
 mod join;
 mod order;
 mod progress;
 mod shares;
 mod sizing;
+mod stretches;
 mod survey;
 mod waves;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use holdfast_protocol::{PlanStep, Repeatability, Sink, Stage, StageId, codec};
@@ -26,11 +29,12 @@ use holdfast_protocol::{PlanStep, Repeatability, Sink, Stage, StageId, codec};
 pub use progress::Progress;
 pub use sizing::Sizing;
 
-use crate::body::{Action, Operator, Port, Routing};
+use crate::body::{Action, Meeting, Operator, Port, Routing};
 use crate::explain::{self, Figures};
 use crate::graph::{Graph, Kind, NodeIndex, Shrink};
 use filters::Pushed;
 use fragment::{Fragment, Source, Spread};
+use group::Narrowed;
 use survey::Survey;
 
 /// The answer depends on a stage that has not finished.
@@ -71,6 +75,10 @@ struct Walk<'a> {
     ports: Vec<Source>,
     /// By node.
     pushed: Vec<Vec<Pushed>>,
+    /// Groupings that are to be partitioned by only some of their keys, to suit the one above.
+    narrowed: BTreeMap<NodeIndex, Narrowed>,
+    /// The scans that have a runtime filter on a clustered column.
+    thinned: BTreeSet<NodeIndex>,
     defined: Vec<Arc<Stage>>,
     awaited: BTreeSet<StageId>,
 }
@@ -86,6 +94,8 @@ impl<'a> Walk<'a> {
             progress,
             ports: vec![],
             pushed,
+            thinned: BTreeSet::new(),
+            narrowed: BTreeMap::new(),
             defined: vec![],
             awaited: BTreeSet::new(),
         }
@@ -160,26 +170,24 @@ impl<'a> Walk<'a> {
                     ..Fragment::single(root, Vec::new(), scan.rows as f64)
                 })
             }
-            Kind::RowWise(template) => Ok(self.distribute(node.inputs[0], &[])?.apply(index, node, template)),
-            Kind::Partial(template, shrink) => {
+            Kind::RowWise(_) | Kind::Contenders(_) => Ok(self.distribute(node.inputs[0], &[])?.apply(index, node)),
+            Kind::Partial(_, shrink) => {
                 let mut input = self.distribute(node.inputs[0], &[])?;
                 if input.is_single() && node.scalars.is_empty() && matches!(shrink, Shrink::Any(_) | Shrink::First(_)) {
                     // The limit above will be in the same task.
                     return Ok(input);
                 }
                 input.rows = input.rows.min(shrink.rows_per_task() * self.sizing.slots());
-                Ok(input.apply(index, node, template))
+                Ok(input.apply(index, node))
             }
-            Kind::Grouped { template, keys } if !keys.is_empty() => {
-                Ok(self.group(node.inputs[0], keys)?.apply(index, node, template))
-            }
-            Kind::Grouped { template, .. } => {
+            Kind::Grouped { keys, .. } if !keys.is_empty() => Ok(self.group(index, keys)?.apply(index, node)),
+            Kind::Grouped { .. } => {
                 let inputs = self.each_input(index, Self::gather)?;
-                Ok(Fragment::combine(index, Action::Apply(template.clone()), inputs))
+                Ok(Fragment::combine(index, Action::of(&node.kind), inputs))
             }
             Kind::Join(join) => self.join(index, join),
             Kind::Union => self.union(index),
-            Kind::Order { template, keys } => Ok(self.order(node.inputs[0], keys)?.apply(index, node, template)),
+            Kind::Order { keys, .. } => Ok(self.order(node.inputs[0], keys)?.apply(index, node)),
             Kind::Recursive { .. } | Kind::WorkTable { .. } => Ok(self.local(index)),
         }
     }
@@ -208,11 +216,7 @@ impl<'a> Walk<'a> {
             Kind::Scan(scan) => {
                 Action::Scan { port: *port.insert(self.port(Source::Scan(index))), spec: scan.spec.clone() }
             }
-            Kind::RowWise(template)
-            | Kind::Partial(template, _)
-            | Kind::Grouped { template, .. }
-            | Kind::Order { template, .. } => Action::Apply(template.clone()),
-            Kind::Join(join) => Action::Join { template: join.template.clone(), build: 0, broadcast: false },
+            Kind::Join(join) => Action::Join { template: join.template.clone(), build: 0, meeting: Meeting::Local },
             Kind::Union => Action::Union { port: self.port(Source::Union), schema: node.schema.clone() },
             Kind::Recursive { name, distinct } => {
                 Action::Recursive { name: name.clone(), distinct: *distinct, schema: node.schema.clone() }
@@ -220,6 +224,7 @@ impl<'a> Walk<'a> {
             Kind::WorkTable { name, schema, projection } => {
                 Action::WorkTable { name: name.clone(), schema: schema.clone(), projection: projection.clone() }
             }
+            other => Action::of(other),
         };
         let mut fragment = Fragment::combine(index, action, inputs);
         fragment.whole.extend(port);

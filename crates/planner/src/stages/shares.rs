@@ -1,5 +1,7 @@
 //! Deals a fragment's splits and reads out to tasks.
 
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 use std::ops::Range;
 
 use holdfast_catalog::Split;
@@ -8,6 +10,7 @@ use holdfast_protocol::{Read, Task, codec};
 use super::Walk;
 use super::fragment::{Source, Spread};
 use super::progress::Kept;
+use super::stretches::Hand;
 use crate::body::{Assignment, Port};
 use crate::graph::{Kind, NodeIndex, Scan};
 
@@ -24,13 +27,22 @@ impl Share {
         Self { reads: reads.into_iter().collect(), ..Self::default() }
     }
 
+    fn of_stretch(ports: &[Port], hand: &Hand) -> Self {
+        let mut share = Self { affinity: Some(hand.affinity), ..Self::default() };
+        for (port, (stretch, splits)) in ports.iter().zip(&hand.parts) {
+            share.assignment.stretches.push((*port, stretch.clone()));
+            share.add_splits(*port, splits.clone());
+        }
+        share
+    }
+
     fn add_splits(&mut self, port: Port, splits: Vec<Split>) {
         self.affinity = self.affinity.or(splits.first().map(Split::affinity));
         self.assignment.splits.push((port, splits));
     }
 }
 
-impl Walk<'_> {
+impl<'a> Walk<'a> {
     pub(super) fn tasks(&self, spread: &Spread, whole: &[Port], inputs: &[Port]) -> Vec<Task> {
         let task = |share: Share| {
             let read = |port: &Port| match share.reads.iter().find(|(own, _)| own == port) {
@@ -45,8 +57,9 @@ impl Walk<'_> {
 
     fn shares(&self, spread: &Spread, whole: &[Port]) -> Vec<Share> {
         let mut shares = match spread {
-            Spread::Single => vec![Share::default()],
+            Spread::Single => vec![Share { affinity: self.neighbourhood(whole), ..Share::default() }],
             Spread::Splits(port, splits) => self.deal_splits(*port, splits.clone()),
+            Spread::Stretches(ports, hands) => hands.iter().map(|hand| Share::of_stretch(ports, hand)).collect(),
             Spread::Skewed { divided, repeated } => self.deal_skewed(*divided, *repeated),
             Spread::Producers(port) => self.deal_producers(*port),
             Spread::Hashed { reads, .. } => self.deal_hashes(reads),
@@ -75,7 +88,16 @@ impl Walk<'_> {
         shares
     }
 
-    pub(super) fn scan(&self, index: NodeIndex) -> &Scan {
+    /// Dashboards read weeks that overlap but start on different days. They should still meet the same cache.
+    fn neighbourhood(&self, whole: &[Port]) -> Option<u64> {
+        let scans = whole.iter().filter_map(|port| match self.ports[*port] {
+            Source::Scan(index) => Some(self.scan(index)),
+            _ => None,
+        });
+        scans.max_by_key(|scan| scan.stored_bytes())?.splits.first().map(Split::neighbourhood)
+    }
+
+    pub(super) fn scan(&self, index: NodeIndex) -> &'a Scan {
         match &self.graph.nodes[index].kind {
             Kind::Scan(scan) => scan,
             _ => unreachable!("node {index} is not a scan"),
@@ -83,20 +105,23 @@ impl Walk<'_> {
     }
 
     fn deal_splits(&self, port: Port, splits: Range<usize>) -> Vec<Share> {
-        /// Splits are cut to this fraction of a task, so that tasks come out even.
-        const PIECES_PER_TASK: u64 = 8;
         let Source::Scan(index) = self.ports[port] else { unreachable!("port {port} is not a scan") };
-        let splits = &self.scan(index).splits[splits];
-        let bytes = splits.iter().map(Split::bytes).sum();
-        let tasks = self.sizing.scan_tasks(bytes);
-        let piece_bytes = (bytes / tasks / PIECES_PER_TASK).max(1);
-        let pieces: Vec<Split> = splits.iter().flat_map(|split| split.cut(piece_bytes)).collect();
-        let share = |run: Range<usize>| {
+        let pieces: Vec<Split> = self.scan(index).splits[splits].iter().flat_map(Split::extents).collect();
+        let weights: Vec<u64> = pieces.iter().map(Split::bytes).collect();
+        let tasks = self.sizing.scan_tasks(weights.iter().sum());
+        let may_be_uneven = self.thinned.contains(&index) && self.sizing.is_one_round(tasks);
+        let hands: Vec<Vec<usize>> = if may_be_uneven && pieces.len() as u64 > tasks {
+            // The filter may leave only one stretch of the table. Every task should have a part of that stretch.
+            in_turn(&weights, tasks)
+        } else {
+            even_runs(&weights, tasks).into_iter().map(Vec::from_iter).collect()
+        };
+        let share = |hand: Vec<usize>| {
             let mut share = Share::default();
-            share.add_splits(port, pieces[run].to_vec());
+            share.add_splits(port, Split::joined(hand.into_iter().map(|piece| &pieces[piece])));
             share
         };
-        even_runs(&pieces.iter().map(Split::bytes).collect::<Vec<_>>(), tasks).into_iter().map(share).collect()
+        hands.into_iter().map(share).collect()
     }
 
     fn deal_producers(&self, port: Port) -> Vec<Share> {
@@ -114,6 +139,13 @@ impl Walk<'_> {
     pub(super) fn has_hot_range(&self, divided: Port, repeated: Port) -> bool {
         let hashes = Hashes::of(self, &[divided, repeated]);
         (0..hashes.weights.len()).any(|range| hashes.pieces(range) > 1)
+    }
+
+    /// Whether one task would get over three times its share.
+    pub(super) fn is_lopsided(&self, port: Port) -> bool {
+        let hashes = Hashes::of(self, &[port]);
+        let usual = hashes.weights.iter().sum::<u64>() / hashes.tasks.min(hashes.weights.len() as u64);
+        hashes.weights.iter().any(|bytes| *bytes > 3 * usual && !self.sizing.is_small(bytes / 8))
     }
 
     fn deal_skewed(&self, divided: Port, repeated: Port) -> Vec<Share> {
@@ -199,7 +231,7 @@ impl Kept {
 
 /// Cuts `0..weights.len()` into at most `count` runs of about equal weight. They cover it all, the weightless too,
 /// and there is always one.
-fn even_runs(weights: &[u64], count: u64) -> Vec<Range<usize>> {
+pub(super) fn even_runs(weights: &[u64], count: u64) -> Vec<Range<usize>> {
     let total = weights.iter().map(|weight| u128::from(*weight)).sum::<u128>().max(1);
     let mut runs: Vec<Range<usize>> = Vec::new();
     let (mut before, mut current) = (0, 0);
@@ -216,6 +248,19 @@ fn even_runs(weights: &[u64], count: u64) -> Vec<Range<usize>> {
         runs.push(0..0);
     }
     runs
+}
+
+/// Gives each item, in order, to the one of `count` hands that has the least so far.
+fn in_turn(weights: &[u64], count: u64) -> Vec<Vec<usize>> {
+    let mut hands = vec![Vec::new(); count as usize];
+    let mut lightest: BinaryHeap<_> = (0..hands.len()).map(|hand| Reverse((0, hand))).collect();
+    for (index, weight) in weights.iter().enumerate() {
+        if let Some(Reverse((load, hand))) = lightest.peek_mut().as_deref_mut() {
+            hands[*hand].push(index);
+            *load += weight;
+        }
+    }
+    hands
 }
 
 #[cfg(test)]

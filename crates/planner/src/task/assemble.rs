@@ -7,25 +7,24 @@ use datafusion::arrow::array::{RecordBatch, StringArray};
 use datafusion::arrow::compute::concat_batches;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{DataFusionError, Result, ScalarValue, internal_datafusion_err};
-use datafusion::config::ConfigOptions;
+
 use datafusion::execution::TaskContext;
 use datafusion::logical_expr::physical_planning_context::{ScalarSubqueryResults, SubqueryIndex};
 use datafusion::physical_expr::LexRequirement;
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_optimizer::filter_pushdown::FilterPushdown;
 use datafusion::physical_plan::aggregates::AggregateExec;
-use datafusion::physical_plan::limit::LocalLimitExec;
 use datafusion::physical_plan::recursive_query::RecursiveQueryExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::work_table::WorkTableExec;
-use datafusion::physical_plan::{ChildrenPropertiesMode, ReplaceChildrenOptions};
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryStreamExt};
 use holdfast_protocol::{ErrorCode, Generation, QueryError, StageId};
 
 use super::concat::ConcatExec;
-use super::shared::Broadcast;
-use super::{DECODING, Input, TaskEnv, aggregate, ranges, source};
+use super::shared::{Broadcast, Charged};
+use super::stand_in::{take_over, with_inputs};
+use super::{DECODING, Input, TaskCounters, TaskEnv, contenders, filter, ranges, sort, source};
 use crate::body::{Action, Assignment, Operator, Port};
 use crate::explain;
 use crate::graph::NodeIndex;
@@ -42,29 +41,30 @@ pub struct Assembler {
     pub assignment: Assignment,
     /// The subqueries that have been evaluated. Each is evaluated once, however many operators use it.
     pub scalars: HashMap<NodeIndex, ScalarValue>,
+    /// The left side of each aligned join whose right side is being put together.
+    pub held: HashMap<NodeIndex, Arc<Charged<RecordBatch>>>,
+    pub counters: TaskCounters,
 }
 
 impl Assembler {
     /// A plan that is ready to execute.
     pub async fn plan(&mut self, operator: &Operator) -> Result<Exec> {
         let plan = self.operator(operator).await?;
-        let (mut recursive, mut filtered) = (false, false);
-        operator.for_each(&mut |part| {
-            recursive |= matches!(part.action, Action::Recursive { .. });
-            filtered |= matches!(part.action, Action::Join { broadcast: true, .. });
-        });
+        self.tune(plan, operator)
+    }
+
+    pub(super) fn tune(&self, plan: Exec, operator: &Operator) -> Result<Exec> {
+        let mut recursive = false;
+        operator.for_each(&mut |part| recursive |= matches!(part.action, Action::Recursive { .. }));
         if recursive {
             // A dynamic filter that one round left behind would be wrong for the next.
             return Ok(plan);
         }
-        // Dynamic filters only skip rows that a join or a top-k in this same task would drop. A broadcast join has a
-        // runtime filter already, if one pays.
-        let mut options = ConfigOptions::clone(self.context.session_config().options());
-        options.optimizer.enable_join_dynamic_filter_pushdown = !filtered;
-        let plan = if self.frugal { plan.transform_up(sort_instead_of_top_k).data()? } else { plan };
-        let plan = FilterPushdown::new_post_optimization().optimize(plan, &options)?;
+        let plan = plan.transform_up(|operator| Ok(sort::without_large_heap(operator, self.frugal))).data()?;
+        // Dynamic filters only skip rows that a join or a top-k in this same task would drop.
+        let plan = FilterPushdown::new_post_optimization().optimize(plan, self.context.session_config().options())?;
         let plan = plan.transform_down(fuse_aggregates).data()?;
-        if self.frugal { Ok(plan) } else { aggregate::take_over(plan) }
+        if self.frugal { Ok(plan) } else { take_over(plan) }
     }
 
     /// For inputs that are known to be small.
@@ -92,7 +92,13 @@ impl Assembler {
                     with_required_sorts(self.decode(template, operator, inputs).await?)
                 }
                 Action::Filter(filter) => self.filter(operator, filter).await,
-                Action::Join { template, build, broadcast } => self.join(operator, template, *build, *broadcast).await,
+                Action::Contenders(top) => Ok(contenders::of(self.operator(&operator.inputs[0]).await?, top)),
+                Action::NotNull(column) => filter::not_null(self.operator(&operator.inputs[0]).await?, *column),
+                Action::Stretch { port, column, joins } => {
+                    let scan = self.operator(&operator.inputs[0]).await?;
+                    self.stretch(scan, *port, *column, joins)
+                }
+                Action::Join { template, build, meeting } => self.join(operator, template, *build, *meeting).await,
                 Action::Union { port, schema } => {
                     let branch = self.assignment.branches.iter().find(|(own, _)| own == port);
                     let branches = branch.map_or(&operator.inputs[..], |(_, one)| &operator.inputs[*one..=*one]);
@@ -181,7 +187,7 @@ pub(super) fn with_required_sorts(operator: Exec) -> Result<Exec> {
             _ => input,
         });
     }
-    operator.replace_children(inputs, ReplaceChildrenOptions::new(ChildrenPropertiesMode::Recompute))
+    with_inputs(operator, inputs)
 }
 
 /// DataFusion can also infer an order through casts and equal columns, but its windows then fail to find it.
@@ -200,13 +206,4 @@ fn fuse_aggregates(operator: Exec) -> Result<Transformed<Exec>> {
         return AggregateExec::try_combine_partial_final(operator);
     }
     Ok(Transformed::no(operator))
-}
-
-/// A top-k cannot spill, however large k is.
-fn sort_instead_of_top_k(operator: Exec) -> Result<Transformed<Exec>> {
-    let Some((sort, k)) = operator.downcast_ref::<SortExec>().and_then(|sort| Some((sort, sort.fetch()?))) else {
-        return Ok(Transformed::no(operator));
-    };
-    let whole = SortExec::new(sort.expr().clone(), Arc::clone(sort.input()));
-    Ok(Transformed::yes(Arc::new(LocalLimitExec::new(Arc::new(whole), k))))
 }

@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use datafusion::arrow::array::RecordBatch;
 use datafusion::arrow::datatypes::SchemaRef;
-use datafusion::common::Result;
+use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::streaming::{PartitionStream, StreamingTableExec};
 use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 
 use super::Batches;
 use super::shared::Charged;
@@ -25,12 +26,18 @@ pub fn from_fn(
     Ok(Arc::new(StreamingTableExec::try_new(schema, vec![source], None, [], false, None)?))
 }
 
+/// It can be executed only once.
+pub fn from_stream(schema: SchemaRef, batches: Batches) -> Result<Exec> {
+    let batches = Mutex::new(Some(batches));
+    from_fn(schema, move |_| batches.lock().take().ok_or_else(|| internal_datafusion_err!("a stream is read twice")))
+}
+
 pub fn from_batch(batch: RecordBatch) -> Result<Exec> {
     from_fn(batch.schema(), move |_| Ok(stream::iter([Ok(batch.clone())]).boxed()))
 }
 
-pub fn from_rows(schema: SchemaRef, rows: Arc<Charged<Vec<RecordBatch>>>) -> Result<Exec> {
-    from_fn(schema, move |_| Ok(stream::iter(rows.value.clone()).map(Ok).boxed()))
+pub fn from_rows(rows: Arc<Charged<RecordBatch>>) -> Result<Exec> {
+    from_fn(rows.value.schema(), move |_| Ok(stream::iter([Ok(rows.value.clone())]).boxed()))
 }
 
 struct Source {

@@ -12,8 +12,15 @@ async fn check_all(queries: &[&str]) {
 #[tokio::test(flavor = "multi_thread")]
 async fn joins_of_every_type_with_either_side_the_larger() {
     let world = World::new().await;
-    let conditions =
-        ["a.k = b.k", "a.k = b.k and a.id % 3 < b.id % 4", "a.k + 1 = b.id", "a.id < b.id - 190 and a.id + b.id < 220"];
+    let conditions = [
+        "a.k = b.k",
+        "a.k = b.k and a.id % 3 < b.id % 4",
+        "a.k + 1 = b.id",
+        "a.k = b.k and a.id % 2 = b.id % 2",
+        "a.k * 1000003 = b.k * 1000003",
+        "cast(a.k as varchar) = cast(b.k as varchar)",
+        "a.id < b.id - 190 and a.id + b.id < 220",
+    ];
     for (a, b) in [("facts", "dims"), ("dims", "facts"), ("dims", "nothing"), ("nothing", "dims")] {
         for on in conditions {
             for join in ["inner", "left", "right", "full"] {
@@ -102,6 +109,52 @@ async fn windows() {
         "select * from (select id, row_number() over (partition by k order by id) r from facts) where r <= 2",
     ])
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn running_and_whole_aggregates_over_windows() {
+    let functions = "count(s) over w, sum(k) over w, sum(amount) over w, min(s) over w, max(k) over w";
+    let world = World::new().await;
+    for window in [
+        "partition by g order by k",
+        "partition by k order by id desc rows unbounded preceding",
+        "partition by s, g",
+        "partition by k order by s groups unbounded preceding",
+    ] {
+        world.check(&format!("select id, {functions} from facts window w as ({window})")).await;
+    }
+    let huge = "cast(g as decimal(38, 0)) * 10000000000000000000000000000000000";
+    world.check(&format!("select id, sum({huge}) over (partition by g order by id) from facts")).await;
+    let overflowing = "select sum(id * 3000000000000000) over (partition by g order by id) from facts";
+    assert!(single().run(overflowing, &world.catalog).await.is_err());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_first_rows_of_each_partition() {
+    let world = World::new().await;
+    for partition in ["", "partition by g", "partition by k, g"] {
+        for order in ["amount desc", "k nulls first, s", "s desc nulls last, k", "k desc nulls first", "id"] {
+            let ranked = format!("select id, rank() over ({partition} order by {order}) r from facts");
+            world.check(&format!("select * from ({ranked}) where r <= 3 and id % 2 = 0")).await;
+        }
+    }
+    let ranked = "with t as (select id, row_number() over (partition by g order by k desc, id) r from facts)";
+    world.check(&format!("{ranked} select * from t where r = 2 union all select * from t where r < 40")).await;
+    world.check(&format!("{ranked} select id from t where r < 9 union all select r from t where r < 9")).await;
+}
+
+/// Partitions of one row, and partitions that span several batches.
+#[tokio::test(flavor = "multi_thread")]
+async fn ranks_and_shifts_across_batches() {
+    let world = World::new().await;
+    let rows = "(select id * 20 + n as i, k, g, s from (select id, k, g, s, unnest(range(20)) n from facts))";
+    for keys in ["k", "s, g", "i / 2", "i % 2"] {
+        let sql = format!(
+            "select i, rank() over p, dense_rank() over p, row_number() over t, lag(s) over t, lead(k, 3) over t
+            from {rows} window p as (partition by {keys} order by s desc, g), t as (partition by {keys} order by -i)"
+        );
+        world.check_with([("mixed", mixed()), ("single", single())], &sql).await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -19,6 +19,8 @@ use datafusion::logical_expr::{
 
 use super::accumulator::{DistinctTotal, Total};
 use super::groups::GroupTotals;
+use super::mean::mean_of;
+use super::sliding::SlidingDoubles;
 use super::{MAX_DECIMAL, overflow};
 use crate::type_name;
 
@@ -115,6 +117,9 @@ impl AggregateUDFImpl for Exact {
     fn create_sliding_accumulator(&self, args: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
         match self.totaling(&args) {
             Some(_) => self.accumulator(args),
+            None if args.return_type() == &DataType::Float64 && !args.is_distinct => {
+                Ok(Box::new(SlidingDoubles::new(self.kind)))
+            }
             None => self.inexact.create_sliding_accumulator(args),
         }
     }
@@ -192,8 +197,7 @@ impl Totaling {
         Ok(match (self.kind, &self.result) {
             (Kind::Avg, DataType::Float64) => {
                 let scale = if let DataType::Decimal128(_, scale) = self.input { scale } else { 0 };
-                let unit = 10_f64.powi(scale.into());
-                let means = with_counts().map(|(total, count)| total as f64 / (count as f64 * unit));
+                let means = with_counts().map(|(total, count)| mean_of(total, scale, count));
                 Arc::new(Float64Array::new(means.collect(), nulls))
             }
             (Kind::Avg, duration) => {

@@ -3,42 +3,39 @@
 //! It cannot spill, and takes only the common cases. DataFusion's operator runs the rest, and every attempt after one
 //! that ran out of memory.
 
+mod dense;
 mod grouping;
-mod keys;
+pub mod keys;
 mod sets;
 
-use std::fmt;
 use std::sync::Arc;
 
 use datafusion::arrow::array::{ArrayRef, RecordBatch};
 use datafusion::common::Result;
 use datafusion::common::cast::as_boolean_array;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::MemoryConsumer;
-use datafusion::execution::{SendableRecordBatchStream, TaskContext};
-use datafusion::physical_expr::EquivalenceProperties;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode, aggregate_expressions, evaluate_many};
 use datafusion::physical_plan::empty::EmptyExec;
-use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
-use datafusion::physical_plan::{
-    ChildrenPropertiesMode, DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties, ReplaceChildrenOptions,
-    collect,
-};
+use datafusion::physical_plan::{ExecutionPlan, collect};
 use futures::{StreamExt, TryStreamExt, stream};
 
+use super::batches::{Batches, coalesced, sliced};
+use super::stand_in::{self, with_inputs};
 use crate::template::{Exec, Expr};
 use grouping::{Grouping, Rows, Terms};
 use sets::Sets;
 
-/// Replaces each of the plan's aggregates that we can run.
-pub fn take_over(plan: Exec) -> Result<Exec> {
-    let replace = |operator: Exec| {
-        Ok(match operator.downcast_ref::<AggregateExec>().filter(|aggregate| is_common(aggregate)) {
-            Some(aggregate) => Transformed::yes(Arc::new(GroupExec::new(aggregate.clone())) as Exec),
-            None => Transformed::no(operator),
-        })
-    };
-    plan.transform_up(replace).data()
+pub fn stand_in(operator: &Exec) -> Option<stand_in::Run> {
+    operator.downcast_ref::<AggregateExec>().filter(|aggregate| is_common(aggregate))?;
+    Some(Arc::new(|operator, context| {
+        let aggregate = operator.downcast_ref::<AggregateExec>().expect("it stands in only for an aggregate");
+        let steps = stream::try_unfold(Some(Run::new(Arc::new(aggregate.clone()), context)?), async |run| match run {
+            Some(run) => run.step().await.map(Some),
+            None => Ok(None),
+        });
+        Ok(steps.map_ok(|batches| stream::iter(batches).map(Ok)).try_flatten().boxed())
+    }))
 }
 
 fn is_common(aggregate: &AggregateExec) -> bool {
@@ -56,70 +53,11 @@ fn is_common(aggregate: &AggregateExec) -> bool {
         }
 }
 
-#[derive(Debug)]
-struct GroupExec {
-    aggregate: Arc<AggregateExec>,
-    properties: Arc<PlanProperties>,
-}
-
-impl GroupExec {
-    fn new(aggregate: AggregateExec) -> Self {
-        let unordered = EquivalenceProperties::new(aggregate.schema());
-        let properties = Arc::new(aggregate.properties().as_ref().clone().with_eq_properties(unordered));
-        Self { aggregate: Arc::new(aggregate), properties }
-    }
-}
-
-impl DisplayAs for GroupExec {
-    fn fmt_as(&self, format: DisplayFormatType, f: &mut fmt::Formatter) -> fmt::Result {
-        self.aggregate.fmt_as(format, f)
-    }
-}
-
-impl ExecutionPlan for GroupExec {
-    fn name(&self) -> &str {
-        "GroupExec"
-    }
-
-    fn properties(&self) -> &Arc<PlanProperties> {
-        &self.properties
-    }
-
-    fn children(&self) -> Vec<&Exec> {
-        self.aggregate.children()
-    }
-
-    fn apply_expressions(
-        &self,
-        visit: &mut dyn FnMut(&Expr) -> Result<TreeNodeRecursion>,
-    ) -> Result<TreeNodeRecursion> {
-        self.aggregate.apply_expressions(visit)
-    }
-
-    fn with_new_children(self: Arc<Self>, inputs: Vec<Exec>) -> Result<Exec> {
-        with_inputs(&self.aggregate, inputs)
-    }
-
-    fn execute(&self, _: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        let run = Run::new(Arc::clone(&self.aggregate), context)?;
-        let steps = stream::try_unfold(Some(run), async |run| match run {
-            Some(run) => run.step().await.map(Some),
-            None => Ok(None),
-        });
-        let batches = steps.map_ok(|batches| stream::iter(batches).map(Ok)).try_flatten();
-        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
-    }
-}
-
-fn with_inputs(aggregate: &Arc<AggregateExec>, inputs: Vec<Exec>) -> Result<Exec> {
-    Arc::clone(aggregate).replace_children(inputs, ReplaceChildrenOptions::new(ChildrenPropertiesMode::Recompute))
-}
-
 /// One execution.
 struct Run {
     aggregate: Arc<AggregateExec>,
     context: Arc<TaskContext>,
-    input: SendableRecordBatchStream,
+    input: Batches,
     arguments: Vec<Vec<Expr>>,
     grouping: Grouping,
     sets: Option<Sets>,
@@ -131,10 +69,10 @@ impl Run {
         let (groups, mode, schema) = (aggregate.group_expr(), *aggregate.mode(), aggregate.schema());
         let keys = schema.fields()[..groups.expr().len()].to_vec();
         let partial = mode == AggregateMode::Partial;
-        let reservation = MemoryConsumer::new("GroupExec").register(context.memory_pool());
+        let reservation = MemoryConsumer::new("groups").register(context.memory_pool());
         let sets = groups.has_grouping_set().then(|| Sets::new(&aggregate, &reservation)).transpose()?;
         Ok(Self {
-            input: aggregate.input().execute(0, Arc::clone(&context))?,
+            input: coalesced(aggregate.input().execute(0, Arc::clone(&context))?),
             arguments: aggregate_expressions(aggregate.aggr_expr(), &mode, keys.len())?,
             grouping: Grouping::new(keys, aggregate.aggr_expr().to_vec(), partial, reservation)?,
             sets,
@@ -154,7 +92,7 @@ impl Run {
             None if !self.saw_rows && self.sets.is_some() => {
                 // The set of no columns has a group even now, and DataFusion knows what is in it.
                 let nothing = Arc::new(EmptyExec::new(self.aggregate.input().schema()));
-                return Ok((collect(with_inputs(&self.aggregate, vec![nothing])?, self.context).await?, None));
+                return Ok((collect(with_inputs(self.aggregate, vec![nothing])?, self.context).await?, None));
             }
             None => self.grouping.drain()?,
         };
@@ -164,9 +102,7 @@ impl Run {
         };
         let (batch_rows, mut batches) = (self.context.session_config().batch_size(), Vec::new());
         for columns in made {
-            let all = RecordBatch::try_new(self.aggregate.schema(), columns)?;
-            let slice = |start: usize| all.slice(start, batch_rows.min(all.num_rows() - start));
-            batches.extend((0..all.num_rows()).step_by(batch_rows).map(slice));
+            batches.extend(sliced(RecordBatch::try_new(self.aggregate.schema(), columns)?, batch_rows));
         }
         Ok((batches, (!ended).then_some(self)))
     }

@@ -1,0 +1,185 @@
+//! Joins and groups without a shuffle, where the tables already lie in the order of the key.
+//!
+//! Orders and their lines, or shipments and their events, are stored as they arrive, so their ids rise through the
+//! files. A task that takes one stretch of ids from each table has every row that it needs. The stretches come from the
+//! pinned files' statistics, so every attempt of the task reads the same rows.
+
+use super::fragment::{Fragment, Source, Spread};
+use super::join::{LEFT, RIGHT};
+use super::stretches::{self, Member, Stretch, common, hull};
+use super::{Decided, Walk};
+use crate::body::{Action, LeftKey, Meeting, Operator, Port};
+use crate::graph::{Join, Kind, NodeIndex, Origin};
+
+/// How a column of `node` comes from tables that lie in its order.
+struct Descent<'a> {
+    node: NodeIndex,
+    /// Has all of the column's values.
+    values: Stretch,
+    step: Step<'a>,
+}
+
+enum Step<'a> {
+    Scan {
+        column: usize,
+    },
+    /// An operator with one input, which needs no rows of other stretches.
+    Over(Box<Descent<'a>>),
+    /// The right side of a join, whose left side will have to be broadcast.
+    Probe(&'a Join, Box<Descent<'a>>),
+    /// Both sides of a join, by the key that is this column on the left.
+    Both(&'a Join, usize, Box<[Descent<'a>; 2]>),
+}
+
+/// What following a descent has come across.
+#[derive(Default)]
+struct Trail {
+    /// Of its scans, from left to right.
+    ports: Vec<Port>,
+    /// A guess at what the tasks will hold in memory between them.
+    held_bytes: u64,
+}
+
+impl<'a> Walk<'a> {
+    /// The node's rows with those that are equal in `keys` in one task, if that takes no shuffle.
+    pub(super) fn group_in_place(&mut self, index: NodeIndex, keys: &[usize]) -> Decided<Option<Fragment>> {
+        let descent = keys.iter().find_map(|key| self.descent(index, *key, true));
+        descent.map_or(Ok(None), |descent| self.align(&descent, true))
+    }
+
+    pub(super) fn join_in_place(&mut self, index: NodeIndex, join: &'a Join) -> Decided<Option<Fragment>> {
+        let descent = join.keys.iter().find_map(|pair| self.both(index, join, *pair, true));
+        descent.map_or(Ok(None), |descent| self.align(&descent, false))
+    }
+
+    /// A NULL is in no stretch, so a column may have any only if their rows do not matter.
+    fn descent(&self, index: NodeIndex, column: usize, nulls_matter: bool) -> Option<Descent<'a>> {
+        let node = &self.graph.nodes[index];
+        if self.survey.is_shared(index) || !node.scalars.is_empty() || self.progress.kept_for(index, &[]).is_some() {
+            return None;
+        }
+        let origins = &node.origins[column];
+        let beneath =
+            |origin: &Origin| self.descent(node.inputs[origin.input], origin.column, nulls_matter).map(Box::new);
+        let (values, step) = match &node.kind {
+            Kind::Scan(scan) => {
+                let clustering = scan.columns[column].clustering.as_ref();
+                let clustering = clustering.filter(|found| !(nulls_matter && found.may_have_nulls))?;
+                (hull(&clustering.spans), Step::Scan { column })
+            }
+            // Only the keys of a grouping have an origin.
+            Kind::RowWise(_) | Kind::Partial(..) | Kind::Contenders(_) | Kind::Grouped { .. } => {
+                let input = beneath(origins.first()?)?;
+                (input.values.clone(), Step::Over(input))
+            }
+            Kind::Join(join) => {
+                let holds = |pair: &&[usize; 2]| origins.iter().any(|origin| pair[origin.input] == origin.column);
+                let both = join.keys.iter().filter(holds).find_map(|pair| self.both(index, join, *pair, nulls_matter));
+                if both.is_some() || !join.sides[LEFT].replicable {
+                    return both;
+                }
+                let right = beneath(origins.iter().find(|origin| origin.input == RIGHT)?)?;
+                (right.values.clone(), Step::Probe(join, right))
+            }
+            _ => return None,
+        };
+        Some(Descent { node: index, values, step })
+    }
+
+    fn both(&self, index: NodeIndex, join: &'a Join, pair: [usize; 2], nulls_matter: bool) -> Option<Descent<'a>> {
+        let side = |side: usize| {
+            let nulls_leave_a_trace = join.nulls_match || !join.sides[side].needs_match;
+            self.descent(self.graph.nodes[index].inputs[side], pair[side], nulls_matter && nulls_leave_a_trace)
+        };
+        let sides = [side(LEFT)?, side(RIGHT)?];
+        let values = hull(&[LEFT, RIGHT].map(|side| with_a_trace(join, &sides, side)));
+        Some(Descent { node: index, values, step: Step::Both(join, pair[LEFT], Box::new(sides)) })
+    }
+
+    /// `grouped` if the descent starts beneath the node that is being placed, which will hold all of its rows.
+    fn align(&mut self, descent: &Descent<'a>, grouped: bool) -> Decided<Option<Fragment>> {
+        let members = self.members(descent, descent.values.clone());
+        let Some(hands) = stretches::deal(&members, 0, self.sizing) else { return Ok(None) };
+        let (pushed, mut trail) = (self.pushed.clone(), Trail::default());
+        let fragment =
+            if grouped { self.follow(descent, &[], &mut trail)? } else { self.step(descent, &[], &mut trail)? };
+        if let Some(fragment) = fragment {
+            let held_bytes = trail.held_bytes + if grouped { self.bytes(descent.node, fragment.rows) } else { 0 };
+            let fit = self.sizing.tasks_to_hold(held_bytes) <= hands.len() as u64;
+            if let Some(hands) = if fit { Some(hands) } else { stretches::deal(&members, held_bytes, self.sizing) } {
+                return Ok(Some(Fragment { spread: Spread::Stretches(trail.ports, hands), ..fragment }));
+            }
+        }
+        // The ordinary way comes next, and needs the filters that this one has used up.
+        self.pushed = pushed;
+        Ok(None)
+    }
+
+    fn members(&self, descent: &Descent, wanted: Stretch) -> Vec<Member<'a>> {
+        match &descent.step {
+            Step::Scan { column } => {
+                let scan = self.scan(descent.node);
+                let clustering =
+                    scan.columns[*column].clustering.as_ref().expect("a descent ends in a clustered column");
+                vec![Member { scan, clustering, wanted }]
+            }
+            Step::Over(input) | Step::Probe(_, input) => self.members(input, wanted),
+            Step::Both(join, _, sides) => {
+                let of = |side| self.members(&sides[side], common(&wanted, &with_a_trace(join, sides, side)));
+                [LEFT, RIGHT].into_iter().flat_map(of).collect()
+            }
+        }
+    }
+
+    /// Like `compute`. Only rows that match the left side of each of `joins` matter.
+    fn follow(&mut self, descent: &Descent<'a>, joins: &[LeftKey], trail: &mut Trail) -> Decided<Option<Fragment>> {
+        let filters = self.push_filters(descent.node);
+        let Some(mut fragment) = self.step(descent, joins, trail)? else { return Ok(None) };
+        fragment.volatile |= self.graph.nodes[descent.node].volatile;
+        self.apply_filters(fragment, &filters).map(Some)
+    }
+
+    fn step(&mut self, descent: &Descent<'a>, joins: &[LeftKey], trail: &mut Trail) -> Decided<Option<Fragment>> {
+        let (index, node) = (descent.node, &self.graph.nodes[descent.node]);
+        Ok(match &descent.step {
+            Step::Scan { column } => {
+                let (scan, port) = (self.scan(index), self.port(Source::Scan(index)));
+                trail.ports.push(port);
+                let all = Operator::new(index, Action::Scan { port, spec: scan.spec.clone() }, Vec::new());
+                let stretch = Action::Stretch { port, column: *column, joins: joins.to_vec() };
+                Some(Fragment::single(Operator::new(index, stretch, vec![all]), Vec::new(), scan.rows as f64))
+            }
+            Step::Over(input) => self.follow(input, joins, trail)?.map(|input| {
+                if matches!(node.kind, Kind::Grouped { .. }) {
+                    trail.held_bytes += self.bytes(input.root.node, input.rows);
+                }
+                input.apply(index, node)
+            }),
+            Step::Probe(join, right) => {
+                let left = self.run_left(index, join);
+                let right = self.follow(right, joins, trail);
+                let ((left, size), right) = (left?, right?);
+                right
+                    .filter(|right| self.broadcasts(size, right))
+                    .map(|right| self.broadcast(index, join, LEFT, left, right))
+            }
+            Step::Both(join, key, sides) => {
+                let own = join.sides[RIGHT].needs_match.then_some((index, *key));
+                let left = self.follow(&sides[LEFT], joins, trail);
+                let right = self.follow(&sides[RIGHT], &Vec::from_iter(joins.iter().copied().chain(own)), trail);
+                left?.zip(right?).map(|(left, right)| {
+                    trail.held_bytes += self.bytes(left.root.node, left.rows);
+                    let action =
+                        Action::Join { template: join.template.clone(), build: LEFT, meeting: Meeting::Aligned };
+                    Fragment::combine(index, action, vec![left, right])
+                })
+            }
+        })
+    }
+}
+
+/// The keys of those rows of one side that may leave a trace in the join's.
+fn with_a_trace(join: &Join, sides: &[Descent; 2], side: usize) -> Stretch {
+    let own = &sides[side].values;
+    if join.sides[side].needs_match { common(own, &sides[1 - side].values) } else { own.clone() }
+}
