@@ -10,7 +10,7 @@ nobody need mean any harm.
 |---|---|
 | A deadline on planning | A thread cannot be stopped, so it frees nothing. And a coordinator that was merely frozen would refuse a good query. Not built. |
 | Plan in a child process with a memory limit | The general cure. Planning reads the catalog's caches, which would have to move or be copied. Not built; it is the next step. |
-| **Count, before the work is done** | Chosen: limits on the text, on its tree and on the plan (`sql/src/limits/`), and on what a function is about to make (`bounded.rs`). The same text always gets the same answer. |
+| **Count, before the work is done** | Chosen: limits on the text, on its tree and on the plan (`sql/src/limits/`), and on what a function is about to make (`limits/functions.rs`). The same text always gets the same answer. |
 
 Planning also runs on threads of its own with 256 MiB stacks, apart for each class, so a slow plan holds up neither the
 scheduler nor the dashboards.

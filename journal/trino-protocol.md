@@ -49,7 +49,7 @@ API; Trino's spooling protocol would let clients fetch from the store, and is no
 
 ## Trino's SQL
 Speaking the protocol invites Trino's SQL. We accept a spelling only where a template gives exactly the same meaning
-(`sql/src/shorthand.rs`), since a function that is not found is better than one that is nearly right. So `date_diff` has
+(`sql/src/dialect/shorthand.rs`), since a function that is not found is better than one that is nearly right. So `date_diff` has
 no months. Where DataFusion has the same name with another meaning we left it, and
 [list it](../docs/trino.md#the-same-text-another-answer); a test runs that list.
 

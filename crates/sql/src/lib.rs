@@ -4,14 +4,11 @@
 //! arithmetic fails, and in which order tables are joined. It knows nothing of stages, tasks or workers.
 
 mod analyze;
-mod bounded;
 mod classify;
 mod diagnose;
 mod dialect;
 mod exact;
-mod like;
 mod limits;
-mod literals;
 mod metadata;
 mod names;
 mod optimize;
@@ -20,7 +17,6 @@ mod repair;
 mod rewrite;
 mod scope;
 mod session;
-mod shorthand;
 mod tables;
 mod types;
 

@@ -9,7 +9,7 @@ use datafusion::optimizer::analyzer::resolve_grouping_function::ResolveGroupingF
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercion;
 use datafusion::prelude::SessionConfig;
 
-use crate::bounded::bound;
+use crate::limits::bound;
 use crate::{exact, optimize, repair};
 
 pub const CATALOG: &str = "holdfast";

@@ -1,9 +1,11 @@
 //! Bounds on a query's size, so that no text can exhaust a node's stack, memory or time while it is planned.
 
+mod functions;
 mod plan;
 mod text;
 
 use datafusion::common::DataFusionError;
+pub use functions::bound;
 use holdfast_protocol::{ErrorCode, QueryError};
 pub use plan::check_plan;
 pub use text::{check_statement, check_tokens};

@@ -3,12 +3,12 @@
 
 use arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::config::ConfigOptions;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, Result};
-use datafusion::logical_expr::expr_rewriter::NamePreserver;
-use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, Operator, cast};
 use datafusion::optimizer::AnalyzerRule;
+
+use crate::rewrite::rewrite_expressions;
 
 /// Runs after coercion. Where every side of a comparison was cast to nanoseconds and none has any, microseconds do.
 #[derive(Debug)]
@@ -20,24 +20,8 @@ impl AnalyzerRule for CompareInMicroseconds {
     }
 
     fn analyze(&self, plan: LogicalPlan, _config: &ConfigOptions) -> Result<LogicalPlan> {
-        plan.transform_up_with_subqueries(rewrite_operator).data()
+        rewrite_expressions(plan, |expr, schema| Ok(rewrite_comparison(expr, schema)))
     }
-}
-
-fn rewrite_operator(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
-    let (schema, names) = (merge_schema(&plan.inputs()), NamePreserver::new(&plan));
-    let rewrite = |expr: Expr| {
-        if !expr.exists(|expr| Ok(in_microseconds(expr, &schema).is_some()))? {
-            return Ok(Transformed::no(expr));
-        }
-        let name = names.save(&expr);
-        let expr = expr.transform_up(|expr| Ok(rewrite_comparison(expr, &schema)))?;
-        Ok(if expr.transformed { expr.update_data(|expr| name.restore(expr)) } else { expr })
-    };
-    plan.map_expressions(|expr| match expr {
-        Expr::GroupingSet(_) => expr.map_children(rewrite),
-        _ => rewrite(expr),
-    })
 }
 
 fn rewrite_comparison(mut expr: Expr, schema: &DFSchema) -> Transformed<Expr> {

@@ -8,8 +8,8 @@ use itertools::Itertools;
 
 use super::Names;
 use super::outputs::Outputs;
+use crate::dialect::fill;
 use crate::names::{normalize, quoted};
-use crate::shorthand::fill;
 
 #[derive(Default)]
 pub struct Source {

@@ -4,7 +4,7 @@
 use datafusion::sql::sqlparser::ast::Expr;
 use itertools::Itertools;
 
-use crate::shorthand::{fill, text};
+use super::shorthand::{fill, text};
 
 pub fn rewrite(expr: &mut Expr) {
     let (Expr::Like { pattern, escape_char, .. } | Expr::ILike { pattern, escape_char, .. }) = expr else { return };

@@ -1,6 +1,10 @@
 //! Rewrites of the syntax tree: Trino's spellings become DataFusion's, and clauses that DataFusion would parse and
 //! then ignore are refused.
 
+mod like;
+mod literals;
+mod shorthand;
+
 use std::ops::ControlFlow;
 
 use datafusion::common::{DataFusionError, Result, not_impl_err};
@@ -8,8 +12,9 @@ use datafusion::sql::sqlparser::ast::{
     DataType, Expr, FunctionArguments, LimitClause, Query, Select, SetExpr, Statement, TableFactor, TypedString, Value,
     VisitMut, VisitorMut,
 };
+pub use shorthand::fill;
 
-use crate::{CATALOG, SCHEMA, like, literals, shorthand};
+use crate::{CATALOG, SCHEMA};
 
 pub fn rewrite(statement: &mut Statement, user: &str) -> Result<()> {
     statement.visit(&mut Rewriter { user }).break_value().map_or(Ok(()), Err)
