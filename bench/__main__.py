@@ -2,9 +2,9 @@ import argparse
 import signal
 import sys
 
-from . import control, crowd, hit, huge_catalog, machines, mix, remote, suites, targets
+from . import control, crowd, hit, huge_catalog, machines, mix, remote, simulated, suites, targets
 
-MODULES = (suites, mix, hit, targets, control, crowd, huge_catalog, machines, remote)
+MODULES = (suites, mix, hit, targets, control, crowd, huge_catalog, machines, remote, simulated)
 
 
 def main() -> int:

@@ -1,9 +1,10 @@
-"""The plots of the mix."""
+"""The plots of the mix, and of simulated runs."""
 
 import itertools
 import math
 from pathlib import Path
 
+import numpy as np
 from matplotlib.figure import Figure
 
 from .record import Record
@@ -46,3 +47,23 @@ def plot_timeline(record: Record, file: Path) -> None:
     traffic.set(xlabel="seconds", ylabel="MB/s")
     traffic.legend(frameon=False, ncols=2)
     figure.savefig(file, dpi=110)
+
+
+def plot_simulations(timelines: list[Path], file: Path) -> None:
+    figure = Figure(figsize=(1 + 2.8 * len(timelines), 5.5), layout="constrained")
+    grid = figure.subplots(3, len(timelines), sharex="col", sharey="row", squeeze=False)
+    for timeline, (fleet, tasks, traffic) in zip(timelines, grid.T, strict=True):
+        run = np.genfromtxt(timeline, delimiter=",", names=True)
+        for axes, names in ((fleet, ["workers", "draining"]), (tasks, ["running", "blocked", "rebuilding"])):
+            for name in names:
+                axes.plot(run["second"] / 60, run[name], linewidth=1, label=name)
+        every_ten = run[::10]
+        for name in ("uploaded", "downloaded"):
+            rate = np.diff(every_ten[f"{name}_bytes"]) / 10e9
+            traffic.plot(every_ten["second"][1:] / 60, rate, linewidth=1, label=name)
+        fleet.set(title=timeline.stem)
+        traffic.set(xlabel="simulated minutes")
+    for axes, label in zip(grid[:, 0], ["workers", "attempts", "saved outputs, GB/s"], strict=True):
+        axes.set(ylabel=label)
+        axes.legend(frameon=False, fontsize="small")
+    figure.savefig(file, dpi=80)

@@ -1,11 +1,12 @@
-"""Has the simulator repeat a real query, from nothing but the profile of one calm run."""
+"""Has the simulator repeat a real query, from nothing but the profile of one calm run, and plots its timelines."""
 
 import json
 import statistics
 import subprocess
 from pathlib import Path
 
-from .options import Options
+from .options import Commands, Options, absolute, add_command
+from .plots import plot_simulations
 
 SEEDS = 9
 # The faults of `hit`, in the words of the simulator's scripts.
@@ -19,6 +20,18 @@ FAULTS = {
     "notice-owner": "notice owner 5s",
     "vanish-owner": "vanish owner",
 }
+
+
+def add_commands(commands: Commands) -> None:
+    parser = add_command(commands, "timelines", run_timelines)
+    parser.add_argument("files", nargs="+", type=absolute, help="each gets a column, under its name")
+
+
+def run_timelines(options: Options) -> bool:
+    """Plots what `holdfast-simulator play --timeline` wrote."""
+    options.out.mkdir(parents=True, exist_ok=True)
+    plot_simulations(options.files, options.out / "timelines.png")
+    return True
 
 
 def simulated_seconds(options: Options, profile: dict, durability: str, fault: str) -> float:
