@@ -3,6 +3,7 @@
 import itertools
 import os
 import time
+import uuid
 from collections import Counter
 from pathlib import Path
 
@@ -13,6 +14,10 @@ from harness.client import rows_of
 from harness.s3 import s3_client, upload
 
 from .figures import publish, table
+from .freight import tables
+from .freight.answers import Answer, Checker
+from .freight.queries import Templates
+from .mix import add_data_options
 from .options import Commands, Options, add_command, names
 
 STATES = ("active", "draining", "suspect", "gone")
@@ -25,6 +30,10 @@ def add_commands(commands: Commands) -> None:
     add("--join", type=names, help="URLs of coordinators whose --tables is that copy")
     add("--passes", type=int, default=4, help="passes over the queries; the first finds the caches cold")
 
+    parser = add_command(commands, "remote-long", run_long)
+    parser.add_argument("--join", type=names, required=True, help="URLs of coordinators on the freight tables")
+    add_data_options(parser)
+
     add = add_command(commands, "watch", run_watch).add_argument
     add("--join", type=names, required=True, help="the URL of a stable coordinator")
     add("--start-at", type=float, default=time.time(), help="the Unix time of the first reading")
@@ -33,9 +42,9 @@ def add_commands(commands: Commands) -> None:
 
 def run_tpch(options: Options) -> bool:
     """TPC-H on a running cluster. Run it on fleets of several sizes, with the data grown in step, for the speed-up."""
-    tables = tpc.tables("tpch", options.scale)
+    folder = tpc.tables("tpch", options.scale)
     if options.upload:
-        upload(s3_client(os.environ), tables, options.upload)
+        upload(s3_client(os.environ), folder, options.upload)
         return True
     client, queries = Client(options.join), tpc.queries("tpch")
     seconds, answers = {name: [] for name in queries}, []
@@ -43,7 +52,7 @@ def run_tpch(options: Options) -> bool:
         started = time.perf_counter()
         answers.append((name, client.query(sql).table))
         seconds[name].append(time.perf_counter() - started)
-    oracle = Oracle(tables, threads=len(os.sched_getaffinity(0)))
+    oracle = Oracle(folder, threads=len(os.sched_getaffinity(0)))
     expected = {name: oracle.expected(sql) for name, sql in queries.items()}
     for name, answer in answers:
         expected[name].check(rows_of(answer))
@@ -52,6 +61,26 @@ def run_tpch(options: Options) -> bool:
     report = [table(["seconds", *(f"pass {n + 1}" for n in range(options.passes))], rows)]
     publish(options.out, [*report, f"SF{options.scale:g} on {workers} workers; every answer is right"], seconds)
     return True
+
+
+def run_long(options: Options) -> bool:
+    """The long query alone, twice. On nodes that play the cascade profile, only the second is hit."""
+    client, query = Client(options.join, patience=1800), Templates(1, options.rounds).query("long", 0)
+    report, answers, profiles = [], [], {}
+    for name in ("calm", "long"):
+        started = time.perf_counter()
+        result = client.query(query.sql, id=f"{name}-{uuid.uuid4().hex[:16]}")
+        seconds = time.perf_counter() - started
+        client.wait_ended(result.id)
+        answers.append(Answer.keep(query, result.table))
+        profile = profiles[name] = client.request("GET", f"/v1/queries/{result.id}/profile").json()
+        columns = ["id", "inputs", "tasks", "tasks_rerun", "started_ms", "finished_ms"]
+        stages = table(columns, ([str(stage[column]) for column in columns] for stage in profile["stages"]))
+        print(f"{result.id}: {seconds:.1f} s")
+        report += [f"{result.id}: {seconds:.1f} s", stages]
+    faults = Checker(tables.tables(options.scale, options.data_seed)).faults(answers)
+    publish(options.out, [*report, *faults, f"{len(answers)} answers checked, {len(faults)} wrong"], profiles)
+    return not faults
 
 
 def run_watch(options: Options) -> bool:
