@@ -110,7 +110,7 @@ def _sealed(text: str, rounds: int) -> str:
 
 
 def yearly_audit(draw: Draw, rounds: int) -> str:
-    """Five shuffles over every row. Each stage hashes its rows `rounds` times, which sets how long the query runs."""
+    """Joins and shuffles every row. Three steps hash their rows `rounds` times, which sets how long the query runs."""
     return f"""
         WITH journeys AS (
             SELECT shipment_id, count(*) AS events, sum(delay_minutes) AS delay, max(depot_id) AS depot,
