@@ -114,6 +114,16 @@ TEMPLATES = (
         " LEFT JOIN shipments s ON s.customer = v.vessel GROUP BY 1, 2, 3",
         rows=3000,
     ),
+    # Both tables lie in the order of the key, which lets an engine join and group them without a shuffle.
+    Template(
+        "in_key_order",
+        4,
+        "bag",
+        "SELECT stops, count(*) AS legs, sum(hours) AS hours FROM (SELECT l.id, count(s.leg) AS stops,"
+        " sum(s.hours) AS hours FROM legs l LEFT JOIN stops s ON s.leg = l.id WHERE l.vessel % 12 <> {a} GROUP BY 1) t"
+        " GROUP BY 1",
+        rows=10,
+    ),
     # Rows meet only if every task, under every owner, has the same `now()`.
     Template(
         "one_now",

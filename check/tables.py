@@ -11,10 +11,11 @@ PORTS = 40
 CUSTOMERS = 8_000
 SHIPMENTS = 120_000
 LEGS = 300_000
+STOPS = 200_000
 BATCH_ROWS = 2_000
 # Batches are the unit in which the tables that change do so.
 BATCHES = 64
-FILES = {"ports": 1, "customers": 4, "shipments": 12, "legs": 12}
+FILES = {"ports": 1, "customers": 4, "shipments": 12, "legs": 12, "stops": 8}
 STATES = ["booked", "afloat", "held", "landed", "délivré"]
 
 
@@ -54,6 +55,10 @@ def fixed(seed: int) -> dict[str, pa.Table]:
                 "vessel": draw.integers(0, 3_000, LEGS),
                 "miles": draw.integers(1, 9_000, LEGS),
             }
+        ),
+        # In the order of legs, with some keys on both sides of the border between two files.
+        "stops": pa.table(
+            {"leg": np.sort(draw.integers(0, LEGS // 3, STOPS)) * 3, "hours": draw.integers(0, 99, STOPS)}
         ),
     }
 
