@@ -3,11 +3,14 @@
 import dataclasses
 import gc
 import json
+import multiprocessing
 from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 from check.judge import doctor, errors, history, lifecycle, paging, whole_run
 from check.judge.answers import Answers
+from check.record import Pages
 
 OF_EACH_QUERY = (
     lifecycle.never_lost,
@@ -27,21 +30,21 @@ OF_EACH_QUERY = (
 )
 OF_THE_RUN = (whole_run.hard_enough, whole_run.mostly_answered, whole_run.recovers, whole_run.no_node_crashes)
 MOST_SHOWN = 40
+JUDGES = 6
+
+_inherited: list[history.History] = []
 
 
 def judge(out: Path) -> bool:
     # The record is millions of objects without a cycle, which the collector would only walk again and again.
     gc.disable()
     run = history.load(out)
-    answers = Answers(run)
-    of_each_query = (*OF_EACH_QUERY, answers.right_rows, answers.right_trino_rows)
     violations = [f"{checker.__name__}: {wrong}" for checker in OF_THE_RUN for wrong in checker(run)]
-    sound, broken = [], []
-    for story in run.stories:
-        found = [f"{checker.__name__}: {wrong}" for checker in of_each_query if (wrong := _objection(checker, story))]
-        violations += [f"{wrong} ({story.id}, {story.template.name})" for wrong in found]
-        (broken if found else sound).append(story)
-    forgeries = doctor.examine(run, sound, {checker.__name__: checker for checker in of_each_query + OF_THE_RUN})
+    found = _object_in_parallel(run, out)
+    broken = [story for story in run.stories if found[story.id]]
+    violations += [f"{wrong} ({story.id}, {story.template.name})" for story in broken for wrong in found[story.id]]
+    sound = [story for story in run.stories if not found[story.id]]
+    forgeries = doctor.examine(run, sound, {checker.__name__: checker for checker in _of_each_query(run) + OF_THE_RUN})
     violations += [f"a forgery was missed: {name}" for name, result in forgeries.items() if result == "missed"]
     verdict = {
         "passed": not violations,
@@ -56,6 +59,29 @@ def judge(out: Path) -> bool:
     (out / "broken.jsonl").write_text("".join(json.dumps(dataclasses.asdict(story)) + "\n" for story in broken))
     _report(verdict, out)
     return not violations
+
+
+def _of_each_query(run: history.History) -> tuple:
+    answers = Answers(run)
+    return (*OF_EACH_QUERY, answers.right_rows, answers.right_trino_rows)
+
+
+def _object_in_parallel(run: history.History, out: Path) -> dict[str, list[str]]:
+    """The objections to each story. The processes are forked, so the record is not copied to them."""
+    with ProcessPoolExecutor(JUDGES, multiprocessing.get_context("fork"), _inherited.append, (run,)) as pool:
+        shares = pool.map(_object_to_share, range(JUDGES), [out] * JUDGES)
+        return {query: objections for share in shares for query, objections in share.items()}
+
+
+def _object_to_share(share: int, out: Path) -> dict[str, list[str]]:
+    run = dataclasses.replace(_inherited[0], pages=Pages(out))
+    checkers = _of_each_query(run)
+    return {
+        story.id: [f"{checker.__name__}: {wrong}" for checker in checkers if (wrong := _objection(checker, story))]
+        for story in run.stories
+        # Shared out by variant, so that no two oracles answer the same SQL.
+        if story.about["values"]["a"] % JUDGES == share
+    }
 
 
 def _objection(checker, story: history.Story) -> str | None:
