@@ -141,6 +141,17 @@ mod tests {
     use super::*;
 
     #[test]
+    fn on_a_large_fleet_a_small_query_stays_narrow_and_a_huge_one_has_short_tasks() {
+        let fleet = Fleet { workers: 2500, slots: 10_000, slot_memory_bytes: 4 << 30 };
+        let sizing = Sizing::new(&PlannerSettings::default(), fleet);
+        assert_eq!([30 << 20, 20_000_000_000_000].map(|bytes| sizing.scan_tasks(bytes)), [7, 80_000]);
+        assert_eq!([1 << 20, 5 << 40].map(|bytes| sizing.partitions(bytes)), [4, 4096]);
+        let (table, week) = (Size { rows: 1_000_000, bytes: 40 << 20 }, Size { rows: 20_000_000, bytes: 400 << 20 });
+        assert!(!sizing.broadcasts(table, week));
+        assert!(sizing.broadcasts(table, Size { rows: week.rows << 10, bytes: week.bytes << 10 }));
+    }
+
+    #[test]
     fn a_large_fleet_does_not_cut_a_shuffle_into_crumbs() {
         let fleet = Fleet { workers: 2500, slots: 10_000, slot_memory_bytes: 4 << 30 };
         let sizing = Sizing::new(&PlannerSettings::default(), fleet);
