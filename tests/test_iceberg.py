@@ -251,3 +251,20 @@ def test_a_table_made_anew_beside_the_files_of_a_dropped_one_is_refused(lake):
     lake.catalog.drop_table(table.name())
     table = lake.catalog.create_table(table.name(), numbered([]).schema)
     assert lake.failure(table).code == "NOT_SUPPORTED"
+
+
+def test_tables_in_the_order_of_their_key_are_joined_without_a_shuffle(lake, new_cluster):
+    orders, lines = lake.create(numbered([]).schema), lake.create(numbered([]).schema)
+    for start in range(0, 480, 40):
+        orders.append(numbered(range(start, start + 40)))
+        lines.append(numbered([n // 2 + 110 for n in range(2 * start, 2 * start + 80)]))
+    delete_positions(orders, data_files(orders)[5], [0, 39])
+    client = new_cluster(lake.folder, coordinator={"single_task_bytes": 0}).start(workers=2).client()
+
+    result = client.query(f"SELECT a.id, b.id FROM {orders.name()[-1]} a FULL JOIN {lines.name()[-1]} b ON a.id = b.id")
+
+    kept = set(range(480)) - {200, 239}
+    expected = [(id, None) for id in range(110)] + [(id if id in kept else None, id) for id in range(110, 590)] * 2
+    assert sorted(result.rows, key=str) == sorted(expected, key=str)
+    (stage,) = client.profile(result.id).stages
+    assert stage["tasks"] > 1
