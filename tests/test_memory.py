@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness import Cluster, Oracle, QueryFailed, tpc
+from harness import Cluster, Oracle, QueryFailed, tpc, wait_until
 from harness.process import memory_bytes
 
 MIB = 1 << 20
@@ -24,6 +24,16 @@ LARGE = {
         SELECT count(*), sum(a.l_quantity * b.l_tax), min(a.l_comment || b.l_comment)
         FROM lineitem a JOIN lineitem b ON a.l_orderkey = b.l_orderkey AND a.l_linenumber = b.l_linenumber""",
 }
+TOO_LARGE = {
+    "accounted": "SELECT length(string_agg(repeat(l_comment, 5), '')) FROM lineitem",
+    # This window keeps all its rows, and tells no memory pool.
+    "unaccounted": """SELECT max(text || last) FROM (
+        SELECT text, max(text) OVER (ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING) AS last
+        FROM (SELECT repeat(l_comment, 10) AS text FROM lineitem)
+    )""",
+}
+# Holds a few megabytes, and tells its pool, for as long as it is left to run.
+BYSTANDER = "SELECT max(n) FROM (SELECT count(*) AS n FROM generate_series(1, 1000000000000) GROUP BY value % 100000)"
 
 
 @pytest.fixture
@@ -44,18 +54,7 @@ def test_what_does_not_fit_is_spilled(name, cluster):
     assert_within_limit(cluster)
 
 
-@pytest.mark.parametrize(
-    "sql",
-    [
-        "SELECT length(string_agg(repeat(l_comment, 5), '')) FROM lineitem",
-        # This window keeps all its rows, and tells no memory pool.
-        """SELECT max(text || last) FROM (
-            SELECT text, max(text) OVER (ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING) AS last
-            FROM (SELECT repeat(l_comment, 10) AS text FROM lineitem)
-        )""",
-    ],
-    ids=["accounted", "unaccounted"],
-)
+@pytest.mark.parametrize("sql", TOO_LARGE.values(), ids=TOO_LARGE.keys())
 def test_a_query_that_cannot_fit_fails_alone(sql, cluster):
     client = cluster.client()
 
@@ -66,6 +65,20 @@ def test_a_query_that_cannot_fit_fails_alone(sql, cluster):
     assert "--memory" in failure.value.message
     assert client.query("SELECT count(*) FROM orders WHERE o_totalprice > 0").rows == [(1_500_000,)]
     assert_within_limit(cluster)
+
+
+@pytest.mark.parametrize("sql", TOO_LARGE.values(), ids=TOO_LARGE.keys())
+def test_a_query_beside_it_is_not_blamed(sql, new_cluster):
+    cluster = new_cluster(tpc.tables("tpch", 1), worker={"memory": LIMIT}).start(workers=1)
+    client = cluster.client()
+    bystander = client.submit(BYSTANDER)["id"]
+    wait_until(lambda: cluster.workers[0].metric("operator_bytes") > MIB, "the bystander to fill its table")
+
+    with pytest.raises(QueryFailed, match="OUT_OF_MEMORY"):
+        client.query(sql)
+
+    status = client.status(bystander)
+    assert (status["state"], status["stats"]["tasks_rerun"]) == ("running", 0)
 
 
 def test_an_idle_worker_is_small(new_cluster, tpch):

@@ -125,12 +125,12 @@ impl Runner {
 
     /// Belongs on `compute`. Dropping the future stops the attempt and frees all that it has.
     pub async fn run(&self, job: Job) -> Result<Finished, Failure> {
-        let (started, mut cpu_us) = (Instant::now(), 0);
+        let (started, mut cpu_us, pool) = (Instant::now(), 0, job.pool.clone());
         let mut work = pin!(AssertUnwindSafe(self.execute(job)).catch_unwind());
         let outcome = std::future::poll_fn(|context| {
             compute::shorten_turn(context);
             let before = thread_cpu_us();
-            let poll = work.poll_unpin(context);
+            let poll = pool.watch(|| work.poll_unpin(context));
             cpu_us += thread_cpu_us() - before;
             poll
         });

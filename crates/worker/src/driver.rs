@@ -172,7 +172,9 @@ impl Driver {
     }
 
     fn on_overrun(&mut self, resident_bytes: u64) {
-        if let Some((query, attempt)) = self.queries.largest() {
+        if let Some((query, attempt, bytes)) = self.queries.largest()
+            && self.guard.blames(bytes)
+        {
             let size = human_readable_size(resident_bytes as usize);
             let message = format!("the worker grew to {size}, beyond its --memory, and this was its largest task");
             self.fail(&query, attempt, Failure::OutOfMemory(QueryError::new(ErrorCode::OutOfMemory, message)));

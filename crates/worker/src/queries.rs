@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use datafusion::execution::memory_pool::MemoryPool;
 use holdfast_planner::SharedBuilds;
 use holdfast_protocol::{AttemptId, Directory, Failure, Generation, Launch, Miss, Output, QueryId, Read, StageId};
 use holdfast_shuffle::{HeldOutput, Input, Observer, ShuffleError, Sources};
@@ -84,7 +83,7 @@ impl Queries {
                 bytes: fetched_bytes.clone(),
             }),
         };
-        let (inputs, pool) = (reads.iter().map(input).collect(), runner.memory.pool());
+        let (inputs, pool) = (reads.iter().map(input).collect(), runner.memory.pool(launch.frugality));
         let compute = runner.compute.of(launch.context.class).clone();
         let job = Job { query: id, launch, inputs, pool: pool.clone(), shared: query.shared.clone() };
         let task = compute.spawn(async move {
@@ -198,11 +197,11 @@ impl Queries {
         self.queries.values().map(|query| query.running.len()).sum()
     }
 
-    /// The attempt whose operators hold the most.
-    pub fn largest(&self) -> Option<(QueryId, AttemptId)> {
+    /// The attempt that holds the most memory, and how much.
+    pub fn largest(&self) -> Option<(QueryId, AttemptId, usize)> {
         let all = self.queries.iter().flat_map(|(id, query)| query.running.iter().map(move |running| (id, running)));
-        let (id, (attempt, _)) = all.max_by_key(|(_, (_, running))| running.pool.reserved())?;
-        Some((id.clone(), *attempt))
+        let (id, (attempt, running)) = all.max_by_key(|(_, (_, running))| running.pool.footprint())?;
+        Some((id.clone(), *attempt, running.pool.footprint()))
     }
 
     fn query(&mut self, id: &QueryId) -> &mut Query {
@@ -211,7 +210,7 @@ impl Queries {
             Query {
                 visit: self.visits,
                 directories: HashMap::new(),
-                shared: Arc::new(SharedBuilds::new(self.runner.memory.pool())),
+                shared: Arc::new(SharedBuilds::new(self.runner.memory.pool(0))),
                 running: HashMap::new(),
                 transfers: HashMap::new(),
                 waits: Vec::new(),

@@ -1,4 +1,4 @@
-//! When jemalloc gives freed memory back to the system. journal/memory.md has the measurements.
+//! When jemalloc gives freed memory back to the system. journal/allocator.md has the measurements.
 
 #![allow(unsafe_code, reason = "jemalloc is configured through a C symbol and a C function")]
 
@@ -33,6 +33,17 @@ pub fn use_huge_pages(on: bool) {
     if let Err(error) = nix::sys::prctl::set_thp_disable(!on) {
         tracing::debug!(%error, "cannot switch huge pages");
     }
+}
+
+/// What this thread has allocated less what it has freed. Only differences mean anything.
+pub fn thread_balance() -> i64 {
+    let read = |name: &CStr| {
+        let (mut value, mut length) = (0_u64, size_of::<u64>());
+        // SAFETY: `name` ends in NUL, and jemalloc writes no more than `length` bytes to `value`.
+        unsafe { tikv_jemalloc_sys::mallctl(name.as_ptr(), (&raw mut value).cast(), &raw mut length, null_mut(), 0) };
+        value
+    };
+    read(c"thread.allocated").wrapping_sub(read(c"thread.deallocated")) as i64
 }
 
 fn control(name: &CStr, mut value: Option<isize>) -> bool {

@@ -19,6 +19,8 @@ const LOOK_AT_MOST_EVERY: Duration = Duration::from_millis(4);
 const LOOK_AT_LEAST_EVERY: Duration = Duration::from_millis(250);
 /// A task that was failed stops at its next batch, and needs a moment to free what it had.
 const SETTLE: Duration = Duration::from_millis(100);
+/// On a busy machine it may need this long, and meanwhile the overrun is still its doing and not a small task's.
+const LONGEST_SETTLE: Duration = Duration::from_secs(5);
 /// A worker without tasks for this long gives back what it has freed.
 const IDLE: Duration = Duration::from_secs(10);
 
@@ -26,6 +28,8 @@ pub struct Guard {
     overruns: mpsc::Receiver<u64>,
     busy: Arc<AtomicBool>,
     thread: Thread,
+    /// The size of the last task that had to go, and when.
+    blamed: Option<(usize, Instant)>,
 }
 
 impl Guard {
@@ -42,7 +46,7 @@ impl Guard {
         };
         let is_busy = busy.clone();
         let thread = thread::Builder::new().name("memory".into()).spawn(move || watch.run(&is_busy))?;
-        Ok(Self { overruns, busy, thread: thread.thread().clone() })
+        Ok(Self { overruns, busy, thread: thread.thread().clone(), blamed: None })
     }
 
     /// Whether any task runs.
@@ -55,6 +59,15 @@ impl Guard {
     /// The size of the process, each time that a task must go.
     pub async fn overrun(&mut self) -> Option<u64> {
         self.overruns.recv().await
+    }
+
+    /// Whether the largest task, which is of this size, is to go for an overrun.
+    pub fn blames(&mut self, task_bytes: usize) -> bool {
+        let spared = self.blamed.is_some_and(|(bytes, at)| task_bytes < bytes / 4 && at.elapsed() < LONGEST_SETTLE);
+        if !spared {
+            self.blamed = Some((task_bytes, Instant::now()));
+        }
+        !spared
     }
 }
 

@@ -11,6 +11,8 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use datafusion::common::{DataFusionError, Result, human_readable_size};
 use datafusion::execution::memory_pool::{MemoryLimit, MemoryPool, MemoryReservation};
 
+use super::allocator;
+
 /// Any operator may have this fraction of a share whatever the others hold, or it could not even spill.
 const FLOOR_DIVISOR: usize = 8;
 
@@ -33,8 +35,15 @@ impl TaskMemory {
         })
     }
 
-    pub fn pool(self: &Arc<Self>) -> Arc<TaskPool> {
-        Arc::new(TaskPool { all: self.clone(), used_bytes: AtomicUsize::new(0) })
+    /// Spilling takes memory too, and at times more than was set aside. So each time that a task has run out, which
+    /// `frugality` counts, it spills at half the size.
+    pub fn pool(self: &Arc<Self>, frugality: u8) -> Arc<TaskPool> {
+        Arc::new(TaskPool {
+            all: self.clone(),
+            spill_at_bytes: self.share_bytes.unbounded_shr(frugality.into()),
+            used_bytes: AtomicUsize::new(0),
+            seen_bytes: AtomicUsize::new(0),
+        })
     }
 
     /// While squeezed, whatever can spill does.
@@ -51,17 +60,35 @@ impl TaskMemory {
 #[derive(Debug)]
 pub struct TaskPool {
     all: Arc<TaskMemory>,
+    spill_at_bytes: usize,
     used_bytes: AtomicUsize,
+    /// What the allocator has seen its attempt take and not give back.
+    seen_bytes: AtomicUsize,
 }
 
 impl TaskPool {
+    /// Runs one step of the attempt, and notes what that leaves allocated.
+    pub fn watch<T>(&self, step: impl FnOnce() -> T) -> T {
+        let before = allocator::thread_balance();
+        let outcome = step();
+        let growth = allocator::thread_balance().wrapping_sub(before);
+        // It also frees what other threads have fetched for it, which must not become credit.
+        self.seen_bytes.store(self.seen_bytes.load(Relaxed).saturating_add_signed(growth as isize), Relaxed);
+        outcome
+    }
+
+    /// Not every operator tells its pool what it holds.
+    pub fn footprint(&self) -> usize {
+        self.reserved().max(self.seen_bytes.load(Relaxed))
+    }
+
     fn allows(&self, reservation: &MemoryReservation, more: usize) -> bool {
         let within_floor = reservation.size().saturating_add(more) <= self.all.share_bytes / FLOOR_DIVISOR;
-        let within_share = self.reserved().saturating_add(more) <= self.all.share_bytes;
+        let total = self.reserved().saturating_add(more);
         let unused = self.all.used_bytes().saturating_add(more) <= self.all.limit_bytes;
         match reservation.consumer().can_spill() {
-            true => within_floor || (within_share && unused && !self.all.squeezed.load(Relaxed)),
-            false => within_floor || within_share || unused,
+            true => within_floor || (total <= self.spill_at_bytes && unused && !self.all.squeezed.load(Relaxed)),
+            false => within_floor || total <= self.all.share_bytes || unused,
         }
     }
 }
@@ -114,7 +141,7 @@ mod tests {
     use super::*;
 
     fn operator(memory: &Arc<TaskMemory>, can_spill: bool) -> MemoryReservation {
-        MemoryConsumer::new("operator").with_can_spill(can_spill).register(&(memory.pool() as Arc<dyn MemoryPool>))
+        MemoryConsumer::new("operator").with_can_spill(can_spill).register(&(memory.pool(0) as Arc<dyn MemoryPool>))
     }
 
     #[test]
