@@ -80,6 +80,12 @@ def test_trinos_date_arithmetic(server):
              FROM kinds WHERE yes"""
     earlier = dt.datetime(2024, 2, 29, 23, 59, 58, 123456) - dt.timedelta(hours=32767)
     assert rows(server.python(), sql) == [[dt.date(2025, 2, 28), earlier, 7, 59, 1, -1, 86398]]
+    units = ["year", "quarter", "month", "week", "day", "hour", "minute", "second", "millisecond"]
+    [later] = rows(server.python(), "SELECT " + ",".join(f"date_add('{unit}', 1, DATE '2024-01-31')" for unit in units))
+    assert [str(moment).removeprefix("2024-").removeprefix("01-31 ") for moment in later] == [
+        *("2025-01-31", "04-30", "02-29", "02-07", "02-01"),
+        *("01:00:00", "00:01:00", "00:00:01", "00:00:00.001000"),
+    ]
 
 
 def test_the_documented_differences_from_trino_are_true_of_us(server):

@@ -22,7 +22,6 @@ fn template(name: &str, arguments: usize) -> Option<&'static str> {
         ("hour", 1) => "date_part('hour', $1)",
         ("minute", 1) => "date_part('minute', $1)",
         ("second", 1) => "date_part('second', $1)",
-        ("date_add", 3) => "($3) + CAST(CAST($2 AS BIGINT) || ' ' || $1 AS INTERVAL)",
         // In nanoseconds, it could not be compared with a time after 2262.
         ("now" | "current_timestamp", 0) => "CAST(now() AS TIMESTAMP(6) WITH TIME ZONE)",
         ("arbitrary", 1) => "any_value($1)",
@@ -34,6 +33,23 @@ fn template(name: &str, arguments: usize) -> Option<&'static str> {
         ("version", 0) => concat!("'Holdfast ", env!("CARGO_PKG_VERSION"), "'"),
         _ => return None,
     })
+}
+
+/// A date stays a date only if the interval's type shows that it has no hours.
+fn date_add(unit: &Expr) -> Option<String> {
+    let (factor, name, kind) = match text(unit)?.to_ascii_lowercase().as_str() {
+        "year" => (12, "month", "YearMonth"),
+        "quarter" => (3, "month", "YearMonth"),
+        "month" => (1, "month", "YearMonth"),
+        "week" => (7, "day", "DayTime"),
+        "day" => (1, "day", "DayTime"),
+        "hour" => (3600, "second", "MonthDayNano"),
+        "minute" => (60, "second", "MonthDayNano"),
+        "second" => (1, "second", "MonthDayNano"),
+        "millisecond" => (1, "millisecond", "MonthDayNano"),
+        _ => return None,
+    };
+    Some(format!("($3) + arrow_cast((CAST($2 AS BIGINT) * {factor}) || ' {name}', 'Interval({kind})')"))
 }
 
 /// Counts whole units that have passed. Months and years have no one length, so they are not here.
@@ -56,6 +72,7 @@ pub fn rewrite(expr: &mut Expr) {
     let Expr::Function(call) = expr else { return };
     let Some(arguments) = plain_arguments(call) else { return };
     let template = match (call.name.to_string().to_ascii_lowercase().as_str(), arguments.as_slice()) {
+        ("date_add", [unit, _, _]) => date_add(unit),
         ("date_diff", [unit, _, _]) => date_diff(unit),
         (name, _) => template(name, arguments.len()).map(String::from),
     };
