@@ -173,9 +173,10 @@ impl Fleet {
         self.update(id, |member| member.answered_round = member.answered_round.max(round));
     }
 
-    /// Whether every worker that can be expected to has answered this round of claims.
-    pub fn all_answered(&self, round: u64) -> bool {
-        let excused = |id, member: &Member| member.session.is_none() || self.is_suspect(id);
+    /// Whether every worker has answered this round of claims, other than those that have been silent for `silence`.
+    pub fn all_answered(&self, round: u64, now: Time, silence: Duration) -> bool {
+        let excused =
+            |id, member: &Member| member.session.is_none() || self.is_suspect(id) || now - member.last_heard >= silence;
         self.members.iter().all(|(&id, member)| member.answered_round >= round || excused(id, member))
     }
 

@@ -20,8 +20,10 @@ use super::{Phase, Query};
 use crate::owner::Shared;
 use crate::{Event, Time};
 
-/// How long to wait for the slowest inventory. A later one is adopted all the same.
+/// How long to wait for the inventory of a worker that is silent. A later one is adopted all the same.
 const ADOPTION_LIMIT: Duration = Duration::from_millis(700);
+/// And for that of one that still speaks: the claim may be on its way behind a megabyte of directories.
+const SLOW_ADOPTION_LIMIT: Duration = Duration::from_secs(3);
 /// How long workers take to find a coordinator that has just started.
 const DISCOVERY: Duration = Duration::from_millis(1500);
 const CHECKPOINT_EVERY: Duration = Duration::from_secs(1);
@@ -95,7 +97,8 @@ impl Query {
         let Phase::Adopting { round, since } = self.phase else { return };
         let fleet_is_known = shared.now - shared.started >= DISCOVERY
             && (shared.now - shared.last_arrival >= ADOPTION_LIMIT / 2 || shared.now - shared.started >= DISCOVERY * 3);
-        if fleet_is_known && (shared.now - since >= ADOPTION_LIMIT || shared.fleet.all_answered(round)) {
+        let all_answered = || shared.fleet.all_answered(round, shared.now, ADOPTION_LIMIT);
+        if fleet_is_known && (shared.now - since >= SLOW_ADOPTION_LIMIT || all_answered()) {
             self.phase = Phase::Running;
             self.stale = true;
             self.infer_launches();
