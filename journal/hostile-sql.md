@@ -32,7 +32,8 @@ node counted as dead if it passed 4 GiB.
 | 4,000 window functions | Still planning after 20 s | At most 1,000 |
 
 The centroids showed the contagion. With replacements starting at once, two such queries killed over 250 workers in a minute,
-because a lost worker uses no retry budget. That is right for reclaims and wrong for poison.
+because a lost worker uses no retry budget. That is right for reclaims and wrong for poison, so such a query is now
+[slowed down](poison-tasks.md).
 
 A third search called 196 functions with every mix of ordinary and extreme arguments, 40,376 queries in all. No node died.
 

@@ -36,4 +36,5 @@ quotes its signed URL. The test runs a cluster at the debug level, and searches 
 
 ## The cost
 `scripts/bench tpch --secure` and `scripts/bench small --secure` run with users and TLS on every port.
-[performance.md](../docs/performance.md) has the comparison.
+On a busy 32-core machine, TPC-H at scale factor 1 took 5.8 to 6.3 CPU seconds without and 4.4 to 6.6 with, in four runs
+each: no difference that such a machine can show. [performance.md](../docs/performance.md) has the quiet comparison.

@@ -81,4 +81,4 @@ def open_holdfast(options: Options, site: Site) -> Iterator[Holdfast]:
                     fleet.start_stable_coordinator()
                 yield fleet
         finally:
-            shutil.copytree(Path(folder, "logs"), site.new_log_folder("holdfast"))
+            shutil.copytree(Path(folder, "logs"), site.new_log_folder("holdfast"), dirs_exist_ok=True)
