@@ -34,5 +34,7 @@ SELECT id, sum(f) OVER (PARTITION BY b ORDER BY id RANGE BETWEEN 2 FOLLOWING AND
 
 -- Both zeros are one key, and so are all NaNs.
 SELECT id, count(*) OVER (PARTITION BY f * 0), rank() OVER (ORDER BY CAST(f * 0 AS REAL)) FROM medium;
+SELECT count(DISTINCT f * 0), count(DISTINCT CAST(f * 0 AS REAL)), avg(f) FROM medium;
+SELECT id, count(DISTINCT f * 0) OVER (PARTITION BY b) FROM medium;
 SELECT id FROM medium ORDER BY f * 0, id;
 SELECT id FROM medium ORDER BY f * CAST('inf' AS DOUBLE) DESC, id LIMIT 5;

@@ -1,5 +1,5 @@
-//! Floats as the keys of sorts and windows. Arrow orders them by their bits, which parts 0.0 from -0.0, and puts the
-//! NaN that arithmetic makes before every number, but the one that is written as a literal after them.
+//! Floats as the keys of sorts, windows and distinct counts. Arrow goes by their bits, which parts 0.0 from -0.0, and
+//! puts the NaN that arithmetic makes before every number, but the one that is written as a literal after them.
 
 use std::sync::{Arc, LazyLock};
 
@@ -38,9 +38,7 @@ impl AnalyzerRule for PlainFloatKeys {
 
     fn analyze(&self, plan: LogicalPlan, _config: &ConfigOptions) -> Result<LogicalPlan> {
         let plan = rewrite_expressions(plan, |mut expr, schema| {
-            let Expr::WindowFunction(call) = &mut expr else { return Ok(Transformed::no(expr)) };
-            let order = call.params.order_by.iter_mut().map(|key| &mut key.expr);
-            let changed = make_plain(call.params.partition_by.iter_mut().chain(order), schema);
+            let changed = make_plain(keys_of(&mut expr).into_iter(), schema);
             Ok(Transformed::new_transformed(expr, changed))
         })?;
         let in_sort = |mut plan| {
@@ -49,6 +47,21 @@ impl AnalyzerRule for PlainFloatKeys {
             Ok(Transformed::new_transformed(plan, changed))
         };
         plan.transform_up_with_subqueries(in_sort).data()
+    }
+}
+
+fn keys_of(expr: &mut Expr) -> Vec<&mut Expr> {
+    match expr {
+        Expr::AggregateFunction(call) if call.params.distinct && call.func.name() == "count" => {
+            call.params.args.iter_mut().collect()
+        }
+        Expr::WindowFunction(call) => {
+            let counts_distinct = call.params.distinct && call.fun.name() == "count";
+            let counted = call.params.args.iter_mut().filter(|_| counts_distinct);
+            let order = call.params.order_by.iter_mut().map(|key| &mut key.expr);
+            call.params.partition_by.iter_mut().chain(order).chain(counted).collect()
+        }
+        _ => Vec::new(),
     }
 }
 
