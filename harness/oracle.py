@@ -29,7 +29,9 @@ class Oracle:
 
     def register(self, table: str, files: Iterable[Path]) -> None:
         """Makes the table exactly these files, which is how to follow a snapshot."""
-        self.db.execute(f'CREATE OR REPLACE VIEW "{table}" AS FROM read_parquet({[str(file) for file in files]})')
+        # Without the option it prunes by the bounds of floats, which leave NaN out.
+        scan = f"read_parquet({[str(file) for file in files]}, can_have_nan = true)"
+        self.db.execute(f'CREATE OR REPLACE VIEW "{table}" AS FROM {scan}')
         self._expected.clear()
 
     def rows(self, sql: str) -> list[tuple]:
@@ -40,11 +42,12 @@ class Oracle:
         """Raises WrongAnswer."""
         self.expected(sql).check(answer.rows if isinstance(answer, Result) else answer)
 
-    def check_exactly(self, sql: str, answer: pa.Table) -> None:
-        """For large answers that have no order and no rounded values. Raises WrongAnswer."""
+    def check_exactly(self, sql: str, answer: pa.Table, *, in_order: bool = False) -> None:
+        """For large answers without rounded values, in any order or in the only one. Raises WrongAnswer."""
         with self.db.cursor() as cursor:
-            cursor.register("given", answer)
-            cursor.execute(f"CREATE TEMP TABLE answer AS FROM given; CREATE TEMP TABLE expected AS {sql}")
+            for name, table in {"answer": answer, "expected": cursor.sql(sql).to_arrow_table()}.items():
+                cursor.register("given", table.append_column("place", pa.arange(0, len(table))) if in_order else table)
+                cursor.execute(f"CREATE TEMP TABLE {name} AS FROM given")
             extra = cursor.sql("(FROM answer EXCEPT ALL FROM expected) LIMIT 3").fetchall()
             missing = cursor.sql("(FROM expected EXCEPT ALL FROM answer) LIMIT 3").fetchall()
         if extra or missing:

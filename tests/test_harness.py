@@ -41,6 +41,9 @@ def test_the_exact_check_counts_copies():
     for wrong in [1, 2, 2, 3], [1, 2, 2, 2, 2, 3], [1, 1, 2, 2, 3], [1, 2, 2, 2, None]:
         with pytest.raises(WrongAnswer):
             Oracle().check_exactly(sql, pa.table({"k": wrong}))
+    Oracle().check_exactly(f"{sql} ORDER BY k", pa.table({"k": [1, 2, 2, 2, 3]}), in_order=True)
+    with pytest.raises(WrongAnswer):
+        Oracle().check_exactly(f"{sql} ORDER BY k", pa.table({"k": [1, 2, 2, 3, 2]}), in_order=True)
 
 
 def test_the_oracle_sees_ties_far_past_the_limit():

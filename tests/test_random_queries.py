@@ -70,6 +70,9 @@ def test_random_queries_over_large_tables(sizes, new_cluster, tmp_path):
     oracle = Oracle(tables, threads=1)
 
     def check(sql: str, result: Result) -> None:
-        return oracle.check(sql, result) if " LIMIT " in sql else oracle.check_exactly(sql, result.table)
+        if " LIMIT " in sql:
+            oracle.check(sql, result)
+        else:
+            oracle.check_exactly(sql, result.table, in_order=" ORDER BY r" in sql)
 
     check_all(client, queries, check)

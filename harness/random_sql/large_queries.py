@@ -20,7 +20,7 @@ class Column:
 
 
 def large_query(seed: int, domains: list[Domain]) -> str:
-    """Without an ORDER BY at its end, every value of its answer is exact."""
+    """Unless it has a LIMIT, every value of its answer is exact."""
     return _Generator(random.Random(seed), domains).statement()
 
 
@@ -35,25 +35,32 @@ class _Generator:
         return [Column(f"{table}.{domain.name}", domain) for domain in self.domains]
 
     def some(self, columns: list[Column], counts: list[int]) -> list[Column]:
-        return self.rng.sample(columns, self.rng.choice(counts))
+        chosen = self.rng.sample(columns, self.rng.choice(counts))
+        if chosen and self.chance(0.25) and not any(column.domain.rises for column in chosen):
+            chosen[0] = self.rng.choice([column for column in columns if column.domain.rises])
+        return chosen
+
+    def sort_keys(self, keys: list[str]) -> str:
+        return ", ".join(key + self.rng.choice(["", " DESC", " NULLS FIRST", " DESC NULLS FIRST"]) for key in keys)
 
     def statement(self) -> str:
         source, columns = self.joined()
         conditions = [self.condition(columns) for _ in range(self.rng.choice([0, 0, 1, 1, 2]))]
         source += f" WHERE {' AND '.join(conditions)}" if conditions else ""
-        is_cut = self.chance(0.3)
-        if self.chance(0.7):
-            items, grouping = self.grouped(columns, may_round=is_cut)
+        is_cut, kind = self.chance(0.25), self.rng.random()
+        if kind < 0.55:
+            items, rest = self.grouped(columns, may_round=is_cut)
+        elif kind < 0.8:
+            items, rest = self.windowed(columns)
         else:
-            items, grouping = [column.sql for column in self.some(columns, [1, 2, 5])], ""
-            items += [self.window(columns)] if self.chance(0.25) else []
+            items, rest = [column.sql for column in self.some(columns, [1, 2, 5])], ""
         listed = ", ".join(f"{item} AS r{number}" for number, item in enumerate(items))
-        sql = f"SELECT {'DISTINCT ' if not grouping and self.chance(0.3) else ''}{listed} FROM {source}{grouping}"
-        if not is_cut:
-            return sql
-        exact = [number for number, item in enumerate(items) if not item.startswith("avg")]
-        order = ", ".join(f"r{number}{self.rng.choice(['', ' DESC', ' NULLS FIRST'])}" for number in exact)
-        return f"{sql}{order and ' ORDER BY '}{order} LIMIT {self.rng.choice([1, 20, 500])}"
+        sql = f"SELECT {'DISTINCT ' if not rest and self.chance(0.2) else ''}{listed} FROM {source}{rest}"
+        exact = [f"r{number}" for number, item in enumerate(items) if not item.startswith("avg")]
+        order = f" ORDER BY {self.sort_keys(exact)}" if exact else ""
+        if is_cut:
+            return f"{sql}{order} LIMIT {self.rng.choice([1, 20, 500])}"
+        return sql + order if self.chance(0.25) else sql
 
     def grouped(self, columns: list[Column], may_round: bool) -> tuple[list[str], str]:
         facts = self.columns("facts")
@@ -77,19 +84,33 @@ class _Generator:
         only = f" FILTER (WHERE {self.predicate(column)})" if self.chance(0.1) else ""
         return self.rng.choice(choices) + only
 
-    def window(self, columns: list[Column]) -> str:
-        group, order = self.some(columns, [2])
-        function = self.rng.choice(["rank()", "dense_rank()", "count(*)"])
-        return f"CAST({function} OVER (PARTITION BY {group.sql} ORDER BY {order.sql}) AS BIGINT)"
+    def windowed(self, columns: list[Column]) -> tuple[list[str], str]:
+        """Rows that tie in the window's order are equal in all that is shown of them."""
+        groups, order = self.some(columns, [0, 1, 1, 1, 2]), self.some(columns, [1, 1, 2, 3])
+        partition = f"PARTITION BY {', '.join(column.sql for column in groups)} " if groups else ""
+        over = f"OVER ({partition}ORDER BY {self.sort_keys([column.sql for column in order])}"
+        shown, value = [column.sql for column in groups + order], self.rng.choice(order)
+        if self.chance(0.3):
+            rank = f"{self.rng.choice(['rank', 'row_number'])}() {over})"
+            return shown, f" QUALIFY {rank} {self.rng.choice(['= 1', '<= 3', '< 100'])}"
+        total = self.aggregate(value, may_round=False).replace("(DISTINCT ", "(")
+        functions = [f"CAST({rank}() {over}) AS BIGINT)" for rank in ("rank", "dense_rank", "row_number")]
+        functions += [f"lag({value.sql}) {over})", f"lead({value.sql}, 2) {over})"]
+        functions += [f"{total} {over})", f"{total} {over} ROWS UNBOUNDED PRECEDING)", f"{total} OVER ({partition})"]
+        return [*shown, self.rng.choice(functions)], ""
 
     def joined(self) -> tuple[str, list[Column]]:
         sql, columns, rows = "facts", self.columns("facts"), ROWS["facts"]
         for table in self.rng.sample(["things", "kinds"], self.rng.choice([0, 1, 1, 1, 2])):
-            keys, pairs = [], rows * ROWS[table]
+            keys = self.some(columns, [1])
+            pairs = rows * ROWS[table] // len(keys[0].domain.values)
             while pairs > MAX_JOINED_ROWS:
                 keys.append(self.rng.choice([c for c in columns if all(c.domain is not key.domain for key in keys)]))
                 pairs //= len(keys[-1].domain.values)
             on = " AND ".join(f"{key.sql} = {table}.{key.domain.name}" for key in keys)
+            if self.chance(0.2):
+                other = self.rng.choice(columns)
+                on += f" AND {other.sql} {self.rng.choice(COMPARISONS)} {table}.{other.domain.name}"
             right = f"(SELECT * FROM {table} WHERE {self.filter_of(table)}) {table}" if self.chance(0.5) else table
             sql += f" {self.rng.choice(JOINS)} {right} ON {on}"
             columns, rows = columns + self.columns(table), max(pairs, rows)

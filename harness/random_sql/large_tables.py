@@ -48,6 +48,8 @@ class Domain:
 
     name: str
     values: pa.Array
+    rises: bool = False
+    """Whether every table lies roughly in its order, so that it can be joined and grouped without a shuffle."""
 
     @property
     def type(self) -> pa.DataType:
@@ -57,24 +59,26 @@ class Domain:
 def write_large_tables(folder: Path, seed: int) -> list[Domain]:
     rng = random.Random(seed)
     domains = [Domain(f"c{n}", _values(rng, type)) for n, type in enumerate([*RANGES, *COMMON_TYPES])]
+    id_type = rng.choice([pa.int32(), pa.int64(), pa.date32()])
+    domains.append(Domain("id", _values(rng, id_type, counts=[20_000, 250_000]), rises=True))
     for name, rows in ROWS.items():
-        table = pa.table({domain.name: _column(rng, domain.values, rows) for domain in domains})
+        table = pa.table({domain.name: _column(rng, domain, rows) for domain in domains})
         cuts = sorted(rng.randint(0, rows) for _ in range(3))
         (folder / name).mkdir(parents=True)
         for part, (start, stop) in enumerate(itertools.pairwise([0, *cuts, rows])):
             pq.write_table(
                 table[start:stop],
                 folder / name / f"{part}.parquet",
-                row_group_size=rng.choice([9_000, 70_000, 300_000]),
+                row_group_size=rows // rng.choice([40, 40, 25, 4]),
                 use_dictionary=rng.random() < 0.7,
                 store_decimal_as_integer=rng.random() < 0.5,
             )
     return domains
 
 
-def _values(rng: random.Random, type: pa.DataType) -> pa.Array:
+def _values(rng: random.Random, type: pa.DataType, counts: list[int] = COUNTS) -> pa.Array:
     least, greatest = RANGES[type]
-    count = min(rng.choice(COUNTS), greatest - least + 1)
+    count = min(rng.choice(counts), greatest - least + 1)
     step = min(rng.choice(STEPS), (greatest - least) // max(count - 1, 1))
     span = step * (count - 1)
     first = min(max(rng.choice([least, greatest, 0, -span // 2]), least), greatest - span)
@@ -90,16 +94,18 @@ def _values(rng: random.Random, type: pa.DataType) -> pa.Array:
     return pa.array(map(bool, numbers) if type == pa.bool_() else numbers, type)
 
 
-def _column(rng: random.Random, values: pa.Array, rows: int) -> pa.Array:
-    draws = np.random.default_rng(rng.getrandbits(32))
+def _column(rng: random.Random, domain: Domain, rows: int) -> pa.Array:
+    values, draws = domain.values, np.random.default_rng(rng.getrandbits(32))
     picks = draws.integers(len(values), size=rows)
     picks[:2] = 0, len(values) - 1
-    match rng.choice(["scattered", "scattered", "sorted", "runs"]):
+    match "rising" if domain.rises else rng.choice(["scattered", "scattered", "sorted", "runs"]):
+        case "rising":
+            picks = (np.sort(picks) + draws.integers(rng.choice([1, 100]), size=rows)).clip(max=len(values) - 1)
         case "sorted":
             picks.sort()
         case "runs":
             picks = picks.repeat(5)[:rows]
-    is_null = draws.random(rows) < rng.choice([0, 0, 0.001, 0.1, 0.6])
-    if rng.random() < 0.15:
+    is_null = draws.random(rows) < rng.choice([0, 0, 0.001] if domain.rises else [0, 0, 0.001, 0.1, 0.6])
+    if rng.random() < 0.15 and not domain.rises:
         is_null[: rows // 3] = True
     return values.take(pa.array(picks, mask=is_null))
