@@ -132,7 +132,7 @@ async fn running_and_whole_aggregates_over_windows() {
 #[tokio::test(flavor = "multi_thread")]
 async fn the_first_rows_of_each_partition() {
     let world = World::new().await;
-    for partition in ["", "partition by g", "partition by k, g"] {
+    for partition in ["", "partition by g", "partition by s", "partition by k, s"] {
         for order in ["amount desc", "k nulls first, s", "s desc nulls last, k", "k desc nulls first", "id"] {
             let ranked = format!("select id, rank() over ({partition} order by {order}) r from facts");
             world.check(&format!("select * from ({ranked}) where r <= 3 and id % 2 = 0")).await;
