@@ -27,6 +27,11 @@ impl Pacer {
         self.debt_bytes <= bytes_per_s / 10
     }
 
+    /// For what must go first: it is allowed again before anything else is, however long the others' queue.
+    pub fn allows_first(&self, bytes_per_s: u64) -> bool {
+        self.debt_bytes <= bytes_per_s / 2
+    }
+
     pub fn spend(&mut self, bytes: u64) {
         self.debt_bytes = self.debt_bytes.saturating_add(bytes);
     }

@@ -49,7 +49,7 @@ impl Query {
         let Some(stage) = self.next_stage().filter(|_| self.caution.allows_launch(shared.now)) else { return false };
         let urgency = self.urgency(shared, stage);
         let remakes_output = stage.tasks[stage.pending[0] as usize].finished;
-        if remakes_output && !shared.rebuilds.allows(shared.shares.rebuilds) {
+        if remakes_output && !shared.rebuilds.allows_first(shared.shares.rebuilds) {
             return false;
         }
         let Some((place, worker)) = self.place(shared, stage, urgency) else { return false };
