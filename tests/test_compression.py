@@ -8,13 +8,15 @@ from harness.stalled import WIDE_SHUFFLE
 # Large partitions make replies long enough to measure the link by.
 SETTINGS = DISTRIBUTE | {"split_bytes": "4MiB", "partition_bytes": "64MiB"}
 MBIT = 100
+# The table does not lie in the order of this key, so every row is shuffled.
+SQL = WIDE_SHUFFLE.replace("l_orderkey ORDER BY", "l_partkey ORDER BY l_orderkey,")
 
 
 def bytes_held(cluster: Cluster, oracle: Oracle) -> float:
     """By a second run, when the workers have seen their network."""
     totals = []
     for _ in range(2):
-        oracle.check(WIDE_SHUFFLE, cluster.client().query(WIDE_SHUFFLE))
+        oracle.check(SQL, cluster.client().query(SQL))
         totals.append(sum(worker.metric("stored_bytes_total") for worker in cluster.workers))
     return totals[1] - totals[0]
 

@@ -5,10 +5,10 @@ from pathlib import Path
 
 import pytest
 
-from harness import Cluster, Node, QueryFailed, wait_until
+from harness import Cluster, Node, QueryFailed, paths, wait_until
 from harness.cluster import DISTRIBUTE
 from harness.s3 import BUCKET
-from harness.stalled import WIDE_SHUFFLE
+from harness.stalled import WIDE_SHUFFLE, StalledScan
 
 # So little that most outputs go to the data folder.
 SMALL = {"output_memory": "1MiB", "compression": "never"}
@@ -97,13 +97,13 @@ def test_with_every_disk_full_a_query_fails_retryably_and_alone(new_cluster, tpc
     tpch_oracle.check(small, client.query(small))
 
 
-def test_a_panic_fails_the_task_and_not_the_node(stalled_scan, tpch_oracle):
-    scan = stalled_scan("lineage")
-    # DataFusion allocates as many centroids as it is asked for, and no vector can be that long.
-    panics = f"SELECT approx_percentile_cont(r_regionkey, 0.5, {2**63 - 1}) FROM region"
+def test_a_panic_fails_the_task_and_not_the_node(new_cluster, tpch_on_s3, services, s3, proxy, history, tpch_oracle):
+    # In this build, every task of the query named "panic" does.
+    cluster = new_cluster(tpch_on_s3, **services, worker_env=proxy.env, binary=paths.SABOTAGE_BINARY)
+    scan = StalledScan(cluster, s3, proxy, history, "lineage")
 
     with pytest.raises(QueryFailed) as failure:
-        scan.client.query(panics)
+        scan.client.query("SELECT sum(r_regionkey) FROM region", id="panic")
 
     assert failure.value.code == "INTERNAL"
     assert "panicked" in failure.value.message

@@ -142,6 +142,9 @@ impl Runner {
     }
 
     async fn execute(&self, Job { query, launch, inputs, pool, shared }: Job) -> Result<Finished> {
+        // Every panic that SQL is known to cause gets mended, so a test of what one does needs this.
+        #[cfg(feature = "sabotage")]
+        assert_ne!(query.as_str(), "panic", "asked to");
         let runtime = Arc::new(RuntimeEnv { memory_pool: pool, ..self.runtime.clone() });
         let inputs = inputs.into_iter().map(|input| Arc::new(PlanInput(input)) as _).collect();
         let mut plan = build_task(&launch, inputs, &TaskEnv { scans: self.scans.clone(), runtime, shared })?;
