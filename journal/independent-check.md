@@ -1,0 +1,69 @@
+# The independent check
+
+## The problem
+The fault tests were written by people who knew the engine, so they share its blind spots. [check/](../check) was
+written from the brief, the public interface and the documents alone, with its own clients, oracle, services and
+faults. [docs/guarantees.md](../docs/guarantees.md#the-independent-check) has the counts of the full runs. The figures
+here are from a busy 32-core machine.
+
+## Faults mostly miss
+The first version ran 32 clients at a steady pace while faults came every 2 s. It looked harsh and was not: a query
+took about 250 ms, so a dying coordinator usually owned nothing.
+
+| | queries | completed after a takeover | completed after tasks were run again |
+|---|---|---|---|
+| A steady load, 60 s | 524 | 7 (1%) | 83 (16%) |
+| With the three changes below, 120 s, two seeds | 1,741 | 346 (20%) | 518 (30%) |
+
+- Clients know the seeded schedule, and start eight queries in the 0.7 s before each fault, on the machine that it will
+  strike.
+- Workers' bandwidth is capped at 8 MiB/s, and the store takes 5 to 40 ms for each request. Queries then last one to three
+  seconds without using more processor time. Larger tables would have done it too, but not at 20,000 queries an hour on
+  six cores.
+- The thresholds that cut tasks are lowered, so that 628,000 rows make 10 to 100 tasks.
+
+They were made together, so the share of each is not known. A run that falls below a floor of takeovers, repeated
+tasks or distributed queries now fails.
+
+## Judging a query that has many right answers
+`random()`, `LIMIT`, ties and float sums cannot be compared with an oracle row by row, and they are where lineage goes
+wrong. So each such query shuffles again by the value that differs between executions, and every row states the size
+of its own group. Rows of two executions repeat or lose keys, or fill a group to another size than it states. For float
+sums the group is the sum's last bits.
+
+For a table that changes, the writer records when each commit began and ended. A result must equal one version that
+could have been current between the first submission and the first sign of acceptance. The query joins the table with
+itself, and every version of the overwritten file has the same size and layout, so a stale cache would not even fail.
+
+## One design for one machine and for many
+Each machine works out the same schedule from the seed and plays its own part, so nothing needs a remote shell. On one
+machine, the same commands run in network namespaces with an ext4 image each. That made power loss real in both forms:
+`kill -9` keeps the page cache, but ext4's shutdown call drops what was not synced.
+
+## Can it fail?
+Forged records show that each checker objects, and every run forges its own 49. That does not show that the *load*
+provokes a real bug, so the check also ran for 180 s against each broken engine of the `sabotage` build:
+
+| switched off | queries | with wrong rows | other violations |
+|---|---|---|---|
+| The rule for stages that cannot be repeated | 1,612 | 12 | |
+| Fencing | 983 | 5 | 11 queries failed with `INTERNAL` |
+| The rule that one attempt wins | 1,696 | 1 | |
+
+The last is a warning. One hit in three minutes means that the short form would often miss that bug, and that a rarer
+one needs the full hour.
+
+## What went wrong in the check itself
+All of these were found before the full runs.
+
+- A client that resumed from the acknowledged mark skipped pages of Trino queries, whose links acknowledge by
+  themselves. The judge rightly said that results had not been read whole.
+- `ip netns exec` gives its program a copy of the mounts. That kept other machines' disks alive through a power loss, and
+  they came back still shut down. `nsenter --net` does not.
+- `umount` sometimes found a disk busy, which ended two long runs before their last audit. It now tries again. The
+  likely cause is a child of another thread that held a copy of the descriptor; that was not proved.
+
+## What it does not reach
+Eight workers are not a fleet: storms and cascades at scale are left to the simulator and to docs/scale.md. No query
+lasts more than some seconds of work or spills much. The SQL is 25 shapes, so wrong answers of the SQL itself are other
+tests' business. [check/README.md](../check/README.md) lists each promise that is not checked.
