@@ -1,0 +1,38 @@
+# Runtime filters
+
+The design was reconstructed from the code and its history (67b22ac). The figures are new, from 8 workers of 2 cores on a
+busy 32-core machine.
+
+## The problem
+TPC-H q17 wants the lines of one part in a thousand. Without help, the scan of `lineitem` makes all 60 million rows, and a
+stage shuffles them, for a join to drop them.
+
+## Options
+1. **DataFusion's dynamic filters.** They share memory with the join, so they work only within a task. We keep them there.
+2. **Tasks report Bloom filters, and the coordinator merges them and logs the result.** Megabytes pass through the
+   coordinator and the ledger. Worse, if the left side is volatile and is made again, the filter describes rows that no longer
+   exist, and drops ones that should match. Not built.
+3. **A filter is one more read of the left side's stage.** Built.
+
+## The choice
+The scan's task reads the left side as it would a broadcast, and its worker builds the set once for all its tasks. So the
+filter comes from the same winners as the join, and lineage and rollback cover it with no code of their own.
+
+The set is an exact bitmap where the keys are whole numbers that lie close, and otherwise a Bloom filter. Either is the
+same whatever the order of the keys, so the stage stays exact. Its bounds prune row groups. A filter is pushed down through
+joins, unions and the keys of aggregates, but never into a shared subplan.
+
+| TPC-H SF10, aligned scans off | MiB between stages | CPU s, warm |
+|---|---|---|
+| with filters | 2,479 | 36 |
+| `--filter-bytes 0` | 6,276 | 63 |
+| q17, with and without | 3 and 1,853 | 0.6 and 7.9 |
+| q21, with and without | 159 and 1,687 | 3.5 and 8.1 |
+
+NULL keys go the same way, with no stage to wait for. They match nothing, and would all hash to one task.
+
+## What it costs
+- The right side waits for the left, where both could have run at once.
+- Every worker fetches the whole left side, so on a wide fleet a large filter stops paying and is not used.
+- q03, q05 and q09 shuffled *more* with filters (q05: 110 MiB against 25), though for less CPU. They also have one stage
+  more: it seems that a filtered side looks too small to be worth a broadcast. Not fixed.
