@@ -5,7 +5,7 @@ The design was reconstructed from the code and its history (43a1839). The figure
 
 ## The problem
 Broadcast or shuffle, and into how many partitions? Footers give a table's size, but after a filter and two joins a
-guess can be off by a factor of a thousand. And a successor must carry on with the very plan that the outputs were made for.
+guess can be far off. And a successor must carry on with the very plan that the outputs were made for.
 
 ## Options
 1. **Let DataFusion plan for N partitions, and cut at its exchanges.** Least code. Its operators then count on siblings

@@ -43,7 +43,8 @@ On the first pass TPC-H took 47 CPU seconds instead of 62.
   widening. Nearly every row group lies wholly inside its stretch. A bound is now tried on a block's least and greatest
   value first.
 - **q08 got slower.** Its memory was guessed from the unfiltered scan, which gave 32 tasks where other queries had 16. We
-  think that they missed the workers' caches. With the guess made after the filters it has 16, and took 0.9 CPU s, not 3.4.
+  think that they missed the workers' caches. With the guess made after the filters it has 16. The two fixes together took it
+  from 3.4 CPU s to 0.9.
 
 ## What it costs
 - It does nothing for tables in no order, or in the order of another column. Generated benchmarks are more orderly than

@@ -23,7 +23,7 @@ once for each value, and rows are then tested by their codes. A column that was 
 | q12 | 2.7 | 0.3 |
 | q19 | 3.3 | 0.3 |
 
-It is the main reason why we keep up with DuckDB, which decodes the files for every query. It helps even on the first pass over
+It is a large part of why we keep up with DuckDB, which decodes the files for every query. It helps even on the first pass over
 TPC-H, since later queries read the columns of earlier ones. Data that is read once, or that is far larger than the fleet's
 caches, costs what the left column says.
 
