@@ -38,6 +38,16 @@ waited out its own timeout on the holder, so each round of a stage's tasks cost 
 round, which is also how it learns that the holder is back. The unchanged test went from failing after 231 s to passing
 in 54 s, both at a load of about 100.
 
+**A full disk killed nodes that had nothing on it but their logs.** The machine's disk filled by accident during a run, and
+five tests failed. Some of their nodes had aborted: failing to write a log line was itself reported on the same stream
+([first-use.md](first-use.md)).
+
+## Tests that the engine outgrew
+A test can stop testing without anyone touching it. The test of a panic used SQL that made DataFusion panic, until we began
+to refuse that SQL; the sabotage build now panics in a query named `panic`. A test of compression shuffled by `l_orderkey`,
+until the planner learnt to do without that shuffle. Both failed rather than passed, because each asserts that the thing it
+is about really happened.
+
 ## Wrong guesses
 - I expected the first run of the 99 TPC-DS queries and of the lineage tests to fail in many places. All 167 passed.
 - To show that no reader of a 2,000-task stage starts over, I counted lost attempts in the query's profile. A large

@@ -17,8 +17,9 @@ Only the last was built. The others are argued, not measured.
 
 The only primitive is "create this key if it is absent": a transaction in etcd, `link(2)` in a folder. A takeover is a
 record like any other, so it occupies the position that the old owner would write next, and the old owner is shut out
-without anyone checking an epoch. A write of unknown outcome is sent again: finding the very same bytes there is success.
-Because every request can be repeated, a slow member of etcd is not waited for; after 0.4 s the next is asked as well.
+without anyone checking an epoch. A write of unknown outcome is sent again: finding the very same bytes there is
+success. Because every request can be repeated, a slow member of etcd is not waited for; after 0.4 s the next is asked
+as well.
 
 ## What it cost to get right
 - **Deleting a log frees its positions.** A zombie could take position 3 of a query that ended an hour ago and believe
@@ -31,11 +32,11 @@ Because every request can be repeated, a slow member of etcd is not waited for; 
 
 ## What it costs
 Entries that fall due while a record is on its way share the next one, so writes follow the number of planning steps and
-not of tasks. On the six dashboard tiles:
+not of tasks. For dashboard tiles that were spread over several tasks:
 
 | tile | records before its page can be read | writes in all |
 |---|---|---|
-| A top-k, whose stages are all known at once | 2: accepted; page and end | 3 |
+| A top-k, whose stages are all known at once (as are those of a one-task query) | 2: accepted; page and end | 3 |
 | An aggregate | 3 | 4 |
 | A join and an aggregate | 4 | 5 |
 

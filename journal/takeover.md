@@ -13,15 +13,16 @@ of silence, and run under a tenth of the tasks again.
 | **Decisions in the ledger, tasks from the workers** | Chosen. The others were not built. |
 
 The log has the stages, the winners of volatile stages and the pages. The successor appends its claim, asks every worker
-what it runs and holds, and adopts that. It waits 0.7 s for a silent worker and 3 s for one that is only slow, and adopts
-later answers all the same. This is also how an owner catches up after a broken link, so the code runs every day.
+what it runs and holds, and adopts that. It waits 0.7 s for a silent worker and 3 s for one that is only slow, and
+adopts later answers all the same. This is also how an owner catches up after a broken link, so the code runs every day.
 
 Workers cannot speak for one that drained and left. So an owner records, at most once a second, what such workers saved.
 What it had not recorded is made again.
 
 ## Who notices
-Each coordinator rewrites a beat in the ledger twice a second. Beats go through the ledger and not between peers, because
-an owner that cannot write there is of no use to its queries, however well it answers pings. There are three paths:
+Each coordinator rewrites a beat in the ledger twice a second. Beats go through the ledger and not between peers,
+because an owner that cannot write there is of no use to its queries, however well it answers pings. There are three
+paths:
 
 | the owner | how the others learn | until the successor has adopted the running task |
 |---|---|---|

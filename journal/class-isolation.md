@@ -1,0 +1,42 @@
+# Dashboards beside long queries
+
+## The problem
+While long queries keep every core busy, a dashboard's p95 should be at most twice what it is alone. Alone it is 30 ms,
+so there are 30 ms to lose, and a task of a long query runs for seconds.
+
+## Options
+| option | verdict |
+|---|---|
+| Dashboards go first in one queue | They still wait for a running task to end. |
+| Slots or workers kept for dashboards | They would idle for all but ten seconds of each hour. Not built. |
+| Slots for each class, on shared threads | A sort or a join can compute for seconds without yielding its thread. |
+| **Slots and threads for each class, and the kernel chooses** | Chosen (1fc09ce). |
+
+Each class has all of a worker's slots and a thread for each core. The ad hoc threads have a niceness of 10, so they get
+about a tenth of a contested core: a flood of dashboards slows a long query and cannot stop it. Heartbeats and peers'
+reads have threads of their own at the normal priority. A coordinator likewise has a queue and planning threads for each
+class (b2b8aed).
+
+## What it gives
+1,200 dashboard queries in 10 s on 12 workers of 2 cores, three runs on a quiet 32-core machine (`scripts/bench burst`).
+None was refused.
+
+| | p95 | against alone |
+|---|---|---|
+| alone | 30 ms | |
+| beside two long queries | 51 ms (40 to 243) | 1.80 (1.33 to 7.67) |
+
+The median met the target, and one run in three missed it by far. We have two suspects and have proved neither.
+
+**The kernel's slice.** Niceness sets shares, not latency. A thread that wakes may wait until the running one has used
+its slice of 2.8 ms, and a tile wakes a thread on a worker several times for each stage. Since Linux 6.12 a thread with
+a shorter slice preempts at once, so ad hoc threads now ask for 5 ms (4202b19). That could explain 20 ms but not 200.
+Our one attempt to measure it alone, on a busy machine, showed only noise. The table is from before this change;
+[performance.md](../docs/performance.md) has the later runs.
+
+**One disk.** In this benchmark the store is a folder on the disk that etcd syncs to, and the long queries save their
+outputs there. Each tile waits for two to four of those syncs. `--set durability=lineage` would tell.
+
+## What is not isolated
+Memory, the cache of table data and the network are shared. A long query can push a dashboard's columns out of the
+cache.
