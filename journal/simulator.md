@@ -1,0 +1,56 @@
+# A simulator round the production scheduler, and what it found
+
+## The problem
+The failures that matter need three things to go wrong in a certain order within a few milliseconds, or need 2,500
+workers. A test with real processes takes seconds, cannot choose the order, and does not repeat.
+
+## Options
+1. **Simulate the whole process**, with a deterministic async runtime and fake sockets. It would cover the shells too.
+   But DataFusion, the etcd client and the S3 client would all have to run under it, and 2,500 workers would really
+   compute.
+2. **A separate model** of the protocol. Fast, and it proves nothing about the code that ships.
+3. **Keep every decision in state machines without I/O, and drive those.** Chosen, before any of them was written; the
+   other two were not built. The price is that the shells, and the real reader of shuffles, are only modelled.
+
+A seed costs 7 ms of CPU and covers about 70 simulated seconds.
+
+## Three choices that paid
+- **An output is one number**, a hash of the sum of what its task read. Sums do not care how a read is cut up, so a
+  reader may take partitions from a holder, the store and a rebuild, and the answer can still be checked exactly. A
+  volatile task hashes in a random draw, and outputs carry their draws along, so two executions cannot meet unnoticed.
+- **A failure must be justified.** "Complete, or a retryable error" is kept by an engine that fails everything. So the
+  checker knows what was really done to each query, and refuses any error that this does not explain. The same goes for
+  work: a task that runs again while its first output would do is a violation.
+- **Each seed leaves most kinds of fault out.** With all of them at once, queries only ever see chaos and then calm.
+  The test also fails if any of the scheduler's counted paths is never reached.
+
+## What it found
+Fixed as the simulator was being written, and reconstructed here from the commits:
+
+| bug | fix |
+|---|---|
+| After a stale read a coordinator could claim the same epoch twice. Its second record was equal to its first, so the ledger answered "written", and attempts got names that were taken. | A claim carries a serial number (`9963a48`). |
+| A worker whose inventory crossed the end of a query kept that query's outputs. | The coordinator disowns what it does not know (`9963a48`). |
+| An owner cut off from the ledger kept slots reserved for queries that it had lost. | Workers tell the deposed owner (`59ecf40`). |
+| Readers of a departed worker's outputs all went to the store. | [restoring.md](restoring.md) (`ebd7846`) |
+
+Found since:
+
+| bug | found by | fix |
+|---|---|---|
+| A volatile stage that nothing reads was still run, in order to choose its winners. If its input was lost after pages had gone out, the query failed with `OUTPUT_LOST`, though the result did not rest on that input. | `errors`, on one seed in 100,000 (82022). The first 10,000 never saw it. | Only stages that lead to the result are wanted. `scenarios/unread-stage.txt` |
+| A new owner waited 0.7 s for the workers' inventories and then ran finished tasks again. At 2,500 workers a claim can most likely wait that long behind directories. | `rebuilds`, in the customer's day at four times the churn | It waits up to 3 s for a worker that still speaks. `scenarios/slow-inventories.txt`: 33 tasks run again before, none after. |
+| Restores and rebuilds share a budget, and restores were served first. While any query had a queue of them, no query's rebuild could start. | `errors`: at eight times the churn a query made no progress for 300 s. I found the cause by reading, and reproduced it in small. | Rebuilds go first. `scenarios/rebuild-beside-restores.txt`: 40 s before, 4 s after. |
+| Long queries took the second place on every core, which is meant for short ones. | An experiment's control run | [sharing-workers.md](sharing-workers.md) |
+
+## What it could not find
+The first run of 1,000 real workers collapsed, on a workload that the simulator finds easy. The cause was in the
+planner and in the sockets, both of which it replaces with models ([wide-shuffles.md](wide-shuffles.md)). It also gave
+the owner of the large query 46 MiB, while the real links would have held a copy of a 1 MB directory for each of 2,000
+readers. A simulated figure says that the decisions are sound at that size, and no more.
+
+The small seeds found neither of the two bugs that the customer's day did. Their clusters have no queues.
+
+It is slow at full size: an hour of 2,500 workers takes 18 CPU minutes. The profile is flat, with heartbeats, placement
+and two billion pieces of shuffle each taking their share. Leaving heartbeats out would be faster, but false suspicion
+is one of the things to look for, so they stay.
