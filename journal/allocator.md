@@ -27,6 +27,9 @@ each on a busy 32-core machine. The variable `_RJEM_MALLOC_CONF` overrides our s
 Huge pages save a fifth of the processor time, for a tenth more memory. Having only four arenas, none of them for large
 blocks, made no difference that we can see here, where memory was plentiful.
 
+Huge pages also made an idle worker 45 to 52 MiB, against a target of 50. They now stay off until the first task, and it
+is 35 to 41.
+
 ## What it does not cure
 A new worker must still touch its memory once. In a first pass, `perf` put 22% of the workers' time in the kernel's clearing
 of pages, on a virtual machine. Touching it in advance would spare a replacement's first tasks, but then an idle worker

@@ -58,6 +58,8 @@ pub enum StartError {
 
 /// Returns once the worker has had a notice and has drained.
 pub async fn run(settings: Settings) -> Result<(), StartError> {
+    // Until the first task, when the guard turns them on: they would be a third of an idle worker.
+    memory::use_huge_pages(false);
     let id = NodeId::new(Role::Worker, rand::random());
     let listener = Listener::bind(&settings.node).await?;
     let (notice_routes, notices) = holdfast_net::notices(&settings.node)?;

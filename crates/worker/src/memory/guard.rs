@@ -40,7 +40,7 @@ impl Guard {
             memory_bytes,
             cores,
             squeeze: Box::new(squeeze),
-            tight: false,
+            tight: true,
             quiet_until: Instant::now(),
             overruns: sender,
         };
@@ -75,7 +75,7 @@ struct Watch {
     memory_bytes: u64,
     cores: u32,
     squeeze: Box<dyn Fn(bool) + Send>,
-    /// Whether the process has lately been near its limit.
+    /// Whether the process has lately been near its limit, or has yet to run a task.
     tight: bool,
     quiet_until: Instant,
     overruns: mpsc::Sender<u64>,
@@ -84,7 +84,7 @@ struct Watch {
 impl Watch {
     fn run(mut self, busy: &AtomicBool) {
         while !self.overruns.is_closed() {
-            let pause = self.look();
+            let pause = self.look(busy.load(Relaxed));
             if busy.load(Relaxed) {
                 thread::sleep(pause);
                 continue;
@@ -98,13 +98,13 @@ impl Watch {
     }
 
     /// Returns when to look again.
-    fn look(&mut self) -> Duration {
+    fn look(&mut self, busy: bool) -> Duration {
         let mut resident = resident_bytes();
         if resident > self.percent(90) {
             self.set_tight(true);
             allocator::release();
             resident = resident_bytes();
-        } else if resident < self.percent(25) {
+        } else if busy && resident < self.percent(25) {
             self.set_tight(false);
         }
         (self.squeeze)(resident > self.percent(90));

@@ -4,6 +4,7 @@ mod allocator;
 mod guard;
 mod pool;
 
+pub use allocator::use_huge_pages;
 pub use guard::{Guard, resident_bytes};
 pub use pool::{TaskMemory, TaskPool};
 
