@@ -43,7 +43,7 @@ test-check: install build
 
 # A build whose safety rules can be switched off, to show that the tests notice. It must never stay in target/.
 sabotage:
-	$(CARGO) build --release --package holdfast --features sabotage
+	$(CARGO) build --release --features holdfast/sabotage
 	mkdir -p .cache/bin
 	cp --remove-destination target/release/holdfast .cache/bin/holdfast-sabotage
 	rm target/release/holdfast

@@ -44,7 +44,7 @@ def plot_timeline(record: Record, file: Path) -> None:
     fleet.set(ylabel="workers up")
     for name, label in {"network_bytes": "all traffic", "bytes_written": "written to the store"}.items():
         traffic.plot([(now[name] - then[name]) / 1e6 for then, now in itertools.pairwise(timeline)], label=label)
-    traffic.set(xlabel="seconds", ylabel="MB/s")
+    traffic.set(xlabel="seconds", ylabel="MB/s", xlim=(0, record.duration * 1.1))
     traffic.legend(frameon=False, ncols=2)
     figure.savefig(file, dpi=110)
 
