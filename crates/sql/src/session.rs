@@ -41,6 +41,7 @@ fn build() -> SessionState {
         .with_scalar_functions(scalar_functions)
         .with_aggregate_functions(aggregate_functions)
         .with_expr_planners(expr_planners)
+        .with_relation_planners(vec![Arc::new(repair::TablesWithoutKeys)])
         .with_analyzer_rules(analyzer_rules())
         .with_optimizer_rules(optimize::rules())
         .build()

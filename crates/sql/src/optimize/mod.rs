@@ -18,7 +18,7 @@ use datafusion::logical_expr::LogicalPlan;
 use datafusion::optimizer::optimize_projections::OptimizeProjections;
 use datafusion::optimizer::{Optimizer, OptimizerRule};
 
-use crate::repair::{PushDownFilterSafely, refuse_correlated};
+use crate::repair::{PushDownFilterSafely, RULES_THAT_TRUST_KEYS, WithoutKeys, refuse_correlated};
 use estimate::Estimate;
 
 /// DataFusion's rules, and ours that belong in its loop.
@@ -26,6 +26,9 @@ pub fn rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
     let mut rules = Optimizer::new().rules;
     for rule in rules.iter_mut().filter(|rule| rule.name() == "push_down_filter") {
         *rule = Arc::new(PushDownFilterSafely::default());
+    }
+    for rule in rules.iter_mut().filter(|rule| RULES_THAT_TRUST_KEYS.contains(&rule.name())) {
+        *rule = Arc::new(WithoutKeys(Arc::clone(rule)));
     }
     let propagation = rules.iter().position(|rule| rule.name() == "propagate_empty_relation");
     rules.insert(propagation.unwrap_or_default(), Arc::new(empty_scans::EliminateEmptyScans));
@@ -39,7 +42,7 @@ pub fn optimize(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> 
         return Ok(plan);
     }
     let plan = by_cost(plan)?.plan;
-    Ok(OptimizeProjections::new().rewrite(plan, state)?.data)
+    Ok(WithoutKeys(Arc::new(OptimizeProjections::new())).rewrite(plan, state)?.data)
 }
 
 /// How many rows a plan is expected to give.

@@ -1,5 +1,6 @@
 //! Shapes of query that DataFusion gets wrong or fails on, each rewritten into one that it gets right, or refused.
 
+mod false_keys;
 mod far_dates;
 mod float_keys;
 mod hidden_casts;
@@ -10,6 +11,7 @@ mod subqueries;
 mod using;
 mod wire;
 
+pub use false_keys::{RULES_THAT_TRUST_KEYS, TablesWithoutKeys, WithoutKeys};
 pub use far_dates::CompareInMicroseconds;
 pub use float_keys::{PlainFloatKeys, plain_float};
 pub use hidden_casts::NameCastArguments;
