@@ -40,7 +40,7 @@ Found since:
 |---|---|---|
 | A volatile stage that nothing reads was still run, in order to choose its winners. If its input was lost after pages had gone out, the query failed with `OUTPUT_LOST`, though the result did not rest on that input. | `errors`, on one seed in 100,000 (82022). The first 10,000 never saw it. | Only stages that lead to the result are wanted. `scenarios/unread-stage.txt` |
 | A new owner waited 0.7 s for the workers' inventories and then ran finished tasks again. At 2,500 workers a claim can most likely wait that long behind directories. | `rebuilds`, in the customer's day at four times the churn | It waits up to 3 s for a worker that still speaks. `scenarios/slow-inventories.txt`: 33 tasks run again before, none after. |
-| Restores and rebuilds share a budget, and restores were served first. While any query had a queue of them, no query's rebuild could start. | `errors`: at eight times the churn a query made no progress for 300 s. I found the cause by reading, and reproduced it in small. | Rebuilds go first. `scenarios/rebuild-beside-restores.txt`: 40 s before, 4 s after. |
+| Restores and rebuilds share a budget, and restores were served first. While any query had a queue of them, no query's rebuild could start. | `errors`: at eight times the churn a query made no progress for 300 s. I found this cause by reading, and reproduced it in small. The repeat at full size was stopped, without a violation, before its end. | Rebuilds go first. `scenarios/rebuild-beside-restores.txt`: 40 s before, 4 s after. |
 | Long queries took the second place on every core, which is meant for short ones. | An experiment's control run | [sharing-workers.md](sharing-workers.md) |
 
 ## What it could not find
