@@ -46,5 +46,6 @@ top-k a dynamic filter with a number of its own. Those numbers are now left out.
 ## TPC-DS as a whole
 Against DuckDB on the same 16 cores of the busy machine, one run, before the new join, sort and window operators: 28.0 s against
 17.9 s, with q23 the worst at 5.0 times. A later run, on a machine so loaded that both were three to five times slower, gave 2.6
-times, and 10.4 for q37; one of DuckDB's queries was interrupted in it. Quiet figures belong in
+times, and 10.4 for q37; one of DuckDB's queries was interrupted in it. With keys hidden, all 99 were still right, and the CPU seconds of
+the first pass had not grown: 201 after 207. Quiet figures belong in
 [docs/performance.md](../docs/performance.md).

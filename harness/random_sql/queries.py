@@ -113,6 +113,10 @@ class _Generator:
         elif depth > 1 and self.chance(0.45):
             query = self.query(self.types(), depth - 1)
             inner = Relation(f"({query.sql})", query.columns, query.rows)
+        elif self.chance(0.08):
+            # A unique key, on which the optimizer may build too much.
+            table, key = self.rng.choice(TABLES), self.rng.choice(["id", "k", "i"])
+            inner = Relation(f"(SELECT {key} AS c0 FROM {table} GROUP BY {key})", [Column("c0", "int")], ROWS[table])
         elif self.chance(0.06):
             inner = self.joined_by_name()
         else:
