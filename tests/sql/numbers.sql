@@ -38,3 +38,11 @@ SELECT count(DISTINCT f * 0), count(DISTINCT CAST(f * 0 AS REAL)), avg(f) FROM m
 SELECT id, count(DISTINCT f * 0) OVER (PARTITION BY b) FROM medium;
 SELECT id FROM medium ORDER BY f * 0, id;
 SELECT id FROM medium ORDER BY f * CAST('inf' AS DOUBLE) DESC, id LIMIT 5;
+SELECT id, f * 0 * CAST('inf' AS DOUBLE) > 1, f * 0 * CAST('inf' AS DOUBLE) <= 1 FROM medium;
+
+-- A large value leaves no trace in the frames after it.
+SELECT n, stddev(x) OVER w, var_pop(x) OVER w, var_samp(x) OVER w, stddev_pop(x) OVER w
+FROM (VALUES (1, 1e20), (2, 1e0), (3, 2e0), (4, 4e0), (5, NULL), (6, NULL), (7, NULL), (8, 2e0)) t(n, x)
+WINDOW w AS (ORDER BY n ROWS 2 PRECEDING);
+SELECT id, stddev(f) OVER (PARTITION BY b ORDER BY id RANGE BETWEEN 20 PRECEDING AND 9 FOLLOWING) FROM medium;
+SELECT id FROM medium WHERE random() BETWEEN 0.25 AND 0.5; -- fails NOT_SUPPORTED

@@ -28,7 +28,7 @@ fn build() -> SessionState {
     scalar_functions.extend(exact::scalar_functions().chain(repair::span_functions().clone()));
     scalar_functions.push(repair::plain_float());
     let mut aggregate_functions = SessionStateDefaults::default_aggregate_functions();
-    aggregate_functions.extend(exact::aggregate_functions());
+    aggregate_functions.extend(exact::aggregate_functions().into_iter().chain(exact::spread_functions()));
     let mut expr_planners: Vec<Arc<dyn ExprPlanner>> = vec![
         Arc::new(exact::DivideDecimalsAsDoubles),
         Arc::new(repair::KeepHoursOfDates),
@@ -53,6 +53,7 @@ fn analyzer_rules() -> Vec<Arc<dyn AnalyzerRule + Send + Sync>> {
         Arc::new(repair::CompareWithTotals),
         Arc::new(exact::PreferFloats),
         Arc::new(TypeCoercion::new()),
+        Arc::new(repair::RefuseMisreadings),
         Arc::new(repair::CompareInMicroseconds),
         Arc::new(exact::CheckArithmetic),
         Arc::new(repair::JustifySpans),

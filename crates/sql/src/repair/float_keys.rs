@@ -1,4 +1,4 @@
-//! Floats as the keys of sorts, windows and distinct counts. Arrow goes by their bits, which parts 0.0 from -0.0, and
+//! Floats in sorts, windows, distinct counts and comparisons. Arrow goes by their bits, which parts 0.0 from -0.0, and
 //! puts the NaN that arithmetic makes before every number, but the one that is written as a literal after them.
 
 use std::sync::{Arc, LazyLock};
@@ -8,8 +8,9 @@ use arrow::datatypes::{DataType, Float64Type};
 use datafusion::common::config::ConfigOptions;
 use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::common::{DFSchema, Result};
+use datafusion::logical_expr::Operator::{Gt, GtEq, Lt, LtEq};
 use datafusion::logical_expr::{
-    ColumnarValue, Expr, ExprSchemable, LogicalPlan, ScalarUDF, Volatility, cast, create_udf,
+    BinaryExpr, ColumnarValue, Expr, ExprSchemable, LogicalPlan, ScalarUDF, Volatility, cast, create_udf,
 };
 use datafusion::optimizer::AnalyzerRule;
 
@@ -61,8 +62,17 @@ fn keys_of(expr: &mut Expr) -> Vec<&mut Expr> {
             let order = call.params.order_by.iter_mut().map(|key| &mut key.expr);
             call.params.partition_by.iter_mut().chain(order).chain(counted).collect()
         }
+        Expr::BinaryExpr(BinaryExpr { left, op: Lt | LtEq | Gt | GtEq, right }) => computed([left, right]),
+        Expr::Between(between) => computed([&mut between.expr, &mut between.low, &mut between.high]),
         _ => Vec::new(),
     }
+}
+
+/// A bare column is left alone, so that a filter on it still prunes files.
+fn computed<const N: usize>(operands: [&mut Box<Expr>; N]) -> Vec<&mut Expr> {
+    let is_computed =
+        |operand: &&mut Expr| matches!(operand, Expr::BinaryExpr(_) | Expr::ScalarFunction(_) | Expr::Negative(_));
+    operands.into_iter().map(|operand| &mut **operand).filter(is_computed).collect()
 }
 
 fn make_plain<'a>(keys: impl Iterator<Item = &'a mut Expr>, schema: &DFSchema) -> bool {

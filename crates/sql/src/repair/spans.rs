@@ -8,7 +8,7 @@ use std::sync::{Arc, LazyLock};
 use arrow::array::AsArray;
 use arrow::datatypes::{DataType, IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit, TimeUnit};
 use datafusion::common::config::ConfigOptions;
-use datafusion::common::tree_node::Transformed;
+use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::common::{DFSchema, Result, ScalarValue, exec_datafusion_err};
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr};
 use datafusion::logical_expr::{
@@ -59,7 +59,13 @@ impl AnalyzerRule for JustifySpans {
     }
 
     fn analyze(&self, plan: LogicalPlan, _config: &ConfigOptions) -> Result<LogicalPlan> {
-        rewrite_expressions(plan, justify_operands)
+        let in_sort = |mut plan| {
+            let LogicalPlan::Sort(sort) = &mut plan else { return Ok(Transformed::no(plan)) };
+            let keys = sort.expr.iter_mut().map(|key| &mut key.expr).collect();
+            let changed = justify_all(keys, &span_functions()[1], false, sort.input.schema())?;
+            Ok(Transformed::new_transformed(plan, changed))
+        };
+        rewrite_expressions(plan, justify_operands)?.transform_up_with_subqueries(in_sort).data()
     }
 }
 
@@ -75,12 +81,18 @@ fn justify_operands(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Exp
         }) => (length, vec![left, right]),
         Expr::Between(between) => (length, vec![&mut between.expr, &mut between.low, &mut between.high]),
         Expr::InList(list) => (length, list.list.iter_mut().chain([&mut *list.expr]).collect()),
+        Expr::WindowFunction(call) => (length, call.params.order_by.iter_mut().map(|key| &mut key.expr).collect()),
         // These give one of their arguments, and forty days added to a date are not a month and ten days.
         Expr::ScalarFunction(call) if is_extract || ["greatest", "least"].contains(&call.name()) => {
             (hours, call.args.iter_mut().collect())
         }
         _ => return Ok(Transformed::no(expr)),
     };
+    let changed = justify_all(operands, function, is_extract, schema)?;
+    Ok(Transformed::new_transformed(expr, changed))
+}
+
+fn justify_all(operands: Vec<&mut Expr>, function: &ScalarUDF, is_extract: bool, schema: &DFSchema) -> Result<bool> {
     let mut changed = false;
     for operand in operands {
         let is_wanted = match operand.get_type(schema) {
@@ -89,11 +101,11 @@ fn justify_operands(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Exp
             _ => false,
         };
         if is_wanted {
-            *operand = function.call(vec![std::mem::take(operand).cast_to(&INTERVAL, schema)?]);
+            *operand = function.call(vec![std::mem::take(operand).unalias().cast_to(&INTERVAL, schema)?]);
             changed = true;
         }
     }
-    Ok(Transformed::new_transformed(expr, changed))
+    Ok(changed)
 }
 
 /// A date plus some hours is a timestamp. Arrow would give a date, and drop the hours.
