@@ -32,6 +32,7 @@ from .options import (
     add_secure_option,
     add_service_options,
     changed,
+    changed,
     names,
     with_settings,
 )
@@ -89,7 +90,7 @@ def run_burst(options: Options) -> bool:
             templates = Templates(seed, options.rounds)
             planned = load.arrivals(templates, {"dashboard": options.queries}, 10, seed)
             with engines.start("holdfast", options, site) as fleet, fleet.sender(history) as send:
-                warm_up(send, Templates(0, options.rounds))
+                warm_up(send, changed(options, warm_seconds=0), rate=0)
                 for label, neighbours in (("alone", 0), ("beside long queries", 2)):
                     cpu_before = fleet.cpu_seconds()
                     outcomes = _burst(planned, send, [templates.query("long", n) for n in range(neighbours)], answers)
