@@ -32,7 +32,6 @@ from .options import (
     add_secure_option,
     add_service_options,
     changed,
-    changed,
     names,
     with_settings,
 )
