@@ -53,6 +53,14 @@ provokes a real bug, so the check also ran for 180 s against each broken engine 
 The last is a warning. One hit in three minutes means that the short form would often miss that bug, and that a rarer
 one needs the full hour.
 
+## What it found
+No broken promise: not in the hour on `fbb0175` (32,960 queries, 1,982 faults), on 9 VMs (12,115 queries), or in 33
+minutes on `1c69b1e` (17,500 queries). In those runs churn never even failed a query. Two earlier runs had one retryable
+`OUTPUT_LOST` each among thousands, and a 2-minute run that the check's own bug cut short had a third.
+
+Wrong answers were found in `fbb0175` all the same, by random SQL and without any fault. A fixed workload tests
+recovery, and says little about the planner.
+
 ## What went wrong in the check itself
 All of these were found before the full runs.
 
