@@ -1,0 +1,64 @@
+# The journal
+
+One entry for each decision or bottleneck: the problem, what was tried, the numbers, and the wrong guesses. Entries say
+what was true when they were written. The present figures are in [performance.md](../docs/performance.md) and
+[scale.md](../docs/scale.md).
+
+## Start here
+- [The base: DataFusion's operators under a scheduler of our own](base.md)
+- [The scheduler works from facts, and has no recovery mode](scheduler.md)
+- [Stages that cannot be repeated](volatile-stages.md)
+- [The ledger: a log for each query, fenced by position](ledger.md)
+- [Takeover: ask the workers, and record almost nothing](takeover.md)
+- [The first version, as a yardstick](first-version.md)
+
+## Surviving churn
+- [How much to save: five settings](durability.md)
+- [When an output is worth saving](when-to-save.md)
+- [A drain sends its data to the store, not to peers](drain-target.md)
+- [Saving an output is cheap. Reading it back in slices is not](restoring.md)
+- [A replacement should not be slow](cold-workers.md)
+- [A query that kills its workers](poison-tasks.md)
+- [Upgrading without losing a query](upgrades.md)
+
+## Scale
+- [Coordinators push tasks; workers do not pull](sharing-workers.md)
+- [Stages wait for their inputs, and that has a price](stage-barriers.md)
+- [1,000 real workers: the shuffle was cut into crumbs](wide-shuffles.md)
+- [Planning on 16 million files](huge-catalog.md)
+- [Overload: who is refused, and what the waiting cost](overload.md)
+- [What real machines showed](real-machines.md)
+
+## Speed
+- [What the first quiet timings showed](first-quiet-timings.md)
+- [Planning stages from real sizes](adaptive-stages.md)
+- [Join order, and totals before joins](join-order.md)
+- [Not shuffling tables that are already in order](aligned-scans.md)
+- [Runtime filters](runtime-filters.md)
+- [Hot keys](skew.md)
+- [The scan, and a cache of decoded columns](scan.md)
+- [Our own GROUP BY](group-by.md)
+- [Our own join table](join-table.md)
+- [Sorting by numbers, and windows over many partitions](sort-and-windows.md)
+- [The shuffle's format: not Arrow IPC](shuffle-format.md)
+- [When to compress a shuffle](shuffle-network.md)
+- [Staying within `--memory`](memory.md)
+- [The allocator: keep freed memory, in huge pages](allocator.md)
+- [Dashboards beside long queries](class-isolation.md)
+- [Exports: a coordinator's memory should not follow the result's size](exports.md)
+
+## Right answers, and how we know
+- [Arithmetic that is exact or fails](exact-arithmetic.md)
+- [Finding wrong answers](finding-wrong-answers.md)
+- [What counts as a right answer](checking-answers.md)
+- [A simulator round the production scheduler, and what it found](simulator.md)
+- [Hitting a query at a known point](fault-tests.md)
+- [The independent check](independent-check.md)
+- [A benchmark in which churn is not free](benchmark-design.md)
+
+## Users and operators
+- [Trino's protocol over durable pages](trino-protocol.md)
+- [The console](console.md)
+- [One port, one secret, one certificate](security.md)
+- [SQL that ends a node](hostile-sql.md)
+- [Trying it as a newcomer](first-use.md)
