@@ -14,7 +14,7 @@ takes about 9 s by default. A task of its widest stages ran 20 to 28 s for 0.1 t
 of the time in the kernel, 15% in user code, and 32,000 sockets in TIME_WAIT.
 
 Each reader asks each holder once, and a worker keeps connections to only 64 peers, so nearly every request opened one:
-some nine million, for a few hundred bytes each. With partitions of the default 64 MiB the same request carries a hundred
+some nine million, for a few hundred bytes each. With partitions of the default 64 MiB the same request carries about a hundred
 times as much. We left it. The cures are to merge outputs on their way, or to share connections among the workers of a
 machine, and both are new designs.
 
