@@ -1,5 +1,6 @@
 """What one run of the mix leaves behind. Each machine writes its part, and parts of the same run add up."""
 
+import contextlib
 import json
 import time
 from collections import Counter, defaultdict
@@ -59,10 +60,12 @@ class Meter(Background):
         self._start, self._levels, self._totals = start, levels, totals
 
     def _run(self) -> None:
-        first = None
+        first, totals = None, {}
         while not self._stopped.wait(max(self._start + len(self.readings) - time.time(), 0)):
-            totals = self._totals()
-            first = totals if first is None else first
+            # An overloaded store may not answer. The totals then stand still, and a later reading makes up for it.
+            with contextlib.suppress(OSError):
+                totals = self._totals()
+                first = totals if first is None else first
             self.readings.append(self._levels() | {name: value - first.get(name, 0) for name, value in totals.items()})
 
 
