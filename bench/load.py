@@ -5,7 +5,7 @@ import random
 import threading
 import time
 import uuid
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import Protocol
 
@@ -67,6 +67,13 @@ def rate_for(cores: float, templates: Templates, cost: Callable[[Query], float])
         print(f"{kind}: {sum(costs) / count:.2f} CPU seconds each, once caches are warm")
         mean += share * sum(costs) / count
     return cores / mean
+
+
+def practise(ask: Callable[[str], object], queries: Iterator[Query], seconds: float) -> None:
+    """One query after another until the time is up. An engine on the JVM is slow until its code has been compiled."""
+    deadline = time.monotonic() + seconds
+    while time.monotonic() < deadline:
+        ask(next(queries).sql)
 
 
 def holdfast_sender(client: Client) -> Sender:

@@ -33,6 +33,9 @@ def add_commands(commands: Commands) -> None:
     add("--seeds", type=names, default="1,2,3", help="of the arrivals, the parameters and the faults")
     add("--durability", type=names, default="", help="settings to run under churn beside the default")
     add("--peers", type=names, default="", help="trino, trino-fte or both")
+    add(
+        "--peer-warm-seconds", type=float, default=60, help="of every template in turn first, for a peer's JIT compiler"
+    )
     add("--mbit", type=int, help=f"each worker's bandwidth; {STORM_MBIT} if one of the profiles is storm")
     add_load_options(parser)
     add_node_options(parser, coordinators=2, stable=1)
@@ -116,6 +119,8 @@ def _run(record: Record, planned: list[load.Arrival], options: Options, site: Si
         span = churn.Span(options.workers, fleet.reclaimable_coordinators, options.duration)
         reclaimer = Reclaimer(fleet.start_node, engines.slots(fleet, options))
         fleet.wait_ready()
+        if record.engine in options.peers:
+            load.practise(fleet.query, Templates(0, options.rounds).in_turn(), options.peer_warm_seconds)
         with fleet.sender(history) as send:
             warm_up(send, options, len(planned) / options.duration)
             start = reclaimer.start = time.time() + 1

@@ -37,7 +37,9 @@ def add_node_options(
         add(flag, type=_setting, action="append", default=[], metavar="NAME=VALUE", help=f"a setting of every {role}")
 
 
-def add_secure_option(parser: argparse.ArgumentParser) -> None:
+def add_calm_fleet_options(parser: argparse.ArgumentParser, *, ledger: str, store: str, **counts: int) -> None:
+    add_node_options(parser, **counts)
+    add_service_options(parser, ledger=ledger, store=store)
     parser.add_argument("--secure", action="store_true", help="with users, a cluster secret, and TLS on every port")
 
 

@@ -13,17 +13,7 @@ from . import engines
 from .cores import Cores
 from .engines.holdfast import Holdfast
 from .figures import publish, spread, table
-from .options import (
-    Commands,
-    Options,
-    absolute,
-    add_command,
-    add_node_options,
-    add_secure_option,
-    add_service_options,
-    changed,
-    names,
-)
+from .options import Commands, Options, absolute, add_calm_fleet_options, add_command, changed, names
 from .site import open_site
 
 # Below this, a ratio to DuckDB says more about fixed costs than about the query.
@@ -55,9 +45,7 @@ def add_commands(commands: Commands) -> None:
         parser.add_argument("--passes", type=int, default=2, help="passes over the queries after each start")
         parser.add_argument("--peers", type=names, default="duckdb", help=f"any of {','.join(engines.PEERS)}")
         parser.add_argument("--baseline", type=absolute, help="another build of Holdfast to compare with")
-        add_node_options(parser)
-        add_service_options(parser)
-        add_secure_option(parser)
+        add_calm_fleet_options(parser, ledger="folder", store="folder")
 
 
 def run_suite(options: Options) -> bool:

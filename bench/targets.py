@@ -24,17 +24,7 @@ from .freight import tables
 from .freight.answers import Answer, Checker
 from .freight.queries import Query, Templates
 from .mix import add_data_options, warm_up
-from .options import (
-    Commands,
-    Options,
-    add_command,
-    add_node_options,
-    add_secure_option,
-    add_service_options,
-    changed,
-    names,
-    with_settings,
-)
+from .options import Commands, Options, add_calm_fleet_options, add_command, changed, names, with_settings
 from .site import open_site
 
 # Each named figure's value in each run.
@@ -46,12 +36,12 @@ def add_commands(commands: Commands) -> None:
         parser = add_command(commands, name, run)
         parser.add_argument("--runs", type=int, default=3, help="each on a fresh fleet")
         add_data_options(parser, scale)
-        add_node_options(parser, workers=workers, coordinators=coordinators)
-        add_service_options(parser, ledger="etcd", store=store)
-        add_secure_option(parser)
+        add_calm_fleet_options(parser, ledger="etcd", store=store, workers=workers, coordinators=coordinators)
         return parser.add_argument
 
-    add("small", run_small, scale=1.5)("--peers", type=names, default="duckdb", help=f"any of {engines.PEERS}")
+    add_to_small = add("small", run_small, scale=1.5)
+    add_to_small("--peers", type=names, default="duckdb", help=f"any of {engines.PEERS}")
+    add_to_small("--peer-warm-seconds", type=float, default=0, help="of other tiles first, for a peer's JIT compiler")
     add("burst", run_burst, scale=1.5, workers=12, coordinators=2)("--queries", type=int, default=1200, help="in 10 s")
     add("skew", run_skew, scale=10)
     add("export", run_export, scale=1)
@@ -73,6 +63,9 @@ def run_small(options: Options) -> bool:
                 send = engine.query
                 if name == "holdfast":
                     send = lambda sql: engine.client.query(sql, query_class="dashboard").table  # noqa: E731
+                else:
+                    others = (templates.query("dashboard", stride * n) for n in itertools.count(len(queries)))
+                    load.practise(engine.query, others, options.peer_warm_seconds)
                 timed = [_timed(send, query.sql) for query in queries]
             answers += [Answer.keep(query, answer) for query, (_, answer) in zip(queries, timed, strict=True)]
             for label, share in (("p95", 0.95), ("median", 0.5)):

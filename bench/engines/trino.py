@@ -28,6 +28,9 @@ PARTS = ("lib", "secrets-plugin", "plugin/hive", "plugin/exchange-filesystem")
 JVM = [
     "-XX:+ExitOnOutOfMemoryError",
     "-XX:G1HeapRegionSize=32M",
+    "-XX:+UseTransparentHugePages",
+    # On two cores the JVM would have one optimizing compiler, which gets too small a share beside the query's threads.
+    "-XX:CICompilerCount=4",
     "-XX:ReservedCodeCacheSize=512M",
     "-XX:PerMethodRecompilationCutoff=10000",
     "-XX:PerBytecodeRecompilationCutoff=10000",
@@ -72,7 +75,7 @@ class Trino:
         address, port = host.address if host else self._address, free_port() if is_worker else self._port
         self._configure(folder, is_worker, address, port)
         heap = self._options.worker_memory.removesuffix("iB") if is_worker else "8G"
-        java = [_java(), f"-Xmx{heap}", *JVM, "-Dconfig=etc/config.properties", "-cp", f"{home()}/lib/*"]
+        java = [_java(), f"-Xms{heap}", f"-Xmx{heap}", *JVM, "-Dconfig=etc/config.properties", "-cp", f"{home()}/lib/*"]
         coordinator_cpus = self._cores.fleet if self._options.fleet_cores_only else self._cores.spare
         cpus = self._cores.of_worker(slot) if is_worker else coordinator_cpus
         process = Process(

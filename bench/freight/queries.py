@@ -2,8 +2,9 @@
 
 import datetime
 import functools
+import itertools
 import random
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
 from .tables import CUSTOMERS, DAYS, DEPOTS, FIRST_DAY, MODES, REGIONS, TODAY
@@ -161,6 +162,12 @@ class Templates:
             "export": [shipment_extract],
         }
         self._variants = {"dashboard": 10**9, "adhoc": 8, "long": 2, "export": 8}
+
+    def in_turn(self) -> Iterator[Query]:
+        """Every template once, over and over."""
+        for turn in itertools.count():
+            for kind, its in self.by_kind.items():
+                yield from (self.query(kind, turn * len(its) + number) for number in range(len(its)))
 
     def query(self, kind: str, number: int) -> Query:
         """The class's templates take turns."""
