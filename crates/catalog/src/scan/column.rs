@@ -10,7 +10,7 @@ use parquet::errors::ParquetError;
 
 use super::block::Block;
 use super::disk::DiskCache;
-use super::fetch::Chunks;
+use super::fetch::{Chunks, Key};
 use super::interval::refuse_months;
 use crate::error::{Result, decoding};
 use crate::footer::{Footer, Footers, RowGroup};
@@ -37,9 +37,6 @@ impl Contents {
             }
     }
 }
-
-/// The version of a file, a row group and a field.
-pub type Key = (u128, usize, usize);
 
 /// Holds a file's values and nothing that a query made of them. A column gets in only if it is asked for more often
 /// than the one that it would push out, so one huge scan does not empty the cache.

@@ -15,8 +15,7 @@ use moka::sync::Cache;
 use tokio::sync::Semaphore;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
-use super::column::Key;
-use super::fetch::Chunks;
+use super::fetch::{Chunks, Key};
 use crate::split::PinnedFile;
 
 /// A column counts as at least this, which bounds the number of files and the memory of their index.

@@ -15,6 +15,9 @@ const GAP_BYTES: u64 = 256 << 10;
 /// One connection is slower than several, so ranges are not merged beyond this.
 const REQUEST_BYTES: u64 = 8 << 20;
 
+/// What the caches know a column's chunks by: the version of a file, a row group and a field.
+pub type Key = (u128, usize, usize);
+
 /// The column chunks of one field of a row group.
 #[derive(Clone)]
 pub struct Chunks {
