@@ -117,6 +117,26 @@ def test_partitions_prune_without_statistics(lake, column, transform, where, exp
     assert lake.ids(table) == list(range(40))
 
 
+@pytest.mark.parametrize(
+    ("name", "kind", "values"),
+    [
+        ("ship-to", pa.string(), ["Oslo", "Riga"]),
+        ("2nd leg", pa.int64(), [1, 2]),
+        ("money", pa.decimal128(20, 2), [Decimal("-12.34"), Decimal("0.01")]),
+        ("day", pa.date32(), [dt.date(1969, 12, 31), dt.date(2026, 1, 2)]),
+    ],
+)
+@pytest.mark.parametrize("codec", ["gzip", "zstd", "null"])
+def test_a_partition_keeps_its_values_whatever_its_name(lake, name, kind, values, codec):
+    data = numbered([0, 1, 2], **{name: pa.array([*values, None], kind)})
+    table = lake.create(data.schema, **{"write.avro.compression-codec": codec})
+    with table.update_spec() as spec:
+        spec.add_identity(name)
+    table.append(data)
+    assert lake.rows(table, "SELECT * FROM {} ORDER BY id") == list(enumerate([*values, None]))
+    assert lake.ids(table, f'"{name}" IS NOT NULL') == [0, 1]
+
+
 def test_statistics_prune_and_ruled_out_manifests_are_not_read(lake):
     table = lake.create(numbered([], part=pa.array([], pa.int64())).schema)
     table.append(numbered([0, 1], part=[0, 0]))

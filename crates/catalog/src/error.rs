@@ -8,6 +8,9 @@ use holdfast_protocol::{ErrorCode, QueryError};
 
 pub type Result<T, E = QueryError> = std::result::Result<T, E>;
 
+/// What a decoder gives to `decoding`, which adds the file's name to the reason.
+pub type Parsed<T> = Result<T, Box<dyn std::error::Error>>;
+
 pub fn corrupt(file: impl Display, reason: impl Display) -> QueryError {
     QueryError::new(ErrorCode::CorruptFile, format!("cannot read {file}: {reason}"))
 }

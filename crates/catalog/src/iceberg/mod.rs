@@ -1,7 +1,7 @@
 //! Apache Iceberg tables. A snapshot is one metadata file, and all that it leads to is immutable.
 //!
-//! The `iceberg` crate parses the metadata. It is built on another version of Arrow, so nothing of Arrow passes through
-//! it, and data files are read just as those of a folder are.
+//! The `iceberg` crate parses the metadata, except for the entries of manifests, at which it is too slow. It is built on
+//! another version of Arrow, so nothing of Arrow passes through it, and data files are read just as those of a folder are.
 
 mod avro;
 mod deletes;

@@ -1,0 +1,121 @@
+//! Gathers what entries record about each column, as slices of their blocks, and makes arrays of it at the end.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, BinaryArray, BinaryViewArray, BooleanArray, PrimitiveArray};
+use arrow::compute::cast;
+use arrow::datatypes::{ArrowPrimitiveType, DataType, Decimal128Type, Float32Type, Float64Type, Int32Type, Int64Type};
+use iceberg::spec::{Datum, PrimitiveLiteral, PrimitiveType, Schema};
+
+use crate::error::Parsed;
+use crate::iceberg::types;
+use crate::prune::Bounds;
+
+/// Of one column in one file.
+#[derive(Clone, Copy, Default)]
+pub struct Recorded<'a> {
+    pub lower: Option<&'a [u8]>,
+    pub upper: Option<&'a [u8]>,
+    pub nulls: Option<u64>,
+}
+
+pub struct BoundsBuilder<'a> {
+    /// In order of id.
+    columns: Vec<Column<'a>>,
+    entries: usize,
+}
+
+struct Column<'a> {
+    id: i32,
+    kind: &'a PrimitiveType,
+    /// For each entry, as far as the last that spoke of this column.
+    recorded: Vec<Recorded<'a>>,
+}
+
+impl<'a> BoundsBuilder<'a> {
+    pub fn new(schema: &'a Schema) -> Self {
+        let fields = schema.as_struct().fields().iter();
+        let primitive = fields.filter_map(|field| Some((field.id, field.field_type.as_primitive_type()?)));
+        let mut columns: Vec<_> = primitive.map(|(id, kind)| Column { id, kind, recorded: Vec::new() }).collect();
+        columns.sort_by_key(|column| column.id);
+        Self { columns, entries: 0 }
+    }
+
+    /// For the entry that is being read. `None` for a field that is nested, or no longer in the schema.
+    pub fn column(&mut self, id: i32) -> Option<&mut Recorded<'a>> {
+        let position = self.columns.binary_search_by_key(&id, |column| column.id).ok()?;
+        let recorded = &mut self.columns[position].recorded;
+        recorded.resize(self.entries + 1, Recorded::default());
+        recorded.last_mut()
+    }
+
+    pub fn keep_entry(&mut self) {
+        self.entries += 1;
+    }
+
+    pub fn discard_entry(&mut self) {
+        self.columns.iter_mut().for_each(|column| column.recorded.truncate(self.entries));
+    }
+
+    pub fn finish(self) -> Parsed<HashMap<i32, Bounds>> {
+        let finish = |Column { id, kind, mut recorded }: Column| {
+            recorded.resize(self.entries, Recorded::default());
+            let min = array(kind, recorded.iter().map(|it| it.lower))?;
+            let max = array(kind, recorded.iter().map(|it| it.upper))?;
+            Ok((id, Bounds { min, max, nulls: recorded.iter().map(|it| it.nulls).collect() }))
+        };
+        self.columns.into_iter().map(finish).collect()
+    }
+}
+
+/// From Iceberg's binary form of single values.
+fn array<'a>(kind: &PrimitiveType, values: impl Iterator<Item = Option<&'a [u8]>>) -> Parsed<ArrayRef> {
+    let data_type = types::data_type(kind);
+    let plain: ArrayRef = match data_type {
+        DataType::Boolean => Arc::new(values.map(|bytes| Some(bytes? != [0])).collect::<BooleanArray>()),
+        DataType::Utf8View => Arc::new(values.collect::<BinaryViewArray>().to_string_view()?),
+        DataType::BinaryView => Arc::new(values.collect::<BinaryViewArray>()),
+        // A bound that was cut short does not fit, and the cast makes it unknown.
+        DataType::FixedSizeBinary(_) => Arc::new(values.collect::<BinaryArray>()),
+        DataType::Int32 | DataType::Date32 => Arc::new(numbers::<Int32Type>(kind, values, |literal| match literal {
+            PrimitiveLiteral::Int(number) => Some(*number),
+            _ => None,
+        })?),
+        DataType::Float32 => Arc::new(numbers::<Float32Type>(kind, values, |literal| match literal {
+            PrimitiveLiteral::Float(number) => Some(number.0),
+            _ => None,
+        })?),
+        DataType::Float64 => Arc::new(numbers::<Float64Type>(kind, values, |literal| match literal {
+            PrimitiveLiteral::Double(number) => Some(number.0),
+            _ => None,
+        })?),
+        DataType::Decimal128(precision, scale) => {
+            let unscaled = numbers::<Decimal128Type>(kind, values, |literal| match literal {
+                PrimitiveLiteral::Int128(number) => Some(*number),
+                _ => None,
+            });
+            Arc::new(unscaled?.with_data_type(DataType::Decimal128(precision, scale)))
+        }
+        _ => Arc::new(numbers::<Int64Type>(kind, values, |literal| match literal {
+            PrimitiveLiteral::Long(number) => Some(*number),
+            _ => None,
+        })?),
+    };
+    Ok(cast(&plain, &data_type)?)
+}
+
+fn numbers<'a, T: ArrowPrimitiveType>(
+    kind: &PrimitiveType,
+    values: impl Iterator<Item = Option<&'a [u8]>>,
+    number: impl Fn(&PrimitiveLiteral) -> Option<T::Native>,
+) -> Parsed<PrimitiveArray<T>> {
+    let mut numbers = PrimitiveArray::<T>::builder(values.size_hint().0);
+    for value in values {
+        match value {
+            Some(bytes) => numbers.append_option(number(Datum::try_from_bytes(bytes, kind.clone())?.literal())),
+            None => numbers.append_null(),
+        }
+    }
+    Ok(numbers.finish())
+}

@@ -1,0 +1,274 @@
+//! Decodes a manifest's records straight into entries and bounds, following the writer's own schema.
+
+use std::collections::HashMap;
+
+use bytes::Bytes;
+use iceberg::spec::{
+    DataContentType, Datum, FormatVersion, ManifestFile, ManifestMetadata, ManifestStatus, PrimitiveLiteral,
+    PrimitiveType, SchemaRef, Transform,
+};
+
+use super::bounds::BoundsBuilder;
+use super::entry::{Entry, Partition};
+use crate::error::Parsed;
+use crate::iceberg::avro::{Block, Codec, Container, Cursor, Shape};
+use crate::prune::Bounds;
+
+// The ids that Iceberg's specification gives to the fields that we need.
+const STATUS: i32 = 0;
+const SNAPSHOT_ID: i32 = 1;
+const DATA_FILE: i32 = 2;
+const SEQUENCE_NUMBER: i32 = 3;
+const FILE_PATH: i32 = 100;
+const FILE_FORMAT: i32 = 101;
+const PARTITION: i32 = 102;
+const RECORD_COUNT: i32 = 103;
+const FILE_SIZE: i32 = 104;
+const NULL_COUNTS: i32 = 110;
+const LOWER_BOUNDS: i32 = 125;
+const UPPER_BOUNDS: i32 = 128;
+const KEY_METADATA: i32 = 131;
+const SPLIT_OFFSETS: i32 = 132;
+const CONTENT: i32 = 134;
+const EQUALITY_IDS: i32 = 135;
+const REFERENCED_FILE: i32 = 143;
+/// The field of a position delete file that names data files.
+pub const DELETED_PATH: i32 = 2_147_483_546;
+
+const FILE_FIELDS: [(i32, &str); 6] = [
+    (FILE_PATH, "file_path"),
+    (FILE_FORMAT, "file_format"),
+    (RECORD_COUNT, "record_count"),
+    (FILE_SIZE, "file_size_in_bytes"),
+    (KEY_METADATA, "key_metadata"),
+    (SPLIT_OFFSETS, "split_offsets"),
+];
+const FILE_FIELDS_SINCE_V2: [(i32, &str); 3] =
+    [(CONTENT, "content"), (EQUALITY_IDS, "equality_ids"), (REFERENCED_FILE, "referenced_data_file")];
+/// Each is an array of pairs. Here is the id of the key too; that of the value follows it.
+const STATISTICS: [(i32, &str, i32); 3] =
+    [(NULL_COUNTS, "null_value_counts", 121), (LOWER_BOUNDS, "lower_bounds", 126), (UPPER_BOUNDS, "upper_bounds", 129)];
+
+/// The live entries of some blocks, and their bounds by field id.
+pub type Decoded = (Vec<Entry>, HashMap<i32, Bounds>);
+
+/// For the blocks of one manifest.
+pub struct Decoder {
+    codec: Codec,
+    shape: Shape,
+    schema: SchemaRef,
+    partition: Vec<(i32, PrimitiveType)>,
+    /// For entries that leave these out.
+    inherited_sequence: i64,
+    inherited_snapshot: i64,
+}
+
+/// An entry's fields, which may come in any order.
+#[derive(Default)]
+struct Fields<'a> {
+    status: Option<i32>,
+    snapshot: Option<i64>,
+    sequence: Option<i64>,
+    content: Option<i32>,
+    path: Option<&'a str>,
+    format: Option<&'a str>,
+    partition: Partition,
+    rows: Option<u64>,
+    size: Option<u64>,
+    key_metadata: Option<&'a [u8]>,
+    split_offsets: Vec<i64>,
+    equality_ids: Vec<i32>,
+    referenced_file: Option<&'a str>,
+    least_deleted_path: Option<&'a [u8]>,
+    greatest_deleted_path: Option<&'a [u8]>,
+}
+
+impl Decoder {
+    /// Also returns the file's blocks, in at least one part.
+    pub fn open(file: &Bytes, listed: &ManifestFile, part_bytes: usize) -> Parsed<(Self, Vec<Vec<Block>>)> {
+        let Container { properties, codec, mut shape, parts } = Container::open(file, part_bytes)?;
+        let metadata = ManifestMetadata::parse(&properties)?;
+        let is_v1 = metadata.format_version == FormatVersion::V1;
+        let partition = want_partition(want_fields(&mut shape, is_v1)?, &metadata)?;
+        let (inherited_sequence, inherited_snapshot) =
+            (if is_v1 { 0 } else { listed.sequence_number }, listed.added_snapshot_id);
+        Ok((Self { codec, shape, schema: metadata.schema, partition, inherited_sequence, inherited_snapshot }, parts))
+    }
+
+    pub fn decode(&self, part: &[Block]) -> Parsed<Decoded> {
+        let blocks = self.codec.expand(part)?;
+        let (mut entries, mut bounds) = (Vec::new(), BoundsBuilder::new(&self.schema));
+        for block in &blocks {
+            let mut cursor = Cursor::new(&block.bytes);
+            for _ in 0..block.records {
+                let mut fields = Fields::default();
+                cursor
+                    .record(&self.shape, |cursor, id, shape| self.read(cursor, id, shape, &mut fields, &mut bounds))?;
+                let status = ManifestStatus::try_from(fields.status.ok_or("an entry has no status")?)?;
+                let entry = self.entry(fields)?;
+                if status == ManifestStatus::Deleted {
+                    bounds.discard_entry();
+                } else {
+                    entries.push(entry);
+                    bounds.keep_entry();
+                }
+            }
+            if !cursor.is_at_end() {
+                return Err("a block has more bytes than its records take".into());
+            }
+        }
+        Ok((entries, bounds.finish()?))
+    }
+
+    fn read<'a>(
+        &self,
+        cursor: &mut Cursor<'a>,
+        id: i32,
+        shape: &Shape,
+        fields: &mut Fields<'a>,
+        bounds: &mut BoundsBuilder<'a>,
+    ) -> Parsed<()> {
+        match id {
+            STATUS => fields.status = cursor.integer(shape)?,
+            SNAPSHOT_ID => fields.snapshot = cursor.integer(shape)?,
+            SEQUENCE_NUMBER => fields.sequence = cursor.integer(shape)?,
+            DATA_FILE => cursor.record(shape, |cursor, id, shape| self.read(cursor, id, shape, fields, bounds))?,
+            CONTENT => fields.content = cursor.integer(shape)?,
+            FILE_PATH => fields.path = cursor.text(shape)?,
+            FILE_FORMAT => fields.format = cursor.text(shape)?,
+            PARTITION => fields.partition = self.partition(cursor, shape)?,
+            RECORD_COUNT => fields.rows = cursor.integer(shape)?,
+            FILE_SIZE => fields.size = cursor.integer(shape)?,
+            KEY_METADATA => fields.key_metadata = cursor.bytes(shape)?,
+            SPLIT_OFFSETS => fields.split_offsets = integers(cursor, shape)?,
+            EQUALITY_IDS => fields.equality_ids = integers(cursor, shape)?,
+            REFERENCED_FILE => fields.referenced_file = cursor.text(shape)?,
+            NULL_COUNTS => pairs(cursor, shape, Cursor::integer::<i64>, |column, count| {
+                // Some writers give a negative count for one that they do not know.
+                if let (Some(recorded), Ok(count)) = (bounds.column(column), count.try_into()) {
+                    recorded.nulls = Some(count);
+                }
+            })?,
+            LOWER_BOUNDS => pairs(cursor, shape, Cursor::bytes, |column, bound| match column {
+                DELETED_PATH => fields.least_deleted_path = Some(bound),
+                _ => bounds.column(column).into_iter().for_each(|recorded| recorded.lower = Some(bound)),
+            })?,
+            UPPER_BOUNDS => pairs(cursor, shape, Cursor::bytes, |column, bound| match column {
+                DELETED_PATH => fields.greatest_deleted_path = Some(bound),
+                _ => bounds.column(column).into_iter().for_each(|recorded| recorded.upper = Some(bound)),
+            })?,
+            _ => cursor.skip(shape)?,
+        }
+        Ok(())
+    }
+
+    fn partition(&self, cursor: &mut Cursor, shape: &Shape) -> Parsed<Partition> {
+        let mut values = vec![None; self.partition.len()];
+        cursor.record(shape, |cursor, id, shape| {
+            let position = self.partition.iter().position(|field| field.0 == id).expect("only these are wanted");
+            values[position] = partition_value(cursor, shape, &self.partition[position].1)?;
+            Ok(())
+        })?;
+        Ok(values)
+    }
+
+    fn entry(&self, fields: Fields) -> Parsed<Entry> {
+        // Bounds may be cut short, but a shortened upper bound is raised, so equal bounds are a whole path.
+        let only_path = fields.least_deleted_path.filter(|path| fields.greatest_deleted_path == Some(path));
+        Ok(Entry {
+            path: fields.path.ok_or("an entry has no path")?.to_owned(),
+            content: fields.content.map_or(Ok(DataContentType::Data), DataContentType::try_from)?,
+            partition: fields.partition,
+            sequence: fields.sequence.unwrap_or(self.inherited_sequence),
+            rows: fields.rows.ok_or("an entry has no count of rows")?,
+            size: fields.size.ok_or("an entry has no size")?,
+            split_offsets: fields.split_offsets,
+            equality_ids: fields.equality_ids,
+            target: fields.referenced_file.or(only_path.map(str::from_utf8).transpose()?).map(str::to_owned),
+            format: fields.format.ok_or("an entry has no format")?.parse()?,
+            encrypted: fields.key_metadata.is_some_and(|key| !key.is_empty()),
+            added_by: fields.snapshot.unwrap_or(self.inherited_snapshot),
+        })
+    }
+}
+
+/// Marks the fields that `read` knows, and returns the shape of the partition.
+fn want_fields(entry: &mut Shape, is_v1: bool) -> Parsed<&mut Shape> {
+    entry.want(STATUS, "status");
+    entry.want(SNAPSHOT_ID, "snapshot_id");
+    if !is_v1 {
+        entry.want(SEQUENCE_NUMBER, "sequence_number");
+    }
+    let file = entry.want(DATA_FILE, "data_file").ok_or("its entries have no file")?;
+    for (id, name) in FILE_FIELDS.into_iter().chain(FILE_FIELDS_SINCE_V2.into_iter().filter(|_| !is_v1)) {
+        file.want(id, name);
+    }
+    for (id, name, key_id) in STATISTICS {
+        if let Some(pair) = file.want(id, name).and_then(Shape::items) {
+            pair.want(key_id, "key");
+            pair.want(key_id + 1, "value");
+        }
+    }
+    Ok(file.want(PARTITION, "partition").ok_or("its entries have no partition")?)
+}
+
+/// A value that is not there must not pass for a null, by which its file would be ruled out.
+fn want_partition(shape: &mut Shape, metadata: &ManifestMetadata) -> Parsed<Vec<(i32, PrimitiveType)>> {
+    let types = metadata.partition_spec.partition_type(&metadata.schema)?;
+    let mut wanted = Vec::new();
+    for (field, typed) in metadata.partition_spec.fields().iter().zip(types.fields()) {
+        if shape.want(field.field_id, &field.name).is_none() && field.transform != Transform::Void {
+            return Err(format!("its entries lack the partition {}", field.name).into());
+        }
+        wanted.push((field.field_id, typed.field_type.as_primitive_type().ok_or("a partition is nested")?.clone()));
+    }
+    Ok(wanted)
+}
+
+fn partition_value(cursor: &mut Cursor, shape: &Shape, kind: &PrimitiveType) -> Parsed<Option<PrimitiveLiteral>> {
+    use PrimitiveType::*;
+    Ok(match kind {
+        Boolean => cursor.boolean(shape)?.map(PrimitiveLiteral::Boolean),
+        Int | Date => cursor.integer(shape)?.map(PrimitiveLiteral::Int),
+        Long | Time | Timestamp | Timestamptz | TimestampNs | TimestamptzNs => {
+            cursor.integer(shape)?.map(PrimitiveLiteral::Long)
+        }
+        Float => cursor.float(shape)?.map(|number| PrimitiveLiteral::Float((number as f32).into())),
+        Double => cursor.float(shape)?.map(|number| PrimitiveLiteral::Double(number.into())),
+        String | Uuid | Fixed(_) | Binary | Decimal { .. } => match cursor.bytes(shape)? {
+            Some(bytes) => Some(Datum::try_from_bytes(bytes, kind.clone())?.into()),
+            None => None,
+        },
+    })
+}
+
+fn integers<T: TryFrom<i64>>(cursor: &mut Cursor, shape: &Shape) -> Parsed<Vec<T>> {
+    let mut all = Vec::new();
+    cursor.array(shape, |cursor, item| {
+        all.push(cursor.integer(item)?.ok_or("a list has a null")?);
+        Ok(())
+    })?;
+    Ok(all)
+}
+
+/// A map from field ids, which Avro can hold only as an array.
+fn pairs<'a, T>(
+    cursor: &mut Cursor<'a>,
+    shape: &Shape,
+    read_value: impl Fn(&mut Cursor<'a>, &Shape) -> Parsed<Option<T>>,
+    mut found: impl FnMut(i32, T),
+) -> Parsed<()> {
+    cursor.array(shape, |cursor, pair| {
+        let (mut key, mut value) = (None, None);
+        cursor.record(pair, |cursor, id, shape| {
+            if STATISTICS.iter().any(|(_, _, key_id)| id == *key_id) {
+                key = cursor.integer(shape)?;
+            } else {
+                value = read_value(cursor, shape)?;
+            }
+            Ok(())
+        })?;
+        found(key.ok_or("a statistic has no key")?, value.ok_or("a statistic has no value")?);
+        Ok(())
+    })
+}

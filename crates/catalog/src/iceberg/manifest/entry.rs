@@ -1,0 +1,46 @@
+//! What a manifest says of one file, apart from the bounds of its columns.
+
+use iceberg::spec::{DataContentType, DataFileFormat, PrimitiveLiteral};
+
+use crate::error::{Result, unsupported};
+use crate::iceberg::location::Locator;
+use crate::split::{PinnedFile, Version};
+
+/// A value for each field of a partition spec.
+pub type Partition = Vec<Option<PrimitiveLiteral>>;
+
+/// A live data file or delete file.
+#[derive(Debug, PartialEq)]
+pub struct Entry {
+    pub path: String,
+    pub content: DataContentType,
+    pub partition: Partition,
+    pub sequence: i64,
+    pub rows: u64,
+    pub size: u64,
+    pub split_offsets: Vec<i64>,
+    pub equality_ids: Vec<i32>,
+    /// The only data file that a position delete file speaks of, if that is known.
+    pub target: Option<String>,
+    pub(super) format: DataFileFormat,
+    pub(super) encrypted: bool,
+    pub(super) added_by: i64,
+}
+
+impl Entry {
+    /// Fails for a file that we cannot read, rather than leave it out.
+    pub fn pin(&self, locator: &Locator) -> Result<PinnedFile> {
+        let refuse = |what| Err(unsupported(format!("{} is {what}, which is not supported", self.path)));
+        match self.format {
+            DataFileFormat::Puffin => refuse("an Iceberg deletion vector"),
+            DataFileFormat::Avro => refuse("an Iceberg file in the Avro format"),
+            DataFileFormat::Orc => refuse("an Iceberg file in the ORC format"),
+            DataFileFormat::Parquet if self.encrypted => refuse("an encrypted Iceberg file"),
+            DataFileFormat::Parquet => Ok(PinnedFile {
+                url: locator.url(&self.path)?,
+                size: self.size,
+                version: Version::Commit(self.added_by),
+            }),
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! Manifests, parsed once into a compact form and cached. They never change.
+
+mod bounds;
+mod decode;
+mod entry;
+#[cfg(test)]
+mod tests;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use arrow::array::UInt64Array;
+use futures::future::try_join_all;
+use iceberg::spec::ManifestFile;
+use moka::future::Cache;
+use tokio::sync::Semaphore;
+
+use self::decode::{Decoded, Decoder};
+pub use self::entry::{Entry, Partition};
+use super::avro::Block;
+use super::location::Locator;
+use super::off_thread;
+use crate::error::{Result, corrupt, decoding, internal, unsupported};
+use crate::prune::Bounds;
+use crate::schema::TableColumn;
+use crate::storage::{Storage, parse_address};
+
+const CACHE_BYTES: u64 = 256 << 20;
+/// A manifest is decoded on several threads, in parts of this size, each of which takes a few milliseconds.
+const PART_BYTES: usize = 64 << 10;
+
+#[derive(Debug)]
+pub struct Manifest {
+    pub entries: Vec<Entry>,
+    pub rows: UInt64Array,
+    /// By field id, in the type that the field had when the manifest was written.
+    bounds: HashMap<i32, Bounds>,
+}
+
+impl Manifest {
+    /// From the parts of one file, which all have the same fields.
+    fn concat(parts: Vec<Decoded>) -> Self {
+        let of_field = |(id, first): (&i32, &Bounds)| {
+            let all: Vec<_> = parts.iter().map(|(_, bounds)| bounds[id].clone()).collect();
+            (*id, Bounds::concat(first.min.data_type(), &all))
+        };
+        let bounds = parts.iter().take(1).flat_map(|(_, first)| first).map(of_field).collect();
+        let mut entries = Vec::with_capacity(parts.iter().map(|(entries, _)| entries.len()).sum());
+        entries.extend(parts.into_iter().flat_map(|(entries, _)| entries));
+        Self { rows: entries.iter().map(|entry| entry.rows).collect(), entries, bounds }
+    }
+
+    /// What the writer recorded about a column for each entry.
+    pub fn bounds(&self, column: &TableColumn) -> Bounds {
+        let data_type = column.field.data_type();
+        let recorded = self.bounds.get(&column.key).and_then(|bounds| bounds.clone().cast(data_type));
+        recorded.unwrap_or_else(|| Bounds::unknown(data_type, self.entries.len()))
+    }
+
+    fn memory_bytes(&self) -> usize {
+        let entry_bytes = |entry: &Entry| {
+            size_of::<Entry>() + entry.path.len() + size_of_val(&*entry.partition) + size_of_val(&*entry.split_offsets)
+        };
+        self.entries.iter().map(entry_bytes).chain(self.bounds.values().map(Bounds::memory_bytes)).sum()
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Manifests {
+    storage: Storage,
+    /// By URL and by the snapshot that added it, from which entries inherit their numbers.
+    cache: Cache<(String, i64), Arc<Manifest>>,
+}
+
+impl Manifests {
+    pub fn new(storage: Storage) -> Self {
+        let weigh = |_: &_, manifest: &Arc<Manifest>| manifest.memory_bytes().try_into().unwrap_or(u32::MAX);
+        Self { storage, cache: Cache::builder().max_capacity(CACHE_BYTES).weigher(weigh).build() }
+    }
+
+    /// `parsers` is the share of the machine that the caller's query may use.
+    pub async fn get(&self, listed: &ManifestFile, locator: &Locator, parsers: &Semaphore) -> Result<Arc<Manifest>> {
+        let url = locator.url(&listed.manifest_path)?;
+        if listed.key_metadata.as_ref().is_some_and(|key| !key.is_empty()) {
+            return Err(unsupported(format!("{url} is an encrypted Iceberg manifest, which is not supported")));
+        }
+        let key = (url.clone(), listed.added_snapshot_id);
+        let load = async {
+            let file = self.storage.read(&parse_address(&url)?).await?;
+            let (name, described) = (url.clone(), listed.clone());
+            let (decoder, parts) =
+                off_thread(move || decoding(name, || Decoder::open(&file, &described, PART_BYTES))).await?;
+            let decoder = Arc::new(decoder);
+            let parse = async |part: Vec<Block>| {
+                let (url, decoder) = (url.clone(), decoder.clone());
+                let _permit = parsers.acquire().await.map_err(internal)?;
+                off_thread(move || decoding(url, || decoder.decode(&part))).await
+            };
+            let parts = try_join_all(parts.into_iter().map(parse)).await?;
+            let manifest = off_thread(move || Ok(Manifest::concat(parts))).await?;
+            // Avro that is cut off between two blocks still parses, as a manifest with fewer files.
+            let expected =
+                listed.added_files_count.unwrap_or(0) as usize + listed.existing_files_count.unwrap_or(0) as usize;
+            match manifest.entries.len() {
+                found if found < expected => Err(corrupt(&url, format!("it has {found} of {expected} files"))),
+                _ => Ok(Arc::new(manifest)),
+            }
+        };
+        self.cache.try_get_with(key, load).await.map_err(Arc::unwrap_or_clone)
+    }
+}
