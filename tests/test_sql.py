@@ -3,11 +3,14 @@
 A case ends with a semicolon. It must give DuckDB's answer, unless `-- gives ROWS` or `-- fails CODE` follows it.
 """
 
+import math
 import re
 from collections.abc import Iterator
 from pathlib import Path
 
 import duckdb
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from harness import Client, Cluster, Oracle, QueryFailed
@@ -32,10 +35,19 @@ def write_sales(tables: Path) -> None:
         duckdb.connect().sql(sql).write_parquet(str(tables / name / "0.parquet"))
 
 
+def write_odd_floats(tables: Path) -> None:
+    values = [-math.nan, -0.0, 1.5, math.nan, 0.0, -2.0, math.inf, None, -math.inf] * 4
+    odd = pa.table({"id": range(len(values)), "x": values, "r": pa.array(values[::-1], pa.float32())})
+    (tables / "odd").mkdir()
+    for part in range(3):
+        pq.write_table(odd[part * 12 : part * 12 + 12], tables / "odd" / f"{part}.parquet")
+
+
 @pytest.fixture(scope="module")
 def engines(tmp_path_factory) -> Iterator[tuple[Client, Oracle]]:
     folder = tmp_path_factory.mktemp("sql")
     tables = write_tables(folder / "tables", seed=0)
+    write_odd_floats(tables)
     with Cluster(folder, tables, coordinator=SIZES) as cluster:
         yield cluster.start(workers=2).client(), Oracle(tables)
 

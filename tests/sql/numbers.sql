@@ -46,3 +46,19 @@ FROM (VALUES (1, 1e20), (2, 1e0), (3, 2e0), (4, 4e0), (5, NULL), (6, NULL), (7, 
 WINDOW w AS (ORDER BY n ROWS 2 PRECEDING);
 SELECT id, stddev(f) OVER (PARTITION BY b ORDER BY id RANGE BETWEEN 20 PRECEDING AND 9 FOLLOWING) FROM medium;
 SELECT id FROM medium WHERE random() BETWEEN 0.25 AND 0.5; -- fails NOT_SUPPORTED
+SELECT * FROM (SELECT n, corr(y, x) OVER w, covar_pop(y, x) OVER w, covar_samp(y, x) OVER w, regr_slope(y, x) OVER w,
+  regr_intercept(y, x) OVER w, regr_r2(y, x) OVER w, regr_avgx(y, x) OVER w, regr_avgy(y, x) OVER w,
+  regr_sxx(y, x) OVER w, regr_syy(y, x) OVER w, regr_sxy(y, x) OVER w, regr_count(y, x) OVER w
+FROM (VALUES (1, 1e20, -3e20), (2, 1e0, 5e0), (3, 2e0, 3e0), (4, 4e0, 9e0), (5, 7e0, 1e0), (6, NULL, 2e0), (7, 3e0, 4e0),
+  (8, 8e0, 6e0), (9, 5e0, NULL), (10, 6e0, 7e0)) t(n, x, y)
+WINDOW w AS (ORDER BY n ROWS 2 PRECEDING)) frames WHERE n > 3;
+SELECT id, corr(f, id) OVER w, covar_samp(i, d) OVER w, regr_slope(f, id) OVER w FROM big
+WINDOW w AS (ORDER BY id RANGE BETWEEN 20 PRECEDING AND 19 FOLLOWING);
+
+-- A shift is a product or a quotient.
+SELECT id << 3, id >> 2, id >> 64, id >> 65, 0 << 70, 1 << id FROM small;
+SELECT -1 << 63, -8 >> 1, -8 >> 64; -- gives -9223372036854775808, -4, -1
+SELECT 1 << 63; -- fails NUMERIC_OVERFLOW
+SELECT id << 64 FROM small; -- fails NUMERIC_OVERFLOW
+SELECT id << 61 FROM small; -- fails NUMERIC_OVERFLOW
+SELECT 8 >> (id - 1) FROM small; -- fails NUMERIC_OVERFLOW

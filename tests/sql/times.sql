@@ -18,3 +18,20 @@ SELECT n FROM (VALUES (1, INTERVAL '25' HOUR), (2, INTERVAL '1' DAY), (3, INTERV
 ORDER BY span; -- gives 2; 1; 4; 3
 SELECT rank() OVER (ORDER BY span) FROM (VALUES (1, INTERVAL '25' HOUR), (2, INTERVAL '1' DAY)) t(n, span) ORDER BY n; -- gives 2; 1
 SELECT max(span) FROM (VALUES (INTERVAL '25' HOUR), (INTERVAL '1' DAY)) t(span); -- fails NOT_SUPPORTED
+
+-- A month is thirty days wherever intervals meet, and the one that is chosen stays as it was written.
+-- DuckDB 2.0's own `greatest` and `least` take a month for longer than 40 days.
+SELECT DATE '2024-02-01' + greatest(span, INTERVAL '40' DAY, NULL), DATE '2024-02-01' + least(span, INTERVAL '40' DAY)
+FROM (VALUES (INTERVAL '1' MONTH)) t(span); -- gives 2024-03-12 00:00:00, 2024-03-01 00:00:00
+SELECT id, nullif(span, INTERVAL '30' DAY) IS NULL,
+  CASE span WHEN INTERVAL '720' HOUR THEN 1 END, span IN (INTERVAL '30' DAY, INTERVAL '1' DAY), span < INTERVAL '35' DAY,
+  count(*) OVER (PARTITION BY span)
+FROM (SELECT *, CASE id % 4 WHEN 0 THEN INTERVAL '1' MONTH WHEN 1 THEN INTERVAL '30' DAY WHEN 2 THEN INTERVAL '40' DAY END AS span FROM small) s;
+WITH s(n, span) AS (VALUES (1, INTERVAL '1' MONTH), (2, INTERVAL '30' DAY), (3, INTERVAL '720' HOUR), (4, INTERVAL '40' DAY), (5, NULL))
+SELECT (SELECT count(DISTINCT span) FROM s), (SELECT count(*) FROM (SELECT DISTINCT span FROM s) d), (SELECT count(*) FROM s a JOIN s b USING (span)),
+  (SELECT count(*) FROM s WHERE span IN (SELECT span FROM s WHERE n = 1)), (SELECT array_agg(n ORDER BY span DESC, n) FROM s),
+  (SELECT count(*) FROM (SELECT span FROM s EXCEPT SELECT INTERVAL '30' DAY) e);
+SELECT count(*), CASE WHEN span > INTERVAL '1' MONTH THEN DATE '2024-02-01' + span END
+FROM (SELECT CASE id % 3 WHEN 0 THEN INTERVAL '1' MONTH WHEN 1 THEN INTERVAL '30' DAY ELSE INTERVAL '40' DAY END AS span FROM big) s GROUP BY span;
+SELECT count(*) FROM (VALUES (INTERVAL '1' DAY)) t(span) GROUP BY ROLLUP (span); -- fails NOT_SUPPORTED
+SELECT sum(DISTINCT span) FROM (VALUES (INTERVAL '1' DAY)) t(span); -- fails NOT_SUPPORTED

@@ -15,7 +15,7 @@ use tokio::runtime::{Builder, Runtime};
 use crate::diagnose::diagnose;
 use crate::optimize::optimize;
 use crate::parse::{Mode, Request, parse, select_all};
-use crate::repair::{fit_for_wire, refuse_using, write_out_using};
+use crate::repair::{fit_for_wire, plain_joins_and_groups, refuse_using, write_out_using};
 use crate::scope::Scope;
 use crate::{Tables, limits, metadata, names, session};
 
@@ -52,7 +52,7 @@ fn plan(request: Request, scope: Scope) -> Result<Analyzed> {
         plan = metadata::describe(session().optimize(&plan)?.schema().as_arrow())?;
     }
     let state = scope.into_state();
-    let plan = fit_for_wire(optimize(plan, &state)?)?;
+    let plan = fit_for_wire(plain_joins_and_groups(optimize(plan, &state)?)?)?;
     Ok(Analyzed { plan, state, mode: request.mode })
 }
 

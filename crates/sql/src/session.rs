@@ -26,9 +26,10 @@ fn build() -> SessionState {
     let mut scalar_functions: Vec<_> =
         SessionStateDefaults::default_scalar_functions().into_iter().map(bound).collect();
     scalar_functions.extend(exact::scalar_functions().chain(repair::span_functions().clone()));
-    scalar_functions.push(repair::plain_float());
-    let mut aggregate_functions = SessionStateDefaults::default_aggregate_functions();
-    aggregate_functions.extend(exact::aggregate_functions().into_iter().chain(exact::spread_functions()));
+    scalar_functions.push(Arc::clone(repair::plain_float()));
+    let mut aggregate_functions: Vec<_> =
+        SessionStateDefaults::default_aggregate_functions().into_iter().map(exact::with_sliding_moments).collect();
+    aggregate_functions.extend(exact::aggregate_functions());
     let mut expr_planners: Vec<Arc<dyn ExprPlanner>> = vec![
         Arc::new(exact::DivideDecimalsAsDoubles),
         Arc::new(repair::KeepHoursOfDates),
@@ -56,9 +57,9 @@ fn analyzer_rules() -> Vec<Arc<dyn AnalyzerRule + Send + Sync>> {
         Arc::new(repair::RefuseMisreadings),
         Arc::new(repair::CompareInMicroseconds),
         Arc::new(exact::CheckArithmetic),
-        Arc::new(repair::JustifySpans),
+        Arc::new(repair::JustifyDifferences),
         Arc::new(repair::NumberCopies),
-        Arc::new(repair::PlainFloatKeys),
+        Arc::new(repair::PlainKeys),
         Arc::new(repair::NameSubqueryValues),
     ]
 }

@@ -20,7 +20,7 @@ use datafusion::logical_expr::{
 use super::accumulator::{DistinctTotal, Total};
 use super::groups::GroupTotals;
 use super::mean::mean_of;
-use super::sliding::SlidingDoubles;
+use super::sliding::{Doubles, Sliding};
 use super::{MAX_DECIMAL, overflow};
 use crate::type_name;
 
@@ -118,7 +118,7 @@ impl AggregateUDFImpl for Exact {
         match self.totaling(&args) {
             Some(_) => self.accumulator(args),
             None if args.return_type() == &DataType::Float64 && !args.is_distinct => {
-                Ok(Box::new(SlidingDoubles::new(self.kind)))
+                Ok(Sliding::boxed(if self.kind == Kind::Avg { Doubles::avg } else { Doubles::sum }))
             }
             None => self.inexact.create_sliding_accumulator(args),
         }

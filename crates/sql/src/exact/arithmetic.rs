@@ -1,4 +1,4 @@
-//! Checked `+`, `-`, `*` and `/`.
+//! Checked `+`, `-`, `*`, `/`, `<<` and `>>`.
 //!
 //! Each kernel makes one pass without early exits, noting only whether any lane failed. The lane under a NULL holds
 //! an arbitrary value, so a failure is confirmed against the valid lanes before it is reported.
@@ -24,11 +24,14 @@ pub enum Operation {
     Multiply,
     /// Of doubles that were decimals, for which a zero divisor is still an error.
     Divide,
+    ShiftLeft,
+    ShiftRight,
 }
 
-pub fn checked_functions() -> [Arc<ScalarUDF>; 4] {
-    static FUNCTIONS: LazyLock<[Arc<ScalarUDF>; 4]> = LazyLock::new(|| {
-        [Operation::Add, Operation::Subtract, Operation::Multiply, Operation::Divide].map(|operation| {
+pub fn checked_functions() -> [Arc<ScalarUDF>; 6] {
+    static FUNCTIONS: LazyLock<[Arc<ScalarUDF>; 6]> = LazyLock::new(|| {
+        use Operation::*;
+        [Add, Subtract, Multiply, Divide, ShiftLeft, ShiftRight].map(|operation| {
             Arc::new(ScalarUDF::from(Checked { operation, signature: Signature::any(2, Volatility::Immutable) }))
         })
     });
@@ -38,7 +41,9 @@ pub fn checked_functions() -> [Arc<ScalarUDF>; 4] {
 impl Operation {
     /// The checked form of an operator that can overflow.
     pub fn of(operator: Operator) -> Option<Self> {
-        [Self::Add, Self::Subtract, Self::Multiply].into_iter().find(|operation| operation.operator() == operator)
+        [Self::Add, Self::Subtract, Self::Multiply, Self::ShiftLeft, Self::ShiftRight]
+            .into_iter()
+            .find(|operation| operation.operator() == operator)
     }
 
     /// Whether there is a kernel for these coerced types. Arrow checks the other decimal widths itself.
@@ -57,6 +62,8 @@ impl Operation {
             Self::Subtract => Operator::Minus,
             Self::Multiply => Operator::Multiply,
             Self::Divide => Operator::Divide,
+            Self::ShiftLeft => Operator::BitwiseShiftLeft,
+            Self::ShiftRight => Operator::BitwiseShiftRight,
         }
     }
 }
@@ -74,6 +81,8 @@ impl ScalarUDFImpl for Checked {
             Operation::Subtract => "checked_subtract",
             Operation::Multiply => "checked_multiply",
             Operation::Divide => "checked_divide",
+            Operation::ShiftLeft => "checked_shift_left",
+            Operation::ShiftRight => "checked_shift_right",
         }
     }
 
@@ -132,6 +141,11 @@ impl Operands<'_> {
                 match operation {
                     Operation::Add => self.zip::<$type>(|a, b| a.overflowing_add(b)),
                     Operation::Subtract => self.zip::<$type>(|a, b| a.overflowing_sub(b)),
+                    Operation::ShiftLeft => self.zip::<$type>(|a, b| {
+                        let shifted = a.unbounded_shl(places(b));
+                        (shifted, i128::from(b) < 0 || shifted.unbounded_shr(places(b)) != a)
+                    }),
+                    Operation::ShiftRight => self.zip::<$type>(|a, b| (a.unbounded_shr(places(b)), i128::from(b) < 0)),
                     _ => self.zip::<$type>(|a, b| a.overflowing_mul(b)),
                 }
             };
@@ -201,6 +215,10 @@ impl Operands<'_> {
         }
         Some(Arc::new(result.with_data_type(self.result.clone())))
     }
+}
+
+fn places(count: impl TryInto<u32>) -> u32 {
+    count.try_into().unwrap_or(u32::MAX)
 }
 
 /// Nearly all decimals fit 64 bits. Their product takes one instruction, and always has at most 38 digits.

@@ -10,7 +10,7 @@ use super::arithmetic::Operation;
 use super::round;
 use crate::rewrite::rewrite_expressions;
 
-/// Replaces integer and decimal `+`, `-`, `*` and negation with functions that fail on overflow, and `round` of a
+/// Replaces integer and decimal `+`, `-`, `*`, shifts and negation with functions that fail on overflow, and `round` of a
 /// double with ours. It runs after type coercion, when operand types are known, and before constant folding,
 /// which would wrap around too.
 #[derive(Debug)]

@@ -25,7 +25,7 @@ pub use arithmetic::{Operation, checked_functions};
 pub use check::CheckArithmetic;
 pub use floats::{DivideDecimalsAsDoubles, PreferFloats};
 pub use mean::mean;
-pub use spread::spread_functions;
+pub use spread::with_sliding_moments;
 
 /// The largest magnitude of 38 digits. An `i128` holds a little more, which a decimal must not.
 const MAX_DECIMAL: u128 = 10_u128.pow(38) - 1;

@@ -1,55 +1,74 @@
-//! `sum` and `avg` of doubles over a frame that moves.
+//! Aggregates of doubles over a frame that moves.
 //!
 //! DataFusion subtracts each value that leaves the frame. A large one has rounded the small ones away by then, and an
-//! infinity leaves NaN behind for good. Here a frame's total is only ever made from the values that are in it.
+//! infinity leaves NaN behind for good. Here a frame's result is only ever made from the values that are in it.
+
+use std::fmt::Debug;
 
 use arrow::array::{ArrayRef, AsArray};
-use arrow::datatypes::Float64Type;
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, Float64Type};
 use datafusion::common::{Result, ScalarValue, internal_err};
 use datafusion::logical_expr::Accumulator;
 
-use super::aggregate::Kind;
+/// What an aggregate needs to know of some rows. The default is that of none.
+pub trait Summary: Copy + Debug + Default + Send + Sync + 'static {
+    /// Of one row, from its first and its last argument, which may be the same.
+    fn of(first: f64, last: f64) -> Self;
+
+    fn with(self, other: Self) -> Self;
+}
 
 /// A queue made of two stacks.
 #[derive(Debug)]
-pub struct SlidingDoubles {
-    kind: Kind,
-    /// For each of the older values, the oldest last, the total of itself and those before it here.
-    older_totals: Vec<f64>,
-    newer: Vec<f64>,
-    newer_total: f64,
+pub struct Sliding<S> {
+    finish: fn(S) -> Option<f64>,
+    /// For each of the older rows, the oldest last, the summary of itself and those before it here.
+    older: Vec<S>,
+    newer: Vec<S>,
+    all_newer: S,
 }
 
-impl SlidingDoubles {
-    pub fn new(kind: Kind) -> Self {
-        Self { kind, older_totals: Vec::new(), newer: Vec::new(), newer_total: 0. }
+impl<S: Summary> Sliding<S> {
+    pub fn boxed(finish: fn(S) -> Option<f64>) -> Box<dyn Accumulator> {
+        Box::new(Self { finish, older: Vec::new(), newer: Vec::new(), all_newer: S::default() })
     }
 
     fn drop_oldest(&mut self) {
-        if self.older_totals.is_empty() {
-            let mut total = 0.;
-            for value in self.newer.drain(..).rev() {
-                total += value;
-                self.older_totals.push(total);
+        if self.older.is_empty() {
+            let mut summary = S::default();
+            for row in self.newer.drain(..).rev() {
+                summary = summary.with(row);
+                self.older.push(summary);
             }
-            self.newer_total = 0.;
+            self.all_newer = S::default();
         }
-        self.older_totals.pop();
+        self.older.pop();
     }
 }
 
-impl Accumulator for SlidingDoubles {
+/// Leaves out the rows with a NULL.
+fn for_each_row(arguments: &[ArrayRef], mut visit: impl FnMut(f64, f64)) -> Result<()> {
+    let doubles = |values: &ArrayRef| match values.as_primitive_opt::<Float64Type>() {
+        Some(doubles) => Ok(doubles.clone()),
+        None => cast(values, &DataType::Float64).map(|doubles| doubles.as_primitive().clone()),
+    };
+    let (first, last) = (doubles(&arguments[0])?, doubles(&arguments[arguments.len() - 1])?);
+    first.iter().zip(&last).filter_map(|(first, last)| first.zip(last)).for_each(|(first, last)| visit(first, last));
+    Ok(())
+}
+
+impl<S: Summary> Accumulator for Sliding<S> {
     fn update_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
-        for value in values[0].as_primitive::<Float64Type>().iter().flatten() {
-            self.newer.push(value);
-            self.newer_total += value;
-        }
-        Ok(())
+        for_each_row(values, |first, last| {
+            let row = S::of(first, last);
+            self.newer.push(row);
+            self.all_newer = self.all_newer.with(row);
+        })
     }
 
     fn retract_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
-        (values[0].null_count()..values[0].len()).for_each(|_| self.drop_oldest());
-        Ok(())
+        for_each_row(values, |_, _| self.drop_oldest())
     }
 
     fn supports_retract_batch(&self) -> bool {
@@ -57,14 +76,12 @@ impl Accumulator for SlidingDoubles {
     }
 
     fn evaluate(&mut self) -> Result<ScalarValue> {
-        let count = self.older_totals.len() + self.newer.len();
-        let total = self.older_totals.last().unwrap_or(&0.) + self.newer_total;
-        let result = if self.kind == Kind::Avg { total / count as f64 } else { total };
-        Ok(ScalarValue::Float64((count > 0).then_some(result)))
+        let frame = self.older.last().copied().unwrap_or_default().with(self.all_newer);
+        Ok(ScalarValue::Float64((self.finish)(frame)))
     }
 
     fn size(&self) -> usize {
-        size_of::<Self>() + size_of::<f64>() * (self.older_totals.capacity() + self.newer.capacity())
+        size_of::<Self>() + size_of::<S>() * (self.older.capacity() + self.newer.capacity())
     }
 
     fn state(&mut self) -> Result<Vec<ScalarValue>> {
@@ -73,5 +90,31 @@ impl Accumulator for SlidingDoubles {
 
     fn merge_batch(&mut self, _: &[ArrayRef]) -> Result<()> {
         internal_err!("a window's frame has no partial state")
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Doubles {
+    count: f64,
+    total: f64,
+}
+
+impl Doubles {
+    pub fn sum(self) -> Option<f64> {
+        (self.count > 0.).then_some(self.total)
+    }
+
+    pub fn avg(self) -> Option<f64> {
+        Some(self.sum()? / self.count)
+    }
+}
+
+impl Summary for Doubles {
+    fn of(value: f64, _: f64) -> Self {
+        Self { count: 1., total: value }
+    }
+
+    fn with(self, other: Self) -> Self {
+        Self { count: self.count + other.count, total: self.total + other.total }
     }
 }

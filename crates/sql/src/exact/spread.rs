@@ -1,41 +1,47 @@
-//! Variance and standard deviation over a frame that moves.
-//!
-//! DataFusion takes each value that leaves the frame back out of its moments, and a large one leaves its rounding error
-//! behind for good. As in `sliding`, a frame's moments are made only from the values that are in it.
+//! Variance, covariance, correlation and regression over a frame that moves. See `sliding` for why.
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray};
-use arrow::compute::cast;
-use arrow::datatypes::{DataType, FieldRef, Float64Type};
-use datafusion::common::{Result, ScalarValue, internal_err};
-use datafusion::functions_aggregate::stddev::{stddev_pop_udaf, stddev_udaf};
-use datafusion::functions_aggregate::variance::{var_pop_udaf, var_samp_udaf};
+use arrow::datatypes::{DataType, FieldRef};
+use datafusion::common::Result;
 use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
 use datafusion::logical_expr::utils::AggregateOrderSensitivity;
 use datafusion::logical_expr::{Accumulator, AggregateUDF, AggregateUDFImpl, GroupsAccumulator, Signature};
 
-pub fn spread_functions() -> [Arc<AggregateUDF>; 4] {
-    let functions = [
-        (var_samp_udaf(), Measure { of_sample: true, is_root: false }),
-        (var_pop_udaf(), Measure { of_sample: false, is_root: false }),
-        (stddev_udaf(), Measure { of_sample: true, is_root: true }),
-        (stddev_pop_udaf(), Measure { of_sample: false, is_root: true }),
-    ];
-    functions.map(|(usual, measure)| Arc::new(AggregateUDF::from(Spread { usual, measure })))
+use super::sliding::{Sliding, Summary};
+
+/// Ours, if DataFusion's function is one of these.
+pub fn with_sliding_moments(usual: Arc<AggregateUDF>) -> Arc<AggregateUDF> {
+    match measure(usual.name()) {
+        Some(_) => Arc::new(AggregateUDF::from(Spread { usual })),
+        None => usual,
+    }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-struct Measure {
-    of_sample: bool,
-    is_root: bool,
+/// With one argument, `x` and `y` are the same. Each is NULL where DataFusion's is in other frames.
+fn measure(name: &str) -> Option<fn(Moments) -> Option<f64>> {
+    Some(match name {
+        "var" | "covar_samp" => |rows| rows.covariance(1.),
+        "var_pop" | "covar_pop" => |rows| rows.covariance(0.),
+        "stddev" => |rows| rows.covariance(1.).map(f64::sqrt),
+        "stddev_pop" => |rows| rows.covariance(0.).map(f64::sqrt),
+        "corr" => Moments::correlation,
+        "regr_r2" => |rows| rows.correlation().map(|correlation| correlation * correlation),
+        "regr_slope" => Moments::slope,
+        "regr_intercept" => |rows| Some(rows.mean_y - rows.slope()? * rows.mean_x),
+        "regr_avgx" => |rows| rows.if_any(rows.mean_x),
+        "regr_avgy" => |rows| rows.if_any(rows.mean_y),
+        "regr_sxx" => |rows| rows.if_any(rows.xx),
+        "regr_syy" => |rows| rows.if_any(rows.yy),
+        "regr_sxy" => |rows| rows.if_any(rows.xy),
+        _ => return None,
+    })
 }
 
 /// DataFusion's function in all but moving frames.
 #[derive(Debug, PartialEq, Eq, Hash)]
 struct Spread {
     usual: Arc<AggregateUDF>,
-    measure: Measure,
 }
 
 impl AggregateUDFImpl for Spread {
@@ -64,11 +70,10 @@ impl AggregateUDFImpl for Spread {
     }
 
     fn create_sliding_accumulator(&self, args: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
-        if args.is_distinct {
-            return self.usual.create_sliding_accumulator(args);
+        match measure(self.name()) {
+            Some(measure) if !args.is_distinct => Ok(Sliding::boxed(measure)),
+            _ => self.usual.create_sliding_accumulator(args),
         }
-        let (older, newer, newer_moments) = Default::default();
-        Ok(Box::new(SlidingSpread { measure: self.measure, older, newer, newer_moments }))
     }
 
     fn groups_accumulator_supported(&self, args: AccumulatorArgs) -> bool {
@@ -84,88 +89,56 @@ impl AggregateUDFImpl for Spread {
     }
 }
 
+/// `xx`, `yy` and `xy` total the products of the distances from the means.
 #[derive(Clone, Copy, Debug, Default)]
 struct Moments {
     count: f64,
-    mean: f64,
-    /// Of the distances from the mean.
-    squares: f64,
+    mean_x: f64,
+    mean_y: f64,
+    xx: f64,
+    yy: f64,
+    xy: f64,
 }
 
 impl Moments {
-    fn of(value: f64) -> Self {
-        Self { count: 1., mean: value, squares: if value.is_finite() { 0. } else { f64::NAN } }
+    fn if_any(self, value: f64) -> Option<f64> {
+        (self.count > 0.).then_some(value)
+    }
+
+    fn covariance(self, lost_freedom: f64) -> Option<f64> {
+        (self.count > lost_freedom).then(|| self.xy / (self.count - lost_freedom))
+    }
+
+    fn correlation(self) -> Option<f64> {
+        (self.count > 1. && self.xx != 0. && self.yy != 0.).then(|| self.xy / self.xx.sqrt() / self.yy.sqrt())
+    }
+
+    fn slope(self) -> Option<f64> {
+        (self.count > 1. && self.xx != 0.).then(|| self.xy / self.xx)
+    }
+}
+
+impl Summary for Moments {
+    fn of(y: f64, x: f64) -> Self {
+        let [xx, yy] = [x, y].map(|value| if value.is_finite() { 0. } else { f64::NAN });
+        Self { count: 1., mean_x: x, mean_y: y, xx, yy, xy: xx + yy }
     }
 
     fn with(self, other: Self) -> Self {
         if self.count == 0. || other.count == 0. {
             return if self.count == 0. { other } else { self };
         }
-        let (count, apart) = (self.count + other.count, other.mean - self.mean);
+        let (count, x_apart, y_apart) =
+            (self.count + other.count, other.mean_x - self.mean_x, other.mean_y - self.mean_y);
         let share = other.count / count;
-        let squares = self.squares + other.squares + apart * apart * self.count * share;
-        Self { count, mean: self.mean + apart * share, squares }
-    }
-}
-
-/// A queue made of two stacks.
-#[derive(Debug)]
-struct SlidingSpread {
-    measure: Measure,
-    /// For each of the older values, the oldest last, the moments of itself and those before it here.
-    older: Vec<Moments>,
-    newer: Vec<f64>,
-    newer_moments: Moments,
-}
-
-impl SlidingSpread {
-    fn drop_oldest(&mut self) {
-        if self.older.is_empty() {
-            let mut moments = Moments::default();
-            for value in self.newer.drain(..).rev() {
-                moments = moments.with(Moments::of(value));
-                self.older.push(moments);
-            }
-            self.newer_moments = Moments::default();
+        let weight = self.count * share;
+        Self {
+            count,
+            mean_x: self.mean_x + x_apart * share,
+            mean_y: self.mean_y + y_apart * share,
+            xx: self.xx + other.xx + x_apart * x_apart * weight,
+            yy: self.yy + other.yy + y_apart * y_apart * weight,
+            xy: self.xy + other.xy + x_apart * y_apart * weight,
         }
-        self.older.pop();
-    }
-}
-
-impl Accumulator for SlidingSpread {
-    fn update_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
-        for value in cast(&values[0], &DataType::Float64)?.as_primitive::<Float64Type>().iter().flatten() {
-            self.newer.push(value);
-            self.newer_moments = self.newer_moments.with(Moments::of(value));
-        }
-        Ok(())
-    }
-
-    fn retract_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
-        (values[0].null_count()..values[0].len()).for_each(|_| self.drop_oldest());
-        Ok(())
-    }
-
-    fn supports_retract_batch(&self) -> bool {
-        true
-    }
-
-    fn evaluate(&mut self) -> Result<ScalarValue> {
-        let moments = self.older.last().copied().unwrap_or_default().with(self.newer_moments);
-        let freedom = moments.count - f64::from(u8::from(self.measure.of_sample));
-        let variance = (freedom > 0.).then(|| moments.squares / freedom);
-        Ok(ScalarValue::Float64(if self.measure.is_root { variance.map(f64::sqrt) } else { variance }))
-    }
-
-    fn size(&self) -> usize {
-        size_of::<Self>() + size_of::<Moments>() * self.older.capacity() + size_of::<f64>() * self.newer.capacity()
-    }
-
-    fn state(&mut self) -> Result<Vec<ScalarValue>> {
-        internal_err!("a window's frame has no partial state")
-    }
-
-    fn merge_batch(&mut self, _: &[ArrayRef]) -> Result<()> {
-        internal_err!("a window's frame has no partial state")
     }
 }

@@ -7,6 +7,8 @@ use datafusion::logical_expr::utils::grouping_set_to_exprlist;
 use datafusion::logical_expr::{Aggregate, Expr, FetchType, Join, JoinType, LogicalPlan, TableScan};
 use itertools::Itertools;
 
+use crate::repair::plain_float;
+
 /// For a table without statistics.
 const UNKNOWN_ROWS: f64 = 1_000.;
 const DEFAULT_BYTES: f64 = 16.;
@@ -247,6 +249,7 @@ pub fn column_index(expr: &Expr, schema: &DFSchema) -> Option<usize> {
         Expr::Column(column) => schema.maybe_index_of_column(column),
         Expr::Alias(alias) => column_index(&alias.expr, schema),
         Expr::Cast(cast) => column_index(&cast.expr, schema),
+        Expr::ScalarFunction(call) if call.func == *plain_float() => column_index(&call.args[0], schema),
         _ => None,
     }
 }

@@ -2,8 +2,8 @@
 
 mod false_keys;
 mod far_dates;
-mod float_keys;
 mod hidden_casts;
+mod keys;
 mod multisets;
 mod pushdown;
 mod refusals;
@@ -14,12 +14,12 @@ mod wire;
 
 pub use false_keys::{RULES_THAT_TRUST_KEYS, TablesWithoutKeys, WithoutKeys};
 pub use far_dates::CompareInMicroseconds;
-pub use float_keys::{PlainFloatKeys, plain_float};
 pub use hidden_casts::NameCastArguments;
+pub use keys::{PlainKeys, plain_float, plain_joins_and_groups};
 pub use multisets::NumberCopies;
 pub use pushdown::PushDownFilterSafely;
 pub use refusals::RefuseMisreadings;
-pub use spans::{JustifySpans, KeepHoursOfDates, span_functions};
+pub use spans::{JustifyDifferences, KeepHoursOfDates, span_functions};
 pub use subqueries::{CompareWithTotals, NameSubqueryValues, refuse_correlated};
 pub use using::{refuse_using, write_out_using};
 pub use wire::fit_for_wire;

@@ -27,19 +27,23 @@ impl AnalyzerRule for RefuseMisreadings {
 
 fn objection(expr: &Expr, schema: &DFSchema) -> Option<&'static str> {
     // Arrow compares months, then days, then the rest, so a day would exceed 25 hours.
-    let is_extreme_interval = |name: &str, args: &[Expr]| {
-        ["min", "max"].contains(&name)
+    let compares_intervals = |name: &str, is_distinct: bool, args: &[Expr]| {
+        (["min", "max"].contains(&name) || (is_distinct && name != "count"))
             && args.iter().any(|arg| matches!(arg.get_type(schema), Ok(DataType::Interval(_))))
     };
-    let extreme_interval = "min and max of intervals are not supported; use ORDER BY with LIMIT 1";
+    let of_intervals = "min, max and DISTINCT aggregates of intervals are not supported; use ORDER BY or GROUP BY";
     match expr {
         Expr::Between(between) if between.expr.is_volatile() => {
             Some("BETWEEN would draw a random value twice; give the value a name in a subquery first")
         }
-        Expr::AggregateFunction(call) if is_extreme_interval(call.func.name(), &call.params.args) => {
-            Some(extreme_interval)
+        Expr::AggregateFunction(call)
+            if compares_intervals(call.func.name(), call.params.distinct, &call.params.args) =>
+        {
+            Some(of_intervals)
         }
-        Expr::WindowFunction(call) if is_extreme_interval(call.fun.name(), &call.params.args) => Some(extreme_interval),
+        Expr::WindowFunction(call) if compares_intervals(call.fun.name(), call.params.distinct, &call.params.args) => {
+            Some(of_intervals)
+        }
         _ => None,
     }
 }

@@ -3,109 +3,118 @@
 //! Arrow keeps an interval as months, days and nanoseconds, and compares those one after another. A difference is all
 //! nanoseconds, so `delivered - shipped > INTERVAL '3' DAY` would never hold.
 
+use std::cmp::Ordering;
 use std::sync::{Arc, LazyLock};
 
-use arrow::array::AsArray;
+use arrow::array::{AsArray, IntervalMonthDayNanoArray};
 use arrow::datatypes::{DataType, IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit, TimeUnit};
 use datafusion::common::config::ConfigOptions;
-use datafusion::common::tree_node::{Transformed, TransformedResult};
+use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, Result, ScalarValue, exec_datafusion_err};
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr};
 use datafusion::logical_expr::{
-    BinaryExpr, ColumnarValue, Expr, ExprSchemable, LogicalPlan, Operator, ScalarUDF, Volatility, cast, create_udf,
+    ColumnarValue, Expr, ExprSchemable, LogicalPlan, ScalarUDF, Signature, SimpleScalarUDF, Volatility, cast,
+    create_udf,
 };
 use datafusion::optimizer::AnalyzerRule;
 use datafusion::sql::sqlparser::ast::BinaryOperator;
 
 use crate::rewrite::rewrite_expressions;
 
-const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
+pub const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
 const DAY_NANOS: i128 = 86_400_000_000_000;
 const MONTH_DAYS: i128 = 30;
 
-/// PostgreSQL's functions of these names: the first carries hours over into days, the second also days into months.
-pub fn span_functions() -> &'static [Arc<ScalarUDF>; 2] {
-    static FUNCTIONS: LazyLock<[Arc<ScalarUDF>; 2]> = LazyLock::new(|| {
-        [("justify_hours", false), ("justify_interval", true)].map(|(name, into_months)| {
-            let invoke = Arc::new(move |args: &[ColumnarValue]| {
-                let spans = &ColumnarValue::values_to_arrays(args)?[0];
-                let spans = spans.as_primitive::<IntervalMonthDayNanoType>();
-                let justified = spans.try_unary::<_, IntervalMonthDayNanoType, _>(|span| justify(span, into_months))?;
-                Ok(ColumnarValue::Array(Arc::new(justified)))
-            });
-            Arc::new(create_udf(name, vec![INTERVAL], INTERVAL, Volatility::Immutable, invoke))
-        })
+type Span = Option<IntervalMonthDayNano>;
+
+pub fn span_functions() -> &'static [Arc<ScalarUDF>; 5] {
+    static FUNCTIONS: LazyLock<[Arc<ScalarUDF>; 5]> = LazyLock::new(|| {
+        [
+            justifying("justify_hours", false),
+            justifying("justify_interval", true),
+            choosing("greatest_interval", |a, b| extreme(a, b, Ordering::Greater)),
+            choosing("least_interval", |a, b| extreme(a, b, Ordering::Less)),
+            choosing("nullif_interval", |a, b| a.filter(|_| a.map(length) != b.map(length))),
+        ]
     });
     &FUNCTIONS
 }
 
+pub fn justify_interval() -> &'static Arc<ScalarUDF> {
+    &span_functions()[1]
+}
+
+/// What stands for a function that compares its arguments, if they are intervals.
+pub fn by_length(name: &str) -> Option<&'static Arc<ScalarUDF>> {
+    span_functions()[2..].iter().find(|ours| ours.name().strip_suffix("_interval") == Some(name))
+}
+
+/// As in PostgreSQL, it carries hours over into days, and maybe also days into months.
+fn justifying(name: &str, into_months: bool) -> Arc<ScalarUDF> {
+    let invoke = Arc::new(move |args: &[ColumnarValue]| {
+        let spans = &ColumnarValue::values_to_arrays(args)?[0];
+        let spans = spans.as_primitive::<IntervalMonthDayNanoType>();
+        let justified = spans.try_unary::<_, IntervalMonthDayNanoType, _>(|span| justify(span, into_months))?;
+        Ok(ColumnarValue::Array(Arc::new(justified)))
+    });
+    Arc::new(create_udf(name, vec![INTERVAL], INTERVAL, Volatility::Immutable, invoke))
+}
+
+fn choosing(name: &str, choose: fn(Span, Span) -> Span) -> Arc<ScalarUDF> {
+    let invoke = Arc::new(move |args: &[ColumnarValue]| {
+        let args = ColumnarValue::values_to_arrays(args)?;
+        let mut chosen: IntervalMonthDayNanoArray = args[0].as_primitive().clone();
+        for next in &args[1..] {
+            let pairs = chosen.iter().zip(next.as_primitive::<IntervalMonthDayNanoType>());
+            chosen = pairs.map(|(a, b)| choose(a, b)).collect();
+        }
+        Ok(ColumnarValue::Array(Arc::new(chosen)))
+    });
+    let signature = Signature::variadic(vec![INTERVAL], Volatility::Immutable);
+    Arc::new(ScalarUDF::from(SimpleScalarUDF::new_with_signature(name, signature, INTERVAL, invoke)))
+}
+
+fn extreme(a: Span, b: Span, better: Ordering) -> Span {
+    match (a, b) {
+        (Some(a), Some(b)) if length(b).cmp(&length(a)) == better => Some(b),
+        _ => a.or(b),
+    }
+}
+
+fn length(span: IntervalMonthDayNano) -> i128 {
+    (i128::from(span.months) * MONTH_DAYS + i128::from(span.days)) * DAY_NANOS + i128::from(span.nanoseconds)
+}
+
 fn justify(span: IntervalMonthDayNano, into_months: bool) -> Result<IntervalMonthDayNano> {
-    let month_days = if into_months { i128::from(span.months) * MONTH_DAYS } else { 0 };
-    let nanos = (month_days + i128::from(span.days)) * DAY_NANOS + i128::from(span.nanoseconds);
+    let nanos = length(if into_months { span } else { IntervalMonthDayNano { months: 0, ..span } });
     let days = nanos / DAY_NANOS;
     let (months, days) = if into_months { (days / MONTH_DAYS, days % MONTH_DAYS) } else { (span.months.into(), days) };
     let narrow = |count| i32::try_from(count).map_err(|_| exec_datafusion_err!("overflow of an interval"));
     Ok(IntervalMonthDayNano::new(narrow(months)?, narrow(days)?, (nanos % DAY_NANOS) as i64))
 }
 
-/// Has intervals compared by their length, and `extract` give the hour of a difference and not all its hours. It runs
-/// after type coercion, which has made an interval of any difference that meets one.
+/// Has `extract` give the hour of a difference, and not all its hours.
 #[derive(Debug)]
-pub struct JustifySpans;
+pub struct JustifyDifferences;
 
-impl AnalyzerRule for JustifySpans {
+impl AnalyzerRule for JustifyDifferences {
     fn name(&self) -> &str {
-        "justify_spans"
+        "justify_differences"
     }
 
     fn analyze(&self, plan: LogicalPlan, _config: &ConfigOptions) -> Result<LogicalPlan> {
-        let in_sort = |mut plan| {
-            let LogicalPlan::Sort(sort) = &mut plan else { return Ok(Transformed::no(plan)) };
-            let keys = sort.expr.iter_mut().map(|key| &mut key.expr).collect();
-            let changed = justify_all(keys, &span_functions()[1], false, sort.input.schema())?;
-            Ok(Transformed::new_transformed(plan, changed))
-        };
-        rewrite_expressions(plan, justify_operands)?.transform_up_with_subqueries(in_sort).data()
+        rewrite_expressions(plan, |mut expr, schema| {
+            if let Expr::ScalarFunction(call) = &mut expr
+                && call.name() == "date_part"
+                && let [_, span] = &mut call.args[..]
+                && matches!(span.get_type(schema), Ok(DataType::Duration(_)))
+            {
+                *span = span_functions()[0].call(vec![cast(std::mem::take(span).unalias(), INTERVAL)]);
+                return Ok(Transformed::yes(expr));
+            }
+            Ok(Transformed::no(expr))
+        })
     }
-}
-
-fn justify_operands(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
-    use Operator::*;
-    let [hours, length] = span_functions();
-    let is_extract = matches!(&expr, Expr::ScalarFunction(call) if call.name() == "date_part");
-    let (function, operands): (_, Vec<&mut Expr>) = match &mut expr {
-        Expr::BinaryExpr(BinaryExpr {
-            left,
-            op: Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom,
-            right,
-        }) => (length, vec![left, right]),
-        Expr::Between(between) => (length, vec![&mut between.expr, &mut between.low, &mut between.high]),
-        Expr::InList(list) => (length, list.list.iter_mut().chain([&mut *list.expr]).collect()),
-        Expr::WindowFunction(call) => (length, call.params.order_by.iter_mut().map(|key| &mut key.expr).collect()),
-        // These give one of their arguments, and forty days added to a date are not a month and ten days.
-        Expr::ScalarFunction(call) if is_extract || ["greatest", "least"].contains(&call.name()) => {
-            (hours, call.args.iter_mut().collect())
-        }
-        _ => return Ok(Transformed::no(expr)),
-    };
-    let changed = justify_all(operands, function, is_extract, schema)?;
-    Ok(Transformed::new_transformed(expr, changed))
-}
-
-fn justify_all(operands: Vec<&mut Expr>, function: &ScalarUDF, is_extract: bool, schema: &DFSchema) -> Result<bool> {
-    let mut changed = false;
-    for operand in operands {
-        let is_wanted = match operand.get_type(schema) {
-            Ok(DataType::Duration(_)) => is_extract,
-            Ok(DataType::Interval(IntervalUnit::MonthDayNano)) => !is_extract,
-            _ => false,
-        };
-        if is_wanted {
-            *operand = function.call(vec![std::mem::take(operand).unalias().cast_to(&INTERVAL, schema)?]);
-            changed = true;
-        }
-    }
-    Ok(changed)
 }
 
 /// A date plus some hours is a timestamp. Arrow would give a date, and drop the hours.

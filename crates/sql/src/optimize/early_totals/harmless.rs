@@ -6,6 +6,7 @@ use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::{Expr, ExprSchemable, Operator};
 
 use crate::exact::{Operation, checked_functions};
+use crate::repair::plain_float;
 
 pub fn is_harmless(expr: &Expr, schema: &DFSchema) -> bool {
     expr.exists(|part| Ok(!is_harmless_step(part, schema)?)).is_ok_and(|has_risk| !has_risk)
@@ -23,6 +24,7 @@ fn is_harmless_step(expr: &Expr, schema: &DFSchema) -> Result<bool> {
         Expr::ScalarFunction(call) if call.func == Operation::Divide.function() => {
             matches!(call.args[1].as_literal(), Some(ScalarValue::Float64(Some(divisor))) if *divisor != 0.)
         }
+        Expr::ScalarFunction(call) if call.func == *plain_float() => true,
         // Short of 38 digits, the type of a decimal result has room for any operands.
         Expr::ScalarFunction(call) if checked_functions().contains(&call.func) => {
             matches!(expr.get_type(schema)?, DataType::Decimal128(..38, _))

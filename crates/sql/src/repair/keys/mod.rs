@@ -1,0 +1,168 @@
+//! Floats and intervals, wherever they are compared, sorted, grouped or joined.
+//!
+//! Arrow goes by their bits. That parts 0.0 from -0.0 and a month from 30 days, and puts the NaN that arithmetic makes
+//! before every number, but the one that is written as a literal after them. So each is given its one plain form first.
+
+mod floats;
+mod groups;
+
+use arrow::datatypes::{DataType, IntervalUnit};
+use datafusion::common::config::ConfigOptions;
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::{DFSchema, Result};
+use datafusion::logical_expr::utils::merge_schema;
+use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, SortExpr, cast};
+use datafusion::optimizer::AnalyzerRule;
+pub use floats::plain_float;
+
+use super::spans::{INTERVAL, by_length, justify_interval};
+use crate::rewrite::rewrite_expressions;
+
+/// Runs after type coercion, and before constants are folded.
+#[derive(Debug)]
+pub struct PlainKeys;
+
+impl AnalyzerRule for PlainKeys {
+    fn name(&self) -> &str {
+        "plain_keys"
+    }
+
+    fn analyze(&self, plan: LogicalPlan, _config: &ConfigOptions) -> Result<LogicalPlan> {
+        let in_sort = |mut plan| {
+            let LogicalPlan::Sort(sort) = &mut plan else { return Ok(Transformed::no(plan)) };
+            let changed = make_plain(sorted_by(&mut sort.expr), sort.input.schema());
+            Ok(Transformed::new_transformed(plan, changed))
+        };
+        rewrite_expressions(plan, in_expression)?.transform_up_with_subqueries(in_sort).data()
+    }
+}
+
+/// Runs after the optimizer, which has made joins and groups of subqueries, set operations and `DISTINCT`.
+pub fn plain_joins_and_groups(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let rewrite = |plan| match plan {
+        LogicalPlan::Aggregate(aggregate) => groups::by_plain_keys(aggregate),
+        LogicalPlan::Join(mut join) => {
+            let mut changed = make_plain(join.on.iter_mut().map(|(left, _)| left), join.left.schema());
+            changed |= make_plain(join.on.iter_mut().map(|(_, right)| right), join.right.schema());
+            if let Some(filter) = join.filter.take() {
+                let schema = merge_schema(&[&join.left, &join.right]);
+                let filter = filter.transform_up(|expr| in_expression(expr, &schema))?;
+                (join.filter, changed) = (Some(filter.data), changed | filter.transformed);
+            }
+            Ok(Transformed::new_transformed(LogicalPlan::Join(join), changed))
+        }
+        other => Ok(Transformed::no(other)),
+    };
+    plan.transform_up_with_subqueries(rewrite).data()
+}
+
+fn in_expression(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
+    let mut changed = make_plain(keys_of(&mut expr), schema);
+    let is_float = |value: &&mut Expr| value.get_type(schema).is_ok_and(|is| is.is_floating());
+    changed |= make_plain(candidates_of(&mut expr).iter_mut().filter(is_float), schema);
+    // An interval must stay as it is: forty days added to a date are not a month and ten days.
+    if let Expr::ScalarFunction(call) = &mut expr
+        && let Some(function) = by_length(call.func.name())
+        && call.args.iter().all(|arg| arg.get_type(schema).is_ok_and(|is| is_mixed_interval(&is)))
+    {
+        let (original, spans) = (call.args[0].get_type(schema)?, call.args.drain(..).map(|arg| cast(arg, INTERVAL)));
+        let chosen = function.call(spans.collect());
+        return Ok(Transformed::yes(if original == INTERVAL { chosen } else { cast(chosen, original) }));
+    }
+    Ok(Transformed::new_transformed(expr, changed))
+}
+
+/// What is compared, and is no part of the result.
+fn keys_of(expr: &mut Expr) -> Vec<&mut Expr> {
+    use Operator::*;
+    match expr {
+        _ if is_correlation(expr) => Vec::new(),
+        Expr::BinaryExpr(BinaryExpr {
+            left,
+            op: Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom,
+            right,
+        }) => vec![left, right],
+        Expr::Between(between) => vec![&mut between.expr, &mut between.low, &mut between.high],
+        Expr::InList(list) => list.list.iter_mut().chain([&mut *list.expr]).collect(),
+        Expr::Case(case) => match &mut case.expr {
+            Some(value) => case.when_then_expr.iter_mut().map(|(when, _)| &mut **when).chain([&mut **value]).collect(),
+            None => Vec::new(),
+        },
+        Expr::AggregateFunction(call) => {
+            let counts_distinct = call.params.distinct && call.func.name() == "count";
+            let counted = call.params.args.iter_mut().filter(|_| counts_distinct);
+            sorted_by(&mut call.params.order_by).chain(counted).collect()
+        }
+        Expr::WindowFunction(call) => {
+            let counts_distinct = call.params.distinct && call.fun.name() == "count";
+            let counted = call.params.args.iter_mut().filter(|_| counts_distinct);
+            call.params.partition_by.iter_mut().chain(sorted_by(&mut call.params.order_by)).chain(counted).collect()
+        }
+        _ => Vec::new(),
+    }
+}
+
+/// What is compared, and may become the result.
+fn candidates_of(expr: &mut Expr) -> &mut [Expr] {
+    const SCALARS: [&str; 3] = ["greatest", "least", "nullif"];
+    const AGGREGATES: [&str; 4] = ["min", "max", "median", "percentile_cont"];
+    match expr {
+        Expr::ScalarFunction(call) => {
+            if SCALARS.contains(&call.name()) {
+                &mut call.args
+            } else {
+                &mut []
+            }
+        }
+        Expr::AggregateFunction(call) => {
+            let compares = call.params.distinct || AGGREGATES.contains(&call.func.name());
+            if compares { call.params.args.get_mut(..1).unwrap_or_default() } else { &mut [] }
+        }
+        Expr::WindowFunction(call) => {
+            let compares = call.params.distinct || AGGREGATES.contains(&call.fun.name());
+            if compares { call.params.args.get_mut(..1).unwrap_or_default() } else { &mut [] }
+        }
+        _ => &mut [],
+    }
+}
+
+/// It will be the key of a join, which for a subquery with totals it can be only while its columns are bare.
+fn is_correlation(expr: &Expr) -> bool {
+    matches!(expr, Expr::BinaryExpr(BinaryExpr { op: Operator::Eq, .. }))
+        && expr.contains_outer()
+        && expr.any_column_refs()
+}
+
+fn sorted_by(order: &mut [SortExpr]) -> impl Iterator<Item = &mut Expr> {
+    order.iter_mut().map(|key| &mut key.expr)
+}
+
+/// Whether it has parts that add up to the same length in several ways.
+fn is_mixed_interval(data_type: &DataType) -> bool {
+    matches!(data_type, DataType::Interval(IntervalUnit::MonthDayNano | IntervalUnit::DayTime))
+}
+
+fn make_plain<'a>(keys: impl IntoIterator<Item = &'a mut Expr>, schema: &DFSchema) -> bool {
+    let mut changed = false;
+    for key in keys {
+        if let Some(plain) = plain_form(key, schema) {
+            (*key, changed) = (plain, true);
+        }
+    }
+    changed
+}
+
+/// `None` if it has it already.
+fn plain_form(key: &Expr, schema: &DFSchema) -> Option<Expr> {
+    if matches!(key, Expr::ScalarFunction(call) if [plain_float(), justify_interval()].contains(&&call.func)) {
+        return None;
+    }
+    let value = || key.clone().unalias();
+    match key.get_type(schema).ok()? {
+        DataType::Float32 | DataType::Float64 => Some(plain_float().call(vec![value()])),
+        span if is_mixed_interval(&span) => {
+            Some(justify_interval().call(vec![value().cast_to(&INTERVAL, schema).ok()?]))
+        }
+        _ => None,
+    }
+}

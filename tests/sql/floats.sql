@@ -1,0 +1,23 @@
+-- The table `odd` has both zeros, and NaNs of both signs, as doubles (x) and as reals (r).
+SELECT id, x > 1, x <= 1, r >= 1, r < x, x BETWEEN -9 AND 9, x = CAST('nan' AS DOUBLE), x IS DISTINCT FROM -x FROM odd;
+SELECT id FROM odd WHERE x > 1;
+SELECT id FROM odd WHERE r < 1 OR x <> -x;
+SELECT id FROM odd WHERE x IN (0, CAST('nan' AS DOUBLE), 7, 8, 9);
+SELECT id, CASE x WHEN 0 THEN 'zero' WHEN CAST('nan' AS DOUBLE) THEN 'nan' END, nullif(x, 0), greatest(x, 1), least(r, 1) FROM odd;
+SELECT x > 1, x < 1 FROM (SELECT y * 0 AS x FROM (SELECT CAST('inf' AS DOUBLE) AS y) a) b;
+SELECT x > 1 FROM (SELECT sum(x) AS x FROM odd WHERE abs(x) = CAST('inf' AS DOUBLE)) t;
+SELECT min(x), max(x), min(r), max(r), count(DISTINCT x), count(DISTINCT r) FROM odd;
+SELECT id % 5, min(x), max(x), min(r), max(r) FROM odd GROUP BY 1;
+SELECT id, min(x) OVER w, max(r) OVER w FROM odd WINDOW w AS (ORDER BY id ROWS 2 PRECEDING);
+SELECT array_agg(id ORDER BY x, id), array_agg(id ORDER BY r DESC, id) FROM odd;
+SELECT x, count(*) FROM odd GROUP BY x;
+SELECT x, r, count(*), grouping(x) FROM odd GROUP BY CUBE (x, r);
+SELECT DISTINCT r FROM odd;
+SELECT x FROM odd INTERSECT SELECT -x FROM odd;
+SELECT x FROM odd EXCEPT ALL SELECT -x FROM odd WHERE id < 20;
+SELECT a.id, b.id FROM odd a JOIN odd b ON a.x = b.x;
+SELECT a.id, b.id FROM odd a LEFT JOIN odd b ON a.id = b.id + 1 AND a.x > b.r;
+SELECT id FROM odd WHERE x IN (SELECT x FROM odd WHERE id < 3);
+SELECT id FROM odd WHERE x NOT IN (SELECT x FROM odd WHERE id < 3);
+SELECT id FROM odd WHERE x >= ALL (SELECT x FROM odd WHERE x IS NOT NULL);
+SELECT id, (SELECT count(*) FROM odd b WHERE b.x = a.x) FROM odd a;
