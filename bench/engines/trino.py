@@ -48,6 +48,8 @@ RETRIES = {
     "task-retry-attempts-per-task": 20,
     "fault-tolerant-execution-task-memory": "512MB",
     "fault-tolerant-execution-coordinator-task-memory": "256MB",
+    # At the default of 512 MB, one worker would scan a small table alone.
+    "fault-tolerant-execution-arbitrary-distribution-compute-task-target-size-min": "64MB",
 }
 SPELLINGS = {"md5": "lower(to_hex(md5(to_utf8({}))))", "ascii": "codepoint(CAST({} AS varchar(1)))"}
 
