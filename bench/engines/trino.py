@@ -50,6 +50,8 @@ RETRIES = {
     "fault-tolerant-execution-coordinator-task-memory": "256MB",
     # At the default of 512 MB, one worker would scan a small table alone.
     "fault-tolerant-execution-arbitrary-distribution-compute-task-target-size-min": "64MB",
+    # Every task writes an object for each partition. The default of 50 is meant for more cores than a fleet here has.
+    "fault-tolerant-execution-max-partition-count": 16,
 }
 SPELLINGS = {"md5": "lower(to_hex(md5(to_utf8({}))))", "ascii": "codepoint(CAST({} AS varchar(1)))"}
 
