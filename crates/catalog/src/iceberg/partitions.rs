@@ -23,19 +23,14 @@ fn ordering_field<'a>(spec: &'a PartitionSpec, column: &TableColumn) -> Option<(
     spec.fields().iter().enumerate().rfind(|(_, field)| orders(field))
 }
 
-/// For a file of `rows` rows in this partition.
-pub fn range_of_file(
-    spec: &PartitionSpec,
-    partition: &[Option<PrimitiveLiteral>],
-    rows: u64,
-    column: &TableColumn,
-) -> Range {
+/// For any one row in this partition.
+pub fn range_of_row(spec: &PartitionSpec, partition: &[Option<PrimitiveLiteral>], column: &TableColumn) -> Range {
     match ordering_field(spec, column).and_then(|(position, field)| Some((field, partition.get(position)?))) {
         Some((field, Some(value))) => {
             let (min, max) = sources(field.transform, value, column.field.data_type());
             (min, max, Some(0))
         }
-        Some((_, None)) => (None, None, Some(rows)),
+        Some((_, None)) => (None, None, Some(1)),
         None => (None, None, None),
     }
 }

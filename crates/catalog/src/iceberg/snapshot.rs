@@ -1,5 +1,6 @@
 //! One Iceberg snapshot. Pinning it reads the list of its manifests; a scan reads only those that it cannot rule out.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use arrow::array::UInt64Array;
@@ -9,11 +10,12 @@ use futures::{Stream, StreamExt, TryStreamExt, stream};
 use iceberg::spec::{
     DataContentType, ManifestContentType, ManifestFile, ManifestList, PartitionSpec, TableMetadata, Transform,
 };
+use itertools::Itertools;
 use tokio::sync::Semaphore;
 
 use super::deletes::DeleteIndex;
 use super::location::Locator;
-use super::manifest::{Entry, Manifest, Manifests};
+use super::manifest::{Entry, Manifest, Manifests, Partition};
 use super::types::{self, Names};
 use super::{Iceberg, off_thread, partitions, statistics};
 use crate::clustering::Clustering;
@@ -27,6 +29,8 @@ use crate::table::{Pruned, Snapshot};
 /// For each scan. Fetches hide the store's latency; parsers are few, so that a huge scan leaves the cores to others.
 const CONCURRENT_FETCHES: usize = 16;
 pub const CONCURRENT_PARSERS: usize = 4;
+/// Of the manifests that one scan has under way. Decoded, they take some fifteen times as much.
+const FETCHING_BYTES: i64 = 16 << 20;
 
 /// Bounds the memory that planning one scan takes. At 256 MiB a file this is 128 TiB.
 const MOST_FILES_IN_A_SCAN: usize = 500_000;
@@ -83,7 +87,17 @@ impl IcebergSnapshot {
         let get = move |position: usize| async move {
             Ok((position, self.manifests.get(&self.table.listed[position], &self.table.locator, parsers).await?))
         };
-        stream::iter(chosen).map(get).buffered(CONCURRENT_FETCHES)
+        let (mut batches, mut room) = (Vec::new(), 0);
+        for position in chosen {
+            let bytes = self.table.listed[position].manifest_length.max(0);
+            if batches.is_empty() || bytes > room {
+                batches.push(Vec::new());
+                room = FETCHING_BYTES;
+            }
+            room -= bytes;
+            batches.last_mut().expect("one was begun").push(position);
+        }
+        stream::iter(batches).flat_map(move |batch| stream::iter(batch).map(get).buffered(CONCURRENT_FETCHES))
     }
 }
 
@@ -176,30 +190,10 @@ struct Scan {
 impl Scan {
     fn extend(&self, mut pruned: Pruned, listed: &ManifestFile, manifest: &Manifest) -> Result<Pruned> {
         let spec = self.table.spec(listed)?;
-        let column = |position: usize| &self.table.columns[self.read[position]];
-        let by_statistics = self.pruner.keep(&manifest.rows, |position| manifest.bounds(column(position)));
-        let by_partition = self.pruner.keep(&manifest.rows, |position| {
-            let range = |entry: &Entry| partitions::range_of_file(spec, &entry.partition, entry.rows, column(position));
-            Bounds::from_scalars(column(position).field.data_type(), manifest.entries.iter().map(range).collect())
-        });
-        let mut buckets = Vec::new();
-        for (position, field) in spec.fields().iter().enumerate() {
-            let source = (0..self.read.len()).find(|source| column(*source).key == field.source_id);
-            let required = source.into_iter().flat_map(|source| self.pruner.required_values(source));
-            buckets
-                .extend(required.filter_map(|values| Some((position, partitions::buckets(field.transform, &values)?))));
-        }
-        let in_buckets = |entry: &Entry| {
-            buckets.iter().all(|(position, wanted)| match entry.partition.get(*position) {
-                Some(bucket) => bucket.as_ref().is_some_and(|bucket| wanted.contains(bucket)),
-                None => true,
-            })
-        };
-        let kept = manifest
-            .entries
-            .iter()
-            .enumerate()
-            .filter(|(n, entry)| by_statistics[*n] && by_partition[*n] && in_buckets(entry));
+        let by_statistics = self.pruner.keep(&manifest.rows, |position| manifest.bounds(self.column(position)));
+        let partitions = self.partitions(spec, manifest);
+        let numbered = manifest.entries.iter().enumerate();
+        let kept = numbered.filter(|(n, entry)| by_statistics[*n] && partitions.contains(&entry.partition));
         // A manifest has bounds only for whole files, so a file's extents all get the same.
         let mut entries = Vec::new();
         for (number, entry) in kept {
@@ -208,9 +202,41 @@ impl Scan {
             pruned.splits.push(split);
         }
         for (position, found) in pruned.clusterings.iter_mut().enumerate() {
-            *found = found.take().and_then(|found| found.extended(manifest.bounds(column(position)), &entries));
+            *found = found.take().and_then(|found| found.extended(manifest.bounds(self.column(position)), &entries));
         }
         Ok(pruned)
+    }
+
+    /// Those of a manifest that may hold a passing row. Each is judged once, however many files it has.
+    fn partitions<'a>(&self, spec: &PartitionSpec, manifest: &'a Manifest) -> HashSet<&'a Partition> {
+        let all: Vec<_> = manifest.entries.iter().map(|entry| &entry.partition).dedup().unique().collect();
+        let in_range = self.pruner.keep(&UInt64Array::from_value(1, all.len()), |position| {
+            let column = self.column(position);
+            let ranges = all.iter().map(|partition| partitions::range_of_row(spec, partition, column));
+            Bounds::from_scalars(column.field.data_type(), ranges.collect())
+        });
+        let mut buckets = Vec::new();
+        for (position, field) in spec.fields().iter().enumerate() {
+            let source = (0..self.read.len()).find(|source| self.column(*source).key == field.source_id);
+            let required = source.into_iter().flat_map(|source| self.pruner.required_values(source));
+            buckets
+                .extend(required.filter_map(|values| Some((position, partitions::buckets(field.transform, &values)?))));
+        }
+        let in_buckets = |partition: &&Partition| {
+            buckets.iter().all(|(position, wanted)| match partition.get(*position) {
+                Some(bucket) => bucket.as_ref().is_some_and(|bucket| wanted.contains(bucket)),
+                None => true,
+            })
+        };
+        all.into_iter()
+            .zip(in_range)
+            .filter_map(|(partition, keep)| keep.then_some(partition))
+            .filter(in_buckets)
+            .collect()
+    }
+
+    fn column(&self, position: usize) -> &TableColumn {
+        &self.table.columns[self.read[position]]
     }
 
     fn split(&self, spec: &PartitionSpec, entry: &Entry) -> Result<Split> {
