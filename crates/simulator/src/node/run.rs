@@ -26,6 +26,7 @@ const REPORT_EVERY: Duration = Duration::from_secs(1);
 const HOLDER_REQUESTS: u64 = 3;
 const STORE_REQUESTS: u64 = 4;
 const REQUEST_BYTES: u64 = 2 << 20;
+const KEPT_CONNECTIONS: u64 = 64;
 
 pub type RunId = (QueryIndex, AttemptId);
 
@@ -228,7 +229,10 @@ impl World {
         self.measures.shuffled_bytes += haul.peer_bytes;
         // One request takes all that a holder has for the reader.
         let holders = haul.peer_pieces * u64::from(pieces).min(self.measures.workers()) / u64::from(pieces);
-        let rounds = holders.max(haul.peer_bytes.div_ceil(REQUEST_BYTES)).div_ceil(HOLDER_REQUESTS);
+        let requests = holders.max(haul.peer_bytes.div_ceil(REQUEST_BYTES));
+        // A request to any but a few peers opens a connection first, which takes a round trip of its own.
+        let handshakes = requests - requests * KEPT_CONNECTIONS / self.measures.workers().max(KEPT_CONNECTIONS);
+        let rounds = (requests + handshakes).div_ceil(HOLDER_REQUESTS);
         let asked = self.now + self.settings.network_delay * 2 * rounds as u32;
         let received = self.workers[worker].host.receiving.pass(self.now, haul.peer_bytes + haul.store_bytes);
         let from_peers = asked.max(received).max(haul.sent);
