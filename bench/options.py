@@ -52,6 +52,7 @@ def add_service_options(parser: argparse.ArgumentParser, *, ledger: str = "folde
         default=store,
         help="for tables, outputs and pages; cloud is s3 with latency (25 ms median, 200 ms p99) and some throttling",
     )
+    parser.add_argument("--scratch", type=Path, help="where nodes and the store write, to keep them off etcd's disk")
 
 
 def changed(options: Options, **changes: object) -> Options:

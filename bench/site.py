@@ -26,10 +26,10 @@ class Site:
         self.etcd = self.s3 = self.proxy = None
         self.env: dict[str, str] = {}
         self._logs = options.out / "logs"
-        self.scratch = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="holdfast-bench-")))
+        self.scratch = _temporary_folder(stack, options.scratch)
         address = network.address if network else "127.0.0.1"
         if options.ledger == "etcd":
-            self.etcd = stack.enter_context(Etcd(self.scratch, address=address))
+            self.etcd = stack.enter_context(Etcd(_temporary_folder(stack, None), address=address))
         if options.store != "folder":
             self.s3 = stack.enter_context(S3(self.scratch, address=address))
             self.tables = self.s3.upload(folder)
@@ -42,6 +42,10 @@ class Site:
 
     def store_requests(self) -> dict[str, int]:
         return self.proxy.counters() if self.proxy else {}
+
+
+def _temporary_folder(stack: contextlib.ExitStack, parent: Path | None) -> Path:
+    return Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="holdfast-bench-", dir=parent)))
 
 
 @contextlib.contextmanager

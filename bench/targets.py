@@ -83,6 +83,8 @@ def run_burst(options: Options) -> bool:
             planned = load.arrivals(templates, {"dashboard": options.queries}, 10, seed)
             with engines.start("holdfast", options, site) as fleet, fleet.sender(history) as send:
                 warm_up(send, changed(options, warm_seconds=0), rate=0)
+                # Or the burst that comes first would fill the caches for the second, and flatter the ratio.
+                _burst(load.arrivals(Templates(0, 1), {"dashboard": options.queries}, 10, 0), send, [], answers)
                 for label, neighbours in (("alone", 0), ("beside long queries", 2)):
                     cpu_before = fleet.cpu_seconds()
                     outcomes = _burst(planned, send, [templates.query("long", n) for n in range(neighbours)], answers)
