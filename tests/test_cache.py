@@ -28,3 +28,32 @@ def test_a_new_worker_inherits_the_cache_and_a_damaged_one_is_a_miss(new_cluster
     for file in heir.data_dir.glob("*/cache/*"):
         file.write_bytes(bytes(file.stat().st_size))
     assert bytes_read_for_a_query(heir) > cold / 4
+
+
+def test_a_miss_is_borrowed_from_a_peer_unless_its_copy_is_damaged(new_cluster, tpch_on_s3, services, tpch_oracle):
+    options = {"coordinator": DISTRIBUTE, "worker": ON_DISK_ONLY}
+    cluster = new_cluster(tpch_on_s3, **services, **options).start(workers=2)
+    client, (borrower, lender) = cluster.client(), cluster.workers
+
+    def ask_without_cache() -> None:
+        for file in borrower.data_dir.glob("*/cache/*"):
+            file.unlink(missing_ok=True)
+        tpch_oracle.check(SQL, client.query(SQL))
+
+    def has_borrowed() -> bool:
+        ask_without_cache()
+        return borrower.metric("borrowed_bytes_total") > 100_000
+
+    # The lender gets the borrower's share of the table too.
+    borrower.freeze()
+    tpch_oracle.check(SQL, client.query(SQL))
+    borrower.thaw()
+    cluster.wait_ready()
+    wait_until(has_borrowed, "a loan")
+
+    for file in lender.data_dir.glob("*/cache/*"):
+        file.write_bytes(bytes(file.stat().st_size))
+    ask_without_cache()
+
+    lender.freeze()
+    ask_without_cache()

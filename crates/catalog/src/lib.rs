@@ -26,5 +26,5 @@ mod wire;
 pub use catalog::Catalog;
 pub use clustering::Clustering;
 pub use plan::{ScanFacts, ScanSpec, TableScanExec};
-pub use scan::{DiskCache, HotColumns, ScanExec, ScanReader};
+pub use scan::{DiskCache, HotColumns, Lender, Lenders, ScanExec, ScanReader};
 pub use split::Split;

@@ -31,6 +31,7 @@ use crate::data_dir::DataDir;
 use crate::failure::{self, wrap};
 use crate::memory::{Budget, TaskMemory, TaskPool};
 use crate::peers::LinkSpeed;
+use crate::peers::loans::Borrower;
 use crate::{Settings, StartError, peers};
 
 /// What a coordinator must hold to serve one page.
@@ -47,6 +48,7 @@ pub struct Runner {
     pub compute: Compute,
     pub link: Arc<LinkSpeed>,
     pub scans: Arc<ScanReader>,
+    pub borrower: Arc<Borrower>,
     runtime: RuntimeEnv,
     budget: Budget,
     giving_way: Arc<Semaphore>,
@@ -79,14 +81,16 @@ impl Runner {
         let outputs = Outputs::new(data_dir.outputs(), budget.output_bytes);
         let store = StoreAccess { store: holdfast_store::open(&settings.store)?, io: Handle::current(), sending };
         let link = Arc::new(LinkSpeed::default());
+        let (http, receiving) = (peers::Http::new(listener.client(), link.clone()), Throttle::new(settings.bandwidth));
+        let borrower = Arc::new(Borrower::new(http.clone(), settings.borrow, receiving.clone()));
         let fetcher = Fetcher {
             me,
             outputs: outputs.clone(),
-            transport: Box::new(peers::Http::new(listener.client(), link.clone())),
+            transport: Box::new(http),
             silent: SilentPeers::default(),
             store: store.store.clone(),
             io: Handle::current(),
-            receiving: Throttle::new(settings.bandwidth),
+            receiving,
             piece_bytes: budget.piece_bytes,
         };
         let disk_cache = (settings.cache_disk > 0).then(|| DiskCache::new(data_dir.cache(), settings.cache_disk));
@@ -101,6 +105,7 @@ impl Runner {
             compute: Compute::start(settings.cores.get() as usize, settings.adhoc_nice).map_err(StartError::Threads)?,
             scans: Arc::new(ScanReader::new(budget.cache_bytes, disk_cache)),
             runtime: runtime.build().map_err(|error| StartError::DataDir(error.into()))?,
+            borrower,
             budget,
             giving_way: Arc::new(Semaphore::new(1)),
             compression: Policy::new(settings, listener.is_on_loopback()),
@@ -147,7 +152,8 @@ impl Runner {
         assert_ne!(query.as_str(), "panic", "asked to");
         let runtime = Arc::new(RuntimeEnv { memory_pool: pool, ..self.runtime.clone() });
         let inputs = inputs.into_iter().map(|input| Arc::new(PlanInput(input)) as _).collect();
-        let mut plan = build_task(&launch, inputs, &TaskEnv { scans: self.scans.clone(), runtime, shared })?;
+        let scans = Arc::new(self.scans.borrowing_from(self.borrower.lenders(launch.context.class, &launch.lenders)));
+        let mut plan = build_task(&launch, inputs, &TaskEnv { scans, runtime, shared })?;
         let mut finished = match launch.sink {
             Sink::Shuffle { partitions } => self.write_output(&query, &launch, partitions, &mut plan).await?,
             Sink::Result { .. } => self.write_pages(&query, &launch, &mut plan).await?,

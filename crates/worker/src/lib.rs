@@ -79,10 +79,11 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
     let (link_sender, link_events) = mpsc::channel(LINK_EVENTS);
     let discovery = Discovery::new(id, listener.client(), &settings.join, link_sender);
     let router = notice_routes
-        .merge(peers::routes(runner.outputs.clone(), sending))
+        .merge(peers::routes(runner.outputs.clone(), sending.clone()))
+        .merge(peers::loans::routes(runner.scans.clone(), sending))
         .merge(warming::routes(runner.scans.clone()))
         .merge(routes(id, metrics.clone()));
-    let warming = tokio::spawn(warming::warm(runner.scans.clone(), listener.client(), settings.join.clone()));
+    let warming = tokio::spawn(warming::warm(runner.clone(), listener.client(), settings.join.clone()));
     let squeezed = runner.clone();
     let guard = Guard::start(settings.memory, settings.cores.get(), move |on| squeezed.set_squeezed(on))
         .map_err(StartError::Threads)?;

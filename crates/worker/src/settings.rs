@@ -11,6 +11,8 @@ use reqwest::Url;
 
 use crate::cloud::Cloud;
 
+use crate::peers::loans::Borrowing;
+
 const MIN_MEMORY_BYTES: u64 = 128 << 20;
 
 #[derive(Clone, Debug, clap::Args)]
@@ -55,6 +57,11 @@ pub struct Settings {
     /// worker fills this cache with what its peers read most. 0 turns both off.
     #[arg(long, value_name = "BYTES", default_value = "16GiB", value_parser = parse_bytes)]
     pub cache_disk: u64,
+
+    /// Whose scans ask other workers for table data that is not in this one's cache, before they ask the store. That is
+    /// faster and spares the store, but some clouds charge for traffic between zones.
+    #[arg(long, value_name = "FOR", default_value = "all")]
+    pub borrow: Borrowing,
 
     /// The capacity pool of this machine. Machines of one pool tend to be reclaimed together.
     #[arg(long, value_name = "NAME", default_value = "default")]

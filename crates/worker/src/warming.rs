@@ -8,9 +8,11 @@ use axum::routing::get;
 use futures::future::join_all;
 use holdfast_catalog::{HotColumns, ScanReader};
 use holdfast_net::Peer;
-use holdfast_protocol::codec;
+use holdfast_protocol::{Class, codec};
 use reqwest::{Client, Url};
 use tokio::time::{Instant, timeout};
+
+use crate::attempt::Runner;
 
 const PATH: &str = "/internal/hot-columns";
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
@@ -21,11 +23,15 @@ pub fn routes(scans: Arc<ScanReader>) -> Router {
     Router::new().route(PATH, get(async move |_: Peer| codec::encode(&scans.hot_columns())))
 }
 
-pub async fn warm(scans: Arc<ScanReader>, client: Client, join: Vec<Url>) {
+pub async fn warm(runner: Arc<Runner>, client: Client, join: Vec<Url>) {
     let started = Instant::now();
     let peers = some_workers(&client, &join).await;
     let answers = join_all(peers.iter().map(|peer| hot_columns(&client, peer))).await;
-    let outcome = timeout(WARM_WITHIN, scans.inherit(answers.into_iter().flatten().collect())).await;
+    let (warm_peers, lists): (Vec<_>, Vec<_>) =
+        peers.into_iter().zip(answers).filter_map(|(peer, list)| Some((peer.into(), list?))).unzip();
+    // It is dashboards that a cold cache would hold up.
+    let lenders = runner.borrower.lenders(Class::Dashboard, &warm_peers);
+    let outcome = timeout(WARM_WITHIN, runner.scans.inherit(lists, lenders)).await;
     if outcome != Ok(0) {
         tracing::info!(row_groups = outcome.ok(), elapsed_ms = started.elapsed().as_millis(), "cache warmed");
     }

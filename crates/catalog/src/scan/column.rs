@@ -12,6 +12,7 @@ use super::block::Block;
 use super::disk::DiskCache;
 use super::fetch::{Chunks, Key};
 use super::interval::refuse_months;
+use super::loan::{Lenders, Wish, borrow};
 use crate::error::{Result, decoding};
 use crate::footer::{Footer, Footers, RowGroup};
 
@@ -45,6 +46,7 @@ pub struct ColumnCache {
     entries: Cache<Key, Contents>,
     largest_bytes: usize,
     disk: Option<Arc<DiskCache>>,
+    lenders: Lenders,
 }
 
 impl std::fmt::Debug for ColumnCache {
@@ -57,7 +59,12 @@ impl ColumnCache {
     pub fn new(capacity_bytes: u64, disk: Option<DiskCache>) -> Self {
         let weigh = |_: &Key, contents: &Contents| contents.memory_bytes().try_into().unwrap_or(u32::MAX);
         let entries = Cache::builder().max_capacity(capacity_bytes).weigher(weigh).build();
-        Self { entries, largest_bytes: (capacity_bytes / LARGEST_SHARE) as usize, disk: disk.map(Arc::new) }
+        let largest_bytes = (capacity_bytes / LARGEST_SHARE) as usize;
+        Self { entries, largest_bytes, disk: disk.map(Arc::new), lenders: Lenders::default() }
+    }
+
+    pub fn borrowing_from(&self, lenders: Lenders) -> Self {
+        Self { lenders, ..self.clone() }
     }
 
     pub fn disk(&self) -> Option<&Arc<DiskCache>> {
@@ -70,7 +77,7 @@ impl ColumnCache {
         self.entries.get(&key)
     }
 
-    /// Columns that are not in memory: from the worker's disk, or else from the table.
+    /// Columns that are not in memory: from the worker's disk, or else from another's, or else from the table.
     pub async fn fetch(
         &self,
         footers: &Footers,
@@ -83,17 +90,15 @@ impl ColumnCache {
         };
         let key = |field| (footer.fingerprint, row_group.index, field);
         let kept = join_all(fields.iter().map(|&field| disk.read(key(field)))).await;
-        let missing: Vec<_> =
-            fields.iter().zip(&kept).filter(|(_, it)| it.is_none()).map(|(field, _)| *field).collect();
-        let fetched = Chunks::fetch(footers, footer, row_group, &missing).await?;
-        for (&field, chunks) in missing.iter().zip(&fetched) {
+        let missing = still_missing(fields, &kept);
+        let wish = |&field| Wish { key: key(field), layout: Chunks::layout(footer, row_group, field) };
+        let borrowed = borrow(&self.lenders, &missing.iter().map(wish).collect::<Vec<_>>()).await;
+        let fetched = Chunks::fetch(footers, footer, row_group, &still_missing(&missing, &borrowed)).await?;
+        let arrived = fill_gaps(borrowed, fetched);
+        for (&field, chunks) in missing.iter().zip(&arrived) {
             disk.offer(key(field), &footer.file, chunks);
         }
-        let mut fetched = fetched.into_iter();
-        Ok(kept
-            .into_iter()
-            .map(|kept| kept.or_else(|| fetched.next()).expect("what was not kept was fetched"))
-            .collect())
+        Ok(fill_gaps(kept, arrived))
     }
 
     pub fn clear(&self) {
@@ -108,6 +113,15 @@ impl ColumnCache {
             self.entries.run_pending_tasks();
         }
     }
+}
+
+fn still_missing(fields: &[usize], found: &[Option<Chunks>]) -> Vec<usize> {
+    fields.iter().zip(found).filter(|(_, it)| it.is_none()).map(|(field, _)| *field).collect()
+}
+
+fn fill_gaps(found: Vec<Option<Chunks>>, rest: Vec<Chunks>) -> Vec<Chunks> {
+    let mut rest = rest.into_iter();
+    found.into_iter().map(|it| it.or_else(|| rest.next()).expect("what was not found was fetched")).collect()
 }
 
 pub struct Column {

@@ -41,7 +41,7 @@ pub struct Entry {
     path: PathBuf,
     /// Each chunk's offset in the table's file, and its length.
     layout: Vec<(u64, usize)>,
-    checksum: u64,
+    pub(super) checksum: u64,
     uses: AtomicU32,
 }
 
@@ -77,12 +77,16 @@ impl DiskCache {
         self.entries.contains_key(key)
     }
 
+    pub(super) fn entry(&self, key: &Key) -> Option<Arc<Entry>> {
+        self.entries.get(key)
+    }
+
     pub(super) fn entries(&self) -> impl Iterator<Item = (Key, Arc<Entry>)> {
         self.entries.iter().map(|(key, entry)| (*key, entry))
     }
 
     pub(super) async fn read(&self, key: Key) -> Option<Chunks> {
-        let entry = self.entries.get(&key)?;
+        let entry = self.entry(&key)?;
         let chunks = tokio::task::spawn_blocking(move || entry.read()).await.ok().flatten();
         if chunks.is_none() {
             self.entries.invalidate(&key);
@@ -137,10 +141,12 @@ impl Entry {
         self.uses.load(Relaxed)
     }
 
+    pub(super) fn read_unchecked(&self) -> Option<Bytes> {
+        fs::read(&self.path).ok().map(Bytes::from)
+    }
+
     fn read(&self) -> Option<Chunks> {
-        let is_intact = |bytes: &Vec<u8>| bytes.len() == self.bytes() && xxh3_64(bytes) == self.checksum;
-        let mut rest = Bytes::from(fs::read(&self.path).ok().filter(is_intact)?);
-        Some(Chunks::new(self.layout.iter().map(|&(offset, length)| (offset, rest.split_to(length))).collect()))
+        Chunks::cut(self.read_unchecked().filter(|bytes| xxh3_64(bytes) == self.checksum)?, &self.layout)
     }
 }
 
@@ -163,8 +169,8 @@ mod tests {
 
     async fn offer(cache: &Arc<DiskCache>, field: usize) {
         let file = PinnedFile { url: "s3://lake/t/a".into(), size: 1 << 30, version: Version::Commit(1) };
-        let pieces = [(4, Bytes::from_static(b"dictionary")), (100, vec![field as u8; COLUMN_BYTES - 10].into())];
-        cache.offer((1, 0, field), &file, &Chunks::new(pieces.into()));
+        let bytes = [b"dictionary".to_vec(), vec![field as u8; COLUMN_BYTES - 10]].concat();
+        cache.offer((1, 0, field), &file, &Chunks::cut(bytes.into(), &[(4, 10), (100, COLUMN_BYTES - 10)]).unwrap());
         drop(cache.writing.acquire_many(WRITING_BYTES as u32).await);
     }
 

@@ -26,8 +26,16 @@ pub struct Chunks {
 }
 
 impl Chunks {
-    pub fn new(pieces: Arc<[(u64, Bytes)]>) -> Self {
-        Self { pieces }
+    /// `bytes` are the chunks end to end, and `layout` has the offset and the length of each. `None` if they disagree.
+    pub fn cut(mut bytes: Bytes, layout: &[(u64, usize)]) -> Option<Self> {
+        let fits = layout.iter().map(|(_, length)| length).sum::<usize>() == bytes.len();
+        fits.then(|| Self { pieces: layout.iter().map(|&(offset, length)| (offset, bytes.split_to(length))).collect() })
+    }
+
+    /// The offset and the length of each piece that `fetch` gives for this field.
+    pub fn layout(footer: &Footer, row_group: &RowGroup, field: usize) -> Vec<(u64, usize)> {
+        let ranges = ranges_of(footer, row_group, field).into_iter();
+        ranges.map(|range| (range.start, (range.end - range.start) as usize)).collect()
     }
 
     pub fn pieces(&self) -> &[(u64, Bytes)] {
@@ -41,9 +49,7 @@ impl Chunks {
         row_group: &RowGroup,
         fields: &[usize],
     ) -> Result<Vec<Self>> {
-        let ranges_of =
-            |field: &usize| merge(footer.chunks(row_group, *field).iter().map(byte_range).collect(), 0, u64::MAX);
-        let wanted: Vec<Vec<Range<u64>>> = fields.iter().map(ranges_of).collect();
+        let wanted: Vec<_> = fields.iter().map(|&field| ranges_of(footer, row_group, field)).collect();
         let requests = merge(wanted.concat(), GAP_BYTES, if footer.is_on_disk() { 0 } else { REQUEST_BYTES });
         let answers = footers.read(footer, &requests).await?;
         let piece = |range: Range<u64>| {
@@ -68,6 +74,10 @@ impl Chunks {
             None => Err(ParquetError::EOF(format!("the page at {start} is outside its column chunk"))),
         }
     }
+}
+
+fn ranges_of(footer: &Footer, row_group: &RowGroup, field: usize) -> Vec<Range<u64>> {
+    merge(footer.chunks(row_group, field).iter().map(byte_range).collect(), 0, u64::MAX)
 }
 
 /// Gives ranges that do not overlap, in order, with each of the given ones inside one of them.

@@ -1,7 +1,7 @@
 //! A new worker fetches what its peers read most, before a query has to wait for it.
 //!
-//! Peers give only names. The bytes come from the store, under the same checks as any read, so a list that is stale or
-//! wrong can cost time and nothing else.
+//! The bytes are borrowed from those peers, or else read from the store, under the same checks as for any scan. So a
+//! list that is stale or wrong can cost time and nothing else.
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
@@ -10,7 +10,7 @@ use futures::{StreamExt, stream};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use super::ScanReader;
+use super::{Lenders, ScanReader};
 use crate::error::Result;
 use crate::split::PinnedFile;
 
@@ -59,12 +59,16 @@ impl ScanReader {
     }
 
     /// Returns the number of row groups that it fetched from.
-    pub async fn inherit(&self, peers: Vec<HotColumns>) -> usize {
-        let errands = stream::iter(errands(peers)).map(|errand| self.run_errand(errand));
+    pub async fn inherit(&self, peers: Vec<HotColumns>, lenders: Lenders) -> usize {
+        // The lenders take turns at being asked first.
+        let in_turn =
+            |turn| lenders.iter().cycle().skip(turn % lenders.len().max(1)).take(lenders.len()).cloned().collect();
+        let errands = stream::iter(errands(peers).into_iter().enumerate());
+        let errands = errands.map(|(turn, errand)| self.borrowing_from(in_turn(turn)).run_errand(errand));
         errands.buffer_unordered(ROW_GROUPS_AT_ONCE).filter(|outcome| std::future::ready(outcome.is_ok())).count().await
     }
 
-    async fn run_errand(&self, Errand { file, row_group, mut fields }: Errand) -> Result<()> {
+    async fn run_errand(self, Errand { file, row_group, mut fields }: Errand) -> Result<()> {
         let footer = self.footers.get(&file).await?;
         let Some(disk) = self.columns.disk() else { return Ok(()) };
         let Some(group) = footer.row_groups.iter().find(|group| group.index == row_group) else { return Ok(()) };

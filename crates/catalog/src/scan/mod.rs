@@ -10,6 +10,7 @@ mod fetch;
 mod filter;
 mod inherit;
 mod interval;
+mod loan;
 mod row_group;
 mod stream;
 
@@ -22,6 +23,7 @@ use datafusion::physical_plan::ExecutionPlan;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 
 use self::column::ColumnCache;
@@ -29,6 +31,8 @@ use self::deletes::DeleteFiles;
 pub use self::disk::DiskCache;
 pub use self::exec::ScanExec;
 pub use self::inherit::HotColumns;
+use self::loan::LENDING_BYTES;
+pub use self::loan::{Lender, Lenders};
 use crate::error::{self, internal};
 use crate::footer::Footers;
 use crate::plan::{ScanSpec, TableScanExec};
@@ -43,6 +47,7 @@ pub struct ScanReader {
     columns: ColumnCache,
     /// How much one scan may fetch before it is needed.
     ahead_bytes: u32,
+    lending: Arc<Semaphore>,
     io: Handle,
 }
 
@@ -58,6 +63,7 @@ impl ScanReader {
             deletes,
             columns,
             ahead_bytes: sixteenth.clamp(4 << 20, 64 << 20) as u32,
+            lending: Arc::new(Semaphore::new(LENDING_BYTES)),
             io: Handle::current(),
         }
     }

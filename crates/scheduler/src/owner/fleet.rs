@@ -4,6 +4,7 @@
 //! worker had.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use holdfast_protocol::{Class, Envelope, Load, NodeId, ToCoordinator, ToWorker, WorkerInfo};
@@ -182,6 +183,12 @@ impl Fleet {
 
     pub fn info(&self, id: NodeId) -> Option<&WorkerInfo> {
         self.members.get(&id).map(|member| &member.info)
+    }
+
+    /// Whom `worker` should ask for table data with this key that is not in its own cache.
+    pub fn lenders(&self, affinity: u64, worker: NodeId) -> Vec<Arc<str>> {
+        let homes = self.placement.other_homes(affinity, worker);
+        homes.iter().filter_map(|&id| Some(self.info(id)?.url.clone())).collect()
     }
 
     /// Workers that have not gone, with how long each has been silent, if that is at least `at_least`.

@@ -15,6 +15,8 @@ use crate::worker::TASKS_PER_SLOT;
 const RING_POINTS: u64 = 64;
 /// How far down the list of the least busy workers to look for one that has room.
 const SEARCH_LIMIT: usize = 32;
+/// A scan goes to one of the first three homes of its data if it can, so two besides its own may well have it.
+const OTHER_HOMES: usize = 2;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct Occupancy {
@@ -181,6 +183,20 @@ impl Placement {
     pub fn safe_home(&self, affinity: u64) -> Option<NodeId> {
         let safe = self.homes(affinity).take(SEARCH_LIMIT).find(|id| !self.candidates[id].occupancy.at_risk);
         safe.or_else(|| self.homes(affinity).next())
+    }
+
+    /// The first few `homes` but for `worker`. If that one is new, the first of them was the home before it came.
+    pub fn other_homes(&self, affinity: u64, worker: NodeId) -> Vec<NodeId> {
+        let mut others = Vec::new();
+        for id in self.homes(affinity).take(SEARCH_LIMIT) {
+            if id != worker && !others.contains(&id) && !self.candidates[&id].occupancy.reported.warming {
+                others.push(id);
+            }
+            if others.len() == OTHER_HOMES {
+                break;
+            }
+        }
+        others
     }
 
     pub fn least_busy(&self, class: Class, urgency: Urgency, allowed: impl Fn(NodeId) -> bool) -> Option<NodeId> {

@@ -19,20 +19,27 @@ use super::{LinkSpeed, PATH};
 /// a socket between every two workers.
 const MOST_REGULARS: usize = 64;
 
+#[derive(Clone, Debug)]
 pub struct Http {
     client: reqwest::Client,
-    regulars: Mutex<Regulars>,
+    regulars: Arc<Mutex<Regulars>>,
     speed: Arc<LinkSpeed>,
 }
 
 impl Http {
     pub fn new(client: reqwest::Client, speed: Arc<LinkSpeed>) -> Self {
-        Self { client, regulars: Mutex::default(), speed }
+        Self { client, regulars: Arc::default(), speed }
+    }
+
+    pub(super) fn post(&self, url: &str, path: &str) -> reqwest::RequestBuilder {
+        let request = self.client.post(format!("{url}{path}"));
+        let is_regular = self.regulars.lock().admit(url, Instant::now());
+        if is_regular { request } else { request.header(CONNECTION, "close") }
     }
 }
 
 /// The peers whose connections are kept, each with when it was last asked.
-#[derive(Default)]
+#[derive(Debug, Default)]
 struct Regulars(HashMap<String, Instant>);
 
 impl Regulars {
@@ -52,9 +59,7 @@ impl Regulars {
 #[async_trait]
 impl Transport for Http {
     async fn request(&self, url: &str, body: Bytes) -> io::Result<Reply> {
-        let (request, started) = (self.client.post(format!("{url}{PATH}")).body(body), Instant::now());
-        let is_regular = self.regulars.lock().admit(url, started);
-        let request = if is_regular { request } else { request.header(CONNECTION, "close") };
+        let (request, started) = (self.post(url, PATH).body(body), Instant::now());
         let response = request.send().await.and_then(reqwest::Response::error_for_status).map_err(io::Error::other)?;
         let length = response.content_length().ok_or(io::ErrorKind::InvalidData)?;
         let (speed, mut received) = (self.speed.clone(), 0);

@@ -1,6 +1,7 @@
-//! Carries reads of outputs between workers, over HTTP.
+//! Carries reads of outputs, and of cached table data, between workers, over HTTP.
 
 mod client;
+pub mod loans;
 mod speed;
 
 use std::convert::Infallible;
@@ -34,7 +35,10 @@ async fn answer(
     request: Bytes,
 ) -> Result<Response, ApiError> {
     let reply = holdfast_shuffle::serve(&outputs, &request).await;
-    let mut chunks = reply.map_err(|error| ApiError::new(ErrorCode::BadRequest, error.to_string()))?;
+    Ok(paced(reply.map_err(|error| ApiError::new(ErrorCode::BadRequest, error.to_string()))?, sending))
+}
+
+fn paced(mut chunks: Vec<Bytes>, sending: Throttle) -> Response {
     let length: usize = chunks.iter().map(Bytes::len).sum();
     if sending.is_capped() {
         chunks =
@@ -47,5 +51,5 @@ async fn answer(
             Ok::<_, Infallible>(chunk)
         }
     });
-    Ok(([(CONTENT_LENGTH, length)], Body::from_stream(body)).into_response())
+    ([(CONTENT_LENGTH, length)], Body::from_stream(body)).into_response()
 }

@@ -115,7 +115,7 @@ impl Query {
         self.caution.note_launch(shared.now);
         self.workers.insert(worker);
         self.send_directories(shared, task_id.stage, worker);
-        let launch = self.describe(shared, id, urgency);
+        let launch = self.describe(shared, id, worker, urgency);
         shared.fleet.send(worker, ToWorker::Launch { query: self.id.clone(), epoch: self.epoch, launch });
 
         shared.counters.count(Event::AttemptLaunched);
@@ -134,19 +134,21 @@ impl Query {
         self.note_wait(shared.now);
     }
 
-    fn describe(&self, shared: &Shared, id: AttemptId, urgency: Urgency) -> Launch {
+    fn describe(&self, shared: &Shared, id: AttemptId, worker: NodeId, urgency: Urgency) -> Launch {
         let stage = &self.stages[id.task.stage.index()];
         let definition = &stage.definition;
         let history = |input: usize| self.stages[input].history().expect("a ready stage's inputs have a history");
         let save_first = self.context().durability == Durability::WriteThrough
             || stage.save_first
             || (stage.volatile && self.pins_volatile_outputs(shared.now));
+        let task = definition.tasks[id.task.index as usize].clone();
         Launch {
             id,
             basis: stage.basis.expect("a ready stage has a basis"),
             context: self.acceptance.context.clone(),
             body: definition.body.clone(),
-            task: definition.tasks[id.task.index as usize].clone(),
+            lenders: task.affinity.map(|key| shared.fleet.lenders(key, worker)).unwrap_or_default(),
+            task,
             inputs: definition.inputs.iter().map(|&input| (input, history(input.index()))).collect(),
             repeatability: definition.repeatability,
             sink: definition.sink,

@@ -1,0 +1,118 @@
+//! Carries loans of cached table data between workers.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use axum::Router;
+use axum::routing::post;
+use bytes::Bytes;
+use holdfast_catalog::{Lender, Lenders, ScanReader};
+use holdfast_net::Peer;
+use holdfast_protocol::{Class, ENGINE_VERSION};
+use holdfast_shuffle::Throttle;
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, timeout};
+
+use super::{Http, paced};
+
+/// The store would have answered by now.
+const BEGIN_WITHIN: Duration = Duration::from_millis(60);
+const END_WITHIN: Duration = Duration::from_millis(500);
+/// Long enough for coordinators to stop naming a lender that has vanished, or for a busy one to catch its breath.
+const SHUN_FOR: Duration = Duration::from_secs(2);
+/// A scan reads dozens of row groups ahead, which would take as many connections.
+const REQUESTS_AT_ONCE: usize = 4;
+
+/// Which scans ask other workers' caches before the store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Borrowing {
+    All,
+    Dashboards,
+    Never,
+}
+
+fn path() -> String {
+    format!("/internal/{ENGINE_VERSION}/columns")
+}
+
+pub fn routes(scans: Arc<ScanReader>, sending: Throttle) -> Router {
+    let lend = async move |_: Peer, request: Bytes| paced(vec![scans.lend(&request).await], sending);
+    Router::new().route(&path(), post(lend))
+}
+
+#[derive(Debug)]
+pub struct Borrower {
+    http: Http,
+    policy: Borrowing,
+    receiving: Throttle,
+    shunned_until: Mutex<HashMap<Arc<str>, Instant>>,
+    borrowed_bytes: AtomicU64,
+}
+
+impl Borrower {
+    pub fn new(http: Http, policy: Borrowing, receiving: Throttle) -> Self {
+        Self { http, policy, receiving, shunned_until: Mutex::default(), borrowed_bytes: AtomicU64::new(0) }
+    }
+
+    /// Those of the workers at `urls` that a scan for this class may ask.
+    pub fn lenders(self: &Arc<Self>, class: Class, urls: &[Arc<str>]) -> Lenders {
+        let may_borrow = match self.policy {
+            Borrowing::All => true,
+            Borrowing::Dashboards => class == Class::Dashboard,
+            Borrowing::Never => false,
+        };
+        let lender = |url: &Arc<str>| {
+            Arc::new(Neighbour { borrower: self.clone(), url: url.clone(), turns: Semaphore::new(REQUESTS_AT_ONCE) })
+                as _
+        };
+        urls.iter().filter(|_| may_borrow).map(lender).collect()
+    }
+
+    pub fn borrowed_bytes(&self) -> u64 {
+        self.borrowed_bytes.load(Relaxed)
+    }
+
+    async fn exchange(&self, url: &str, request: Bytes) -> Option<Bytes> {
+        let response = timeout(BEGIN_WITHIN, self.http.post(url, &path()).body(request).send()).await.ok()?.ok()?;
+        let reply = timeout(END_WITHIN, response.error_for_status().ok()?.bytes()).await.ok()?.ok()?;
+        self.receiving.pass(reply.len()).await;
+        self.borrowed_bytes.fetch_add(reply.len() as u64, Relaxed);
+        Some(reply)
+    }
+
+    fn is_shunned(&self, url: &str) -> bool {
+        self.shunned_until.lock().get(url).is_some_and(|until| Instant::now() < *until)
+    }
+
+    fn shun(&self, url: Arc<str>) {
+        let (mut shunned, now) = (self.shunned_until.lock(), Instant::now());
+        shunned.retain(|_, until| now < *until);
+        shunned.insert(url, now + SHUN_FOR);
+    }
+}
+
+#[derive(Debug)]
+struct Neighbour {
+    borrower: Arc<Borrower>,
+    url: Arc<str>,
+    turns: Semaphore,
+}
+
+#[async_trait]
+impl Lender for Neighbour {
+    async fn ask(&self, request: Bytes) -> Option<Bytes> {
+        let _turn = self.turns.acquire().await.ok()?;
+        if self.borrower.is_shunned(&self.url) {
+            return None;
+        }
+        let reply = self.borrower.exchange(&self.url, request).await;
+        if reply.is_none() {
+            self.borrower.shun(self.url.clone());
+        }
+        reply
+    }
+}
