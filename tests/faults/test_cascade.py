@@ -13,12 +13,14 @@ SETTINGS = DISTRIBUTE | {
     "durability": "lineage",
     "inline_result_bytes": 0,
 }
+# With a cache on disk, a new worker would inherit the table from the first, and its rebuilds would not stall.
+OPTIONS = {"coordinator": SETTINGS, "worker": {"cache_disk": 0}}
 
 
 def test_each_output_is_rebuilt_once_and_no_reader_starts_over(
     new_cluster, tpch_on_s3, services, proxy, history, tpch_oracle
 ):
-    cluster = new_cluster(tpch_on_s3, **services, worker_env=proxy.env, coordinator=SETTINGS).start(workers=1)
+    cluster = new_cluster(tpch_on_s3, **services, worker_env=proxy.env, **OPTIONS).start(workers=1)
     client, holder = cluster.client(history=history), cluster.workers[0]
     proxy.hold("/pages/")
     query = client.submit(WIDE)["id"]
@@ -43,6 +45,7 @@ def test_each_output_is_rebuilt_once_and_no_reader_starts_over(
         victims.append(wait_until(rebuilders, "a rebuild")[0])
         cluster.node(victims[-1]).kill()
         cluster.add_worker(cores=CORES)
+    assert not client.profile(query).where(stage=producers["id"], rerun=True, end="won"), "a rebuild did not stall"
     proxy.release()
 
     tpch_oracle.check(WIDE, client.result(query))
