@@ -153,6 +153,7 @@ def test_mangled_calls_between_nodes(cluster):
     version = cluster.engine_version()
     seeds = [
         (cluster.workers[0].url, "/internal/outputs", b"\x01q\x01\x00\x00\x01\x00\x00\x04\x00\x00\x10\x10"),
+        (cluster.workers[0].url, f"/internal/{version}/columns", b"\x02\x01\x00\x00\x01\x00\x01"),
         (coordinator.url, f"/internal/{version}/view", b"\x01q"),
         (coordinator.url, f"/internal/{version}/changed", b"\x01q"),
         (coordinator.url, f"/internal/{version}/submit", b"\x01a\x01\x01z\x08SELECT 1\x00\x00"),

@@ -71,7 +71,8 @@ def test_not_even_an_admin_can_pose_as_a_node(cluster, security):
             assert status(cluster, security, url, request, "root", **link, **{"Holdfast-Cluster-Secret": shown}) == 401
         secret = {"Holdfast-Cluster-Secret": security.env["HOLDFAST_CLUSTER_SECRET"]}
         assert status(cluster, security, url, request, **secret) in (400, 404, 426)
-    for url, request in [(coordinator, "GET /internal/some-workers"), (worker, "GET /internal/hot-columns")]:
+    caches = [(worker, "GET /internal/hot-columns"), (worker, f"POST /internal/{version}/columns")]
+    for url, request in [(coordinator, "GET /internal/some-workers"), *caches]:
         assert status(cluster, security, url, request, "root") == 401
 
 
