@@ -54,3 +54,16 @@ The small seeds found neither of the two bugs that the customer's day did. Their
 It is slow at full size: an hour of 2,500 workers takes 18 CPU minutes. The profile is flat, with heartbeats, placement
 and two billion pieces of shuffle each taking their share. Leaving heartbeats out would be faster, but false suspicion
 is one of the things to look for, so they stay.
+
+## Two errors that looked like one
+A real query of tiny shuffles on 2,500 workers took 136 s, and a script made from its profile took 76. We put the 44% down to
+connections, which the simulator did not charge for. So we added what follows from first principles: a worker keeps
+connections to 64 peers, and a request to any other takes one more round trip. That gave 77 s.
+
+The 76 s had been an accident. A profile gives an output's size before packing, so the script sent a broadcast of 7.6 MB to
+1,176 readers from one holder, which takes 72 s at a gigabit. The real stage fetched 2.4 GB in all, not 9. Without that
+broadcast the script took 4.9 s, and 5.9 s with the handshakes. The four wide stages, which really took 128 s, were all but free.
+
+Those stages made about 6.9 million requests, producers times readers, at 43,000 to 61,000 a second on 200 cores: 3 to 5 ms
+of a core for each, on VMs whose network runs through tunnels. One constant would reproduce that. We did not add it, because
+its only source would be the run that it is then said to predict, and it would describe those tunnels more than the engine.
