@@ -14,7 +14,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from harness import Client, Cluster, Oracle, QueryFailed
-from harness.random_sql import write_tables
+from harness.random_sql import write_large_tables, write_tables
 
 CASE = re.compile(r"^(?!--|$)(.*?);(?: +-- (gives|fails) ([^\n]*))?$", re.M | re.S)
 FILES = sorted((Path(__file__).parent / "sql").glob("*.sql"))
@@ -94,3 +94,23 @@ def test_totals_go_before_a_join_only_if_no_row_can_fail(join, totals, is_early,
     sql = f"SELECT town, street, name, {totals} FROM {join} ON buyer = id GROUP BY ROLLUP (town, street, name)"
     oracle.check(sql, client.query(sql))
     assert ("__partial" in str(client.query(f"EXPLAIN {sql}").rows)) == is_early
+
+
+def test_a_join_in_one_task_finds_rows_that_hold_nulls(new_cluster, tmp_path):
+    tables = write_tables(tmp_path / "tables", seed=0)
+    client = new_cluster(tables, coordinator={"single_task_bytes": "1GiB"}).start(workers=1).client()
+    sql = "SELECT a.id, b.id FROM medium a JOIN small b ON (a.k, a.i) = (b.k, b.i)"
+    Oracle(tables).check(sql, client.query(sql))
+
+
+def test_a_sort_after_a_window_can_spill_the_strings_that_its_batches_share(new_cluster, tmp_path):
+    tables = tmp_path / "tables"
+    domains = write_large_tables(tables, seed=333)
+    sizes = {"split_bytes": "256KiB", "partition_bytes": "2MiB", "single_task_bytes": 0}
+    client = new_cluster(tables, coordinator=sizes).start(workers=1).client()
+    assert len(next(domain for domain in domains if domain.name == "c20").values[0].as_py()) > 100
+    sql = (
+        "SELECT c13, c20, c17, c12, count(c20) OVER (PARTITION BY c13 ORDER BY c20, c17, c12) AS n "
+        "FROM facts ORDER BY c13, c20 DESC, c17, c12, n"
+    )
+    Oracle(tables).check_exactly(sql, client.query(sql).table, in_order=True)

@@ -20,3 +20,15 @@ SELECT * FROM (SELECT 'a' AS x, count(*) FROM big GROUP BY ROLLUP (k) UNION ALL 
 SELECT count(*) FROM big HAVING (SELECT count(*) FROM small) > 100;
 SELECT * FROM (SELECT max(i) FROM big) t JOIN small ON small.id = NULL;
 SELECT count(*) FROM (SELECT count(*) AS n FROM big GROUP BY id % 50 HAVING random() < 0.5) t WHERE n <> 10; -- gives 0
+
+-- DataFusion would drop a part of each.
+SELECT k, count(*) FROM big GROUP BY k WITH ROLLUP; -- fails NOT_SUPPORTED
+SELECT * ILIKE 'i%' FROM small; -- fails NOT_SUPPORTED
+SELECT id * 1_000 FROM small; -- fails NOT_SUPPORTED
+SELECT round(sum(d)) OVER () FROM small; -- fails INVALID_QUERY
+SELECT coalesce(sum(d), 0) FILTER (WHERE b) FROM small; -- fails INVALID_QUERY
+
+-- A backslash in a regular expression, and a NULL in a list.
+SELECT s ~ 'x\\y', regexp_like(s, '^x\\'), s !~ '\\', s ~ '^\w' FROM (VALUES ('x\y')) t(s); -- gives True, True, False, True
+SELECT id, i = ANY ([1, NULL]), i = ANY (list) FROM (SELECT *, [k, 1] AS list FROM medium) t;
+SELECT id, i > ANY ([1, k]), i <> ANY ([1, k]), i <= ANY ([1, NULL]) FROM medium;

@@ -21,3 +21,6 @@ SELECT id FROM odd WHERE x IN (SELECT x FROM odd WHERE id < 3);
 SELECT id FROM odd WHERE x NOT IN (SELECT x FROM odd WHERE id < 3);
 SELECT id FROM odd WHERE x >= ALL (SELECT x FROM odd WHERE x IS NOT NULL);
 SELECT id, (SELECT count(*) FROM odd b WHERE b.x = a.x) FROM odd a;
+SELECT id, [x] > [1e0], [x] = [-x] FROM odd WHERE x IS NOT NULL;
+SELECT array_max([-nan(), 1e0]), array_has([-0e0], 0e0); -- gives nan, True
+SELECT count(*) FROM odd a ASOF JOIN (SELECT 1e0 AS x) b MATCH_CONDITION (a.x >= b.x) WHERE b.x = 1; -- gives 16

@@ -62,3 +62,20 @@ SELECT 1 << 63; -- fails NUMERIC_OVERFLOW
 SELECT id << 64 FROM small; -- fails NUMERIC_OVERFLOW
 SELECT id << 61 FROM small; -- fails NUMERIC_OVERFLOW
 SELECT 8 >> (id - 1) FROM small; -- fails NUMERIC_OVERFLOW
+
+-- Percentiles have all their digits.
+SELECT k, percentile_cont(0.9) WITHIN GROUP (ORDER BY i), percentile_cont(0.3) WITHIN GROUP (ORDER BY f DESC) FROM big GROUP BY k;
+SELECT percentile_cont(0.123456789) WITHIN GROUP (ORDER BY id * 1000000), percentile_cont(1) WITHIN GROUP (ORDER BY i DESC) FROM big;
+SELECT id, quantile_cont(i, 0.3) OVER (ORDER BY id ROWS 3 PRECEDING), quantile_cont(i, 0.3) OVER (ORDER BY id) FROM medium;
+SELECT quantile_cont(DISTINCT i, 0.3), quantile_cont(i, 0.3) FILTER (WHERE k > 99) FROM big;
+
+-- Ranks and lengths are bigints.
+SELECT id, (row_number() OVER (ORDER BY id) - 1) / 4, rank() OVER (ORDER BY k) - rank() OVER (ORDER BY i), -ntile(3) OVER (ORDER BY id) FROM small;
+SELECT array_length([1, 2, 3]) / 2, 9223372036854775808 / 4294967296; -- gives 1, 2147483648.0
+
+-- Nothing is rounded in silence to fit a window's type.
+SELECT lag(i, 1, 0.5) OVER (ORDER BY id) FROM small; -- fails NOT_SUPPORTED
+SELECT lag(i, 1, 1 / 2.0) OVER (ORDER BY id) FROM small; -- fails NOT_SUPPORTED
+SELECT id, lag(i, 1, 0.0) OVER (ORDER BY id), lag(d, 1, 0) OVER (ORDER BY id) FROM small;
+SELECT count(*) OVER (ORDER BY d RANGE 0.255 PRECEDING) FROM small; -- fails NOT_SUPPORTED
+SELECT id, count(*) OVER (ORDER BY d RANGE 0.25 PRECEDING) FROM medium;

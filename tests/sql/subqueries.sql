@@ -15,3 +15,22 @@ WHERE EXISTS (SELECT 1 FROM (SELECT max(i) x FROM small s WHERE s.k = m.k) y WHE
 -- Copies are paired off.
 SELECT k FROM big INTERSECT ALL SELECT k FROM medium;
 SELECT k FROM big EXCEPT ALL SELECT k FROM medium;
+
+-- The subquery's side of a correlation may be computed, and its columns may share a name.
+SELECT id, (SELECT count(*) FROM (SELECT t + CASE WHEN b THEN INTERVAL '1' HOUR ELSE INTERVAL '2' HOUR END AS moment FROM big) e
+  WHERE CAST(e.moment AS DATE) = a.t) FROM medium a;
+SELECT id, (SELECT max(id) FROM big e WHERE CAST(e.k AS BOOLEAN) = a.b AND e.i > 0) FROM small a;
+SELECT id, (SELECT count(*) FROM medium m WHERE m.k % 3 = a.i) FROM small a;
+SELECT id FROM small a WHERE EXISTS (SELECT 1 FROM big e WHERE CAST(e.d AS INT) = a.i GROUP BY e.b HAVING count(*) > 9);
+SELECT id, (SELECT count(*) FROM medium m JOIN big n ON m.id = n.id WHERE m.k = a.k AND n.k = a.id) FROM small a;
+SELECT id FROM small a WHERE EXISTS (SELECT 1 FROM medium m JOIN big n ON m.id = n.id WHERE m.k = a.k AND n.k > a.id * 3);
+SELECT id, (SELECT max(k) FROM (SELECT i AS k FROM medium m WHERE m.k = a.k) x) FROM small a;
+SELECT a.id, x.* FROM small a, LATERAL (SELECT m.i AS k FROM medium m WHERE m.k = a.k) x;
+SELECT a.id, x.* FROM small a, LATERAL (SELECT DISTINCT b FROM medium m WHERE m.k = a.k) x;
+SELECT a.id, x.* FROM small a, LATERAL (SELECT DISTINCT b FROM medium m WHERE m.k > a.k) x; -- fails NOT_SUPPORTED
+
+-- A correlated subquery may turn out to be empty.
+SELECT id FROM medium m WHERE i NOT IN (SELECT i FROM small s WHERE s.k = m.k LIMIT 0);
+SELECT id FROM medium m WHERE t NOT IN (SELECT DATE '2024-01-02' FROM (SELECT count(*) AS n
+  FROM (SELECT max(i) AS top FROM big) x JOIN small ON top = id AND CAST(NULL AS BOOLEAN) GROUP BY s) y WHERE m.i = n AND m.k < n);
+SELECT id FROM medium a WHERE EXISTS (SELECT x.k FROM (SELECT id, k FROM small s WHERE s.k = a.k) x JOIN big y ON x.id = y.id);

@@ -35,3 +35,18 @@ SELECT count(*), CASE WHEN span > INTERVAL '1' MONTH THEN DATE '2024-02-01' + sp
 FROM (SELECT CASE id % 3 WHEN 0 THEN INTERVAL '1' MONTH WHEN 1 THEN INTERVAL '30' DAY ELSE INTERVAL '40' DAY END AS span FROM big) s GROUP BY span;
 SELECT count(*) FROM (VALUES (INTERVAL '1' DAY)) t(span) GROUP BY ROLLUP (span); -- fails NOT_SUPPORTED
 SELECT sum(DISTINCT span) FROM (VALUES (INTERVAL '1' DAY)) t(span); -- fails NOT_SUPPORTED
+SELECT [INTERVAL '1' MONTH] = [INTERVAL '30' DAY]; -- fails NOT_SUPPORTED
+
+-- Parquet's intervals have days and milliseconds.
+SELECT DATE '2024-01-01' + arrow_cast('36 hour', 'Interval(DayTime)'), date_add('day', 1, DATE '2024-01-01'); -- gives 2024-01-02 12:00:00, 2024-01-02
+SELECT extract(day FROM coalesce(t - TIMESTAMP '2023-01-01 03:07:00', INTERVAL '0' DAY)) FROM small;
+
+-- DataFusion would take these for something else.
+SELECT count(*) OVER (ORDER BY t RANGE 6 PRECEDING) FROM small; -- fails NOT_SUPPORTED
+SELECT count(*) OVER (ORDER BY t RANGE INTERVAL '36' HOUR PRECEDING) FROM small; -- fails NOT_SUPPORTED
+SELECT id, count(*) OVER (ORDER BY t RANGE INTERVAL '6' DAY PRECEDING) FROM medium;
+SELECT id FROM small WHERE t > 2024-01-01; -- fails NOT_SUPPORTED
+SELECT to_char(t, 'YYYY-MM') FROM small; -- fails NOT_SUPPORTED
+SELECT to_timestamp('2024-02-01 10', '%Y-%m-%d %H'); -- fails NOT_SUPPORTED
+SELECT to_timestamp('2024-02-01 10:30', '%Y-%m-%d %I:%M'); -- fails NOT_SUPPORTED
+SELECT extract(millisecond FROM to_timestamp('2024-02-01 10:30:01.5', '%Y-%m-%d %H:%M:%S.%f')); -- gives 1500

@@ -21,6 +21,7 @@ mod upload;
 mod wire;
 mod writer;
 
+pub use compact::compact;
 pub use error::{Corrupt, ShuffleError};
 pub use hash::hash_rows;
 pub use held::{HeldOutput, Outputs};

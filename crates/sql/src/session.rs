@@ -29,7 +29,7 @@ fn build() -> SessionState {
     scalar_functions.push(Arc::clone(repair::plain_float()));
     let mut aggregate_functions: Vec<_> =
         SessionStateDefaults::default_aggregate_functions().into_iter().map(exact::with_sliding_moments).collect();
-    aggregate_functions.extend(exact::aggregate_functions());
+    aggregate_functions.extend(exact::aggregate_functions().into_iter().chain([exact::percentile()]));
     let mut expr_planners: Vec<Arc<dyn ExprPlanner>> = vec![
         Arc::new(exact::DivideDecimalsAsDoubles),
         Arc::new(repair::KeepHoursOfDates),
@@ -53,14 +53,17 @@ fn analyzer_rules() -> Vec<Arc<dyn AnalyzerRule + Send + Sync>> {
         Arc::new(ResolveGroupingFunction::new()),
         Arc::new(repair::CompareWithTotals),
         Arc::new(exact::PreferFloats),
-        Arc::new(TypeCoercion::new()),
         Arc::new(repair::RefuseMisreadings),
+        Arc::new(repair::KeepBackslashes),
+        Arc::new(repair::ReadWholeTimes),
+        Arc::new(TypeCoercion::new()),
         Arc::new(repair::CompareInMicroseconds),
         Arc::new(exact::CheckArithmetic),
         Arc::new(repair::JustifyDifferences),
         Arc::new(repair::NumberCopies),
         Arc::new(repair::PlainKeys),
         Arc::new(repair::NameSubqueryValues),
+        Arc::new(repair::NameCorrelatedKeys),
     ]
 }
 

@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
+use datafusion::arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::Operator::{Eq, Lt, LtEq};
-use datafusion::physical_expr::expressions::{BinaryExpr, Literal};
+use datafusion::physical_expr::expressions::{BinaryExpr, CastExpr, Literal};
 use datafusion::physical_expr::split_conjunction;
 use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::projection::ProjectionExec;
@@ -30,7 +31,7 @@ pub fn under(operator: &Exec) -> Option<(Exec, TopRows)> {
 
     let input = window.input().schema();
     let is_rank = |column: usize| {
-        projection.map_or(Some(column), |it| column_index(&it.expr()[column].expr)) == Some(input.fields().len())
+        projection.map_or(Some(column), |it| rank_index(&it.expr()[column].expr)) == Some(input.fields().len())
     };
     let limits = split_conjunction(filter.predicate()).into_iter().filter_map(upper_limit);
     let rows = limits.filter(|(column, _)| is_rank(*column)).map(|(_, rows)| rows).min()?;
@@ -48,7 +49,13 @@ pub fn under(operator: &Exec) -> Option<(Exec, TopRows)> {
 fn upper_limit(condition: &Expr) -> Option<(usize, u64)> {
     let comparison = condition.downcast_ref::<BinaryExpr>().filter(|it| matches!(it.op(), Eq | Lt | LtEq))?;
     match comparison.right().downcast_ref::<Literal>()?.value() {
-        ScalarValue::UInt64(Some(limit)) => Some((column_index(comparison.left())?, *limit)),
+        ScalarValue::Int64(Some(limit)) => Some((rank_index(comparison.left())?, u64::try_from(*limit).ok()?)),
         _ => None,
     }
+}
+
+/// A window's ranks are unsigned, and are cast to `bigint` wherever they are used.
+fn rank_index(rank: &Expr) -> Option<usize> {
+    let cast = rank.downcast_ref::<CastExpr>().filter(|cast| cast.cast_type() == &DataType::Int64);
+    column_index(cast.map_or(rank, CastExpr::expr))
 }

@@ -14,6 +14,7 @@ use datafusion::physical_expr::LexRequirement;
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_optimizer::filter_pushdown::FilterPushdown;
 use datafusion::physical_plan::aggregates::AggregateExec;
+use datafusion::physical_plan::joins::HashJoinExec;
 use datafusion::physical_plan::recursive_query::RecursiveQueryExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::work_table::WorkTableExec;
@@ -28,7 +29,7 @@ use super::{DECODING, Input, TaskCounters, TaskEnv, contenders, filter, ranges, 
 use crate::body::{Action, Assignment, Operator, Port};
 use crate::explain;
 use crate::graph::NodeIndex;
-use crate::template::{Exec, Template};
+use crate::template::{Exec, Expr, Template};
 
 pub struct Assembler {
     pub context: Arc<TaskContext>,
@@ -62,9 +63,13 @@ impl Assembler {
         }
         let plan = plan.transform_up(|operator| Ok(sort::without_large_heap(operator, self.frugal))).data()?;
         // Dynamic filters only skip rows that a join or a top-k in this same task would drop.
-        let plan = FilterPushdown::new_post_optimization().optimize(plan, self.context.session_config().options())?;
+        let plan = match plan.exists(|operator| Ok(has_nested_key(operator)))? {
+            true => plan,
+            false => FilterPushdown::new_post_optimization().optimize(plan, self.context.session_config().options())?,
+        };
         let plan = plan.transform_down(fuse_aggregates).data()?;
-        if self.frugal { Ok(plan) } else { take_over(plan) }
+        let plan = if self.frugal { plan } else { take_over(plan)? };
+        plan.transform_up(sort::with_compact_input).data()
     }
 
     /// For inputs that are known to be small.
@@ -196,6 +201,15 @@ fn is_plainly_sorted(input: &Exec, required: &LexRequirement) -> bool {
         given.len() >= required.len()
             && given.iter().zip(required.iter()).all(|(given, required)| given.satisfy(required, &input.schema()))
     })
+}
+
+/// The bounds of a dynamic filter on rows or lists are found in one order and tested in another, if those hold NULLs.
+fn has_nested_key(operator: &Exec) -> bool {
+    let is_nested = |key: &Expr| key.data_type(&operator.children()[0].schema()).is_ok_and(|is| is.is_nested());
+    let join = operator.downcast_ref::<HashJoinExec>();
+    let sort = operator.downcast_ref::<SortExec>();
+    join.is_some_and(|join| join.on().iter().any(|(key, _)| is_nested(key)))
+        || sort.is_some_and(|sort| sort.expr().iter().any(|key| is_nested(&key.expr)))
 }
 
 /// A final aggregate straight above its partial one needs only one table. Grouping sets are better left in two.

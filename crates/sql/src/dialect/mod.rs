@@ -1,20 +1,22 @@
 //! Rewrites of the syntax tree: Trino's spellings become DataFusion's, and clauses that DataFusion would parse and
 //! then ignore are refused.
 
+mod counts;
 mod like;
+mod lists;
 mod literals;
 mod shorthand;
 
 use std::ops::ControlFlow;
 
-use datafusion::common::{DataFusionError, Result, not_impl_err};
+use datafusion::common::{DataFusionError, Result, not_impl_err, plan_err};
 use datafusion::sql::sqlparser::ast::{
-    DataType, Expr, FunctionArguments, LimitClause, Query, Select, SetExpr, Statement, TableFactor, TypedString, Value,
-    VisitMut, VisitorMut,
+    DataType, Expr, FunctionArguments, GroupByExpr, LimitClause, Query, Select, SelectItem, SetExpr, Statement,
+    TableFactor, TypedString, Value, VisitMut, VisitorMut,
 };
 pub use shorthand::fill;
 
-use crate::{CATALOG, SCHEMA};
+use crate::{CATALOG, SCHEMA, session};
 
 pub fn rewrite(statement: &mut Statement, user: &str) -> Result<()> {
     statement.visit(&mut Rewriter { user }).break_value().map_or(Ok(()), Err)
@@ -39,10 +41,16 @@ impl VisitorMut for Rewriter<'_> {
         flow(check_table(table))
     }
 
+    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Self::Break> {
+        flow(check_call(expr))
+    }
+
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Self::Break> {
         literals::rewrite(expr);
         like::rewrite(expr);
         shorthand::rewrite(expr);
+        lists::rewrite(expr);
+        counts::rewrite(expr);
         if let Some(value) = self.session_value(expr) {
             *expr = Expr::value(Value::SingleQuotedString(value.to_owned()));
         }
@@ -101,12 +109,40 @@ fn check_query(query: &Query) -> Result<()> {
 }
 
 fn check_select(select: &Select) -> Result<()> {
+    let (GroupByExpr::All(modifiers) | GroupByExpr::Expressions(_, modifiers)) = &select.group_by;
+    let filters_names = |item: &SelectItem| matches!(item, SelectItem::Wildcard(options) | SelectItem::QualifiedWildcard(_, options) if options.opt_ilike.is_some());
     refuse_any(&[
+        (!modifiers.is_empty(), "WITH ROLLUP, CUBE or TOTALS after GROUP BY"),
+        (select.projection.iter().any(filters_names), "* ILIKE"),
+        (select.projection.iter().any(is_split_number), "an underscore in a number"),
         (select.into.is_some(), "SELECT INTO"),
         (select.prewhere.is_some(), "PREWHERE"),
         (!select.connect_by.is_empty(), "CONNECT BY"),
         (!select.distribute_by.is_empty(), "DISTRIBUTE BY"),
     ])
+}
+
+/// `1_000` is parsed as `1 AS _000`.
+fn is_split_number(item: &SelectItem) -> bool {
+    let SelectItem::ExprWithAlias { expr, alias } = item else { return false };
+    let is_digits = alias.value.starts_with('_') && alias.value.chars().all(|c| c == '_' || c.is_ascii_digit());
+    is_digits
+        && alias.quote_style.is_none()
+        && expr.to_string().ends_with(|c: char| c.is_ascii_digit())
+        && alias.value.len() > 3
+}
+
+/// In `round(sum(x)) OVER w`, the window was meant for the sum.
+fn check_call(expr: &Expr) -> Result<()> {
+    let Expr::Function(call) = expr else { return Ok(()) };
+    if call.over.is_none() && call.filter.is_none() {
+        return Ok(());
+    }
+    let name = call.name.to_string().to_ascii_lowercase();
+    match session().scalar_functions().contains_key(&name) {
+        true => plan_err!("{name} is no aggregate or window function, so it takes neither OVER nor FILTER"),
+        false => Ok(()),
+    }
 }
 
 fn check_table(table: &TableFactor) -> Result<()> {

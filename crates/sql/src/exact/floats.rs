@@ -173,7 +173,9 @@ fn quotient(left: &Expr, right: &Expr, schema: &DFSchema) -> Option<Expr> {
     let types = [left.get_type(schema).ok()?, right.get_type(schema).ok()?];
     let is_exact = |data_type: &DataType| data_type.is_decimal() || data_type.is_integer() || data_type.is_null();
     let operands = || vec![cast(left.clone(), DataType::Float64), cast(right.clone(), DataType::Float64)];
-    (types.iter().any(DataType::is_decimal) && types.iter().all(is_exact))
+    // No integer holds both, so DataFusion would divide them as decimals.
+    let is_mixed = types.contains(&DataType::UInt64) && types.iter().any(DataType::is_signed_integer);
+    ((is_mixed || types.iter().any(DataType::is_decimal)) && types.iter().all(is_exact))
         .then(|| Operation::Divide.function().call(operands()))
 }
 

@@ -10,6 +10,7 @@ mod check;
 mod floats;
 mod groups;
 mod mean;
+mod percentile;
 mod round;
 mod sliding;
 mod spread;
@@ -25,6 +26,7 @@ pub use arithmetic::{Operation, checked_functions};
 pub use check::CheckArithmetic;
 pub use floats::{DivideDecimalsAsDoubles, PreferFloats};
 pub use mean::mean;
+pub use percentile::percentile;
 pub use spread::with_sliding_moments;
 
 /// The largest magnitude of 38 digits. An `i128` holds a little more, which a decimal must not.

@@ -18,7 +18,9 @@ use datafusion::logical_expr::LogicalPlan;
 use datafusion::optimizer::optimize_projections::OptimizeProjections;
 use datafusion::optimizer::{Optimizer, OptimizerRule};
 
-use crate::repair::{PushDownFilterSafely, RULES_THAT_TRUST_KEYS, WithoutKeys, refuse_correlated};
+use crate::repair::{
+    ProjectSubqueryValues, PushDownFilterSafely, RULES_THAT_TRUST_KEYS, WithoutKeys, refuse_correlated,
+};
 use estimate::Estimate;
 
 /// DataFusion's rules, and ours that belong in its loop.
@@ -30,6 +32,8 @@ pub fn rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
     for rule in rules.iter_mut().filter(|rule| RULES_THAT_TRUST_KEYS.contains(&rule.name())) {
         *rule = Arc::new(WithoutKeys(Arc::clone(rule)));
     }
+    let decorrelation = rules.iter().position(|rule| rule.name() == "decorrelate_predicate_subquery");
+    rules.insert(decorrelation.unwrap_or_default(), Arc::new(ProjectSubqueryValues));
     let propagation = rules.iter().position(|rule| rule.name() == "propagate_empty_relation");
     rules.insert(propagation.unwrap_or_default(), Arc::new(empty_scans::EliminateEmptyScans));
     rules

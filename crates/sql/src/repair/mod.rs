@@ -1,25 +1,31 @@
 //! Shapes of query that DataFusion gets wrong or fails on, each rewritten into one that it gets right, or refused.
 
+mod correlations;
 mod false_keys;
 mod far_dates;
 mod hidden_casts;
 mod keys;
 mod multisets;
+mod patterns;
 mod pushdown;
 mod refusals;
 mod spans;
 mod subqueries;
+mod time_formats;
 mod using;
 mod wire;
 
+pub use correlations::NameCorrelatedKeys;
 pub use false_keys::{RULES_THAT_TRUST_KEYS, TablesWithoutKeys, WithoutKeys};
 pub use far_dates::CompareInMicroseconds;
 pub use hidden_casts::NameCastArguments;
 pub use keys::{PlainKeys, plain_float, plain_joins_and_groups};
 pub use multisets::NumberCopies;
+pub use patterns::KeepBackslashes;
 pub use pushdown::PushDownFilterSafely;
 pub use refusals::RefuseMisreadings;
 pub use spans::{JustifyDifferences, KeepHoursOfDates, span_functions};
-pub use subqueries::{CompareWithTotals, NameSubqueryValues, refuse_correlated};
+pub use subqueries::{CompareWithTotals, NameSubqueryValues, ProjectSubqueryValues, refuse_correlated};
+pub use time_formats::ReadWholeTimes;
 pub use using::{refuse_using, write_out_using};
 pub use wire::fit_for_wire;

@@ -14,7 +14,7 @@ use datafusion::common::{DFSchema, Result, ScalarValue, exec_datafusion_err};
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr};
 use datafusion::logical_expr::{
     ColumnarValue, Expr, ExprSchemable, LogicalPlan, ScalarUDF, Signature, SimpleScalarUDF, Volatility, cast,
-    create_udf,
+    create_udf, lit,
 };
 use datafusion::optimizer::AnalyzerRule;
 use datafusion::sql::sqlparser::ast::BinaryOperator;
@@ -93,7 +93,7 @@ fn justify(span: IntervalMonthDayNano, into_months: bool) -> Result<IntervalMont
     Ok(IntervalMonthDayNano::new(narrow(months)?, narrow(days)?, (nanos % DAY_NANOS) as i64))
 }
 
-/// Has `extract` give the hour of a difference, and not all its hours.
+/// Gives a difference its days when it becomes an interval, so that `extract` gives its hour and not all its hours.
 #[derive(Debug)]
 pub struct JustifyDifferences;
 
@@ -104,13 +104,21 @@ impl AnalyzerRule for JustifyDifferences {
 
     fn analyze(&self, plan: LogicalPlan, _config: &ConfigOptions) -> Result<LogicalPlan> {
         rewrite_expressions(plan, |mut expr, schema| {
+            let is_difference = |span: &Expr| matches!(span.get_type(schema), Ok(DataType::Duration(_)));
+            let in_days = |span: Expr| span_functions()[0].call(vec![cast(span.unalias(), INTERVAL)]);
             if let Expr::ScalarFunction(call) = &mut expr
                 && call.name() == "date_part"
                 && let [_, span] = &mut call.args[..]
-                && matches!(span.get_type(schema), Ok(DataType::Duration(_)))
+                && is_difference(span)
             {
-                *span = span_functions()[0].call(vec![cast(std::mem::take(span).unalias(), INTERVAL)]);
+                *span = in_days(std::mem::take(span));
                 return Ok(Transformed::yes(expr));
+            }
+            if let Expr::Cast(cast) = &mut expr
+                && *cast.field.data_type() == INTERVAL
+                && is_difference(&cast.expr)
+            {
+                return Ok(Transformed::yes(in_days(std::mem::take(&mut cast.expr))));
             }
             Ok(Transformed::no(expr))
         })
@@ -140,10 +148,25 @@ impl ExprPlanner for KeepHoursOfDates {
 
 fn may_have_hours(span: &Expr, schema: &DFSchema) -> bool {
     match span {
-        Expr::Literal(ScalarValue::IntervalMonthDayNano(value), _) => {
-            value.is_some_and(|value| i128::from(value.nanoseconds) % DAY_NANOS != 0)
-        }
+        Expr::Literal(ScalarValue::IntervalMonthDayNano(value), _) => value.is_some_and(has_hours),
         Expr::Negative(inner) => may_have_hours(inner, schema),
-        _ => span.get_type(schema).is_ok_and(|is| is == INTERVAL),
+        Expr::ScalarFunction(call) if call.name() == "arrow_cast" && call.args.first().is_some_and(counts_days) => {
+            false
+        }
+        _ => span.get_type(schema).is_ok_and(|is| is_mixed_interval(&is)),
     }
+}
+
+/// As `date_add` is written out.
+fn counts_days(text: &Expr) -> bool {
+    matches!(text, Expr::BinaryExpr(joined) if *joined.right == lit(" day"))
+}
+
+pub fn has_hours(span: IntervalMonthDayNano) -> bool {
+    i128::from(span.nanoseconds) % DAY_NANOS != 0
+}
+
+/// Whether it has parts that add up to the same length in several ways.
+pub fn is_mixed_interval(data_type: &DataType) -> bool {
+    matches!(data_type, DataType::Interval(IntervalUnit::MonthDayNano | IntervalUnit::DayTime))
 }

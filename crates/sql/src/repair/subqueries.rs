@@ -7,7 +7,7 @@ use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Result, not_impl_err};
 use datafusion::logical_expr::expr::Exists;
 use datafusion::logical_expr::{Expr, LogicalPlan, Operator, Projection, Subquery, binary_expr};
-use datafusion::optimizer::AnalyzerRule;
+use datafusion::optimizer::{AnalyzerRule, ApplyOrder, OptimizerConfig, OptimizerRule};
 
 use crate::rewrite::rewrite_expressions;
 
@@ -47,6 +47,39 @@ fn name_values(subquery: &mut Subquery) -> Result<()> {
         subquery.subquery = Arc::new(LogicalPlan::Projection(projection));
     }
     Ok(())
+}
+
+/// DataFusion looks for the value of an `IN` subquery in its last projection, and one found to be empty has none left.
+#[derive(Debug)]
+pub struct ProjectSubqueryValues;
+
+impl OptimizerRule for ProjectSubqueryValues {
+    fn name(&self) -> &str {
+        "project_subquery_values"
+    }
+
+    fn apply_order(&self) -> Option<ApplyOrder> {
+        Some(ApplyOrder::TopDown)
+    }
+
+    fn rewrite(&self, plan: LogicalPlan, _config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+        let project = |mut expr: Expr| {
+            let Expr::InSubquery(test) = &mut expr else { return Ok(Transformed::no(expr)) };
+            let rows = &mut test.subquery.subquery;
+            let is_bare = rows.head_output_expr()?.is_none();
+            if is_bare {
+                let columns = rows.schema().columns().into_iter().map(Expr::Column).collect();
+                *rows = Arc::new(LogicalPlan::Projection(Projection::try_new(columns, Arc::clone(rows))?));
+            }
+            Ok(Transformed::new_transformed(expr, is_bare))
+        };
+        match plan {
+            LogicalPlan::Filter(_) | LogicalPlan::Projection(_) => {
+                plan.map_expressions(|expr| expr.transform_up(project))
+            }
+            other => Ok(Transformed::no(other)),
+        }
+    }
 }
 
 /// Turns `IN`, `ANY` and `ALL` over the totals of correlated rows into a comparison with that one row.
@@ -98,7 +131,7 @@ fn is_correlated_total(plan: &LogicalPlan) -> bool {
         && !plan.all_out_ref_exprs().is_empty()
 }
 
-fn cannot_be_joined<T>() -> Result<T> {
+pub fn cannot_be_joined<T>() -> Result<T> {
     not_impl_err!("this subquery cannot be turned into a join; write it as a join, or move it to WHERE")
 }
 

@@ -5,7 +5,7 @@ mod order;
 
 use std::sync::Arc;
 
-use datafusion::arrow::array::{RecordBatch, UInt32Array};
+use datafusion::arrow::array::{RecordBatch, RecordBatchOptions, UInt32Array};
 use datafusion::arrow::compute::{concat_batches, take_record_batch};
 use datafusion::common::Result;
 use datafusion::common::tree_node::Transformed;
@@ -16,10 +16,11 @@ use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::limit::GlobalLimitExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use futures::{StreamExt, TryStreamExt, stream};
+use holdfast_shuffle::compact;
 
 use super::batches::Batches;
 use super::source;
-use super::stand_in::{Run, with_inputs};
+use super::stand_in::{Run, over, with_inputs};
 use crate::template::Exec;
 
 /// One sort cannot be interrupted, and its offsets into strings have 32 bits.
@@ -45,6 +46,25 @@ pub fn without_large_heap(operator: Exec, frugal: bool) -> Transformed<Exec> {
     }
 }
 
+/// DataFusion's sort counts the strings that its batches share once, but once for each batch while it spills. So it would
+/// run out of memory just when it tries to free some, however early that is.
+pub fn with_compact_input(operator: Exec) -> Result<Transformed<Exec>> {
+    let Some(sort) = operator.downcast_ref::<SortExec>().filter(|sort| sort.fetch().is_none()) else {
+        return Ok(Transformed::no(operator));
+    };
+    let input = compacted(Arc::clone(sort.input()));
+    with_inputs(operator, vec![input]).map(Transformed::yes)
+}
+
+fn compacted(input: Exec) -> Exec {
+    let compact_all = |batch: Result<RecordBatch>| {
+        let (schema, columns, rows) = batch?.into_parts();
+        let columns = columns.iter().map(compact).collect::<Result<_, _>>()?;
+        Ok(RecordBatch::try_new_with_options(schema, columns, &RecordBatchOptions::new().with_row_count(Some(rows)))?)
+    };
+    over(input, move |input, context| Ok(input.execute(0, context)?.map(compact_all).boxed()))
+}
+
 async fn sorted(operator: Exec, context: Arc<TaskContext>) -> Result<Batches> {
     let sort = operator.downcast_ref::<SortExec>().expect("it stands in only for a sort");
     let reservation = MemoryConsumer::new("sort").with_can_spill(true).register(context.memory_pool());
@@ -56,7 +76,7 @@ async fn sorted(operator: Exec, context: Arc<TaskContext>) -> Result<Batches> {
         batches.push(batch);
         if reservation.size() + bytes > MAX_BYTES || reservation.try_grow(bytes).is_err() {
             let all = source::from_stream(sort.schema(), stream::iter(batches).map(Ok).chain(input).boxed())?;
-            return Ok(with_inputs(operator, vec![all])?.execute(0, context)?.boxed());
+            return Ok(with_inputs(operator, vec![compacted(all)])?.execute(0, context)?.boxed());
         }
     }
     let rows = concat_batches(&sort.schema(), &std::mem::take(&mut batches))?;

@@ -7,7 +7,8 @@ use datafusion::common::{Column, DFSchema, Result, not_impl_err};
 use datafusion::functions_aggregate::any_value::any_value;
 use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan, Projection};
 
-use super::{is_mixed_interval, plain_form};
+use super::plain_form;
+use crate::repair::spans::is_mixed_interval;
 
 /// A group shows the plain form of a float, but one of its intervals as it was written.
 pub fn by_plain_keys(aggregate: Aggregate) -> Result<Transformed<LogicalPlan>> {
@@ -17,7 +18,7 @@ pub fn by_plain_keys(aggregate: Aggregate) -> Result<Transformed<LogicalPlan>> {
     for (place, key) in aggregate.group_expr.iter().enumerate() {
         keys.push(match key {
             Expr::GroupingSet(_) => key.clone().map_children(|key| in_grouping_set(key, input))?.data,
-            _ => under_its_name(key, input),
+            _ => under_its_name(key, input)?,
         });
         if is_interval(key, input) {
             let (name, (table, column)) = (format!("__sample_{place}"), key.qualified_name());
@@ -41,19 +42,15 @@ fn in_grouping_set(key: Expr, input: &DFSchema) -> Result<Transformed<Expr>> {
     if is_interval(&key, input) {
         return not_impl_err!("an interval in ROLLUP, CUBE or GROUPING SETS is not supported");
     }
-    Ok(Transformed::yes(under_its_name(&key, input)))
+    Ok(Transformed::yes(under_its_name(&key, input)?))
 }
 
 fn is_interval(key: &Expr, input: &DFSchema) -> bool {
     key.get_type(input).is_ok_and(|is| is_mixed_interval(&is))
 }
 
-fn under_its_name(key: &Expr, input: &DFSchema) -> Expr {
-    plain_form(key, input).map_or_else(
-        || key.clone(),
-        |plain| {
-            let (table, column) = key.qualified_name();
-            plain.alias_qualified(table, column)
-        },
-    )
+fn under_its_name(key: &Expr, input: &DFSchema) -> Result<Expr> {
+    let Some(plain) = plain_form(key, input)? else { return Ok(key.clone()) };
+    let (table, column) = key.qualified_name();
+    Ok(plain.alias_qualified(table, column))
 }

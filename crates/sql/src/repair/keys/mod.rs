@@ -6,16 +6,16 @@
 mod floats;
 mod groups;
 
-use arrow::datatypes::{DataType, IntervalUnit};
+use arrow::datatypes::DataType;
 use datafusion::common::config::ConfigOptions;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
-use datafusion::common::{DFSchema, Result};
+use datafusion::common::{DFSchema, Result, not_impl_err};
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, SortExpr, cast};
 use datafusion::optimizer::AnalyzerRule;
 pub use floats::plain_float;
 
-use super::spans::{INTERVAL, by_length, justify_interval};
+use super::spans::{INTERVAL, by_length, is_mixed_interval, justify_interval};
 use crate::rewrite::rewrite_expressions;
 
 /// Runs after type coercion, and before constants are folded.
@@ -30,7 +30,7 @@ impl AnalyzerRule for PlainKeys {
     fn analyze(&self, plan: LogicalPlan, _config: &ConfigOptions) -> Result<LogicalPlan> {
         let in_sort = |mut plan| {
             let LogicalPlan::Sort(sort) = &mut plan else { return Ok(Transformed::no(plan)) };
-            let changed = make_plain(sorted_by(&mut sort.expr), sort.input.schema());
+            let changed = make_plain(sorted_by(&mut sort.expr), sort.input.schema())?;
             Ok(Transformed::new_transformed(plan, changed))
         };
         rewrite_expressions(plan, in_expression)?.transform_up_with_subqueries(in_sort).data()
@@ -42,8 +42,7 @@ pub fn plain_joins_and_groups(plan: LogicalPlan) -> Result<LogicalPlan> {
     let rewrite = |plan| match plan {
         LogicalPlan::Aggregate(aggregate) => groups::by_plain_keys(aggregate),
         LogicalPlan::Join(mut join) => {
-            let mut changed = make_plain(join.on.iter_mut().map(|(left, _)| left), join.left.schema());
-            changed |= make_plain(join.on.iter_mut().map(|(_, right)| right), join.right.schema());
+            let mut changed = make_pairs_plain(&mut join.on, &join.left, &join.right)?;
             if let Some(filter) = join.filter.take() {
                 let schema = merge_schema(&[&join.left, &join.right]);
                 let filter = filter.transform_up(|expr| in_expression(expr, &schema))?;
@@ -51,15 +50,21 @@ pub fn plain_joins_and_groups(plan: LogicalPlan) -> Result<LogicalPlan> {
             }
             Ok(Transformed::new_transformed(LogicalPlan::Join(join), changed))
         }
+        LogicalPlan::AsOfJoin(mut join) => {
+            let mut changed = make_pairs_plain(&mut join.on, &join.left, &join.right)?;
+            changed |= make_plain([&mut join.match_condition.left], join.left.schema())?;
+            changed |= make_plain([&mut join.match_condition.right], join.right.schema())?;
+            Ok(Transformed::new_transformed(LogicalPlan::AsOfJoin(join), changed))
+        }
         other => Ok(Transformed::no(other)),
     };
     plan.transform_up_with_subqueries(rewrite).data()
 }
 
 fn in_expression(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
-    let mut changed = make_plain(keys_of(&mut expr), schema);
-    let is_float = |value: &&mut Expr| value.get_type(schema).is_ok_and(|is| is.is_floating());
-    changed |= make_plain(candidates_of(&mut expr).iter_mut().filter(is_float), schema);
+    let mut changed = make_plain(keys_of(&mut expr), schema)?;
+    let is_no_interval = |value: &&mut Expr| !value.get_type(schema).is_ok_and(|is| is_mixed_interval(&is));
+    changed |= make_plain(candidates_of(&mut expr).iter_mut().filter(is_no_interval), schema)?;
     // An interval must stay as it is: forty days added to a date are not a month and ten days.
     if let Expr::ScalarFunction(call) = &mut expr
         && let Some(function) = by_length(call.func.name())
@@ -104,7 +109,29 @@ fn keys_of(expr: &mut Expr) -> Vec<&mut Expr> {
 
 /// What is compared, and may become the result.
 fn candidates_of(expr: &mut Expr) -> &mut [Expr] {
-    const SCALARS: [&str; 3] = ["greatest", "least", "nullif"];
+    const SCALARS: [&str; 21] = [
+        "greatest",
+        "least",
+        "nullif",
+        "array_max",
+        "array_min",
+        "array_sort",
+        "array_distinct",
+        "array_has",
+        "array_has_all",
+        "array_has_any",
+        "array_position",
+        "array_positions",
+        "array_remove",
+        "array_remove_n",
+        "array_remove_all",
+        "array_replace",
+        "array_replace_n",
+        "array_replace_all",
+        "array_union",
+        "array_intersect",
+        "array_except",
+    ];
     const AGGREGATES: [&str; 4] = ["min", "max", "median", "percentile_cont"];
     match expr {
         Expr::ScalarFunction(call) => {
@@ -137,32 +164,42 @@ fn sorted_by(order: &mut [SortExpr]) -> impl Iterator<Item = &mut Expr> {
     order.iter_mut().map(|key| &mut key.expr)
 }
 
-/// Whether it has parts that add up to the same length in several ways.
-fn is_mixed_interval(data_type: &DataType) -> bool {
-    matches!(data_type, DataType::Interval(IntervalUnit::MonthDayNano | IntervalUnit::DayTime))
+fn make_pairs_plain(pairs: &mut [(Expr, Expr)], left: &LogicalPlan, right: &LogicalPlan) -> Result<bool> {
+    let changed = make_plain(pairs.iter_mut().map(|(key, _)| key), left.schema())?;
+    Ok(changed | make_plain(pairs.iter_mut().map(|(_, key)| key), right.schema())?)
 }
 
-fn make_plain<'a>(keys: impl IntoIterator<Item = &'a mut Expr>, schema: &DFSchema) -> bool {
+fn make_plain<'a>(keys: impl IntoIterator<Item = &'a mut Expr>, schema: &DFSchema) -> Result<bool> {
     let mut changed = false;
     for key in keys {
-        if let Some(plain) = plain_form(key, schema) {
+        if let Some(plain) = plain_form(key, schema)? {
             (*key, changed) = (plain, true);
         }
     }
-    changed
+    Ok(changed)
 }
 
 /// `None` if it has it already.
-fn plain_form(key: &Expr, schema: &DFSchema) -> Option<Expr> {
+fn plain_form(key: &Expr, schema: &DFSchema) -> Result<Option<Expr>> {
     if matches!(key, Expr::ScalarFunction(call) if [plain_float(), justify_interval()].contains(&&call.func)) {
-        return None;
+        return Ok(None);
     }
+    let Ok(data_type) = key.get_type(schema) else { return Ok(None) };
     let value = || key.clone().unalias();
-    match key.get_type(schema).ok()? {
-        DataType::Float32 | DataType::Float64 => Some(plain_float().call(vec![value()])),
-        span if is_mixed_interval(&span) => {
-            Some(justify_interval().call(vec![value().cast_to(&INTERVAL, schema).ok()?]))
-        }
-        _ => None,
+    if is_mixed_interval(&data_type) {
+        Ok(Some(justify_interval().call(vec![value().cast_to(&INTERVAL, schema)?])))
+    } else if holds(&data_type, is_mixed_interval) {
+        not_impl_err!("comparing lists or rows that hold intervals is not supported")
+    } else {
+        Ok(holds(&data_type, DataType::is_floating).then(|| plain_float().call(vec![value()])))
+    }
+}
+
+fn holds(data_type: &DataType, is_wanted: fn(&DataType) -> bool) -> bool {
+    use DataType::*;
+    match data_type {
+        List(item) | LargeList(item) | FixedSizeList(item, _) | Map(item, _) => holds(item.data_type(), is_wanted),
+        Struct(fields) => fields.iter().any(|field| holds(field.data_type(), is_wanted)),
+        other => is_wanted(other),
     }
 }
