@@ -56,6 +56,18 @@ EXPLAINED = {
         "strings.slt:86": "877b96",
     },
     "a timestamp literal that names a zone is an instant here, as in Trino": {"arrow_typeof.slt:338": "87cc70"},
+    "all NaNs are equal, and greater than any number, as in DuckDB": {
+        "select.slt:572": "16dd5d",
+        "predicates.slt:483": "89c5dd",
+        "predicates.slt:497": "4f53cd",
+        "predicates.slt:511": "7bc775",
+        "predicates.slt:516": "7bc775",
+    },
+    "a percentile has all its digits, as in DuckDB": {
+        "aggregate.slt:4238": "f4ba69",
+        "aggregate.slt:4253": "13cbb4",
+        "aggregate.slt:4478": "749db7",
+    },
     "the newer date_bin does not overflow on its way to this answer": {"date_bin_errors.slt:77": "dca381"},
 }
 

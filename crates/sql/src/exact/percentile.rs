@@ -14,7 +14,8 @@ use datafusion::physical_expr::expressions::Literal;
 use crate::type_name;
 
 pub fn percentile() -> Arc<AggregateUDF> {
-    let (signature, aliases) = (Signature::user_defined(Volatility::Immutable), ["quantile_cont".to_owned()]);
+    let signature = Signature::user_defined(Volatility::Immutable).with_parameter_names(vec!["expr", "percentile"]);
+    let (signature, aliases) = (signature.expect("any names suit such a signature"), ["quantile_cont".to_owned()]);
     Arc::new(AggregateUDF::from(Percentile { signature, aliases }))
 }
 

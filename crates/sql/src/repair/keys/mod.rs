@@ -10,6 +10,7 @@ use arrow::datatypes::DataType;
 use datafusion::common::config::ConfigOptions;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{DFSchema, Result, not_impl_err};
+use datafusion::logical_expr::expr_rewriter::normalize_col;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, SortExpr, cast};
 use datafusion::optimizer::AnalyzerRule;
@@ -165,8 +166,15 @@ fn sorted_by(order: &mut [SortExpr]) -> impl Iterator<Item = &mut Expr> {
 }
 
 fn make_pairs_plain(pairs: &mut [(Expr, Expr)], left: &LogicalPlan, right: &LogicalPlan) -> Result<bool> {
-    let changed = make_plain(pairs.iter_mut().map(|(key, _)| key), left.schema())?;
-    Ok(changed | make_plain(pairs.iter_mut().map(|(_, key)| key), right.schema())?)
+    let mut changed = make_plain(pairs.iter_mut().map(|(key, _)| key), left.schema())?;
+    changed |= make_plain(pairs.iter_mut().map(|(_, key)| key), right.schema())?;
+    // DataFusion loses a computed key unless its columns are named in full, which those it makes for a row's fields are not.
+    for (key, side) in pairs.iter_mut().flat_map(|(a, b)| [(a, left), (b, right)]) {
+        if !matches!(key, Expr::Column(_)) {
+            *key = normalize_col(std::mem::take(key), side)?;
+        }
+    }
+    Ok(changed)
 }
 
 fn make_plain<'a>(keys: impl IntoIterator<Item = &'a mut Expr>, schema: &DFSchema) -> Result<bool> {
