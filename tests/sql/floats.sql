@@ -24,3 +24,6 @@ SELECT id, (SELECT count(*) FROM odd b WHERE b.x = a.x) FROM odd a;
 SELECT id, [x] > [1e0], [x] = [-x] FROM odd WHERE x IS NOT NULL;
 SELECT array_max([-nan(), 1e0]), array_has([-0e0], 0e0); -- gives nan, True
 SELECT count(*) FROM odd a ASOF JOIN (SELECT 1e0 AS x) b MATCH_CONDITION (a.x >= b.x) WHERE b.x = 1; -- gives 16
+WITH RECURSIVE r(x) AS (SELECT x FROM odd UNION SELECT -x FROM r) SELECT count(*) FROM r;
+SELECT count(*) FROM (SELECT named_struct('x', x) AS s FROM odd LIMIT 99) a JOIN (SELECT named_struct('x', x) AS s FROM odd LIMIT 99) b
+ON a.s['x'] = b.s['x']; -- gives 192

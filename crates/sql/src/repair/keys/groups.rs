@@ -1,4 +1,4 @@
-//! `GROUP BY` of floats and intervals.
+//! Floats and intervals in `GROUP BY`, and in the `UNION` of a recursive query.
 
 use std::sync::Arc;
 
@@ -36,6 +36,15 @@ pub fn by_plain_keys(aggregate: Aggregate) -> Result<Transformed<LogicalPlan>> {
         true => LogicalPlan::Projection(Projection::try_new(shown, Arc::new(groups))?),
         false => groups,
     }))
+}
+
+pub fn with_plain_columns(term: Arc<LogicalPlan>) -> Result<Arc<LogicalPlan>> {
+    let columns: Vec<Expr> = term.schema().columns().into_iter().map(Expr::Column).collect();
+    if columns.iter().any(|column| is_interval(column, term.schema())) {
+        return not_impl_err!("an interval in a recursive UNION is not supported; use UNION ALL");
+    }
+    let plain: Vec<Expr> = columns.iter().map(|column| under_its_name(column, term.schema())).collect::<Result<_>>()?;
+    Ok(if plain == columns { term } else { Arc::new(LogicalPlan::Projection(Projection::try_new(plain, term)?)) })
 }
 
 fn in_grouping_set(key: Expr, input: &DFSchema) -> Result<Transformed<Expr>> {

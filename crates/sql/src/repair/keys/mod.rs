@@ -51,6 +51,11 @@ pub fn plain_joins_and_groups(plan: LogicalPlan) -> Result<LogicalPlan> {
             }
             Ok(Transformed::new_transformed(LogicalPlan::Join(join), changed))
         }
+        LogicalPlan::RecursiveQuery(mut query) if query.is_distinct => {
+            query.static_term = groups::with_plain_columns(query.static_term)?;
+            query.recursive_term = groups::with_plain_columns(query.recursive_term)?;
+            Ok(Transformed::yes(LogicalPlan::RecursiveQuery(query)))
+        }
         LogicalPlan::AsOfJoin(mut join) => {
             let mut changed = make_pairs_plain(&mut join.on, &join.left, &join.right)?;
             changed |= make_plain([&mut join.match_condition.left], join.left.schema())?;
