@@ -68,6 +68,9 @@ EXPLAINED = {
         "aggregate.slt:4253": "13cbb4",
         "aggregate.slt:4478": "749db7",
     },
+    "ANY of a list is NULL if nothing matches and the list holds a NULL, as in DuckDB": {
+        f"array_has.slt:{line}": "a76677" for line in (760, 765, 770, 775, 806, 812, 817, 822, 827, 832)
+    },
     "the newer date_bin does not overflow on its way to this answer": {"date_bin_errors.slt:77": "dca381"},
 }
 
