@@ -6,7 +6,7 @@ import os
 import shutil
 import tempfile
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from harness import History, paths
@@ -16,7 +16,7 @@ from .cascade import play_cascade
 from .cores import Cores
 from .freight import tables, writer
 from .freight.answers import Checker
-from .freight.queries import Query, Templates
+from .freight.queries import Templates
 from .options import Commands, Options, add_command, add_node_options, add_service_options, names, with_settings
 from .reclaimer import Reclaimer
 from .record import Meter, Record, network_bytes
@@ -24,6 +24,8 @@ from .report import report
 from .site import Site, open_site
 
 STORM_MBIT = 1000
+# A multiple of 100, so that each class has exactly its share.
+TRIAL_QUERIES = 200
 
 
 def add_commands(commands: Commands) -> None:
@@ -102,15 +104,22 @@ def _linked_copy(folder: Path) -> Iterator[Path]:
 
 
 def _calibrate(options: Options, site: Site) -> float:
+    """A query on an idle fleet costs other CPU than among its neighbours, so that only sets the pace of a trial."""
+    cores, templates = options.busy * options.workers * options.worker_cores, Templates(0, options.rounds)
     with engines.start("holdfast", options, site) as fleet:
+        send = load.holdfast_sender(fleet.client)
 
-        def cost(query: Query) -> float:
+        def cost(work: Callable, *arguments: object, **keywords: object) -> float:
             before = fleet.worker_cpu_seconds()
-            load.holdfast_sender(fleet.client)(query, lambda: None)
+            work(*arguments, **keywords)
             return fleet.worker_cpu_seconds() - before
 
-        cores = options.busy * options.workers * options.worker_cores
-        return load.rate_for(cores, Templates(0, options.rounds), cost)
+        guess = load.rate_for(cores, templates, lambda query: cost(send, query, lambda: None))
+        seconds = TRIAL_QUERIES / guess
+        trial = load.arrivals(templates, load.mixed_counts(guess, seconds), seconds, 0)
+        rate = cores * len(trial) / cost(load.play, trial, send, start=time.time(), grace=options.grace)
+    print(f"rate: {guess:.3f} a second by queries alone, {rate:.3f} by a trial of the mix")
+    return rate
 
 
 def _run(record: Record, planned: list[load.Arrival], options: Options, site: Site) -> list:
