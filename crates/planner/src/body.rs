@@ -94,7 +94,7 @@ pub enum Meeting {
     /// The task makes both itself.
     Local,
     Partitioned,
-    /// The task scans the same stretch of keys on both sides.
+    /// The task scans a stretch of keys on the right, and scans or is sent at least that stretch on the left.
     Aligned,
     /// The side that is held in memory is all of a stage's rows, and so the same in every task.
     Broadcast,
@@ -123,6 +123,11 @@ pub enum Routing {
         keys: Vec<SortKey>,
         bounds: Operator,
     },
+    /// By [`Routing::stretch_of`] a key of whole numbers. NULLs go to the first partition.
+    Stretches {
+        key: usize,
+        borders: Vec<i64>,
+    },
 }
 
 /// What sets one task apart, besides its reads.
@@ -145,6 +150,13 @@ impl Action {
             Kind::Contenders(top) => Self::Contenders(top.clone()),
             other => unreachable!("{other:?} is placed by its stage"),
         }
+    }
+}
+
+impl Routing {
+    /// Each border is the first key of a stretch.
+    pub fn stretch_of(borders: &[i64], key: i64) -> u32 {
+        borders.partition_point(|border| *border <= key) as u32
     }
 }
 

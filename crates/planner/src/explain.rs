@@ -51,6 +51,9 @@ impl Account {
         let routing = match &body.routing {
             Routing::Single => "in one partition".to_owned(),
             Routing::Range { .. } => "in ranges of the sort keys".to_owned(),
+            Routing::Stretches { key, borders } => {
+                format!("in {} stretches of {}", borders.len() + 1, column_name(&body.schema, *key))
+            }
             Routing::Hash { keys, partitions } => {
                 let name = |key: &usize| column_name(&body.schema, *key);
                 format!("in {partitions} partitions by hash of {}", keys.iter().map(name).join(", "))

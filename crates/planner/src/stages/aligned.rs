@@ -6,7 +6,7 @@
 
 use super::fragment::{Fragment, Source, Spread};
 use super::join::{LEFT, RIGHT};
-use super::stretches::{self, Member, Stretch, common, hull};
+use super::stretches::{self, Hand, Member, Stretch, common, hull};
 use super::{Decided, Walk};
 use crate::body::{Action, LeftKey, Meeting, Operator, Port};
 use crate::graph::{Join, Kind, NodeIndex, Origin};
@@ -25,8 +25,8 @@ enum Step<'a> {
     },
     /// An operator with one input, which needs no rows of other stretches.
     Over(Box<Descent<'a>>),
-    /// The right side of a join, whose left side will have to be broadcast.
-    Probe(&'a Join, Box<Descent<'a>>),
+    /// The right side of a join, whose left side will have to be broadcast, or sent by the key that the column meets.
+    Probe(&'a Join, Option<usize>, Box<Descent<'a>>),
     /// Both sides of a join, by the key that is this column on the left.
     Both(&'a Join, usize, Box<[Descent<'a>; 2]>),
 }
@@ -35,7 +35,9 @@ enum Step<'a> {
 #[derive(Default)]
 struct Trail {
     /// Of its scans, from left to right.
-    ports: Vec<Port>,
+    scans: Vec<Port>,
+    /// Of the left sides that are sent to them.
+    sent: Vec<Port>,
     /// A guess at what the tasks will hold in memory between them.
     held_bytes: u64,
 }
@@ -49,7 +51,40 @@ impl<'a> Walk<'a> {
 
     pub(super) fn join_in_place(&mut self, index: NodeIndex, join: &'a Join) -> Decided<Option<Fragment>> {
         let descent = join.keys.iter().find_map(|pair| self.both(index, join, *pair, true));
+        if let Some(fragment) = descent.map_or(Ok(None), |descent| self.align(&descent, false))? {
+            return Ok(Some(fragment));
+        }
+        let left = self.progress.kept_for(self.graph.nodes[index].inputs[LEFT], &join.keys_of(LEFT));
+        let mut sendable = join.keys.iter().filter(|pair| left.is_some_and(|left| self.is_sendable(left, pair[LEFT])));
+        let descent = sendable.find_map(|pair| self.right_alone(index, join, *pair));
         descent.map_or(Ok(None), |descent| self.align(&descent, false))
+    }
+
+    /// A key of the left side, and the tasks that about `bytes` of it could be sent to by that key.
+    pub(super) fn stretches_of_right(
+        &self,
+        index: NodeIndex,
+        join: &'a Join,
+        bytes: u64,
+    ) -> Option<(usize, Vec<Hand>)> {
+        join.keys.iter().find_map(|pair| {
+            let descent = self.right_alone(index, join, *pair)?;
+            let hands = stretches::deal(&self.members(&descent, descent.values.clone()), bytes, self.sizing)?;
+            self.sizing.enough_partitions(hands.len() as u32, bytes).then_some((pair[LEFT], hands))
+        })
+    }
+
+    fn right_alone(&self, index: NodeIndex, join: &'a Join, pair: [usize; 2]) -> Option<Descent<'a>> {
+        let input = self.graph.nodes[index].inputs[RIGHT];
+        if join.nulls_match || !join.sides[LEFT].replicable || self.survey.is_local(input) {
+            return None;
+        }
+        let right = self.descent(input, pair[RIGHT], !join.sides[RIGHT].needs_match)?;
+        Some(Descent {
+            node: index,
+            values: right.values.clone(),
+            step: Step::Probe(join, Some(pair[LEFT]), Box::new(right)),
+        })
     }
 
     /// A NULL is in no stretch, so a column may have any only if their rows do not matter.
@@ -78,8 +113,11 @@ impl<'a> Walk<'a> {
                 if both.is_some() || !join.sides[LEFT].replicable {
                     return both;
                 }
-                let right = beneath(origins.iter().find(|origin| origin.input == RIGHT)?)?;
-                (right.values.clone(), Step::Probe(join, right))
+                let origin = origins.iter().find(|origin| origin.input == RIGHT)?;
+                // An outer join beneath may make a NULL key in any task.
+                let pair = join.keys.iter().find(|pair| pair[RIGHT] == origin.column && !join.nulls_match);
+                let right = beneath(origin)?;
+                (right.values.clone(), Step::Probe(join, pair.map(|pair| pair[LEFT]), right))
             }
             _ => return None,
         };
@@ -106,8 +144,10 @@ impl<'a> Walk<'a> {
         if let Some(fragment) = fragment {
             let held_bytes = trail.held_bytes + if grouped { self.bytes(descent.node, fragment.rows) } else { 0 };
             let fit = self.sizing.tasks_to_hold(held_bytes) <= hands.len() as u64;
-            if let Some(hands) = if fit { Some(hands) } else { stretches::deal(&members, held_bytes, self.sizing) } {
-                return Ok(Some(Fragment { spread: Spread::Stretches(trail.ports, hands), ..fragment }));
+            let hands = if fit { Some(hands) } else { stretches::deal(&members, held_bytes, self.sizing) };
+            if let Some(hands) = hands.filter(|hands| self.can_hold(&trail.sent, hands)) {
+                let spread = Spread::Stretches { scans: trail.scans, sent: trail.sent, hands };
+                return Ok(Some(Fragment { spread, ..fragment }));
             }
         }
         // The ordinary way comes next, and needs the filters that this one has used up.
@@ -123,7 +163,7 @@ impl<'a> Walk<'a> {
                     scan.columns[*column].clustering.as_ref().expect("a descent ends in a clustered column");
                 vec![Member { scan, clustering, wanted }]
             }
-            Step::Over(input) | Step::Probe(_, input) => self.members(input, wanted),
+            Step::Over(input) | Step::Probe(.., input) => self.members(input, wanted),
             Step::Both(join, _, sides) => {
                 let of = |side| self.members(&sides[side], common(&wanted, &with_a_trace(join, sides, side)));
                 [LEFT, RIGHT].into_iter().flat_map(of).collect()
@@ -144,7 +184,7 @@ impl<'a> Walk<'a> {
         Ok(match &descent.step {
             Step::Scan { column } => {
                 let (scan, port) = (self.scan(index), self.port(Source::Scan(index)));
-                trail.ports.push(port);
+                trail.scans.push(port);
                 let all = Operator::new(index, Action::Scan { port, spec: scan.spec.clone() }, Vec::new());
                 let stretch = Action::Stretch { port, column: *column, joins: joins.to_vec() };
                 Some(Fragment::single(Operator::new(index, stretch, vec![all]), Vec::new(), scan.rows as f64))
@@ -155,8 +195,16 @@ impl<'a> Walk<'a> {
                 }
                 input.apply(index, node)
             }),
-            Step::Probe(join, right) => {
+            Step::Probe(join, key, right) => {
                 let left = self.run_left(index, join);
+                if let (Some(key), Ok((stage, _))) = (*key, left)
+                    && self.is_sendable(self.progress.get(stage), key)
+                {
+                    let mut left = self.read_whole(stage);
+                    trail.sent.append(&mut left.whole);
+                    return self.meet((index, key), join, Ok(Some(left)), right, joins, trail);
+                }
+                self.offer_filters(index, join, left);
                 let right = self.follow(right, joins, trail);
                 let ((left, size), right) = (left?, right?);
                 right
@@ -164,17 +212,29 @@ impl<'a> Walk<'a> {
                     .map(|right| self.broadcast(index, join, LEFT, left, right))
             }
             Step::Both(join, key, sides) => {
-                let own = join.sides[RIGHT].needs_match.then_some((index, *key));
                 let left = self.follow(&sides[LEFT], joins, trail);
-                let right = self.follow(&sides[RIGHT], &Vec::from_iter(joins.iter().copied().chain(own)), trail);
-                left?.zip(right?).map(|(left, right)| {
-                    trail.held_bytes += self.bytes(left.root.node, left.rows);
-                    let action =
-                        Action::Join { template: join.template.clone(), build: LEFT, meeting: Meeting::Aligned };
-                    Fragment::combine(index, action, vec![left, right])
-                })
+                self.meet((index, *key), join, left, &sides[RIGHT], joins, trail)?
             }
         })
+    }
+
+    /// Joins a left side of which each task has its stretch.
+    fn meet(
+        &mut self,
+        (index, key): LeftKey,
+        join: &Join,
+        left: Decided<Option<Fragment>>,
+        right: &Descent<'a>,
+        joins: &[LeftKey],
+        trail: &mut Trail,
+    ) -> Decided<Option<Fragment>> {
+        let own = join.sides[RIGHT].needs_match.then_some((index, key));
+        let right = self.follow(right, &Vec::from_iter(joins.iter().copied().chain(own)), trail);
+        Ok(left?.zip(right?).map(|(left, right)| {
+            trail.held_bytes += self.guess_bytes(left.root.node, &left);
+            let action = Action::Join { template: join.template.clone(), build: LEFT, meeting: Meeting::Aligned };
+            Fragment::combine(index, action, vec![left, right])
+        }))
     }
 }
 

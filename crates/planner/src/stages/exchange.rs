@@ -105,9 +105,13 @@ impl Walk<'_> {
     pub(super) fn cut(&mut self, index: NodeIndex, fragment: Fragment, keys: &[usize], partitions: u32) -> StageId {
         let routing = if partitions == 1 { Routing::Single } else { Routing::Hash { keys: keys.to_vec(), partitions } };
         let layout = if keys.is_empty() { Layout::Plain } else { Layout::Hashed(keys.to_vec()) };
+        self.cut_as(index, fragment, (routing, layout, partitions))
+    }
+
+    pub(super) fn cut_as(&mut self, index: NodeIndex, fragment: Fragment, how: (Routing, Layout, u32)) -> StageId {
         let partial = matches!(self.graph.nodes[index].kind, Kind::Partial(..) | Kind::Contenders(_));
         let at_best = if partial { Repeatability::Equivalent } else { Repeatability::Exact };
-        self.define_kept(index, fragment, (routing, layout, partitions), at_best)
+        self.define_kept(index, fragment, how, at_best)
     }
 
     pub(super) fn define_kept(

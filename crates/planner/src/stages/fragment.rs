@@ -32,8 +32,12 @@ pub enum Spread {
     Single,
     /// Each task gets some of these splits of a scan.
     Splits(Port, Range<usize>),
-    /// Each task gets one stretch of a key from each of these scans.
-    Stretches(Vec<Port>, Vec<Hand>),
+    /// Each task gets one stretch of a key from each of the scans, and what is in that stretch from each of `sent`.
+    Stretches {
+        scans: Vec<Port>,
+        sent: Vec<Port>,
+        hands: Vec<Hand>,
+    },
     /// Each task gets all that some of a stage's tasks made.
     Producers(Port),
     /// Each task gets one range of hashes from all of `reads`.

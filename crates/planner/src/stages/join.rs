@@ -1,7 +1,8 @@
 //! Chooses how the two sides of a join meet, from their real sizes.
 //!
 //! The left side, which is expected to be the smaller, always runs first. If it is small enough it is broadcast, and
-//! the right side is joined where it is made, without ever being shuffled. Otherwise both are partitioned.
+//! the right side is joined where it is made, without ever being shuffled. So it is if the left can be `sent` to it.
+//! Otherwise both are partitioned.
 
 use holdfast_protocol::StageId;
 
@@ -21,6 +22,7 @@ impl<'a> Walk<'a> {
         }
         let inputs = &self.graph.nodes[index].inputs;
         let left = self.run_left(index, join);
+        self.offer_filters(index, join, left);
         let right = self.distribute(inputs[RIGHT], &join.keys_of(RIGHT));
         let ((left, size), right) = (left?, right?);
 
@@ -41,13 +43,27 @@ impl<'a> Walk<'a> {
         self.partition_both(index, join, left, right)
     }
 
-    /// Gives the left side a stage, and offers its keys to the right side as filters.
-    pub(super) fn run_left(&mut self, index: NodeIndex, join: &Join) -> Decided<(StageId, Size)> {
+    pub(super) fn run_left(&mut self, index: NodeIndex, join: &'a Join) -> Decided<(StageId, Size)> {
         self.offer_null_filters(index, join);
-        let stage = self.keep(self.graph.nodes[index].inputs[LEFT], &join.keys_of(LEFT));
-        let left = stage.and_then(|stage| Ok((stage, self.sizes(stage)?)));
-        self.offer_filters(index, join, left);
-        left
+        let stage = self.keep_left(index, join)?;
+        Ok((stage, self.sizes(stage)?))
+    }
+
+    /// Any layout can be broadcast. The left side gets the one that it would need otherwise, unless that is unlikely
+    /// and would make a broadcast slow.
+    fn keep_left(&mut self, index: NodeIndex, join: &'a Join) -> Decided<StageId> {
+        let (input, keys) = (self.graph.nodes[index].inputs[LEFT], join.keys_of(LEFT));
+        let is_settled = self.survey.is_shared(input) || self.progress.kept_for(input, &keys).is_some();
+        if is_settled || keys.is_empty() || !join.sides[LEFT].replicable {
+            return self.keep(input, &keys);
+        }
+        let fragment = self.compute(input)?;
+        let bytes = self.guess_bytes(input, &fragment);
+        Ok(match self.stretches_of_right(index, join, bytes) {
+            Some((key, hands)) => self.cut_by_stretches(input, fragment, key, &hands),
+            None if self.sizing.is_better_whole(bytes) => self.cut(input, fragment, &[], 1),
+            None => self.cut(input, fragment, &keys, self.sizing.partitions(bytes)),
+        })
     }
 
     pub(super) fn broadcasts(&self, table: Size, probe: &Fragment) -> bool {

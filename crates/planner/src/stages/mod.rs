@@ -15,6 +15,7 @@ mod group;
 mod join;
 mod order;
 mod progress;
+mod sent;
 mod shares;
 mod sizing;
 mod stretches;

@@ -38,6 +38,11 @@ pub(super) enum Layout {
     Plain,
     Hashed(Vec<usize>),
     Ranges,
+    /// Each of the borders begins a partition.
+    Stretches {
+        key: usize,
+        borders: Vec<i64>,
+    },
     /// Only those that come from the scan's splits before `end`, and after the wave before.
     Wave {
         scan: NodeIndex,

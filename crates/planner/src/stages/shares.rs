@@ -27,15 +27,6 @@ impl Share {
         Self { reads: reads.into_iter().collect(), ..Self::default() }
     }
 
-    fn of_stretch(ports: &[Port], hand: &Hand) -> Self {
-        let mut share = Self { affinity: Some(hand.affinity), ..Self::default() };
-        for (port, (stretch, splits)) in ports.iter().zip(&hand.parts) {
-            share.assignment.stretches.push((*port, stretch.clone()));
-            share.add_splits(*port, splits.clone());
-        }
-        share
-    }
-
     fn add_splits(&mut self, port: Port, splits: Vec<Split>) {
         self.affinity = self.affinity.or(splits.first().map(Split::affinity));
         self.assignment.splits.push((port, splits));
@@ -59,7 +50,9 @@ impl<'a> Walk<'a> {
         let mut shares = match spread {
             Spread::Single => vec![Share { affinity: self.neighbourhood(whole), ..Share::default() }],
             Spread::Splits(port, splits) => self.deal_splits(*port, splits.clone()),
-            Spread::Stretches(ports, hands) => hands.iter().map(|hand| Share::of_stretch(ports, hand)).collect(),
+            Spread::Stretches { scans, sent, hands } => {
+                hands.iter().map(|hand| self.deal_stretch(scans, sent, hand)).collect()
+            }
             Spread::Skewed { divided, repeated } => self.deal_skewed(*divided, *repeated),
             Spread::Producers(port) => self.deal_producers(*port),
             Spread::Hashed { reads, .. } => self.deal_hashes(reads),
@@ -122,6 +115,17 @@ impl<'a> Walk<'a> {
             share
         };
         hands.into_iter().map(share).collect()
+    }
+
+    fn deal_stretch(&self, scans: &[Port], sent: &[Port], hand: &Hand) -> Share {
+        let read = |kept: &Kept| Read { partitions: kept.partitions_touching(&hand.stretch), ..kept.everything() };
+        let mut share = Share::reading(sent.iter().map(|port| (*port, read(self.stage_at(*port)))));
+        share.affinity = Some(hand.affinity);
+        for (port, (stretch, splits)) in scans.iter().zip(&hand.parts) {
+            share.assignment.stretches.push((*port, stretch.clone()));
+            share.add_splits(*port, splits.clone());
+        }
+        share
     }
 
     fn deal_producers(&self, port: Port) -> Vec<Share> {
@@ -220,7 +224,7 @@ impl Kept {
         self.sizes.as_ref().map_or(0, |sizes| sizes.bytes)
     }
 
-    fn bytes_in(&self, partitions: Range<u32>) -> u64 {
+    pub(super) fn bytes_in(&self, partitions: Range<u32>) -> u64 {
         let range = partitions.start as usize..partitions.end as usize;
         match self.sizes.as_ref().and_then(|sizes| sizes.partition_bytes.get(range)) {
             Some(measured) => measured.iter().sum(),

@@ -4,7 +4,7 @@ use super::exchange::Size;
 use crate::{Fleet, PlannerSettings};
 
 /// Keeps an output's index, and a plan's record of sizes, small.
-const MAX_PARTITIONS: u64 = 4096;
+pub(super) const MAX_PARTITIONS: u64 = 4096;
 
 /// A plan that is made while no worker is up should still suit the workers that come.
 const ASSUMED_SLOTS: u32 = 8;
@@ -111,6 +111,12 @@ impl Sizing {
         (self.read_tasks(bytes.saturating_mul(2)) * 3 / 2).next_power_of_two().min(MAX_PARTITIONS) as u32
     }
 
+    /// Whether a side that may be broadcast should be made in one partition, at the risk of a second shuffle. Each worker
+    /// takes in a block for every producer and partition, which on a wide fleet costs more than a small table's rows.
+    pub fn is_better_whole(self, bytes: u64) -> bool {
+        bytes <= self.broadcast_bytes && self.slots > FREE_WIDTH / 2
+    }
+
     /// Whether it is better to make do with so many partitions than to shuffle the rows again.
     pub fn enough_partitions(self, partitions: u32, bytes: u64) -> bool {
         u64::from(partitions) * 4 > self.read_tasks(bytes)
@@ -132,7 +138,15 @@ impl Sizing {
         let tasks = self.read_tasks(other.bytes / 4);
         let quicker = table.rows.saturating_mul(tasks.min(self.slots).min(SLOTS_THAT_COUNT)) / 2 <= other.rows;
         let lighter = table.bytes.saturating_mul(tasks.min(self.workers)) / 2 <= other.bytes;
-        table.bytes <= self.broadcast_bytes && ((quicker && lighter) || self.is_small(table.bytes))
+        table.bytes <= self.broadcast_bytes
+            && ((quicker && lighter) || table.bytes <= self.worth_of_shuffle(other.bytes))
+    }
+
+    /// The bytes that a task takes in for the fixed cost of one more shuffle. That grows with the shuffle's width, since
+    /// each reader asks every producer.
+    fn worth_of_shuffle(self, bytes: u64) -> u64 {
+        const NARROW: u64 = 8;
+        self.small_bytes().saturating_mul(self.read_tasks(bytes).clamp(NARROW, SLOTS_THAT_COUNT)) / NARROW
     }
 }
 

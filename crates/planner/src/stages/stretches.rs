@@ -14,7 +14,7 @@ pub type Stretch = RangeInclusive<i64>;
 const MAX_REREADING: u64 = 2;
 
 /// The most that the largest task may be over the mean.
-const MAX_UNEVENNESS: u64 = 3;
+pub const MAX_UNEVENNESS: u64 = 3;
 
 /// A scan, of whose rows only those with their key in `wanted` matter.
 pub struct Member<'a> {
@@ -26,6 +26,7 @@ pub struct Member<'a> {
 /// One task's part.
 #[derive(Debug)]
 pub struct Hand {
+    pub stretch: Stretch,
     /// For each member.
     pub parts: Vec<(Stretch, Vec<Split>)>,
     pub affinity: u64,
@@ -61,17 +62,19 @@ pub fn deal(members: &[Member], held_bytes: u64, sizing: Sizing) -> Option<Vec<H
         return None;
     }
 
-    let hand = |(_, first): &&(Stretch, Split)| Hand { parts: Vec::new(), affinity: first.affinity() };
-    let mut hands: Vec<Hand> = firsts.iter().map(hand).collect();
+    let hand = |(task, (_, first)): (usize, &&(Stretch, Split))| {
+        let start = task.checked_sub(1).map_or(i64::MIN, |before| borders[before]);
+        let end = borders.get(task).map_or(i64::MAX, |next| next - 1);
+        Hand { stretch: start..=end, parts: Vec::new(), affinity: first.affinity() }
+    };
+    let mut hands: Vec<Hand> = firsts.iter().enumerate().map(hand).collect();
     for (member, extents) in members.iter().zip(&extents) {
         let mut dealt = vec![Vec::new(); hands.len()];
         for (span, extent) in extents {
             dealt[readers(span)].iter_mut().for_each(|task| task.push(extent));
         }
-        for (task, (hand, dealt)) in hands.iter_mut().zip(dealt).enumerate() {
-            let start = task.checked_sub(1).map_or(i64::MIN, |before| borders[before]);
-            let end = borders.get(task).map_or(i64::MAX, |next| next - 1);
-            hand.parts.push((common(&(start..=end), &member.wanted), Split::joined(dealt)));
+        for (hand, dealt) in hands.iter_mut().zip(dealt) {
+            hand.parts.push((common(&hand.stretch, &member.wanted), Split::joined(dealt)));
         }
     }
     let load = |hand: &Hand| hand.parts.iter().flat_map(|(_, splits)| splits).map(Split::bytes).sum::<u64>();

@@ -136,6 +136,7 @@ enum Router {
     Single,
     Hash { keys: Vec<usize>, partitions: u32 },
     Range(Ranges),
+    Stretches { key: usize, borders: Vec<i64> },
 }
 
 impl Router {
@@ -143,6 +144,7 @@ impl Router {
         Ok(match routing {
             Routing::Single => Self::Single,
             Routing::Hash { keys, partitions } => Self::Hash { keys, partitions },
+            Routing::Stretches { key, borders } => Self::Stretches { key, borders },
             Routing::Range { keys, bounds } => Self::Range(Ranges::new(keys, &assembler.collect(&bounds).await?)?),
         })
     }
@@ -154,6 +156,7 @@ impl Router {
                 let keys: Vec<_> = keys.iter().map(|key| Arc::clone(batch.column(*key))).collect();
                 Route::by_hash(&keys, batch.num_rows(), 0..*partitions)?
             }
+            Self::Stretches { key, borders } => Route::PerRow(ranges::stretches(batch.column(*key), borders)?),
             Self::Range(ranges) => Route::PerRow(ranges.of(batch)?),
         })
     }

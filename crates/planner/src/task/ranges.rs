@@ -1,14 +1,17 @@
-//! The three steps that divide rows into ranges of their sort keys: sample, choose bounds, route.
+//! The three steps that divide rows into ranges of their sort keys: sample, choose bounds, route. Stretches of a key
+//! come with their borders, and need only the last.
 
 use std::sync::Arc;
 
-use datafusion::arrow::array::{ArrayRef, RecordBatch, UInt64Array};
-use datafusion::arrow::compute::take_record_batch;
+use datafusion::arrow::array::{ArrayRef, AsArray, RecordBatch, UInt64Array};
+use datafusion::arrow::compute::{cast, take_record_batch};
+use datafusion::arrow::datatypes::{DataType, Int64Type};
 use datafusion::arrow::row::{RowConverter, Rows, SortField};
 use datafusion::common::Result;
 use futures::StreamExt;
 
 use super::source;
+use crate::body::Routing;
 use crate::graph::SortKey;
 use crate::template::Exec;
 
@@ -33,6 +36,16 @@ pub fn bounds(sample: &RecordBatch, keys: &[SortKey], ranges: u32) -> Result<Rec
     order.sort_unstable_by_key(|row| rows.row(*row));
     let picked = (1..ranges as usize).filter_map(|range| order.get(range * order.len() / ranges as usize));
     Ok(take_record_batch(sample, &UInt64Array::from_iter_values(picked.map(|row| *row as u64)))?)
+}
+
+/// The stretch of each key.
+pub fn stretches(keys: &ArrayRef, borders: &[i64]) -> Result<Vec<u32>> {
+    let keys = cast(keys, &DataType::Int64)?;
+    Ok(keys
+        .as_primitive::<Int64Type>()
+        .iter()
+        .map(|key| key.map_or(0, |key| Routing::stretch_of(borders, key)))
+        .collect())
 }
 
 pub struct Ranges {
