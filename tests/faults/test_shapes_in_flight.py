@@ -78,6 +78,13 @@ SHAPES = {
         lambda _, held: held["label"].startswith("scan orders, scan lineitem, join") and held["tasks"] > 5,
         {"split_bytes": "4MiB", "partition_bytes": "4MiB"},
     ),
+    "sent join": Shape(
+        """SELECT o_orderpriority, count(*), sum(l_quantity) FROM orders
+        JOIN lineitem ON o_orderkey * 7919 % 600000 = l_orderkey GROUP BY 1""",
+        LAST_FILE,
+        lambda _, held: held["label"].startswith("scan lineitem, join") and held["inputs"] and held["tasks"] > 5,
+        {"split_bytes": "4MiB", "partition_bytes": "4MiB", "broadcast_bytes": 0},
+    ),
     "one task": Shape(
         "SELECT l_shipmode, count(*) FROM lineitem JOIN supplier ON l_suppkey = s_suppkey GROUP BY 1",
         LAST_FILE,

@@ -118,6 +118,8 @@ pub struct Join {
     pub keys: Vec<[usize; 2]>,
     pub nulls_match: bool,
     pub sides: [Side; 2],
+    /// Whether it makes each left row at most once and no others, as a semi join does.
+    pub only_tests_left: bool,
 }
 
 /// What a join does with the rows of one input.

@@ -88,6 +88,12 @@ pub(crate) struct Piece {
     pub chunks: Vec<Bytes>,
 }
 
+impl Answer {
+    pub fn bytes(&self) -> u64 {
+        if let Self::Piece(piece) = self { piece.bytes() } else { 0 }
+    }
+}
+
 impl Piece {
     pub fn bytes(&self) -> u64 {
         self.chunks.iter().map(|chunk| chunk.len() as u64).sum()

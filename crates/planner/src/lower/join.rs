@@ -43,8 +43,9 @@ impl<'a> Shape<'a> {
             .downcast_ref::<HashJoinExec>()
             .is_some_and(|join| join.null_equality == NullEquality::NullEqualsNull);
         let (origins, sides) = (self.origins(operator), Side::both(self.join_type));
+        let only_tests_left = matches!(self.join_type, JoinType::LeftSemi | JoinType::LeftAnti | JoinType::LeftMark);
         let draft = Draft::encoding(operator, inputs, |template| {
-            Kind::Join(Join { template, keys: self.keys, nulls_match, sides })
+            Kind::Join(Join { template, keys: self.keys, nulls_match, sides, only_tests_left })
         })?;
         Ok(Draft { origins, ..draft.labelled("join") })
     }

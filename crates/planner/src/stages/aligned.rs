@@ -233,7 +233,8 @@ impl<'a> Walk<'a> {
         Ok(left?.zip(right?).map(|(left, right)| {
             trail.held_bytes += self.guess_bytes(left.root.node, &left);
             let action = Action::Join { template: join.template.clone(), build: LEFT, meeting: Meeting::Aligned };
-            Fragment::combine(index, action, vec![left, right])
+            let rows = if join.only_tests_left { left.rows } else { left.rows.max(right.rows) };
+            Fragment { rows, ..Fragment::combine(index, action, vec![left, right]) }
         }))
     }
 }

@@ -166,6 +166,16 @@ mod tests {
     }
 
     #[test]
+    fn a_broadcast_that_pays_on_a_few_workers_still_does_as_fleet_and_data_grow_together() {
+        for workers in [4, 8, 16, 32] {
+            let fleet = Fleet { workers, slots: 2 * workers, slot_memory_bytes: 1 << 30 };
+            let size =
+                |rows: u32, width| Size { rows: (rows * workers).into(), bytes: u64::from(rows * workers) * width };
+            assert!(Sizing::new(&PlannerSettings::default(), fleet).broadcasts(size(30_000, 8), size(150_000, 24)));
+        }
+    }
+
+    #[test]
     fn a_large_fleet_does_not_cut_a_shuffle_into_crumbs() {
         let fleet = Fleet { workers: 2500, slots: 10_000, slot_memory_bytes: 4 << 30 };
         let sizing = Sizing::new(&PlannerSettings::default(), fleet);

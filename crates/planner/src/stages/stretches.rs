@@ -3,6 +3,7 @@
 use std::ops::RangeInclusive;
 
 use holdfast_catalog::{Clustering, Split};
+use itertools::Itertools;
 
 use super::Sizing;
 use super::shares::even_runs;
@@ -49,7 +50,9 @@ pub fn deal(members: &[Member], held_bytes: u64, sizing: Sizing) -> Option<Vec<H
     let mut largest: Vec<_> = extents.iter().max_by_key(|extents| bytes(extents))?.iter().collect();
     largest.sort_by_key(|(span, _)| *span.start());
 
-    let tasks = sizing.stretch_tasks(total, held_bytes, largest.len() as u64 / 2)?;
+    // A table that is joined to itself counts once. It is then cut as for other queries, and meets the same caches.
+    let distinct = extents.iter().flatten().map(|(_, extent)| extent).unique_by(|extent| extent.affinity());
+    let tasks = sizing.stretch_tasks(distinct.map(Split::bytes).sum(), held_bytes, largest.len() as u64 / 2)?;
     let weights: Vec<u64> = largest.iter().map(|(_, extent)| extent.bytes()).collect();
     let mut firsts: Vec<_> = even_runs(&weights, tasks).into_iter().map(|run| largest[run.start]).collect();
     firsts.dedup_by_key(|(span, _)| *span.start());

@@ -5,7 +5,7 @@ use holdfast_planner::local::Runner;
 
 use crate::harness::World;
 
-fn runners() -> [(&'static str, Runner); 2] {
+pub fn runners() -> [(&'static str, Runner); 2] {
     let settings = PlannerSettings { single_task_bytes: 0, ..PlannerSettings::default() };
     let aligned = Runner { rerun: true, ..Runner::new(settings) };
     [("aligned", aligned.clone()), ("frugal", Runner { frugality: 1, ..aligned })]
@@ -66,4 +66,14 @@ async fn groups_windows_and_broadcasts_between_the_joins() {
     ] {
         check(&world, sql, true).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_table_that_is_joined_to_itself_is_cut_as_for_a_plain_scan() {
+    let (world, (_, mut runner)) = (World::new().await, runners()[0].clone());
+    runner.settings.split_bytes = 16_000;
+    let places =
+        async |sql| Vec::from_iter(world.run(&runner, sql).await.stages[0].tasks.iter().map(|task| task.affinity));
+    let joined = places("select a.g, b.g, c.g from lines a join lines b using (id) join lines c using (id)").await;
+    assert_eq!(joined, places("select g from lines").await);
 }

@@ -4,5 +4,6 @@ mod aligned;
 mod harness;
 mod queries;
 mod repeatability;
+mod sent;
 mod shapes;
 mod traps;

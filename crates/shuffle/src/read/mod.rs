@@ -1,6 +1,7 @@
 //! Reads one rectangle of a stage's outputs, from wherever they are by now.
 
 mod fetch;
+mod pace;
 mod progress;
 mod silence;
 mod sources;
@@ -25,13 +26,13 @@ use tokio::time::{Instant, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
 use self::fetch::NoAnswer;
+use self::pace::Pace;
 use self::progress::{Errand, Progress};
 use crate::ShuffleError;
 use crate::format::block::Block;
 use crate::format::{Layout, Name};
-use crate::piece::{Answer, Request, Want};
+use crate::piece::{Answer, Limits, Request, Want};
 
-const HOLDER_REQUESTS: usize = 3;
 /// The store is slower to answer, and gives one output at a time.
 const STORE_REQUESTS: usize = 4;
 const BATCH_ROWS: u64 = 8192;
@@ -67,6 +68,7 @@ impl Input {
         input.sources.mark_changed();
         let reader = Reader {
             progress: Progress::new(input.stage, &input.read),
+            pace: Pace::new(input.fetcher.limits()),
             input,
             layout: Layout::new(schema),
             flights: Vec::new(),
@@ -89,6 +91,7 @@ struct Reader {
     input: Input,
     layout: Layout,
     progress: Progress,
+    pace: Pace,
     flights: Vec<Flight>,
     ready: VecDeque<Block>,
     blocked: bool,
@@ -152,22 +155,21 @@ impl Reader {
     fn dispatch(&mut self) {
         // A holder that is being tried again is probably still down, and must not keep the others waiting.
         let counted = |flight: &&Flight| flight.errand.holder.is_some() && !flight.errand.again;
-        while self.flights.iter().filter(counted).count() < HOLDER_REQUESTS
+        while let Some(limits) = self.pace.next(self.flights.iter().filter(counted).count())
             && let Some(errand) = self.progress.next_holder_errand()
         {
-            self.launch(errand);
+            self.launch(errand, limits);
         }
         while self.flights.iter().filter(|flight| flight.errand.holder.is_none()).count() < STORE_REQUESTS
             && let Some(errand) = self.progress.next_store_errand()
         {
-            self.launch(errand);
+            self.launch(errand, self.input.fetcher.limits());
         }
     }
 
-    fn launch(&mut self, errand: Errand) {
+    fn launch(&mut self, errand: Errand, limits: Limits) {
         let (fetcher, holder, patience) = (self.input.fetcher.clone(), errand.holder.clone(), errand.patience);
-        let request =
-            Request { query: self.input.query.clone(), wants: errand.wants.clone(), limits: fetcher.limits() };
+        let request = Request { query: self.input.query.clone(), wants: errand.wants.clone(), limits };
         let again = errand.again;
         let outcome = self.input.fetcher.io.spawn(async move {
             match holder {
@@ -185,6 +187,7 @@ impl Reader {
         let mut wants = errand.wants.into_iter();
         match (outcome, holder) {
             (Ok(answers), _) => {
+                self.pace.note_reply(answers.iter().map(Answer::bytes).sum());
                 for (answer, mut want) in answers.into_iter().zip(wants.by_ref()) {
                     let remote = holder != Some(self.input.fetcher.me);
                     match (self.accept(answer, &mut want, remote), holder) {
