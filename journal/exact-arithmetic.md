@@ -40,4 +40,11 @@ That is no rule at all, so there were two to choose from:
 In exact arithmetic 0.98 is right. That is the price of quotients as doubles, and [docs/sql.md](../docs/sql.md) says so.
 
 Moving sums of doubles were worse. DataFusion subtracts what leaves the frame, so after 1e20 a frame of 1 and 1 summed to 0,
-and after an infinity every frame was NaN. They now use a queue of two stacks, which never subtracts. `stddev` still does.
+and after an infinity every frame was NaN. They now use a queue of two stacks, which never subtracts. One queue serves sums,
+variances, covariances, `corr` and `regr_*`; each only says how two summaries combine. Refusing the last three over moving
+frames would have been less work, but the corpus uses them, and its test allows only 35 refusals.
+
+`percentile_cont` cut the weight of the two neighbours off at six digits: the 30th percentile of 10, 20, ... 50 was 21.99999.
+Its accumulator is now ours. It has no variant for many groups at once, and we did not measure what that costs.
+
+A shift is a product or a quotient, so `1 << 63` fails and `x >> 64` is 0 or -1. DataFusion takes the count modulo the width.

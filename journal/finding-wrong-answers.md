@@ -43,7 +43,44 @@ value has the name of a column. Both are repaired by giving names.
   `LIMIT` without an order. We removed the ties, and check such a `LIMIT` against all the rows that it may choose from.
 - Fifty differ by dialect or release. Each is pinned to the answer that we looked at, so that the list excuses nothing else.
 
+## A second search
+The false keys were found by what was meant to be the last run, of 13,500 queries. So we wrote about 1,100 more by hand, one to
+a line, and ran each against DuckDB shuffled, broadcast and as one task. The commonest of the finds come first.
+
+| query | what happened | now |
+|---|---|---|
+| `(SELECT count(*) ... WHERE CAST(e.moment AS date) = a.day)` | The subquery was grouped by the moment, so outer rows were repeated: 195 for 120. | Its side of the equality is computed first. Other expressions, which were refused, work too. |
+| `EXISTS (... m JOIN n ... WHERE m.k = a.k AND n.k = a.id)` | Both were passed up as `k`, and taken for one column. | They get names of their own, but only where names can clash, so no plan of TPC-H or TPC-DS changed for it. |
+| `(row_number() OVER w - 1) / 4` | Ranks were unsigned, so this had a fraction, and a difference of ranks overflowed. | Cast to `bigint` in the syntax tree. The search for "the first rows of each group" had to learn to see through the cast. TPC-DS q47 and q57 gained a stage. |
+| `percentile_cont` | Right to six digits only. | See [exact-arithmetic.md](exact-arithmetic.md). |
+| A join on rows that hold NULLs, as one task | The join's dynamic filter dropped rows that match: all 1,668 in one case. Only the run as one task showed it. | No dynamic filters beside a nested key. |
+| `(k, id) < (7, 1)` | True where `k` is NULL. We had listed that as dialect, but neither the standard nor DuckDB agrees. | Written out pair by pair. |
+| `x = ANY (list)` with a NULL in the list | False, not NULL. | `NOT (x <> ALL (list))`, which was right. |
+| `s ~ 'x\\y'` | Became a `LIKE`, where the backslash escapes. | The pattern is put in parentheses, which keeps it a regular expression. |
+| A date plus an interval from a file; `extract` from a difference that had met an interval | The hours were dropped; the days were 0. | As for other intervals and differences. |
+| `to_timestamp` with `%S.%f` | `01.5` was a second and five nanoseconds. | A fraction. |
+| `WITH ROLLUP`, `round(sum(x)) OVER ()`, `RANGE 6 PRECEDING` over dates, `to_char(t, 'YYYY')`, a format with only an hour, and more | A part was ignored or misread. | [Refused](../docs/sql.md#what-is-refused). |
+
+Outer joins with filters, grouping sets, set operations, `FILTER` and decimals gave no wrong answer this time.
+
+### One rule for floats and intervals
+Arrow compares both by their bits. We had mended that place by place, and left bare columns alone so that filters would still
+prune files. That was a wrong belief: we never prune by the bounds of floats. There were two ways to finish:
+
+- Give every NaN the same bits where it is made. That means the scan, every operator and every aggregate, and it does nothing for
+  intervals, since 40 days must stay 40 days.
+- **Give a value its plain form where it is compared.** One list of such places serves both types. Joins and groups are done
+  after the optimizer, which by then has made them of `DISTINCT`, set operations and subqueries.
+
+DuckDB could not be the oracle for `greatest` of intervals: it makes the same mistake.
+
+### A sort that ran out of memory by spilling
+A sort after a window failed on 300,000 rows with 700 MB free. Each retry spills at a lower size, and each failed all the same:
+at 314, 135, 46 and 45 MB. Its batches all pointed into the same strings, which DataFusion's sort counts once as they arrive, but,
+it seems, once for each batch as it spills. A higher floor in the pool would only have moved the failure. Batches are now cut loose
+from shared strings before that sort sees them, and the query passes. Our own sort, which runs first where it can, is unchanged.
+
 ## Left
-The false keys were found by what was meant to be the last run, of 13,500 queries. It also had two failures with an error,
-which are in [docs/sql.md](../docs/sql.md#known-defects) with the small wrong answers that we know of. Each new kind of query
-that we tried found something, so there will be more.
+No wrong answer that we know of, and [a few valid queries that fail](../docs/sql.md#known-defects). Every batch of new queries
+found something, the last one too, so there will be more. Correlated subqueries are where we would look first. The corpus's test
+allows 35 refusals, and we are at 35.

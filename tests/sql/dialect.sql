@@ -32,3 +32,7 @@ SELECT coalesce(sum(d), 0) FILTER (WHERE b) FROM small; -- fails INVALID_QUERY
 SELECT s ~ 'x\\y', regexp_like(s, '^x\\'), s !~ '\\', s ~ '^\w' FROM (VALUES ('x\y')) t(s); -- gives True, True, False, True
 SELECT id, i = ANY ([1, NULL]), i = ANY (list) FROM (SELECT *, [k, 1] AS list FROM medium) t;
 SELECT id, i > ANY ([1, k]), i <> ANY ([1, k]), i <= ANY ([1, NULL]) FROM medium;
+
+-- Rows are compared up to their first difference or NULL.
+SELECT id FROM medium WHERE (k, id) < (7, 60);
+SELECT (1, NULL) < (1, 2), (0, NULL) < (1, 2), (1, 2, 3) >= (1, 2, 3), (1, 2, 3) > (1, 2, 3), (NULL, 1) > (1, 0); -- gives None, True, True, False, None

@@ -5,6 +5,7 @@ mod counts;
 mod like;
 mod lists;
 mod literals;
+mod rows;
 mod shorthand;
 
 use std::ops::ControlFlow;
@@ -55,7 +56,7 @@ impl VisitorMut for Rewriter<'_> {
             *expr = Expr::value(Value::SingleQuotedString(value.to_owned()));
         }
         exponent_to_double(expr);
-        ControlFlow::Continue(())
+        flow(rows::rewrite(expr))
     }
 }
 
