@@ -41,7 +41,7 @@ value has the name of a column. Both are repaired by giving names.
 - In a union of decimals of 38 digits, DuckDB keeps the smaller scale and rounds. The generator no longer makes those.
 - Fourteen of the corpus's window queries differed because our made-up rows had ties where its real ones have none, or under a
   `LIMIT` without an order. We removed the ties, and check such a `LIMIT` against all the rows that it may choose from.
-- Fifty differ by dialect or release. Each is pinned to the answer that we looked at, so that the list excuses nothing else.
+- Fifty differed by dialect or release, and the repairs below added 18. Each is pinned to the answer that we looked at, so that the list excuses nothing else.
 
 ## A second search
 The false keys were found by what was meant to be the last run, of 13,500 queries. So we wrote about 1,100 more by hand, one to

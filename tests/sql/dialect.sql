@@ -36,3 +36,4 @@ SELECT id, i > ANY ([1, k]), i <> ANY ([1, k]), i <= ANY ([1, NULL]) FROM medium
 -- Rows are compared up to their first difference or NULL.
 SELECT id FROM medium WHERE (k, id) < (7, 60);
 SELECT (1, NULL) < (1, 2), (0, NULL) < (1, 2), (1, 2, 3) >= (1, 2, 3), (1, 2, 3) > (1, 2, 3), (NULL, 1) > (1, 0); -- gives None, True, True, False, None
+SELECT id FROM medium WHERE (k, id + 1) < (7, 60); -- fails NOT_SUPPORTED
