@@ -22,7 +22,7 @@ use crate::world::{QueryIndex, World};
 /// More would follow a loss in mid-read more closely, and take longer to simulate.
 const STEPS_PER_READ: u32 = 8;
 const REPORT_EVERY: Duration = Duration::from_secs(1);
-/// As in the real reader.
+/// As in the real reader, except that it asks more holders at once while their replies are small.
 const HOLDER_REQUESTS: u64 = 3;
 const STORE_REQUESTS: u64 = 4;
 const REQUEST_BYTES: u64 = 2 << 20;
