@@ -107,7 +107,10 @@ class Trino:
         def send(query: Query, accepted: Callable[[], None]) -> pa.Table:
             try:
                 table = self.query(query.sql)
-            except (trino.exceptions.TrinoInternalError, trino.exceptions.TrinoExternalError) as error:
+            except trino.exceptions.TrinoUserError:
+                raise
+            # The client raises this base class, not TrinoInternalError, for a lost worker.
+            except trino.exceptions.TrinoQueryError as error:
                 raise Retry(error.error_name) from error
             # It lists files as it goes, so any that came before the end may be in the answer.
             accepted()
