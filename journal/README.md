@@ -28,6 +28,7 @@ what was true when they were written. The present figures are in [performance.md
 - [Planning on 16 million files](huge-catalog.md)
 - [Overload: who is refused, and what the waiting cost](overload.md)
 - [What real machines showed](real-machines.md)
+- [Where the speed-up went](speed-up.md)
 
 ## Speed
 - [What the first quiet timings showed](first-quiet-timings.md)

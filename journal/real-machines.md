@@ -32,7 +32,7 @@ With the data grown in step, the plain scans of TPC-H keep their time from 4 to 
 joins do not. A broadcast or a runtime filter grows with the data *and* goes to every worker. In one profile of q03 on 32
 machines, a stage fetched 770 MB of them to produce 36 MB. The planner's cost model counts the rows that every worker must
 build, but not the network, which is slow and costs CPU on these VMs. We have not tried charging for it, nor shown
-how much of the loss is this and how much is cache misses, which also grow with the fleet.
+how much of the loss is this and how much is cache misses, which also grow with the fleet. [Later we did](speed-up.md).
 
 ## Wrong guesses and mistakes
 - We thought that a cluster was warm after one query of each kind. It takes a minute of the real load.

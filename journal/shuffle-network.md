@@ -41,7 +41,8 @@ The lesson was that the choice is worth less than the bytes. These queries sent 
 826, packing integers 658, and plans that avoid shuffles 186.
 
 ## Connections and threads
-A reader has at most three requests to peers under way and four to the store. Connections stay open to 64 peers, and any
+A reader has three requests to peers under way, or [16 while replies are small](speed-up.md), and four to the store.
+Connections stay open to 64 peers, and any
 other is closed after its reply. The 64 keep their places while they are used, since readers visit holders in a cycle
 and the least recently used is the next one wanted. A test reads twice from 2,500 host names and counts the sockets that
 are left. Threads follow a worker's cores and not the fleet: among 1,000 workers on a quiet machine, none had over 7
