@@ -37,6 +37,26 @@ Our one attempt to measure it alone, on a busy machine, showed only noise. The t
 **One disk.** In this benchmark the store is a folder on the disk that etcd syncs to, and the long queries save their
 outputs there. Each tile waits for two to four of those syncs. `--set durability=lineage` would tell.
 
+## Later: the time goes in the ledger's syncs
+A later build gave 6.9x on a slower machine, and we feared a regression in the workers. So we split each dashboard's time,
+with 400 of them on 5 workers of a busy 32-core machine. Median and p95 in ms, one run each:
+
+| | submit to accepted, alone | beside long queries | in its stages, alone | beside long queries |
+|---|---|---|---|---|
+| Everything on one disk | 16, 31 | 32, 68 | 12, 30 | 12, 26 |
+| Only etcd on that disk | 15, 24 | 32, 67 | 13, 35 | 12, 29 |
+| Everything in memory, etcd too | 13, 21 | 14, 27 | 14, 38 | 13, 33 |
+
+The stages do not notice the long queries, so the threads for each class do their job. All the loss is in the acceptance,
+and it goes when etcd does not sync. It is not the long queries' writes, or the second row would have cured it. On that
+virtual machine, ten cores that merely spin slow a bare `fdatasync`: its p95 went from 5.1 to 16.4 ms, from 4.7 to 10.6 and
+from 3.2 to 3.9 in three tries. A real fleet has etcd on machines of its own.
+
+We could hide one sync by starting tasks before the acceptance is written. That breaks the first invariant, and we did not.
+
+The benchmark had a flaw in our favour too: the burst that ran alone came first, on cold caches. An unmeasured one now
+comes before it.
+
 ## What is not isolated
 Memory, the cache of table data and the network are shared. A long query can push a dashboard's columns out of the
 cache.

@@ -15,7 +15,7 @@ data's home whenever that one is busy.
 | Read a miss from the home's cache | Fast, but every worker would have to know the fleet, and a dying peer would be on the path of every scan. |
 | A draining worker hands its cache on | Its replacement does not exist yet, one in five has no notice, and the notice is needed for outputs. |
 | The coordinator replays recent scans on a new worker | It knows only its own queries, and is replaced as often as workers are. |
-| **Cache on disk, and let a new worker inherit** | Built. The others were dropped on paper. |
+| **Cache on disk, and let a new worker inherit** | Built. The others were dropped on paper, and the second [was built later](borrowing.md). |
 
 ## The design
 - Column chunks from the store are kept on the worker's disk, with a checksum. Any fault there is a miss. Once the cache
