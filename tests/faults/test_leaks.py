@@ -13,6 +13,10 @@ from harness.s3 import BUCKET, S3
 JOIN = (
     "SELECT o_orderkey, o_comment, sum(l_quantity) FROM orders JOIN lineitem ON o_orderkey = l_orderkey GROUP BY 1, 2"
 )
+# It leaves lineitem out of every cache, so that holding a file of that table stops the next query.
+JOIN_OF_OTHER_TABLES = (
+    "SELECT o_orderkey, o_comment, sum(c_acctbal) FROM customer JOIN orders ON c_custkey = o_custkey GROUP BY 1, 2"
+)
 SAVE_EVERYTHING = DISTRIBUTE | {"durability": "write-through", "sweep_seconds": 1}
 
 
@@ -33,13 +37,14 @@ def test_outputs_go_when_their_query_ends_and_pages_stay(new_cluster, tpch_on_s3
     def stored(root: str) -> set[str]:
         return {path for path in s3.objects(cluster.store) if path.startswith(root)}
 
-    ended = client.query(JOIN)
+    ended = client.query(JOIN_OF_OTHER_TABLES)
     pages = stored(f"pages/{ended.id}/")
+    assert pages
     proxy.hold("/lineitem/11.parquet")
     live, cancelled = (client.submit(JOIN) for _ in range(2))
     live_outputs = wait_until(lambda: stored(f"outputs/{live['id']}/"), "outputs to be saved")
     wait_until(lambda: stored(f"outputs/{cancelled['id']}/"), "outputs to be saved")
-    client.cancel(cancelled["id"])
+    assert client.cancel(cancelled["id"])["state"] == "cancelled"
     cluster.node(live["owner"]).kill()
 
     for _ in range(2):
@@ -47,6 +52,7 @@ def test_outputs_go_when_their_query_ends_and_pages_stay(new_cluster, tpch_on_s3
         for path in late:
             plant(s3, cluster, path)
         wait_until(lambda late=late: not late & stored(""), "a sweep", interval=0.2)
+    assert proxy.count("held") and client.status(live["id"])["state"] == "running", "the query did not stall"
     assert live_outputs <= stored("outputs/")
 
     proxy.release()
