@@ -24,7 +24,7 @@ then one day means parsing 13.
 | Judge an entry's partition before decoding its statistics | Not built. Avro has no lengths to skip by, so the bytes must be walked anyway, and the cached manifest would serve only that query. |
 
 A cold one-day query, until it is accepted, on a busy 32-core machine. The library's rows are one run each, at a load of
-about 140. Ours are the median of three, on another day at a load of 35 to 105, so compare the CPU seconds.
+about 140. Ours are the median of three, at a load of 35 to 105, so compare the CPU seconds.
 
 | manifests | | seconds | CPU seconds | coordinator's peak, MiB |
 |---|---|---|---|---|

@@ -40,8 +40,22 @@ Found since:
 |---|---|---|
 | A volatile stage that nothing reads was still run, in order to choose its winners. If its input was lost after pages had gone out, the query failed with `OUTPUT_LOST`, though the result did not rest on that input. | `errors`, on one seed in 100,000 (82022). The first 10,000 never saw it. | Only stages that lead to the result are wanted. `scenarios/unread-stage.txt` |
 | A new owner waited 0.7 s for the workers' inventories and then ran finished tasks again. At 2,500 workers a claim can most likely wait that long behind directories. | `rebuilds`, in the customer's day at four times the churn | It waits up to 3 s for a worker that still speaks. `scenarios/slow-inventories.txt`: 33 tasks run again before, none after. |
-| Restores and rebuilds share a budget, and restores were served first. While any query had a queue of them, no query's rebuild could start. | `errors`: at eight times the churn a query made no progress for 300 s. I found this cause by reading, and reproduced it in small. The repeat at full size was stopped, without a violation, before its end. | Rebuilds go first. `scenarios/rebuild-beside-restores.txt`: 40 s before, 4 s after. |
+| Restores and rebuilds share a budget, and restores were served first. While any query had a queue of them, no query's rebuild could start. | `errors`: at eight times the churn a query made no progress for 300 s. I found this cause by reading, and reproduced it in small. At full size all 1,757 queries have since completed, in two runs of that seed on different commits. | Rebuilds go first. `scenarios/rebuild-beside-restores.txt`: 40 s before, 4 s after. |
 | Long queries took the second place on every core, which is meant for short ones. | An experiment's control run | [sharing-workers.md](sharing-workers.md) |
+
+## Copies that the owner does not know of
+Seeds 0 to 99,999 had become a regression test: on a later commit they gave the very same counts. So we ran the next 200,000,
+and three broke `rebuilds`. These causes are read from their traces.
+
+| seed | what happened |
+|---|---|
+| 197601 | A draining worker's output was restored to another, which the owner then took for its only holder. That one left, and the store lost its copy. The first still had the output, and the task ran again. |
+| 179170 | An output was released while its upload crawled through a slow store. The upload ended, but the owner was never told. When a rollback needed the output again, the task ran again. |
+| 263639 | Under `restart`, the owner discarded a restored copy, but not the original on the draining worker. Running again is that setting's rule, so here the fault is the copy that lingers. |
+
+Each costs time and no answer. They are not fixed, because they were found after the engine had been frozen for its long check,
+and the checker is as it was. The likely cures are to remember a draining holder beside the new one, and to report an upload
+even if its output has been released.
 
 ## What it could not find
 The first run of 1,000 real workers collapsed, on a workload that the simulator finds easy. The cause was in the
