@@ -71,7 +71,22 @@ All of these were found before the full runs.
 - `umount` sometimes found a disk busy, which ended two long runs before their last audit. It now tries again. The
   likely cause is a child of another thread that held a copy of the descriptor; that was not proved.
 
+## Reviewing changed tests
+The same person checked each change to an existing test, after workers began to [borrow](borrowing.md) cached data.
+
+- **The cascade test is as strict without a disk cache.** With one, a rebuild finished while the store was held in five
+  of six trials (three of them gave new workers 4 s to inherit). One trial had tasks rebuilt twice, and each first copy was on a worker that the test had killed.
+- **Borrowing had also broken the leak test**, which ran its query once before it held one of that query's files. The
+  hold then caught no request in six trials of six, against one of six with `--borrow never`. So the "live" query
+  ended, and its outputs were rightly collected: the test failed, or passed without testing. Its first query now reads
+  other tables, and it asserts the stall. Every other test holds a file before anyone has read it.
+- **The 18 answers newly pinned in the SQL corpus are DuckDB's**, though two percentiles differ in the last bit.
+
+A test that stops a query by holding the store should assert that the query stopped.
+
 ## What it does not reach
 Eight workers are not a fleet: storms and cascades at scale are left to the simulator and to docs/scale.md. No query
 lasts more than some seconds of work or spills much. The SQL is 25 shapes, so wrong answers of the SQL itself are other
-tests' business. [check/README.md](../check/README.md) lists each promise that is not checked.
+tests' business. By `EXPLAIN`, none of them makes a sent join, which only `tests/faults/test_shapes_in_flight.py`
+puts under faults. The workload was left as it was, so that its runs can be compared.
+[check/README.md](../check/README.md) lists each promise that is not checked.
