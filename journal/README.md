@@ -57,6 +57,7 @@ what was true when they were written. The present figures are in [performance.md
 - [Hitting a query at a known point](fault-tests.md)
 - [The independent check](independent-check.md)
 - [A benchmark in which churn is not free](benchmark-design.md)
+- [Measuring the peers fairly](measuring-peers.md)
 
 ## Users and operators
 - [Trino's protocol over durable pages](trino-protocol.md)
