@@ -148,8 +148,8 @@ impl Query {
         if stage.is_result() {
             self.publication.note_finished(shared.now);
         }
-        if let Some(Winner { output, holder: Some(holder), .. }) = replaced {
-            self.send_discard(shared, holder, vec![output.id]);
+        if let Some(replaced) = replaced {
+            self.discard_copies(shared, &replaced);
         }
         if saved {
             self.note_saved(shared, holder);

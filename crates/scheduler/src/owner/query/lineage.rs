@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use holdfast_protocol::{AttemptEnd, Durability, Hold, StageId, ToWorker};
 
+use super::stage::Winner;
 use super::{Phase, Query};
 use crate::Event;
 use crate::owner::Shared;
@@ -149,7 +150,7 @@ impl Query {
     fn set_hold(&mut self, shared: &mut Shared, index: usize, hold: Hold) {
         let stage = &mut self.stages[index];
         stage.hold = hold;
-        for holder in stage.winners().filter_map(|winner| winner.holder).collect::<BTreeSet<_>>() {
+        for holder in stage.winners().flat_map(Winner::copies).collect::<BTreeSet<_>>() {
             let message = ToWorker::Hold { query: self.id.clone(), epoch: self.epoch, stage: stage.id(), hold };
             shared.fleet.send(holder, message);
         }
@@ -159,7 +160,7 @@ impl Query {
             stage.readers.forget_all();
             for task in &mut stage.tasks {
                 task.winner.take_if(|winner| !winner.output.saved);
-                task.winner.iter_mut().for_each(|winner| winner.holder = None);
+                task.winner.iter_mut().for_each(Winner::forget_copies);
             }
         }
     }

@@ -47,7 +47,7 @@ impl Query {
 
     pub(super) fn outputs_on(&self, worker: NodeId) -> Vec<AttemptId> {
         let winners = self.stages.iter().flat_map(|stage| stage.winners());
-        winners.filter(|winner| winner.holder == Some(worker)).map(|winner| winner.output.id).collect()
+        winners.filter(|winner| winner.copies().any(|at| at == worker)).map(|winner| winner.output.id).collect()
     }
 
     pub(super) fn attempts_on(&self, worker: NodeId) -> Vec<AttemptId> {
@@ -75,7 +75,7 @@ impl Query {
             self.lose_attempt(shared, id);
         }
         for id in self.outputs_on(worker) {
-            self.lose_copy(shared, id);
+            self.lose_copy(shared, worker, id);
         }
         self.stages.iter_mut().for_each(|stage| stage.readers.forget(worker));
         self.workers.remove(&worker);
@@ -92,10 +92,14 @@ impl Query {
         self.task_mut(id.task)?.winner.as_mut().filter(|winner| winner.output.id == id)
     }
 
-    /// The holder's copy is gone. A saved output lives on.
-    pub fn lose_copy(&mut self, shared: &mut Shared, id: AttemptId) {
+    pub(super) fn has_copy_on(&mut self, worker: NodeId, id: AttemptId) -> bool {
+        self.winner_mut(id).is_some_and(|winner| winner.copies().any(|at| at == worker))
+    }
+
+    /// The worker's copy is gone. A saved output lives on, and only such a one has more copies than one.
+    pub fn lose_copy(&mut self, shared: &mut Shared, worker: NodeId, id: AttemptId) {
         let Some(winner) = self.winner_mut(id) else { return };
-        winner.holder = None;
+        winner.forget_copy_on(worker);
         if winner.output.saved {
             self.checkpoints.has_news = true;
             self.stale |= self.stages[id.task.stage.index()].restores;
@@ -109,10 +113,14 @@ impl Query {
         shared.counters.count(Event::OutputLost);
         let stage = &mut self.stages[id.task.stage.index()];
         stage.readers.note_change(id.task.index);
-        if let Some(Winner { holder: Some(holder), .. }) = stage.tasks[id.task.index as usize].winner.take() {
-            self.send_discard(shared, holder, vec![id]);
+        if let Some(winner) = stage.tasks[id.task.index as usize].winner.take() {
+            self.discard_copies(shared, &winner);
         }
         self.stale = true;
+    }
+
+    pub(super) fn discard_copies(&self, shared: &mut Shared, winner: &Winner) {
+        winner.copies().for_each(|worker| self.send_discard(shared, worker, vec![winner.output.id]));
     }
 
     pub fn handle_misses(&mut self, shared: &mut Shared, misses: Vec<Miss>) {
@@ -123,7 +131,7 @@ impl Query {
                 MissReason::HolderUnreachable => self.doubt_holder(shared, id),
                 MissReason::HolderLostIt => {
                     if let Some(holder) = winner.holder {
-                        self.lose_copy(shared, id);
+                        self.lose_copy(shared, holder, id);
                         self.send_discard(shared, holder, vec![id]);
                     }
                 }

@@ -84,22 +84,23 @@ impl Query {
         self.workers.insert(worker);
         let wanted = self.stages.get(id.task.stage.index()).is_some_and(|stage| stage.wanted);
         let Some(winner) = self.winner_mut(id).filter(|winner| wanted && winner.needs_holder(&shared.fleet)) else {
-            if self.winner_mut(id).is_none_or(|winner| winner.holder != Some(worker)) {
+            if !self.has_copy_on(worker, id) {
                 self.send_discard(shared, worker, vec![id]);
             }
             return;
         };
         shared.counters.count(Event::OutputRestored);
         // The holder before keeps its copy, since readers may be in the middle of it.
-        (winner.holder, winner.restore_failed) = (Some(worker), None);
+        winner.hand_to(worker);
+        winner.restore_failed = None;
         self.stages[id.task.stage.index()].readers.note_change(id.task.index);
     }
 
     pub fn handle_dropped(&mut self, shared: &mut Shared, worker: NodeId, id: AttemptId) {
         if self.restoring.get(&id).is_some_and(|restoring| restoring.worker == worker) {
             self.give_up_restore(shared, id);
-        } else if self.winner_mut(id).is_some_and(|winner| winner.holder == Some(worker)) {
-            self.lose_copy(shared, id);
+        } else if self.has_copy_on(worker, id) {
+            self.lose_copy(shared, worker, id);
         }
     }
 

@@ -20,6 +20,8 @@ const SIZE_SAMPLE: u32 = 512;
 pub(super) struct Winner {
     pub output: Output,
     pub holder: Option<NodeId>,
+    /// Workers that were leaving or silent when another took their place. They keep their copies.
+    pub former_holders: Vec<NodeId>,
     /// The ledger knows that it is saved.
     pub recorded: bool,
     /// When a reader first complained that a live holder did not answer.
@@ -29,7 +31,28 @@ pub(super) struct Winner {
 
 impl Winner {
     pub fn new(output: Output, holder: Option<NodeId>) -> Self {
-        Self { output, holder, recorded: false, doubted_since: None, restore_failed: None }
+        Self { output, holder, former_holders: Vec::new(), recorded: false, doubted_since: None, restore_failed: None }
+    }
+
+    /// Every worker that has a copy.
+    pub fn copies(&self) -> impl Iterator<Item = NodeId> {
+        self.holder.into_iter().chain(self.former_holders.iter().copied())
+    }
+
+    pub fn hand_to(&mut self, worker: NodeId) {
+        self.former_holders.extend(self.holder.replace(worker));
+        self.former_holders.retain(|&former| former != worker);
+    }
+
+    pub fn forget_copy_on(&mut self, worker: NodeId) {
+        self.former_holders.retain(|&former| former != worker);
+        if self.holder == Some(worker) {
+            self.holder = self.former_holders.pop();
+        }
+    }
+
+    pub fn forget_copies(&mut self) {
+        (self.holder, self.former_holders) = (None, Vec::new());
     }
 
     pub fn is_available(&self, fleet: &Fleet) -> bool {

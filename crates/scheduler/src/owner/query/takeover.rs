@@ -174,7 +174,7 @@ impl Query {
             }
         }
         for id in self.outputs_on(worker).into_iter().filter(|id| !listed.contains(id)) {
-            self.lose_copy(shared, id);
+            self.lose_copy(shared, worker, id);
         }
     }
 
@@ -183,9 +183,9 @@ impl Query {
         let known = self.task_mut(id.task).and_then(|task| task.winner.as_mut()).filter(|it| it.output.id == id);
         if let Some(winner) = known {
             // An output that was restored has two holders, until the first has drained.
-            if winner.holder.is_none() || !shared.fleet.is_draining(worker) {
-                winner.holder = Some(worker);
-            }
+            let stays_holder = winner.holder.filter(|_| shared.fleet.is_draining(worker));
+            winner.hand_to(worker);
+            stays_holder.into_iter().for_each(|holder| winner.hand_to(holder));
             winner.output.saved |= output.saved;
             self.stages[id.task.stage.index()].readers.note_change(id.task.index);
         } else if self.offer(shared, Some(worker), output) {

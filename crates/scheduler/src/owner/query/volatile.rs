@@ -132,7 +132,7 @@ impl Query {
 fn by_holder<'a>(winners: impl Iterator<Item = &'a Winner>) -> BTreeMap<NodeId, Vec<AttemptId>> {
     let mut outputs = BTreeMap::<_, Vec<_>>::new();
     for winner in winners {
-        if let Some(holder) = winner.holder {
+        for holder in winner.copies() {
             outputs.entry(holder).or_default().push(winner.output.id);
         }
     }
