@@ -20,8 +20,10 @@ impl World {
     }
 
     pub(super) fn uploaded(&mut self, index: usize, query: QueryIndex, output: AttemptId, succeeded: bool) {
-        let state = &mut self.queries[query];
-        if let Some(execution) = state.executions.get_mut(output).filter(|_| succeeded) {
+        // A real worker breaks off the upload of what it discards. The machine is still told, as it can be in a race.
+        let (node, state) = (&self.workers[index], &mut self.queries[query]);
+        let went_on = node.runs.contains_key(&(query, output)) || node.outputs.contains(&(query, output));
+        if let Some(execution) = state.executions.get_mut(output).filter(|_| succeeded && went_on) {
             execution.stored = Some(self.now);
         }
         let id = state.id.clone();
