@@ -126,7 +126,8 @@ impl Progress {
                 if !same_holder {
                     producer.holder_miss = None;
                 }
-                if !same_holder || producer.rounds > 0 {
+                // The store is asked afresh: a "not found" from before the save would be taken for a loss.
+                if !same_holder || producer.rounds > 0 || producer.holder_miss.is_some() {
                     producer.rounds = 0;
                     moved.insert(*task);
                 }

@@ -320,6 +320,23 @@ async fn a_saved_output_that_is_missing_or_damaged_never_reads_as_empty() {
 }
 
 #[tokio::test]
+async fn what_the_store_said_before_a_save_is_not_reported_as_a_loss() {
+    let fleet = Fleet::new(100, PLENTY);
+    (0..2).for_each(|task| fleet.produce(task, 0, task as usize + 1));
+    fleet.fail(1, Fault::Refuses);
+    let mut stream = pin!(fleet.open(0..2, 0..1));
+    let mut values = stream.next().await.unwrap().unwrap();
+    // While the task is busy with the other producer's rows, the store says "not found", and then the save ends.
+    tokio::time::sleep(Duration::from_millis(10)).await;
+    fleet.save(0, 1).await.unwrap();
+    fleet.name(0, 0, Some(1), true);
+
+    values.extend(fleet.available(&mut stream).await.unwrap());
+    assert_eq!(fleet.reasons(), []);
+    fleet.assert_complete(values, 0..2, 0..1);
+}
+
+#[tokio::test]
 async fn a_damaged_file_is_neither_read_nor_saved() {
     let fleet = Fleet::new(1000, 0);
     fleet.produce(0, 0, 1);
