@@ -19,6 +19,7 @@ what was true when they were written. The present figures are in [performance.md
 - [Saving an output is cheap. Reading it back in slices is not](restoring.md)
 - [A replacement should not be slow](cold-workers.md)
 - [Borrowing a cache miss from another worker](borrowing.md)
+- [A "not found" that was out of date](stale-not-found.md)
 - [A query that kills its workers](poison-tasks.md)
 - [Upgrading without losing a query](upgrades.md)
 

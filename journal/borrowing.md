@@ -51,3 +51,6 @@ p95 of 217 ms before and 212 ms after. We took the change out. That second is st
 The cascade test assumed that rebuilds stall when the store does. That had held only because a new worker was slow to
 inherit. Now one finished a rebuild before it was killed, and the test saw a task rebuilt twice. It now runs without a disk
 cache, and asserts that its rebuilds did stall. [The leak test](independent-check.md#reviewing-changed-tests) had the same flaw.
+
+The leak test likewise stalled a query by holding a file that an earlier query had read, and which could now be borrowed. Its
+earlier query now reads other tables, and it too asserts the stall. Someone other than its author checked each change.

@@ -53,9 +53,10 @@ and three broke `rebuilds`. These causes are read from their traces.
 | 179170 | An output was released while its upload crawled through a slow store. The upload ended, but the owner was never told. When a rollback needed the output again, the task ran again. |
 | 263639 | Under `restart`, the owner discarded a restored copy, but not the original on the draining worker. Running again is that setting's rule, so here the fault is the copy that lingers. |
 
-Each costs time and no answer. They are not fixed, because they were found after the engine had been frozen for its long check,
-and the checker is as it was. The likely cures are to remember a draining holder beside the new one, and to report an upload
-even if its output has been released.
+Each costs time and no answer. The first and the third were one fault in the owner, which now remembers the former holders of
+a restored output, falls back on them, and tells them when to drop it. The second was a fault in the model: a real worker
+breaks off the upload of an output that it discards, and the simulated one did not. The checker is as it was, and all 300,000
+seeds now pass.
 
 ## What it could not find
 The first run of 1,000 real workers collapsed, on a workload that the simulator finds easy. The cause was in the
