@@ -19,8 +19,8 @@ The owner believed it, and dropped the output. For most outputs that is a needle
 No answer could be wrong.
 
 We found this by reading, since the log shows only the first miss of each report. A unit test now makes the three steps and
-gets the false report without the fix. We cannot prove that it is what happened in that one run. It would also explain the
-three `OUTPUT_LOST` errors of the [independent check's](independent-check.md) early runs, which we had accepted as retryable.
+gets the false report without the fix. We cannot prove that it is what happened in that one run. The
+[independent check](independent-check.md) would not have objected: it damages saved outputs on purpose, and so allows that error.
 
 ## The fix
 News of a save calls off a request to the store that is under way, and the store is asked again.
