@@ -54,12 +54,28 @@ The last is a warning. One hit in three minutes means that the short form would 
 one needs the full hour.
 
 ## What it found
-No broken promise: not in the hour on `fbb0175` (32,960 queries, 1,982 faults), on 9 VMs (12,115 queries), or in 33
+At first, no broken promise: not in the hour on `fbb0175` (32,960 queries, 1,982 faults), on 9 VMs (12,115 queries), or in 33
 minutes on `1c69b1e` (17,500 queries). In those runs churn never even failed a query. Two earlier runs had one retryable
 `OUTPUT_LOST` each among thousands, and a 2-minute run that the check's own bug cut short had a third.
 
 Wrong answers were found in `fbb0175` all the same, by random SQL and without any fault. A fixed workload tests
 recovery, and says little about the planner.
+
+## The hour that failed
+The hour on `00c0369` broke one rule 38 times: no query may take over 180 s. All 38 were submitted between its 34th and 40th
+minutes, and completed. Clients later read 36 to the last page, with the right rows, after 8 to 19 takeovers each; the
+end of the other two is only in the coordinators' logs.
+
+At that time a second run of the check, the whole test suite and builds were sharing the machine, with no cores set aside.
+
+| by the minute | the 33 minutes before | the nine worst | the 17 after recovery |
+|---|---|---|---|
+| Results read to their end | 315 to 473 | 47 to 133 | 305 to 456 |
+| A commit by the check's writer, which never calls the engine (median) | 10 to 28 ms | 84 to 243 ms | 19 to 36 ms |
+
+The writer's slowness points at the machine. It does not clear the engine: faults keep their pace when queries slow down, so
+each query loses more work, and we have not measured where that tips over. The limit is unchanged and the verdict stands.
+The lesson is to give this check a machine of its own.
 
 ## What went wrong in the check itself
 All of these were found before the full runs.
@@ -81,12 +97,14 @@ The same person checked each change to an existing test, after workers began to 
   ended, and its outputs were rightly collected: the test failed, or passed without testing. Its first query now reads
   other tables, and it asserts the stall. Every other test holds a file before anyone has read it.
 - **The 18 answers newly pinned in the SQL corpus are DuckDB's**, though two percentiles differ in the last bit.
+- **The simulator's upload of a discarded output now stores nothing**, as the real worker aborts it. No checker changed.
+  An aborted upload that lands all the same is no longer modelled.
 
 A test that stops a query by holding the store should assert that the query stopped.
 
 ## What it does not reach
 Eight workers are not a fleet: storms and cascades at scale are left to the simulator and to docs/scale.md. No query
 lasts more than some seconds of work or spills much. The SQL is 25 shapes, so wrong answers of the SQL itself are other
-tests' business. By `EXPLAIN`, none of them makes a sent join, which only `tests/faults/test_shapes_in_flight.py`
+tests' business. By `EXPLAIN`, none of them makes a sent join, which `tests/faults/test_shapes_in_flight.py`
 puts under faults. The workload was left as it was, so that its runs can be compared.
 [check/README.md](../check/README.md) lists each promise that is not checked.
