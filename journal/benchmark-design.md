@@ -27,9 +27,11 @@ for a pure join. And the planner cuts tasks by bytes, so more rounds make longer
 and is less likely to fit in a notice. Quote `--rounds` with any figure.
 
 ## How busy is 60%?
-The rate cannot be a constant, since every gain in the engine would make the fleet idler and churn cheaper. The benchmark
-measures each class's CPU on a warm, idle fleet and derives the rate. It reports the share that the run really used,
-since the store's latency and shared caches move it. To compare two builds or a peer, fix `--rate`.
+The rate cannot be a constant, since every gain in the engine would make the fleet idler and churn cheaper. At first the
+benchmark derived it from each class's CPU on a warm, idle fleet, anew for each seed. The calm fleets came out 34 to 57%
+busy. Now that only sets the pace of a trial, 200 queries of the mix itself, whose CPU time gives the rate. Two fleets
+side by side guessed 2.20 and 2.34 queries a second, and their trials said 2.45 and 2.44. Aiming at 63%, to allow for work
+that ends after the last arrival, five seeds were 53 to 64% busy. To compare two builds or a peer, fix `--rate`.
 
 ## One schedule, many machines
 On real machines I wanted no controller: it would need a way to run commands on every machine, and would be one more

@@ -28,7 +28,8 @@ above the 22.6 s and 33.2 s that were measured earlier. Another benchmark ran on
 ## Under churn, our client was unfair
 Streaming Trino fails a query when it loses a worker, and the benchmark is meant to submit it again. It caught
 `TrinoInternalError`, but the Python client raises the base class for that. So 53 of 189 queries were never retried and
-counted as unfinished. The rehearsal had not shown it, because its 20 s met no fault. The client is mended. The runs
+counted as unfinished. The rehearsal had not shown it, because its 20 s met no fault. The client is mended: in a small
+run on a busy machine, Trino then completed 45 of 45, 12 of them after a retry. The earlier runs
 stand as a count of failed queries, and say nothing of Trino's p95 with retries.
 
 ## Fault-tolerant Trino never finished the mix
