@@ -68,14 +68,17 @@ end of the other two is only in the coordinators' logs.
 
 At that time a second run of the check, the whole test suite and builds were sharing the machine, with no cores set aside.
 
-| by the minute | the 33 minutes before | the nine worst | the 17 after recovery |
+| by the minute | the 32 minutes before | the nine worst | the 17 after recovery |
 |---|---|---|---|
 | Results read to their end | 315 to 473 | 47 to 133 | 305 to 456 |
 | A commit by the check's writer, which never calls the engine (median) | 10 to 28 ms | 84 to 243 ms | 19 to 36 ms |
 
 The writer's slowness points at the machine. It does not clear the engine: faults keep their pace when queries slow down, so
 each query loses more work, and we have not measured where that tips over. The limit is unchanged and the verdict stands.
-The lesson is to give this check a machine of its own.
+
+`d1edae4` then passed the first 40 minutes of the same faults. But it too slowed down in its 33rd minute, where the failed
+stretch had begun: the writer took 103 ms, and 229 results were read. It recovered in two minutes. That machine was shared as
+well, so this may be chance, or something at that point of the run may start the slowdown. An hour on a machine of its own would tell.
 
 ## What went wrong in the check itself
 All of these were found before the full runs.
