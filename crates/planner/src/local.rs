@@ -146,6 +146,7 @@ impl Runner {
             expected_ms: None,
             depth: 0,
             service_ms: 0,
+            foreground_ms: None,
             lenders: Vec::new(),
         };
         (launch, inputs)

@@ -231,6 +231,8 @@ pub struct Launch {
     pub depth: u32,
     /// The task time that the query has had so far. Workers favour queries that have had little.
     pub service_ms: u64,
+    /// The CPU time that the attempt may have before it gives way to those of shorter queries. A dashboard's never does.
+    pub foreground_ms: Option<u32>,
     /// The URLs of other workers whose caches are the likeliest to hold the task's table data.
     pub lenders: Vec<Arc<str>>,
 }

@@ -3,7 +3,7 @@
 use std::panic::AssertUnwindSafe;
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use datafusion::arrow::array::RecordBatch;
 use datafusion::arrow::datatypes::SchemaRef;
@@ -20,8 +20,6 @@ use holdfast_shuffle::{
     Fetcher, HeldOutput, Input, OutputWriter, Outputs, PageLimits, PageWriter, SilentPeers, StoreAccess, Throttle,
     WriterSettings,
 };
-use nix::sys::time::TimeValLike;
-use nix::time::ClockId;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
@@ -130,19 +128,16 @@ impl Runner {
 
     /// Belongs on `compute`. Dropping the future stops the attempt and frees all that it has.
     pub async fn run(&self, job: Job) -> Result<Finished, Failure> {
-        let (started, mut cpu_us, pool) = (Instant::now(), 0, job.pool.clone());
+        let (started, mut cpu, pool) = (Instant::now(), Duration::ZERO, job.pool.clone());
         let mut work = pin!(AssertUnwindSafe(self.execute(job)).catch_unwind());
         let outcome = std::future::poll_fn(|context| {
             compute::shorten_turn(context);
-            let before = thread_cpu_us();
-            let poll = pool.watch(|| work.poll_unpin(context));
-            cpu_us += thread_cpu_us() - before;
-            poll
+            compute::metered(&mut cpu, || pool.watch(|| work.poll_unpin(context)))
         });
         let outcome = outcome.await.map_err(|panic| failure::from_panic(&*panic))?;
         let mut finished = outcome.map_err(|error| failure::from_error(&error))?;
         finished.report.metrics.run_us = started.elapsed().as_micros() as u64;
-        finished.report.metrics.cpu_us = cpu_us;
+        finished.report.metrics.cpu_us = cpu.as_micros() as u64;
         Ok(finished)
     }
 
@@ -242,8 +237,4 @@ impl holdfast_planner::Input for PlanInput {
     fn open(&self, schema: SchemaRef) -> BoxStream<'static, Result<RecordBatch>> {
         self.0.open(schema).map_err(wrap).boxed()
     }
-}
-
-fn thread_cpu_us() -> u64 {
-    ClockId::CLOCK_THREAD_CPUTIME_ID.now().map_or(0, |time| time.num_microseconds() as u64)
 }

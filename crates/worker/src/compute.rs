@@ -1,37 +1,75 @@
-//! The threads that tasks compute on: one set for each class, so that the kernel decides between them.
+//! The threads that tasks compute on: a set each for dashboards, for short ad hoc queries and for long ones, so that
+//! the kernel decides between them.
 //!
 //! A sort or a join can compute for seconds without yielding. On shared threads a dashboard would wait for that, in
 //! spite of having a slot.
 
+use std::future::poll_fn;
 use std::io;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use holdfast_protocol::Class;
 use nix::libc;
+use nix::time::ClockId;
 use tokio::runtime::{Builder, Handle};
+use tokio_util::task::AbortOnDropHandle;
 
 /// Plans are walked recursively. Only the pages that are touched cost memory.
 const STACK_BYTES: usize = 32 << 20;
 /// The kernel's own is at most 3 ms.
 const LONG_SLICE: Duration = Duration::from_millis(5);
+/// How much nicer the background is than the rest of its class. That leaves it about a sixth of a contested core.
+const BACKGROUND_NICE: u8 = 7;
 
 pub struct Compute {
     dashboard: Handle,
     adhoc: Handle,
+    background: Handle,
 }
 
 impl Compute {
     pub fn start(cores: usize, adhoc_nice: u8) -> io::Result<Self> {
-        Ok(Self { dashboard: runtime("dashboard", cores, 0)?, adhoc: runtime("adhoc", cores, adhoc_nice)? })
+        Ok(Self {
+            dashboard: runtime("dashboard", cores, 0)?,
+            adhoc: runtime("adhoc", cores, adhoc_nice)?,
+            background: runtime("background", cores, adhoc_nice + BACKGROUND_NICE)?,
+        })
     }
 
-    pub fn of(&self, class: Class) -> &Handle {
-        match class {
+    /// The work starts on its class's threads. Once it has had `foreground` of CPU time, it goes on in the background.
+    pub fn spawn(
+        &self,
+        class: Class,
+        foreground: Option<Duration>,
+        mut work: BoxFuture<'static, ()>,
+    ) -> AbortOnDropHandle<()> {
+        let (mut used, background) = (Duration::ZERO, self.background.clone());
+        let threads = match class {
             Class::Dashboard => &self.dashboard,
             Class::Adhoc => &self.adhoc,
-        }
+        };
+        AbortOnDropHandle::new(threads.spawn(async move {
+            let is_unfinished = poll_fn(|context| match foreground {
+                Some(allowed) if used >= allowed => Poll::Ready(true),
+                _ => metered(&mut used, || work.poll_unpin(context)).map(|()| false),
+            });
+            if is_unfinished.await {
+                // The work reports its own end.
+                let _ = AbortOnDropHandle::new(background.spawn(work)).await;
+            }
+        }))
     }
+}
+
+/// Adds the CPU time that `step` takes to `used`.
+pub fn metered<T>(used: &mut Duration, step: impl FnOnce() -> T) -> T {
+    let clock = || ClockId::CLOCK_THREAD_CPUTIME_ID.now().map_or(Duration::ZERO, Duration::from);
+    let (before, outcome) = (clock(), step());
+    *used += clock().saturating_sub(before);
+    outcome
 }
 
 /// Tokio lets a task take 128 steps before it must yield, and in a plan a step is a batch. A task that is stopped for
@@ -78,4 +116,29 @@ fn lower_priority(nice: u8) {
     };
     // SAFETY: the kernel only reads `attributes`, and no further than its `size`.
     unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::sync::{mpsc, oneshot};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn work_moves_to_the_background_and_can_be_stopped_there() {
+        let compute = Compute::start(1, 10).unwrap();
+        let ((names, mut seen), (alive, stopped)) = (mpsc::unbounded_channel(), oneshot::channel::<()>());
+        let work = async move {
+            let _alive = alive;
+            loop {
+                let _ = names.send(std::thread::current().name().map(str::to_owned));
+                tokio::task::yield_now().await;
+            }
+        };
+        let task = compute.spawn(Class::Adhoc, Some(Duration::from_millis(2)), work.boxed());
+        let moved = async { while seen.recv().await.unwrap().as_deref() != Some("background") {} };
+        tokio::time::timeout(Duration::from_secs(60), moved).await.unwrap();
+        drop(task);
+        tokio::time::timeout(Duration::from_secs(60), stopped).await.unwrap().unwrap_err();
+    }
 }

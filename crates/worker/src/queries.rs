@@ -84,14 +84,13 @@ impl Queries {
             }),
         };
         let (inputs, pool) = (reads.iter().map(input).collect(), runner.memory.pool(launch.frugality));
-        let compute = runner.compute.of(launch.context.class).clone();
-        let job = Job { query: id, launch, inputs, pool: pool.clone(), shared: query.shared.clone() };
-        let task = compute.spawn(async move {
-            reporter.report(EventKind::Ended(attempt, runner.run(job).await.map(Box::new)));
-        });
-        let _task = AbortOnDropHandle::new(task);
+        let (class, foreground) =
+            (launch.context.class, launch.foreground_ms.map(|ms| Duration::from_millis(ms.into())));
+        let job = Job { query: id.clone(), launch, inputs, pool: pool.clone(), shared: query.shared.clone() };
+        let work = async move { reporter.report(EventKind::Ended(attempt, runner.run(job).await.map(Box::new))) };
+        let _task = self.runner.compute.spawn(class, foreground, Box::pin(work));
         let running = Running { _task, pool, reads, fetched_bytes, blocked_since: None, blocked_for: Duration::ZERO };
-        query.running.insert(attempt, running);
+        self.query(&id).running.insert(attempt, running);
     }
 
     /// Holds the output of an attempt that is still wanted, and returns its report.

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use holdfast_protocol::{Class, Load, NodeId};
 
 use crate::hash;
-use crate::worker::TASKS_PER_SLOT;
+use crate::worker::places_per_slot;
 
 /// Points on the hash ring for each worker. More would even out the shares, and cost more at each join and leave.
 const RING_POINTS: u64 = 64;
@@ -71,7 +71,7 @@ impl Candidate {
             Urgency::Ordinary => mine < share,
             Urgency::Backlog => mine <= share,
             Urgency::Rebuild => mine.saturating_sub(self.occupancy.reported.blocked) <= self.slots,
-            Urgency::Sharing => self.lane_load(class) < self.slots * TASKS_PER_SLOT,
+            Urgency::Sharing => self.lane_load(class) < self.slots * places_per_slot(class),
         }
     }
 

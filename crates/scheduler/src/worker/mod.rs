@@ -23,7 +23,7 @@ use self::links::Link;
 use self::saving::Saver;
 pub use self::settings::Settings;
 use self::slots::Slots;
-pub(crate) use self::slots::TASKS_PER_SLOT;
+pub(crate) use self::slots::places_per_slot;
 use self::tenant::Tenant;
 use crate::{Counters, Time};
 

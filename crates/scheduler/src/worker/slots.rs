@@ -2,8 +2,13 @@
 //!
 //! Each class has a lane with all the worker's slots, and the lanes share the cores. An attempt that waits for a lost
 //! input gives up its slot, so it can never starve the rebuild that it waits for.
+//!
+//! The attempts of a long ad hoc query run in the background, which has places of its own. Nobody knows beforehand
+//! which queries are long, so an attempt can get there while it runs.
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use holdfast_protocol::{AttemptId, Class, Failure, Launch, Output, QueryId, ToCoordinator};
 
@@ -16,7 +21,15 @@ const QUEUED_PER_SLOT: usize = 32;
 
 /// Tasks of different queries may share a slot. They spend much of their time waiting for the store and for peers, and
 /// a short query should not have to wait for a long one's task to end.
-pub const TASKS_PER_SLOT: u32 = 2;
+const TASKS_PER_SLOT: u32 = 2;
+
+/// The foreground and the background together. This bounds the memory that a lane's tasks can take.
+pub fn places_per_slot(class: Class) -> u32 {
+    match class {
+        Class::Dashboard => TASKS_PER_SLOT,
+        Class::Adhoc => 2 * TASKS_PER_SLOT,
+    }
+}
 
 /// Rebuilds come first; then, of ad hoc queries, the one that has had the least; then the oldest query.
 type Priority = (bool, u64, i64, QueryId, AttemptId);
@@ -66,6 +79,7 @@ impl Worker {
             depth: launch.depth,
             expected_ms: launch.expected_ms,
             frugal: launch.frugality > 0,
+            foreground: launch.foreground_ms.map(|ms| Duration::from_millis(ms.into())),
             started: None,
             blocked: false,
         };
@@ -95,17 +109,22 @@ impl Worker {
         let (lane, slots) = (&self.slots.lanes[class as usize], self.info.slots);
         let is_held_back = |query: &QueryId| class == Class::Adhoc && self.saver.holds_back(query);
         let active = |query: &QueryId| self.tenants[query].jobs.values().filter(|job| job.is_active()).count();
+        let all_active = || self.tenants.values().flat_map(|it| it.jobs.values()).filter(|job| job.is_active());
+        let in_background = LazyCell::new(|| all_active().filter(|job| job.is_in_background(self.now)).count() as u32);
+        let fits = |launch: &Launch, extra: u32| {
+            let alike = match (class, launch.foreground_ms) {
+                (Class::Dashboard, _) => lane.active,
+                (Class::Adhoc, Some(0)) => *in_background,
+                (Class::Adhoc, _) => lane.active - *in_background,
+            };
+            alike < slots * TASKS_PER_SLOT + extra && lane.active < slots * places_per_slot(class) + extra
+        };
         // An attempt that ran out of memory before gets a slot to itself.
-        let has_frugal =
-            || self.tenants.values().flat_map(|it| it.jobs.values()).any(|job| job.is_active() && job.frugal);
+        let has_frugal = || all_active().any(|job| job.frugal);
         let may_start = |query: &QueryId, launch: &Launch| match launch {
             // One more than there is room for, in case the readers have yet to notice that they are blocked.
-            Launch { rebuild: true, .. }
-                if lane.active <= slots * TASKS_PER_SLOT && active(query) <= slots as usize =>
-            {
-                true
-            }
-            _ if is_held_back(query) || lane.active >= slots * TASKS_PER_SLOT => false,
+            Launch { rebuild: true, .. } if fits(launch, 1) && active(query) <= slots as usize => true,
+            _ if is_held_back(query) || !fits(launch, 0) => false,
             _ => lane.active < slots || (launch.frugality == 0 && active(query) < slots as usize && !has_frugal()),
         };
         lane.queue.iter().find(|((.., query, _), launch)| may_start(query, launch)).map(|(next, _)| next.clone())

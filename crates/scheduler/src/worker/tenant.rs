@@ -1,6 +1,7 @@
 //! What a worker has of one query, and whom it obeys about it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use holdfast_protocol::{AttemptId, Class, Durability, Epoch, Generation, Holding, NodeId, Output, QueryId, StageId};
 
@@ -17,6 +18,7 @@ pub(super) struct Job {
     pub depth: u32,
     pub expected_ms: Option<u32>,
     pub frugal: bool,
+    pub foreground: Option<Duration>,
     /// `None` while it is queued.
     pub started: Option<Time>,
     pub blocked: bool,
@@ -25,6 +27,11 @@ pub(super) struct Job {
 impl Job {
     pub fn is_active(&self) -> bool {
         self.started.is_some() && !self.blocked
+    }
+
+    /// By the clock, which is never behind the CPU time. So an attempt that is held up frees its place early.
+    pub fn is_in_background(&self, now: Time) -> bool {
+        self.foreground.is_some_and(|limit| now - self.started.unwrap_or(now) >= limit)
     }
 }
 

@@ -66,6 +66,11 @@ impl Run {
         self.blocked_since.is_some()
     }
 
+    fn foreground_left(&self) -> Option<Duration> {
+        let used = Duration::from_micros(self.metrics.cpu_us);
+        self.launch.foreground_ms.map(|ms| Duration::from_millis(ms.into()).saturating_sub(used))
+    }
+
     /// A scan counts for as much as all the reads together.
     fn cpu_for(&self, pieces: u32) -> Duration {
         let all: u32 = self.readers.iter().map(|reader| reader.pieces).sum();
@@ -143,7 +148,7 @@ impl World {
 
     fn watch_cpu(&mut self, worker: usize) {
         let node = &mut self.workers[worker];
-        if let Some(at) = node.cpu.next_finish().filter(|&at| node.cpu_alarm.is_none_or(|alarm| at < alarm)) {
+        if let Some(at) = node.cpu.next_change().filter(|&at| node.cpu_alarm.is_none_or(|alarm| at < alarm)) {
             node.cpu_alarm = Some(at);
             self.tell_worker(worker, at.max(self.now), Event::CpuAlarm);
         }
@@ -167,9 +172,9 @@ impl World {
         self.report_reading(worker, id, &mut run, blocked);
         run.doing = match next {
             Step::Compute { cpu, input_arrives } => {
+                self.workers[worker].cpu.start(self.now, id, cpu, run.foreground_left());
                 run.metrics.cpu_us += cpu.as_micros() as u64;
                 self.measures.cpu += cpu;
-                self.workers[worker].cpu.start(self.now, id, cpu);
                 self.watch_cpu(worker);
                 Doing::Computing { input_arrives }
             }

@@ -218,6 +218,7 @@ fn configure(mut settings: Settings, line: &mut Line) -> Result<Settings, Error>
     line.update("task-overhead", &mut settings.task_overhead)?;
     line.update("recovery-bandwidth", &mut settings.owner.recovery_bytes_per_s)?;
     line.update("restore-for", &mut settings.owner.restore_for_readers)?;
+    line.update("foreground", &mut settings.owner.foreground)?;
     line.update("write-behind-after", &mut settings.worker.write_behind_after)?;
     line.update("unsaved-cap", &mut settings.worker.unsaved_cap_bytes)?;
     settings.node_bytes_per_s = line.or("bandwidth", settings.node_bytes_per_s as u64)? as f64;

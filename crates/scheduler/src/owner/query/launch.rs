@@ -1,6 +1,6 @@
 //! Which of a query's tasks starts next, and where.
 
-use holdfast_protocol::{Attempt, AttemptId, Durability, Launch, NodeId, Saving, ToWorker};
+use holdfast_protocol::{Attempt, AttemptId, Class, Durability, Launch, NodeId, Saving, ToWorker};
 
 use super::attempts::Running;
 use super::stage::StageState;
@@ -14,10 +14,6 @@ pub(super) const AFFINITY_WINDOW: u32 = 64;
 /// A query that has used no more workers than this stays on them where it can: the fewer it touches, the less likely
 /// it is to meet a reclaim.
 const FEW_WORKERS: usize = 4;
-
-/// A query may put its tasks beside others' until it has had this much of every slot. If long queries did so too,
-/// there would be no second place left for the short ones that it is meant for.
-const SHARING_MS_PER_SLOT: u64 = 4000;
 
 impl Query {
     pub fn has_launchable(&self) -> bool {
@@ -83,11 +79,10 @@ impl Query {
         let least_busy = placement.least_busy(class, urgency, |worker| suits(first, worker));
         let is_without_us =
             |worker| self.attempts_by_worker.get(&worker).is_none_or(|&n| n < placement.slots_of(worker));
-        let may_share = self.running.len() < placement.slots() as usize
-            && self.service_ms() < SHARING_MS_PER_SLOT * u64::from(placement.slots())
-            && least_busy.is_none_or(|worker| !placement.is_free(worker, class));
+        let may_share =
+            self.may_share(shared, urgency) && least_busy.is_none_or(|worker| !placement.is_free(worker, class));
         let shared_core = || placement.least_busy(class, Urgency::Sharing, |it| is_without_us(it) && suits(first, it));
-        let fallback = (may_share && urgency == Urgency::Ordinary).then(shared_core).flatten().or(least_busy);
+        let fallback = may_share.then(shared_core).flatten().or(least_busy);
         if fallback.is_none() {
             // The first task may be particular about its worker, which must not hold up the others.
             let mut others = stage.pending.iter().enumerate().skip(1).take(4);
@@ -106,6 +101,15 @@ impl Query {
         let familiar =
             self.workers.iter().copied().take(if self.workers.len() <= FEW_WORKERS { FEW_WORKERS } else { 0 });
         second_home.chain(familiar).find(|&worker| is_ideal(first, worker)).or(fallback).map(|worker| (0, worker))
+    }
+
+    /// Whether the query may put a task beside others' tasks. If long queries did so too, no place would be left for
+    /// the short ones. They may only when they have no task at all, so that a stream of short ones cannot starve them.
+    fn may_share(&self, shared: &Shared, urgency: Urgency) -> bool {
+        let is_short = || self.foreground_left_ms(shared) > 0;
+        urgency != Urgency::Rebuild
+            && self.running.len() < shared.fleet.placement.slots() as usize
+            && (self.running.is_empty() || is_short())
     }
 
     fn launch(&mut self, shared: &mut Shared, stage_index: usize, index: u32, worker: NodeId, urgency: Urgency) {
@@ -160,10 +164,25 @@ impl Query {
             expected_ms: stage.mean_run_us().map(|us| u32::try_from(us / 1000).unwrap_or(u32::MAX)),
             depth: stage.depth,
             service_ms: self.service_ms(),
+            foreground_ms: self.foreground_ms(shared, stage),
         }
     }
 
     fn service_ms(&self) -> u64 {
         self.stages.iter().map(|stage| stage.profile.metrics.run_us).sum::<u64>() / 1000
+    }
+
+    /// CPU time, because time spent waiting would count against a short query just when the fleet is busy.
+    fn foreground_left_ms(&self, shared: &Shared) -> u64 {
+        let used_us: u64 = self.stages.iter().map(|stage| stage.profile.metrics.cpu_us).sum();
+        let allowed_ms = shared.settings.foreground.as_millis() as u64 * u64::from(shared.fleet.placement.slots());
+        allowed_ms.saturating_sub(used_us / 1000)
+    }
+
+    /// What the query has left, divided among the tasks that can run at once.
+    fn foreground_ms(&self, shared: &Shared, stage: &StageState) -> Option<u32> {
+        let at_once = stage.profile.tasks.min(shared.fleet.placement.slots()).max(1);
+        let each = || u32::try_from(self.foreground_left_ms(shared) / u64::from(at_once)).unwrap_or(u32::MAX);
+        (self.context().class == Class::Adhoc).then(each)
     }
 }
