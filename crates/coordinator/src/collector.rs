@@ -25,6 +25,8 @@ const QUICK_SWEEP_INTERVAL: Duration = Duration::from_secs(2);
 /// An object that the ledger knows nothing of may belong to an acceptance that is still being written.
 const STRAY_LIFETIME: Duration = Duration::from_secs(3600);
 const QUERIES_AT_ONCE: usize = 8;
+/// How many of the `Emptied` folders a quick sweep looks into again.
+const REVISITS: usize = 32;
 
 pub struct Collector {
     service: Arc<QueryService>,
@@ -32,11 +34,35 @@ pub struct Collector {
     /// The folders that held nothing but what their query needs: how many objects that was, and when the query ended.
     /// Until one gains an object or is due to expire, the ledger is not asked about it again.
     clean: HashMap<Path, (usize, i64)>,
+    emptied: Emptied,
+}
+
+/// Folders of outputs that have been swept and are still listed, and when that was. Either a zombie has written to one
+/// since, or the store is of a kind that lists empty folders, which can then number thousands.
+#[derive(Default)]
+struct Emptied(HashMap<Path, Instant>);
+
+impl Emptied {
+    /// Of the folders that are listed now: all the others, and the few of these that were swept longest ago.
+    fn due(&mut self, listed: Vec<Path>) -> Vec<Path> {
+        let mut before = std::mem::take(&mut self.0);
+        let (mut known, mut due) = (Vec::new(), Vec::new());
+        for folder in listed {
+            match before.remove(&folder) {
+                Some(at) => known.push((folder, at)),
+                None => due.push(folder),
+            }
+        }
+        known.sort_by_key(|(_, at)| *at);
+        due.extend(known.drain(..REVISITS.min(known.len())).map(|(folder, _)| folder));
+        self.0.extend(known);
+        due
+    }
 }
 
 impl Collector {
     pub fn new(service: Arc<QueryService>, store: Arc<dyn ObjectStore>) -> Self {
-        Self { service, store, clean: HashMap::new() }
+        Self { service, store, clean: HashMap::new(), emptied: Emptied::default() }
     }
 
     pub async fn run(mut self) {
@@ -69,20 +95,29 @@ impl Collector {
         Duration::from_secs(self.service.settings.retention_seconds)
     }
 
-    async fn sweep_quickly(&self) -> Result<(), LedgerError> {
+    async fn sweep_quickly(&mut self) -> Result<(), LedgerError> {
         self.service.ledger.expire(wall_us_before(self.retention())).await?;
         let folders = self.store.list_with_delimiter(Some(&OUTPUTS.into())).await?.common_prefixes;
-        let sweeps = stream::iter(folders).map(|folder| self.sweep_outputs(folder));
-        sweeps.buffer_unordered(QUERIES_AT_ONCE).try_collect().await
+        let sweeps = stream::iter(self.emptied.due(folders)).map(|folder| self.sweep_outputs(folder));
+        let mut swept = Vec::new();
+        let note = |folder| {
+            swept.extend(folder);
+            std::future::ready(Ok(()))
+        };
+        let outcome = sweeps.buffer_unordered(QUERIES_AT_ONCE).try_for_each(note).await;
+        self.emptied.0.extend(swept.into_iter().map(|folder| (folder, Instant::now())));
+        outcome
     }
 
-    async fn sweep_outputs(&self, folder: Path) -> Result<(), LedgerError> {
-        let Some(query) = folder.filename().and_then(|name| name.parse().ok()) else { return Ok(()) };
+    /// Returns the folder unless its query is live.
+    async fn sweep_outputs(&self, folder: Path) -> Result<Option<Path>, LedgerError> {
+        let Some(query) = folder.filename().and_then(|name| name.parse().ok()) else { return Ok(Some(folder)) };
         // A live query can have a great many outputs, so here the ledger is asked before the listing too.
-        if !matches!(self.service.logs.read(&query).await?, Found::Query(reading) if reading.log.ending.is_none()) {
-            self.sweep_folder(OUTPUTS, &query, self.store.list(Some(&folder)).try_collect().await?).await?;
+        if matches!(self.service.logs.read(&query).await?, Found::Query(reading) if reading.log.ending.is_none()) {
+            return Ok(None);
         }
-        Ok(())
+        self.sweep_folder(OUTPUTS, &query, self.store.list(Some(&folder)).try_collect().await?).await?;
+        Ok(Some(folder))
     }
 
     async fn sweep_fully(&mut self) -> Result<(), LedgerError> {
@@ -186,5 +221,21 @@ fn needed(root: &str, reading: &Reading) -> Option<HashSet<Path>> {
             Some(log.segments.iter().map(|(_, segment)| keys::pages(&log.id, segment.output).into()).collect())
         }
         _ => Some(HashSet::new()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn emptied_folders_are_revisited_a_few_at_a_time_and_in_turn() {
+        let folder = |number: usize| Path::from(number.to_string());
+        let folders = |numbers: std::ops::Range<usize>| numbers.map(folder).collect::<Vec<_>>();
+        let start = Instant::now();
+        let mut emptied = Emptied((0..1000).map(|n| (folder(n), start + Duration::from_secs(n as u64))).collect());
+        assert_eq!(emptied.due(folders(0..1002)), [folders(1000..1002), folders(0..REVISITS)].concat());
+        assert_eq!(emptied.due(folders(REVISITS..500)), folders(REVISITS..2 * REVISITS));
+        assert_eq!(emptied.0.len(), 500 - 2 * REVISITS);
     }
 }
