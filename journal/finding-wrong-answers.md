@@ -80,6 +80,21 @@ at 314, 135, 46 and 45 MB. Its batches all pointed into the same strings, which 
 it seems, once for each batch as it spills. A higher floor in the pool would only have moved the failure. Batches are now cut loose
 from shared strings before that sort sees them, and the query passes. Our own sort, which runs first where it can, is unchanged.
 
+## What lies above a correlated total
+A further search made up correlated subqueries, `LATERAL` joins, window frames, set operations and outer joins. All the wrong
+answers that it found had one cause. Where nothing matches, DataFusion works out what the missing row of totals would have
+given, and it does that rightly only through projections.
+
+| query | what went wrong | now |
+|---|---|---|
+| `(SELECT max(i) ... WHERE s.k = m.k HAVING count(*) < 2)` | The `HAVING` was ignored. | It becomes a `CASE` around the value. |
+| The same with `count(*)`, or in `EXISTS`, and a `HAVING` that is constant or holds a subquery | NULL for 0, and false for true. | Likewise; with a subquery, refused. |
+| A total with `HAVING` under `LATERAL` | Rows that it should drop were kept. | Refused. |
+| `EXISTS (SELECT unnest([count(*), 5]) ...)` | False where nothing matched. | Refused. |
+
+One difference was DuckDB's: with the same key in `PARTITION BY` and `ORDER BY`, its `RANGE BETWEEN UNBOUNDED PRECEDING AND 0
+PRECEDING` leaves out some of a row's peers.
+
 ## Left
 No wrong answer that we know of, and [a few valid queries that fail](../docs/sql.md#known-defects). Every batch of new queries
 found something, the last one too, so there will be more. Correlated subqueries are where we would look first. The corpus's test

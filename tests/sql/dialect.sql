@@ -37,3 +37,9 @@ SELECT id, i > ANY ([1, k]), i <> ANY ([1, k]), i <= ANY ([1, NULL]) FROM medium
 SELECT id FROM medium WHERE (k, id) < (7, 60);
 SELECT (1, NULL) < (1, 2), (0, NULL) < (1, 2), (1, 2, 3) >= (1, 2, 3), (1, 2, 3) > (1, 2, 3), (NULL, 1) > (1, 0); -- gives None, True, True, False, None
 SELECT id FROM medium WHERE (k, id + 1) < (7, 60); -- fails NOT_SUPPORTED
+
+-- Where DataFusion fails on a valid query, the error says what to write instead.
+SELECT sum((i + 1) * 2), sum(i + 1 * 2) FROM small; -- fails compute one in a subquery
+SELECT sum((i + 1) * 2) OVER () a, sum(i + 1 * 2) OVER () b FROM small; -- fails compute one in a subquery
+SELECT sum(i) AS i FROM small GROUP BY k ORDER BY sum(i); -- fails if an alias hides a column
+SELECT INTERVAL '1' DAY * i FROM small; -- fails an interval cannot be multiplied

@@ -34,3 +34,25 @@ SELECT id FROM medium m WHERE i NOT IN (SELECT i FROM small s WHERE s.k = m.k LI
 SELECT id FROM medium m WHERE t NOT IN (SELECT DATE '2024-01-02' FROM (SELECT count(*) AS n
   FROM (SELECT max(i) AS top FROM big) x JOIN small ON top = id AND CAST(NULL AS BOOLEAN) GROUP BY s) y WHERE m.i = n AND m.k < n);
 SELECT id FROM medium a WHERE EXISTS (SELECT x.k FROM (SELECT id, k FROM small s WHERE s.k = a.k) x JOIN big y ON x.id = y.id);
+
+-- A HAVING decides on the row of totals, whether or not anything matches.
+SELECT id, (SELECT max(i) FROM small s WHERE s.k = m.k HAVING count(*) < 2) FROM medium m;
+SELECT id, (SELECT count(*) FROM small s WHERE s.k = m.k HAVING true) FROM medium m;
+SELECT id, (SELECT count(*) FROM small s WHERE s.k = m.k HAVING count(*) < (SELECT count(*) FROM nulls))
+FROM medium m; -- fails NOT_SUPPORTED
+SELECT id, (SELECT 10 / count(*) FROM small s WHERE s.k = m.k HAVING count(*) > 0) FROM medium m;
+SELECT id, (SELECT coalesce(n, 5) + 1 FROM (SELECT count(*) n FROM small s WHERE s.k = m.k) x WHERE n < 2) FROM medium m;
+SELECT id, NOT EXISTS (SELECT count(*) FROM small s WHERE s.k = m.k HAVING true) FROM medium m;
+SELECT id FROM medium m
+WHERE EXISTS (SELECT 1 FROM small s WHERE s.k = m.k HAVING count(*) < (SELECT count(*) FROM nulls)); -- fails NOT_SUPPORTED
+SELECT id, n FROM medium m, LATERAL (SELECT count(*) n FROM small s WHERE s.k = m.k) x WHERE n > 1;
+SELECT a.id, y.n FROM small a,
+  LATERAL (SELECT x.n FROM medium m, LATERAL (SELECT count(*) n FROM big e WHERE e.k = m.id) x WHERE m.k = a.k) y;
+SELECT id, n FROM medium m, LATERAL (SELECT count(*) n FROM small s WHERE s.k = m.k HAVING count(*) > 1) x; -- fails NOT_SUPPORTED
+SELECT id, n FROM medium m
+LEFT JOIN LATERAL (SELECT count(*) n FROM small s WHERE s.k = m.k HAVING count(*) = m.i) x ON true; -- fails NOT_SUPPORTED
+SELECT id FROM medium m WHERE EXISTS (SELECT unnest([count(*), 5]) FROM small s WHERE s.k = m.k); -- fails NOT_SUPPORTED
+
+-- A column that is lost on the way out of a subquery is not said to be missing.
+SELECT (SELECT count(*) FROM (SELECT * FROM small x WHERE x.k = m.k INTERSECT SELECT * FROM small) y) FROM medium m; -- fails NOT_SUPPORTED
+SELECT id FROM small a WHERE EXISTS (SELECT 1 FROM big x WHERE x.missing = a.k); -- fails COLUMN_NOT_FOUND

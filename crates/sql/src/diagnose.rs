@@ -12,6 +12,18 @@ use crate::{CATALOG, SCHEMA, session};
 const MAX_MESSAGE_CHARS: usize = 1_000;
 const EXCERPT_CHARS: usize = 100;
 
+/// For valid queries that DataFusion fails on: a part of its message, and what to write instead.
+const WORKAROUNDS: [(&str, &str); 3] = [
+    ("Schema contains duplicate unqualified field name", NAMESAKES),
+    ("Windows require unique expression names", NAMESAKES),
+    (
+        "Interval(MonthDayNano) * Interval(MonthDayNano)",
+        "an interval cannot be multiplied; write date_add('day', n, a_date)",
+    ),
+];
+const NAMESAKES: &str = "two columns have one name; if they differ only in parentheses or a cast, compute one in a \
+    subquery, and if an alias hides a column that is still needed, choose another";
+
 /// Both count from 1, and columns count characters.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Place {
@@ -33,6 +45,11 @@ pub fn diagnose(error: &DataFusionError, sql: &str) -> QueryError {
             let name = message.split('\'').nth(1).unwrap_or_default().to_owned();
             place = place.or_else(|| find_word(sql, &name));
             message = not_found("function", &name, function_names());
+        }
+        ErrorCode::InvalidQuery => {
+            if let Some((_, advice)) = WORKAROUNDS.iter().find(|(sign, _)| message.contains(sign)) {
+                message = format!("{advice} ({message})");
+            }
         }
         // Planning reads nothing but the text, so it would fail in the same way again.
         ErrorCode::Internal => code = ErrorCode::InvalidQuery,

@@ -52,6 +52,7 @@ fn analyzer_rules() -> Vec<Arc<dyn AnalyzerRule + Send + Sync>> {
     vec![
         Arc::new(ResolveGroupingFunction::new()),
         Arc::new(repair::CompareWithTotals),
+        Arc::new(repair::FoldHaving),
         Arc::new(exact::PreferFloats),
         Arc::new(repair::RefuseMisreadings),
         Arc::new(repair::KeepBackslashes),

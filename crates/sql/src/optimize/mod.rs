@@ -19,7 +19,8 @@ use datafusion::optimizer::optimize_projections::OptimizeProjections;
 use datafusion::optimizer::{Optimizer, OptimizerRule};
 
 use crate::repair::{
-    ProjectSubqueryValues, PushDownFilterSafely, RULES_THAT_TRUST_KEYS, WithoutKeys, refuse_correlated,
+    ProjectSubqueryValues, PushDownFilterSafely, RULES_THAT_TRUST_KEYS, WithoutKeys, blame_correlation,
+    refuse_correlated,
 };
 use estimate::Estimate;
 
@@ -40,7 +41,7 @@ pub fn rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
 }
 
 pub fn optimize(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {
-    let plan = state.optimize(&plan)?;
+    let plan = state.optimize(&plan).or_else(|error| blame_correlation(error, &plan))?;
     refuse_correlated(&plan)?;
     if !contains(&plan, |node| matches!(node, LogicalPlan::Join(_)))? {
         return Ok(plan);

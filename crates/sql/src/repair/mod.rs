@@ -3,6 +3,7 @@
 mod correlations;
 mod false_keys;
 mod far_dates;
+mod having;
 mod hidden_casts;
 mod keys;
 mod multisets;
@@ -18,6 +19,7 @@ mod wire;
 pub use correlations::NameCorrelatedKeys;
 pub use false_keys::{RULES_THAT_TRUST_KEYS, TablesWithoutKeys, WithoutKeys};
 pub use far_dates::CompareInMicroseconds;
+pub use having::FoldHaving;
 pub use hidden_casts::NameCastArguments;
 pub use keys::{PlainKeys, plain_float, plain_joins_and_groups};
 pub use multisets::NumberCopies;
@@ -25,7 +27,9 @@ pub use patterns::KeepBackslashes;
 pub use pushdown::PushDownFilterSafely;
 pub use refusals::RefuseMisreadings;
 pub use spans::{JustifyDifferences, KeepHoursOfDates, span_functions};
-pub use subqueries::{CompareWithTotals, NameSubqueryValues, ProjectSubqueryValues, refuse_correlated};
+pub use subqueries::{
+    CompareWithTotals, NameSubqueryValues, ProjectSubqueryValues, blame_correlation, refuse_correlated,
+};
 pub use time_formats::ReadWholeTimes;
 pub use using::{refuse_using, write_out_using};
 pub use wire::fit_for_wire;

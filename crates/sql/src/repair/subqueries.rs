@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use datafusion::common::config::ConfigOptions;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Result, not_impl_err};
+use datafusion::common::{DataFusionError, Result, not_impl_err};
 use datafusion::logical_expr::expr::Exists;
 use datafusion::logical_expr::{Expr, LogicalPlan, Operator, Projection, Subquery, binary_expr};
 use datafusion::optimizer::{AnalyzerRule, ApplyOrder, OptimizerConfig, OptimizerRule};
@@ -126,13 +126,26 @@ fn compare_with_totals(expr: Expr) -> Result<Transformed<Expr>> {
     }
 }
 
-fn is_correlated_total(plan: &LogicalPlan) -> bool {
+pub fn is_correlated_total(plan: &LogicalPlan) -> bool {
     matches!(plan, LogicalPlan::Aggregate(aggregate) if aggregate.group_expr.is_empty())
         && !plan.all_out_ref_exprs().is_empty()
 }
 
 pub fn cannot_be_joined<T>() -> Result<T> {
     not_impl_err!("this subquery cannot be turned into a join; write it as a join, or move it to WHERE")
+}
+
+/// Every name in `plan` was found. If the optimizer then misses one, it was lost on the way out of a subquery.
+pub fn blame_correlation(error: DataFusionError, plan: &LogicalPlan) -> Result<LogicalPlan> {
+    let is_about_names = matches!(error.find_root(), DataFusionError::SchemaError(..));
+    let find = |operator: &LogicalPlan| match operator.contains_outer_reference() {
+        true => Ok(TreeNodeRecursion::Stop),
+        false => Ok(TreeNodeRecursion::Continue),
+    };
+    if is_about_names && plan.apply_with_subqueries(find)? == TreeNodeRecursion::Stop {
+        return cannot_be_joined();
+    }
+    Err(error)
 }
 
 /// Refuses an optimized plan that still has a subquery to run for each row.
