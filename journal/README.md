@@ -48,7 +48,7 @@ what was true when they were written. The present figures are in [performance.md
 - [Staying within `--memory`](memory.md)
 - [The allocator: keep freed memory, in huge pages](allocator.md)
 - [Dashboards beside long queries](class-isolation.md)
-- [Open: short ad hoc queries wait for slots](slot-waits.md)
+- [Long queries run in the background](background.md)
 - [Exports: a coordinator's memory should not follow the result's size](exports.md)
 
 ## Right answers, and how we know

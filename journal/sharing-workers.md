@@ -51,3 +51,5 @@ The long class did not move. A half-second query beside two long ones now takes 
 (`scenarios/short-beside-long.txt`). On the large fleet no sharing at all is better still, since a slot comes free every
 few milliseconds. I kept one rule for both, because real tasks wait for the store more than simulated ones do, and that
 favours sharing. The 4 s was picked from these runs alone.
+
+This was not enough with several coordinators. The rule of 4 s has given way to [a background](background.md).
