@@ -4,7 +4,7 @@
 The fault tests were written by people who knew the engine, so they share its blind spots. [check/](../check) was
 written from the brief, the public interface and the documents alone, with its own clients, oracle, services and
 faults. [docs/guarantees.md](../docs/guarantees.md#the-independent-check) has the counts of the full runs. The figures
-here are from a busy 32-core machine.
+here are from a 32-core machine, which was busy with other work unless it says otherwise.
 
 ## Faults mostly miss
 The first version ran 32 clients at a steady pace while faults came every 2 s. It looked harsh and was not: a query
@@ -73,12 +73,26 @@ At that time a second run of the check, the whole test suite and builds were sha
 | Results read to their end | 315 to 473 | 47 to 133 | 305 to 456 |
 | A commit by the check's writer, which never calls the engine (median) | 10 to 28 ms | 84 to 243 ms | 19 to 36 ms |
 
-The writer's slowness points at the machine. It does not clear the engine: faults keep their pace when queries slow down, so
-each query loses more work, and we have not measured where that tips over. The limit is unchanged and the verdict stands.
+`d1edae4` then passed the first 40 minutes of the same faults, but it too slowed down in its 33rd minute, for two minutes.
+So we asked whether something at that point of the schedule starts it. Nothing that we found does:
 
-`d1edae4` then passed the first 40 minutes of the same faults. But it too slowed down in its 33rd minute, where the failed
-stretch had begun: the writer took 103 ms, and 229 results were read. It recovered in two minutes. That machine was shared as
-well, so this may be chance, or something at that point of the run may start the slowdown. An hour on a machine of its own would tell.
+| trial | result |
+|---|---|
+| The faults of minutes 31 to 35 on a fresh cluster with enough CPU, twice | No slowdown |
+| A replay while the VM's host took half of the check's ten cores (steal) | A slowdown like the failed hour's |
+| A fresh cluster on five cores | The same failure within four minutes: ad hoc queries took up to 216 s |
+| The CPU given back | The 75 waiting queries cleared in about 40 s |
+
+So the check ran short of CPU: its own sleeps woke 6.6 ms late in that stretch, against about 1 ms before and after. Whether
+the other work or the host took it is not proved, since nobody recorded steal. The shortage falls on ad hoc queries: all 38
+were such, while dashboards kept a median of about 1.5 s. `--adhoc-nice 0` is no cure. The limit is unchanged and the verdict stands.
+
+The search did find a fault in the engine, though not the cause. SeaweedFS keeps emptied folders, and the collector looked
+into every one on every pass, while etcd's compaction waited behind it. With 5,000 planted, etcd went uncompacted for over
+two minutes, and in one pair of runs that were short of CPU, 23% fewer queries ended. `2670c01` fixed it.
+
+`f3f4dbb` then passed the hour on a quiet machine, and no query took over 22 s. The machine used 8.1 cores on average.
+Steal, recorded every 5 s, was 0.03 cores on average and 1.6 at worst. Record it beside any long run.
 
 ## What went wrong in the check itself
 All of these were found before the full runs.
@@ -107,7 +121,8 @@ A test that stops a query by holding the store should assert that the query stop
 
 ## What it does not reach
 Eight workers are not a fleet: storms and cascades at scale are left to the simulator and to docs/scale.md. No query
-lasts more than some seconds of work or spills much. The SQL is 25 shapes, so wrong answers of the SQL itself are other
+lasts more than some seconds of work or spills much. None on `f3f4dbb` reported a second of CPU time, so the load does not
+reach the background for long queries. The SQL is 25 shapes, so wrong answers of the SQL itself are other
 tests' business. By `EXPLAIN`, none of them makes a sent join, which `tests/faults/test_shapes_in_flight.py`
 puts under faults. The workload was left as it was, so that its runs can be compared.
 [check/README.md](../check/README.md) lists each promise that is not checked.
