@@ -3,7 +3,7 @@
 import contextlib
 import itertools
 import threading
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Self
 
@@ -67,6 +67,13 @@ class Load:
             return all(count >= goal for count, goal in zip(self._completed, goals, strict=True))
 
         wait_until(reached, "queries to complete")
+
+    def takeovers_after(self, fault: Callable[[], object]) -> int:
+        """Inflicts the fault, waits as `advances` does, and counts the takeovers of the queries completed meanwhile."""
+        first = len(self._results)
+        fault()
+        self.advances()
+        return sum(self._client.status(result.id)["stats"]["takeovers"] for _, result in self._results[first:])
 
     def total(self, statistic: str) -> int:
         return sum(status["stats"][statistic] for status in self.statuses)

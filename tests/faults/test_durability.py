@@ -7,6 +7,9 @@ import pytest
 
 from harness.cluster import DISTRIBUTE
 
+# About one coordinator in four owns no running query when it goes. So many in a row do not happen by chance.
+MOST_COORDINATORS_LOST = 12
+
 
 @pytest.mark.parametrize("durability", ["restart", "lineage", "drain", "write-through", "adaptive"])
 def test_nodes_go_in_every_way_under_load(durability, new_cluster, tpch_on_s3, services, new_load):
@@ -42,9 +45,7 @@ def lose_nodes_under_load(cluster, new_load) -> None:
             inflict(cluster.workers[0])
             cluster.add_worker()
             load.advances()
-            cluster.add_coordinator()
-            inflict(cluster.coordinators[0])
-            load.advances()
+            lose_an_owner(cluster, load, inflict)
         zombie = cluster.workers[0]
         zombie.freeze()
         cluster.wait_until_gone(zombie)
@@ -53,3 +54,12 @@ def lose_nodes_under_load(cluster, new_load) -> None:
 
     assert load.total("tasks_rerun") > 0
     assert load.total("takeovers") > 0
+
+
+def lose_an_owner(cluster, load, inflict) -> None:
+    """Loses coordinators until one had a query to leave behind. The answers are checked whether it had or not."""
+    for _ in range(MOST_COORDINATORS_LOST):
+        cluster.add_coordinator()
+        if load.takeovers_after(lambda: inflict(cluster.coordinators[0])):
+            return
+    pytest.fail("no query was taken over")
