@@ -23,6 +23,7 @@ events! {
     AttemptLost = "attempt_lost",
     AttemptOverdue = "attempt_overdue",
     BackupLaunched = "backup_launched",
+    BackgroundLaunched = "background_launched",
     RebuildLaunched = "rebuild_launched",
     DigestConfirmed = "digest_confirmed",
     LateOutputRefused = "late_output_refused",

@@ -2,8 +2,10 @@
 
 use std::error::Error;
 use std::fs;
+use std::num::ParseIntError;
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::time::Duration;
 
 use clap::Parser;
 use holdfast_scheduler::Sabotage;
@@ -21,9 +23,17 @@ enum Command {
         /// Switches off fencing, winner or volatile. Needs a build with the `sabotage` feature.
         #[arg(long)]
         sabotage: Option<Sabotage>,
+        /// In place of the coordinator's default.
+        #[arg(long, value_name = "MS", value_parser = milliseconds)]
+        foreground_ms: Option<Duration>,
     },
     /// Runs one seed again, and prints all that happens.
-    Replay { seed: u64 },
+    Replay {
+        seed: u64,
+        /// As it was given to `fuzz`.
+        #[arg(long, value_name = "MS", value_parser = milliseconds)]
+        foreground_ms: Option<Duration>,
+    },
     /// Plays a script once, and prints every figure that is not zero.
     Play {
         script: PathBuf,
@@ -59,6 +69,10 @@ fn variable(text: &str) -> Result<(String, String), &'static str> {
     text.split_once('=').map(|(name, value)| (name.into(), value.into())).ok_or("expected NAME=VALUE")
 }
 
+fn milliseconds(text: &str) -> Result<Duration, ParseIntError> {
+    text.parse().map(Duration::from_millis)
+}
+
 fn main() -> ExitCode {
     run(Command::parse()).unwrap_or_else(|error| {
         eprintln!("{error}");
@@ -68,11 +82,12 @@ fn main() -> ExitCode {
 
 fn run(command: Command) -> Result<ExitCode, Box<dyn Error>> {
     match command {
-        Command::Fuzz { from, seeds, sabotage } => {
-            return Ok(verdict(&fuzz::run_seeds(from..from + seeds, fuzz::Options { sabotage, trace: false })));
+        Command::Fuzz { from, seeds, sabotage, foreground_ms: foreground } => {
+            let options = fuzz::Options { sabotage, foreground, trace: false };
+            return Ok(verdict(&fuzz::run_seeds(from..from + seeds, options)));
         }
-        Command::Replay { seed } => {
-            return Ok(verdict(&fuzz::run_seed(seed, fuzz::Options { sabotage: None, trace: true })));
+        Command::Replay { seed, foreground_ms: foreground } => {
+            return Ok(verdict(&fuzz::run_seed(seed, fuzz::Options { sabotage: None, foreground, trace: true })));
         }
         Command::Play { script, variables, seed, timeline } => {
             let outcome = script::play(&fs::read_to_string(script)?, seed, variables.into_iter().collect())?;

@@ -2,7 +2,9 @@
 
 use std::fs;
 use std::path::Path;
+use std::time::Duration;
 
+use holdfast_scheduler::Event;
 use holdfast_simulator::fuzz::{self, Options};
 use holdfast_simulator::script;
 
@@ -13,6 +15,17 @@ fn ten_thousand_seeds_keep_every_promise_and_reach_every_rare_path() {
     assert_eq!(summary.violations, []);
     let unreached: Vec<_> = summary.counters.iter().filter(|(_, count)| *count == 0).collect();
     assert_eq!(unreached, []);
+}
+
+#[test]
+fn the_promises_hold_when_queries_go_to_the_background_at_once_or_soon() {
+    let launched_there = |foreground| {
+        let summary = fuzz::run_seeds(0..2000, Options { foreground, ..Options::default() });
+        assert_eq!(summary.violations, [], "with an allowance of {foreground:?}");
+        summary.counters.get(Event::BackgroundLaunched)
+    };
+    let launches = [None, Some(Duration::from_millis(50)), Some(Duration::ZERO)].map(launched_there);
+    assert!(launches.is_sorted_by(|fewer, more| fewer < more), "{launches:?}");
 }
 
 #[test]
@@ -50,7 +63,7 @@ fn each_safety_rule_is_missed_when_it_is_switched_off() {
     for (sabotage, promise) in
         [(Sabotage::Fencing, Fencing), (Sabotage::Winner, StablePages), (Sabotage::Volatile, RightAnswer)]
     {
-        let summary = fuzz::run_seeds(0..2000, Options { sabotage: Some(sabotage), trace: false });
+        let summary = fuzz::run_seeds(0..2000, Options { sabotage: Some(sabotage), ..Options::default() });
         let caught = summary.violations.iter().filter(|(_, violation)| violation.promise == promise).count();
         println!("{sabotage:?}: {caught} of {} seeds break {promise:?}", summary.seeds);
         assert!(caught > 0);

@@ -27,6 +27,8 @@ const TIME_TO_TIDY: Duration = Duration::from_secs(400);
 pub struct Options {
     /// Has no effect without the `sabotage` feature.
     pub sabotage: Option<Sabotage>,
+    /// In place of the default allowance of CPU time, after which an ad hoc query goes to the background.
+    pub foreground: Option<Duration>,
     pub trace: bool,
 }
 
@@ -46,7 +48,7 @@ pub struct Summary {
 
 pub fn run_seed(seed: u64, options: Options) -> Summary {
     let mut random = Random::new(seed, Stream::Queries);
-    let mut world = World::new(settings(&mut random, options.sabotage), seed);
+    let mut world = World::new(settings(&mut random, options), seed);
     world.trace = options.trace;
     let ran = catch_unwind(AssertUnwindSafe(|| play(&mut world, &mut random)));
     let result = ran.unwrap_or_else(|_| Err(Promise::NoPanics.broken(format!("after {:?}", world.elapsed()))));
@@ -70,7 +72,7 @@ pub fn run_seeds(seeds: Range<u64>, options: Options) -> Summary {
 }
 
 /// Timeouts and limits are often set low, to reach in seconds what would otherwise take hours or terabytes.
-fn settings(random: &mut Random, sabotage: Option<Sabotage>) -> Settings {
+fn settings(random: &mut Random, Options { sabotage, foreground, .. }: Options) -> Settings {
     use Durability::{Adaptive, Drain, Lineage, Restart, WriteThrough};
     let mut settings = Settings {
         durability: random.one_of([Restart, Lineage, Drain, WriteThrough, Adaptive, Adaptive]),
@@ -87,6 +89,7 @@ fn settings(random: &mut Random, sabotage: Option<Sabotage>) -> Settings {
     settings.owner.max_queued = random.one_of([1, 4096]);
     settings.owner.recovery_bytes_per_s = random.one_of([64 << 20, 32 << 30]);
     settings.owner.restore_for_readers = random.one_of([1, 3, 64]);
+    settings.owner.foreground = foreground.unwrap_or(settings.owner.foreground);
     settings.worker.orphan_timeout = Duration::from_secs(random.one_of([5, 20, 20, 300]));
     settings.worker.write_behind_after = random.seconds(0.1..5.0);
     settings.worker.unsaved_cap_bytes = random.one_of([4 << 20, 1 << 30]);

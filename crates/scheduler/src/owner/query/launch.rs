@@ -120,6 +120,9 @@ impl Query {
         self.workers.insert(worker);
         self.send_directories(shared, task_id.stage, worker);
         let launch = self.describe(shared, id, worker, urgency);
+        if launch.foreground_ms == Some(0) {
+            shared.counters.count(Event::BackgroundLaunched);
+        }
         shared.fleet.send(worker, ToWorker::Launch { query: self.id.clone(), epoch: self.epoch, launch });
 
         shared.counters.count(Event::AttemptLaunched);
