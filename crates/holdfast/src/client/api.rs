@@ -3,6 +3,7 @@
 //! Every request in it may be repeated, and any coordinator answers for any query. So to survive a failover, a client
 //! only has to send the same request to the next address.
 
+use std::borrow::Cow;
 use std::cell::Cell;
 use std::time::{Duration, Instant};
 
@@ -54,6 +55,16 @@ pub struct Page {
     /// Kept as sent, so that no number loses a digit on its way through.
     pub rows: Vec<Vec<Box<RawValue>>>,
     pub last: bool,
+}
+
+/// A string without its quotes, any other value as its JSON, and `None` for NULL.
+pub fn text(value: &RawValue) -> Option<Cow<'_, str>> {
+    match value.get() {
+        "null" => None,
+        json if json.starts_with('"') && json.contains('\\') => Some(serde_json::from_str(json).unwrap_or(json.into())),
+        json if json.starts_with('"') => Some(json[1..json.len() - 1].into()),
+        json => Some(json.into()),
+    }
 }
 
 #[derive(Debug, thiserror::Error)]

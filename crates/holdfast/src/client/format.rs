@@ -7,7 +7,7 @@ use holdfast_protocol::Column;
 use itertools::Itertools;
 use serde_json::value::RawValue;
 
-use super::api::Page;
+use super::api::{Page, text};
 use super::table::Table;
 
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
@@ -42,16 +42,6 @@ impl Printer {
             Self::Csv { header_printed } => Some(csv(page, !std::mem::replace(header_printed, true))),
             Self::Json => Some(json_lines(page)),
         }
-    }
-}
-
-/// A string without its quotes, any other value as its JSON, and `None` for NULL.
-pub fn text(value: &RawValue) -> Option<Cow<'_, str>> {
-    match value.get() {
-        "null" => None,
-        json if json.starts_with('"') && json.contains('\\') => Some(serde_json::from_str(json).unwrap_or(json.into())),
-        json if json.starts_with('"') => Some(json[1..json.len() - 1].into()),
-        json => Some(json.into()),
     }
 }
 

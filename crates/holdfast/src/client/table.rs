@@ -4,8 +4,7 @@ use holdfast_protocol::Column;
 use itertools::{Itertools, izip};
 use unicode_width::UnicodeWidthStr;
 
-use super::api::Page;
-use super::format::text;
+use super::api::{Page, text};
 
 /// Rows that are gathered to choose the widths. If later ones are wider, a new table starts.
 const ROWS_HELD: usize = 10_000;

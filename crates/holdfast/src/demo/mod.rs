@@ -15,8 +15,8 @@ use holdfast_protocol::{QueryId, QueryState};
 
 use self::cluster::Cluster;
 use self::shipments::{Answer, QUERY};
-use crate::client::api::{Api, Status, Submission};
-use crate::client::format::{Format, Printer, text};
+use crate::client::api::{Api, Status, Submission, text};
+use crate::client::format::{Format, Printer};
 use crate::client::{fresh_id, progress};
 
 const NOTICE: Duration = Duration::from_secs(2);

@@ -5,7 +5,7 @@ use datafusion::physical_plan::joins::utils::build_join_schema;
 use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec, NestedLoopJoinExec};
 
 use super::Draft;
-use super::operators::column_index;
+use super::columns::column_index;
 use crate::graph::{Join, Kind, NodeIndex, Origin, Side};
 use crate::template::Exec;
 

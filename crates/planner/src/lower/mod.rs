@@ -1,5 +1,6 @@
 //! From DataFusion's plan for one partition to our [`Graph`].
 
+mod columns;
 mod initial;
 mod join;
 mod operators;

@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::datasource::source::DataSourceExec;
-use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_expr::{LexOrdering, PhysicalSortExpr};
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
 use datafusion::physical_plan::empty::EmptyExec;
@@ -22,9 +21,10 @@ use datafusion::physical_plan::work_table::WorkTableExec;
 use datafusion::physical_plan::{ExecutionPlan, WindowExpr};
 use holdfast_catalog::{ScanFacts, Split, TableScanExec};
 
+use super::columns::{column_index, columns_of};
 use super::{Draft, Lowering, Place, join, repeatable, top_rows};
 use crate::graph::{Kind, NodeIndex, Origin, Scan, ScanColumn, Shrink, SortKey};
-use crate::template::{EncodedSchema, Exec, Expr};
+use crate::template::{EncodedSchema, Exec};
 
 impl Lowering {
     pub(super) fn operator(&mut self, operator: &Exec, place: Place) -> Result<NodeIndex> {
@@ -231,14 +231,4 @@ fn window(operator: &Exec, functions: &[Arc<dyn WindowExpr>], inputs: Vec<NodeIn
     let exact = functions.iter().all(|function| repeatable::is_exact_window(function.as_ref(), &input));
     let draft = Draft::encoding(operator, inputs, |template| Kind::Grouped { template, keys })?;
     Ok(draft.copying(copied).order_dependent(!exact).labelled("window"))
-}
-
-pub(super) fn column_index(expr: &Expr) -> Option<usize> {
-    expr.downcast_ref::<Column>().map(Column::index)
-}
-
-fn columns_of(operator: &Exec) -> Vec<(Expr, String)> {
-    let schema = operator.schema();
-    let names = schema.fields().iter().map(|field| field.name()).enumerate();
-    names.map(|(index, name)| (Arc::new(Column::new(name, index)) as Expr, name.clone())).collect()
 }

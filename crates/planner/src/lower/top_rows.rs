@@ -11,7 +11,7 @@ use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::windows::BoundedWindowAggExec;
 
-use super::operators::column_index;
+use super::columns::column_index;
 use super::repeatable::{is_plain, window_function};
 use crate::graph::{SortKey, TopRows};
 use crate::template::{Exec, Expr, Template};

@@ -21,6 +21,7 @@ mod sizing;
 mod stretches;
 mod survey;
 mod waves;
+mod weights;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

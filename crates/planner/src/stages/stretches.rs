@@ -6,7 +6,7 @@ use holdfast_catalog::{Clustering, Split};
 use itertools::Itertools;
 
 use super::Sizing;
-use super::shares::even_runs;
+use super::weights::even_runs;
 use crate::graph::Scan;
 
 pub type Stretch = RangeInclusive<i64>;

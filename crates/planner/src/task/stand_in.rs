@@ -14,16 +14,18 @@ use datafusion::physical_plan::{
 
 use super::batches::Batches;
 use super::concat::ConcatExec;
-use super::{aggregate, sort, window};
 use crate::template::{Exec, Expr};
 
 /// Gives the operator's rows, in any order that it promises.
 pub type Run = Arc<dyn Fn(&Exec, Arc<TaskContext>) -> Result<Batches> + Send + Sync>;
 
-/// Replaces each of the plan's operators that we can run faster.
-pub fn take_over(plan: Exec) -> Result<Exec> {
+/// How we would run an operator, if we can do so faster.
+pub type Offer = fn(&Exec) -> Option<Run>;
+
+/// Replaces each of the plan's operators for which there is an offer.
+pub fn take_over(plan: Exec, offers: &[Offer]) -> Result<Exec> {
     let replace = |original: Exec| {
-        Ok(match [aggregate::stand_in, sort::stand_in, window::stand_in].iter().find_map(|ours| ours(&original)) {
+        Ok(match offers.iter().find_map(|offer| offer(&original)) {
             Some(run) => Transformed::yes(Arc::new(StandIn { original, run }) as Exec),
             None => Transformed::no(original),
         })

@@ -3,7 +3,6 @@
 //! It cannot spill, and takes only the common cases. DataFusion's operator runs the rest, and every attempt after one
 //! that ran out of memory.
 
-mod dense;
 mod grouping;
 pub mod keys;
 mod sets;

@@ -6,7 +6,7 @@ use datafusion::arrow::array::{ArrayRef, UInt32Array};
 use datafusion::arrow::compute::{concat, take};
 use datafusion::common::Result;
 
-use super::keys::Keys;
+use super::Keys;
 use crate::task::integers::Integers;
 
 /// The array may have this many places for each group, and this many more for each row of a batch.
@@ -122,8 +122,8 @@ mod tests {
     use datafusion::arrow::datatypes::{DataType, Field};
     use itertools::Itertools;
 
-    use super::super::keys;
     use super::*;
+    use crate::task::aggregate::keys;
 
     #[test]
     fn groups_keep_their_numbers_as_the_array_grows_either_way_and_is_given_up() {

@@ -1,74 +1,21 @@
-//! Numbers the distinct keys of a GROUP BY.
+//! Packs a row's keys into a few words, each string as a number of its own.
 //!
-//! A row's keys are packed into a few words, each string as a number of its own. Finding its group then takes one
-//! look at one place in memory, however many columns there are.
+//! Finding its group then takes one look at one place in memory, however many columns there are.
 
 use std::hint::black_box;
 use std::sync::Arc;
 
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, UInt32Array};
 use datafusion::arrow::compute::{concat, take};
-use datafusion::arrow::datatypes::{DataType, Field, FieldRef, Schema};
+use datafusion::arrow::datatypes::{DataType, Field, FieldRef};
 use datafusion::common::{Result, resources_err};
-use datafusion::logical_expr::EmitTo;
-use datafusion::physical_plan::aggregates::group_values::{GroupValues, new_group_values};
-use datafusion::physical_plan::aggregates::order::GroupClustering;
+use datafusion::physical_plan::aggregates::group_values::GroupValues;
 
-use super::dense::Dense;
-
-pub trait Keys: Send {
-    /// Sets `groups` to the group of each row. New groups take the next numbers.
-    fn intern(&mut self, columns: &[ArrayRef], rows: usize, groups: &mut Vec<usize>) -> Result<()>;
-    fn len(&self) -> usize;
-    fn bytes(&self) -> usize;
-    /// The keys of each group.
-    fn finish(self: Box<Self>) -> Result<Vec<ArrayRef>>;
-}
-
-pub fn is_supported(data_type: &DataType) -> bool {
-    data_type.is_primitive() || matches!(data_type, DataType::Utf8View | DataType::Utf8 | DataType::Boolean)
-}
-
-pub fn new(fields: &[FieldRef]) -> Result<Box<dyn Keys>> {
-    let is_one_string = matches!(fields, [only] if only.data_type() == &DataType::Utf8View);
-    let is_one_integer = matches!(fields, [only] if matches!(only.data_type(), DataType::Int32 | DataType::Int64));
-    Ok(match lanes(fields)?.filter(|_| !is_one_string) {
-        Some((lanes, _)) if is_one_integer => Box::new(Dense::new(Box::new(Packed::<2>::new(lanes)))),
-        Some((lanes, ..=1)) => Box::new(Packed::<2>::new(lanes)),
-        Some((lanes, 2)) => Box::new(Packed::<3>::new(lanes)),
-        Some((lanes, 3)) => Box::new(Packed::<4>::new(lanes)),
-        Some((lanes, 4..=5)) => Box::new(Packed::<6>::new(lanes)),
-        Some((lanes, 6..=7)) => Box::new(Packed::<8>::new(lanes)),
-        _ => Box::new(General(general(fields.to_vec())?)),
-    })
-}
-
-fn general(fields: Vec<FieldRef>) -> Result<Box<dyn GroupValues>> {
-    new_group_values(Arc::new(Schema::new(fields)), &GroupClustering::None)
-}
-
-struct General(Box<dyn GroupValues>);
-
-impl Keys for General {
-    fn intern(&mut self, columns: &[ArrayRef], _: usize, groups: &mut Vec<usize>) -> Result<()> {
-        self.0.intern(columns, groups)
-    }
-
-    fn len(&self) -> usize {
-        self.0.len()
-    }
-
-    fn bytes(&self) -> usize {
-        self.0.size()
-    }
-
-    fn finish(mut self: Box<Self>) -> Result<Vec<ArrayRef>> {
-        self.0.emit(EmitTo::All)
-    }
-}
+use super::Keys;
+use super::general::general;
 
 /// Where one column goes in a packed key.
-struct Lane {
+pub struct Lane {
     word: usize,
     shift: u32,
     strings: Option<Box<dyn GroupValues>>,
@@ -76,7 +23,7 @@ struct Lane {
 
 /// Also gives the number of words that they take. None if a column cannot be packed, as floats cannot: their bits
 /// differ where their values are equal.
-fn lanes(fields: &[FieldRef]) -> Result<Option<(Vec<Lane>, usize)>> {
+pub fn lanes(fields: &[FieldRef]) -> Result<Option<(Vec<Lane>, usize)>> {
     let (mut lanes, mut words, mut half_full) = (Vec::new(), 0, None);
     for field in fields {
         let is_string = field.data_type() == &DataType::Utf8View;
@@ -99,7 +46,7 @@ fn lanes(fields: &[FieldRef]) -> Result<Option<(Vec<Lane>, usize)>> {
 
 /// A key's last word has a bit in its high half for each column that is NULL. In a slot, the low half is the group's
 /// number plus one, or zero if the slot is free.
-struct Packed<const WORDS: usize> {
+pub struct Packed<const WORDS: usize> {
     lanes: Vec<Lane>,
     slots: Vec<[u64; WORDS]>,
     groups: usize,
@@ -116,7 +63,7 @@ impl<const WORDS: usize> Packed<WORDS> {
     const BLOCK: usize = 256;
     const CACHED_BYTES: usize = 1 << 20;
 
-    fn new(lanes: Vec<Lane>) -> Self {
+    pub fn new(lanes: Vec<Lane>) -> Self {
         let firsts = vec![Vec::new(); lanes.len()];
         Self { lanes, slots: vec![[0; WORDS]; 4 * Self::BLOCK], groups: 0, firsts, firsts_bytes: 0, packed: Vec::new() }
     }
