@@ -11,7 +11,12 @@ import pyarrow.parquet as pq
 from pyiceberg.catalog import Catalog
 from pyiceberg.catalog.rest import RestCatalog
 from pyiceberg.catalog.sql import SqlCatalog
-from pyiceberg.io.pyarrow import schema_to_pyarrow
+from pyiceberg.io.pyarrow import (
+    compute_statistics_plan,
+    data_file_statistics_from_parquet_metadata,
+    parquet_path_to_id_mapping,
+    schema_to_pyarrow,
+)
 from pyiceberg.manifest import DataFile, DataFileContent, FileFormat, ManifestContent, ManifestWriterV2
 from pyiceberg.table import Table
 from pyiceberg.typedef import Record
@@ -51,18 +56,42 @@ def data_files(table: Table) -> list[DataFile]:
     return [entry.data_file for entry in sorted(entries, key=lambda entry: entry.sequence_number)]
 
 
-def delete_positions(table: Table, file: DataFile, positions: Sequence[int], **description: object) -> None:
+def append_files(
+    table: Table, parts: Sequence[tuple[Sequence, list[dict]]], metrics: str, **claims: object
+) -> list[DataFile]:
+    """Commits a file of tiny row groups for each partition and its rows.
+
+    `metrics` says which statistics the manifest records, and `claims` replace some of them.
+    """
+    schema, files = table.schema(), []
+    plan = compute_statistics_plan(schema, {"write.metadata.metrics.default": metrics})
+    for partition, rows in parts:
+        footers: list[pq.FileMetaData] = []
+        data = pa.Table.from_pylist(rows, schema_to_pyarrow(schema))
+        basics = _write(table, "rows", data, store_decimal_as_integer=True, metadata_collector=footers)
+        found = data_file_statistics_from_parquet_metadata(footers[0], plan, parquet_path_to_id_mapping(schema))
+        description = basics | found.to_serialized_dict() | {"partition": Record(*partition)} | claims
+        files.append(DataFile.from_args(content=DataFileContent.DATA, **description))
+        files[-1].spec_id = table.spec().spec_id
+    _commit(table, files)
+    return files
+
+
+def delete_positions(table: Table, file: DataFile, positions: Sequence[int], **description: object) -> DataFile:
     fields = [("file_path", pa.string(), "2147483546"), ("pos", pa.int64(), "2147483545")]
     schema = pa.schema(pa.field(name, kind, False, {"PARQUET:field_id": id}) for name, kind, id in fields)
     rows = pa.table({"file_path": [file.file_path] * len(positions), "pos": sorted(positions)}, schema)
-    _commit_deletes(table, rows, content=DataFileContent.POSITION_DELETES, partition=file.partition, **description)
+    content = DataFileContent.POSITION_DELETES
+    return _commit_deletes(table, rows, file.spec_id, content=content, partition=file.partition, **description)
 
 
-def delete_equal(table: Table, keys: dict[str, list], partition: Sequence = ()) -> None:
+def delete_equal(table: Table, keys: dict[str, list], partition: Sequence = ()) -> DataFile:
     schema = table.schema().select(*keys)
     rows, ids = pa.table(keys, schema_to_pyarrow(schema)), [field.field_id for field in schema.fields]
     content = DataFileContent.EQUALITY_DELETES
-    _commit_deletes(table, rows, content=content, partition=Record(*partition), equality_ids=ids)
+    return _commit_deletes(
+        table, rows, table.spec().spec_id, content=content, partition=Record(*partition), equality_ids=ids
+    )
 
 
 class _DeleteManifestWriter(ManifestWriterV2):
@@ -74,17 +103,31 @@ class _DeleteManifestWriter(ManifestWriterV2):
         return super()._meta | {"content": "deletes"}
 
 
-def _commit_deletes(table: Table, rows: pa.Table, **description: object) -> None:
+def _commit_deletes(table: Table, rows: pa.Table, spec_id: int, **description: object) -> DataFile:
     """pyiceberg deletes only by rewriting data files, so its append is made to write a manifest of deletes."""
-    output = table.io.new_output(f"{table.location()}/data/deletes-{uuid.uuid4()}.parquet")
+    file = DataFile.from_args(**_write(table, "deletes", rows) | description)
+    file.spec_id = spec_id
+    with mock.patch("pyiceberg.manifest.ManifestWriterV2", _DeleteManifestWriter):
+        _commit(table, [file])
+    return file
+
+
+def _write(table: Table, prefix: str, rows: pa.Table, **options: object) -> dict[str, object]:
+    """Returns what every manifest says of a file."""
+    output = table.io.new_output(f"{table.location()}/data/{prefix}-{uuid.uuid4()}.parquet")
     with output.create() as stream:
-        pq.write_table(rows, stream, row_group_size=3)
-    basics = {"file_path": output.location, "file_format": FileFormat.PARQUET, "record_count": len(rows)}
-    file = DataFile.from_args(**basics | {"file_size_in_bytes": len(output)} | description)
-    file.spec_id = table.spec().spec_id
+        pq.write_table(rows, stream, row_group_size=3, **options)
+    sizes = {"record_count": len(rows), "file_size_in_bytes": len(output)}
+    return {"file_path": output.location, "file_format": FileFormat.PARQUET} | sizes
+
+
+def _commit(table: Table, files: Sequence[DataFile]) -> None:
+    """All of one partition spec. pyiceberg would give their manifest the table's latest."""
+    spec = table.specs()[files[0].spec_id]
     with (
-        mock.patch("pyiceberg.manifest.ManifestWriterV2", _DeleteManifestWriter),
+        mock.patch.object(type(table.metadata), "spec", lambda _: spec),
         table.transaction() as transaction,
         transaction.update_snapshot().fast_append() as append,
     ):
-        append.append_data_file(file)
+        for file in files:
+            append.append_data_file(file)

@@ -54,6 +54,7 @@ what was true when they were written. The present figures are in [performance.md
 ## Right answers, and how we know
 - [Arithmetic that is exact or fails](exact-arithmetic.md)
 - [Finding wrong answers](finding-wrong-answers.md)
+- [Wrong answers from reading tables](reading-tables.md)
 - [What counts as a right answer](checking-answers.md)
 - [A simulator round the production scheduler, and what it found](simulator.md)
 - [Hitting a query at a known point](fault-tests.md)

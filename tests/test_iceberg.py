@@ -6,17 +6,18 @@ import shutil
 import uuid
 from decimal import Decimal
 from pathlib import Path
+from unittest import mock
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from pyiceberg import transforms, types
-from pyiceberg.manifest import FileFormat
+from pyiceberg.manifest import FileFormat, PartitionFieldSummary
 from pyiceberg.table import Table
 
 from harness import Cluster, QueryFailed
 from harness.cluster import DISTRIBUTE
-from harness.iceberg import NAMESPACE, data_files, delete_equal, delete_positions, folder_catalog
+from harness.iceberg import NAMESPACE, append_files, data_files, delete_equal, delete_positions, folder_catalog
 
 SMALL_ROW_GROUPS = {"write.parquet.row-group-limit": "10"}
 
@@ -153,6 +154,31 @@ def test_statistics_prune_and_ruled_out_manifests_are_not_read(lake):
     assert error.code == "CORRUPT_FILE" and Path(newest.manifest_path).name in error.message
 
 
+def test_a_partition_that_wrapped_round_is_not_ruled_out_with_its_manifest(lake):
+    table = lake.create(pa.schema({"id": pa.int32()}))
+    with table.update_spec() as spec:
+        spec.add_field("id", transforms.TruncateTransform(10), "part")
+    # Rounding the least integer down to a multiple of ten overflows.
+    append_files(table, [([2**31 - 2], [{"id": -(2**31)}]), ([0], [{"id": 5}])], "none")
+    assert lake.ids(table, "id < 0") == [-(2**31)]
+
+
+@pytest.mark.parametrize("partitioned", [False, True])
+def test_bounds_of_uuids_in_signed_order_rule_nothing_out(lake, partitioned):
+    low, high = b"\x01" * 16, b"\xf0" * 16
+    table = lake.create(pa.schema({"id": pa.int64(), "key": pa.uuid()}))
+    rows = [{"id": 1, "key": low}, {"id": 2, "key": high}]
+    if partitioned:
+        with table.update_spec() as spec:
+            spec.add_identity("key")
+        summary = PartitionFieldSummary.from_args(contains_null=False, lower_bound=high, upper_bound=low)
+        with mock.patch("pyiceberg.manifest.construct_partition_summaries", return_value=[summary]):
+            append_files(table, [([row["key"]], [row]) for row in rows], "none")
+    else:
+        append_files(table, [([], rows)], "none", lower_bounds={2: high}, upper_bounds={2: low})
+    assert lake.ids(table, f"key = X'{low.hex()}'") == [1]
+
+
 def test_columns_are_followed_by_id_through_schema_changes(lake):
     record = pa.array([{"x": 1, "y": 2}], pa.struct([("x", pa.int32()), ("y", pa.int32())]))
     data = numbered([1], a=["a"], b=["b"], reborn=["old"], n=pa.array([5], pa.int32()), record=record)
@@ -188,6 +214,33 @@ def test_a_file_without_field_ids_needs_the_name_mapping(lake, tmp_path):
     table.transaction().remove_properties("schema.name-mapping.default").commit_transaction()
     error = lake.failure(table)
     assert error.code == "NOT_SUPPORTED" and "imported.parquet" in error.message
+
+
+@pytest.mark.parametrize("within", ["", "record."])
+def test_a_file_with_two_names_of_one_column_is_refused(lake, tmp_path, within):
+    data = numbered([1], dropped=["wrong"], kept=["right"], record=[{"dropped": "wrong", "kept": "right"}])
+    pq.write_table(data, tmp_path / "imported.parquet")
+    table = lake.create(data.schema)
+    table.add_files([f"file://{tmp_path}/imported.parquet"])
+    table.update_schema().delete_column(f"{within}dropped").commit()
+    table.update_schema().rename_column(f"{within}kept", "dropped").commit()
+    error = lake.failure(table)
+    assert "dropped and kept" in error.message and "imported.parquet" in error.message
+    assert lake.ids(table) == [1]
+
+
+def test_fields_within_lists_and_maps_are_followed_by_id(lake):
+    item, kind = {"x": 1, "y": 2}, pa.struct({"x": pa.int32(), "y": pa.int32()})
+    data = numbered([1], l=pa.array([[item]], pa.list_(kind)), m=pa.array([[("k", item)]], pa.map_(pa.string(), kind)))
+    table = lake.create(data.schema)
+    table.append(data)
+    for parent in [("l", "element"), ("m", "value")]:
+        table.update_schema().delete_column((*parent, "y")).commit()
+        table.update_schema().rename_column((*parent, "x"), "y").commit()
+        table.update_schema().add_column((*parent, "x"), types.IntegerType()).commit()
+    now = {"y": 1, "x": None}
+    assert lake.rows(table, "SELECT l, m FROM {}") == [([now], [("k", now)])]
+    assert lake.rows(table, "SELECT m['k'] FROM {}") == [(now,)]
 
 
 def test_position_deletes_apply_across_row_groups(lake):

@@ -25,6 +25,15 @@ def write_tables(tables: Path) -> None:
     pd.DataFrame(orders | {"Address": [{"City": "Oslo"}, None]}).to_parquet(file("My Orders"))
     moments = pa.table({"moment": MOMENTS, "day": [moment.date() for moment in MOMENTS]})
     pq.write_table(moments, file("spark"), use_deprecated_int96_timestamps=True, store_schema=False)
+    never = {"record": [{"n": 1, "until": MOMENTS[2]}], "list": [MOMENTS]}
+    never["map"] = pa.array([[("k", MOMENTS[2])]], pa.map_(pa.string(), pa.timestamp("us")))
+    pq.write_table(pa.table(never), file("spark_nested"), use_deprecated_int96_timestamps=True, store_schema=False)
+    pq.write_table(pa.table({"n": [-500, 0, 500]}), file("signs"))
+    people = pa.table({"id": [1, 2], "surname": ["NULL", None]})
+    pq.write_to_dataset(people, tables / "by_arrow", partition_cols=["surname"])
+    duckdb.from_arrow(people).write_parquet(str(tables / "by_duckdb"), partition_by=["surname"])
+    for suffix in ("", ".br", ".gz", ".lz4", ".zst", ".tmp"):
+        pq.write_table(pa.table({"suffix": [suffix]}), file("suffixes", f"a.parquet{suffix}"))
     pq.write_table(pa.table({"n": pa.array([2**64 - 1], pa.uint64())}), file("unsigned"))
     for codec in CODECS:
         pq.write_table(pa.table({"codec": [codec]}), file("codecs", f"{codec} #1 [%20].parquet"), compression=codec)
@@ -57,6 +66,14 @@ def client(tmp_path_factory) -> Iterator[Client]:
         ("SELECT count(*) FROM spark WHERE now() BETWEEN day AND DATE '9999-12-31'", [(2,)]),
         ("SELECT count(*) FROM spark a JOIN spark b ON a.day = b.moment", [(3,)]),
         ("SELECT day > TIMESTAMP '2023-12-31 23:59:59.5', count(*) FROM spark GROUP BY 1 ORDER BY 1", [(0, 1), (1, 2)]),
+        ("SELECT record.until, list, map['k'] FROM spark_nested", [(MOMENTS[2], MOMENTS, MOMENTS[2])]),
+        ("SELECT n FROM signs WHERE CAST(n AS boolean) IS NOT TRUE", [(0,)]),
+        ("SELECT n FROM signs WHERE CAST(CAST(n AS boolean) AS int) = 0", [(0,)]),
+        ("SELECT n FROM signs WHERE CAST(n AS bytea) < X'01'", [(0,)]),
+        ("SELECT count(*) FROM signs WHERE TRY_CAST(n AS tinyint) IS NOT DISTINCT FROM NULL", [(2,)]),
+        ("SELECT surname FROM by_arrow ORDER BY id", [("NULL",), (None,)]),
+        ("SELECT surname FROM by_duckdb ORDER BY id", [("NULL",), (None,)]),
+        ("SELECT * FROM suffixes ORDER BY 1", [("",), (".br",), (".gz",), (".lz4",), (".zst",)]),
         ("SELECT n, CAST(n AS decimal(20, 0)) FROM unsigned", [(2**64 - 1, 2**64 - 1)]),
         ("SELECT * FROM codecs ORDER BY 1", [(codec,) for codec in CODECS]),
         ("SELECT * FROM drift ORDER BY 1", [(1, 1.0, None), (2, 2.5, "x")]),

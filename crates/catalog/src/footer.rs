@@ -127,6 +127,11 @@ impl Footer {
         self.reader.schema().fields()
     }
 
+    /// The name and version of the program that wrote the file, as it gives them.
+    pub fn writer(&self) -> &str {
+        self.reader.metadata().file_metadata().created_by().unwrap_or_default()
+    }
+
     pub fn memory_bytes(&self) -> usize {
         self.reader.metadata().memory_size() + 4 * self.fields().size()
     }
@@ -263,18 +268,34 @@ fn reader_metadata(
     }
     let direct = |(field, leaves): (&Arc<Field>, &Range<usize>)| {
         let data_type = match (field.data_type(), canonical(field.data_type())) {
-            // Nanoseconds would overflow on the year 9999, which warehouses use for "never".
-            (DataType::Timestamp(_, zone), _)
-                if stored.parquet_schema().column(leaves.start).physical_type() == Type::INT96 =>
-            {
-                DataType::Timestamp(TimeUnit::Microsecond, zone.clone())
-            }
             (_, view @ (DataType::Utf8View | DataType::BinaryView)) => view,
             (DataType::Dictionary(_, values), _) => values.as_ref().clone(),
             (other, _) => other.clone(),
         };
-        field.as_ref().clone().with_data_type(data_type)
+        let mut types = leaves.clone().map(|leaf| stored.parquet_schema().column(leaf).physical_type());
+        int96_in_microseconds(&field.as_ref().clone().with_data_type(data_type), &mut types)
     };
     let schema = Schema::new(stored.schema().fields().iter().zip(leaves).map(direct).collect::<Fields>());
     Ok(ArrowReaderMetadata::try_new(metadata, ArrowReaderOptions::new().with_schema(schema.into())).unwrap_or(stored))
+}
+
+/// Nanoseconds would wrap round on the year 9999, which warehouses use for "never". `leaves` has the types of the
+/// Parquet columns that store the field, in order.
+fn int96_in_microseconds(field: &Field, leaves: &mut dyn Iterator<Item = Type>) -> Field {
+    use DataType::*;
+    let mut within = |child: &Arc<Field>| Arc::new(int96_in_microseconds(child, leaves));
+    let data_type = match field.data_type() {
+        Struct(fields) => Struct(fields.iter().map(within).collect()),
+        List(item) => List(within(item)),
+        LargeList(item) => LargeList(within(item)),
+        ListView(item) => ListView(within(item)),
+        LargeListView(item) => LargeListView(within(item)),
+        FixedSizeList(item, length) => FixedSizeList(within(item), *length),
+        Map(entries, sorted) => Map(within(entries), *sorted),
+        leaf => match (leaf, leaves.next()) {
+            (Timestamp(_, zone), Some(Type::INT96)) => Timestamp(TimeUnit::Microsecond, zone.clone()),
+            _ => leaf.clone(),
+        },
+    };
+    field.clone().with_data_type(data_type)
 }

@@ -6,10 +6,14 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, UInt64Array, new_null_array};
 use arrow::compute::{cast, concat};
-use arrow::datatypes::{DataType, SchemaRef};
+use arrow::datatypes::{DataType, Schema, SchemaRef};
 use datafusion::common::Column;
-use datafusion::physical_expr::PhysicalExpr;
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::error::Result;
+use datafusion::physical_expr::expressions::{CastExpr, TryCastExpr, case, lit};
 use datafusion::physical_expr::utils::Guarantee;
+use datafusion::physical_expr::{PhysicalExpr, PhysicalExprSimplifier};
+use datafusion::physical_expr_common::physical_expr::snapshot_physical_expr_opt;
 use datafusion::physical_optimizer::pruning::{PruningPredicate, PruningPredicateBuilder, PruningStatistics};
 use datafusion::scalar::ScalarValue;
 
@@ -85,7 +89,8 @@ impl Pruner {
     /// `filters` are over `schema`. A dynamic filter counts as it stands now.
     pub fn new<'a>(schema: &SchemaRef, filters: impl IntoIterator<Item = &'a Arc<dyn PhysicalExpr>>) -> Self {
         let build = |filter: &Arc<dyn PhysicalExpr>| {
-            PruningPredicateBuilder::new().with_file_schema(schema.clone()).build(filter.clone())
+            let filter = hide_disordering_casts(filter.clone(), schema).ok()?;
+            PruningPredicateBuilder::new().with_file_schema(schema.clone()).build(filter)
         };
         Self { schema: schema.clone(), predicates: filters.into_iter().filter_map(build).collect() }
     }
@@ -109,6 +114,37 @@ impl Pruner {
         }
         keep
     }
+}
+
+/// DataFusion takes the casts of a column's bounds for the bounds of its casts, and a cast to be NULL only where the
+/// column is. Yet -5 and 5 are both true, with false between them. It sees nothing through a `CASE` without an `ELSE`.
+fn hide_disordering_casts(filter: Arc<dyn PhysicalExpr>, schema: &Schema) -> Result<Arc<dyn PhysicalExpr>> {
+    let hide = |node: Arc<dyn PhysicalExpr>| {
+        let misleads = match node.downcast_ref::<CastExpr>() {
+            Some(cast) => !keeps_order(&cast.expr().data_type(schema)?, cast.cast_type()),
+            None => node.is::<TryCastExpr>(),
+        };
+        if !misleads {
+            return Ok(Transformed::no(node));
+        }
+        case(None, vec![(lit(true), node)], None).map(Transformed::yes)
+    };
+    let snapshot = snapshot_physical_expr_opt(filter)?;
+    // A dynamic filter is made after the optimizer has run, so nothing has simplified it yet.
+    let filter =
+        if snapshot.transformed { PhysicalExprSimplifier::new(schema).simplify(snapshot.data)? } else { snapshot.data };
+    filter.transform_up(hide).data()
+}
+
+fn keeps_order(from: &DataType, to: &DataType) -> bool {
+    // Other zones set their clocks back.
+    let is_moment = |data_type: &DataType| match data_type {
+        DataType::Timestamp(_, zone) => matches!(zone.as_deref(), None | Some("UTC" | "+00:00")),
+        other => matches!(other, DataType::Date32 | DataType::Date64),
+    };
+    let families: [fn(&DataType) -> bool; 4] =
+        [DataType::is_numeric, DataType::is_string, DataType::is_binary, is_moment];
+    from == to || families.iter().any(|holds| holds(from) && holds(to))
 }
 
 struct Containers<'a, F> {

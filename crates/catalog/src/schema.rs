@@ -25,10 +25,21 @@ impl Identity {
     }
 
     pub fn find(&self, fields: &Fields) -> Option<usize> {
-        fields.iter().position(|field| match self.id.and_then(|id| Some((id, field_id(field)?))) {
+        fields.iter().position(|field| self.fits(field))
+    }
+
+    /// Why `find` would have to guess, if it would. A column that was renamed to the name of a dropped one goes by both
+    /// names, and a file without ids may have both.
+    pub fn ambiguity(&self, fields: &Fields) -> Option<String> {
+        let mut fitting = fields.iter().filter(|field| self.fits(field)).map(|field| field.name());
+        Some(format!("its fields {} and {} both stand for one field of the table", fitting.next()?, fitting.next()?))
+    }
+
+    fn fits(&self, field: &Field) -> bool {
+        match self.id.and_then(|id| Some((id, field_id(field)?))) {
             Some((wanted, found)) => wanted == found,
             None => self.names.iter().flatten().any(|name| name == field.name()),
-        })
+        }
     }
 }
 
@@ -96,6 +107,8 @@ pub fn canonical(data_type: &DataType) -> DataType {
 }
 
 pub fn map_of(key: DataType, value: DataType) -> DataType {
+    // `m['k']` casts nothing, so keys must have the type of a literal.
+    let key = if key == DataType::Utf8View { DataType::Utf8 } else { key };
     let entries = vec![Field::new("key", key, false), Field::new("value", value, true)];
     DataType::Map(Arc::new(Field::new_struct("entries", entries, false)), false)
 }

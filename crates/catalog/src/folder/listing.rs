@@ -12,6 +12,9 @@ const FOREIGN_FORMATS: [(&str, &str); 2] = [("_delta_log", "Delta Lake"), (".hoo
 /// Data that would be missing from the answer if it were passed over.
 const FOREIGN_EXTENSIONS: [&str; 2] = ["orc", "avro"];
 
+/// Some writers put the compression within a file at the end of its name.
+const CODEC_EXTENSIONS: [&str; 9] = ["br", "brotli", "gz", "gzip", "lz4", "snappy", "sz", "zst", "zstd"];
+
 /// In order of their names.
 pub fn data_files(location: &Address, objects: Vec<ObjectMeta>) -> Result<Vec<PinnedFile>> {
     let mut files = Vec::new();
@@ -37,7 +40,7 @@ pub fn data_files(location: &Address, objects: Vec<ObjectMeta>) -> Result<Vec<Pi
                 return Err(unsupported(format!("{url} is not a Parquet file, and no other format is supported")));
             }
             Some((_, "parquet" | "parq" | "pq")) => files.push(pin(url, object)?),
-            Some((stem, "gzip" | "gz" | "snappy" | "zstd")) if stem.ends_with(".parquet") => {
+            Some((stem, codec)) if stem.ends_with(".parquet") && CODEC_EXTENSIONS.contains(&codec) => {
                 files.push(pin(url, object)?)
             }
             Some(_) => other_file = Some(url),

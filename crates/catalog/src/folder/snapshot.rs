@@ -41,8 +41,9 @@ pub struct FolderSnapshot {
 impl FolderSnapshot {
     /// `prefix` is what the files' URLs have in common.
     pub fn new(prefix: &str, footers: Vec<Arc<Footer>>) -> Result<Self> {
-        let relative =
-            |footer: &Arc<Footer>| hive::partitions(footer.file.url.strip_prefix(prefix).unwrap_or_default());
+        let relative = |footer: &Arc<Footer>| {
+            hive::partitions(footer.file.url.strip_prefix(prefix).unwrap_or_default(), footer.writer())
+        };
         let partitions: Vec<Partitions> = footers.iter().map(relative).collect();
         let mut fields = merge_fields(&footers)?;
         add_partition_fields(&mut fields, &partitions);

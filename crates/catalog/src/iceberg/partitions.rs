@@ -51,9 +51,11 @@ pub fn range_of_manifest(
                     .ok()?;
             Some(sources(field.transform, value.literal(), column.field.data_type()))
         };
-        let min = summary.lower_bound.as_ref().and_then(|bytes| undo(bytes)?.0);
-        let max = summary.upper_bound.as_ref().and_then(|bytes| undo(bytes)?.1);
-        Some((min, max, (!summary.contains_null).then_some(0)))
+        let (start_of_last, max) = summary.upper_bound.as_ref().and_then(|bytes| undo(bytes)).unwrap_or_default();
+        // A last partition that has no start may have wrapped round, and then holds the least values of all.
+        let min = start_of_last.and(summary.lower_bound.as_ref()).and_then(|bytes| undo(bytes)?.0);
+        let nulls = (!summary.contains_null).then_some(0);
+        Some(if types::may_be_uuid(column.field.data_type()) { (None, None, nulls) } else { (min, max, nulls) })
     };
     range().unwrap_or_default()
 }

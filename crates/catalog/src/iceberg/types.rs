@@ -100,6 +100,11 @@ pub fn data_type(primitive: &PrimitiveType) -> DataType {
     }
 }
 
+/// Iceberg's Java library orders UUIDs as two signed numbers, and all else as bytes, so their bounds mean nothing sure.
+pub fn may_be_uuid(data_type: &DataType) -> bool {
+    *data_type == DataType::FixedSizeBinary(16)
+}
+
 /// A literal that was written for a column of this type, or of a type that has since been promoted to it.
 pub fn scalar(literal: &PrimitiveLiteral, data_type: &DataType) -> Option<ScalarValue> {
     use PrimitiveLiteral::*;

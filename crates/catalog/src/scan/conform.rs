@@ -40,6 +40,9 @@ pub fn conform(array: &ArrayRef, target: &DataType, identity: &Identity) -> Resu
 }
 
 fn conform_struct(stored: &StructArray, fields: &Fields, identities: &[Identity]) -> Result<StructArray, ArrowError> {
+    if let Some(reason) = identities.iter().find_map(|identity| identity.ambiguity(stored.fields())) {
+        return Err(ArrowError::SchemaError(reason));
+    }
     let children = fields.iter().zip(identities).map(|(field, identity)| match identity.find(stored.fields()) {
         Some(position) => conform(stored.column(position), field.data_type(), identity),
         None => Ok(new_null_array(field.data_type(), stored.len())),

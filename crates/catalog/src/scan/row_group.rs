@@ -32,6 +32,9 @@ impl OpenFile {
                 footer.file
             )));
         }
+        if let Some(reason) = columns.iter().find_map(|column| column.identity.ambiguity(footer.fields())) {
+            return Err(corrupt(&footer.file, reason));
+        }
         let sources = columns.iter().map(|column| footer.source(&data, column)).collect();
         Ok(Arc::new(Self { footer, data, columns, sources }))
     }

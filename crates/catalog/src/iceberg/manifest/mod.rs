@@ -19,7 +19,7 @@ use self::decode::{Decoded, Decoder};
 pub use self::entry::{Entry, Partition};
 use super::avro::Block;
 use super::location::Locator;
-use super::off_thread;
+use super::{off_thread, types};
 use crate::error::{Result, corrupt, decoding, internal, unsupported};
 use crate::prune::Bounds;
 use crate::schema::TableColumn;
@@ -53,7 +53,8 @@ impl Manifest {
     /// What the writer recorded about a column for each entry.
     pub fn bounds(&self, column: &TableColumn) -> Bounds {
         let data_type = column.field.data_type();
-        let recorded = self.bounds.get(&column.key).and_then(|bounds| bounds.clone().cast(data_type));
+        let recorded = self.bounds.get(&column.key).filter(|_| !types::may_be_uuid(data_type));
+        let recorded = recorded.and_then(|bounds| bounds.clone().cast(data_type));
         recorded.unwrap_or_else(|| Bounds::unknown(data_type, self.entries.len()))
     }
 
