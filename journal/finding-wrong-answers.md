@@ -95,7 +95,26 @@ given, and it does that rightly only through projections.
 One difference was DuckDB's: with the same key in `PARTITION BY` and `ORDER BY`, its `RANGE BETWEEN UNBOUNDED PRECEDING AND 0
 PRECEDING` leaves out some of a row's peers.
 
+## What dashboards write
+The next search ran each query as one task, distributed, and with nothing broadcast, over 40,000 orders. 2,400 generated
+chains of CTEs (groups, `ROLLUP`, windows with frames, the first rows of each group, paging, outer joins, unions) gave no
+wrong answer. 824 queries written by hand gave these, the same in all three runs. Most are about names: DataFusion finds a
+column by its name, and our generators had given every subquery an alias.
+
+| query | what went wrong | now |
+|---|---|---|
+| `SELECT x AS y, count(*) AS x FROM (SELECT ...) GROUP BY 1 ORDER BY 2`, where the subquery has no alias | The column `x` and the alias `x` were taken for one, so the rows were sorted by the other column. Likewise in `HAVING` and `QUALIFY`. | Every subquery gets an alias. |
+| `EXISTS (SELECT 1 FROM (SELECT id FROM o ...) WHERE id = o.id)` | `o.id` meant the inner `o`, so it was always true. | The same repair. Four of the corpus's queries rely on that leak, and are now refused. |
+| `GROUP BY k, CAST(k AS VARCHAR) ORDER BY k` | Sorted by the text, whose name leaves out the cast. | Of the keys and aggregates that would share a name, all but one get a mark, which the optimizer removes. |
+| `DISTINCT ON (1)`, `ROLLUP (1)`, `ORDER BY (1)` | The number was a constant: one row, no NULL in the total, no order. | A position. |
+| `a_text = 0.1` | True for `0.14`: the text was rounded to one place. DuckDB does that too. | Compared with 38 places. Where the result would be rounded, refused. |
+| `max(i) AS "min(t.i)" ... ORDER BY min(i)` | Sorted by the alias. | Such a key is computed under a name of its own. |
+
+Some valid queries that failed now work: `sum(i) AS i ... ORDER BY sum(i)`, aggregates that differ only in parentheses or a
+subquery, an interval times an integer, `coalesce(a_date, '9999-12-31')`, `GROUP BY ()`, and `grouping` of a cast, which an
+earlier repair of ours had broken.
+
 ## Left
 No wrong answer that we know of, and [a few valid queries that fail](../docs/sql.md#known-defects). Every batch of new queries
-found something, the last one too, so there will be more. Correlated subqueries are where we would look first. The corpus's test
-allows 35 refusals, and we are at 35.
+found something, the last one too, so there will be more. Correlated subqueries and names are where we would look first. The
+corpus's test allows 35 refusals, and we are at 34.

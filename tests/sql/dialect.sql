@@ -7,7 +7,7 @@ SELECT x FROM (VALUES (1), (NULL), (2)) t(x) ORDER BY x DESC; -- gives 2; 1; Non
 SELECT * FROM small TABLESAMPLE SYSTEM (10); -- fails NOT_SUPPORTED
 SELECT * FROM small ORDER BY k FETCH FIRST 1 ROW WITH TIES; -- fails NOT_SUPPORTED
 SELECT * FROM small FOR UPDATE; -- fails NOT_SUPPORTED
-SELECT count(*) FROM small GROUP BY GROUPING SETS (()); -- fails NOT_SUPPORTED
+SELECT count(*) FROM small GROUP BY GROUPING SETS ((), ()); -- fails NOT_SUPPORTED
 CREATE TABLE t AS SELECT 1; -- fails NOT_SUPPORTED
 
 -- Plans without columns or rows.
@@ -39,7 +39,20 @@ SELECT (1, NULL) < (1, 2), (0, NULL) < (1, 2), (1, 2, 3) >= (1, 2, 3), (1, 2, 3)
 SELECT id FROM medium WHERE (k, id + 1) < (7, 60); -- fails NOT_SUPPORTED
 
 -- Where DataFusion fails on a valid query, the error says what to write instead.
-SELECT sum((i + 1) * 2), sum(i + 1 * 2) FROM small; -- fails compute one in a subquery
-SELECT sum((i + 1) * 2) OVER () a, sum(i + 1 * 2) OVER () b FROM small; -- fails compute one in a subquery
-SELECT sum(i) AS i FROM small GROUP BY k ORDER BY sum(i); -- fails if an alias hides a column
-SELECT INTERVAL '1' DAY * i FROM small; -- fails an interval cannot be multiplied
+SELECT sum(i) OVER v, sum(i) OVER w FROM small WINDOW v AS (PARTITION BY d), w AS (PARTITION BY CAST(d AS INT)); -- fails compute one in a subquery
+SELECT INTERVAL '1' DAY * f FROM small; -- fails cast the factor
+
+-- A number stands for a column of the result in grouping sets, in DISTINCT ON and in parentheses too.
+SELECT b, k % 3, count(*) FROM medium GROUP BY ROLLUP (1, 2);
+SELECT b, k % 3 AS k, count(*) FROM medium GROUP BY GROUPING SETS ((1), (2), (2, 1));
+SELECT 5 AS five, count(*) FROM medium GROUP BY CUBE (1);
+SELECT count(*) FROM (SELECT DISTINCT ON (1) k, id FROM medium) firsts;
+SELECT DISTINCT ON (1) k % 3 AS k, id FROM medium ORDER BY 1, 2;
+SELECT id FROM small ORDER BY (1) DESC LIMIT 2; -- gives 15; 14
+SELECT DISTINCT ON (2) * FROM small; -- fails NOT_SUPPORTED
+SELECT k FROM small GROUP BY ROLLUP (2); -- fails no column number 2
+
+-- The empty set of keys makes one group, even of no rows.
+SELECT count(*), sum(i) FROM vacant GROUP BY GROUPING SETS (());
+SELECT 1 FROM small GROUP BY ();
+SELECT max(i) FROM small GROUP BY () HAVING count(*) < 2;

@@ -79,3 +79,13 @@ SELECT lag(i, 1, 1 / 2.0) OVER (ORDER BY id) FROM small; -- fails NOT_SUPPORTED
 SELECT id, lag(i, 1, 0.0) OVER (ORDER BY id), lag(d, 1, 0) OVER (ORDER BY id) FROM small;
 SELECT count(*) OVER (ORDER BY d RANGE 0.255 PRECEDING) FROM small; -- fails NOT_SUPPORTED
 SELECT id, count(*) OVER (ORDER BY d RANGE 0.25 PRECEDING) FROM medium;
+
+-- Text is not rounded to the places of a decimal beside it. DuckDB does round it, so these answers are stated.
+SELECT s = 0.1, s > 0.1, s BETWEEN 0.0 AND 0.1, s IN (0.1, 0.2), CASE s WHEN 0.1 THEN 1 ELSE 0 END, s = 0.140
+FROM (VALUES ('0.14')) t(s); -- gives False, True, False, False, 0, True
+SELECT d = '1.004', d < '1.004', d = '1', d IN (SELECT '1.004'), '1.004' IN (SELECT 1.00) FROM (VALUES (1.00)) t(d); -- gives False, True, True, False, False
+SELECT count(*) FROM (SELECT CAST(d + 0.001 AS VARCHAR) AS s FROM medium) a JOIN big ON a.s = big.d; -- gives 0
+SELECT count(*) FROM (SELECT CAST(d AS VARCHAR) AS s FROM medium) a JOIN big ON a.s = big.d;
+SELECT coalesce(d, '0.50') FROM small;
+SELECT coalesce(CAST(d AS VARCHAR), 0.0) FROM small; -- fails NOT_SUPPORTED
+SELECT * FROM (VALUES ('0.25'), (0.5)) t; -- fails NOT_SUPPORTED

@@ -50,3 +50,10 @@ SELECT to_char(t, 'YYYY-MM') FROM small; -- fails NOT_SUPPORTED
 SELECT to_timestamp('2024-02-01 10', '%Y-%m-%d %H'); -- fails NOT_SUPPORTED
 SELECT to_timestamp('2024-02-01 10:30', '%Y-%m-%d %I:%M'); -- fails NOT_SUPPORTED
 SELECT extract(millisecond FROM to_timestamp('2024-02-01 10:30:01.5', '%Y-%m-%d %H:%M:%S.%f')); -- gives 1500
+
+-- An interval times a whole number.
+SELECT t + i * INTERVAL '1' DAY, t - INTERVAL '1 month 2 hours' * i, t + INTERVAL '1' WEEK * 2 FROM small;
+SELECT INTERVAL '1' MONTH * (id + 3000000000) FROM small; -- fails NUMERIC_OVERFLOW
+
+-- Text that stands in for a missing date is a date.
+SELECT coalesce(t, '9999-12-31'), ifnull(t, '2000-1-1'), coalesce(CAST(t AS TIMESTAMP(6)), '9999-12-31 10:00:00') FROM medium;

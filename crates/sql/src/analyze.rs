@@ -15,7 +15,7 @@ use tokio::runtime::{Builder, Runtime};
 use crate::diagnose::diagnose;
 use crate::optimize::optimize;
 use crate::parse::{Mode, Request, parse, select_all};
-use crate::repair::{fit_for_wire, plain_joins_and_groups, refuse_using, write_out_using};
+use crate::repair::{fit_for_wire, plain_joins_and_groups, refuse_using, tell_namesakes_apart, write_out_using};
 use crate::scope::Scope;
 use crate::{Tables, limits, metadata, names, session};
 
@@ -59,6 +59,7 @@ fn plan(request: Request, scope: Scope) -> Result<Analyzed> {
 fn bind(mut query: Box<Query>, scope: &Scope) -> Result<LogicalPlan> {
     names::match_capitals(&mut query, scope.column_names());
     write_out_using(&mut query, &|table| columns_of(table, scope))?;
+    tell_namesakes_apart(&mut query);
     let plan = to_plan(Statement::Query(query), scope)?;
     refuse_using(&plan)?;
     Ok(plan)

@@ -12,17 +12,9 @@ use crate::{CATALOG, SCHEMA, session};
 const MAX_MESSAGE_CHARS: usize = 1_000;
 const EXCERPT_CHARS: usize = 100;
 
-/// For valid queries that DataFusion fails on: a part of its message, and what to write instead.
-const WORKAROUNDS: [(&str, &str); 3] = [
-    ("Schema contains duplicate unqualified field name", NAMESAKES),
-    ("Windows require unique expression names", NAMESAKES),
-    (
-        "Interval(MonthDayNano) * Interval(MonthDayNano)",
-        "an interval cannot be multiplied; write date_add('day', n, a_date)",
-    ),
-];
-const NAMESAKES: &str = "two columns have one name; if they differ only in parentheses or a cast, compute one in a \
-    subquery, and if an alias hides a column that is still needed, choose another";
+/// Parts of DataFusion's messages, where it fails on a valid query because it gave two things one name.
+const NAMESAKES: [&str; 2] =
+    ["Schema contains duplicate unqualified field name", "Windows require unique expression names"];
 
 /// Both count from 1, and columns count characters.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,10 +38,8 @@ pub fn diagnose(error: &DataFusionError, sql: &str) -> QueryError {
             place = place.or_else(|| find_word(sql, &name));
             message = not_found("function", &name, function_names());
         }
-        ErrorCode::InvalidQuery => {
-            if let Some((_, advice)) = WORKAROUNDS.iter().find(|(sign, _)| message.contains(sign)) {
-                message = format!("{advice} ({message})");
-            }
+        ErrorCode::InvalidQuery if NAMESAKES.iter().any(|sign| message.contains(sign)) => {
+            message = format!("two columns have one name; compute one in a subquery ({message})");
         }
         // Planning reads nothing but the text, so it would fail in the same way again.
         ErrorCode::Internal => code = ErrorCode::InvalidQuery,

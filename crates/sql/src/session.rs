@@ -23,16 +23,20 @@ pub fn session() -> &'static SessionState {
 }
 
 fn build() -> SessionState {
-    let mut scalar_functions: Vec<_> =
-        SessionStateDefaults::default_scalar_functions().into_iter().map(bound).collect();
+    let mut scalar_functions: Vec<_> = SessionStateDefaults::default_scalar_functions()
+        .into_iter()
+        .map(bound)
+        .map(repair::with_text_as_dates)
+        .collect();
     scalar_functions.extend(exact::scalar_functions().chain(repair::span_functions().clone()));
-    scalar_functions.push(Arc::clone(repair::plain_float()));
+    scalar_functions.extend([repair::plain_float(), repair::multiply_interval()].map(Arc::clone));
     let mut aggregate_functions: Vec<_> =
         SessionStateDefaults::default_aggregate_functions().into_iter().map(exact::with_sliding_moments).collect();
     aggregate_functions.extend(exact::aggregate_functions().into_iter().chain([exact::percentile()]));
     let mut expr_planners: Vec<Arc<dyn ExprPlanner>> = vec![
         Arc::new(exact::DivideDecimalsAsDoubles),
         Arc::new(repair::KeepHoursOfDates),
+        Arc::new(repair::MultiplyIntervals),
         Arc::new(repair::NameCastArguments),
     ];
     expr_planners.extend(SessionStateDefaults::default_expr_planners());
@@ -57,6 +61,7 @@ fn analyzer_rules() -> Vec<Arc<dyn AnalyzerRule + Send + Sync>> {
         Arc::new(repair::RefuseMisreadings),
         Arc::new(repair::KeepBackslashes),
         Arc::new(repair::ReadWholeTimes),
+        Arc::new(repair::CompareTextUnrounded),
         Arc::new(TypeCoercion::new()),
         Arc::new(repair::CompareInMicroseconds),
         Arc::new(exact::CheckArithmetic),

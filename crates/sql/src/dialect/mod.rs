@@ -5,9 +5,12 @@ mod counts;
 mod like;
 mod lists;
 mod literals;
+mod positions;
 mod rows;
 mod shorthand;
+mod totals;
 
+use std::collections::HashSet;
 use std::ops::ControlFlow;
 
 use datafusion::common::{DataFusionError, Result, not_impl_err, plan_err};
@@ -15,6 +18,8 @@ use datafusion::sql::sqlparser::ast::{
     DataType, Expr, FunctionArguments, GroupByExpr, LimitClause, Query, Select, SelectItem, SetExpr, Statement,
     TableFactor, TypedString, Value, VisitMut, VisitorMut,
 };
+use itertools::Itertools;
+pub use positions::position;
 pub use shorthand::fill;
 
 use crate::{CATALOG, SCHEMA, session};
@@ -31,11 +36,13 @@ impl VisitorMut for Rewriter<'_> {
     type Break = DataFusionError;
 
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Self::Break> {
+        query.order_by.iter_mut().for_each(positions::rewrite_order);
         flow(check_query(query).and_then(|()| fetch_to_limit(query)))
     }
 
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Self::Break> {
-        flow(check_select(select))
+        totals::rewrite(select);
+        flow(check_select(select).and_then(|()| positions::rewrite_select(select)))
     }
 
     fn pre_visit_table_factor(&mut self, table: &mut TableFactor) -> ControlFlow<Self::Break> {
@@ -102,11 +109,23 @@ fn check_query(query: &Query) -> Result<()> {
         matches!(*query.body, SetExpr::Insert(_) | SetExpr::Update(_) | SetExpr::Delete(_) | SetExpr::Merge(_));
     refuse_any(&[
         (writes, "writing to a table"),
+        (rounds_text(&query.body), "a column of VALUES that mixes decimals with text"),
         (!query.locks.is_empty(), "locking rows"),
         (query.for_clause.is_some(), "a FOR clause"),
         (query.settings.is_some(), "SETTINGS"),
         (query.format_clause.is_some(), "FORMAT"),
     ])
+}
+
+/// The text of `VALUES (0.5), ('0.25')` would be rounded to one place.
+fn rounds_text(body: &SetExpr) -> bool {
+    let SetExpr::Values(values) = body else { return false };
+    let columns_where = |is_wanted: fn(&Value) -> bool| -> HashSet<usize> {
+        let is_wanted = |cell: &Expr| matches!(cell, Expr::Value(literal) if is_wanted(&literal.value));
+        values.rows.iter().flat_map(|row| row.iter().positions(is_wanted)).collect()
+    };
+    let decimals = columns_where(|value| matches!(value, Value::Number(digits, _) if digits.contains('.')));
+    !decimals.is_disjoint(&columns_where(|value| matches!(value, Value::SingleQuotedString(it) if it.contains('.'))))
 }
 
 fn check_select(select: &Select) -> Result<()> {

@@ -11,7 +11,10 @@ pub struct NameCastArguments;
 
 impl ExprPlanner for NameCastArguments {
     fn plan_aggregate(&self, mut call: RawAggregateExpr) -> Result<PlannerResult<RawAggregateExpr>> {
-        name_if_cast(call.args.first_mut())?;
+        // Its arguments must stay equal to the keys of `GROUP BY`.
+        if call.func.name() != "grouping" {
+            name_if_cast(call.args.first_mut())?;
+        }
         Ok(PlannerResult::Original(call))
     }
 

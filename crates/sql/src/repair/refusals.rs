@@ -13,6 +13,8 @@ use datafusion::optimizer::AnalyzerRule;
 use super::spans::has_hours;
 use crate::rewrite::rewrite_expressions;
 
+const CHOOSING: [&str; 7] = ["coalesce", "nvl", "nvl2", "nullif", "greatest", "least", "make_array"];
+
 /// Runs before type coercion, which would hide what was written.
 #[derive(Debug)]
 pub struct RefuseMisreadings;
@@ -45,6 +47,7 @@ fn objection(expr: &Expr, schema: &DFSchema) -> Option<&'static str> {
             (!format.contains('%') && ["YY", "MM", "DD", "HH"].iter().any(|code| format.to_uppercase().contains(code)))
                 .then_some("a format has the codes of strftime here, such as '%Y-%m-%d'")
         }
+        Expr::ScalarFunction(call) if CHOOSING.contains(&call.name()) => rounded_text(&call.args, schema),
         Expr::AggregateFunction(call) => {
             compared_intervals(call.func.name(), call.params.distinct, &call.params.args, schema)
         }
@@ -63,6 +66,20 @@ fn date_with_number(date: &Expr, number: &Expr, schema: &DFSchema) -> Option<&'s
         && number.get_type(schema).ok()?.is_integer()
         && date.get_type(schema).ok()? == DataType::Date32)
         .then_some("a date cannot be compared with a number; write DATE '2024-01-31'")
+}
+
+/// The text would be rounded to the places of the decimal, and no type of result suits every text.
+fn rounded_text(args: &[Expr], schema: &DFSchema) -> Option<&'static str> {
+    let scale = |arg: &Expr| match arg.get_type(schema) {
+        Ok(DataType::Decimal128(_, scale) | DataType::Decimal256(_, scale)) => usize::try_from(scale).ok(),
+        _ => None,
+    };
+    let places = args.iter().filter_map(scale).max()?;
+    let fits = |text: &str| !text.contains(['e', 'E']) && text.split_once('.').is_none_or(|it| it.1.len() <= places);
+    let mut texts = args.iter().filter(|arg| arg.get_type(schema).is_ok_and(|is| is.is_string()));
+    texts
+        .any(|text| !text.as_literal().and_then(|it| it.try_as_str()?).is_some_and(fits))
+        .then_some("text and a decimal have no common type here; cast one of them")
 }
 
 /// Arrow compares months, then days, then the rest, so a day would exceed 25 hours.

@@ -14,7 +14,7 @@ pub fn fit_for_wire(plan: LogicalPlan) -> Result<LogicalPlan> {
     let rewrite = |plan| match plan {
         LogicalPlan::TableScan(scan) if is_series_without_column(&scan) => keep_column(scan).map(Transformed::yes),
         LogicalPlan::Aggregate(aggregate) if has_only_empty_sets(&aggregate.group_expr) => {
-            not_impl_err!("GROUPING SETS without any column is not supported; leave out GROUP BY")
+            not_impl_err!("several grouping sets without any column are not supported; write one")
         }
         other => Ok(Transformed::no(other)),
     };
