@@ -34,3 +34,5 @@ SELECT CAST(id AS VARCHAR) AS id FROM small ORDER BY small.id DESC LIMIT 2; -- g
 SELECT -id AS id FROM small ORDER BY rank() OVER (ORDER BY id) LIMIT 2; -- gives 0; -1
 SELECT * FROM (SELECT k, sum(i) AS i FROM medium GROUP BY k ORDER BY count(i) DESC, k LIMIT 3) most JOIN small USING (k);
 SELECT max(id) AS "min(small.id)" FROM small GROUP BY k ORDER BY min(id) LIMIT 2;
+SELECT count(*) OVER (PARTITION BY CAST(moment AS DATE)), count(*) OVER (PARTITION BY CAST(moment AT TIME ZONE 'Asia/Tokyo' AS DATE))
+FROM (SELECT TIMESTAMPTZ '2024-01-01 00:00:00+00' + id * INTERVAL '5' HOUR AS moment FROM small) moments;

@@ -89,3 +89,7 @@ SELECT count(*) FROM (SELECT CAST(d AS VARCHAR) AS s FROM medium) a JOIN big ON 
 SELECT coalesce(d, '0.50') FROM small;
 SELECT coalesce(CAST(d AS VARCHAR), 0.0) FROM small; -- fails NOT_SUPPORTED
 SELECT * FROM (VALUES ('0.25'), (0.5)) t; -- fails NOT_SUPPORTED
+SELECT count(*) FROM small WHERE (CAST(d + 0.001 AS VARCHAR), id) = (d, id); -- fails NOT_SUPPORTED
+SELECT count(*) FROM small WHERE (CAST(d + 0.001 AS VARCHAR), id) IN (SELECT d, id FROM small); -- fails NOT_SUPPORTED
+SELECT CAST(d + 0.001 AS VARCHAR) FROM small INTERSECT SELECT d FROM small; -- fails NOT_SUPPORTED
+SELECT count(*) FROM medium WHERE (s, d) IN (SELECT s, d FROM big);

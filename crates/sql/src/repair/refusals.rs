@@ -11,6 +11,7 @@ use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Win
 use datafusion::optimizer::AnalyzerRule;
 
 use super::spans::has_hours;
+use super::text_numbers;
 use crate::rewrite::rewrite_expressions;
 
 const CHOOSING: [&str; 7] = ["coalesce", "nvl", "nvl2", "nullif", "greatest", "least", "make_array"];
@@ -79,7 +80,7 @@ fn rounded_text(args: &[Expr], schema: &DFSchema) -> Option<&'static str> {
     let mut texts = args.iter().filter(|arg| arg.get_type(schema).is_ok_and(|is| is.is_string()));
     texts
         .any(|text| !text.as_literal().and_then(|it| it.try_as_str()?).is_some_and(fits))
-        .then_some("text and a decimal have no common type here; cast one of them")
+        .then_some(text_numbers::REFUSAL)
 }
 
 /// Arrow compares months, then days, then the rest, so a day would exceed 25 hours.

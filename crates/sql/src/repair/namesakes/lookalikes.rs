@@ -72,7 +72,9 @@ fn shape(expr: &Expr) -> Expr {
 fn look(shape: &Expr) -> String {
     let mut look = shape.clone();
     for_own_parts(&mut look, |part| match part {
-        Expr::Cast { expr, .. } => *part = std::mem::replace(expr, Expr::value(Value::Null)),
+        Expr::Cast { expr, .. } | Expr::AtTimeZone { timestamp: expr, .. } => {
+            *part = std::mem::replace(expr, Expr::value(Value::Null))
+        }
         Expr::TypedString(literal) => *part = Expr::Value(literal.value.clone()),
         Expr::Subquery(_) | Expr::InSubquery { .. } | Expr::Exists { .. } => *part = Expr::value(Value::Null),
         _ => {}
