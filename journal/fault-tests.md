@@ -48,6 +48,21 @@ to refuse that SQL; the sabotage build now panics in a query named `panic`. A te
 until the planner learnt to do without that shuffle. Both failed rather than passed, because each asserts that the thing it
 is about really happened.
 
+## A test that hit by chance
+The durability tests run four clients and lose a coordinator in each of three ways. They then required one takeover in
+all. CI once saw none, with every answer right. Either takeovers went uncounted, or no lost coordinator had owned a query.
+
+We counted what each fault hit. Of 72, 16 caused no takeover. That is what four clients over three coordinators should
+give: (2/3)⁴ is 20%. An independent review then compared the count with the queries that each victim owned, and they were
+equal in 24 faults of 24. So the test was wrong. One run in a hundred lost nothing, and six tests share the body: 6% of CI
+runs would fail. Worse, half of the passing runs had left one of the three ways untested.
+
+A held store would make the hit certain, but the load would then stand still when the fault comes, and other tests cover
+that. Instead each kind of fault is repeated until it has caused a takeover, with every answer still checked.
+
+The same review repeated other tests to measure their margins. One failed a fifth of its runs on a busy machine, and that
+was [the engine's fault](memory.md#what-went-wrong).
+
 ## Wrong guesses
 - I expected the first run of the 99 TPC-DS queries and of the lineage tests to fail in many places. All 167 passed.
 - To show that no reader of a 2,000-task stage starts over, I counted lost attempts in the query's profile. A large

@@ -1,6 +1,6 @@
-"""A partitioned Iceberg table with delete files is read exactly once, as it was, though its readers die halfway.
+"""A partitioned Iceberg table with delete files is read exactly once, as it was, though its readers die meanwhile.
 
-The store holds back one file, so that the scan is half done when the faults come, however busy the machine is.
+The store holds back one file, so that the scan is under way when the faults come, however busy the machine is.
 """
 
 import pyarrow as pa
@@ -14,7 +14,6 @@ from harness.iceberg import NAMESPACE, append_files, delete_equal, delete_positi
 
 PARTS, ROWS_PER_PART = 12, 30
 QUERIES = {
-    # One stage, so the pages of the other files are published while the held one is awaited.
     "export": "SELECT id, part, 1 FROM t WHERE part > 0",
     "shuffle": "SELECT id, min(part), count(*) FROM t WHERE part > 0 GROUP BY id",
 }

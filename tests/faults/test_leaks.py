@@ -1,5 +1,6 @@
 """What a query leaves in the store and the ledger is collected, but never while it is needed."""
 
+import os
 import secrets
 from collections import Counter
 from pathlib import Path
@@ -22,7 +23,9 @@ SAVE_EVERYTHING = DISTRIBUTE | {"durability": "write-through", "sweep_seconds": 
 
 def files(folder: Path) -> Counter[str]:
     """How many files there are below each folder in `folder`."""
-    return Counter(path.relative_to(folder).parts[0] for path in folder.rglob("*") if path.is_file())
+    # Unlike `rglob`, this does not fail when a folder is removed under it.
+    paths = (Path(parent, name) for parent, _, names in os.walk(folder) for name in names)
+    return Counter(path.relative_to(folder).parts[0] for path in paths)
 
 
 def plant(s3: S3, cluster: Cluster, path: str) -> None:
