@@ -23,6 +23,7 @@ use futures::{FutureExt, TryStreamExt};
 use holdfast_protocol::{ErrorCode, Generation, QueryError, StageId};
 
 use super::concat::ConcatExec;
+use super::join::band;
 use super::shared::{Broadcast, Charged};
 use super::stand_in::{take_over, with_inputs};
 use super::{DECODING, Input, TaskCounters, TaskEnv, aggregate, contenders, filter, ranges, sort, source, window};
@@ -68,7 +69,7 @@ impl Assembler {
             false => FilterPushdown::new_post_optimization().optimize(plan, self.context.session_config().options())?,
         };
         let plan = plan.transform_down(fuse_aggregates).data()?;
-        let offers = [aggregate::stand_in, sort::stand_in, window::stand_in];
+        let offers = [aggregate::stand_in, band::stand_in, sort::stand_in, window::stand_in];
         let plan = if self.frugal { plan } else { take_over(plan, &offers)? };
         plan.transform_up(sort::with_compact_input).data()
     }

@@ -2,8 +2,9 @@
 //!
 //! A join between stages uses our own table, which a worker builds once for all its tasks if it is a broadcast.
 //! DataFusion's operators run the joins of a query that is one task, those with unusual keys or none, and, by
-//! sorting, every attempt after one that ran out of memory.
+//! sorting, every attempt after one that ran out of memory. Of the joins without keys, `band` takes some.
 
+pub mod band;
 mod codes;
 mod exec;
 mod probe;
