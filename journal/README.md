@@ -43,6 +43,7 @@ what was true when they were written. The present figures are in [performance.md
 - [Our own GROUP BY](group-by.md)
 - [Our own join table](join-table.md)
 - [Sorting by numbers, and windows over many partitions](sort-and-windows.md)
+- [Cliffs that no benchmark has](cliffs.md)
 - [The shuffle's format: not Arrow IPC](shuffle-format.md)
 - [When to compress a shuffle](shuffle-network.md)
 - [Staying within `--memory`](memory.md)

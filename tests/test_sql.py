@@ -96,6 +96,26 @@ def test_totals_go_before_a_join_only_if_no_row_can_fail(join, totals, is_early,
     assert ("__partial" in str(client.query(f"EXPLAIN {sql}").rows)) == is_early
 
 
+@pytest.mark.parametrize(
+    ("rest", "has_many_groups"),
+    [
+        ("GROUP BY points / 40", True),
+        ("GROUP BY ROLLUP (items, points / 40)", True),
+        ("WHERE items * items = 2 GROUP BY ROLLUP (points)", True),
+        ("GROUP BY items", False),
+    ],
+)
+def test_distinct_values_are_gathered_to_be_counted_only_in_many_groups(rest, has_many_groups, engines_on_sales):
+    client, oracle = engines_on_sales
+    counts = (
+        "count(DISTINCT price), count(DISTINCT CAST(buyer AS VARCHAR)), count(*), "
+        "count(DISTINCT price) FILTER (WHERE buyer < 9), count(DISTINCT DATE '2020-01-01' + nullif(items, 3))"
+    )
+    sql = f"SELECT {counts} FROM sales {rest}"
+    oracle.check(sql, client.query(sql))
+    assert ("gathered_count" in str(client.query(f"EXPLAIN {sql}").rows)) == has_many_groups
+
+
 def test_a_join_in_one_task_finds_rows_that_hold_nulls(new_cluster, tmp_path):
     tables = write_tables(tmp_path / "tables", seed=0)
     client = new_cluster(tables, coordinator={"single_task_bytes": "1GiB"}).start(workers=1).client()

@@ -32,4 +32,4 @@ pub use stage::{Effort, PlanStep, Read, Repeatability, Sink, Stage, StageSizes, 
 /// encoding, the partition hash or the output format changes.
 ///
 /// A build that can be sabotaged counts as another version, so that it can never join a real cluster.
-pub const ENGINE_VERSION: u32 = 7 + if cfg!(feature = "sabotage") { 1_000_000 } else { 0 };
+pub const ENGINE_VERSION: u32 = 8 + if cfg!(feature = "sabotage") { 1_000_000 } else { 0 };

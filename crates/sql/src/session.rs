@@ -9,7 +9,7 @@ use datafusion::optimizer::analyzer::resolve_grouping_function::ResolveGroupingF
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercion;
 use datafusion::prelude::SessionConfig;
 
-use crate::limits::bound;
+use crate::limits::{bound, string_agg};
 use crate::{exact, optimize, repair};
 
 pub const CATALOG: &str = "holdfast";
@@ -30,9 +30,11 @@ fn build() -> SessionState {
         .collect();
     scalar_functions.extend(exact::scalar_functions().chain(repair::span_functions().clone()));
     scalar_functions.extend([repair::plain_float(), repair::multiply_interval()].map(Arc::clone));
+    scalar_functions.extend(optimize::list_functions().clone());
     let mut aggregate_functions: Vec<_> =
         SessionStateDefaults::default_aggregate_functions().into_iter().map(exact::with_sliding_moments).collect();
-    aggregate_functions.extend(exact::aggregate_functions().into_iter().chain([exact::percentile()]));
+    aggregate_functions.extend(exact::aggregate_functions().into_iter().chain([exact::percentile(), string_agg()]));
+    aggregate_functions.push(optimize::gathered_count());
     let mut expr_planners: Vec<Arc<dyn ExprPlanner>> = vec![
         Arc::new(exact::DivideDecimalsAsDoubles),
         Arc::new(repair::KeepHoursOfDates),

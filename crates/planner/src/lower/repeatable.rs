@@ -39,7 +39,7 @@ fn is_exact_aggregate(function: &AggregateFunctionExpr, input: &Schema) -> bool 
     let arguments = function.expressions();
     let all = |test: fn(&DataType) -> bool| arguments.iter().all(|arg| arg.data_type(input).is_ok_and(|t| test(&t)));
     match function.fun().name() {
-        "count" | "bool_and" | "bool_or" | "bit_and" | "bit_or" | "bit_xor" => true,
+        "count" | "gathered_count" | "bool_and" | "bool_or" | "bit_and" | "bit_or" | "bit_xor" => true,
         "min" | "max" => all(is_plain),
         "sum" | "avg" => all(|data_type| data_type.is_integer() || data_type.is_decimal()),
         _ => false,

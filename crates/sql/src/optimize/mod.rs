@@ -6,6 +6,7 @@
 mod early_totals;
 mod empty_scans;
 mod estimate;
+mod gathering;
 mod joins;
 mod selectivity;
 
@@ -23,6 +24,7 @@ use crate::repair::{
     refuse_correlated,
 };
 use estimate::Estimate;
+pub use gathering::{gathered_count, is_private, list_functions};
 
 /// DataFusion's rules, and ours that belong in its loop.
 pub fn rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
@@ -43,6 +45,10 @@ pub fn rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
 pub fn optimize(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {
     let plan = state.optimize(&plan).or_else(|error| blame_correlation(error, &plan))?;
     refuse_correlated(&plan)?;
+    gathering::rewrite(with_joins_by_cost(plan, state)?)
+}
+
+fn with_joins_by_cost(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {
     if !contains(&plan, |node| matches!(node, LogicalPlan::Join(_)))? {
         return Ok(plan);
     }
