@@ -14,6 +14,12 @@ LARGE = {
         SELECT count(*), sum(place * l_quantity), sum(l_extendedprice + l_tax + l_discount) FROM (
             SELECT *, row_number() OVER (ORDER BY l_extendedprice, l_orderkey, l_linenumber) AS place FROM lineitem
         )""",
+    "windows without partitions": """
+        SELECT sum(place), sum(total), max(l_comment) FROM (
+            SELECT l_comment, rank() OVER (ORDER BY l_linestatus) AS place,
+                count(l_tax) OVER (ORDER BY l_linestatus ROWS UNBOUNDED PRECEDING) AS total
+            FROM lineitem
+        )""",
     "sort of strings": """
         SELECT l_comment, l_shipinstruct, l_orderkey FROM lineitem ORDER BY 1, 2, 3 LIMIT 100 OFFSET 6000000""",
     "aggregate": """

@@ -7,3 +7,4 @@ mod repeatability;
 mod sent;
 mod shapes;
 mod traps;
+mod windows;

@@ -1,0 +1,127 @@
+//! Our window operator against DataFusion's, over enough rows that batches cut partitions, peers and frames.
+
+use holdfast_protocol::ErrorCode;
+
+use crate::harness::{World, single};
+
+/// 30,000 rows. `late` is NULL for more than a batch. `x` rounds differently in each order of adding.
+const ROWS: &str = "(
+    select id * 10 + n as i, k, g, s, f, amount - 12 as amount, case when id >= 1000 then k - 70 end as late,
+        1 / cast(id + n + 1 as double) as x
+    from (select *, unnest(range(10)) n from facts))";
+
+/// One partition, some that span batches and end with one, many with NULL keys, and ones of one to three rows.
+const PARTITIONS: [&str; 4] = ["", "partition by i / 16384", "partition by s, g", "partition by i / 3, i / 7"];
+
+const AGGREGATES: &str = "count(*) over w, count(late) over w, sum(late) over w, sum(amount) over w, avg(late) over w,
+    avg(amount) over w, min(s) over w, max(late) over w, min(i) over w, max(i % 9001) over w";
+
+async fn check(functions: &str, windows: &[&str]) {
+    let world = World::new().await;
+    for partition in PARTITIONS {
+        for window in windows {
+            let sql = format!("select i, {functions} from {ROWS} window w as ({partition} {window})");
+            world.check_with([("single", single())], &sql).await;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn ranks() {
+    let orders =
+        ["order by i", "order by k desc, s", "order by f", "order by late nulls first", "order by i / 4096", ""];
+    check("rank() over w, dense_rank() over w", &orders).await;
+    check("percent_rank() over w, cume_dist() over w", &orders).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn numbers_tiles_and_shifts() {
+    let orders = ["order by i", "order by f desc, i"];
+    check("row_number() over w", &orders).await;
+    check("ntile(1) over w, ntile(2) over w, ntile(7) over w, ntile(100000) over w", &orders).await;
+    check("lag(s) over w, lead(k, 3) over w, lag(i, 0) over w, lag(amount, 2, 0) over w", &orders).await;
+    check("lead(s, 1024, 'none') over w, lag(late, 1024, null) over w, rank() over w", &orders).await;
+    check("lead(i, 9000) over w, lag(i, 9000, -1) over w", &orders).await;
+    check("lag(k) ignore nulls over w, first_value(late) ignore nulls over w", &orders).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn frames_of_peers() {
+    let windows = [
+        "",
+        "order by i",
+        "order by late nulls first",
+        "order by f, s desc groups unbounded preceding",
+        "order by k range between current row and current row",
+        "order by k range between current row and unbounded following",
+    ];
+    check(AGGREGATES, &windows).await;
+    check("first_value(k) over w, last_value(k) over w", &["order by k desc", "order by k range current row"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn frames_of_rows() {
+    let windows = [
+        "order by i rows unbounded preceding",
+        "order by k, i desc rows 6 preceding",
+        "order by i rows current row",
+        "order by i rows between 2 preceding and 1024 following",
+        "order by i rows between 9000 preceding and 1 following",
+        "order by i rows between unbounded preceding and 2 following",
+        "order by i rows between 1 preceding and unbounded following",
+        "order by i rows between 3 preceding and 1 preceding",
+    ];
+    let others = "first_value(s) over w, first_value(late) over w, last_value(f) over w, sum(x) over w, avg(x) over w";
+    check(&format!("{AGGREGATES}, {others}"), &windows).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn frames_of_days() {
+    let day = "cast(cast(late as int) as date)";
+    let windows = [
+        format!("order by {day} range interval '3' day preceding"),
+        format!("order by {day} desc range between interval '1' week preceding and interval '1' day following"),
+        format!("order by {day} nulls first range between current row and interval '2' day following"),
+        format!("order by {day} desc nulls last range interval '0' day preceding"),
+        format!("order by {day} range interval '1' month preceding"),
+    ];
+    let functions = format!("{AGGREGATES}, first_value(late) over w, last_value(late) over w");
+    check(&functions, &windows.each_ref().map(String::as_str)).await;
+    let far = "cast(cast(case when i % 997 = 0 then 2147483647 else late end as int) as date)";
+    let window = format!("order by {far} range between interval '2' day preceding and interval '2' day following");
+    check(AGGREGATES, &[&window]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_rows_and_no_columns() {
+    let world = World::new().await;
+    world.check("select sum(k) over (order by id), lead(k) over (order by id) from nothing").await;
+    world.check("select ntile(2) over (partition by k order by id) from nothing").await;
+    world.check(&format!("select row_number() over () from {ROWS}")).await;
+}
+
+/// The large terms lie in the middle, so that chunks with and without them take over from each other.
+#[tokio::test(flavor = "multi_thread")]
+async fn sums_near_overflowing() {
+    let large = format!("cast('8{}' as decimal(38, 0))", "0".repeat(37));
+    let term = format!("case i when 12000 then {large} when 16382 then -{large} else cast(i as decimal(38, 0)) end");
+    let windows = ["order by i", "order by i / 7", "order by i rows between 5 preceding and 3 following"];
+    check(&format!("sum({term}) over w, avg({term}) over w"), &windows).await;
+
+    let world = World::new().await;
+    let sum = |term: &str, window: &str| format!("select i, sum({term}) over ({window}) from {ROWS}");
+    // Only the total of all peers has to fit.
+    let cancelling = "(1 - i / 2 % 2 * 2) * 9000000000000000000";
+    world.check_with([("single", single())], &sum(cancelling, "order by i / 4")).await;
+    for sql in [
+        sum(cancelling, "order by i"),
+        sum(cancelling, "order by i rows 1 preceding"),
+        sum("i * 30000000000", "order by i"),
+        sum(&format!("case when i in (5, 29000) then {large} end"), "order by i"),
+        // Wrapped around in 128 bits, these four would seem to fit.
+        sum(&format!("case when i / 4 = 3000 then {large} end"), "partition by i / 100 order by i / 4"),
+    ] {
+        let error = single().run(&sql, &world.catalog).await.err();
+        assert_eq!(error.map(|error| error.code), Some(ErrorCode::NumericOverflow), "{sql}");
+    }
+}
