@@ -115,6 +115,6 @@ subquery, an interval times an integer, `coalesce(a_date, '9999-12-31')`, `GROUP
 earlier repair of ours had broken.
 
 ## Left
-No wrong answer that we know of, and [a few valid queries that fail](../docs/sql.md#known-defects). Every batch of new queries
+One wrong answer that we know of, and [a few valid queries that fail](../docs/sql.md#known-defects). Every batch of new queries
 found something, the last one too, so there will be more. Correlated subqueries and names are where we would look first. The
 corpus's test allows 35 refusals, and we are at 34.
