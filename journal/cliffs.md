@@ -33,8 +33,16 @@ A count could be the length of such a list. But a list depends on the order of t
 [volatile](volatile-stages.md). The count is therefore an aggregate of its own, which is known to be exact.
 
 **My wrong guess** was that the new count is better everywhere. With three groups it took 7.2 s against 2.5, with five
-groups of 3 M values each 10.9 against 8.9, and with 2,400 groups the same. The first is a dashboard's query. So it is used
-only where 2,000 groups or more are expected.
+groups of 3 M values each 10.9 against 8.9, and with 2,400 groups the same. The first is a dashboard's query. So the plan is
+rewritten only where the groups are expected to be many (2,000) or small (1,000 rows).
+
+**An independent review** found no wrong answer in 920 queries, but three that took a worker of 256 MiB far past its limit:
+
+| | old | rewritten | mended | by |
+|---|---:|---:|---:|---|
+| One long string, repeated by a join | 233 | 681, and failed | 232 | Copying the strings. Views of one buffer had hidden their length from the pool. |
+| 50 large groups | 299 | 412 | 237 | The rule above, which at first held only for counts. |
+| A count with one huge group; it fails either way | 247 | 417 | 230 | Declaring three times its size was not enough. Small batches were joined by their count of rows, however long those were. Now their bytes count too. |
 
 The functions that finish a list cannot be named in SQL. They allocate without asking, and
 [a short text must not end a node](hostile-sql.md).

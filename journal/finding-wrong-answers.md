@@ -114,7 +114,13 @@ Some valid queries that failed now work: `sum(i) AS i ... ORDER BY sum(i)`, aggr
 subquery, an interval times an integer, `coalesce(a_date, '9999-12-31')`, `GROUP BY ()`, and `grouping` of a cast, which an
 earlier repair of ours had broken.
 
+## Frames at the edge of a type
+Writing our own window operator meant reading DataFusion's. Where a key plus a `RANGE` offset overflows, it runs the frame to
+the edge of the partition, which takes in the rows whose key is NULL. A `tinyint` of 120 with `10 FOLLOWING` is enough.
+Partitioning by `key IS NULL` would be right only for frames with two bounded ends. So integer keys are widened, a time that
+would overflow is an error, and a key without arithmetic is refused.
+
 ## Left
-One wrong answer that we know of, and [a few valid queries that fail](../docs/sql.md#known-defects). Every batch of new queries
+No wrong answer that we know of, and [a few valid queries that fail](../docs/sql.md#known-defects). Every batch of new queries
 found something, the last one too, so there will be more. Correlated subqueries and names are where we would look first. The
 corpus's test allows 35 refusals, and we are at 34.

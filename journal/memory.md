@@ -42,10 +42,10 @@ Attempts that failed in that test went from at least ten, and a failed query, to
 256 MiB reached up to 345. The function keeps one string, which is copied whole when it outgrows its buffer, and the pool
 hears of that afterwards. Two allocator settings did not cure it. Keeping the text in chunks would, but it is copied twice
 more on its way out. So the function now declares three times what it holds. The peak went from 249-327 MiB (30 runs) to
-228-248 (60 runs). The price: the longest text that a worker can make is a third of what it was.
+228-248 (60 runs). The price: the longest text that a worker can make without sorting is a third of what it was.
 
 ## Limits
 A single group or window partition that is larger than the worker cannot be spilled, and its query fails. The guard
 looks every 4 ms at best and a task stops only between batches, so one huge allocation can still pass the limit. So can
 rows of many megabytes on their way through a shuffle: a `string_agg` of 800 MB into two groups fails as it should, but
-first takes a worker of 256 MiB to 463, and one that sorts as well to 362.
+first takes a worker of 256 MiB to 353.

@@ -60,6 +60,16 @@ def test_what_does_not_fit_is_spilled(name, cluster):
     assert_within_limit(cluster)
 
 
+def test_texts_made_of_one_long_string_over_and_over_are_charged_in_full(cluster):
+    sql = """SELECT sum(length(text)) FROM (
+        SELECT string_agg(long, ',' ORDER BY c_custkey) AS text
+        FROM customer, (SELECT repeat(n_comment, 30) AS long FROM nation WHERE n_nationkey = 1)
+        GROUP BY c_custkey % 8000
+    )"""
+    Oracle(tpc.tables("tpch", 1)).check(sql, cluster.client().query(sql))
+    assert_within_limit(cluster)
+
+
 @pytest.mark.parametrize("sql", TOO_LARGE.values(), ids=TOO_LARGE.keys())
 def test_a_query_that_cannot_fit_fails_alone(sql, cluster):
     client = cluster.client()

@@ -20,3 +20,8 @@ SELECT 1 FROM big GROUP BY k HAVING array_agg(id ORDER BY b) <> array_agg(id + 0
 SELECT gathered_as_text(['a', 'b'], ','); -- fails FUNCTION_NOT_FOUND
 SELECT gathered_count(s) FROM big; -- fails FUNCTION_NOT_FOUND
 SELECT b, string_agg(s, ',' ORDER BY id), array_agg(i ORDER BY id) FROM big WHERE id * id = 2 GROUP BY ROLLUP (b);
+SELECT k, count(DISTINCT s), count(DISTINCT t), count(DISTINCT d), count(DISTINCT CAST(t AS TIMESTAMP)), count(DISTINCT i) FROM big GROUP BY k;
+SELECT id % 3, count(DISTINCT s), count(DISTINCT t) FILTER (WHERE b), count(DISTINCT s) FILTER (WHERE id > 99) FROM nulls GROUP BY 1;
+SELECT b, i, count(DISTINCT s), count(DISTINCT d), sum(id) FROM big GROUP BY CUBE (b, i);
+SELECT id, (SELECT count(DISTINCT s) + count(DISTINCT t) FROM big b WHERE b.k = m.k AND b.i > 5) FROM medium m;
+SELECT a.id, count(DISTINCT b.s), count(DISTINCT CAST(b.id AS VARCHAR)) FROM medium a LEFT JOIN small b ON a.k = b.k GROUP BY a.id;

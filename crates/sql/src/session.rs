@@ -29,7 +29,7 @@ fn build() -> SessionState {
         .map(repair::with_text_as_dates)
         .collect();
     scalar_functions.extend(exact::scalar_functions().chain(repair::span_functions().clone()));
-    scalar_functions.extend([repair::plain_float(), repair::multiply_interval()].map(Arc::clone));
+    scalar_functions.extend([repair::plain_float(), repair::multiply_interval(), repair::range_key()].map(Arc::clone));
     scalar_functions.extend(optimize::list_functions().clone());
     let mut aggregate_functions: Vec<_> =
         SessionStateDefaults::default_aggregate_functions().into_iter().map(exact::with_sliding_moments).collect();
@@ -64,6 +64,7 @@ fn analyzer_rules() -> Vec<Arc<dyn AnalyzerRule + Send + Sync>> {
         Arc::new(repair::KeepBackslashes),
         Arc::new(repair::ReadWholeTimes),
         Arc::new(repair::CompareTextUnrounded),
+        Arc::new(repair::WidenRangeKeys),
         Arc::new(TypeCoercion::new()),
         Arc::new(repair::CompareInMicroseconds),
         Arc::new(exact::CheckArithmetic),

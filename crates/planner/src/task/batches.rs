@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use datafusion::arrow::array::{RecordBatch, RecordBatchOptions};
+use datafusion::arrow::array::{Array, ArrayRef, RecordBatch, RecordBatchOptions};
 use datafusion::arrow::compute::{BatchCoalescer, CastOptions, cast_with_options};
-use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::arrow::datatypes::{DataType, SchemaRef};
 use datafusion::common::Result;
 use datafusion::execution::SendableRecordBatchStream;
 use datafusion::physical_expr::EquivalenceProperties;
@@ -17,6 +17,7 @@ pub type Batches = BoxStream<'static, Result<RecordBatch>>;
 
 /// Below this many rows, the work that an operator does once for each batch starts to show.
 const SMALL_BATCH_ROWS: usize = 512;
+const SMALL_BATCH_BYTES: usize = 256 << 10;
 
 /// One partition, and no promise of any order.
 pub fn plain_properties(schema: SchemaRef) -> Arc<PlanProperties> {
@@ -30,7 +31,7 @@ pub fn coalesced(input: SendableRecordBatchStream) -> Batches {
     let batches = stream::try_unfold((input.fuse(), small), async |(mut input, mut small)| {
         while !small.has_completed_batch() {
             match input.try_next().await? {
-                Some(batch) if batch.num_rows() >= SMALL_BATCH_ROWS => return Ok(Some((batch, (input, small)))),
+                Some(batch) if !is_small(&batch) => return Ok(Some((batch, (input, small)))),
                 Some(batch) => small.push_batch(batch)?,
                 None => {
                     small.finish_buffered_batch()?;
@@ -41,6 +42,13 @@ pub fn coalesced(input: SendableRecordBatchStream) -> Batches {
         Ok(small.next_completed_batch().map(|batch| (batch, (input, small))))
     });
     batches.boxed()
+}
+
+/// One group's list or text can be many megabytes, and no memory pool would see those pile up.
+fn is_small(batch: &RecordBatch) -> bool {
+    let may_be_long = |column: &&ArrayRef| matches!(column.data_type(), DataType::List(_) | DataType::LargeUtf8);
+    let bytes = || batch.columns().iter().filter(may_be_long).map(Array::get_buffer_memory_size).sum::<usize>();
+    batch.num_rows() < SMALL_BATCH_ROWS && bytes() < SMALL_BATCH_BYTES
 }
 
 pub fn sliced(all: RecordBatch, batch_rows: usize) -> impl Iterator<Item = RecordBatch> {

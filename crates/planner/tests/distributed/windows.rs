@@ -89,7 +89,9 @@ async fn frames_of_days() {
     check(&functions, &windows.each_ref().map(String::as_str)).await;
     let far = "cast(cast(case when i % 997 = 0 then 2147483647 else late end as int) as date)";
     let window = format!("order by {far} range between interval '2' day preceding and interval '2' day following");
-    check(AGGREGATES, &[&window]).await;
+    let error =
+        single().run(&format!("select count(*) over ({window}) from {ROWS}"), &World::new().await.catalog).await;
+    assert_eq!(error.err().map(|error| error.code), Some(ErrorCode::NumericOverflow));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -36,6 +36,8 @@ use crate::piece::{Answer, Limits, Request, Want};
 /// The store is slower to answer, and gives one output at a time.
 const STORE_REQUESTS: usize = 4;
 const BATCH_ROWS: u64 = 8192;
+/// For rows that are very long, as a group's list may be.
+const BATCH_BYTES: u64 = 4 << 20;
 const REPORT_EVERY: Duration = Duration::from_secs(1);
 
 /// Hears how the readers of one attempt are doing.
@@ -114,9 +116,11 @@ impl Reader {
 
     /// Many producers and many partitions make small blocks, and operators want large batches.
     fn next_batch(&mut self) -> Result<RecordBatch, ShuffleError> {
-        let (mut batches, mut rows) = (Vec::new(), 0);
-        while let Some(block) = self.ready.pop_front_if(|next| rows == 0 || rows + next.header.rows <= BATCH_ROWS) {
-            rows += block.header.rows;
+        let (mut batches, mut rows, mut bytes) = (Vec::new(), 0, 0);
+        while let Some(block) = self.ready.pop_front_if(|Block { header, .. }| {
+            rows == 0 || (rows + header.rows <= BATCH_ROWS && bytes + header.plain_bytes <= BATCH_BYTES)
+        }) {
+            (rows, bytes) = (rows + block.header.rows, bytes + block.header.plain_bytes);
             batches.push(self.layout.decode(&block)?);
         }
         Ok(if batches.len() == 1 { batches.remove(0) } else { concat_batches(&self.layout.schema, &batches)? })

@@ -45,7 +45,10 @@ impl AggregateUDFImpl for WithCopies<StringAgg> {
     }
 
     fn accumulator(&self, args: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
-        Ok(Box::new(WithCopies(self.0.accumulator(args)?)))
+        // One that sorts, or drops repeats, keeps the parts until the end.
+        let keeps_parts = args.is_distinct || !args.order_bys.is_empty();
+        let accumulator = self.0.accumulator(args)?;
+        Ok(if keeps_parts { accumulator } else { Box::new(WithCopies(accumulator)) })
     }
 
     fn groups_accumulator_supported(&self, args: AccumulatorArgs) -> bool {

@@ -92,7 +92,8 @@ impl GroupsAccumulator for Lengths {
         Ok(Arc::new(Int64Array::from_iter_values(counts)))
     }
 
+    /// With room for its buffers to double, and for the lists to be made.
     fn size(&self) -> usize {
-        self.0.size()
+        3 * self.0.size()
     }
 }

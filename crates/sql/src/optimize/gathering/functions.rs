@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 
-use arrow::array::{Array, ArrayRef, AsArray, LargeStringArray, ListArray, UInt32Array};
+use arrow::array::{Array, ArrayRef, AsArray, LargeStringBuilder, ListArray, UInt32Array};
 use arrow::buffer::OffsetBuffer;
 use arrow::compute::{LexicographicalComparator, SortColumn, SortOptions, cast, take};
 use arrow::datatypes::{DataType, Field};
@@ -105,11 +105,14 @@ impl ScalarUDFImpl for Joined {
         let lists = as_list_array(&lists)?;
         let texts = cast(&elements(lists), &DataType::Utf8View)?;
         let texts = texts.as_string_view();
-        let join = |(list, span): (usize, Range<usize>)| {
+        // No memory pool sees this buffer, so it must not double.
+        let bytes = texts.lengths().map(|length| length as usize + separator.len()).sum();
+        let mut joined = LargeStringBuilder::with_capacity(lists.len(), bytes);
+        for (list, span) in spans(lists).enumerate() {
             let mut parts = span.filter(|at| texts.is_valid(*at)).map(|at| texts.value(at)).peekable();
-            (lists.is_valid(list) && parts.peek().is_some()).then(|| parts.join(separator))
-        };
-        Ok(ColumnarValue::Array(Arc::new(spans(lists).enumerate().map(join).collect::<LargeStringArray>())))
+            joined.append_option((lists.is_valid(list) && parts.peek().is_some()).then(|| parts.join(separator)));
+        }
+        Ok(ColumnarValue::Array(Arc::new(joined.finish())))
     }
 }
 
