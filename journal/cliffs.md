@@ -44,6 +44,9 @@ rewritten only where the groups are expected to be many (2,000) or small (1,000 
 | 50 large groups | 299 | 412 | 237 | The rule above, which at first held only for counts. |
 | A count with one huge group; it fails either way | 247 | 417 | 230 | Declaring three times its size was not enough. Small batches were joined by their count of rows, however long those were. Now their bytes count too. |
 
+The gain still costs memory. Finishing the lists makes a copy that no pool sees, and 320 MB of sorted text in 10,000 groups
+takes such a worker to 330 MiB where it took 254.
+
 The functions that finish a list cannot be named in SQL. They allocate without asking, and
 [a short text must not end a node](hostile-sql.md).
 
