@@ -52,6 +52,9 @@ TPC-H SF10 `orders`, 4 workers of 4 GiB on a busy machine. One run each, before 
 | `ntile`, by customer | 1.2 | 0.5 | 0.8 | 6.2 | 3.3 | 5.5 |
 | `percent_rank`, by customer | 0.9 | 0.5 | 0.7 | 5.9 | 3.6 | 5.2 |
 
+Besides the tests against DataFusion's operator, 4,167 random window queries over 19,500 rows gave DuckDB's answer and none
+another. DuckDB failed on 315 more.
+
 Two queries are no faster: `ntile` without partitions (3 to 8 s against DuckDB's 0.6), and a mean over three large partitions
 (1 to 3 s against 0.2). Their rows outgrow our sort's share of memory, and the largest cost in their profiles is DataFusion's
 merge, in one task.
