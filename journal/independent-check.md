@@ -94,6 +94,9 @@ two minutes, and in one pair of runs that were short of CPU, 23% fewer queries e
 `f3f4dbb` then passed the hour on a quiet machine, and no query took over 22 s. The machine used 8.1 cores on average.
 Steal, recorded every 5 s, was 0.03 cores on average and 1.6 at worst. Record it beside any long run.
 
+`024e603` passed it too, and no query took over 21.4 s. Steal, recorded every 10 s, was 0.01 cores on average and 0.2 at
+worst. The machine used 4.5 cores on average; why that is so much less was not looked into.
+
 ## What went wrong in the check itself
 All of these were found before the full runs.
 
@@ -121,8 +124,9 @@ A test that stops a query by holding the store should assert that the query stop
 
 ## What it does not reach
 Eight workers are not a fleet: storms and cascades at scale are left to the simulator and to docs/scale.md. No query
-lasts more than some seconds of work or spills much. None on `f3f4dbb` reported a second of CPU time, so the load does not
-reach the background for long queries. The SQL is 25 shapes, so wrong answers of the SQL itself are other
+lasts more than some seconds of work or spills much. None on `f3f4dbb` or `024e603` reported a second of CPU time, so the
+load does not reach the background for long queries. The SQL is 25 shapes, so wrong answers of the SQL itself are other
 tests' business. By `EXPLAIN`, none of them makes a sent join, which `tests/faults/test_shapes_in_flight.py`
-puts under faults. The workload was left as it was, so that its runs can be compared.
+puts under faults. None has a band join, a window frame with an offset, `string_agg` or `array_agg`, which changed between
+those two commits. The workload was left as it was, so that its runs can be compared.
 [check/README.md](../check/README.md) lists each promise that is not checked.
