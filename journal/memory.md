@@ -48,4 +48,5 @@ more on its way out. So the function now declares three times what it holds. The
 A single group or window partition that is larger than the worker cannot be spilled, and its query fails. The guard
 looks every 4 ms at best and a task stops only between batches, so one huge allocation can still pass the limit. So can
 rows of many megabytes on their way through a shuffle: a `string_agg` of 800 MB into two groups fails as it should, but
-first takes a worker of 256 MiB to about 350, or to 400 if it sorts.
+first takes a worker of 256 MiB to about 350, or to 400 if it sorts. A batch is bounded in rows only, so a join that computes
+a text of 50 KB for each pair reached 1,056 MiB.
