@@ -17,6 +17,7 @@ mod repair;
 mod rewrite;
 mod scope;
 mod session;
+pub mod syntax;
 mod tables;
 mod types;
 

@@ -1,0 +1,109 @@
+//! The standard's JSON functions, whose clauses no ordinary call can express. Clauses that the text leaves out have
+//! their defaults here.
+
+use super::{Expr, Ident, Span, TypeName};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum JsonCall {
+    Exists {
+        path: JsonPath,
+        on_error: JsonBehavior,
+    },
+    Value {
+        path: JsonPath,
+        returning: Option<TypeName>,
+        on_empty: JsonBehavior,
+        on_error: JsonBehavior,
+    },
+    Query {
+        path: JsonPath,
+        returning: Option<JsonReturning>,
+        wrapper: JsonWrapper,
+        /// `Some(true)` for `OMIT QUOTES`, `Some(false)` for `KEEP QUOTES`.
+        omit_quotes: Option<bool>,
+        on_empty: JsonBehavior,
+        on_error: JsonBehavior,
+    },
+    Object {
+        members: Vec<(Expr, JsonInput)>,
+        absent_on_null: bool,
+        unique_keys: bool,
+        returning: Option<JsonReturning>,
+    },
+    Array {
+        elements: Vec<JsonInput>,
+        absent_on_null: bool,
+        returning: Option<JsonReturning>,
+    },
+}
+
+/// `input, 'path' PASSING value AS name, ...`
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct JsonPath {
+    pub input: JsonInput,
+    pub path: String,
+    pub path_span: Span,
+    pub passing: Vec<(Ident, JsonInput)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct JsonInput {
+    pub value: Expr,
+    pub format: Option<JsonFormat>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct JsonReturning {
+    pub ty: TypeName,
+    pub format: Option<JsonFormat>,
+}
+
+/// `FORMAT JSON`, alone or with an `ENCODING`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum JsonFormat {
+    Json,
+    Utf8,
+    Utf16,
+    Utf32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum JsonWrapper {
+    Without,
+    Conditional,
+    Unconditional,
+}
+
+/// What to give `ON EMPTY` or `ON ERROR`. `UNKNOWN` is `Null`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum JsonBehavior {
+    Error,
+    Null,
+    Boolean(bool),
+    Default(Box<Expr>),
+    EmptyArray,
+    EmptyObject,
+}
+
+impl JsonCall {
+    pub fn exprs(&self) -> Vec<&Expr> {
+        match self {
+            JsonCall::Exists { path, .. } | JsonCall::Query { path, .. } => path.exprs().collect(),
+            JsonCall::Value { path, on_empty, on_error, .. } => {
+                let defaults = [on_empty, on_error].into_iter().filter_map(|behavior| match behavior {
+                    JsonBehavior::Default(value) => Some(&**value),
+                    _ => None,
+                });
+                path.exprs().chain(defaults).collect()
+            }
+            JsonCall::Object { members, .. } => members.iter().flat_map(|(key, input)| [key, &input.value]).collect(),
+            JsonCall::Array { elements, .. } => elements.iter().map(|input| &input.value).collect(),
+        }
+    }
+}
+
+impl JsonPath {
+    fn exprs(&self) -> impl Iterator<Item = &Expr> {
+        std::iter::once(&self.input).chain(self.passing.iter().map(|(_, input)| input)).map(|input| &input.value)
+    }
+}

@@ -1,0 +1,192 @@
+//! Queries and relations.
+
+use super::{Expr, Ident, Name, Span, Window};
+
+/// `TABLE t`, and the extension `FROM t`, are `SELECT * FROM t`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Query {
+    pub recursive: bool,
+    pub ctes: Vec<Cte>,
+    pub body: QueryBody,
+    /// If the body is a `Select`, the keys may name the columns of its `FROM`.
+    pub order_by: Vec<SortItem>,
+    /// An integer literal, unless it is a parameter or, as an extension, another constant.
+    pub offset: Option<Expr>,
+    /// `LIMIT` or `FETCH FIRST`. `LIMIT ALL` is `None`.
+    pub limit: Option<Expr>,
+    pub with_ties: bool,
+    pub span: Span,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Cte {
+    pub alias: Alias,
+    pub query: Query,
+}
+
+/// `AS name (column, ...)`
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Alias {
+    pub name: Ident,
+    pub columns: Vec<Ident>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum QueryBody {
+    Select(Box<Select>),
+    /// Each is a row: a value of a row type gives a column for each field, and any other gives one column.
+    Values(Vec<Expr>),
+    SetOperation(Box<SetOperation>),
+    /// A query in parentheses.
+    Nested(Box<Query>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct SetOperation {
+    pub op: SetOp,
+    pub all: bool,
+    /// `CORRESPONDING`: the columns that both sides have, matched by name.
+    pub corresponding: bool,
+    pub left: QueryBody,
+    pub right: QueryBody,
+    /// The operator's.
+    pub span: Span,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum SetOp {
+    Union,
+    Intersect,
+    Except,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Select {
+    pub distinct: bool,
+    /// An extension. If there are any, `distinct` is false.
+    pub distinct_on: Vec<Expr>,
+    pub items: Vec<SelectItem>,
+    /// A comma is a cross join that binds more loosely than `JOIN`.
+    pub from: Option<Relation>,
+    pub filter: Option<Expr>,
+    pub group_by: Option<GroupBy>,
+    pub having: Option<Expr>,
+    pub windows: Vec<(Ident, Window)>,
+    /// An extension.
+    pub qualify: Option<Expr>,
+    pub span: Span,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum SelectItem {
+    Expr { expr: Expr, alias: Option<Ident> },
+    Wildcard(Wildcard),
+}
+
+/// `*`, `t.*`, or `a_row.* AS (a, b)`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Wildcard {
+    /// A table's name as an `ExprKind::Name`, or a value of a row type.
+    pub of: Option<Expr>,
+    pub aliases: Vec<Ident>,
+    /// The extension `EXCLUDE (a, b)`, also spelt `EXCEPT`.
+    pub exclude: Vec<Ident>,
+    /// The extension `REPLACE (a + 1 AS a)`.
+    pub replace: Vec<(Expr, Ident)>,
+    pub span: Span,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct GroupBy {
+    /// `GROUP BY DISTINCT`: repeated grouping sets count once.
+    pub distinct: bool,
+    pub elements: Vec<GroupingElement>,
+    pub span: Span,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum GroupingElement {
+    /// `a`, `(a, b)` or `()`.
+    Keys(Vec<Expr>),
+    Rollup(Vec<Vec<Expr>>),
+    Cube(Vec<Vec<Expr>>),
+    Sets(Vec<Vec<Expr>>),
+    /// `AUTO`, or the extension `GROUP BY ALL`: every item of the `SELECT` that has no aggregate.
+    Auto,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct SortItem {
+    pub expr: Expr,
+    pub descending: bool,
+    /// False unless the text says so, in both directions.
+    pub nulls_first: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Relation {
+    pub kind: RelationKind,
+    pub span: Span,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum RelationKind {
+    /// A table or a CTE.
+    Table(Name),
+    Subquery(Box<Query>),
+    Lateral(Box<Query>),
+    Unnest {
+        values: Vec<Expr>,
+        ordinality: bool,
+    },
+    /// `TABLE(sequence(start => 1, stop => 9))`, or the extension `generate_series(1, 9)`.
+    Function {
+        name: Ident,
+        args: Vec<(Option<Ident>, Expr)>,
+    },
+    Join(Box<Join>),
+    Aliased(Box<Relation>, Alias),
+    Sampled {
+        input: Box<Relation>,
+        method: SampleMethod,
+        percentage: Box<Expr>,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum SampleMethod {
+    Bernoulli,
+    System,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Join {
+    pub kind: JoinKind,
+    pub left: Relation,
+    pub right: Relation,
+    pub condition: JoinCondition,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum JoinKind {
+    /// A cross join is an inner one without a condition.
+    Inner,
+    Left,
+    Right,
+    Full,
+    // The rest are extensions.
+    LeftSemi,
+    LeftAnti,
+    RightSemi,
+    RightAnti,
+    /// `ASOF JOIN ... MATCH_CONDITION (comparison)`.
+    AsOf(Expr),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum JoinCondition {
+    None,
+    On(Expr),
+    Using(Vec<Ident>),
+    Natural,
+}

@@ -1,0 +1,75 @@
+//! The statements that read. The parser refuses all others by name.
+
+use super::{Expr, Ident, Name, Query};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Statement {
+    Query(Box<Query>),
+    Explain {
+        kind: ExplainKind,
+        statement: Box<Statement>,
+    },
+    Show {
+        what: Show,
+        like: Option<LikePattern>,
+    },
+    /// An extension: `DESCRIBE SELECT ...` lists the columns of a result.
+    DescribeQuery(Box<Query>),
+    Use {
+        catalog: Option<Ident>,
+        schema: Ident,
+    },
+    /// `None` for `LOCAL`.
+    SetTimeZone(Option<Expr>),
+    SetSession(Name, Expr),
+    ResetSession(Name),
+    /// The statement is kept as text, since it is the client that stores it.
+    Prepare {
+        name: Ident,
+        sql: String,
+    },
+    Deallocate(Ident),
+    Execute {
+        name: Ident,
+        parameters: Vec<Expr>,
+    },
+    ExecuteImmediate {
+        sql: String,
+        parameters: Vec<Expr>,
+    },
+    DescribeInput(Ident),
+    DescribeOutput(Ident),
+    StartTransaction,
+    /// `COMMIT` or `ROLLBACK`, which are the same where nothing is written.
+    EndTransaction,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum ExplainKind {
+    Plan {
+        verbose: bool,
+    },
+    Analyze,
+    /// `EXPLAIN (TYPE VALIDATE)`.
+    Validate,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Show {
+    Catalogs,
+    /// Of a catalog.
+    Schemas(Option<Ident>),
+    /// Of a schema.
+    Tables(Option<Name>),
+    /// Also `DESCRIBE`.
+    Columns(Name),
+    CreateTable(Name),
+    Functions,
+    Session,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct LikePattern {
+    pub pattern: String,
+    pub escape: Option<String>,
+}

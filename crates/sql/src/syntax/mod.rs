@@ -1,0 +1,3 @@
+//! SQL text to a syntax tree. The grammar is Trino's, with the extensions that `docs/sql.md` lists.
+
+pub mod ast;
