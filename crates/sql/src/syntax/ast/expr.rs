@@ -88,11 +88,12 @@ pub enum Literal {
     Binary(Vec<u8>),
     /// `DATE '2024-01-31'`, `DECIMAL '1.5'`, `TIMESTAMP '...'`, `JSON '...'`: the text may decide the precision.
     Typed(TypeName, String),
-    /// `INTERVAL -'1-6' YEAR TO MONTH`. The extensions `INTERVAL 3 DAY` and `INTERVAL '2 weeks'` are turned into this.
+    /// `INTERVAL -'1-6' YEAR TO MONTH`. Without `from`, the text names its units, as in the extension
+    /// `INTERVAL '2 weeks'`.
     Interval {
         negative: bool,
         text: String,
-        from: IntervalField,
+        from: Option<IntervalField>,
         to: Option<IntervalField>,
     },
 }
