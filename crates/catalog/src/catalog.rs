@@ -3,17 +3,19 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use async_trait::async_trait;
 use datafusion::catalog::TableProvider;
 use holdfast_protocol::ErrorCode;
 use holdfast_store::Address;
+use holdfast_tables::error::Result;
+use holdfast_tables::footer::Footers;
+use holdfast_tables::storage::{Storage, parse_address};
 use object_store::path::PathPart;
 
-use crate::error::Result;
 use crate::folder::Folders;
-use crate::footer::Footers;
 use crate::iceberg::{Iceberg, RestCatalog};
-use crate::storage::{Storage, parse_address};
-use crate::table::{Snapshot, Table};
+use crate::snapshot::{Origin, Snapshot};
+use crate::table::Table;
 
 const FOOTER_CACHE_BYTES: u64 = 256 << 20;
 
@@ -75,14 +77,12 @@ impl Catalog {
                 (Err(error), Some(pause)) if matches!(error.code, ErrorCode::SnapshotGone | ErrorCode::CorruptFile) => {
                     tokio::time::sleep(*pause).await;
                 }
-                (found, _) => return Ok(found?.map(|snapshot| Arc::new(Table::new(self.clone(), name, snapshot)) as _)),
+                (found, _) => {
+                    let origin = Box::new(Entry { catalog: self.clone(), name: name.to_owned() });
+                    return Ok(found?.map(|snapshot| Arc::new(Table::new(origin, name, snapshot)) as _));
+                }
             }
         }
-    }
-
-    /// Whether a snapshot is still its table's current one, as far as can be told.
-    pub(crate) async fn is_current(&self, name: &str, snapshot: &Arc<dyn Snapshot>) -> bool {
-        matches!(self.find(name).await, Ok(Some(current)) if Arc::ptr_eq(&current, snapshot))
     }
 
     async fn find(&self, name: &str) -> Result<Option<Arc<dyn Snapshot>>> {
@@ -116,6 +116,18 @@ impl Catalog {
             Some(snapshot) => snapshot,
             None => self.folders.pin(&location, children).await?,
         }))
+    }
+}
+
+struct Entry {
+    catalog: Catalog,
+    name: String,
+}
+
+#[async_trait]
+impl Origin for Entry {
+    async fn is_current(&self, snapshot: &Arc<dyn Snapshot>) -> bool {
+        matches!(self.catalog.find(&self.name).await, Ok(Some(current)) if Arc::ptr_eq(&current, snapshot))
     }
 }
 

@@ -7,13 +7,12 @@ use datafusion::common::{ColumnStatistics, Statistics};
 use datafusion::functions_aggregate::min_max::{MaxAccumulator, MinAccumulator};
 use datafusion::logical_expr::Accumulator;
 use datafusion::scalar::ScalarValue;
+use holdfast_plan::split::Split;
+use holdfast_tables::footer::{Footer, is_dictionary_encoded};
+use holdfast_tables::prune::Bounds;
+use holdfast_tables::schema::TableColumn;
 use parquet::basic::Type;
 use parquet::file::metadata::ColumnChunkMetaData;
-
-use crate::footer::{Footer, is_dictionary_encoded};
-use crate::prune::Bounds;
-use crate::schema::TableColumn;
-use crate::split::Split;
 
 /// How many files are looked at for the estimates that need more than bounds.
 const SAMPLED_FILES: usize = 16;

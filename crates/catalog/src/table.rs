@@ -14,55 +14,33 @@ use datafusion::logical_expr::expr_rewriter::unnormalize_col;
 use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableType};
 use datafusion::physical_expr::utils::collect_columns;
 use datafusion::physical_plan::ExecutionPlan;
+use holdfast_plan::scan::{ScanFacts, ScanSpec, TableScanExec};
 use holdfast_protocol::{ErrorCode, QueryError};
+use holdfast_tables::clustering::Clustering;
+use holdfast_tables::error::{Result, external};
+use holdfast_tables::prune::Pruner;
+use holdfast_tables::schema::schema_of;
 
-use crate::catalog::Catalog;
-use crate::clustering::Clustering;
-use crate::error::{Result, external};
-use crate::plan::{ScanFacts, ScanSpec, TableScanExec};
-use crate::prune::Pruner;
-use crate::schema::{TableColumn, schema_of};
-use crate::split::Split;
+use crate::snapshot::{Origin, Pruned, Snapshot};
 use crate::statistics;
 
-/// One state of a table, which later writes do not change.
-#[async_trait]
-pub trait Snapshot: Debug + Send + Sync {
-    fn columns(&self) -> &[TableColumn];
-
-    /// Estimates only. Nothing is marked exact, so the optimizer can never answer a query from them.
-    fn statistics(&self) -> &Statistics;
-
-    /// The splits that `pruner` cannot rule out. Its schema has the table's columns at the positions in `read`.
-    async fn splits(&self, read: &[usize], pruner: &Pruner) -> Result<Pruned>;
-}
-
-pub struct Pruned {
-    pub splits: Vec<Split>,
-    /// For each column that is read, if its bounds are known in every extent.
-    pub clusterings: Vec<Option<Clustering>>,
-}
-
 pub struct Table {
-    catalog: Catalog,
+    origin: Box<dyn Origin>,
     name: String,
     schema: SchemaRef,
     snapshot: Arc<dyn Snapshot>,
 }
 
 impl Table {
-    pub fn new(catalog: Catalog, name: &str, snapshot: Arc<dyn Snapshot>) -> Self {
-        Self { catalog, name: name.to_owned(), schema: schema_of(snapshot.columns()), snapshot }
+    pub fn new(origin: Box<dyn Origin>, name: &str, snapshot: Arc<dyn Snapshot>) -> Self {
+        Self { origin, name: name.to_owned(), schema: schema_of(snapshot.columns()), snapshot }
     }
 
     /// Metadata that is missing from an outdated snapshot has expired. From the current one, it is damage, and trying
     /// again will not help.
     async fn splits(&self, read: &[usize], pruner: &Pruner) -> Result<Pruned> {
         match self.snapshot.splits(read, pruner).await {
-            Err(error)
-                if error.code == ErrorCode::SnapshotGone
-                    && self.catalog.is_current(&self.name, &self.snapshot).await =>
-            {
+            Err(error) if error.code == ErrorCode::SnapshotGone && self.origin.is_current(&self.snapshot).await => {
                 Err(QueryError { code: ErrorCode::CorruptFile, ..error })
             }
             other => other,

@@ -1,24 +1,17 @@
 //! The text of EXPLAIN and EXPLAIN ANALYZE.
 
 use std::num::NonZero;
-use std::sync::Arc;
 
-use datafusion::arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::common::human_readable_size;
+use holdfast_plan::body::{Action, Body, Meeting, Operator, Routing, text_schema};
+use holdfast_plan::graph::Graph;
+use holdfast_plan::template::EncodedSchema;
 use holdfast_protocol::{Effort, Repeatability, Stage, StageSizes};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use crate::body::{Action, Body, Meeting, Operator, Routing};
-use crate::graph::Graph;
-use crate::template::EncodedSchema;
-
-pub fn schema() -> SchemaRef {
-    Arc::new(Schema::new(vec![Field::new("plan", DataType::Utf8, true)]))
-}
-
 pub fn encoded_schema() -> EncodedSchema {
-    EncodedSchema::encode(&schema()).expect("one column of strings encodes")
+    EncodedSchema::encode(&text_schema()).expect("one column of strings encodes")
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -1,31 +1,26 @@
-//! From SQL to stages, and from a stage to a running task.
+//! From SQL to stages.
 //!
 //! - [`plan`] has DataFusion make a plan for one partition, and *lowers* it to a graph of plain data that says of each
 //!   operator which rows must meet, where its columns come from, and whether it is repeatable.
 //! - [`advance`] cuts that graph into stages, as far as the sizes known so far allow. It touches no DataFusion type.
-//! - [`build_task`] puts a stage's operators together again on a worker, over one task's splits and reads.
 //!
 //! The crate knows nothing of workers, attempts or the ledger. docs/planning.md tells the whole story.
 
-mod body;
 mod explain;
-mod graph;
-pub mod local;
 mod lower;
 mod settings;
 mod stages;
-mod task;
-mod template;
 
 use bytes::Bytes;
 use datafusion::arrow::datatypes::SchemaRef;
+use holdfast_plan::body::text_schema;
+use holdfast_plan::graph::Graph;
 use holdfast_protocol::{ErrorCode, PlanStep, QueryContext, QueryError, StageSizes, codec};
 use holdfast_sql::{Mode, Tables};
 
+pub use lower::row_bytes;
 pub use settings::{Fleet, PlannerSettings};
-pub use task::{Input, SharedBuilds, TaskCounters, TaskEnv, TaskPlan, build_task};
 
-use graph::Graph;
 use stages::{Progress, Sizing};
 
 /// A query that is ready to be accepted.
@@ -47,17 +42,13 @@ pub async fn plan(
     fleet: Fleet,
 ) -> Result<Planned, QueryError> {
     let analyzed = holdfast_sql::analyze(sql, tables, context).await?;
-    let (graph, schema) = lower::lower(&analyzed).await.map_err(|error| holdfast_sql::classify(&error))?;
+    let (graph, schema) = lower::lower(&analyzed).await.map_err(|error| holdfast_functions::classify(&error))?;
     let sizing = Sizing::new(settings, fleet);
     let (schema, first) = match analyzed.mode {
         Mode::Run => (schema, stages::step(&graph, Progress::default(), sizing)),
-        Mode::ExplainAnalyze => (explain::schema(), stages::step(&graph, Progress::default(), sizing)),
+        Mode::ExplainAnalyze => (text_schema(), stages::step(&graph, Progress::default(), sizing)),
         Mode::Explain { .. } => {
-            return Ok(Planned {
-                schema: explain::schema(),
-                plan: Bytes::new(),
-                first: stages::rehearse(&graph, sizing),
-            });
+            return Ok(Planned { schema: text_schema(), plan: Bytes::new(), first: stages::rehearse(&graph, sizing) });
         }
     };
     Ok(Planned { schema, plan: codec::encode(&graph), first })

@@ -3,9 +3,9 @@
 use datafusion::common::{DataFusionError, ResolvedTableReference, SchemaError};
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::tokenizer::{Token, Tokenizer};
+use holdfast_functions::{causes, classify};
 use holdfast_protocol::{ErrorCode, QueryError};
 
-use crate::classify::{causes, classify};
 use crate::optimize::is_private;
 use crate::{CATALOG, SCHEMA, session};
 

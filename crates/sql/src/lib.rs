@@ -4,7 +4,6 @@
 //! arithmetic fails, and in which order tables are joined. It knows nothing of stages, tasks or workers.
 
 mod analyze;
-mod classify;
 mod diagnose;
 mod dialect;
 mod exact;
@@ -14,16 +13,15 @@ mod names;
 mod optimize;
 mod parse;
 mod repair;
-mod rewrite;
 mod scope;
 mod session;
 mod tables;
-mod types;
 
 pub use analyze::{Analyzed, analyze};
-pub use classify::{causes, classify};
+use holdfast_functions::classify;
+pub use holdfast_functions::legacy::types::{columns, type_name};
+pub use holdfast_functions::{CATALOG, SCHEMA};
 pub use optimize::estimate_rows;
 pub use parse::Mode;
-pub use session::{CATALOG, SCHEMA, session};
+pub use session::session;
 pub use tables::{MemoryTables, Tables};
-pub use types::{columns, type_name};

@@ -12,10 +12,10 @@ use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
 use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryStreamExt};
-use holdfast_catalog::{DiskCache, ScanReader};
+use holdfast_exec::{SharedBuilds, TaskEnv, TaskPlan, build_task};
 use holdfast_net::Listener;
-use holdfast_planner::{SharedBuilds, TaskEnv, TaskPlan, build_task};
 use holdfast_protocol::{Failure, Launch, NodeId, Output, QueryId, Repeatability, Saving, Sink, TaskMetrics};
+use holdfast_scan::{DiskCache, ScanReader};
 use holdfast_shuffle::{
     Fetcher, HeldOutput, Input, OutputWriter, Outputs, PageLimits, PageWriter, SilentPeers, StoreAccess, Throttle,
     WriterSettings,
@@ -233,7 +233,7 @@ fn report(launch: &Launch, rows: u64) -> Output {
 
 struct PlanInput(Input);
 
-impl holdfast_planner::Input for PlanInput {
+impl holdfast_exec::Input for PlanInput {
     fn open(&self, schema: SchemaRef) -> BoxStream<'static, Result<RecordBatch>> {
         self.0.open(schema).map_err(wrap).boxed()
     }

@@ -12,10 +12,10 @@ pub fn wrap(error: ShuffleError) -> DataFusionError {
 }
 
 pub fn from_error(error: &DataFusionError) -> Failure {
-    let error = match holdfast_sql::causes(error).find_map(|cause| cause.downcast_ref::<ShuffleError>()) {
+    let error = match holdfast_functions::causes(error).find_map(|cause| cause.downcast_ref::<ShuffleError>()) {
         Some(ShuffleError::Vanished(_)) => return Failure::Returned,
         Some(ours) => ours.into(),
-        None => holdfast_sql::classify(error),
+        None => holdfast_functions::classify(error),
     };
     match error.code {
         ErrorCode::OutOfMemory => Failure::OutOfMemory(error),

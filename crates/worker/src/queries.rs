@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use holdfast_planner::SharedBuilds;
+use holdfast_exec::SharedBuilds;
 use holdfast_protocol::{AttemptId, Directory, Failure, Generation, Launch, Miss, Output, QueryId, Read, StageId};
 use holdfast_shuffle::{HeldOutput, Input, Observer, ShuffleError, Sources};
 use tokio::sync::{mpsc, watch};

@@ -10,7 +10,6 @@ use holdfast_scheduler::worker;
 use reqwest::Url;
 
 use crate::cloud::Cloud;
-
 use crate::peers::loans::Borrowing;
 
 const MIN_MEMORY_BYTES: u64 = 128 << 20;

@@ -6,9 +6,9 @@ use std::time::Duration;
 use axum::Router;
 use axum::routing::get;
 use futures::future::join_all;
-use holdfast_catalog::{HotColumns, ScanReader};
 use holdfast_net::Peer;
 use holdfast_protocol::{Class, codec};
+use holdfast_scan::{HotColumns, ScanReader};
 use reqwest::{Client, Url};
 use tokio::time::{Instant, timeout};
 

@@ -1,10 +1,9 @@
 //! Which of the files in a folder are the table's data.
 
 use holdfast_store::Address;
+use holdfast_tables::error::{Result, unsupported};
+use holdfast_tables::file::{PinnedFile, Version};
 use object_store::ObjectMeta;
-
-use crate::error::{Result, unsupported};
-use crate::split::{PinnedFile, Version};
 
 /// Formats that keep replaced rows in Parquet files beside the live ones, so that reading every file would be wrong.
 const FOREIGN_FORMATS: [(&str, &str); 2] = [("_delta_log", "Delta Lake"), (".hoodie", "Apache Hudi")];

@@ -8,13 +8,13 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use holdfast_store::Address;
+use holdfast_tables::error::{Result, internal};
+use holdfast_tables::footer::Footers;
+use holdfast_tables::storage::Storage;
 use moka::sync::Cache;
 use object_store::ListResult;
 
 use self::snapshot::FolderSnapshot;
-use crate::error::{Result, internal};
-use crate::footer::Footers;
-use crate::storage::Storage;
 
 const CONCURRENT_FOOTERS: usize = 64;
 const SNAPSHOT_CACHE_BYTES: u64 = 256 << 20;

@@ -7,17 +7,18 @@ use arrow::datatypes::{DataType, Field};
 use async_trait::async_trait;
 use datafusion::common::Statistics;
 use datafusion::scalar::ScalarValue;
+use holdfast_plan::split::{Extent, Split};
+use holdfast_tables::clustering::Clustering;
+use holdfast_tables::error::{Result, corrupt, unsupported};
+use holdfast_tables::file::{Constant, DataFile, PinnedFile};
+use holdfast_tables::footer::Footer;
+use holdfast_tables::prune::{Bounds, Pruner};
+use holdfast_tables::schema::{TableColumn, canonical, widen};
 use itertools::Itertools;
 
 use super::hive;
-use crate::clustering::Clustering;
-use crate::error::{Result, corrupt, unsupported};
-use crate::footer::Footer;
-use crate::prune::{Bounds, Pruner};
-use crate::schema::{TableColumn, canonical, widen};
-use crate::split::{Constant, DataFile, Extent, PinnedFile, Split};
+use crate::snapshot::{Pruned, Snapshot};
 use crate::statistics;
-use crate::table::{Pruned, Snapshot};
 
 type Partitions = Vec<(String, Option<String>)>;
 

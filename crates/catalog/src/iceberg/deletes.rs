@@ -3,14 +3,14 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use holdfast_tables::error::{Result, corrupt, unsupported};
+use holdfast_tables::file::{Delete, PinnedFile};
+use holdfast_tables::schema::TableColumn;
 use iceberg::spec::{DataContentType, PartitionSpec, PrimitiveLiteral};
 
 use super::manifest::{Entry, Partition};
 use super::snapshot::Metadata;
 use super::types::{self, Names};
-use crate::error::{Result, corrupt, unsupported};
-use crate::schema::TableColumn;
-use crate::split::{Delete, PinnedFile};
 
 #[derive(PartialEq, Eq, Hash)]
 enum Scope {

@@ -3,12 +3,12 @@
 use std::io::Read;
 
 use holdfast_store::{Address, Volume};
+use holdfast_tables::error::{Result, decoding, unsupported};
+use holdfast_tables::storage::{Storage, parse_address};
 use iceberg::spec::TableMetadata;
 use object_store::{ListResult, ObjectMeta};
 
 use super::off_thread;
-use crate::error::{Result, decoding, unsupported};
-use crate::storage::{Storage, parse_address};
 
 /// The metadata file with the highest version. A `version-hint.text` can only lag behind it, so it is not read.
 pub async fn current_metadata(

@@ -24,9 +24,9 @@ use self::manifest::Manifests;
 use self::rest::LoadedTable;
 pub use self::rest::RestCatalog;
 use self::snapshot::IcebergSnapshot;
-use crate::error::{Result, decoding, internal};
-use crate::footer::Footers;
-use crate::storage::Storage;
+use holdfast_tables::error::{Result, decoding, internal};
+use holdfast_tables::footer::Footers;
+use holdfast_tables::storage::Storage;
 
 const SNAPSHOT_CACHE_BYTES: u64 = 128 << 20;
 

@@ -6,13 +6,13 @@
 use arrow::datatypes::{DataType, TimeUnit};
 use chrono::{Months, NaiveDate};
 use datafusion::scalar::ScalarValue;
+use holdfast_tables::schema::TableColumn;
 use iceberg::spec::{
     Datum, FieldSummary, PartitionField, PartitionSpec, PrimitiveLiteral, PrimitiveType, Transform, Type,
 };
 use iceberg::transform::create_transform_function;
 
 use super::types;
-use crate::schema::TableColumn;
 
 /// The least value, the greatest value and the count of NULLs, where known.
 pub type Range = (Option<ScalarValue>, Option<ScalarValue>, Option<u64>);

@@ -5,14 +5,13 @@ use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
 use holdfast_protocol::{ErrorCode, QueryError};
+use holdfast_tables::error::{Result, internal, unsupported};
 use reqwest::{Client, RequestBuilder, StatusCode};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
 use tokio::sync::{Mutex, OnceCell};
 use url::Url;
-
-use crate::error::{Result, internal, unsupported};
 
 /// A bearer token.
 const TOKEN_VARIABLE: &str = "ICEBERG_TOKEN";

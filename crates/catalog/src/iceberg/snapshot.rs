@@ -7,6 +7,13 @@ use arrow::array::UInt64Array;
 use async_trait::async_trait;
 use datafusion::common::Statistics;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
+use holdfast_plan::split::{Extent, Split};
+use holdfast_tables::clustering::Clustering;
+use holdfast_tables::error::{Result, corrupt, decoding, unsupported};
+use holdfast_tables::file::{Constant, DataFile};
+use holdfast_tables::prune::{Bounds, Pruner};
+use holdfast_tables::schema::{TableColumn, null};
+use holdfast_tables::storage::parse_address;
 use iceberg::spec::{
     DataContentType, ManifestContentType, ManifestFile, ManifestList, PartitionSpec, TableMetadata, Transform,
 };
@@ -18,13 +25,7 @@ use super::location::Locator;
 use super::manifest::{Entry, Manifest, Manifests, Partition};
 use super::types::{self, Names};
 use super::{Iceberg, off_thread, partitions, statistics};
-use crate::clustering::Clustering;
-use crate::error::{Result, corrupt, decoding, unsupported};
-use crate::prune::{Bounds, Pruner};
-use crate::schema::{TableColumn, null};
-use crate::split::{Constant, DataFile, Extent, Split};
-use crate::storage::parse_address;
-use crate::table::{Pruned, Snapshot};
+use crate::snapshot::{Pruned, Snapshot};
 
 /// For each scan. Fetches hide the store's latency; parsers are few, so that a huge scan leaves the cores to others.
 const CONCURRENT_FETCHES: usize = 16;

@@ -4,12 +4,11 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, TimeUnit};
 use datafusion::scalar::ScalarValue;
+use holdfast_tables::error::{Result, decoding, unsupported};
+use holdfast_tables::schema::{Identity, TableColumn, map_of, null};
 use iceberg::spec::{
     Literal, MappedField, NameMapping, NestedField, PrimitiveLiteral, PrimitiveType, TableMetadata, Type,
 };
-
-use crate::error::{Result, decoding, unsupported};
-use crate::schema::{Identity, TableColumn, map_of, null};
 
 const NAME_MAPPING_PROPERTY: &str = "schema.name-mapping.default";
 

@@ -8,8 +8,11 @@ use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::error::DataFusionError;
 use datafusion::physical_plan::{ExecutionPlan, collect};
 use datafusion::prelude::{SessionConfig, SessionContext};
-use holdfast_catalog::{Catalog, ScanReader, Split, TableScanExec};
+use holdfast_catalog::Catalog;
+use holdfast_plan::scan::TableScanExec;
+use holdfast_plan::split::Split;
 use holdfast_protocol::{QueryError, codec};
+use holdfast_scan::ScanReader;
 use parquet::arrow::ArrowWriter;
 use parquet::file::properties::WriterProperties;
 

@@ -3,8 +3,7 @@
 use std::sync::Arc;
 
 use datafusion::physical_expr::expressions::Column;
-
-use crate::template::{Exec, Expr};
+use holdfast_plan::template::{Exec, Expr};
 
 pub(super) fn column_index(expr: &Expr) -> Option<usize> {
     expr.downcast_ref::<Column>().map(Column::index)

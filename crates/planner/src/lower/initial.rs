@@ -14,9 +14,8 @@ use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_optimizer::projection_pushdown::ProjectionPushdown;
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
 use datafusion::physical_planner::{DefaultPhysicalPlanner, PhysicalPlanner};
+use holdfast_plan::template::{Exec, Expr};
 use holdfast_sql::Analyzed;
-
-use crate::template::{Exec, Expr};
 
 pub async fn plan(analyzed: &Analyzed) -> Result<Exec> {
     // `now()` has been folded into a literal by now, so one state serves all queries.

@@ -3,11 +3,11 @@
 use datafusion::common::{JoinSide, JoinType, NullEquality, Result};
 use datafusion::physical_plan::joins::utils::build_join_schema;
 use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec, NestedLoopJoinExec};
+use holdfast_plan::graph::{Join, Kind, NodeIndex, Origin, Side};
+use holdfast_plan::template::Exec;
 
 use super::Draft;
 use super::columns::column_index;
-use crate::graph::{Join, Kind, NodeIndex, Origin, Side};
-use crate::template::Exec;
 
 /// The part that DataFusion's join operators have in common.
 pub struct Shape<'a> {

@@ -17,14 +17,11 @@ use datafusion::physical_expr::scalar_subquery::ScalarSubqueryExpr;
 use datafusion::physical_expr_common::physical_expr::is_volatile;
 use datafusion::physical_plan::DisplayFormatType;
 use datafusion::physical_plan::scalar_subquery::ScalarSubqueryExec;
+use holdfast_plan::graph::{Graph, Kind, Node, NodeIndex, Origin, TopRows};
+use holdfast_plan::template::{EncodedSchema, Exec, Expr, Template};
 use holdfast_protocol::codec;
 use holdfast_sql::{Analyzed, Mode};
 use xxhash_rust::xxh3::xxh3_128;
-
-pub use repeatable::{is_plain, window_function};
-
-use crate::graph::{Graph, Kind, Node, NodeIndex, Origin, TopRows};
-use crate::template::{EncodedSchema, Exec, Expr, Template};
 
 /// Plans are walked by recursion, here and on workers, and an overflowing stack would take the node down.
 const MAX_DEPTH: usize = 400;

@@ -19,12 +19,13 @@ use datafusion::physical_plan::unnest::UnnestExec;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use datafusion::physical_plan::work_table::WorkTableExec;
 use datafusion::physical_plan::{ExecutionPlan, WindowExpr};
-use holdfast_catalog::{ScanFacts, Split, TableScanExec};
+use holdfast_plan::graph::{Kind, NodeIndex, Origin, Scan, ScanColumn, Shrink, SortKey};
+use holdfast_plan::scan::{ScanFacts, TableScanExec};
+use holdfast_plan::split::Split;
+use holdfast_plan::template::{EncodedSchema, Exec};
 
 use super::columns::{column_index, columns_of};
 use super::{Draft, Lowering, Place, join, repeatable, top_rows};
-use crate::graph::{Kind, NodeIndex, Origin, Scan, ScanColumn, Shrink, SortKey};
-use crate::template::{EncodedSchema, Exec};
 
 impl Lowering {
     pub(super) fn operator(&mut self, operator: &Exec, place: Place) -> Result<NodeIndex> {

@@ -5,10 +5,10 @@
 use datafusion::arrow::datatypes::{DataType, FieldRef, Schema};
 use datafusion::logical_expr::WindowFrameUnits;
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
-use datafusion::physical_expr::window::{PlainAggregateWindowExpr, SlidingAggregateWindowExpr, StandardWindowExpr};
+use datafusion::physical_expr::window::{PlainAggregateWindowExpr, SlidingAggregateWindowExpr};
 use datafusion::physical_plan::aggregates::AggregateExec;
-use datafusion::physical_plan::windows::WindowUDFExpr;
 use datafusion::physical_plan::{ExecutionPlan, WindowExpr};
+use holdfast_plan::inspect::{is_plain, window_function};
 
 pub fn is_exact_aggregation(aggregate: &AggregateExec) -> bool {
     let (input, output) = (aggregate.input_schema(), aggregate.schema());
@@ -30,11 +30,6 @@ pub fn is_exact_window(function: &dyn WindowExpr, input: &Schema) -> bool {
     never_parts_peers && plain.or(sliding).is_some_and(|aggregate| is_exact_aggregate(aggregate, input))
 }
 
-/// `None` for an aggregate.
-pub fn window_function(function: &dyn WindowExpr) -> Option<&WindowUDFExpr> {
-    function.as_any().downcast_ref::<StandardWindowExpr>()?.get_standard_func_expr().as_any().downcast_ref()
-}
-
 fn is_exact_aggregate(function: &AggregateFunctionExpr, input: &Schema) -> bool {
     let arguments = function.expressions();
     let all = |test: fn(&DataType) -> bool| arguments.iter().all(|arg| arg.data_type(input).is_ok_and(|t| test(&t)));
@@ -49,11 +44,4 @@ fn is_exact_aggregate(function: &AggregateFunctionExpr, input: &Schema) -> bool 
 /// Whether values that are equal cannot be told apart, as 0.0 and -0.0 can, so that it is no matter which is kept.
 pub fn has_plain_equality(fields: &[FieldRef]) -> bool {
     fields.iter().all(|field| is_plain(field.data_type()))
-}
-
-pub fn is_plain(data_type: &DataType) -> bool {
-    match data_type {
-        DataType::Dictionary(_, values) => is_plain(values),
-        other => !other.is_floating() && !other.is_nested(),
-    }
 }

@@ -10,11 +10,11 @@ use datafusion::physical_expr::split_conjunction;
 use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::windows::BoundedWindowAggExec;
+use holdfast_plan::graph::{SortKey, TopRows};
+use holdfast_plan::inspect::{is_plain, window_function};
+use holdfast_plan::template::{Exec, Expr, Template};
 
 use super::columns::column_index;
-use super::repeatable::{is_plain, window_function};
-use crate::graph::{SortKey, TopRows};
-use crate::template::{Exec, Expr, Template};
 
 /// With more, few rows would be dropped.
 const MOST_ROWS: u64 = 10_000;

@@ -4,12 +4,13 @@
 //! files. A task that takes one stretch of ids from each table has every row that it needs. The stretches come from the
 //! pinned files' statistics, so every attempt of the task reads the same rows.
 
+use holdfast_plan::body::{Action, LeftKey, Meeting, Operator, Port};
+use holdfast_plan::graph::{Join, Kind, NodeIndex, Origin};
+
 use super::fragment::{Fragment, Source, Spread};
 use super::join::{LEFT, RIGHT};
 use super::stretches::{self, Hand, Member, Stretch, common, hull};
 use super::{Decided, Walk};
-use crate::body::{Action, LeftKey, Meeting, Operator, Port};
-use crate::graph::{Join, Kind, NodeIndex, Origin};
 
 /// How a column of `node` comes from tables that lie in its order.
 struct Descent<'a> {

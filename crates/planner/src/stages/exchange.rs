@@ -2,16 +2,16 @@
 
 use std::sync::Arc;
 
+use holdfast_plan::body::{Action, Body, Operator, Port, Routing};
+use holdfast_plan::graph::{Kind, NodeIndex};
+use holdfast_plan::template::EncodedSchema;
 use holdfast_protocol::{Repeatability, Sink, Stage, StageId, StageSizes, codec};
 use itertools::Itertools;
 
 use super::fragment::{Fragment, HashKeys, Source, Spread};
 use super::progress::{Kept, Layout};
 use super::{Decided, Waiting, Walk};
-use crate::body::{Action, Body, Operator, Port, Routing};
 use crate::explain::Account;
-use crate::graph::{Kind, NodeIndex};
-use crate::template::EncodedSchema;
 
 impl Walk<'_> {
     /// All of the node's rows in one task.

@@ -3,13 +3,13 @@
 //! A filter is not a value that the coordinator holds. A task that applies it reads the left side's stage, as it
 //! would a broadcast, so the filter comes from the same winners as the join's rows, and lineage covers it.
 
+use holdfast_plan::body::{Action, KeyFilter, Operator};
+use holdfast_plan::graph::{Join, Kind, NodeIndex, Origin, ScanColumn};
 use holdfast_protocol::StageId;
 
 use super::exchange::Size;
 use super::fragment::Fragment;
 use super::{Decided, Walk};
-use crate::body::{Action, KeyFilter, Operator};
-use crate::graph::{Join, Kind, NodeIndex, Origin, ScanColumn};
 
 /// A filter on its way down the graph.
 #[derive(Clone, Copy, Debug)]

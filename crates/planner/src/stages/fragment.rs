@@ -2,11 +2,11 @@
 
 use std::ops::Range;
 
+use holdfast_plan::body::{Action, Operator, Port};
+use holdfast_plan::graph::{Node, NodeIndex, Origin};
 use holdfast_protocol::StageId;
 
 use super::stretches::Hand;
-use crate::body::{Action, Operator, Port};
-use crate::graph::{Node, NodeIndex, Origin};
 
 #[derive(Clone, Copy, Debug)]
 pub enum Source {

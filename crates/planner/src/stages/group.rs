@@ -1,9 +1,10 @@
 //! Brings rows with equal keys together for an aggregate or a window, with as few shuffles as will do.
 
+use holdfast_plan::body::Action;
+use holdfast_plan::graph::{Kind, NodeIndex, Shrink};
+
 use super::fragment::{Fragment, Spread};
 use super::{Decided, Walk};
-use crate::body::Action;
-use crate::graph::{Kind, NodeIndex, Shrink};
 
 /// Some of a grouping's keys, by which a coarser grouping above wants the rows. One shuffle by them serves both.
 pub(super) struct Narrowed {

@@ -4,13 +4,13 @@
 //! the right side is joined where it is made, without ever being shuffled. So it is if the left can be `sent` to it.
 //! Otherwise both are partitioned.
 
+use holdfast_plan::body::{Action, Meeting};
+use holdfast_plan::graph::{Join, NodeIndex};
 use holdfast_protocol::StageId;
 
 use super::exchange::Size;
 use super::fragment::{Fragment, HashKeys, Spread};
 use super::{Decided, Walk};
-use crate::body::{Action, Meeting};
-use crate::graph::{Join, NodeIndex};
 
 pub(super) const LEFT: usize = 0;
 pub(super) const RIGHT: usize = 1;

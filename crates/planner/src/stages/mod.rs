@@ -31,12 +31,12 @@ use holdfast_protocol::{PlanStep, Repeatability, Sink, Stage, StageId, codec};
 pub use progress::Progress;
 pub use sizing::Sizing;
 
-use crate::body::{Action, Meeting, Operator, Port, Routing};
 use crate::explain::{self, Figures};
-use crate::graph::{Graph, Kind, NodeIndex, Shrink};
 use filters::Pushed;
 use fragment::{Fragment, Source, Spread};
 use group::Narrowed;
+use holdfast_plan::body::{Action, Meeting, Operator, Port, Routing};
+use holdfast_plan::graph::{Graph, Kind, NodeIndex, Shrink};
 use survey::Survey;
 
 /// The answer depends on a stage that has not finished.
@@ -260,15 +260,5 @@ impl<'a> Walk<'a> {
 
     fn bytes(&self, index: NodeIndex, rows: f64) -> u64 {
         (rows * f64::from(self.graph.nodes[index].row_bytes)) as u64
-    }
-}
-
-impl Shrink {
-    fn rows_per_task(self) -> f64 {
-        match self {
-            Self::Groups => f64::INFINITY,
-            Self::Totals => 1.0,
-            Self::Any(rows) | Self::First(rows) => rows as f64,
-        }
     }
 }

@@ -1,13 +1,13 @@
 //! A large ORDER BY: sample the rows, choose ranges, and let each task of the result sort one range.
 
+use holdfast_plan::body::{Action, Operator, Routing};
+use holdfast_plan::graph::{NodeIndex, SortKey};
 use holdfast_protocol::{Repeatability, StageId};
 
 use super::exchange::Size;
 use super::fragment::{Fragment, Spread};
 use super::progress::Layout;
 use super::{Decided, Walk};
-use crate::body::{Action, Operator, Routing};
-use crate::graph::{NodeIndex, SortKey};
 
 /// Enough for ranges that are even to within about a tenth.
 const SAMPLES_PER_RANGE: u64 = 100;

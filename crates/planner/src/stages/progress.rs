@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
+use holdfast_plan::graph::{Graph, NodeIndex};
 use holdfast_protocol::{StageId, StageSizes};
 use serde::{Deserialize, Serialize};
 
 use crate::explain::{self, Account};
-use crate::graph::{Graph, NodeIndex};
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Progress {

@@ -7,14 +7,14 @@
 
 use std::ops::Range;
 
+use holdfast_plan::body::{Port, Routing};
+use holdfast_plan::graph::NodeIndex;
 use holdfast_protocol::StageId;
 
 use super::fragment::Fragment;
 use super::progress::{Kept, Layout};
 use super::stretches::{Hand, MAX_UNEVENNESS, Stretch};
 use super::{Walk, sizing};
-use crate::body::{Port, Routing};
-use crate::graph::NodeIndex;
 
 impl Walk<'_> {
     /// Ends the fragment as a stage with a partition for each of `hands`.

@@ -2,7 +2,9 @@
 
 use std::ops::Range;
 
-use holdfast_catalog::Split;
+use holdfast_plan::body::{Assignment, Port};
+use holdfast_plan::graph::{Kind, NodeIndex, Scan};
+use holdfast_plan::split::Split;
 use holdfast_protocol::{Read, Task, codec};
 
 use super::Walk;
@@ -10,8 +12,6 @@ use super::fragment::{Source, Spread};
 use super::progress::Kept;
 use super::stretches::Hand;
 use super::weights::{even_runs, in_turn};
-use crate::body::{Assignment, Port};
-use crate::graph::{Kind, NodeIndex, Scan};
 
 /// What one task gets.
 #[derive(Default)]

@@ -2,12 +2,13 @@
 
 use std::ops::RangeInclusive;
 
-use holdfast_catalog::{Clustering, Split};
+use holdfast_plan::graph::Scan;
+use holdfast_plan::split::Split;
+use holdfast_tables::clustering::Clustering;
 use itertools::Itertools;
 
 use super::Sizing;
 use super::weights::even_runs;
-use crate::graph::Scan;
 
 pub type Stretch = RangeInclusive<i64>;
 

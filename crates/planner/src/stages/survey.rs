@@ -1,7 +1,8 @@
 //! What can be said of each node before any stage runs.
 
+use holdfast_plan::graph::{Graph, Kind, NodeIndex};
+
 use super::Sizing;
-use crate::graph::{Graph, Kind, NodeIndex};
 
 pub struct Survey {
     mentions: Vec<u32>,

@@ -1,11 +1,12 @@
 //! A LIMIT without an order scans its table in growing waves, and stops once it has enough.
 
+use holdfast_plan::body::{Action, Routing};
+use holdfast_plan::graph::{Kind, NodeIndex, Shrink};
+use holdfast_protocol::{Repeatability, StageId};
+
 use super::fragment::{Fragment, Source, Spread};
 use super::progress::Layout;
 use super::{Decided, Walk};
-use crate::body::{Action, Routing};
-use crate::graph::{Kind, NodeIndex, Shrink};
-use holdfast_protocol::{Repeatability, StageId};
 
 /// Each wave ends this many times as far into the table as the last.
 const GROWTH: usize = 4;

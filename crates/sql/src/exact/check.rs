@@ -5,10 +5,10 @@ use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, lit};
 use datafusion::optimizer::AnalyzerRule;
+use holdfast_functions::legacy::rewrite::rewrite_expressions;
 
-use super::arithmetic::Operation;
+use super::Operation;
 use super::round;
-use crate::rewrite::rewrite_expressions;
 
 /// Replaces integer and decimal `+`, `-`, `*`, shifts and negation with functions that fail on overflow, and `round` of a
 /// double with ours. It runs after type coercion, when operand types are known, and before constant folding,

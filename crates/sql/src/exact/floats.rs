@@ -20,7 +20,7 @@ use datafusion::optimizer::AnalyzerRule;
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 use datafusion::sql::sqlparser::ast::BinaryOperator;
 
-use super::arithmetic::Operation;
+use super::Operation;
 
 /// Functions whose arguments are all cast to one type.
 const UNIFYING: [&str; 8] = ["coalesce", "nvl", "nvl2", "nullif", "greatest", "least", "make_array", "array"];

@@ -1,14 +1,10 @@
 //! Bounds on a query's size, so that no text can exhaust a node's stack, memory or time while it is planned.
 
-mod functions;
-mod long_text;
 mod plan;
 mod text;
 
 use datafusion::common::DataFusionError;
-pub use functions::bound;
 use holdfast_protocol::{ErrorCode, QueryError};
-pub use long_text::string_agg;
 pub use plan::check_plan;
 pub use text::{check_statement, check_tokens};
 

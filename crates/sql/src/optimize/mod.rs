@@ -24,7 +24,7 @@ use crate::repair::{
     refuse_correlated,
 };
 use estimate::Estimate;
-pub use gathering::{gathered_count, is_private, list_functions};
+pub use gathering::is_private;
 
 /// DataFusion's rules, and ours that belong in its loop.
 pub fn rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {

@@ -7,8 +7,7 @@ use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::{BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, Operator, cast};
 use datafusion::optimizer::AnalyzerRule;
-
-use crate::rewrite::rewrite_expressions;
+use holdfast_functions::legacy::rewrite::rewrite_expressions;
 
 /// Runs after coercion. Where every side of a comparison was cast to nanoseconds and none has any, microseconds do.
 #[derive(Debug)]

@@ -12,9 +12,9 @@ use datafusion::logical_expr::expr::Exists;
 use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{Expr, LogicalPlan, Projection, Subquery, when};
 use datafusion::optimizer::AnalyzerRule;
+use holdfast_functions::legacy::rewrite::rewrite_expressions;
 
 use super::subqueries::{cannot_be_joined, is_correlated_total};
-use crate::rewrite::rewrite_expressions;
 
 /// Of an expression that is written out. Each derived table could double it.
 const MAX_PARTS: usize = 500;

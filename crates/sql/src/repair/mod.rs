@@ -1,7 +1,6 @@
 //! Shapes of query that DataFusion gets wrong or fails on, each rewritten into one that it gets right, or refused.
 
 mod correlations;
-mod date_defaults;
 mod false_keys;
 mod far_dates;
 mod having;
@@ -11,18 +10,16 @@ mod multisets;
 mod namesakes;
 mod patterns;
 mod pushdown;
-mod range_keys;
 mod refusals;
-mod span_products;
-mod spans;
 mod subqueries;
 mod text_numbers;
 mod time_formats;
 mod using;
 mod wire;
 
+use holdfast_functions::legacy::{range_keys, span_products, spans};
+
 pub use correlations::NameCorrelatedKeys;
-pub use date_defaults::with_text_as_dates;
 pub use false_keys::{RULES_THAT_TRUST_KEYS, TablesWithoutKeys, WithoutKeys};
 pub use far_dates::CompareInMicroseconds;
 pub use having::FoldHaving;
@@ -32,10 +29,10 @@ pub use multisets::NumberCopies;
 pub use namesakes::tell_namesakes_apart;
 pub use patterns::KeepBackslashes;
 pub use pushdown::PushDownFilterSafely;
-pub use range_keys::{WidenRangeKeys, range_key};
+pub use range_keys::WidenRangeKeys;
 pub use refusals::RefuseMisreadings;
-pub use span_products::{MultiplyIntervals, multiply_interval};
-pub use spans::{JustifyDifferences, KeepHoursOfDates, span_functions};
+pub use span_products::MultiplyIntervals;
+pub use spans::{JustifyDifferences, KeepHoursOfDates};
 pub use subqueries::{
     CompareWithTotals, NameSubqueryValues, ProjectSubqueryValues, blame_correlation, refuse_correlated,
 };

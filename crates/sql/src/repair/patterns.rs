@@ -7,8 +7,7 @@ use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::Operator::{RegexIMatch, RegexMatch, RegexNotIMatch, RegexNotMatch, StringConcat};
 use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, binary_expr, lit};
 use datafusion::optimizer::AnalyzerRule;
-
-use crate::rewrite::rewrite_expressions;
+use holdfast_functions::legacy::rewrite::rewrite_expressions;
 
 /// Runs before type coercion.
 #[derive(Debug)]

@@ -9,10 +9,10 @@ use datafusion::logical_expr::Operator::{Eq, Gt, GtEq, Lt, LtEq, NotEq};
 use datafusion::logical_expr::expr::WindowFunctionParams;
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, WindowFrameBound, WindowFrameUnits};
 use datafusion::optimizer::AnalyzerRule;
+use holdfast_functions::legacy::rewrite::rewrite_expressions;
 
 use super::spans::has_hours;
 use super::text_numbers;
-use crate::rewrite::rewrite_expressions;
 
 const CHOOSING: [&str; 7] = ["coalesce", "nvl", "nvl2", "nullif", "greatest", "least", "make_array"];
 

@@ -8,8 +8,7 @@ use datafusion::common::{DataFusionError, Result, not_impl_err};
 use datafusion::logical_expr::expr::Exists;
 use datafusion::logical_expr::{Expr, LogicalPlan, Operator, Projection, Subquery, binary_expr};
 use datafusion::optimizer::{AnalyzerRule, ApplyOrder, OptimizerConfig, OptimizerRule};
-
-use crate::rewrite::rewrite_expressions;
+use holdfast_functions::legacy::rewrite::rewrite_expressions;
 
 /// Gives the value of an `IN` or `ANY` subquery a name of its own.
 ///

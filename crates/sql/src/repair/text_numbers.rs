@@ -9,9 +9,8 @@ use datafusion::common::{DFSchema, Result, not_impl_err};
 use datafusion::logical_expr::Operator::{Eq, Gt, GtEq, IsDistinctFrom, IsNotDistinctFrom, Lt, LtEq, NotEq};
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Subquery, cast};
 use datafusion::optimizer::AnalyzerRule;
+use holdfast_functions::legacy::rewrite::rewrite_expressions;
 use itertools::Itertools;
-
-use crate::rewrite::rewrite_expressions;
 
 /// Holds every decimal of 38 digits, wherever its point is.
 const WIDEST: DataType = DataType::Decimal256(76, 38);

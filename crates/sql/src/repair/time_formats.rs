@@ -6,8 +6,7 @@ use datafusion::common::tree_node::Transformed;
 use datafusion::common::{Result, not_impl_err};
 use datafusion::logical_expr::{Expr, LogicalPlan, lit};
 use datafusion::optimizer::AnalyzerRule;
-
-use crate::rewrite::rewrite_expressions;
+use holdfast_functions::legacy::rewrite::rewrite_expressions;
 
 /// Runs before type coercion.
 #[derive(Debug)]

@@ -4,8 +4,7 @@ use std::io::Read;
 
 use bytes::Bytes;
 use flate2::bufread::DeflateDecoder;
-
-use crate::error::Parsed;
+use holdfast_tables::error::Parsed;
 
 /// A few damaged bytes can claim any size. Writers end a block at some tens of kilobytes, or at worst with the file.
 const MOST_EXPANDED_BYTES: usize = 1 << 30;

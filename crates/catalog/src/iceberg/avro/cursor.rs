@@ -1,7 +1,8 @@
 //! Reads Avro's binary encoding in place. A value of another shape than was asked for is an error, never a guess.
 
+use holdfast_tables::error::Parsed;
+
 use super::shape::Shape;
-use crate::error::Parsed;
 
 const CUT_OFF: &str = "it ends in the middle of a value";
 const MISMATCH: &str = "a field is not of the type that Iceberg gives it";

@@ -12,7 +12,7 @@ use bytes::Bytes;
 pub use self::codec::{Block, Codec};
 pub use self::cursor::Cursor;
 pub use self::shape::Shape;
-use crate::error::Parsed;
+use holdfast_tables::error::Parsed;
 
 const MAGIC: &[u8] = b"Obj\x01";
 const MARKER_BYTES: usize = 16;

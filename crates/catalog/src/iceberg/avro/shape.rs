@@ -2,9 +2,8 @@
 
 use std::collections::HashMap;
 
+use holdfast_tables::error::Parsed;
 use serde_json::Value;
-
-use crate::error::Parsed;
 
 /// A name stands for a copy of its type, so a short schema could otherwise stand for a huge one.
 const MOST_TYPES: usize = 2_000;

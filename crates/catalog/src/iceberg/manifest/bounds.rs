@@ -6,11 +6,11 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, BinaryArray, BinaryViewArray, BooleanArray, PrimitiveArray};
 use arrow::compute::cast;
 use arrow::datatypes::{ArrowPrimitiveType, DataType, Decimal128Type, Float32Type, Float64Type, Int32Type, Int64Type};
+use holdfast_tables::error::Parsed;
+use holdfast_tables::prune::Bounds;
 use iceberg::spec::{Datum, PrimitiveLiteral, PrimitiveType, Schema};
 
-use crate::error::Parsed;
 use crate::iceberg::types;
-use crate::prune::Bounds;
 
 /// Of one column in one file.
 #[derive(Clone, Copy, Default)]

@@ -3,6 +3,8 @@
 use std::collections::HashMap;
 
 use bytes::Bytes;
+use holdfast_tables::error::Parsed;
+use holdfast_tables::prune::Bounds;
 use iceberg::spec::{
     DataContentType, Datum, FormatVersion, ManifestFile, ManifestMetadata, ManifestStatus, PrimitiveLiteral,
     PrimitiveType, SchemaRef, Transform,
@@ -10,9 +12,7 @@ use iceberg::spec::{
 
 use super::bounds::BoundsBuilder;
 use super::entry::{Entry, Partition};
-use crate::error::Parsed;
 use crate::iceberg::avro::{Block, Codec, Container, Cursor, Shape};
-use crate::prune::Bounds;
 
 // The ids that Iceberg's specification gives to the fields that we need.
 const STATUS: i32 = 0;

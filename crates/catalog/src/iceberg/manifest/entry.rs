@@ -1,10 +1,10 @@
 //! What a manifest says of one file, apart from the bounds of its columns.
 
+use holdfast_tables::error::{Result, unsupported};
+use holdfast_tables::file::{PinnedFile, Version};
 use iceberg::spec::{DataContentType, DataFileFormat, PrimitiveLiteral};
 
-use crate::error::{Result, unsupported};
 use crate::iceberg::location::Locator;
-use crate::split::{PinnedFile, Version};
 
 /// A value for each field of a partition spec.
 pub type Partition = Vec<Option<PrimitiveLiteral>>;

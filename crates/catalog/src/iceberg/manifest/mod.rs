@@ -20,10 +20,10 @@ pub use self::entry::{Entry, Partition};
 use super::avro::Block;
 use super::location::Locator;
 use super::{off_thread, types};
-use crate::error::{Result, corrupt, decoding, internal, unsupported};
-use crate::prune::Bounds;
-use crate::schema::TableColumn;
-use crate::storage::{Storage, parse_address};
+use holdfast_tables::error::{Result, corrupt, decoding, internal, unsupported};
+use holdfast_tables::prune::Bounds;
+use holdfast_tables::schema::TableColumn;
+use holdfast_tables::storage::{Storage, parse_address};
 
 const CACHE_BYTES: u64 = 256 << 20;
 /// A manifest is decoded on several threads, in parts of this size, each of which takes a few milliseconds.

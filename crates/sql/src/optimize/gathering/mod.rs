@@ -3,9 +3,6 @@
 //! DataFusion keeps an object for each such group, which costs over ten microseconds a row. Its plain `array_agg` is
 //! columnar. So the values are gathered by that, with their sort keys beside them, and each list is finished afterwards.
 
-mod count;
-mod functions;
-
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::common::{Column, DFSchema, Result};
@@ -13,11 +10,11 @@ use datafusion::functions::core::expr_fn::r#struct;
 use datafusion::functions_aggregate::array_agg::array_agg_udaf;
 use datafusion::logical_expr::expr::{AggregateFunction, AggregateFunctionParams};
 use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan, Projection, cast, lit};
+use functions::{joined, sorted};
+use holdfast_functions::legacy::gathered_count::gathered_count;
+use holdfast_functions::legacy::lists as functions;
 
 use super::estimate::Estimate;
-pub use count::gathered_count;
-pub use functions::list_functions;
-use functions::{joined, sorted};
 
 /// No memory pool sees the joining, so it must not add much to what was gathered.
 const MAX_SEPARATOR_BYTES: usize = 16;

@@ -3,7 +3,6 @@
 //! Arrow goes by their bits. That parts 0.0 from -0.0 and a month from 30 days, and puts the NaN that arithmetic makes
 //! before every number, but the one that is written as a literal after them. So each is given its one plain form first.
 
-mod floats;
 mod groups;
 
 use arrow::datatypes::DataType;
@@ -14,10 +13,10 @@ use datafusion::logical_expr::expr_rewriter::normalize_col;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, SortExpr, cast};
 use datafusion::optimizer::AnalyzerRule;
-pub use floats::plain_float;
+pub use holdfast_functions::legacy::plain_float::plain_float;
 
 use super::spans::{INTERVAL, by_length, is_mixed_interval, justify_interval};
-use crate::rewrite::rewrite_expressions;
+use holdfast_functions::legacy::rewrite::rewrite_expressions;
 
 /// Runs after type coercion, and before constants are folded.
 #[derive(Debug)]

@@ -3,13 +3,13 @@
 mod sample;
 mod writer;
 
+use holdfast_tables::error::Parsed;
 use iceberg::spec::{Datum, Literal, ManifestContentType, ManifestEntry, NestedField};
 use serde_json::{Value, json};
 
 use self::decode::DELETED_PATH;
 use self::sample::Sample;
 use super::*;
-use crate::error::Parsed;
 use crate::iceberg::avro::{Cursor, Shape};
 use crate::iceberg::types;
 

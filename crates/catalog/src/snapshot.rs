@@ -1,0 +1,37 @@
+//! What every table format provides.
+
+use std::fmt::Debug;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use datafusion::common::Statistics;
+use holdfast_plan::split::Split;
+use holdfast_tables::clustering::Clustering;
+use holdfast_tables::error::Result;
+use holdfast_tables::prune::Pruner;
+use holdfast_tables::schema::TableColumn;
+
+/// One state of a table, which later writes do not change.
+#[async_trait]
+pub trait Snapshot: Debug + Send + Sync {
+    fn columns(&self) -> &[TableColumn];
+
+    /// Estimates only. Nothing is marked exact, so the optimizer can never answer a query from them.
+    fn statistics(&self) -> &Statistics;
+
+    /// The splits that `pruner` cannot rule out. Its schema has the table's columns at the positions in `read`.
+    async fn splits(&self, read: &[usize], pruner: &Pruner) -> Result<Pruned>;
+}
+
+pub struct Pruned {
+    pub splits: Vec<Split>,
+    /// For each column that is read, if its bounds are known in every extent.
+    pub clusterings: Vec<Option<Clustering>>,
+}
+
+/// Where a snapshot was found.
+#[async_trait]
+pub trait Origin: Send + Sync {
+    /// Whether the snapshot is still its table's current one, as far as can be told.
+    async fn is_current(&self, snapshot: &Arc<dyn Snapshot>) -> bool;
+}

@@ -1,0 +1,130 @@
+//! GROUP BY with DataFusion's accumulators, but our own table of groups and our own rule for when to empty it.
+//!
+//! It cannot spill, and takes only the common cases. DataFusion's operator runs the rest, and every attempt after one
+//! that ran out of memory.
+
+mod grouping;
+pub mod keys;
+mod sets;
+
+use std::sync::Arc;
+
+use datafusion::arrow::array::{ArrayRef, RecordBatch};
+use datafusion::common::Result;
+use datafusion::common::cast::as_boolean_array;
+use datafusion::execution::TaskContext;
+use datafusion::execution::memory_pool::MemoryConsumer;
+use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode, aggregate_expressions, evaluate_many};
+use datafusion::physical_plan::empty::EmptyExec;
+use datafusion::physical_plan::{ExecutionPlan, collect};
+use futures::{StreamExt, TryStreamExt, stream};
+use holdfast_plan::template::{Exec, Expr};
+
+use super::batches::{Batches, coalesced, sliced};
+use super::stand_in::{self, with_inputs};
+use grouping::{Grouping, Rows, Terms};
+use sets::Sets;
+
+pub fn stand_in(operator: &Exec) -> Option<stand_in::Run> {
+    operator.downcast_ref::<AggregateExec>().filter(|aggregate| is_common(aggregate))?;
+    Some(Arc::new(|operator, context| {
+        let aggregate = operator.downcast_ref::<AggregateExec>().expect("it stands in only for an aggregate");
+        let steps = stream::try_unfold(Some(Run::new(Arc::new(aggregate.clone()), context)?), async |run| match run {
+            Some(run) => run.step().await.map(Some),
+            None => Ok(None),
+        });
+        Ok(steps.map_ok(|batches| stream::iter(batches).map(Ok)).try_flatten().boxed())
+    }))
+}
+
+fn is_common(aggregate: &AggregateExec) -> bool {
+    let (groups, schema) = (aggregate.group_expr(), aggregate.schema());
+    let keys = &schema.fields()[..groups.expr().len()];
+    // An operator above may count on the order that DataFusion's would keep.
+    aggregate.properties().output_ordering().is_none()
+        && !keys.is_empty()
+        && keys.iter().all(|key| keys::is_supported(key.data_type()))
+        && aggregate.aggr_expr().iter().all(|f| f.groups_accumulator_supported() && f.order_bys().is_empty())
+        && match aggregate.mode() {
+            AggregateMode::Partial => true,
+            AggregateMode::Final | AggregateMode::Single => !groups.has_grouping_set(),
+            _ => false,
+        }
+}
+
+/// One execution.
+struct Run {
+    aggregate: Arc<AggregateExec>,
+    context: Arc<TaskContext>,
+    input: Batches,
+    arguments: Vec<Vec<Expr>>,
+    grouping: Grouping,
+    sets: Option<Sets>,
+    saw_rows: bool,
+}
+
+impl Run {
+    fn new(aggregate: Arc<AggregateExec>, context: Arc<TaskContext>) -> Result<Self> {
+        let (groups, mode, schema) = (aggregate.group_expr(), *aggregate.mode(), aggregate.schema());
+        let keys = schema.fields()[..groups.expr().len()].to_vec();
+        let partial = mode == AggregateMode::Partial;
+        let reservation = MemoryConsumer::new("groups").register(context.memory_pool());
+        let sets = groups.has_grouping_set().then(|| Sets::new(&aggregate, &reservation)).transpose()?;
+        Ok(Self {
+            input: coalesced(aggregate.input().execute(0, Arc::clone(&context))?),
+            arguments: aggregate_expressions(aggregate.aggr_expr(), &mode, keys.len())?,
+            grouping: Grouping::new(keys, aggregate.aggr_expr().to_vec(), partial, reservation)?,
+            sets,
+            saw_rows: false,
+            aggregate,
+            context,
+        })
+    }
+
+    /// Takes in one batch, or the end of the input, and gives what then comes out.
+    async fn step(mut self) -> Result<(Vec<RecordBatch>, Option<Self>)> {
+        let batch = self.input.try_next().await?;
+        let ended = batch.is_none();
+        let grouped = match batch {
+            Some(batch) if batch.num_rows() == 0 => None,
+            Some(batch) => self.add(&batch)?,
+            None if !self.saw_rows && self.sets.is_some() => {
+                // The set of no columns has a group even now, and DataFusion knows what is in it.
+                let nothing = Arc::new(EmptyExec::new(self.aggregate.input().schema()));
+                return Ok((collect(with_inputs(self.aggregate, vec![nothing])?, self.context).await?, None));
+            }
+            None => self.grouping.drain()?,
+        };
+        let made: Vec<Vec<ArrayRef>> = match &mut self.sets {
+            Some(sets) => sets.add(grouped, ended)?,
+            None => grouped.into_iter().map(Rows::into_columns).collect(),
+        };
+        let (batch_rows, mut batches) = (self.context.session_config().batch_size(), Vec::new());
+        for columns in made {
+            batches.extend(sliced(RecordBatch::try_new(self.aggregate.schema(), columns)?, batch_rows));
+        }
+        Ok((batches, (!ended).then_some(self)))
+    }
+
+    fn add(&mut self, batch: &RecordBatch) -> Result<Option<Rows>> {
+        self.saw_rows = true;
+        let evaluate = |expr: &Expr| expr.evaluate(batch)?.into_array(batch.num_rows());
+        let keys = self.aggregate.group_expr().expr().iter().map(|(key, _)| evaluate(key)).collect::<Result<_>>()?;
+        if *self.aggregate.mode() == AggregateMode::Final {
+            let values = evaluate_many(&self.arguments, batch)?;
+            return self.grouping.add(Rows { count: batch.num_rows(), keys, values }, Terms::States);
+        }
+        let (mut values, mut filters) = (Vec::new(), Vec::new());
+        for (arguments, filter) in self.arguments.iter().zip(self.aggregate.filter_expr()) {
+            let filter = filter.as_ref().map(evaluate).transpose()?;
+            // An argument may fail on the very rows that its FILTER leaves out.
+            let argument = |expr: &Expr| match filter.as_deref().map(as_boolean_array).transpose()? {
+                Some(wanted) => expr.evaluate_selection(batch, wanted)?.into_array(batch.num_rows()),
+                None => evaluate(expr),
+            };
+            values.push(arguments.iter().map(argument).collect::<Result<_>>()?);
+            filters.push(filter);
+        }
+        self.grouping.add(Rows { count: batch.num_rows(), keys, values }, Terms::Arguments(&filters))
+    }
+}

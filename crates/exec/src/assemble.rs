@@ -1,0 +1,229 @@
+//! Puts a stage's operators together over one task's splits and reads.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use datafusion::arrow::array::{RecordBatch, StringArray};
+use datafusion::arrow::compute::concat_batches;
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::{DataFusionError, Result, ScalarValue, internal_datafusion_err};
+use datafusion::execution::TaskContext;
+use datafusion::logical_expr::physical_planning_context::{ScalarSubqueryResults, SubqueryIndex};
+use datafusion::physical_expr::LexRequirement;
+use datafusion::physical_optimizer::PhysicalOptimizerRule;
+use datafusion::physical_optimizer::filter_pushdown::FilterPushdown;
+use datafusion::physical_plan::aggregates::AggregateExec;
+use datafusion::physical_plan::joins::HashJoinExec;
+use datafusion::physical_plan::recursive_query::RecursiveQueryExec;
+use datafusion::physical_plan::sorts::sort::SortExec;
+use datafusion::physical_plan::work_table::WorkTableExec;
+use futures::future::BoxFuture;
+use futures::{FutureExt, TryStreamExt};
+use holdfast_plan::body::{Action, Assignment, Operator, Port, text_schema};
+use holdfast_plan::graph::NodeIndex;
+use holdfast_plan::template::{Exec, Expr, Template};
+use holdfast_protocol::{ErrorCode, Generation, QueryError, StageId};
+
+use super::band_join;
+use super::broadcast::{Broadcast, Charged};
+use super::stand_in::{take_over, with_inputs};
+use super::union::ConcatExec;
+use super::{
+    DECODING, Input, TaskCounters, TaskEnv, aggregate, range_partition, runtime_filter, sort, source, top_n, window,
+};
+
+pub struct Assembler {
+    pub context: Arc<TaskContext>,
+    pub env: TaskEnv,
+    /// The stage and the history of it that each port reads.
+    pub sources: HashMap<Port, (StageId, Generation)>,
+    /// Whether an earlier attempt ran out of memory.
+    pub frugal: bool,
+    pub inputs: HashMap<Port, Arc<dyn Input>>,
+    pub assignment: Assignment,
+    /// The subqueries that have been evaluated. Each is evaluated once, however many operators use it.
+    pub scalars: HashMap<NodeIndex, ScalarValue>,
+    /// The left side of each aligned join whose right side is being put together.
+    pub held: HashMap<NodeIndex, Arc<Charged<RecordBatch>>>,
+    pub counters: TaskCounters,
+}
+
+impl Assembler {
+    /// A plan that is ready to execute.
+    pub async fn plan(&mut self, operator: &Operator) -> Result<Exec> {
+        let plan = self.operator(operator).await?;
+        self.tune(plan, operator)
+    }
+
+    pub(crate) fn tune(&self, plan: Exec, operator: &Operator) -> Result<Exec> {
+        let mut recursive = false;
+        operator.for_each(&mut |part| recursive |= matches!(part.action, Action::Recursive { .. }));
+        if recursive {
+            // A dynamic filter that one round left behind would be wrong for the next.
+            return Ok(plan);
+        }
+        let plan = plan.transform_up(|operator| Ok(sort::without_large_heap(operator, self.frugal))).data()?;
+        // Dynamic filters only skip rows that a join or a top-k in this same task would drop.
+        let plan = match plan.exists(|operator| Ok(has_nested_key(operator)))? {
+            true => plan,
+            false => FilterPushdown::new_post_optimization().optimize(plan, self.context.session_config().options())?,
+        };
+        let plan = plan.transform_down(fuse_aggregates).data()?;
+        let offers = [aggregate::stand_in, band_join::stand_in, sort::stand_in, window::stand_in];
+        let plan = if self.frugal { plan } else { take_over(plan, &offers)? };
+        plan.transform_up(sort::with_compact_input).data()
+    }
+
+    /// For inputs that are known to be small.
+    pub async fn collect(&mut self, operator: &Operator) -> Result<RecordBatch> {
+        let plan = self.plan(operator).await?;
+        let batches: Vec<_> = plan.execute(0, Arc::clone(&self.context))?.try_collect().await?;
+        Ok(concat_batches(&plan.schema(), &batches)?)
+    }
+
+    pub(crate) fn operator<'a>(&'a mut self, operator: &'a Operator) -> BoxFuture<'a, Result<Exec>> {
+        async move {
+            match &operator.action {
+                Action::Scan { port, spec } => {
+                    let splits = self.assignment.splits.iter().find(|(own, _)| own == port);
+                    let (_, splits) = splits.ok_or_else(|| internal_datafusion_err!("a scan was given no splits"))?;
+                    Ok(Arc::new(self.env.scans.scan(spec, splits.clone(), &DECODING)?) as Exec)
+                }
+                Action::Read { port, schema } => {
+                    let input = self.inputs.get(port).ok_or_else(|| internal_datafusion_err!("a read has no input"))?;
+                    let (input, schema) = (Arc::clone(input), schema.decode()?);
+                    source::from_fn(Arc::clone(&schema), move |_| Ok(input.open(Arc::clone(&schema))))
+                }
+                Action::Apply(template) => {
+                    let inputs = self.operators(&operator.inputs).await?;
+                    with_required_sorts(self.decode(template, operator, inputs).await?)
+                }
+                Action::Filter(filter) => self.filter(operator, filter).await,
+                Action::Contenders(top) => Ok(top_n::of(self.operator(&operator.inputs[0]).await?, top)),
+                Action::NotNull(column) => runtime_filter::not_null(self.operator(&operator.inputs[0]).await?, *column),
+                Action::Stretch { port, column, joins } => {
+                    let scan = self.operator(&operator.inputs[0]).await?;
+                    self.stretch(scan, *port, *column, joins)
+                }
+                Action::Join { template, build, meeting } => self.join(operator, template, *build, *meeting).await,
+                Action::Union { port, schema } => {
+                    let branch = self.assignment.branches.iter().find(|(own, _)| own == port);
+                    let branches = branch.map_or(&operator.inputs[..], |(_, one)| &operator.inputs[*one..=*one]);
+                    Ok(Arc::new(ConcatExec::new(schema.decode()?, self.operators(branches).await?)) as Exec)
+                }
+                Action::Recursive { name, distinct, schema } => {
+                    let (seed, step) =
+                        (self.operator(&operator.inputs[0]).await?, self.operator(&operator.inputs[1]).await?);
+                    Ok(Arc::new(RecursiveQueryExec::try_new(name.clone(), schema.decode()?, seed, step, *distinct)?)
+                        as Exec)
+                }
+                Action::WorkTable { name, schema, projection } => {
+                    Ok(Arc::new(WorkTableExec::new(name.clone(), schema.decode()?, Some(projection.clone()))?) as Exec)
+                }
+                Action::Sample { stride } => {
+                    range_partition::sample(self.operator(&operator.inputs[0]).await?, *stride)
+                }
+                Action::Bounds { keys, ranges } => source::from_batch(range_partition::bounds(
+                    &self.collect(&operator.inputs[0]).await?,
+                    keys,
+                    *ranges,
+                )?),
+                Action::Text(lines) => {
+                    let lines = Arc::new(StringArray::from_iter_values(lines));
+                    source::from_batch(RecordBatch::try_new(text_schema(), vec![lines])?)
+                }
+            }
+        }
+        .boxed()
+    }
+
+    pub(crate) async fn operators(&mut self, operators: &[Operator]) -> Result<Vec<Exec>> {
+        let mut plans = Vec::new();
+        for operator in operators {
+            plans.push(self.operator(operator).await?);
+        }
+        Ok(plans)
+    }
+
+    pub(crate) async fn broadcast(&mut self, read: &Operator) -> Result<Broadcast> {
+        let source = if let Action::Read { port, .. } = &read.action { self.sources.get(port) } else { None };
+        let source = *source.ok_or_else(|| internal_datafusion_err!("a broadcast is not a read"))?;
+        Ok(Broadcast { source, plan: self.operator(read).await?, context: Arc::clone(&self.context) })
+    }
+
+    pub(crate) async fn decode(&mut self, template: &Template, operator: &Operator, inputs: Vec<Exec>) -> Result<Exec> {
+        let values = ScalarSubqueryResults::new(operator.scalars.iter().map(|(n, _)| n + 1).max().unwrap_or(0));
+        for (number, subquery) in &operator.scalars {
+            values.set(SubqueryIndex::new(*number), self.scalar(subquery).await?)?;
+        }
+        template.decode(inputs, values, &DECODING)
+    }
+
+    async fn scalar(&mut self, subquery: &Operator) -> Result<ScalarValue> {
+        if let Some(value) = self.scalars.get(&subquery.node) {
+            return Ok(value.clone());
+        }
+        let plan = self.plan(subquery).await?;
+        let mut batches = plan.execute(0, Arc::clone(&self.context))?;
+        let (mut rows, mut value) = (0, ScalarValue::try_new_null(plan.schema().field(0).data_type())?);
+        while let Some(batch) = batches.try_next().await? {
+            rows += batch.num_rows();
+            if rows > 1 {
+                let error = QueryError::new(ErrorCode::InvalidValue, "a scalar subquery returned more than one row");
+                return Err(DataFusionError::External(Box::new(error)));
+            }
+            if batch.num_rows() == 1 {
+                value = ScalarValue::try_from_array(batch.column(0), 0)?;
+            }
+        }
+        self.scalars.insert(subquery.node, value.clone());
+        Ok(value)
+    }
+}
+
+/// Sorts each input that does not come in the order that the operator needs, as a window's does not.
+pub(crate) fn with_required_sorts(operator: Exec) -> Result<Exec> {
+    let required = operator.required_input_ordering();
+    if required.iter().all(Option::is_none) {
+        return Ok(operator);
+    }
+    let mut inputs = Vec::new();
+    for (input, required) in operator.children().into_iter().cloned().zip(required) {
+        let order = required.map(|required| required.into_single());
+        inputs.push(match order {
+            Some(order) if !is_plainly_sorted(&input, &order) => {
+                // The concatenation forgets what was known of the input's order, so that the sort really happens.
+                Arc::new(SortExec::new(order.into(), Arc::new(ConcatExec::new(input.schema(), vec![input]))))
+            }
+            _ => input,
+        });
+    }
+    with_inputs(operator, inputs)
+}
+
+/// DataFusion can also infer an order through casts and equal columns, but its windows then fail to find it.
+fn is_plainly_sorted(input: &Exec, required: &LexRequirement) -> bool {
+    input.properties().output_ordering().is_some_and(|given| {
+        given.len() >= required.len()
+            && given.iter().zip(required.iter()).all(|(given, required)| given.satisfy(required, &input.schema()))
+    })
+}
+
+/// The bounds of a dynamic filter on rows or lists are found in one order and tested in another, if those hold NULLs.
+fn has_nested_key(operator: &Exec) -> bool {
+    let is_nested = |key: &Expr| key.data_type(&operator.children()[0].schema()).is_ok_and(|is| is.is_nested());
+    let join = operator.downcast_ref::<HashJoinExec>();
+    let sort = operator.downcast_ref::<SortExec>();
+    join.is_some_and(|join| join.on().iter().any(|(key, _)| is_nested(key)))
+        || sort.is_some_and(|sort| sort.expr().iter().any(|key| is_nested(&key.expr)))
+}
+
+/// A final aggregate straight above its partial one needs only one table. Grouping sets are better left in two.
+fn fuse_aggregates(operator: Exec) -> Result<Transformed<Exec>> {
+    let beneath =
+        operator.downcast_ref::<AggregateExec>().and_then(|last| last.input().downcast_ref::<AggregateExec>());
+    if beneath.is_some_and(|partial| !partial.group_expr().has_grouping_set()) {
+        return AggregateExec::try_combine_partial_final(operator);
+    }
+    Ok(Transformed::no(operator))
+}

@@ -1,0 +1,225 @@
+//! A join without keys, in which a column of one side must lie between two of the other.
+//!
+//! DataFusion tries every pair of rows. Here that column is sorted, and each pair of bounds finds its stretch by binary
+//! search. The whole condition is still tested on the pairs that are found.
+
+mod points;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use datafusion::arrow::array::{AsArray, RecordBatch, RecordBatchOptions, UInt32Array, new_null_array};
+use datafusion::arrow::compute::{filter, take};
+use datafusion::arrow::datatypes::{DataType, SchemaRef};
+use datafusion::common::cast::as_boolean_array;
+use datafusion::common::{JoinSide, JoinType, Result};
+use datafusion::execution::TaskContext;
+use datafusion::logical_expr::Operator::{Gt, GtEq, Lt, LtEq};
+use datafusion::physical_expr::expressions::{BinaryExpr, Column};
+use datafusion::physical_expr::split_conjunction;
+use datafusion::physical_plan::joins::NestedLoopJoinExec;
+use datafusion::physical_plan::joins::utils::JoinFilter;
+use futures::{StreamExt, TryStreamExt, stream};
+use holdfast_plan::template::{Exec, Expr};
+use itertools::Itertools;
+
+use crate::batches::{Batches, coalesced};
+use crate::broadcast::{self, Charged};
+use crate::stand_in::Run;
+use points::Points;
+
+/// The sides, as indexes.
+const HELD: usize = 0;
+const STREAMED: usize = 1;
+
+/// A side, and a column of it.
+type Place = (usize, usize);
+
+struct Band {
+    point: Place,
+    /// The least and the greatest, in the side that has not the point.
+    bounds: [usize; 2],
+    filter: JoinFilter,
+    /// For each side, whether its rows without a match are given too.
+    keeps_unmatched: [bool; 2],
+    columns: Vec<Place>,
+    schema: SchemaRef,
+}
+
+pub fn stand_in(operator: &Exec) -> Option<Run> {
+    let band = Arc::new(Band::of(operator)?);
+    Some(Arc::new(move |operator, context| {
+        let start = Joining::start(Arc::clone(&band), operator.children().into_iter().cloned().collect(), context);
+        let steps = |joining| {
+            stream::try_unfold(joining, async |mut joining: Joining| Ok(joining.next().await?.map(|it| (it, joining))))
+        };
+        Ok(stream::once(start).map_ok(steps).try_flatten().boxed())
+    }))
+}
+
+impl Band {
+    fn of(operator: &Exec) -> Option<Self> {
+        let join = operator.downcast_ref::<NestedLoopJoinExec>()?;
+        let keeps_unmatched = match join.join_type() {
+            _ if operator.properties().output_ordering().is_some() || operator.fetch().is_some() => return None,
+            JoinType::Inner => [false, false],
+            JoinType::Left => [true, false],
+            JoinType::Right => [false, true],
+            JoinType::Full => [true, true],
+            _ => return None,
+        };
+        let filter = join.filter()?.clone();
+        let orders = split_conjunction(filter.expression()).into_iter().filter_map(|term| order(term, &filter));
+        let orders = orders.collect_vec();
+        let (&(low, point), &(_, high)) = orders.iter().cartesian_product(&orders).find(|(a, b)| a.1 == b.0)?;
+
+        let widths = [join.left(), join.right()].map(|input| input.schema().fields().len());
+        let all = [HELD, STREAMED].into_iter().flat_map(|side| (0..widths[side]).map(move |at| (side, at)));
+        let all = all.collect_vec();
+        let columns = match join.projection() {
+            Some(kept) => kept.iter().map(|column| all[*column]).collect(),
+            None => all,
+        };
+        Some(Self { point, bounds: [low.1, high.1], filter, keeps_unmatched, columns, schema: operator.schema() })
+    }
+
+    /// Those of the pairs that meet the condition. `rows` has the numbers of their rows in each side.
+    fn matching(&self, sides: [&RecordBatch; 2], rows: [Vec<u32>; 2]) -> Result<[UInt32Array; 2]> {
+        let rows = rows.map(UInt32Array::from);
+        let tested = self.filter.column_indices().iter().map(|column| {
+            let side = usize::from(column.side == JoinSide::Right);
+            take(sides[side].column(column.index), &rows[side], None)
+        });
+        let tested = RecordBatch::try_new(Arc::clone(self.filter.schema()), tested.try_collect()?)?;
+        let verdicts = self.filter.expression().evaluate(&tested)?.into_array(tested.num_rows())?;
+        let kept = |side: usize| -> Result<UInt32Array> {
+            Ok(filter(&rows[side], as_boolean_array(&verdicts)?)?.as_primitive().clone())
+        };
+        Ok([kept(HELD)?, kept(STREAMED)?])
+    }
+
+    /// A side that is not given is padded with NULLs.
+    fn output(&self, sides: [Option<(&RecordBatch, &UInt32Array)>; 2], count: usize) -> Result<RecordBatch> {
+        let columns = self.columns.iter().zip(self.schema.fields()).map(|(&(side, at), field)| match sides[side] {
+            Some((batch, rows)) => take(batch.column(at), rows, None),
+            None => Ok(new_null_array(field.data_type(), count)),
+        });
+        let options = RecordBatchOptions::new().with_row_count(Some(count));
+        Ok(RecordBatch::try_new_with_options(Arc::clone(&self.schema), columns.try_collect()?, &options)?)
+    }
+}
+
+/// The lesser and the greater, if the term compares a column of each side, in a type that sorts as it compares.
+fn order(term: &Expr, filter: &JoinFilter) -> Option<(Place, Place)> {
+    let comparison = term.downcast_ref::<BinaryExpr>()?;
+    let operand = |expr: &Expr| {
+        let at = expr.downcast_ref::<Column>()?.index();
+        let column = &filter.column_indices()[at];
+        Some(((usize::from(column.side == JoinSide::Right), column.index), filter.schema().field(at).data_type()))
+    };
+    let ((left, data_type), (right, other_type)) = (operand(comparison.left())?, operand(comparison.right())?);
+    let is_time = matches!(data_type, DataType::Date32 | DataType::Timestamp(..));
+    let is_sortable = data_type.is_integer() || data_type.is_decimal() || data_type.is_string() || is_time;
+    match comparison.op() {
+        _ if left.0 == right.0 || data_type != other_type || !is_sortable => None,
+        Lt | LtEq => Some((left, right)),
+        Gt | GtEq => Some((right, left)),
+        _ => None,
+    }
+}
+
+/// One execution.
+struct Joining {
+    band: Arc<Band>,
+    batch_rows: usize,
+    held: Arc<Charged<RecordBatch>>,
+    /// `None` once it has ended.
+    input: Option<Batches>,
+    streamed: RecordBatch,
+    points: Points,
+    /// What is left to try for the streamed batch.
+    stretches: Vec<(u32, Range<usize>)>,
+    matched: [Vec<bool>; 2],
+}
+
+impl Joining {
+    async fn start(band: Arc<Band>, inputs: Vec<Exec>, context: Arc<TaskContext>) -> Result<Self> {
+        let held = broadcast::collect(&inputs[HELD], &context, context.memory_pool()).await?;
+        let streamed = RecordBatch::new_empty(inputs[STREAMED].schema());
+        Ok(Self {
+            batch_rows: context.session_config().batch_size(),
+            input: Some(coalesced(inputs[STREAMED].execute(0, context)?)),
+            points: Points::sort([&held.value, &streamed][band.point.0].column(band.point.1))?,
+            stretches: Vec::new(),
+            matched: [vec![false; held.value.num_rows()], Vec::new()],
+            streamed,
+            held,
+            band,
+        })
+    }
+
+    async fn next(&mut self) -> Result<Option<RecordBatch>> {
+        loop {
+            // One batch can make work for minutes, and a task is cancelled only when it yields.
+            tokio::task::coop::consume_budget().await;
+            let made = if !self.stretches.is_empty() {
+                self.try_pairs()?
+            } else if !self.matched[STREAMED].is_empty() {
+                self.unmatched(STREAMED)?
+            } else if self.input.is_some() {
+                self.read().await?;
+                continue;
+            } else if !self.matched[HELD].is_empty() {
+                self.unmatched(HELD)?
+            } else {
+                return Ok(None);
+            };
+            if made.num_rows() > 0 {
+                return Ok(Some(made));
+            }
+        }
+    }
+
+    async fn read(&mut self) -> Result<()> {
+        let Some(mut input) = self.input.take() else { return Ok(()) };
+        let Some(batch) = input.try_next().await? else { return Ok(()) };
+        let (side, column) = self.band.point;
+        if side == STREAMED {
+            self.points = Points::sort(batch.column(column))?;
+        }
+        let bounded = [&self.held.value, &batch][1 - side];
+        self.stretches = self.points.stretches(self.band.bounds.map(|bound| bounded.column(bound)))?;
+        self.matched[STREAMED] = vec![false; batch.num_rows()];
+        (self.input, self.streamed) = (Some(input), batch);
+        Ok(())
+    }
+
+    fn try_pairs(&mut self) -> Result<RecordBatch> {
+        let (mut rows, side) = ([Vec::new(), Vec::new()], self.band.point.0);
+        while rows[side].len() < self.batch_rows
+            && let Some((row, stretch)) = self.stretches.pop()
+        {
+            let end = stretch.end.min(stretch.start + self.batch_rows - rows[side].len());
+            rows[side].extend_from_slice(&self.points.rows.values()[stretch.start..end]);
+            rows[1 - side].resize(rows[side].len(), row);
+            self.stretches.extend((end < stretch.end).then_some((row, end..stretch.end)));
+        }
+        let rows = self.band.matching([&self.held.value, &self.streamed], rows)?;
+        for (matched, rows) in self.matched.iter_mut().zip(&rows) {
+            rows.values().iter().for_each(|row| matched[*row as usize] = true);
+        }
+        self.band
+            .output([Some((&self.held.value, &rows[HELD])), Some((&self.streamed, &rows[STREAMED]))], rows[HELD].len())
+    }
+
+    /// Settles up to a batch of the side's rows, from the end.
+    fn unmatched(&mut self, side: usize) -> Result<RecordBatch> {
+        let first = self.matched[side].len().saturating_sub(self.batch_rows);
+        let settled = (first as u32..).zip(self.matched[side].drain(first..));
+        let kept = settled.filter(|(_, matched)| !matched && self.band.keeps_unmatched[side]);
+        let rows: UInt32Array = kept.map(|(row, _)| row).collect_vec().into();
+        let mut sides = [None, None];
+        sides[side] = Some(([&self.held.value, &self.streamed][side], &rows));
+        self.band.output(sides, rows.len())
+    }
+}

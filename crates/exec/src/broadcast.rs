@@ -1,0 +1,161 @@
+//! What the tasks of one query on one worker make once, and all use: broadcast rows, hash tables and key sets.
+
+use std::any::Any;
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use datafusion::arrow::array::RecordBatch;
+use datafusion::arrow::compute::concat_batches;
+use datafusion::common::utils::memory::{RecordBatchMemoryCounter, get_record_batch_memory_size};
+use datafusion::common::{Result, internal_datafusion_err};
+use datafusion::execution::TaskContext;
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryPool, MemoryReservation};
+use futures::TryStreamExt;
+use holdfast_plan::graph::NodeIndex;
+use holdfast_plan::template::Exec;
+use holdfast_protocol::{Generation, StageId};
+use parking_lot::Mutex;
+
+use super::hash_join::Table;
+use super::runtime_filter::key_set::KeySet;
+
+/// The task that is fetching may be waiting for a rebuild. The worker knows that of it, and lends its slot out, but
+/// cannot know it of a task that waits here. So that one soon fetches for itself.
+const PATIENCE: Duration = Duration::from_secs(1);
+
+/// What no task holds is kept this long for the next task of its stage.
+const LINGER: Duration = Duration::from_millis(500);
+
+/// All of a stage's rows. Under one history they are the same for every reader, since no join reads a stage that is
+/// merely `Equivalent`.
+pub struct Broadcast {
+    pub source: (StageId, Generation),
+    pub plan: Exec,
+    pub context: Arc<TaskContext>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Product {
+    Rows,
+    KeySet { column: usize },
+    Table { join: NodeIndex },
+}
+
+type Made = Arc<dyn Any + Send + Sync>;
+
+struct Slot {
+    made: Arc<tokio::sync::Mutex<Option<Made>>>,
+    wanted_at: Instant,
+}
+
+pub struct SharedBuilds {
+    pool: Arc<dyn MemoryPool>,
+    slots: Mutex<HashMap<(StageId, Generation, Product), Slot>>,
+}
+
+/// Charged to the pool for as long as anyone holds it.
+#[derive(Debug)]
+pub struct Charged<T> {
+    pub value: T,
+    _reservation: MemoryReservation,
+}
+
+impl SharedBuilds {
+    pub fn new(pool: Arc<dyn MemoryPool>) -> Self {
+        Self { pool, slots: Mutex::default() }
+    }
+
+    pub(crate) async fn rows(&self, broadcast: &Broadcast) -> Result<Arc<Charged<RecordBatch>>> {
+        self.once(broadcast, Product::Rows, collect(&broadcast.plan, &broadcast.context, &self.pool)).await
+    }
+
+    pub(crate) async fn key_set(&self, broadcast: &Broadcast, column: usize) -> Result<Arc<KeySet>> {
+        let build = async {
+            let key = |batch: &RecordBatch| Arc::clone(batch.column(column));
+            let (stage, history) = broadcast.source;
+            let wanted_whole = self.slots.lock().contains_key(&(stage, history, Product::Rows));
+            let keys: Vec<_> = if wanted_whole {
+                vec![key(&self.rows(broadcast).await?.value)]
+            } else {
+                broadcast
+                    .plan
+                    .execute(0, Arc::clone(&broadcast.context))?
+                    .map_ok(|batch| key(&batch))
+                    .try_collect()
+                    .await?
+            };
+            Ok(Arc::new(KeySet::new(&keys)?))
+        };
+        self.once(broadcast, Product::KeySet { column }, build).await
+    }
+
+    pub(crate) async fn table(
+        &self,
+        broadcast: &Broadcast,
+        join: NodeIndex,
+        keys: &[usize],
+        nulls_match: bool,
+    ) -> Result<Arc<Table>> {
+        let build = async {
+            let reservation = MemoryConsumer::new("broadcast join").register(&self.pool);
+            Ok(Arc::new(Table::build(self.rows(broadcast).await?, keys, nulls_match, reservation)?))
+        };
+        self.once(broadcast, Product::Table { join }, build).await
+    }
+
+    /// Drops what no task has wanted lately. A task that still uses it has it from its own reference.
+    pub(crate) fn release_idle(&self) {
+        self.slots.lock().retain(|_, slot| slot.wanted_at.elapsed() < LINGER || slot.is_in_use());
+    }
+
+    async fn once<T: Any + Send + Sync>(
+        &self,
+        broadcast: &Broadcast,
+        product: Product,
+        make: impl Future<Output = Result<Arc<T>>>,
+    ) -> Result<Arc<T>> {
+        let slot = {
+            let mut slots = self.slots.lock();
+            let empty = || Slot { made: Arc::default(), wanted_at: Instant::now() };
+            let slot = slots.entry((broadcast.source.0, broadcast.source.1, product)).or_insert_with(empty);
+            slot.wanted_at = Instant::now();
+            Arc::clone(&slot.made)
+        };
+        let Ok(mut slot) = tokio::time::timeout(PATIENCE, slot.lock()).await else {
+            return make.await;
+        };
+        let made = match &*slot {
+            Some(made) => Arc::clone(made),
+            None => Arc::clone(slot.insert(make.await?)),
+        };
+        made.downcast().map_err(|_| internal_datafusion_err!("two shared builds have one name"))
+    }
+}
+
+/// All of a plan's rows as one batch.
+pub async fn collect(
+    plan: &Exec,
+    context: &Arc<TaskContext>,
+    pool: &Arc<dyn MemoryPool>,
+) -> Result<Arc<Charged<RecordBatch>>> {
+    let reservation = MemoryConsumer::new("rows of a join").register(pool);
+    let (mut stream, mut batches) = (plan.execute(0, Arc::clone(context))?, Vec::new());
+    let mut counter = RecordBatchMemoryCounter::new();
+    while let Some(batch) = stream.try_next().await? {
+        reservation.try_grow(counter.count_batch(&batch))?;
+        batches.push(batch);
+    }
+    // For a moment they are there twice.
+    reservation.try_grow(reservation.size())?;
+    let value = concat_batches(&plan.schema(), &batches)?;
+    drop(batches);
+    reservation.resize(get_record_batch_memory_size(&value));
+    Ok(Arc::new(Charged { value, _reservation: reservation }))
+}
+
+impl Slot {
+    fn is_in_use(&self) -> bool {
+        self.made.try_lock().map_or(true, |made| made.as_ref().is_some_and(|made| Arc::strong_count(made) > 1))
+    }
+}

@@ -1,0 +1,9 @@
+//! The hash join: a table that is built once, and an operator that streams the other side past it.
+
+mod codes;
+mod exec;
+mod probe;
+mod table;
+
+pub use exec::ProbeExec;
+pub use table::Table;

@@ -1,0 +1,266 @@
+//! Streams one side of a join past the table of the other.
+
+use std::sync::Arc;
+
+use datafusion::arrow::array::{
+    Array, ArrayRef, AsArray, BooleanArray, RecordBatch, RecordBatchOptions, UInt32Array, new_null_array,
+};
+use datafusion::arrow::buffer::BooleanBuffer;
+use datafusion::arrow::compute::kernels::cmp::not_distinct;
+use datafusion::arrow::compute::take;
+use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::common::{JoinType, Result};
+use holdfast_plan::template::Expr;
+
+use super::table::{END, Link, Table};
+
+/// How many pairs are made at a time. One row may match millions.
+const BATCH_PAIRS: usize = 8192;
+
+#[derive(Clone, Copy, Debug)]
+pub enum Source {
+    Table(usize),
+    Probe(usize),
+    /// Whether the row has a match.
+    Mark,
+}
+
+/// Columns drawn from both sides.
+#[derive(Debug)]
+pub struct Columns {
+    pub schema: SchemaRef,
+    pub sources: Vec<Source>,
+}
+
+/// A join, as seen with the table on its left.
+#[derive(Debug)]
+pub struct Spec {
+    pub join_type: JoinType,
+    pub probe_keys: Vec<usize>,
+    /// What a pair must satisfy besides having equal keys.
+    pub condition: Option<(Expr, Columns)>,
+    pub output: Columns,
+}
+
+impl Spec {
+    fn gives_pairs(&self) -> bool {
+        matches!(self.join_type, JoinType::Inner | JoinType::Left | JoinType::Right | JoinType::Full)
+    }
+}
+
+/// Which rows of one side come out by themselves, once it is known whether they have a match.
+#[derive(Clone, Copy, PartialEq)]
+enum Alone {
+    None,
+    Matched,
+    Unmatched,
+    All,
+}
+
+impl Alone {
+    fn of_left(join_type: JoinType) -> Self {
+        match join_type {
+            JoinType::LeftSemi => Self::Matched,
+            JoinType::Left | JoinType::Full | JoinType::LeftAnti => Self::Unmatched,
+            JoinType::LeftMark => Self::All,
+            _ => Self::None,
+        }
+    }
+
+    fn flags(self, rows: usize) -> Vec<bool> {
+        vec![false; if self == Self::None { 0 } else { rows }]
+    }
+
+    /// The rows from `start` on that come out, and their marks.
+    fn pick(self, matched: &[bool], start: usize) -> (UInt32Array, BooleanArray) {
+        let wanted = |row: &usize| self == Self::All || matched[*row] == (self == Self::Matched);
+        let rows = (0..matched.len()).filter(wanted).map(|row| (start + row) as u32);
+        let marks = if self == Self::All { matched } else { &[] };
+        (UInt32Array::from_iter_values(rows), BooleanArray::new(BooleanBuffer::from(marks), None))
+    }
+}
+
+/// Rows by number, side by side. A side that is absent is NULL.
+struct Picked {
+    table: Option<UInt32Array>,
+    probe: Option<UInt32Array>,
+    marks: Option<BooleanArray>,
+}
+
+pub struct Prober {
+    spec: Arc<Spec>,
+    table: Arc<Table>,
+    /// Empty unless the join's type needs it, as is `probe_matched`.
+    table_matched: Vec<bool>,
+    table_rows_finished: usize,
+    batch: Option<RecordBatch>,
+    probe_matched: Vec<bool>,
+    /// For each row of the batch, the next row of the table to pair it with.
+    links: Vec<Link>,
+    /// The rows before this one have no more pairs.
+    row: usize,
+}
+
+impl Prober {
+    pub fn new(spec: Arc<Spec>, table: Arc<Table>) -> Self {
+        let table_matched = Alone::of_left(spec.join_type).flags(table.rows.value.num_rows());
+        Self {
+            spec,
+            table,
+            table_matched,
+            table_rows_finished: 0,
+            batch: None,
+            probe_matched: vec![],
+            links: vec![],
+            row: 0,
+        }
+    }
+
+    pub fn has_batch(&self) -> bool {
+        self.batch.is_some()
+    }
+
+    pub fn start(&mut self, batch: RecordBatch) -> Result<()> {
+        let keys: Vec<_> = self.spec.probe_keys.iter().map(|key| Arc::clone(batch.column(*key))).collect();
+        self.links = self.table.find(&keys, batch.num_rows())?;
+        self.probe_matched = Alone::of_left(self.spec.join_type.swap()).flags(batch.num_rows());
+        (self.row, self.batch) = (0, Some(batch));
+        Ok(())
+    }
+
+    /// Does a bounded amount of work on the batch.
+    pub fn step(&mut self) -> Result<Option<RecordBatch>> {
+        if self.row == self.links.len() {
+            let (rows, marks) = Alone::of_left(self.spec.join_type.swap()).pick(&self.probe_matched, 0);
+            let alone = self.output(&Picked { table: None, probe: Some(rows), marks: Some(marks) });
+            self.batch = None;
+            return alone;
+        }
+        let pairs = self.candidates();
+        let (table, probe) = self.confirm(pairs)?;
+        for (flags, rows) in [(&mut self.table_matched, &table), (&mut self.probe_matched, &probe)] {
+            if !flags.is_empty() {
+                rows.values().iter().for_each(|row| flags[*row as usize] = true);
+            }
+        }
+        if !self.spec.gives_pairs() {
+            return Ok(None);
+        }
+        self.output(&Picked { table: Some(table), probe: Some(probe), marks: None })
+    }
+
+    /// After the last batch, gives the table's rows that come out by themselves, until there are none.
+    pub fn finish(&mut self) -> Result<Option<RecordBatch>> {
+        while self.table_rows_finished < self.table_matched.len() {
+            let start = self.table_rows_finished;
+            self.table_rows_finished = (start + BATCH_PAIRS).min(self.table_matched.len());
+            let matched = &self.table_matched[start..self.table_rows_finished];
+            let (rows, marks) = Alone::of_left(self.spec.join_type).pick(matched, start);
+            if let Some(batch) = self.output(&Picked { table: Some(rows), probe: None, marks: Some(marks) })? {
+                return Ok(Some(batch));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The next pairs with equal codes.
+    fn candidates(&mut self) -> (Vec<u32>, Vec<u32>) {
+        let certain = self.table.is_exact() && self.spec.condition.is_none();
+        let gives_pairs = self.spec.gives_pairs();
+        let one_is_enough = !gives_pairs && self.table_matched.is_empty();
+        if self.table.is_unique() || (certain && one_is_enough) {
+            self.row = self.links.len();
+            return first_pairs(&self.links);
+        }
+        let (mut table, mut probe) = (Vec::with_capacity(BATCH_PAIRS), Vec::with_capacity(BATCH_PAIRS));
+        while self.row < self.links.len() && table.len() < BATCH_PAIRS {
+            let mut link = self.links[self.row];
+            if one_is_enough && self.probe_matched[self.row] {
+                link = END;
+            }
+            if certain && !gives_pairs && link != END && self.table_matched[link as usize - 1] {
+                // An earlier row with this key has been through the whole chain.
+                link = END;
+            }
+            while link != END && table.len() < BATCH_PAIRS {
+                table.push(link - 1);
+                probe.push(self.row as u32);
+                link = self.table.after(link);
+            }
+            self.links[self.row] = link;
+            self.row += usize::from(link == END);
+        }
+        (table, probe)
+    }
+
+    /// Keeps the pairs that really match. The condition sees only those whose keys are equal.
+    fn confirm(&self, (table, probe): (Vec<u32>, Vec<u32>)) -> Result<(UInt32Array, UInt32Array)> {
+        let (mut table, mut probe) = (UInt32Array::from(table), UInt32Array::from(probe));
+        if let (false, Some(batch)) = (self.table.is_exact(), &self.batch) {
+            for (keys, probe_key) in self.table.keys.iter().zip(&self.spec.probe_keys) {
+                let equal = not_distinct(&take(keys, &table, None)?, &take(batch.column(*probe_key), &probe, None)?)?;
+                (table, probe) = (keep(table, &equal), keep(probe, &equal));
+            }
+        }
+        if let (Some((condition, columns)), false) = (&self.spec.condition, table.is_empty()) {
+            let picked = Picked { table: Some(table.clone()), probe: Some(probe.clone()), marks: None };
+            let holds = condition.evaluate(&self.gather(columns, &picked)?)?.into_array(table.len())?;
+            (table, probe) = (keep(table, holds.as_boolean()), keep(probe, holds.as_boolean()));
+        }
+        Ok((table, probe))
+    }
+
+    fn output(&self, picked: &Picked) -> Result<Option<RecordBatch>> {
+        (picked.len() > 0).then(|| self.gather(&self.spec.output, picked)).transpose()
+    }
+
+    fn gather(&self, columns: &Columns, picked: &Picked) -> Result<RecordBatch> {
+        let is_whole = |rows: &&UInt32Array| {
+            rows.len() == self.links.len()
+                && rows.values().iter().zip(0..).fold(true, |all, (row, n)| all & (*row == n))
+        };
+        let whole_batch = picked.probe.as_ref().filter(is_whole).is_some();
+        let column = |(index, source): (usize, &Source)| -> Result<ArrayRef> {
+            Ok(match (*source, picked, &self.batch) {
+                (Source::Table(column), Picked { table: Some(rows), .. }, _) => {
+                    take(self.table.rows.value.column(column), rows, None)?
+                }
+                (Source::Probe(column), _, Some(batch)) if whole_batch => Arc::clone(batch.column(column)),
+                (Source::Probe(column), Picked { probe: Some(rows), .. }, Some(batch)) => {
+                    take(batch.column(column), rows, None)?
+                }
+                (Source::Mark, Picked { marks: Some(marks), .. }, _) => Arc::new(marks.clone()),
+                _ => new_null_array(columns.schema.field(index).data_type(), picked.len()),
+            })
+        };
+        let arrays = columns.sources.iter().enumerate().map(column).collect::<Result<_>>()?;
+        let options = RecordBatchOptions::new().with_row_count(Some(picked.len()));
+        Ok(RecordBatch::try_new_with_options(Arc::clone(&columns.schema), arrays, &options)?)
+    }
+}
+
+impl Picked {
+    fn len(&self) -> usize {
+        self.table.as_ref().or(self.probe.as_ref()).map_or(0, Array::len)
+    }
+}
+
+/// Each row that has a link, with the row that it links to. The loop has no branch to mispredict.
+fn first_pairs(links: &[Link]) -> (Vec<u32>, Vec<u32>) {
+    let (mut table, mut probe, mut count) = (vec![0; links.len()], vec![0; links.len()], 0);
+    for (row, link) in links.iter().enumerate() {
+        (table[count], probe[count]) = (link.wrapping_sub(1), row as u32);
+        count += usize::from(*link != END);
+    }
+    table.truncate(count);
+    probe.truncate(count);
+    (table, probe)
+}
+
+fn keep(rows: UInt32Array, wanted: &BooleanArray) -> UInt32Array {
+    if wanted.true_count() == rows.len() {
+        return rows;
+    }
+    let wanted = wanted.nulls().map_or_else(|| wanted.values().clone(), |nulls| wanted.values() & nulls.inner());
+    UInt32Array::from_iter_values(wanted.set_indices().map(|pair| rows.value(pair)))
+}

@@ -1,0 +1,178 @@
+//! From a launch to a running DataFusion plan.
+//!
+//! A task's plan has one partition, and its leaves hold that task's splits and reads and nothing else. So no operator
+//! has a sibling to wait for, to share state with or to steal work from.
+
+mod aggregate;
+mod assemble;
+mod band_join;
+mod batches;
+mod broadcast;
+mod hash_join;
+mod integers;
+mod join;
+mod range_partition;
+mod runtime_filter;
+mod sort;
+mod source;
+mod stand_in;
+mod top_n;
+mod union;
+mod window;
+
+use std::collections::HashMap;
+use std::sync::{Arc, LazyLock, OnceLock};
+
+use datafusion::arrow::array::RecordBatch;
+use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::common::{Result, internal_datafusion_err};
+use datafusion::execution::TaskContext;
+use datafusion::execution::runtime_env::RuntimeEnv;
+use datafusion::physical_plan::metrics::MetricsSet;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use holdfast_protocol::{Launch, codec};
+use holdfast_scan::ScanReader;
+use holdfast_shuffle::{Route, Routed};
+use parking_lot::Mutex;
+
+pub use batches::Batches;
+pub use broadcast::SharedBuilds;
+
+use assemble::Assembler;
+use holdfast_plan::body::{Assignment, Body, Routing};
+use holdfast_plan::template::Exec;
+use range_partition::Ranges;
+
+/// The rows of one of a task's reads.
+pub trait Input: Send + Sync {
+    /// May be called never, or several times.
+    fn open(&self, schema: SchemaRef) -> Batches;
+}
+
+/// What a worker lends to a task.
+#[derive(Clone)]
+pub struct TaskEnv {
+    pub scans: Arc<ScanReader>,
+    /// Holds the task's memory pool and its folder for spills.
+    pub runtime: Arc<RuntimeEnv>,
+    pub shared: Arc<SharedBuilds>,
+}
+
+pub struct TaskPlan {
+    pub schema: SchemaRef,
+    pub batches: BoxStream<'static, Result<Routed>>,
+    pub metrics: TaskCounters,
+}
+
+/// What a task's operators have counted so far.
+#[derive(Clone, Default)]
+pub struct TaskCounters(Arc<Counted>);
+
+#[derive(Default)]
+struct Counted {
+    root: OnceLock<Exec>,
+    /// Of plans that ran while the root was put together. They are not kept, since they may hold tables.
+    earlier: Mutex<Vec<MetricsSet>>,
+}
+
+impl TaskCounters {
+    pub fn spilled_bytes(&self) -> u64 {
+        self.sum(MetricsSet::spilled_bytes)
+    }
+
+    /// Of table files, as stored.
+    pub fn scanned_bytes(&self) -> u64 {
+        self.sum(|metrics| Some(metrics.sum_by_name("scanned_bytes")?.as_usize()))
+    }
+
+    fn add_finished(&self, plan: &Exec) {
+        self.0.earlier.lock().extend(metrics_of(plan));
+    }
+
+    fn sum(&self, metric: impl Fn(&MetricsSet) -> Option<usize>) -> u64 {
+        let root = self.0.root.get().map(metrics_of).unwrap_or_default();
+        root.iter().chain(self.0.earlier.lock().iter()).filter_map(metric).sum::<usize>() as u64
+    }
+}
+
+fn metrics_of(plan: &Exec) -> Vec<MetricsSet> {
+    plan.children().into_iter().flat_map(metrics_of).chain(plan.metrics()).collect()
+}
+
+/// Nothing is read until the batches are polled. `inputs` has one for each of the task's reads.
+pub fn build_task(launch: &Launch, inputs: Vec<Arc<dyn Input>>, env: &TaskEnv) -> Result<TaskPlan> {
+    let malformed = |error| internal_datafusion_err!("task {} is malformed: {error}", launch.id);
+    let body: Body = codec::decode(&launch.body).map_err(malformed)?;
+    let assignment: Assignment = codec::decode(&launch.task.splits).map_err(malformed)?;
+    let assembler = Assembler {
+        context: task_context(&env.runtime),
+        env: env.clone(),
+        sources: body.inputs.iter().copied().zip(launch.inputs.iter().copied()).collect(),
+        frugal: launch.frugality > 0,
+        inputs: body.inputs.iter().copied().zip(inputs).collect(),
+        assignment,
+        scalars: HashMap::new(),
+        held: HashMap::new(),
+        counters: TaskCounters::default(),
+    };
+    let (schema, metrics) = (body.schema.decode()?, assembler.counters.clone());
+    let batches = stream::once(start(body, Arc::clone(&schema), assembler)).try_flatten().boxed();
+    Ok(TaskPlan { schema, batches, metrics })
+}
+
+async fn start(body: Body, schema: SchemaRef, mut assembler: Assembler) -> Result<BoxStream<'static, Result<Routed>>> {
+    let router = Router::new(body.routing, &mut assembler).await?;
+    let plan = assembler.plan(&body.root).await?;
+    assembler.env.shared.release_idle();
+    let batches = assembler.counters.0.root.get_or_init(|| plan).execute(0, assembler.context)?;
+    let routed = batches.map(move |batch| {
+        let batch = batches::conform(batch?, &schema)?;
+        Ok(Routed { route: router.route(&batch)?, batch })
+    });
+    Ok(routed.boxed())
+}
+
+enum Router {
+    Single,
+    Hash { keys: Vec<usize>, partitions: u32 },
+    Range(Ranges),
+    Stretches { key: usize, borders: Vec<i64> },
+}
+
+impl Router {
+    async fn new(routing: Routing, assembler: &mut Assembler) -> Result<Self> {
+        Ok(match routing {
+            Routing::Single => Self::Single,
+            Routing::Hash { keys, partitions } => Self::Hash { keys, partitions },
+            Routing::Stretches { key, borders } => Self::Stretches { key, borders },
+            Routing::Range { keys, bounds } => Self::Range(Ranges::new(keys, &assembler.collect(&bounds).await?)?),
+        })
+    }
+
+    fn route(&self, batch: &RecordBatch) -> Result<Route> {
+        Ok(match self {
+            Self::Single => Route::Partition(0),
+            Self::Hash { keys, partitions } => {
+                let keys: Vec<_> = keys.iter().map(|key| Arc::clone(batch.column(*key))).collect();
+                Route::by_hash(&keys, batch.num_rows(), 0..*partitions)?
+            }
+            Self::Stretches { key, borders } => Route::PerRow(range_partition::stretches(batch.column(*key), borders)?),
+            Self::Range(ranges) => Route::PerRow(ranges.of(batch)?),
+        })
+    }
+}
+
+/// For decoding plans. It knows every function, and copying those would be a large part of a small task.
+static DECODING: LazyLock<TaskContext> = LazyLock::new(|| {
+    let mut config = holdfast_functions::session().config().clone().with_target_partitions(1);
+    config.options_mut().execution.sort_spill_reservation_bytes = 2 << 20;
+    TaskContext::from(holdfast_functions::session()).with_session_config(config)
+});
+
+/// For running plans, which looks up no function.
+fn task_context(runtime: &Arc<RuntimeEnv>) -> Arc<TaskContext> {
+    let (session, scalar, higher_order, aggregate, window) = Default::default();
+    let config = DECODING.session_config().clone();
+    Arc::new(TaskContext::new(None, session, config, scalar, higher_order, aggregate, window, Arc::clone(runtime)))
+}

@@ -1,0 +1,88 @@
+//! Drops rows before they reach a join that would drop them, within the scan if there is one.
+
+pub mod key_set;
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use datafusion::common::{Result, internal_datafusion_err};
+use datafusion::logical_expr::Operator::{And, GtEq, LtEq};
+use datafusion::physical_expr::expressions::{BinaryExpr, Column, IsNotNullExpr, Literal};
+use datafusion::physical_plan::empty::EmptyExec;
+use datafusion::physical_plan::filter::FilterExec;
+use holdfast_plan::body::{KeyFilter, LeftKey, Operator, Port};
+use holdfast_plan::template::{Exec, Expr};
+use holdfast_scan::ScanExec;
+
+use self::key_set::{KeySet, MayMatch};
+use super::assemble::Assembler;
+use super::integers::typed;
+
+/// A filter that has more than this share of all values among its keys is not worth testing rows against.
+const MAX_SELECTIVITY: f64 = 0.9;
+
+impl Assembler {
+    pub(crate) async fn filter(&mut self, operator: &Operator, filter: &KeyFilter) -> Result<Exec> {
+        let keys = self.broadcast(&operator.inputs[1]).await?;
+        let set = self.env.shared.key_set(&keys, filter.key).await?;
+        let input = self.operator(&operator.inputs[0]).await?;
+        matching(input, filter.column, set, filter.nulls_match, filter.distinct)
+    }
+
+    pub(crate) fn stretch(&self, scan: Exec, port: Port, column: usize, joins: &[LeftKey]) -> Result<Exec> {
+        let stretch = self.assignment.stretches.iter().find(|(own, _)| *own == port);
+        let (_, stretch) = stretch.ok_or_else(|| internal_datafusion_err!("a scan was given no stretch"))?;
+        if stretch.is_empty() {
+            return Ok(Arc::new(EmptyExec::new(scan.schema())));
+        }
+        let test = between(&scan, column, stretch).ok_or_else(|| internal_datafusion_err!("a stretch does not fit"))?;
+        let mut rows = keep(scan, test)?;
+        // A frugal attempt joins by sorting, and so holds nothing.
+        for (held, key) in joins.iter().filter_map(|(join, key)| Some((self.held.get(join)?, *key))) {
+            let set = KeySet::new(std::slice::from_ref(held.value.column(key)))?;
+            rows = matching(rows, column, Arc::new(set), false, stretch.end().abs_diff(*stretch.start()))?;
+        }
+        Ok(rows)
+    }
+}
+
+pub fn not_null(input: Exec, column: usize) -> Result<Exec> {
+    let test = IsNotNullExpr::new(value(&input, column));
+    keep(input, Arc::new(test))
+}
+
+/// `values` is a guess at how many the column has.
+fn matching(input: Exec, column: usize, set: Arc<KeySet>, nulls_match: bool, values: u64) -> Result<Exec> {
+    if set.distinct() == 0 && !nulls_match {
+        return Ok(Arc::new(EmptyExec::new(input.schema())));
+    }
+    if set.distinct() as f64 > MAX_SELECTIVITY * values as f64 {
+        return Ok(input);
+    }
+    // This prunes row groups. The set passes nothing outside it, so it is no matter how far it is applied.
+    let hint = set.bounds().filter(|_| !nulls_match).and_then(|bounds| between(&input, column, &bounds));
+    let test = Arc::new(MayMatch { value: value(&input, column), set, nulls_match });
+    match (input.downcast_ref::<ScanExec>(), hint) {
+        (Some(scan), Some(hint)) => keep(Arc::new(scan.clone().with_hint(hint)?), test),
+        _ => keep(input, test),
+    }
+}
+
+fn keep(input: Exec, test: Expr) -> Result<Exec> {
+    Ok(match input.downcast_ref::<ScanExec>() {
+        Some(scan) => Arc::new(scan.clone().with_filter(test)?),
+        None => Arc::new(FilterExec::try_new(test, input)?),
+    })
+}
+
+fn between(input: &Exec, column: usize, bounds: &RangeInclusive<i64>) -> Option<Expr> {
+    let compare = |comparison, bound: &i64| {
+        let bound = Literal::new(typed(*bound, input.schema().field(column).data_type())?);
+        Some(Arc::new(BinaryExpr::new(value(input, column), comparison, Arc::new(bound))))
+    };
+    Some(Arc::new(BinaryExpr::new(compare(GtEq, bounds.start())?, And, compare(LtEq, bounds.end())?)))
+}
+
+fn value(input: &Exec, column: usize) -> Expr {
+    Arc::new(Column::new(input.schema().field(column).name(), column))
+}

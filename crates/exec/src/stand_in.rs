@@ -1,0 +1,94 @@
+//! Our own way to run one of DataFusion's operators, in its place in a plan.
+
+use std::fmt;
+use std::sync::Arc;
+
+use datafusion::common::Result;
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::physical_plan::metrics::MetricsSet;
+use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
+use datafusion::physical_plan::{
+    ChildrenPropertiesMode, DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties, ReplaceChildrenOptions,
+};
+use holdfast_plan::template::{Exec, Expr};
+
+use super::batches::Batches;
+use super::union::ConcatExec;
+
+/// Gives the operator's rows, in any order that it promises.
+pub type Run = Arc<dyn Fn(&Exec, Arc<TaskContext>) -> Result<Batches> + Send + Sync>;
+
+/// How we would run an operator, if we can do so faster.
+pub type Offer = fn(&Exec) -> Option<Run>;
+
+/// Replaces each of the plan's operators for which there is an offer.
+pub fn take_over(plan: Exec, offers: &[Offer]) -> Result<Exec> {
+    let replace = |original: Exec| {
+        Ok(match offers.iter().find_map(|offer| offer(&original)) {
+            Some(run) => Transformed::yes(Arc::new(StandIn { original, run }) as Exec),
+            None => Transformed::no(original),
+        })
+    };
+    plan.transform_up(replace).data()
+}
+
+/// A step of our own over `input`, which keeps its columns.
+pub fn over(input: Exec, run: impl Fn(&Exec, Arc<TaskContext>) -> Result<Batches> + Send + Sync + 'static) -> Exec {
+    let original = Arc::new(ConcatExec::new(input.schema(), vec![input]));
+    Arc::new(StandIn { original, run: Arc::new(move |original, context| run(original.children()[0], context)) })
+}
+
+pub fn with_inputs(operator: Exec, inputs: Vec<Exec>) -> Result<Exec> {
+    operator.replace_children(inputs, ReplaceChildrenOptions::new(ChildrenPropertiesMode::Recompute))
+}
+
+struct StandIn {
+    original: Exec,
+    run: Run,
+}
+
+impl fmt::Debug for StandIn {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("StandIn").field(&self.original).finish()
+    }
+}
+
+impl DisplayAs for StandIn {
+    fn fmt_as(&self, format: DisplayFormatType, f: &mut fmt::Formatter) -> fmt::Result {
+        self.original.fmt_as(format, f)
+    }
+}
+
+impl ExecutionPlan for StandIn {
+    fn name(&self) -> &str {
+        "StandIn"
+    }
+
+    fn properties(&self) -> &Arc<PlanProperties> {
+        self.original.properties()
+    }
+
+    fn children(&self) -> Vec<&Exec> {
+        self.original.children()
+    }
+
+    fn apply_expressions(
+        &self,
+        visit: &mut dyn FnMut(&Expr) -> Result<TreeNodeRecursion>,
+    ) -> Result<TreeNodeRecursion> {
+        self.original.apply_expressions(visit)
+    }
+
+    fn with_new_children(self: Arc<Self>, inputs: Vec<Exec>) -> Result<Exec> {
+        Ok(Arc::new(Self { original: with_inputs(Arc::clone(&self.original), inputs)?, run: Arc::clone(&self.run) }))
+    }
+
+    fn execute(&self, _: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
+        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), (self.run)(&self.original, context)?)))
+    }
+
+    fn metrics(&self) -> Option<MetricsSet> {
+        self.original.metrics()
+    }
+}

@@ -1,0 +1,128 @@
+//! Functions that give the value of some one row.
+
+use std::cmp::Ordering;
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use datafusion::arrow::array::{Array, ArrayRef, UInt64Array, make_comparator};
+use datafusion::arrow::compute::{SortOptions, concat, take};
+use datafusion::common::{Result, ScalarValue};
+use holdfast_plan::template::Expr;
+
+use super::chunk::{Chunk, Piece};
+use super::cutter::Needs;
+use super::frame::Frame;
+use super::function::Function;
+
+/// The value so many rows later in the partition.
+pub struct Shift {
+    pub value: Expr,
+    pub offset: isize,
+    pub default: Option<ScalarValue>,
+}
+
+impl Function for Shift {
+    fn needs(&self) -> Needs {
+        Needs::neighbours(self.offset.unsigned_abs())
+    }
+
+    fn evaluate(&mut self, chunk: &Chunk) -> Result<ArrayRef> {
+        let (values, default) = with_extra(chunk.values(&self.value)?, self.default.as_ref())?;
+        let other = |row: usize, piece: &Piece| {
+            let other = row.checked_add_signed(self.offset).filter(|other| piece.visible.contains(other));
+            other.or(default).map(|other| other as u64)
+        };
+        let others = chunk.pieces.iter().flat_map(|piece| piece.own.clone().map(|row| other(row, piece)));
+        Ok(take(&values, &others.collect::<UInt64Array>(), None)?)
+    }
+}
+
+#[derive(Clone, Copy)]
+pub enum Choice {
+    First,
+    Last,
+    /// The least or the greatest.
+    Extreme(Ordering),
+}
+
+/// One value of each frame.
+pub struct Pick {
+    value: Expr,
+    frame: Frame,
+    choice: Choice,
+    /// If the frame grows, what the last row of the chunk before was given.
+    carried: Option<ScalarValue>,
+}
+
+impl Pick {
+    pub fn new(value: Expr, frame: Frame, choice: Choice) -> Self {
+        Self { value, frame, choice, carried: None }
+    }
+}
+
+impl Function for Pick {
+    fn needs(&self) -> Needs {
+        self.frame.needs()
+    }
+
+    fn evaluate(&mut self, chunk: &Chunk) -> Result<ArrayRef> {
+        let carried = self.carried.take().filter(|_| chunk.pieces[0].continues());
+        let (values, carried) = with_extra(chunk.values(&self.value)?, carried.as_ref())?;
+        let frames = self.frame.ranges(chunk)?;
+        let rows = match self.choice {
+            Choice::First => {
+                let first = |start| carried.filter(|_| start == chunk.own.start).unwrap_or(start) as u64;
+                UInt64Array::from_iter_values(frames.iter().map(|frame| first(frame.start)))
+            }
+            Choice::Last => UInt64Array::from_iter_values(frames.iter().map(|frame| frame.end as u64 - 1)),
+            Choice::Extreme(better) => extremes(&values, better, chunk, &frames, carried)?,
+        };
+        let picked = take(&values, &rows, None)?;
+        if self.frame.grows() {
+            self.carried = Some(ScalarValue::try_from_array(&picked, picked.len() - 1)?);
+        }
+        Ok(picked)
+    }
+}
+
+/// The best row of each frame. The frames of the first piece also hold the row `carried`.
+fn extremes(
+    values: &ArrayRef,
+    better: Ordering,
+    chunk: &Chunk,
+    frames: &[Range<usize>],
+    mut carried: Option<usize>,
+) -> Result<UInt64Array> {
+    let compare = make_comparator(values, values, SortOptions::default())?;
+    let mut best = UInt64Array::builder(frames.len());
+    // The rows that no later one equals or beats, so the best is the oldest.
+    let mut contenders = VecDeque::new();
+    for (_, frames) in chunk.pieces_with(frames) {
+        contenders.clear();
+        // It lies after all other rows, so it never leaves the frame.
+        contenders.extend(carried.take().filter(|row| values.is_valid(*row)));
+        let mut entered = frames[0].start;
+        for frame in frames {
+            for row in (entered..frame.end).filter(|row| values.is_valid(*row)) {
+                while contenders.back().is_some_and(|older| compare(*older, row) != better) {
+                    contenders.pop_back();
+                }
+                contenders.push_back(row);
+            }
+            entered = frame.end;
+            while contenders.front().is_some_and(|oldest| *oldest < frame.start) {
+                contenders.pop_front();
+            }
+            best.append_option(contenders.front().map(|row| *row as u64));
+        }
+    }
+    Ok(best.finish())
+}
+
+/// Puts `extra` after the values, and says where.
+fn with_extra(values: ArrayRef, extra: Option<&ScalarValue>) -> Result<(ArrayRef, Option<usize>)> {
+    Ok(match extra {
+        Some(extra) => (concat(&[&values, &extra.to_array()?])?, Some(values.len())),
+        None => (values, None),
+    })
+}

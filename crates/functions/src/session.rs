@@ -1,0 +1,35 @@
+//! The functions and options that both sides of a query share.
+
+use std::sync::LazyLock;
+
+use datafusion::execution::{SessionState, SessionStateBuilder};
+use datafusion::prelude::SessionConfig;
+
+use crate::legacy;
+
+pub const CATALOG: &str = "holdfast";
+pub const SCHEMA: &str = "default";
+
+/// Built once, because building it takes longer than planning a small query. Workers must decode plans with these
+/// functions: DataFusion's own `sum` has the same name as ours, and wraps around.
+pub fn session() -> &'static SessionState {
+    static SESSION: LazyLock<SessionState> = LazyLock::new(|| session_builder().build());
+    &SESSION
+}
+
+/// What [`session`] is built from, for planning to add its rules to.
+pub fn session_builder() -> SessionStateBuilder {
+    SessionStateBuilder::new_with_default_features()
+        .with_config(config())
+        .with_scalar_functions(legacy::scalar_functions())
+        .with_aggregate_functions(legacy::aggregate_functions())
+}
+
+fn config() -> SessionConfig {
+    SessionConfig::new()
+        .with_default_catalog_and_schema(CATALOG, SCHEMA)
+        .set_str("datafusion.execution.time_zone", "+00:00")
+        // The check fails whenever a rewrite, such as of a correlated `count`, loses track of a column having no NULLs.
+        .set_bool("datafusion.execution.skip_physical_aggregate_schema_check", true)
+        .set_bool("datafusion.sql_parser.parse_float_as_decimal", true)
+}

@@ -1,0 +1,218 @@
+//! Runs a query's stages in this process, with no scheduler and no network, for tests.
+//!
+//! Plans go through their wire format and rows through the real partition hash, so all that the planner does is
+//! exercised. With `rerun`, so are its claims about repeatability.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use datafusion::arrow::array::{RecordBatch, UInt32Array};
+use datafusion::arrow::compute::take_record_batch;
+use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::common::Result;
+use datafusion::execution::memory_pool::UnboundedMemoryPool;
+use datafusion::execution::runtime_env::RuntimeEnv;
+use futures::{StreamExt, TryStreamExt, stream};
+use holdfast_exec::{Batches, Input, SharedBuilds, TaskEnv, build_task};
+use holdfast_planner::{Fleet, PlannerSettings, advance, plan};
+use holdfast_protocol::{
+    Attempt, AttemptId, Class, Durability, Epoch, ErrorCode, Generation, Launch, QueryContext, QueryError, Read,
+    Repeatability, Saving, Sink, Stage, StageId, StageSizes, TaskId,
+};
+use holdfast_scan::ScanReader;
+use holdfast_shuffle::{Route, Routed, hash_rows};
+use holdfast_sql::Tables;
+
+/// By partition.
+type Output = Vec<Vec<RecordBatch>>;
+
+#[derive(Clone)]
+pub struct Runner {
+    pub settings: PlannerSettings,
+    pub fleet: Fleet,
+    pub frugality: u8,
+    /// Runs each task of a repeatable stage a second time, on its rows in another order. Readers then get alternate
+    /// partitions from each attempt, and the two attempts of an `Exact` stage must agree.
+    pub rerun: bool,
+    pub scans: Arc<ScanReader>,
+    pub runtime: Arc<RuntimeEnv>,
+}
+
+pub struct Answer {
+    pub schema: SchemaRef,
+    pub batches: Vec<RecordBatch>,
+    pub stages: Vec<Arc<Stage>>,
+}
+
+impl Runner {
+    /// Must be called within a tokio runtime.
+    pub fn new(settings: PlannerSettings) -> Self {
+        let fleet = Fleet { workers: 2, slots: 4, slot_memory_bytes: 1 << 30 };
+        let scans = Arc::new(ScanReader::new(1 << 30, None));
+        Self { settings, fleet, frugality: 0, rerun: false, scans, runtime: Arc::default() }
+    }
+
+    pub fn context() -> QueryContext {
+        let (user, class, durability) = ("local".to_owned(), Class::Adhoc, Durability::Lineage);
+        QueryContext { user, class, durability, page_rows: 10_000, accepted_at_us: 1_700_000_000_000_000 }
+    }
+
+    pub async fn run(&self, sql: &str, tables: &dyn Tables) -> Result<Answer, QueryError> {
+        let planned = plan(sql, tables, &Self::context(), &self.settings, self.fleet).await?;
+        let shared = Arc::new(SharedBuilds::new(Arc::new(UnboundedMemoryPool::default())));
+        let env = TaskEnv { scans: Arc::clone(&self.scans), runtime: Arc::clone(&self.runtime), shared };
+        let mut answer = Answer { schema: planned.schema, batches: Vec::new(), stages: Vec::new() };
+        let mut outputs: HashMap<StageId, Arc<[Output]>> = HashMap::new();
+        let mut reported = Vec::new();
+        let mut step = planned.first;
+        loop {
+            for stage in &step.stages {
+                let made = self.run_stage(stage, &outputs, &env).await?;
+                if matches!(stage.sink, Sink::Result { .. }) {
+                    answer.batches = made.iter().flatten().flatten().cloned().collect();
+                }
+                outputs.insert(stage.id, made);
+                answer.stages.push(Arc::clone(stage));
+            }
+            // One at a time, as the least that a scheduler may tell.
+            let Some(next) = step.awaited.last() else { return Ok(answer) };
+            outputs.retain(|stage, _| step.open.contains(stage));
+            reported.push(sizes(*next, &outputs[next]));
+            step = advance(&planned.plan, &step.progress, &reported, &self.settings, self.fleet)?;
+        }
+    }
+
+    async fn run_stage(
+        &self,
+        stage: &Stage,
+        outputs: &HashMap<StageId, Arc<[Output]>>,
+        env: &TaskEnv,
+    ) -> Result<Arc<[Output]>, QueryError> {
+        let run_all = async |reversed| {
+            let tasks: Vec<_> =
+                (0..stage.tasks.len()).map(|index| self.prepare(stage, index, outputs, reversed)).collect();
+            let running =
+                stream::iter(tasks).map(|(launch, inputs)| tokio::spawn(run_task(launch, inputs, env.clone())));
+            let finished = running.buffered(self.fleet.slots.max(1) as usize).map(|joined| match joined {
+                Ok(output) => output.map_err(|error| holdfast_functions::classify(&error)),
+                Err(panic) => Err(QueryError::new(ErrorCode::Internal, panic.to_string())),
+            });
+            finished.try_collect::<Vec<Output>>().await
+        };
+        let mut made = run_all(false).await?;
+        if self.rerun && stage.repeatability != Repeatability::Volatile {
+            for (first, second) in made.iter_mut().zip(run_all(true).await?) {
+                for (partition, (first, second)) in first.iter_mut().zip(second).enumerate() {
+                    if stage.repeatability == Repeatability::Exact && digest(first) != digest(&second) {
+                        return Err(QueryError::new(ErrorCode::NotRepeatable, stage.label.clone()));
+                    }
+                    if partition % 2 == 1 {
+                        *first = second;
+                    }
+                }
+            }
+        }
+        Ok(made.into())
+    }
+
+    fn prepare(
+        &self,
+        stage: &Stage,
+        index: usize,
+        outputs: &HashMap<StageId, Arc<[Output]>>,
+        reversed: bool,
+    ) -> (Launch, Vec<Arc<dyn Input>>) {
+        let task = stage.tasks[index].clone();
+        let inputs = stage.inputs.iter().zip(&task.reads).map(|(input, read)| {
+            Arc::new(Rectangle { outputs: Arc::clone(&outputs[input]), read: read.clone(), reversed }) as Arc<dyn Input>
+        });
+        let inputs = inputs.collect();
+        let attempt = Attempt { epoch: Epoch::FIRST, number: u32::from(reversed) };
+        let launch = Launch {
+            id: AttemptId { task: TaskId { stage: stage.id, index: index as u32 }, attempt },
+            basis: Generation::default(),
+            context: Arc::new(Self::context()),
+            body: stage.body.clone(),
+            task,
+            inputs: stage.inputs.iter().map(|input| (*input, Generation::default())).collect(),
+            repeatability: stage.repeatability,
+            sink: stage.sink,
+            saving: Saving::Later,
+            inline_limit_bytes: 0,
+            report_partition_bytes: true,
+            rebuild: false,
+            frugality: self.frugality,
+            expected_ms: None,
+            depth: 0,
+            service_ms: 0,
+            foreground_ms: None,
+            lenders: Vec::new(),
+        };
+        (launch, inputs)
+    }
+}
+
+async fn run_task(launch: Launch, inputs: Vec<Arc<dyn Input>>, env: TaskEnv) -> Result<Output> {
+    let partitions = if let Sink::Shuffle { partitions } = launch.sink { partitions } else { 1 };
+    let mut output = vec![Vec::new(); partitions as usize];
+    let mut batches = build_task(&launch, inputs, &env)?.batches;
+    while let Some(Routed { batch, route }) = batches.try_next().await? {
+        match route {
+            Route::Partition(partition) => output[partition as usize].push(batch),
+            Route::PerRow(partitions) => {
+                let mut rows = vec![Vec::new(); output.len()];
+                (0..).zip(partitions).for_each(|(row, partition)| rows[partition as usize].push(row));
+                for (partition, rows) in output.iter_mut().zip(rows).filter(|(_, rows)| !rows.is_empty()) {
+                    partition.push(take_record_batch(&batch, &UInt32Array::from(rows))?);
+                }
+            }
+        }
+    }
+    Ok(output)
+}
+
+struct Rectangle {
+    outputs: Arc<[Output]>,
+    read: Read,
+    reversed: bool,
+}
+
+impl Input for Rectangle {
+    fn open(&self, _: SchemaRef) -> Batches {
+        let partitions = self.read.partitions.start as usize..self.read.partitions.end as usize;
+        let producers = self.read.producers.clone().map(|producer| &self.outputs[producer as usize]);
+        let mut blocks: Vec<_> = producers.flat_map(|output| &output[partitions.clone()]).cloned().collect();
+        if self.reversed {
+            blocks.reverse();
+        }
+        stream::iter(blocks.into_iter().flatten().map(Ok)).boxed()
+    }
+}
+
+fn sizes(stage: StageId, outputs: &[Output]) -> StageSizes {
+    let mut sizes = StageSizes {
+        stage,
+        tasks: outputs.len() as u32,
+        rows: 0,
+        bytes: 0,
+        partition_bytes: Vec::new(),
+        effort: Default::default(),
+    };
+    for output in outputs {
+        sizes.partition_bytes.resize(output.len(), 0);
+        for (batches, partition_bytes) in output.iter().zip(&mut sizes.partition_bytes) {
+            for batch in batches {
+                sizes.rows += batch.num_rows() as u64;
+                *partition_bytes +=
+                    batch.num_rows() as u64 * u64::from(holdfast_planner::row_bytes(batch.schema_ref()));
+            }
+        }
+    }
+    sizes.bytes = sizes.partition_bytes.iter().sum();
+    sizes
+}
+
+fn digest(batches: &[RecordBatch]) -> u64 {
+    let hashes = batches.iter().flat_map(|batch| hash_rows(batch.columns(), batch.num_rows()).unwrap_or_default());
+    hashes.fold(0, u64::wrapping_add)
+}

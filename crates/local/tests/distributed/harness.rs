@@ -1,0 +1,176 @@
+//! Small tables of many files, and the ways to spread a query over them.
+
+use std::fs::{self, File};
+use std::path::Path;
+use std::sync::Arc;
+
+use datafusion::arrow::array::RecordBatch;
+use datafusion::arrow::util::display::{ArrayFormatter, FormatOptions};
+use datafusion::execution::SessionStateBuilder;
+use datafusion::parquet::arrow::ArrowWriter;
+use datafusion::parquet::file::properties::WriterProperties;
+use datafusion::physical_plan::collect;
+use datafusion::physical_planner::{DefaultPhysicalPlanner, PhysicalPlanner};
+use datafusion::prelude::SessionContext;
+use holdfast_catalog::Catalog;
+use holdfast_local::{Answer, Runner};
+use holdfast_planner::PlannerSettings;
+use tempfile::TempDir;
+
+/// Name, files, and the rows. A third of `facts` has one key, and keys are NULL or unmatched on both sides.
+/// `facts` and `lines` lie in the order of their ids, which overlap in part.
+const TABLES: [(&str, usize, &str); 4] = [
+    (
+        "facts",
+        6,
+        "select value as id,
+            case when value % 3 = 0 then 7 when value % 11 = 0 then null else value % 150 end as k,
+            cast(value % 5 as int) as g,
+            case when value % 13 = 0 then null else repeat('é', value % 17) end as s,
+            cast(value % 100 * 0.25 as decimal(9, 2)) as amount,
+            case value % 4 when 0 then cast('-0' as double) when 1 then cast('NaN' as double)
+                when 2 then cast(0 as double) else cast(value % 7 as double) end as f
+        from range(3000)",
+    ),
+    (
+        "dims",
+        3,
+        "select value as id, case when value % 20 = 0 then null else value % 170 + 5 end as k,
+            cast(value % 7 as int) as g, repeat('é', value % 19) as s
+        from range(200)",
+    ),
+    (
+        "lines",
+        5,
+        "select value / 3 * 2 + 700 as id, case when value % 7 > 0 then value / 3 * 2 + 700 end as maybe,
+            cast(value % 4 as int) as g
+        from range(4800)",
+    ),
+    ("nothing", 1, "select value as id, value as k from range(0)"),
+];
+
+pub struct World {
+    pub catalog: Catalog,
+    _folder: TempDir,
+}
+
+pub fn partitioned() -> Runner {
+    let settings = PlannerSettings {
+        split_bytes: 2000,
+        partition_bytes: 2000,
+        broadcast_bytes: 0,
+        single_task_bytes: 0,
+        ..PlannerSettings::default()
+    };
+    Runner { rerun: true, ..Runner::new(settings) }
+}
+
+pub fn broadcast() -> Runner {
+    let mut runner = partitioned();
+    runner.settings.broadcast_bytes = u64::MAX;
+    runner
+}
+
+pub fn frugal() -> Runner {
+    let mut runner = Runner { frugality: 1, ..partitioned() };
+    runner.settings.filter_bytes = 0;
+    runner
+}
+
+/// Scans are spread, but most of what they make is small enough for one task.
+pub fn mixed() -> Runner {
+    let settings = PlannerSettings { split_bytes: 8000, single_task_bytes: 12_000, ..PlannerSettings::default() };
+    Runner { rerun: true, ..Runner::new(settings) }
+}
+
+pub fn single() -> Runner {
+    Runner::new(PlannerSettings::default())
+}
+
+pub fn every_runner() -> [(&'static str, Runner); 5] {
+    [
+        ("partitioned", partitioned()),
+        ("broadcast", broadcast()),
+        ("frugal", frugal()),
+        ("mixed", mixed()),
+        ("single", single()),
+    ]
+}
+
+impl World {
+    pub async fn new() -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        for (name, files, sql) in TABLES {
+            write_table(&folder.path().join(name), files, sql).await;
+        }
+        Self { catalog: Catalog::open(folder.path().to_str().unwrap()).unwrap(), _folder: folder }
+    }
+
+    pub async fn run(&self, runner: &Runner, sql: &str) -> Answer {
+        runner.run(sql, &self.catalog).await.unwrap_or_else(|error| panic!("{sql}: {error}"))
+    }
+
+    pub async fn rows(&self, runner: &Runner, sql: &str) -> Vec<String> {
+        printed(&self.run(runner, sql).await.batches)
+    }
+
+    /// Every runner must give the rows that DataFusion gives alone, and in its order if the query ends by sorting.
+    pub async fn check(&self, sql: &str) {
+        self.check_with(every_runner(), sql).await;
+    }
+
+    pub async fn check_with(&self, runners: impl IntoIterator<Item = (&str, Runner)>, sql: &str) {
+        let ordered = sql.rsplit(')').next().is_some_and(|tail| tail.contains("order by"));
+        let comparable = |mut rows: Vec<String>| {
+            if !ordered {
+                rows.sort();
+            }
+            rows
+        };
+        let expected = comparable(self.single_node(sql).await);
+        for (name, runner) in runners {
+            let answer = runner.run(sql, &self.catalog).await.unwrap_or_else(|error| panic!("{name}: {sql}: {error}"));
+            let rows = comparable(printed(&answer.batches));
+            let first = (0..rows.len().max(expected.len())).find(|row| rows.get(*row) != expected.get(*row));
+            let difference = first.map(|row| (row, rows.get(row), expected.get(row)));
+            assert_eq!(difference, None, "{name}: {sql}: {} rows for {}", rows.len(), expected.len());
+        }
+    }
+
+    async fn single_node(&self, sql: &str) -> Vec<String> {
+        let analyzed = holdfast_sql::analyze(sql, &self.catalog, &Runner::context()).await;
+        let analyzed = analyzed.unwrap_or_else(|error| panic!("{sql}: {error}"));
+        let config = analyzed.state.config().clone().with_target_partitions(1);
+        let config = config.set_bool("datafusion.optimizer.enable_dynamic_filter_pushdown", false);
+        let state = SessionStateBuilder::new_from_existing(analyzed.state).with_config(config).build();
+        let plan = DefaultPhysicalPlanner::default().create_physical_plan(&analyzed.plan, &state).await.unwrap();
+        let plan = single().scans.bind(plan, &state.task_ctx()).unwrap();
+        printed(&collect(plan, state.task_ctx()).await.unwrap())
+    }
+}
+
+async fn write_table(folder: &Path, files: usize, sql: &str) {
+    let frame = SessionContext::new().sql(sql).await.unwrap();
+    let schema = Arc::clone(frame.schema().inner());
+    let rows = datafusion::arrow::compute::concat_batches(&schema, &frame.collect().await.unwrap()).unwrap();
+    fs::create_dir(folder).unwrap();
+    for number in 0..files {
+        let (start, end) = (number * rows.num_rows() / files, (number + 1) * rows.num_rows() / files);
+        let properties = WriterProperties::builder().set_max_row_group_row_count(Some(250)).build();
+        let file = File::create(folder.join(format!("{number}.parquet"))).unwrap();
+        let mut writer = ArrowWriter::try_new(file, rows.schema(), Some(properties)).unwrap();
+        writer.write(&rows.slice(start, end - start)).unwrap();
+        writer.close().unwrap();
+    }
+}
+
+pub fn printed(batches: &[RecordBatch]) -> Vec<String> {
+    let options = FormatOptions::default().with_null("NULL");
+    let mut rows = Vec::new();
+    for batch in batches {
+        let columns: Vec<_> = batch.columns().iter().map(|c| ArrayFormatter::try_new(c, &options).unwrap()).collect();
+        let row = |row| columns.iter().map(|column| column.value(row).to_string()).collect::<Vec<_>>().join("|");
+        rows.extend((0..batch.num_rows()).map(row));
+    }
+    rows
+}

@@ -1,0 +1,194 @@
+//! What a worker is told of a stage and of a task, inside `Stage::body` and `Task::splits`.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use datafusion::arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use serde::{Deserialize, Serialize};
+
+use crate::graph::{Kind, NodeIndex, SortKey, TopRows};
+use crate::scan::ScanSpec;
+use crate::split::Split;
+use crate::template::{EncodedSchema, Template};
+
+/// Names a scan, a read or a union within a stage, so that each task can be told its share of it.
+pub type Port = usize;
+
+/// A join, and the column of its left side that is a key.
+pub type LeftKey = (NodeIndex, usize);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Body {
+    pub root: Operator,
+    pub schema: EncodedSchema,
+    /// The port of each of the stage's inputs.
+    pub inputs: Vec<Port>,
+    pub routing: Routing,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Operator {
+    /// The node whose rows it makes.
+    pub node: NodeIndex,
+    pub action: Action,
+    pub inputs: Vec<Operator>,
+    pub scalars: Vec<(usize, Operator)>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Action {
+    Scan {
+        port: Port,
+        spec: ScanSpec,
+    },
+    Read {
+        port: Port,
+        schema: EncodedSchema,
+    },
+    Apply(Template),
+    /// Drops rows of its first input that match none of its second, which is a broadcast.
+    Filter(KeyFilter),
+    Contenders(TopRows),
+    /// Drops the rows in which this column is NULL, which a join above would drop.
+    NotNull(usize),
+    /// Keeps the rows of a scan whose `column` is in the task's stretch. It may also drop those that match no key of
+    /// one of `joins`, which are aligned joins above it.
+    Stretch {
+        port: Port,
+        column: usize,
+        joins: Vec<LeftKey>,
+    },
+    /// Holds the input `build` in memory.
+    Join {
+        template: Template,
+        build: usize,
+        meeting: Meeting,
+    },
+    Union {
+        port: Port,
+        schema: EncodedSchema,
+    },
+    Recursive {
+        name: String,
+        distinct: bool,
+        schema: EncodedSchema,
+    },
+    WorkTable {
+        name: String,
+        schema: EncodedSchema,
+        projection: Vec<usize>,
+    },
+    /// Keeps one row in every `stride`.
+    Sample {
+        stride: u64,
+    },
+    /// Picks the rows that cut its input into `ranges` even parts.
+    Bounds {
+        keys: Vec<SortKey>,
+        ranges: u32,
+    },
+    /// A row for each line.
+    Text(Vec<String>),
+}
+
+/// How the rows of a join's sides came to be in one task.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Meeting {
+    /// The task makes both itself.
+    Local,
+    Partitioned,
+    /// The task scans a stretch of keys on the right, and scans or is sent at least that stretch on the left.
+    Aligned,
+    /// The side that is held in memory is all of a stage's rows, and so the same in every task.
+    Broadcast,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct KeyFilter {
+    pub column: usize,
+    /// The column of the broadcast.
+    pub key: usize,
+    pub nulls_match: bool,
+    /// A guess at the number of values in `column`.
+    pub distinct: u64,
+}
+
+/// How rows find their partition: always by what they hold, never by when they arrive.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Routing {
+    Single,
+    Hash {
+        keys: Vec<usize>,
+        partitions: u32,
+    },
+    /// A row's partition is the number of `bounds` that sort before it.
+    Range {
+        keys: Vec<SortKey>,
+        bounds: Operator,
+    },
+    /// By [`Routing::stretch_of`] a key of whole numbers. NULLs go to the first partition.
+    Stretches {
+        key: usize,
+        borders: Vec<i64>,
+    },
+}
+
+/// What sets one task apart, besides its reads.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Assignment {
+    pub splits: Vec<(Port, Vec<Split>)>,
+    pub stretches: Vec<(Port, RangeInclusive<i64>)>,
+    /// The one input that the task runs of a union. Of a union not listed, it runs them all.
+    pub branches: Vec<(Port, usize)>,
+}
+
+/// Of the rows that [`Action::Text`] makes.
+pub fn text_schema() -> SchemaRef {
+    Arc::new(Schema::new(vec![Field::new("plan", DataType::Utf8, true)]))
+}
+
+impl Action {
+    /// For the kinds that need to know nothing of their stage.
+    pub fn of(kind: &Kind) -> Self {
+        match kind {
+            Kind::RowWise(template)
+            | Kind::Partial(template, _)
+            | Kind::Grouped { template, .. }
+            | Kind::Order { template, .. } => Self::Apply(template.clone()),
+            Kind::Contenders(top) => Self::Contenders(top.clone()),
+            other => unreachable!("{other:?} is placed by its stage"),
+        }
+    }
+}
+
+impl Routing {
+    /// Each border is the first key of a stretch.
+    pub fn stretch_of(borders: &[i64], key: i64) -> u32 {
+        borders.partition_point(|border| *border <= key) as u32
+    }
+}
+
+impl Operator {
+    pub fn new(node: NodeIndex, action: Action, inputs: Vec<Self>) -> Self {
+        Self { node, action, inputs, scalars: Vec::new() }
+    }
+
+    pub fn children(&self) -> impl Iterator<Item = &Self> {
+        self.scalars.iter().map(|(_, scalar)| scalar).chain(&self.inputs)
+    }
+
+    /// Calls `visit` on every operator of the tree, children first.
+    pub fn for_each<'a>(&'a self, visit: &mut impl FnMut(&'a Self)) {
+        self.children().for_each(|child| child.for_each(visit));
+        visit(self);
+    }
+}
+
+impl Body {
+    pub fn for_each<'a>(&'a self, visit: &mut impl FnMut(&'a Operator)) {
+        self.root.for_each(visit);
+        if let Routing::Range { bounds, .. } = &self.routing {
+            bounds.for_each(visit);
+        }
+    }
+}

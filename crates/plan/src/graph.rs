@@ -1,0 +1,205 @@
+//! A query's operators as plain data: all that is needed to distribute them, and nothing of how they work.
+
+use datafusion::arrow::compute::SortOptions;
+use datafusion::common::JoinType;
+use holdfast_tables::clustering::Clustering;
+use serde::{Deserialize, Serialize};
+
+use crate::scan::ScanSpec;
+use crate::split::Split;
+use crate::template::{EncodedSchema, Template};
+
+/// An index into [`Graph::nodes`]. A node's inputs come before it.
+pub type NodeIndex = usize;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Graph {
+    pub nodes: Vec<Node>,
+    pub root: NodeIndex,
+    pub result_schema: EncodedSchema,
+    /// Whether the result is an account of the stages instead of their rows.
+    pub explain: bool,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Node {
+    pub kind: Kind,
+    pub inputs: Vec<NodeIndex>,
+    /// The scalar subqueries in its expressions, each under the number that the expressions know it by.
+    pub scalars: Vec<(usize, NodeIndex)>,
+    pub schema: EncodedSchema,
+    /// For each column, the input columns that it is a copy of. Rows with one value there make only rows with that
+    /// value here, whatever other rows there are. So a partitioning carries upward, and a filter downward.
+    pub origins: Vec<Vec<Origin>>,
+    /// Whether the same input rows, in another order or at another time, might give other rows.
+    pub volatile: bool,
+    /// A guess at the size of a row in memory.
+    pub row_bytes: u32,
+    /// A word or two for a stage's label. Empty if the operator is not worth naming.
+    pub label: String,
+    /// The operator in full. Empty unless the query is being explained.
+    pub description: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Origin {
+    pub input: usize,
+    pub column: usize,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Kind {
+    Scan(Scan),
+    /// Works on each row by itself, so the rows may be spread in any way.
+    RowWise(Template),
+    /// Shrinks each task's rows for the [`Kind::Grouped`] above, which makes the same of any attempt's.
+    Partial(Template, Shrink),
+    /// Drops some of the rows that the window above would rank too low. Which ones depends on their order.
+    Contenders(TopRows),
+    /// Rows that are equal in `keys` must meet in one task. Without keys all rows must, which suits any operator.
+    Grouped {
+        template: Template,
+        keys: Vec<usize>,
+    },
+    Join(Join),
+    Union,
+    /// The order of the result.
+    Order {
+        template: Template,
+        keys: Vec<SortKey>,
+    },
+    /// A recursive CTE. It runs in one task with all that is beneath it, because it runs its inputs again and again.
+    Recursive {
+        name: String,
+        distinct: bool,
+    },
+    WorkTable {
+        name: String,
+        schema: EncodedSchema,
+        projection: Vec<usize>,
+    },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Scan {
+    pub spec: ScanSpec,
+    pub splits: Vec<Split>,
+    /// A guess at the rows that pass its filters.
+    pub rows: u64,
+    pub columns: Vec<ScanColumn>,
+    /// How many of the table's columns it reads, from 0 to 1.
+    pub share_of_columns: f32,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ScanColumn {
+    /// A guess at the number of values.
+    pub distinct: u64,
+    /// A guess at the share of rows that are NULL.
+    pub nulls: f32,
+    pub clustering: Option<Clustering>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Shrink {
+    /// To a row for each group.
+    Groups,
+    /// To one row.
+    Totals,
+    /// To any so many rows.
+    Any(u64),
+    /// To the first so many rows in some order.
+    First(u64),
+}
+
+/// The left input is the one that is held in memory, unless the join is swapped.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Join {
+    pub template: Template,
+    /// Pairs of left and right columns, of one type, in which matching rows are equal.
+    pub keys: Vec<[usize; 2]>,
+    pub nulls_match: bool,
+    pub sides: [Side; 2],
+    /// Whether it makes each left row at most once and no others, as a semi join does.
+    pub only_tests_left: bool,
+}
+
+/// What a join does with the rows of one input.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Side {
+    /// Whether every task may be given all of them. Not if a row's fate depends on whether it matches at all,
+    /// which no one task would know.
+    pub replicable: bool,
+    /// Whether those without a match leave no trace.
+    pub needs_match: bool,
+}
+
+impl Side {
+    pub fn both(join_type: JoinType) -> [Self; 2] {
+        [Self::left(join_type), Self::left(join_type.swap())]
+    }
+
+    fn left(join_type: JoinType) -> Self {
+        use JoinType::*;
+        let replicable = matches!(join_type, Inner | Right | RightSemi | RightAnti | RightMark);
+        Self { replicable, needs_match: replicable || join_type == LeftSemi }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SortKey {
+    pub column: usize,
+    pub descending: bool,
+    pub nulls_first: bool,
+}
+
+/// The first `rows` in `order` of each group of equal `keys`, and any that tie with them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TopRows {
+    pub keys: Vec<usize>,
+    pub order: SortKey,
+    pub rows: u64,
+    /// The operators between the window and the end of its filter. The ranks of other rows vary from attempt to
+    /// attempt, so no stage may end there. With these in it, a subplan is shared only if they are shared too.
+    pub readers: Vec<Template>,
+}
+
+impl SortKey {
+    pub fn options(self) -> SortOptions {
+        SortOptions { descending: self.descending, nulls_first: self.nulls_first }
+    }
+}
+
+impl Node {
+    /// Its inputs and its scalar subqueries.
+    pub fn children(&self) -> impl Iterator<Item = NodeIndex> + '_ {
+        self.inputs.iter().copied().chain(self.scalars.iter().map(|(_, node)| *node))
+    }
+}
+
+impl Scan {
+    pub fn stored_bytes(&self) -> u64 {
+        self.splits.iter().map(Split::bytes).sum()
+    }
+
+    /// A guess at the stored bytes that it reads. However few columns those are, the rows must be worked on.
+    pub fn read_bytes(&self) -> u64 {
+        (self.stored_bytes() as f64 * f64::from(self.share_of_columns.max(0.25))).ceil() as u64
+    }
+}
+
+impl Join {
+    pub fn keys_of(&self, side: usize) -> Vec<usize> {
+        self.keys.iter().map(|pair| pair[side]).collect()
+    }
+}
+
+impl Shrink {
+    pub fn rows_per_task(self) -> f64 {
+        match self {
+            Self::Groups => f64::INFINITY,
+            Self::Totals => 1.0,
+            Self::Any(rows) | Self::First(rows) => rows as f64,
+        }
+    }
+}

@@ -1,0 +1,177 @@
+//! A scan as a coordinator plans it: a description, which only a worker's `ScanReader` can run.
+
+use std::fmt;
+use std::sync::Arc;
+
+use arrow::datatypes::SchemaRef;
+use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::common::{Statistics, internal_datafusion_err, internal_err};
+use datafusion::error::Result;
+use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::physical_expr::{EquivalenceProperties, PhysicalExpr};
+use datafusion::physical_expr_common::physical_expr::fmt_sql;
+use datafusion::physical_plan::execution_plan::{Boundedness, EmissionType};
+use datafusion::physical_plan::statistics::StatisticsArgs;
+use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning, PlanProperties};
+use datafusion_proto::physical_plan::DefaultPhysicalExtensionCodec;
+use datafusion_proto::physical_plan::from_proto::parse_physical_expr;
+use datafusion_proto::physical_plan::to_proto::serialize_physical_expr;
+use datafusion_proto::protobuf::PhysicalExprNode;
+use holdfast_tables::clustering::Clustering;
+use holdfast_tables::schema::{TableColumn, schema_of};
+use prost::Message;
+use serde::{Deserialize, Serialize};
+
+use crate::split::Split;
+
+/// What to read from each split of a table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ScanSpec {
+    table: String,
+    /// Those that are read, for the output or for a filter.
+    pub columns: Arc<[TableColumn]>,
+    /// Positions in `columns`.
+    pub output: Vec<usize>,
+    /// Encoded expressions over `columns`. A row must pass them all.
+    filters: Vec<Vec<u8>>,
+}
+
+impl ScanSpec {
+    pub fn new(
+        table: &str,
+        columns: Vec<TableColumn>,
+        output: Vec<usize>,
+        filters: &[Arc<dyn PhysicalExpr>],
+    ) -> Result<Self> {
+        let encode = |filter| Ok(serialize_physical_expr(filter, &DefaultPhysicalExtensionCodec {})?.encode_to_vec());
+        Ok(Self {
+            table: table.to_owned(),
+            columns: columns.into(),
+            output,
+            filters: filters.iter().map(encode).collect::<Result<_>>()?,
+        })
+    }
+
+    pub fn table(&self) -> &str {
+        &self.table
+    }
+
+    /// Of the rows that the scan gives.
+    pub fn schema(&self) -> SchemaRef {
+        schema_of(self.output.iter().map(|&column| &self.columns[column]))
+    }
+
+    pub fn decode_filters(&self, context: &TaskContext) -> Result<Vec<Arc<dyn PhysicalExpr>>> {
+        let schema = schema_of(self.columns.iter());
+        let decode = |bytes: &Vec<u8>| {
+            let node =
+                PhysicalExprNode::decode(bytes.as_slice()).map_err(|error| internal_datafusion_err!("{error}"))?;
+            parse_physical_expr(&node, context, &schema, &DefaultPhysicalExtensionCodec {})
+        };
+        self.filters.iter().map(decode).collect()
+    }
+
+    pub fn properties(&self) -> Arc<PlanProperties> {
+        let (nothing_known, one) = (EquivalenceProperties::new(self.schema()), Partitioning::UnknownPartitioning(1));
+        Arc::new(PlanProperties::new(nothing_known, one, EmissionType::Incremental, Boundedness::Bounded))
+    }
+
+    pub fn describe(
+        &self,
+        filters: &[Arc<dyn PhysicalExpr>],
+        splits: &[Split],
+        f: &mut fmt::Formatter<'_>,
+    ) -> fmt::Result {
+        let names: Vec<_> = self.output.iter().map(|&column| self.columns[column].field.name().as_str()).collect();
+        write!(f, "table={}, columns=[{}]", self.table, names.join(", "))?;
+        if !filters.is_empty() {
+            let filters: Vec<_> = filters.iter().map(|filter| fmt_sql(filter.as_ref()).to_string()).collect();
+            write!(f, ", filters=[{}]", filters.join(", "))?;
+        }
+        write!(f, ", files={}, bytes={}", splits.len(), splits.iter().map(Split::bytes).sum::<u64>())
+    }
+}
+
+/// What is known of a scan before it runs.
+#[derive(Debug)]
+pub struct ScanFacts {
+    /// Estimates, of the rows that it gives.
+    pub statistics: Arc<Statistics>,
+    /// For each column that it gives, if the rows lie roughly in its order. These are certain.
+    pub clusterings: Vec<Option<Clustering>>,
+    /// How many of the table's columns it reads, from 0 to 1.
+    pub share_of_columns: f32,
+}
+
+/// The leaf that stands for a whole table in a plan that is yet to be cut into stages.
+#[derive(Debug)]
+pub struct TableScanExec {
+    spec: ScanSpec,
+    filters: Vec<Arc<dyn PhysicalExpr>>,
+    splits: Vec<Split>,
+    facts: ScanFacts,
+    properties: Arc<PlanProperties>,
+}
+
+impl TableScanExec {
+    pub fn new(spec: ScanSpec, filters: Vec<Arc<dyn PhysicalExpr>>, splits: Vec<Split>, facts: ScanFacts) -> Self {
+        Self { properties: spec.properties(), spec, filters, splits, facts }
+    }
+
+    pub fn spec(&self) -> &ScanSpec {
+        &self.spec
+    }
+
+    pub fn facts(&self) -> &ScanFacts {
+        &self.facts
+    }
+
+    /// One for each file that the filters could not rule out.
+    pub fn splits(&self) -> &[Split] {
+        &self.splits
+    }
+}
+
+impl DisplayAs for TableScanExec {
+    fn fmt_as(&self, _: DisplayFormatType, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("TableScanExec: ")?;
+        self.spec.describe(&self.filters, &self.splits, f)
+    }
+}
+
+impl ExecutionPlan for TableScanExec {
+    fn name(&self) -> &str {
+        "TableScanExec"
+    }
+
+    fn properties(&self) -> &Arc<PlanProperties> {
+        &self.properties
+    }
+
+    fn children(&self) -> Vec<&Arc<dyn ExecutionPlan>> {
+        Vec::new()
+    }
+
+    fn apply_expressions(
+        &self,
+        visit: &mut dyn FnMut(&Arc<dyn PhysicalExpr>) -> Result<TreeNodeRecursion>,
+    ) -> Result<TreeNodeRecursion> {
+        let mut recursion = TreeNodeRecursion::Continue;
+        for filter in &self.filters {
+            recursion = recursion.visit_sibling(|| visit(filter))?;
+        }
+        Ok(recursion)
+    }
+
+    fn with_new_children(self: Arc<Self>, _: Vec<Arc<dyn ExecutionPlan>>) -> Result<Arc<dyn ExecutionPlan>> {
+        Ok(self)
+    }
+
+    fn execute(&self, _: usize, _: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
+        internal_err!("the scan of {} was not bound to a reader", self.spec.table)
+    }
+
+    fn statistics_from_inputs(&self, _: &[Arc<Statistics>], _: &StatisticsArgs) -> Result<Arc<Statistics>> {
+        Ok(self.facts.statistics.clone())
+    }
+}

@@ -1,0 +1,194 @@
+//! One column of one row group: found in the cache or fetched, and decoded a block at a time, only if it is wanted.
+
+use std::sync::Arc;
+
+use futures::future::join_all;
+use holdfast_tables::error::{Result, decoding};
+use holdfast_tables::footer::{Footer, Footers, RowGroup};
+use moka::sync::Cache;
+use parquet::arrow::ProjectionMask;
+use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder};
+use parquet::errors::ParquetError;
+
+use crate::cache::disk::DiskCache;
+use crate::cache::peer::{Lenders, Wish, borrow};
+use crate::parquet::block::Block;
+use crate::parquet::fetch::{Chunks, Key};
+use crate::parquet::interval::refuse_months;
+
+/// Makes one block of most writers' row groups, and bounds what is decoded at once from a huge one.
+pub const BLOCK_ROWS: usize = 1 << 17;
+
+/// A column that would take more than this part of the cache is only streamed through.
+const LARGEST_SHARE: u64 = 8;
+
+#[derive(Clone)]
+pub enum Contents {
+    Encoded(Chunks),
+    Decoded(Arc<[Arc<Block>]>),
+}
+
+impl Contents {
+    fn memory_bytes(&self) -> usize {
+        const OVERHEAD_BYTES: usize = 512;
+        OVERHEAD_BYTES
+            + match self {
+                Self::Encoded(chunks) => chunks.bytes(),
+                Self::Decoded(blocks) => blocks.iter().map(|block| block.memory_bytes()).sum(),
+            }
+    }
+}
+
+/// Holds a file's values and nothing that a query made of them. A column gets in only if it is asked for more often
+/// than the one that it would push out, so one huge scan does not empty the cache.
+#[derive(Clone)]
+pub struct ColumnCache {
+    entries: Cache<Key, Contents>,
+    largest_bytes: usize,
+    disk: Option<Arc<DiskCache>>,
+    lenders: Lenders,
+}
+
+impl std::fmt::Debug for ColumnCache {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "ColumnCache({} bytes)", self.entries.weighted_size())
+    }
+}
+
+impl ColumnCache {
+    pub fn new(capacity_bytes: u64, disk: Option<DiskCache>) -> Self {
+        let weigh = |_: &Key, contents: &Contents| contents.memory_bytes().try_into().unwrap_or(u32::MAX);
+        let entries = Cache::builder().max_capacity(capacity_bytes).weigher(weigh).build();
+        let largest_bytes = (capacity_bytes / LARGEST_SHARE) as usize;
+        Self { entries, largest_bytes, disk: disk.map(Arc::new), lenders: Lenders::default() }
+    }
+
+    pub fn borrowing_from(&self, lenders: Lenders) -> Self {
+        Self { lenders, ..self.clone() }
+    }
+
+    pub fn disk(&self) -> Option<&Arc<DiskCache>> {
+        self.disk.as_ref()
+    }
+
+    pub fn get(&self, footer: &Footer, row_group: &RowGroup, field: usize) -> Option<Contents> {
+        let key = (footer.fingerprint, row_group.index, field);
+        self.disk.iter().for_each(|disk| disk.note_use(&key));
+        self.entries.get(&key)
+    }
+
+    /// Columns that are not in memory: from the worker's disk, or else from another's, or else from the table.
+    pub async fn fetch(
+        &self,
+        footers: &Footers,
+        footer: &Footer,
+        row_group: &RowGroup,
+        fields: &[usize],
+    ) -> Result<Vec<Chunks>> {
+        let Some(disk) = self.disk().filter(|_| !footer.is_on_disk()) else {
+            return Chunks::fetch(footers, footer, row_group, fields).await;
+        };
+        let key = |field| (footer.fingerprint, row_group.index, field);
+        let kept = join_all(fields.iter().map(|&field| disk.read(key(field)))).await;
+        let missing = still_missing(fields, &kept);
+        let wish = |&field| Wish { key: key(field), layout: Chunks::layout(footer, row_group, field) };
+        let borrowed = borrow(&self.lenders, &missing.iter().map(wish).collect::<Vec<_>>()).await;
+        let fetched = Chunks::fetch(footers, footer, row_group, &still_missing(&missing, &borrowed)).await?;
+        let arrived = fill_gaps(borrowed, fetched);
+        for (&field, chunks) in missing.iter().zip(&arrived) {
+            disk.offer(key(field), &footer.file, chunks);
+        }
+        Ok(fill_gaps(kept, arrived))
+    }
+
+    pub fn clear(&self) {
+        self.entries.invalidate_all();
+        self.entries.run_pending_tasks();
+    }
+
+    fn insert(&self, key: Key, contents: Contents) {
+        if contents.memory_bytes() <= self.largest_bytes {
+            self.entries.insert(key, contents);
+            // Left to itself the cache evicts in batches, and would overshoot by dozens of columns.
+            self.entries.run_pending_tasks();
+        }
+    }
+}
+
+fn still_missing(fields: &[usize], found: &[Option<Chunks>]) -> Vec<usize> {
+    fields.iter().zip(found).filter(|(_, it)| it.is_none()).map(|(field, _)| *field).collect()
+}
+
+fn fill_gaps(found: Vec<Option<Chunks>>, rest: Vec<Chunks>) -> Vec<Chunks> {
+    let mut rest = rest.into_iter();
+    found.into_iter().map(|it| it.or_else(|| rest.next()).expect("what was not found was fetched")).collect()
+}
+
+pub struct Column {
+    footer: Arc<Footer>,
+    row_group: RowGroup,
+    field: usize,
+    cache: ColumnCache,
+    contents: Contents,
+    /// With the number of the block that it gives next.
+    decoder: Option<(ParquetRecordBatchReader, usize)>,
+    /// The blocks so far, for the cache. `None` once one was skipped or they grew too large.
+    decoded: Option<Vec<Arc<Block>>>,
+}
+
+impl Column {
+    pub fn new(footer: Arc<Footer>, row_group: RowGroup, field: usize, cache: ColumnCache, contents: Contents) -> Self {
+        Self { footer, row_group, field, cache, contents, decoder: None, decoded: Some(Vec::new()) }
+    }
+
+    /// Each may be asked for once, in order.
+    pub fn block(&mut self, number: usize) -> Result<Arc<Block>> {
+        let chunks = match &self.contents {
+            Contents::Decoded(blocks) => return Ok(blocks[number].clone()),
+            Contents::Encoded(chunks) => chunks.clone(),
+        };
+        let footer = self.footer.clone();
+        if self.decoder.is_none() {
+            refuse_months(&footer, &self.row_group, self.field, &chunks)?;
+        }
+        let block = Arc::new(decoding(&footer.file, || self.decode(chunks, number))?);
+        let fits = |blocks: &Vec<Arc<Block>>| {
+            blocks.iter().map(|block| block.memory_bytes()).sum::<usize>() < self.cache.largest_bytes
+        };
+        self.decoded = self.decoded.take().filter(|blocks| blocks.len() == number && fits(blocks));
+        self.decoded.iter_mut().for_each(|blocks| blocks.push(block.clone()));
+        Ok(block)
+    }
+
+    fn decode(&mut self, chunks: Chunks, number: usize) -> Result<Block, ParquetError> {
+        let mut decoder = match self.decoder.take() {
+            Some((decoder, next)) if next == number => decoder,
+            // The pages before the block are stepped over without being decompressed.
+            _ => {
+                let reader = self.footer.reader_for(&self.row_group, self.field);
+                let builder = ParquetRecordBatchReaderBuilder::new_with_metadata(chunks, reader.clone())
+                    .with_row_groups(vec![self.row_group.index])
+                    .with_projection(ProjectionMask::roots(reader.parquet_schema(), [self.field]))
+                    .with_batch_size(BLOCK_ROWS.min(self.row_group.rows as usize));
+                if number > 0 { builder.with_offset(number * BLOCK_ROWS) } else { builder }.build()?
+            }
+        };
+        let rows = (self.row_group.rows as usize - number * BLOCK_ROWS).min(BLOCK_ROWS);
+        let batch = decoder.next().transpose()?.filter(|batch| batch.num_rows() == rows);
+        let batch =
+            batch.ok_or_else(|| ParquetError::General("a column has not as many rows as the footer says".into()))?;
+        self.decoder = Some((decoder, number + 1));
+        Ok(Block::new(batch.column(0).clone())?)
+    }
+
+    /// Leaves the column in the cache: decoded if all of it was wanted, or else as it was fetched.
+    pub fn finish(self) {
+        let key = (self.footer.fingerprint, self.row_group.index, self.field);
+        let whole = self.decoded.filter(|blocks| blocks.len() * BLOCK_ROWS >= self.row_group.rows as usize);
+        match (whole, self.contents) {
+            (_, Contents::Decoded(_)) => {}
+            (Some(blocks), _) => self.cache.insert(key, Contents::Decoded(blocks.into())),
+            (None, encoded) => self.cache.insert(key, encoded),
+        }
+    }
+}

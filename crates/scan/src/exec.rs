@@ -1,0 +1,133 @@
+//! The scan operator of a task.
+
+use std::fmt;
+use std::sync::Arc;
+
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::config::ConfigOptions;
+use datafusion::error::Result;
+use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::physical_expr::expressions::Column;
+use datafusion::physical_expr::{DynamicFilterTracking, PhysicalExpr, split_conjunction};
+use datafusion::physical_plan::coop::make_cooperative;
+use datafusion::physical_plan::filter_pushdown::{
+    ChildPushdownResult, FilterPushdownPhase, FilterPushdownPropagation, PushedDown,
+};
+use datafusion::physical_plan::metrics::{ExecutionPlanMetricsSet, MetricsSet};
+use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
+use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
+use holdfast_plan::scan::ScanSpec;
+use holdfast_plan::split::Split;
+
+use crate::ScanReader;
+use crate::prefetch::Scan;
+
+/// Gives the same rows in the same order each time that it is executed, but for those that a hint lets it drop.
+#[derive(Clone, Debug)]
+pub struct ScanExec {
+    pub(crate) reader: ScanReader,
+    pub(crate) spec: Arc<ScanSpec>,
+    pub(crate) splits: Arc<[Split]>,
+    /// Over the spec's columns. No row that fails one is given.
+    pub(crate) filters: Vec<Arc<dyn PhysicalExpr>>,
+    /// Over the spec's columns. An operator above will discard the rows that fail one, so the scan may do so first.
+    pub(crate) hints: Vec<Arc<dyn PhysicalExpr>>,
+    pub(crate) metrics: ExecutionPlanMetricsSet,
+    properties: Arc<PlanProperties>,
+}
+
+impl ScanExec {
+    pub(crate) fn new(
+        reader: ScanReader,
+        spec: ScanSpec,
+        splits: Vec<Split>,
+        filters: Vec<Arc<dyn PhysicalExpr>>,
+    ) -> Self {
+        let (properties, metrics) = (spec.properties(), ExecutionPlanMetricsSet::new());
+        Self { reader, spec: Arc::new(spec), splits: splits.into(), filters, hints: Vec::new(), metrics, properties }
+    }
+
+    /// Adds a filter over the scan's output, which is applied to every row.
+    pub fn with_filter(mut self, filter: Arc<dyn PhysicalExpr>) -> Result<Self> {
+        let filter = self.over_columns_read(filter)?;
+        self.filters.extend(split_conjunction(&filter).into_iter().cloned());
+        Ok(self)
+    }
+
+    /// Adds a filter over the scan's output that rules out row groups and, if it is dynamic and that pays, rows.
+    pub fn with_hint(mut self, hint: Arc<dyn PhysicalExpr>) -> Result<Self> {
+        self.hints.push(self.over_columns_read(hint)?);
+        Ok(self)
+    }
+
+    fn over_columns_read(&self, expr: Arc<dyn PhysicalExpr>) -> Result<Arc<dyn PhysicalExpr>> {
+        let remap = |node: Arc<dyn PhysicalExpr>| {
+            let Some(column) = node.downcast_ref::<Column>() else { return Ok(Transformed::no(node)) };
+            let position = self.spec.output[column.index()];
+            Ok(Transformed::yes(Arc::new(Column::new(self.spec.columns[position].field.name(), position)) as _))
+        };
+        expr.transform_up(remap).data()
+    }
+}
+
+/// Whether it changes as a join or a top-k in the same task learns more.
+pub fn is_dynamic(filter: &Arc<dyn PhysicalExpr>) -> bool {
+    DynamicFilterTracking::classify(filter).contains_dynamic_filter()
+}
+
+impl DisplayAs for ScanExec {
+    fn fmt_as(&self, _: DisplayFormatType, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("ScanExec: ")?;
+        self.spec.describe(&self.filters, &self.splits, f)
+    }
+}
+
+impl ExecutionPlan for ScanExec {
+    fn name(&self) -> &str {
+        "ScanExec"
+    }
+
+    fn properties(&self) -> &Arc<PlanProperties> {
+        &self.properties
+    }
+
+    fn children(&self) -> Vec<&Arc<dyn ExecutionPlan>> {
+        Vec::new()
+    }
+
+    fn apply_expressions(
+        &self,
+        visit: &mut dyn FnMut(&Arc<dyn PhysicalExpr>) -> Result<TreeNodeRecursion>,
+    ) -> Result<TreeNodeRecursion> {
+        let mut recursion = TreeNodeRecursion::Continue;
+        for expr in self.filters.iter().chain(&self.hints) {
+            recursion = recursion.visit_sibling(|| visit(expr))?;
+        }
+        Ok(recursion)
+    }
+
+    fn with_new_children(self: Arc<Self>, _: Vec<Arc<dyn ExecutionPlan>>) -> Result<Arc<dyn ExecutionPlan>> {
+        Ok(self)
+    }
+
+    fn handle_child_pushdown_result(
+        &self,
+        _: FilterPushdownPhase,
+        offered: ChildPushdownResult,
+        _: &ConfigOptions,
+    ) -> Result<FilterPushdownPropagation<Arc<dyn ExecutionPlan>>> {
+        let verdicts = vec![PushedDown::No; offered.parent_filters.len()];
+        let mut hints = offered.parent_filters.into_iter().map(|offer| offer.filter).filter(is_dynamic);
+        let hinted = hints.try_fold(self.clone(), Self::with_hint)?;
+        Ok(FilterPushdownPropagation::with_parent_pushdown_result(verdicts).with_updated_node(Arc::new(hinted) as _))
+    }
+
+    fn execute(&self, _: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
+        let batches = Scan::new(self.clone(), context.session_config().batch_size()).into_stream();
+        Ok(make_cooperative(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches))))
+    }
+
+    fn metrics(&self) -> Option<MetricsSet> {
+        Some(self.metrics.clone_inner())
+    }
+}

@@ -1,0 +1,296 @@
+//! A run of one column's values, decoded from Parquet into a form that is small and can be read at any row.
+//!
+//! Most columns take one, two or four bytes a value here, where Arrow would take up to sixteen. A value is widened only
+//! once its row has passed the filters.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayData, ArrayRef, AsArray, UInt32Array, make_array, new_null_array};
+use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
+use arrow::compute::{cast, concat, take};
+use arrow::datatypes::{ArrowNativeType, DataType, Int32Type};
+use arrow::error::ArrowError;
+use holdfast_tables::schema::canonical;
+
+/// Some rows of a block, in order.
+#[derive(Clone, Debug)]
+pub enum Rows<'a> {
+    Run(Range<usize>),
+    Picked(&'a [u32]),
+}
+
+impl Rows<'_> {
+    pub fn len(&self) -> usize {
+        match self {
+            Self::Run(run) => run.len(),
+            Self::Picked(rows) => rows.len(),
+        }
+    }
+}
+
+#[derive(Debug)]
+pub enum Block {
+    /// Each row has a code, which stands for a value.
+    Coded(Codes, Meaning),
+    Plain(ArrayRef),
+}
+
+#[derive(Debug)]
+pub enum Codes {
+    One(Box<[u8]>),
+    Two(Box<[u16]>),
+    Four(Box<[u32]>),
+}
+
+/// Evaluates an expression with `$slice` bound to the codes, whatever their width.
+macro_rules! with_codes {
+    ($codes:expr, $slice:ident => $body:expr) => {
+        match $codes {
+            Codes::One($slice) => $body,
+            Codes::Two($slice) => $body,
+            Codes::Four($slice) => $body,
+        }
+    };
+}
+
+#[derive(Debug)]
+pub enum Meaning {
+    /// The code is added to `least`. The code after `greatest`, if a row has it, is NULL.
+    Offset { data_type: DataType, least: i64, greatest: u32, has_nulls: bool },
+    /// The code is a position in these values.
+    Entry(ArrayRef),
+}
+
+impl Block {
+    pub fn new(array: ArrayRef) -> Result<Self, ArrowError> {
+        use DataType::*;
+        let (data, data_type) = (array.to_data(), canonical(array.data_type()));
+        let packed = match array.data_type() {
+            Int32 | Date32 | Time32(_) => pack(&data.buffer::<i32>(0)[..data.len()], data.nulls(), data_type),
+            Int64 | Decimal64(..) | Timestamp(..) | Time64(_) => {
+                pack(&data.buffer::<i64>(0)[..data.len()], data.nulls(), data_type)
+            }
+            Dictionary(key, _) if **key == Int32 => Some(pack_dictionary(&array, &data_type)?),
+            _ => None,
+        };
+        Ok(packed.unwrap_or(Self::Plain(array)))
+    }
+
+    /// `value` is an array of one.
+    pub fn constant(value: ArrayRef, rows: usize) -> Self {
+        Self::Coded(Codes::One(vec![0; rows].into()), Meaning::Entry(value))
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        match self {
+            Self::Coded(codes, Meaning::Offset { .. }) => with_codes!(codes, codes => size_of_val(&**codes)),
+            Self::Coded(codes, Meaning::Entry(values)) => {
+                with_codes!(codes, codes => size_of_val(&**codes)) + values.get_array_memory_size()
+            }
+            Self::Plain(array) => array.get_array_memory_size(),
+        }
+    }
+
+    /// Strings in the result may share the block's buffers.
+    pub fn take(&self, rows: &Rows) -> Result<ArrayRef, ArrowError> {
+        match (self, rows) {
+            (Self::Coded(codes, meaning), Rows::Run(run)) => {
+                with_codes!(codes, codes => meaning.of(codes[run.clone()].iter().map(widen)))
+            }
+            (Self::Coded(codes, meaning), Rows::Picked(rows)) => {
+                with_codes!(codes, codes => meaning.of(rows.iter().map(|row| widen(&codes[*row as usize]))))
+            }
+            (Self::Plain(array), Rows::Run(run)) => Ok(array.slice(run.start, run.len())),
+            (Self::Plain(array), Rows::Picked(rows)) => take(array, &UInt32Array::from(rows.to_vec()), None),
+        }
+    }
+
+    /// Like `take`, for an operator that may keep the result, and would be charged for all the memory that it points to.
+    pub fn take_owned(&self, rows: &Rows) -> Result<ArrayRef, ArrowError> {
+        let array = match (self, rows) {
+            (Self::Plain(array), Rows::Run(run)) => {
+                take(array, &UInt32Array::from_iter_values(run.start as u32..run.end as u32), None)?
+            }
+            _ => self.take(rows)?,
+        };
+        const NEGLIGIBLE_BYTES: usize = 64 << 10;
+        let held = |buffers: &[Buffer]| buffers.iter().map(Buffer::len).sum::<usize>();
+        Ok(match (array.as_string_view_opt(), array.as_binary_view_opt()) {
+            (Some(strings), _) if held(strings.data_buffers()) > NEGLIGIBLE_BYTES => Arc::new(strings.gc()),
+            (_, Some(bytes)) if held(bytes.data_buffers()) > NEGLIGIBLE_BYTES => Arc::new(bytes.gc()),
+            _ => array,
+        })
+    }
+
+    /// The value of every code, in order, if there are at most `most`. Some may occur in no row.
+    pub fn domain(&self, most: usize) -> Option<ArrayRef> {
+        match self {
+            Self::Coded(_, meaning @ Meaning::Offset { greatest, has_nulls, .. }) if (*greatest as usize) < most => {
+                meaning.of(0..greatest + 1 + u32::from(*has_nulls)).ok()
+            }
+            Self::Coded(_, Meaning::Entry(values)) if values.len() <= most => Some(values.clone()),
+            _ => None,
+        }
+    }
+
+    /// The least and the greatest value, if those are at hand and no row is NULL.
+    pub fn extremes(&self) -> Option<ArrayRef> {
+        let Self::Coded(_, meaning @ Meaning::Offset { greatest, has_nulls: false, .. }) = self else { return None };
+        meaning.of([0, *greatest].into_iter()).ok()
+    }
+
+    /// Clears `keep`, which has a 0 or a 1 for each row, where the row's value is not `wanted`, which goes by `domain`.
+    pub fn keep_wanted(&self, wanted: &BooleanBuffer, keep: &mut [u8]) {
+        let Self::Coded(codes, _) = self else { unreachable!("a plain block has no domain") };
+        let mut runs = wanted.set_slices();
+        match (runs.next(), runs.next()) {
+            (None, _) => keep.fill(0),
+            (Some((0, end)), _) if end == wanted.len() => {}
+            // A comparison, unlike a lookup, is done for many rows in one instruction.
+            (Some((start, end)), None) => with_codes!(codes, codes => {
+                let (first, span) = (start as _, (end - 1 - start) as _);
+                keep.iter_mut().zip(codes).for_each(|(keep, code)| *keep &= u8::from(code.wrapping_sub(first) <= span));
+            }),
+            _ => {
+                let table: Vec<u8> = wanted.iter().map(u8::from).collect();
+                with_codes!(codes, codes => keep.iter_mut().zip(codes).for_each(|(keep, code)| *keep &= table[*code as usize]));
+            }
+        }
+    }
+}
+
+fn widen<T: Copy + Into<u32>>(code: &T) -> u32 {
+    (*code).into()
+}
+
+impl Meaning {
+    fn of(&self, codes: impl ExactSizeIterator<Item = u32> + Clone) -> Result<ArrayRef, ArrowError> {
+        let (data_type, least, greatest, has_nulls) = match self {
+            Self::Entry(values) => return take(values, &UInt32Array::from(codes.collect::<Vec<_>>()), None),
+            Self::Offset { data_type, least, greatest, has_nulls } => (data_type, *least, *greatest, *has_nulls),
+        };
+        let (rows, values) = (codes.len(), codes.clone().map(move |code| least.wrapping_add(code.into())));
+        let values = match data_type.primitive_width() {
+            Some(4) => Buffer::from_vec(codes.clone().map(|code| (least as i32).wrapping_add_unsigned(code)).collect()),
+            Some(8) => Buffer::from_vec(values.collect()),
+            _ => Buffer::from_vec(values.map(i128::from).collect()),
+        };
+        let nulls = has_nulls.then(|| {
+            let valid: Vec<u8> = codes.map(|code| u8::from(code <= greatest)).collect();
+            NullBuffer::new(BooleanBuffer::new(Buffer::from_vec(to_bits(&valid).collect()), 0, rows))
+        });
+        Ok(make_array(ArrayData::builder(data_type.clone()).len(rows).add_buffer(values).nulls(nulls).build()?))
+    }
+}
+
+/// Packs bytes that are each 0 or 1 into words of bits.
+pub fn to_bits(flags: &[u8]) -> impl Iterator<Item = u64> {
+    // The product has the lowest bit of each of the eight bytes side by side in its top byte.
+    let gather = |eight: &[u8; 8]| u64::from_le_bytes(*eight).wrapping_mul(0x0102_0408_1020_4080) >> 56;
+    let word =
+        move |flags: &[u8; 64]| flags.as_chunks().0.iter().rev().fold(0, |word, eight| word << 8 | gather(eight));
+    let (whole, rest) = flags.as_chunks();
+    let last = rest.iter().rev().fold(0, |word, flag| word << 1 | u64::from(*flag));
+    whole.iter().map(word).chain([last])
+}
+
+impl Codes {
+    /// The narrowest that holds `greatest`. Rows that are NULL get that code.
+    fn new(codes: impl Iterator<Item = u32>, nulls: Option<&NullBuffer>, greatest: u32) -> Self {
+        let mut codes = match greatest {
+            0..=0xff => Self::One(codes.map(|code| code as u8).collect()),
+            0x100..=0xffff => Self::Two(codes.map(|code| code as u16).collect()),
+            _ => Self::Four(codes.collect()),
+        };
+        if let Some(nulls) = nulls {
+            with_codes!(&mut codes, codes => (!nulls.inner()).set_indices().for_each(|row| codes[row] = greatest as _));
+        }
+        codes
+    }
+}
+
+/// `None` if the values are too far apart to gain from it.
+fn pack<T: ArrowNativeType + Ord + Into<i64>>(
+    values: &[T],
+    nulls: Option<&NullBuffer>,
+    data_type: DataType,
+) -> Option<Block> {
+    let nulls = nulls.filter(|nulls| nulls.null_count() > 0);
+    let first = *values.get(nulls.map_or(Some(0), |nulls| nulls.valid_indices().next())?)?;
+    let extend = |(least, greatest): (T, T), value: T| (least.min(value), greatest.max(value));
+    let (least, greatest) = match nulls {
+        Some(nulls) => nulls.valid_indices().map(|row| values[row]).fold((first, first), extend),
+        None => values.iter().copied().fold((first, first), extend),
+    };
+    let (least, has_nulls): (i64, _) = (least.into(), nulls.is_some());
+    let greatest = u32::try_from(greatest.into().abs_diff(least)).ok().filter(|greatest| *greatest < u32::MAX - 1)?;
+    let offsets = values.iter().map(|value| (*value).into().wrapping_sub(least) as u32);
+    let codes = Codes::new(offsets, nulls, greatest + u32::from(has_nulls));
+    Some(Block::Coded(codes, Meaning::Offset { data_type, least, greatest, has_nulls }))
+}
+
+fn pack_dictionary(array: &ArrayRef, data_type: &DataType) -> Result<Block, ArrowError> {
+    let dictionary = array.as_dictionary::<Int32Type>();
+    let nulls = dictionary.keys().nulls().filter(|nulls| nulls.null_count() > 0);
+    let mut values = cast(dictionary.values(), data_type)?;
+    if nulls.is_some() {
+        values = concat(&[&values, &new_null_array(data_type, 1)])?;
+    }
+    let keys = dictionary.keys().values().iter().map(|key| *key as u32);
+    Ok(Block::Coded(Codes::new(keys, nulls, values.len().saturating_sub(1) as u32), Meaning::Entry(values)))
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::{Decimal64Array, DictionaryArray, Int32Array, Int64Array};
+
+    use super::*;
+
+    fn samples() -> Vec<ArrayRef> {
+        let mut samples: Vec<ArrayRef> = vec![
+            Arc::new(Int32Array::from(vec![Some(i32::MIN), None, Some(i32::MAX - 2)])),
+            Arc::new(Int32Array::from(vec![i32::MIN, i32::MAX, 0])),
+            Arc::new(Int64Array::from(vec![Some(i64::MAX), None, Some(i64::MAX - 1)])),
+            Arc::new(Int64Array::from(vec![i64::MIN, i64::MAX, 0])),
+            Arc::new(Int64Array::new_null(3)),
+            Arc::new(Decimal64Array::from(vec![Some(-5), Some(7), None])),
+            Arc::new(DictionaryArray::<Int32Type>::from_iter([Some("a"), None, Some("a long string, not inlined")])),
+        ];
+        for (span, null) in [254, 255, 256, 65_534, 65_535, 65_536].into_iter().flat_map(|span| [(span, 7), (span, -1)])
+        {
+            samples.push(Arc::new(Int64Array::from_iter((0..=100).map(|n| (n != null).then_some(n * span / 100 - 9)))));
+        }
+        samples
+    }
+
+    #[test]
+    fn a_block_gives_back_what_it_was_made_from() {
+        for array in samples() {
+            let wide = |array: &ArrayRef| cast(array, &canonical(array.data_type())).unwrap();
+            let (block, rows) = (Block::new(array.clone()).unwrap(), array.len());
+            assert_eq!(&wide(&block.take_owned(&Rows::Run(1..rows)).unwrap()), &wide(&array.slice(1, rows - 1)));
+            let picked = [0, rows as u32 - 1];
+            let expected = take(&array, &UInt32Array::from(picked.to_vec()), None).unwrap();
+            assert_eq!(&wide(&block.take(&Rows::Picked(&picked)).unwrap()), &wide(&expected));
+        }
+    }
+
+    #[test]
+    fn wanting_values_of_the_domain_keeps_the_rows_that_have_them() {
+        for array in samples() {
+            let block = Block::new(array.clone()).unwrap();
+            let Some(domain) = block.domain(1 << 17) else { continue };
+            let values = block.take(&Rows::Run(0..array.len())).unwrap();
+            let code = |row| (0..domain.len()).rfind(|code| *domain.slice(*code, 1) == *values.slice(row, 1)).unwrap();
+            let rows = [0, 1, 7.min(array.len() - 1), array.len() - 1].map(|row| (row, code(row)));
+            let tests: [&dyn Fn(usize) -> bool; 4] =
+                [&|_| false, &|code| code > 0, &|code| code % 2 == 0, &|code| domain.is_null(code)];
+            for wanted in tests {
+                let mut keep = vec![1; array.len()];
+                block.keep_wanted(&BooleanBuffer::collect_bool(domain.len(), wanted), &mut keep);
+                assert!(rows.iter().all(|(row, code)| (keep[*row] == 1) == wanted(*code)));
+            }
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! Fetches column chunks in few requests, and hands them to the decoder as if they were the file.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::{Buf, Bytes};
+use holdfast_tables::error::Result;
+use holdfast_tables::footer::{Footer, Footers, RowGroup, byte_range};
+use parquet::errors::ParquetError;
+use parquet::file::reader::{ChunkReader, Length};
+
+/// From a bucket, reading this many unwanted bytes costs less than another request.
+const GAP_BYTES: u64 = 256 << 10;
+/// One connection is slower than several, so ranges are not merged beyond this.
+const REQUEST_BYTES: u64 = 8 << 20;
+
+/// What the caches know a column's chunks by: the version of a file, a row group and a field.
+pub type Key = (u128, usize, usize);
+
+/// The column chunks of one field of a row group.
+#[derive(Clone)]
+pub struct Chunks {
+    /// By their offset in the file, in order.
+    pieces: Arc<[(u64, Bytes)]>,
+}
+
+impl Chunks {
+    /// `bytes` are the chunks end to end, and `layout` has the offset and the length of each. `None` if they disagree.
+    pub fn cut(mut bytes: Bytes, layout: &[(u64, usize)]) -> Option<Self> {
+        let fits = layout.iter().map(|(_, length)| length).sum::<usize>() == bytes.len();
+        fits.then(|| Self { pieces: layout.iter().map(|&(offset, length)| (offset, bytes.split_to(length))).collect() })
+    }
+
+    /// The offset and the length of each piece that `fetch` gives for this field.
+    pub fn layout(footer: &Footer, row_group: &RowGroup, field: usize) -> Vec<(u64, usize)> {
+        let ranges = ranges_of(footer, row_group, field).into_iter();
+        ranges.map(|range| (range.start, (range.end - range.start) as usize)).collect()
+    }
+
+    pub fn pieces(&self) -> &[(u64, Bytes)] {
+        &self.pieces
+    }
+
+    /// One for each of `fields`.
+    pub async fn fetch(
+        footers: &Footers,
+        footer: &Footer,
+        row_group: &RowGroup,
+        fields: &[usize],
+    ) -> Result<Vec<Self>> {
+        let wanted: Vec<_> = fields.iter().map(|&field| ranges_of(footer, row_group, field)).collect();
+        let requests = merge(wanted.concat(), GAP_BYTES, if footer.is_on_disk() { 0 } else { REQUEST_BYTES });
+        let answers = footers.read(footer, &requests).await?;
+        let piece = |range: Range<u64>| {
+            let request = requests.partition_point(|request| request.start <= range.start) - 1;
+            let (start, bytes) = (requests[request].start, &answers[request]);
+            // A slice would keep the whole answer in memory for as long as this column is cached.
+            let part = || Bytes::copy_from_slice(&bytes[(range.start - start) as usize..(range.end - start) as usize]);
+            (range.start, if range == requests[request] { bytes.clone() } else { part() })
+        };
+        Ok(wanted.into_iter().map(|ranges| Self { pieces: ranges.into_iter().map(piece).collect() }).collect())
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.pieces.iter().map(|(_, bytes)| bytes.len()).sum()
+    }
+
+    fn starting_at(&self, start: u64, at_least: usize) -> Result<Bytes, ParquetError> {
+        let piece = self.pieces[..self.pieces.partition_point(|(offset, _)| *offset <= start)].last();
+        let skipped = piece.map(|(offset, bytes)| ((start - offset) as usize, bytes));
+        match skipped.filter(|(skipped, bytes)| skipped + at_least <= bytes.len()) {
+            Some((skipped, bytes)) => Ok(bytes.slice(skipped..)),
+            None => Err(ParquetError::EOF(format!("the page at {start} is outside its column chunk"))),
+        }
+    }
+}
+
+fn ranges_of(footer: &Footer, row_group: &RowGroup, field: usize) -> Vec<Range<u64>> {
+    merge(footer.chunks(row_group, field).iter().map(byte_range).collect(), 0, u64::MAX)
+}
+
+/// Gives ranges that do not overlap, in order, with each of the given ones inside one of them.
+fn merge(mut ranges: Vec<Range<u64>>, gap_bytes: u64, longest: u64) -> Vec<Range<u64>> {
+    ranges.retain(|range| !range.is_empty());
+    ranges.sort_unstable_by_key(|range| range.start);
+    ranges.dedup_by(|next, merged| {
+        let near =
+            next.start < merged.end || (next.start <= merged.end + gap_bytes && next.end - merged.start <= longest);
+        if near {
+            merged.end = merged.end.max(next.end);
+        }
+        near
+    });
+    ranges
+}
+
+impl Length for Chunks {
+    fn len(&self) -> u64 {
+        self.pieces.last().map_or(0, |(offset, bytes)| offset + bytes.len() as u64)
+    }
+}
+
+impl ChunkReader for Chunks {
+    type T = bytes::buf::Reader<Bytes>;
+
+    fn get_read(&self, start: u64) -> Result<Self::T, ParquetError> {
+        Ok(self.starting_at(start, 0)?.reader())
+    }
+
+    fn get_bytes(&self, start: u64, length: usize) -> Result<Bytes, ParquetError> {
+        Ok(self.starting_at(start, length)?.slice(..length))
+    }
+}

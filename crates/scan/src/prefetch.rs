@@ -1,0 +1,160 @@
+//! One execution of a scan: a pipeline from splits to batches, with its reads started ahead of their use.
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::buffer::BooleanBuffer;
+use arrow::datatypes::SchemaRef;
+use datafusion::error::Result;
+use datafusion::physical_expr::PhysicalExpr;
+use datafusion::physical_plan::metrics::{Count, MetricBuilder};
+use futures::stream::{self, BoxStream};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
+use holdfast_plan::split::Split;
+use holdfast_tables::error::external;
+use holdfast_tables::footer::RowGroup;
+use holdfast_tables::prune::Pruner;
+use holdfast_tables::schema::schema_of;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::ScanExec;
+use crate::exec::is_dynamic;
+use crate::filter::{Filters, Selection};
+use crate::parquet::row_group::{OpenFile, RowGroupReader, Wanted};
+
+/// A store takes longer to answer than a row group takes to decode, so many requests must be on their way at once.
+const FOOTERS_AHEAD: usize = 16;
+const ROW_GROUPS_AHEAD: usize = 32;
+
+pub struct Scan {
+    exec: ScanExec,
+    output: SchemaRef,
+    filters: Filters,
+    read: SchemaRef,
+    pruner: Pruner,
+    dynamic: Vec<Arc<dyn PhysicalExpr>>,
+    /// A permit for each byte that may be fetched and not yet used.
+    ahead: Arc<Semaphore>,
+    batch_rows: usize,
+    output_rows: Count,
+    pruned_row_groups: Count,
+    scanned_bytes: Count,
+    fetched_bytes: Count,
+}
+
+impl Scan {
+    pub fn new(exec: ScanExec, batch_rows: usize) -> Arc<Self> {
+        let read = schema_of(exec.spec.columns.iter());
+        let counter = |name| MetricBuilder::new(&exec.metrics).counter(name, 0);
+        let (dynamic, fixed): (Vec<_>, Vec<_>) = exec.hints.iter().cloned().partition(is_dynamic);
+        Arc::new(Self {
+            output: exec.spec.schema(),
+            filters: Filters::new(&exec.filters, &dynamic, &read),
+            pruner: Pruner::new(&read, exec.filters.iter().chain(&fixed)),
+            read,
+            dynamic,
+            ahead: Arc::new(Semaphore::new(exec.reader.ahead_bytes as usize)),
+            batch_rows,
+            output_rows: MetricBuilder::new(&exec.metrics).output_rows(0),
+            pruned_row_groups: counter("pruned_row_groups"),
+            scanned_bytes: counter("scanned_bytes"),
+            fetched_bytes: counter("fetched_bytes"),
+            exec,
+        })
+    }
+
+    pub fn into_stream(self: Arc<Self>) -> BoxStream<'static, Result<RecordBatch>> {
+        let [opener, pruner, fetcher] = [(); 3].map(|()| self.clone());
+        stream::iter(0..self.exec.splits.len())
+            .map(move |split| opener.open(split).map_ok(move |file| (split, file)))
+            .buffered(FOOTERS_AHEAD)
+            .map_ok(move |(split, file)| stream::iter(pruner.row_groups(&pruner.exec.splits[split], file)).map(Ok))
+            .try_flatten()
+            .and_then(move |(file, row_group)| fetcher.clone().start_fetch(file, row_group).map(Ok))
+            .try_buffered(ROW_GROUPS_AHEAD)
+            .map_ok(stream::iter)
+            .try_flatten()
+            .boxed()
+    }
+
+    fn open(&self, split: usize) -> impl Future<Output = Result<Arc<OpenFile>>> + use<> {
+        let (footers, columns) = (self.exec.reader.footers.clone(), self.exec.spec.columns.clone());
+        let data = self.exec.splits[split].file.clone();
+        let is_cached = footers.has(&data.pinned);
+        let open = async move { OpenFile::new(columns, data.clone(), footers.get(&data.pinned).await?) };
+        self.exec.reader.start(is_cached, open).map_err(external)
+    }
+
+    /// Those of the split that the filters and hints, as they stand, cannot rule out.
+    fn row_groups(&self, split: &Split, file: Arc<OpenFile>) -> Vec<(Arc<OpenFile>, RowGroup)> {
+        let keep = |pruner: &Pruner| pruner.keep(&file.footer.row_counts(), |column| file.bounds(column));
+        let keep =
+            keep(&self.pruner).into_iter().zip(keep(&Pruner::new(&self.read, &self.dynamic))).map(|(a, b)| a && b);
+        let in_split =
+            file.footer.row_groups.iter().zip(keep).filter(|(group, _)| split.holds_row_group_at(group.offset));
+        let (kept, pruned): (Vec<_>, Vec<_>) = in_split.partition(|(_, keep)| *keep);
+        self.pruned_row_groups.add(pruned.len());
+        kept.into_iter().map(|(row_group, _)| (file.clone(), *row_group)).collect()
+    }
+
+    /// Waits for room, which row groups get in the order in which they will be used, and gives the running fetch.
+    async fn start_fetch(
+        self: Arc<Self>,
+        file: Arc<OpenFile>,
+        row_group: RowGroup,
+    ) -> impl Future<Output = Result<Batches>> {
+        let reader = self.exec.reader.clone();
+        let wanted = Wanted::new(file.clone(), row_group, &reader.columns);
+        let (bytes, missing_bytes) = wanted.bytes();
+        self.scanned_bytes.add(bytes as usize);
+        self.fetched_bytes.add(missing_bytes as usize);
+        // However large they are, one row group is fetched while another is used.
+        let room = self.ahead.clone().acquire_many_owned(missing_bytes.min(u64::from(reader.ahead_bytes / 2)) as u32);
+        let room = room.await.expect("the semaphore is never closed");
+        let is_cached = missing_bytes == 0 && file.data.deletes.is_empty();
+        let fetch =
+            async move { tokio::try_join!(wanted.fetch(&reader.footers), reader.deletes.live_rows(&file, row_group)) };
+        let fetch = self.exec.reader.start(is_cached, fetch).map_err(external);
+        fetch.map_ok(|(reader, live)| Batches { scan: self, reader, live, selected: None, _room: room })
+    }
+}
+
+/// The rows of one row group that pass the filters.
+struct Batches {
+    scan: Arc<Scan>,
+    reader: RowGroupReader,
+    /// The rows that are not deleted, if any may be.
+    live: Option<BooleanBuffer>,
+    /// In the current block, with how many of them have been given.
+    selected: Option<(Selection, usize)>,
+    _room: OwnedSemaphorePermit,
+}
+
+impl Batches {
+    fn try_next(&mut self) -> Result<Option<RecordBatch>> {
+        let scan = &self.scan;
+        while !self.reader.current().is_empty() {
+            let (selection, given) = match &mut self.selected {
+                Some(selected) => selected,
+                None => self.selected.insert((scan.filters.select(&mut self.reader, self.live.as_ref())?, 0)),
+            };
+            if *given < selection.len() {
+                let rows = selection.window(*given, scan.batch_rows);
+                *given += rows.len();
+                scan.output_rows.add(rows.len());
+                return self.reader.batch(&scan.exec.spec.output, &scan.output, &rows).map(Some).map_err(external);
+            }
+            self.selected = None;
+            self.reader.advance();
+        }
+        Ok(None)
+    }
+}
+
+impl Iterator for Batches {
+    type Item = Result<RecordBatch>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        self.try_next().transpose()
+    }
+}

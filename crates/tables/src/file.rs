@@ -1,0 +1,61 @@
+//! One version of one file of a table, and what its table says about it.
+
+use std::fmt;
+use std::sync::Arc;
+
+use datafusion::scalar::ScalarValue;
+use serde::{Deserialize, Serialize};
+
+use crate::schema::TableColumn;
+
+/// What tells the pinned contents of a file from any others under the same name.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Version {
+    ETag(String),
+    /// The Iceberg snapshot that added the file. The format forbids changing it afterwards, and records no ETag.
+    Commit(i64),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct PinnedFile {
+    pub url: String,
+    pub size: u64,
+    pub version: Version,
+}
+
+impl fmt::Display for PinnedFile {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.url)
+    }
+}
+
+/// A column with one value throughout a file, known without reading it: a partition.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Constant {
+    /// The column's key.
+    pub column: i32,
+    #[serde(with = "crate::wire")]
+    pub value: ScalarValue,
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub struct DataFile {
+    pub pinned: PinnedFile,
+    pub constants: Vec<Constant>,
+    pub deletes: Vec<Delete>,
+}
+
+impl DataFile {
+    pub fn constant(&self, column: &TableColumn) -> Option<&ScalarValue> {
+        self.constants.iter().find(|constant| constant.column == column.key).map(|constant| &constant.value)
+    }
+}
+
+/// An Iceberg delete file that applies to a data file.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Delete {
+    /// Lists row numbers by data file. `path` is how it spells this one.
+    Positions { file: Arc<PinnedFile>, path: Arc<str> },
+    /// Lists values of `columns`. Every row that has them is deleted.
+    Equality { file: Arc<PinnedFile>, columns: Arc<[TableColumn]> },
+}

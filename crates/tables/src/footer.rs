@@ -1,0 +1,301 @@
+//! Parquet footers, checked once and cached by the version of their file.
+
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
+
+use arrow::array::{BooleanArray, UInt64Array};
+use arrow::compute::nullif;
+use arrow::datatypes::{DataType, Field, Fields, Schema, TimeUnit};
+use bytes::Bytes;
+use datafusion::scalar::ScalarValue;
+use holdfast_protocol::{ErrorCode, codec};
+use holdfast_store::{Address, Volume};
+use moka::future::Cache;
+use parquet::arrow::arrow_reader::statistics::StatisticsConverter;
+use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
+use parquet::basic::{Encoding, SortOrder, Type};
+use parquet::errors::ParquetError;
+use parquet::file::FOOTER_SIZE;
+use parquet::file::metadata::{ColumnChunkMetaData, FooterTail, ParquetMetaData, ParquetMetaDataReader};
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::error::{Result, corrupt, decoding, overwritten, unsupported};
+use crate::file::{DataFile, PinnedFile, Version};
+use crate::prune::Bounds;
+use crate::schema::{TableColumn, canonical};
+use crate::storage::{Storage, parse_address, same_e_tag};
+
+/// Most footers fit, and so cost one request.
+const FIRST_READ_BYTES: u64 = 256 << 10;
+
+#[derive(Clone, Debug)]
+pub struct Footers {
+    storage: Storage,
+    cache: Cache<PinnedFile, Arc<Footer>>,
+}
+
+impl Footers {
+    pub fn new(storage: Storage, capacity_bytes: u64) -> Self {
+        let weigh = |_: &PinnedFile, footer: &Arc<Footer>| footer.memory_bytes().try_into().unwrap_or(u32::MAX);
+        Self { storage, cache: Cache::builder().max_capacity(capacity_bytes).weigher(weigh).build() }
+    }
+
+    pub fn has(&self, file: &PinnedFile) -> bool {
+        self.cache.contains_key(file)
+    }
+
+    pub async fn get(&self, file: &PinnedFile) -> Result<Arc<Footer>> {
+        let load = async { Footer::load(&self.storage, file).await.map(Arc::new) };
+        self.cache.try_get_with_by_ref(file, load).await.map_err(Arc::unwrap_or_clone)
+    }
+
+    /// Reads from the very version of the file that the footer came from.
+    pub async fn read(&self, footer: &Footer, ranges: &[Range<u64>]) -> Result<Vec<Bytes>> {
+        let result = self.storage.read_ranges(&footer.address, footer.e_tag.as_deref(), ranges).await;
+        if result.as_ref().is_err_and(|error| error.code == ErrorCode::SnapshotGone) {
+            // An Iceberg file that was restored from a copy has a new ETag. The next query must be free to learn it.
+            self.cache.invalidate(&footer.file).await;
+        }
+        result
+    }
+}
+
+#[derive(Debug)]
+pub struct Footer {
+    pub file: PinnedFile,
+    /// Stands for these contents of the file in the keys of a cache.
+    pub fingerprint: u128,
+    reader: ArrowReaderMetadata,
+    /// The same, but leaving strings in their dictionaries and decimals in 64 bits.
+    narrow_reader: OnceLock<ArrowReaderMetadata>,
+    /// Those with rows.
+    pub row_groups: Vec<RowGroup>,
+    address: Address,
+    e_tag: Option<String>,
+    /// For each top-level field, the Parquet columns that store it.
+    leaves: Vec<Range<usize>>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct RowGroup {
+    pub index: usize,
+    pub offset: u64,
+    /// Its number in the file.
+    pub first_row: u64,
+    pub rows: u64,
+}
+
+/// Where a file's values for a column of its table come from.
+pub enum Source {
+    /// A top-level field.
+    Stored(usize),
+    Constant(ScalarValue),
+}
+
+impl Footer {
+    async fn load(storage: &Storage, file: &PinnedFile) -> Result<Self> {
+        if file.size < FOOTER_SIZE as u64 {
+            return Err(corrupt(file, format!("{} bytes are too few for a Parquet file", file.size)));
+        }
+        let address = parse_address(&file.url)?;
+        let (tail, found) = storage.read_tail(&address, FIRST_READ_BYTES.min(file.size)).await?;
+        let (Some(last), true) = (tail.last_chunk(), found.size == file.size) else { return Err(overwritten(file)) };
+        if matches!(&file.version, Version::ETag(pinned) if !same_e_tag(pinned, &found)) {
+            return Err(overwritten(file));
+        }
+        let last = decoding(file, || FooterTail::try_new(last))?;
+        if last.is_encrypted_footer() {
+            return Err(unsupported(format!("{file} uses Parquet encryption, which is not supported")));
+        }
+        let (end, length) = (file.size - FOOTER_SIZE as u64, last.metadata_length());
+        let start = end.checked_sub(length as u64).ok_or_else(|| corrupt(file, "its footer is longer than it is"))?;
+        let encoded = match (tail.len() - FOOTER_SIZE).checked_sub(length) {
+            Some(skipped) => tail.slice(skipped..skipped + length),
+            None => storage.read_ranges(&address, found.e_tag.as_deref(), &[Range { start, end }]).await?.remove(0),
+        };
+        decoding(file, || {
+            let metadata = ParquetMetaDataReader::decode_metadata(&encoded)?;
+            let (row_groups, leaves) = (row_groups(&metadata, start)?, leaves(&metadata));
+            let reader = reader_metadata(Arc::new(metadata), &leaves)?;
+            let (file, e_tag, narrow_reader) = (file.clone(), found.e_tag, OnceLock::new());
+            let fingerprint = xxh3_128(&codec::encode(&(&file, &e_tag)));
+            Ok::<_, ParquetError>(Self { file, fingerprint, reader, narrow_reader, row_groups, address, e_tag, leaves })
+        })
+    }
+
+    pub fn fields(&self) -> &Fields {
+        self.reader.schema().fields()
+    }
+
+    /// The name and version of the program that wrote the file, as it gives them.
+    pub fn writer(&self) -> &str {
+        self.reader.metadata().file_metadata().created_by().unwrap_or_default()
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.reader.metadata().memory_size() + 4 * self.fields().size()
+    }
+
+    /// The column chunks that store one top-level field of a row group.
+    pub fn chunks(&self, row_group: &RowGroup, field: usize) -> &[ColumnChunkMetaData] {
+        &self.reader.metadata().row_group(row_group.index).columns()[self.leaves[field].clone()]
+    }
+
+    pub fn is_on_disk(&self) -> bool {
+        self.address.volume == Volume::Disk
+    }
+
+    /// What decodes a field of a row group into the fewest bytes.
+    pub fn reader_for(&self, row_group: &RowGroup, field: usize) -> &ArrowReaderMetadata {
+        let [chunk] = self.chunks(row_group, field) else { return &self.reader };
+        if chunk.column_type() == Type::BYTE_ARRAY && !is_dictionary_encoded(chunk) {
+            return &self.reader;
+        }
+        self.narrow_reader.get_or_init(|| {
+            let narrow = |(field, leaves): (&Arc<Field>, &Range<usize>)| {
+                let stored = self.reader.parquet_schema().column(leaves.start);
+                let is_short = stored.physical_type() != Type::BYTE_ARRAY && stored.type_length() <= 8;
+                field.as_ref().clone().with_data_type(match field.data_type() {
+                    DataType::Utf8View => DataType::Dictionary(DataType::Int32.into(), DataType::Utf8.into()),
+                    DataType::Decimal128(precision @ ..=18, scale) if is_short => {
+                        DataType::Decimal64(*precision, *scale)
+                    }
+                    other => other.clone(),
+                })
+            };
+            let schema = Schema::new(self.fields().iter().zip(&self.leaves).map(narrow).collect::<Fields>());
+            let options = ArrowReaderOptions::new().with_schema(schema.into());
+            ArrowReaderMetadata::try_new(self.reader.metadata().clone(), options)
+                .unwrap_or_else(|_| self.reader.clone())
+        })
+    }
+
+    pub fn row_counts(&self) -> UInt64Array {
+        self.row_groups.iter().map(|row_group| row_group.rows).collect()
+    }
+
+    /// What the statistics of each row group say about a column of the table.
+    pub fn bounds(&self, file: &DataFile, column: &TableColumn) -> Bounds {
+        let data_type = column.field.data_type();
+        let bounds = match self.source(file, column) {
+            Source::Stored(field) => self.stored_bounds(field),
+            Source::Constant(value) => Some(Bounds::constant(&value, self.row_counts())),
+        };
+        bounds
+            .and_then(|bounds| bounds.cast(data_type))
+            .unwrap_or_else(|| Bounds::unknown(data_type, self.row_groups.len()))
+    }
+
+    pub fn source(&self, file: &DataFile, column: &TableColumn) -> Source {
+        match (file.constant(column), column.identity.find(self.fields())) {
+            (Some(value), _) => Source::Constant(value.clone()),
+            (None, Some(field)) => Source::Stored(field),
+            (None, None) => Source::Constant(column.default.clone()),
+        }
+    }
+
+    fn stored_bounds(&self, field: usize) -> Option<Bounds> {
+        let (schema, leaf) = (self.reader.parquet_schema(), self.leaves[field].start);
+        if self.fields()[field].data_type().is_nested() || schema.column(leaf).physical_type() == Type::INT96 {
+            return None;
+        }
+        let converter = StatisticsConverter::from_column_index(leaf, &self.fields()[field], schema).ok()?;
+        let converter = converter.with_missing_null_counts_as_zero(false);
+        let groups = || self.row_groups.iter().map(|row_group| self.reader.metadata().row_group(row_group.index));
+        let misordered: BooleanArray = groups().map(|group| Some(has_misordered_bounds(group.column(leaf)))).collect();
+        let convert = || {
+            let min = nullif(&converter.row_group_mins(groups())?, &misordered)?;
+            let max = nullif(&converter.row_group_maxes(groups())?, &misordered)?;
+            Ok::<_, ParquetError>(Bounds { min, max, nulls: converter.row_group_null_counts(groups())? })
+        };
+        decoding(&self.file, convert).ok()
+    }
+}
+
+pub fn byte_range(chunk: &ColumnChunkMetaData) -> Range<u64> {
+    let (start, length) = chunk.byte_range();
+    start..start + length
+}
+
+/// Writers give up on a dictionary in mid-chunk when few values repeat.
+pub fn is_dictionary_encoded(chunk: &ColumnChunkMetaData) -> bool {
+    let uses_dictionary = |encoding| matches!(encoding, Encoding::RLE_DICTIONARY | Encoding::PLAIN_DICTIONARY);
+    match chunk.page_encoding_stats_mask() {
+        Some(data_pages) => data_pages.encodings().all(uses_dictionary),
+        None => chunk.encodings().any(uses_dictionary),
+    }
+}
+
+/// Old writers compared everything as signed bytes or numbers, which misorders text, decimals and unsigned integers.
+fn has_misordered_bounds(chunk: &ColumnChunkMetaData) -> bool {
+    let order = chunk.column_descr().sort_order();
+    let bytes = matches!(chunk.column_type(), Type::BYTE_ARRAY | Type::FIXED_LEN_BYTE_ARRAY);
+    let old = chunk.statistics().is_some_and(|statistics| statistics.is_min_max_deprecated());
+    order == SortOrder::UNDEFINED || (old && (bytes || order != SortOrder::SIGNED))
+}
+
+/// Splits name row groups by where they start, so one that is out of place would be skipped or read twice.
+fn row_groups(metadata: &ParquetMetaData, data_bytes: u64) -> Result<Vec<RowGroup>, ParquetError> {
+    let mut row_groups: Vec<RowGroup> = Vec::new();
+    for (index, group) in metadata.row_groups().iter().enumerate().filter(|(_, group)| group.num_rows() != 0) {
+        let offset = group.columns().iter().map(|chunk| byte_range(chunk).start).min().unwrap_or(0);
+        let in_order = row_groups.last().is_none_or(|previous| previous.offset < offset);
+        let in_file = group.columns().iter().all(|chunk| byte_range(chunk).end <= data_bytes);
+        let (Ok(rows), true) = (u64::try_from(group.num_rows()), in_order && in_file) else {
+            return Err(ParquetError::General(format!("the footer misplaces row group {index}")));
+        };
+        let first_row = row_groups.last().map_or(0, |previous| previous.first_row + previous.rows);
+        row_groups.push(RowGroup { index, offset, first_row, rows });
+    }
+    Ok(row_groups)
+}
+
+fn leaves(metadata: &ParquetMetaData) -> Vec<Range<usize>> {
+    let schema = metadata.file_metadata().schema_descr();
+    let roots: Vec<usize> = (0..schema.num_columns()).map(|leaf| schema.get_column_root_idx(leaf)).collect();
+    let first_leaf = |field| roots.partition_point(|root| *root < field);
+    (0..schema.root_schema().get_fields().len()).map(|field| first_leaf(field)..first_leaf(field + 1)).collect()
+}
+
+/// Asks the decoder for the table's types where it can make them directly, which saves a cast.
+fn reader_metadata(
+    metadata: Arc<ParquetMetaData>,
+    leaves: &[Range<usize>],
+) -> Result<ArrowReaderMetadata, ParquetError> {
+    let stored = ArrowReaderMetadata::try_new(metadata.clone(), ArrowReaderOptions::new())?;
+    if leaves.iter().any(Range::is_empty) || leaves.len() != stored.schema().fields().len() {
+        return Err(ParquetError::General("its schema has a group without columns".into()));
+    }
+    let direct = |(field, leaves): (&Arc<Field>, &Range<usize>)| {
+        let data_type = match (field.data_type(), canonical(field.data_type())) {
+            (_, view @ (DataType::Utf8View | DataType::BinaryView)) => view,
+            (DataType::Dictionary(_, values), _) => values.as_ref().clone(),
+            (other, _) => other.clone(),
+        };
+        let mut types = leaves.clone().map(|leaf| stored.parquet_schema().column(leaf).physical_type());
+        int96_in_microseconds(&field.as_ref().clone().with_data_type(data_type), &mut types)
+    };
+    let schema = Schema::new(stored.schema().fields().iter().zip(leaves).map(direct).collect::<Fields>());
+    Ok(ArrowReaderMetadata::try_new(metadata, ArrowReaderOptions::new().with_schema(schema.into())).unwrap_or(stored))
+}
+
+/// Nanoseconds would wrap round on the year 9999, which warehouses use for "never". `leaves` has the types of the
+/// Parquet columns that store the field, in order.
+fn int96_in_microseconds(field: &Field, leaves: &mut dyn Iterator<Item = Type>) -> Field {
+    use DataType::*;
+    let mut within = |child: &Arc<Field>| Arc::new(int96_in_microseconds(child, leaves));
+    let data_type = match field.data_type() {
+        Struct(fields) => Struct(fields.iter().map(within).collect()),
+        List(item) => List(within(item)),
+        LargeList(item) => LargeList(within(item)),
+        ListView(item) => ListView(within(item)),
+        LargeListView(item) => LargeListView(within(item)),
+        FixedSizeList(item, length) => FixedSizeList(within(item), *length),
+        Map(entries, sorted) => Map(within(entries), *sorted),
+        leaf => match (leaf, leaves.next()) {
+            (Timestamp(_, zone), Some(Type::INT96)) => Timestamp(TimeUnit::Microsecond, zone.clone()),
+            _ => leaf.clone(),
+        },
+    };
+    field.clone().with_data_type(data_type)
+}

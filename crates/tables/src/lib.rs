@@ -1,0 +1,13 @@
+//! What the catalog and the scan both know about tables: files and their versions, footers, schemas and pruning.
+//!
+//! The crate knows nothing of table names, snapshots, stages or tasks.
+
+pub mod clustering;
+pub mod error;
+pub mod file;
+pub mod footer;
+mod hedge;
+pub mod prune;
+pub mod schema;
+pub mod storage;
+mod wire;
