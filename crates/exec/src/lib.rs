@@ -109,7 +109,7 @@ pub fn build_task(launch: &Launch, inputs: Vec<Arc<dyn Input>>, env: &TaskEnv) -
         context: task_context(&env.runtime),
         env: env.clone(),
         sources: body.inputs.iter().copied().zip(launch.inputs.iter().copied()).collect(),
-        frugal: launch.frugality > 0,
+        frugal: launch.spill_level > 0,
         inputs: body.inputs.iter().copied().zip(inputs).collect(),
         assignment,
         scalars: HashMap::new(),

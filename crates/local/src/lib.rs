@@ -141,12 +141,12 @@ impl Runner {
             inline_limit_bytes: 0,
             report_partition_bytes: true,
             rebuild: false,
-            frugality: self.frugality,
+            spill_level: self.frugality,
             expected_ms: None,
             depth: 0,
             service_ms: 0,
             foreground_ms: None,
-            lenders: Vec::new(),
+            cache_peers: Vec::new(),
         };
         (launch, inputs)
     }

@@ -19,8 +19,8 @@ pub use error::{ErrorCode, QueryError};
 pub use ids::{Attempt, AttemptId, Epoch, InvalidId, NodeId, QueryId, Role, StageId, TaskId};
 pub use log::{Acceptance, Choice, Ending, Entry, Outcome, PageAddress, PageLookup, QueryLog, Record, Segment};
 pub use message::{
-    Directory, Envelope, Failure, Hold, Holding, Launch, Load, Miss, MissReason, Saving, Source, ToCoordinator,
-    ToWorker, WorkerInfo,
+    Envelope, Failure, Hold, Holding, Launch, Load, Miss, MissReason, OutputLocation, Saving, ShuffleLocations,
+    ToCoordinator, ToWorker, WorkerInfo,
 };
 pub use output::{Generation, Output, Pages, TaskMetrics};
 pub use profile::{AttemptEnd, AttemptSpan, Mark, MarkKind, Profile, QueryStats, StageProfile, Waits};

@@ -1,7 +1,7 @@
 //! What coordinators and workers say to each other.
 //!
 //! A worker keeps one link to each coordinator. Within a session, messages are handled in order and exactly once;
-//! anything else ends the session. A new session starts from `Hello`, and the two sides then catch up through `Claim`
+//! anything else ends the session. A new session starts from `Hello`, and the two sides then catch up through `AskInventory`
 //! and `Inventory`, just as they do after a takeover.
 
 use std::sync::Arc;
@@ -60,7 +60,7 @@ pub enum ToCoordinator {
     },
     /// The worker serves no more reads. What it has not reported as saved is lost.
     Goodbye,
-    /// Answers `Claim`. Queries of which the worker has nothing are left out.
+    /// Answers `AskInventory`. Queries of which the worker has nothing are left out.
     Inventory {
         round: u64,
         holdings: Vec<Holding>,
@@ -89,7 +89,7 @@ pub enum ToCoordinator {
         query: QueryId,
         output: AttemptId,
     },
-    /// Readers have tried every place named for these outputs. They keep trying, and keep their progress.
+    /// Readers have tried every location named for these outputs. They keep trying, and keep their progress.
     Missing {
         query: QueryId,
         misses: Vec<Miss>,
@@ -119,7 +119,7 @@ pub enum Failure {
     /// The worker or a service is in trouble. Run it again elsewhere after a pause, for as long as the query makes
     /// progress.
     Transient(QueryError),
-    /// Run it again more frugally, a few times.
+    /// Run it again in spilling mode, a few times.
     OutOfMemory(QueryError),
     /// A panic or another surprise. Run it again, a few times.
     Crashed(QueryError),
@@ -156,7 +156,7 @@ pub enum ToWorker {
         upload_bytes_per_s: u64,
     },
     /// The coordinator owns these queries, and asks for an `Inventory`.
-    Claim {
+    AskInventory {
         round: u64,
         queries: Vec<(QueryId, Epoch)>,
     },
@@ -165,10 +165,10 @@ pub enum ToWorker {
         epoch: Epoch,
         launch: Launch,
     },
-    Directory {
+    Locations {
         query: QueryId,
         epoch: Epoch,
-        directory: Arc<Directory>,
+        locations: Arc<ShuffleLocations>,
     },
     /// Stop these attempts, or drop their outputs.
     Discard {
@@ -205,7 +205,7 @@ pub enum ToWorker {
     },
 }
 
-/// One attempt, with all that is needed to run it but the directories of its inputs, which come first.
+/// One attempt, with all that is needed to run it but the shuffle locations of its inputs, which come first.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Launch {
     pub id: AttemptId,
@@ -223,8 +223,8 @@ pub struct Launch {
     pub report_partition_bytes: bool,
     /// Whether blocked readers may be waiting for it.
     pub rebuild: bool,
-    /// How often the task has run out of memory. Above 0, trade speed for memory.
-    pub frugality: u8,
+    /// How often the task has run out of memory. Above 0 it runs in spilling mode, trading speed for memory.
+    pub spill_level: u8,
     /// What the stage's finished tasks took, if any has finished.
     pub expected_ms: Option<u32>,
     /// The number of shuffles upstream: the deeper an output, the more its loss may cost.
@@ -234,7 +234,7 @@ pub struct Launch {
     /// The CPU time that the attempt may have before it gives way to those of shorter queries. A dashboard's never does.
     pub foreground_ms: Option<u32>,
     /// The URLs of other workers whose caches are the likeliest to hold the task's table data.
-    pub lenders: Vec<Arc<str>>,
+    pub cache_peers: Vec<Arc<str>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -254,21 +254,21 @@ pub enum Hold {
     Released,
 }
 
-/// Names the winners of a stage and says where they are. A directory for the same stage and history patches the one
-/// before. Under one history, any winner ever named for a task may stand in for any other, partition by partition.
+/// Names the winners of a stage and says where they are. A later message for the same stage and history is a patch.
+/// Under one history, any winner ever named for a task may stand in for any other, partition by partition.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Directory {
+pub struct ShuffleLocations {
     pub stage: StageId,
     pub history: Generation,
     pub holders: Vec<(NodeId, Arc<str>)>,
     /// By task index. `None`, like a task that is not listed, is being rebuilt or restored: wait for a patch.
-    pub sources: Vec<(u32, Option<Source>)>,
+    pub outputs: Vec<(u32, Option<OutputLocation>)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Source {
+pub struct OutputLocation {
     pub attempt: Attempt,
-    /// An index into the directory's `holders`.
+    /// An index into [`ShuffleLocations::holders`].
     pub holder: Option<u32>,
     /// Whether it is known to be in the store. It may have been saved since.
     pub saved: bool,

@@ -15,6 +15,7 @@ pub mod worker;
 mod budget;
 mod counters;
 mod hash;
+mod policy;
 mod sabotage;
 mod session;
 mod time;

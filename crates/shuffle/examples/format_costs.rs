@@ -105,9 +105,9 @@ async fn ours(input: &[Routed], partitions: u32, lz4: bool, digest: bool) -> Res
     let (bytes, written) = (outputs.memory_bytes(), cpu_us());
 
     let mut sources = Sources::default();
-    let source = Source { attempt: id.attempt, holder: Some(0), saved: false };
+    let source = OutputLocation { attempt: id.attempt, holder: Some(0), saved: false };
     let (holders, history) = (vec![(me, "".into())], Generation(0));
-    sources.apply(&Directory { stage, history, holders, sources: vec![(0, Some(source))] });
+    sources.apply(&ShuffleLocations { stage, history, holders, outputs: vec![(0, Some(source))] });
     let fetcher = Arc::new(Fetcher {
         me,
         outputs,
@@ -118,9 +118,9 @@ async fn ours(input: &[Routed], partitions: u32, lz4: bool, digest: bool) -> Res
         receiving: Throttle::default(),
         piece_bytes: 16 << 20,
     });
-    let (directory, read) =
+    let (locations, read) =
         (tokio::sync::watch::Sender::new(sources), Read { producers: 0..1, partitions: 0..partitions });
-    let reader = Input { fetcher, query, stage, read, sources: directory.subscribe(), observer: Arc::new(Alone) };
+    let reader = Input { fetcher, query, stage, read, sources: locations.subscribe(), observer: Arc::new(Alone) };
     reader.open(input[0].batch.schema()).try_for_each(async |_| Ok(())).await?;
     Ok((bytes, written - start, cpu_us() - written))
 }

@@ -32,7 +32,7 @@ pub struct Takeover {
     /// When the owner before got its notice or stopped, if it did.
     pub cause: Option<Time>,
     pub claimed: Time,
-    /// When the new owner first gave a worker a task or a directory.
+    /// When the new owner first gave a worker a task or shuffle locations.
     pub resumed: Option<Time>,
 }
 

@@ -81,8 +81,8 @@ impl Measures {
 pub fn wire_bytes(order: &ToWorker) -> u64 {
     let payload = match order {
         ToWorker::Launch { .. } => 4000,
-        ToWorker::Directory { directory, .. } => directory.sources.len() * 12 + directory.holders.len() * 32,
-        ToWorker::Claim { queries, .. } => queries.len() * 40,
+        ToWorker::Locations { locations, .. } => locations.outputs.len() * 12 + locations.holders.len() * 32,
+        ToWorker::AskInventory { queries, .. } => queries.len() * 40,
         _ => 0,
     };
     payload as u64 + 100

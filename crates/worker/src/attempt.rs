@@ -147,7 +147,8 @@ impl Runner {
         assert_ne!(query.as_str(), "panic", "asked to");
         let runtime = Arc::new(RuntimeEnv { memory_pool: pool, ..self.runtime.clone() });
         let inputs = inputs.into_iter().map(|input| Arc::new(PlanInput(input)) as _).collect();
-        let scans = Arc::new(self.scans.borrowing_from(self.borrower.lenders(launch.context.class, &launch.lenders)));
+        let scans =
+            Arc::new(self.scans.borrowing_from(self.borrower.lenders(launch.context.class, &launch.cache_peers)));
         let mut plan = build_task(&launch, inputs, &TaskEnv { scans, runtime, shared })?;
         let mut finished = match launch.sink {
             Sink::Shuffle { partitions } => self.write_output(&query, &launch, partitions, &mut plan).await?,

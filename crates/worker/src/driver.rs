@@ -220,7 +220,7 @@ impl Driver {
                 self.report_blocking(&query);
             }
             Action::Discard { query, attempt } => self.queries.discard(&query, attempt),
-            Action::Directory { query, directory } => self.queries.patch(&query, &directory),
+            Action::Locations { query, locations } => self.queries.patch(&query, &locations),
             Action::Save { query, output } => {
                 if !self.queries.save(&query, output) {
                     self.machine.handle_save_failed(self.clock.now(), &query, output);

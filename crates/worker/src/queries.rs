@@ -6,7 +6,9 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use holdfast_exec::SharedBuilds;
-use holdfast_protocol::{AttemptId, Directory, Failure, Generation, Launch, Miss, Output, QueryId, Read, StageId};
+use holdfast_protocol::{
+    AttemptId, Failure, Generation, Launch, Miss, Output, QueryId, Read, ShuffleLocations, StageId,
+};
 use holdfast_shuffle::{HeldOutput, Input, Observer, ShuffleError, Sources};
 use tokio::sync::{mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
@@ -42,7 +44,7 @@ pub struct Queries {
 
 struct Query {
     visit: u64,
-    directories: HashMap<(StageId, Generation), watch::Sender<Sources>>,
+    locations: HashMap<(StageId, Generation), watch::Sender<Sources>>,
     shared: Arc<SharedBuilds>,
     running: HashMap<AttemptId, Running>,
     /// Saves and restores.
@@ -76,14 +78,14 @@ impl Queries {
             query: id.clone(),
             stage: wait.0.0,
             read: wait.1.clone(),
-            sources: query.directories.entry(wait.0).or_default().subscribe(),
+            sources: query.locations.entry(wait.0).or_default().subscribe(),
             observer: Arc::new(Watcher {
                 reporter: reporter.clone(),
                 wait: wait.clone(),
                 bytes: fetched_bytes.clone(),
             }),
         };
-        let (inputs, pool) = (reads.iter().map(input).collect(), runner.memory.pool(launch.frugality));
+        let (inputs, pool) = (reads.iter().map(input).collect(), runner.memory.pool(launch.spill_level));
         let (class, foreground) =
             (launch.context.class, launch.foreground_ms.map(|ms| Duration::from_millis(ms.into())));
         let job = Job { query: id.clone(), launch, inputs, pool: pool.clone(), shared: query.shared.clone() };
@@ -123,9 +125,9 @@ impl Queries {
         }
     }
 
-    pub fn patch(&mut self, id: &QueryId, directory: &Directory) {
-        let sources = self.query(id).directories.entry((directory.stage, directory.history)).or_default();
-        sources.send_modify(|sources| sources.apply(directory));
+    pub fn patch(&mut self, id: &QueryId, locations: &ShuffleLocations) {
+        let sources = self.query(id).locations.entry((locations.stage, locations.history)).or_default();
+        sources.send_modify(|sources| sources.apply(locations));
     }
 
     pub fn cool(&self, id: &QueryId, stage: StageId) {
@@ -208,7 +210,7 @@ impl Queries {
             self.visits += 1;
             Query {
                 visit: self.visits,
-                directories: HashMap::new(),
+                locations: HashMap::new(),
                 shared: Arc::new(SharedBuilds::new(self.runner.memory.pool(0))),
                 running: HashMap::new(),
                 transfers: HashMap::new(),

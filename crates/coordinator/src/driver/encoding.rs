@@ -1,4 +1,4 @@
-//! Encodes a large directory once, for all the workers that get it.
+//! Encodes a long list of shuffle locations once, for all the workers that get it.
 //!
 //! That of 80,000 tasks is a megabyte, and goes to 2,000 readers in the same moment. A copy for each link would be
 //! most of the owner's memory.
@@ -6,51 +6,51 @@
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
-use holdfast_protocol::{Directory, Envelope, ToWorker, codec};
+use holdfast_protocol::{Envelope, ShuffleLocations, ToWorker, codec};
 
-/// A smaller directory is not worth remembering.
+/// A shorter list is not worth remembering.
 const SHARED_FROM_SOURCES: usize = 256;
 
 pub(super) struct Outgoing {
     envelope: Envelope<ToWorker>,
-    /// The encoding of its directory, if that is shared.
-    directory: Option<Bytes>,
+    /// The encoding of its shuffle locations, if they are shared.
+    locations: Option<Bytes>,
 }
 
 impl Outgoing {
-    /// Together the parts are the envelope's encoding, since the directory comes last in it.
+    /// Together the parts are the envelope's encoding, since the shuffle locations come last in it.
     pub fn encode(mut self) -> [Bytes; 2] {
-        let (Some(shared), ToWorker::Directory { directory, .. }) = (self.directory, &mut self.envelope.message) else {
+        let (Some(shared), ToWorker::Locations { locations, .. }) = (self.locations, &mut self.envelope.message) else {
             return [codec::encode(&self.envelope), Bytes::new()];
         };
-        *directory = Arc::new(Directory { holders: Vec::new(), sources: Vec::new(), ..**directory });
-        let stand_in_bytes = codec::encode(directory).len();
+        *locations = Arc::new(ShuffleLocations { holders: Vec::new(), outputs: Vec::new(), ..**locations });
+        let stand_in_bytes = codec::encode(locations).len();
         let whole = codec::encode(&self.envelope);
         [whole.slice(..whole.len() - stand_in_bytes), shared]
     }
 }
 
 #[derive(Default)]
-pub(super) struct SharedEncodings(Vec<(Weak<Directory>, Bytes)>);
+pub(super) struct SharedEncodings(Vec<(Weak<ShuffleLocations>, Bytes)>);
 
 impl SharedEncodings {
     pub fn prepare(&mut self, envelope: Envelope<ToWorker>) -> Outgoing {
-        let directory = match &envelope.message {
-            ToWorker::Directory { directory, .. } if directory.sources.len() >= SHARED_FROM_SOURCES => {
-                Some(self.of(directory))
+        let locations = match &envelope.message {
+            ToWorker::Locations { locations, .. } if locations.outputs.len() >= SHARED_FROM_SOURCES => {
+                Some(self.of(locations))
             }
             _ => None,
         };
-        Outgoing { envelope, directory }
+        Outgoing { envelope, locations }
     }
 
-    fn of(&mut self, directory: &Arc<Directory>) -> Bytes {
+    fn of(&mut self, locations: &Arc<ShuffleLocations>) -> Bytes {
         self.0.retain(|(known, _)| known.strong_count() > 0);
-        if let Some((_, bytes)) = self.0.iter().find(|(known, _)| known.as_ptr() == Arc::as_ptr(directory)) {
+        if let Some((_, bytes)) = self.0.iter().find(|(known, _)| known.as_ptr() == Arc::as_ptr(locations)) {
             return bytes.clone();
         }
-        let bytes = codec::encode(directory);
-        self.0.push((Arc::downgrade(directory), bytes.clone()));
+        let bytes = codec::encode(locations);
+        self.0.push((Arc::downgrade(locations), bytes.clone()));
         bytes
     }
 }
@@ -63,12 +63,13 @@ mod tests {
 
     #[test]
     fn readers_get_the_same_message_from_one_copy_of_a_large_directory() {
-        let sources = (0..80_000).map(|task| (task, None)).collect();
-        let directory = Arc::new(Directory { stage: StageId(300), history: Generation(7), holders: vec![], sources });
+        let outputs = (0..80_000).map(|task| (task, None)).collect();
+        let locations =
+            Arc::new(ShuffleLocations { stage: StageId(300), history: Generation(7), holders: vec![], outputs });
         let mut encodings = SharedEncodings::default();
         let [first, second] = [1, 1000].map(|sequence| {
             let message =
-                ToWorker::Directory { query: "q".parse().unwrap(), epoch: Epoch::FIRST, directory: directory.clone() };
+                ToWorker::Locations { query: "q".parse().unwrap(), epoch: Epoch::FIRST, locations: locations.clone() };
             let envelope = Envelope { session: 1, sequence, message };
             let parts = encodings.prepare(envelope.clone()).encode();
             assert_eq!(parts.concat(), codec::encode(&envelope));

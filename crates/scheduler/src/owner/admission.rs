@@ -4,6 +4,11 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use holdfast_protocol::QueryId;
 
+/// Beyond its limit a queue has a quarter more for users who have little waiting, so that a flood refuses only its own.
+const RESERVE_PARTS: usize = 4;
+/// Little is less than this part of the limit: 16 queries by default, which is one dashboard's worth.
+const LITTLE_PARTS: usize = 256;
+
 /// The queries of one class. The next to run belongs to the user who has the fewest running.
 #[derive(Debug, Default)]
 pub(super) struct Admission {
@@ -67,10 +72,10 @@ impl Admission {
         self.waiting
     }
 
-    /// Beyond `limit` there is a quarter more for users who have little waiting, so that a flood refuses only its own.
     pub fn has_room_for(&self, user: &str, limit: usize) -> bool {
         let own = self.users.get(user).map_or(0, |user| user.waiting.len());
-        self.waiting < limit || (self.waiting < limit + limit.div_ceil(4) && own < limit.div_ceil(256))
+        let fits_reserve = self.waiting < limit + limit.div_ceil(RESERVE_PARTS) && own < limit.div_ceil(LITTLE_PARTS);
+        self.waiting < limit || fits_reserve
     }
 }
 

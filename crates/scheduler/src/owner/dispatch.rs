@@ -8,13 +8,19 @@ use holdfast_protocol::Class;
 use super::Scheduler;
 use super::query::Query;
 
-type Claim = (usize, i64);
+/// Enough running dashboards to keep every slot busy while others are between stages.
+const DASHBOARDS_PER_SLOT: usize = 4;
+/// A small fleet runs this many all the same, since most of a dashboard's time goes to the ledger and the planner.
+const FEWEST_DASHBOARDS: usize = 64;
+
+type Precedence = (usize, i64);
 
 impl Scheduler {
     pub(super) fn admit_waiting(&mut self, class: Class) {
         let limit = match class {
-            // Enough to keep every slot busy while others are between stages.
-            Class::Dashboard => (self.shared.fleet.placement.slots() as usize * 4).max(64),
+            Class::Dashboard => {
+                (self.shared.fleet.placement.slots() as usize * DASHBOARDS_PER_SLOT).max(FEWEST_DASHBOARDS)
+            }
             Class::Adhoc => self.shared.settings.max_running_adhoc,
         };
         while let Some(id) = self.admissions[class as usize].admit_next(limit) {
@@ -24,7 +30,7 @@ impl Scheduler {
         }
     }
 
-    /// Hands out slots one at a time, each to the user who has the fewest, and to the best claim among that user's.
+    /// Hands out slots one at a time, each to the user who has the fewest, and to the first of that user's queries.
     pub(super) fn dispatch(&mut self, class: Class) {
         if !self.shared.fleet.placement.has_any_room(class) {
             return;
@@ -32,22 +38,22 @@ impl Scheduler {
         let mut by_user = BTreeMap::<&str, (usize, BinaryHeap<_>)>::new();
         for id in self.admissions[class as usize].running() {
             let Some(query) = self.queries.get(id) else { continue };
-            let (attempts, claims) = by_user.entry(&query.context().user).or_default();
+            let (attempts, ranked) = by_user.entry(&query.context().user).or_default();
             *attempts += query.attempts();
-            claims.extend(query.has_launchable().then(|| Reverse((claim(query), id))));
+            ranked.extend(query.has_launchable().then(|| Reverse((precedence(query), id))));
         }
         let mut users: Vec<_> = by_user.into_values().collect();
-        let turn = |user: usize, (attempts, claims): &(usize, BinaryHeap<Reverse<(Claim, _)>>)| {
-            claims.peek().map(|Reverse((claim, _))| Reverse((*attempts, *claim, user)))
+        let turn = |user: usize, (attempts, ranked): &(usize, BinaryHeap<Reverse<(Precedence, _)>>)| {
+            ranked.peek().map(|Reverse((precedence, _))| Reverse((*attempts, *precedence, user)))
         };
         let mut turns: BinaryHeap<_> = users.iter().enumerate().filter_map(|(user, it)| turn(user, it)).collect();
         while let Some(Reverse((.., user))) = turns.pop() {
-            let (attempts, claims) = &mut users[user];
-            let Reverse((_, id)) = claims.pop().expect("a user with a turn has a claim");
+            let (attempts, ranked) = &mut users[user];
+            let Reverse((_, id)) = ranked.pop().expect("a user with a turn has a query");
             let query = self.queries.get_mut(id).expect("the heap holds only owned queries");
             if query.launch_one(&mut self.shared) {
                 *attempts += 1;
-                claims.push(Reverse((claim(query), id)));
+                ranked.push(Reverse((precedence(query), id)));
             }
             turns.extend(turn(user, &users[user]));
         }
@@ -56,7 +62,7 @@ impl Scheduler {
 
 /// Lower is better. Dashboards are alike and short, so they go first come, first served, which is best for the
 /// slowest of them. Ad hoc queries differ by orders of magnitude, so they share the slots evenly.
-fn claim(query: &Query) -> Claim {
+fn precedence(query: &Query) -> Precedence {
     let context = query.context();
     (if context.class == Class::Dashboard { 0 } else { query.attempts() }, context.accepted_at_us)
 }

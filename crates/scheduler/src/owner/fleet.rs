@@ -1,7 +1,7 @@
 //! The workers as one coordinator sees them: sessions, liveness and load.
 //!
-//! Suspicion comes early and is cheap, since it only starts backups. Death comes late and is final for whatever the
-//! worker had.
+//! Suspicion comes early and is cheap, since it only starts speculative attempts. Death comes late and is final for
+//! whatever the worker had.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -19,6 +19,11 @@ use crate::session::{Received, Session};
 const REMEMBER_GONE: Duration = Duration::from_secs(600);
 /// How long a notice or a death counts against its pool.
 const POOL_MEMORY: Duration = Duration::from_secs(60);
+/// A pool is drying up if it has lately lost this many workers, as fewer may be chance, and they are a quarter of it.
+const DRYING_LOSSES: usize = 3;
+const DRYING_PARTS: usize = 4;
+/// Workers wait much longer for a coordinator than it does for them, so its heartbeats can be rarer than theirs.
+const HEARTBEATS_PER_REPLY: u32 = 3;
 
 #[derive(Debug)]
 struct Member {
@@ -174,7 +179,7 @@ impl Fleet {
         self.update(id, |member| member.answered_round = member.answered_round.max(round));
     }
 
-    /// Whether every worker has answered this round of claims, other than those that have been silent for `silence`.
+    /// Whether every worker has answered this round of requests for inventories, other than those that have been silent for `silence`.
     pub fn all_answered(&self, round: u64, now: Time, silence: Duration) -> bool {
         let excused =
             |id, member: &Member| member.session.is_none() || self.is_suspect(id) || now - member.last_heard >= silence;
@@ -186,7 +191,7 @@ impl Fleet {
     }
 
     /// Whom `worker` should ask for table data with this key that is not in its own cache.
-    pub fn lenders(&self, affinity: u64, worker: NodeId) -> Vec<Arc<str>> {
+    pub fn cache_peers(&self, affinity: u64, worker: NodeId) -> Vec<Arc<str>> {
         let homes = self.placement.other_homes(affinity, worker);
         homes.iter().filter_map(|&id| Some(self.info(id)?.url.clone())).collect()
     }
@@ -211,8 +216,7 @@ impl Fleet {
 
     pub fn send_heartbeats(&mut self, now: Time, settings: &Settings, shares: Shares) {
         for (&worker, member) in &mut self.members {
-            // Workers wait much longer for a coordinator than it does for them, so these can be rarer.
-            let due = now - member.last_beat_sent >= settings.heartbeat * 3;
+            let due = now - member.last_beat_sent >= settings.heartbeat * HEARTBEATS_PER_REPLY;
             if let Some(session) = member.session.as_mut().filter(|_| due) {
                 member.last_beat_sent = now;
                 let upload_bytes_per_s = if member.draining { shares.each_drain } else { shares.each_write_behind };
@@ -233,7 +237,9 @@ impl Fleet {
                 *all += 1;
             }
         }
-        let is_drying = |&(leaving, all): &(usize, usize)| pools.len() > 1 && leaving >= 3 && leaving * 4 >= all;
+        let is_drying = |&(leaving, all): &(usize, usize)| {
+            pools.len() > 1 && leaving >= DRYING_LOSSES && leaving * DRYING_PARTS >= all
+        };
         let changed: Vec<_> = (self.members.iter())
             .filter(|(_, member)| member.occupancy.at_risk != pools.get(&*member.info.pool).is_some_and(is_drying))
             .map(|(&id, _)| id)

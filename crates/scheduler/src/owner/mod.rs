@@ -20,7 +20,6 @@ use holdfast_protocol::{Class, NodeId, PlanStep, Profile, QueryError, QueryId, Q
 pub use self::action::{Action, AppendOutcome, NodeState, QueryView, WorkerView};
 use self::admission::Admission;
 use self::fleet::Fleet;
-pub(crate) use self::query::OVERDUE_SLACK;
 use self::query::{Query, Standing};
 pub use self::settings::Settings;
 use crate::budget::{Pacer, Shares};
@@ -62,7 +61,7 @@ pub struct Scheduler {
     /// Queries that something has happened to since the last poll.
     stirred: BTreeSet<QueryId>,
     just_claimed: Vec<QueryId>,
-    /// Numbers the claims, so that an inventory can be matched to the one that it answers.
+    /// Numbers the claims and the requests for inventories, so that an answer can be matched to its request.
     round: u64,
     reviewed: Time,
 }

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use holdfast_protocol::{Class, Load, NodeId};
 
 use crate::hash;
-use crate::worker::places_per_slot;
+use crate::policy::attempts_per_slot;
 
 /// Points on the hash ring for each worker. More would even out the shares, and cost more at each join and leave.
 const RING_POINTS: u64 = 64;
@@ -17,6 +17,10 @@ const RING_POINTS: u64 = 64;
 const SEARCH_LIMIT: usize = 32;
 /// A scan goes to one of the first three homes of its data if it can, so two besides its own may well have it.
 const OTHER_HOMES: usize = 2;
+/// The load of a worker with an attempt in every slot. It is fine enough to compare workers of different sizes.
+const FULL_LOAD: u32 = 64;
+/// A scan on a cold worker takes longer than one that shares a core, so such a worker counts as nearly full.
+const COLD_LOAD: u32 = FULL_LOAD - 1;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct Occupancy {
@@ -71,7 +75,7 @@ impl Candidate {
             Urgency::Ordinary => mine < share,
             Urgency::Backlog => mine <= share,
             Urgency::Rebuild => mine.saturating_sub(self.occupancy.reported.blocked) <= self.slots,
-            Urgency::Sharing => self.lane_load(class) < self.slots * places_per_slot(class),
+            Urgency::Sharing => self.lane_load(class) < self.slots * attempts_per_slot(class),
         }
     }
 
@@ -80,9 +84,8 @@ impl Candidate {
     }
 
     fn rank(&self, class: Class, id: NodeId, salt: u64) -> Rank {
-        // A scan on a cold worker takes longer than one that shares a core, so it counts as nearly full.
-        let cold = if self.occupancy.reported.warming { 63 } else { 0 };
-        let per_slot = |load: u32| load.saturating_mul(64) / self.slots + cold;
+        let cold = if self.occupancy.reported.warming { COLD_LOAD } else { 0 };
+        let per_slot = |load: u32| load.saturating_mul(FULL_LOAD) / self.slots + cold;
         let (lane, all) = (per_slot(self.lane_load(class)), per_slot(self.occupancy.total()));
         // The salt keeps coordinators from all breaking ties in favour of the same worker.
         (self.occupancy.at_risk, lane, all, hash::mix(salt, id.number()), id)

@@ -88,7 +88,7 @@ impl Scheduler {
         let round = self.round;
         let concerned = self.queries.iter_mut().filter(|(_, query)| query.may_be_on(worker));
         let queries = concerned.map(|(id, query)| (id.clone(), query.await_inventory(worker, round))).collect();
-        self.shared.fleet.send(worker, ToWorker::Claim { round, queries });
+        self.shared.fleet.send(worker, ToWorker::AskInventory { round, queries });
     }
 
     fn handle_inventory(&mut self, worker: NodeId, round: u64, holdings: Vec<Holding>) {
@@ -101,7 +101,7 @@ impl Scheduler {
             let holding = holdings.remove(&id);
             self.with_query(&id, |query, shared| query.handle_inventory(shared, worker, round, holding));
         }
-        // These ended or moved while the claim was on its way, when nobody knew to tell this worker.
+        // These ended or moved while the request was on its way, when nobody knew to tell this worker.
         for query in holdings.into_keys() {
             self.shared.fleet.send(worker, ToWorker::Disown { query });
         }
@@ -118,7 +118,7 @@ impl Scheduler {
             self.with_query(&id, |query, shared| queries.push((id.clone(), query.start_adoption(shared, round))));
         }
         for worker in self.shared.fleet.linked() {
-            self.shared.fleet.send(worker, ToWorker::Claim { round, queries: queries.clone() });
+            self.shared.fleet.send(worker, ToWorker::AskInventory { round, queries: queries.clone() });
         }
     }
 

@@ -7,7 +7,7 @@ use crate::Sabotage;
 #[derive(Clone, Debug)]
 pub struct Settings {
     pub heartbeat: Duration,
-    /// Silence after which a worker's tasks get backups and its outputs are rebuilt.
+    /// Silence after which a worker's tasks get speculative attempts and its outputs are rebuilt.
     pub suspect_after: Duration,
     /// Silence after which a worker is dead, and nothing that it still has is used.
     pub dead_after: Duration,

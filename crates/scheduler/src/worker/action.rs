@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use holdfast_protocol::{AttemptId, Directory, Envelope, Launch, NodeId, QueryId, StageId, ToCoordinator};
+use holdfast_protocol::{AttemptId, Envelope, Launch, NodeId, QueryId, ShuffleLocations, StageId, ToCoordinator};
 
 #[derive(Clone, Debug)]
 pub enum Action {
@@ -16,8 +16,8 @@ pub enum Action {
     /// Stop the attempt if it runs, and drop its output if it has one. No answer is needed; an attempt that finishes
     /// all the same is dropped by another `Discard`.
     Discard { query: QueryId, attempt: AttemptId },
-    /// Apply to the query's directory of this stage and history, and wake its readers.
-    Directory { query: QueryId, directory: Arc<Directory> },
+    /// Apply to the query's shuffle locations of this stage and history, and wake its readers.
+    Locations { query: QueryId, locations: Arc<ShuffleLocations> },
     /// Upload the output, and answer with `handle_saved` or `handle_save_failed`.
     Save { query: QueryId, output: AttemptId },
     /// Download the saved output and hold it, and answer with `handle_restored` or `handle_restore_failed`. A `Discard`
@@ -25,7 +25,7 @@ pub enum Action {
     Restore { query: QueryId, output: AttemptId, partitions: u32 },
     /// The stage's outputs are unlikely to be read again, so they should be the first to leave memory.
     Cool { query: QueryId, stage: StageId },
-    /// Stop and drop everything of the query, its directories too. The query may be launched here again later.
+    /// Stop and drop everything of the query, its shuffle locations too. The query may be launched here again later.
     Forget { query: QueryId },
     /// The drain is over. Flush the links and exit.
     Exit,

@@ -8,17 +8,20 @@ use std::time::Duration;
 
 use holdfast_protocol::{Failure, NodeId, ToCoordinator};
 
-use super::tenant::{Job, Tenant};
+use super::local_query::{Job, LocalQuery};
 use super::{Action, Worker};
-use crate::owner::OVERDUE_SLACK;
+use crate::policy::STRAGGLER_SLACK;
 use crate::{Event, Time};
 
 /// The goodbye needs this long to get out before the machine goes.
 const GOODBYE_LEAD: Duration = Duration::from_millis(250);
 /// Even an idle worker stays this long, to hand back launches that crossed its announcement.
 const SHORTEST_DRAIN: Duration = Duration::from_secs(1);
-/// The end of a notice, up to this much, is kept for saving what the last tasks made.
+/// The last quarter of a notice, up to `LONGEST_RESERVE`, is kept for saving what the last tasks made.
+const RESERVE_PARTS: u32 = 4;
 const LONGEST_RESERVE: Duration = Duration::from_secs(5);
+/// An attempt is expected to take a little longer than the mean of its stage, as half of them do.
+const EXPECTED_PERCENT: u32 = 125;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Drain {
@@ -30,12 +33,12 @@ pub(super) struct Drain {
 impl Drain {
     fn has_time_for(&self, now: Time, job: &Job) -> bool {
         let notice = self.deadline - self.noticed;
-        let last_finish = self.noticed + (notice - (notice / 4).min(LONGEST_RESERVE));
+        let last_finish = self.noticed + (notice - (notice / RESERVE_PARTS).min(LONGEST_RESERVE));
         let Some(started) = job.started.filter(|_| !job.blocked) else { return false };
-        match job.expected_ms.map(|ms| started + Duration::from_millis(ms.into()) * 5 / 4) {
+        match job.expected_ms.map(|ms| started + Duration::from_millis(ms.into()) * EXPECTED_PERCENT / 100) {
             Some(expected_end) if now < expected_end => expected_end <= last_finish,
-            // With no estimate to go by it gets half the notice, or all of it once it is old enough to have a backup.
-            _ => now < self.noticed + notice / 2 || (now < last_finish && now - started >= OVERDUE_SLACK),
+            // With no estimate to go by it gets half the notice, or all of it if it may have a speculative attempt.
+            _ => now < self.noticed + notice / 2 || (now < last_finish && now - started >= STRAGGLER_SLACK),
         }
     }
 }
@@ -66,7 +69,7 @@ impl Worker {
     pub(super) fn advance_drain(&mut self) {
         let Some(drain) = self.drain.filter(|drain| !drain.over) else { return };
         self.hand_off(drain);
-        let is_done = self.now - drain.noticed >= SHORTEST_DRAIN && self.tenants.values().all(has_no_use_for_us);
+        let is_done = self.now - drain.noticed >= SHORTEST_DRAIN && self.queries.values().all(has_no_use_for_us);
         if is_done || self.now + GOODBYE_LEAD >= drain.deadline {
             self.drain = Some(Drain { over: true, ..drain });
             self.coordinators().into_iter().for_each(|coordinator| self.send(coordinator, ToCoordinator::Goodbye));
@@ -75,7 +78,7 @@ impl Worker {
     }
 
     fn hand_off(&mut self, drain: Drain) {
-        let jobs = self.tenants.iter().flat_map(|(query, it)| it.jobs.iter().map(move |(&id, job)| (query, id, job)));
+        let jobs = self.queries.iter().flat_map(|(query, it)| it.jobs.iter().map(move |(&id, job)| (query, id, job)));
         let late: Vec<_> = jobs
             .filter(|(.., job)| !drain.has_time_for(self.now, job))
             .map(|(query, id, _)| (query.clone(), id))
@@ -89,6 +92,6 @@ impl Worker {
 }
 
 /// A peer is quicker to read from than the store, so a worker stays while its outputs are needed, saved or not.
-fn has_no_use_for_us(tenant: &Tenant) -> bool {
-    tenant.jobs.is_empty() && tenant.outputs.iter().all(|(&id, held)| held.output.saved && !tenant.is_needed(id))
+fn has_no_use_for_us(local: &LocalQuery) -> bool {
+    local.jobs.is_empty() && local.outputs.iter().all(|(&id, held)| held.output.saved && !local.is_needed(id))
 }

@@ -71,8 +71,8 @@ impl Worker {
     fn close_link(&mut self, coordinator: NodeId) {
         let Some(link) = self.links.remove(&coordinator) else { return };
         self.actions.push(Action::Disconnect { coordinator, session: link.session.id });
-        for tenant in self.tenants.values_mut().filter(|tenant| tenant.owner == coordinator) {
-            tenant.orphaned_since.get_or_insert(self.now);
+        for local in self.queries.values_mut().filter(|local| local.owner == coordinator) {
+            local.orphaned_since.get_or_insert(self.now);
         }
     }
 
@@ -88,9 +88,9 @@ impl Worker {
     pub(super) fn send_heartbeats(&mut self) {
         let mut shares = BTreeMap::<NodeId, Share>::new();
         let mut all = Share::default();
-        for tenant in self.tenants.values() {
-            for job in tenant.jobs.values() {
-                for share in [shares.entry(tenant.owner).or_default(), &mut all] {
+        for local in self.queries.values() {
+            for job in local.jobs.values() {
+                for share in [shares.entry(local.owner).or_default(), &mut all] {
                     share.blocked += u32::from(job.blocked);
                     share.active += u32::from(!job.blocked);
                     share.dashboards += u32::from(!job.blocked && job.class == Class::Dashboard);

@@ -5,12 +5,12 @@
 mod action;
 mod drain;
 mod links;
+mod local_query;
 mod orders;
 mod restoring;
 mod saving;
 mod settings;
 mod slots;
-mod tenant;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -20,11 +20,10 @@ use holdfast_protocol::{AttemptId, Miss, NodeId, QueryId, ToCoordinator, WorkerI
 pub use self::action::Action;
 use self::drain::Drain;
 use self::links::Link;
+use self::local_query::LocalQuery;
 use self::saving::Saver;
 pub use self::settings::Settings;
 use self::slots::Slots;
-pub(crate) use self::slots::places_per_slot;
-use self::tenant::Tenant;
 use crate::{Counters, Time};
 
 const SWEEP_EVERY: Duration = Duration::from_secs(1);
@@ -36,7 +35,7 @@ pub struct Worker {
     now: Time,
     links: BTreeMap<NodeId, Link>,
     sessions: u64,
-    tenants: BTreeMap<QueryId, Tenant>,
+    queries: BTreeMap<QueryId, LocalQuery>,
     /// Queries that ended lately, and when. A zombie's launches for them are refused.
     ended: BTreeMap<QueryId, Time>,
     slots: Slots,
@@ -56,7 +55,7 @@ impl Worker {
             now,
             links: BTreeMap::new(),
             sessions: 0,
-            tenants: BTreeMap::new(),
+            queries: BTreeMap::new(),
             ended: BTreeMap::new(),
             slots: Slots::default(),
             saver: Saver::new(now),
@@ -99,7 +98,7 @@ impl Worker {
 
     /// While it has no task, no output and no notice: how long it can do without a tick.
     pub fn rest(&self) -> Option<Duration> {
-        (self.drain.is_none() && self.tenants.values().all(Tenant::is_empty)).then_some(self.settings.heartbeat)
+        (self.drain.is_none() && self.queries.values().all(LocalQuery::is_empty)).then_some(self.settings.heartbeat)
     }
 
     pub fn poll(&mut self, now: Time) -> Vec<Action> {
@@ -116,7 +115,7 @@ impl Worker {
 
     /// The attempts that are queued or running, and the outputs that are held.
     pub fn inventory_size(&self) -> (usize, usize) {
-        self.tenants.values().fold((0, 0), |(jobs, outputs), it| (jobs + it.jobs.len(), outputs + it.outputs.len()))
+        self.queries.values().fold((0, 0), |(jobs, outputs), it| (jobs + it.jobs.len(), outputs + it.outputs.len()))
     }
 
     pub fn unsaved_bytes(&self) -> u64 {
@@ -128,15 +127,15 @@ impl Worker {
     }
 
     fn report(&mut self, query: &QueryId, message: impl FnOnce(QueryId) -> ToCoordinator) {
-        if let Some(tenant) = self.tenants.get(query) {
-            self.send(tenant.owner, message(query.clone()));
+        if let Some(local) = self.queries.get(query) {
+            self.send(local.owner, message(query.clone()));
         }
     }
 
     fn discard(&mut self, query: &QueryId, attempt: AttemptId) {
         let was_running = self.take_job(query, attempt).is_some_and(|job| job.started.is_some());
-        let was_held = self.tenants.get_mut(query).is_some_and(|tenant| tenant.outputs.remove(&attempt).is_some());
-        let was_coming = self.tenants.get_mut(query).is_some_and(|tenant| tenant.restoring.remove(&attempt).is_some());
+        let was_held = self.queries.get_mut(query).is_some_and(|local| local.outputs.remove(&attempt).is_some());
+        let was_coming = self.queries.get_mut(query).is_some_and(|local| local.restoring.remove(&attempt).is_some());
         if was_running || was_held || was_coming {
             self.saver.forget(query, Some(attempt));
             self.actions.push(Action::Discard { query: query.clone(), attempt });

@@ -2,7 +2,7 @@
 
 use holdfast_protocol::{Epoch, Hold, NodeId, QueryId, StageId, ToCoordinator, ToWorker};
 
-use super::tenant::{ENDED, Tenant};
+use super::local_query::{ENDED, LocalQuery};
 use super::{Action, Worker};
 use crate::{Event, Sabotage};
 
@@ -12,22 +12,22 @@ impl Worker {
             ToWorker::Welcome { expelled: false } => {}
             ToWorker::Welcome { expelled: true } => self.drop_queries_of(from),
             ToWorker::Heartbeat { upload_bytes_per_s } => self.saver.set_rate(upload_bytes_per_s),
-            ToWorker::Claim { round, queries } => self.answer_claim(from, round, queries),
+            ToWorker::AskInventory { round, queries } => self.send_inventory(from, round, queries),
             ToWorker::End { query } => {
                 self.forget(&query);
-                self.tenants.remove(&query);
+                self.queries.remove(&query);
                 self.ended.insert(query, self.now);
             }
             ToWorker::Disown { query } => {
-                if let Some(tenant) = self.tenants.get_mut(&query).filter(|tenant| tenant.owner == from) {
-                    tenant.orphaned_since.get_or_insert(self.now);
+                if let Some(local) = self.queries.get_mut(&query).filter(|local| local.owner == from) {
+                    local.orphaned_since.get_or_insert(self.now);
                 }
             }
             ToWorker::Launch { query, epoch, launch } => {
                 self.if_owner(from, query, epoch, |worker, query| worker.enqueue(query, launch));
             }
-            ToWorker::Directory { query, epoch, directory } => {
-                self.if_owner(from, query, epoch, |it, query| it.actions.push(Action::Directory { query, directory }));
+            ToWorker::Locations { query, epoch, locations } => {
+                self.if_owner(from, query, epoch, |it, query| it.actions.push(Action::Locations { query, locations }));
             }
             ToWorker::Discard { query, epoch, attempts } => self.if_owner(from, query, epoch, |worker, query| {
                 attempts.into_iter().for_each(|attempt| worker.discard(&query, attempt));
@@ -45,17 +45,17 @@ impl Worker {
     }
 
     fn if_owner(&mut self, from: NodeId, query: QueryId, epoch: Epoch, act: impl FnOnce(&mut Self, QueryId)) {
-        if let Some(tenant) = self.recognize(from, &query, epoch) {
-            tenant.orphaned_since = None;
+        if let Some(local) = self.recognize(from, &query, epoch) {
+            local.orphaned_since = None;
             act(self, query);
         }
     }
 
     /// The fence. Returns the query if `from` may speak for it, and otherwise tells `from` that it may not.
-    fn recognize(&mut self, from: NodeId, query: &QueryId, epoch: Epoch) -> Option<&mut Tenant> {
+    fn recognize(&mut self, from: NodeId, query: &QueryId, epoch: Epoch) -> Option<&mut LocalQuery> {
         let known = match self.ended.contains_key(query) {
             true => ENDED,
-            false => self.tenants.get(query).map_or(epoch, |tenant| tenant.epoch),
+            false => self.queries.get(query).map_or(epoch, |local| local.epoch),
         };
         if epoch < known && !Sabotage::Fencing.is_on(self.settings.sabotage) {
             self.counters.count(Event::StaleEpochRefused);
@@ -63,23 +63,23 @@ impl Worker {
             return None;
         }
         // An owner that is cut off from the ledger would otherwise keep its slots reserved for as long as that lasts.
-        if let Some(deposed) = self.tenants.get(query).map(|tenant| tenant.owner).filter(|&owner| owner != from) {
+        if let Some(deposed) = self.queries.get(query).map(|local| local.owner).filter(|&owner| owner != from) {
             self.send(deposed, ToCoordinator::Fenced { query: query.clone(), epoch });
         }
-        let tenant = self.tenants.entry(query.clone()).or_insert_with(|| Tenant::new(from, epoch, self.now));
-        (tenant.owner, tenant.epoch) = (from, epoch);
-        Some(tenant)
+        let local = self.queries.entry(query.clone()).or_insert_with(|| LocalQuery::new(from, epoch, self.now));
+        (local.owner, local.epoch) = (from, epoch);
+        Some(local)
     }
 
-    fn answer_claim(&mut self, from: NodeId, round: u64, queries: Vec<(QueryId, Epoch)>) {
+    fn send_inventory(&mut self, from: NodeId, round: u64, queries: Vec<(QueryId, Epoch)>) {
         let (now, mut holdings) = (self.now, Vec::new());
         for (query, epoch) in queries {
-            let Some(tenant) = self.recognize(from, &query, epoch) else { continue };
-            tenant.spare.clear();
+            let Some(local) = self.recognize(from, &query, epoch) else { continue };
+            local.spare.clear();
             // An owner tells only the workers that have something when the query ends.
-            tenant.orphaned_since = tenant.is_empty().then_some(now);
-            if !tenant.is_empty() {
-                holdings.push(tenant.holding(&query));
+            local.orphaned_since = local.is_empty().then_some(now);
+            if !local.is_empty() {
+                holdings.push(local.holding(&query));
             }
         }
         self.saver.review();
@@ -87,16 +87,16 @@ impl Worker {
     }
 
     fn hold(&mut self, query: QueryId, stage: StageId, hold: Hold) {
-        let Some(tenant) = self.tenants.get_mut(&query) else { return };
+        let Some(local) = self.queries.get_mut(&query) else { return };
         self.saver.review();
         match hold {
-            Hold::Needed => drop(tenant.spare.remove(&stage)),
+            Hold::Needed => drop(local.spare.remove(&stage)),
             Hold::Spare => {
-                tenant.spare.insert(stage);
+                local.spare.insert(stage);
                 self.actions.push(Action::Cool { query, stage });
             }
             Hold::Released => {
-                let outputs: Vec<_> = tenant.outputs.keys().filter(|id| id.task.stage == stage).copied().collect();
+                let outputs: Vec<_> = local.outputs.keys().filter(|id| id.task.stage == stage).copied().collect();
                 outputs.into_iter().for_each(|output| self.discard(&query, output));
             }
         }
@@ -108,28 +108,28 @@ impl Worker {
             return;
         }
         let queries: Vec<_> =
-            self.tenants.iter().filter(|(_, it)| it.owner == owner).map(|(id, _)| id.clone()).collect();
+            self.queries.iter().filter(|(_, it)| it.owner == owner).map(|(id, _)| id.clone()).collect();
         queries.iter().for_each(|query| self.forget(query));
     }
 
     pub(super) fn drop_orphans(&mut self) {
         self.ended.retain(|_, at| self.now - *at < self.settings.orphan_timeout);
         let expired =
-            |tenant: &Tenant| tenant.orphaned_since.is_some_and(|at| self.now - at >= self.settings.orphan_timeout);
-        let queries: Vec<_> = self.tenants.iter().filter(|(_, it)| expired(it)).map(|(id, _)| id.clone()).collect();
+            |local: &LocalQuery| local.orphaned_since.is_some_and(|at| self.now - at >= self.settings.orphan_timeout);
+        let queries: Vec<_> = self.queries.iter().filter(|(_, it)| expired(it)).map(|(id, _)| id.clone()).collect();
         for query in queries {
-            if !self.tenants[&query].is_empty() {
+            if !self.queries[&query].is_empty() {
                 self.counters.count(Event::OrphanDropped);
             }
             self.forget(&query);
-            self.tenants.remove(&query);
+            self.queries.remove(&query);
         }
     }
 
     /// Drops all but the fence.
     fn forget(&mut self, query: &QueryId) {
-        let Some(tenant) = self.tenants.get_mut(query) else { return };
-        let before = std::mem::replace(tenant, Tenant::new(tenant.owner, tenant.epoch, self.now));
+        let Some(local) = self.queries.get_mut(query) else { return };
+        let before = std::mem::replace(local, LocalQuery::new(local.owner, local.epoch, self.now));
         before.jobs.iter().for_each(|(&id, job)| self.slots.release(query, id, job));
         self.saver.forget(query, None);
         self.actions.push(Action::Forget { query: query.clone() });

@@ -1,38 +1,38 @@
-//! Downloading an output that another worker saved, in order to serve it in that worker's place.
+//! Downloading an output that another worker saved, in order to serve it instead of that worker.
 
 use holdfast_protocol::{AttemptId, Durability, Output, QueryId, ToCoordinator};
 
-use super::tenant::Held;
+use super::local_query::Held;
 use super::{Action, Worker};
 use crate::Time;
 
 impl Worker {
     pub(super) fn restore(&mut self, query: QueryId, output: Output, partitions: u32) {
-        let Some(tenant) = self.tenants.get_mut(&query) else { return };
+        let Some(local) = self.queries.get_mut(&query) else { return };
         let id = output.id;
-        tenant.spare.remove(&id.task.stage);
-        if tenant.outputs.contains_key(&id) {
+        local.spare.remove(&id.task.stage);
+        if local.outputs.contains_key(&id) {
             self.report(&query, |query| ToCoordinator::Restored { query, output: id });
-        } else if tenant.restoring.insert(id, output).is_none() {
+        } else if local.restoring.insert(id, output).is_none() {
             self.actions.push(Action::Restore { query, output: id, partitions });
         }
     }
 
     pub fn handle_restored(&mut self, now: Time, query: &QueryId, id: AttemptId) {
         self.set_time(now);
-        let Some(tenant) = self.tenants.get_mut(query) else { return };
-        let Some(output) = tenant.restoring.remove(&id) else { return };
+        let Some(local) = self.queries.get_mut(query) else { return };
+        let Some(output) = local.restoring.remove(&id) else { return };
         // It is saved, so what would decide when to save it does not matter.
         let held =
             Held { output, since: now, durability: Durability::default(), depth: 0, requested: false, not_before: now };
-        tenant.outputs.insert(id, held);
+        local.outputs.insert(id, held);
         self.report(query, |query| ToCoordinator::Restored { query, output: id });
     }
 
     /// The owner sends the readers to the store, and they find out whether it has lost the output.
     pub fn handle_restore_failed(&mut self, now: Time, query: &QueryId, output: AttemptId) {
         self.set_time(now);
-        if self.tenants.get_mut(query).is_some_and(|tenant| tenant.restoring.remove(&output).is_some()) {
+        if self.queries.get_mut(query).is_some_and(|local| local.restoring.remove(&output).is_some()) {
             self.report(query, |query| ToCoordinator::Dropped { query, output });
         }
     }

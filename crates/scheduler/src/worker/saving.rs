@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use holdfast_protocol::{AttemptId, Durability, QueryId, ToCoordinator};
 
-use super::tenant::Held;
+use super::local_query::Held;
 use super::{Action, Settings, Worker};
 use crate::budget::Pacer;
 use crate::{Event, Time};
@@ -26,6 +26,13 @@ const UPLOAD_BYTES_PER_US: u64 = 100;
 /// An output that costs as much to upload as to make again is saved once it has been needed for this long. That is
 /// much shorter than a worker's life, because a loss also holds up every reader.
 const LOSS_HORIZON: Duration = Duration::from_secs(100);
+/// However cheap to make again, a needed output is saved at this multiple of the least age: its readers would wait.
+const LATEST_WRITE_BEHIND: u32 = 15;
+
+/// From three quarters of the cap on, all that is needed is saved, so that tasks are seldom held back by the cap itself.
+fn near_cap_bytes(settings: &Settings) -> u64 {
+    settings.unsaved_cap_bytes / 4 * 3
+}
 
 /// Why an output is saved, most pressing first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -94,7 +101,7 @@ impl Saver {
 
     pub fn note_output(&mut self, bytes: u64, draining: bool, settings: &Settings) {
         self.unsaved_bytes += bytes;
-        if draining || self.unsaved_bytes > settings.unsaved_cap_bytes / 4 * 3 {
+        if draining || self.unsaved_bytes > near_cap_bytes(settings) {
             self.review();
         }
     }
@@ -116,7 +123,7 @@ impl Held {
 
     fn cost_us(&self) -> u64 {
         let metrics = &self.output.metrics;
-        // Not the time that it ran: that grows on a congested fleet, which is the last place for more uploads.
+        // Not the time that it ran: that grows on a congested fleet, which has least room for more uploads.
         let own = metrics.cpu_us + (metrics.scanned_bytes + metrics.fetched_bytes) / UPLOAD_BYTES_PER_US;
         (own * u64::from(1 + self.depth)).clamp(1, 1 << 40)
     }
@@ -126,7 +133,7 @@ impl Held {
     fn is_ripe(&self, now: Time, needed: bool, settings: &Settings) -> bool {
         let upload_us = self.output.stored_bytes / UPLOAD_BYTES_PER_US;
         let break_even = LOSS_HORIZON.mul_f64(upload_us as f64 / self.cost_us() as f64);
-        let latest = if needed { settings.write_behind_after * 15 } else { Duration::MAX };
+        let latest = if needed { settings.write_behind_after * LATEST_WRITE_BEHIND } else { Duration::MAX };
         now - self.since >= break_even.clamp(settings.write_behind_after, latest)
     }
 
@@ -138,7 +145,7 @@ impl Held {
 impl Worker {
     pub(super) fn request_saves(&mut self, query: &QueryId, outputs: Vec<AttemptId>) {
         for output in outputs {
-            match self.tenants.get_mut(query).and_then(|tenant| tenant.outputs.get_mut(&output)) {
+            match self.queries.get_mut(query).and_then(|local| local.outputs.get_mut(&output)) {
                 Some(held) if held.output.saved => self.report(query, |query| ToCoordinator::Saved { query, output }),
                 Some(held) => held.requested = true,
                 None => self.report(query, |query| ToCoordinator::Dropped { query, output }),
@@ -159,7 +166,7 @@ impl Worker {
                 break;
             }
             let Some((_, query, output)) = saver.backlog.pop() else { break };
-            let Some(held) = self.tenants.get(&query).and_then(|tenant| tenant.outputs.get(&output)) else { continue };
+            let Some(held) = self.queries.get(&query).and_then(|local| local.outputs.get(&output)) else { continue };
             if saver.uploading.is_empty() {
                 saver.last_success = self.now;
             }
@@ -170,7 +177,7 @@ impl Worker {
     }
 
     fn review_backlog(&mut self) {
-        let all = self.tenants.iter().flat_map(|(query, it)| it.outputs.values().map(move |held| (query, it, held)));
+        let all = self.queries.iter().flat_map(|(query, it)| it.outputs.values().map(move |held| (query, it, held)));
         let unsaved = all.filter(|(.., held)| !held.output.saved);
         let mut by_query = BTreeMap::<&QueryId, u64>::new();
         for (query, _, held) in unsaved
@@ -180,11 +187,11 @@ impl Worker {
             *by_query.entry(query).or_default() += held.output.stored_bytes;
         }
         let unsaved_bytes = by_query.values().sum();
-        let near_cap = unsaved_bytes > self.settings.unsaved_cap_bytes / 4 * 3;
+        let near_cap = unsaved_bytes > near_cap_bytes(&self.settings);
 
         let mut backlog = Vec::new();
-        for (query, tenant, held) in unsaved.filter(|(.., held)| held.not_before <= self.now) {
-            let (id, needed) = (held.output.id, tenant.is_needed(held.output.id));
+        for (query, local, held) in unsaved.filter(|(.., held)| held.not_before <= self.now) {
+            let (id, needed) = (held.output.id, local.is_needed(held.output.id));
             let reason = match held {
                 _ if held.requested => Reason::Requested,
                 _ if self.drain.is_some() && held.is_saved_by_drain() && needed => Reason::Drain,
@@ -217,7 +224,7 @@ impl Worker {
     pub fn handle_saved(&mut self, now: Time, query: &QueryId, output: AttemptId) {
         self.set_time(now);
         let Some(reason) = self.saver.uploading.remove(&(query.clone(), output)) else { return };
-        let Some(held) = self.tenants.get_mut(query).and_then(|tenant| tenant.outputs.get_mut(&output)) else { return };
+        let Some(held) = self.queries.get_mut(query).and_then(|local| local.outputs.get_mut(&output)) else { return };
         held.output.saved = true;
         self.counters.count(match reason {
             Reason::Requested => Event::SavedOnRequest,
@@ -239,7 +246,7 @@ impl Worker {
         }
         self.counters.count(Event::SaveFailed);
         self.saver.failing = true;
-        if let Some(held) = self.tenants.get_mut(query).and_then(|tenant| tenant.outputs.get_mut(&output)) {
+        if let Some(held) = self.queries.get_mut(query).and_then(|local| local.outputs.get_mut(&output)) {
             held.not_before = now + RETRY_AFTER;
         }
     }

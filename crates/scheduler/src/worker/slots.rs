@@ -3,7 +3,7 @@
 //! Each class has a lane with all the worker's slots, and the lanes share the cores. An attempt that waits for a lost
 //! input gives up its slot, so it can never starve the rebuild that it waits for.
 //!
-//! The attempts of a long ad hoc query run in the background, which has places of its own. Nobody knows beforehand
+//! The attempts of a long ad hoc query run in the background, which has a limit of its own. Nobody knows beforehand
 //! which queries are long, so an attempt can get there while it runs.
 
 use std::cell::LazyCell;
@@ -12,24 +12,17 @@ use std::time::Duration;
 
 use holdfast_protocol::{AttemptId, Class, Failure, Launch, Output, QueryId, ToCoordinator};
 
-use super::tenant::{Held, Job};
+use super::local_query::{Held, Job};
 use super::{Action, Worker};
 use crate::Time;
+use crate::policy::{TASKS_PER_SLOT, attempts_per_slot};
 
 /// Coordinators send little more than there is room for, so this is reached only if there are very many of them.
 const QUEUED_PER_SLOT: usize = 32;
 
-/// Tasks of different queries may share a slot. They spend much of their time waiting for the store and for peers, and
-/// a short query should not have to wait for a long one's task to end.
-const TASKS_PER_SLOT: u32 = 2;
-
-/// The foreground and the background together. This bounds the memory that a lane's tasks can take.
-pub fn places_per_slot(class: Class) -> u32 {
-    match class {
-        Class::Dashboard => TASKS_PER_SLOT,
-        Class::Adhoc => 2 * TASKS_PER_SLOT,
-    }
-}
+/// Each doubling of the task time that an ad hoc query has had counts as arriving this much later. So a short query
+/// goes first, and a long one waits a few seconds at most.
+const HANDICAP_PER_DOUBLING_MS: u64 = 200;
 
 /// Rebuilds come first; then, of ad hoc queries, the one that has had the least; then the oldest query.
 type Priority = (bool, u64, i64, QueryId, AttemptId);
@@ -60,8 +53,8 @@ impl Slots {
 impl Worker {
     pub(super) fn enqueue(&mut self, query: QueryId, launch: Launch) {
         let (id, context) = (launch.id, &launch.context);
-        let Some(tenant) = self.tenants.get_mut(&query) else { return };
-        if tenant.jobs.contains_key(&id) || tenant.outputs.contains_key(&id) {
+        let Some(local) = self.queries.get_mut(&query) else { return };
+        if local.jobs.contains_key(&id) || local.outputs.contains_key(&id) {
             return;
         }
         let lane = &mut self.slots.lanes[context.class as usize];
@@ -78,17 +71,19 @@ impl Worker {
             durability: context.durability,
             depth: launch.depth,
             expected_ms: launch.expected_ms,
-            frugal: launch.frugality > 0,
+            spilling: launch.spill_level > 0,
             foreground: launch.foreground_ms.map(|ms| Duration::from_millis(ms.into())),
             started: None,
             blocked: false,
         };
-        tenant.jobs.insert(id, job);
-        tenant.spare.remove(&id.task.stage);
-        // Coarse steps, and time spent in the queue counts too, so that a long query is slowed but never starved.
-        let handicap_ms =
-            if context.class == Class::Adhoc { u64::from((launch.service_ms + 1).ilog2()) * 200 } else { 0 };
-        let turn = if context.class == Class::Adhoc { self.now.as_micros() / 1000 + handicap_ms } else { 0 };
+        local.jobs.insert(id, job);
+        local.spare.remove(&id.task.stage);
+        let turn = match context.class {
+            Class::Dashboard => 0,
+            Class::Adhoc => {
+                self.now.as_micros() / 1000 + u64::from((launch.service_ms + 1).ilog2()) * HANDICAP_PER_DOUBLING_MS
+            }
+        };
         lane.queue.insert((!launch.rebuild, turn, context.accepted_at_us, query, id), Box::new(launch));
     }
 
@@ -98,7 +93,7 @@ impl Worker {
                 let lane = &mut self.slots.lanes[class as usize];
                 let Some(((.., query, id), launch)) = lane.queue.remove_entry(&next) else { break };
                 lane.active += 1;
-                let job = self.tenants.get_mut(&query).and_then(|tenant| tenant.jobs.get_mut(&id));
+                let job = self.queries.get_mut(&query).and_then(|local| local.jobs.get_mut(&id));
                 job.expect("a queued attempt has a job").started = Some(self.now);
                 self.actions.push(Action::Start { query, launch });
             }
@@ -108,8 +103,8 @@ impl Worker {
     fn next_to_start(&self, class: Class) -> Option<Priority> {
         let (lane, slots) = (&self.slots.lanes[class as usize], self.info.slots);
         let is_held_back = |query: &QueryId| class == Class::Adhoc && self.saver.holds_back(query);
-        let active = |query: &QueryId| self.tenants[query].jobs.values().filter(|job| job.is_active()).count();
-        let all_active = || self.tenants.values().flat_map(|it| it.jobs.values()).filter(|job| job.is_active());
+        let active = |query: &QueryId| self.queries[query].jobs.values().filter(|job| job.is_active()).count();
+        let all_active = || self.queries.values().flat_map(|it| it.jobs.values()).filter(|job| job.is_active());
         let in_background = LazyCell::new(|| all_active().filter(|job| job.is_in_background(self.now)).count() as u32);
         let fits = |launch: &Launch, extra: u32| {
             let alike = match (class, launch.foreground_ms) {
@@ -117,15 +112,15 @@ impl Worker {
                 (Class::Adhoc, Some(0)) => *in_background,
                 (Class::Adhoc, _) => lane.active - *in_background,
             };
-            alike < slots * TASKS_PER_SLOT + extra && lane.active < slots * places_per_slot(class) + extra
+            alike < slots * TASKS_PER_SLOT + extra && lane.active < slots * attempts_per_slot(class) + extra
         };
         // An attempt that ran out of memory before gets a slot to itself.
-        let has_frugal = || all_active().any(|job| job.frugal);
+        let has_spilling = || all_active().any(|job| job.spilling);
         let may_start = |query: &QueryId, launch: &Launch| match launch {
             // One more than there is room for, in case the readers have yet to notice that they are blocked.
             Launch { rebuild: true, .. } if fits(launch, 1) && active(query) <= slots as usize => true,
             _ if is_held_back(query) || !fits(launch, 0) => false,
-            _ => lane.active < slots || (launch.frugality == 0 && active(query) < slots as usize && !has_frugal()),
+            _ => lane.active < slots || (launch.spill_level == 0 && active(query) < slots as usize && !has_spilling()),
         };
         lane.queue.iter().find(|((.., query, _), launch)| may_start(query, launch)).map(|(next, _)| next.clone())
     }
@@ -138,7 +133,7 @@ impl Worker {
         };
         let (since, Job { durability, depth, .. }) = (job.started.unwrap_or(now), job);
         let held = Held { output: output.clone(), since, durability, depth, requested: false, not_before: now };
-        self.tenants.get_mut(query).expect("it had a job").outputs.insert(output.id, held);
+        self.queries.get_mut(query).expect("it had a job").outputs.insert(output.id, held);
         self.saver.note_output(output.stored_bytes, self.drain.is_some(), &self.settings);
         self.report(query, |query| ToCoordinator::Finished { query, output });
     }
@@ -153,7 +148,7 @@ impl Worker {
     /// The attempt can do nothing but wait for a lost input, or can go on again.
     pub fn handle_blocked(&mut self, now: Time, query: &QueryId, attempt: AttemptId, blocked: bool) {
         self.set_time(now);
-        let job = self.tenants.get_mut(query).and_then(|tenant| tenant.jobs.get_mut(&attempt));
+        let job = self.queries.get_mut(query).and_then(|local| local.jobs.get_mut(&attempt));
         if let Some(job) = job.filter(|job| job.started.is_some() && job.blocked != blocked) {
             job.blocked = blocked;
             let active = &mut self.slots.lanes[job.class as usize].active;
@@ -162,7 +157,7 @@ impl Worker {
     }
 
     pub(super) fn take_job(&mut self, query: &QueryId, id: AttemptId) -> Option<Job> {
-        let job = self.tenants.get_mut(query)?.jobs.remove(&id)?;
+        let job = self.queries.get_mut(query)?.jobs.remove(&id)?;
         self.slots.release(query, id, &job);
         Some(job)
     }

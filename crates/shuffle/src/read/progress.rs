@@ -36,7 +36,7 @@ struct Producer {
     /// Present while a partition is half read, which ties the producer to that attempt.
     begun: Option<Want>,
     place: Option<Place>,
-    /// Whether the directory still names the attempt of `place`.
+    /// Whether the shuffle locations still names the attempt of `place`.
     named: bool,
     /// Rounds that have failed since the last success.
     rounds: u32,
@@ -99,7 +99,7 @@ impl Progress {
         misses
     }
 
-    /// Catches up with the directory. Returns the producers that have moved: they are in no queue, so the caller must
+    /// Catches up with the shuffle locations. Returns the producers that have moved: they are in no queue, so the caller must
     /// call off their errands and `resume` them.
     pub fn follow(&mut self, sources: &Sources) -> BTreeSet<u32> {
         let mut moved = BTreeSet::new();

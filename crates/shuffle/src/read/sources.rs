@@ -1,9 +1,9 @@
-//! One worker's copy of a directory: who won each task of a stage, and where its output is.
+//! One worker's copy of shuffle locations: who won each task of a stage, and where its output is.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use holdfast_protocol::{Attempt, Directory, NodeId};
+use holdfast_protocol::{Attempt, NodeId, ShuffleLocations};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct Holder {
@@ -23,10 +23,10 @@ pub(super) struct Place {
 pub struct Sources(HashMap<u32, Place>);
 
 impl Sources {
-    pub fn apply(&mut self, patch: &Directory) {
+    pub fn apply(&mut self, patch: &ShuffleLocations) {
         let holder =
             |index: u32| patch.holders.get(index as usize).map(|(id, url)| Holder { id: *id, url: url.clone() });
-        for (task, source) in &patch.sources {
+        for (task, source) in &patch.outputs {
             match source {
                 Some(source) => {
                     let holder = source.holder.and_then(holder);

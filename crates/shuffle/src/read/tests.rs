@@ -9,7 +9,7 @@ use arrow::array::{ArrayRef, AsArray, Int64Array};
 use arrow::datatypes::Int64Type;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
-use holdfast_protocol::{Directory, Generation, MissReason, NodeId, Role, Source, keys};
+use holdfast_protocol::{Generation, MissReason, NodeId, OutputLocation, Role, ShuffleLocations, keys};
 use object_store::ObjectStoreExt;
 use parking_lot::Mutex;
 use tempfile::TempDir;
@@ -125,9 +125,14 @@ impl Fleet {
 
     fn name(&self, task: u32, number: u32, holder: Option<usize>, saved: bool) {
         let holders = (0..3).map(|holder| (node(holder), holder.to_string().into())).collect();
-        let source = Source { attempt: attempt(task, number).attempt, holder: holder.map(|at| at as u32), saved };
-        let patch =
-            Directory { stage: StageId(0), history: Generation(0), holders, sources: vec![(task, Some(source))] };
+        let source =
+            OutputLocation { attempt: attempt(task, number).attempt, holder: holder.map(|at| at as u32), saved };
+        let patch = ShuffleLocations {
+            stage: StageId(0),
+            history: Generation(0),
+            holders,
+            outputs: vec![(task, Some(source))],
+        };
         self.sources.send_modify(|sources| sources.apply(&patch));
     }
 

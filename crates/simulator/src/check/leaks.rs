@@ -9,7 +9,7 @@ pub fn at_rest(world: &World) -> Result<(), Violation> {
         let known = worker.machine.as_ref().map_or((0, 0), |machine| machine.inventory_size());
         let left = (known, worker.runs.len(), worker.outputs.len(), worker.views.len());
         NoLeaks.requires(left == Default::default(), || {
-            format!("worker {index} has (known attempts and outputs, runs, outputs, directories) = {left:?}")
+            format!("worker {index} has (known attempts and outputs, runs, outputs, locations) = {left:?}")
         })?;
     }
     for (id, scheduler) in world.coordinators.iter().filter_map(|it| Some((it.id, it.scheduler.as_ref()?))) {

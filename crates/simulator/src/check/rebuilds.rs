@@ -14,8 +14,8 @@ use crate::world::{QueryIndex, World};
 
 /// Enough for late messages to arrive and silent links to be dialled again.
 const CONFUSION_LINGERS: Duration = Duration::from_secs(30);
-/// A backup of an attempt that is slow, and no more than that, comes after this at the earliest.
-const OVERDUE: Duration = Duration::from_secs(5);
+/// A speculative attempt beside one that is merely slow comes after this at the earliest.
+const STRAGGLER_SLACK: Duration = Duration::from_secs(5);
 
 /// It is judged as it finishes, by when any order to drop the earlier one has long arrived.
 pub fn finish(world: &World, query: QueryIndex, id: AttemptId) -> Result<(), Violation> {
@@ -26,8 +26,8 @@ pub fn finish(world: &World, query: QueryIndex, id: AttemptId) -> Result<(), Vio
         return Ok(());
     }
     let would_do = |first: &&Execution| {
-        let long_before = |at| again.launched - at > OVERDUE;
-        let is_young = |end| end - first.launched < OVERDUE;
+        let long_before = |at| again.launched - at > STRAGGLER_SLACK;
+        let is_young = |end| end - first.launched < STRAGGLER_SLACK;
         let saved_winner =
             first.read && first.attempt.epoch == id.attempt.epoch && first.stored.is_some_and(long_before);
         first.attempt < id.attempt

@@ -1,9 +1,9 @@
-//! One worker's copy of a directory.
+//! One worker's copy of shuffle locations.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use holdfast_protocol::{Attempt, Directory, Source};
+use holdfast_protocol::{Attempt, OutputLocation, ShuffleLocations};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Place {
@@ -12,37 +12,37 @@ pub struct Place {
     pub saved: bool,
 }
 
-/// Whole directories are shared between the workers, or thousands of them would not fit in one process.
+/// Whole shuffle locations are shared between the workers, or thousands of them would not fit in one process.
 #[derive(Debug, Default)]
 pub struct View {
-    whole: Option<Arc<Directory>>,
+    whole: Option<Arc<ShuffleLocations>>,
     patches: BTreeMap<u32, Option<Place>>,
 }
 
 impl View {
-    pub fn apply(&mut self, directory: &Arc<Directory>) {
-        let count = directory.sources.len();
-        let replaces_all = directory.sources.last().is_some_and(|(task, _)| *task as usize + 1 == count)
-            && self.whole.as_ref().is_none_or(|whole| whole.sources.len() <= count)
+    pub fn apply(&mut self, locations: &Arc<ShuffleLocations>) {
+        let count = locations.outputs.len();
+        let replaces_all = locations.outputs.last().is_some_and(|(task, _)| *task as usize + 1 == count)
+            && self.whole.as_ref().is_none_or(|whole| whole.outputs.len() <= count)
             && self.patches.last_key_value().is_none_or(|(&task, _)| (task as usize) < count);
         if replaces_all {
-            *self = Self { whole: Some(directory.clone()), patches: BTreeMap::new() };
+            *self = Self { whole: Some(locations.clone()), patches: BTreeMap::new() };
         } else {
-            self.patches.extend(directory.sources.iter().map(|&(task, source)| (task, place(directory, source))));
+            self.patches.extend(locations.outputs.iter().map(|&(task, source)| (task, place(locations, source))));
         }
     }
 
     pub fn place(&self, task: u32) -> Option<Place> {
         match self.patches.get(&task) {
             Some(patched) => *patched,
-            None => self.whole.as_ref().and_then(|whole| place(whole, whole.sources.get(task as usize)?.1)),
+            None => self.whole.as_ref().and_then(|whole| place(whole, whole.outputs.get(task as usize)?.1)),
         }
     }
 }
 
-fn place(directory: &Directory, source: Option<Source>) -> Option<Place> {
-    source.map(|Source { attempt, holder, saved }| {
-        let holder = holder.map(|index| directory.holders[index as usize].0.number() as usize);
+fn place(locations: &ShuffleLocations, source: Option<OutputLocation>) -> Option<Place> {
+    source.map(|OutputLocation { attempt, holder, saved }| {
+        let holder = holder.map(|index| locations.holders[index as usize].0.number() as usize);
         Place { attempt, holder, saved }
     })
 }

@@ -142,7 +142,7 @@ impl World {
         match action {
             Action::Send { worker, envelope } => {
                 self.measures.note_order(&envelope.message);
-                if let ToWorker::Launch { query, epoch, .. } | ToWorker::Directory { query, epoch, .. } =
+                if let ToWorker::Launch { query, epoch, .. } | ToWorker::Locations { query, epoch, .. } =
                     &envelope.message
                 {
                     self.queries[QueryIndex::of(query)].note_work(self.now, *epoch);

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use holdfast_protocol::{AttemptId, Directory, Generation, Miss, MissReason, Read, StageId, TaskId};
+use holdfast_protocol::{AttemptId, Generation, Miss, MissReason, Read, ShuffleLocations, StageId, TaskId};
 use holdfast_scheduler::Time;
 
 use crate::model::data::{self, Draws};
@@ -113,12 +113,12 @@ impl Reader {
     }
 
     /// Returns whether the patch has moved something that is lacking.
-    pub fn follow(&mut self, now: Time, patch: &Directory, view: &View) -> bool {
+    pub fn follow(&mut self, now: Time, patch: &ShuffleLocations, view: &View) -> bool {
         if self.lacking.is_empty() {
             return false;
         }
         let mut moved = false;
-        for &(producer, _) in patch.sources.iter().filter(|(producer, _)| self.read.producers.contains(producer)) {
+        for &(producer, _) in patch.outputs.iter().filter(|(producer, _)| self.read.producers.contains(producer)) {
             let first = (producer - self.read.producers.start) * self.pieces_per_producer;
             for (&piece, lack) in self.lacking.range_mut(first..first + self.pieces_per_producer) {
                 if view.place(producer) != lack.place {
@@ -195,7 +195,7 @@ impl World {
         let (task, partitions) = reader.piece(piece);
         let (now, reaches_store) = (self.now, self.reaches_store(worker));
         let execution = self.queries[query].executions.get_mut(AttemptId { task, attempt: place.attempt });
-        let execution = execution.expect("a directory names only attempts that have run");
+        let execution = execution.expect("a locations names only attempts that have run");
         let bytes = execution.bytes * partitions.len() as u64 / u64::from(reader.partitions);
 
         let mut from_holder = false;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use holdfast_protocol::{
-    AttemptId, Directory, ErrorCode, Failure, Launch, Output, Pages, QueryError, Repeatability, Saving, Sink,
+    AttemptId, ErrorCode, Failure, Launch, Output, Pages, QueryError, Repeatability, Saving, ShuffleLocations, Sink,
     TaskMetrics, codec,
 };
 use holdfast_scheduler::Time;
@@ -154,7 +154,7 @@ impl World {
         }
     }
 
-    pub(super) fn show_patch_to_runs(&mut self, worker: usize, query: QueryIndex, patch: &Directory) {
+    pub(super) fn show_patch_to_runs(&mut self, worker: usize, query: QueryIndex, patch: &ShuffleLocations) {
         let node = &mut self.workers[worker];
         let (view, mut woken) = (&node.views[&(query, patch.stage, patch.history)], Vec::new());
         for (&id, run) in node.runs.iter_mut().filter(|(id, _)| id.0 == query) {

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use holdfast_protocol::{AttemptId, Directory, Envelope, Generation, NodeId, Role, StageId, ToWorker, WorkerInfo};
+use holdfast_protocol::{
+    AttemptId, Envelope, Generation, NodeId, Role, ShuffleLocations, StageId, ToWorker, WorkerInfo,
+};
 use holdfast_scheduler::Time;
 use holdfast_scheduler::worker::{self as machine, Action};
 
@@ -220,7 +222,7 @@ impl World {
             }
             Action::Start { query, launch } => self.start_run(index, QueryIndex::of(&query), *launch),
             Action::Discard { query, attempt } => self.discard(index, (QueryIndex::of(&query), attempt)),
-            Action::Directory { query, directory } => self.apply_directory(index, QueryIndex::of(&query), &directory),
+            Action::Locations { query, locations } => self.apply_locations(index, QueryIndex::of(&query), &locations),
             Action::Save { query, output } => self.upload(index, QueryIndex::of(&query), output),
             Action::Restore { query, output, .. } => self.download(index, QueryIndex::of(&query), output),
             Action::Cool { .. } => {}
@@ -241,9 +243,9 @@ impl World {
         self.send_to_coordinator(worker, coordinator, || coordinator::Event::Disconnected { worker, session });
     }
 
-    fn apply_directory(&mut self, index: usize, query: QueryIndex, directory: &Arc<Directory>) {
-        self.workers[index].views.entry((query, directory.stage, directory.history)).or_default().apply(directory);
-        self.show_patch_to_runs(index, query, directory);
+    fn apply_locations(&mut self, index: usize, query: QueryIndex, locations: &Arc<ShuffleLocations>) {
+        self.workers[index].views.entry((query, locations.stage, locations.history)).or_default().apply(locations);
+        self.show_patch_to_runs(index, query, locations);
     }
 
     fn discard(&mut self, index: usize, id: RunId) {

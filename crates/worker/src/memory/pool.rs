@@ -36,11 +36,11 @@ impl TaskMemory {
     }
 
     /// Spilling takes memory too, and at times more than was set aside. So each time that a task has run out, which
-    /// `frugality` counts, it spills at half the size.
-    pub fn pool(self: &Arc<Self>, frugality: u8) -> Arc<TaskPool> {
+    /// `spill_level` counts, it spills at half the size.
+    pub fn pool(self: &Arc<Self>, spill_level: u8) -> Arc<TaskPool> {
         Arc::new(TaskPool {
             all: self.clone(),
-            spill_at_bytes: self.share_bytes.unbounded_shr(frugality.into()),
+            spill_at_bytes: self.share_bytes.unbounded_shr(spill_level.into()),
             used_bytes: AtomicUsize::new(0),
             seen_bytes: AtomicUsize::new(0),
         })

@@ -6,18 +6,17 @@ use holdfast_protocol::{
     Attempt, AttemptEnd, AttemptId, Epoch, ErrorCode, Failure, NodeId, Output, QueryError, TaskId,
 };
 
-use super::caution::Caution;
 use super::lineage::RELEASE_DELAY;
+use super::poison::PoisonBackoff;
 use super::stage::{StageState, Winner};
 use super::{Phase, Query};
 use crate::owner::Shared;
+use crate::policy::STRAGGLER_SLACK;
 use crate::{Event, Sabotage, Time};
 
 const MAX_CRASHES: u8 = 3;
-const MAX_FRUGALITY: u8 = 3;
+const MAX_SPILL_LEVEL: u8 = 3;
 const FIRST_RETRY: Duration = Duration::from_millis(50);
-/// An attempt gets a backup once it has taken this much longer than four of its stage's average tasks.
-pub(crate) const OVERDUE_SLACK: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Running {
@@ -61,7 +60,7 @@ impl Query {
         let attempt = self.running.remove(&id)?;
         shared.fleet.attempt_ended(attempt.worker, self.context().class);
         self.attempts_by_worker.entry(attempt.worker).and_modify(|attempts| *attempts -= 1);
-        self.story.attempt_ended(shared.now, id, &attempt, end);
+        self.recorder.attempt_ended(shared.now, id, &attempt, end);
         Some(attempt)
     }
 
@@ -124,13 +123,13 @@ impl Query {
 
     fn crown(&mut self, shared: &mut Shared, holder: Option<NodeId>, mut output: Output) {
         shared.counters.count(Event::AttemptWon);
-        (self.last_progress, self.trouble, self.caution) = (shared.now, None, Caution::default());
+        (self.last_progress, self.trouble, self.poison) = (shared.now, None, PoisonBackoff::default());
         let (id, index) = (output.id, output.id.task.index);
         let stage = &mut self.stages[id.task.stage.index()];
         if std::mem::replace(&mut stage.tasks[index as usize].finished, true) {
-            self.story.wasted(Duration::from_micros(output.metrics.run_us));
+            self.recorder.wasted(Duration::from_micros(output.metrics.run_us));
         } else {
-            stage.count(&output, self.story.age_ms(shared.now));
+            stage.count(&output, self.recorder.age_ms(shared.now));
         }
         output.partition_bytes = Vec::new();
         // Pages are in the store or in the report itself, so they need no holder.
@@ -203,7 +202,7 @@ impl Query {
         match failure {
             Failure::Returned => {}
             Failure::Transient(error) => self.note_trouble(shared.now, error),
-            Failure::OutOfMemory(_) if task.frugality < MAX_FRUGALITY => task.frugality += 1,
+            Failure::OutOfMemory(_) if task.spill_level < MAX_SPILL_LEVEL => task.spill_level += 1,
             Failure::Crashed(_) if task.crashes + 1 < MAX_CRASHES => task.crashes += 1,
             Failure::OutOfMemory(error) | Failure::Crashed(error) | Failure::Fatal(error) => self.fail(shared, error),
         }
@@ -214,11 +213,12 @@ impl Query {
     pub(super) fn back_up_overdue(&mut self, shared: &mut Shared) {
         let is_overdue = |id: &AttemptId, attempt: &Running| {
             let age = shared.now - attempt.started;
-            if attempt.overdue || age < OVERDUE_SLACK {
+            if attempt.overdue || age < STRAGGLER_SLACK {
                 return false;
             }
             let stage = &self.stages[id.task.stage.index()];
-            let is_slow = stage.mean_run_us().is_some_and(|mean| age > Duration::from_micros(mean) * 4 + OVERDUE_SLACK);
+            let is_slow =
+                stage.mean_run_us().is_some_and(|mean| age > Duration::from_micros(mean) * 4 + STRAGGLER_SLACK);
             stage.pending.is_empty()
                 && (is_slow || shared.fleet.is_draining(attempt.worker))
                 && stage.definition.inputs.iter().all(|input| self.stages[input.index()].missing == 0)
@@ -226,7 +226,7 @@ impl Query {
         };
         let overdue: Vec<_> = self.running.iter().filter(|(id, it)| is_overdue(id, it)).map(|(&id, _)| id).collect();
         for id in overdue {
-            shared.counters.count(Event::AttemptOverdue);
+            shared.counters.count(Event::StragglerFound);
             self.running.entry(id).and_modify(|attempt| attempt.overdue = true);
             self.stale = true;
         }

@@ -42,7 +42,7 @@ impl Query {
 
     /// Returns whether there was a task to start and a worker to take it.
     pub fn launch_one(&mut self, shared: &mut Shared) -> bool {
-        let Some(stage) = self.next_stage().filter(|_| self.caution.allows_launch(shared.now)) else { return false };
+        let Some(stage) = self.next_stage().filter(|_| self.poison.allows_launch(shared.now)) else { return false };
         let urgency = self.urgency(shared, stage);
         let remakes_output = stage.tasks[stage.pending[0] as usize].finished;
         if remakes_output && !shared.rebuilds.allows_first(shared.shares.rebuilds) {
@@ -116,9 +116,9 @@ impl Query {
         let task_id = self.stages[stage_index].task_id(index);
         let id = AttemptId { task: task_id, attempt: Attempt { epoch: self.epoch, number: self.attempts_launched } };
         self.attempts_launched += 1;
-        self.caution.note_launch(shared.now);
+        self.poison.note_launch(shared.now);
         self.workers.insert(worker);
-        self.send_directories(shared, task_id.stage, worker);
+        self.send_locations(shared, task_id.stage, worker);
         let launch = self.describe(shared, id, worker, urgency);
         if launch.foreground_ms == Some(0) {
             shared.counters.count(Event::BackgroundLaunched);
@@ -127,7 +127,7 @@ impl Query {
 
         shared.counters.count(Event::AttemptLaunched);
         if self.attempts_of(task_id).next().is_some() {
-            shared.counters.count(Event::BackupLaunched);
+            shared.counters.count(Event::SpeculationLaunched);
         }
         let stage = &mut self.stages[stage_index];
         if stage.tasks[index as usize].finished {
@@ -136,7 +136,7 @@ impl Query {
         }
         let rerun = std::mem::replace(&mut stage.tasks[index as usize].launched, true);
         stage.profile.tasks_rerun += u32::from(rerun);
-        stage.profile.started_ms.get_or_insert(self.story.age_ms(shared.now));
+        stage.profile.started_ms.get_or_insert(self.recorder.age_ms(shared.now));
         self.track(shared, id, Running::new(worker, shared.now, rerun));
         self.note_wait(shared.now);
     }
@@ -154,7 +154,7 @@ impl Query {
             basis: stage.basis.expect("a ready stage has a basis"),
             context: self.acceptance.context.clone(),
             body: definition.body.clone(),
-            lenders: task.affinity.map(|key| shared.fleet.lenders(key, worker)).unwrap_or_default(),
+            cache_peers: task.affinity.map(|key| shared.fleet.cache_peers(key, worker)).unwrap_or_default(),
             task,
             inputs: definition.inputs.iter().map(|&input| (input, history(input.index()))).collect(),
             repeatability: definition.repeatability,
@@ -163,7 +163,7 @@ impl Query {
             inline_limit_bytes: shared.settings.inline_result_bytes / stage.profile.tasks,
             report_partition_bytes: stage.is_sampled(id.task.index),
             rebuild: urgency == Urgency::Rebuild,
-            frugality: stage.tasks[id.task.index as usize].frugality,
+            spill_level: stage.tasks[id.task.index as usize].spill_level,
             expected_ms: stage.mean_run_us().map(|us| u32::try_from(us / 1000).unwrap_or(u32::MAX)),
             depth: stage.depth,
             service_ms: self.service_ms(),

@@ -18,7 +18,7 @@ impl Query {
     pub fn handle_churn(&mut self, shared: &mut Shared, worker: NodeId, kind: MarkKind) {
         let at_stake = self.depends_on(worker);
         if at_stake || self.holds_anything_on(worker) {
-            self.story.mark(shared.now, kind, Some(worker));
+            self.recorder.mark(shared.now, kind, Some(worker));
         }
         self.checkpoints.has_news = true;
         self.move_restores_from(worker);
@@ -57,7 +57,7 @@ impl Query {
     fn suspect_worker(&mut self, shared: &Shared, worker: NodeId) {
         let launches = self.running.values().filter(|attempt| attempt.worker == worker).map(|attempt| attempt.started);
         if let Some(launched) = launches.max().filter(|_| !shared.fleet.is_draining(worker)) {
-            self.caution.note_loss(shared.now, launched);
+            self.poison.note_loss(shared.now, launched);
         }
         self.review_holder(worker);
     }
@@ -169,7 +169,7 @@ impl Query {
     fn restart(&mut self, shared: &mut Shared) {
         if self.phase == Phase::Running && !self.publication.has_begun() {
             shared.counters.count(Event::Restart);
-            self.story.mark(shared.now, MarkKind::Restart, None);
+            self.recorder.mark(shared.now, MarkKind::Restart, None);
             (0..self.stages.len()).for_each(|index| self.reset_stage(shared, index));
             self.update_bases();
         }

@@ -10,26 +10,26 @@
 //! | `launch` | Which task starts next, and where? |
 //! | `attempts` | What happens when an attempt ends? |
 //! | `loss` | What is lost when a worker or an output goes? |
-//! | `caution` | What if the query itself kills the workers? |
+//! | `poison` | What if the query itself kills the workers? |
 //! | `restore` | Who serves a saved output once its holder has gone? |
 //! | `volatile` | How do stages that cannot be repeated keep to one history? |
-//! | `directory` | How do readers learn where their inputs are? |
+//! | `locations` | How do readers learn where their inputs are? |
 //! | `pages` | When are pages published? |
 //! | `writer` | How does anything reach the ledger? |
 //! | `takeover` | How does a new owner carry on? |
-//! | `story` | What do people get to see of all this? |
+//! | `recorder` | What do people get to see of all this? |
 
 mod attempts;
-mod caution;
-mod directory;
 mod launch;
 mod lineage;
+mod locations;
 mod loss;
 mod pages;
 mod planning;
+mod poison;
+mod recorder;
 mod restore;
 mod stage;
-mod story;
 mod takeover;
 mod volatile;
 mod writer;
@@ -43,14 +43,13 @@ use holdfast_protocol::{
     QueryContext, QueryError, QueryId, QueryLog, StageId, TaskId, ToWorker,
 };
 
-pub(crate) use self::attempts::OVERDUE_SLACK;
 use self::attempts::Running;
-use self::caution::Caution;
 use self::pages::Publication;
 use self::planning::Planning;
+use self::poison::PoisonBackoff;
+use self::recorder::ProfileRecorder;
 use self::restore::Restoring;
 use self::stage::{StageState, TaskState};
-use self::story::Story;
 use self::takeover::Checkpoints;
 pub(super) use self::writer::Standing;
 use self::writer::Writer;
@@ -92,7 +91,7 @@ pub(super) struct Query {
     awaited_inventories: BTreeMap<NodeId, u64>,
     /// Saved outputs from the log, until the claim is written and they can be adopted.
     inherited: Vec<Output>,
-    /// Stages with adopted attempts on a worker that has had no directories from this owner.
+    /// Stages with adopted attempts on a worker that has had no shuffle locations from this owner.
     uninformed: BTreeSet<(StageId, NodeId)>,
     /// What is wanted or available may have changed, so lineage must be traced again.
     stale: bool,
@@ -105,8 +104,8 @@ pub(super) struct Query {
     last_progress: Time,
     /// The latest thing to go wrong since then.
     trouble: Option<QueryError>,
-    caution: Caution,
-    story: Story,
+    poison: PoisonBackoff,
+    recorder: ProfileRecorder,
 }
 
 impl Query {
@@ -140,8 +139,8 @@ impl Query {
             checkpoints: Checkpoints::new(shared.now),
             last_progress: shared.now,
             trouble: None,
-            caution: Caution::default(),
-            story: Story::new(log, shared.now),
+            poison: PoisonBackoff::default(),
+            recorder: ProfileRecorder::new(log, shared.now),
         };
         for step in &log.steps {
             if let Err(error) = query.add_step(shared, step.clone(), 0) {
@@ -216,7 +215,7 @@ impl Query {
     /// Churn uses up no retry budget. A query fails only when it has been in trouble, and got nowhere, for long.
     fn check_progress(&mut self, shared: &Shared) {
         let no_progress = |why: String| QueryError::new(ErrorCode::NoProgress, why);
-        if self.story.age(shared.now) >= shared.settings.time_limit {
+        if self.recorder.age(shared.now) >= shared.settings.time_limit {
             let limit = shared.settings.time_limit.as_secs();
             return self.fail(shared, no_progress(format!("the query passed the time limit of {limit} s")));
         }
@@ -262,7 +261,7 @@ impl Query {
             if outcome == Outcome::Complete {
                 stats.tasks_finished = stats.tasks;
             }
-            self.writer.push(Entry::Ended(Ending { outcome, stats, elapsed_ms: self.story.age_ms(shared.now) }));
+            self.writer.push(Entry::Ended(Ending { outcome, stats, elapsed_ms: self.recorder.age_ms(shared.now) }));
         }
     }
 

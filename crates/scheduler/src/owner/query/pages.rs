@@ -47,7 +47,7 @@ impl Query {
             return self.conclude(shared, Outcome::Complete);
         }
         let Some(waited) = self.publication.waiting_since.map(|since| shared.now - since) else { return };
-        let gather = (self.story.age(shared.now) / 50).clamp(GATHER, LONGEST_GATHER);
+        let gather = (self.recorder.age(shared.now) / 50).clamp(GATHER, LONGEST_GATHER);
         if waited < gather || !self.writer.is_idle() {
             return;
         }

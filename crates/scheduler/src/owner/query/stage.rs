@@ -8,7 +8,7 @@ use holdfast_protocol::{
     StageSizes, TaskId, TaskMetrics,
 };
 
-use super::directory::Readers;
+use super::locations::Readers;
 use crate::Time;
 use crate::owner::fleet::Fleet;
 
@@ -72,7 +72,7 @@ pub(super) struct TaskState {
     pub finished: bool,
     pub published: bool,
     pub crashes: u8,
-    pub frugality: u8,
+    pub spill_level: u8,
     pub setbacks: u8,
     pub not_before: Time,
     /// Where it failed last.

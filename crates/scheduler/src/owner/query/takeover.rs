@@ -22,7 +22,7 @@ use crate::{Event, Time};
 
 /// How long to wait for the inventory of a worker that is silent. A later one is adopted all the same.
 const ADOPTION_LIMIT: Duration = Duration::from_millis(700);
-/// And for that of one that still speaks: the claim may be on its way behind a megabyte of directories.
+/// And for that of one that still speaks: the claim may be on its way behind a megabyte of shuffle locations.
 const SLOW_ADOPTION_LIMIT: Duration = Duration::from_secs(3);
 /// How long workers take to find a coordinator that has just started.
 const DISCOVERY: Duration = Duration::from_millis(1500);
@@ -77,8 +77,8 @@ impl Query {
     /// The claim is in the ledger, and the workers are about to be asked.
     pub fn start_adoption(&mut self, shared: &mut Shared, round: u64) -> Epoch {
         shared.counters.count(Event::Takeover);
-        self.story.took_over();
-        self.story.mark(shared.now, MarkKind::Takeover, Some(shared.me));
+        self.recorder.took_over();
+        self.recorder.mark(shared.now, MarkKind::Takeover, Some(shared.me));
         if self.phase == Phase::Claiming {
             self.phase = Phase::Adopting { round, since: shared.now };
         }
@@ -213,11 +213,11 @@ impl Query {
         self.uninformed.insert((id.task.stage, worker));
     }
 
-    /// Directories wait until adoption is over, or they would tell readers that most of their inputs are missing.
+    /// Shuffle locations wait until adoption is over, or they would tell readers that most of their inputs are missing.
     pub(super) fn inform_adopted(&mut self, shared: &mut Shared) {
         for (consumer, worker) in std::mem::take(&mut self.uninformed) {
             if self.has_used(worker) && self.stages[consumer.index()].basis.is_some() {
-                self.send_directories(shared, consumer, worker);
+                self.send_locations(shared, consumer, worker);
             }
         }
     }

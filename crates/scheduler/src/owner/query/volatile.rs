@@ -22,7 +22,7 @@ const PIN_AFTER: Duration = Duration::from_secs(5);
 
 impl Query {
     pub(super) fn pins_volatile_outputs(&self, now: Time) -> bool {
-        self.rolled_back || self.story.age(now) >= PIN_AFTER
+        self.rolled_back || self.recorder.age(now) >= PIN_AFTER
     }
 
     /// Also drops any choice that was made on another basis.
@@ -76,7 +76,7 @@ impl Query {
             return self.fail(shared, QueryError::new(ErrorCode::OutputLost, message));
         }
         shared.counters.count(Event::Rollback);
-        self.story.mark(shared.now, MarkKind::Rollback, None);
+        self.recorder.mark(shared.now, MarkKind::Rollback, None);
         self.rolled_back = true;
         let stage = &mut self.stages[broken.index()];
         (stage.choice, stage.opened) = (None, false);

@@ -14,13 +14,13 @@ const FIRST_PAUSE: Duration = Duration::from_millis(500);
 const MOST_DOUBLINGS: u32 = 6;
 
 #[derive(Debug, Default)]
-pub(super) struct Caution {
+pub(super) struct PoisonBackoff {
     strikes: u32,
     last_strike: Time,
     last_launch: Time,
 }
 
-impl Caution {
+impl PoisonBackoff {
     /// A worker went without a notice while it ran an attempt that had been launched at `launched`.
     pub fn note_loss(&mut self, now: Time, launched: Time) {
         if launched >= self.last_strike {

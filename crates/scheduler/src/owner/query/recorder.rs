@@ -25,7 +25,7 @@ enum Wait {
 }
 
 #[derive(Debug)]
-pub(super) struct Story {
+pub(super) struct ProfileRecorder {
     accepted: Time,
     /// What earlier owners recorded, and what is counted nowhere else.
     base: QueryStats,
@@ -38,7 +38,7 @@ pub(super) struct Story {
     marks: Vec<Mark>,
 }
 
-impl Story {
+impl ProfileRecorder {
     pub fn new(log: &QueryLog, now: Time) -> Self {
         Self {
             accepted: Time::from_micros(log.acceptance.context.accepted_at_us.max(0) as u64).min(now),
@@ -121,15 +121,15 @@ impl Query {
             _ if !self.writer.is_idle() => Some(Wait::Ledger),
             _ => Some(Wait::Slots),
         };
-        self.story.wait(now, cause);
+        self.recorder.wait(now, cause);
     }
 
     pub(super) fn tasks_rerun(&self) -> u64 {
-        self.story.base.tasks_rerun + self.stages.iter().map(|it| u64::from(it.profile.tasks_rerun)).sum::<u64>()
+        self.recorder.base.tasks_rerun + self.stages.iter().map(|it| u64::from(it.profile.tasks_rerun)).sum::<u64>()
     }
 
     pub(super) fn stats(&self) -> QueryStats {
-        let base = self.story.base;
+        let base = self.recorder.base;
         let sum = |of: fn(&holdfast_protocol::StageProfile) -> u64| -> u64 {
             self.stages.iter().map(|stage| of(&stage.profile)).sum()
         };
@@ -161,15 +161,15 @@ impl Query {
     }
 
     pub fn profile(&self, now: Time) -> Profile {
-        let story = &self.story;
-        let running = self.running.iter().map(|(&id, attempt)| story.span(now, id, attempt, AttemptEnd::Running));
-        let ended = story.ordinary.iter().chain(&story.unusual).copied();
+        let recorder = &self.recorder;
+        let running = self.running.iter().map(|(&id, attempt)| recorder.span(now, id, attempt, AttemptEnd::Running));
+        let ended = recorder.ordinary.iter().chain(&recorder.unusual).copied();
         Profile {
             stats: self.stats(),
-            waits: story.waits,
+            waits: recorder.waits,
             stages: self.stages.iter().map(|stage| stage.profile.clone()).collect(),
             attempts: ended.chain(running.take(TIMELINE_LIMIT)).collect(),
-            marks: story.marks.clone(),
+            marks: recorder.marks.clone(),
         }
     }
 }

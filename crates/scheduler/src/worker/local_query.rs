@@ -17,7 +17,7 @@ pub(super) struct Job {
     pub durability: Durability,
     pub depth: u32,
     pub expected_ms: Option<u32>,
-    pub frugal: bool,
+    pub spilling: bool,
     pub foreground: Option<Duration>,
     /// `None` while it is queued.
     pub started: Option<Time>,
@@ -29,7 +29,7 @@ impl Job {
         self.started.is_some() && !self.blocked
     }
 
-    /// By the clock, which is never behind the CPU time. So an attempt that is held up frees its place early.
+    /// By the clock, which is never behind the CPU time. So an attempt that is held up leaves the foreground early.
     pub fn is_in_background(&self, now: Time) -> bool {
         self.foreground.is_some_and(|limit| now - self.started.unwrap_or(now) >= limit)
     }
@@ -48,7 +48,7 @@ pub(super) struct Held {
 }
 
 #[derive(Debug)]
-pub(super) struct Tenant {
+pub(super) struct LocalQuery {
     pub owner: NodeId,
     pub epoch: Epoch,
     /// Since when nobody can be counted on to say when the query ends.
@@ -61,7 +61,7 @@ pub(super) struct Tenant {
     pub spare: BTreeSet<StageId>,
 }
 
-impl Tenant {
+impl LocalQuery {
     pub fn new(owner: NodeId, epoch: Epoch, now: Time) -> Self {
         Self {
             owner,

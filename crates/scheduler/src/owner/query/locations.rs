@@ -1,10 +1,10 @@
-//! How readers learn where their inputs are: a whole directory once for each worker, and patches after that.
+//! How readers learn where their inputs are: all of them once for each worker, and patches after that.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use holdfast_protocol::{Directory, NodeId, Source, StageId, ToWorker};
+use holdfast_protocol::{NodeId, OutputLocation, ShuffleLocations, StageId, ToWorker};
 
 use super::Query;
 use super::stage::StageState;
@@ -15,14 +15,14 @@ use crate::owner::fleet::Fleet;
 /// Patches go to every reader, so the more readers there are, the more changes each patch waits to gather.
 const PATCH_DELAY_PER_READER: Duration = Duration::from_micros(200);
 
-/// The workers that have a stage's directory, and what they have yet to be told.
+/// The workers that have a stage's shuffle locations, and what they have yet to be told.
 #[derive(Debug, Default)]
 pub(super) struct Readers {
     workers: BTreeSet<NodeId>,
     changed: BTreeSet<u32>,
     last_patch: Time,
     /// Shared by all the workers that ask for it before the next change.
-    whole: Option<Arc<Directory>>,
+    whole: Option<Arc<ShuffleLocations>>,
 }
 
 impl Readers {
@@ -44,7 +44,7 @@ impl Readers {
 
 impl Query {
     /// Makes sure that the worker can find all that `consumer` reads.
-    pub(super) fn send_directories(&mut self, shared: &mut Shared, consumer: StageId, worker: NodeId) {
+    pub(super) fn send_locations(&mut self, shared: &mut Shared, consumer: StageId, worker: NodeId) {
         for input in self.stages[consumer.index()].definition.clone().inputs.iter() {
             let stage = &mut self.stages[input.index()];
             if !stage.readers.workers.insert(worker) {
@@ -53,8 +53,8 @@ impl Query {
             if stage.readers.whole.is_none() {
                 stage.readers.whole = list(stage, &shared.fleet, 0..stage.tasks.len() as u32);
             }
-            if let Some(directory) = stage.readers.whole.clone() {
-                shared.fleet.send(worker, ToWorker::Directory { query: self.id.clone(), epoch: self.epoch, directory });
+            if let Some(locations) = stage.readers.whole.clone() {
+                shared.fleet.send(worker, ToWorker::Locations { query: self.id.clone(), epoch: self.epoch, locations });
             }
         }
     }
@@ -68,21 +68,21 @@ impl Query {
             }
             let changed = std::mem::take(&mut stage.readers.changed);
             if !stage.wanted {
-                // Nobody is reading. Whoever starts to will get the whole directory again.
+                // Nobody is reading. Whoever starts to will get all the locations again.
                 stage.readers.forget_all();
                 continue;
             }
             stage.readers.last_patch = shared.now;
             let Some(patch) = list(stage, &shared.fleet, changed.into_iter()) else { continue };
             for &worker in &stage.readers.workers {
-                let directory = patch.clone();
-                shared.fleet.send(worker, ToWorker::Directory { query: self.id.clone(), epoch: self.epoch, directory });
+                let locations = patch.clone();
+                shared.fleet.send(worker, ToWorker::Locations { query: self.id.clone(), epoch: self.epoch, locations });
             }
         }
     }
 }
 
-fn list(stage: &StageState, fleet: &Fleet, tasks: impl Iterator<Item = u32>) -> Option<Arc<Directory>> {
+fn list(stage: &StageState, fleet: &Fleet, tasks: impl Iterator<Item = u32>) -> Option<Arc<ShuffleLocations>> {
     let history = stage.history()?;
     let (mut holders, mut places) = (Vec::new(), BTreeMap::new());
     let mut source = |index: u32| {
@@ -98,8 +98,8 @@ fn list(stage: &StageState, fleet: &Fleet, tasks: impl Iterator<Item = u32>) -> 
                 holders.len() as u32 - 1
             })
         });
-        Some(Source { attempt: winner.output.id.attempt, holder, saved: winner.output.saved })
+        Some(OutputLocation { attempt: winner.output.id.attempt, holder, saved: winner.output.saved })
     };
-    let sources = tasks.map(|index| (index, source(index))).collect();
-    Some(Arc::new(Directory { stage: stage.id(), history, holders, sources }))
+    let outputs = tasks.map(|index| (index, source(index))).collect();
+    Some(Arc::new(ShuffleLocations { stage: stage.id(), history, holders, outputs }))
 }
