@@ -1,8 +1,26 @@
-//! Scalar, aggregate and window functions: bound on coordinators, and found again by name on workers.
+//! SQL's types, operators and functions, as Trino defines them.
+//!
+//! The binder asks this crate what a call means, and gets a typed DataFusion expression. Workers need it to decode
+//! and run that expression. It knows nothing of SQL's grammar, tables or plans.
 
+pub mod cast;
 mod classify;
+mod codec;
+pub mod error;
+pub mod kernel;
 pub mod legacy;
+pub mod registry;
 mod session;
+mod typed;
+pub mod types;
 
 pub use classify::{causes, classify};
+pub use codec::Codec;
+pub use kernel::{Invocation, Kernel};
+pub use registry::{Argument, Call, Lambda, Registry, call, call_with_lambdas, registry};
 pub use session::{CATALOG, SCHEMA, session, session_builder};
+pub use typed::{Context, Typed};
+pub use types::{RowField, Type, Zone};
+
+/// Every function there is.
+fn register(_registry: &mut Registry) {}

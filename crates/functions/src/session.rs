@@ -2,10 +2,10 @@
 
 use std::sync::LazyLock;
 
-use datafusion::execution::{SessionState, SessionStateBuilder};
+use datafusion::execution::{SessionState, SessionStateBuilder, SessionStateDefaults};
 use datafusion::prelude::SessionConfig;
 
-use crate::legacy;
+use crate::{legacy, registry};
 
 pub const CATALOG: &str = "holdfast";
 pub const SCHEMA: &str = "default";
@@ -19,10 +19,12 @@ pub fn session() -> &'static SessionState {
 
 /// What [`session`] is built from, for planning to add its rules to.
 pub fn session_builder() -> SessionStateBuilder {
+    let ours = registry();
     SessionStateBuilder::new_with_default_features()
         .with_config(config())
-        .with_scalar_functions(legacy::scalar_functions())
-        .with_aggregate_functions(legacy::aggregate_functions())
+        .with_scalar_functions([legacy::scalar_functions(), ours.scalar_udfs.clone()].concat())
+        .with_aggregate_functions([legacy::aggregate_functions(), ours.aggregate_udfs.clone()].concat())
+        .with_window_functions([SessionStateDefaults::default_window_functions(), ours.window_udfs.clone()].concat())
 }
 
 fn config() -> SessionConfig {

@@ -16,14 +16,14 @@ use datafusion::logical_expr::physical_planning_context::ScalarSubqueryResults;
 use datafusion::physical_plan::{ExecutionPlan, PhysicalExpr};
 use datafusion_proto::physical_plan::to_proto::serialize_physical_expr_with_converter;
 use datafusion_proto::physical_plan::{
-    DefaultPhysicalExtensionCodec, PhysicalExtensionCodec, PhysicalPlanDecodeContext, PhysicalPlanNodeExt,
-    PhysicalProtoConverterExtension,
+    PhysicalExtensionCodec, PhysicalPlanDecodeContext, PhysicalPlanNodeExt, PhysicalProtoConverterExtension,
 };
 use datafusion_proto::protobuf::physical_expr_node::ExprType;
 use datafusion_proto::protobuf::physical_plan_node::PhysicalPlanType;
 use datafusion_proto::protobuf::{
     self, PhysicalExprNode, PhysicalExtensionExprNode, PhysicalExtensionNode, PhysicalPlanNode,
 };
+use holdfast_functions::Codec;
 use prost::Message;
 use serde::{Deserialize, Serialize};
 
@@ -34,8 +34,6 @@ pub type Expr = Arc<dyn PhysicalExpr>;
 /// the rest of an expression becomes a message of its own.
 const DEPTH_PER_MESSAGE: usize = 16;
 
-const CODEC: DefaultPhysicalExtensionCodec = DefaultPhysicalExtensionCodec {};
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Template(Bytes);
 
@@ -43,13 +41,13 @@ impl Template {
     /// Also gives every expression that went into the encoding, so that none can escape inspection.
     pub fn encode(operator: &Exec) -> Result<(Self, Vec<Expr>)> {
         let holes = Holes { inputs: operator.children().into_iter().cloned().collect(), ..Holes::default() };
-        let node = PhysicalPlanNode::try_from_physical_plan_with_converter(Arc::clone(operator), &CODEC, &holes)?;
+        let node = PhysicalPlanNode::try_from_physical_plan_with_converter(Arc::clone(operator), &Codec, &holes)?;
         Ok((Self(node.encode_to_vec().into()), holes.seen.into_inner()))
     }
 
     pub fn decode(&self, inputs: Vec<Exec>, scalars: ScalarSubqueryResults, context: &TaskContext) -> Result<Exec> {
         let node: PhysicalPlanNode = decode(&self.0)?;
-        let context = PhysicalPlanDecodeContext::new(context, &CODEC).with_scalar_subquery_results(scalars);
+        let context = PhysicalPlanDecodeContext::new(context, &Codec).with_scalar_subquery_results(scalars);
         node.try_into_physical_plan_with_context(&context, &Holes { inputs, ..Holes::default() })
     }
 }

@@ -1,0 +1,133 @@
+//! One run of a kernel over one batch.
+
+use std::any::Any;
+use std::sync::{Arc, OnceLock};
+
+use arrow::array::{Array, ArrayRef, UInt32Array};
+use arrow::compute::take;
+use datafusion::common::{Result, internal_datafusion_err};
+use datafusion::logical_expr::ColumnarValue;
+use itertools::Itertools;
+
+use super::{Binding, Column, Input, Output};
+use crate::{Context, Type, Zone};
+
+pub struct Invocation<'a> {
+    /// A constant is an array of one row.
+    args: Vec<(ArrayRef, bool)>,
+    rows: usize,
+    binding: &'a Binding,
+    prepared: &'a OnceLock<Box<dyn Any + Send + Sync>>,
+}
+
+macro_rules! map_over {
+    ($name:ident: $($input:ident $value:ident $position:literal),+) => {
+        /// Applies `f` to each row. A NULL argument gives NULL, unless `f` takes it as an `Option`.
+        pub fn $name<'s, $($input: Input<'s>,)+ R: Output>(
+            &'s self,
+            mut f: impl FnMut($($input),+) -> Result<R>,
+        ) -> Result<ArrayRef> {
+            $(let $value = self.column::<$input>($position)?;)+
+            self.collect(|row| {
+                $(let Some($value) = $value.get(row) else { return Ok(None) };)+
+                f($($value),+).map(Some)
+            })
+        }
+    };
+}
+
+impl<'a> Invocation<'a> {
+    pub(super) fn new(
+        args: Vec<ColumnarValue>,
+        rows: usize,
+        binding: &'a Binding,
+        prepared: &'a OnceLock<Box<dyn Any + Send + Sync>>,
+    ) -> Result<Self> {
+        let args = args.into_iter().map(|arg| match arg {
+            ColumnarValue::Array(array) => Ok((array, false)),
+            ColumnarValue::Scalar(value) => value.to_array().map(|array| (array, true)),
+        });
+        Ok(Self { args: args.try_collect()?, rows, binding, prepared })
+    }
+
+    pub fn rows(&self) -> usize {
+        self.rows
+    }
+
+    pub fn arg_count(&self) -> usize {
+        self.args.len()
+    }
+
+    pub fn arg_type(&self, position: usize) -> &'a Type {
+        &self.binding.args[position]
+    }
+
+    pub fn returns(&self) -> &'a Type {
+        &self.binding.returns
+    }
+
+    /// The session's.
+    pub fn zone(&self) -> Zone {
+        self.binding.zone
+    }
+
+    /// The zone and the clock. The user, catalog and schema are folded while binding, and do not reach workers.
+    pub fn context(&self) -> Context {
+        Context { zone: self.binding.zone, now_us: self.binding.now_us, ..Context::default() }
+    }
+
+    pub fn is_constant(&self, position: usize) -> bool {
+        self.args[position].1
+    }
+
+    /// The argument as it came: a constant has one row.
+    pub fn raw(&self, position: usize) -> &ArrayRef {
+        &self.args[position].0
+    }
+
+    /// The argument with a value for every row.
+    pub fn array(&self, position: usize) -> Result<ArrayRef> {
+        let array = self.raw(position);
+        if array.len() == self.rows {
+            return Ok(Arc::clone(array));
+        }
+        Ok(take(array, &UInt32Array::from_value(0, self.rows), None)?)
+    }
+
+    pub fn column<'s, T: Input<'s>>(&'s self, position: usize) -> Result<Column<'s, T>> {
+        Column::new(self.raw(position), self.arg_type(position), self.is_constant(position))
+    }
+
+    /// `None` if the argument varies, or is NULL.
+    pub fn constant<'s, T: Input<'s>>(&'s self, position: usize) -> Result<Option<T>> {
+        Ok(if self.is_constant(position) { self.column(position)?.get(0) } else { None })
+    }
+
+    /// Keeps something costly, such as a compiled pattern, from batch to batch. A lambda's captured value or a
+    /// subquery's may be constant in one batch and another in the next, so `make` runs again if `key` changes.
+    pub fn prepared<T: Any + Send + Sync>(&self, key: &str, make: impl FnOnce() -> Result<T>) -> Result<Arc<T>> {
+        type Kept<T> = (String, Arc<T>);
+        let Some(kept) = self.prepared.get() else {
+            let made = Arc::new(make()?);
+            self.prepared.get_or_init(|| Box::new((key.to_owned(), Arc::clone(&made))));
+            return Ok(made);
+        };
+        let (kept_key, kept) =
+            kept.downcast_ref::<Kept<T>>().ok_or_else(|| internal_datafusion_err!("a kernel prepares two things"))?;
+        if kept_key == key { Ok(Arc::clone(kept)) } else { make().map(Arc::new) }
+    }
+
+    /// The result, from a value for each row's number.
+    pub fn collect<R: Output>(&self, mut value: impl FnMut(usize) -> Result<Option<R>>) -> Result<ArrayRef> {
+        let mut builder = R::builder(self.returns(), self.rows);
+        for row in 0..self.rows {
+            R::push(&mut builder, value(row)?)?;
+        }
+        R::finish(builder, self.returns())
+    }
+
+    map_over!(map1: A a 0);
+    map_over!(map2: A a 0, B b 1);
+    map_over!(map3: A a 0, B b 1, C c 2);
+    map_over!(map4: A a 0, B b 1, C c 2, D d 3);
+}

@@ -1,0 +1,185 @@
+//! Scalar functions of our own: a plain `fn` over a batch, which knows the SQL types of its call.
+
+mod input;
+mod invocation;
+mod output;
+
+use std::any::Any;
+use std::fmt;
+use std::hash::{Hash, Hasher};
+use std::sync::{Arc, LazyLock, OnceLock};
+
+use arrow::array::{Array, ArrayRef};
+use arrow::datatypes::DataType;
+use datafusion::common::{Result, ScalarValue, internal_err};
+use datafusion::logical_expr::{
+    ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
+};
+pub use input::{Column, Input};
+pub use invocation::Invocation;
+use itertools::Itertools;
+pub use output::Output;
+use serde::{Deserialize, Serialize};
+
+use crate::{Context, Type, Typed, Zone};
+
+pub type Run = fn(&Invocation) -> Result<ArrayRef>;
+
+#[derive(Clone, Copy)]
+pub struct Kernel {
+    pub(crate) name: &'static str,
+    /// Its place among the overloads of the function `name`, if it is one.
+    pub(crate) overload: Option<u16>,
+    run: Run,
+    is_strict: bool,
+    is_volatile: bool,
+}
+
+/// What a kernel knows of one call before it sees any row.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Binding {
+    pub args: Vec<Type>,
+    pub returns: Type,
+    pub zone: Zone,
+    /// The start of the query, in microseconds since 1970. A time of day takes its offset from it.
+    pub now_us: i64,
+}
+
+impl Kernel {
+    /// It must give NULL wherever an argument is NULL: the optimizer counts on that.
+    pub const fn new(name: &'static str, run: Run) -> Self {
+        Self { name, overload: None, run, is_strict: true, is_volatile: false }
+    }
+
+    pub const fn called_on_null(self) -> Self {
+        Self { is_strict: false, ..self }
+    }
+
+    pub const fn volatile(self) -> Self {
+        Self { is_volatile: true, ..self }
+    }
+
+    pub fn call(self, args: Vec<Typed>, returns: Type, context: &Context) -> Typed {
+        let (exprs, args) = args.into_iter().map(|arg| (arg.expr, arg.ty)).unzip();
+        let binding = Binding { args, returns: returns.clone(), zone: context.zone, now_us: context.now_us };
+        Typed::new(
+            Expr::ScalarFunction(datafusion::logical_expr::expr::ScalarFunction::new_udf(self.bind(binding), exprs)),
+            returns,
+        )
+    }
+
+    pub(crate) fn bind(self, binding: Binding) -> Arc<ScalarUDF> {
+        let data_type = binding.returns.to_arrow();
+        Arc::new(ScalarUDF::from(BoundKernel { kernel: self, binding, data_type, prepared: OnceLock::new() }))
+    }
+}
+
+pub struct BoundKernel {
+    kernel: Kernel,
+    binding: Binding,
+    data_type: DataType,
+    prepared: OnceLock<Box<dyn Any + Send + Sync>>,
+}
+
+impl BoundKernel {
+    pub fn of(function: &ScalarUDF) -> Option<&Self> {
+        function.inner().downcast_ref()
+    }
+
+    pub fn kernel(&self) -> Kernel {
+        self.kernel
+    }
+
+    pub fn binding(&self) -> &Binding {
+        &self.binding
+    }
+
+    fn identity(&self) -> (&str, Option<u16>, &Binding) {
+        (self.kernel.name, self.kernel.overload, &self.binding)
+    }
+}
+
+impl ScalarUDFImpl for BoundKernel {
+    fn name(&self) -> &str {
+        self.kernel.name
+    }
+
+    /// DataFusion tells expressions apart by these names, and two casts of one column differ only in their types.
+    fn schema_name(&self, args: &[Expr]) -> Result<String> {
+        let args = args.iter().map(Expr::schema_name).join(", ");
+        let zone = if let Type::TimestampTz { zone: Some(zone), .. } = self.binding.returns {
+            format!(" {zone}")
+        } else {
+            String::new()
+        };
+        Ok(format!("{}({args})::{}{zone}", self.name(), self.binding.returns))
+    }
+
+    /// The binder has checked the types.
+    fn signature(&self) -> &Signature {
+        static ANY: LazyLock<[Signature; 2]> =
+            LazyLock::new(|| [Volatility::Immutable, Volatility::Volatile].map(Signature::user_defined));
+        &ANY[usize::from(self.kernel.is_volatile)]
+    }
+
+    fn coerce_types(&self, types: &[DataType]) -> Result<Vec<DataType>> {
+        Ok(types.to_vec())
+    }
+
+    fn return_type(&self, _: &[DataType]) -> Result<DataType> {
+        Ok(self.data_type.clone())
+    }
+
+    fn is_strict(&self) -> bool {
+        self.kernel.is_strict
+    }
+
+    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        let is_scalar = |arg: &ColumnarValue| matches!(arg, ColumnarValue::Scalar(_));
+        let is_null = |arg: &ColumnarValue| matches!(arg, ColumnarValue::Scalar(value) if value.is_null());
+        if self.kernel.is_strict && call.args.iter().any(is_null) {
+            return Ok(ColumnarValue::Scalar(ScalarValue::try_new_null(&self.data_type)?));
+        }
+        // An empty batch must not fail for a constant that no row ever meets.
+        if call.number_rows == 0 {
+            return Ok(ColumnarValue::Array(arrow::array::new_empty_array(&self.data_type)));
+        }
+        let is_constant = !self.kernel.is_volatile && call.args.iter().all(is_scalar);
+        let rows = if is_constant { 1 } else { call.number_rows };
+        let result = (self.kernel.run)(&Invocation::new(call.args, rows, &self.binding, &self.prepared)?)?;
+        if result.len() != rows || *result.data_type() != self.data_type {
+            return internal_err!(
+                "{} gave {} rows of {}, not {rows} of {}",
+                self.name(),
+                result.len(),
+                result.data_type(),
+                self.data_type
+            );
+        }
+        Ok(if is_constant {
+            ColumnarValue::Scalar(ScalarValue::try_from_array(&result, 0)?)
+        } else {
+            ColumnarValue::Array(result)
+        })
+    }
+}
+
+impl PartialEq for BoundKernel {
+    fn eq(&self, other: &Self) -> bool {
+        self.identity() == other.identity()
+    }
+}
+
+impl Eq for BoundKernel {}
+
+impl Hash for BoundKernel {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.identity().hash(state);
+    }
+}
+
+impl fmt::Debug for BoundKernel {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.identity().fmt(f)
+    }
+}

@@ -1,0 +1,53 @@
+//! An expression with its SQL type, and the facts of a session on which its meaning may depend.
+
+use datafusion::common::{Result, ScalarValue};
+use datafusion::logical_expr::{Expr, lit};
+
+use crate::{Type, Zone};
+
+/// Arrow's types cannot tell `varchar(3)` from `json`, so the SQL type travels beside the expression, whose Arrow
+/// type is always `ty.to_arrow()`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Typed {
+    pub expr: Expr,
+    pub ty: Type,
+}
+
+impl Typed {
+    pub fn new(expr: Expr, ty: Type) -> Self {
+        Self { expr, ty }
+    }
+
+    pub fn null(ty: Type) -> Result<Self> {
+        Ok(Self { expr: lit(ScalarValue::try_new_null(&ty.to_arrow())?), ty })
+    }
+
+    pub fn boolean(value: bool) -> Self {
+        Self::new(lit(value), Type::Boolean)
+    }
+
+    pub fn bigint(value: i64) -> Self {
+        Self::new(lit(value), Type::Bigint)
+    }
+
+    /// Typed as a literal is: by its length.
+    pub fn text(value: &str) -> Self {
+        let length = u32::try_from(value.chars().count()).ok();
+        Self::new(lit(ScalarValue::Utf8View(Some(value.to_owned()))), Type::Varchar(length))
+    }
+
+    pub fn as_literal(&self) -> Option<&ScalarValue> {
+        self.expr.as_literal()
+    }
+}
+
+/// Fixed when a query is accepted, so that every worker and every attempt computes the same.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Context {
+    pub zone: Zone,
+    /// The value of `now()`, in microseconds since 1970.
+    pub now_us: i64,
+    pub user: String,
+    pub catalog: String,
+    pub schema: String,
+}
