@@ -8,6 +8,7 @@ mod classify;
 mod codec;
 pub mod error;
 pub mod kernel;
+pub mod lambda;
 pub mod legacy;
 pub mod registry;
 mod session;
@@ -17,10 +18,12 @@ pub mod types;
 pub use classify::{causes, classify};
 pub use codec::Codec;
 pub use kernel::{Invocation, Kernel};
-pub use registry::{Argument, Call, Lambda, Registry, call, call_with_lambdas, registry};
+pub use registry::{Call, Registry, call, registry};
 pub use session::{CATALOG, SCHEMA, session, session_builder};
 pub use typed::{Context, Typed};
 pub use types::{RowField, Type, Zone};
 
 /// Every function there is.
-fn register(_registry: &mut Registry) {}
+fn register(registry: &mut Registry) {
+    lambda::register(registry);
+}

@@ -10,6 +10,7 @@ use datafusion::logical_expr::ColumnarValue;
 use itertools::Itertools;
 
 use super::{Binding, Column, Input, Output};
+use crate::lambda::Callable;
 use crate::{Context, Type, Zone};
 
 pub struct Invocation<'a> {
@@ -55,7 +56,7 @@ impl<'a> Invocation<'a> {
     }
 
     pub fn arg_count(&self) -> usize {
-        self.args.len()
+        self.binding.args.len()
     }
 
     pub fn arg_type(&self, position: usize) -> &'a Type {
@@ -101,6 +102,20 @@ impl<'a> Invocation<'a> {
     /// `None` if the argument varies, or is NULL.
     pub fn constant<'s, T: Input<'s>>(&'s self, position: usize) -> Result<Option<T>> {
         Ok(if self.is_constant(position) { self.column(position)?.get(0) } else { None })
+    }
+
+    /// The argument that is a lambda.
+    pub fn lambda(&self, position: usize) -> Result<Callable<'_>> {
+        let mut captured = &self.args[self.arg_count()..];
+        let lambdas = self.binding.args.iter().positions(|ty| matches!(ty, Type::Function(..)));
+        for (at, closure) in lambdas.zip(&self.binding.closures) {
+            let own;
+            (own, captured) = captured.split_at(closure.capture_count());
+            if at == position {
+                return Ok(Callable::new(closure, own.iter().map(|(array, _)| array).collect()));
+            }
+        }
+        Err(internal_datafusion_err!("argument {position} is no lambda"))
     }
 
     /// Keeps something costly, such as a compiled pattern, from batch to batch. A lambda's captured value or a

@@ -3,6 +3,7 @@
 mod input;
 mod invocation;
 mod output;
+mod size;
 
 use std::any::Any;
 use std::fmt;
@@ -12,15 +13,18 @@ use std::sync::{Arc, LazyLock, OnceLock};
 use arrow::array::{Array, ArrayRef};
 use arrow::datatypes::DataType;
 use datafusion::common::{Result, ScalarValue, internal_err};
+use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{
     ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
 };
 pub use input::{Column, Input};
 pub use invocation::Invocation;
 use itertools::Itertools;
-pub use output::Output;
+pub use output::{Output, check_size};
 use serde::{Deserialize, Serialize};
+pub use size::{bytes_of_rows, total_bytes};
 
+use crate::lambda::Closure;
 use crate::{Context, Type, Typed, Zone};
 
 pub type Run = fn(&Invocation) -> Result<ArrayRef>;
@@ -33,6 +37,7 @@ pub struct Kernel {
     run: Run,
     is_strict: bool,
     is_volatile: bool,
+    is_expansive: bool,
 }
 
 /// What a kernel knows of one call before it sees any row.
@@ -43,12 +48,20 @@ pub struct Binding {
     pub zone: Zone,
     /// The start of the query, in microseconds since 1970. A time of day takes its offset from it.
     pub now_us: i64,
+    /// The body of each argument that is a lambda. What they capture follows the arguments that `args` describes.
+    pub closures: Vec<Closure>,
+}
+
+impl Binding {
+    pub fn new(args: Vec<Type>, returns: Type, context: &Context) -> Self {
+        Self { args, returns, zone: context.zone, now_us: context.now_us, closures: Vec::new() }
+    }
 }
 
 impl Kernel {
     /// It must give NULL wherever an argument is NULL: the optimizer counts on that.
     pub const fn new(name: &'static str, run: Run) -> Self {
-        Self { name, overload: None, run, is_strict: true, is_volatile: false }
+        Self { name, overload: None, run, is_strict: true, is_volatile: false, is_expansive: false }
     }
 
     pub const fn called_on_null(self) -> Self {
@@ -59,13 +72,20 @@ impl Kernel {
         Self { is_volatile: true, ..self }
     }
 
+    /// Its result can be far larger than its arguments, as that of `repeat` is. A constant call is then left to the
+    /// workers, instead of being copied into the plan and the ledger.
+    pub const fn expansive(self) -> Self {
+        Self { is_expansive: true, ..self }
+    }
+
     pub fn call(self, args: Vec<Typed>, returns: Type, context: &Context) -> Typed {
         let (exprs, args) = args.into_iter().map(|arg| (arg.expr, arg.ty)).unzip();
-        let binding = Binding { args, returns: returns.clone(), zone: context.zone, now_us: context.now_us };
-        Typed::new(
-            Expr::ScalarFunction(datafusion::logical_expr::expr::ScalarFunction::new_udf(self.bind(binding), exprs)),
-            returns,
-        )
+        self.call_bound(Binding::new(args, returns, context), exprs)
+    }
+
+    pub(crate) fn call_bound(self, binding: Binding, args: Vec<Expr>) -> Typed {
+        let returns = binding.returns.clone();
+        Typed::new(Expr::ScalarFunction(ScalarFunction::new_udf(self.bind(binding), args)), returns)
     }
 
     pub(crate) fn bind(self, binding: Binding) -> Arc<ScalarUDF> {
@@ -94,6 +114,10 @@ impl BoundKernel {
         &self.binding
     }
 
+    fn is_volatile(&self) -> bool {
+        self.kernel.is_volatile || self.binding.closures.iter().any(Closure::is_volatile)
+    }
+
     fn identity(&self) -> (&str, Option<u16>, &Binding) {
         (self.kernel.name, self.kernel.overload, &self.binding)
     }
@@ -119,7 +143,7 @@ impl ScalarUDFImpl for BoundKernel {
     fn signature(&self) -> &Signature {
         static ANY: LazyLock<[Signature; 2]> =
             LazyLock::new(|| [Volatility::Immutable, Volatility::Volatile].map(Signature::user_defined));
-        &ANY[usize::from(self.kernel.is_volatile)]
+        &ANY[usize::from(self.is_volatile())]
     }
 
     fn coerce_types(&self, types: &[DataType]) -> Result<Vec<DataType>> {
@@ -131,20 +155,25 @@ impl ScalarUDFImpl for BoundKernel {
     }
 
     fn is_strict(&self) -> bool {
-        self.kernel.is_strict
+        // A lambda may capture a NULL.
+        self.kernel.is_strict && self.binding.closures.is_empty()
+    }
+
+    fn should_evaluate_const(&self, _: &[&ScalarValue]) -> bool {
+        !self.kernel.is_expansive && self.binding.closures.is_empty()
     }
 
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
         let is_scalar = |arg: &ColumnarValue| matches!(arg, ColumnarValue::Scalar(_));
         let is_null = |arg: &ColumnarValue| matches!(arg, ColumnarValue::Scalar(value) if value.is_null());
-        if self.kernel.is_strict && call.args.iter().any(is_null) {
+        if self.is_strict() && call.args.iter().any(is_null) {
             return Ok(ColumnarValue::Scalar(ScalarValue::try_new_null(&self.data_type)?));
         }
         // An empty batch must not fail for a constant that no row ever meets.
         if call.number_rows == 0 {
             return Ok(ColumnarValue::Array(arrow::array::new_empty_array(&self.data_type)));
         }
-        let is_constant = !self.kernel.is_volatile && call.args.iter().all(is_scalar);
+        let is_constant = !self.is_volatile() && call.args.iter().all(is_scalar);
         let rows = if is_constant { 1 } else { call.number_rows };
         let result = (self.kernel.run)(&Invocation::new(call.args, rows, &self.binding, &self.prepared)?)?;
         if result.len() != rows || *result.data_type() != self.data_type {
@@ -155,6 +184,10 @@ impl ScalarUDFImpl for BoundKernel {
                 result.data_type(),
                 self.data_type
             );
+        }
+        if is_constant && !self.should_evaluate_const(&[]) {
+            // Whoever takes the constant may copy it for every row.
+            check_size(total_bytes(&result).saturating_mul(call.number_rows))?;
         }
         Ok(if is_constant {
             ColumnarValue::Scalar(ScalarValue::try_from_array(&result, 0)?)

@@ -27,7 +27,7 @@ pub trait Output: Sized {
     fn finish(builder: Self::Builder, ty: &Type) -> Result<ArrayRef>;
 }
 
-fn check_size(bytes: usize) -> Result<()> {
+pub fn check_size(bytes: usize) -> Result<()> {
     if bytes > MAX_BATCH_BYTES {
         return Err(invalid_value("a function's results take more than 1 GiB for one batch of rows"));
     }

@@ -14,7 +14,7 @@ use std::sync::{Arc, LazyLock};
 
 use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::logical_expr::{AggregateUDF, Expr, ScalarUDF, WindowUDF};
-pub use resolve::{Argument, Lambda, call, call_with_lambdas};
+pub use resolve::{Argument, call, call_with_lambdas};
 use signature::Signature;
 
 use crate::kernel::Run;
@@ -181,6 +181,15 @@ impl Definition<'_> {
         self.change_latest(|overload| {
             if let Body::Kernel(kernel) = &mut overload.body {
                 *kernel = kernel.called_on_null();
+            }
+        })
+    }
+
+    /// The latest kernel can make much from little. See [`Kernel::expansive`].
+    pub fn expansive(self) -> Self {
+        self.change_latest(|overload| {
+            if let Body::Kernel(kernel) = &mut overload.body {
+                *kernel = kernel.expansive();
             }
         })
     }

@@ -1,8 +1,6 @@
 //! Chooses the overload of a call, and converts the arguments to its types.
 
 use datafusion::common::{DataFusionError, Result, internal_datafusion_err};
-use datafusion::logical_expr::Expr;
-use datafusion::logical_expr::expr::Lambda as LambdaExpr;
 use holdfast_protocol::ErrorCode;
 use itertools::Itertools;
 
@@ -10,6 +8,7 @@ use super::signature::{Fit, Shape};
 use super::{Body, Call, Function, Overload, registry};
 use crate::cast::coerce;
 use crate::error::{error, invalid_query};
+use crate::lambda::{Lambda, call_kernel};
 use crate::types::can_coerce;
 use crate::{Context, Type, Typed};
 
@@ -21,25 +20,17 @@ pub enum Argument {
     },
 }
 
-#[derive(Clone, Debug)]
-pub struct Lambda {
-    pub parameters: Vec<String>,
-    pub body: Typed,
-}
+/// Binds the body of the lambda at a position, with its parameters' names standing for the given values.
+pub type BindLambda<'a> = &'a mut dyn FnMut(usize, Vec<Typed>) -> Result<Typed>;
 
 /// Calls a function or an operator, by its name in lower case.
 pub fn call(name: &str, args: Vec<Typed>, context: &Context) -> Result<Typed> {
     let args = args.into_iter().map(Argument::Value).collect();
-    call_with_lambdas(name, args, &mut |_, _| Err(internal_datafusion_err!("{name} has no lambda")), context)
+    call_with_lambdas(name, args, context, &mut |_, _| Err(internal_datafusion_err!("{name} has no lambda")))
 }
 
-/// `bind_lambda` binds the lambda at a position, with the given types for its parameters.
-pub fn call_with_lambdas(
-    name: &str,
-    args: Vec<Argument>,
-    bind_lambda: &mut dyn FnMut(usize, &[Type]) -> Result<Lambda>,
-    context: &Context,
-) -> Result<Typed> {
+/// A lambda is bound again if its result widens its own parameters, as in `reduce`.
+pub fn call_with_lambdas(name: &str, args: Vec<Argument>, context: &Context, bind_lambda: BindLambda) -> Result<Typed> {
     let function = registry().get(name).ok_or_else(|| not_found(name))?;
     let mut lambdas = Lambdas { bind: bind_lambda, bound: Vec::new() };
     let (overload, fit) =
@@ -48,8 +39,7 @@ pub fn call_with_lambdas(
         (Argument::Value(value), _) => coerce(value, &ty, context),
         (Argument::Lambda { .. }, Type::Function(parameters, result)) => {
             let lambda = lambdas.get(position, parameters)?.clone();
-            let body = coerce(lambda.body, result, context)?.expr;
-            Ok(Typed::new(Expr::Lambda(LambdaExpr::new(lambda.parameters, body)), ty))
+            Ok(Lambda { body: coerce(lambda.body, result, context)?, ..lambda }.into())
         }
         (Argument::Lambda { .. }, _) => Err(internal_datafusion_err!("a lambda was taken for {ty}")),
     };
@@ -59,24 +49,24 @@ pub fn call_with_lambdas(
         None => fit.result.ok_or_else(|| internal_datafusion_err!("{name}({}) has no result type", overload.text))?,
     };
     match &overload.body {
-        Body::Kernel(kernel) => Ok(kernel.call(args, returns, context)),
+        Body::Kernel(kernel) => call_kernel(*kernel, args, returns, context),
         Body::Lower(lower) => Ok(Typed::new(lower(Call { args, returns: returns.clone(), context })?, returns)),
     }
 }
 
 /// Remembers each binding, or lambdas inside lambdas would be bound exponentially often.
 struct Lambdas<'a> {
-    bind: &'a mut dyn FnMut(usize, &[Type]) -> Result<Lambda>,
-    bound: Vec<(usize, Vec<Type>, Lambda)>,
+    bind: BindLambda<'a>,
+    bound: Vec<(usize, Lambda)>,
 }
 
 impl Lambdas<'_> {
     fn get(&mut self, position: usize, parameters: &[Type]) -> Result<&Lambda> {
-        let known = self.bound.iter().position(|(at, types, _)| *at == position && types == parameters);
+        let known = self.bound.iter().position(|(at, lambda)| *at == position && lambda.types == parameters);
         if known.is_none() {
-            self.bound.push((position, parameters.to_vec(), (self.bind)(position, parameters)?));
+            self.bound.push((position, Lambda::bind(parameters, |variables| (self.bind)(position, variables))?));
         }
-        Ok(&self.bound[known.unwrap_or(self.bound.len() - 1)].2)
+        Ok(&self.bound[known.unwrap_or(self.bound.len() - 1)].1)
     }
 }
 

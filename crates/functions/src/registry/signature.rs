@@ -104,6 +104,7 @@ impl<'a> Solver<'a> {
     /// Widens the pattern's variables until it takes `ty`.
     fn constrain(&mut self, pattern: &'a Pattern, ty: &Type) -> bool {
         match (pattern, ty) {
+            (Pattern::Any, _) => true,
             (Pattern::Exact(exact), _) => can_coerce(ty, exact),
             (Pattern::Variable(name), _) => widen(&mut self.variables.types, name.clone(), ty, self.zone).is_some(),
             (Pattern::Family { like, parameters }, _) => promote(ty, like, self.zone)
@@ -139,6 +140,9 @@ impl<'a> Solver<'a> {
     }
 
     fn parameter_type(&self, pattern: &Pattern, shape: &Shape) -> Option<Type> {
+        if let (Pattern::Any, Shape::Value(actual)) = (pattern, shape) {
+            return Some((*actual).clone());
+        }
         let ty = pattern.instantiate(&self.variables)?;
         let Shape::Value(actual) = shape else { return Some(ty) };
         let ty = match (pattern, ty) {

@@ -5,6 +5,8 @@ use super::{RowField, Type, Zone};
 #[derive(Clone, Debug, PartialEq)]
 pub enum Pattern {
     Exact(Type),
+    /// `any`: each argument keeps its own type.
+    Any,
     /// A capital letter, perhaps with a digit.
     Variable(String),
     /// Any type of the family of `like`, such as `varchar(x)`.
@@ -46,6 +48,7 @@ impl Pattern {
         let all = |patterns: &[Self]| patterns.iter().map(|p| p.instantiate(variables)).collect::<Option<Vec<_>>>();
         Some(match self {
             Self::Exact(ty) => ty.clone(),
+            Self::Any => return None,
             Self::Variable(name) => variables.types.iter().find(|(known, _)| known == name)?.1.clone(),
             Self::Family { like, parameters } => {
                 let number = |parameter: &Parameter| match parameter {
@@ -139,6 +142,7 @@ impl<'a> Reader<'a> {
                 let [key, value] = self.list(Self::pattern)?.try_into().ok()?;
                 Pattern::Map(Box::new(key), Box::new(value))
             }
+            "any" => Pattern::Any,
             "row" => Pattern::Row(self.list(Self::field)?),
             "function" => Pattern::Function(self.list(Self::pattern)?),
             "varchar" if !self.0.starts_with('(') => Pattern::Exact(Type::VARCHAR),

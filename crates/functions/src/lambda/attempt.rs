@@ -1,0 +1,68 @@
+//! `try`: NULL for exactly the rows that fail.
+//!
+//! Kernels fail for a whole batch. So the batch is tried first, and only if that fails is it narrowed down.
+
+use std::ops::Range;
+
+use arrow::array::{ArrayRef, new_null_array};
+use datafusion::common::{DataFusionError, Result};
+use holdfast_protocol::ErrorCode;
+
+use super::callable::Results;
+use super::{Lambda, call_kernel};
+use crate::{Context, Invocation, Kernel, Type, Typed, classify};
+
+pub(super) const TRY: Kernel = Kernel::new("try", run).called_on_null();
+
+pub fn try_(value: Typed, context: &Context) -> Result<Typed> {
+    let returns = value.ty.clone();
+    call_kernel(TRY, vec![Lambda::bind(&[], |_| Ok(value))?.into()], returns, context)
+}
+
+fn run(call: &Invocation) -> Result<ArrayRef> {
+    let body = call.lambda(0)?;
+    // To draw again after a failure would favour the draws that succeed.
+    let most_rows = if body.is_volatile() { 1 } else { call.rows() };
+    narrow(call.rows(), most_rows, call.returns(), |rows| body.apply_to_rows(rows))
+}
+
+/// What `evaluate` gives for the rows up to `rows`, with NULL for each one on which it fails.
+pub fn null_on_failure(
+    rows: usize,
+    ty: &Type,
+    evaluate: impl Fn(Range<usize>) -> Result<ArrayRef>,
+) -> Result<ArrayRef> {
+    if rows == 0 { evaluate(0..0) } else { narrow(rows, rows, ty, evaluate) }
+}
+
+/// Takes a quarter as many rows after a failure, and twice as many after a success. A few bad rows then cost a few
+/// dozen calls each, and a column that is all bad one call a row.
+fn narrow(
+    rows: usize,
+    most_rows: usize,
+    ty: &Type,
+    evaluate: impl Fn(Range<usize>) -> Result<ArrayRef>,
+) -> Result<ArrayRef> {
+    let (mut results, mut start, mut step) = (Results::default(), 0, most_rows);
+    let mut null = None;
+    while start < rows {
+        let end = rows.min(start + step);
+        match evaluate(start..end) {
+            Ok(values) => {
+                results.push(values)?;
+                (start, step) = (end, most_rows.min(step * 2));
+            }
+            Err(error) if !is_caught(&error) => return Err(error),
+            Err(_) if end - start > 1 => step = (end - start).div_ceil(4),
+            Err(_) => {
+                results.push(null.get_or_insert_with(|| new_null_array(&ty.to_arrow(), 1)).clone())?;
+                start = end;
+            }
+        }
+    }
+    results.finish()
+}
+
+fn is_caught(error: &DataFusionError) -> bool {
+    matches!(classify(error).code, ErrorCode::DivisionByZero | ErrorCode::NumericOverflow | ErrorCode::InvalidValue)
+}
