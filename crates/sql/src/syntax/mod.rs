@@ -1,6 +1,21 @@
 //! SQL text to a syntax tree. The grammar is Trino's, with the extensions that `docs/sql.md` lists.
+//!
+//! The parser never backtracks, so its time is linear in the text. It recurses as deep as `limits` allows, which is
+//! more than an ordinary thread's stack holds: call it on a planning thread.
 
 pub mod ast;
 mod error;
+mod lexer;
+mod limits;
+mod parameters;
+mod parser;
+#[cfg(test)]
+mod tests;
+mod walk;
 
 pub use error::SqlError;
+pub use parameters::{bind_parameters, count_parameters};
+pub use parser::parse;
+pub use walk::tables;
+
+type Result<T> = std::result::Result<T, SqlError>;

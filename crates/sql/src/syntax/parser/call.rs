@@ -1,0 +1,176 @@
+//! Calls, with the standard's special ways to write their arguments, and the clauses that may follow them.
+
+use super::Parser;
+use super::expr::{call, literal};
+use crate::syntax::ast::*;
+use crate::syntax::{Result, SqlError};
+
+impl Parser<'_> {
+    /// The functions that are called without brackets.
+    pub(super) fn niladic(&mut self) -> Result<Option<ExprKind>> {
+        let key = self.key(0);
+        self.refuse(&[("current_role", "CURRENT_ROLE")])?;
+        let is_niladic = matches!(key, "localtime" | "localtimestamp")
+            || matches!(
+                key.strip_prefix("current_"),
+                Some("date" | "time" | "timestamp" | "user" | "catalog" | "schema" | "path")
+            );
+        Ok(is_niladic.then(|| call(key, self.advance().span, Vec::new())))
+    }
+
+    /// What follows a function's name.
+    pub(super) fn call(&mut self, name: Ident) -> Result<ExprKind> {
+        let special = if name.quoted { String::new() } else { name.name.clone() };
+        let mut call = Box::new(Call::new(name, Vec::new()));
+        self.expect("(")?;
+        match special.as_str() {
+            "extract" => self.extract(&mut call)?,
+            "position" => self.position(&mut call)?,
+            "trim" => self.trim(&mut call)?,
+            "normalize" => self.normalize(&mut call)?,
+            "listagg" => self.listagg(&mut call)?,
+            _ => self.arguments(&mut call)?,
+        }
+        if !self.eat(")") {
+            return Err(self.expected("',' or ')'"));
+        }
+        if self.eat("within group") {
+            self.within_group(&mut call)?;
+        }
+        if self.eat("filter (") {
+            self.expect("where")?;
+            call.filter = Some(self.expr()?);
+            self.expect(")")?;
+        }
+        call.ignore_nulls = call.ignore_nulls.or_else(|| self.null_treatment());
+        if (self.key(1) == "(" || self.is_ident(1)) && self.eat("over") {
+            call.over = Some(self.window()?);
+        }
+        Ok(ExprKind::Call(call))
+    }
+
+    fn arguments(&mut self, call: &mut Call) -> Result<()> {
+        if self.at(")") || self.eat("*") {
+            return Ok(());
+        }
+        call.distinct = self.quantifier();
+        call.args = self.list(|p| match p.key(1) {
+            "=>" => Err(SqlError::not_supported(p.span(), "a named argument")),
+            _ => p.expr(),
+        })?;
+        let words: &[&str] = match call.name.name.as_str() {
+            "substring" | "substr" => &["from", "for"],
+            "overlay" => &["placing", "from", "for"],
+            _ => &[],
+        };
+        if call.args.len() == 1 {
+            for word in words {
+                let Some(argument) = self.after(word, Self::expr)? else { break };
+                call.args.push(argument);
+            }
+        }
+        self.refuse(&[(". *", "t.* as an argument")])?;
+        call.ignore_nulls = self.null_treatment();
+        call.order_by = self.order_by()?;
+        Ok(())
+    }
+
+    /// Whether it is `DISTINCT`.
+    fn quantifier(&mut self) -> bool {
+        if self.at("all") && self.starts_expr(1) {
+            self.advance();
+        }
+        self.eat("distinct")
+    }
+
+    fn null_treatment(&mut self) -> Option<bool> {
+        self.choose(&[("ignore nulls", true), ("respect nulls", false)])
+    }
+
+    fn within_group(&mut self, call: &mut Call) -> Result<()> {
+        let span = self.span();
+        let mut keys = self.bracketed(Self::order_by)?;
+        match (call.name.name.as_str(), keys.len(), call.args.len()) {
+            ("listagg" | "string_agg" | "array_agg", 1.., _) if call.order_by.is_empty() => call.order_by = keys,
+            ("percentile_cont" | "quantile_cont" | "approx_percentile_cont", 1, 1..) => {
+                let key = keys.remove(0);
+                if key.descending {
+                    let (one, fraction) = (Box::new(literal(Literal::Integer(1), span)), Box::new(call.args.remove(0)));
+                    call.args.insert(
+                        0,
+                        Expr { span: fraction.span, kind: ExprKind::Binary(BinaryOp::Subtract, one, fraction) },
+                    );
+                }
+                call.args.insert(0, key.expr);
+            }
+            (name, ..) => return Err(SqlError::not_supported(span, format!("this WITHIN GROUP for {name}"))),
+        }
+        Ok(())
+    }
+
+    fn extract(&mut self, call: &mut Call) -> Result<()> {
+        let span = self.span();
+        let field = if self.is_string(0) { self.string()?.to_lowercase() } else { self.label()?.name };
+        if !self.eat(",") {
+            self.expect("from")?;
+        }
+        call.name = Ident::new(format!("$extract_{field}"), span);
+        call.args = vec![self.expr()?];
+        Ok(())
+    }
+
+    fn position(&mut self, call: &mut Call) -> Result<()> {
+        let first = self.value()?;
+        call.name = Ident::new("strpos", call.name.span);
+        call.args = if self.eat(",") {
+            vec![first, self.value()?]
+        } else {
+            self.expect("in")?;
+            vec![self.value()?, first]
+        };
+        Ok(())
+    }
+
+    fn trim(&mut self, call: &mut Call) -> Result<()> {
+        let is_keyword = self.starts_expr(1) || self.key(1) == "from";
+        let sides = [("both", "trim"), ("leading", "ltrim"), ("trailing", "rtrim")];
+        if let Some(name) = is_keyword.then(|| self.choose(&sides)).flatten() {
+            call.name = Ident::new(name, call.name.span);
+        }
+        self.eat("from");
+        call.args = self.list(Self::expr)?;
+        if call.args.len() == 1 && self.eat("from") {
+            call.args.insert(0, self.expr()?);
+        }
+        Ok(())
+    }
+
+    fn normalize(&mut self, call: &mut Call) -> Result<()> {
+        let text = self.expr()?;
+        let forms = [("nfc", "NFC"), ("nfd", "NFD"), ("nfkc", "NFKC"), ("nfkd", "NFKD")];
+        let form = self.after(",", |p| p.choose(&forms).ok_or_else(|| p.expected("NFC, NFD, NFKC or NFKD")))?;
+        call.args = vec![text, literal(Literal::String(form.unwrap_or("NFC").to_owned()), call.name.span)];
+        Ok(())
+    }
+
+    fn listagg(&mut self, call: &mut Call) -> Result<()> {
+        call.distinct = self.quantifier();
+        let (value, span) = (self.expr()?, call.name.span);
+        let separator = self.after(",", Self::string)?.unwrap_or_default();
+        let (mut fails, mut filler, mut counts) = (true, "...".to_owned(), false);
+        if self.eat("on overflow") && !self.eat("error") {
+            self.expect("truncate")?;
+            fails = false;
+            if self.is_string(0) {
+                filler = self.string()?;
+            }
+            let choice = self.choose(&[("with count", true), ("without count", false)]);
+            counts = choice.ok_or_else(|| self.expected("WITH COUNT or WITHOUT COUNT"))?;
+        }
+        let options =
+            [Literal::String(separator), Literal::Boolean(fails), Literal::String(filler), Literal::Boolean(counts)];
+        call.args = std::iter::once(value).chain(options.map(|option| literal(option, span))).collect();
+        call.order_by = self.order_by()?;
+        Ok(())
+    }
+}
