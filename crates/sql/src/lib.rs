@@ -15,6 +15,7 @@ mod parse;
 mod repair;
 mod scope;
 mod session;
+pub mod statement;
 pub mod syntax;
 mod tables;
 
