@@ -6,6 +6,7 @@
 pub mod cast;
 mod classify;
 mod codec;
+pub mod datetime;
 pub mod error;
 pub mod kernel;
 pub mod lambda;
@@ -25,5 +26,6 @@ pub use types::{RowField, Type, Zone};
 
 /// Every function there is.
 fn register(registry: &mut Registry) {
+    datetime::register(registry);
     lambda::register(registry);
 }

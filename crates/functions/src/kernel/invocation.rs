@@ -37,6 +37,39 @@ macro_rules! map_over {
     };
 }
 
+macro_rules! write_over {
+    ($name:ident: $($input:ident $value:ident $position:literal),+) => {
+        /// Like the `map` of as many arguments, but `f` writes each text into one buffer, and allocates nothing.
+        pub fn $name<'s, $($input: Input<'s>,)+ R: Outcome>(
+            &'s self,
+            mut f: impl FnMut(&mut String, $($input),+) -> R,
+        ) -> Result<ArrayRef> {
+            $(let $value = self.column::<$input>($position)?;)+
+            self.collect_text(|out, row| {
+                $(let Some($value) = $value.get(row) else { return Ok(false) };)+
+                f(out, $($value),+).into_result().map(|()| true)
+            })
+        }
+    };
+}
+
+/// What writing a text returns: nothing, if it cannot fail.
+pub trait Outcome {
+    fn into_result(self) -> Result<()>;
+}
+
+impl Outcome for () {
+    fn into_result(self) -> Result<()> {
+        Ok(())
+    }
+}
+
+impl Outcome for Result<()> {
+    fn into_result(self) -> Result<()> {
+        self
+    }
+}
+
 impl<'a> Invocation<'a> {
     pub(super) fn new(
         args: Vec<ColumnarValue>,
@@ -140,6 +173,21 @@ impl<'a> Invocation<'a> {
         }
         R::finish(builder, self.returns())
     }
+
+    /// The result, from a text that is written for each row's number. `write` says whether the row has one.
+    pub fn collect_text(&self, mut write: impl FnMut(&mut String, usize) -> Result<bool>) -> Result<ArrayRef> {
+        let (mut builder, mut text) = (<&str>::builder(self.returns(), self.rows), String::new());
+        for row in 0..self.rows {
+            text.clear();
+            let is_valid = write(&mut text, row)?;
+            <&str>::push(&mut builder, is_valid.then_some(&text))?;
+        }
+        <&str>::finish(builder, self.returns())
+    }
+
+    write_over!(write1: A a 0);
+    write_over!(write2: A a 0, B b 1);
+    write_over!(write3: A a 0, B b 1, C c 2);
 
     map_over!(map1: A a 0);
     map_over!(map2: A a 0, B b 1);

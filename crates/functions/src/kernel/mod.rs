@@ -1,5 +1,6 @@
 //! Scalar functions of our own: a plain `fn` over a batch, which knows the SQL types of its call.
 
+mod compiled;
 mod input;
 mod invocation;
 mod output;
@@ -12,8 +13,11 @@ use std::sync::{Arc, LazyLock, OnceLock};
 
 use arrow::array::{Array, ArrayRef};
 use arrow::datatypes::DataType;
+pub use compiled::Compiled;
 use datafusion::common::{Result, ScalarValue, internal_err};
 use datafusion::logical_expr::expr::ScalarFunction;
+use datafusion::logical_expr::preimage::PreimageResult;
+use datafusion::logical_expr::simplify::SimplifyContext;
 use datafusion::logical_expr::{
     ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
 };
@@ -25,7 +29,7 @@ use serde::{Deserialize, Serialize};
 pub use size::{bytes_of_rows, total_bytes};
 
 use crate::lambda::Closure;
-use crate::{Context, Type, Typed, Zone};
+use crate::{Context, Type, Typed, Zone, datetime};
 
 pub type Run = fn(&Invocation) -> Result<ArrayRef>;
 
@@ -38,6 +42,7 @@ pub struct Kernel {
     is_strict: bool,
     is_volatile: bool,
     is_expansive: bool,
+    is_ascending: bool,
 }
 
 /// What a kernel knows of one call before it sees any row.
@@ -61,7 +66,15 @@ impl Binding {
 impl Kernel {
     /// It must give NULL wherever an argument is NULL: the optimizer counts on that.
     pub const fn new(name: &'static str, run: Run) -> Self {
-        Self { name, overload: None, run, is_strict: true, is_volatile: false, is_expansive: false }
+        Self {
+            name,
+            overload: None,
+            run,
+            is_strict: true,
+            is_volatile: false,
+            is_expansive: false,
+            is_ascending: false,
+        }
     }
 
     pub const fn called_on_null(self) -> Self {
@@ -76,6 +89,11 @@ impl Kernel {
     /// workers, instead of being copied into the plan and the ledger.
     pub const fn expansive(self) -> Self {
         Self { is_expansive: true, ..self }
+    }
+
+    /// Its result never falls as a date or timestamp argument rises, so a filter on it becomes one on that argument.
+    pub const fn ascending(self) -> Self {
+        Self { is_ascending: true, ..self }
     }
 
     pub fn call(self, args: Vec<Typed>, returns: Type, context: &Context) -> Typed {
@@ -161,6 +179,18 @@ impl ScalarUDFImpl for BoundKernel {
 
     fn should_evaluate_const(&self, _: &[&ScalarValue]) -> bool {
         !self.kernel.is_expansive && self.binding.closures.is_empty()
+    }
+
+    fn preimage(&self, args: &[Expr], result: &Expr, _: &SimplifyContext) -> Result<PreimageResult> {
+        let run = |values: Vec<ScalarValue>| {
+            let values = values.into_iter().map(ColumnarValue::Scalar).collect();
+            let result = (self.kernel.run)(&Invocation::new(values, 1, &self.binding, &self.prepared)?)?;
+            ScalarValue::try_from_array(&result, 0)
+        };
+        let result = result.as_literal().filter(|_| self.kernel.is_ascending);
+        Ok(result
+            .and_then(|result| datetime::preimage(&self.binding, args, result, &run))
+            .unwrap_or(PreimageResult::None))
     }
 
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {

@@ -194,6 +194,15 @@ impl Definition<'_> {
         })
     }
 
+    /// See [`Kernel::ascending`].
+    pub fn ascending(self) -> Self {
+        self.change_latest(|overload| {
+            if let Body::Kernel(kernel) = &mut overload.body {
+                *kernel = kernel.ascending();
+            }
+        })
+    }
+
     /// The latest overload may give another value each time.
     pub fn volatile(self) -> Self {
         self.change_latest(|overload| {

@@ -12,7 +12,7 @@ pub use coercion::{can_coerce, common_supertype, supertype_of};
 use itertools::Itertools;
 pub use layout::{map_entries, time_unit};
 use serde::{Deserialize, Serialize};
-pub use zone::Zone;
+pub use zone::{Zone, offset_text};
 
 pub const MAX_DECIMAL_PRECISION: u8 = 38;
 /// Trino has picoseconds. Arrow ends at nanoseconds.

@@ -1,59 +1,165 @@
-//! Time zones. Their rules are compiled in, so no result depends on the machine that computes it.
+//! Time zones: a fixed offset, or a region of the IANA database.
+//!
+//! The database is compiled into the binary, so no answer depends on a machine's zone or on its copy of the rules.
 
 use std::fmt;
+use std::sync::{LazyLock, OnceLock};
 
-use chrono_tz::{TZ_VARIANTS, Tz};
-use serde::{Deserialize, Serialize};
+use jiff::Timestamp;
+use jiff::tz::{TimeZone, TimeZoneDatabase};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(into = "String", try_from = "String")]
-pub enum Zone {
-    /// Minutes east of Greenwich. Never 0, which is `UTC`.
-    Offset(i16),
-    Named(Tz),
+use crate::datetime::calendar::{DAY, DAYS_IN_400_YEARS, MINUTE, SECOND};
+
+const MAX_OFFSET_MINUTES: i16 = 14 * 60;
+/// In seconds. No region had left its local mean time by the year 0, and by 9000 all follow one rule for ever.
+const RULES_KNOWN: (i64, i64) = (-62_000_000_000, 221_000_000_000);
+const NAMES_OF_UTC: [&str; 9] = ["UTC", "GMT", "GMT0", "UT", "UCT", "Z", "Zulu", "Greenwich", "Universal"];
+
+/// Up to 14 hours, an offset in minutes; beyond that, a position among the regions.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub struct Zone(i16);
+
+struct Region {
+    name: String,
+    rules: OnceLock<TimeZone>,
+}
+
+static REGIONS: LazyLock<Vec<Region>> = LazyLock::new(|| {
+    let mut names: Vec<String> = TimeZoneDatabase::bundled().available().map(|name| name.as_str().into()).collect();
+    names.sort_by_key(|name| name.to_ascii_lowercase());
+    names.into_iter().map(|name| Region { name, rules: OnceLock::new() }).collect()
+});
+
+static OFFSET_NAMES: LazyLock<Vec<String>> =
+    LazyLock::new(|| (-MAX_OFFSET_MINUTES..=MAX_OFFSET_MINUTES).map(|minutes| offset_text(minutes.into())).collect());
+
+/// `+05:30`.
+pub fn offset_text(minutes: i64) -> String {
+    format!("{}{:02}:{:02}", if minutes < 0 { '-' } else { '+' }, minutes.abs() / 60, minutes.abs() % 60)
 }
 
 impl Zone {
-    pub const UTC: Self = Self::Named(Tz::UTC);
-    const MAX_OFFSET_MINUTES: i16 = 14 * 60;
+    pub const UTC: Self = Self(0);
 
-    pub fn from_offset(minutes: i16) -> Option<Self> {
-        match minutes {
-            0 => Some(Self::UTC),
-            _ => (minutes.unsigned_abs() <= Self::MAX_OFFSET_MINUTES as u16).then_some(Self::Offset(minutes)),
+    /// A region's name, in any capitals, or an offset such as `+05:30`, `-0800` or `UTC+3`.
+    pub fn parse(name: &str) -> Option<Self> {
+        if NAMES_OF_UTC.iter().any(|utc| utc.eq_ignore_ascii_case(name.strip_prefix("Etc/").unwrap_or(name))) {
+            return Some(Self::UTC);
+        }
+        let prefixes = ["", "Etc/GMT", "Etc/UTC", "Etc/UT", "GMT", "UTC", "UT"];
+        for prefix in prefixes {
+            if let Some(minutes) = name.strip_prefix(prefix).and_then(offset_minutes) {
+                // These names count westwards, as POSIX does.
+                return Self::from_offset(if prefix == "Etc/GMT" { -minutes } else { minutes });
+            }
+        }
+        let position = REGIONS.binary_search_by(|region| in_lower_case(&region.name).cmp(in_lower_case(name))).ok()?;
+        Some(Self(MAX_OFFSET_MINUTES + 1 + position as i16))
+    }
+
+    /// The zone that is always so many minutes ahead of UTC.
+    pub fn from_offset(minutes: i64) -> Option<Self> {
+        (minutes.unsigned_abs() <= MAX_OFFSET_MINUTES as u64).then_some(Self(minutes as i16))
+    }
+
+    pub fn name(self) -> &'static str {
+        match self.region() {
+            Some(region) => &region.name,
+            None if self == Self::UTC => "UTC",
+            None => &OFFSET_NAMES[(self.0 + MAX_OFFSET_MINUTES) as usize],
         }
     }
 
-    /// A name of the IANA database in any capitals, or an offset such as `+05:30`, `-8` or `UTC+1`.
-    pub fn parse(text: &str) -> Option<Self> {
-        let lower = text.to_ascii_lowercase();
-        let bare = lower.strip_prefix("etc/").unwrap_or(&lower);
-        if ["utc", "uct", "ut", "gmt", "gmt0", "z", "zulu", "universal", "greenwich"].contains(&bare) {
-            return Some(Self::UTC);
+    /// The name that the database prefers: `America/Los_Angeles` for `US/Pacific`.
+    pub(crate) fn primary(self) -> Self {
+        self.rules().and_then(TimeZone::primary_iana_name).and_then(Self::parse).unwrap_or(self)
+    }
+
+    /// The minutes by which the zone is ahead of UTC, unless that changes.
+    pub fn fixed_minutes(self) -> Option<i16> {
+        (self.0 <= MAX_OFFSET_MINUTES).then_some(self.0)
+    }
+
+    #[inline]
+    fn region(self) -> Option<&'static Region> {
+        (self.0 > MAX_OFFSET_MINUTES).then(|| &REGIONS[(self.0 - MAX_OFFSET_MINUTES - 1) as usize])
+    }
+
+    fn rules(self) -> Option<&'static TimeZone> {
+        let region = self.region()?;
+        let load = || TimeZoneDatabase::bundled().get(&region.name).expect("the database has each zone that it lists");
+        Some(region.rules.get_or_init(load))
+    }
+
+    /// By how many milliseconds the clocks are ahead of UTC at an instant.
+    #[inline]
+    pub(crate) fn offset(self, instant_ms: i64) -> i64 {
+        match self.fixed_minutes() {
+            Some(minutes) => i64::from(minutes) * MINUTE,
+            None => self.offset_by_rules(instant_ms),
         }
-        let offset = ["utc", "gmt", "ut"].iter().find_map(|prefix| bare.strip_prefix(prefix)).unwrap_or(bare);
-        if let Some(minutes) = parse_offset(offset) {
-            // POSIX counts westwards, and the database keeps that for these names.
-            return Self::from_offset(if lower.starts_with("etc/gmt") { -minutes } else { minutes });
-        }
-        let named = || TZ_VARIANTS.iter().copied().find(|zone| zone.name().eq_ignore_ascii_case(text));
-        text.parse().ok().or_else(named).map(Self::Named)
+    }
+
+    fn offset_by_rules(self, instant_ms: i64) -> i64 {
+        self.rules().map_or(0, |rules| i64::from(rules.to_offset(within_rules(instant_ms)).seconds()) * SECOND)
+    }
+
+    /// What a region's clocks are called at an instant, such as `EST`.
+    pub(crate) fn abbreviation(self, instant_ms: i64) -> Option<String> {
+        Some(self.rules()?.to_offset_info(within_rules(instant_ms)).abbreviation().to_owned())
+    }
+
+    /// When the clocks show `local_ms`: first, if they show it twice, and `None` if they skip it.
+    pub(crate) fn first_instant(self, local_ms: i64) -> Option<i64> {
+        let offsets = [self.offset(local_ms.saturating_sub(DAY)), self.offset(local_ms.saturating_add(DAY))];
+        offsets.into_iter().find(|offset| self.offset(local_ms - offset) == *offset).map(|offset| local_ms - offset)
+    }
+
+    /// Like `first_instant`, but a time that the clocks skip moves forward by the length of the gap.
+    pub(crate) fn first_instant_or_later(self, local_ms: i64) -> i64 {
+        self.first_instant(local_ms).unwrap_or_else(|| local_ms - self.offset(local_ms.saturating_sub(DAY)))
+    }
+
+    /// When the clocks show `local_ms`. Of two such instants it is the one with the `preferred` offset.
+    #[inline]
+    pub(crate) fn instant_preferring(self, local_ms: i64, preferred: i64) -> i64 {
+        if self.offset(local_ms - preferred) == preferred { local_ms - preferred } else { self.instant(local_ms) }
+    }
+
+    /// When the clocks show `local_ms`, as a cast has it. Of two such instants, Trino's casts take the first west of
+    /// Greenwich and the second east of it, since they start from the offset at `local_ms` read as UTC.
+    #[inline]
+    pub(crate) fn instant(self, local_ms: i64) -> i64 {
+        let guess = self.offset(local_ms);
+        if self.offset(local_ms - guess) == guess { local_ms - guess } else { self.first_instant_or_later(local_ms) }
     }
 }
 
-fn parse_offset(text: &str) -> Option<i16> {
-    let (sign, digits) =
-        text.strip_prefix('+').map(|rest| (1, rest)).or_else(|| Some((-1, text.strip_prefix('-')?)))?;
+fn in_lower_case(name: &str) -> impl Iterator<Item = u8> {
+    name.bytes().map(|byte| byte.to_ascii_lowercase())
+}
+
+/// An instant with the same offset, among those that the database can be asked about. The calendar, and with it
+/// every rule of daylight saving, repeats after 400 years.
+fn within_rules(instant_ms: i64) -> Timestamp {
+    const CYCLE: i64 = DAYS_IN_400_YEARS * DAY / SECOND;
+    let (first, last) = RULES_KNOWN;
+    let second = instant_ms.div_euclid(SECOND).max(first);
+    let second = if second > last { last - CYCLE + (second - last) % CYCLE } else { second };
+    Timestamp::from_second(second).expect("the instant is between the years 0 and 9000")
+}
+
+/// Reads `+5`, `+05`, `+0530` or `+05:30`.
+fn offset_minutes(text: &str) -> Option<i64> {
+    let digits = text.strip_prefix(['+', '-'])?;
     let (hours, minutes) = match digits.split_once(':') {
-        Some(parts) => parts,
+        Some((hours, minutes)) => (hours, minutes.strip_suffix(":00").unwrap_or(minutes)),
         None if digits.len() == 4 => digits.split_at_checked(2)?,
-        None => (digits, "00"),
+        None => (digits, "0"),
     };
-    let number = |text: &str| text.bytes().all(|b| b.is_ascii_digit()).then(|| text.parse::<i16>().ok()).flatten();
-    if hours.len() > 2 || minutes.len() != 2 {
-        return None;
-    }
-    Some(sign * (number(hours)? * 60 + number(minutes).filter(|minutes| *minutes < 60)?))
+    let number = |part: &str| part.parse::<u8>().ok().filter(|n| *n < 60 && part.len() <= 2 && !part.starts_with('+'));
+    let total = i64::from(number(hours)?) * 60 + i64::from(number(minutes)?);
+    Some(if text.starts_with('-') { -total } else { total })
 }
 
 impl Default for Zone {
@@ -64,26 +170,26 @@ impl Default for Zone {
 
 impl fmt::Display for Zone {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        match *self {
-            Self::Offset(minutes) => {
-                let sign = if minutes < 0 { '-' } else { '+' };
-                write!(f, "{sign}{:02}:{:02}", minutes.abs() / 60, minutes.abs() % 60)
-            }
-            Self::Named(zone) => f.write_str(zone.name()),
-        }
+        f.write_str(self.name())
     }
 }
 
-impl From<Zone> for String {
-    fn from(zone: Zone) -> Self {
-        zone.to_string()
+impl fmt::Debug for Zone {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(self.name())
     }
 }
 
-impl TryFrom<String> for Zone {
-    type Error = String;
+/// A zone travels by name, since positions change with the database.
+impl serde::Serialize for Zone {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(self.name())
+    }
+}
 
-    fn try_from(text: String) -> Result<Self, String> {
-        Self::parse(&text).ok_or_else(|| format!("'{text}' is not a time zone"))
+impl<'de> serde::Deserialize<'de> for Zone {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let name = String::deserialize(deserializer)?;
+        Self::parse(&name).ok_or_else(|| serde::de::Error::custom(format!("there is no time zone {name}")))
     }
 }

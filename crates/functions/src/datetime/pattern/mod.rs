@@ -1,0 +1,82 @@
+//! Patterns that dates and times are written and read by. Several notations compile to one list of items.
+
+mod notation;
+mod read;
+mod write;
+
+use super::field::Field;
+
+pub struct Pattern(Vec<Item>);
+
+#[derive(Clone)]
+enum Item {
+    Literal(String),
+    /// Written with at least `least` digits, and read with at most `most`.
+    Number {
+        field: Field,
+        least: usize,
+        most: usize,
+    },
+    /// Read as a year from `first` on. If `lenient`, a year written in full is taken too.
+    TwoDigitYear {
+        field: Field,
+        first: i64,
+        lenient: bool,
+    },
+    /// In English.
+    Name {
+        field: Field,
+        short: bool,
+    },
+    /// A fraction of a unit of so many milliseconds.
+    Fraction {
+        unit_ms: i64,
+        least: usize,
+        most: usize,
+    },
+    Offset {
+        colon: bool,
+    },
+    ZoneId,
+    ZoneName {
+        short: bool,
+    },
+    /// Only read: whichever choice takes most of the text.
+    Longest(Vec<Vec<Item>>),
+}
+
+const MONTHS: [&str; 12] = [
+    "January",
+    "February",
+    "March",
+    "April",
+    "May",
+    "June",
+    "July",
+    "August",
+    "September",
+    "October",
+    "November",
+    "December",
+];
+const DAYS: [&str; 7] = ["Monday", "Tuesday", "Wednesday", "Thursday", "Friday", "Saturday", "Sunday"];
+
+/// The names of a field's values, and the value that the first one stands for.
+fn names(field: Field) -> (&'static [&'static str], i64) {
+    match field {
+        Field::Month => (&MONTHS, 1),
+        Field::DayOfWeek => (&DAYS, 1),
+        Field::Era => (&["BC", "AD"], 0),
+        _ => (&["AM", "PM"], 0),
+    }
+}
+
+fn shortened(name: &str) -> &str {
+    &name[..name.len().min(3)]
+}
+
+impl Pattern {
+    pub fn has_zone(&self) -> bool {
+        self.0.iter().any(|item| matches!(item, Item::Offset { .. } | Item::ZoneId | Item::ZoneName { .. }))
+    }
+}

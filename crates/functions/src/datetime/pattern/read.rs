@@ -1,0 +1,136 @@
+//! Reads a time by a pattern.
+
+use smallvec::SmallVec;
+
+use super::super::calendar::{HOUR, MINUTE, SECOND};
+use super::super::field::Field;
+use super::super::moment::Moment;
+use super::super::parse::{Cursor, scaled};
+use super::{Item, Pattern, names, shortened};
+use crate::Zone;
+
+/// A month or day without a year is in a leap year, so that 29 February can be read.
+const DEFAULT_YEAR: i64 = 2000;
+const ZONE_ABBREVIATIONS: [(&[&str], &str); 5] = [
+    (&["UTC", "UT", "GMT"], "UTC"),
+    (&["EST", "EDT"], "America/New_York"),
+    (&["CST", "CDT"], "America/Chicago"),
+    (&["MST", "MDT"], "America/Denver"),
+    (&["PST", "PDT"], "America/Los_Angeles"),
+];
+
+/// What has been read so far.
+#[derive(Clone, Default)]
+struct Reading {
+    fields: SmallVec<[(Field, i64); 8]>,
+    fraction_ms: i64,
+    zone: Option<Zone>,
+}
+
+impl Pattern {
+    /// `None` unless the whole text fits, and names a time that the clocks of its zone, or else of `session`, show.
+    pub fn read(&self, text: &str, session: Zone) -> Option<Moment> {
+        let (mut reading, mut cursor) = (Reading::default(), Cursor(text));
+        reading.items(&self.0, &mut cursor).filter(|()| cursor.0.is_empty())?;
+        let zone = reading.zone.unwrap_or(session);
+        Some(Moment { millis: zone.first_instant(reading.local()?)?, nanos: 0, zone })
+    }
+}
+
+impl Reading {
+    fn local(mut self) -> Option<i64> {
+        self.fields.sort_by_key(|(field, _)| *field);
+        if self.fields.first().is_some_and(|(field, _)| (Field::Month..=Field::DayOfWeek).contains(field)) {
+            self.fields.insert(0, (Field::Year, DEFAULT_YEAR));
+        }
+        let mut local = 0;
+        for (field, value) in &self.fields {
+            local = field.floor(field.set(local, *value)?);
+        }
+        // A week can start in the year before, so setting one field may have undone another.
+        if self.fields.iter().any(|(field, _)| matches!(field, Field::YearOfWeek | Field::Week | Field::DayOfWeek)) {
+            for (field, value) in &self.fields {
+                local = field.set(local, *value)?;
+            }
+            local = self.fields.last()?.0.floor(local);
+        }
+        Some(local + self.fraction_ms)
+    }
+
+    fn items(&mut self, items: &[Item], cursor: &mut Cursor) -> Option<()> {
+        items.iter().try_for_each(|item| self.item(item, cursor))
+    }
+
+    fn item(&mut self, item: &Item, cursor: &mut Cursor) -> Option<()> {
+        match item {
+            Item::Literal(text) => eat_word(cursor, text).then_some(())?,
+            Item::Number { field, most, .. } => {
+                let sign = if matches!(field, Field::Year | Field::YearOfWeek) { cursor.sign() } else { 1 };
+                self.fields.push((*field, sign * cursor.number(*most)?));
+            }
+            Item::TwoDigitYear { field, first, lenient } => {
+                let before = cursor.0.len();
+                let year = if *lenient { cursor.sign() * cursor.number(9)? } else { cursor.number(2)? };
+                let abridged = before - cursor.0.len() == 2 && year >= 0;
+                (abridged || *lenient).then_some(())?;
+                self.fields.push((*field, if abridged { first + (year - first).rem_euclid(100) } else { year }));
+            }
+            Item::Name { field, .. } => {
+                let (names, first) = names(*field);
+                let position =
+                    names.iter().position(|name| eat_word(cursor, name) || eat_word(cursor, shortened(name)));
+                self.fields.push((*field, first + position? as i64));
+            }
+            Item::Fraction { unit_ms, most, .. } => {
+                let digits = Some(cursor.digits(*most)).filter(|digits| !digits.is_empty())?;
+                self.fraction_ms = scaled(digits, 9) * unit_ms / 1_000_000_000;
+            }
+            Item::Offset { .. } => self.zone = Some(offset(cursor)?),
+            Item::ZoneId => {
+                let longest = cursor.0.bytes().take(40).take_while(u8::is_ascii).count();
+                let found = |length| Some((Zone::parse(&cursor.0[..length])?, length));
+                let (zone, length) = (1..=longest).rev().find_map(found)?;
+                (self.zone, cursor.0) = (Some(zone.primary()), &cursor.0[length..]);
+            }
+            Item::ZoneName { .. } => {
+                let mut known = ZONE_ABBREVIATIONS.iter();
+                let (_, zone) = known.find(|(names, _)| names.iter().any(|name| eat_word(cursor, name)))?;
+                self.zone = Zone::parse(zone);
+            }
+            Item::Longest(choices) => {
+                let attempt = |choice: &Vec<Item>| {
+                    let (mut reading, mut rest) = (self.clone(), Cursor(cursor.0));
+                    reading.items(choice, &mut rest).map(|()| (reading, rest.0))
+                };
+                (*self, cursor.0) = choices.iter().filter_map(attempt).min_by_key(|(_, rest)| rest.len())?;
+            }
+        }
+        Some(())
+    }
+}
+
+/// Takes a word in any capitals.
+fn eat_word(cursor: &mut Cursor, word: &str) -> bool {
+    let split = cursor.0.split_at_checked(word.len()).filter(|(start, _)| start.eq_ignore_ascii_case(word));
+    split.map(|(_, rest)| cursor.0 = rest).is_some()
+}
+
+/// `Z`, `+05`, `+0530` or `+05:30`.
+fn offset(cursor: &mut Cursor) -> Option<Zone> {
+    if eat_word(cursor, "Z") {
+        return Some(Zone::UTC);
+    }
+    cursor.0.starts_with(['+', '-']).then_some(())?;
+    let sign = cursor.sign();
+    let two_digits =
+        |cursor: &mut Cursor| Some(cursor.digits(2)).filter(|digits| digits.len() == 2)?.parse::<i64>().ok();
+    let mut millis = two_digits(cursor)? * HOUR;
+    let colons = cursor.0.starts_with(':');
+    for unit in [MINUTE, SECOND] {
+        if !if colons { cursor.eat(':') } else { cursor.0.starts_with(|c: char| c.is_ascii_digit()) } {
+            break;
+        }
+        millis += two_digits(cursor).filter(|count| *count < 60)? * unit;
+    }
+    Zone::from_offset(sign * millis / MINUTE).filter(|_| millis % MINUTE == 0)
+}

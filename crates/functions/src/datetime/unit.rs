@@ -1,0 +1,122 @@
+//! The units that times are truncated to, moved by and measured in.
+
+use std::fmt;
+
+use super::calendar::{self, Civil, DAY, HOUR, MINUTE, SECOND, WEEK};
+use super::moment::Moment;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Unit {
+    Millisecond,
+    Second,
+    Minute,
+    Hour,
+    Day,
+    Week,
+    Month,
+    Quarter,
+    Year,
+}
+
+/// How long a unit is.
+pub(super) enum Length {
+    Millis(i64),
+    Months(i64),
+}
+
+const NAMES: [(&str, Unit); 9] = [
+    ("millisecond", Unit::Millisecond),
+    ("second", Unit::Second),
+    ("minute", Unit::Minute),
+    ("hour", Unit::Hour),
+    ("day", Unit::Day),
+    ("week", Unit::Week),
+    ("month", Unit::Month),
+    ("quarter", Unit::Quarter),
+    ("year", Unit::Year),
+];
+
+impl Unit {
+    /// In any capitals, and in the singular or the plural.
+    pub fn parse(name: &str) -> Option<Self> {
+        let singular = name.strip_suffix(['s', 'S']).unwrap_or(name);
+        NAMES.iter().find(|(known, _)| known.eq_ignore_ascii_case(singular)).map(|(_, unit)| *unit)
+    }
+
+    #[inline]
+    pub(super) fn length(self) -> Length {
+        match self {
+            Self::Millisecond => Length::Millis(1),
+            Self::Second => Length::Millis(SECOND),
+            Self::Minute => Length::Millis(MINUTE),
+            Self::Hour => Length::Millis(HOUR),
+            Self::Day => Length::Millis(DAY),
+            Self::Week => Length::Millis(WEEK),
+            Self::Month => Length::Months(1),
+            Self::Quarter => Length::Months(3),
+            Self::Year => Length::Months(12),
+        }
+    }
+
+    /// Hours and less measure time that passes. Days and more follow the clocks on the wall, which may be reset.
+    fn follows_clocks(self) -> bool {
+        self >= Self::Day
+    }
+
+    /// The start of the unit that holds a local time.
+    #[inline]
+    pub(super) fn floor(self, local_ms: i64) -> i64 {
+        match self {
+            Self::Millisecond => local_ms,
+            Self::Second => local_ms - local_ms.rem_euclid(SECOND),
+            Self::Minute => local_ms - local_ms.rem_euclid(MINUTE),
+            Self::Hour => local_ms - local_ms.rem_euclid(HOUR),
+            Self::Day => local_ms - local_ms.rem_euclid(DAY),
+            Self::Week => local_ms - (local_ms + 3 * DAY).rem_euclid(WEEK),
+            Self::Month => Civil { day: 1, ..Civil::from_millis(local_ms) }.days() * DAY,
+            Self::Quarter => {
+                let date = Civil::from_millis(local_ms);
+                Civil { month: (date.month - 1) / 3 * 3 + 1, day: 1, ..date }.days() * DAY
+            }
+            Self::Year => calendar::first_of_year(Civil::from_millis(local_ms).year) * DAY,
+        }
+    }
+
+    #[inline]
+    fn on_clocks(self, moment: Moment, change: impl FnOnce(i64) -> Option<i64>) -> Option<Moment> {
+        let offset = moment.offset();
+        let local = change(moment.millis + offset).filter(|local| Moment::RANGE.contains(local))?;
+        let millis = if self.follows_clocks() { moment.zone.instant_preferring(local, offset) } else { local - offset };
+        Some(Moment { millis, ..moment })
+    }
+
+    #[inline]
+    pub(super) fn truncate(self, moment: Moment) -> Option<Moment> {
+        self.on_clocks(Moment { nanos: 0, ..moment }, |local| Some(self.floor(local)))
+    }
+
+    #[inline]
+    pub(super) fn add(self, moment: Moment, count: i64) -> Option<Moment> {
+        self.on_clocks(moment, |local| match self.length() {
+            Length::Millis(length) => local.checked_add(count.checked_mul(length)?),
+            Length::Months(length) => calendar::add_months(local, count.checked_mul(length)?),
+        })
+    }
+
+    /// The whole units between two instants, on the clocks of the first one's zone.
+    #[inline]
+    pub(super) fn between(self, from: Moment, to_ms: i64) -> i64 {
+        let (start, end) =
+            if self.follows_clocks() { (from.local(), to_ms + from.zone.offset(to_ms)) } else { (from.millis, to_ms) };
+        match self.length() {
+            Length::Millis(length) => (end - start) / length,
+            Length::Months(length) => calendar::months_between(start, end) / length,
+        }
+    }
+}
+
+impl fmt::Display for Unit {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(NAMES[*self as usize].0)
+    }
+}

@@ -1,0 +1,140 @@
+//! The functions that give a value a zone, or ask for its zone, and those of Unix time.
+
+use arrow::array::ArrayRef;
+use datafusion::common::{Result, ScalarValue};
+
+use super::calendar::MINUTE;
+use super::cast::present_offset;
+use super::column::out_of_range;
+use super::moment::Moment;
+use crate::error::{invalid_value, quoted};
+use crate::types::offset_text;
+use crate::{Context, Invocation, Registry, Type, Typed, Zone};
+
+const ZONED: &str = "timestamp(p) with time zone";
+
+pub fn register(registry: &mut Registry) {
+    let mut at_zone =
+        registry.scalar("at_timezone", "The same instant on the clocks of another zone.").alias("$at_time_zone");
+    for zone in ["varchar", "interval day to second"] {
+        at_zone = (at_zone.kernel(&format!("{ZONED}, {zone} -> {ZONED}"), at_timezone).ascending())
+            .returns(in_named_zone)
+            .kernel(&format!("time(p) with time zone, {zone} -> time(p) with time zone"), at_timezone);
+    }
+    (registry.scalar("with_timezone", "The instant at which the clocks of a zone show a timestamp."))
+        .kernel(&format!("timestamp(p), varchar -> {ZONED}"), with_timezone)
+        .ascending()
+        .returns(in_named_zone);
+    for ty in [ZONED, "time(p) with time zone"] {
+        registry.scalar("timezone", "The time zone of a value.").kernel(&format!("{ty} -> varchar"), timezone);
+        (registry.scalar("timezone_hour", "The hours of a value's offset from UTC.").alias("$extract_timezone_hour"))
+            .kernel(&format!("{ty} -> bigint"), |call| call.map1(|at: Moment| Ok(at.offset() / MINUTE / 60)));
+        (registry.scalar("timezone_minute", "The minutes of a value's offset from UTC, beyond the hours."))
+            .alias("$extract_timezone_minute")
+            .kernel(&format!("{ty} -> bigint"), |call| call.map1(|at: Moment| Ok(at.offset() / MINUTE % 60)));
+    }
+    register_unix_time(registry);
+}
+
+fn register_unix_time(registry: &mut Registry) {
+    registry
+        .scalar("to_unixtime", "The seconds since 1970 in UTC.")
+        .kernel(&format!("{ZONED} -> double"), |call| call.map1(|at: Moment| Ok(unix_time(at))));
+    (registry.scalar("from_unixtime", "The instant so many seconds after 1970, in the session's zone or another."))
+        .kernel("double -> timestamp(3) with time zone", |call| {
+            call.map1(|seconds| after_1970(call, seconds, call.zone()))
+        })
+        .kernel("double, varchar -> timestamp(3) with time zone", |call| {
+            let mut zones = zones();
+            call.map2(|seconds, name| after_1970(call, seconds, zones(name)?))
+        })
+        .returns(in_named_zone)
+        .kernel("double, bigint, bigint -> timestamp(3) with time zone", |call| {
+            call.map3(|seconds, hours: i64, minutes: i64| {
+                after_1970(call, seconds, offset_zone(hours.saturating_mul(60).saturating_add(minutes))?)
+            })
+        })
+        .returns(|_, _| Ok(Type::TimestampTz { precision: 3, zone: None }));
+    (registry.scalar("from_unixtime_nanos", "The instant so many nanoseconds after 1970, in the session's zone."))
+        .kernel("bigint -> timestamp(9) with time zone", |call| call.map1(|nanos: i64| of_nanos(call, nanos.into())))
+        .kernel("decimal(p,s) -> timestamp(9) with time zone", |call| {
+            let one = if let Type::Decimal { scale, .. } = call.arg_type(0) { 10_i128.pow((*scale).into()) } else { 1 };
+            call.map1(|digits: i128| of_nanos(call, (digits + digits.signum() * (one / 2)) / one))
+        });
+}
+
+pub fn unix_time(at: Moment) -> f64 {
+    at.millis as f64 / 1e3 + f64::from(at.nanos) * 1e3 / 1e12
+}
+
+fn after_1970(call: &Invocation, seconds: f64, zone: Zone) -> Result<Moment> {
+    let exact = seconds * 1000.;
+    let millis = if exact - exact.floor() >= 0.5 { exact.ceil() } else { exact.floor() };
+    Moment { zone, ..Moment::default() }.plus_millis(millis as i64).ok_or_else(|| out_of_range(call.returns()))
+}
+
+fn of_nanos(call: &Invocation, nanos: i128) -> Result<Moment> {
+    Moment::from_nanos(nanos, call.zone()).ok_or_else(|| out_of_range(call.returns()))
+}
+
+/// A zone that is written as a constant becomes part of the type, and no value has to carry it.
+fn in_named_zone(args: &[Typed], _: &Context) -> Result<Type> {
+    let zone = match args[1].as_literal() {
+        Some(ScalarValue::Utf8View(Some(name))) => Zone::parse(name),
+        Some(ScalarValue::DurationMillisecond(Some(millis))) => interval_zone(*millis).ok(),
+        _ => None,
+    };
+    let (Type::Timestamp(precision) | Type::TimestampTz { precision, .. }) = args[0].ty else {
+        return Ok(Type::TimestampTz { precision: 3, zone });
+    };
+    Ok(Type::TimestampTz { precision, zone })
+}
+
+/// Looks zones up by name, unless it is the name of the row before.
+fn zones<'a>() -> impl FnMut(&'a str) -> Result<Zone> {
+    let mut last = ("UTC", Zone::UTC);
+    move |name| {
+        if last.0 != name {
+            last =
+                (name, Zone::parse(name).ok_or_else(|| invalid_value(format!("{} is not a time zone", quoted(name))))?);
+        }
+        Ok(last.1)
+    }
+}
+
+fn offset_zone(minutes: i64) -> Result<Zone> {
+    Zone::from_offset(minutes).ok_or_else(|| invalid_value("the offset of a time zone can be at most 14 hours"))
+}
+
+fn interval_zone(millis: i64) -> Result<Zone> {
+    if millis % MINUTE != 0 {
+        return Err(invalid_value("the offset of a time zone must be whole minutes"));
+    }
+    offset_zone(millis / MINUTE)
+}
+
+fn at_timezone(call: &Invocation) -> Result<ArrayRef> {
+    let (mut zones, context) = (zones(), call.context());
+    match (call.arg_type(1), call.returns()) {
+        (Type::IntervalDayTime, _) => call.map2(|at: Moment, millis| Ok(Moment { zone: interval_zone(millis)?, ..at })),
+        (_, Type::TimeTz(_)) => {
+            call.map2(|at: Moment, name| Ok(Moment { zone: present_offset(zones(name)?, &context), ..at }))
+        }
+        _ => call.map2(|at: Moment, name| Ok(Moment { zone: zones(name)?, ..at })),
+    }
+}
+
+fn with_timezone(call: &Invocation) -> Result<ArrayRef> {
+    let mut zones = zones();
+    call.map2(|local: Moment, name| {
+        let zone = zones(name)?;
+        Ok(Moment { millis: zone.instant(local.millis), nanos: local.nanos, zone })
+    })
+}
+
+fn timezone(call: &Invocation) -> Result<ArrayRef> {
+    match call.arg_type(0) {
+        Type::TimeTz(_) => call.map1(|at: Moment| Ok(offset_text(at.offset() / MINUTE))),
+        _ => call.map1(|at: Moment| Ok(at.zone.name())),
+    }
+}
