@@ -11,6 +11,7 @@ pub mod error;
 pub mod kernel;
 pub mod lambda;
 pub mod legacy;
+pub mod ops;
 pub mod registry;
 mod session;
 mod typed;
@@ -26,6 +27,8 @@ pub use types::{RowField, Type, Zone};
 
 /// Every function there is.
 fn register(registry: &mut Registry) {
+    cast::register(registry);
+    ops::register(registry);
     datetime::register(registry);
     lambda::register(registry);
 }

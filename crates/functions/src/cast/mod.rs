@@ -1,12 +1,117 @@
-//! Conversions between types.
+//! Conversions between types: `CAST`, `TRY_CAST`, and those that SQL makes without being asked.
+//!
+//! Only a conversion that loses nothing and cannot fail becomes DataFusion's own `CAST`, which its optimizer may move
+//! to the other side of a comparison. Any other is a kernel, which no rewrite looks into.
 
-use datafusion::common::Result;
+mod array;
+pub(crate) mod numbers;
+mod scalars;
+pub(crate) mod text;
 
-use crate::{Context, Type, Typed};
+pub use array::{can_cast, cast_array, try_cast_array};
+use arrow::array::ArrayRef;
+use arrow::datatypes::{DataType, TimeUnit};
+use datafusion::common::{Result, ScalarValue};
+use datafusion::logical_expr::{Expr, lit};
 
-/// The conversion that SQL makes without being asked.
-pub fn coerce(value: Typed, to: &Type, _context: &Context) -> Result<Typed> {
-    let same = value.ty.to_arrow() == to.to_arrow();
-    let expr = if same { value.expr } else { datafusion::logical_expr::cast(value.expr, to.to_arrow()) };
-    Ok(Typed::new(expr, to.clone()))
+use crate::error::{invalid_query, not_supported};
+use crate::types::{can_coerce, promote};
+use crate::{Context, Invocation, Kernel, Registry, Type, Typed};
+
+const CAST: Kernel =
+    Kernel::new("$cast", |call| cast_array(&call.array(0)?, call.arg_type(0), call.returns(), &call.context()));
+const TRY_CAST: Kernel =
+    Kernel::new("$try_cast", |call| try_cast_array(&call.array(0)?, call.arg_type(0), call.returns(), &call.context()));
+const IMPORT: Kernel = Kernel::new("$import", in_canonical_layout);
+
+pub(crate) fn register(registry: &mut Registry) {
+    registry.kernels(&[CAST, TRY_CAST, IMPORT]);
+}
+
+pub fn cast(value: Typed, to: &Type, context: &Context) -> Result<Typed> {
+    convert(value, to, CAST, context)
+}
+
+pub fn try_cast(value: Typed, to: &Type, context: &Context) -> Result<Typed> {
+    convert(value, to, TRY_CAST, context)
+}
+
+/// The conversion that SQL makes without being asked. As an extension, a text literal may stand for any flat value.
+pub fn coerce(value: Typed, to: &Type, context: &Context) -> Result<Typed> {
+    let is_spelled = matches!(value.ty, Type::Varchar(_)) && value.as_literal().is_some() && !to.is_nested();
+    if !is_spelled && !can_coerce(&value.ty, to) {
+        return Err(invalid_query(format!("expected {to}, but found {}", value.ty)));
+    }
+    cast(value, to, context)
+}
+
+/// A table's column, in the one layout that its SQL type has.
+pub fn import(column: Expr, data_type: &DataType) -> Result<Typed> {
+    use DataType::*;
+    let ty = Type::from_arrow(data_type).ok_or_else(|| not_supported(format!("a column of type {data_type}")))?;
+    let canonical = ty.to_arrow();
+    Ok(match data_type {
+        _ if *data_type == canonical => Typed::new(column, ty),
+        Date64 | Duration(TimeUnit::Microsecond | TimeUnit::Nanosecond) | Interval(_) => imported(column, ty),
+        _ if ty.is_nested() => imported(column, ty),
+        _ => Typed::new(datafusion::logical_expr::cast(column, canonical), ty),
+    })
+}
+
+fn imported(column: Expr, ty: Type) -> Typed {
+    IMPORT.call(vec![Typed::new(column, ty.clone())], ty, &Context::default())
+}
+
+fn in_canonical_layout(call: &Invocation) -> Result<ArrayRef> {
+    Ok(arrow::compute::cast(&call.array(0)?, &call.returns().to_arrow())?)
+}
+
+fn convert(value: Typed, to: &Type, kernel: Kernel, context: &Context) -> Result<Typed> {
+    if only_renames(&value.ty, to) {
+        return Ok(Typed::new(value.expr, to.clone()));
+    }
+    if !can_cast(&value.ty, to) {
+        return Err(invalid_query(format!("{} cannot be cast to {to}", value.ty)));
+    }
+    // One that fails is left for the rows to meet, since it may lie in a branch that none takes.
+    if let Some(literal) = value.as_literal()
+        && let Ok(converted) = cast_scalar(literal, &value.ty, to, context)
+    {
+        return Ok(Typed::new(lit(converted), to.clone()));
+    }
+    if is_native(&value.ty, to) {
+        return Ok(Typed::new(datafusion::logical_expr::cast(value.expr, to.to_arrow()), to.clone()));
+    }
+    Ok(kernel.call(vec![value], to.clone(), context))
+}
+
+pub(crate) fn cast_scalar(value: &ScalarValue, from: &Type, to: &Type, context: &Context) -> Result<ScalarValue> {
+    ScalarValue::try_from_array(&cast_array(&value.to_array()?, from, to, context)?, 0)
+}
+
+/// Whether every value stays as it is, to the bit.
+fn only_renames(from: &Type, to: &Type) -> bool {
+    use Type::*;
+    let is_wider = match (from, to) {
+        _ if from == to => return true,
+        (Varchar(_), Varchar(_)) | (Time(_), Time(_)) | (Timestamp(_), Timestamp(_)) => can_coerce(from, to),
+        (Char(_), Varchar(None)) => true,
+        (TimestampTz { .. }, TimestampTz { .. }) => can_coerce(from, to),
+        (Array(_), Array(_)) | (Map(..), Map(..)) | (Row(_), Row(_)) => {
+            from.children().into_iter().zip(to.children()).all(|(from, to)| only_renames(from, to))
+        }
+        _ => false,
+    };
+    is_wider && from.to_arrow() == to.to_arrow()
+}
+
+/// Whether Arrow's cast gives Trino's answer for every value.
+fn is_native(from: &Type, to: &Type) -> bool {
+    match (promote(from, to, crate::Zone::UTC), to) {
+        (Some(Type::Decimal { precision: from_precision, scale: from_scale }), Type::Decimal { precision, scale }) => {
+            from_scale <= *scale && from_precision - from_scale <= precision - scale
+        }
+        (Some(_), _) => (from.is_integer() || *from == Type::Real) && to.is_numeric(),
+        (None, _) => false,
+    }
 }

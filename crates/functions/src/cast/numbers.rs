@@ -1,0 +1,74 @@
+//! One number as another. A decimal is its digits and its scale. `None` means that the value does not fit.
+
+use std::io::Write;
+
+use super::text::{decimal_text, parse_decimal};
+
+/// As many as fit 128 bits.
+pub const POWERS_OF_TEN: [i128; 39] = {
+    let (mut powers, mut exponent) = ([1; 39], 1);
+    while exponent < powers.len() {
+        powers[exponent] = powers[exponent - 1] * 10;
+        exponent += 1;
+    }
+    powers
+};
+
+pub fn ten_to(exponent: u8) -> i128 {
+    POWERS_OF_TEN[usize::from(exponent)]
+}
+
+pub fn within(digits: i128, precision: u8) -> Option<i128> {
+    (digits.unsigned_abs() < ten_to(precision).unsigned_abs()).then_some(digits)
+}
+
+/// Halves go away from zero. The divisor is not zero, and the dividend not the least `i128`.
+#[inline]
+pub fn divide_rounding(dividend: i128, divisor: i128) -> i128 {
+    // Most fit 64 bits, whose division is one instruction.
+    let quotient = match (u64::try_from(dividend.unsigned_abs()), u64::try_from(divisor.unsigned_abs())) {
+        (Ok(a), Ok(b)) => i128::from(a / b) + i128::from(a % b >= b - a % b),
+        _ => {
+            let (a, b) = (dividend.unsigned_abs(), divisor.unsigned_abs());
+            (a / b + u128::from(a % b >= b - a % b)) as i128
+        }
+    };
+    if (dividend < 0) == (divisor < 0) { quotient } else { -quotient }
+}
+
+#[inline]
+pub fn rescale(digits: i128, from_scale: u8, to_scale: u8) -> Option<i128> {
+    match to_scale.checked_sub(from_scale) {
+        Some(0) => Some(digits),
+        Some(more) => digits.checked_mul(ten_to(more)),
+        None => Some(divide_rounding(digits, ten_to(from_scale - to_scale))),
+    }
+}
+
+/// Trino divides a decimal of up to 18 digits, and gives the nearest double for a longer one.
+macro_rules! decimal_to_float {
+    ($name:ident, $float:ty, $exact_powers:literal) => {
+        pub fn $name(digits: i128, precision: u8, scale: u8) -> $float {
+            let is_exact = digits.unsigned_abs() <= 1 << <$float>::MANTISSA_DIGITS && scale <= $exact_powers;
+            match precision <= 18 || is_exact {
+                true => digits as i64 as $float / ten_to(scale) as $float,
+                false => decimal_text(digits, scale).parse().unwrap_or(<$float>::NAN),
+            }
+        }
+    };
+}
+
+decimal_to_float!(decimal_to_double, f64, 22);
+decimal_to_float!(decimal_to_real, f32, 10);
+
+/// A float stands for the shortest decimal that reads back as it, so 0.285 rounds up although its double lies below.
+pub fn float_to_decimal(value: impl std::fmt::LowerExp, scale: u8) -> Option<i128> {
+    let mut buffer = std::io::Cursor::new([0; 32]);
+    write!(buffer, "{value:e}").ok()?;
+    parse_decimal(str::from_utf8(&buffer.get_ref()[..buffer.position() as usize]).ok()?, scale)
+}
+
+pub fn float_to_integer(value: f64) -> Option<i128> {
+    // Beyond 128 bits it saturates, which no integer type holds either.
+    (!value.is_nan()).then(|| value.round() as i128)
+}

@@ -1,0 +1,84 @@
+//! The form of a value under which equal values have equal bits.
+//!
+//! Arrow groups, joins and sorts by bits. That parts 0.0 from -0.0, one NaN from another, and one instant from itself
+//! in another zone; and it puts the NaN that arithmetic makes before every number, but a literal one after them.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::datatypes::{DataType, Float32Type, Float64Type};
+use datafusion::common::Result;
+use datafusion::logical_expr::Expr;
+
+use super::constant::fold;
+use crate::{Context, Kernel, Registry, RowField, Type, Typed, Zone};
+
+const KEY: Kernel = Kernel::new("$key", |call| key_array(&call.array(0)?, call.arg_type(0)));
+/// As `KEY`, but NaN comes before every number, and does not equal the NaN of `KEY`.
+const LOW_KEY: Kernel = Kernel::new("$low_key", |call| Ok(floats(&call.array(0)?, -1., 0.)));
+/// These keep the sign of zero.
+pub const NAN_FIRST: Kernel = Kernel::new("$nan_first", |call| Ok(floats(&call.array(0)?, -1., -0.)));
+pub const NAN_LAST: Kernel = Kernel::new("$nan_last", |call| Ok(floats(&call.array(0)?, 1., -0.)));
+
+pub fn register(registry: &mut Registry) {
+    registry.kernels(&[KEY, LOW_KEY, NAN_FIRST, NAN_LAST]);
+}
+
+/// For grouping, sorting, `DISTINCT` and `IS DISTINCT FROM`. All NaNs are one, and come after every number.
+pub fn key(value: Typed) -> Expr {
+    let is_key = matches!(&value.expr, Expr::ScalarFunction(call) if call.name() == KEY.name);
+    if is_key || !has_key(&value.ty) {
+        return value.expr;
+    }
+    let returns = key_type(&value.ty);
+    fold(KEY.call(vec![value], returns, &Context::default())).expr
+}
+
+pub fn low_key(float: Typed) -> Expr {
+    let returns = float.ty.clone();
+    fold(LOW_KEY.call(vec![float], returns, &Context::default())).expr
+}
+
+/// Whether a value's key is anything but itself.
+pub fn has_key(ty: &Type) -> bool {
+    use Type::*;
+    ty.contains(&|ty| matches!(ty, Real | Double | TimeTz(_) | TimestampTz { zone: None, .. } | Map(..)))
+}
+
+pub fn key_type(ty: &Type) -> Type {
+    match ty {
+        Type::TimeTz(_) => Type::Bigint,
+        Type::TimestampTz { precision, zone: None } => {
+            Type::TimestampTz { precision: *precision, zone: Some(Zone::UTC) }
+        }
+        Type::Array(element) => Type::array(key_type(element)),
+        Type::Map(key, value) => Type::map(key_type(key), key_type(value)),
+        Type::Row(fields) => Type::Row(
+            fields.iter().map(|field| RowField { name: field.name.clone(), ty: key_type(&field.ty) }).collect(),
+        ),
+        other => other.clone(),
+    }
+}
+
+pub fn key_array(values: &ArrayRef, ty: &Type) -> Result<ArrayRef> {
+    Ok(match ty {
+        Type::Real | Type::Double => floats(values, 1., 0.),
+        Type::TimeTz(_) | Type::TimestampTz { .. } => crate::datetime::key(values, ty)?,
+        _ => Arc::clone(values),
+    })
+}
+
+/// Gives each NaN the same bits and that sign. Adding 0.0 makes the zeros one, and adding -0.0 changes nothing.
+fn floats(values: &ArrayRef, nan_sign: f32, zero: f32) -> ArrayRef {
+    macro_rules! plain {
+        ($type:ty, $float:ty) => {{
+            let (nan, zero) = (<$float>::NAN.copysign(nan_sign.into()), <$float>::from(zero));
+            Arc::new(values.as_primitive::<$type>().unary::<_, $type>(|x| if x.is_nan() { nan } else { x + zero }))
+        }};
+    }
+    if *values.data_type() == DataType::Float32 { plain!(Float32Type, f32) } else { plain!(Float64Type, f64) }
+}
+
+pub fn with_low_nans(values: &ArrayRef) -> ArrayRef {
+    floats(values, -1., 0.)
+}

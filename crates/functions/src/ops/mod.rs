@@ -1,0 +1,36 @@
+//! SQL's operators and conditional expressions. Each converts its own arguments.
+
+mod arithmetic;
+mod compare;
+mod conditional;
+mod constant;
+mod key;
+mod like;
+pub mod literal;
+mod logic;
+mod operands;
+mod order;
+
+pub use arithmetic::cannot_fail;
+pub use arithmetic::{decimal_modulus, decimal_modulus_type, integer_modulus};
+pub use compare::{Comparison, between, compare, in_list, is_distinct_from};
+pub use conditional::{case, coalesce, if_then, nullif};
+pub use constant::fold;
+pub use key::{NAN_FIRST, NAN_LAST};
+pub use key::{has_key, key, key_array, key_type};
+pub use like::like;
+pub use logic::{and, is_null, not, or};
+pub use operands::unify;
+pub use order::compare_arrays;
+
+use crate::Registry;
+
+pub(crate) fn register(registry: &mut Registry) {
+    arithmetic::register(registry);
+    compare::register(registry);
+    conditional::register(registry);
+    key::register(registry);
+    like::register(registry);
+    operands::register(registry);
+    order::register(registry);
+}

@@ -1,0 +1,97 @@
+//! Brings the operands of a comparison, or the branches of a choice, to one type.
+
+use datafusion::common::Result;
+use datafusion::logical_expr::Expr;
+use itertools::Itertools;
+
+use super::constant::fold;
+use super::literal;
+use crate::cast::cast;
+use crate::error::invalid_query;
+use crate::types::common_supertype;
+use crate::{Context, Kernel, Registry, Type, Typed};
+
+/// An unbounded `varchar` beside a `char` is a `char(65536)`. Beyond this length they are compared without padding.
+const MAX_PADDED_LENGTH: u32 = 256;
+
+const UNPADDED: Kernel = Kernel::new("$unpadded", |call| call.map1(|text: &str| Ok(text.trim_end_matches(' '))));
+
+pub fn register(registry: &mut Registry) {
+    registry.kernels(&[UNPADDED]);
+}
+
+/// `what` names the values in an error, as in "the branches of CASE".
+pub fn unify(values: Vec<Typed>, what: &str, context: &Context) -> Result<(Vec<Expr>, Type)> {
+    let values = read_text(values, |text| text.as_literal().is_some(), context)?;
+    let ty = supertype(&values, context)
+        .map_err(|(a, b)| invalid_query(format!("{what} must have one type, but {a} and {b} have none in common")))?;
+    let exprs = values.into_iter().map(|value| cast(value, &ty, context).map(|value| value.expr)).try_collect()?;
+    Ok((exprs, ty))
+}
+
+/// Values of one type that compare as the given ones do, but need not look like them.
+pub fn comparands(values: Vec<Typed>, context: &Context) -> Result<Vec<Typed>> {
+    let values = read_text(values, |_| true, context)?;
+    let ty = supertype(&values, context).map_err(|(a, b)| invalid_query(format!("cannot compare {a} with {b}")))?;
+    let convert = |value: Typed, to: &Type| cast(value, to, context);
+    match ty {
+        _ if is_unpadded(&ty) => {
+            let unpadded = |value| Ok(UNPADDED.call(vec![convert(value, &Type::VARCHAR)?], ty.clone(), context));
+            values.into_iter().map(|value| unpadded(value).map(fold)).collect()
+        }
+        // Zones do not matter here. All take that of a column, which can then stay as it is.
+        Type::TimestampTz { precision, zone: None } => {
+            let zone_of = |value: &Typed| if let Type::TimestampTz { zone, .. } = value.ty { zone } else { None };
+            let columns = values.iter().filter(|value| value.expr.any_column_refs());
+            let zone = columns.chain(&values).find_map(zone_of).unwrap_or(context.zone);
+            let in_zone = |zone| Type::TimestampTz { precision, zone: Some(zone) };
+            let instant = |value: Typed| match value.ty {
+                Type::TimestampTz { .. } => Ok(value),
+                _ => convert(value, &in_zone(context.zone)),
+            };
+            values.into_iter().map(|value| convert(instant(value)?, &in_zone(zone))).collect()
+        }
+        _ => values.into_iter().map(|value| convert(value, &ty)).collect(),
+    }
+}
+
+pub fn is_unpadded(ty: &Type) -> bool {
+    matches!(ty, Type::Char(length) if *length > MAX_PADDED_LENGTH)
+}
+
+fn supertype(values: &[Typed], context: &Context) -> Result<Type, (Type, Type)> {
+    values.iter().try_fold(Type::Unknown, |so_far, value| {
+        common_supertype(&so_far, &value.ty, context.zone).ok_or_else(|| (so_far, value.ty.clone()))
+    })
+}
+
+/// An extension: text beside a number, a date or the like is read as one, where Trino would refuse the pair.
+pub fn read_text(values: Vec<Typed>, may_read: fn(&Typed) -> bool, context: &Context) -> Result<Vec<Typed>> {
+    let is_spelled_out =
+        |ty: &&Type| !ty.is_text() && !ty.is_nested() && !matches!(ty, Type::Unknown | Type::Json | Type::Varbinary);
+    let Some(like) = values.iter().map(|value| &value.ty).find(is_spelled_out).cloned() else { return Ok(values) };
+    let read = |value: Typed| {
+        if !value.ty.is_text() || !may_read(&value) {
+            return Ok(value);
+        }
+        // Never into a type that would round it, and so make it equal what it does not.
+        let text = value.as_literal().and_then(|literal| literal.try_as_str().flatten()).map(str::trim);
+        let ty = match (&like, text) {
+            (_, Some(text)) if like.is_numeric() => match literal::number(text) {
+                Ok(number) if !like.is_float() => return Ok(number),
+                _ => like.clone(),
+            },
+            (Type::Decimal { .. }, None) => Type::Double,
+            (_, None) if like.is_integer() => Type::Bigint,
+            (Type::Date, Some(text)) if text.contains(':') => Type::Timestamp(6),
+            (Type::Timestamp(precision), _) if text.is_none_or(|text| text.contains('.')) => {
+                Type::Timestamp(6.max(*precision))
+            }
+            (Type::TimestampTz { precision, .. }, _) => Type::TimestampTz { precision: 6.max(*precision), zone: None },
+            (Type::Time(precision), _) if text.is_none_or(|text| text.contains('.')) => Type::Time(6.max(*precision)),
+            _ => like.clone(),
+        };
+        cast(value, &ty, context)
+    };
+    values.into_iter().map(read).collect()
+}
