@@ -11,6 +11,7 @@ pub mod error;
 pub mod kernel;
 pub mod lambda;
 pub mod legacy;
+pub mod nested;
 pub mod ops;
 pub mod registry;
 mod session;
@@ -30,5 +31,7 @@ fn register(registry: &mut Registry) {
     cast::register(registry);
     ops::register(registry);
     datetime::register(registry);
+    // After text, so that a call with NULL, such as `concat('a', NULL)`, is one of text.
+    nested::register(registry);
     lambda::register(registry);
 }

@@ -64,6 +64,7 @@ pub fn key_array(values: &ArrayRef, ty: &Type) -> Result<ArrayRef> {
     Ok(match ty {
         Type::Real | Type::Double => floats(values, 1., 0.),
         Type::TimeTz(_) | Type::TimestampTz { .. } => crate::datetime::key(values, ty)?,
+        _ if ty.is_nested() && has_key(ty) => crate::nested::key(values, ty)?,
         _ => Arc::clone(values),
     })
 }

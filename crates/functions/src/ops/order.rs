@@ -36,6 +36,7 @@ pub fn check_orderable(ty: &Type) -> Result<()> {
 pub fn compare_arrays(comparison: Comparison, left: &ArrayRef, right: &ArrayRef, ty: &Type) -> Result<BooleanArray> {
     let (left, right) = match ty {
         Type::Unknown => return Ok(BooleanArray::new_null(left.len())),
+        _ if ty.is_nested() => return crate::nested::compare(comparison, left, right, ty),
         Type::Char(_) => {
             let pairs = left.as_string_view().iter().zip(right.as_string_view());
             return Ok(pairs.map(|(left, right)| Some(comparison.accepts(as_if_padded(left?, right?)))).collect());
