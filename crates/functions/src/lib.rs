@@ -12,8 +12,10 @@ pub mod kernel;
 pub mod lambda;
 pub mod legacy;
 pub mod nested;
+mod only_row;
 pub mod ops;
 pub mod registry;
+mod repeatable;
 mod session;
 mod typed;
 pub mod types;
@@ -21,7 +23,9 @@ pub mod types;
 pub use classify::{causes, classify};
 pub use codec::Codec;
 pub use kernel::{Invocation, Kernel};
+pub use only_row::only_row;
 pub use registry::{Call, Registry, call, registry};
+pub use repeatable::{is_repeatable_aggregate, is_repeatable_window};
 pub use session::{CATALOG, SCHEMA, session, session_builder};
 pub use typed::{Context, Typed};
 pub use types::{RowField, Type, Zone};
@@ -34,4 +38,5 @@ fn register(registry: &mut Registry) {
     // After text, so that a call with NULL, such as `concat('a', NULL)`, is one of text.
     nested::register(registry);
     lambda::register(registry);
+    only_row::register(registry);
 }

@@ -22,6 +22,8 @@ use crate::{Tables, limits, metadata, names, session};
 pub struct Analyzed {
     /// Already optimized. Under `EXPLAIN`, the plan of the query that is explained.
     pub plan: LogicalPlan,
+    /// The subplans that it materializes, each after those that it reads.
+    pub shared: Vec<crate::plan::SharedPlan>,
     /// The shared session, with this query's `now()`.
     pub state: SessionState,
     pub mode: Mode,
@@ -53,7 +55,7 @@ fn plan(request: Request, scope: Scope) -> Result<Analyzed> {
     }
     let state = scope.into_state();
     let plan = fit_for_wire(plain_joins_and_groups(optimize(plan, &state)?)?)?;
-    Ok(Analyzed { plan, state, mode: request.mode })
+    Ok(Analyzed { plan, shared: Vec::new(), state, mode: request.mode })
 }
 
 fn bind(mut query: Box<Query>, scope: &Scope) -> Result<LogicalPlan> {

@@ -12,6 +12,7 @@ mod metadata;
 mod names;
 mod optimize;
 mod parse;
+pub mod plan;
 mod repair;
 mod scope;
 mod session;

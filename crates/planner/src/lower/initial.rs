@@ -10,14 +10,14 @@ use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{Result, internal_datafusion_err, internal_err};
 use datafusion::config::ConfigOptions;
 use datafusion::execution::{SendableRecordBatchStream, SessionState, SessionStateBuilder, TaskContext};
+use datafusion::logical_expr::LogicalPlan;
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_optimizer::projection_pushdown::ProjectionPushdown;
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
 use datafusion::physical_planner::{DefaultPhysicalPlanner, PhysicalPlanner};
 use holdfast_plan::template::{Exec, Expr};
-use holdfast_sql::Analyzed;
 
-pub async fn plan(analyzed: &Analyzed) -> Result<Exec> {
+pub async fn plan(logical: &LogicalPlan) -> Result<Exec> {
     // `now()` has been folded into a literal by now, so one state serves all queries.
     static STATE: LazyLock<SessionState> = LazyLock::new(|| {
         let session = holdfast_sql::session();
@@ -26,7 +26,7 @@ pub async fn plan(analyzed: &Analyzed) -> Result<Exec> {
             .with_physical_optimizer_rules(vec![Arc::new(ProjectionPushdown::new()), Arc::new(Seal)])
             .build()
     });
-    let sealed = DefaultPhysicalPlanner::default().create_physical_plan(&analyzed.plan, &*STATE).await?;
+    let sealed = DefaultPhysicalPlanner::default().create_physical_plan(logical, &*STATE).await?;
     let sealed = sealed.downcast_ref::<SealedExec>().ok_or_else(|| internal_datafusion_err!("the plan is unsealed"))?;
     Ok(Arc::clone(&sealed.0))
 }

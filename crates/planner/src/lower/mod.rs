@@ -5,6 +5,7 @@ mod initial;
 mod join;
 mod operators;
 mod repeatable;
+mod shared;
 mod top_rows;
 
 use std::collections::HashMap;
@@ -28,9 +29,12 @@ const MAX_DEPTH: usize = 400;
 
 /// Gives the graph and the schema of the query's rows.
 pub async fn lower(analyzed: &Analyzed) -> Result<(Graph, SchemaRef)> {
-    let plan = initial::plan(analyzed).await?;
     let explain = !matches!(analyzed.mode, Mode::Run);
     let mut lowering = Lowering { explain, ..Lowering::default() };
+    for shared in &analyzed.shared {
+        lowering.materialize(shared, initial::plan(&shared.plan).await?)?;
+    }
+    let plan = initial::plan(&analyzed.plan).await?;
     let root = lowering.lower(&plan, Place::Result)?;
     let schema = result_schema(&plan.schema(), analyzed.plan.schema().as_arrow());
     Ok((Graph { nodes: lowering.nodes, root, result_schema: EncodedSchema::encode(&schema)?, explain }, schema))
@@ -103,6 +107,7 @@ struct Lowering {
     nodes: Vec<Node>,
     identities: Vec<Identity>,
     shareable: HashMap<u128, NodeIndex>,
+    materialized: HashMap<u32, shared::Materialized>,
     /// The scalar subqueries in scope, by number.
     scalars: HashMap<usize, NodeIndex>,
     /// The recursive CTEs in scope.

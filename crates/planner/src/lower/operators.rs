@@ -23,6 +23,7 @@ use holdfast_plan::graph::{Kind, NodeIndex, Origin, Scan, ScanColumn, Shrink, So
 use holdfast_plan::scan::{ScanFacts, TableScanExec};
 use holdfast_plan::split::Split;
 use holdfast_plan::template::{EncodedSchema, Exec};
+use holdfast_sql::plan::SharedScanExec;
 
 use super::columns::{column_index, columns_of};
 use super::{Draft, Lowering, Place, join, repeatable, top_rows};
@@ -35,6 +36,9 @@ impl Lowering {
         }
         if let Some(recursive) = operator.downcast_ref::<RecursiveQueryExec>() {
             return self.recursive(operator, recursive);
+        }
+        if let Some(mention) = operator.downcast_ref::<SharedScanExec>() {
+            return self.mention(mention);
         }
         let keeps_order = operator.is::<ProjectionExec>() || operator.is::<FilterExec>();
         self.tops.extend(top_rows::under(operator));
@@ -139,7 +143,7 @@ impl Lowering {
 }
 
 /// For the operators that become one node each.
-fn draft(operator: &Exec, inputs: Vec<NodeIndex>) -> Result<Draft> {
+pub(super) fn draft(operator: &Exec, inputs: Vec<NodeIndex>) -> Result<Draft> {
     let width = operator.schema().fields().len();
     if let Some(scan) = operator.downcast_ref::<TableScanExec>() {
         table_scan(scan)

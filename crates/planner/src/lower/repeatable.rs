@@ -2,12 +2,13 @@
 //!
 //! To leave something off costs a write to the store. To put something on wrongly may cost an answer.
 
-use datafusion::arrow::datatypes::{DataType, FieldRef, Schema};
+use datafusion::arrow::datatypes::{FieldRef, Schema};
 use datafusion::logical_expr::WindowFrameUnits;
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 use datafusion::physical_expr::window::{PlainAggregateWindowExpr, SlidingAggregateWindowExpr};
 use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::{ExecutionPlan, WindowExpr};
+use holdfast_functions::{is_repeatable_aggregate, is_repeatable_window};
 use holdfast_plan::inspect::{is_plain, window_function};
 
 pub fn is_exact_aggregation(aggregate: &AggregateExec) -> bool {
@@ -18,8 +19,7 @@ pub fn is_exact_aggregation(aggregate: &AggregateExec) -> bool {
 
 pub fn is_exact_window(function: &dyn WindowExpr, input: &Schema) -> bool {
     if let Some(call) = window_function(function) {
-        // These give peers one value. `row_number`, `lag` and the rest tell peers apart by their order of arrival.
-        return matches!(call.fun().name(), "rank" | "dense_rank" | "percent_rank" | "cume_dist");
+        return is_repeatable_window(call.fun().name());
     }
     let any = function.as_any();
     let plain = any.downcast_ref::<PlainAggregateWindowExpr>().map(|plain| plain.get_aggregate_expr());
@@ -31,14 +31,8 @@ pub fn is_exact_window(function: &dyn WindowExpr, input: &Schema) -> bool {
 }
 
 fn is_exact_aggregate(function: &AggregateFunctionExpr, input: &Schema) -> bool {
-    let arguments = function.expressions();
-    let all = |test: fn(&DataType) -> bool| arguments.iter().all(|arg| arg.data_type(input).is_ok_and(|t| test(&t)));
-    match function.fun().name() {
-        "count" | "gathered_count" | "bool_and" | "bool_or" | "bit_and" | "bit_or" | "bit_xor" => true,
-        "min" | "max" => all(is_plain),
-        "sum" | "avg" => all(|data_type| data_type.is_integer() || data_type.is_decimal()),
-        _ => false,
-    }
+    let types: Result<Vec<_>, _> = function.expressions().iter().map(|arg| arg.data_type(input)).collect();
+    types.is_ok_and(|types| is_repeatable_aggregate(function.fun().name(), &types))
 }
 
 /// Whether values that are equal cannot be told apart, as 0.0 and -0.0 can, so that it is no matter which is kept.

@@ -142,7 +142,7 @@ impl<'a> Walk<'a> {
 
     fn compute(&mut self, index: NodeIndex) -> Decided<Fragment> {
         let filters = self.push_filters(index);
-        let fragment = if self.survey.is_local(index) { self.local(index) } else { self.spread(index)? };
+        let fragment = if self.survey.is_local(index) { self.local(index)? } else { self.spread(index)? };
         self.apply_filters(fragment, &filters)
     }
 
@@ -190,7 +190,7 @@ impl<'a> Walk<'a> {
             Kind::Join(join) => self.join(index, join),
             Kind::Union => self.union(index),
             Kind::Order { keys, .. } => Ok(self.order(node.inputs[0], keys)?.apply(index, node)),
-            Kind::Recursive { .. } | Kind::WorkTable { .. } => Ok(self.local(index)),
+            Kind::Recursive { .. } | Kind::WorkTable { .. } => self.local(index),
         }
     }
 
@@ -210,9 +210,9 @@ impl<'a> Walk<'a> {
     }
 
     /// The node and all beneath it, in one task.
-    fn local(&mut self, index: NodeIndex) -> Fragment {
+    fn local(&mut self, index: NodeIndex) -> Decided<Fragment> {
         let node = &self.graph.nodes[index];
-        let inputs = node.inputs.iter().map(|input| self.local(*input)).collect();
+        let inputs = self.each_input(index, Self::local_input)?;
         let mut port = None;
         let action = match &node.kind {
             Kind::Scan(scan) => {
@@ -235,12 +235,16 @@ impl<'a> Walk<'a> {
             fragment.rows = scan.rows as f64;
         }
         for (number, scalar) in &node.scalars {
-            let scalar = self.local(*scalar);
+            let scalar = self.local_input(*scalar)?;
             fragment.whole.extend(scalar.whole);
             fragment.volatile |= scalar.volatile;
             fragment.root.scalars.push((*number, scalar.root));
         }
-        fragment
+        Ok(fragment)
+    }
+
+    fn local_input(&mut self, index: NodeIndex) -> Decided<Fragment> {
+        if self.survey.is_computed_once(index) { self.gather(index) } else { self.local(index) }
     }
 
     /// Takes every input as far as it goes, and only then waits.

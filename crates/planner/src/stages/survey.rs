@@ -8,6 +8,8 @@ pub struct Survey {
     mentions: Vec<u32>,
     local: Vec<bool>,
     volatile: Vec<bool>,
+    /// Whether it reads the latest rows of a recursion around it.
+    in_each_round: Vec<bool>,
 }
 
 impl Survey {
@@ -20,6 +22,22 @@ impl Survey {
             }
         }
 
+        let mut volatile: Vec<bool> = Vec::with_capacity(graph.nodes.len());
+        let mut in_each_round: Vec<bool> = Vec::with_capacity(graph.nodes.len());
+        for node in &graph.nodes {
+            volatile.push(node.volatile || node.children().any(|child| volatile[child]));
+            let is_recursive = match node.kind {
+                Kind::WorkTable { .. } => true,
+                Kind::Recursive { .. } => false,
+                _ => node.children().any(|child| in_each_round[child]),
+            };
+            // Each round of a recursion reads these again.
+            for child in node.children().filter(|child| is_recursive && !in_each_round[*child] && volatile[*child]) {
+                mentions[child] *= 2;
+            }
+            in_each_round.push(is_recursive);
+        }
+
         let mut read_bytes: Vec<u64> = Vec::with_capacity(graph.nodes.len());
         let mut shares: Vec<bool> = Vec::with_capacity(graph.nodes.len());
         for node in &graph.nodes {
@@ -29,23 +47,25 @@ impl Survey {
         }
         // One task computes a shared subplan once for each mention. Two float sums of it might then differ.
         let mut repeats_volatile: Vec<bool> = Vec::with_capacity(graph.nodes.len());
-        let mut volatile: Vec<bool> = Vec::with_capacity(graph.nodes.len());
         for node in &graph.nodes {
-            let repeated = |input: &NodeIndex| mentions[*input] > 1 && volatile[*input];
-            let beneath = node.children().any(|child| repeats_volatile[child]);
-            repeats_volatile.push(beneath || node.inputs.iter().any(repeated));
-            volatile.push(node.volatile || node.children().any(|child| volatile[child]));
+            let repeats = |child: NodeIndex| repeats_volatile[child] || (mentions[child] > 1 && volatile[child]);
+            repeats_volatile.push(node.children().any(repeats));
         }
         let is_local = |index: NodeIndex| {
             let self_contained = !shares[index] || (index == graph.root && !repeats_volatile[index]);
             self_contained && sizing.scans_little(read_bytes[index])
         };
-        Self { local: (0..graph.nodes.len()).map(is_local).collect(), mentions, volatile }
+        Self { local: (0..graph.nodes.len()).map(is_local).collect(), mentions, volatile, in_each_round }
     }
 
     /// Whether several operators read the node. It then gets a stage, so that all see one execution of it.
     pub fn is_shared(&self, index: NodeIndex) -> bool {
         self.mentions[index] > 1
+    }
+
+    /// Whether even a task that computes all else by itself must read the node from a stage.
+    pub fn is_computed_once(&self, index: NodeIndex) -> bool {
+        self.is_shared(index) && self.volatile[index] && !self.in_each_round[index]
     }
 
     /// Whether the node or any beneath it is.

@@ -7,6 +7,7 @@ use datafusion::logical_expr::utils::grouping_set_to_exprlist;
 use datafusion::logical_expr::{Aggregate, Expr, FetchType, Join, JoinType, LogicalPlan, TableScan};
 use itertools::Itertools;
 
+use crate::plan::SharedTable;
 use crate::repair::plain_float;
 
 /// For a table without statistics.
@@ -148,13 +149,20 @@ impl Estimate {
         }
     }
 
-    fn scan(scan: &TableScan) -> Self {
-        let table = scan.source.schema();
+    fn table(scan: &TableScan) -> Self {
+        if let Some(shared) = SharedTable::of_scan(scan).and_then(|table| table.estimate.get()) {
+            return shared.clone();
+        }
         let statistics = source_as_provider(&scan.source).ok().and_then(|provider| provider.statistics());
         let rows = statistics.as_ref().and_then(|statistics| statistics.num_rows.get_value());
         let mut all = Self::new(rows.map_or(UNKNOWN_ROWS, |rows| *rows as f64));
         let known = statistics.iter().flat_map(|statistics| &statistics.column_statistics);
         all.columns = known.map(|column| Values::from_statistics(column, all.rows)).collect();
+        all
+    }
+
+    fn scan(scan: &TableScan) -> Self {
+        let (table, mut all) = (scan.source.schema(), Self::table(scan));
         all.columns.resize(table.fields().len(), Values::unknown(all.rows));
         if let Ok(schema) = DFSchema::try_from_qualified_schema(scan.table_name.clone(), &table) {
             all = scan.filters.iter().fold(all, |rows, filter| rows.filter(filter, &schema));

@@ -23,7 +23,7 @@ use crate::repair::{
     ProjectSubqueryValues, PushDownFilterSafely, RULES_THAT_TRUST_KEYS, WithoutKeys, blame_correlation,
     refuse_correlated,
 };
-use estimate::Estimate;
+pub use estimate::Estimate;
 pub use gathering::is_private;
 
 /// DataFusion's rules, and ours that belong in its loop.
@@ -54,6 +54,10 @@ fn with_joins_by_cost(plan: LogicalPlan, state: &SessionState) -> Result<Logical
     }
     let plan = by_cost(plan)?.plan;
     Ok(WithoutKeys(Arc::new(OptimizeProjections::new())).rewrite(plan, state)?.data)
+}
+
+pub fn prune_columns(plan: LogicalPlan) -> Result<LogicalPlan> {
+    Ok(WithoutKeys(Arc::new(OptimizeProjections::new())).rewrite(plan, crate::session())?.data)
 }
 
 /// How many rows a plan is expected to give.

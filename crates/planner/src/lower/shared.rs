@@ -1,0 +1,42 @@
+//! Materialized subplans: each is lowered once, and all its mentions read that one node.
+
+use std::sync::Arc;
+
+use datafusion::common::{Result, internal_datafusion_err};
+use datafusion::physical_plan::ExecutionPlan;
+use datafusion::physical_plan::projection::ProjectionExec;
+use holdfast_plan::graph::NodeIndex;
+use holdfast_plan::template::Exec;
+use holdfast_sql::plan::{SharedPlan, SharedScanExec};
+
+use super::columns::columns_of;
+use super::operators::draft;
+use super::{Lowering, Place};
+
+pub struct Materialized {
+    node: NodeIndex,
+    operator: Exec,
+    /// What mentions call each of its columns.
+    columns: Vec<usize>,
+}
+
+impl Lowering {
+    pub(super) fn materialize(&mut self, shared: &SharedPlan, operator: Exec) -> Result<()> {
+        let node = self.lower(&operator, Place::Inner)?;
+        self.materialized.insert(shared.id, Materialized { node, operator, columns: shared.columns.clone() });
+        Ok(())
+    }
+
+    pub(super) fn mention(&mut self, mention: &SharedScanExec) -> Result<NodeIndex> {
+        let missing = || internal_datafusion_err!("a shared subplan lacks what a mention reads");
+        let Materialized { node, operator, columns } = self.materialized.get(&mention.id).ok_or_else(missing)?;
+        let (available, schema) = (columns_of(operator), mention.schema());
+        let renamed = mention.columns.iter().zip(schema.fields()).map(|(wanted, field)| {
+            let position = columns.iter().position(|column| column == wanted).ok_or_else(missing)?;
+            Ok((Arc::clone(&available[position].0), field.name().clone()))
+        });
+        let projection = ProjectionExec::try_new(renamed.collect::<Result<Vec<_>>>()?, Arc::clone(operator))?;
+        let (projection, inputs): (Exec, _) = (Arc::new(projection), vec![*node]);
+        self.add(&projection, draft(&projection, inputs)?)
+    }
+}

@@ -1,0 +1,83 @@
+//! DataFusion's operators, built as they are given. Its own builder would look names up again and add casts and keys.
+
+use std::sync::Arc;
+
+use arrow::array::{RecordBatch, RecordBatchOptions};
+use arrow::datatypes::Schema;
+use datafusion::common::{Column, DFSchema, NullEquality, Result, ScalarValue};
+use datafusion::execution::context::ExecutionProps;
+use datafusion::logical_expr::{
+    Aggregate, EmptyRelation, Expr, Filter, Join, JoinConstraint, JoinType, LogicalPlan, Projection, Union,
+};
+use datafusion::physical_expr::create_physical_expr;
+
+/// A column, and what it is computed from.
+pub type Definition = (Column, Expr);
+
+pub fn one_row() -> LogicalPlan {
+    LogicalPlan::EmptyRelation(EmptyRelation { produce_one_row: true, schema: Arc::new(DFSchema::empty()) })
+}
+
+pub fn named(expr: Expr, name: Column) -> Expr {
+    match expr {
+        Expr::Column(column) if column == name => Expr::Column(column),
+        expr => expr.alias_qualified(name.relation, name.name),
+    }
+}
+
+/// Gives the columns that are `kept`, then the new ones.
+pub fn project(input: LogicalPlan, kept: Vec<Column>, computed: Vec<Definition>) -> Result<LogicalPlan> {
+    if computed.is_empty() && kept.len() == input.schema().fields().len() && kept == input.schema().columns() {
+        return Ok(input);
+    }
+    let computed = computed.into_iter().map(|(name, expr)| named(expr, name));
+    let exprs = kept.into_iter().map(Expr::Column).chain(computed).collect();
+    Projection::try_new(exprs, Arc::new(input)).map(LogicalPlan::Projection)
+}
+
+pub fn extend(input: LogicalPlan, computed: Vec<Definition>) -> Result<LogicalPlan> {
+    if computed.is_empty() {
+        return Ok(input);
+    }
+    let kept = input.schema().columns();
+    project(input, kept, computed)
+}
+
+pub fn filter(input: LogicalPlan, predicate: Option<Expr>) -> Result<LogicalPlan> {
+    match predicate {
+        Some(predicate) => Filter::try_new(predicate, Arc::new(input)).map(LogicalPlan::Filter),
+        None => Ok(input),
+    }
+}
+
+/// The optimizer finds the keys in the condition.
+pub fn join(left: LogicalPlan, right: LogicalPlan, kind: JoinType, condition: Option<Expr>) -> Result<LogicalPlan> {
+    let (left, right, nulls) = (Arc::new(left), Arc::new(right), NullEquality::NullEqualsNothing);
+    Join::try_new(left, right, Vec::new(), condition, kind, JoinConstraint::On, nulls, false).map(LogicalPlan::Join)
+}
+
+pub fn union(mut inputs: Vec<LogicalPlan>) -> Result<LogicalPlan> {
+    match inputs.len() {
+        1 => Ok(inputs.remove(0)),
+        _ => Union::try_new(inputs.into_iter().map(Arc::new).collect()).map(LogicalPlan::Union),
+    }
+}
+
+/// `None` if the value depends on a row or on chance.
+pub fn constant(expr: &Expr) -> Result<Option<ScalarValue>> {
+    if let Expr::Literal(value, _) = expr {
+        return Ok(Some(value.clone()));
+    }
+    if expr.any_column_refs() || expr.contains_outer() || expr.is_volatile() {
+        return Ok(None);
+    }
+    let options = RecordBatchOptions::new().with_row_count(Some(1));
+    let row = RecordBatch::try_new_with_options(Arc::new(Schema::empty()), Vec::new(), &options)?;
+    let physical = create_physical_expr(expr, &DFSchema::empty(), &ExecutionProps::new(), &Default::default())?;
+    ScalarValue::try_from_array(&physical.evaluate(&row)?.into_array(1)?, 0).map(Some)
+}
+
+pub fn aggregate(input: LogicalPlan, keys: Vec<Column>, functions: Vec<Expr>) -> Result<LogicalPlan> {
+    let keys = keys.into_iter().map(Expr::Column).collect();
+    Aggregate::try_new(Arc::new(input), keys, functions).map(LogicalPlan::Aggregate)
+}

@@ -1,0 +1,151 @@
+//! Decides which shared subplans are copied to their mentions, and optimizes the others one by one.
+
+use std::collections::{BTreeSet, HashMap};
+
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNodeRecursion};
+use datafusion::common::{Result, internal_datafusion_err};
+use datafusion::logical_expr::{Expr, LogicalPlan, TableScan};
+use holdfast_functions::error::not_supported;
+
+use super::SharedTable;
+use crate::optimize::{Estimate, prune_columns};
+use crate::plan::subquery::expand_marks;
+use crate::plan::{ColumnIds, build};
+
+/// A larger subplan is materialized rather than copied. CTEs that each name the last twice would otherwise grow
+/// exponentially.
+const MAX_COPIED_OPERATORS: usize = 200;
+
+/// A query: its plan, and the subplans that it materializes.
+pub struct Plans {
+    pub root: LogicalPlan,
+    /// Each reads only those before it.
+    pub shared: Vec<SharedPlan>,
+}
+
+pub struct SharedPlan {
+    pub id: u32,
+    pub plan: LogicalPlan,
+    /// For each of the plan's columns, its position among those that mentions know.
+    pub columns: Vec<usize>,
+    /// One of its mentions.
+    scan: LogicalPlan,
+}
+
+/// Turns a bound query into plans of DataFusion's own operators.
+pub fn finish(plan: LogicalPlan, ids: &mut ColumnIds) -> Result<Plans> {
+    let mut finisher = Finisher::default();
+    let root = finisher.expand(plan, ids)?;
+    let root = finisher.resolve(root)?;
+    Ok(Plans { root, shared: finisher.materialized })
+}
+
+#[derive(Default)]
+struct Finisher {
+    mentions: HashMap<u32, usize>,
+    /// Subplans that are yet to be resolved.
+    expanded: HashMap<u32, LogicalPlan>,
+    copied: HashMap<u32, LogicalPlan>,
+    materialized: Vec<SharedPlan>,
+}
+
+impl Finisher {
+    /// Comes first, because `NOT IN` makes new mentions.
+    fn expand(&mut self, plan: LogicalPlan, ids: &mut ColumnIds) -> Result<LogicalPlan> {
+        let plan = expand_marks(plan, ids)?;
+        for_each_mention(&plan, |table, _| {
+            let mentions = self.mentions.entry(table.id).or_default();
+            *mentions += 1;
+            if *mentions == 1 {
+                let body = self.expand(table.plan.clone(), ids)?;
+                self.expanded.insert(table.id, body);
+            }
+            Ok(())
+        })?;
+        Ok(plan)
+    }
+
+    fn resolve(&mut self, plan: LogicalPlan) -> Result<LogicalPlan> {
+        if self.mentions.is_empty() {
+            return Ok(plan);
+        }
+        let resolve_mention = |node: LogicalPlan| {
+            let Some(table) = SharedTable::of(&node) else { return Ok(Transformed::no(node)) };
+            if let Some(body) = self.expanded.remove(&table.id) {
+                let (id, plan) = (table.id, self.resolve(body)?);
+                if self.is_copied(table)? {
+                    self.copied.insert(id, plan);
+                } else {
+                    let columns = (0..plan.schema().fields().len()).collect();
+                    self.materialized.push(SharedPlan { id, plan, columns, scan: node.clone() });
+                }
+            }
+            let Some(body) = self.copied.get(&table.id) else { return Ok(Transformed::no(node)) };
+            let renamed =
+                node.schema().columns().into_iter().zip(body.schema().columns().into_iter().map(Expr::Column));
+            build::project(body.clone(), Vec::new(), renamed.collect()).map(Transformed::yes)
+        };
+        plan.transform_up_with_subqueries(resolve_mention).data()
+    }
+
+    fn is_copied(&self, table: &SharedTable) -> Result<bool> {
+        let is_read_once = self.mentions[&table.id] == 1 && !table.is_in_expression;
+        let may_be_copied = is_read_once || (table.is_repeatable && table.operators <= MAX_COPIED_OPERATORS);
+        if table.reads_work_table && !may_be_copied {
+            return Err(not_supported(
+                "reading a recursion's own rows twice, through a subquery that is not repeatable,",
+            ));
+        }
+        Ok(may_be_copied)
+    }
+}
+
+impl Plans {
+    pub fn iter(&self) -> impl Iterator<Item = &LogicalPlan> {
+        self.shared.iter().map(|shared| &shared.plan).chain([&self.root])
+    }
+
+    /// Optimizes each plan after those that it reads, whose sizes it needs. Then each loses the columns that none of
+    /// its readers wants.
+    pub fn optimize(self, optimize: impl Fn(LogicalPlan) -> Result<LogicalPlan>) -> Result<Self> {
+        let mut optimized = Vec::new();
+        for shared in self.shared {
+            let plan = optimize(shared.plan)?;
+            let table = SharedTable::of(&shared.scan).ok_or_else(|| internal_datafusion_err!("a mention is lost"))?;
+            table.estimate.get_or_init(|| Estimate::of(&plan));
+            optimized.push(SharedPlan { plan, ..shared });
+        }
+        let root = optimize(self.root)?;
+        let mut wanted = HashMap::new();
+        note_wanted(&root, &mut wanted)?;
+        let mut kept = Vec::new();
+        for shared in optimized.into_iter().rev() {
+            let Some(columns) = wanted.remove(&shared.id) else { continue };
+            let all = shared.plan.schema().columns();
+            let plan = build::project(shared.plan, columns.iter().map(|at| all[*at].clone()).collect(), Vec::new())?;
+            let plan = if columns.len() < all.len() { prune_columns(plan)? } else { plan };
+            note_wanted(&plan, &mut wanted)?;
+            kept.push(SharedPlan { plan, columns: columns.into_iter().collect(), ..shared });
+        }
+        kept.reverse();
+        Ok(Self { root, shared: kept })
+    }
+}
+
+fn note_wanted(plan: &LogicalPlan, wanted: &mut HashMap<u32, BTreeSet<usize>>) -> Result<()> {
+    for_each_mention(plan, |table, scan| {
+        let columns = scan.projection.clone().unwrap_or_else(|| (0..table.schema.fields().len()).collect());
+        wanted.entry(table.id).or_default().extend(columns);
+        Ok(())
+    })
+}
+
+fn for_each_mention(plan: &LogicalPlan, mut visit: impl FnMut(&SharedTable, &TableScan) -> Result<()>) -> Result<()> {
+    let visit = |node: &LogicalPlan| {
+        if let (LogicalPlan::TableScan(scan), Some(table)) = (node, SharedTable::of(node)) {
+            visit(table, scan)?;
+        }
+        Ok(TreeNodeRecursion::Continue)
+    };
+    plan.apply_with_subqueries(visit).map(drop)
+}
