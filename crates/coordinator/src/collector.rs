@@ -217,6 +217,7 @@ fn needed(root: &str, reading: &Reading) -> Option<HashSet<Path>> {
     log.ending.as_ref()?;
     match root {
         RECORDS => Some(reading.retired.clone()?.into_iter().collect()),
+        PAGES if log.state() == QueryState::Complete && log.has_gap => None,
         PAGES if log.state() == QueryState::Complete => {
             Some(log.segments.iter().map(|(_, segment)| keys::pages(&log.id, segment.output).into()).collect())
         }

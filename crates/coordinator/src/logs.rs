@@ -62,6 +62,10 @@ impl Logs {
 
     pub fn remember(&self, log: Arc<QueryLog>) {
         let (query, length) = (log.id.clone(), log.next_position);
+        if log.has_gap {
+            // Its owner still has the whole of it, and may yet retire it whole.
+            return self.wake(&query, length);
+        }
         let compact = || if log.ending.is_some() { Arc::new(holdfast_ledger::shrink(&log)) } else { log.clone() };
         self.cache.entry_by_ref(&query).or_insert_with_if(compact, |cached| cached.next_position < length);
         self.wake(&query, length);

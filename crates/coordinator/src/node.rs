@@ -81,7 +81,7 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
         crash = first_crash(&mut parts) => return Err(crash.into()),
     }
     parts.shutdown().await;
-    let _ = timeout(LINGER, service.ledger.remove_beat(service.id)).await;
+    let _ = timeout(LINGER, service.ledger.remove_heartbeat(service.id)).await;
     tracing::info!("drained");
     Ok(())
 }

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use holdfast_ledger::{Found, LedgerError};
-use holdfast_protocol::{ENGINE_VERSION, Entry, ErrorCode, NodeId, Outcome, QueryError, QueryId, Record};
+use holdfast_protocol::{ENGINE_VERSION, Entry, ErrorCode, NodeId, Outcome, QueryError, QueryId, QueryLog, Record};
 
-use crate::service::{QueryService, ending};
+use crate::service::{QueryService, ending, record_lost};
 
 /// `hint` is the owner that the live index names. `unseen_for` says how long an engine version has had no coordinator.
 pub async fn settle(
@@ -26,14 +26,21 @@ pub async fn settle(
     } else if hint != Some(log.owner) {
         // Most likely another coordinator has just taken it. The next survey judges the real owner.
         ledger.correct_owner(&log).await?;
+    } else if log.has_gap {
+        fail(service, &log, record_lost()).await?;
     } else if version == ENGINE_VERSION {
         tracing::info!(%query, from = %log.owner, "taking over");
         service.driver.take_over(log).await;
     } else if unseen_for(version) > Duration::from_secs(service.settings.version_wait_seconds) {
         let message = format!("no coordinator of engine version {version} is left; submit the query under a new id");
-        let outcome = Outcome::Failed(QueryError::new(ErrorCode::VersionGone, message));
-        let record = Record { writer: service.id, entries: vec![Entry::Ended(ending(&log, outcome))] };
-        ledger.append(query, log.next_position, &record).await?;
+        fail(service, &log, QueryError::new(ErrorCode::VersionGone, message)).await?;
     }
     Ok(())
+}
+
+/// If the log has grown since it was read, nothing is written, and the next survey looks again.
+async fn fail(service: &QueryService, log: &QueryLog, error: QueryError) -> Result<(), LedgerError> {
+    tracing::warn!(query = %log.id, %error, "an orphan cannot be taken over");
+    let record = Record { writer: service.id, entries: vec![Entry::Ended(ending(log, Outcome::Failed(error)))] };
+    service.ledger.append(&log.id, log.next_position, &record).await.map(drop)
 }

@@ -3,8 +3,7 @@
 use std::sync::Arc;
 
 use futures::future::join_all;
-use holdfast_protocol::ENGINE_VERSION;
-use holdfast_scheduler::peers::Beat;
+use holdfast_protocol::{ENGINE_VERSION, Heartbeat};
 use tokio::time::{sleep, timeout};
 
 use crate::roster::{BRIEFLY, calls};
@@ -13,14 +12,22 @@ use crate::survey::INTERVAL;
 
 pub struct Pulse {
     service: Arc<QueryService>,
-    beat: Beat,
+    beat: Heartbeat,
 }
 
 impl Pulse {
     pub fn new(service: Arc<QueryService>, url: &str) -> Self {
         let (id, stable) = (service.id, service.settings.stable);
-        let beat =
-            Beat { id, url: url.into(), count: 0, engine_version: ENGINE_VERSION, stable, draining: false, workers: 0 };
+        let beat = Heartbeat {
+            id,
+            url: url.into(),
+            count: 0,
+            engine_version: ENGINE_VERSION,
+            stable,
+            draining: false,
+            workers: 0,
+            ledger_time_us: 0,
+        };
         Self { service, beat }
     }
 
@@ -29,7 +36,7 @@ impl Pulse {
         self.beat.draining = self.service.draining.is_cancelled();
         // Asking the driver also makes the beat stand still if the driver does.
         self.beat.workers = self.service.driver.inspect(|scheduler, _| scheduler.active_workers()).await;
-        if let Err(error) = self.service.ledger.beat(self.beat.id, &self.beat).await {
+        if let Err(error) = self.service.ledger.write_heartbeat(&self.beat).await {
             tracing::warn!(%error, "could not beat");
         }
     }

@@ -7,9 +7,9 @@ use std::time::Duration;
 use futures::future::join_all;
 use holdfast_ledger::{LedgerError, LiveQuery};
 use holdfast_net::clock::Clock;
-use holdfast_protocol::{NodeId, QueryId};
+use holdfast_protocol::{Heartbeat, NodeId, QueryId};
 use holdfast_scheduler::owner::NodeState;
-use holdfast_scheduler::peers::{Beat, Peers};
+use holdfast_scheduler::peers::Peers;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep_until};
 
@@ -76,7 +76,7 @@ impl Survey {
     pub async fn read_beats(&mut self) -> Result<(), LedgerError> {
         let ledger = &self.service.ledger;
         let (mut beats, mut stale) = (Vec::new(), Vec::new());
-        for (node, beat) in ledger.beats::<Beat>().await? {
+        for (node, beat) in ledger.heartbeats().await? {
             match beat {
                 Some(beat) => beats.push(beat),
                 None => stale.push(node),
@@ -84,7 +84,7 @@ impl Survey {
         }
         self.peers.handle_beats(self.clock.now(), beats);
         stale.extend(self.peers.all().filter(|(_, still)| *still > REMEMBERED_FOR).map(|(beat, _)| beat.id));
-        join_all(stale.into_iter().map(|node| ledger.remove_beat(node))).await;
+        join_all(stale.into_iter().map(|node| ledger.remove_heartbeat(node))).await;
 
         let alive: HashSet<NodeId> = self.peers.alive().map(|beat| beat.id).collect();
         // A beat that is late, or that is seen for the first time, may be all that is left of its node.
@@ -116,7 +116,7 @@ impl Survey {
                 () if beat.draining => NodeState::Draining,
                 () => NodeState::Active,
             };
-            let Beat { id, stable, engine_version, workers, .. } = *beat;
+            let Heartbeat { id, stable, engine_version, workers, .. } = *beat;
             let member = Member { id, url: beat.url.as_str().into(), stable, engine_version, workers, state };
             self.members.insert(id, (member, now));
         }

@@ -1,6 +1,5 @@
 //! What can go wrong with the ledger.
 
-use holdfast_protocol::codec::DecodeError;
 use holdfast_protocol::{ErrorCode, QueryError};
 
 #[derive(Debug, thiserror::Error)]
@@ -16,6 +15,11 @@ pub enum LedgerError {
     Store(#[from] object_store::Error),
     #[error("a ledger record is damaged: {0}")]
     Damaged(String),
+    #[error(
+        "the ledger was written by Holdfast 0.1, whose records this version cannot read: let the old cluster finish \
+         its queries, and give this one a ledger and a store of its own (a new prefix or folder will do)"
+    )]
+    OldFormat,
 }
 
 impl From<std::io::Error> for LedgerError {
@@ -24,8 +28,8 @@ impl From<std::io::Error> for LedgerError {
     }
 }
 
-impl From<DecodeError> for LedgerError {
-    fn from(error: DecodeError) -> Self {
+impl From<prost::DecodeError> for LedgerError {
+    fn from(error: prost::DecodeError) -> Self {
         Self::Damaged(error.to_string())
     }
 }
@@ -35,7 +39,9 @@ impl From<LedgerError> for QueryError {
         let code = match error {
             LedgerError::Unavailable(_) => ErrorCode::LedgerUnavailable,
             LedgerError::Store(_) => ErrorCode::StoreUnavailable,
-            LedgerError::BadUrl(_) | LedgerError::Tls(_) | LedgerError::Damaged(_) => ErrorCode::Internal,
+            LedgerError::BadUrl(_) | LedgerError::Tls(_) | LedgerError::Damaged(_) | LedgerError::OldFormat => {
+                ErrorCode::Internal
+            }
         };
         Self::new(code, error.to_string())
     }

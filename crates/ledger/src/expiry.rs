@@ -2,11 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use holdfast_protocol::{QueryId, codec};
+use holdfast_protocol::QueryId;
 
 use crate::kv::{MAX_WRITES, Read, Write};
 use crate::retire::Remains;
-use crate::{Digest, Ledger, LedgerError, keys};
+use crate::{Digest, Ledger, LedgerError, format, keys};
 
 /// Each takes four writes, and the batch one more.
 const EXPIRED_AT_ONCE: usize = (MAX_WRITES - 1) / 4;
@@ -20,14 +20,14 @@ impl Ledger {
             let from = keys::history_at(keys::HISTORY, cutoff_us);
             let due = Read::Range { prefix: keys::HISTORY.into(), from, limit: EXPIRED_AT_ONCE };
             let [due] = self.kv.read_each([due]).await?;
-            let digests: Vec<Digest> = due.iter().map(|pair| codec::decode(&pair.value)).collect::<Result<_, _>>()?;
+            let digests: Vec<Digest> = due.iter().map(|pair| format::decode(&pair.value)).collect::<Result<_, _>>()?;
             let ids: Vec<QueryId> = digests.iter().map(|digest| digest.id.clone()).collect();
             let Some(first) = ids.first() else { return Ok(expired) };
 
-            let mut writes = vec![Write::Put(format!("{}{first}", keys::graves_at(cutoff_us)), codec::encode(&ids))];
+            let mut writes = vec![Write::Put(format!("{}{first}", keys::graves_at(cutoff_us)), format::encode(&ids))];
             for (pair, Digest { id, user, .. }) in due.into_iter().zip(digests) {
                 writes.push(Write::Delete(pair.key.replacen(keys::HISTORY, &keys::user_history(&user), 1)));
-                writes.push(Write::Put(keys::ended(&id), codec::encode(&Remains::Tombstone { user })));
+                writes.push(Write::Put(keys::ended(&id), format::encode(&Remains::Tombstone { user })));
                 writes.push(Write::Delete(keys::ack(&id)));
                 writes.push(Write::Delete(pair.key));
             }
@@ -42,11 +42,11 @@ impl Ledger {
             let oldest = Read::Range { prefix: keys::GRAVES.into(), from: keys::GRAVES.into(), limit: 1 };
             let [mut oldest] = self.kv.read_each([oldest]).await?;
             let Some(grave) = oldest.pop().filter(|pair| pair.key < keys::graves_at(cutoff_us)) else { return Ok(()) };
-            let ids: Vec<QueryId> = codec::decode(&grave.value)?;
+            let ids: Vec<QueryId> = format::decode(&grave.value)?;
             let ended = self.kv.read(ids.iter().map(|id| Read::Get(keys::ended(id))).collect()).await?;
             // A query that expired twice is in two graves, and its id may have been used again since the first.
             let tombstones = ids.iter().zip(ended).filter(|(_, found)| {
-                found.first().is_some_and(|pair| matches!(codec::decode(&pair.value), Ok(Remains::Tombstone { .. })))
+                found.first().is_some_and(|pair| matches!(format::decode(&pair.value), Ok(Remains::Tombstone { .. })))
             });
             let doomed = tombstones.flat_map(|(id, _)| [keys::ack(id), keys::ended(id)]);
             self.kv.write(doomed.chain([grave.key]).map(Write::Delete).collect()).await?;

@@ -12,7 +12,7 @@ pub const LOG: &str = "log/";
 pub const OWNER: &str = "owner/";
 pub const HISTORY: &str = "history/";
 pub const GRAVES: &str = "graves/";
-pub const BEAT: &str = "beat/";
+pub const HEARTBEAT: &str = "heartbeat/";
 
 pub fn record(query: &QueryId, position: u32) -> String {
     if position == 0 { format!("{LIVE}{query}") } else { numbered(&log(query), position) }
@@ -54,8 +54,8 @@ pub fn graves_at(expired_at_us: i64) -> String {
     format!("{GRAVES}{:016x}.", expired_at_us.max(0))
 }
 
-pub fn beat(node: NodeId) -> String {
-    format!("{BEAT}{node}")
+pub fn heartbeat(node: NodeId) -> String {
+    format!("{HEARTBEAT}{node}")
 }
 
 /// The id that follows `prefix` in a key.

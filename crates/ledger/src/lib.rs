@@ -12,16 +12,20 @@
 //! | `history/<age>.<query>` | A digest for listings, newest first. Read from the far end, the queue for expiry. | until expired |
 //! | `user-history/<user>.<age>.<query>` | The same digest, so that listing one user's queries reads no others. | until expired |
 //! | `graves/<time>.<query>` | The queries that expired together. The queue for forgetting. | until forgotten |
-//! | `beat/<node>` | A coordinator's sign of life. | until a peer removes it |
+//! | `heartbeat/<node>` | A coordinator's sign of life. | until a peer removes it |
+//!
+//! `format` declares the values, in an encoding that every later version can read and add to.
 //!
 //! The crate decides nothing: it does not know who should own a query, or when one should expire.
 
-mod beats;
 mod error;
 mod expiry;
+mod format;
+mod heartbeats;
 mod keys;
 pub mod kv;
 mod log;
+mod outline;
 mod retire;
 mod stored;
 
@@ -30,6 +34,7 @@ use std::sync::Arc;
 pub use error::LedgerError;
 pub use log::{Appended, Found, LiveQuery, Reading};
 use object_store::ObjectStore;
+pub use outline::abridge;
 pub use retire::{Digest, shrink};
 pub use stored::RECORDS;
 

@@ -3,12 +3,13 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use holdfast_protocol::{Entry, NodeId, QueryId, QueryLog, Record, codec};
+use holdfast_protocol::{Entry, NodeId, QueryId, QueryLog, Record};
 use object_store::path::Path;
 
 use crate::kv::{Create, Created, Pair, Read, Write};
 use crate::retire::Remains;
-use crate::{Ledger, LedgerError, keys};
+use crate::stored::Unpacked;
+use crate::{Ledger, LedgerError, format, keys};
 
 /// A thousand queued queries of this size fill a sixteenth of etcd's default quota.
 const INLINE_RECORD_BYTES: usize = 128 << 10;
@@ -54,7 +55,7 @@ impl Ledger {
             record.entries.iter().any(|entry| matches!(entry, Entry::Accepted(_) | Entry::Claimed { .. }));
         let create = Create {
             key: keys::record(query, position),
-            value: codec::encode(&self.pack(query, record, INLINE_RECORD_BYTES).await?),
+            value: format::encode(&self.pack(query, record, INLINE_RECORD_BYTES).await?),
             // Retiring frees every position again. Without the fence, a zombie could take one and believe it.
             fence: Some(keys::ended(query)),
             then: takes_ownership.then(|| owner_hint(query, record.writer)).into_iter().collect(),
@@ -67,10 +68,11 @@ impl Ledger {
 
     /// Reads all that was written of a query before the call. Only what `known` lacks is fetched.
     pub async fn read(&self, query: &QueryId, known: Option<Arc<QueryLog>>) -> Result<Found, LedgerError> {
-        match self.read_once(query, known.clone()).await {
-            // The query was retired or expired under the reader, and its large values were collected.
-            Err(LedgerError::Store(object_store::Error::NotFound { .. })) => self.read_once(query, known).await,
-            other => other,
+        let known = known.filter(|known| !known.has_gap);
+        match self.read_once(query, known.clone()).await? {
+            // The query may have been retired or expired under the reader, and its large values collected.
+            Found::Query(reading) if reading.log.has_gap => self.read_once(query, known).await,
+            found => Ok(found),
         }
     }
 
@@ -88,14 +90,18 @@ impl Ledger {
         let ended = answers.pop().into_iter().flatten().next();
         let mut answers = answers.into_iter();
         let acknowledged = answers.next().into_iter().flatten().next().map(mark).transpose()?;
-        let (log, retired) = match ended.map(|pair| codec::decode(&pair.value)).transpose()? {
+        let (log, retired) = match ended.map(|pair| format::decode(&pair.value)).transpose()? {
             None => (self.fold(query, known, answers.flatten().collect()).await?, None),
             Some(Remains::Tombstone { user }) => return Ok(Found::Expired { user }),
             Some(Remains::Retired { log, profile }) => {
                 let objects = profile.iter().chain([&log]).filter_map(|stored| stored.object(query)).collect();
                 match known.filter(|known| known.ending.is_some()) {
                     Some(known) => (Some(known), Some(objects)),
-                    None => (Some(self.unpack(query, log).await?), Some(objects)),
+                    None => {
+                        let (Unpacked::Whole(log) | Unpacked::Outline(log)) =
+                            self.unpack::<QueryLog>(query, log).await?;
+                        (Some(Arc::new(log)), Some(objects))
+                    }
                 }
             }
         };
@@ -113,12 +119,20 @@ impl Ledger {
             if pair.key != keys::record(query, log.as_ref().map_or(0, |log| log.next_position)) {
                 break;
             }
-            let record: Record = self.unpack(query, codec::decode(&pair.value)?).await?;
+            let (record, has_gap) = match self.unpack(query, format::decode(&pair.value)?).await? {
+                Unpacked::Whole(record) => (record, false),
+                Unpacked::Outline(record) => (record, true),
+            };
             match &mut log {
-                Some(log) => Arc::make_mut(log).apply(&record),
+                Some(log) => {
+                    let log = Arc::make_mut(log);
+                    log.apply(&record);
+                    log.has_gap |= has_gap;
+                }
                 None => {
                     let no_acceptance = || LedgerError::Damaged(format!("the log of {query} has no acceptance"));
-                    log = Some(Arc::new(QueryLog::new(query.clone(), &record).ok_or_else(no_acceptance)?));
+                    let first = QueryLog::new(query.clone(), &record).ok_or_else(no_acceptance)?;
+                    log = Some(Arc::new(QueryLog { has_gap, ..first }));
                 }
             }
         }
@@ -135,7 +149,7 @@ impl Ledger {
         let [live, hints] = self.kv.read_each([Read::Keys(keys::LIVE.into()), Read::all(keys::OWNER)]).await?;
         let owners: HashMap<QueryId, NodeId> = hints
             .iter()
-            .filter_map(|pair| Some((keys::id_in(&pair.key, keys::OWNER)?, codec::decode(&pair.value).ok()?)))
+            .filter_map(|pair| Some((keys::id_in(&pair.key, keys::OWNER)?, format::decode(&pair.value).ok()?)))
             .collect();
         let ids = live.iter().filter_map(|pair| keys::id_in::<QueryId>(&pair.key, keys::LIVE));
         Ok(ids.map(|id| LiveQuery { owner: owners.get(&id).copied(), id }).collect())
@@ -148,7 +162,7 @@ impl Ledger {
 }
 
 fn owner_hint(query: &QueryId, owner: NodeId) -> Write {
-    Write::Hint(keys::owner(query), codec::encode(&owner))
+    Write::Hint(keys::owner(query), format::encode(&owner))
 }
 
 fn mark(pair: Pair) -> Result<u64, LedgerError> {

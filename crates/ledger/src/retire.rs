@@ -5,13 +5,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use holdfast_protocol::{
-    Acceptance, Class, ErrorCode, NodeId, Outcome, Profile, QueryId, QueryLog, QueryState, QueryStats, codec,
+    Acceptance, Class, ErrorCode, NodeId, Outcome, Profile, QueryId, QueryLog, QueryState, QueryStats,
 };
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 
 use crate::kv::{Create, Created, Read, Write};
-use crate::stored::Stored;
-use crate::{Ledger, LedgerError, keys};
+use crate::stored::{Stored, Unpacked};
+use crate::{Ledger, LedgerError, format, keys};
 
 /// These limits bound what one query takes of the ledger until it expires.
 const INLINE_LOG_BYTES: usize = 3 << 10;
@@ -19,14 +19,14 @@ const INLINE_PROFILE_BYTES: usize = 512;
 const DIGEST_SQL_BYTES: usize = 240;
 
 /// The value of `ended/<query>`.
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, PartialEq)]
 pub(crate) enum Remains {
     Retired { log: Stored, profile: Option<Stored> },
     Tombstone { user: String },
 }
 
 /// One line of a list of queries.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Digest {
     pub id: QueryId,
     pub user: String,
@@ -72,7 +72,7 @@ impl Ledger {
             None => None,
         };
         let remains = Remains::Retired { log: self.pack(query, &shrink(log), INLINE_LOG_BYTES).await?, profile };
-        let digest = codec::encode(&Digest::of(log));
+        let digest = format::encode(&Digest::of(log));
         let [of_user, of_all] = keys::digests(query, &log.acceptance.context.user, ended_at_us);
         // The live key goes last: for as long as it is there, someone will come back to finish the job.
         let then = vec![
@@ -83,7 +83,7 @@ impl Ledger {
             Write::Delete(keys::record(query, 0)),
         ];
         let create =
-            Create { key: keys::ended(query), value: codec::encode(&remains), fence: None, then: then.clone() };
+            Create { key: keys::ended(query), value: format::encode(&remains), fence: None, then: then.clone() };
         match self.kv.create(create).await? {
             Created::Yes => Ok(()),
             Created::No => self.kv.write(then).await,
@@ -93,8 +93,11 @@ impl Ledger {
     /// The profile that the query was retired with.
     pub async fn profile(&self, query: &QueryId) -> Result<Option<Profile>, LedgerError> {
         let [ended] = self.kv.read_each([Read::Get(keys::ended(query))]).await?;
-        match ended.first().map(|pair| codec::decode(&pair.value)).transpose()? {
-            Some(Remains::Retired { profile: Some(profile), .. }) => self.unpack(query, profile).await.map(Some),
+        match ended.first().map(|pair| format::decode(&pair.value)).transpose()? {
+            Some(Remains::Retired { profile: Some(profile), .. }) => {
+                let (Unpacked::Whole(profile) | Unpacked::Outline(profile)) = self.unpack(query, profile).await?;
+                Ok(Some(profile))
+            }
             _ => Ok(None),
         }
     }
@@ -104,7 +107,7 @@ impl Ledger {
         let prefix = user.map_or_else(|| keys::HISTORY.into(), keys::user_history);
         let range = Read::Range { from: prefix.clone(), prefix, limit: limit.max(1) };
         let [pairs] = self.kv.read_each([range]).await?;
-        Ok(pairs.iter().filter_map(|pair| codec::decode(&pair.value).ok()).collect())
+        Ok(pairs.iter().filter_map(|pair| format::decode(&pair.value).ok()).collect())
     }
 }
 

@@ -54,7 +54,14 @@ impl Runner {
 
     pub fn context() -> QueryContext {
         let (user, class, durability) = ("local".to_owned(), Class::Adhoc, Durability::Lineage);
-        QueryContext { user, class, durability, page_rows: 10_000, accepted_at_us: 1_700_000_000_000_000 }
+        QueryContext {
+            user,
+            class,
+            durability,
+            page_rows: 10_000,
+            accepted_at_us: 1_700_000_000_000_000,
+            ..Default::default()
+        }
     }
 
     pub async fn run(&self, sql: &str, tables: &dyn Tables) -> Result<Answer, QueryError> {

@@ -1,4 +1,4 @@
-//! The one binary encoding of messages and ledger records.
+//! The binary encoding of messages. It is positional, which only nodes of one engine version can afford.
 
 use bytes::Bytes;
 use serde::Serialize;

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 macro_rules! error_codes {
     ($($(#[$doc:meta])* $variant:ident = $name:literal, retryable: $retryable:literal;)*) => {
-        /// Stable names for what went wrong. The ledger stores them by position, so new codes go at the end.
+        /// Stable names for what went wrong. The ledger stores the name, so a new code may go anywhere.
         #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
         pub enum ErrorCode {
             $($(#[$doc])* #[serde(rename = $name)] $variant,)*
@@ -15,6 +15,10 @@ macro_rules! error_codes {
 
             pub fn name(self) -> &'static str {
                 match self { $(Self::$variant => $name,)* }
+            }
+
+            pub fn named(name: &str) -> Option<Self> {
+                Self::ALL.iter().copied().find(|code| code.name() == name)
             }
 
             /// Whether the same request may succeed later. Only faults of the request or its data cannot.
@@ -56,7 +60,7 @@ error_codes! {
     CatalogUnavailable = "CATALOG_UNAVAILABLE", retryable: true;
     OutOfMemory = "OUT_OF_MEMORY", retryable: true;
     DiskFull = "DISK_FULL", retryable: true;
-    /// Something that published pages derive from is gone, and could not be made again as it was.
+    /// A large record, or something that published pages derive from, is gone, and could not be made again as it was.
     OutputLost = "OUTPUT_LOST", retryable: true;
     /// A rebuilt output differed from the first, although its stage was thought repeatable.
     NotRepeatable = "NOT_REPEATABLE", retryable: true;

@@ -5,6 +5,7 @@
 
 pub mod codec;
 mod error;
+mod heartbeat;
 mod ids;
 pub mod keys;
 mod log;
@@ -16,6 +17,7 @@ mod size;
 mod stage;
 
 pub use error::{ErrorCode, QueryError};
+pub use heartbeat::Heartbeat;
 pub use ids::{Attempt, AttemptId, Epoch, InvalidId, NodeId, QueryId, Role, StageId, TaskId};
 pub use log::{Acceptance, Choice, Ending, Entry, Outcome, PageAddress, PageLookup, QueryLog, Record, Segment};
 pub use message::{
@@ -28,8 +30,8 @@ pub use query::{Class, Column, Durability, QueryContext, QueryState};
 pub use size::{InvalidSize, parse_bytes};
 pub use stage::{Effort, PlanStep, Read, Repeatability, Sink, Stage, StageSizes, Task};
 
-/// Nodes of different versions never work on one query. Raise it whenever a message, a ledger entry, the plan
+/// Nodes of different versions never work on one query. Raise it whenever a message, the plan
 /// encoding, the partition hash or the output format changes.
 ///
 /// A build that can be sabotaged counts as another version, so that it can never join a real cluster.
-pub const ENGINE_VERSION: u32 = 8 + if cfg!(feature = "sabotage") { 1_000_000 } else { 0 };
+pub const ENGINE_VERSION: u32 = 9 + if cfg!(feature = "sabotage") { 1_000_000 } else { 0 };

@@ -2,6 +2,8 @@
 //!
 //! A record is written by creating the next position if it is absent. That one rule is the fence: a takeover or a
 //! cancellation takes the position that the old owner would write next, so the old owner never writes again.
+//!
+//! These are the types in memory. What the ledger stores is declared in its own crate, under `format/`.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -89,7 +91,7 @@ pub struct Ending {
 
 /// What a prefix of a query's log adds up to. Records never change, so a copy is brought up to date by applying the
 /// records from `next_position` on.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct QueryLog {
     pub id: QueryId,
     pub next_position: u32,
@@ -104,6 +106,9 @@ pub struct QueryLog {
     pub segments: Vec<(u64, Segment)>,
     pub stats: QueryStats,
     pub ending: Option<Ending>,
+    /// The store has lost a large record, of which only an outline is known. The query's user, owner, state and
+    /// counts are right, but it can be neither run nor read from this log.
+    pub has_gap: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -141,6 +146,7 @@ impl QueryLog {
             segments: Vec::new(),
             stats: QueryStats::default(),
             ending: None,
+            has_gap: false,
         };
         log.apply(first);
         Some(log)
@@ -203,10 +209,10 @@ impl QueryLog {
         }
     }
 
-    /// In microseconds since 1970.
+    /// On the ledger's clock.
     pub fn ended_at_us(&self) -> Option<i64> {
         let elapsed_us = i64::try_from(self.ending.as_ref()?.elapsed_ms).unwrap_or(i64::MAX).saturating_mul(1000);
-        Some(self.acceptance.context.accepted_at_us.saturating_add(elapsed_us))
+        Some(self.acceptance.context.ledger_time_us.saturating_add(elapsed_us))
     }
 
     fn recorded_pages(&self) -> u64 {

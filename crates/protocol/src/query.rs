@@ -52,6 +52,29 @@ pub struct QueryContext {
     pub class: Class,
     pub durability: Durability,
     pub page_rows: u32,
-    /// The value of `now()`, in microseconds since 1970.
+    /// The value of `now()`, in microseconds since 1970, by the wall clock of the node that accepted the query.
     pub accepted_at_us: i64,
+    /// The same moment on the ledger's clock, which all coordinators share. Order, time limits and expiry go by it.
+    pub ledger_time_us: i64,
+    /// Where a table's name is looked for, unless the name says.
+    pub catalog: String,
+    pub schema: String,
+    /// A name such as `Europe/Paris`, or an offset such as `+05:30`.
+    pub time_zone: String,
+}
+
+impl Default for QueryContext {
+    fn default() -> Self {
+        Self {
+            user: String::new(),
+            class: Class::default(),
+            durability: Durability::default(),
+            page_rows: 20_000,
+            accepted_at_us: 0,
+            ledger_time_us: 0,
+            catalog: "holdfast".into(),
+            schema: "default".into(),
+            time_zone: "UTC".into(),
+        }
+    }
 }

@@ -7,27 +7,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use holdfast_protocol::{NodeId, QueryId};
-use serde::{Deserialize, Serialize};
+use holdfast_protocol::{Heartbeat, NodeId, QueryId};
 
 use crate::{Time, hash};
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Beat {
-    pub id: NodeId,
-    pub url: String,
-    /// Higher in each beat.
-    pub count: u64,
-    pub engine_version: u32,
-    pub stable: bool,
-    pub draining: bool,
-    /// How many workers it could give tasks to.
-    pub workers: u32,
-}
-
 #[derive(Debug)]
 struct Peer {
-    beat: Beat,
+    beat: Heartbeat,
     changed: Time,
     /// Its port refused a connection since its last beat, so there is no need to wait for the silence.
     refused: bool,
@@ -51,7 +37,7 @@ impl Peers {
     }
 
     /// Takes every beat in the ledger, this node's included.
-    pub fn handle_beats(&mut self, now: Time, beats: Vec<Beat>) {
+    pub fn handle_beats(&mut self, now: Time, beats: Vec<Heartbeat>) {
         // While this node could not read the ledger, or could not write to it, the others may have fared no better, so
         // that time does not count.
         let own_count = beats.iter().find(|beat| beat.id == self.me).map(|beat| beat.count);
@@ -82,17 +68,17 @@ impl Peers {
     }
 
     /// Every beat, with how long it had stood still when the ledger was last read.
-    pub fn all(&self) -> impl Iterator<Item = (&Beat, Duration)> {
+    pub fn all(&self) -> impl Iterator<Item = (&Heartbeat, Duration)> {
         self.peers.values().map(|peer| (&peer.beat, self.stillness(peer)))
     }
 
-    pub fn alive(&self) -> impl Iterator<Item = &Beat> {
+    pub fn alive(&self) -> impl Iterator<Item = &Heartbeat> {
         self.peers.values().filter(|peer| self.is_alive(peer)).map(|peer| &peer.beat)
     }
 
     /// The coordinators that should own this query, best first: those of this engine version that have no notice,
     /// and reach workers if any does. Stable ones come last, being the front door for everybody.
-    pub fn successors(&self, query: &QueryId) -> Vec<&Beat> {
+    pub fn successors(&self, query: &QueryId) -> Vec<&Heartbeat> {
         let version = self.peers.get(&self.me).map(|me| me.beat.engine_version);
         let mut fit: Vec<_> =
             self.alive().filter(|beat| Some(beat.engine_version) == version && self.is_fit(beat)).collect();
@@ -136,13 +122,13 @@ impl Peers {
         self.peers.get(&owner).is_some_and(|peer| self.is_alive(peer) && !peer.beat.draining && !long_stranded(peer))
     }
 
-    fn is_fit(&self, beat: &Beat) -> bool {
+    fn is_fit(&self, beat: &Heartbeat) -> bool {
         !beat.draining && !self.is_stranded(beat)
     }
 
-    fn is_stranded(&self, beat: &Beat) -> bool {
+    fn is_stranded(&self, beat: &Heartbeat) -> bool {
         let better_placed =
-            |other: &Beat| other.workers > 0 && !other.draining && other.engine_version == beat.engine_version;
+            |other: &Heartbeat| other.workers > 0 && !other.draining && other.engine_version == beat.engine_version;
         beat.workers == 0 && self.alive().any(better_placed)
     }
 
@@ -161,8 +147,17 @@ mod tests {
 
     use super::*;
 
-    fn beat(id: NodeId, count: u64, workers: u32) -> Beat {
-        Beat { id, url: String::new(), count, engine_version: 1, stable: false, draining: false, workers }
+    fn beat(id: NodeId, count: u64, workers: u32) -> Heartbeat {
+        Heartbeat {
+            id,
+            url: String::new(),
+            count,
+            engine_version: 1,
+            stable: false,
+            draining: false,
+            workers,
+            ledger_time_us: 0,
+        }
     }
 
     #[test]

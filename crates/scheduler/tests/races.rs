@@ -21,8 +21,7 @@ fn query() -> QueryId {
 }
 
 fn accepted_by_another() -> QueryLog {
-    let (user, class, durability, page_rows, accepted_at_us) = Default::default();
-    let context = Arc::new(QueryContext { user, class, durability, page_rows, accepted_at_us });
+    let context = Arc::new(QueryContext::default());
     let (sql, engine_version, columns, schema, plan) = Default::default();
     let acceptance = Acceptance { sql, context, engine_version, columns, schema, plan };
     let first = Record { writer: NodeId::new(Role::Coordinator, 1), entries: vec![Entry::Accepted(acceptance.into())] };

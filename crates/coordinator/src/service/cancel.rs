@@ -55,6 +55,6 @@ impl QueryService {
 
 /// An end that is written by someone other than the query's scheduler.
 pub fn ending(log: &QueryLog, outcome: Outcome) -> Ending {
-    let elapsed_us = wall_us().saturating_sub(log.acceptance.context.accepted_at_us);
+    let elapsed_us = wall_us().saturating_sub(log.acceptance.context.ledger_time_us);
     Ending { outcome, stats: log.stats, elapsed_ms: elapsed_us.max(0) as u64 / 1000 }
 }

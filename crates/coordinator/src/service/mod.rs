@@ -87,6 +87,10 @@ pub fn not_found(query: &str) -> QueryError {
     QueryError::new(ErrorCode::NotFound, format!("there is no query {query:.80}"))
 }
 
+pub fn record_lost() -> QueryError {
+    QueryError::new(ErrorCode::OutputLost, "the store has lost a record of the query; submit it again under a new id")
+}
+
 fn expired(query: &QueryId) -> QueryError {
     QueryError::new(ErrorCode::Expired, format!("query {query} has expired; submit it again under a new id"))
 }

@@ -8,7 +8,7 @@ use holdfast_protocol::{ErrorCode, PageLookup, QueryError, QueryId, QueryLog};
 use holdfast_shuffle::Page;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::QueryService;
+use super::{QueryService, record_lost};
 use crate::roster::calls;
 
 /// The owner that a waiter waits on may have been replaced, so it must vouch for itself this often.
@@ -43,6 +43,7 @@ impl QueryService {
         loop {
             let log = self.log(user, query).await?;
             let (page, last) = match log.page(number) {
+                PageLookup::Ready(_) | PageLookup::OnlyEmptyPage if log.has_gap => return Err(record_lost()),
                 PageLookup::Ready(address) => (self.read_page(user, &log, number).await?, address.last),
                 PageLookup::OnlyEmptyPage => (Page { ipc: log.acceptance.schema.clone(), rows: 0 }, true),
                 PageLookup::Never => return Ok(log.error().map_or(PageReply::NotYet, PageReply::Never)),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use holdfast_ledger::{Appended, Found};
+use holdfast_ledger::{Appended, Found, abridge};
 use holdfast_net::User;
 use holdfast_net::clock::wall_us;
 use holdfast_protocol::{
@@ -37,6 +37,13 @@ pub struct Request {
     user: User,
     query: QueryId,
     submission: Submission,
+}
+
+impl Request {
+    fn is_repeat_of(&self, log: &QueryLog) -> bool {
+        let (accepted, sql) = (&log.acceptance, &self.submission.sql);
+        accepted.context.user == self.user.name && (accepted.sql == *sql || log.has_gap && accepted.sql == abridge(sql))
+    }
 }
 
 impl QueryService {
@@ -80,13 +87,11 @@ impl QueryService {
             },
         };
         drop(grip);
-        let Request { user, query, submission } = request;
+        let Request { user, query, .. } = request;
         match self.logs.read(query).await? {
             Found::Nothing => Err(refusal),
             Found::Expired { user: submitter } if submitter == user.name => Err(expired(query)),
-            Found::Query(reading)
-                if reading.log.acceptance.context.user == user.name && reading.log.acceptance.sql == submission.sql =>
-            {
+            Found::Query(reading) if request.is_repeat_of(&reading.log) => {
                 Ok(Submitted { created: false, status: self.status_of(reading).await })
             }
             _ => Err(QueryError::new(ErrorCode::IdConflict, format!("the id {query} belongs to another query"))),
@@ -121,6 +126,8 @@ impl QueryService {
             durability: self.settings.durability,
             page_rows: page_rows.map_or(self.settings.page_rows, |rows| rows.try_into().unwrap_or(u32::MAX)),
             accepted_at_us: wall_us(),
+            ledger_time_us: wall_us(),
+            ..QueryContext::default()
         });
         let (service, user) = (self.clone(), request.user.clone());
         let planning = async move {

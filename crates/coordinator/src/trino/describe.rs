@@ -25,6 +25,7 @@ pub async fn output(document: Document, service: &Service, user: &User, sql: Str
         durability: service.settings.durability,
         page_rows: service.settings.page_rows,
         accepted_at_us: wall_us(),
+        ..QueryContext::default()
     };
     let planning = &service.planning[context.class as usize];
     let (planner, user, sql_bytes) = (service.clone(), user.clone(), sql.len());

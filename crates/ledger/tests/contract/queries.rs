@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use holdfast_ledger::{Appended, Found, Ledger, LedgerError, LiveQuery, Reading};
+use holdfast_ledger::{Appended, Found, Ledger, LiveQuery, Reading};
 use holdfast_protocol::*;
 use object_store::memory::InMemory;
 use object_store::{ObjectStore, ObjectStoreExt};
@@ -17,13 +17,7 @@ fn node(number: u64) -> NodeId {
 }
 
 fn acceptance(plan_bytes: usize) -> Record {
-    let context = QueryContext {
-        user: "ada".into(),
-        class: Class::Adhoc,
-        durability: Durability::Adaptive,
-        page_rows: 10,
-        accepted_at_us: ACCEPTED_AT_US,
-    };
+    let context = QueryContext { user: "ada".into(), ledger_time_us: ACCEPTED_AT_US, ..QueryContext::default() };
     let acceptance = Acceptance {
         sql: "SELECT 1".into(),
         context: context.into(),
@@ -157,20 +151,31 @@ async fn a_large_record_lives_in_the_store_under_its_checksum() {
             panic!("expected one object");
         };
         store.put(&object.location, "other bytes".into()).await.unwrap();
-        assert!(matches!(ledger.read(&query, None).await, Err(LedgerError::Damaged(_))));
+        let damaged = read(&ledger, &query, None).await;
+        store.delete(&object.location).await.unwrap();
+        for Reading { log, .. } in [damaged, read(&ledger, &query, None).await] {
+            assert!(log.has_gap && log.acceptance.plan.is_empty());
+            assert_eq!((log.owner, log.acceptance.context.user.as_str()), (node(1), "ada"));
+        }
     })
     .await;
 }
 
 #[tokio::test]
-async fn the_last_beat_of_each_node_is_kept() {
+async fn the_last_heartbeat_of_each_node_is_kept() {
     on_each_back_end(async |url| {
         let (ledger, _) = open(url);
-        for (number, beat) in [(1, 10), (2, 20), (1, 11), (3, 30)] {
-            ledger.beat(node(number), &(beat as u64)).await.unwrap();
+        for (number, count) in [(1, 10), (2, 20), (1, 11), (3, 30)] {
+            ledger.write_heartbeat(&heartbeat(number, count)).await.unwrap();
         }
-        ledger.remove_beat(node(3)).await.unwrap();
-        assert_eq!(ledger.beats::<u64>().await.unwrap(), [(node(1), Some(11)), (node(2), Some(20))]);
+        ledger.remove_heartbeat(node(3)).await.unwrap();
+        let kept = [(node(1), Some(heartbeat(1, 11))), (node(2), Some(heartbeat(2, 20)))];
+        assert_eq!(ledger.heartbeats().await.unwrap(), kept);
     })
     .await;
+}
+
+fn heartbeat(number: u64, count: u64) -> Heartbeat {
+    let (url, engine_version, stable, draining, workers, ledger_time_us) = Default::default();
+    Heartbeat { id: node(number), url, count, engine_version, stable, draining, workers, ledger_time_us }
 }

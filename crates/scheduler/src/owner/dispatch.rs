@@ -64,5 +64,5 @@ impl Scheduler {
 /// slowest of them. Ad hoc queries differ by orders of magnitude, so they share the slots evenly.
 fn precedence(query: &Query) -> Precedence {
     let context = query.context();
-    (if context.class == Class::Dashboard { 0 } else { query.attempts() }, context.accepted_at_us)
+    (if context.class == Class::Dashboard { 0 } else { query.attempts() }, context.ledger_time_us)
 }

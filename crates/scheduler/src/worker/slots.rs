@@ -84,7 +84,7 @@ impl Worker {
                 self.now.as_micros() / 1000 + u64::from((launch.service_ms + 1).ilog2()) * HANDICAP_PER_DOUBLING_MS
             }
         };
-        lane.queue.insert((!launch.rebuild, turn, context.accepted_at_us, query, id), Box::new(launch));
+        lane.queue.insert((!launch.rebuild, turn, context.ledger_time_us, query, id), Box::new(launch));
     }
 
     pub(super) fn start_queued(&mut self) {

@@ -4,10 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use holdfast_protocol::{Entry, NodeId, QueryLog, Record, codec};
+use holdfast_protocol::{Entry, Heartbeat, NodeId, QueryLog, Record, codec};
 use holdfast_scheduler::Time;
 use holdfast_scheduler::owner::AppendOutcome;
-use holdfast_scheduler::peers::Beat;
 
 use super::network::Endpoint;
 use crate::check;
@@ -39,7 +38,7 @@ pub struct Ledger {
     records: BTreeMap<QueryIndex, Vec<Arc<Record>>>,
     logs: BTreeMap<QueryIndex, QueryLog>,
     live: BTreeSet<QueryIndex>,
-    pub beats: BTreeMap<usize, Beat>,
+    pub beats: BTreeMap<usize, Heartbeat>,
     pub down_until: Time,
     /// Until then it is slow, and often leaves the outcome of a write unknown.
     pub shaky_until: Time,

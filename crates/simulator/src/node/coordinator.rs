@@ -203,7 +203,8 @@ impl World {
             class: shape.class,
             durability: self.settings.durability,
             page_rows: client::PAGE_ROWS,
-            accepted_at_us: now.as_micros() as i64,
+            ledger_time_us: now.as_micros() as i64,
+            ..QueryContext::default()
         });
         let (sql, columns, schema, plan) = Default::default();
         let acceptance = Acceptance { sql, context, engine_version: ENGINE_VERSION, columns, schema, plan };

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use holdfast_protocol::{ENGINE_VERSION, NodeId};
+use holdfast_protocol::{ENGINE_VERSION, Heartbeat, NodeId};
 use holdfast_scheduler::Time;
-use holdfast_scheduler::peers::{Beat, Peers};
+use holdfast_scheduler::peers::Peers;
 
 use super::coordinator::Event;
 use crate::model::network::{Endpoint, Life};
@@ -27,7 +27,7 @@ impl Survey {
 
 #[derive(Debug)]
 pub struct Findings {
-    beats: Vec<Beat>,
+    beats: Vec<Heartbeat>,
     /// The live queries, each with its owner.
     live: Vec<(QueryIndex, NodeId)>,
 }
@@ -42,7 +42,8 @@ impl World {
         let Some(delay) = self.ledger_round_trip(index) else { return };
         let node = &mut self.coordinators[index];
         node.survey.beats += 1;
-        let beat = Beat {
+        let beat = Heartbeat {
+            ledger_time_us: 0,
             id: node.id,
             url: String::new(),
             count: node.survey.beats,

@@ -41,7 +41,7 @@ pub(super) struct ProfileRecorder {
 impl ProfileRecorder {
     pub fn new(log: &QueryLog, now: Time) -> Self {
         Self {
-            accepted: Time::from_micros(log.acceptance.context.accepted_at_us.max(0) as u64).min(now),
+            accepted: Time::from_micros(log.acceptance.context.ledger_time_us.max(0) as u64).min(now),
             base: log.stats,
             waits: Waits::default(),
             waiting: None,

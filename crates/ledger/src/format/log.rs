@@ -1,0 +1,261 @@
+//! The stored forms of a query's records, and of the log that is left when it is retired.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use holdfast_protocol::{self as live, ErrorCode, QueryError};
+use prost::{Message, Oneof};
+
+use super::ids::{AttemptId, Error};
+use super::plan::{Choice, Output, PlanStep};
+use super::profile::QueryStats;
+use super::{Field, Format};
+use crate::LedgerError;
+
+impl Format for live::Record {
+    type Message = Record;
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct Record {
+    #[prost(string, tag = "1")]
+    writer: String,
+    #[prost(message, repeated, tag = "2")]
+    entries: Vec<Entry>,
+}
+
+impl Field<Record> for live::Record {
+    fn store(&self) -> Record {
+        let entries = self.entries.iter().map(|entry| Entry { kind: Some(entry.store()) });
+        Record { writer: self.writer.store(), entries: entries.collect() }
+    }
+
+    /// Skips entries of an unknown kind. Only the version that accepted a query ever runs it.
+    fn load(stored: Record) -> Result<Self, LedgerError> {
+        let known: Vec<Kind> = stored.entries.into_iter().filter_map(|entry| entry.kind).collect();
+        Ok(Self { writer: Field::load(stored.writer)?, entries: Field::load(known)? })
+    }
+}
+
+#[derive(Clone, PartialEq, Message)]
+struct Entry {
+    #[prost(oneof = "Kind", tags = "1, 2, 3, 4, 5, 6, 7, 8")]
+    kind: Option<Kind>,
+}
+
+#[derive(Clone, PartialEq, Oneof)]
+enum Kind {
+    #[prost(message, tag = "1")]
+    Accepted(Acceptance),
+    #[prost(message, tag = "2")]
+    Planned(PlanStep),
+    #[prost(message, tag = "3")]
+    Claimed(Claim),
+    #[prost(message, tag = "4")]
+    Chosen(Choice),
+    #[prost(message, tag = "5")]
+    Saved(Outputs),
+    #[prost(message, tag = "6")]
+    Published(Segments),
+    #[prost(message, tag = "7")]
+    Progress(QueryStats),
+    #[prost(message, tag = "8")]
+    Ended(Ending),
+}
+
+impl Field<Kind> for live::Entry {
+    fn store(&self) -> Kind {
+        match self {
+            Self::Accepted(acceptance) => Kind::Accepted(acceptance.store()),
+            Self::Planned(step) => Kind::Planned(step.store()),
+            Self::Claimed { epoch, serial } => Kind::Claimed(Claim { epoch: epoch.store(), serial: *serial }),
+            Self::Chosen(choice) => Kind::Chosen(choice.store()),
+            Self::Saved(outputs) => Kind::Saved(Outputs { outputs: outputs.store() }),
+            Self::Published(segments) => Kind::Published(Segments { segments: segments.store() }),
+            Self::Progress(stats) => Kind::Progress(stats.store()),
+            Self::Ended(ending) => Kind::Ended(ending.store()),
+        }
+    }
+
+    fn load(stored: Kind) -> Result<Self, LedgerError> {
+        Ok(match stored {
+            Kind::Accepted(acceptance) => Self::Accepted(Field::load(acceptance)?),
+            Kind::Planned(step) => Self::Planned(Field::load(step)?),
+            Kind::Claimed(Claim { epoch, serial }) => Self::Claimed { epoch: Field::load(epoch)?, serial },
+            Kind::Chosen(choice) => Self::Chosen(Field::load(choice)?),
+            Kind::Saved(Outputs { outputs }) => Self::Saved(Field::load(outputs)?),
+            Kind::Published(Segments { segments }) => Self::Published(Field::load(segments)?),
+            Kind::Progress(stats) => Self::Progress(Field::load(stats)?),
+            Kind::Ended(ending) => Self::Ended(Field::load(ending)?),
+        })
+    }
+}
+
+message!(Acceptance for live::Acceptance {
+    sql: String = (string, tag = "1"),
+    context: QueryContext = (message, required, tag = "2"),
+    engine_version: u32 = (uint32, tag = "3"),
+    columns: Vec<Column> = (message, repeated, tag = "4"),
+    schema: Bytes = (bytes = "bytes", tag = "5"),
+    plan: Bytes = (bytes = "bytes", tag = "6"),
+});
+
+message!(QueryContext for live::QueryContext {
+    user: String = (string, tag = "1"),
+    class: u32 = (uint32, tag = "2"),
+    durability: u32 = (uint32, tag = "3"),
+    page_rows: u32 = (uint32, tag = "4"),
+    accepted_at_us: i64 = (int64, tag = "5"),
+    ledger_time_us: i64 = (int64, tag = "6"),
+    catalog: String = (string, tag = "7"),
+    schema: String = (string, tag = "8"),
+    time_zone: String = (string, tag = "9"),
+});
+
+enumeration!(live::Class { Dashboard = 1, Adhoc = 2, } unknown: Adhoc);
+
+enumeration!(live::Durability {
+    Restart = 1,
+    Lineage = 2,
+    Drain = 3,
+    WriteThrough = 4,
+    Adaptive = 5,
+} unknown: Adaptive);
+
+message!(Column for live::Column {
+    name: String = (string, tag = "1"),
+    sql_type: String = (string, tag = "2"),
+});
+
+#[derive(Clone, PartialEq, Message)]
+struct Claim {
+    #[prost(uint32, tag = "1")]
+    epoch: u32,
+    #[prost(uint64, tag = "2")]
+    serial: u64,
+}
+
+#[derive(Clone, PartialEq, Message)]
+struct Outputs {
+    #[prost(message, repeated, tag = "1")]
+    outputs: Vec<Output>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+struct Segments {
+    #[prost(message, repeated, tag = "1")]
+    segments: Vec<Segment>,
+}
+
+message!(Segment for live::Segment {
+    output: AttemptId = (message, required, tag = "1"),
+    pages: u32 = (uint32, tag = "2"),
+    rows: u64 = (uint64, tag = "3"),
+    inline: Option<Bytes> = (bytes = "bytes", optional, tag = "4"),
+});
+
+message!(Ending for live::Ending {
+    outcome: Outcome = (message, required, tag = "1"),
+    stats: QueryStats = (message, required, tag = "2"),
+    elapsed_ms: u64 = (uint64, tag = "3"),
+});
+
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct Outcome {
+    #[prost(oneof = "OutcomeKind", tags = "1, 2, 3")]
+    kind: Option<OutcomeKind>,
+}
+
+#[derive(Clone, PartialEq, Oneof)]
+enum OutcomeKind {
+    #[prost(message, tag = "1")]
+    Complete(()),
+    #[prost(message, tag = "2")]
+    Failed(Error),
+    #[prost(message, tag = "3")]
+    Cancelled(()),
+}
+
+impl Field<Outcome> for live::Outcome {
+    fn store(&self) -> Outcome {
+        let kind = match self {
+            Self::Complete => OutcomeKind::Complete(()),
+            Self::Failed(error) => OutcomeKind::Failed(error.store()),
+            Self::Cancelled => OutcomeKind::Cancelled(()),
+        };
+        Outcome { kind: Some(kind) }
+    }
+
+    fn load(stored: Outcome) -> Result<Self, LedgerError> {
+        Ok(match stored.kind {
+            Some(OutcomeKind::Complete(())) => Self::Complete,
+            Some(OutcomeKind::Failed(error)) => Self::Failed(Field::load(error)?),
+            Some(OutcomeKind::Cancelled(())) => Self::Cancelled,
+            None => Self::Failed(QueryError::new(ErrorCode::Internal, "a later version ended the query")),
+        })
+    }
+}
+
+impl Format for live::QueryLog {
+    type Message = RetiredLog;
+}
+
+/// Has none of what [`crate::shrink`] drops.
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct RetiredLog {
+    #[prost(string, tag = "1")]
+    id: String,
+    #[prost(uint32, tag = "2")]
+    next_position: u32,
+    #[prost(message, required, tag = "3")]
+    acceptance: Acceptance,
+    #[prost(string, tag = "4")]
+    owner: String,
+    #[prost(uint32, tag = "5")]
+    epoch: u32,
+    #[prost(message, repeated, tag = "6")]
+    segments: Vec<Segment>,
+    #[prost(message, optional, tag = "7")]
+    ending: Option<Ending>,
+    #[prost(bool, tag = "8")]
+    has_gap: bool,
+}
+
+impl Field<RetiredLog> for live::QueryLog {
+    fn store(&self) -> RetiredLog {
+        RetiredLog {
+            id: self.id.store(),
+            next_position: self.next_position,
+            acceptance: self.acceptance.store(),
+            owner: self.owner.store(),
+            epoch: self.epoch.store(),
+            segments: self.segments.iter().map(|(_, segment)| segment.store()).collect(),
+            ending: self.ending.store(),
+            has_gap: self.has_gap,
+        }
+    }
+
+    fn load(stored: RetiredLog) -> Result<Self, LedgerError> {
+        let segments: Vec<live::Segment> = Field::load(stored.segments)?;
+        let numbered = segments.into_iter().scan(0, |next: &mut u64, segment| {
+            let first = *next;
+            *next += u64::from(segment.pages);
+            Some((first, segment))
+        });
+        let ending: Option<live::Ending> = Field::load(stored.ending)?;
+        Ok(Self {
+            id: Field::load(stored.id)?,
+            next_position: stored.next_position,
+            acceptance: Field::load(stored.acceptance)?,
+            owner: Field::load(stored.owner)?,
+            epoch: Field::load(stored.epoch)?,
+            steps: Vec::new(),
+            choices: BTreeMap::new(),
+            saved: Vec::new(),
+            segments: numbered.collect(),
+            stats: ending.as_ref().map(|ending| ending.stats).unwrap_or_default(),
+            ending,
+            has_gap: stored.has_gap,
+        })
+    }
+}

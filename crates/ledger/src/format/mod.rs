@@ -1,0 +1,51 @@
+//! The bytes in the ledger, which every later version must be able to read.
+//!
+//! A value is one byte that names the format, and then a Protocol Buffers message. The messages are types of their
+//! own, apart from those in memory, so that a change to the one cannot change the other unnoticed.
+//!
+//! To add a field, give it the next free tag and a line in `message!`, and add a sample beside the old ones in
+//! `samples.txt`. A reader skips what it does not know, and takes what is absent for zero or empty, so that must
+//! mean "as before". Never reuse a tag or a number of `enumeration!`, and never change a field's type.
+
+#[macro_use]
+mod mapping;
+
+mod ids;
+mod log;
+mod plan;
+mod profile;
+#[cfg(test)]
+mod tests;
+mod values;
+
+use bytes::Bytes;
+use prost::Message;
+
+use self::mapping::Field;
+use crate::LedgerError;
+
+/// Above the first byte of any value of Holdfast 0.1, which had no such mark.
+const FORMAT: u8 = 0xf2;
+const HIGHEST_FIRST_BYTE_OF_0_1: u8 = 64;
+
+/// What can be a whole value in the ledger.
+pub(crate) trait Format: Field<Self::Message> {
+    type Message: Message + Default;
+}
+
+pub(crate) fn encode<T: Format>(value: &T) -> Bytes {
+    let message = value.store();
+    let mut bytes = Vec::with_capacity(1 + message.encoded_len());
+    bytes.push(FORMAT);
+    message.encode(&mut bytes).expect("a vector has room");
+    bytes.into()
+}
+
+pub(crate) fn decode<T: Format>(bytes: &[u8]) -> Result<T, LedgerError> {
+    match bytes.split_first() {
+        // From a slice, so that a small field does not keep the whole of a large value in memory.
+        Some((&FORMAT, message)) => T::load(T::Message::decode(message)?),
+        Some((..=HIGHEST_FIRST_BYTE_OF_0_1, _)) => Err(LedgerError::OldFormat),
+        _ => Err(LedgerError::Damaged("it is empty, or in an unknown format".into())),
+    }
+}

@@ -1,0 +1,102 @@
+//! The stored forms of stages and their outputs.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use holdfast_protocol as live;
+use prost::Message;
+
+use super::Field;
+use super::ids::{Attempt, AttemptId};
+use crate::LedgerError;
+
+message!(PlanStep for live::PlanStep {
+    stages: Vec<Stage> = (message, repeated, tag = "1"),
+    open: Vec<u32> = (uint32, repeated, tag = "2"),
+    awaited: Vec<u32> = (uint32, repeated, tag = "3"),
+    progress: Bytes = (bytes = "bytes", tag = "4"),
+});
+
+message!(Stage for live::Stage {
+    id: u32 = (uint32, tag = "1"),
+    label: String = (string, tag = "2"),
+    body: Bytes = (bytes = "bytes", tag = "3"),
+    inputs: Vec<u32> = (uint32, repeated, tag = "4"),
+    tasks: Vec<Task> = (message, repeated, tag = "5"),
+    repeatability: u32 = (uint32, tag = "6"),
+    sink: Sink = (message, required, tag = "7"),
+});
+
+enumeration!(live::Repeatability { Exact = 1, Equivalent = 2, Volatile = 3, } unknown: Volatile);
+
+message!(Task for live::Task {
+    splits: Bytes = (bytes = "bytes", tag = "1"),
+    reads: Vec<Read> = (message, repeated, tag = "2"),
+    affinity: Option<u64> = (fixed64, optional, tag = "3"),
+});
+
+message!(Read for live::Read {
+    producers: Span = (message, required, tag = "1"),
+    partitions: Span = (message, required, tag = "2"),
+});
+
+message!(Span for Range<u32> {
+    start: u32 = (uint32, tag = "1"),
+    end: u32 = (uint32, tag = "2"),
+});
+
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct Sink {
+    /// Absent for the result.
+    #[prost(uint32, optional, tag = "1")]
+    partitions: Option<u32>,
+    #[prost(bool, tag = "2")]
+    ordered: bool,
+}
+
+impl Field<Sink> for live::Sink {
+    fn store(&self) -> Sink {
+        match *self {
+            Self::Shuffle { partitions } => Sink { partitions: Some(partitions), ordered: false },
+            Self::Result { ordered } => Sink { partitions: None, ordered },
+        }
+    }
+
+    fn load(Sink { partitions, ordered }: Sink) -> Result<Self, LedgerError> {
+        Ok(partitions.map_or(Self::Result { ordered }, |partitions| Self::Shuffle { partitions }))
+    }
+}
+
+message!(Choice for live::Choice {
+    stage: u32 = (uint32, tag = "1"),
+    basis: u32 = (uint32, tag = "2"),
+    generation: u32 = (uint32, tag = "3"),
+    winners: Vec<Attempt> = (message, repeated, tag = "4"),
+});
+
+message!(Output for live::Output {
+    id: AttemptId = (message, required, tag = "1"),
+    basis: u32 = (uint32, tag = "2"),
+    rows: u64 = (uint64, tag = "3"),
+    bytes: u64 = (uint64, tag = "4"),
+    stored_bytes: u64 = (uint64, tag = "5"),
+    digest: Option<u64> = (fixed64, optional, tag = "6"),
+    partition_bytes: Vec<u64> = (uint64, repeated, tag = "7"),
+    pages: Option<Pages> = (message, optional, tag = "8"),
+    saved: bool = (bool, tag = "9"),
+    metrics: TaskMetrics = (message, required, tag = "10"),
+});
+
+message!(Pages for live::Pages {
+    count: u32 = (uint32, tag = "1"),
+    inline: Option<Bytes> = (bytes = "bytes", optional, tag = "2"),
+});
+
+message!(TaskMetrics for live::TaskMetrics {
+    run_us: u64 = (uint64, tag = "1"),
+    cpu_us: u64 = (uint64, tag = "2"),
+    blocked_us: u64 = (uint64, tag = "3"),
+    scanned_bytes: u64 = (uint64, tag = "4"),
+    fetched_bytes: u64 = (uint64, tag = "5"),
+    spilled_bytes: u64 = (uint64, tag = "6"),
+});

@@ -1,0 +1,88 @@
+//! The stored forms of statistics and profiles.
+
+use holdfast_protocol as live;
+
+use super::Format;
+use super::ids::AttemptId;
+use super::plan::TaskMetrics;
+
+impl Format for live::Profile {
+    type Message = Profile;
+}
+
+message!(Profile for live::Profile {
+    stats: QueryStats = (message, required, tag = "1"),
+    waits: Waits = (message, required, tag = "2"),
+    stages: Vec<StageProfile> = (message, repeated, tag = "3"),
+    attempts: Vec<AttemptSpan> = (message, repeated, tag = "4"),
+    marks: Vec<Mark> = (message, repeated, tag = "5"),
+});
+
+message!(QueryStats for live::QueryStats {
+    tasks: u64 = (uint64, tag = "1"),
+    tasks_finished: u64 = (uint64, tag = "2"),
+    tasks_rerun: u64 = (uint64, tag = "3"),
+    takeovers: u32 = (uint32, tag = "4"),
+    wasted_ms: u64 = (uint64, tag = "5"),
+    cpu_ms: u64 = (uint64, tag = "6"),
+    scanned_bytes: u64 = (uint64, tag = "7"),
+    shuffled_bytes: u64 = (uint64, tag = "8"),
+});
+
+message!(Waits for live::Waits {
+    admission_ms: u64 = (uint64, tag = "1"),
+    slots_ms: u64 = (uint64, tag = "2"),
+    planning_ms: u64 = (uint64, tag = "3"),
+    ledger_ms: u64 = (uint64, tag = "4"),
+    takeover_ms: u64 = (uint64, tag = "5"),
+});
+
+message!(StageProfile for live::StageProfile {
+    id: u32 = (uint32, tag = "1"),
+    label: String = (string, tag = "2"),
+    inputs: Vec<u32> = (uint32, repeated, tag = "3"),
+    repeatability: u32 = (uint32, tag = "4"),
+    tasks: u32 = (uint32, tag = "5"),
+    tasks_finished: u32 = (uint32, tag = "6"),
+    tasks_rerun: u32 = (uint32, tag = "7"),
+    rows: u64 = (uint64, tag = "8"),
+    bytes: u64 = (uint64, tag = "9"),
+    metrics: TaskMetrics = (message, required, tag = "10"),
+    slowest_task_us: u64 = (uint64, tag = "11"),
+    started_ms: Option<u64> = (uint64, optional, tag = "12"),
+    finished_ms: Option<u64> = (uint64, optional, tag = "13"),
+});
+
+message!(AttemptSpan for live::AttemptSpan {
+    id: AttemptId = (message, required, tag = "1"),
+    worker: String = (string, tag = "2"),
+    rerun: bool = (bool, tag = "3"),
+    started_ms: u64 = (uint64, tag = "4"),
+    ended_ms: u64 = (uint64, tag = "5"),
+    end: u32 = (uint32, tag = "6"),
+});
+
+enumeration!(live::AttemptEnd {
+    Running = 1,
+    Won = 2,
+    Discarded = 3,
+    Returned = 4,
+    Failed = 5,
+    Lost = 6,
+} unknown: Discarded);
+
+message!(Mark for live::Mark {
+    at_ms: u64 = (uint64, tag = "1"),
+    kind: u32 = (uint32, tag = "2"),
+    node: Option<String> = (string, optional, tag = "3"),
+});
+
+enumeration!(live::MarkKind {
+    Notice = 1,
+    Drained = 2,
+    Suspected = 3,
+    Lost = 4,
+    Rollback = 5,
+    Restart = 6,
+    Takeover = 7,
+} unknown: Suspected);

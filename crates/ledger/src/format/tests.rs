@@ -1,0 +1,219 @@
+//! Bytes that were once written must read the same for ever.
+//!
+//! `samples.txt` holds one value of each kind, as this format first wrote it. Lines are added to it, never changed.
+//! When a type gains a field, its sample below gets that field's zero, and a new sample shows the field in use.
+
+use std::fmt::Debug;
+use std::sync::Arc;
+
+use holdfast_protocol::*;
+
+use super::*;
+use crate::retire::Remains;
+use crate::stored::Stored;
+use crate::{Digest, shrink};
+
+#[track_caller]
+fn check<T: Format + PartialEq + Debug>(name: &str, value: T) {
+    let written = encode(&value);
+    assert_eq!(decode::<T>(&written).unwrap(), value, "{name} does not survive being written and read");
+    let line = include_str!("samples.txt").lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' '));
+    let Some(line) = line else { panic!("add this line to samples.txt:\n{name} {}", hex::encode(written)) };
+    let committed = hex::decode(line).unwrap();
+    assert_eq!(decode::<T>(&committed).unwrap(), value, "old bytes of {name} now read otherwise");
+    let from_a_later_version = [&committed[..], &unknown_field()].concat();
+    assert_eq!(decode::<T>(&from_a_later_version).unwrap(), value);
+}
+
+fn unknown_field() -> Vec<u8> {
+    let mut bytes = Vec::new();
+    prost::encoding::string::encode(999, &"new".to_owned(), &mut bytes);
+    bytes
+}
+
+fn node() -> NodeId {
+    NodeId::new(Role::Coordinator, 0x3f2a)
+}
+
+fn record(entry: Entry) -> Record {
+    Record { writer: node(), entries: vec![entry] }
+}
+
+fn attempt() -> AttemptId {
+    AttemptId { task: TaskId { stage: StageId(1), index: 2 }, attempt: Attempt { epoch: Epoch(3), number: 4 } }
+}
+
+fn stats() -> QueryStats {
+    QueryStats {
+        tasks: 1,
+        tasks_finished: 2,
+        tasks_rerun: 3,
+        takeovers: 4,
+        wasted_ms: 5,
+        cpu_ms: 6,
+        scanned_bytes: 7,
+        shuffled_bytes: 8,
+    }
+}
+
+fn metrics() -> TaskMetrics {
+    TaskMetrics { run_us: 1, cpu_us: 2, blocked_us: 3, scanned_bytes: 4, fetched_bytes: 5, spilled_bytes: 6 }
+}
+
+fn accepted() -> Record {
+    let context = QueryContext {
+        user: "ada".into(),
+        class: Class::Dashboard,
+        durability: Durability::WriteThrough,
+        page_rows: 10,
+        accepted_at_us: 1_800_000_000_000_000,
+        ledger_time_us: 77,
+        catalog: "lake".into(),
+        schema: "sales".into(),
+        time_zone: "Asia/Kolkata".into(),
+    };
+    record(Entry::Accepted(Arc::new(Acceptance {
+        sql: "SELECT 1".into(),
+        context: context.into(),
+        engine_version: 9,
+        columns: vec![Column { name: "n".into(), sql_type: "bigint".into() }],
+        schema: "schema".into(),
+        plan: "plan".into(),
+    })))
+}
+
+fn published() -> Record {
+    let segment = |pages, inline| Segment { output: attempt(), pages, rows: 15, inline };
+    record(Entry::Published(vec![segment(2, None), segment(0, None), segment(1, Some("rows".into()))]))
+}
+
+fn ended(outcome: Outcome) -> Record {
+    record(Entry::Ended(Ending { outcome, stats: stats(), elapsed_ms: 12 }))
+}
+
+fn failed(code: ErrorCode) -> Record {
+    ended(Outcome::Failed(QueryError::new(code, "why")))
+}
+
+#[test]
+fn records_read_as_they_were_written() {
+    let reads = vec![Read { producers: 1..2, partitions: 3..4 }];
+    let stage = |repeatability, sink| {
+        let tasks = vec![Task { splits: "splits".into(), reads: reads.clone(), affinity: Some(5) }, Task::default()];
+        let (id, label, body, inputs) = (StageId(6), "scan".into(), "body".into(), vec![StageId(7)]);
+        Arc::new(Stage { id, label, body, inputs, tasks, repeatability, sink })
+    };
+    let stages = vec![
+        stage(Repeatability::Exact, Sink::Shuffle { partitions: 8 }),
+        stage(Repeatability::Equivalent, Sink::Result { ordered: false }),
+        stage(Repeatability::Volatile, Sink::Result { ordered: true }),
+    ];
+    let step = PlanStep { stages, open: vec![StageId(1)], awaited: vec![StageId(2)], progress: "progress".into() };
+    let winners = vec![attempt().attempt];
+    let choice = Choice { stage: StageId(1), basis: Generation(2), generation: Generation(3), winners };
+    let output = Output {
+        id: attempt(),
+        basis: Generation(1),
+        rows: 2,
+        bytes: 3,
+        stored_bytes: 4,
+        digest: Some(5),
+        partition_bytes: vec![6, 7],
+        pages: Some(Pages { count: 8, inline: Some("rows".into()) }),
+        saved: true,
+        metrics: metrics(),
+    };
+    check("accepted", accepted());
+    check("planned", record(Entry::Planned(step.into())));
+    check("claimed", record(Entry::Claimed { epoch: Epoch(2), serial: 3 }));
+    check("chosen", record(Entry::Chosen(choice)));
+    check("saved", record(Entry::Saved(vec![output])));
+    check("published", published());
+    check("progress", record(Entry::Progress(stats())));
+    check("complete", ended(Outcome::Complete));
+    check("failed", failed(ErrorCode::SnapshotGone));
+    check("cancelled", ended(Outcome::Cancelled));
+}
+
+#[test]
+fn what_is_left_of_an_ended_query_reads_as_it_was_written() {
+    let mut log = QueryLog::new("q".parse().unwrap(), &accepted()).unwrap();
+    log.apply(&published());
+    log.apply(&failed(ErrorCode::DivisionByZero));
+    let (inline, object) = (Stored::Inline("packed".into()), Stored::Object { checksum: [7; 32], outline: "o".into() });
+    check("retired-log", QueryLog { has_gap: true, ..shrink(&log) });
+    check("digest", Digest::of(&log));
+    check("inline", inline.clone());
+    check("object", object.clone());
+    check("retired", Remains::Retired { log: inline, profile: Some(object) });
+    check("tombstone", Remains::Tombstone { user: String::new() });
+    check("grave", vec![log.id, "r".parse().unwrap()]);
+}
+
+#[test]
+fn a_profile_reads_as_it_was_written() {
+    let stage = StageProfile {
+        id: StageId(1),
+        label: "scan".into(),
+        inputs: vec![StageId(2)],
+        repeatability: Repeatability::Exact,
+        tasks: 3,
+        tasks_finished: 4,
+        tasks_rerun: 5,
+        rows: 6,
+        bytes: 7,
+        metrics: metrics(),
+        slowest_task_us: 8,
+        started_ms: Some(0),
+        finished_ms: Some(9),
+    };
+    let span = |end| AttemptSpan { id: attempt(), worker: node(), rerun: true, started_ms: 1, ended_ms: 2, end };
+    let attempts = {
+        use AttemptEnd::*;
+        [Running, Won, Discarded, Returned, Failed, Lost].map(span).into()
+    };
+    let marks = {
+        use MarkKind::*;
+        let mark = |kind| Mark { at_ms: 1, kind, node: Some(node()) };
+        [Notice, Drained, Suspected, Lost, Rollback, Restart, Takeover].map(mark).into()
+    };
+    let waits = Waits { admission_ms: 1, slots_ms: 2, planning_ms: 3, ledger_ms: 4, takeover_ms: 5 };
+    check("profile", Profile { stats: stats(), waits, stages: vec![stage], attempts, marks });
+}
+
+#[test]
+fn hints_read_as_they_were_written() {
+    let (id, url) = (node(), "http://c".into());
+    let heartbeat = Heartbeat {
+        id,
+        url,
+        count: 1,
+        engine_version: 2,
+        stable: true,
+        draining: false,
+        workers: 3,
+        ledger_time_us: 4,
+    };
+    check("heartbeat", heartbeat);
+    check("owner", node());
+}
+
+#[test]
+fn an_entry_or_an_error_code_of_a_later_version_is_no_obstacle() {
+    let mut bytes = encode(&published()).to_vec();
+    prost::encoding::bytes::encode(2, &unknown_field(), &mut bytes);
+    assert_eq!(decode::<Record>(&bytes).unwrap(), published());
+
+    for (code, nearest) in [(ErrorCode::DiskFull, ErrorCode::Internal), (ErrorCode::Expired, ErrorCode::InvalidQuery)] {
+        let mut bytes = encode(&failed(code)).to_vec();
+        let name = bytes.windows(code.name().len()).position(|window| window == code.name().as_bytes()).unwrap();
+        bytes[name] = b'Z';
+        assert_eq!(decode::<Record>(&bytes).unwrap(), failed(nearest));
+    }
+}
+
+#[test]
+fn a_value_of_the_first_release_is_refused_by_name() {
+    let tombstone = Bytes::from_static(b"\x01\x03ada");
+    assert!(decode::<Remains>(&tombstone).unwrap_err().to_string().contains("written by Holdfast 0.1"));
+}

@@ -1,0 +1,74 @@
+//! What stays in the ledger itself of a value that is moved to the store.
+//!
+//! The store may lose an object. The outline then still says whose query it is, who owns it, how many pages it has
+//! published and whether it has ended, which is enough to show it, to cancel it, to fail it and to let it expire.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use holdfast_protocol::{Acceptance, Entry, Profile, QueryLog, Record, Segment};
+use sha2::{Digest, Sha256};
+
+use crate::shrink;
+
+const KEPT_SQL_BYTES: usize = 240;
+
+pub(crate) trait Outline {
+    /// A stand-in whose size does not depend on the query's text, plan or result.
+    fn outline(&self) -> Self;
+}
+
+/// The SQL as an outline has it: its start, and enough to tell it from any other text.
+pub fn abridge(sql: &str) -> String {
+    if sql.len() <= KEPT_SQL_BYTES {
+        return sql.into();
+    }
+    let start = &sql[..sql.floor_char_boundary(KEPT_SQL_BYTES)];
+    format!("{start}... -- SHA-256 {}", hex::encode(Sha256::digest(sql)))
+}
+
+impl Outline for Acceptance {
+    fn outline(&self) -> Self {
+        let (sql, context) = (abridge(&self.sql), self.context.clone());
+        Self { sql, context, columns: Vec::new(), schema: Bytes::new(), plan: Bytes::new(), ..*self }
+    }
+}
+
+impl Outline for Record {
+    fn outline(&self) -> Self {
+        let entries = self.entries.iter().filter_map(|entry| match entry {
+            Entry::Accepted(acceptance) => Some(Entry::Accepted(Arc::new(acceptance.outline()))),
+            Entry::Published(segments) => Some(Entry::Published(total(segments).into_iter().collect())),
+            Entry::Claimed { .. } | Entry::Progress(_) | Entry::Ended(_) => Some(entry.clone()),
+            _ => None,
+        });
+        Self { writer: self.writer, entries: entries.collect() }
+    }
+}
+
+impl Outline for QueryLog {
+    fn outline(&self) -> Self {
+        Self {
+            acceptance: Arc::new(self.acceptance.outline()),
+            segments: total(self.segments.iter().map(|(_, segment)| segment)).map(|all| (0, all)).into_iter().collect(),
+            has_gap: true,
+            ..shrink(self)
+        }
+    }
+}
+
+impl Outline for Profile {
+    fn outline(&self) -> Self {
+        Self { stats: self.stats, ..Self::default() }
+    }
+}
+
+/// Good for counting only.
+fn total<'a>(segments: impl IntoIterator<Item = &'a Segment>) -> Option<Segment> {
+    let counts = segments.into_iter().map(|segment| Segment { inline: None, ..*segment });
+    counts.reduce(|all, next| Segment {
+        pages: all.pages.saturating_add(next.pages),
+        rows: all.rows + next.rows,
+        ..all
+    })
+}

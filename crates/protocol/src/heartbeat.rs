@@ -1,0 +1,18 @@
+//! A coordinator's sign of life, which it rewrites in the ledger twice a second.
+
+use crate::NodeId;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Heartbeat {
+    pub id: NodeId,
+    pub url: String,
+    /// Higher in each heartbeat.
+    pub count: u64,
+    pub engine_version: u32,
+    pub stable: bool,
+    pub draining: bool,
+    /// How many workers it could give tasks to.
+    pub workers: u32,
+    /// The writer's reading of the ledger's clock.
+    pub ledger_time_us: i64,
+}
