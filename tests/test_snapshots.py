@@ -82,7 +82,7 @@ def test_a_store_that_is_down_is_reported_as_such(folder, new_cluster, proxy):
 def warehouse(s3, new_cluster, services, proxy, history):
     catalog, url, env = rest_catalog(s3)
     options = services | {"env": services["env"] | env}
-    cluster = new_cluster(url, **options, worker_env=proxy.env, coordinator=DISTRIBUTE)
+    cluster = new_cluster(f"{url}&namespace={NAMESPACE}", **options, worker_env=proxy.env, coordinator=DISTRIBUTE)
     return catalog, cluster.start().client(history=history)
 
 
@@ -105,16 +105,34 @@ def test_commits_during_a_query_do_not_change_its_answer(warehouse, proxy):
     assert client.query(TOTAL).rows == before
 
 
-def test_the_tables_of_a_rest_catalog_are_found_by_name(warehouse):
+def test_a_name_in_a_rest_catalog_never_leads_to_another_namespace(s3, new_cluster, services):
+    catalog, url, env = rest_catalog(s3)
+    client = new_cluster(url, **services | {"env": services["env"] | env}).start().client()
+    for namespace in ("default", "other"):
+        catalog.create_namespace(namespace)
+    counts = {f"{NAMESPACE}.t": 1, "other.t": 2, "other.single": 3, "default.t": 4}
+    for name, stop in counts.items():
+        catalog.create_table(name, numbers(0, 1).schema).append(numbers(0, stop))
+    listing = "SELECT table_schema, table_name FROM information_schema.tables WHERE table_type = 'BASE TABLE'"
+    assert {".".join(row) for row in client.query(listing).rows} == set(counts)
+    for name, count in (counts | {"t": 4}).items():
+        assert client.query(f"SELECT count(*) FROM {name}").rows == [(count,)]
+    catalog.drop_table("default.t")
+    catalog.drop_table(f"{NAMESPACE}.t")
+    for name in ("t", "single", "missing", "nowhere.t", '"other.t"', '"../other/t"', 'other."%2e%2e"'):
+        with pytest.raises(QueryFailed) as failure:
+            client.query(f"SELECT * FROM {name}")
+        assert failure.value.code == "TABLE_NOT_FOUND", name
+
+
+def test_the_namespace_in_a_catalogs_url_is_the_default_schema_and_the_only_one(warehouse):
     catalog, client = warehouse
     catalog.create_namespace("other")
     for name, stop in {f"{NAMESPACE}.t": 1, "other.t": 2, "other.single": 3}.items():
         catalog.create_table(name, numbers(0, 1).schema).append(numbers(0, stop))
-    listed = {name for row in client.query("SHOW TABLES").rows for name in row}
-    assert {"single", "other.t", f"{NAMESPACE}.t"} <= listed
-    for name, count in {f"{NAMESPACE}.t": 1, "other.t": 2, "single": 3}.items():
-        assert client.query(f"SELECT count(*) FROM {name}").rows == [(count,)]
-    for name in ("t", "missing", "nowhere.t", '"../other/t"', 'other."%2e%2e"'):
+    for name in ("t", "holdfast.default.t", f"{NAMESPACE}.t"):
+        assert client.query(f"SELECT count(*) FROM {name}").rows == [(1,)]
+    for name in ("single", "other.t"):
         with pytest.raises(QueryFailed) as failure:
             client.query(f"SELECT * FROM {name}")
-        assert failure.value.code == "TABLE_NOT_FOUND"
+        assert failure.value.code == "TABLE_NOT_FOUND", name

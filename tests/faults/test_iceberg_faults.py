@@ -44,7 +44,7 @@ def test_the_owner_and_every_worker_die_in_mid_scan(held, query, new_cluster, s3
     catalog, url, env = rest_catalog(s3)
     table, files, answer = write_table(catalog)
     options = services | {"env": services["env"] | env, "coordinator": DISTRIBUTE | {"split_bytes": "2KiB"}}
-    cluster = new_cluster(url, **options, worker_env=proxy.env).start(2, 3)
+    cluster = new_cluster(f"{url}&namespace={NAMESPACE}", **options, worker_env=proxy.env).start(2, 3)
     client = cluster.client(history=history)
     proxy.hold(files[held])
     id = client.submit(QUERIES[query])["id"]

@@ -10,8 +10,10 @@ use holdfast_store::Address;
 use holdfast_tables::error::Result;
 use holdfast_tables::footer::Footers;
 use holdfast_tables::storage::{Storage, parse_address};
+use itertools::Itertools;
 use object_store::path::PathPart;
 
+use crate::DEFAULT_SCHEMA;
 use crate::folder::Folders;
 use crate::iceberg::{Iceberg, RestCatalog};
 use crate::snapshot::{Origin, Snapshot};
@@ -54,10 +56,58 @@ impl Catalog {
         Ok(Self { root, folders, iceberg: Iceberg::new(storage.clone(), footers), storage })
     }
 
-    /// In order.
-    pub async fn table_names(&self) -> Result<Vec<String>> {
+    /// In order. A folder has only [`DEFAULT_SCHEMA`], and a REST catalog has one for each of its namespaces.
+    pub async fn schemas(&self) -> Result<Vec<String>> {
         let mut names = match &self.root {
-            Root::Rest(rest) => rest.table_names().await?,
+            Root::Rest(rest) => rest.schemas().await?,
+            Root::Folder(_) => vec![DEFAULT_SCHEMA.to_owned()],
+        };
+        names.sort();
+        Ok(names)
+    }
+
+    /// In order. A schema that does not exist has none.
+    pub async fn table_names(&self, schema: &str) -> Result<Vec<String>> {
+        Ok(self.list(schema).await?.map(|(_, names)| names).unwrap_or_default())
+    }
+
+    /// The table as it is now: every file and commit that was there before this call is in it. If no schema or table
+    /// has exactly this name, but just one differs from it only in case, that one is meant. No other schema is tried.
+    pub async fn pin(&self, schema: &str, name: &str) -> Result<Option<Arc<dyn TableProvider>>> {
+        let mut pauses = PIN_PAUSES.iter();
+        loop {
+            match (self.find(schema, name).await, pauses.next()) {
+                (Err(error), Some(pause)) if matches!(error.code, ErrorCode::SnapshotGone | ErrorCode::CorruptFile) => {
+                    tokio::time::sleep(*pause).await;
+                }
+                (found, _) => {
+                    let origin =
+                        Box::new(Entry { catalog: self.clone(), schema: schema.to_owned(), name: name.to_owned() });
+                    return Ok(found?.map(|snapshot| Arc::new(Table::new(origin, name, snapshot)) as _));
+                }
+            }
+        }
+    }
+
+    async fn find(&self, schema: &str, name: &str) -> Result<Option<Arc<dyn Snapshot>>> {
+        if let Some(snapshot) = self.snapshot(schema, name, false).await? {
+            return Ok(Some(snapshot));
+        }
+        let Some((schema, names)) = self.list(schema).await? else { return Ok(None) };
+        match meant(name, &names) {
+            Some(name) => self.snapshot(&schema, name, true).await,
+            None => Ok(None),
+        }
+    }
+
+    /// The schema's own spelling of its name, and its tables in order.
+    async fn list(&self, schema: &str) -> Result<Option<(String, Vec<String>)>> {
+        let schemas = self.schemas().await?;
+        // A namespace within another is not listed, but is found by its exact name.
+        let schema = meant(schema, &schemas).unwrap_or(schema);
+        let mut names = match &self.root {
+            Root::Rest(rest) => rest.table_names(schema).await?,
+            Root::Folder(_) if schema != DEFAULT_SCHEMA => return Ok(None),
             Root::Folder(root) => {
                 let folders = self.storage.children(root).await?.common_prefixes;
                 let names = folders.iter().filter_map(|folder| folder.filename());
@@ -65,46 +115,16 @@ impl Catalog {
             }
         };
         names.sort();
-        Ok(names)
-    }
-
-    /// The table as it is now: every file and commit that was there before this call is in it. If no table has exactly
-    /// this name, but just one differs from it only in case, that one is meant.
-    pub async fn pin(&self, name: &str) -> Result<Option<Arc<dyn TableProvider>>> {
-        let mut pauses = PIN_PAUSES.iter();
-        loop {
-            match (self.find(name).await, pauses.next()) {
-                (Err(error), Some(pause)) if matches!(error.code, ErrorCode::SnapshotGone | ErrorCode::CorruptFile) => {
-                    tokio::time::sleep(*pause).await;
-                }
-                (found, _) => {
-                    let origin = Box::new(Entry { catalog: self.clone(), name: name.to_owned() });
-                    return Ok(found?.map(|snapshot| Arc::new(Table::new(origin, name, snapshot)) as _));
-                }
-            }
-        }
-    }
-
-    async fn find(&self, name: &str) -> Result<Option<Arc<dyn Snapshot>>> {
-        if let Some(snapshot) = self.snapshot(name, false).await? {
-            return Ok(Some(snapshot));
-        }
-        let names = self.table_names().await?;
-        let alike: Vec<_> = names.iter().filter(|other| other.to_lowercase() == name.to_lowercase()).collect();
-        match alike.as_slice() {
-            [only] => self.snapshot(only, true).await,
-            _ if names.iter().any(|other| other == name) => self.snapshot(name, true).await,
-            _ => Ok(None),
-        }
+        Ok(Some((schema.to_owned(), names)))
     }
 
     /// An empty listing is an empty table only if its folder is known to exist.
-    async fn snapshot(&self, name: &str, exists: bool) -> Result<Option<Arc<dyn Snapshot>>> {
+    async fn snapshot(&self, schema: &str, name: &str, exists: bool) -> Result<Option<Arc<dyn Snapshot>>> {
         let location = match (&self.root, folder_name(name)) {
-            (Root::Folder(root), Some(name)) => root.at(root.path.clone().join(name)),
-            (Root::Folder(_), None) => return Ok(None),
+            (Root::Folder(root), Some(name)) if schema == DEFAULT_SCHEMA => root.at(root.path.clone().join(name)),
+            (Root::Folder(_), _) => return Ok(None),
             (Root::Rest(rest), _) => {
-                let Some(table) = rest.load_table(name).await? else { return Ok(None) };
+                let Some(table) = rest.load_table(schema, name).await? else { return Ok(None) };
                 return Ok(Some(self.iceberg.pin_loaded(table).await?));
             }
         };
@@ -121,14 +141,21 @@ impl Catalog {
 
 struct Entry {
     catalog: Catalog,
+    schema: String,
     name: String,
 }
 
 #[async_trait]
 impl Origin for Entry {
     async fn is_current(&self, snapshot: &Arc<dyn Snapshot>) -> bool {
-        matches!(self.catalog.find(&self.name).await, Ok(Some(current)) if Arc::ptr_eq(&current, snapshot))
+        matches!(self.catalog.find(&self.schema, &self.name).await, Ok(Some(current)) if Arc::ptr_eq(&current, snapshot))
     }
+}
+
+/// `wanted` itself, or else the only one of `names` that differs from it in nothing but case.
+fn meant<'a>(wanted: &str, names: &'a [String]) -> Option<&'a str> {
+    let alike = names.iter().filter(|name| name.to_lowercase() == wanted.to_lowercase());
+    names.iter().find(|name| *name == wanted).or(alike.exactly_one().ok()).map(String::as_str)
 }
 
 /// A name is one path segment, and no hidden one, so it cannot lead out of the root.

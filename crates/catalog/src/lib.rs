@@ -13,3 +13,6 @@ mod statistics;
 mod table;
 
 pub use catalog::Catalog;
+
+/// Where a bare name is looked for, unless its query names another schema.
+pub const DEFAULT_SCHEMA: &str = "default";

@@ -42,7 +42,7 @@ impl Scope {
                 Some(table) => drop(pinned.insert(name, table)),
                 // The parser cannot tell a table from a table function.
                 None if state.table_functions().contains_key(&*name.table) => {}
-                None => return Err(table_not_found(sql, &name, &tables.table_names().await?)),
+                None => return Err(table_not_found(sql, &name, &tables.table_names(&name.schema).await?)),
             }
         }
         Ok(Self { state, tables: pinned })
@@ -72,10 +72,7 @@ async fn find(
     tables: &dyn Tables,
 ) -> Result<Option<Arc<dyn TableProvider>>, QueryError> {
     match (&*name.catalog, &*name.schema) {
-        (CATALOG, SCHEMA) => tables.pin(&name.table).await,
-        (CATALOG, namespace) if namespace != metadata::INFORMATION_SCHEMA => {
-            tables.pin(&format!("{namespace}.{}", name.table)).await
-        }
+        (CATALOG, schema) if schema != metadata::INFORMATION_SCHEMA => tables.pin(schema, &name.table).await,
         _ => metadata::table(name, tables).await,
     }
 }

@@ -1,9 +1,8 @@
 //! The read-only part of Iceberg's REST catalog protocol.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
-use futures::future::try_join_all;
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_tables::error::{Result, internal, unsupported};
 use reqwest::{Client, RequestBuilder, StatusCode};
@@ -12,6 +11,8 @@ use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
 use tokio::sync::{Mutex, OnceCell};
 use url::Url;
+
+use crate::DEFAULT_SCHEMA;
 
 /// A bearer token.
 const TOKEN_VARIABLE: &str = "ICEBERG_TOKEN";
@@ -50,7 +51,6 @@ struct Page<T> {
 
 #[derive(Deserialize)]
 struct Identifier {
-    namespace: Namespace,
     name: String,
 }
 
@@ -64,7 +64,7 @@ pub struct RestCatalog {
     client: Client,
     base: Url,
     warehouse: Option<String>,
-    /// If set, its tables are the only ones.
+    /// If set, it is the default schema, and its tables are the only ones.
     namespace: Option<Namespace>,
     prefix: OnceCell<Vec<String>>,
     /// With the time at which to renew it.
@@ -92,47 +92,32 @@ impl RestCatalog {
         Ok(Self { client, base, warehouse, namespace, prefix: OnceCell::new(), grant: Mutex::new(None) })
     }
 
-    /// A table goes by its bare name unless another has the same, and then by `namespace.name`.
-    pub async fn table_names(&self) -> Result<Vec<String>> {
-        let tables = self.tables().await?;
-        let mut seen = HashSet::new();
-        let shared: HashSet<_> = tables.iter().map(|table| &table.name).filter(|name| !seen.insert(*name)).collect();
-        let name = |table: &Identifier| match shared.contains(&table.name) {
-            true => format!("{}.{}", table.namespace.join("."), table.name),
-            false => table.name.clone(),
-        };
-        Ok(tables.iter().map(name).collect())
-    }
-
-    pub async fn load_table(&self, name: &str) -> Result<Option<LoadedTable>> {
-        let (namespace, name) = match (name.rsplit_once('.'), &self.namespace) {
-            (Some((namespace, name)), _) => (levels(namespace), name),
-            (None, Some(namespace)) => (namespace.clone(), name),
-            (None, None) => {
-                let mut found = self.tables().await?.into_iter().filter(|table| table.name == name);
-                let (Some(only), None) = (found.next(), found.next()) else { return Ok(None) };
-                (only.namespace, name)
-            }
-        };
-        // A server may decode a name and use it as a path.
-        let plain =
-            |part: &str| !part.is_empty() && !part.contains(['/', '\\', '%']) && !part.contains(char::is_control);
-        let allowed = self.namespace.as_ref().is_none_or(|only| *only == namespace);
-        if !(allowed && plain(name) && namespace.iter().all(|level| plain(level))) {
-            return Ok(None);
+    pub async fn schemas(&self) -> Result<Vec<String>> {
+        if self.namespace.is_some() {
+            return Ok(vec![DEFAULT_SCHEMA.to_owned()]);
         }
-        let url = self.route(&["namespaces", &namespace.join(LEVEL_SEPARATOR), "tables", name]).await?;
-        self.get(url, &[]).await
+        Ok(self.list::<Namespace>(&["namespaces"]).await?.iter().map(|levels| levels.join(".")).collect())
     }
 
-    async fn tables(&self) -> Result<Vec<Identifier>> {
-        let namespaces = match &self.namespace {
-            Some(only) => vec![only.clone()],
-            None => self.list(&["namespaces"]).await?,
+    pub async fn table_names(&self, schema: &str) -> Result<Vec<String>> {
+        let Some(namespace) = self.namespace_of(schema) else { return Ok(Vec::new()) };
+        let tables: Vec<Identifier> = self.list(&["namespaces", &namespace, "tables"]).await?;
+        Ok(tables.into_iter().map(|table| table.name).collect())
+    }
+
+    pub async fn load_table(&self, schema: &str, name: &str) -> Result<Option<LoadedTable>> {
+        let Some(namespace) = self.namespace_of(schema).filter(|_| is_plain(name)) else { return Ok(None) };
+        self.get(self.route(&["namespaces", &namespace, "tables", name]).await?, &[]).await
+    }
+
+    /// As a segment of a path. It depends on the two names alone, never on which tables exist.
+    fn namespace_of(&self, schema: &str) -> Option<String> {
+        let namespace = match &self.namespace {
+            Some(only) if schema == DEFAULT_SCHEMA || *only == levels(schema) => only.clone(),
+            Some(_) => return None,
+            None => levels(schema),
         };
-        let list =
-            async |namespace: &Namespace| self.list(&["namespaces", &namespace.join(LEVEL_SEPARATOR), "tables"]).await;
-        Ok(try_join_all(namespaces.iter().map(list)).await?.into_iter().flatten().collect())
+        namespace.iter().all(|level| is_plain(level)).then(|| namespace.join(LEVEL_SEPARATOR))
     }
 
     async fn list<T: DeserializeOwned>(&self, segments: &[&str]) -> Result<Vec<T>> {
@@ -206,6 +191,11 @@ impl RestCatalog {
         }
         Ok(grant.as_ref().map(|(token, _)| token.clone()))
     }
+}
+
+/// A server may decode a name and use it as a path.
+fn is_plain(name: &str) -> bool {
+    !matches!(name, "" | "." | "..") && !name.contains(['/', '\\', '%']) && !name.contains(char::is_control)
 }
 
 fn levels(namespace: &str) -> Namespace {

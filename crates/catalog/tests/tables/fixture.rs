@@ -54,7 +54,7 @@ impl Fixture {
     /// Pins the table `t` and plans a query over it.
     pub async fn plan(&self, query: &str) -> Result<Arc<dyn ExecutionPlan>, QueryError> {
         self.context.deregister_table("t").unwrap();
-        self.context.register_table("t", self.catalog.pin("t").await?.unwrap()).unwrap();
+        self.context.register_table("t", self.catalog.pin("default", "t").await?.unwrap()).unwrap();
         self.context.sql(query).await.unwrap().create_physical_plan().await.map_err(typed)
     }
 

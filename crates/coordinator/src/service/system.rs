@@ -25,12 +25,16 @@ pub struct VisibleTables<'a> {
 
 #[async_trait]
 impl Tables for VisibleTables<'_> {
-    async fn table_names(&self) -> Result<Vec<String>, QueryError> {
-        self.service.catalog.table_names().await
+    async fn schemas(&self) -> Result<Vec<String>, QueryError> {
+        self.service.catalog.schemas().await
     }
 
-    async fn pin(&self, name: &str) -> Result<Option<Arc<dyn TableProvider>>, QueryError> {
-        self.service.catalog.pin(name).await
+    async fn table_names(&self, schema: &str) -> Result<Vec<String>, QueryError> {
+        self.service.catalog.table_names(schema).await
+    }
+
+    async fn pin(&self, schema: &str, name: &str) -> Result<Option<Arc<dyn TableProvider>>, QueryError> {
+        self.service.catalog.pin(schema, name).await
     }
 
     async fn runtime_table(&self, name: &str) -> Result<Option<RecordBatch>, QueryError> {

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use holdfast_catalog::Catalog;
+use holdfast_catalog::{Catalog, DEFAULT_SCHEMA};
 use holdfast_net::ErrorBody;
+use holdfast_protocol::QueryError;
 use holdfast_protocol::Role;
 use itertools::Itertools;
 use serde::Deserialize;
@@ -44,7 +45,7 @@ pub async fn greet(url: String, tables: String, client: reqwest::Client) {
 }
 
 async fn describe_tables(tables: &str) -> String {
-    match async { Catalog::open(tables)?.table_names().await }.await {
+    match table_names(tables).await {
         Ok(names) if names.is_empty() => {
             format!("none yet. A table is a folder of Parquet files, such as {tables}/NAME/part-1.parquet")
         }
@@ -52,6 +53,16 @@ async fn describe_tables(tables: &str) -> String {
         Ok(names) => format!("{} and {} more", names.iter().take(TABLES_NAMED).join(", "), names.len() - TABLES_NAMED),
         Err(error) => format!("cannot be listed; check --tables and the AWS_* variables: {}", error.message),
     }
+}
+
+/// Each as a query would name it.
+async fn table_names(tables: &str) -> Result<Vec<String>, QueryError> {
+    let (catalog, mut names) = (Catalog::open(tables)?, Vec::new());
+    for schema in catalog.schemas().await? {
+        let qualified = |name| if schema == DEFAULT_SCHEMA { name } else { format!("{schema}.{name}") };
+        names.extend(catalog.table_names(&schema).await?.into_iter().map(qualified));
+    }
+    Ok(names)
 }
 
 /// With `--users` it cannot ask, and finds none.

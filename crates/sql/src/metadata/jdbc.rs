@@ -4,8 +4,8 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::DataType;
 use holdfast_protocol::QueryError;
 
-use super::{INFORMATION_SCHEMA, Rows, SYSTEM_CATALOG, TableColumn, all_columns, yes_or_no};
-use crate::{CATALOG, SCHEMA, Tables, type_name};
+use super::{Rows, SYSTEM_CATALOG, TableColumn, all_columns, all_schemas, all_tables, yes_or_no};
+use crate::{CATALOG, Tables, type_name};
 
 /// Each type's name, and its number in `java.sql.Types`.
 const TYPES: [(&str, i64); 14] = [
@@ -54,15 +54,15 @@ const JAVA_OBJECT: i64 = 2000;
 pub async fn rows(table: &str, tables: &dyn Tables) -> Result<Option<RecordBatch>, QueryError> {
     Ok(Some(match table {
         "catalogs" => Rows::of(&[CATALOG, SYSTEM_CATALOG]).text("table_cat", |name| name).finish(),
-        "schemas" => Rows::of(&[SCHEMA, INFORMATION_SCHEMA])
+        "schemas" => Rows::of(&all_schemas(tables).await?)
             .text("table_schem", |name| name)
             .text("table_catalog", |_| CATALOG)
             .finish(),
         "table_types" => Rows::of(&["TABLE"]).text("table_type", |name| name).finish(),
-        "tables" => Rows::of(&tables.table_names().await?)
+        "tables" => Rows::of(&all_tables(tables).await?)
             .text("table_cat", |_| CATALOG)
-            .text("table_schem", |_| SCHEMA)
-            .text("table_name", |name| name)
+            .text("table_schem", |(schema, _)| schema)
+            .text("table_name", |(_, name)| name)
             .text("table_type", |_| "TABLE")
             .blank(&["remarks", "type_cat", "type_schem", "type_name", "self_referencing_col_name", "ref_generation"])
             .finish(),
@@ -82,7 +82,7 @@ fn columns(columns: &[TableColumn]) -> RecordBatch {
     };
     Rows::of(columns)
         .text("table_cat", |_| CATALOG)
-        .text("table_schem", |_| SCHEMA)
+        .text("table_schem", |column| &column.schema)
         .text("table_name", |column| &column.table)
         .text("column_name", |column| column.field.name())
         .number("data_type", |column| Some(type_number(column.field.data_type())))

@@ -55,7 +55,22 @@ fn yes_or_no(answer: bool) -> &'static str {
     if answer { "YES" } else { "NO" }
 }
 
+/// With the one that describes the others.
+async fn all_schemas(tables: &dyn Tables) -> Result<Vec<String>, QueryError> {
+    Ok(tables.schemas().await?.into_iter().chain([INFORMATION_SCHEMA.to_owned()]).collect())
+}
+
+/// Each with its schema first.
+async fn all_tables(tables: &dyn Tables) -> Result<Vec<(String, String)>, QueryError> {
+    let mut all = Vec::new();
+    for schema in tables.schemas().await? {
+        all.extend(tables.table_names(&schema).await?.into_iter().map(|name| (schema.clone(), name)));
+    }
+    Ok(all)
+}
+
 struct TableColumn {
+    schema: String,
     table: String,
     /// Counts from 1.
     position: i64,
@@ -64,16 +79,24 @@ struct TableColumn {
 
 /// Leaves out tables that can never be read, so that one corrupt table does not hide the others.
 async fn all_columns(tables: &dyn Tables) -> Result<Vec<TableColumn>, QueryError> {
-    let pins = tables.table_names().await?.into_iter().map(|name| async move { (tables.pin(&name).await, name) });
+    let pins = all_tables(tables)
+        .await?
+        .into_iter()
+        .map(|(schema, name)| async move { (tables.pin(&schema, &name).await, schema, name) });
     let mut columns = Vec::new();
-    for (pinned, table) in stream::iter(pins).buffered(CONCURRENT_PINS).collect::<Vec<_>>().await {
-        let schema = match pinned {
+    for (pinned, schema, table) in stream::iter(pins).buffered(CONCURRENT_PINS).collect::<Vec<_>>().await {
+        let stored = match pinned {
             Ok(Some(provider)) => provider.schema(),
             Err(error) if error.code.retryable() => return Err(error),
             Ok(None) | Err(_) => continue,
         };
-        let fields = schema.fields().iter().cloned().zip(1..);
-        columns.extend(fields.map(|(field, position)| TableColumn { table: table.clone(), position, field }));
+        let fields = stored.fields().iter().cloned().zip(1..);
+        columns.extend(fields.map(|(field, position)| TableColumn {
+            schema: schema.clone(),
+            table: table.clone(),
+            position,
+            field,
+        }));
     }
     Ok(columns)
 }
