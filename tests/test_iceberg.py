@@ -138,6 +138,18 @@ def test_a_partition_keeps_its_values_whatever_its_name(lake, name, kind, values
     assert lake.ids(table, f'"{name}" IS NOT NULL') == [0, 1]
 
 
+def test_version_1_keeps_a_dropped_partition_field_and_is_read_all_the_same(lake):
+    table = lake.create(numbered([], region=pa.array([], pa.string())).schema, **{"format-version": "1"})
+    table.update_spec().add_identity("region").add_field("id", transforms.TruncateTransform(2), "pair").commit()
+    table.append(numbered([0, 2], region=["a", "b"]))
+    table.update_spec().remove_field("region").commit()
+    table.append(numbered([4, 6], region=["a", "b"]))
+    assert lake.ids(table) == [0, 2, 4, 6]
+    assert lake.ids(table, "region = 'a'") == [0, 4]
+    assert lake.ids(table, "region IS NULL") == []
+    assert lake.files_scanned(table, "id = 6") == 1
+
+
 def test_statistics_prune_and_ruled_out_manifests_are_not_read(lake):
     table = lake.create(numbered([], part=pa.array([], pa.int64())).schema)
     table.append(numbered([0, 1], part=[0, 0]))

@@ -1,5 +1,8 @@
 """A worker stays within its --memory: operators and outputs spill, and a query that is too big even so fails alone."""
 
+import contextlib
+import os
+
 import pytest
 
 from harness import Cluster, Oracle, QueryFailed, tpc, wait_until
@@ -58,6 +61,25 @@ def test_what_does_not_fit_is_spilled(name, cluster):
 
     assert sum(worker.metric("spilled_bytes_total") for worker in cluster.workers) > 0
     assert_within_limit(cluster)
+
+
+@pytest.mark.parametrize("name", ["sort in one task", "aggregate"])
+def test_a_damaged_spill_costs_an_attempt_and_nothing_else(name, cluster):
+    client, workers, damaged = cluster.client(), cluster.workers, set()
+
+    def damage_until_noticed() -> bool:
+        for path in {path for worker in workers for path in worker.data_dir.glob("*/spill/*")} - damaged:
+            with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
+                if middle := os.fstat(file.fileno()).st_size // 2:
+                    os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, middle)[0] ^ 1]), middle)
+                    damaged.add(path)
+        return any(worker.metric('attempts_total{end="transient"}') for worker in workers)
+
+    query = client.submit(LARGE[name])["id"]
+    wait_until(damage_until_noticed, "an attempt to notice the damage")
+
+    Oracle(tpc.tables("tpch", 1)).check(LARGE[name], client.result(query))
+    assert all(worker.alive for worker in workers)
 
 
 def test_texts_made_of_one_long_string_over_and_over_are_charged_in_full(cluster):

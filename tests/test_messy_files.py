@@ -1,7 +1,9 @@
 """Files as pandas, Spark and DuckDB really write them, read as docs/tables.md says."""
 
 import datetime as dt
+import json
 from collections.abc import Iterator
+from decimal import Decimal
 from pathlib import Path
 
 import duckdb
@@ -13,6 +15,7 @@ import pytest
 from harness import Client, Cluster, QueryFailed
 
 MOMENTS = [dt.datetime(1, 1, 1), dt.datetime(2024, 1, 1), dt.datetime(9999, 12, 31)]
+JULIAN = [dt.date(1, 1, 1), dt.date(1582, 10, 1), dt.date(1970, 1, 1)]
 CODECS = ["brotli", "gzip", "lz4", "none", "snappy", "zstd"]
 
 
@@ -48,10 +51,79 @@ def write_tables(tables: Path) -> None:
     Path(file("sheets", "a.csv")).write_text("a\n1\n")
 
 
+def write(path: Path, columns: dict, spark: dict | None = None, **options) -> Path:
+    path.parent.mkdir(parents=True, exist_ok=True)
+    marks = {f"org.apache.spark.{key}": value for key, value in (spark or {}).items()}
+    with pq.ParquetWriter(path, pa.table(columns).schema, store_schema=False, **options) as writer:
+        writer.write_table(pa.table(columns))
+        writer.add_key_value_metadata(marks)
+    return path
+
+
+def write_listings(tables: Path) -> None:
+    write(tables / "by_hive/part-0.c000", {"n": [1]})
+    write(tables / "by_hive/part-1.c000.snappy.parquet", {"n": [2]})
+    for table, other in {"copied": "a.parquet.bak", "mixed": "b.csv", "acid": "base_0000002/000000_0"}.items():
+        write(tables / table / "a.parquet", {"n": [1]})
+        write(tables / table / other, {"n": [1]})
+    write(tables / "strange/a.parquet", {"n": [1]})
+    (tables / "strange/b.dat").write_text("neither Parquet nor a note")
+    logs = {
+        "streamed": {"0": [1], "1.compact": [1, 2], "2": [4]},
+        "stream_with_gap": {"0": [1], "2": [4]},
+        "stream_with_loss": {"0": [1, 5]},
+        "streams/one": {"0": [1]},
+    }
+    for table, batches in logs.items():
+        for n in range(1, 5):
+            write(tables / table / f"at=12%3A0{n}" / f"part {n}.parquet", {"n": [n]})
+        (log := tables / table / "_spark_metadata").mkdir()
+        for name, committed in batches.items():
+            paths = (f"s3a://elsewhere/t/at=12%253A0{n}/part%20{n}.parquet" for n in committed)
+            (log / name).write_text("\n".join(["v1", *(json.dumps({"path": path, "action": "add"}) for path in paths)]))
+
+
+def write_names_and_partitions(tables: Path) -> None:
+    write(tables / "capitals/Region=a/1.parquet", {"customerId": [1], "Address": [{"City": "Oslo"}]})
+    write(tables / "capitals/region=b/2.parquet", {"customerid": [2.5], "ADDRESS": [{"city": "Rome"}]})
+    for n, (rate, month, at, tiny, code) in enumerate(
+        [("7.5", "9", "2026-01-02", "0.5", "12e4"), ("27.50", "010", "2026-01-02 03%3A04%3A05.25", "1.0E-4", "7")]
+    ):
+        write(tables / f"typed/rate={rate}/month={month}/at={at}/tiny={tiny}/code={code}/a.parquet", {"n": [n]})
+
+
+def write_calendars(tables: Path) -> None:
+    """The days are those that Spark stores for 0001-01-01, 1582-10-01 and 1970-01-01 in its legacy calendar."""
+    days = [-719164, -141431, 0]
+    dates = pa.array(days, pa.int32()).cast(pa.date32())
+    noons = pa.array([(2 * day + 1) * 43_200_000_000 for day in days], pa.timestamp("us", "UTC"))
+    columns = {"day": dates, "noon": noons, "list": pa.ListArray.from_arrays([0, 1, 2, 3], dates)}
+    legacy = {"version": "4.0.1", "legacyDateTime": "", "legacyINT96": ""}
+    write(tables / "julian/a.parquet", columns, legacy | {"timeZone": "UTC"})
+    write(tables / "julian96/a.parquet", columns, legacy | {"timeZone": "UTC"}, use_deprecated_int96_timestamps=True)
+    write(tables / "spark2/a.parquet", columns, {"version": "2.4.8"})
+    write(tables / "spark4/a.parquet", columns, {"version": "4.0.1"})
+
+
+def write_checksums(tables: Path) -> None:
+    amounts = [n * 1_000_003 for n in range(20_000)]
+    options = {"write_page_checksum": True, "data_page_size": 10_000, "compression": "none"}
+    for version in ("1.0", "2.0"):
+        for table, dictionary in {"sound": True, "flipped": False, "flipped_dictionary": True}.items():
+            path = tables / f"{table}_{version[0]}/a.parquet"
+            columns = {"n": range(20_000), "amount": amounts, "list": [["a", None]] * 20_000}
+            data = bytearray(
+                write(path, columns, data_page_version=version, use_dictionary=dictionary, **options).read_bytes()
+            )
+            data[data.index(amounts[15_000].to_bytes(8, "little"))] ^= table != "sound"
+            path.write_bytes(data)
+
+
 @pytest.fixture(scope="module")
 def client(tmp_path_factory) -> Iterator[Client]:
     folder = tmp_path_factory.mktemp("messy")
-    write_tables(folder / "tables")
+    for write_some in (write_tables, write_listings, write_names_and_partitions, write_calendars, write_checksums):
+        write_some(folder / "tables")
     with Cluster(folder, folder / "tables") as cluster:
         yield cluster.start(workers=1).client()
 
@@ -78,6 +150,23 @@ def client(tmp_path_factory) -> Iterator[Client]:
         ("SELECT * FROM codecs ORDER BY 1", [(codec,) for codec in CODECS]),
         ("SELECT * FROM drift ORDER BY 1", [(1, 1.0, None), (2, 2.5, "x")]),
         ("SELECT count(*) FROM waits WHERE days = INTERVAL '2' DAY", [(20000,)]),
+        ("SELECT n FROM by_hive ORDER BY 1", [(1,), (2,)]),
+        ("SELECT n FROM streamed ORDER BY 1", [(1,), (2,), (4,)]),
+        ("SELECT * FROM capitals ORDER BY 1", [(1.0, {"City": "Oslo"}, "a"), (2.5, {"City": "Rome"}, "b")]),
+        ("SELECT count(*) FROM capitals WHERE customerid > 2", [(1,)]),
+        ("SELECT max(rate), max(month), min(tiny), max(code) FROM typed", [(Decimal("27.5"), 10, 0.0001, "7")]),
+        (
+            'SELECT "at" FROM typed ORDER BY n',
+            [(dt.datetime(2026, 1, 2),), (dt.datetime(2026, 1, 2, 3, 4, 5, 250000),)],
+        ),
+        ("SELECT day, list[1] FROM julian ORDER BY 1", [(day, day) for day in JULIAN]),
+        ("SELECT day FROM spark2 WHERE day = DATE '1582-10-01'", [(JULIAN[1],)]),
+        ("SELECT count(*) FROM spark4 WHERE day = DATE '1582-10-11'", [(1,)]),
+        ("SELECT CAST(noon AS date) FROM julian ORDER BY 1", [(day,) for day in JULIAN]),
+        ("SELECT CAST(noon AS date) FROM julian96 ORDER BY 1", [(day,) for day in JULIAN]),
+        ("SELECT count(*) FROM julian WHERE day < DATE '0001-01-01'", [(0,)]),
+        *[(f"SELECT max(amount), count(list) FROM sound_{version}", [(19_999_059_997, 20_000)]) for version in "12"],
+        ("SELECT max(n) FROM flipped_1", [(19_999,)]),
     ],
 )
 def test_what_is_read(client, sql, expected):
@@ -92,6 +181,19 @@ def test_what_is_read(client, sql, expected):
         ("SELECT * FROM twins", "NOT_SUPPORTED", "two columns named a"),
         ("SELECT * FROM sheets", "NOT_SUPPORTED", "a.csv"),
         ("SELECT * FROM broken", "CORRUPT_FILE", "a.parquet"),
+        ("SELECT * FROM copied", "NOT_SUPPORTED", "a.parquet.bak"),
+        ("SELECT * FROM mixed", "NOT_SUPPORTED", "b.csv"),
+        ("SELECT * FROM acid", "NOT_SUPPORTED", "Hive ACID"),
+        ("SELECT * FROM strange", "CORRUPT_FILE", "b.dat"),
+        ("SELECT * FROM stream_with_gap", "CORRUPT_FILE", "batch 1 is missing"),
+        ("SELECT * FROM stream_with_loss", "CORRUPT_FILE", "part 5.parquet"),
+        ("SELECT * FROM streams", "NOT_SUPPORTED", "Spark stream"),
+        ("SELECT max(noon) FROM spark2", "NOT_SUPPORTED", "legacy calendar"),
+        *[
+            (f"SELECT sum(amount) FROM {table}_{version}", "CORRUPT_FILE", "checksum")
+            for table in ("flipped", "flipped_dictionary")
+            for version in "12"
+        ],
     ],
 )
 def test_what_is_refused_rather_than_read_wrongly(client, sql, code, words):

@@ -71,7 +71,9 @@ def test_without_the_winner_rule_the_duplicates_are_caught(zombie_worker):
         zombie_worker(EXPORT, sabotage="winner")
 
 
-def test_speculative_attempts_do_not_wait_for_death_to_be_declared(new_cluster, tpch_on_s3, services, proxy, history, tpch_oracle):
+def test_speculative_attempts_do_not_wait_for_death_to_be_declared(
+    new_cluster, tpch_on_s3, services, proxy, history, tpch_oracle
+):
     settings = SETTINGS | {"dead_after_seconds": 3600}
     cluster = new_cluster(tpch_on_s3, **services, worker_env=proxy.env, coordinator=settings).start(workers=3)
     client = cluster.client(history=history)

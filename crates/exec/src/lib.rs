@@ -15,6 +15,7 @@ mod range_partition;
 mod runtime_filter;
 mod sort;
 mod source;
+mod spill;
 mod stand_in;
 mod top_n;
 mod union;
@@ -38,6 +39,7 @@ use parking_lot::Mutex;
 
 pub use batches::Batches;
 pub use broadcast::SharedBuilds;
+pub use spill::spill_to;
 
 use assemble::Assembler;
 use holdfast_plan::body::{Assignment, Body, Routing};

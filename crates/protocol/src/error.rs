@@ -60,6 +60,8 @@ error_codes! {
     CatalogUnavailable = "CATALOG_UNAVAILABLE", retryable: true;
     OutOfMemory = "OUT_OF_MEMORY", retryable: true;
     DiskFull = "DISK_FULL", retryable: true;
+    /// A worker's disk did not give back what was written to it.
+    DiskFailed = "DISK_FAILED", retryable: true;
     /// A large record, or something that published pages derive from, is gone, and could not be made again as it was.
     OutputLost = "OUTPUT_LOST", retryable: true;
     /// A rebuilt output differed from the first, although its stage was thought repeatable.

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
-use arrow::array::{BooleanArray, UInt64Array};
+use arrow::array::{ArrayRef, BooleanArray, UInt64Array};
 use arrow::compute::nullif;
 use arrow::datatypes::{DataType, Field, Fields, Schema, TimeUnit};
 use bytes::Bytes;
@@ -19,6 +19,7 @@ use parquet::file::FOOTER_SIZE;
 use parquet::file::metadata::{ColumnChunkMetaData, FooterTail, ParquetMetaData, ParquetMetaDataReader};
 use xxhash_rust::xxh3::xxh3_128;
 
+use crate::calendar::LegacyCalendar;
 use crate::error::{Result, corrupt, decoding, overwritten, unsupported};
 use crate::file::{DataFile, PinnedFile, Version};
 use crate::prune::Bounds;
@@ -194,6 +195,19 @@ impl Footer {
         }
     }
 
+    /// A field's values as the file's writer means them. Iceberg has only one calendar, whoever wrote its files.
+    pub fn in_gregorian(&self, field: usize, values: &ArrayRef) -> Result<ArrayRef> {
+        let has_int96 = self.leaves[field]
+            .clone()
+            .any(|leaf| self.reader.parquet_schema().column(leaf).physical_type() == Type::INT96);
+        match (&self.file.version, LegacyCalendar::of(self.reader.metadata().file_metadata(), has_int96)) {
+            (Version::ETag(_), Some(legacy)) => legacy.convert(values).map_err(|error| {
+                unsupported(format!("cannot read the column {} of {}: {error}", self.fields()[field].name(), self.file))
+            }),
+            _ => Ok(values.clone()),
+        }
+    }
+
     fn stored_bounds(&self, field: usize) -> Option<Bounds> {
         let (schema, leaf) = (self.reader.parquet_schema(), self.leaves[field].start);
         if self.fields()[field].data_type().is_nested() || schema.column(leaf).physical_type() == Type::INT96 {
@@ -208,7 +222,10 @@ impl Footer {
             let max = nullif(&converter.row_group_maxes(groups())?, &misordered)?;
             Ok::<_, ParquetError>(Bounds { min, max, nulls: converter.row_group_null_counts(groups())? })
         };
-        decoding(&self.file, convert).ok()
+        let is_gregorian = |bound: &ArrayRef| {
+            self.in_gregorian(field, bound).is_ok_and(|same| Arc::ptr_eq(&same, bound) || *same == **bound)
+        };
+        decoding(&self.file, convert).ok().filter(|bounds| is_gregorian(&bounds.min) && is_gregorian(&bounds.max))
     }
 }
 

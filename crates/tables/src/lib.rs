@@ -2,6 +2,7 @@
 //!
 //! The crate knows nothing of table names, snapshots, stages or tasks.
 
+mod calendar;
 pub mod clustering;
 pub mod error;
 pub mod file;

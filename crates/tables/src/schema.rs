@@ -47,7 +47,8 @@ pub fn field_id(field: &Field) -> Option<i32> {
     field.metadata().get(PARQUET_FIELD_ID_META_KEY)?.parse().ok()
 }
 
-fn children(data_type: &DataType) -> &[FieldRef] {
+/// The fields of a struct, the item of a list, or the entries of a map, in a canonical type.
+pub fn children(data_type: &DataType) -> &[FieldRef] {
     match data_type {
         DataType::Struct(fields) => fields,
         DataType::List(child) | DataType::Map(child, _) => std::slice::from_ref(child),

@@ -8,11 +8,10 @@ use std::time::{Duration, Instant};
 use datafusion::arrow::array::RecordBatch;
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::error::Result;
-use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
 use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryStreamExt};
-use holdfast_exec::{SharedBuilds, TaskEnv, TaskPlan, build_task};
+use holdfast_exec::{SharedBuilds, TaskEnv, TaskPlan, build_task, spill_to};
 use holdfast_net::Listener;
 use holdfast_protocol::{Failure, Launch, NodeId, Output, QueryId, Repeatability, Saving, Sink, TaskMetrics};
 use holdfast_scan::{DiskCache, ScanReader};
@@ -34,8 +33,6 @@ use crate::{Settings, StartError, peers};
 
 /// What a coordinator must hold to serve one page.
 const PAGE_BYTES: usize = 8 << 20;
-/// Left to itself, a merge of spilled runs borrows all the memory that it can get.
-const MERGE_FAN_IN: usize = 16;
 
 /// What all attempts on this worker share.
 pub struct Runner {
@@ -92,9 +89,7 @@ impl Runner {
             piece_bytes: budget.piece_bytes,
         };
         let disk_cache = (settings.cache_disk > 0).then(|| DiskCache::new(data_dir.cache(), settings.cache_disk));
-        let disk = DiskManagerBuilder::default().with_mode(DiskManagerMode::Directories(vec![data_dir.spill()]));
-        let disk = disk.with_max_spill_merge_fan_in(MERGE_FAN_IN);
-        let runtime = RuntimeEnvBuilder::new().with_disk_manager_builder(disk.with_max_temp_directory_size(u64::MAX));
+        let runtime = RuntimeEnvBuilder::new().with_disk_manager_builder(spill_to(data_dir.spill()));
         Ok(Self {
             outputs,
             fetcher: Arc::new(fetcher),

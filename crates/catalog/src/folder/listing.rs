@@ -4,55 +4,121 @@ use holdfast_store::Address;
 use holdfast_tables::error::{Result, unsupported};
 use holdfast_tables::file::{PinnedFile, Version};
 use object_store::ObjectMeta;
+use object_store::path::Path;
+
+use super::streaming_sink::LOG_FOLDER;
 
 /// Formats that keep replaced rows in Parquet files beside the live ones, so that reading every file would be wrong.
 const FOREIGN_FORMATS: [(&str, &str); 2] = [("_delta_log", "Delta Lake"), (".hoodie", "Apache Hudi")];
 
 /// Data that would be missing from the answer if it were passed over.
-const FOREIGN_EXTENSIONS: [&str; 2] = ["orc", "avro"];
+const FOREIGN_EXTENSIONS: &[&str] = &["arrow", "avro", "csv", "feather", "jsonl", "ndjson", "orc", "tsv"];
+
+/// What people and tools leave beside the data: notes, checksums, and files that are still being written.
+const IGNORED_EXTENSIONS: &[&str] = &[
+    "html",
+    "json",
+    "log",
+    "md",
+    "pdf",
+    "py",
+    "rst",
+    "sql",
+    "toml",
+    "txt",
+    "xml",
+    "yaml",
+    "yml", //
+    "crc",
+    "md5",
+    "sha1",
+    "sha256", //
+    "_copying_",
+    "crdownload",
+    "inprogress",
+    "part",
+    "partial",
+    "temp",
+    "tmp",
+];
+
+const PARQUET_EXTENSIONS: &[&str] = &["parq", "parquet", "pq"];
 
 /// Some writers put the compression within a file at the end of its name.
-const CODEC_EXTENSIONS: [&str; 9] = ["br", "brotli", "gz", "gzip", "lz4", "snappy", "sz", "zst", "zstd"];
+const CODEC_EXTENSIONS: &[&str] = &["br", "brotli", "gz", "gzip", "lz4", "snappy", "sz", "zst", "zstd"];
 
-/// In order of their names.
-pub fn data_files(location: &Address, objects: Vec<ObjectMeta>) -> Result<Vec<PinnedFile>> {
-    let mut files = Vec::new();
-    let mut other_file = None;
+pub struct Listing {
+    /// In order of their names.
+    pub files: Vec<PinnedFile>,
+    /// The log of Spark's streaming sink, which says which of the files count. Most tables have none.
+    pub sink_log: Vec<Path>,
+}
+
+/// A file is data unless it is known not to be. If it then is not Parquet, reading its footer fails and names it.
+pub fn sort_out(location: &Address, objects: Vec<ObjectMeta>) -> Result<Listing> {
+    let (mut files, mut sink_log, mut other_file) = (Vec::new(), Vec::new(), None);
     for object in objects {
         let relative = object.location.as_ref().strip_prefix(location.path.as_ref()).unwrap_or_default();
-        if let Some((_, format)) = FOREIGN_FORMATS.iter().find(|(marker, _)| relative.split('/').any(|s| s == *marker))
-        {
-            return Err(unsupported(format!("{location} is a table in the {format} format, which is not supported")));
-        }
-        if relative.ends_with(".metadata.json") {
-            return Err(unsupported(format!(
-                "{location} is not a table but has an Iceberg table within it: {relative}"
-            )));
+        let relative = relative.trim_start_matches('/');
+        refuse_other_formats(location, relative)?;
+        if relative.split('/').next() == Some(LOG_FOLDER) {
+            sink_log.push(object.location);
+            continue;
         }
         if relative.is_empty() || relative.split('/').any(is_hidden) {
             continue;
         }
         let url = location.at(object.location.clone()).to_string();
         let name = object.location.filename().unwrap_or_default().to_lowercase();
-        match name.rsplit_once('.') {
-            Some((_, extension)) if FOREIGN_EXTENSIONS.contains(&extension) => {
-                return Err(unsupported(format!("{url} is not a Parquet file, and no other format is supported")));
-            }
-            Some((_, "parquet" | "parq" | "pq")) => files.push(pin(url, object)?),
-            Some((stem, codec)) if stem.ends_with(".parquet") && CODEC_EXTENSIONS.contains(&codec) => {
-                files.push(pin(url, object)?)
-            }
-            Some(_) => other_file = Some(url),
-            // Hive and Trino give their files no extension, and tools mark a folder in S3 with an empty object.
-            None if object.size > 0 => files.push(pin(url, object)?),
-            None => {}
+        let (stem, extension) = name.rsplit_once('.').unwrap_or((&name, ""));
+        let follows_parquet = stem.ends_with(".parquet");
+        if FOREIGN_EXTENSIONS.contains(&extension) {
+            return Err(unsupported(format!("{url} is not a Parquet file, and no other format is supported")));
+        } else if IGNORED_EXTENSIONS.contains(&extension) {
+            other_file = Some(url);
+        } else if follows_parquet
+            && ![PARQUET_EXTENSIONS, CODEC_EXTENSIONS].iter().any(|known| known.contains(&extension))
+        {
+            let remedy = "end its name with .parquet to have it read, or start it with _ to have it passed over";
+            return Err(unsupported(format!("{url} may be data or a copy of some; {remedy}")));
+        } else if object.size > 0 || follows_parquet || PARQUET_EXTENSIONS.contains(&extension) {
+            // Any other empty object is how a tool marks a folder in S3.
+            files.push(pin(url, object)?);
         }
     }
     if let (true, Some(other)) = (files.is_empty(), other_file) {
         return Err(unsupported(format!("{location} holds no Parquet files, only others such as {other}")));
     }
     files.sort_by(|a, b| a.url.cmp(&b.url));
-    Ok(files)
+    Ok(Listing { files, sink_log })
+}
+
+fn refuse_other_formats(location: &Address, relative: &str) -> Result<()> {
+    let format = FOREIGN_FORMATS.iter().find(|(marker, _)| relative.split('/').any(|segment| segment == *marker));
+    let is_acid = relative.rsplit('/').skip(1).any(is_acid_folder);
+    if let Some(format) = format.map(|(_, format)| *format).or(is_acid.then_some("Hive ACID")) {
+        return Err(unsupported(format!("{location} is a table in the {format} format, which is not supported")));
+    }
+    let within = if relative.ends_with(".metadata.json") {
+        "an Iceberg table"
+    } else if relative
+        .split('/')
+        .take_while(|segment| *segment == LOG_FOLDER || !is_hidden(segment))
+        .skip(1)
+        .any(|segment| segment == LOG_FOLDER)
+    {
+        "the output of a Spark stream"
+    } else {
+        return Ok(());
+    };
+    Err(unsupported(format!("{location} is not a table but has {within} within it: {relative}")))
+}
+
+/// Hive numbers its writes padded to seven digits, and after a compaction has the same rows under two numbers.
+fn is_acid_folder(name: &str) -> bool {
+    let number = name.strip_prefix("base_").or(name.strip_prefix("delta_").filter(|range| range.contains('_')));
+    let number = number.and_then(|rest| rest.split('_').next()).unwrap_or_default();
+    number.len() >= 7 && number.starts_with('0') && number.bytes().all(|byte| byte.is_ascii_digit())
 }
 
 /// Writers keep their bookkeeping and their unfinished work under such names.

@@ -3,6 +3,8 @@
 mod hive;
 mod listing;
 mod snapshot;
+mod spelling;
+mod streaming_sink;
 
 use std::sync::Arc;
 
@@ -14,6 +16,7 @@ use holdfast_tables::storage::Storage;
 use moka::sync::Cache;
 use object_store::ListResult;
 
+use self::listing::Listing;
 use self::snapshot::FolderSnapshot;
 
 const CONCURRENT_FOOTERS: usize = 64;
@@ -38,7 +41,10 @@ impl Folders {
     pub async fn pin(&self, location: &Address, children: ListResult) -> Result<Arc<FolderSnapshot>> {
         let flat = children.common_prefixes.is_empty();
         let objects = if flat { children.objects } else { self.storage.descendants(location).await? };
-        let files = listing::data_files(location, objects)?;
+        let Listing { mut files, sink_log } = listing::sort_out(location, objects)?;
+        if !sink_log.is_empty() {
+            files = streaming_sink::committed(&self.storage, location, &sink_log, files).await?;
+        }
         if let Some(latest) = self.latest.get(location).filter(|latest| latest.files().eq(&files)) {
             return Ok(latest);
         }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::array::UInt64Array;
-use arrow::datatypes::{DataType, Field};
+use arrow::datatypes::{DataType, Field, Fields};
 use async_trait::async_trait;
 use datafusion::common::Statistics;
 use datafusion::scalar::ScalarValue;
@@ -13,10 +13,11 @@ use holdfast_tables::error::{Result, corrupt, unsupported};
 use holdfast_tables::file::{Constant, DataFile, PinnedFile};
 use holdfast_tables::footer::Footer;
 use holdfast_tables::prune::{Bounds, Pruner};
-use holdfast_tables::schema::{TableColumn, canonical, widen};
+use holdfast_tables::schema::{TableColumn, canonical, null, widen};
 use itertools::Itertools;
 
 use super::hive;
+use super::spelling::Spellings;
 use crate::snapshot::{Pruned, Snapshot};
 use crate::statistics;
 
@@ -45,10 +46,24 @@ impl FolderSnapshot {
         let relative = |footer: &Arc<Footer>| {
             hive::partitions(footer.file.url.strip_prefix(prefix).unwrap_or_default(), footer.writer())
         };
-        let partitions: Vec<Partitions> = footers.iter().map(relative).collect();
-        let mut fields = merge_fields(&footers)?;
+        let mut partitions: Vec<Partitions> = footers.iter().map(relative).collect();
+        let schemas = footers.iter().dedup_by(|a, b| a.fields() == b.fields());
+        let schemas: Vec<_> = schemas.map(|footer| (&footer.file, canonical_fields(footer))).collect();
+        let mut spellings = Spellings::default();
+        schemas.iter().for_each(|(_, fields)| spellings.add(fields));
+        for (name, _) in partitions.iter_mut().flatten() {
+            spellings.add_partition(name);
+            *name = spellings.of(name);
+        }
+        let mut fields = merge_fields(&schemas, &spellings)?;
         add_partition_fields(&mut fields, &partitions);
-        let columns: Vec<_> = (0..).zip(fields).map(|(key, field)| TableColumn::by_name(key, field)).collect();
+        let column = |(key, field): (i32, Field)| TableColumn {
+            identity: spellings.identity(&field),
+            key,
+            default: null(field.data_type()),
+            field,
+        };
+        let columns: Vec<_> = (0..).zip(fields).map(column).collect();
         let files =
             footers.into_iter().zip(partitions).map(|(footer, partitions)| File::new(footer, partitions, &columns));
         let files: Vec<File> = files.collect::<Result<_>>()?;
@@ -120,36 +135,40 @@ impl File {
     }
 }
 
+fn canonical_fields(footer: &Footer) -> Fields {
+    footer
+        .fields()
+        .iter()
+        .map(|field| Field::new(field.name(), canonical(field.data_type()), field.is_nullable()))
+        .collect()
+}
+
 /// Every column of any file, in a type that holds it in all of them. A file that lacks a column reads as NULL there.
-fn merge_fields(footers: &[Arc<Footer>]) -> Result<Vec<Field>> {
+fn merge_fields(schemas: &[(&PinnedFile, Fields)], spellings: &Spellings) -> Result<Vec<Field>> {
     let mut merged: Vec<Field> = Vec::new();
-    let mut previous = None;
-    for footer in footers {
-        let is_first = previous.is_none();
-        if previous.replace(footer.fields()) == Some(footer.fields()) {
-            continue;
+    for (position, (file, fields)) in schemas.iter().enumerate() {
+        if let Some(name) = fields.iter().map(|field| field.name()).duplicates().next() {
+            return Err(unsupported(format!("{file} has two columns named {name}")));
         }
-        if let Some(name) = footer.fields().iter().map(|field| field.name()).duplicates().next() {
-            return Err(unsupported(format!("{} has two columns named {name}", footer.file)));
-        }
-        for known in merged.iter_mut().filter(|known| footer.fields().find(known.name()).is_none()) {
+        let fields: Fields = fields.iter().map(|field| spellings.respell(field)).collect();
+        for known in merged.iter_mut().filter(|known| fields.find(known.name()).is_none()) {
             known.set_nullable(true);
         }
-        for field in footer.fields() {
-            let data_type = canonical(field.data_type());
+        for field in &fields {
             let Some(known) = merged.iter_mut().find(|known| known.name() == field.name()) else {
-                merged.push(Field::new(field.name(), data_type, field.is_nullable() || !is_first));
+                merged.push(field.as_ref().clone().with_nullable(field.is_nullable() || position > 0));
                 continue;
             };
-            let wide = widen(known.data_type(), &data_type).ok_or_else(|| conflict(known, &data_type, footer))?;
+            let wide =
+                widen(known.data_type(), field.data_type()).ok_or_else(|| conflict(known, field.data_type(), file))?;
             *known = Field::new(field.name(), wide, known.is_nullable() || field.is_nullable());
         }
     }
     Ok(merged)
 }
 
-fn conflict(known: &Field, found: &DataType, footer: &Footer) -> holdfast_protocol::QueryError {
-    let (name, expected, file) = (known.name(), known.data_type(), &footer.file);
+fn conflict(known: &Field, found: &DataType, file: &PinnedFile) -> holdfast_protocol::QueryError {
+    let (name, expected) = (known.name(), known.data_type());
     unsupported(format!(
         "the column {name} is {found} in {file} but {expected} in the files before it, and no type holds both"
     ))

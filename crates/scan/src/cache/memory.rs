@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use arrow::array::ArrayRef;
 use futures::future::join_all;
 use holdfast_tables::error::{Result, decoding};
 use holdfast_tables::footer::{Footer, Footers, RowGroup};
@@ -151,7 +152,8 @@ impl Column {
         if self.decoder.is_none() {
             refuse_months(&footer, &self.row_group, self.field, &chunks)?;
         }
-        let block = Arc::new(decoding(&footer.file, || self.decode(chunks, number))?);
+        let values = footer.in_gregorian(self.field, &decoding(&footer.file, || self.decode(chunks, number))?)?;
+        let block = Arc::new(decoding(&footer.file, || Block::new(values))?);
         let fits = |blocks: &Vec<Arc<Block>>| {
             blocks.iter().map(|block| block.memory_bytes()).sum::<usize>() < self.cache.largest_bytes
         };
@@ -160,7 +162,7 @@ impl Column {
         Ok(block)
     }
 
-    fn decode(&mut self, chunks: Chunks, number: usize) -> Result<Block, ParquetError> {
+    fn decode(&mut self, chunks: Chunks, number: usize) -> Result<ArrayRef, ParquetError> {
         let mut decoder = match self.decoder.take() {
             Some((decoder, next)) if next == number => decoder,
             // The pages before the block are stepped over without being decompressed.
@@ -178,7 +180,7 @@ impl Column {
         let batch =
             batch.ok_or_else(|| ParquetError::General("a column has not as many rows as the footer says".into()))?;
         self.decoder = Some((decoder, number + 1));
-        Ok(Block::new(batch.column(0).clone())?)
+        Ok(batch.column(0).clone())
     }
 
     /// Leaves the column in the cache: decoded if all of it was wanted, or else as it was fetched.

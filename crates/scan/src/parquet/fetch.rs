@@ -4,10 +4,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
-use holdfast_tables::error::Result;
+use holdfast_tables::error::{Result, corrupt};
 use holdfast_tables::footer::{Footer, Footers, RowGroup, byte_range};
 use parquet::errors::ParquetError;
 use parquet::file::reader::{ChunkReader, Length};
+
+use super::checksum::damaged_page;
 
 /// From a bucket, reading this many unwanted bytes costs less than another request.
 const GAP_BYTES: u64 = 256 << 10;
@@ -41,13 +43,35 @@ impl Chunks {
         &self.pieces
     }
 
-    /// One for each of `fields`.
+    /// One for each of `fields`. A page that fails its checksum may have been damaged on the way, and is read once more.
     pub async fn fetch(
         footers: &Footers,
         footer: &Footer,
         row_group: &RowGroup,
         fields: &[usize],
     ) -> Result<Vec<Self>> {
+        let mut fetched = Self::read(footers, footer, row_group, fields).await?;
+        for (chunks, &field) in fetched.iter_mut().zip(fields) {
+            if chunks.verify(footer, row_group, field).is_err() {
+                *chunks = Self::read(footers, footer, row_group, &[field]).await?.remove(0);
+                chunks.verify(footer, row_group, field)?;
+            }
+        }
+        Ok(fetched)
+    }
+
+    fn verify(&self, footer: &Footer, row_group: &RowGroup, field: usize) -> Result<()> {
+        for chunk in footer.chunks(row_group, field) {
+            let (start, length) = chunk.byte_range();
+            if let Some(page) = self.get_bytes(start, length as usize).ok().and_then(|bytes| damaged_page(&bytes)) {
+                let (column, offset) = (chunk.column_path(), start + page as u64);
+                return Err(corrupt(&footer.file, format!("the page of {column} at byte {offset} fails its checksum")));
+            }
+        }
+        Ok(())
+    }
+
+    async fn read(footers: &Footers, footer: &Footer, row_group: &RowGroup, fields: &[usize]) -> Result<Vec<Self>> {
         let wanted: Vec<_> = fields.iter().map(|&field| ranges_of(footer, row_group, field)).collect();
         let requests = merge(wanted.concat(), GAP_BYTES, if footer.is_on_disk() { 0 } else { REQUEST_BYTES });
         let answers = footers.read(footer, &requests).await?;

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use holdfast_tables::error::Parsed;
 use holdfast_tables::prune::Bounds;
 use iceberg::spec::{
-    DataContentType, Datum, FormatVersion, ManifestFile, ManifestMetadata, ManifestStatus, PrimitiveLiteral,
-    PrimitiveType, SchemaRef, Transform,
+    DataContentType, Datum, FormatVersion, ManifestFile, ManifestMetadata, ManifestStatus, PartitionField,
+    PrimitiveLiteral, PrimitiveType, Schema, SchemaRef, Transform,
 };
 
 use super::bounds::BoundsBuilder;
@@ -86,10 +86,13 @@ struct Fields<'a> {
 impl Decoder {
     /// Also returns the file's blocks, in at least one part.
     pub fn open(file: &Bytes, listed: &ManifestFile, part_bytes: usize) -> Parsed<(Self, Vec<Vec<Block>>)> {
-        let Container { properties, codec, mut shape, parts } = Container::open(file, part_bytes)?;
+        let Container { mut properties, codec, mut shape, parts } = Container::open(file, part_bytes)?;
+        // The library would judge the spec by the rules for making a new one, which a dropped field of version 1 breaks.
+        let spec = properties.insert("partition-spec".into(), b"[]".into()).ok_or("it has no partition spec")?;
+        let spec: Vec<PartitionField> = serde_json::from_slice(&spec)?;
         let metadata = ManifestMetadata::parse(&properties)?;
         let is_v1 = metadata.format_version == FormatVersion::V1;
-        let partition = want_partition(want_fields(&mut shape, is_v1)?, &metadata)?;
+        let partition = want_partition(want_fields(&mut shape, is_v1)?, &spec, &metadata.schema)?;
         let (inherited_sequence, inherited_snapshot) =
             (if is_v1 { 0 } else { listed.sequence_number }, listed.added_snapshot_id);
         Ok((Self { codec, shape, schema: metadata.schema, partition, inherited_sequence, inherited_snapshot }, parts))
@@ -213,14 +216,20 @@ fn want_fields(entry: &mut Shape, is_v1: bool) -> Parsed<&mut Shape> {
 }
 
 /// A value that is not there must not pass for a null, by which its file would be ruled out.
-fn want_partition(shape: &mut Shape, metadata: &ManifestMetadata) -> Parsed<Vec<(i32, PrimitiveType)>> {
-    let types = metadata.partition_spec.partition_type(&metadata.schema)?;
+fn want_partition(shape: &mut Shape, spec: &[PartitionField], schema: &Schema) -> Parsed<Vec<(i32, PrimitiveType)>> {
     let mut wanted = Vec::new();
-    for (field, typed) in metadata.partition_spec.fields().iter().zip(types.fields()) {
-        if shape.want(field.field_id, &field.name).is_none() && field.transform != Transform::Void {
-            return Err(format!("its entries lack the partition {}", field.name).into());
+    for field in spec {
+        // It keeps the position of a field that was dropped, and is always null. Its column may be gone too.
+        if field.transform == Transform::Void {
+            wanted.push((field.field_id, PrimitiveType::Int));
+            continue;
         }
-        wanted.push((field.field_id, typed.field_type.as_primitive_type().ok_or("a partition is nested")?.clone()));
+        shape
+            .want(field.field_id, &field.name)
+            .ok_or_else(|| format!("its entries lack the partition {}", field.name))?;
+        let column = schema.field_by_id(field.source_id).ok_or("a partition's column is not in its schema")?;
+        let stored = field.transform.result_type(&column.field_type)?;
+        wanted.push((field.field_id, stored.as_primitive_type().ok_or("a partition is nested")?.clone()));
     }
     Ok(wanted)
 }

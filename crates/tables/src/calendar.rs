@@ -1,0 +1,128 @@
+//! Spark's legacy calendar, which is Julian before 15 October 1582, where Parquet's and SQL's is Gregorian throughout.
+//!
+//! Spark marks such files, and reads a value back as the year, month and day that were written. So do we. Its old
+//! timestamps also depend on Java's offsets for the writer's time zone before 1900, and are refused unless that is UTC.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, make_array};
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, Date32Type, Int64Type, TimeUnit};
+use arrow::error::ArrowError;
+use chrono::NaiveDate;
+use parquet::file::metadata::FileMetaData;
+
+// Days count from 1970.
+const FIRST_GREGORIAN_DAY: i32 = -141_427;
+const FIRST_DAY_OF_1900: i64 = -25_567;
+/// 1 March of the year 0 in the Julian calendar. Years that start in March have their leap day last.
+const JULIAN_EPOCH: i64 = -719_470;
+
+/// How one field of a file departs from the Gregorian calendar.
+#[derive(Clone, Copy, Debug)]
+pub struct LegacyCalendar {
+    /// Also timestamps with a zone. Those without are Spark's `TIMESTAMP_NTZ`, which is always Gregorian, or INT96.
+    dates: bool,
+    int96_timestamps: bool,
+    written_in_utc: bool,
+}
+
+impl LegacyCalendar {
+    /// `has_int96` says whether the field has a column of that type.
+    pub fn of(file: &FileMetaData, has_int96: bool) -> Option<Self> {
+        let property = |name: &str| {
+            let pair = file
+                .key_value_metadata()?
+                .iter()
+                .find(|pair| pair.key.strip_prefix("org.apache.spark.") == Some(name))?;
+            Some(pair.value.as_deref().unwrap_or_default())
+        };
+        let mut numbers = property("version")?.split('.').map(|number| number.parse::<u32>().ok());
+        let version = (numbers.next()??, numbers.next()??);
+        let dates = version < (3, 0) || property("legacyDateTime").is_some();
+        let int96_timestamps = has_int96 && (version < (3, 1) || property("legacyINT96").is_some());
+        let written_in_utc = matches!(property("timeZone"), Some("UTC" | "Etc/UTC" | "GMT" | "Z"));
+        (dates || int96_timestamps).then_some(Self { dates, int96_timestamps, written_in_utc })
+    }
+
+    /// The same dates and timestamps, at any depth, in the Gregorian calendar.
+    pub fn convert(&self, array: &ArrayRef) -> Result<ArrayRef, ArrowError> {
+        match array.data_type() {
+            DataType::Date32 if self.dates => {
+                let days = array.as_primitive::<Date32Type>();
+                Ok(Arc::new(days.try_unary::<_, Date32Type, _>(|day| gregorian(day).ok_or_else(out_of_range))?))
+            }
+            DataType::Timestamp(unit, zone) if self.int96_timestamps || (self.dates && zone.is_some()) => {
+                let ticks = cast(array, &DataType::Int64)?;
+                let converted = ticks
+                    .as_primitive::<Int64Type>()
+                    .try_unary::<_, Int64Type, _>(|tick| self.timestamp(tick, *unit))?;
+                cast(&converted, array.data_type())
+            }
+            nested if nested.is_nested() => {
+                let data = array.to_data();
+                let children =
+                    data.child_data().iter().map(|child| Ok(self.convert(&make_array(child.clone()))?.to_data()));
+                let children = children.collect::<Result<_, ArrowError>>()?;
+                Ok(make_array(data.into_builder().child_data(children).build()?))
+            }
+            _ => Ok(Arc::clone(array)),
+        }
+    }
+
+    fn timestamp(&self, tick: i64, unit: TimeUnit) -> Result<i64, ArrowError> {
+        let per_day = match unit {
+            TimeUnit::Second => 86_400,
+            TimeUnit::Millisecond => 86_400_000,
+            TimeUnit::Microsecond => 86_400_000_000,
+            TimeUnit::Nanosecond => 86_400_000_000_000,
+        };
+        let day = tick.div_euclid(per_day);
+        if day >= FIRST_DAY_OF_1900 {
+            return Ok(tick);
+        }
+        if !self.written_in_utc {
+            let reason = "timestamps before 1900 in Spark's legacy calendar, from a time zone other than UTC";
+            return Err(ArrowError::NotYetImplemented(reason.into()));
+        }
+        let shifted = || tick.checked_add((i64::from(gregorian(day.try_into().ok()?)?) - day).checked_mul(per_day)?);
+        shifted().ok_or_else(out_of_range)
+    }
+}
+
+fn out_of_range() -> ArrowError {
+    ArrowError::NotYetImplemented("a date in Spark's legacy calendar that is too early to convert".into())
+}
+
+/// A leap day that only the Julian calendar has becomes 1 March, as it does in Spark.
+fn gregorian(day: i32) -> Option<i32> {
+    const FOUR_YEARS: i64 = 4 * 365 + 1;
+    if day >= FIRST_GREGORIAN_DAY {
+        return Some(day);
+    }
+    let quarter_days = 4 * (i64::from(day) - JULIAN_EPOCH) + 3;
+    let (year, day_of_year) = (quarter_days.div_euclid(FOUR_YEARS), quarter_days.rem_euclid(FOUR_YEARS) / 4);
+    let march = NaiveDate::from_ymd_opt(year.try_into().ok()?, 3, 1)?;
+    ((march - NaiveDate::default()).num_days() + day_of_year).try_into().ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_day_keeps_the_year_month_and_day_that_were_written() {
+        for (stored, written) in [
+            (-719_164, "0001-01-01"),
+            (-171_597, "1500-02-28"),
+            (-171_596, "1500-03-01"),
+            (-171_595, "1500-03-01"),
+            (-141_431, "1582-10-01"),
+            (-141_428, "1582-10-04"),
+            (-141_427, "1582-10-15"),
+            (0, "1970-01-01"),
+        ] {
+            assert_eq!(Date32Type::to_naive_date_opt(gregorian(stored).unwrap()).unwrap().to_string(), written);
+        }
+    }
+}
