@@ -113,7 +113,7 @@ def test_distinct_values_are_gathered_to_be_counted_only_in_many_groups(rest, ha
     )
     sql = f"SELECT {counts} FROM sales {rest}"
     oracle.check(sql, client.query(sql))
-    assert ("gathered_count" in str(client.query(f"EXPLAIN {sql}").rows)) == has_many_groups
+    assert ("count_distinct" in str(client.query(f"EXPLAIN {sql}").rows)) == has_many_groups
 
 
 def test_a_join_in_one_task_finds_rows_that_hold_nulls(new_cluster, tmp_path):

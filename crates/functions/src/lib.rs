@@ -3,6 +3,7 @@
 //! The binder asks this crate what a call means, and gets a typed DataFusion expression. Workers need it to decode
 //! and run that expression. It knows nothing of SQL's grammar, tables or plans.
 
+pub mod aggregate;
 pub mod cast;
 mod classify;
 mod codec;
@@ -15,25 +16,28 @@ pub mod nested;
 mod only_row;
 pub mod ops;
 pub mod registry;
-mod repeatable;
 mod session;
 mod typed;
 pub mod types;
+mod window;
 
+pub use aggregate::is_repeatable_aggregate;
 pub use classify::{causes, classify};
 pub use codec::Codec;
 pub use kernel::{Invocation, Kernel};
 pub use only_row::only_row;
 pub use registry::{Call, Registry, call, registry};
-pub use repeatable::{is_repeatable_aggregate, is_repeatable_window};
 pub use session::{CATALOG, SCHEMA, session, session_builder};
 pub use typed::{Context, Typed};
 pub use types::{RowField, Type, Zone};
+pub use window::is_repeatable_window;
 
 /// Every function there is.
 fn register(registry: &mut Registry) {
     cast::register(registry);
     ops::register(registry);
+    aggregate::register(registry);
+    window::register(registry);
     datetime::register(registry);
     // After text, so that a call with NULL, such as `concat('a', NULL)`, is one of text.
     nested::register(registry);

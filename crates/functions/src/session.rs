@@ -23,7 +23,9 @@ pub fn session_builder() -> SessionStateBuilder {
     SessionStateBuilder::new_with_default_features()
         .with_config(config())
         .with_scalar_functions([legacy::scalar_functions(), ours.scalar_udfs.clone()].concat())
-        .with_aggregate_functions([legacy::aggregate_functions(), ours.aggregate_udfs.clone()].concat())
+        .with_aggregate_functions(
+            [SessionStateDefaults::default_aggregate_functions(), ours.aggregate_udfs.clone()].concat(),
+        )
         .with_window_functions([SessionStateDefaults::default_window_functions(), ours.window_udfs.clone()].concat())
 }
 

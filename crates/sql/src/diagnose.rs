@@ -6,7 +6,6 @@ use datafusion::sql::sqlparser::tokenizer::{Token, Tokenizer};
 use holdfast_functions::{causes, classify};
 use holdfast_protocol::{ErrorCode, QueryError};
 
-use crate::optimize::is_private;
 use crate::{CATALOG, SCHEMA, session};
 
 /// A query may quote megabytes of itself in an error, and errors are kept in the ledger.
@@ -77,7 +76,7 @@ fn closest<'a>(name: &str, known: impl Iterator<Item = &'a str>) -> Option<&'a s
 fn function_names() -> impl Iterator<Item = &'static str> {
     let session = session();
     let names = session.scalar_functions().keys().chain(session.aggregate_functions().keys());
-    names.chain(session.window_functions().keys()).map(String::as_str).filter(|name| !is_private(name))
+    names.chain(session.window_functions().keys()).map(String::as_str)
 }
 
 /// The missing column's name, and a message that does not list every column in scope.

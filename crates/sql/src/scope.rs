@@ -19,7 +19,6 @@ use holdfast_protocol::QueryError;
 use itertools::Itertools;
 
 use crate::diagnose::table_not_found;
-use crate::optimize::is_private;
 use crate::{CATALOG, SCHEMA, Tables, metadata};
 
 pub struct Scope {
@@ -113,7 +112,7 @@ impl ContextProvider for Scope {
     }
 
     fn get_function_meta(&self, name: &str) -> Option<Arc<ScalarUDF>> {
-        self.state.scalar_functions().get(name).filter(|_| !is_private(name)).cloned()
+        self.state.scalar_functions().get(name).cloned()
     }
 
     fn get_higher_order_meta(&self, name: &str) -> Option<Arc<HigherOrderUDF>> {
@@ -121,7 +120,7 @@ impl ContextProvider for Scope {
     }
 
     fn get_aggregate_meta(&self, name: &str) -> Option<Arc<AggregateUDF>> {
-        self.state.aggregate_functions().get(name).filter(|_| !is_private(name)).cloned()
+        self.state.aggregate_functions().get(name).cloned()
     }
 
     fn get_window_meta(&self, name: &str) -> Option<Arc<WindowUDF>> {

@@ -19,7 +19,8 @@ use crate::types::{can_coerce, promote};
 use crate::{Context, Invocation, Kernel, Registry, Type, Typed};
 
 const CAST: Kernel =
-    Kernel::new("$cast", |call| cast_array(&call.array(0)?, call.arg_type(0), call.returns(), &call.context()));
+    Kernel::new("$cast", |call| cast_array(&call.array(0)?, call.arg_type(0), call.returns(), &call.context()))
+        .ascending();
 const TRY_CAST: Kernel =
     Kernel::new("$try_cast", |call| try_cast_array(&call.array(0)?, call.arg_type(0), call.returns(), &call.context()));
 const IMPORT: Kernel = Kernel::new("$import", in_canonical_layout);

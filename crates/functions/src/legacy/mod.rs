@@ -3,9 +3,6 @@
 mod bounded;
 mod date_defaults;
 pub mod exact;
-pub mod gathered_count;
-pub mod lists;
-mod long_text;
 pub mod plain_float;
 pub mod range_keys;
 pub mod rewrite;
@@ -16,7 +13,7 @@ pub mod types;
 use std::sync::Arc;
 
 use datafusion::execution::SessionStateDefaults;
-use datafusion::logical_expr::{AggregateUDF, ScalarUDF};
+use datafusion::logical_expr::ScalarUDF;
 
 pub(crate) fn scalar_functions() -> Vec<Arc<ScalarUDF>> {
     let mut scalar_functions: Vec<_> = SessionStateDefaults::default_scalar_functions()
@@ -28,15 +25,5 @@ pub(crate) fn scalar_functions() -> Vec<Arc<ScalarUDF>> {
     scalar_functions.extend(
         [plain_float::plain_float(), span_products::multiply_interval(), range_keys::range_key()].map(Arc::clone),
     );
-    scalar_functions.extend(lists::list_functions().clone());
     scalar_functions
-}
-
-pub(crate) fn aggregate_functions() -> Vec<Arc<AggregateUDF>> {
-    let mut aggregate_functions: Vec<_> =
-        SessionStateDefaults::default_aggregate_functions().into_iter().map(exact::with_sliding_moments).collect();
-    aggregate_functions
-        .extend(exact::aggregate_functions().into_iter().chain([exact::percentile(), long_text::string_agg()]));
-    aggregate_functions.push(gathered_count::gathered_count());
-    aggregate_functions
 }

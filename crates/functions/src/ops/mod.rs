@@ -21,7 +21,7 @@ pub use key::{has_key, key, key_array, key_type};
 pub use like::like;
 pub use logic::{and, is_null, not, or};
 pub use operands::unify;
-pub use order::compare_arrays;
+pub use order::{check_orderable, compare_arrays};
 
 use crate::Registry;
 

@@ -3,10 +3,10 @@
 //! DataFusion's rules simplify, decorrelate and push down. They leave joins in the order of the `FROM` clause, so
 //! ours follow, with estimates from the catalog's statistics.
 
+mod count_distinct;
 mod early_totals;
 mod empty_scans;
 mod estimate;
-mod gathering;
 mod joins;
 mod selectivity;
 
@@ -24,7 +24,6 @@ use crate::repair::{
     refuse_correlated,
 };
 pub use estimate::Estimate;
-pub use gathering::is_private;
 
 /// DataFusion's rules, and ours that belong in its loop.
 pub fn rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
@@ -45,7 +44,7 @@ pub fn rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
 pub fn optimize(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {
     let plan = state.optimize(&plan).or_else(|error| blame_correlation(error, &plan))?;
     refuse_correlated(&plan)?;
-    gathering::rewrite(with_joins_by_cost(plan, state)?)
+    count_distinct::rewrite(with_joins_by_cost(plan, state)?)
 }
 
 fn with_joins_by_cost(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {

@@ -3,15 +3,8 @@
 //! The checks are functions in the plan, found again by name wherever the plan is decoded, so no rewrite, constant
 //! folding or trip over the wire can drop them.
 
-mod accumulator;
-mod aggregate;
 mod arithmetic;
-mod groups;
-mod mean;
-mod percentile;
 pub mod round;
-mod sliding;
-mod spread;
 
 use std::sync::Arc;
 
@@ -19,17 +12,13 @@ use datafusion::common::DataFusionError;
 use datafusion::logical_expr::ScalarUDF;
 use holdfast_protocol::{ErrorCode, QueryError};
 
-pub use aggregate::aggregate_functions;
 pub use arithmetic::{Operation, checked_functions};
-pub use mean::mean;
-pub use percentile::percentile;
-pub use spread::with_sliding_moments;
 
 /// The largest magnitude of 38 digits. An `i128` holds a little more, which a decimal must not.
 const MAX_DECIMAL: u128 = 10_u128.pow(38) - 1;
 
 pub fn scalar_functions() -> impl Iterator<Item = Arc<ScalarUDF>> {
-    checked_functions().into_iter().chain([mean(), round::function()])
+    checked_functions().into_iter().chain([round::function()])
 }
 
 fn overflow(operation: &str, type_name: &str) -> DataFusionError {

@@ -1,12 +1,9 @@
 //! Expressions that no row can make fail. Only those may be computed for rows that a join is about to drop.
 
-use arrow::datatypes::DataType;
 use datafusion::common::tree_node::TreeNode;
-use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::{Expr, ExprSchemable, Operator};
-
-use crate::exact::{Operation, checked_functions};
-use crate::repair::plain_float;
+use holdfast_functions::ops::cannot_fail;
 
 pub fn is_harmless(expr: &Expr, schema: &DFSchema) -> bool {
     expr.exists(|part| Ok(!is_harmless_step(part, schema)?)).is_ok_and(|has_risk| !has_risk)
@@ -20,37 +17,9 @@ fn is_harmless_step(expr: &Expr, schema: &DFSchema) -> Result<bool> {
         Expr::BinaryExpr(binary) => {
             matches!(binary.op, Eq | NotEq | Lt | LtEq | Gt | GtEq | And | Or) || expr.get_type(schema)?.is_floating()
         }
-        Expr::Cast(cast) => widens(&cast.expr.get_type(schema)?, cast.field.data_type()),
-        Expr::ScalarFunction(call) if call.func == Operation::Divide.function() => {
-            matches!(call.args[1].as_literal(), Some(ScalarValue::Float64(Some(divisor))) if *divisor != 0.)
-        }
-        Expr::ScalarFunction(call) if call.func == *plain_float() => true,
-        // Short of 38 digits, the type of a decimal result has room for any operands.
-        Expr::ScalarFunction(call) if checked_functions().contains(&call.func) => {
-            matches!(expr.get_type(schema)?, DataType::Decimal128(..38, _))
-        }
+        // The binder makes one only of a conversion that every value survives.
+        Expr::Cast(_) | Expr::Negative(_) => true,
+        Expr::ScalarFunction(call) => cannot_fail(call),
         _ => false,
     })
-}
-
-fn widens(from: &DataType, to: &DataType) -> bool {
-    match (whole_digits(from), whole_digits(to)) {
-        _ if *to == DataType::Float64 => from.is_numeric(),
-        (Some(from_digits), Some(to_digits)) if from.is_integer() && to.is_decimal() => from_digits <= to_digits,
-        (Some(from_digits), Some(to_digits)) => from_digits < to_digits && !to.is_unsigned_integer(),
-        _ => false,
-    }
-}
-
-/// The most digits that a value of an exact type has before its point.
-fn whole_digits(data_type: &DataType) -> Option<i16> {
-    match data_type {
-        DataType::Int8 | DataType::UInt8 => Some(3),
-        DataType::Int16 | DataType::UInt16 => Some(5),
-        DataType::Int32 | DataType::UInt32 => Some(10),
-        DataType::Int64 => Some(19),
-        DataType::UInt64 => Some(20),
-        DataType::Decimal128(precision, scale) => Some(i16::from(*precision) - i16::from(*scale)),
-        _ => None,
-    }
 }

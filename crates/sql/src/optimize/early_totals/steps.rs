@@ -6,10 +6,11 @@ use arrow::datatypes::DataType;
 use datafusion::common::{Column, DFSchema, Result};
 use datafusion::logical_expr::expr::{AggregateFunction, AggregateFunctionParams};
 use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan, Projection, cast, lit, when};
+use holdfast_functions::aggregate::{self, MEAN};
+use holdfast_functions::{Context, Type, Typed};
 use itertools::Itertools;
 
 use super::harmless::is_harmless;
-use crate::{exact, session};
 
 pub struct Steps {
     pub partials: Vec<AggregateFunction>,
@@ -44,13 +45,20 @@ impl Steps {
                 let count = partial("count", argument);
                 when(count.clone().is_null(), lit(0_i64)).otherwise(count).ok()
             }
-            "sum" => {
-                let total = partial("sum", &term(argument, &argument_type)?);
-                Some(if argument_type.is_integer() { cast(total, argument_type) } else { total })
-            }
-            "avg" => {
-                let total = partial("sum", &term(argument, &argument_type)?);
-                Some(exact::mean().call(vec![total, partial("count", argument)]))
+            name @ ("sum" | "avg") => {
+                let term = term(argument, &argument_type)?;
+                let result_of = |function: &str, argument: DataType| {
+                    Type::from_arrow(&aggregate::function(function).return_type(&[argument]).ok()?)
+                };
+                let total = Typed::new(partial("sum", &term), result_of("sum", term.get_type(input).ok()?)?);
+                let (result, context) = (result_of(name, argument_type)?, Context::default());
+                Some(match name {
+                    "sum" => holdfast_functions::cast::cast(total, &result, &context).ok()?.expr,
+                    _ => {
+                        MEAN.call(vec![total, Typed::new(partial("count", argument), Type::Bigint)], result, &context)
+                            .expr
+                    }
+                })
             }
             _ => None,
         }
@@ -93,7 +101,7 @@ impl Steps {
 /// The argument in a type whose partial sums cannot overflow, as those of bigints can although the whole sum does not.
 fn term(argument: &Expr, data_type: &DataType) -> Option<Expr> {
     match data_type {
-        DataType::Int64 | DataType::UInt64 => Some(cast(argument.clone(), DataType::Decimal128(20, 0))),
+        DataType::Int64 => Some(cast(argument.clone(), DataType::Decimal128(20, 0))),
         DataType::Decimal128(..=28, _) | DataType::Float64 => Some(argument.clone()),
         _ => None,
     }
@@ -113,6 +121,5 @@ fn partial_name(index: usize) -> String {
 }
 
 fn aggregate(name: &str, argument: Expr, filter: Option<Box<Expr>>) -> AggregateFunction {
-    let function = Arc::clone(&session().aggregate_functions()[name]);
-    AggregateFunction::new_udf(function, vec![argument], false, filter, Vec::new(), None)
+    AggregateFunction::new_udf(aggregate::function(name), vec![argument], false, filter, Vec::new(), None)
 }

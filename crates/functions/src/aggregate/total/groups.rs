@@ -8,7 +8,7 @@ use arrow::datatypes::Int64Type;
 use datafusion::common::Result;
 use datafusion::logical_expr::{EmitTo, GroupsAccumulator};
 
-use super::aggregate::{Kind, Terms, Totaling, totals_array};
+use super::{Kind, Terms, Totaling, totals_array};
 
 /// The total of a group without values. A mark in the total itself saves a second cache miss for each row, and no
 /// legal total has this value.
@@ -22,7 +22,7 @@ pub struct GroupTotals {
 }
 
 impl GroupTotals {
-    pub fn new(totaling: Totaling) -> Self {
+    pub(super) fn new(totaling: Totaling) -> Self {
         Self { totaling, totals: Vec::new(), counts: Vec::new() }
     }
 

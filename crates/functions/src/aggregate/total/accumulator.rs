@@ -11,7 +11,7 @@ use datafusion::common::utils::SingleRowListArrayBuilder;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::Accumulator;
 
-use super::aggregate::{Kind, Terms, Totaling, totals_array};
+use super::{Kind, Terms, Totaling, totals_array};
 
 #[derive(Debug)]
 pub struct Total {
@@ -21,7 +21,7 @@ pub struct Total {
 }
 
 impl Total {
-    pub fn new(totaling: Totaling) -> Self {
+    pub(super) fn new(totaling: Totaling) -> Self {
         Self { totaling, total: 0, count: 0 }
     }
 
@@ -100,7 +100,7 @@ pub struct DistinctTotal {
 }
 
 impl DistinctTotal {
-    pub fn new(totaling: Totaling) -> Self {
+    pub(super) fn new(totaling: Totaling) -> Self {
         Self { total: Total::new(totaling), copies: HashMap::new() }
     }
 }

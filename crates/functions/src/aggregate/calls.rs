@@ -1,0 +1,284 @@
+//! The aggregates that SQL can call, and what each overload stands for in a plan.
+
+use datafusion::common::{Result, ScalarValue};
+use datafusion::logical_expr::{Expr, lit, when};
+use itertools::Itertools;
+
+use super::function;
+use crate::cast::cast;
+use crate::ops::{NAN_FIRST, NAN_LAST, check_orderable, has_key};
+use crate::{Call, Registry, Type, Typed};
+
+pub fn register(registry: &mut Registry) {
+    totals(registry);
+    extremes(registry);
+    collections(registry);
+    bits(registry);
+    statistics(registry);
+    regressions(registry);
+    estimates(registry);
+    percentiles(registry);
+}
+
+/// The function of that name in plans, with the call's own arguments.
+fn to(name: &'static str) -> impl Fn(Call) -> Result<Expr> + Copy {
+    move |call| Ok(function(name).call(call.exprs()))
+}
+
+/// As `to`, for a function that takes and gives doubles in place of the call's other numbers.
+fn in_doubles(name: &'static str) -> impl Fn(Call) -> Result<Expr> + Copy {
+    move |call| with_doubles(name, doubles(&call, ..)?, Type::Double, &call)
+}
+
+fn doubles(call: &Call, positions: impl std::slice::SliceIndex<[Typed], Output = [Typed]>) -> Result<Vec<Expr>> {
+    call.args[positions].iter().map(|arg| Ok(cast(arg.clone(), &Type::Double, call.context)?.expr)).collect()
+}
+
+fn with_doubles(name: &str, args: Vec<Expr>, gives: Type, call: &Call) -> Result<Expr> {
+    Ok(cast(Typed::new(function(name).call(args), gives), &call.returns, call.context)?.expr)
+}
+
+fn totals(registry: &mut Registry) {
+    registry
+        .aggregate("count", "The number of rows, or of values that are not NULL.")
+        .lower("-> bigint", |_| Ok(function("count").call(vec![lit(1_i64)])))
+        .lower("T -> bigint", to("count"));
+    registry.aggregate("count_if", "The number of values that are true.").lower("boolean -> bigint", |mut call| {
+        let [test] = call.take()?;
+        Ok(function("count").call(vec![when(test.expr, lit(true)).end()?]))
+    });
+    registry
+        .aggregate("sum", "The total.")
+        .lower("bigint -> bigint", to("sum"))
+        .lower("decimal(p,s) -> decimal(38,s)", to("sum"));
+    registry
+        .aggregate("avg", "The mean. That of decimals is rounded to their scale.")
+        .alias("mean")
+        .lower("bigint -> double", to("avg"))
+        .lower("decimal(p,s) -> decimal(p,s)", to("avg"));
+    for name in ["sum", "avg"] {
+        registry
+            .aggregate(name, "")
+            .lower("real -> real", in_doubles(name))
+            .lower("double -> double", to(name))
+            .lower("interval day to second -> interval day to second", to(name))
+            .lower("interval year to month -> interval year to month", to(name));
+    }
+}
+
+fn extremes(registry: &mut Registry) {
+    let ordered_by = |position: usize, name: &'static str| {
+        move |call: Call| check_orderable(&call.args[position].ty).and_then(|()| to(name)(call))
+    };
+    let names = [("min", "min_by", "least_n", NAN_LAST), ("max", "max_by", "greatest_n", NAN_FIRST)];
+    let descriptions = [
+        ("The least value, or the n least.", "The value with the least key, or the n with the least keys."),
+        ("The greatest value, or the n greatest.", "The value with the greatest key, or the n with the greatest keys."),
+    ];
+    for ((name, by, top, nan_loses), (description, by_description)) in names.into_iter().zip(descriptions) {
+        let extreme = move |mut call: Call| {
+            let [value] = call.take()?;
+            check_orderable(&value.ty)?;
+            Ok(match &value.ty {
+                ty if ty.is_float() => {
+                    function(name).call(vec![nan_loses.call(vec![value], call.returns, call.context).expr])
+                }
+                ty if has_key(ty) || ty.is_nested() || matches!(ty, Type::Uuid | Type::IpAddress | Type::Unknown) => {
+                    function(by).call(vec![value.expr.clone(), value.expr])
+                }
+                _ => function(name).call(vec![value.expr]),
+            })
+        };
+        registry
+            .aggregate(name, description)
+            .lower("T -> T", extreme)
+            .lower("T, bigint -> array(T)", ordered_by(0, top));
+        registry
+            .aggregate(by, by_description)
+            .lower("V, K -> V", ordered_by(1, by))
+            .lower("V, K, bigint -> array(V)", ordered_by(1, top));
+    }
+    registry.aggregate("arbitrary", "Any value that is not NULL.").alias("any_value").lower("T -> T", to("arbitrary"));
+    registry.aggregate("first", "The first value in the call's order.").extension().lower("T -> T", to("first"));
+    registry.aggregate("last", "The last value in the call's order.").extension().lower("T -> T", to("last"));
+}
+
+fn collections(registry: &mut Registry) {
+    registry.aggregate("array_agg", "An array of the values.").lower("T -> array(T)", to("array_agg"));
+    registry
+        .aggregate("map_agg", "A map from each key to one of its values.")
+        .lower("K, V -> map(K, V)", to("map_agg"));
+    registry
+        .aggregate("multimap_agg", "A map from each key to all of its values.")
+        .lower("K, V -> map(K, array(V))", to("multimap_agg"));
+    registry
+        .aggregate("map_union", "The union of the maps. A repeated key has one of its values.")
+        .lower("map(K, V) -> map(K, V)", to("map_union"));
+    registry.aggregate("histogram", "How often each value occurs.").lower("T -> map(T, bigint)", to("histogram"));
+    registry.aggregate("mode", "The commonest value.").extension().lower("T -> T", to("mode"));
+    registry.aggregate("listagg", "The texts, joined by a separator, in at most 1 MiB.").lower(
+        "varchar, varchar, boolean, varchar, boolean -> varchar",
+        |mut call| {
+            let fails = call.args.remove(2).as_literal() != Some(&ScalarValue::Boolean(Some(false)));
+            call.args.truncate(if fails { 2 } else { 4 });
+            to("listagg")(call)
+        },
+    );
+    let joining = |call: Call| {
+        let text = |arg: Typed| Ok(cast(arg, &Type::VARCHAR, call.context)?.expr);
+        let args = call.args.into_iter().pad_using(2, |_| Typed::text(","));
+        Ok(function("string_agg").call(args.map(text).collect::<Result<_>>()?))
+    };
+    registry
+        .aggregate("string_agg", "The values as text, joined by a separator or a comma.")
+        .extension()
+        .lower("T, varchar -> varchar", joining)
+        .lower("T -> varchar", joining);
+}
+
+fn bits(registry: &mut Registry) {
+    for (name, alias, description) in [
+        ("bitwise_and_agg", "bit_and", "The bits that are set in all values."),
+        ("bitwise_or_agg", "bit_or", "The bits that are set in any value."),
+        ("bitwise_xor_agg", "bit_xor", "The bits that are set in an odd number of values."),
+    ] {
+        registry.aggregate(name, description).alias(alias).lower("bigint -> bigint", to(name));
+    }
+    let as_bits = |name: &'static str| {
+        move |mut call: Call| {
+            let [value] = call.take()?;
+            Ok(function(name).call(vec![cast(value, &Type::Bigint, call.context)?.expr]).not_eq(lit(0_i64)))
+        }
+    };
+    registry
+        .aggregate("bool_and", "Whether all values are true.")
+        .alias("every")
+        .lower("boolean -> boolean", as_bits("bitwise_and_agg"));
+    registry.aggregate("bool_or", "Whether any value is true.").lower("boolean -> boolean", as_bits("bitwise_or_agg"));
+    registry
+        .aggregate("checksum", "A checksum of the values that does not depend on their order.")
+        .lower("T -> varbinary", to("checksum"));
+}
+
+fn statistics(registry: &mut Registry) {
+    let functions: [(_, &[_], _); 7] = [
+        ("var_samp", &["variance", "var", "var_sample"], "The variance of a sample."),
+        ("var_pop", &["var_population"], "The variance of a population."),
+        ("stddev_samp", &["stddev"], "The standard deviation of a sample."),
+        ("stddev_pop", &[], "The standard deviation of a population."),
+        ("skewness", &[], "The skewness."),
+        ("kurtosis", &[], "The unbiased estimate of the excess kurtosis."),
+        ("geometric_mean", &[], "The geometric mean."),
+    ];
+    for (name, aliases, description) in functions {
+        aliases
+            .iter()
+            .fold(registry.aggregate(name, description), |function, alias| function.alias(alias))
+            .lower("bigint -> double", in_doubles(name))
+            .lower("double -> double", to(name));
+    }
+    registry.aggregate("geometric_mean", "").lower("real -> real", in_doubles("geometric_mean"));
+}
+
+fn regressions(registry: &mut Registry) {
+    for (name, description) in [
+        ("corr", "The coefficient of correlation."),
+        ("covar_pop", "The covariance of a population."),
+        ("covar_samp", "The covariance of a sample."),
+        ("regr_intercept", "The intercept of the line that best gives the first argument from the second."),
+        ("regr_slope", "The slope of the line that best gives the first argument from the second."),
+    ] {
+        registry
+            .aggregate(name, description)
+            .lower("double, double -> double", to(name))
+            .lower("real, real -> real", in_doubles(name));
+    }
+    registry.aggregate("covar_samp", "").alias("covar");
+    for (name, description) in [
+        ("regr_avgx", "The mean of the second argument, in the rows that have both."),
+        ("regr_avgy", "The mean of the first argument, in the rows that have both."),
+        ("regr_r2", "The coefficient of determination."),
+        ("regr_sxx", "The total of the second argument's squared distances from its mean."),
+        ("regr_sxy", "The total of the products of both arguments' distances from their means."),
+        ("regr_syy", "The total of the first argument's squared distances from its mean."),
+    ] {
+        registry.aggregate(name, description).extension().lower("double, double -> double", to(name));
+    }
+    registry.aggregate("regr_count", "The number of rows that have both arguments.").extension().lower(
+        "double, double -> bigint",
+        |mut call| {
+            let [y, x] = call.take()?;
+            Ok(function("count").call(vec![when(y.expr.is_not_null(), x.expr).end()?]))
+        },
+    );
+}
+
+fn estimates(registry: &mut Registry) {
+    registry
+        .aggregate(
+            "approx_distinct",
+            "About how many distinct values there are, with a standard error of 2.3% or as given.",
+        )
+        .lower("T -> bigint", to("approx_distinct"))
+        .lower("T, double -> bigint", to("approx_distinct"));
+    registry
+        .aggregate(
+            "approx_most_frequent",
+            "About how often the n commonest values occur, from a summary of a given size.",
+        )
+        .lower("bigint, bigint, bigint -> map(bigint, bigint)", to("approx_most_frequent"))
+        .lower("bigint, varchar, bigint -> map(varchar, bigint)", to("approx_most_frequent"));
+    let histogram = |call: Call| {
+        let values = doubles(&call, 1..)?.into_iter().pad_using(2, |_| lit(1.));
+        let args = [call.args[0].expr.clone()].into_iter().chain(values).collect();
+        with_doubles("numeric_histogram", args, Type::map(Type::Double, Type::Double), &call)
+    };
+    for (ty, weight) in ["double", "real"].into_iter().cartesian_product(["", ", double"]) {
+        registry
+            .aggregate("numeric_histogram", "A histogram of at most n buckets: the weight around each of their means.")
+            .lower(&format!("bigint, {ty}{weight} -> map({ty}, {ty})"), histogram);
+    }
+}
+
+fn percentiles(registry: &mut Registry) {
+    // The accuracy that may come last is always bettered.
+    let estimate = |call: Call| {
+        let values = doubles(&call, ..call.args.len().min(3) - 1)?.into_iter().pad_using(2, |_| lit(1.));
+        let args = values.chain([call.args[call.args.len().min(3) - 1].expr.clone()]).collect();
+        match call.returns {
+            Type::Array(_) => with_doubles("approx_percentiles", args, Type::array(Type::Double), &call),
+            _ => with_doubles("approx_percentile", args, Type::Double, &call),
+        }
+    };
+    let description = "About the value at a fraction of the way through the sorted values, which may have weights.";
+    for ty in ["bigint", "real", "double"] {
+        registry
+            .aggregate("approx_percentile", description)
+            .lower(&format!("{ty}, double -> {ty}"), estimate)
+            .lower(&format!("{ty}, double, double -> {ty}"), estimate)
+            .lower(&format!("{ty}, double, double, double -> {ty}"), estimate)
+            .lower(&format!("{ty}, array(double) -> array({ty})"), estimate)
+            .lower(&format!("{ty}, double, array(double) -> array({ty})"), estimate);
+    }
+    registry
+        .aggregate("approx_percentile_cont", "About the value at a fraction of the way through the sorted values.")
+        .extension()
+        .lower("double, double -> double", estimate);
+    registry.aggregate("approx_median", "About the middle value.").extension().lower("double -> double", |call| {
+        Ok(function("approx_percentile").call([call.exprs(), vec![lit(1.), lit(0.5)]].concat()))
+    });
+    registry.aggregate("median", "The middle value, or the mean of the two.").extension().lower(
+        "double -> double",
+        |call| Ok(function("percentile_cont").call([call.exprs(), vec![lit(0.5)]].concat())),
+    );
+    registry
+        .aggregate("percentile_cont", "The value at a fraction of the way through the sorted values, interpolated.")
+        .alias("quantile_cont")
+        .extension()
+        .lower("double, double -> double", to("percentile_cont"));
+    registry
+        .aggregate("percentile_disc", "The first of the sorted values that reaches a fraction of them.")
+        .alias("quantile_disc")
+        .extension()
+        .lower("T, double -> T", |call| check_orderable(&call.returns).and_then(|()| to("percentile_disc")(call)));
+}

@@ -1,0 +1,174 @@
+//! Our aggregates as DataFusion sees them.
+//!
+//! Each depends on nothing but the Arrow types of its arguments, so a worker finds it by its name.
+
+use std::any::TypeId;
+use std::hash::{Hash, Hasher};
+use std::sync::{Arc, LazyLock};
+
+use arrow::compute::SortOptions;
+use arrow::datatypes::{DataType, Field, FieldRef};
+use datafusion::common::{Result, ScalarValue};
+use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
+use datafusion::logical_expr::utils::{AggregateOrderSensitivity, format_state_name};
+use datafusion::logical_expr::{Accumulator, AggregateUDFImpl, GroupsAccumulator, Signature, Volatility};
+
+use super::accumulators::{ManyGroups, OneGroup};
+use super::bag::{self, Bag};
+use super::sliding::Recomputed;
+use super::state::{Finish, Groups, Method, State};
+use super::values::type_of;
+use crate::Type;
+
+#[derive(Clone, Debug)]
+pub struct Aggregate {
+    name: &'static str,
+    result: fn(&[Type]) -> Type,
+    method: Arc<dyn Method>,
+    pub repeatable: Repeatable,
+    heeds_order: bool,
+    is_count: bool,
+    keeps_rows: bool,
+}
+
+/// When the result is the same for any order of the rows, and any split of them among tasks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Repeatable {
+    Never,
+    /// Unless equal arguments can be told apart, as 0.0 and -0.0 can.
+    IfPlain,
+    Always,
+}
+
+impl Aggregate {
+    pub fn new<S: State>(name: &'static str, result: fn(&[Type]) -> Type, finish: Finish<S>) -> Self {
+        let keeps_rows = TypeId::of::<S>() == TypeId::of::<Bag>();
+        Self {
+            name,
+            result,
+            method: Arc::new(finish),
+            repeatable: Repeatable::Never,
+            heeds_order: false,
+            is_count: false,
+            keeps_rows,
+        }
+    }
+
+    /// It gives zero for no rows, where any other gives NULL.
+    pub fn or_zero(self) -> Self {
+        Self { is_count: true, ..self }
+    }
+
+    /// Any other ignores the call's `ORDER BY`.
+    pub fn heeding_order(self) -> Self {
+        Self { heeds_order: true, ..self }
+    }
+
+    pub fn repeatable(self, repeatable: Repeatable) -> Self {
+        Self { repeatable, ..self }
+    }
+
+    fn setup(&self, args: &AccumulatorArgs) -> Result<Arc<Setup>> {
+        let order = args.order_bys.iter().filter(|_| self.heeds_order).map(|key| key.options).collect();
+        Ok(Arc::new(Setup {
+            method: Arc::clone(&self.method),
+            arguments: args.expr_fields.iter().map(|field| field.data_type().clone()).collect(),
+            result: args.return_type().clone(),
+            order,
+            is_distinct: args.is_distinct,
+            keeps_rows: self.keeps_rows,
+        }))
+    }
+}
+
+/// One call of an aggregate.
+#[derive(Clone, Debug)]
+pub struct Setup {
+    method: Arc<dyn Method>,
+    pub arguments: Vec<DataType>,
+    pub result: DataType,
+    /// The keys of the call's `ORDER BY` come after its arguments.
+    pub order: Vec<SortOptions>,
+    pub is_distinct: bool,
+    /// Whether the state is a `Bag`, which drops repeats itself.
+    keeps_rows: bool,
+}
+
+impl Setup {
+    pub fn groups(self: &Arc<Self>) -> Box<dyn Groups> {
+        match self.is_distinct && !self.keeps_rows {
+            true => (bag::of_distinct_rows as Finish<Bag>).groups(self),
+            false => self.method.groups(self),
+        }
+    }
+
+    pub fn without_distinct(&self) -> Arc<Self> {
+        Arc::new(Self { is_distinct: false, ..self.clone() })
+    }
+}
+
+impl PartialEq for Aggregate {
+    fn eq(&self, other: &Self) -> bool {
+        self.name == other.name
+    }
+}
+
+impl Eq for Aggregate {}
+
+impl Hash for Aggregate {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.name.hash(hasher);
+    }
+}
+
+/// The registry has checked and coerced the arguments.
+pub static ANY_ARGUMENTS: LazyLock<Signature> = LazyLock::new(|| Signature::variadic_any(Volatility::Immutable));
+
+impl AggregateUDFImpl for Aggregate {
+    fn name(&self) -> &str {
+        self.name
+    }
+
+    fn signature(&self) -> &Signature {
+        &ANY_ARGUMENTS
+    }
+
+    fn return_type(&self, arguments: &[DataType]) -> Result<DataType> {
+        let arguments: Vec<Type> = arguments.iter().map(type_of).collect::<Result<_>>()?;
+        Ok((self.result)(&arguments).to_arrow())
+    }
+
+    fn default_value(&self, data_type: &DataType) -> Result<ScalarValue> {
+        if self.is_count { ScalarValue::new_zero(data_type) } else { ScalarValue::try_new_null(data_type) }
+    }
+
+    fn state_fields(&self, args: StateFieldsArgs) -> Result<Vec<FieldRef>> {
+        Ok(vec![Arc::new(Field::new(format_state_name(args.name, "state"), DataType::LargeBinary, true))])
+    }
+
+    fn accumulator(&self, args: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
+        Ok(Box::new(OneGroup::new(&self.setup(&args)?)))
+    }
+
+    fn create_sliding_accumulator(&self, args: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
+        let setup = self.setup(&args)?;
+        Ok(if args.is_distinct { Box::new(Recomputed::new(&setup)) } else { self.method.sliding(&setup) })
+    }
+
+    fn groups_accumulator_supported(&self, _: AccumulatorArgs) -> bool {
+        true
+    }
+
+    fn create_groups_accumulator(&self, args: AccumulatorArgs) -> Result<Box<dyn GroupsAccumulator>> {
+        Ok(Box::new(ManyGroups::new(self.setup(&args)?)))
+    }
+
+    /// It sorts each group itself. So the input is never sorted for it, and calls with different orders can share one.
+    fn order_sensitivity(&self) -> AggregateOrderSensitivity {
+        if self.heeds_order { AggregateOrderSensitivity::Beneficial } else { AggregateOrderSensitivity::Insensitive }
+    }
+
+    fn with_beneficial_ordering(self: Arc<Self>, _: bool) -> Result<Option<Arc<dyn AggregateUDFImpl>>> {
+        Ok(Some(self))
+    }
+}

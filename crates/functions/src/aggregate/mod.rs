@@ -1,0 +1,77 @@
+//! Aggregate functions. `calls` says what each SQL call stands for; the rest are the functions that plans then hold.
+//!
+//! `count`, `min` and `max` are DataFusion's. `sum` and `avg` have loops of their own, in `total`. Every other is a
+//! `state::State`.
+
+mod accumulators;
+mod bag;
+mod bits;
+mod buckets;
+mod calls;
+mod extremes;
+mod function;
+mod hash;
+mod hyperloglog;
+mod lists;
+mod moments;
+mod percentile;
+mod sliding;
+mod state;
+mod tables;
+mod tdigest;
+mod total;
+mod values;
+
+use std::collections::HashMap;
+use std::sync::{Arc, LazyLock};
+
+use arrow::datatypes::DataType;
+use datafusion::functions_aggregate::{count::count_udaf, min_max};
+use datafusion::logical_expr::AggregateUDF;
+use function::{Aggregate, Repeatable};
+pub use total::MEAN;
+
+use crate::Registry;
+
+/// By the names that they have in plans.
+static FUNCTIONS: LazyLock<HashMap<String, Arc<AggregateUDF>>> = LazyLock::new(|| {
+    let modules = [
+        bits::functions,
+        buckets::functions,
+        extremes::functions,
+        hyperloglog::functions,
+        lists::functions,
+        moments::functions,
+        percentile::functions,
+        tables::functions,
+        tdigest::functions,
+    ];
+    let ours = modules.into_iter().flat_map(|functions| functions()).map(AggregateUDF::from).chain(total::functions());
+    let all = ours.map(Arc::new).chain([count_udaf(), min_max::min_udaf(), min_max::max_udaf()]);
+    all.map(|function| (function.name().to_owned(), function)).collect()
+});
+
+pub(crate) fn register(registry: &mut Registry) {
+    registry.aggregate_udfs.extend(FUNCTIONS.values().cloned());
+    registry.kernels(&[MEAN]);
+    calls::register(registry);
+}
+
+/// Panics unless plans have a function of that name.
+pub fn function(name: &str) -> Arc<AggregateUDF> {
+    Arc::clone(&FUNCTIONS[name])
+}
+
+/// Whether its result does not depend on the order of its rows, by the name and argument types that it has in a plan.
+///
+/// To say no wrongly costs a write to the store. To say yes wrongly may cost an answer.
+pub fn is_repeatable_aggregate(name: &str, arguments: &[DataType]) -> bool {
+    let ours = FUNCTIONS.get(name).and_then(|function| function.inner().downcast_ref::<Aggregate>());
+    let repeatable = match name {
+        "count" => Repeatable::Always,
+        "min" | "max" | "sum" | "avg" => Repeatable::IfPlain,
+        _ => ours.map_or(Repeatable::Never, |function| function.repeatable),
+    };
+    let is_plain = |data_type: &DataType| !data_type.is_floating() && !data_type.is_nested();
+    repeatable == Repeatable::Always || (repeatable == Repeatable::IfPlain && arguments.iter().all(is_plain))
+}
