@@ -2,18 +2,14 @@
 
 import contextlib
 import itertools
-import os
 import re
-import subprocess
-import tarfile
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import pyarrow as pa
 import trino
 
-from harness import History, Node, Oracle, wait_until
-from harness.paths import CACHE, build_once
+from harness import History, Node, Oracle, trino_server, wait_until
 from harness.process import Process, free_port
 from harness.wire import Connections
 
@@ -23,10 +19,7 @@ from ..load import Retry, Sender
 from ..options import Options
 from ..site import Site
 
-VERSION = 476
-PARTS = ("lib", "secrets-plugin", "plugin/hive", "plugin/exchange-filesystem")
 JVM = [
-    "-XX:+ExitOnOutOfMemoryError",
     "-XX:G1HeapRegionSize=32M",
     "-XX:+UseTransparentHugePages",
     # On two cores the JVM would have one optimizing compiler, which gets too small a share beside the query's threads.
@@ -34,11 +27,7 @@ JVM = [
     "-XX:ReservedCodeCacheSize=512M",
     "-XX:PerMethodRecompilationCutoff=10000",
     "-XX:PerBytecodeRecompilationCutoff=10000",
-    "-XX:+EnableDynamicAgentLoading",
-    "-Djdk.attach.allowAttachSelf=true",
     "-Djdk.nio.maxCachedBufferSize=2000000",
-    "--add-modules=jdk.incubator.vector",
-    "--enable-native-access=ALL-UNNAMED",
 ]
 # By default it takes minutes to give up on a worker, which would be no contest.
 QUICK_TO_NOTICE = {"query.remote-task.max-error-duration": "5s", "shutdown.grace-period": "1s"}
@@ -79,12 +68,10 @@ class Trino:
         address, port = host.address if host else self._address, free_port() if is_worker else self._port
         self._configure(folder, is_worker, address, port)
         heap = self._options.worker_memory.removesuffix("iB") if is_worker else "8G"
-        java = [_java(), f"-Xms{heap}", f"-Xmx{heap}", *JVM, "-Dconfig=etc/config.properties", "-cp", f"{home()}/lib/*"]
+        command = trino_server.command(f"-Xms{heap}", f"-Xmx{heap}", *JVM)
         coordinator_cpus = self._cores.fleet if self._options.fleet_cores_only else self._cores.spare
         cpus = self._cores.of_worker(slot) if is_worker else coordinator_cpus
-        process = Process(
-            [*(host.enter if host else []), *java, "io.trino.server.TrinoServer"], folder / "log", cpus=cpus
-        )
+        process = Process([*(host.enter if host else []), *command], folder / "log", cpus=cpus)
         if host and self._options.mbit:
             host.cap_bandwidth(self._options.mbit)
         self.nodes.append(TrinoNode(folder.name, f"http://{address}:{port}", role, process, None, host))
@@ -153,7 +140,7 @@ class Trino:
             "http-server.http.port": port,
             "http-server.log.enabled": False,
             "discovery.uri": f"http://{self._address}:{self._port}",
-            "plugin.dir": home() / "plugin",
+            "plugin.dir": trino_server.home() / "plugin",
             "query.max-memory": "1TB",
             **({} if is_worker else {"node-scheduler.include-coordinator": False}),
             **QUICK_TO_NOTICE,
@@ -177,10 +164,7 @@ class Trino:
             exchange |= {f"exchange.{key}": value for key, value in s3.items()}
             exchange["exchange.base-directories"] = f"{site.tables}-exchange"
         files = {"config": config, "catalog/hive": hive} | ({"exchange-manager": exchange} if self._retries else {})
-        (folder / "etc/catalog").mkdir(parents=True)
-        for name, properties in files.items():
-            lines = (f"{key}={str(v).lower() if isinstance(v, bool) else v}\n" for key, v in properties.items())
-            (folder / f"etc/{name}.properties").write_text("".join(lines))
+        trino_server.configure(folder, files)
 
 
 @contextlib.contextmanager
@@ -203,28 +187,3 @@ def _respell(sql: str) -> str:
         end = call.end() + next(n for n, depth in enumerate(depths) if depth < 0)
         sql = sql[: call.start()] + SPELLINGS[call[1]].format(sql[call.end() : end]) + sql[end + 1 :]
     return sql
-
-
-def _java() -> Path:
-    """Trino needs Java 24 or later."""
-    jdk = os.environ.get("HARNESS_TRINO_JAVA") or next(Path("/usr/lib/jvm").glob("*-25-*"), None)
-    if jdk is None:
-        raise FileNotFoundError("install Java 25, or set HARNESS_TRINO_JAVA to its home")
-    return Path(jdk, "bin/java")
-
-
-def home() -> Path:
-    def build(folder: Path) -> None:
-        artifact = f"-Dartifact=io.trino:trino-server:{VERSION}:tar.gz"
-        subprocess.run(
-            ["mvn", "--quiet", "--batch-mode", "dependency:copy", artifact, f"-DoutputDirectory={folder}"], check=True
-        )
-        archive = folder / f"trino-server-{VERSION}.tar.gz"
-        with tarfile.open(archive) as contents:
-            wanted = tuple(f"trino-server-{VERSION}/{part}/" for part in PARTS)
-            contents.extractall(
-                folder, [member for member in contents if member.name.startswith(wanted)], filter="data"
-            )
-        archive.unlink()
-
-    return build_once(CACHE / "trino", build) / f"trino-server-{VERSION}"

@@ -1,0 +1,56 @@
+"""The same rows for both engines: Trino's tiny TPC-H and TPC-DS.
+
+Parquet knows no lengths of text, so Trino reads its tables through views in which all text is `varchar`.
+"""
+
+import datetime
+import decimal
+import re
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from ..paths import DATA, build_once
+from ..trino_answers import Endpoint
+
+_TYPES = {"bigint": pa.int64(), "integer": pa.int32(), "double": pa.float64(), "varchar": pa.string()}
+
+
+def _tables(trino: Endpoint, dataset: str) -> list[str]:
+    return [name for (name,) in trino.rows(f"SHOW TABLES FROM {dataset}.tiny") if name != "dbgen_version"]
+
+
+def on_trino(url: str, dataset: str) -> Endpoint:
+    trino = Endpoint(url, "memory", f"tiny_{dataset}")
+    trino.rows(f"CREATE SCHEMA IF NOT EXISTS {trino.schema}")
+    for table in set(_tables(trino, dataset)) - {name for (name,) in trino.rows("SHOW TABLES")}:
+        columns = []
+        for name, kind, *_ in trino.rows(f"DESCRIBE {dataset}.tiny.{table}"):
+            text = f"CAST({name} AS varchar)"
+            value = f"rtrim({text})" if kind.startswith("char") else text if kind.startswith("varchar") else name
+            columns.append(f"{value} AS {name}")
+        trino.rows(f"CREATE OR REPLACE VIEW {table} AS SELECT {', '.join(columns)} FROM {dataset}.tiny.{table}")
+    return trino
+
+
+def as_parquet(trino: Endpoint, dataset: str) -> Path:
+    def build(folder: Path) -> None:
+        for table in _tables(trino, dataset):
+            answer = trino.ask(f"TABLE {table}")
+            assert answer.error is None, answer
+            columns = [_array([row[n] for row in answer.rows], kind) for n, kind in enumerate(answer.types)]
+            (folder / table).mkdir()
+            pq.write_table(pa.table(columns, names=answer.names), folder / table / "0.parquet", row_group_size=10_000)
+
+    return build_once(DATA / f"trino-tiny-{dataset}", build)
+
+
+def _array(values: list, kind: str) -> pa.Array:
+    if kind == "date":
+        return pa.array([value and datetime.date.fromisoformat(value) for value in values], pa.date32())
+    if digits := re.fullmatch(r"decimal\((\d+), ?(\d+)\)", kind):
+        return pa.array(
+            [value and decimal.Decimal(value) for value in values], pa.decimal128(*map(int, digits.groups()))
+        )
+    return pa.array(values, _TYPES[kind])

@@ -1,0 +1,197 @@
+"""Answers as Trino's protocol gives them, from Trino or from us, and how two of them differ.
+
+No client library stands between: what is compared is the JSON on the wire, with each column's name and type.
+"""
+
+import math
+import os
+import re
+import threading
+import time
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from enum import Enum
+from typing import Any
+
+import requests
+
+MAX_ROWS = 2_000_000
+_local = threading.local()
+# Or parent and child would share a connection.
+os.register_at_fork(after_in_child=lambda: _local.__dict__.clear())
+
+
+@dataclass
+class Answer:
+    names: list[str] = field(default_factory=list)
+    types: list[str] = field(default_factory=list)
+    rows: list[list] = field(default_factory=list)
+    error: str | None = None
+    message: str = ""
+
+    def __str__(self) -> str:
+        if self.error:
+            return f"{self.error}: {self.message}"
+        columns = ", ".join(f"{name} {kind}" for name, kind in zip(self.names, self.types, strict=True))
+        return f"({columns}) {len(self.rows)} rows: {str(self.rows[:5])[:500]}"
+
+
+@dataclass(frozen=True)
+class Endpoint:
+    url: str
+    catalog: str | None = None
+    schema: str | None = None
+    zone: str = "UTC"
+
+    def ask(self, sql: str, timeout: float = 300) -> Answer:
+        http = _local.__dict__.setdefault("session", requests.Session())
+        session = {"User": "ann", "Catalog": self.catalog, "Schema": self.schema, "Time-Zone": self.zone}
+        headers = {f"X-Trino-{name}": value for name, value in session.items() if value}
+        headers["X-Trino-Client-Capabilities"] = "PARAMETRIC_DATETIME"
+        answer, deadline = Answer(), time.monotonic() + timeout
+        reply = http.post(f"{self.url}/v1/statement", sql.encode(errors="replace"), headers=headers, timeout=timeout)
+        while True:
+            reply.raise_for_status()
+            document = reply.json()
+            if error := document.get("error"):
+                return Answer(error=error["errorName"], message=error.get("message") or "")
+            if columns := document.get("columns"):
+                answer.names, answer.types = ([column[key] for column in columns] for key in ("name", "type"))
+            answer.rows += document.get("data", [])
+            if "nextUri" not in document:
+                return answer
+            if time.monotonic() > deadline or len(answer.rows) > MAX_ROWS:
+                http.delete(document["nextUri"], headers=headers, timeout=timeout)
+                return Answer(error="GIVEN_UP", message=f"over {timeout} s or {MAX_ROWS} rows")
+            reply = http.get(document["nextUri"], headers=headers, timeout=timeout)
+
+    def rows(self, sql: str) -> list[list]:
+        answer = self.ask(sql)
+        assert answer.error is None, f"{sql[:500]}\n{answer}"
+        return answer.rows
+
+
+class Verdict(Enum):
+    SAME = "same"
+    OTHER_TYPE = "same value, other type or name"
+    REFUSED = "refused by name"
+    FAILED = "other error"
+    DIFFERENT = "silently different"
+    OPEN = "both valid"
+
+
+REFUSALS = {"NOT_SUPPORTED", "FUNCTION_NOT_FOUND"}
+# What depends on the clock, on chance, on the engine, or on an approximation's insides.
+_UNREPEATABLE = re.compile(
+    r"\b(rand|random|uuid|now|shuffle|version|arbitrary|any_value|approx_\w+)\s*\(|"
+    r"\b(current_(date|time|timestamp|catalog|schema)|localtime|localtimestamp|tablesample)\b",
+    re.I,
+)
+_GATHERS = re.compile(r"\b(array_agg|multimap_agg|map_keys|map_values|map_entries)\s*\(", re.I)
+_CUT = r"\b(?:(?:limit|offset)\s+\d+(?:\s+rows?)?|fetch\s+(?:first|next)[\s\w]*?(?:only|ties))\s*"
+
+
+def judge(sql: str, ours: Answer, theirs: Answer, ask_trino: Callable[[str], Answer]) -> Verdict:
+    """Trino must have answered. `OPEN` means that the answers differ, in a way that the statement leaves open."""
+    if ours.error:
+        return Verdict.REFUSED if ours.error in REFUSALS else Verdict.FAILED
+    if len(ours.types) != len(theirs.types):
+        return Verdict.DIFFERENT
+    tolerance = 1e-5 if any("real" in kind for kind in theirs.types) else 1e-9
+    mine, wanted = _values(ours), _values(theirs)
+
+    def alike(left: list, right: list) -> bool:
+        return _close(sorted(left, key=_rank), sorted(right, key=_rank), tolerance)
+
+    keys = _sort_keys(sql, theirs.names)
+    in_order = _close(*([[row[key] for key in keys or []] for row in rows] for rows in (mine, wanted)), tolerance)
+    if alike(mine, wanted) and in_order:
+        if keys is None and not _close(mine, wanted, tolerance):
+            return Verdict.OPEN
+        return Verdict.SAME if (ours.names, ours.types) == (theirs.names, theirs.types) else Verdict.OTHER_TYPE
+    is_open = (
+        _UNREPEATABLE.search(sql)
+        or _has_unordered_cut(sql)
+        or (in_order and len(mine) == len(wanted) and _is_another_cut(sql, mine, ask_trino))
+        or (_GATHERS.search(sql) and alike(*([list(map(_sorted, row)) for row in rows] for rows in (mine, wanted))))
+    )
+    return Verdict.OPEN if is_open else Verdict.DIFFERENT
+
+
+def _has_unordered_cut(sql: str) -> bool:
+    """Whether a subquery has a LIMIT but no ORDER BY."""
+    while inner := re.search(r"\([^()]*\)", sql):
+        if re.search(_CUT, inner[0], re.I) and not re.search(r"\border\s+by\b", inner[0], re.I):
+            return True
+        sql = f"{sql[: inner.start()]}@{sql[inner.end() :]}"
+    return False
+
+
+def _is_another_cut(sql: str, rows: list[list], ask_trino: Callable[[str], Answer]) -> bool:
+    """Whether Trino gives all these rows once the last LIMIT is gone."""
+    uncut = re.sub(f"(?:{_CUT})+$", "", sql, flags=re.I)
+    if uncut == sql:
+        return False
+    mine, allowed = (Counter(str(_rank(row)) for row in part) for part in (rows, _values(ask_trino(uncut))))
+    return mine <= allowed
+
+
+def _values(answer: Answer) -> list[list]:
+    """Decimals travel as text. They become numbers with all their digits, so that 1.50 is 1.5 of another type."""
+
+    def plain(value: Any, kind: str) -> Any:
+        if kind.startswith("decimal") and isinstance(value, str):
+            whole, _, fraction = value.partition(".")
+            return f"{whole}.{fraction.rstrip('0')}" if fraction.strip("0") else int(whole)
+        return value
+
+    if not any(kind.startswith("decimal") for kind in answer.types):
+        return answer.rows
+    return [list(map(plain, row, answer.types)) for row in answer.rows]
+
+
+def _close(left: Any, right: Any, tolerance: float) -> bool:
+    if left == right:
+        return True
+    if isinstance(left, list) and isinstance(right, list):
+        return len(left) == len(right) and all(_close(a, b, tolerance) for a, b in zip(left, right, strict=True))
+    if isinstance(left, dict) and isinstance(right, dict):
+        return left.keys() == right.keys() and all(_close(left[key], right[key], tolerance) for key in left)
+    are_floats = isinstance(left, float) and isinstance(right, float)
+    return are_floats and math.isclose(left, right, rel_tol=tolerance, abs_tol=1e-12)
+
+
+def _rank(value: Any) -> tuple:
+    """An order on all values, in which floats that are nearly equal nearly always tie."""
+    if isinstance(value, list):
+        return 3, [_rank(item) for item in value]
+    if isinstance(value, dict):
+        return 4, sorted((key, _rank(item)) for key, item in value.items())
+    if isinstance(value, int | float):
+        return 1, float(f"{value:.7g}") if isinstance(value, float) else value
+    return (0,) if value is None else (2, value)
+
+
+def _sorted(value: Any) -> Any:
+    if isinstance(value, dict):
+        return {key: _sorted(item) for key, item in value.items()}
+    return sorted(map(_sorted, value), key=_rank) if isinstance(value, list) else value
+
+
+def _sort_keys(sql: str, names: list[str]) -> list[int] | None:
+    """The columns of the outermost ORDER BY, or None if one of its keys is not a column of the result."""
+    outer = re.sub(r"'[^']*'|--[^\n]*|/\*.*?\*/", " ", sql, flags=re.S)
+    while (flatter := re.sub(r"\([^()]*\)", "@", outer)) != outer:
+        outer = flatter
+    clause = re.search(r"\border\s+by\b(.*?)(?:\b(?:limit|offset|fetch)\b|$)", outer, re.I | re.S)
+    keys, names = [], [name.lower() for name in names]
+    for key in clause[1].lower().split(",") if clause else []:
+        key = re.sub(r'\b(asc|desc|nulls\s+(first|last))\b|"', "", key).strip()
+        if key.isdigit():
+            keys.append(int(key) - 1)
+        elif re.fullmatch(r"[\w.]+", key) and names.count(name := key.rpartition(".")[2]) == 1:
+            keys.append(names.index(name))
+        else:
+            return None
+    return keys
