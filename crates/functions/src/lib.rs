@@ -9,6 +9,7 @@ mod classify;
 mod codec;
 pub mod datetime;
 pub mod error;
+pub mod json;
 pub mod kernel;
 pub mod lambda;
 pub mod legacy;
@@ -42,5 +43,6 @@ fn register(registry: &mut Registry) {
     // After text, so that a call with NULL, such as `concat('a', NULL)`, is one of text.
     nested::register(registry);
     lambda::register(registry);
+    json::register(registry);
     only_row::register(registry);
 }

@@ -20,6 +20,7 @@ fn converter(from: &Type, to: &Type) -> Option<Convert> {
         _ if scalars::can_cast(from, to) => |values, from, to, _| scalars::cast(values, from, to),
         _ if datetime::can_cast(from, to) => datetime::cast,
         _ if crate::nested::can_cast(from, to) => crate::nested::cast,
+        _ if crate::json::can_cast(from, to) => crate::json::cast,
         _ => return None,
     })
 }

@@ -1,0 +1,30 @@
+//! The type `json`, its functions and casts, and those of SQL/JSON.
+//!
+//! A `json` value is text. Everything here reads it with a cursor of our own, because Trino's answers depend on things
+//! that libraries hide: how a number was written, members with one name, and how far a broken document is read.
+
+mod cast;
+pub mod constructors;
+mod extract;
+mod functions;
+mod number;
+mod path;
+mod reader;
+mod scalars;
+pub mod search;
+mod transport;
+mod value;
+mod writer;
+
+pub use cast::{can_cast, cast};
+pub use transport::{Format, Input, Output};
+
+use crate::Registry;
+
+pub fn register(registry: &mut Registry) {
+    functions::register(registry);
+    extract::register(registry);
+    search::register(registry);
+    constructors::register(registry);
+    transport::register(registry);
+}

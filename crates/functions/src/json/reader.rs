@@ -1,0 +1,328 @@
+//! A cursor over JSON text, which builds nothing and allocates nothing.
+//!
+//! It checks only as much as it reads. That is Trino's behaviour too: a value is found in a document that is broken
+//! further on.
+
+use std::borrow::Cow;
+
+use smallvec::SmallVec;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Malformed;
+
+pub type Read<T> = Result<T, Malformed>;
+
+/// A scalar, or the opening of an array or an object.
+#[derive(Clone, Copy, Debug)]
+pub enum Token<'a> {
+    Null,
+    Boolean(bool),
+    Integer(&'a str),
+    /// A number with a fraction or an exponent.
+    Float(&'a str),
+    Text(Quoted<'a>),
+    Array,
+    Object,
+}
+
+impl<'a> Token<'a> {
+    /// A string's content, or a number or boolean as it was written.
+    pub fn scalar_text(self) -> Option<Cow<'a, str>> {
+        match self {
+            Self::Boolean(value) => Some(if value { "true" } else { "false" }.into()),
+            Self::Integer(text) | Self::Float(text) => Some(text.into()),
+            Self::Text(text) => Some(text.decode()),
+            Self::Null | Self::Array | Self::Object => None,
+        }
+    }
+}
+
+/// What stands between two quotes. Its escapes are known to be well formed.
+#[derive(Clone, Copy, Debug)]
+pub struct Quoted<'a> {
+    raw: &'a str,
+    has_escapes: bool,
+}
+
+impl<'a> Quoted<'a> {
+    pub fn decode(self) -> Cow<'a, str> {
+        if !self.has_escapes {
+            return self.raw.into();
+        }
+        let (mut decoded, mut rest) = (String::with_capacity(self.raw.len()), self.raw);
+        while let Some(backslash) = rest.find('\\') {
+            decoded.push_str(&rest[..backslash]);
+            rest = &rest[backslash..];
+            if rest.starts_with("\\u") {
+                let units = std::iter::from_fn(|| {
+                    let unit = u16::from_str_radix(rest.strip_prefix("\\u")?.get(..4)?, 16).ok()?;
+                    rest = &rest[6..];
+                    Some(unit)
+                });
+                decoded.extend(char::decode_utf16(units).map(|character| character.unwrap_or('?')));
+                continue;
+            }
+            decoded.push(match rest.as_bytes()[1] {
+                b'b' => '\u{8}',
+                b'f' => '\u{c}',
+                b'n' => '\n',
+                b'r' => '\r',
+                b't' => '\t',
+                itself => char::from(itself),
+            });
+            rest = &rest[2..];
+        }
+        decoded.push_str(rest);
+        decoded.into()
+    }
+
+    pub fn is(self, text: &str) -> bool {
+        if self.has_escapes { self.decode() == text } else { self.raw == text }
+    }
+}
+
+pub struct Reader<'a> {
+    text: &'a str,
+    at: usize,
+    /// Where the last token began.
+    token_at: usize,
+    /// Whether the last token opened an array or an object, so that no comma is due.
+    just_opened: bool,
+}
+
+impl<'a> Reader<'a> {
+    /// The reader, and the token with which the document begins.
+    pub fn open(text: &'a str) -> Read<(Self, Token<'a>)> {
+        let mut reader = Self { text, at: 0, token_at: 0, just_opened: false };
+        let token = reader.token()?;
+        let is_number = matches!(token, Token::Integer(_) | Token::Float(_));
+        if is_number && reader.peek().is_some_and(|byte| !is_space(byte)) {
+            return Err(Malformed);
+        }
+        Ok((reader, token))
+    }
+
+    /// Fails unless only white space is left.
+    pub fn finish(mut self) -> Read<()> {
+        self.skip_space().map_or(Ok(()), |_| Err(Malformed))
+    }
+
+    /// The next element of the array that is being read.
+    pub fn element(&mut self) -> Read<Option<Token<'a>>> {
+        if self.has_next(b']')? { self.token().map(Some) } else { Ok(None) }
+    }
+
+    /// The next name and value of the object that is being read.
+    pub fn member(&mut self) -> Read<Option<(Quoted<'a>, Token<'a>)>> {
+        if !self.has_next(b'}')? {
+            return Ok(None);
+        }
+        self.expect(b'"')?;
+        let name = self.string()?;
+        self.expect(b':')?;
+        Ok(Some((name, self.token()?)))
+    }
+
+    /// Moves past the value that `token` began.
+    #[inline]
+    pub fn skip(&mut self, token: Token<'a>) -> Read<()> {
+        if matches!(token, Token::Array | Token::Object) { self.skip_container(token) } else { Ok(()) }
+    }
+
+    /// Moves past the value that `token`, the last one read, began, and gives its text.
+    pub fn raw(&mut self, token: Token<'a>) -> Read<&'a str> {
+        let start = self.token_at;
+        self.skip(token)?;
+        Ok(&self.text[start..self.at])
+    }
+
+    /// Moves past the array or object that `token` began, and counts what it holds. A scalar holds nothing.
+    pub fn count(&mut self, token: Token<'a>) -> Read<i64> {
+        let mut count = 0;
+        while let Some(child) = match token {
+            Token::Array => self.element()?,
+            Token::Object => self.member()?.map(|(_, value)| value),
+            _ => None,
+        } {
+            self.skip(child)?;
+            count += 1;
+        }
+        Ok(count)
+    }
+
+    fn skip_container(&mut self, token: Token<'a>) -> Read<()> {
+        let mut is_array = SmallVec::<[bool; 16]>::new();
+        is_array.push(matches!(token, Token::Array));
+        while let Some(&in_array) = is_array.last() {
+            match if in_array { self.element()? } else { self.member()?.map(|(_, value)| value) } {
+                Some(Token::Array) => is_array.push(true),
+                Some(Token::Object) => is_array.push(false),
+                Some(_) => {}
+                None => drop(is_array.pop()),
+            }
+        }
+        Ok(())
+    }
+
+    fn has_next(&mut self, close: u8) -> Read<bool> {
+        let is_first = std::mem::take(&mut self.just_opened);
+        if self.skip_space() == Some(close) {
+            self.at += 1;
+            return Ok(false);
+        }
+        if !is_first {
+            self.expect(b',')?;
+        }
+        Ok(true)
+    }
+
+    fn token(&mut self) -> Read<Token<'a>> {
+        let first = self.skip_space().ok_or(Malformed)?;
+        self.token_at = self.at;
+        match first {
+            b'"' => {
+                self.at += 1;
+                self.string().map(Token::Text)
+            }
+            b'[' | b'{' => {
+                self.at += 1;
+                self.just_opened = true;
+                Ok(if first == b'[' { Token::Array } else { Token::Object })
+            }
+            b'n' => self.word("null", Token::Null),
+            b't' => self.word("true", Token::Boolean(true)),
+            b'f' => self.word("false", Token::Boolean(false)),
+            _ => self.number(),
+        }
+    }
+
+    fn word(&mut self, word: &str, token: Token<'a>) -> Read<Token<'a>> {
+        let rest = self.text[self.at..].strip_prefix(word).ok_or(Malformed)?;
+        self.at += word.len();
+        if rest.starts_with(|next: char| next.is_alphanumeric() || next == '_') { Err(Malformed) } else { Ok(token) }
+    }
+
+    fn number(&mut self) -> Read<Token<'a>> {
+        self.eat(b"-");
+        let leading_zero = self.peek() == Some(b'0');
+        if self.digits()? > 1 && leading_zero {
+            return Err(Malformed);
+        }
+        let integer_end = self.at;
+        if self.eat(b".") {
+            self.digits()?;
+        }
+        if self.eat(b"eE") {
+            self.eat(b"+-");
+            self.digits()?;
+        }
+        let text = &self.text[self.token_at..self.at];
+        Ok(if self.at == integer_end { Token::Integer(text) } else { Token::Float(text) })
+    }
+
+    fn digits(&mut self) -> Read<usize> {
+        let count = self.text.as_bytes()[self.at..].iter().take_while(|byte| byte.is_ascii_digit()).count();
+        self.at += count;
+        if count == 0 { Err(Malformed) } else { Ok(count) }
+    }
+
+    /// From after an opening quote to after the closing one.
+    fn string(&mut self) -> Read<Quoted<'a>> {
+        let (bytes, start, mut has_escapes) = (self.text.as_bytes(), self.at, false);
+        loop {
+            self.at += plain_prefix(&bytes[self.at..]);
+            self.at += match bytes[self.at..] {
+                [b'"', ..] => break,
+                [b'\\', b'"' | b'\\' | b'/' | b'b' | b'f' | b'n' | b'r' | b't', ..] => 2,
+                [b'\\', b'u', a, b, c, d, ..] if [a, b, c, d].iter().all(u8::is_ascii_hexdigit) => 6,
+                _ => return Err(Malformed),
+            };
+            has_escapes = true;
+        }
+        self.at += 1;
+        Ok(Quoted { raw: &self.text[start..self.at - 1], has_escapes })
+    }
+
+    fn expect(&mut self, wanted: u8) -> Read<()> {
+        if self.skip_space() != Some(wanted) {
+            return Err(Malformed);
+        }
+        self.at += 1;
+        Ok(())
+    }
+
+    fn eat(&mut self, any_of: &[u8]) -> bool {
+        let found = self.peek().is_some_and(|byte| any_of.contains(&byte));
+        self.at += usize::from(found);
+        found
+    }
+
+    fn skip_space(&mut self) -> Option<u8> {
+        while self.peek().is_some_and(is_space) {
+            self.at += 1;
+        }
+        self.peek()
+    }
+
+    fn peek(&self) -> Option<u8> {
+        self.text.as_bytes().get(self.at).copied()
+    }
+}
+
+fn is_space(byte: u8) -> bool {
+    matches!(byte, b' ' | b'\t' | b'\n' | b'\r')
+}
+
+/// How many bytes come before the first quote, backslash or control character. Looks at eight at a time.
+fn plain_prefix(bytes: &[u8]) -> usize {
+    const ONES: u64 = u64::MAX / 255;
+    // The top bit of the first byte below `limit` is set, and of none before it.
+    let below = |word: u64, limit: u64| word.wrapping_sub(ONES * limit) & !word & (ONES << 7);
+    let (words, tail) = bytes.as_chunks::<8>();
+    for (index, word) in words.iter().enumerate() {
+        let word = u64::from_le_bytes(*word);
+        let equal = |byte: u8| below(word ^ (ONES * u64::from(byte)), 1);
+        let special = equal(b'"') | equal(b'\\') | below(word, 0x20);
+        if special != 0 {
+            return index * 8 + special.trailing_zeros() as usize / 8;
+        }
+    }
+    words.len() * 8 + tail.iter().take_while(|&&byte| byte >= 0x20 && byte != b'"' && byte != b'\\').count()
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    fn is_valid(text: &str) -> bool {
+        Reader::open(text).and_then(|(mut reader, token)| reader.skip(token).and_then(|()| reader.finish())).is_ok()
+    }
+
+    #[test]
+    fn accepts_the_same_damaged_documents_as_serde() {
+        let document = r#"{"a": [1, -0.5e+3, true, null, {}], "a long name, with é": "and \"\n\u00e9 more", "": [[]]}"#;
+        let (letters, mut random) = (Vec::from_iter(document.chars().chain(['\u{1}'])), ChaCha8Rng::seed_from_u64(1));
+        let mut valid = 0;
+        for _ in 0..20_000 {
+            let mut damaged = Vec::from_iter(document.chars());
+            for _ in 0..random.random_range(1..3) {
+                let at = random.random_range(0..damaged.len());
+                damaged.splice(at..=at, letters.choose(&mut random).copied().filter(|_| random.random()));
+            }
+            let damaged = String::from_iter(damaged);
+            let expected = serde_json::from_str::<serde::de::IgnoredAny>(&damaged).is_ok();
+            assert_eq!(is_valid(&damaged), expected, "{damaged}");
+            valid += usize::from(expected);
+        }
+        assert!((2_000..18_000).contains(&valid), "{valid}");
+    }
+
+    #[test]
+    fn decodes_escapes_and_surrogate_pairs() {
+        let (_, token) = Reader::open(r#""a\tb\/\uD83D\uDE00\u00e9\ud800z""#).unwrap();
+        assert_eq!(token.scalar_text().unwrap(), "a\tb/😀é?z");
+    }
+}
