@@ -13,6 +13,7 @@ pub mod json;
 pub mod kernel;
 pub mod lambda;
 pub mod legacy;
+mod math;
 pub mod nested;
 mod only_row;
 pub mod ops;
@@ -37,6 +38,7 @@ pub use window::is_repeatable_window;
 fn register(registry: &mut Registry) {
     cast::register(registry);
     ops::register(registry);
+    math::register(registry);
     aggregate::register(registry);
     window::register(registry);
     datetime::register(registry);

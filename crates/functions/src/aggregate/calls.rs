@@ -1,13 +1,14 @@
 //! The aggregates that SQL can call, and what each overload stands for in a plan.
 
-use datafusion::common::{Result, ScalarValue};
-use datafusion::logical_expr::{Expr, lit, when};
+use datafusion::common::{Result, ScalarValue, internal_datafusion_err};
+use datafusion::logical_expr::{Expr, ExprFunctionExt, lit, when};
 use itertools::Itertools;
 
 use super::function;
 use crate::cast::cast;
+use crate::lambda::{Lambda, call_kernel};
 use crate::ops::{NAN_FIRST, NAN_LAST, check_orderable, has_key};
-use crate::{Call, Registry, Type, Typed};
+use crate::{Call, Registry, Type, Typed, registry};
 
 pub fn register(registry: &mut Registry) {
     totals(registry);
@@ -124,6 +125,9 @@ fn collections(registry: &mut Registry) {
             to("listagg")(call)
         },
     );
+    registry
+        .aggregate("reduce_agg", "Folds the values into a state with one function. The other would merge two states.")
+        .lower("T, S, function(S, T, S), function(S, S, S) -> S", reduce);
     let joining = |call: Call| {
         let text = |arg: Typed| Ok(cast(arg, &Type::VARCHAR, call.context)?.expr);
         let args = call.args.into_iter().pad_using(2, |_| Typed::text(","));
@@ -134,6 +138,17 @@ fn collections(registry: &mut Registry) {
         .extension()
         .lower("T, varchar -> varchar", joining)
         .lower("T -> varchar", joining);
+}
+
+/// The values travel as an array, and are folded where they meet. So no two states are ever merged.
+fn reduce(mut call: Call) -> Result<Expr> {
+    let [value, initial, step, _] = call.take()?;
+    let values = function("array_agg").call(vec![value.expr.clone()]).filter(value.expr.is_not_null()).build()?;
+    let initial = Typed::new(function("arbitrary").call(vec![initial.expr]), initial.ty);
+    let itself = Lambda::bind(std::slice::from_ref(&initial.ty), |mut variables| Ok(variables.remove(0)))?;
+    let args = vec![Typed::new(values, Type::array(value.ty)), initial, step, itself.into()];
+    let reduce = registry().find_kernel("reduce", Some(0)).ok_or_else(|| internal_datafusion_err!("no reduce"))?;
+    Ok(call_kernel(reduce, args, call.returns, call.context)?.expr)
 }
 
 fn bits(registry: &mut Registry) {
