@@ -1,4 +1,4 @@
-"""What docs/sql.md says, case by case, from the files in tests/sql.
+"""What docs/sql.md says, case by case, from the files in tests/sql/tables.
 
 A case ends with a semicolon. It must give DuckDB's answer, unless `-- gives ROWS` or `-- fails CODE` follows it.
 """
@@ -17,7 +17,7 @@ from harness import Client, Cluster, Oracle, QueryFailed
 from harness.random_sql import write_large_tables, write_tables
 
 CASE = re.compile(r"^(?!--|$)(.*?);(?: +-- (gives|fails) ([^\n]*))?$", re.M | re.S)
-FILES = sorted((Path(__file__).parent / "sql").glob("*.sql"))
+FILES = sorted((Path(__file__).parent / "sql" / "tables").glob("*.sql"))
 SIZES = {"split_bytes": "2KiB", "partition_bytes": "4KiB", "broadcast_bytes": 0, "single_task_bytes": 0}
 pytestmark = pytest.mark.xdist_group("sql")
 

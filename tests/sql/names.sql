@@ -1,38 +1,46 @@
--- The columns of a subquery without an alias are not taken for the aliases of its reader.
-SELECT x AS old, -x AS x FROM (SELECT id AS x FROM small) ORDER BY x LIMIT 2;
-SELECT x AS y, count(*) AS x FROM (SELECT k AS x FROM medium) GROUP BY 1 ORDER BY 2 DESC LIMIT 1;
-SELECT -x AS x FROM (SELECT id AS x FROM small) QUALIFY rank() OVER (ORDER BY x) = 1;
-SELECT -x AS x, count(*) FROM (SELECT k AS x FROM medium) GROUP BY x HAVING x > 3;
-SELECT x, count(*) FROM (SELECT d AS x FROM small) GROUP BY CAST(x AS INT); -- fails INVALID_QUERY
-SELECT * FROM (SELECT count(*) FROM small), (SELECT count(*) FROM medium);
+-- What the result's columns are called.
+SELECT 1, 2 AS Two, x, X, t.X, "x", x + 1, (x), CAST(x AS bigint) FROM (VALUES 1) t(x); --> named _col0 integer, Two integer, x integer, X integer, X integer, x integer, _col6 integer, x integer, _col8 bigint | [[1, 2, 1, 1, 1, 1, 2, 1, 1]]
+SELECT 1 AS a, 2 AS a, 3 AS "A b"; --> named a integer, a integer, A b integer | [[1, 2, 3]]
+SELECT * FROM (SELECT 1 AS Abc, 2, 3 AS Abc); --> named Abc integer, _col1 integer, Abc integer | [[1, 2, 3]]
+SELECT * FROM (VALUES (1, 'a')); --> named _col0 integer, _col1 varchar(1) | [[1, "a"]]
+SELECT r.Y, (r).x, r.* FROM (SELECT CAST(ROW(1, 2) AS ROW(x int, y int)) AS r); --> extension named Y integer, x integer, x integer, y integer | [[2, 1, 1, 2]]
+SELECT ROW(1, 'a').*, ROW(2, 3).* AS (p, q), t.* AS (z) FROM (VALUES 7) t(x); --> named _col0 integer, _col1 varchar(1), P integer, Q integer, Z integer | [[1, "a", 2, 3, 7]]
+SELECT 1 AS a UNION ALL SELECT 2 AS b; --> named a integer | [[1], [2]]
 
--- Nor does it show the names of the tables inside it.
-SELECT id FROM medium WHERE EXISTS (SELECT 1 FROM (SELECT id FROM medium WHERE b) WHERE id = medium.id);
-SELECT id, (SELECT count(*) FROM (SELECT * FROM medium WHERE b) WHERE k = medium.k) FROM medium;
-SELECT small.id FROM (SELECT id FROM small); -- fails COLUMN_NOT_FOUND
+-- Capitals never tell names apart, and the nearest query that has a name decides.
+WITH c(customerid) AS (VALUES 1, 2, 3), o("CustomerId") AS (VALUES 1, 2)
+SELECT count(*) FROM c WHERE EXISTS (SELECT 1 FROM o WHERE CustomerId = c.customerid);
+--> bigint | [[2]]
+WITH c(customerid) AS (VALUES 1, 2, 3), o("CustomerId") AS (VALUES 1, 2) SELECT * FROM c NATURAL JOIN o; --> extension integer | [[1], [2]]
+SELECT -Amount AS "amount" FROM (VALUES 5, 9) t("Amount") ORDER BY amount LIMIT 1; --> integer | [[-9]]
+SELECT "T".x FROM (VALUES 1) t(x); --> integer | [[1]]
+SELECT id, id, k AS id_1 FROM (VALUES (1, 9), (2, 8)) t(id, k) ORDER BY id_1;
+--> integer, integer, integer | [[2, 2, 8], [1, 1, 9]]
+SELECT t.k, (SELECT max(t + t.k) FROM (VALUES 10) u(t)) FROM (VALUES 1) t(k); --> extension integer, integer | [[1, 11]]
+SELECT t.x FROM (SELECT CAST(ROW(1) AS ROW(x int)) AS t, 2 AS x) t; --> integer | [[2]]
+SELECT t.t.x FROM (SELECT CAST(ROW(1) AS ROW(x int)) AS t, 2 AS x) t; --> integer | [[1]]
+SELECT (SELECT r.x FROM (SELECT CAST(ROW(1) AS ROW(x int)) AS r)) FROM (VALUES 2) r(x); --> integer | [[1]]
+SELECT transform(ARRAY[1, 2], x -> x + t.x + y) FROM (VALUES (10, 100)) t(x, y); --> array(integer) | [[[111, 112]]]
+SELECT transform(ARRAY[CAST(ROW(1) AS ROW(x int))], t -> t.x) FROM (VALUES 10) t(x); --> array(integer) | [[[1]]]
 
--- Keys, aggregates and windows that differ only in parentheses, a cast or a subquery are not the same.
-SELECT CAST(k AS VARCHAR) AS label, count(*) FROM medium GROUP BY k, CAST(k AS VARCHAR) ORDER BY k LIMIT 5;
-SELECT CAST(k AS VARCHAR) AS label, count(*) FROM medium GROUP BY 1, k ORDER BY -k LIMIT 5;
-SELECT CAST(d AS INT), CAST(d AS VARCHAR), d, count(*) FROM medium GROUP BY ALL;
-SELECT i - k - 1, i - (k - 1), count(*) FROM medium GROUP BY 1, 2;
-SELECT CAST(2 AS INT), b, count(*) FROM medium GROUP BY 1, 2 ORDER BY 2;
-SELECT sum((i + 1) * 2), sum(i + 1 * 2), sum((small.i + 1) * 2) FROM small;
-SELECT b, sum(i - k - id) FROM medium GROUP BY b HAVING sum(i - (k - id)) > 0;
-SELECT count(*) FILTER (WHERE (b OR i > 3) AND id < 50), count(*) FILTER (WHERE b OR i > 3 AND id < 50) FROM medium;
-SELECT sum((i + 1) * 2) OVER () a, sum(i + 1 * 2) OVER () b FROM small;
-SELECT count(*) OVER (PARTITION BY d), count(*) OVER (PARTITION BY CAST(d AS INT)) FROM medium;
-SELECT count(CASE WHEN t > (SELECT min(t) FROM small) THEN 1 END), count(CASE WHEN t > (SELECT min(t) FROM single) THEN 1 END) FROM medium;
-SELECT CAST(k AS VARCHAR), grouping(CAST(k AS VARCHAR)), count(*) FROM medium GROUP BY ROLLUP (CAST(k AS VARCHAR));
+-- Errors point at their place, and suggest.
+SELECT totl FROM (VALUES 1) t(total); --> fails COLUMN_NOT_FOUND: line 1:8: column 'totl' does not exist; did you mean 'total'?
+SELECT u.x FROM (VALUES 1) t(x); --> fails COLUMN_NOT_FOUND: did you mean 't.x'?
+SELECT x FROM (VALUES 1) a(x), (VALUES 2) b(x); --> fails INVALID_QUERY: column 'x' is ambiguous; write a.x or b.x
+SELECT x FROM (SELECT 1 AS x, 2 AS x); --> fails INVALID_QUERY: ambiguous
+SELECT t.x FROM (SELECT x FROM (VALUES 1) t(x)); --> fails COLUMN_NOT_FOUND
+SELECT r.z FROM (SELECT CAST(ROW(1) AS ROW(x int)) AS r); --> fails COLUMN_NOT_FOUND: field 'z' does not exist
+SELECT u.* FROM (VALUES 1) t(x); --> fails TABLE_NOT_FOUND
+SELECT *; --> fails INVALID_QUERY
+SELECT * FROM (VALUES (1, 2)) t(x); --> fails INVALID_QUERY: 2 columns
+SELECT x + 1 AS y FROM (VALUES 1) t(x) WHERE y > 0; --> fails COLUMN_NOT_FOUND
+SELECT 1 WHERE 1; --> fails INVALID_QUERY: WHERE takes a condition, not integer
+SELECT rank(); --> fails INVALID_QUERY: needs OVER
+SELECT transform(ARRAY[1], x -> y); --> fails COLUMN_NOT_FOUND: line 1:33
+SELECT * FROM (VALUES 1) a(x), (SELECT a.x); --> fails COLUMN_NOT_FOUND
 
--- An aggregate, a window or a qualified name in ORDER BY means the table's column, though an alias hides it.
-SELECT k, sum(i) AS i FROM medium GROUP BY k ORDER BY sum(i), k;
-SELECT k, sum(i) AS i FROM medium GROUP BY k ORDER BY max(i) - min(i) DESC, i, k LIMIT 5;
-SELECT DISTINCT sum(i) AS i FROM medium GROUP BY k ORDER BY sum(i) LIMIT 3;
-SELECT coalesce(s, 'all') AS s, count(*) FROM medium GROUP BY ROLLUP (medium.s) ORDER BY grouping(s) DESC, medium.s;
-SELECT CAST(id AS VARCHAR) AS id FROM small ORDER BY small.id DESC LIMIT 2; -- gives 15; 14
-SELECT -id AS id FROM small ORDER BY rank() OVER (ORDER BY id) LIMIT 2; -- gives 0; -1
-SELECT * FROM (SELECT k, sum(i) AS i FROM medium GROUP BY k ORDER BY count(i) DESC, k LIMIT 3) most JOIN small USING (k);
-SELECT max(id) AS "min(small.id)" FROM small GROUP BY k ORDER BY min(id) LIMIT 2;
-SELECT count(*) OVER (PARTITION BY CAST(moment AS DATE)), count(*) OVER (PARTITION BY CAST(moment AT TIME ZONE 'Asia/Tokyo' AS DATE))
-FROM (SELECT TIMESTAMPTZ '2024-01-01 00:00:00+00' + id * INTERVAL '5' HOUR AS moment FROM small) moments;
+-- Wildcards.
+SELECT * EXCLUDE (b) REPLACE (a + 1 AS a) FROM (VALUES (1, 2, 3)) t(a, b, c); --> extension named a integer, c integer | [[2, 3]]
+SELECT (SELECT t.* FROM (VALUES 0)) FROM (VALUES 1, 2) t(x); --> integer | [[1], [2]]
+SELECT max(r).* FROM (VALUES ROW(ROW(1, 2)), ROW(ROW(3, 4))) t(r); --> integer, integer | [[3, 4]]
+SELECT a = b FROM (SELECT transform(ARRAY[random()], x -> ROW(x, x))[1].* AS (a, b) FROM (VALUES 1, 2)); --> extension boolean | [[true], [true]]

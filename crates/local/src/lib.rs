@@ -16,8 +16,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use holdfast_exec::{Batches, Input, SharedBuilds, TaskEnv, build_task};
 use holdfast_planner::{Fleet, PlannerSettings, advance, plan};
 use holdfast_protocol::{
-    Attempt, AttemptId, Class, Durability, Epoch, ErrorCode, Generation, Launch, QueryContext, QueryError, Read,
-    Repeatability, Saving, Sink, Stage, StageId, StageSizes, TaskId,
+    Attempt, AttemptId, Class, Column, Durability, Epoch, ErrorCode, Generation, Launch, QueryContext, QueryError,
+    Read, Repeatability, Saving, Sink, Stage, StageId, StageSizes, TaskId,
 };
 use holdfast_scan::ScanReader;
 use holdfast_shuffle::{Route, Routed, hash_rows};
@@ -28,6 +28,7 @@ type Output = Vec<Vec<RecordBatch>>;
 
 #[derive(Clone)]
 pub struct Runner {
+    pub context: QueryContext,
     pub settings: PlannerSettings,
     pub fleet: Fleet,
     pub frugality: u8,
@@ -40,6 +41,7 @@ pub struct Runner {
 
 pub struct Answer {
     pub schema: SchemaRef,
+    pub columns: Vec<Column>,
     pub batches: Vec<RecordBatch>,
     pub stages: Vec<Arc<Stage>>,
 }
@@ -49,26 +51,23 @@ impl Runner {
     pub fn new(settings: PlannerSettings) -> Self {
         let fleet = Fleet { workers: 2, slots: 4, slot_memory_bytes: 1 << 30 };
         let scans = Arc::new(ScanReader::new(1 << 30, None));
-        Self { settings, fleet, frugality: 0, rerun: false, scans, runtime: Arc::default() }
-    }
-
-    pub fn context() -> QueryContext {
-        let (user, class, durability) = ("local".to_owned(), Class::Adhoc, Durability::Lineage);
-        QueryContext {
-            user,
-            class,
-            durability,
+        let context = QueryContext {
+            user: "local".to_owned(),
+            class: Class::Adhoc,
+            durability: Durability::Lineage,
             page_rows: 10_000,
             accepted_at_us: 1_700_000_000_000_000,
             ..Default::default()
-        }
+        };
+        Self { context, settings, fleet, frugality: 0, rerun: false, scans, runtime: Arc::default() }
     }
 
     pub async fn run(&self, sql: &str, tables: &dyn Tables) -> Result<Answer, QueryError> {
-        let planned = plan(sql, tables, &Self::context(), &self.settings, self.fleet).await?;
+        let planned = plan(sql, tables, &self.context, &self.settings, self.fleet).await?;
         let shared = Arc::new(SharedBuilds::new(Arc::new(UnboundedMemoryPool::default())));
         let env = TaskEnv { scans: Arc::clone(&self.scans), runtime: Arc::clone(&self.runtime), shared };
-        let mut answer = Answer { schema: planned.schema, batches: Vec::new(), stages: Vec::new() };
+        let mut answer =
+            Answer { schema: planned.schema, columns: planned.columns, batches: Vec::new(), stages: Vec::new() };
         let mut outputs: HashMap<StageId, Arc<[Output]>> = HashMap::new();
         let mut reported = Vec::new();
         let mut step = planned.first;
@@ -138,7 +137,7 @@ impl Runner {
         let launch = Launch {
             id: AttemptId { task: TaskId { stage: stage.id, index: index as u32 }, attempt },
             basis: Generation::default(),
-            context: Arc::new(Self::context()),
+            context: Arc::new(self.context.clone()),
             body: stage.body.clone(),
             task,
             inputs: stage.inputs.iter().map(|input| (*input, Generation::default())).collect(),

@@ -13,10 +13,10 @@ use datafusion::physical_expr_common::physical_expr::fmt_sql;
 use datafusion::physical_plan::execution_plan::{Boundedness, EmissionType};
 use datafusion::physical_plan::statistics::StatisticsArgs;
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning, PlanProperties};
-use datafusion_proto::physical_plan::DefaultPhysicalExtensionCodec;
 use datafusion_proto::physical_plan::from_proto::parse_physical_expr;
 use datafusion_proto::physical_plan::to_proto::serialize_physical_expr;
 use datafusion_proto::protobuf::PhysicalExprNode;
+use holdfast_functions::Codec;
 use holdfast_tables::clustering::Clustering;
 use holdfast_tables::schema::{TableColumn, schema_of};
 use prost::Message;
@@ -43,7 +43,7 @@ impl ScanSpec {
         output: Vec<usize>,
         filters: &[Arc<dyn PhysicalExpr>],
     ) -> Result<Self> {
-        let encode = |filter| Ok(serialize_physical_expr(filter, &DefaultPhysicalExtensionCodec {})?.encode_to_vec());
+        let encode = |filter| Ok(serialize_physical_expr(filter, &Codec)?.encode_to_vec());
         Ok(Self {
             table: table.to_owned(),
             columns: columns.into(),
@@ -66,7 +66,7 @@ impl ScanSpec {
         let decode = |bytes: &Vec<u8>| {
             let node =
                 PhysicalExprNode::decode(bytes.as_slice()).map_err(|error| internal_datafusion_err!("{error}"))?;
-            parse_physical_expr(&node, context, &schema, &DefaultPhysicalExtensionCodec {})
+            parse_physical_expr(&node, context, &schema, &Codec)
         };
         self.filters.iter().map(decode).collect()
     }

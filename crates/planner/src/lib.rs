@@ -15,7 +15,7 @@ use bytes::Bytes;
 use datafusion::arrow::datatypes::SchemaRef;
 use holdfast_plan::body::text_schema;
 use holdfast_plan::graph::Graph;
-use holdfast_protocol::{ErrorCode, PlanStep, QueryContext, QueryError, StageSizes, codec};
+use holdfast_protocol::{Column, ErrorCode, PlanStep, QueryContext, QueryError, StageSizes, codec};
 use holdfast_sql::{Mode, Tables};
 
 pub use lower::row_bytes;
@@ -28,6 +28,8 @@ use stages::{Progress, Sizing};
 pub struct Planned {
     /// The schema of every page.
     pub schema: SchemaRef,
+    /// Its columns as SQL knows them.
+    pub columns: Vec<Column>,
     /// What [`advance`] needs, pinned snapshots included.
     pub plan: Bytes,
     pub first: PlanStep,
@@ -44,14 +46,15 @@ pub async fn plan(
     let analyzed = holdfast_sql::analyze(sql, tables, context).await?;
     let (graph, schema) = lower::lower(&analyzed).await.map_err(|error| holdfast_functions::classify(&error))?;
     let sizing = Sizing::new(settings, fleet);
-    let (schema, first) = match analyzed.mode {
-        Mode::Run => (schema, stages::step(&graph, Progress::default(), sizing)),
-        Mode::ExplainAnalyze => (text_schema(), stages::step(&graph, Progress::default(), sizing)),
-        Mode::Explain { .. } => {
-            return Ok(Planned { schema: text_schema(), plan: Bytes::new(), first: stages::rehearse(&graph, sizing) });
-        }
+    let (schema, columns) = match analyzed.mode {
+        Mode::Run => (schema, analyzed.columns),
+        Mode::Explain { .. } | Mode::ExplainAnalyze => (text_schema(), holdfast_sql::columns_of(&text_schema())),
     };
-    Ok(Planned { schema, plan: codec::encode(&graph), first })
+    let (plan, first) = match analyzed.mode {
+        Mode::Explain { .. } => (Bytes::new(), stages::rehearse(&graph, sizing)),
+        Mode::Run | Mode::ExplainAnalyze => (codec::encode(&graph), stages::step(&graph, Progress::default(), sizing)),
+    };
+    Ok(Planned { schema, columns, plan, first })
 }
 
 /// Defines the stages that have become decidable now that those in `finished` have their sizes.

@@ -2,83 +2,79 @@
 
 use std::sync::LazyLock;
 
-use chrono::DateTime;
-use datafusion::common::Result;
-use datafusion::execution::SessionState;
-use datafusion::execution::context::ExecutionProps;
+use arrow::datatypes::{DataType, Schema};
 use datafusion::logical_expr::LogicalPlan;
-use datafusion::sql::planner::{NullOrdering, ParserOptions, SqlToRel};
-use datafusion::sql::sqlparser::ast::{Query, Statement, TableFactor};
-use holdfast_protocol::{ErrorCode, QueryContext, QueryError};
+use holdfast_functions::{Context, Type, Zone};
+use holdfast_protocol::{Column, ErrorCode, QueryContext, QueryError};
 use tokio::runtime::{Builder, Runtime};
 
-use crate::diagnose::diagnose;
+use crate::bind::{Bound, PinnedTables, bind};
 use crate::optimize::optimize;
-use crate::parse::{Mode, Request, parse, select_all};
-use crate::repair::{fit_for_wire, plain_joins_and_groups, refuse_using, tell_namesakes_apart, write_out_using};
-use crate::scope::Scope;
-use crate::{Tables, limits, metadata, names, session};
+use crate::pin::pin;
+use crate::plan::{Plans, SharedPlan};
+use crate::statement::{self, Mode, Request};
+use crate::syntax::{self, SqlError};
+use crate::{Tables, limits, metadata};
 
 pub struct Analyzed {
     /// Already optimized. Under `EXPLAIN`, the plan of the query that is explained.
     pub plan: LogicalPlan,
     /// The subplans that it materializes, each after those that it reads.
-    pub shared: Vec<crate::plan::SharedPlan>,
-    /// The shared session, with this query's `now()`.
-    pub state: SessionState,
+    pub shared: Vec<SharedPlan>,
+    /// What SQL calls the plan's columns and their types, which Arrow's names and types do not say.
+    pub columns: Vec<Column>,
     pub mode: Mode,
 }
 
 /// Plans one read-only statement, against the snapshots that its tables have at this moment.
-pub async fn analyze(sql: &str, tables: &dyn Tables, context: &QueryContext) -> Result<Analyzed, QueryError> {
-    let (text, user) = (sql.to_owned(), context.user.clone());
-    let request = on_planning_thread(move || parse(&text, &user).map_err(|error| diagnose(&error, &text))).await?;
-    let scope = Scope::pin(sql, &request.relations, tables, state_at(context.accepted_at_us)).await?;
-    let text = sql.to_owned();
-    on_planning_thread(move || plan(request, scope).map_err(|error| diagnose(&error, &text))).await
+pub async fn analyze(sql: &str, tables: &dyn Tables, query: &QueryContext) -> Result<Analyzed, QueryError> {
+    let (sql, context) = (sql.to_owned(), context_of(query)?);
+    let (request, names, context) = on_planning_thread(move || {
+        let request = statement::resolve(&sql, &context)?;
+        let names = syntax::tables(&request.query).into_iter().cloned().collect();
+        Ok((request, names, context))
+    })
+    .await?;
+    let pinned = pin(names, tables, &context, &request.sql).await;
+    // Even dropping the tree is recursive, so it goes back to a planning thread whatever became of the tables.
+    on_planning_thread(move || plan(&request, &pinned?, &context).map_err(|error| error.render(&request.sql))).await
 }
 
-fn state_at(now_us: i64) -> SessionState {
-    let mut state = session().clone();
-    let mut props = ExecutionProps::new();
-    props.query_execution_start_time = DateTime::from_timestamp_micros(now_us);
-    props.config_options = Some(state.config_options().clone());
-    *state.execution_props_mut() = props;
-    state
+fn context_of(query: &QueryContext) -> Result<Context, QueryError> {
+    let unknown = || QueryError::new(ErrorCode::BadRequest, format!("there is no time zone '{}'", query.time_zone));
+    Ok(Context {
+        zone: Zone::parse(&query.time_zone).ok_or_else(unknown)?,
+        now_us: query.accepted_at_us,
+        user: query.user.clone(),
+        catalog: query.catalog.to_lowercase(),
+        schema: query.schema.to_lowercase(),
+    })
 }
 
-fn plan(request: Request, scope: Scope) -> Result<Analyzed> {
-    let mut plan = bind(request.query, &scope)?;
-    limits::check_plan(&plan)?;
+fn plan(request: &Request, tables: &PinnedTables, context: &Context) -> Result<Analyzed, SqlError> {
+    let Bound { plans, columns } = bind(&request.query, tables, context)?;
+    plans.iter().try_for_each(limits::check_plan)?;
     if request.describe {
-        plan = metadata::describe(session().optimize(&plan)?.schema().as_arrow())?;
+        let plan = metadata::describe(&columns)?;
+        return Ok(Analyzed {
+            columns: columns_of(plan.schema().as_arrow()),
+            plan,
+            shared: Vec::new(),
+            mode: request.mode,
+        });
     }
-    let state = scope.into_state();
-    let plan = fit_for_wire(plain_joins_and_groups(optimize(plan, &state)?)?)?;
-    Ok(Analyzed { plan, shared: Vec::new(), state, mode: request.mode })
+    let Plans { root, shared } = plans.optimize(optimize)?;
+    Ok(Analyzed { plan: root, shared, columns, mode: request.mode })
 }
 
-fn bind(mut query: Box<Query>, scope: &Scope) -> Result<LogicalPlan> {
-    names::match_capitals(&mut query, scope.column_names());
-    write_out_using(&mut query, &|table| columns_of(table, scope))?;
-    tell_namesakes_apart(&mut query);
-    let plan = to_plan(Statement::Query(query), scope)?;
-    refuse_using(&plan)?;
-    Ok(plan)
+/// The columns of rows that no query has typed.
+pub fn columns_of(schema: &Schema) -> Vec<Column> {
+    let fields = schema.fields().iter();
+    fields.map(|field| Column { name: field.name().clone(), sql_type: type_name(field.data_type()) }).collect()
 }
 
-/// `None` if the table cannot be planned by itself.
-fn columns_of(table: &TableFactor, scope: &Scope) -> Option<Vec<String>> {
-    let plan = to_plan(select_all(table).ok()?, scope).ok()?;
-    Some(plan.schema().fields().iter().map(|field| field.name().clone()).collect())
-}
-
-fn to_plan(statement: Statement, scope: &Scope) -> Result<LogicalPlan> {
-    let options = ParserOptions::new()
-        .with_parse_float_as_decimal(true)
-        .with_collect_spans(true)
-        .with_default_null_ordering(NullOrdering::NullsLast);
-    SqlToRel::new_with_options(scope, options).sql_statement_to_plan(statement)
+pub fn type_name(data_type: &DataType) -> String {
+    Type::from_arrow(data_type).unwrap_or(Type::Unknown).to_string()
 }
 
 /// Planning is recursive and bound by the CPU, so it has threads of its own. Their stacks, which cost only address

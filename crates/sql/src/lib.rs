@@ -1,30 +1,26 @@
 //! SQL text to an optimized logical plan.
 //!
-//! This crate decides what a query means: which statements are allowed, the dialect, which functions exist, when
-//! arithmetic fails, and in which order tables are joined. It knows nothing of stages, tasks or workers.
+//! The text is parsed (`syntax`), its tables are pinned, its names and types are bound (`bind`), its subqueries become
+//! joins (`plan`), and the plan is optimized. What a function or an operator means is for `holdfast_functions` to say.
+//! The crate knows nothing of stages, tasks or workers.
 
 mod analyze;
-mod diagnose;
-mod dialect;
-mod exact;
+mod bind;
 mod limits;
 mod metadata;
-mod names;
 mod optimize;
-mod parse;
-pub mod plan;
-mod repair;
-mod scope;
-mod session;
-pub mod statement;
+mod pin;
+mod plan;
+mod statement;
+mod suggest;
 pub mod syntax;
 mod tables;
 
-pub use analyze::{Analyzed, analyze};
+use analyze::type_name;
+pub use analyze::{Analyzed, analyze, columns_of};
 use holdfast_functions::classify;
-pub use holdfast_functions::legacy::types::{columns, type_name};
 pub use holdfast_functions::{CATALOG, SCHEMA};
 pub use optimize::estimate_rows;
-pub use parse::Mode;
-pub use session::session;
+pub use plan::{SharedPlan, SharedScanExec};
+pub use statement::Mode;
 pub use tables::{MemoryTables, Tables};

@@ -139,7 +139,7 @@ impl QueryService {
                 sql,
                 context,
                 engine_version: ENGINE_VERSION,
-                columns: holdfast_sql::columns(&planned.schema),
+                columns: planned.columns,
                 schema: Page::empty(&planned.schema).map_err(no_schema)?.ipc,
                 plan: planned.plan,
             };

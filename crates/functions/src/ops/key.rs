@@ -9,6 +9,7 @@ use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::datatypes::{DataType, Float32Type, Float64Type};
 use datafusion::common::Result;
 use datafusion::logical_expr::Expr;
+use datafusion::logical_expr::expr::ScalarFunction;
 
 use super::constant::fold;
 use crate::{Context, Kernel, Registry, RowField, Type, Typed, Zone};
@@ -26,8 +27,7 @@ pub fn register(registry: &mut Registry) {
 
 /// For grouping, sorting, `DISTINCT` and `IS DISTINCT FROM`. All NaNs are one, and come after every number.
 pub fn key(value: Typed) -> Expr {
-    let is_key = matches!(&value.expr, Expr::ScalarFunction(call) if call.name() == KEY.name);
-    if is_key || !has_key(&value.ty) {
+    if matches!(&value.expr, Expr::ScalarFunction(call) if call.name() == KEY.name) || !has_key(&value.ty) {
         return value.expr;
     }
     let returns = key_type(&value.ty);
@@ -37,6 +37,11 @@ pub fn key(value: Typed) -> Expr {
 pub fn low_key(float: Typed) -> Expr {
     let returns = float.ty.clone();
     fold(LOW_KEY.call(vec![float], returns, &Context::default())).expr
+}
+
+/// Whether the call gives its argument's key, which has as many distinct values.
+pub fn is_key(call: &ScalarFunction) -> bool {
+    [KEY.name, LOW_KEY.name].contains(&call.name())
 }
 
 /// Whether a value's key is anything but itself.

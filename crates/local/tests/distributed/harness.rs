@@ -138,11 +138,12 @@ impl World {
     }
 
     async fn single_node(&self, sql: &str) -> Vec<String> {
-        let analyzed = holdfast_sql::analyze(sql, &self.catalog, &Runner::context()).await;
+        let analyzed = holdfast_sql::analyze(sql, &self.catalog, &single().context).await;
         let analyzed = analyzed.unwrap_or_else(|error| panic!("{sql}: {error}"));
-        let config = analyzed.state.config().clone().with_target_partitions(1);
+        let config = holdfast_functions::session().config().clone().with_target_partitions(1);
         let config = config.set_bool("datafusion.optimizer.enable_dynamic_filter_pushdown", false);
-        let state = SessionStateBuilder::new_from_existing(analyzed.state).with_config(config).build();
+        let state =
+            SessionStateBuilder::new_from_existing(holdfast_functions::session().clone()).with_config(config).build();
         let plan = DefaultPhysicalPlanner::default().create_physical_plan(&analyzed.plan, &state).await.unwrap();
         let plan = single().scans.bind(plan, &state.task_ctx()).unwrap();
         printed(&collect(plan, state.task_ctx()).await.unwrap())

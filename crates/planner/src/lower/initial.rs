@@ -20,7 +20,7 @@ use holdfast_plan::template::{Exec, Expr};
 pub async fn plan(logical: &LogicalPlan) -> Result<Exec> {
     // `now()` has been folded into a literal by now, so one state serves all queries.
     static STATE: LazyLock<SessionState> = LazyLock::new(|| {
-        let session = holdfast_sql::session();
+        let session = holdfast_functions::session();
         SessionStateBuilder::new_from_existing(session.clone())
             .with_config(session.config().clone().with_target_partitions(1))
             .with_physical_optimizer_rules(vec![Arc::new(ProjectionPushdown::new()), Arc::new(Seal)])

@@ -20,7 +20,7 @@ use datafusion::physical_plan::DisplayFormatType;
 use datafusion::physical_plan::scalar_subquery::ScalarSubqueryExec;
 use holdfast_plan::graph::{Graph, Kind, Node, NodeIndex, Origin, TopRows};
 use holdfast_plan::template::{EncodedSchema, Exec, Expr, Template};
-use holdfast_protocol::codec;
+use holdfast_protocol::{Column, codec};
 use holdfast_sql::{Analyzed, Mode};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -36,13 +36,13 @@ pub async fn lower(analyzed: &Analyzed) -> Result<(Graph, SchemaRef)> {
     }
     let plan = initial::plan(&analyzed.plan).await?;
     let root = lowering.lower(&plan, Place::Result)?;
-    let schema = result_schema(&plan.schema(), analyzed.plan.schema().as_arrow());
+    let schema = result_schema(&plan.schema(), &analyzed.columns);
     Ok((Graph { nodes: lowering.nodes, root, result_schema: EncodedSchema::encode(&schema)?, explain }, schema))
 }
 
-fn result_schema(physical: &Schema, logical: &Schema) -> SchemaRef {
-    let fields = physical.fields().iter().zip(logical.fields());
-    let fields = fields.map(|(typed, named)| typed.as_ref().clone().with_name(named.name()).with_nullable(true));
+fn result_schema(physical: &Schema, columns: &[Column]) -> SchemaRef {
+    let fields = physical.fields().iter().zip(columns);
+    let fields = fields.map(|(typed, named)| typed.as_ref().clone().with_name(&named.name).with_nullable(true));
     Arc::new(Schema::new(fields.collect::<Vec<_>>()))
 }
 

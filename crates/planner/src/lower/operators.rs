@@ -23,7 +23,7 @@ use holdfast_plan::graph::{Kind, NodeIndex, Origin, Scan, ScanColumn, Shrink, So
 use holdfast_plan::scan::{ScanFacts, TableScanExec};
 use holdfast_plan::split::Split;
 use holdfast_plan::template::{EncodedSchema, Exec};
-use holdfast_sql::plan::SharedScanExec;
+use holdfast_sql::SharedScanExec;
 
 use super::columns::{column_index, columns_of};
 use super::{Draft, Lowering, Place, join, repeatable, top_rows};

@@ -7,7 +7,7 @@ use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::projection::ProjectionExec;
 use holdfast_plan::graph::NodeIndex;
 use holdfast_plan::template::Exec;
-use holdfast_sql::plan::{SharedPlan, SharedScanExec};
+use holdfast_sql::{SharedPlan, SharedScanExec};
 
 use super::columns::columns_of;
 use super::operators::draft;

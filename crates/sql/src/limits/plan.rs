@@ -4,8 +4,8 @@ use std::collections::HashMap;
 
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::common::{Result, ScalarValue};
-use datafusion::logical_expr::{Cast, Expr, LogicalPlan, TryCast};
+use datafusion::common::{Column, Result};
+use datafusion::logical_expr::{Expr, LogicalPlan};
 
 use super::*;
 
@@ -19,8 +19,7 @@ pub fn check_plan(plan: &LogicalPlan) -> Result<()> {
         if operators > MAX_OPERATORS {
             return Err(exceeded(format_args!("more than {MAX_OPERATORS} operators")));
         }
-        operator
-            .apply_expressions(|expr| expr.apply(|expr| check_allocation(expr).map(|()| TreeNodeRecursion::Continue)))
+        Ok(TreeNodeRecursion::Continue)
     })?;
     inlined_sizes(plan).map(drop)
 }
@@ -36,53 +35,9 @@ fn type_depth(data_type: &DataType) -> usize {
     }
 }
 
-/// Some arguments are sizes, which are allocated unchecked.
-fn check_allocation(expr: &Expr) -> Result<()> {
-    match expr {
-        Expr::Cast(Cast { field, .. }) | Expr::TryCast(TryCast { field, .. }) => check_width(field.data_type()),
-        Expr::ScalarFunction(call) if ["arrow_cast", "arrow_try_cast"].contains(&call.name()) => {
-            let named = call.args.get(1).and_then(|name| name.as_literal()?.try_as_str()??.parse().ok());
-            named.as_ref().map_or(Ok(()), check_width)
-        }
-        Expr::AggregateFunction(call) => check_centroids(call.func.name(), &call.params.args),
-        Expr::WindowFunction(call) => check_centroids(call.fun.name(), &call.params.args),
-        _ => Ok(()),
-    }
-}
-
-fn check_width(data_type: &DataType) -> Result<()> {
-    if width(data_type) > MAX_TYPE_WIDTH {
-        return Err(exceeded(format_args!("a type with a fixed size of more than {MAX_TYPE_WIDTH}")));
-    }
-    Ok(())
-}
-
-fn width(data_type: &DataType) -> usize {
-    use DataType::*;
-    match data_type {
-        FixedSizeBinary(size) => *size as usize,
-        FixedSizeList(item, size) => width(item.data_type()).saturating_mul(*size as usize),
-        List(item) | LargeList(item) | Map(item, _) => width(item.data_type()),
-        Dictionary(_, values) => width(values),
-        Struct(fields) => fields.iter().map(|field| width(field.data_type())).max().unwrap_or(1),
-        _ => 1,
-    }
-}
-
-fn check_centroids(function: &str, arguments: &[Expr]) -> Result<()> {
-    match (function, arguments) {
-        ("approx_percentile_cont", [_, _, count]) | ("approx_percentile_cont_with_weight", [_, _, _, count])
-            if !matches!(count.as_literal(), Some(ScalarValue::Int64(Some(..=MAX_CENTROIDS)))) =>
-        {
-            Err(exceeded(format_args!("a count of centroids that is not a plain number up to {MAX_CENTROIDS}")))
-        }
-        _ => Ok(()),
-    }
-}
-
 /// For each column of `plan`, the size of its expression with the columns that it uses written out. The optimizer
 /// does write them out, to push a filter down or fold a constant, so a few lines can double a few dozen times.
-fn inlined_sizes(plan: &LogicalPlan) -> Result<HashMap<String, usize>> {
+fn inlined_sizes(plan: &LogicalPlan) -> Result<HashMap<Column, usize>> {
     let mut sizes = HashMap::new();
     for input in plan.inputs() {
         for (name, size) in inlined_sizes(input)? {
@@ -96,15 +51,15 @@ fn inlined_sizes(plan: &LogicalPlan) -> Result<HashMap<String, usize>> {
         Ok(TreeNodeRecursion::Continue)
     })?;
     if let LogicalPlan::Projection(projection) = plan {
-        sizes = projection.schema.fields().iter().map(|field| field.name().clone()).zip(own).collect();
+        sizes = projection.schema.columns().into_iter().zip(own).collect();
     }
     Ok(sizes)
 }
 
-fn inlined_size(expr: &Expr, columns: &HashMap<String, usize>) -> Result<usize> {
+fn inlined_size(expr: &Expr, columns: &HashMap<Column, usize>) -> Result<usize> {
     const BYTES_PER_NODE: usize = 64;
     let mut size = match expr {
-        Expr::Column(column) => return Ok(columns.get(&column.name).copied().unwrap_or(1)),
+        Expr::Column(column) => return Ok(columns.get(column).copied().unwrap_or(1)),
         Expr::Literal(value, _) => 1 + value.try_as_str().flatten().map_or(0, str::len) / BYTES_PER_NODE,
         _ => 1,
     };

@@ -6,15 +6,15 @@ mod jdbc;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringArray};
-use arrow::datatypes::{FieldRef, Schema};
+use arrow::datatypes::FieldRef;
 use datafusion::catalog::{MemTable, TableProvider};
 use datafusion::common::{DataFusionError, ResolvedTableReference, Result};
 use datafusion::datasource::provider_as_source;
 use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder};
 use futures::{StreamExt, stream};
-use holdfast_protocol::QueryError;
+use holdfast_protocol::{Column, QueryError};
 
-use crate::{CATALOG, Tables, classify, type_name};
+use crate::{CATALOG, Tables, classify};
 
 pub const INFORMATION_SCHEMA: &str = "information_schema";
 const SYSTEM_CATALOG: &str = "system";
@@ -38,11 +38,11 @@ pub async fn table(
 }
 
 /// The answer to `DESCRIBE`.
-pub fn describe(schema: &Schema) -> Result<LogicalPlan> {
-    let rows = Rows::of(schema.fields())
-        .text("column_name", |field| field.name().clone())
-        .text("data_type", |field| type_name(field.data_type()))
-        .text("is_nullable", |field| yes_or_no(field.is_nullable()))
+pub fn describe(columns: &[Column]) -> Result<LogicalPlan> {
+    let rows = Rows::of(columns)
+        .text("column_name", |column| &column.name)
+        .text("data_type", |column| &column.sql_type)
+        .text("is_nullable", |_| yes_or_no(true))
         .finish();
     LogicalPlanBuilder::scan("description", provider_as_source(provider(rows)?), None)?.build()
 }

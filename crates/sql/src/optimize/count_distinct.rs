@@ -9,7 +9,7 @@ use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan};
 use holdfast_functions::aggregate::function;
 
-use super::estimate::Estimate;
+use super::cardinality::Estimate;
 
 /// For groups that are neither many nor small, DataFusion's objects are as fast or faster, and take less memory.
 const MANY_GROUPS: f64 = 2000.;

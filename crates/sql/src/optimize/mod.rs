@@ -1,62 +1,86 @@
 //! From a plan as it was written to one that is cheap to run.
 //!
-//! DataFusion's rules simplify, decorrelate and push down. They leave joins in the order of the `FROM` clause, so
+//! DataFusion's rules simplify and push down. They leave joins in the order of the `FROM` clause, so
 //! ours follow, with estimates from the catalog's statistics.
 
+mod cardinality;
 mod count_distinct;
-mod early_totals;
+mod eager_aggregation;
 mod empty_scans;
-mod estimate;
 mod joins;
+mod patches;
 mod selectivity;
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::execution::SessionState;
 use datafusion::logical_expr::LogicalPlan;
+use datafusion::optimizer::common_subexpr_eliminate::CommonSubexprEliminate;
+use datafusion::optimizer::eliminate_aggregate_distinct::EliminateAggregateDistinct;
+use datafusion::optimizer::eliminate_cross_join::EliminateCrossJoin;
+use datafusion::optimizer::eliminate_filter::EliminateFilter;
+use datafusion::optimizer::eliminate_join::EliminateJoin;
+use datafusion::optimizer::eliminate_limit::EliminateLimit;
+use datafusion::optimizer::eliminate_outer_join::EliminateOuterJoin;
+use datafusion::optimizer::extract_equijoin_predicate::ExtractEquijoinPredicate;
+use datafusion::optimizer::extract_leaf_expressions::{ExtractLeafExpressions, PushDownLeafProjections};
 use datafusion::optimizer::optimize_projections::OptimizeProjections;
-use datafusion::optimizer::{Optimizer, OptimizerRule};
+use datafusion::optimizer::optimize_unions::OptimizeUnions;
+use datafusion::optimizer::propagate_empty_relation::PropagateEmptyRelation;
+use datafusion::optimizer::push_down_limit::PushDownLimit;
+use datafusion::optimizer::simplify_expressions::SimplifyExpressions;
+use datafusion::optimizer::single_distinct_to_groupby::SingleDistinctToGroupBy;
+use datafusion::optimizer::{Optimizer, OptimizerContext, OptimizerRule};
 
-use crate::repair::{
-    ProjectSubqueryValues, PushDownFilterSafely, RULES_THAT_TRUST_KEYS, WithoutKeys, blame_correlation,
-    refuse_correlated,
-};
-pub use estimate::Estimate;
+pub use cardinality::Estimate;
+use empty_scans::EliminateEmptyScans;
+use patches::{PushDownFilterSafely, WithoutDependencies, keep_column_of_series};
 
-/// DataFusion's rules, and ours that belong in its loop.
-pub fn rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
-    let mut rules = Optimizer::new().rules;
-    for rule in rules.iter_mut().filter(|rule| rule.name() == "push_down_filter") {
-        *rule = Arc::new(PushDownFilterSafely::default());
-    }
-    for rule in rules.iter_mut().filter(|rule| RULES_THAT_TRUST_KEYS.contains(&rule.name())) {
-        *rule = Arc::new(WithoutKeys(Arc::clone(rule)));
-    }
-    let decorrelation = rules.iter().position(|rule| rule.name() == "decorrelate_predicate_subquery");
-    rules.insert(decorrelation.unwrap_or_default(), Arc::new(ProjectSubqueryValues));
-    let propagation = rules.iter().position(|rule| rule.name() == "propagate_empty_relation");
-    rules.insert(propagation.unwrap_or_default(), Arc::new(empty_scans::EliminateEmptyScans));
-    rules
+/// Applied in this order, until the plan no longer changes. A rule that a later DataFusion adds is not used until
+/// somebody has read it and put it here.
+static RULES: LazyLock<Optimizer> = LazyLock::new(|| {
+    Optimizer::with_rules(vec![
+        Arc::new(OptimizeUnions::new()),
+        Arc::new(SimplifyExpressions::new()),
+        Arc::new(WithoutDependencies(EliminateJoin::new())),
+        Arc::new(ExtractEquijoinPredicate::new()),
+        Arc::new(EliminateFilter::new()),
+        Arc::new(EliminateCrossJoin::new()),
+        Arc::new(EliminateLimit::new()),
+        Arc::new(EliminateEmptyScans),
+        Arc::new(PropagateEmptyRelation::new()),
+        Arc::new(EliminateOuterJoin::new()),
+        Arc::new(PushDownLimit::new()),
+        Arc::new(PushDownFilterSafely::default()),
+        Arc::new(EliminateAggregateDistinct::new()),
+        Arc::new(SingleDistinctToGroupBy::new()),
+        Arc::new(CommonSubexprEliminate::new()),
+        Arc::new(ExtractLeafExpressions::new()),
+        Arc::new(PushDownLeafProjections::new()),
+        Arc::new(WithoutDependencies(OptimizeProjections::new())),
+    ])
+});
+
+pub fn optimize(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let plan = RULES.optimize(plan, &context(), |_, _| {})?;
+    keep_column_of_series(count_distinct::rewrite(with_joins_by_cost(plan)?)?)
 }
 
-pub fn optimize(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {
-    let plan = state.optimize(&plan).or_else(|error| blame_correlation(error, &plan))?;
-    refuse_correlated(&plan)?;
-    count_distinct::rewrite(with_joins_by_cost(plan, state)?)
+/// It numbers the columns that rules add, so each plan has its own.
+fn context() -> OptimizerContext {
+    OptimizerContext::new_with_config_options(Arc::clone(holdfast_functions::session().config_options()))
 }
 
-fn with_joins_by_cost(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {
+fn with_joins_by_cost(plan: LogicalPlan) -> Result<LogicalPlan> {
     if !contains(&plan, |node| matches!(node, LogicalPlan::Join(_)))? {
         return Ok(plan);
     }
-    let plan = by_cost(plan)?.plan;
-    Ok(WithoutKeys(Arc::new(OptimizeProjections::new())).rewrite(plan, state)?.data)
+    prune_columns(by_cost(plan)?.plan)
 }
 
 pub fn prune_columns(plan: LogicalPlan) -> Result<LogicalPlan> {
-    Ok(WithoutKeys(Arc::new(OptimizeProjections::new())).rewrite(plan, crate::session())?.data)
+    Ok(WithoutDependencies(OptimizeProjections::new()).rewrite(plan, &context())?.data)
 }
 
 /// How many rows a plan is expected to give.
@@ -89,7 +113,7 @@ fn by_cost(plan: LogicalPlan) -> Result<Estimated> {
     })?;
     match plan.data {
         LogicalPlan::Join(join) => joins::choose_sides(join, inputs),
-        plan => Ok(Estimated { estimate: Estimate::over(&plan, inputs), plan: early_totals::rewrite(plan)? }),
+        plan => Ok(Estimated { estimate: Estimate::over(&plan, inputs), plan: eager_aggregation::rewrite(plan)? }),
     }
 }
 

@@ -4,7 +4,7 @@ use datafusion::common::DFSchema;
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
 
-use super::estimate::{Estimate, Values, column_index, position};
+use super::cardinality::{Estimate, Values, column_index, position};
 
 const UNKNOWN_SHARE: f64 = 0.3;
 const PATTERN_SHARE: f64 = 0.1;

@@ -7,4 +7,4 @@ mod subquery;
 
 pub use ids::ColumnIds;
 pub use shared::{Plans, SharedPlan, SharedScanExec, SharedTable, finish, mention, share};
-pub use subquery::{Apply, apply};
+pub use subquery::{Apply, apply, outer_references};

@@ -6,9 +6,16 @@ mod show;
 use holdfast_functions::Context;
 use holdfast_protocol::{ErrorCode, QueryError};
 
-use crate::Mode;
 use crate::syntax::ast::{ExplainKind, Query, Show, Statement};
 use crate::syntax::{bind_parameters, parse};
+
+/// What to do with the plan.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mode {
+    Run,
+    Explain { verbose: bool },
+    ExplainAnalyze,
+}
 
 pub struct Request {
     pub query: Box<Query>,

@@ -11,7 +11,7 @@ use super::search::Tree;
 use super::size::Size;
 use super::{Set, is_within, members};
 use crate::optimize::Estimated;
-use crate::optimize::estimate::Estimate;
+use crate::optimize::cardinality::Estimate;
 
 pub fn build(graph: &Graph, tree: &Tree) -> Result<Estimated> {
     with_columns(build_tree(graph, tree)?, &graph.output)

@@ -13,7 +13,7 @@ use datafusion::logical_expr::utils::{can_hash, split_conjunction};
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Join, JoinType, LogicalPlan, Operator};
 
 use super::{Set, members};
-use crate::optimize::estimate::{Estimate, Values, column_index};
+use crate::optimize::cardinality::{Estimate, Values, column_index};
 use crate::optimize::{Estimated, by_cost, unshare, with_subqueries_by_cost};
 
 pub struct Graph {

@@ -4,7 +4,7 @@ use itertools::Itertools;
 
 use super::graph::{Graph, Key};
 use super::{Set, is_within, members};
-use crate::optimize::estimate::odds_against_all;
+use crate::optimize::cardinality::odds_against_all;
 
 /// What a row costs to hash, look up and keep track of, in bytes of payload that would cost the same.
 const ROW_OVERHEAD_BYTES: f64 = 24.;

@@ -1,0 +1,164 @@
+//! Calls of scalar functions and aggregates.
+
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::logical_expr::expr::{AggregateFunctionParams, NullTreatment};
+use datafusion::logical_expr::{Expr, SortExpr};
+use holdfast_functions::lambda::{self, Argument};
+use holdfast_functions::registry::Kind;
+use holdfast_functions::{Typed, ops, registry};
+
+use super::scope::{Names, Scope};
+use super::{Binder, Result, invalid};
+use crate::syntax::SqlError;
+use crate::syntax::ast::{self, Call, ExprKind, Ident, SortItem};
+
+/// Their lowering may look at the first argument twice.
+const REUSING: [&str; 2] = ["nullif", "coalesce"];
+
+impl Binder<'_> {
+    pub(super) fn call(&mut self, call: &Call, scope: &Scope) -> Result<Typed> {
+        let (name, span) = (&call.name, call.name.span);
+        match (kind_of(name), &call.over) {
+            (Some(Kind::Aggregate | Kind::Window), Some(window)) => self.window_call(call, window, scope),
+            (Some(Kind::Aggregate), None) => self.aggregate_call(call, scope),
+            (Some(Kind::Window), None) if let "first_value" | "last_value" = name.name.as_str() => {
+                let name = Ident::new(name.name.trim_end_matches("_value"), span);
+                self.aggregate_call(&Call { name, ..call.clone() }, scope)
+            }
+            (Some(Kind::Window), None) => Err(invalid(span, format!("{name} is a window function, so it needs OVER"))),
+            (Some(Kind::Scalar), _) if let Some(clause) = aggregate_clause(call) => {
+                Err(invalid(span, format!("{name} is no aggregate or window function, so it takes no {clause}")))
+            }
+            _ => self.plain_call(call, scope),
+        }
+    }
+
+    /// The function and its arguments, without the call's other clauses.
+    pub(super) fn plain_call(&mut self, call: &Call, scope: &Scope) -> Result<Typed> {
+        let (name, context) = (call.name.name.as_str(), self.context);
+        if call.args.iter().any(|arg| matches!(arg.kind, ExprKind::Lambda(..))) {
+            return self.call_with_lambdas(call, scope);
+        }
+        let mut args = Vec::new();
+        for (position, arg) in call.args.iter().enumerate() {
+            let is_reused = REUSING.contains(&name) && position + 1 < call.args.len();
+            args.push(if is_reused { self.reusable(arg, scope)? } else { self.expr(arg, scope)? });
+        }
+        Ok(holdfast_functions::call(name, args, context)?)
+    }
+
+    fn call_with_lambdas(&mut self, call: &Call, scope: &Scope) -> Result<Typed> {
+        let mut args = Vec::new();
+        for arg in &call.args {
+            args.push(match &arg.kind {
+                ExprKind::Lambda(parameters, _) => Argument::Lambda { arity: parameters.len() },
+                _ => Argument::Value(self.expr(arg, scope)?),
+            });
+        }
+        // An error of the body has its own place in the text, which the functions' errors cannot carry.
+        let (context, mut failure) = (self.context, None);
+        let called = lambda::call(&call.name.name, args, context, &mut |position, values| {
+            let ExprKind::Lambda(parameters, body) = &call.args[position].kind else { unreachable!("it is a lambda") };
+            self.expr(body, &scope.with(Names::Parameters(parameters, &values)))
+                .map_err(|error| datafusion::common::DataFusionError::Plan(failure.insert(error).message.clone()))
+        });
+        called.map_err(|error| failure.unwrap_or_else(|| error.into()))
+    }
+
+    fn aggregate_call(&mut self, call: &Call, scope: &Scope) -> Result<Typed> {
+        let Some((_, rows)) = scope.groups() else {
+            let (name, clause) = (&call.name, self.block.clause);
+            let advice = if clause == "WHERE" { "; use HAVING" } else { "" };
+            return Err(invalid(name.span, format!("the aggregate {name} cannot be used in {clause}{advice}")));
+        };
+        let windows = self.block.windows.take();
+        let bound = self.in_clause("an aggregate", |binder| binder.aggregate(call, &rows));
+        self.block.windows = windows;
+        let (value, steps) = bound?;
+        self.block.aggregates.steps.extend(steps);
+        self.block.aggregates.add(value, &call.name.name, &mut self.ids)
+    }
+
+    /// The call with all its clauses but `OVER`.
+    pub(super) fn aggregate(&mut self, call: &Call, scope: &Scope) -> Result<Typed> {
+        let value = match call.distinct {
+            true => {
+                let args = self.exprs(&call.args, scope)?;
+                let args = args.into_iter().map(|arg| distinct_form(arg, call)).collect::<Result<_>>()?;
+                holdfast_functions::call(&call.name.name, args, self.context)?
+            }
+            false => self.plain_call(call, scope)?,
+        };
+        let filter = call.filter.as_ref().map(|filter| self.predicate(filter, scope)).transpose()?;
+        let order_by = self.sort_keys(&call.order_by, scope)?;
+        if call.distinct {
+            let is_argument = |key: &SortItem| {
+                call.args.iter().any(|it| super::equivalence::is_same((it, scope), (&key.expr, scope)))
+            };
+            if let Some(key) = call.order_by.iter().find(|key| !is_argument(key)) {
+                return Err(invalid(key.expr.span, "an aggregate with DISTINCT can be ordered only by its arguments"));
+            }
+        }
+        let with_clauses = |mut expr: Expr| {
+            let Expr::AggregateFunction(function) = &mut expr else { return Ok(Transformed::no(expr)) };
+            let is_ordered = !function.func.order_sensitivity().is_insensitive();
+            let AggregateFunctionParams { distinct, filter: own_filter, order_by: own_order, null_treatment, .. } =
+                &mut function.params;
+            *distinct |= call.distinct;
+            *own_filter =
+                filter.clone().into_iter().chain(own_filter.take().map(|it| *it)).reduce(Expr::and).map(Box::new);
+            own_order.extend(order_by.iter().filter(|_| is_ordered).cloned());
+            *null_treatment = null_treatment_of(call).or(*null_treatment);
+            Ok(Transformed::yes(expr))
+        };
+        Ok(Typed { expr: value.expr.transform_up(with_clauses).data()?, ty: value.ty })
+    }
+
+    pub(super) fn sort_keys(&mut self, items: &[SortItem], scope: &Scope) -> Result<Vec<SortExpr>> {
+        items.iter().map(|item| sort_key(self.expr(&item.expr, scope)?, item)).collect()
+    }
+}
+
+/// An argument under which equal values are identical, if the function can take that in its place.
+fn distinct_form(arg: Typed, call: &Call) -> Result<Typed> {
+    let ty = ops::key_type(&arg.ty);
+    if ty != arg.ty && call.name.name != "count" {
+        return Err(SqlError::not_supported(call.name.span, format_args!("{}(DISTINCT) of {}", call.name, arg.ty)));
+    }
+    Ok(Typed { expr: ops::key(arg), ty })
+}
+
+pub fn sort_key(value: Typed, item: &SortItem) -> Result<SortExpr> {
+    if !value.ty.is_orderable() {
+        return Err(invalid(item.expr.span, format!("values of {} have no order", value.ty)));
+    }
+    Ok(ops::key(value).sort(!item.descending, item.nulls_first))
+}
+
+pub fn null_treatment_of(call: &Call) -> Option<NullTreatment> {
+    (call.ignore_nulls == Some(true)).then_some(NullTreatment::IgnoreNulls)
+}
+
+/// The first clause of the call that a scalar function cannot have.
+fn aggregate_clause(call: &Call) -> Option<&'static str> {
+    let clauses = [
+        (call.over.is_some(), "OVER"),
+        (call.filter.is_some(), "FILTER"),
+        (call.distinct, "DISTINCT"),
+        (!call.order_by.is_empty(), "ORDER BY"),
+        (call.ignore_nulls.is_some(), "IGNORE NULLS or RESPECT NULLS"),
+    ];
+    clauses.into_iter().find_map(|(is_present, clause)| is_present.then_some(clause))
+}
+
+/// `None` if there is no such function.
+pub fn kind_of(name: &Ident) -> Option<Kind> {
+    registry().get(&name.name).map(|function| function.kind)
+}
+
+/// Whether the expression has an aggregate of its own query.
+pub fn has_aggregate(expr: &ast::Expr) -> bool {
+    let is_aggregate = |call: &Call| kind_of(&call.name) == Some(Kind::Aggregate);
+    matches!(&expr.kind, ExprKind::Call(call) if call.over.is_none() && is_aggregate(call))
+        || expr.children().into_iter().any(has_aggregate)
+}

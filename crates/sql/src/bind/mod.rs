@@ -1,0 +1,145 @@
+//! The binder: a syntax tree to a logical plan, by Trino's rules for names, scopes and types.
+//!
+//! The plan is fully typed, with every cast written out, so DataFusion has nothing left to infer. Its columns are known
+//! by names that are unique in the query: a table's by the scan's own qualifier, as in `orders#1.price`, and a computed
+//! one by a number, as in `total#7`. What SQL calls them is kept beside the plan, in a [`Relation`].
+//!
+//! An expression becomes one that any row can compute. Whatever else it needs, be it an aggregate, a window or a
+//! subquery, is noted in the current [`Block`] and stands in the expression as a column. The clause then puts the
+//! operators that make those columns beneath its own.
+
+mod call;
+mod cte;
+mod equivalence;
+mod expr;
+mod frame;
+mod grouping;
+mod items;
+mod join;
+mod query;
+mod relation;
+mod scope;
+mod select;
+mod series;
+mod set_operation;
+mod subquery;
+mod unnest;
+mod values;
+mod window;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use datafusion::catalog::TableProvider;
+use datafusion::common::DataFusionError;
+use holdfast_functions::{Context, classify};
+use holdfast_protocol::{ErrorCode, QueryError};
+
+use crate::plan::{self, ColumnIds, Plans, build};
+use crate::syntax::SqlError;
+use crate::syntax::ast::{self, Ident, Name, Span};
+use scope::{Relation, Scope};
+
+type Result<T> = std::result::Result<T, SqlError>;
+
+/// The tables that a query names, by those names.
+pub type PinnedTables = HashMap<Name, PinnedTable>;
+
+pub struct PinnedTable {
+    /// Its catalog, schema and name.
+    pub path: Arc<[String]>,
+    pub provider: Arc<dyn TableProvider>,
+}
+
+pub struct Bound {
+    pub plans: Plans,
+    /// One for each column of the root.
+    pub columns: Vec<holdfast_protocol::Column>,
+}
+
+pub fn bind(query: &ast::Query, tables: &PinnedTables, context: &Context) -> Result<Bound> {
+    let mut binder = Binder { context, tables, ids: ColumnIds::default(), ctes: Vec::new(), block: Block::default() };
+    let result = binder.ordered_query(query, &Scope::EMPTY, true)?;
+    let Relation { plan, fields } = binder.with_own_columns(result)?;
+    let plans = plan::finish(plan, &mut binder.ids)?;
+    let columns = fields.into_iter().enumerate().map(|(index, field)| holdfast_protocol::Column {
+        name: field.name.map_or_else(|| format!("_col{index}"), |name| name.text),
+        sql_type: field.ty.to_string(),
+    });
+    Ok(Bound { plans, columns: columns.collect() })
+}
+
+struct Binder<'a> {
+    context: &'a Context,
+    tables: &'a PinnedTables,
+    ids: ColumnIds,
+    /// Those in scope, the innermost last.
+    ctes: Vec<cte::Cte>,
+    block: Block,
+}
+
+/// What the expressions of one `SELECT` may use, and what they need beneath them.
+#[derive(Default)]
+struct Block {
+    /// The clause that is being bound, for errors.
+    clause: &'static str,
+    /// The subqueries of that clause.
+    steps: Vec<subquery::Step>,
+    aggregates: grouping::Aggregates,
+    /// `None` in a clause that takes no window function.
+    windows: Option<window::Windows>,
+    named_windows: Vec<(Ident, ast::Window)>,
+    /// The items of the `SELECT`, in a clause where an alias may stand for one.
+    aliases: Vec<(Ident, ast::Expr)>,
+}
+
+impl Binder<'_> {
+    /// Binds a clause, and gives the steps that must come before it.
+    fn in_clause<T>(
+        &mut self,
+        clause: &'static str,
+        bind: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<(T, Vec<subquery::Step>)> {
+        let outer_clause = std::mem::replace(&mut self.block.clause, clause);
+        let outer_steps = std::mem::take(&mut self.block.steps);
+        let bound = bind(self);
+        self.block.clause = outer_clause;
+        let steps = std::mem::replace(&mut self.block.steps, outer_steps);
+        Ok((bound?, steps))
+    }
+
+    /// The same relation, with exactly one column for each field, in their order.
+    fn with_own_columns(&mut self, Relation { plan, mut fields }: Relation) -> Result<Relation> {
+        let mut seen = std::collections::HashSet::new();
+        let mut columns = Vec::new();
+        for field in &mut fields {
+            let value = field.value().expr;
+            if !seen.insert(field.column.clone()) {
+                field.column = self.ids.fresh(field.label());
+            }
+            columns.push((field.column.clone(), value));
+        }
+        let is_exact = plan.schema().columns().iter().eq(fields.iter().map(|field| &field.column));
+        Ok(Relation { plan: if is_exact { plan } else { build::project(plan, Vec::new(), columns)? }, fields })
+    }
+}
+
+fn invalid(span: Span, message: impl Into<String>) -> SqlError {
+    SqlError::new(ErrorCode::InvalidQuery, span, message)
+}
+
+/// Gives an error this place, unless it has a closer one.
+fn at<E: Into<SqlError>>(span: Span) -> impl Fn(E) -> SqlError {
+    move |error| {
+        let error = error.into();
+        SqlError { span: error.span.or(Some(span)), ..error }
+    }
+}
+
+impl From<DataFusionError> for SqlError {
+    fn from(error: DataFusionError) -> Self {
+        let QueryError { code, message } = classify(&error);
+        // Planning reads nothing but the text, so it would fail in the same way again.
+        Self { code: if code == ErrorCode::Internal { ErrorCode::InvalidQuery } else { code }, message, span: None }
+    }
+}

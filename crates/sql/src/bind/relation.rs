@@ -1,0 +1,100 @@
+//! The items of `FROM`: tables, subqueries, aliases and samples.
+
+use std::sync::Arc;
+
+use datafusion::common::{Column, ScalarValue, TableReference};
+use datafusion::datasource::provider_as_source;
+use datafusion::logical_expr::{Expr, LogicalPlanBuilder, lit};
+use holdfast_functions::{Type, call, cast};
+use holdfast_protocol::ErrorCode;
+use itertools::Itertools;
+
+use super::items::check_aliases;
+use super::scope::{Field, Relation, Scope};
+use super::{Binder, PinnedTable, Result, at, invalid};
+use crate::plan::build;
+use crate::syntax::SqlError;
+use crate::syntax::ast::{self, Alias, Ident, Name, RelationKind, Span};
+
+impl Binder<'_> {
+    /// `lateral` is `outer`, and the relations to the left of this one.
+    pub(super) fn relation(&mut self, relation: &ast::Relation, outer: &Scope, lateral: &Scope) -> Result<Relation> {
+        let bound = match &relation.kind {
+            RelationKind::Table(name) => self.table(name),
+            RelationKind::Subquery(query) => self.query(query, outer),
+            RelationKind::Lateral(query) => self.query(query, lateral),
+            RelationKind::Unnest { values, ordinality } => {
+                let input = Relation { plan: build::one_row(), fields: Vec::new() };
+                self.unnest(input, values, *ordinality, false, lateral)
+            }
+            RelationKind::Function { name, args } => self.table_function(name, args, lateral),
+            RelationKind::Join(join) => self.join(join, outer, lateral),
+            RelationKind::Aliased(input, alias) => with_alias(self.relation(input, outer, lateral)?, alias),
+            RelationKind::Sampled { input, percentage, .. } => {
+                let input = self.relation(input, outer, lateral)?;
+                self.sample(input, percentage)
+            }
+        };
+        bound.map_err(at(relation.span))
+    }
+
+    fn table(&mut self, name: &Name) -> Result<Relation> {
+        if let [name] = &name.0[..]
+            && let Some(relation) = self.mention_cte(name)?
+        {
+            return Ok(relation);
+        }
+        let missing = || SqlError::new(ErrorCode::TableNotFound, name.span(), format!("table '{name}' does not exist"));
+        self.scan(self.tables.get(name).ok_or_else(missing)?, name.span())
+    }
+
+    pub(super) fn scan(&mut self, table: &PinnedTable, span: Span) -> Result<Relation> {
+        let qualifier = TableReference::bare(self.ids.fresh_name(table.path.last().map_or("table", String::as_str)));
+        let plan =
+            LogicalPlanBuilder::scan(qualifier, provider_as_source(Arc::clone(&table.provider)), None)?.build()?;
+        let (mut fields, mut kept, mut converted) = (Vec::new(), Vec::new(), Vec::new());
+        for (qualifier, stored) in plan.schema().iter() {
+            let mut column = Column::new(qualifier.cloned(), stored.name());
+            let value = cast::import(Expr::Column(column.clone()), stored.data_type())?;
+            let name = Ident::new(stored.name().to_lowercase(), span);
+            if matches!(value.expr, Expr::Column(_)) {
+                kept.push(column.clone());
+            } else {
+                column = self.ids.fresh(&name.name);
+                converted.push((column.clone(), value.expr));
+            }
+            fields.push(Field { table: Arc::clone(&table.path), ..Field::new(Some(name), column, value.ty) });
+        }
+        Ok(Relation { plan: build::project(plan, kept, converted)?, fields })
+    }
+
+    /// `SYSTEM` may choose whole blocks of rows, but need not, so both methods draw for each row.
+    fn sample(&mut self, Relation { plan, fields }: Relation, percentage: &ast::Expr) -> Result<Relation> {
+        let given = self.constant(percentage, "TABLESAMPLE")?;
+        let share = match cast::coerce(given, &Type::Double, self.context)?.expr {
+            Expr::Literal(ScalarValue::Float64(Some(percent @ 0.0..=100.0)), _) => percent / 100.,
+            _ => return Err(invalid(percentage.span, "TABLESAMPLE takes a percentage from 0 to 100")),
+        };
+        let is_drawn = call("random", Vec::new(), self.context)?.expr.lt(lit(share));
+        Ok(Relation { plan: build::filter(plan, (share < 1.).then_some(is_drawn))?, fields })
+    }
+}
+
+pub fn with_alias(Relation { plan, mut fields }: Relation, alias: &Alias) -> Result<Relation> {
+    fields.retain(|field| !field.hidden);
+    name_fields(&mut fields, alias)?;
+    Ok(Relation { plan, fields })
+}
+
+pub fn name_fields(fields: &mut [Field], alias: &Alias) -> Result<()> {
+    check_aliases(&alias.columns, fields.len())?;
+    if let Some(name) = alias.columns.iter().duplicates().next() {
+        return Err(invalid(name.span, format!("'{}' has two columns called '{name}'", alias.name)));
+    }
+    let table: Arc<[String]> = Arc::new([alias.name.name.clone()]);
+    for (index, field) in fields.iter_mut().enumerate() {
+        field.table = Arc::clone(&table);
+        field.name = alias.columns.get(index).cloned().or(field.name.take());
+    }
+    Ok(())
+}

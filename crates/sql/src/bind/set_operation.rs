@@ -1,0 +1,138 @@
+//! `UNION`, `INTERSECT` and `EXCEPT`.
+
+use std::sync::Arc;
+
+use datafusion::common::NullEquality;
+use datafusion::logical_expr::{Expr, Join, JoinConstraint, JoinType, LogicalPlan};
+use holdfast_functions::types::common_supertype;
+use holdfast_functions::{Type, Zone, cast, ops};
+use itertools::Itertools;
+
+use super::scope::{Field, Relation, Scope};
+use super::{Binder, Result, invalid};
+use crate::plan::build;
+use crate::syntax::ast::{QueryBody, SetOp, SetOperation};
+
+impl Binder<'_> {
+    pub(super) fn set_operation(&mut self, operation: &SetOperation, outer: &Scope) -> Result<Relation> {
+        let mut inputs: Vec<_> = operands(operation).into_iter().map(|body| self.body(body, outer)).try_collect()?;
+        if let (true, [left, right]) = (operation.corresponding, &mut inputs[..]) {
+            keep_corresponding(left, right, operation)?;
+        }
+        let types = common_types(&inputs, operation, self.context.zone)?;
+        if operation.op == SetOp::Union {
+            let fields = self.new_fields(&inputs[0], &types);
+            let branches = inputs.into_iter().map(|input| self.convert(input, &fields)).try_collect()?;
+            let all = Relation { plan: build::union(branches)?, fields };
+            return if operation.all { Ok(all) } else { self.distinct(all) };
+        }
+        let (mut left, right) = inputs.into_iter().collect_tuple().expect("only a union has more operands");
+        left = self.with_types(left, &types)?;
+        if !operation.all {
+            left = self.distinct(left)?;
+        }
+        let right = self.with_types(right, &types)?;
+        let (left_plan, left_keys) = self.keyed(left.plan, &left.fields, operation.all)?;
+        let (right_plan, right_keys) = self.keyed(right.plan, &right.fields, operation.all)?;
+        let kind = if operation.op == SetOp::Intersect { JoinType::LeftSemi } else { JoinType::LeftAnti };
+        let (on, nulls) = (left_keys.into_iter().zip(right_keys).collect(), NullEquality::NullEqualsNull);
+        let join = Join::try_new(left_plan, right_plan, on, None, kind, JoinConstraint::On, nulls, false)?;
+        Ok(Relation { plan: LogicalPlan::Join(join), fields: left.fields })
+    }
+
+    fn new_fields(&mut self, model: &Relation, types: &[Type]) -> Vec<Field> {
+        let fields = model.fields.iter().zip(types);
+        fields.map(|(field, ty)| Field::new(field.name.clone(), self.ids.fresh(field.label()), ty.clone())).collect()
+    }
+
+    /// A plan whose columns are exactly `fields`.
+    fn convert(&self, input: Relation, fields: &[Field]) -> Result<LogicalPlan> {
+        let mut columns = Vec::new();
+        for (own, field) in input.fields.iter().zip(fields) {
+            columns.push((field.column.clone(), cast::cast(own.value(), &field.ty, self.context)?.expr));
+        }
+        Ok(build::project(input.plan, Vec::new(), columns)?)
+    }
+
+    fn with_types(&mut self, input: Relation, types: &[Type]) -> Result<Relation> {
+        if input.fields.iter().map(|field| &field.ty).eq(types) {
+            return Ok(input);
+        }
+        let fields = self.new_fields(&input, types);
+        Ok(Relation { plan: self.convert(input, &fields)?, fields })
+    }
+
+    /// The keys by which rows are matched. With `ALL`, the copies of a row are numbered, and so pair off one by one.
+    fn keyed(&mut self, plan: LogicalPlan, fields: &[Field], all: bool) -> Result<(Arc<LogicalPlan>, Vec<Expr>)> {
+        let mut keys = fields.iter().map(|field| ops::key(field.value())).collect_vec();
+        if !all {
+            return Ok((Arc::new(plan), keys));
+        }
+        let (plan, copy) = self.ranked(plan, "row_number", keys.clone(), Vec::new())?;
+        keys.push(copy);
+        Ok((Arc::new(plan), keys))
+    }
+}
+
+/// A chain of unions of one kind is a single operation, so that each operand is converted once.
+fn operands(operation: &SetOperation) -> Vec<&QueryBody> {
+    let continues = |left: &SetOperation| {
+        [left, operation].iter().all(|it| it.op == SetOp::Union && !it.corresponding) && (left.all || !operation.all)
+    };
+    let (mut operands, mut first) = (vec![&operation.right], &operation.left);
+    while let QueryBody::SetOperation(left) = first
+        && continues(left)
+    {
+        operands.push(&left.right);
+        first = &left.left;
+    }
+    operands.push(first);
+    operands.reverse();
+    operands
+}
+
+fn keyword(operation: &SetOperation) -> &'static str {
+    match operation.op {
+        SetOp::Union => "UNION",
+        SetOp::Intersect => "INTERSECT",
+        SetOp::Except => "EXCEPT",
+    }
+}
+
+pub fn check_width(left: &Relation, right: &Relation, operation: &SetOperation) -> Result<()> {
+    let (keyword, left, right) = (keyword(operation), left.fields.len(), right.fields.len());
+    match left == right {
+        true => Ok(()),
+        false => {
+            Err(invalid(operation.span, format!("one side of {keyword} has {left} columns, and the other {right}")))
+        }
+    }
+}
+
+fn common_types(inputs: &[Relation], operation: &SetOperation, zone: Zone) -> Result<Vec<Type>> {
+    let mut types = inputs[0].fields.iter().map(|field| field.ty.clone()).collect_vec();
+    for input in &inputs[1..] {
+        check_width(&inputs[0], input, operation)?;
+        for (index, (ty, field)) in types.iter_mut().zip(&input.fields).enumerate() {
+            *ty = common_supertype(ty, &field.ty, zone).ok_or_else(|| {
+                let (number, keyword) = (index + 1, keyword(operation));
+                invalid(operation.span, format!("column {number} of {keyword} is both {ty} and {}; cast one", field.ty))
+            })?;
+        }
+    }
+    Ok(types)
+}
+
+fn keep_corresponding(left: &mut Relation, right: &mut Relation, operation: &SetOperation) -> Result<()> {
+    for side in [&left, &right] {
+        if side.fields.iter().any(|field| field.name.is_none()) || !side.fields.iter().map(|it| &it.name).all_unique() {
+            return Err(invalid(operation.span, "with CORRESPONDING, each column needs a name of its own"));
+        }
+    }
+    let partner = |field: &Field| right.fields.iter().find(|other| other.name == field.name).cloned();
+    (left.fields, right.fields) = left.fields.iter().filter_map(|field| Some((field.clone(), partner(field)?))).unzip();
+    match left.fields.is_empty() {
+        true => Err(invalid(operation.span, "the two sides of CORRESPONDING have no column in common")),
+        false => Ok(()),
+    }
+}

@@ -1,0 +1,203 @@
+//! Subqueries in expressions, and other values that are computed in a step of their own beneath the expression.
+
+use std::sync::Arc;
+
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::{Column, DFSchema, ExprSchema};
+use datafusion::logical_expr::utils::conjunction;
+use datafusion::logical_expr::{Expr, LogicalPlan};
+use holdfast_functions::{Type, Typed, call, ops};
+use itertools::Itertools;
+
+use super::expr::comparison;
+use super::scope::{Field, Relation, Scope};
+use super::{Binder, Result, at, invalid};
+use crate::plan::build;
+use crate::plan::{Apply, apply, outer_references};
+use crate::syntax::SqlError;
+use crate::syntax::ast::{self, CompareOp, ExprKind, Query, Span};
+
+/// Adds one column to each row.
+pub struct Step {
+    pub output: Column,
+    kind: Kind,
+    span: Span,
+}
+
+enum Kind {
+    Scalar(LogicalPlan),
+    Exists(LogicalPlan),
+    /// Whether the condition holds for any row of the plan.
+    Any(LogicalPlan, Expr),
+    Value(Expr),
+}
+
+/// A part of a condition, and the steps that it needs.
+pub type Conjunct = (Expr, Vec<Step>);
+
+impl Step {
+    /// The columns that it uses, but for those of its own subquery.
+    pub fn inputs(&self) -> Result<Vec<Column>> {
+        let (plan, expr) = match &self.kind {
+            Kind::Scalar(plan) | Kind::Exists(plan) => (Some(plan), None),
+            Kind::Any(plan, expr) => (Some(plan), Some(expr)),
+            Kind::Value(expr) => (None, Some(expr)),
+        };
+        let is_own = |column: &&Column| plan.is_some_and(|plan| plan.schema().has_column(column));
+        let direct = expr.into_iter().flat_map(Expr::column_refs).filter(|column| !is_own(column)).cloned();
+        Ok(direct.chain(plan.map(outer_references).transpose()?.into_iter().flatten()).collect())
+    }
+
+    pub fn is_volatile(&self) -> bool {
+        matches!(self.kind, Kind::Value(_))
+    }
+
+    /// The same step inside a subquery, to which the columns of `outer` are those of an enclosing query.
+    pub fn inside(mut self, outer: &DFSchema) -> Result<Self> {
+        if let Kind::Any(_, expr) | Kind::Value(expr) = &mut self.kind {
+            *expr = as_outer(std::mem::take(expr), outer)?;
+        }
+        Ok(self)
+    }
+}
+
+pub fn as_outer(expr: Expr, outer: &DFSchema) -> Result<Expr> {
+    let convert = |expr: Expr| match expr {
+        Expr::Column(column) if let Ok(field) = outer.field_from_column(&column) => {
+            let field = field.as_ref().clone().with_nullable(true);
+            Ok(Transformed::yes(Expr::OuterReferenceColumn(Arc::new(field), column)))
+        }
+        other => Ok(Transformed::no(other)),
+    };
+    Ok(expr.transform_up(convert).data()?)
+}
+
+impl Binder<'_> {
+    fn add_step(&mut self, label: &str, kind: Kind, ty: Type, span: Span) -> Typed {
+        let output = self.ids.fresh(label);
+        self.block.steps.push(Step { output: output.clone(), kind, span });
+        Typed { expr: Expr::Column(output), ty }
+    }
+
+    pub(super) fn take_steps(&mut self, input: LogicalPlan, steps: Vec<Step>) -> Result<LogicalPlan> {
+        steps.into_iter().try_fold(input, |input, Step { output, kind, span }| {
+            let (subquery, kind) = match kind {
+                Kind::Scalar(plan) => (plan, Apply::Scalar { output }),
+                Kind::Exists(plan) => (plan, Apply::Exists { mark: output }),
+                Kind::Any(plan, condition) => (plan, Apply::Quantified { condition, mark: output }),
+                Kind::Value(expr) => return Ok(build::extend(input, vec![(output, expr)])?),
+            };
+            apply(input, subquery, kind, &mut self.ids).map_err(at(span))
+        })
+    }
+
+    /// An operand that may be written out several times.
+    pub(super) fn reusable(&mut self, expr: &ast::Expr, scope: &Scope) -> Result<Typed> {
+        let value = self.expr(expr, scope)?;
+        Ok(self.computed_once(value, scope))
+    }
+
+    /// A random value gets a column, so that all who use it see the same. A lambda has no rows to hold one.
+    pub(super) fn computed_once(&mut self, value: Typed, scope: &Scope) -> Typed {
+        if !value.expr.is_volatile() || scope.is_in_lambda() {
+            return value;
+        }
+        self.add_step("drawn", Kind::Value(value.expr), value.ty, Span::default())
+    }
+
+    pub(super) fn exists(&mut self, query: &Query, scope: &Scope) -> Result<Typed> {
+        let plan = self.query(query, scope)?.plan;
+        Ok(self.add_step("exists", Kind::Exists(plan), Type::Boolean, query.span))
+    }
+
+    pub(super) fn scalar_subquery(&mut self, query: &Query, scope: &Scope) -> Result<Typed> {
+        let Relation { plan, fields } = self.query(query, scope)?;
+        let value = self.one_value(&fields)?;
+        let plan = match value.expr {
+            Expr::Column(column) => build::project(plan, vec![column], Vec::new())?,
+            row => build::project(plan, Vec::new(), vec![(self.ids.fresh("row"), row)])?,
+        };
+        Ok(self.add_step("subquery", Kind::Scalar(plan), value.ty, query.span))
+    }
+
+    /// Several columns make a row, whose fields have their names.
+    fn one_value(&self, fields: &[Field]) -> Result<Typed> {
+        if let [field] = fields {
+            return Ok(field.value());
+        }
+        let row = call("$row", fields.iter().map(Field::value).collect(), self.context)?;
+        let named = fields.iter().map(|field| holdfast_functions::RowField {
+            name: field.name.as_ref().map(|name| name.text.clone()),
+            ty: field.ty.clone(),
+        });
+        Ok(holdfast_functions::cast::cast(row, &Type::Row(named.collect()), self.context)?)
+    }
+
+    /// `x op ALL (query)` is `NOT (x inverse-of-op ANY (query))`.
+    pub(super) fn quantified(
+        &mut self,
+        value: &ast::Expr,
+        op: CompareOp,
+        all: bool,
+        query: &Query,
+        scope: &Scope,
+    ) -> Result<Typed> {
+        let context = self.context;
+        let Relation { plan, fields } = self.query(query, scope)?;
+        let is_membership = op == if all { CompareOp::NotEq } else { CompareOp::Eq };
+        let condition = match &value.kind {
+            // Field by field, so that each is a key of the join.
+            ExprKind::Row(parts) if is_membership && fields.len() > 1 => {
+                if parts.len() != fields.len() {
+                    let message = format!("{} values are compared with {} columns", parts.len(), fields.len());
+                    return Err(invalid(value.span, message));
+                }
+                let mut pairs = Vec::new();
+                for (part, field) in parts.iter().zip(&fields) {
+                    pairs.push(
+                        ops::compare(ops::Comparison::Eq, self.reusable(part, scope)?, field.value(), context)?.expr,
+                    );
+                }
+                conjunction(pairs).expect("there are several")
+            }
+            _ => {
+                let op = if is_membership { CompareOp::Eq } else { op };
+                let holds =
+                    ops::compare(comparison(op), self.reusable(value, scope)?, self.one_value(&fields)?, context)?;
+                if all && !is_membership { !holds.expr } else { holds.expr }
+            }
+        };
+        if condition.exists(|part| Ok(matches!(part, Expr::LambdaVariable(_))))? {
+            return Err(SqlError::not_supported(value.span, "comparing a lambda's parameter with a subquery"));
+        }
+        let any = self.add_step("any", Kind::Any(plan, condition), Type::Boolean, query.span);
+        Ok(if all { ops::not(any, context)? } else { any })
+    }
+
+    pub(super) fn conjuncts(
+        &mut self,
+        condition: &ast::Expr,
+        clause: &'static str,
+        scope: &Scope,
+    ) -> Result<Vec<Conjunct>> {
+        // As a whole, it may be a key of `GROUP BY`.
+        let is_key =
+            scope.groups().is_some_and(|(groups, rows)| groups.computed_key(condition, scope, &rows).is_some());
+        match &condition.kind {
+            ExprKind::And(parts) if !is_key => {
+                parts.iter().map(|part| self.conjuncts(part, clause, scope)).flatten_ok().collect()
+            }
+            _ => Ok(vec![self.in_clause(clause, |binder| binder.predicate(condition, scope))?]),
+        }
+    }
+
+    /// The conditions without subqueries come first, so that a subquery is asked only about the rows that pass them.
+    pub(super) fn keep_where(&mut self, input: LogicalPlan, conjuncts: Vec<Conjunct>) -> Result<LogicalPlan> {
+        let (plain, others): (Vec<_>, Vec<_>) = conjuncts.into_iter().partition(|(_, steps)| steps.is_empty());
+        let mut plan = build::filter(input, conjunction(plain.into_iter().map(|(condition, _)| condition)))?;
+        for (condition, steps) in others {
+            plan = build::filter(self.take_steps(plan, steps)?, Some(condition))?;
+        }
+        Ok(plan)
+    }
+}

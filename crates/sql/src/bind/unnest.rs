@@ -1,0 +1,111 @@
+//! `UNNEST`.
+
+use datafusion::common::{Column, NullHandling, UnnestOptions};
+use datafusion::functions_nested::expr_fn::range;
+use datafusion::logical_expr::builder::unnest_with_options;
+use datafusion::logical_expr::{Expr, lit};
+use holdfast_functions::ops::{self, literal};
+use holdfast_functions::{Type, Typed, call, nested};
+use itertools::Itertools;
+
+use super::scope::{Field, Names, Relation, Scope};
+use super::{Binder, Result, invalid};
+use crate::plan::build;
+use crate::syntax::ast::{self, Ident};
+
+impl Binder<'_> {
+    /// Repeats each row of `input` for the elements of its values, and gives only the new fields. A row without any
+    /// is dropped, unless it is `padded` with NULLs.
+    pub(super) fn unnest(
+        &mut self,
+        Relation { plan, fields }: Relation,
+        values: &[ast::Expr],
+        ordinality: bool,
+        padded: bool,
+        lateral: &Scope,
+    ) -> Result<Relation> {
+        let scope = lateral.nested(Names::Columns(&fields));
+        let (bound, steps) = self.in_clause("UNNEST", |binder| binder.exprs(values, &scope))?;
+        if let Some((value, ast)) =
+            bound.iter().zip(values).find(|(it, _)| !matches!(it.ty, Type::Array(_) | Type::Map(..)))
+        {
+            return Err(invalid(ast.span, format!("UNNEST takes an array or a map, not {}", value.ty)));
+        }
+        let plan = self.take_steps(plan, steps)?;
+        self.unnest_values(Relation { plan, fields }, bound, ordinality, padded)
+    }
+
+    pub(super) fn unnest_values(
+        &mut self,
+        input: Relation,
+        values: Vec<Typed>,
+        ordinality: bool,
+        padded: bool,
+    ) -> Result<Relation> {
+        let context = self.context;
+        // A map is read twice, and so is anything whose elements are counted.
+        let sources =
+            values.iter().map(|value| Field::new(None, self.ids.fresh("list"), value.ty.clone())).collect_vec();
+        let computed = sources.iter().zip(values).map(|(source, value)| (source.column.clone(), value.expr));
+        let plan = build::extend(input.plan, computed.collect())?;
+
+        let (mut lists, mut elements) = (Vec::new(), Vec::new());
+        let mut add = |binder: &mut Self, list: Expr, ty: &Type, is_spread: bool| {
+            let column = binder.ids.fresh("element");
+            lists.push((column.clone(), list));
+            elements.push((Field::new(None, column, ty.clone()), is_spread));
+        };
+        for source in &sources {
+            match &source.ty {
+                Type::Map(key, value) => {
+                    add(self, call("map_keys", vec![source.value()], context)?.expr, key, false);
+                    add(self, call("map_values", vec![source.value()], context)?.expr, value, false);
+                }
+                Type::Array(item) => add(self, source.value().expr, item, true),
+                _ => {}
+            }
+        }
+        if ordinality {
+            let length = |source: &Field| {
+                ops::coalesce(vec![call("cardinality", vec![source.value()], context)?, literal::bigint(0)], context)
+            };
+            let longest = call("greatest", sources.iter().map(length).try_collect()?, context)?;
+            add(self, range(lit(1_i64), longest.expr + lit(1_i64), lit(1_i64)), &Type::Bigint, false);
+        }
+        let is_kept = |column: &Column| sources.iter().all(|source| source.column != *column);
+        let kept = plan.schema().columns().into_iter().filter(is_kept).collect();
+        let columns = lists.iter().map(|(column, _)| column.clone()).collect();
+        let nulls = if padded { NullHandling::PreserveAndExpandEmpty } else { NullHandling::Drop };
+        let plan = unnest_with_options(
+            build::project(plan, kept, lists)?,
+            columns,
+            UnnestOptions::new().with_null_handling(nulls),
+        )?;
+        self.spread_rows(plan, elements)
+    }
+
+    /// An array of rows gives a column for each field.
+    fn spread_rows(
+        &mut self,
+        plan: datafusion::logical_expr::LogicalPlan,
+        elements: Vec<(Field, bool)>,
+    ) -> Result<Relation> {
+        let (mut fields, mut computed) = (Vec::new(), Vec::new());
+        for (element, is_spread) in elements {
+            let (Type::Row(parts), true) = (&element.ty, is_spread) else {
+                fields.push(element);
+                continue;
+            };
+            for (index, part) in parts.iter().enumerate() {
+                let (Typed { expr, ty }, column) = (nested::field(element.value(), index)?, self.ids.fresh("field"));
+                computed.push((column.clone(), expr));
+                fields.push(Field::new(
+                    part.name.as_deref().map(|name| Ident::new(name, Default::default())),
+                    column,
+                    ty,
+                ));
+            }
+        }
+        Ok(Relation { plan: build::extend(plan, computed)?, fields })
+    }
+}

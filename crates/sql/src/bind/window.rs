@@ -1,0 +1,191 @@
+//! Window functions, and the `WINDOW` clause.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use datafusion::common::Column;
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::logical_expr::expr::{AggregateFunction, WindowFunction, WindowFunctionParams};
+use datafusion::logical_expr::{Expr, LogicalPlan, SortExpr, WindowFrame, WindowFunctionDefinition};
+use holdfast_functions::registry::Kind;
+use holdfast_functions::{Typed, ops};
+use itertools::Itertools;
+
+use super::call::{kind_of, null_treatment_of};
+use super::scope::Scope;
+use super::subquery::Step;
+use super::{Binder, Result, invalid};
+use crate::plan::ColumnIds;
+use crate::plan::build::{self, Definition};
+use crate::suggest::did_you_mean;
+use crate::syntax::SqlError;
+use crate::syntax::ast::{Call, Ident, Window};
+
+const TAKING_IGNORE_NULLS: [&str; 5] = ["lag", "lead", "first_value", "last_value", "nth_value"];
+
+/// The window functions of a `SELECT`, each once.
+#[derive(Default)]
+pub struct Windows {
+    steps: Vec<Step>,
+    /// Rows are routed and sorted by columns, so keys are computed first.
+    keys: Vec<Definition>,
+    calls: Vec<(Column, WindowFunction)>,
+    /// Those of keys and calls.
+    columns: HashMap<Expr, Column>,
+}
+
+/// What follows `OVER`, bound.
+pub struct Over {
+    pub partition_by: Vec<Expr>,
+    pub order_by: Vec<SortExpr>,
+    pub frame: WindowFrame,
+}
+
+impl Windows {
+    pub fn is_empty(&self) -> bool {
+        self.calls.is_empty()
+    }
+
+    /// Gives what has been noted so far. Later calls that are the same will use its columns.
+    pub fn take_calls(&mut self) -> Self {
+        let columns = self.columns.clone();
+        std::mem::replace(self, Self { columns, ..Self::default() })
+    }
+
+    /// Gives `value` with a column in place of each aggregate or window function in it.
+    fn add(&mut self, value: Expr, call: &Call, mut over: Over, ids: &mut ColumnIds) -> Result<Expr> {
+        for key in over.partition_by.iter_mut().chain(over.order_by.iter_mut().map(|key| &mut key.expr)) {
+            if !matches!(key, Expr::Column(_)) {
+                let column = self.columns.entry(key.clone()).or_insert_with(|| {
+                    let column = ids.fresh("key");
+                    self.keys.push((column.clone(), key.clone()));
+                    column
+                });
+                *key = Expr::Column(column.clone());
+            }
+        }
+        let partition_by = over.partition_by.into_iter().unique().collect_vec();
+        let as_column = |expr: Expr| {
+            let mut function = match expr {
+                Expr::WindowFunction(function) => *function,
+                Expr::AggregateFunction(AggregateFunction { func, params }) => {
+                    let mut function = WindowFunction::new(WindowFunctionDefinition::AggregateUDF(func), params.args);
+                    (function.params.distinct, function.params.filter) = (params.distinct, params.filter);
+                    function.params.null_treatment = params.null_treatment;
+                    function
+                }
+                other => return Ok(Transformed::no(other)),
+            };
+            function.params = WindowFunctionParams {
+                partition_by: partition_by.clone(),
+                order_by: over.order_by.clone(),
+                window_frame: over.frame.clone(),
+                null_treatment: null_treatment_of(call).or(function.params.null_treatment),
+                ..function.params
+            };
+            let column = self.columns.entry(function.clone().into()).or_insert_with(|| {
+                let column = ids.fresh(&call.name.name);
+                self.calls.push((column.clone(), function));
+                column
+            });
+            Ok(Transformed::yes(Expr::Column(column.clone())))
+        };
+        Ok(value.transform_down(as_column).data()?)
+    }
+}
+
+impl Binder<'_> {
+    pub(super) fn name_windows(&mut self, windows: &[(Ident, Window)]) -> Result<()> {
+        for (name, window) in windows {
+            if self.block.named_windows.iter().any(|(other, _)| other == name) {
+                return Err(invalid(name.span, format!("WINDOW defines '{name}' twice")));
+            }
+            let window = self.written_out(window)?;
+            self.block.named_windows.push((name.clone(), window));
+        }
+        Ok(())
+    }
+
+    /// The window with the clauses of the one that it adds to.
+    fn written_out(&self, window: &Window) -> Result<Window> {
+        let Some(name) = &window.base else { return Ok(window.clone()) };
+        let named = &self.block.named_windows;
+        let Some((_, base)) = named.iter().find(|(other, _)| other == name) else {
+            let advice = did_you_mean(&name.name, named.iter().map(|(other, _)| other.name.as_str()));
+            return Err(invalid(name.span, format!("window '{name}' does not exist{advice}")));
+        };
+        let has_order = !window.order_by.is_empty();
+        let conflicts = [
+            (!window.partition_by.is_empty(), "PARTITION BY"),
+            (has_order && (!base.order_by.is_empty() || base.frame.is_some()), "ORDER BY"),
+            (window.frame.is_some() && base.frame.is_some(), "another frame"),
+        ];
+        if let Some((_, clause)) = conflicts.iter().find(|(conflicts, _)| *conflicts) {
+            return Err(invalid(name.span, format!("{clause} cannot be added to the window '{name}'")));
+        }
+        let order_by = if has_order { &window.order_by } else { &base.order_by }.clone();
+        Ok(Window { order_by, frame: window.frame.clone().or(base.frame.clone()), ..base.clone() })
+    }
+
+    pub(super) fn window_call(&mut self, call: &Call, window: &Window, scope: &Scope) -> Result<Typed> {
+        let (name, clause) = (&call.name, self.block.clause);
+        let Some(mut windows) = self.block.windows.take() else {
+            let advice = if matches!(clause, "WHERE" | "HAVING") { "; use QUALIFY or a subquery" } else { "" };
+            return Err(invalid(name.span, format!("a window function cannot be used in {clause}{advice}")));
+        };
+        let is_aggregate = kind_of(name) == Some(Kind::Aggregate);
+        if !call.order_by.is_empty() {
+            return Err(SqlError::not_supported(name.span, "ORDER BY among the arguments of a window function"));
+        } else if !is_aggregate && (call.distinct || call.filter.is_some()) {
+            return Err(invalid(name.span, format!("{name} is no aggregate, so it takes neither DISTINCT nor FILTER")));
+        } else if call.ignore_nulls.is_some() && !TAKING_IGNORE_NULLS.contains(&name.name.as_str()) {
+            return Err(invalid(name.span, format!("{name} takes neither IGNORE NULLS nor RESPECT NULLS")));
+        }
+        let window = self.written_out(window)?;
+        let ((value, over), steps) = self.in_clause("a window function", |binder| {
+            let value = binder.aggregate(call, scope)?;
+            let partition_by = binder.exprs(&window.partition_by, scope)?.into_iter().map(ops::key).collect();
+            let (order_by, frame) = binder.frame(&window, scope)?;
+            Ok((value, Over { partition_by, order_by, frame }))
+        })?;
+        windows.steps.extend(steps);
+        let expr = windows.add(value.expr, call, over, &mut self.ids)?;
+        self.block.windows = Some(windows);
+        Ok(Typed { expr, ty: value.ty })
+    }
+
+    /// Adds `row_number` or `rank` to the rows, and gives its value.
+    pub(super) fn ranked(
+        &mut self,
+        input: LogicalPlan,
+        function: &str,
+        partition_by: Vec<Expr>,
+        order_by: Vec<SortExpr>,
+    ) -> Result<(LogicalPlan, Expr)> {
+        let (mut windows, call) = (Windows::default(), Call::new(Ident::new(function, Default::default()), Vec::new()));
+        let over = Over { frame: WindowFrame::new((!order_by.is_empty()).then_some(false)), partition_by, order_by };
+        let value = holdfast_functions::call(function, Vec::new(), self.context)?.expr;
+        let value = windows.add(value, &call, over, &mut self.ids)?;
+        Ok((self.compute_windows(input, windows)?, value))
+    }
+
+    /// One operator for each order of the rows. A longer order comes first, since it may serve a shorter one.
+    pub(super) fn compute_windows(&mut self, input: LogicalPlan, windows: Windows) -> Result<LogicalPlan> {
+        let mut plan = build::extend(self.take_steps(input, windows.steps)?, windows.keys)?;
+        let order_of =
+            |WindowFunction { params, .. }: &WindowFunction| (params.partition_by.clone(), params.order_by.clone());
+        let orders = windows.calls.iter().map(|(_, call)| order_of(call)).unique().collect_vec();
+        let mut calls = windows.calls.into_iter().into_group_map_by(|(_, call)| order_of(call));
+        for order in orders.into_iter().sorted_by_key(|(keys, order)| {
+            (
+                keys.is_empty(),
+                keys.iter().map(Expr::try_as_col).map(|it| it.cloned()).collect_vec(),
+                std::cmp::Reverse(order.len()),
+            )
+        }) {
+            let calls = calls.remove(&order).into_iter().flatten().map(|(name, call)| build::named(call.into(), name));
+            plan = LogicalPlan::Window(datafusion::logical_expr::Window::try_new(calls.collect(), Arc::new(plan))?);
+        }
+        Ok(plan)
+    }
+}

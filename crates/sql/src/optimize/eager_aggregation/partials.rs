@@ -1,0 +1,125 @@
+//! An aggregate as partial results, which can be merged any number of times and then finished.
+
+use std::sync::Arc;
+
+use arrow::datatypes::DataType;
+use datafusion::common::{Column, DFSchema, Result};
+use datafusion::logical_expr::expr::{AggregateFunction, AggregateFunctionParams};
+use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan, Projection, cast, lit, when};
+use holdfast_functions::aggregate::{self, MEAN};
+use holdfast_functions::{Context, Type, Typed};
+use itertools::Itertools;
+
+use super::infallible::is_infallible;
+
+pub struct Partials {
+    pub calls: Vec<AggregateFunction>,
+    /// One for each of the original functions, over the partials' columns.
+    pub finals: Vec<Expr>,
+}
+
+impl Partials {
+    /// `None` unless every function can be split.
+    pub fn of(functions: &[Expr], input: &DFSchema) -> Option<Self> {
+        let mut partials = Self { calls: Vec::new(), finals: Vec::new() };
+        for function in functions {
+            let Expr::AggregateFunction(call) = function.clone().unalias_nested().data else { return None };
+            let finished = partials.split(&call, input)?;
+            partials.finals.push(finished);
+        }
+        Some(partials)
+    }
+
+    fn split(&mut self, call: &AggregateFunction, input: &DFSchema) -> Option<Expr> {
+        let AggregateFunctionParams { args, distinct: false, filter, .. } = &call.params else { return None };
+        let [argument] = &args[..] else { return None };
+        if !args.iter().chain(filter.as_deref()).all(|expr| is_infallible(expr, input)) {
+            return None;
+        }
+        let argument_type = argument.get_type(input).ok()?;
+        let mut partial =
+            |name: &str, argument: &Expr| self.column_of(aggregate(name, argument.clone(), filter.clone()));
+        match call.func.name() {
+            name @ ("min" | "max") => Some(partial(name, argument)),
+            "count" => {
+                let count = partial("count", argument);
+                when(count.clone().is_null(), lit(0_i64)).otherwise(count).ok()
+            }
+            name @ ("sum" | "avg") => {
+                let term = term(argument, &argument_type)?;
+                let result_of = |function: &str, argument: DataType| {
+                    Type::from_arrow(&aggregate::function(function).return_type(&[argument]).ok()?)
+                };
+                let total = Typed::new(partial("sum", &term), result_of("sum", term.get_type(input).ok()?)?);
+                let (result, context) = (result_of(name, argument_type)?, Context::default());
+                Some(match name {
+                    "sum" => holdfast_functions::cast::cast(total, &result, &context).ok()?.expr,
+                    _ => {
+                        MEAN.call(vec![total, Typed::new(partial("count", argument), Type::Bigint)], result, &context)
+                            .expr
+                    }
+                })
+            }
+            _ => None,
+        }
+    }
+
+    fn column_of(&mut self, call: AggregateFunction) -> Expr {
+        let index = self.calls.iter().position(|other| *other == call).unwrap_or_else(|| {
+            self.calls.push(call);
+            self.calls.len() - 1
+        });
+        Expr::Column(Column::from_name(partial_name(index)))
+    }
+
+    /// The partial results of the original rows.
+    pub fn begin(&self, input: Arc<LogicalPlan>, keys: Vec<Expr>) -> Result<LogicalPlan> {
+        grouped(input, keys, self.calls.iter().cloned())
+    }
+
+    /// The partial results of coarser groups, from those of finer ones.
+    pub fn merge(&self, input: Arc<LogicalPlan>, keys: Vec<Expr>) -> Result<LogicalPlan> {
+        let merges = self.calls.iter().enumerate().map(|(index, call)| {
+            let function = if call.func.name() == "count" { "sum" } else { call.func.name() };
+            aggregate(function, Expr::Column(Column::from_name(partial_name(index))), None)
+        });
+        grouped(input, keys, merges)
+    }
+
+    /// Gives the columns of the original aggregate, or `None` if `merged` does not have as many keys.
+    pub fn finish(&self, merged: LogicalPlan, original: &DFSchema) -> Option<Result<LogicalPlan>> {
+        let keys = merged.schema().columns().into_iter().dropping_back(self.calls.len()).map(Expr::Column);
+        let values = keys.chain(self.finals.iter().cloned()).collect_vec();
+        (values.len() == original.fields().len()).then(|| {
+            let named = values.into_iter().zip(original.columns());
+            let named = named.map(|(value, name)| value.alias_qualified(name.relation, name.name)).collect();
+            Projection::try_new(named, Arc::new(merged)).map(LogicalPlan::Projection)
+        })
+    }
+}
+
+/// The argument in a type whose partial sums cannot overflow, as those of bigints can although the whole sum does not.
+fn term(argument: &Expr, data_type: &DataType) -> Option<Expr> {
+    match data_type {
+        DataType::Int64 => Some(cast(argument.clone(), DataType::Decimal128(20, 0))),
+        DataType::Decimal128(..=28, _) | DataType::Float64 => Some(argument.clone()),
+        _ => None,
+    }
+}
+
+fn grouped(
+    input: Arc<LogicalPlan>,
+    keys: Vec<Expr>,
+    calls: impl Iterator<Item = AggregateFunction>,
+) -> Result<LogicalPlan> {
+    let named = calls.enumerate().map(|(index, call)| Expr::AggregateFunction(call).alias(partial_name(index)));
+    Aggregate::try_new(input, keys, named.collect()).map(LogicalPlan::Aggregate)
+}
+
+fn partial_name(index: usize) -> String {
+    format!("__partial_{index}")
+}
+
+fn aggregate(name: &str, argument: Expr, filter: Option<Box<Expr>>) -> AggregateFunction {
+    AggregateFunction::new_udf(aggregate::function(name), vec![argument], false, filter, Vec::new(), None)
+}

@@ -1,0 +1,96 @@
+WITH a(k, x) AS (VALUES (1, 'a'), (2, 'b'), (NULL, 'c')), b(y, k) AS (VALUES ('p', 2), ('q', 3), ('r', NULL))
+SELECT * FROM a JOIN b USING (k); --> named k integer, x varchar(1), y varchar(1) | [[2, "b", "p"]]
+WITH a(k, x) AS (VALUES (1, 'a'), (2, 'b'), (NULL, 'c')), b(y, k) AS (VALUES ('p', 2), ('q', 3), ('r', NULL))
+SELECT * FROM a LEFT JOIN b USING (k);
+--> integer, varchar(1), varchar(1) | [[1, "a", null], [2, "b", "p"], [null, "c", null]]
+WITH a(k, x) AS (VALUES (1, 'a'), (2, 'b'), (NULL, 'c')), b(y, k) AS (VALUES ('p', 2), ('q', 3), ('r', NULL))
+SELECT * FROM a RIGHT JOIN b USING (k);
+--> integer, varchar(1), varchar(1) | [[2, "b", "p"], [3, null, "q"], [null, null, "r"]]
+WITH a(k, x) AS (VALUES (1, 'a'), (2, 'b'), (NULL, 'c')), b(y, k) AS (VALUES ('p', 2.0), ('q', 3.5), ('r', NULL))
+SELECT * FROM a FULL JOIN b USING (k);
+--> decimal(11, 1), varchar(1), varchar(1) | [["1.0", "a", null], ["2.0", "b", "p"], [null, "c", null], ["3.5", null, "q"], [null, null, "r"]]
+SELECT k, count(*) FROM (VALUES 1, 2) a(k) FULL JOIN (VALUES 2, 3) b(k) USING (k) FULL JOIN (VALUES 3, 4) c(k) USING (k) GROUP BY k;
+--> integer, bigint | [[2, 1], [4, 1], [1, 1], [3, 1]]
+SELECT a.*, b.* FROM (VALUES (1, 2)) a(k, x) JOIN (VALUES (1, 3)) b(k, y) USING (k); --> named x integer, y integer | [[2, 3]]
+SELECT k, a.k, b.k FROM (VALUES 1) a(k) FULL JOIN (VALUES 2) b(k) USING (k); --> extension integer, integer, integer | [[1, 1, null], [2, null, 2]]
+SELECT * FROM (VALUES (5, 1)) a(x, k) NATURAL JOIN (VALUES (1, 6)) b(k, y); --> extension named k integer, x integer, y integer | [[1, 5, 6]]
+SELECT * FROM (VALUES 1) a(k) JOIN (VALUES 1) b(j) USING (k); --> fails COLUMN_NOT_FOUND: right side
+SELECT j.*, j.k FROM ((VALUES (1, 2)) a(k, x) JOIN (VALUES (1, 3)) b(k, y) USING (k)) j; --> named k integer, x integer, y integer, k integer | [[1, 2, 3, 1]]
+SELECT q FROM ((VALUES 1) a(x) CROSS JOIN (VALUES 2) b(x)) j(p, q); --> integer | [[2]]
+SELECT * FROM (VALUES 1, 2) a(x) LEFT JOIN (VALUES 1, 2) b(y) JOIN (VALUES 1) c(z) ON y = z ON x = y;
+--> integer, integer, integer | [[1, 1, 1], [2, null, null]]
+SELECT * FROM (VALUES 1) a(x), (VALUES 1) b(y) RIGHT JOIN (VALUES 1, 2) c(z) ON y = z;
+--> integer, integer, integer | [[1, 1, 1], [1, null, 2]]
+SELECT * FROM (VALUES 1, 2) a(x) FULL JOIN (VALUES 2, 3) b(y) ON x < y AND y < 3;
+--> integer, integer | [[1, 2], [2, null], [null, 3]]
+SELECT * FROM (VALUES 1, 2) a(x) LEFT JOIN (SELECT 7 AS seven, 1 AS y) b ON x = y;
+--> integer, integer, integer | [[1, 7, 1], [2, null, null]]
+SELECT * FROM (VALUES 1) a(x) FULL JOIN (VALUES 2) b(y) ON false; --> integer, integer | [[1, null], [null, 2]]
+SELECT count(*) FROM (VALUES 0e0, nan()) a(x) JOIN (VALUES -0e0, nan()) b(x) USING (x); --> bigint | [[1]]
+SELECT * FROM (VALUES 1, NULL) a(x) JOIN (VALUES 1, NULL) b(y) ON x IS NOT DISTINCT FROM y;
+--> integer, integer | [[1, 1], [null, null]]
+SELECT * FROM (VALUES 1, 2) a(x) LEFT SEMI JOIN (VALUES 2, 2) b(y) ON x = y; --> extension integer | [[2]]
+SELECT * FROM (VALUES 1, 2) a(x) LEFT ANTI JOIN (VALUES 2, 2) b(x) USING (x); --> extension integer | [[1]]
+SELECT * FROM (VALUES 1, 5) a(t) ASOF JOIN (VALUES 2, 4, 6) b(u) MATCH_CONDITION (t >= u) ON true; --> extension integer, integer | [[1, null], [5, 4]]
+
+-- Subqueries in the condition of an outer join: about the left side, the right one, or both.
+WITH t(k) AS (VALUES 1, 2, 3), v(k, id) AS (VALUES (1, 10), (1, 11), (2, 20))
+SELECT * FROM t LEFT JOIN v ON v.k = t.k AND v.id = (SELECT max(id) FROM v w WHERE w.k = t.k);
+--> extension integer, integer, integer | [[1, 1, 11], [2, 2, 20], [3, null, null]]
+WITH t(k) AS (VALUES 1, 2, 3), v(k, id) AS (VALUES (1, 10), (1, 11), (2, 20))
+SELECT * FROM t FULL JOIN v ON v.k = t.k AND v.id = (SELECT max(id) FROM v w WHERE w.k = v.k);
+--> extension integer, integer, integer | [[1, 1, 11], [2, 2, 20], [3, null, null], [null, 1, 10]]
+SELECT * FROM (VALUES 1, 2) a(x) LEFT JOIN (VALUES 5) b(y) ON x IN (SELECT 2);
+--> integer, integer | [[1, null], [2, 5]]
+SELECT * FROM (VALUES 1, 2, 3) a(x) LEFT JOIN (VALUES 5, 6) b(y) ON x + y IN (SELECT 7);
+--> extension integer, integer | [[1, 6], [2, 5], [3, null]]
+SELECT * FROM (VALUES 5, 6) b(y) RIGHT JOIN (VALUES 1, 2, 3) a(x) ON EXISTS (SELECT 1 FROM (VALUES 7) c(z) WHERE z = x + y);
+--> extension integer, integer | [[6, 1], [5, 2], [null, 3]]
+SELECT * FROM (VALUES 1) a(x) FULL JOIN (VALUES 5) b(y) ON x + y IN (SELECT 7); --> extension fails NOT_SUPPORTED
+
+-- LATERAL.
+SELECT * FROM (VALUES 1, 2) a(x), LATERAL (SELECT x + 1 AS y) b, LATERAL (SELECT x + y) c;
+--> integer, integer, integer | [[1, 2, 3], [2, 3, 5]]
+SELECT * FROM (VALUES 1, 2) a(x) LEFT JOIN LATERAL (SELECT y FROM (VALUES 2, 3) b(y) WHERE y <= x) ON true;
+--> integer, integer | [[1, null], [2, 2]]
+SELECT * FROM (VALUES 1) a(x) RIGHT JOIN LATERAL (SELECT x) ON true; --> fails INVALID_QUERY
+
+-- UNNEST.
+SELECT * FROM UNNEST(ARRAY[1, NULL, 3]); --> named _col0 integer | [[1], [null], [3]]
+SELECT * FROM UNNEST(ARRAY[1, 2, 3], ARRAY['a'], MAP(ARRAY[7, 8], ARRAY[true, false])) WITH ORDINALITY;
+--> integer, varchar(1), integer, boolean, bigint | [[1, "a", 7, true, 1], [2, null, 8, false, 2], [3, null, null, null, 3]]
+SELECT * FROM UNNEST(ARRAY[CAST(ROW(1, 'a') AS ROW(n int, s varchar)), NULL]); --> named n integer, s varchar | [[1, "a"], [null, null]]
+SELECT k, x, n FROM (VALUES (1, ARRAY[5, 6]), (2, ARRAY[]), (3, NULL)) t(k, xs) CROSS JOIN UNNEST(xs) WITH ORDINALITY u(x, n);
+--> integer, integer, bigint | [[1, 5, 1], [1, 6, 2]]
+SELECT k, x, n FROM (VALUES (1, ARRAY[5, 6]), (2, ARRAY[]), (3, NULL)) t(k, xs) LEFT JOIN UNNEST(xs) WITH ORDINALITY u(x, n) ON true;
+--> integer, integer, bigint | [[1, 5, 1], [1, 6, 2], [2, null, null], [3, null, null]]
+SELECT k, x FROM (VALUES (1, ARRAY[5, 6]), (2, ARRAY[1]), (3, NULL)) t(k, xs) LEFT JOIN UNNEST(xs) u(x) ON x > 5;
+--> extension integer, integer | [[1, 6], [2, null], [3, null]]
+SELECT xs, x FROM (VALUES ARRAY[5, 6]) t(xs), UNNEST(xs) u(x) WHERE x > 5; --> array(integer), integer | [[[5, 6], 6]]
+SELECT y FROM (VALUES ARRAY[ARRAY[1, 2], ARRAY[3]]) t(xs), UNNEST(xs) u(x), UNNEST(x) v(y);
+--> integer | [[1], [2], [3]]
+SELECT count(*) FROM (VALUES ARRAY[5, 6], ARRAY[7]) t(xs), UNNEST(xs); --> bigint | [[3]]
+SELECT k, v FROM (VALUES MAP(ARRAY['a'], ARRAY[ROW(1, 2)]), NULL, MAP()) t(m), UNNEST(m) u(k, v);
+--> varchar(1), row(integer, integer) | [["a", [1, 2]]]
+SELECT (SELECT sum(x) FROM UNNEST(xs) u(x)) FROM (VALUES ARRAY[1, 2], ARRAY[], NULL) t(xs);
+--> bigint | [[3], [null], [null]]
+SELECT x FROM UNNEST((SELECT array_agg(y) FROM (VALUES 1, 2) t(y))) u(x); --> integer | [[1], [2]]
+SELECT x FROM (VALUES ARRAY[1, 2]) a(xs), (VALUES 0) b(y) CROSS JOIN UNNEST(xs) u(x); --> extension integer | [[1], [2]]
+SELECT * FROM UNNEST(ARRAY[]); --> unknown | []
+SELECT * FROM UNNEST(1); --> fails INVALID_QUERY: an array or a map
+
+-- Table functions and samples.
+SELECT * FROM TABLE(sequence(start => 1, stop => 5, step => 2)); --> named sequential_number bigint | [[1], [3], [5]]
+SELECT count(*) FROM TABLE(sequence(stop => 99)); --> bigint | [[100]]
+SELECT * FROM TABLE(sequence(start => 5, stop => 1)); --> fails INVALID_QUERY
+SELECT * FROM generate_series(1, 3) t(n), range(1); --> extension named n bigint, value bigint | [[1, 0], [2, 0], [3, 0]]
+SELECT n, value FROM (VALUES 0, 2) t(n), generate_series(1, n); --> extension integer, bigint | [[2, 1], [2, 2]]
+SELECT count(*) FROM generate_series(DATE '2024-01-01', DATE '2024-03-01', INTERVAL '1' MONTH); --> extension bigint | [[3]]
+SELECT * FROM generate_serie(1); --> fails FUNCTION_NOT_FOUND: did you mean 'generate_series'?
+SELECT count(*) BETWEEN 2000 AND 3000 FROM TABLE(sequence(stop => 9999)) TABLESAMPLE BERNOULLI (25);
+--> boolean | [[true]]
+SELECT count(*) FROM (VALUES 1, 2) TABLESAMPLE SYSTEM (100) CROSS JOIN (VALUES 1) TABLESAMPLE SYSTEM (0);
+--> bigint | [[0]]
+SELECT count(DISTINCT a.sequential_number) > 90 FROM (TABLE(sequence(stop => 99)) a CROSS JOIN TABLE(sequence(stop => 99)) b) TABLESAMPLE BERNOULLI (20);
+--> boolean | [[true]]
+SELECT * FROM (VALUES 1) TABLESAMPLE SYSTEM (101); --> fails INVALID_QUERY

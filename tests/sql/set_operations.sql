@@ -1,0 +1,50 @@
+VALUES 1, 2.5, NULL; --> decimal(11, 1) | [["1.0"], ["2.5"], [null]]
+VALUES (1, 'a'), (2e0, 'bcd'); --> double, varchar(3) | [[1.0, "a"], [2.0, "bcd"]]
+VALUES ROW(1, 2), CAST(ROW(3, 4) AS ROW(int, bigint)); --> integer, bigint | [[1, 2], [3, 4]]
+VALUES (1, 2), (3); --> fails INVALID_QUERY
+VALUES 1, DATE '2024-01-01'; --> fails INVALID_QUERY
+VALUES (SELECT 1), 2; --> extension integer | [[1], [2]]
+SELECT (SELECT sum(y) FROM (VALUES x, x + 1) u(y)) FROM (VALUES 1, 5) t(x); --> extension bigint | [[3], [11]]
+VALUES NULL; --> unknown | [[null]]
+
+SELECT 1 UNION ALL SELECT 1 UNION SELECT 2 UNION ALL SELECT 2; --> integer | [[2], [2], [1]]
+SELECT 1, 'a' UNION ALL SELECT 2.5, 'bcd' UNION ALL SELECT NULL, NULL;
+--> decimal(11, 1), varchar(3) | [["2.5", "bcd"], ["1.0", "a"], [null, null]]
+SELECT x, x FROM (VALUES 1) t(x) UNION SELECT 1, 2; --> integer, integer | [[1, 2], [1, 1]]
+SELECT NULL UNION SELECT NULL; --> unknown | [[null]]
+SELECT count(*) FROM (SELECT 0e0 UNION SELECT -0e0 UNION SELECT nan() UNION SELECT nan()); --> bigint | [[2]]
+SELECT 1 UNION SELECT 1, 2; --> fails INVALID_QUERY: has 1 columns
+SELECT 1 UNION SELECT true; --> fails INVALID_QUERY: both integer and boolean
+VALUES 1, 1, 2, NULL, NULL INTERSECT VALUES 1, 1, NULL; --> integer | [[1], [null]]
+VALUES 1, 1, 1, 2, NULL, NULL INTERSECT ALL VALUES 1, 1, NULL; --> integer | [[1], [1], [null]]
+VALUES 1, 1, 2, 2, NULL EXCEPT VALUES 1.0, NULL; --> decimal(11, 1) | [["2.0"]]
+VALUES 1, 1, 1, 2, NULL, NULL EXCEPT ALL VALUES 1, NULL; --> integer | [[1], [1], [2], [null]]
+VALUES 1 UNION VALUES 2 INTERSECT VALUES 3; --> integer | [[1]]
+SELECT count(*) FROM (VALUES nan(), 0e0 INTERSECT VALUES nan(), -0e0); --> bigint | [[2]]
+SELECT NULL INTERSECT SELECT NULL; --> unknown | [[null]]
+VALUES ARRAY[1, NULL], ARRAY[2] INTERSECT VALUES ARRAY[1, NULL]; --> array(integer) | [[[1, null]]]
+SELECT 1 a, 2 b, 3 c UNION ALL CORRESPONDING SELECT 4 c, 5 a; --> named a integer, c integer | [[1, 3], [5, 4]]
+SELECT 1 a, 2 b EXCEPT CORRESPONDING SELECT 2 b, 1 a; --> integer, integer | []
+SELECT 1 a UNION CORRESPONDING SELECT 1 b; --> fails INVALID_QUERY
+
+-- WITH.
+WITH a AS (SELECT 1 AS x), b(y) AS (SELECT x + 1 FROM a) SELECT * FROM a, b, a AS c;
+--> integer, integer, integer | [[1, 2, 1]]
+WITH a AS (SELECT 1 AS x) SELECT * FROM (WITH a AS (SELECT x + 1 AS x FROM a) SELECT * FROM a), a;
+--> integer, integer | [[2, 1]]
+WITH a AS (SELECT 1), a AS (SELECT 2) SELECT 1; --> fails INVALID_QUERY: twice
+WITH a AS MATERIALIZED (SELECT random() AS r FROM (VALUES 1, 2)) SELECT count(DISTINCT r) FROM (TABLE a UNION ALL TABLE a); --> extension bigint | [[2]]
+SELECT (WITH a AS (SELECT x + 1 AS y) SELECT a.y + b.y FROM a, a b) FROM (VALUES 1, 2) t(x); --> extension integer | [[4], [6]]
+WITH RECURSIVE t(n) AS (VALUES 1 UNION ALL SELECT n + 1 FROM t WHERE n < 4) SELECT * FROM t;
+--> integer | [[1], [4], [3], [2]]
+WITH RECURSIVE t(n) AS (VALUES 1 UNION ALL SELECT n + 1 FROM t WHERE n < 3) SELECT * FROM t a JOIN t b USING (n);
+--> integer | [[2], [1], [3]]
+WITH RECURSIVE t(n, m) AS (SELECT 1, 1 UNION ALL SELECT n + 1, m * 2 FROM t WHERE n < 4) SELECT max(m) FROM t;
+--> integer | [[8]]
+WITH RECURSIVE e(a, b) AS (VALUES (1, 2), (2, 3), (7, 8)), r(n) AS (VALUES 1 UNION SELECT b FROM r JOIN e ON a = n) TABLE r;
+--> integer | [[2], [1], [3]]
+WITH RECURSIVE t(n) AS (VALUES 0 UNION SELECT (n + 1) % 3 FROM t) SELECT * FROM t; --> extension integer | [[0], [1], [2]]
+WITH RECURSIVE t(s) AS (VALUES 'a' UNION ALL SELECT s || 'b' FROM t WHERE length(s) < 3) TABLE t; --> extension varchar | [["a"], ["ab"], ["abb"]]
+WITH RECURSIVE t(d) AS (VALUES 8.0 UNION ALL SELECT d / 2 FROM t WHERE d > 2) SELECT CAST(sum(d) AS int) FROM t; --> extension integer | [[14]]
+WITH RECURSIVE t(n) AS (SELECT n FROM t) TABLE t; --> fails INVALID_QUERY
+WITH RECURSIVE t(n) AS (VALUES 1 UNION ALL SELECT a.n FROM t a, t b WHERE false) TABLE t; --> fails INVALID_QUERY: only once
