@@ -1,0 +1,72 @@
+"""Subqueries of any shape become joins, and what cannot be repeated is computed once.
+
+RANDOM_QUERIES and RANDOM_ROUND work as in test_random_queries.py.
+"""
+
+import os
+from concurrent.futures import ThreadPoolExecutor
+
+import duckdb
+import pyarrow.parquet as pq
+import pytest
+
+from harness import QueryFailed
+from harness.compare import Expected, Run, WrongAnswer
+from harness.random_sql import write_tables
+from harness.random_sql.correlated import correlated_query, sqlite_answer
+from harness.random_sql.unrepeatable import FACTS, unrepeatable_query
+
+COUNT = int(os.environ.get("RANDOM_QUERIES", "500"))
+ROUND = int(os.environ.get("RANDOM_ROUND", "0"))
+SIZES = {
+    "shuffled": {"split_bytes": "2KiB", "partition_bytes": "64KiB", "broadcast_bytes": 0, "single_task_bytes": 0},
+    "one-task": {"single_task_bytes": "1GiB"},
+}
+
+
+def seeds(sizes: str, count: int) -> range:
+    number = ROUND * len(SIZES) + list(SIZES).index(sizes)
+    return range(number * count, (number + 1) * count)
+
+
+def assert_all_right(check, seeds: range, text) -> list:
+    def verdict(seed: int):
+        try:
+            return check(seed)
+        except (QueryFailed, WrongAnswer) as error:
+            return f"seed {seed}: {error}\n{text(seed)}"
+
+    with ThreadPoolExecutor(4) as pool:
+        verdicts = list(pool.map(verdict, seeds))
+    failures = sorted((verdict for verdict in verdicts if isinstance(verdict, str)), key=len)
+    print(*failures, sep="\n\n")
+    assert not failures, f"{len(failures)} of {len(seeds)}; the shortest: {failures[0]}"
+    return verdicts
+
+
+@pytest.mark.parametrize("sizes", SIZES)
+def test_any_correlation_gives_what_running_it_for_each_row_gives(sizes, new_cluster, tmp_path):
+    tables = write_tables(tmp_path / "tables", seed=ROUND)
+    client = new_cluster(tables, coordinator=SIZES[sizes]).start(workers=3).client()
+
+    def check(seed: int) -> int:
+        expected = sqlite_answer(tables, seed)
+        Expected([Run(expected, len(expected))] if expected else []).check(client.query(correlated_query(seed)).rows)
+        return len(expected)
+
+    rows = assert_all_right(check, seeds(sizes, COUNT), correlated_query)
+    assert sum(map(bool, rows)) > len(rows) / 2, "the queries are too selective to show much"
+
+
+@pytest.mark.parametrize("sizes", SIZES)
+def test_every_mention_of_something_unrepeatable_sees_one_execution(sizes, new_cluster, tmp_path):
+    facts, folder = duckdb.sql(FACTS).to_arrow_table(), tmp_path / "tables/facts"
+    folder.mkdir(parents=True)
+    for number, part in enumerate(facts.to_batches(5_000)):
+        pq.write_table(facts.from_batches([part]), folder / f"{number}.parquet")
+    client = new_cluster(folder.parent, coordinator=SIZES[sizes]).start(workers=3).client()
+
+    def check(seed: int) -> None:
+        Expected([Run([(0,)], 1)]).check(client.query(unrepeatable_query(seed)).rows)
+
+    assert_all_right(check, seeds(sizes, COUNT // 3), unrepeatable_query)
