@@ -7,7 +7,7 @@ SQL = tpc.queries("tpch")["q06"]
 ON_DISK_ONLY = {"cache_memory": 0}
 
 
-def test_a_new_worker_inherits_the_cache_and_a_damaged_one_is_a_miss(new_cluster, tpch_on_s3, services, tpch_oracle):
+def test_a_new_worker_warms_up_its_cache_and_a_damaged_one_is_a_miss(new_cluster, tpch_on_s3, services, tpch_oracle):
     options = {"coordinator": DISTRIBUTE, "worker": ON_DISK_ONLY}
     cluster = new_cluster(tpch_on_s3, **services, **options).start(workers=1)
     client, first = cluster.client(), cluster.workers[0]
@@ -20,40 +20,40 @@ def test_a_new_worker_inherits_the_cache_and_a_damaged_one_is_a_miss(new_cluster
     cold = bytes_read_for_a_query(first)
     cached = wait_until(lambda: first.metric("cached_disk_bytes"), "the first worker's cache")
 
-    heir = cluster.add_worker()
-    wait_until(lambda: heir.metric("cached_disk_bytes") >= cached, "the inheritance")
-    assert heir.metric("running_attempts") == heir.metric("task_cpu_seconds_total") == 0
+    newcomer = cluster.add_worker()
+    wait_until(lambda: newcomer.metric("cached_disk_bytes") >= cached, "the warm-up")
+    assert newcomer.metric("running_attempts") == newcomer.metric("task_cpu_seconds_total") == 0
 
     first.kill()
-    for file in heir.data_dir.glob("*/cache/*"):
+    for file in newcomer.data_dir.glob("*/cache/*"):
         file.write_bytes(bytes(file.stat().st_size))
-    assert bytes_read_for_a_query(heir) > cold / 4
+    assert bytes_read_for_a_query(newcomer) > cold / 4
 
 
-def test_a_miss_is_borrowed_from_a_peer_unless_its_copy_is_damaged(new_cluster, tpch_on_s3, services, tpch_oracle):
+def test_a_miss_is_read_from_a_peer_unless_its_copy_is_damaged(new_cluster, tpch_on_s3, services, tpch_oracle):
     options = {"coordinator": DISTRIBUTE, "worker": ON_DISK_ONLY}
     cluster = new_cluster(tpch_on_s3, **services, **options).start(workers=2)
-    client, (borrower, lender) = cluster.client(), cluster.workers
+    client, (reader, peer) = cluster.client(), cluster.workers
 
     def ask_without_cache() -> None:
-        for file in borrower.data_dir.glob("*/cache/*"):
+        for file in reader.data_dir.glob("*/cache/*"):
             file.unlink(missing_ok=True)
         tpch_oracle.check(SQL, client.query(SQL))
 
-    def has_borrowed() -> bool:
+    def has_read_from_peer() -> bool:
         ask_without_cache()
-        return borrower.metric("borrowed_bytes_total") > 100_000
+        return reader.metric("peer_cache_bytes_total") > 100_000
 
-    # The lender gets the borrower's share of the table too.
-    borrower.freeze()
+    # The peer gets the reader's share of the table too.
+    reader.freeze()
     tpch_oracle.check(SQL, client.query(SQL))
-    borrower.thaw()
+    reader.thaw()
     cluster.wait_ready()
-    wait_until(has_borrowed, "a loan")
+    wait_until(has_read_from_peer, "a read of the peer cache")
 
-    for file in lender.data_dir.glob("*/cache/*"):
+    for file in peer.data_dir.glob("*/cache/*"):
         file.write_bytes(bytes(file.stat().st_size))
     ask_without_cache()
 
-    lender.freeze()
+    peer.freeze()
     ask_without_cache()

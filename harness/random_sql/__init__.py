@@ -6,7 +6,14 @@ Every query has one right answer as a multiset, up to ties in its last ORDER BY,
 from .large_queries import large_query
 from .large_tables import write_large_tables
 from .queries import random_query
-from .sent_joins import sent_join_query, write_keyed_tables
+from .range_partitioned_joins import range_partitioned_join_query, write_keyed_tables
 from .tables import write_tables
 
-__all__ = ["large_query", "random_query", "sent_join_query", "write_keyed_tables", "write_large_tables", "write_tables"]
+__all__ = [
+    "large_query",
+    "random_query",
+    "range_partitioned_join_query",
+    "write_keyed_tables",
+    "write_large_tables",
+    "write_tables",
+]

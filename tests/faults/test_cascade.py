@@ -13,7 +13,7 @@ SETTINGS = DISTRIBUTE | {
     "durability": "lineage",
     "inline_result_bytes": 0,
 }
-# With a cache on disk, a new worker would inherit the table from the first, and its rebuilds would not stall.
+# With a cache on disk, a new worker would warm its cache from the first, and its rebuilds would not stall.
 OPTIONS = {"coordinator": SETTINGS, "worker": {"cache_disk": 0}}
 
 

@@ -71,14 +71,14 @@ SHAPES = {
         ),
         {"inline_result_bytes": 0},
     ),
-    "aligned join": Shape(
+    "co-located join": Shape(
         """SELECT o_orderpriority, count(*), sum(l_quantity) FROM orders JOIN lineitem ON o_orderkey = l_orderkey
         WHERE o_totalprice > 200000 GROUP BY 1""",
         LAST_FILE,
         lambda _, held: held["label"].startswith("scan orders, scan lineitem, join") and held["tasks"] > 5,
         {"split_bytes": "4MiB", "partition_bytes": "4MiB"},
     ),
-    "sent join": Shape(
+    "range-partitioned join": Shape(
         """SELECT o_orderpriority, count(*), sum(l_quantity) FROM orders
         JOIN lineitem ON o_orderkey * 7919 % 600000 = l_orderkey GROUP BY 1""",
         LAST_FILE,

@@ -43,7 +43,7 @@ pub fn of_column(
 
     let sample = sample_chunks(column, footers);
     let by_range = min.get_value().zip(max.get_value()).and_then(|(min, max)| values_between(min, max));
-    // Where rows are clustered by the column, each chunk holds only its own stretch of the values.
+    // Where rows are clustered by the column, each chunk holds only its own range of the values.
     let stretches = by_range.zip(typical_values_between(bounds)).map_or(1., |(all, one)| all / one);
     // A key that comes in runs, as a customer does on the lines of an order, looks in one chunk as if it had few
     // values. Keys are dense, so their range says more.

@@ -29,21 +29,21 @@ use super::broadcast::{Broadcast, Charged};
 use super::stand_in::{take_over, with_inputs};
 use super::union::ConcatExec;
 use super::{
-    DECODING, Input, TaskCounters, TaskEnv, aggregate, range_partition, runtime_filter, sort, source, top_n, window,
+    DECODING, Input, TaskCounters, TaskEnv, aggregate, leaf, range_partition, runtime_filter, sort, top_n, window,
 };
 
 pub struct Assembler {
     pub context: Arc<TaskContext>,
     pub env: TaskEnv,
     /// The stage and the history of it that each port reads.
-    pub sources: HashMap<Port, (StageId, Generation)>,
+    pub producers: HashMap<Port, (StageId, Generation)>,
     /// Whether an earlier attempt ran out of memory.
-    pub frugal: bool,
+    pub spilling: bool,
     pub inputs: HashMap<Port, Arc<dyn Input>>,
     pub assignment: Assignment,
     /// The subqueries that have been evaluated. Each is evaluated once, however many operators use it.
     pub scalars: HashMap<NodeIndex, ScalarValue>,
-    /// The left side of each aligned join whose right side is being put together.
+    /// The left side of each co-located join whose right side is being put together.
     pub held: HashMap<NodeIndex, Arc<Charged<RecordBatch>>>,
     pub counters: TaskCounters,
 }
@@ -62,7 +62,7 @@ impl Assembler {
             // A dynamic filter that one round left behind would be wrong for the next.
             return Ok(plan);
         }
-        let plan = plan.transform_up(|operator| Ok(sort::without_large_heap(operator, self.frugal))).data()?;
+        let plan = plan.transform_up(|operator| Ok(sort::without_large_heap(operator, self.spilling))).data()?;
         // Dynamic filters only skip rows that a join or a top-k in this same task would drop.
         let plan = match plan.exists(|operator| Ok(has_nested_key(operator)))? {
             true => plan,
@@ -70,7 +70,7 @@ impl Assembler {
         };
         let plan = plan.transform_down(fuse_aggregates).data()?;
         let offers = [aggregate::stand_in, band_join::stand_in, sort::stand_in, window::stand_in];
-        let plan = if self.frugal { plan } else { take_over(plan, &offers)? };
+        let plan = if self.spilling { plan } else { take_over(plan, &offers)? };
         plan.transform_up(sort::with_compact_input).data()
     }
 
@@ -92,20 +92,22 @@ impl Assembler {
                 Action::Read { port, schema } => {
                     let input = self.inputs.get(port).ok_or_else(|| internal_datafusion_err!("a read has no input"))?;
                     let (input, schema) = (Arc::clone(input), schema.decode()?);
-                    source::from_fn(Arc::clone(&schema), move |_| Ok(input.open(Arc::clone(&schema))))
+                    leaf::from_fn(Arc::clone(&schema), move |_| Ok(input.open(Arc::clone(&schema))))
                 }
                 Action::Apply(template) => {
                     let inputs = self.operators(&operator.inputs).await?;
                     with_required_sorts(self.decode(template, operator, inputs).await?)
                 }
                 Action::Filter(filter) => self.filter(operator, filter).await,
-                Action::Contenders(top) => Ok(top_n::of(self.operator(&operator.inputs[0]).await?, top)),
+                Action::PartialTopN(top) => Ok(top_n::of(self.operator(&operator.inputs[0]).await?, top)),
                 Action::NotNull(column) => runtime_filter::not_null(self.operator(&operator.inputs[0]).await?, *column),
-                Action::Stretch { port, column, joins } => {
+                Action::KeyRange { port, column, joins } => {
                     let scan = self.operator(&operator.inputs[0]).await?;
-                    self.stretch(scan, *port, *column, joins)
+                    self.key_range(scan, *port, *column, joins)
                 }
-                Action::Join { template, build, meeting } => self.join(operator, template, *build, *meeting).await,
+                Action::Join { template, build, distribution } => {
+                    self.join(operator, template, *build, *distribution).await
+                }
                 Action::Union { port, schema } => {
                     let branch = self.assignment.branches.iter().find(|(own, _)| own == port);
                     let branches = branch.map_or(&operator.inputs[..], |(_, one)| &operator.inputs[*one..=*one]);
@@ -123,14 +125,12 @@ impl Assembler {
                 Action::Sample { stride } => {
                     range_partition::sample(self.operator(&operator.inputs[0]).await?, *stride)
                 }
-                Action::Bounds { keys, ranges } => source::from_batch(range_partition::bounds(
-                    &self.collect(&operator.inputs[0]).await?,
-                    keys,
-                    *ranges,
-                )?),
+                Action::Bounds { keys, ranges } => {
+                    leaf::from_batch(range_partition::bounds(&self.collect(&operator.inputs[0]).await?, keys, *ranges)?)
+                }
                 Action::Text(lines) => {
                     let lines = Arc::new(StringArray::from_iter_values(lines));
-                    source::from_batch(RecordBatch::try_new(text_schema(), vec![lines])?)
+                    leaf::from_batch(RecordBatch::try_new(text_schema(), vec![lines])?)
                 }
             }
         }
@@ -146,9 +146,9 @@ impl Assembler {
     }
 
     pub(crate) async fn broadcast(&mut self, read: &Operator) -> Result<Broadcast> {
-        let source = if let Action::Read { port, .. } = &read.action { self.sources.get(port) } else { None };
-        let source = *source.ok_or_else(|| internal_datafusion_err!("a broadcast is not a read"))?;
-        Ok(Broadcast { source, plan: self.operator(read).await?, context: Arc::clone(&self.context) })
+        let producer = if let Action::Read { port, .. } = &read.action { self.producers.get(port) } else { None };
+        let producer = *producer.ok_or_else(|| internal_datafusion_err!("a broadcast is not a read"))?;
+        Ok(Broadcast { producer, plan: self.operator(read).await?, context: Arc::clone(&self.context) })
     }
 
     pub(crate) async fn decode(&mut self, template: &Template, operator: &Operator, inputs: Vec<Exec>) -> Result<Exec> {

@@ -30,7 +30,7 @@ const LINGER: Duration = Duration::from_millis(500);
 /// All of a stage's rows. Under one history they are the same for every reader, since no join reads a stage that is
 /// merely `Equivalent`.
 pub struct Broadcast {
-    pub source: (StageId, Generation),
+    pub producer: (StageId, Generation),
     pub plan: Exec,
     pub context: Arc<TaskContext>,
 }
@@ -73,7 +73,7 @@ impl SharedBuilds {
     pub(crate) async fn key_set(&self, broadcast: &Broadcast, column: usize) -> Result<Arc<KeySet>> {
         let build = async {
             let key = |batch: &RecordBatch| Arc::clone(batch.column(column));
-            let (stage, history) = broadcast.source;
+            let (stage, history) = broadcast.producer;
             let wanted_whole = self.slots.lock().contains_key(&(stage, history, Product::Rows));
             let keys: Vec<_> = if wanted_whole {
                 vec![key(&self.rows(broadcast).await?.value)]
@@ -118,7 +118,7 @@ impl SharedBuilds {
         let slot = {
             let mut slots = self.slots.lock();
             let empty = || Slot { made: Arc::default(), wanted_at: Instant::now() };
-            let slot = slots.entry((broadcast.source.0, broadcast.source.1, product)).or_insert_with(empty);
+            let slot = slots.entry((broadcast.producer.0, broadcast.producer.1, product)).or_insert_with(empty);
             slot.wanted_at = Instant::now();
             Arc::clone(&slot.made)
         };

@@ -15,13 +15,13 @@ use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_plan::joins::{
     CrossJoinExec, HashJoinExec, NestedLoopJoinExec, PartitionMode, SortMergeJoinExec,
 };
-use holdfast_plan::body::{Meeting, Operator};
+use holdfast_plan::body::{JoinDistribution, Operator};
 use holdfast_plan::template::{Exec, Expr, Template};
 
 use super::assemble::{Assembler, with_required_sorts};
 use super::broadcast::{self, Charged};
 use super::hash_join::{ProbeExec, Table};
-use super::source;
+use super::leaf;
 
 impl Assembler {
     pub(crate) async fn join(
@@ -29,18 +29,18 @@ impl Assembler {
         operator: &Operator,
         template: &Template,
         build: usize,
-        meeting: Meeting,
+        distribution: JoinDistribution,
     ) -> Result<Exec> {
         let mut broadcast = None;
-        let held = if meeting == Meeting::Broadcast && !self.frugal {
+        let held = if distribution == JoinDistribution::Broadcast && !self.spilling {
             let read = self.broadcast(&operator.inputs[build]).await?;
             let rows = self.env.shared.rows(&read).await?;
-            source::from_rows(Arc::clone(&broadcast.insert((read, rows)).1))?
-        } else if meeting == Meeting::Aligned && !self.frugal {
+            leaf::from_rows(Arc::clone(&broadcast.insert((read, rows)).1))?
+        } else if distribution == JoinDistribution::Colocated && !self.spilling {
             let left = self.plan(&operator.inputs[build]).await?;
             let rows = self.hold(left).await?;
             self.held.insert(operator.node, Arc::clone(&rows));
-            source::from_rows(rows)?
+            leaf::from_rows(rows)?
         } else {
             self.operator(&operator.inputs[build]).await?
         };
@@ -49,10 +49,12 @@ impl Assembler {
         inputs.insert(build, Arc::clone(&held));
         let join = self.decode(template, operator, inputs).await?;
         let hash = join.downcast_ref::<HashJoinExec>();
-        if let (Some(hash), true) = (hash, self.frugal) {
+        if let (Some(hash), true) = (hash, self.spilling) {
             return by_sorting(hash);
         }
-        let (Some(hash), Some(mut keys), false) = (hash, hash.and_then(plain_keys), meeting == Meeting::Local) else {
+        let (Some(hash), Some(mut keys), false) =
+            (hash, hash.and_then(plain_keys), distribution == JoinDistribution::Local)
+        else {
             return if build == 0 { Ok(join) } else { swap(&join) };
         };
         let nulls_match = hash.null_equality == NullEquality::NullEqualsNull;

@@ -11,10 +11,10 @@ mod broadcast;
 mod hash_join;
 mod integers;
 mod join;
+mod leaf;
 mod range_partition;
 mod runtime_filter;
 mod sort;
-mod source;
 mod spill;
 mod stand_in;
 mod top_n;
@@ -52,7 +52,7 @@ pub trait Input: Send + Sync {
     fn open(&self, schema: SchemaRef) -> Batches;
 }
 
-/// What a worker lends to a task.
+/// What a worker provides to a task.
 #[derive(Clone)]
 pub struct TaskEnv {
     pub scans: Arc<ScanReader>,
@@ -110,8 +110,8 @@ pub fn build_task(launch: &Launch, inputs: Vec<Arc<dyn Input>>, env: &TaskEnv) -
     let assembler = Assembler {
         context: task_context(&env.runtime),
         env: env.clone(),
-        sources: body.inputs.iter().copied().zip(launch.inputs.iter().copied()).collect(),
-        frugal: launch.spill_level > 0,
+        producers: body.inputs.iter().copied().zip(launch.inputs.iter().copied()).collect(),
+        spilling: launch.spill_level > 0,
         inputs: body.inputs.iter().copied().zip(inputs).collect(),
         assignment,
         scalars: HashMap::new(),
@@ -139,7 +139,7 @@ enum Router {
     Single,
     Hash { keys: Vec<usize>, partitions: u32 },
     Range(Ranges),
-    Stretches { key: usize, borders: Vec<i64> },
+    KeyRanges { key: usize, boundaries: Vec<i64> },
 }
 
 impl Router {
@@ -147,7 +147,7 @@ impl Router {
         Ok(match routing {
             Routing::Single => Self::Single,
             Routing::Hash { keys, partitions } => Self::Hash { keys, partitions },
-            Routing::Stretches { key, borders } => Self::Stretches { key, borders },
+            Routing::KeyRanges { key, boundaries } => Self::KeyRanges { key, boundaries },
             Routing::Range { keys, bounds } => Self::Range(Ranges::new(keys, &assembler.collect(&bounds).await?)?),
         })
     }
@@ -159,7 +159,9 @@ impl Router {
                 let keys: Vec<_> = keys.iter().map(|key| Arc::clone(batch.column(*key))).collect();
                 Route::by_hash(&keys, batch.num_rows(), 0..*partitions)?
             }
-            Self::Stretches { key, borders } => Route::PerRow(range_partition::stretches(batch.column(*key), borders)?),
+            Self::KeyRanges { key, boundaries } => {
+                Route::PerRow(range_partition::key_ranges(batch.column(*key), boundaries)?)
+            }
             Self::Range(ranges) => Route::PerRow(ranges.of(batch)?),
         })
     }

@@ -1,5 +1,5 @@
-//! The three steps that divide rows into ranges of their sort keys: sample, choose bounds, route. Stretches of a key
-//! come with their borders, and need only the last.
+//! The three steps that divide rows into ranges of their sort keys: sample, choose bounds, route. Key ranges
+//! come with their boundaries, and need only the last.
 
 use std::sync::Arc;
 
@@ -13,10 +13,10 @@ use holdfast_plan::body::Routing;
 use holdfast_plan::graph::SortKey;
 use holdfast_plan::template::Exec;
 
-use super::source;
+use super::leaf;
 
 pub fn sample(input: Exec, stride: u64) -> Result<Exec> {
-    source::from_fn(input.schema(), move |context| {
+    leaf::from_fn(input.schema(), move |context| {
         let mut next = 0;
         let sampled = input.execute(0, context)?.map(move |batch| {
             let batch = batch?;
@@ -38,13 +38,13 @@ pub fn bounds(sample: &RecordBatch, keys: &[SortKey], ranges: u32) -> Result<Rec
     Ok(take_record_batch(sample, &UInt64Array::from_iter_values(picked.map(|row| *row as u64)))?)
 }
 
-/// The stretch of each key.
-pub fn stretches(keys: &ArrayRef, borders: &[i64]) -> Result<Vec<u32>> {
+/// The key range of each key.
+pub fn key_ranges(keys: &ArrayRef, boundaries: &[i64]) -> Result<Vec<u32>> {
     let keys = cast(keys, &DataType::Int64)?;
     Ok(keys
         .as_primitive::<Int64Type>()
         .iter()
-        .map(|key| key.map_or(0, |key| Routing::stretch_of(borders, key)))
+        .map(|key| key.map_or(0, |key| Routing::key_range_of(boundaries, key)))
         .collect())
 }
 

@@ -1,4 +1,5 @@
-//! Drops rows that cannot be among the first few of their group, before they are shuffled and sorted.
+//! A partial top-N for each group. Drops rows that cannot be among the first few of their group, before they are
+//! shuffled and sorted.
 //!
 //! It looks only at a coarse form of the first sort key, and drops a row once enough strictly better ones have passed.
 
@@ -17,7 +18,7 @@ use holdfast_plan::template::Exec;
 use holdfast_shuffle::hash_rows;
 
 use super::aggregate::keys::{self, Keys};
-use super::sort::digits;
+use super::sort::normalized_keys;
 use super::stand_in;
 
 /// After this many rows it gives up unless it has dropped a tenth.
@@ -30,7 +31,7 @@ const BUCKETS: usize = 1 << 14;
 pub fn of(input: Exec, top: &TopRows) -> Exec {
     let (schema, top) = (input.schema(), top.clone());
     let is_key = |key: &usize| keys::is_supported(schema.field(*key).data_type());
-    if !digits::is_supported(schema.field(top.order.column).data_type()) || !top.keys.iter().all(is_key) {
+    if !normalized_keys::is_supported(schema.field(top.order.column).data_type()) || !top.keys.iter().all(is_key) {
         return input;
     }
     stand_in::over(input, move |input, context| {
@@ -82,7 +83,8 @@ impl Sieve {
             keys.intern(&take_arrays(&columns, &busy, None)?, busy.len(), &mut numbers)?;
         }
         self.groups.resize(self.keys.as_ref().map_or(1, |keys| keys.len()), BinaryHeap::new());
-        let words = digits::coarse(&take(batch.column(self.top.order.column), &busy, None)?, self.top.order.options());
+        let words =
+            normalized_keys::coarse(&take(batch.column(self.top.order.column), &busy, None)?, self.top.order.options());
         let mut passes = vec![true; batch.num_rows()];
         for (row, (group, word)) in busy.values().iter().zip(numbers.into_iter().zip(words)) {
             passes[*row as usize] = self.passes(group, word);

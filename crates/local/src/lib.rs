@@ -30,7 +30,7 @@ type Output = Vec<Vec<RecordBatch>>;
 pub struct Runner {
     pub settings: PlannerSettings,
     pub fleet: Fleet,
-    pub frugality: u8,
+    pub spill_level: u8,
     /// Runs each task of a repeatable stage a second time, on its rows in another order. Readers then get alternate
     /// partitions from each attempt, and the two attempts of an `Exact` stage must agree.
     pub rerun: bool,
@@ -49,7 +49,7 @@ impl Runner {
     pub fn new(settings: PlannerSettings) -> Self {
         let fleet = Fleet { workers: 2, slots: 4, slot_memory_bytes: 1 << 30 };
         let scans = Arc::new(ScanReader::new(1 << 30, None));
-        Self { settings, fleet, frugality: 0, rerun: false, scans, runtime: Arc::default() }
+        Self { settings, fleet, spill_level: 0, rerun: false, scans, runtime: Arc::default() }
     }
 
     pub fn context() -> QueryContext {
@@ -148,7 +148,7 @@ impl Runner {
             inline_limit_bytes: 0,
             report_partition_bytes: true,
             rebuild: false,
-            spill_level: self.frugality,
+            spill_level: self.spill_level,
             expected_ms: None,
             depth: 0,
             service_ms: 0,

@@ -48,12 +48,12 @@ pub enum Action {
     Apply(Template),
     /// Drops rows of its first input that match none of its second, which is a broadcast.
     Filter(KeyFilter),
-    Contenders(TopRows),
+    PartialTopN(TopRows),
     /// Drops the rows in which this column is NULL, which a join above would drop.
     NotNull(usize),
-    /// Keeps the rows of a scan whose `column` is in the task's stretch. It may also drop those that match no key of
-    /// one of `joins`, which are aligned joins above it.
-    Stretch {
+    /// Keeps the rows of a scan whose `column` is in the task's key range. It may also drop those that match no key of
+    /// one of `joins`, which are co-located joins above it.
+    KeyRange {
         port: Port,
         column: usize,
         joins: Vec<LeftKey>,
@@ -62,7 +62,7 @@ pub enum Action {
     Join {
         template: Template,
         build: usize,
-        meeting: Meeting,
+        distribution: JoinDistribution,
     },
     Union {
         port: Port,
@@ -93,12 +93,12 @@ pub enum Action {
 
 /// How the rows of a join's sides came to be in one task.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Meeting {
+pub enum JoinDistribution {
     /// The task makes both itself.
     Local,
     Partitioned,
-    /// The task scans a stretch of keys on the right, and scans or is sent at least that stretch on the left.
-    Aligned,
+    /// The task scans a key range on the right, and scans or is sent at least that key range on the left.
+    Colocated,
     /// The side that is held in memory is all of a stage's rows, and so the same in every task.
     Broadcast,
 }
@@ -126,10 +126,10 @@ pub enum Routing {
         keys: Vec<SortKey>,
         bounds: Operator,
     },
-    /// By [`Routing::stretch_of`] a key of whole numbers. NULLs go to the first partition.
-    Stretches {
+    /// By [`Routing::key_range_of`] a key of whole numbers. NULLs go to the first partition.
+    KeyRanges {
         key: usize,
-        borders: Vec<i64>,
+        boundaries: Vec<i64>,
     },
 }
 
@@ -137,7 +137,7 @@ pub enum Routing {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Assignment {
     pub splits: Vec<(Port, Vec<Split>)>,
-    pub stretches: Vec<(Port, RangeInclusive<i64>)>,
+    pub key_ranges: Vec<(Port, RangeInclusive<i64>)>,
     /// The one input that the task runs of a union. Of a union not listed, it runs them all.
     pub branches: Vec<(Port, usize)>,
 }
@@ -155,16 +155,16 @@ impl Action {
             | Kind::Partial(template, _)
             | Kind::Grouped { template, .. }
             | Kind::Order { template, .. } => Self::Apply(template.clone()),
-            Kind::Contenders(top) => Self::Contenders(top.clone()),
+            Kind::PartialTopN(top) => Self::PartialTopN(top.clone()),
             other => unreachable!("{other:?} is placed by its stage"),
         }
     }
 }
 
 impl Routing {
-    /// Each border is the first key of a stretch.
-    pub fn stretch_of(borders: &[i64], key: i64) -> u32 {
-        borders.partition_point(|border| *border <= key) as u32
+    /// Each boundary is the first key of a key range.
+    pub fn key_range_of(boundaries: &[i64], key: i64) -> u32 {
+        boundaries.partition_point(|boundary| *boundary <= key) as u32
     }
 }
 

@@ -55,7 +55,7 @@ pub enum Kind {
     /// Shrinks each task's rows for the [`Kind::Grouped`] above, which makes the same of any attempt's.
     Partial(Template, Shrink),
     /// Drops some of the rows that the window above would rank too low. Which ones depends on their order.
-    Contenders(TopRows),
+    PartialTopN(TopRows),
     /// Rows that are equal in `keys` must meet in one task. Without keys all rows must, which suits any operator.
     Grouped {
         template: Template,

@@ -43,11 +43,11 @@ impl Split {
         xxh3_64_with_seed(self.file.pinned.url.as_bytes(), self.extents.first().map_or(0, |first| first.bytes.start))
     }
 
-    /// Like `affinity`, but equal for all that start in one long stretch of a file.
+    /// Like `affinity`, but equal for all that start in one long part of a file.
     pub fn neighbourhood(&self) -> u64 {
-        const STRETCH_BYTES: u64 = 128 << 20;
+        const NEIGHBOURHOOD_BYTES: u64 = 128 << 20;
         let start = self.extents.first().map_or(0, |first| first.bytes.start);
-        xxh3_64_with_seed(self.file.pinned.url.as_bytes(), start / STRETCH_BYTES)
+        xxh3_64_with_seed(self.file.pinned.url.as_bytes(), start / NEIGHBOURHOOD_BYTES)
     }
 
     /// Its smallest parts, which are row groups where those are known.

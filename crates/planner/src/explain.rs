@@ -3,7 +3,7 @@
 use std::num::NonZero;
 
 use datafusion::common::human_readable_size;
-use holdfast_plan::body::{Action, Body, Meeting, Operator, Routing, text_schema};
+use holdfast_plan::body::{Action, Body, JoinDistribution, Operator, Routing, text_schema};
 use holdfast_plan::graph::Graph;
 use holdfast_plan::template::EncodedSchema;
 use holdfast_protocol::{Effort, Repeatability, Stage, StageSizes};
@@ -44,8 +44,8 @@ impl Account {
         let routing = match &body.routing {
             Routing::Single => "in one partition".to_owned(),
             Routing::Range { .. } => "in ranges of the sort keys".to_owned(),
-            Routing::Stretches { key, borders } => {
-                format!("in {} stretches of {}", borders.len() + 1, column_name(&body.schema, *key))
+            Routing::KeyRanges { key, boundaries } => {
+                format!("in {} key ranges of {}", boundaries.len() + 1, column_name(&body.schema, *key))
             }
             Routing::Hash { keys, partitions } => {
                 let name = |key: &usize| column_name(&body.schema, *key);
@@ -112,8 +112,8 @@ impl Outline<'_> {
             }
             Action::Filter(filter) => format!("RuntimeFilter: {}", column_name(schema, filter.column)),
             Action::NotNull(column) => format!("NotNull: {}", column_name(schema, *column)),
-            Action::Stretch { column, .. } => format!("Stretch: {}", column_name(schema, *column)),
-            Action::Contenders(top) => format!("Contenders: the first {} of each partition", top.rows),
+            Action::KeyRange { column, .. } => format!("KeyRange: {}", column_name(schema, *column)),
+            Action::PartialTopN(top) => format!("PartialTopN: the first {} of each partition", top.rows),
             Action::Union { .. } => "Union".to_owned(),
             Action::Sample { stride } => format!("Sample: one row in {stride}"),
             Action::Bounds { ranges, .. } => format!("Bounds: {ranges} ranges"),
@@ -125,7 +125,9 @@ impl Outline<'_> {
         }
         for (number, input) in operator.inputs.iter().enumerate() {
             let role = match operator.action {
-                Action::Join { build, meeting: Meeting::Broadcast, .. } if build == number => "[broadcast] ",
+                Action::Join { build, distribution: JoinDistribution::Broadcast, .. } if build == number => {
+                    "[broadcast] "
+                }
                 Action::Join { build, .. } if build == number => "[build] ",
                 Action::Filter(_) if number == 1 => "[keys] ",
                 _ => "",

@@ -1,4 +1,4 @@
-//! Finds the rows of a block that pass a scan's filters, touching as few values as it can.
+//! Late materialization: finds the rows of a block that pass a scan's predicates, touching as few values as it can.
 //!
 //! A filter on one column with few values, such as a date or a status, is evaluated once for each of those values, and
 //! rows are then tested by their codes alone. The other filters see only the rows that are left.
@@ -180,8 +180,8 @@ impl Filters {
         }
     }
 
-    /// `live` has a bit for each row of the row group. A filter never sees a row that an earlier one would have dropped,
-    /// unless it is sure not to fail on it.
+    /// `live` has a bit for each row of the row group. A filter never sees a row that an earlier one would have
+    /// dropped, unless it is sure not to fail on it.
     pub fn select(&self, reader: &mut RowGroupReader, live: Option<&BooleanBuffer>) -> Result<Selection> {
         let rows = reader.current();
         let mut keep: Vec<u8> = match live {

@@ -24,8 +24,8 @@ use tokio_util::task::AbortOnDropHandle;
 
 pub use crate::cache::disk::DiskCache;
 use crate::cache::memory::ColumnCache;
-use crate::cache::peer::LENDING_BYTES;
-pub use crate::cache::peer::{Lender, Lenders};
+use crate::cache::peer::SERVING_BYTES;
+pub use crate::cache::peer::{CachePeer, CachePeers};
 pub use crate::cache::warm_up::HotColumns;
 use crate::deletes::DeleteFiles;
 pub use crate::exec::ScanExec;
@@ -42,8 +42,8 @@ pub struct ScanReader {
     deletes: DeleteFiles,
     columns: ColumnCache,
     /// How much one scan may fetch before it is needed.
-    ahead_bytes: u32,
-    lending: Arc<Semaphore>,
+    prefetch_bytes: u32,
+    serving: Arc<Semaphore>,
     io: Handle,
 }
 
@@ -58,8 +58,8 @@ impl ScanReader {
             footers,
             deletes,
             columns,
-            ahead_bytes: sixteenth.clamp(4 << 20, 64 << 20) as u32,
-            lending: Arc::new(Semaphore::new(LENDING_BYTES)),
+            prefetch_bytes: sixteenth.clamp(4 << 20, 64 << 20) as u32,
+            serving: Arc::new(Semaphore::new(SERVING_BYTES)),
             io: Handle::current(),
         }
     }

@@ -1,4 +1,4 @@
-//! One execution of a scan: a pipeline from splits to batches, with its reads started ahead of their use.
+//! One execution of a scan: a pipeline from splits to batches, which prefetches footers and row groups.
 
 use std::sync::Arc;
 
@@ -23,8 +23,8 @@ use crate::filter::{Filters, Selection};
 use crate::parquet::row_group::{OpenFile, RowGroupReader, Wanted};
 
 /// A store takes longer to answer than a row group takes to decode, so many requests must be on their way at once.
-const FOOTERS_AHEAD: usize = 16;
-const ROW_GROUPS_AHEAD: usize = 32;
+const PREFETCH_FOOTERS: usize = 16;
+const PREFETCH_ROW_GROUPS: usize = 32;
 
 pub struct Scan {
     exec: ScanExec,
@@ -53,7 +53,7 @@ impl Scan {
             pruner: Pruner::new(&read, exec.filters.iter().chain(&fixed)),
             read,
             dynamic,
-            ahead: Arc::new(Semaphore::new(exec.reader.ahead_bytes as usize)),
+            ahead: Arc::new(Semaphore::new(exec.reader.prefetch_bytes as usize)),
             batch_rows,
             output_rows: MetricBuilder::new(&exec.metrics).output_rows(0),
             pruned_row_groups: counter("pruned_row_groups"),
@@ -67,11 +67,11 @@ impl Scan {
         let [opener, pruner, fetcher] = [(); 3].map(|()| self.clone());
         stream::iter(0..self.exec.splits.len())
             .map(move |split| opener.open(split).map_ok(move |file| (split, file)))
-            .buffered(FOOTERS_AHEAD)
+            .buffered(PREFETCH_FOOTERS)
             .map_ok(move |(split, file)| stream::iter(pruner.row_groups(&pruner.exec.splits[split], file)).map(Ok))
             .try_flatten()
             .and_then(move |(file, row_group)| fetcher.clone().start_fetch(file, row_group).map(Ok))
-            .try_buffered(ROW_GROUPS_AHEAD)
+            .try_buffered(PREFETCH_ROW_GROUPS)
             .map_ok(stream::iter)
             .try_flatten()
             .boxed()
@@ -109,7 +109,8 @@ impl Scan {
         self.scanned_bytes.add(bytes as usize);
         self.fetched_bytes.add(missing_bytes as usize);
         // However large they are, one row group is fetched while another is used.
-        let room = self.ahead.clone().acquire_many_owned(missing_bytes.min(u64::from(reader.ahead_bytes / 2)) as u32);
+        let room =
+            self.ahead.clone().acquire_many_owned(missing_bytes.min(u64::from(reader.prefetch_bytes / 2)) as u32);
         let room = room.await.expect("the semaphore is never closed");
         let is_cached = missing_bytes == 0 && file.data.deletes.is_empty();
         let fetch =

@@ -62,7 +62,7 @@ struct Download<'a> {
 impl Download<'_> {
     async fn take_block(&mut self, most_bytes: u64) -> Result<Bytes, ShuffleError> {
         self.fill(HEADER_BYTES).await?;
-        let length = block::claimed_bytes(&self.buffer).filter(|length| *length <= most_bytes);
+        let length = block::declared_bytes(&self.buffer).filter(|length| *length <= most_bytes);
         self.take(length.ok_or(Corrupt("a block is longer than its partition"))? as usize).await
     }
 

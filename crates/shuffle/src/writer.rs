@@ -115,18 +115,18 @@ impl OutputWriter {
         if staging.bytes() > self.settings.staging_bytes {
             return self.flush();
         }
-        full.into_iter().try_for_each(|partition| self.seal(partition))
+        full.into_iter().try_for_each(|partition| self.end_block(partition))
     }
 
     /// Seals every partition, and frees the staging buffers: with skewed or sorted keys, each of them could otherwise
     /// come to keep the capacity of a full block.
     fn flush(&mut self) -> Result<(), ShuffleError> {
-        (0..self.settings.partitions).try_for_each(|partition| self.seal(partition))?;
+        (0..self.settings.partitions).try_for_each(|partition| self.end_block(partition))?;
         self.staging = None;
         Ok(())
     }
 
-    fn seal(&mut self, partition: u32) -> Result<(), ShuffleError> {
+    fn end_block(&mut self, partition: u32) -> Result<(), ShuffleError> {
         let Some(staging) = &mut self.staging else { return Ok(()) };
         let Some(draft) = staging.draft(partition)? else { return Ok(()) };
         let compress = match self.settings.compression {
@@ -138,7 +138,7 @@ impl OutputWriter {
         let entry = &mut self.index[partition as usize];
         entry.rows += draft.rows;
         self.partition_bytes[partition as usize] += draft.arrow_bytes;
-        let block = draft.seal(self.name, partition, entry.bytes, compress);
+        let block = draft.encode(self.name, partition, entry.bytes, compress);
         let in_vain = compress && (TELLING_BYTES..=block.len()).contains(&draft.plain_bytes());
         self.blocks_to_leave_plain =
             if in_vain { UNTRIED_AFTER_A_FAILURE } else { self.blocks_to_leave_plain.saturating_sub(1) };

@@ -27,16 +27,18 @@ pub fn internal(reason: impl Display) -> QueryError {
     QueryError::new(ErrorCode::Internal, reason.to_string())
 }
 
-pub fn from_store(place: impl Display, error: object_store::Error) -> QueryError {
+pub fn from_store(address: impl Display, error: object_store::Error) -> QueryError {
     use object_store::Error::*;
     match error {
-        NotFound { .. } => QueryError::new(ErrorCode::SnapshotGone, format!("{place} is in the snapshot but missing")),
-        Precondition { .. } => overwritten(place),
-        PermissionDenied { .. } | Unauthenticated { .. } => {
-            QueryError::new(ErrorCode::PermissionDenied, format!("the store refuses access to {place}: {error}"))
+        NotFound { .. } => {
+            QueryError::new(ErrorCode::SnapshotGone, format!("{address} is in the snapshot but missing"))
         }
-        InvalidPath { .. } => corrupt(place, error),
-        _ => QueryError::new(ErrorCode::StoreUnavailable, format!("cannot reach {place}: {error}")),
+        Precondition { .. } => overwritten(address),
+        PermissionDenied { .. } | Unauthenticated { .. } => {
+            QueryError::new(ErrorCode::PermissionDenied, format!("the store refuses access to {address}: {error}"))
+        }
+        InvalidPath { .. } => corrupt(address, error),
+        _ => QueryError::new(ErrorCode::StoreUnavailable, format!("cannot reach {address}: {error}")),
     }
 }
 

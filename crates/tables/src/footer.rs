@@ -87,7 +87,7 @@ pub struct RowGroup {
 }
 
 /// Where a file's values for a column of its table come from.
-pub enum Source {
+pub enum ColumnOrigin {
     /// A top-level field.
     Stored(usize),
     Constant(ScalarValue),
@@ -178,20 +178,20 @@ impl Footer {
     /// What the statistics of each row group say about a column of the table.
     pub fn bounds(&self, file: &DataFile, column: &TableColumn) -> Bounds {
         let data_type = column.field.data_type();
-        let bounds = match self.source(file, column) {
-            Source::Stored(field) => self.stored_bounds(field),
-            Source::Constant(value) => Some(Bounds::constant(&value, self.row_counts())),
+        let bounds = match self.origin(file, column) {
+            ColumnOrigin::Stored(field) => self.stored_bounds(field),
+            ColumnOrigin::Constant(value) => Some(Bounds::constant(&value, self.row_counts())),
         };
         bounds
             .and_then(|bounds| bounds.cast(data_type))
             .unwrap_or_else(|| Bounds::unknown(data_type, self.row_groups.len()))
     }
 
-    pub fn source(&self, file: &DataFile, column: &TableColumn) -> Source {
+    pub fn origin(&self, file: &DataFile, column: &TableColumn) -> ColumnOrigin {
         match (file.constant(column), column.identity.find(self.fields())) {
-            (Some(value), _) => Source::Constant(value.clone()),
-            (None, Some(field)) => Source::Stored(field),
-            (None, None) => Source::Constant(column.default.clone()),
+            (Some(value), _) => ColumnOrigin::Constant(value.clone()),
+            (None, Some(field)) => ColumnOrigin::Stored(field),
+            (None, None) => ColumnOrigin::Constant(column.default.clone()),
         }
     }
 

@@ -28,7 +28,7 @@ use crate::data_dir::DataDir;
 use crate::failure::{self, wrap};
 use crate::memory::{Budget, TaskMemory, TaskPool};
 use crate::peers::LinkSpeed;
-use crate::peers::loans::Borrower;
+use crate::peers::cache::PeerCacheClient;
 use crate::{Settings, StartError, peers};
 
 /// What a coordinator must hold to serve one page.
@@ -43,7 +43,7 @@ pub struct Runner {
     pub compute: Compute,
     pub link: Arc<LinkSpeed>,
     pub scans: Arc<ScanReader>,
-    pub borrower: Arc<Borrower>,
+    pub peer_cache: Arc<PeerCacheClient>,
     runtime: RuntimeEnv,
     budget: Budget,
     giving_way: Arc<Semaphore>,
@@ -77,7 +77,7 @@ impl Runner {
         let store = StoreAccess { store: holdfast_store::open(&settings.store)?, io: Handle::current(), sending };
         let link = Arc::new(LinkSpeed::default());
         let (http, receiving) = (peers::Http::new(listener.client(), link.clone()), Throttle::new(settings.bandwidth));
-        let borrower = Arc::new(Borrower::new(http.clone(), settings.borrow, receiving.clone()));
+        let peer_cache = Arc::new(PeerCacheClient::new(http.clone(), settings.peer_cache, receiving.clone()));
         let fetcher = Fetcher {
             me,
             outputs: outputs.clone(),
@@ -98,7 +98,7 @@ impl Runner {
             compute: Compute::start(settings.cores.get() as usize, settings.adhoc_nice).map_err(StartError::Threads)?,
             scans: Arc::new(ScanReader::new(budget.cache_bytes, disk_cache)),
             runtime: runtime.build().map_err(|error| StartError::DataDir(error.into()))?,
-            borrower,
+            peer_cache,
             budget,
             giving_way: Arc::new(Semaphore::new(1)),
             compression: Policy::new(settings, listener.is_on_loopback()),
@@ -142,8 +142,9 @@ impl Runner {
         assert_ne!(query.as_str(), "panic", "asked to");
         let runtime = Arc::new(RuntimeEnv { memory_pool: pool, ..self.runtime.clone() });
         let inputs = inputs.into_iter().map(|input| Arc::new(PlanInput(input)) as _).collect();
-        let scans =
-            Arc::new(self.scans.borrowing_from(self.borrower.lenders(launch.context.class, &launch.cache_peers)));
+        let scans = Arc::new(
+            self.scans.with_cache_peers(self.peer_cache.cache_peers(launch.context.class, &launch.cache_peers)),
+        );
         let mut plan = build_task(&launch, inputs, &TaskEnv { scans, runtime, shared })?;
         let mut finished = match launch.sink {
             Sink::Shuffle { partitions } => self.write_output(&query, &launch, partitions, &mut plan).await?,

@@ -15,7 +15,7 @@ pub struct DataDir {
 }
 
 impl DataDir {
-    pub fn claim(root: &Path, id: NodeId) -> io::Result<Self> {
+    pub fn lock(root: &Path, id: NodeId) -> io::Result<Self> {
         Self::create(root, id).map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", root.display())))
     }
 
@@ -47,12 +47,12 @@ impl DataDir {
         }
         let lock = File::open(&path)?;
         lock.lock()?;
-        let claimed = Self { path, _lock: lock };
-        fs::create_dir(claimed.outputs())?;
-        fs::create_dir(claimed.spill())?;
-        fs::create_dir(claimed.cache())?;
+        let locked = Self { path, _lock: lock };
+        fs::create_dir(locked.outputs())?;
+        fs::create_dir(locked.spill())?;
+        fs::create_dir(locked.cache())?;
         std::thread::spawn(move || remove(&abandoned));
-        Ok(claimed)
+        Ok(locked)
     }
 }
 
@@ -87,7 +87,7 @@ mod tests {
     #[test]
     fn only_the_folders_of_dead_workers_are_garbage() {
         let root = tempfile::tempdir().unwrap();
-        let live = DataDir::claim(root.path(), NodeId::new(Role::Worker, 1)).unwrap();
+        let live = DataDir::lock(root.path(), NodeId::new(Role::Worker, 1)).unwrap();
         let [dead, foreign] = ["w-0002", "photos"].map(|name| root.path().join(name));
         [&dead, &foreign].into_iter().for_each(|folder| fs::create_dir(folder).unwrap());
         assert_eq!(abandoned(root.path()).unwrap(), [dead]);

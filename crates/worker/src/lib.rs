@@ -17,7 +17,7 @@ mod metrics;
 mod peers;
 mod queries;
 mod settings;
-mod warming;
+mod warm_up;
 
 use std::io;
 use std::sync::Arc;
@@ -64,7 +64,7 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
     let listener = Listener::bind(&settings.node).await?;
     let (notice_routes, notices) = holdfast_net::notices(&settings.node)?;
     let cloud = cloud::Watch::start(settings.notice_source, &settings.metadata_url)?;
-    let data_dir = DataDir::claim(&settings.data_dir, id).map_err(StartError::DataDir)?;
+    let data_dir = DataDir::lock(&settings.data_dir, id).map_err(StartError::DataDir)?;
     let sending = Throttle::new(settings.bandwidth);
     let runner = Arc::new(Runner::new(id, &settings, &data_dir, &listener, sending.clone())?);
     let metrics = Arc::new(Metrics::new(runner.clone()));
@@ -80,10 +80,10 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
     let discovery = Discovery::new(id, listener.client(), &settings.join, link_sender);
     let router = notice_routes
         .merge(peers::routes(runner.outputs.clone(), sending.clone()))
-        .merge(peers::loans::routes(runner.scans.clone(), sending))
-        .merge(warming::routes(runner.scans.clone()))
+        .merge(peers::cache::routes(runner.scans.clone(), sending))
+        .merge(warm_up::routes(runner.scans.clone()))
         .merge(routes(id, metrics.clone()));
-    let warming = tokio::spawn(warming::warm(runner.clone(), listener.client(), settings.join.clone()));
+    let warming = tokio::spawn(warm_up::warm(runner.clone(), listener.client(), settings.join.clone()));
     let squeezed = runner.clone();
     let guard = Guard::start(settings.memory, settings.cores.get(), move |on| squeezed.set_squeezed(on))
         .map_err(StartError::Threads)?;

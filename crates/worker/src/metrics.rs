@@ -112,8 +112,8 @@ impl Collector for Readings {
         let link_speed = runner.link.bytes_per_s().unwrap_or(0.0) as u64;
         put("link_bytes_per_second", "The fastest recent read from a peer, or 0", &gauge(link_speed))?;
         put("cached_disk_bytes", "Table data in the data folder", &gauge(runner.scans.disk_cache_bytes()))?;
-        let borrowed = ConstCounter::new(runner.borrower.borrowed_bytes());
-        put("borrowed_bytes", "Table data read from the caches of other workers", &borrowed)?;
+        let from_peers = ConstCounter::new(runner.peer_cache.read_bytes());
+        put("peer_cache_bytes", "Table data read from the caches of other workers", &from_peers)?;
         put("store_gets", "Reads from the store, tables included", &ConstCounter::new(store.gets))?;
         put("store_puts", "Writes to the store", &ConstCounter::new(store.puts))?;
         put("store_failures", "Requests to the store that failed", &ConstCounter::new(store.failures))?;

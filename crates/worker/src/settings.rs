@@ -10,7 +10,7 @@ use holdfast_scheduler::worker;
 use reqwest::Url;
 
 use crate::cloud::Cloud;
-use crate::peers::loans::Borrowing;
+use crate::peers::cache::PeerCacheUse;
 
 const MIN_MEMORY_BYTES: u64 = 128 << 20;
 
@@ -60,7 +60,7 @@ pub struct Settings {
     /// Whose scans ask other workers for table data that is not in this one's cache, before they ask the store. That is
     /// faster and spares the store, but some clouds charge for traffic between zones.
     #[arg(long, value_name = "FOR", default_value = "all")]
-    pub borrow: Borrowing,
+    pub peer_cache: PeerCacheUse,
 
     /// The capacity pool of this machine. Machines of one pool tend to be reclaimed together.
     #[arg(long, value_name = "NAME", default_value = "default")]
@@ -78,8 +78,8 @@ pub struct Settings {
     #[arg(long, value_name = "BYTES", value_parser = parse_bytes)]
     pub bandwidth: Option<u64>,
 
-    /// When outputs are compressed. `auto` compresses if they are bound for the store, if reads from peers show that the
-    /// network is slower than compressing, or if memory for outputs runs short.
+    /// When outputs are compressed. `auto` compresses if they are bound for the store, if reads from peers show that
+    /// the network is slower than compressing, or if memory for outputs runs short.
     #[arg(long, value_name = "WHEN", default_value = "auto")]
     pub compression: CompressWhen,
 

@@ -27,7 +27,7 @@ async fn a_new_file_is_in_the_next_snapshot_only() {
 }
 
 #[tokio::test]
-async fn an_overwritten_file_never_lends_its_rows_to_an_older_snapshot() {
+async fn an_overwritten_file_never_gives_its_rows_to_an_older_snapshot() {
     for footer_is_cached in [false, true] {
         let tables = Fixture::new();
         tables.write("t/a.parquet", "SELECT 1 AS n, 1 AS m").await;

@@ -27,8 +27,8 @@ struct Set {
     /// The value of the column that tells the sets apart.
     id: ScalarValue,
     /// The earlier set that it is made from, if not from the input.
-    source: Option<usize>,
-    /// None if it has the same keys as its source.
+    parent: Option<usize>,
+    /// None if it has the same keys as its parent.
     grouping: Option<Grouping>,
 }
 
@@ -42,11 +42,11 @@ impl Sets {
 
         let mut sets: Vec<Set> = Vec::new();
         for (columns, id) in wanted {
-            let source = sets.iter().rposition(|finer| columns.iter().all(|key| finer.columns.contains(key)));
-            let coarser = columns.len() < source.map_or(fields.len(), |source| sets[source].columns.len());
+            let parent = sets.iter().rposition(|finer| columns.iter().all(|key| finer.columns.contains(key)));
+            let coarser = columns.len() < parent.map_or(fields.len(), |parent| sets[parent].columns.len());
             let keys = columns.iter().map(|key| Arc::clone(&fields[*key])).collect();
             let grouping = || Grouping::new(keys, aggregate.aggr_expr().to_vec(), true, reservation.new_empty());
-            sets.push(Set { columns, id, source, grouping: coarser.then(grouping).transpose()? });
+            sets.push(Set { columns, id, parent, grouping: coarser.then(grouping).transpose()? });
         }
         Ok(Self { fields, sets })
     }
@@ -57,7 +57,7 @@ impl Sets {
         // By set, with every key, and NULL for those that it leaves out.
         let mut made: Vec<Vec<Rows>> = Vec::new();
         for set in &mut self.sets {
-            made.push(set.add(set.source.map_or(&finest, |source| &made[source]), ended, &self.fields)?);
+            made.push(set.add(set.parent.map_or(&finest, |parent| &made[parent]), ended, &self.fields)?);
         }
         let each = self.sets.iter().zip(made).flat_map(|(set, made)| made.into_iter().map(move |rows| (set, rows)));
         each.map(|(set, mut rows)| {

@@ -1,6 +1,6 @@
 //! A join without keys, in which a column of one side must lie between two of the other.
 //!
-//! DataFusion tries every pair of rows. Here that column is sorted, and each pair of bounds finds its stretch by binary
+//! DataFusion tries every pair of rows. Here that column is sorted, and each pair of bounds finds its run by binary
 //! search. The whole condition is still tested on the pairs that are found.
 
 mod points;
@@ -33,16 +33,16 @@ const HELD: usize = 0;
 const STREAMED: usize = 1;
 
 /// A side, and a column of it.
-type Place = (usize, usize);
+type SideColumn = (usize, usize);
 
 struct Band {
-    point: Place,
+    point: SideColumn,
     /// The least and the greatest, in the side that has not the point.
     bounds: [usize; 2],
     filter: JoinFilter,
     /// For each side, whether its rows without a match are given too.
     keeps_unmatched: [bool; 2],
-    columns: Vec<Place>,
+    columns: Vec<SideColumn>,
     schema: SchemaRef,
 }
 
@@ -110,7 +110,7 @@ impl Band {
 }
 
 /// The lesser and the greater, if the term compares a column of each side, in a type that sorts as it compares.
-fn order(term: &Expr, filter: &JoinFilter) -> Option<(Place, Place)> {
+fn order(term: &Expr, filter: &JoinFilter) -> Option<(SideColumn, SideColumn)> {
     let comparison = term.downcast_ref::<BinaryExpr>()?;
     let operand = |expr: &Expr| {
         let at = expr.downcast_ref::<Column>()?.index();
@@ -138,7 +138,7 @@ struct Joining {
     streamed: RecordBatch,
     points: Points,
     /// What is left to try for the streamed batch.
-    stretches: Vec<(u32, Range<usize>)>,
+    key_ranges: Vec<(u32, Range<usize>)>,
     matched: [Vec<bool>; 2],
 }
 
@@ -150,7 +150,7 @@ impl Joining {
             batch_rows: context.session_config().batch_size(),
             input: Some(coalesced(inputs[STREAMED].execute(0, context)?)),
             points: Points::sort([&held.value, &streamed][band.point.0].column(band.point.1))?,
-            stretches: Vec::new(),
+            key_ranges: Vec::new(),
             matched: [vec![false; held.value.num_rows()], Vec::new()],
             streamed,
             held,
@@ -162,7 +162,7 @@ impl Joining {
         loop {
             // One batch can make work for minutes, and a task is cancelled only when it yields.
             tokio::task::coop::consume_budget().await;
-            let made = if !self.stretches.is_empty() {
+            let made = if !self.key_ranges.is_empty() {
                 self.try_pairs()?
             } else if !self.matched[STREAMED].is_empty() {
                 self.unmatched(STREAMED)?
@@ -188,7 +188,7 @@ impl Joining {
             self.points = Points::sort(batch.column(column))?;
         }
         let bounded = [&self.held.value, &batch][1 - side];
-        self.stretches = self.points.stretches(self.band.bounds.map(|bound| bounded.column(bound)))?;
+        self.key_ranges = self.points.key_ranges(self.band.bounds.map(|bound| bounded.column(bound)))?;
         self.matched[STREAMED] = vec![false; batch.num_rows()];
         (self.input, self.streamed) = (Some(input), batch);
         Ok(())
@@ -197,12 +197,12 @@ impl Joining {
     fn try_pairs(&mut self) -> Result<RecordBatch> {
         let (mut rows, side) = ([Vec::new(), Vec::new()], self.band.point.0);
         while rows[side].len() < self.batch_rows
-            && let Some((row, stretch)) = self.stretches.pop()
+            && let Some((row, key_range)) = self.key_ranges.pop()
         {
-            let end = stretch.end.min(stretch.start + self.batch_rows - rows[side].len());
-            rows[side].extend_from_slice(&self.points.rows.values()[stretch.start..end]);
+            let end = key_range.end.min(key_range.start + self.batch_rows - rows[side].len());
+            rows[side].extend_from_slice(&self.points.rows.values()[key_range.start..end]);
             rows[1 - side].resize(rows[side].len(), row);
-            self.stretches.extend((end < stretch.end).then_some((row, end..stretch.end)));
+            self.key_ranges.extend((end < key_range.end).then_some((row, end..key_range.end)));
         }
         let rows = self.band.matching([&self.held.value, &self.streamed], rows)?;
         for (matched, rows) in self.matched.iter_mut().zip(&rows) {

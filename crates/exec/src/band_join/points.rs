@@ -20,15 +20,15 @@ impl Points {
     }
 
     /// Each row whose bounds have points between them, both included, and where those are.
-    pub fn stretches(&self, [lows, highs]: [&ArrayRef; 2]) -> Result<Vec<(u32, Range<usize>)>> {
+    pub fn key_ranges(&self, [lows, highs]: [&ArrayRef; 2]) -> Result<Vec<(u32, Range<usize>)>> {
         let compare = |bounds: &ArrayRef| make_comparator(&self.values, bounds, SortOptions::default());
         let (to_low, to_high) = (compare(lows)?, compare(highs)?);
-        let stretch = |row: usize| {
+        let key_range = |row: usize| {
             let start = first_not(0..self.rows.len(), |point| to_low(point, row).is_lt());
             (row as u32, start..first_not(start..self.rows.len(), |point| to_high(point, row).is_le()))
         };
         let bounded = (0..lows.len()).filter(|row| lows.is_valid(*row) && highs.is_valid(*row));
-        Ok(bounded.map(stretch).filter(|(_, stretch)| !stretch.is_empty()).collect())
+        Ok(bounded.map(key_range).filter(|(_, key_range)| !key_range.is_empty()).collect())
     }
 }
 

@@ -14,7 +14,7 @@ use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, Pla
 use futures::{TryStreamExt, stream};
 use holdfast_plan::template::{Exec, Expr};
 
-use super::probe::{Columns, Prober, Source, Spec};
+use super::probe::{Columns, Origin, Prober, Spec};
 use super::table::Table;
 use crate::batches::{Batches, coalesced, plain_properties};
 
@@ -30,23 +30,23 @@ impl ProbeExec {
     /// Does what `join` would, given the table of its input number `build`.
     pub fn new(join: &HashJoinExec, build: usize, table: Arc<Table>, probe_keys: Vec<usize>) -> Self {
         let table_side = [JoinSide::Left, JoinSide::Right][build];
-        let source = |column: &ColumnIndex| match column.side {
-            JoinSide::None => Source::Mark,
-            side if side == table_side => Source::Table(column.index),
-            _ => Source::Probe(column.index),
+        let origin = |column: &ColumnIndex| match column.side {
+            JoinSide::None => Origin::Mark,
+            side if side == table_side => Origin::Table(column.index),
+            _ => Origin::Probe(column.index),
         };
         let (_, all) = build_join_schema(&join.left().schema(), &join.right().schema(), &join.join_type);
-        let sources = match &join.projection {
-            Some(kept) => kept.iter().map(|column| source(&all[*column])).collect(),
-            None => all.iter().map(source).collect(),
+        let origins = match &join.projection {
+            Some(kept) => kept.iter().map(|column| origin(&all[*column])).collect(),
+            None => all.iter().map(origin).collect(),
         };
         let condition = join.filter().map(|filter| {
-            let sources = filter.column_indices().iter().map(source).collect();
-            (Arc::clone(filter.expression()), Columns { schema: Arc::clone(filter.schema()), sources })
+            let origins = filter.column_indices().iter().map(origin).collect();
+            (Arc::clone(filter.expression()), Columns { schema: Arc::clone(filter.schema()), origins })
         });
         let join_type = if build == 0 { join.join_type } else { join.join_type.swap() };
         let spec =
-            Arc::new(Spec { join_type, probe_keys, condition, output: Columns { schema: join.schema(), sources } });
+            Arc::new(Spec { join_type, probe_keys, condition, output: Columns { schema: join.schema(), origins } });
         Self { input: Arc::clone(join.children()[1 - build]), spec, table, properties: plain_properties(join.schema()) }
     }
 }

@@ -18,7 +18,7 @@ use super::table::{END, Link, Table};
 const BATCH_PAIRS: usize = 8192;
 
 #[derive(Clone, Copy, Debug)]
-pub enum Source {
+pub enum Origin {
     Table(usize),
     Probe(usize),
     /// Whether the row has a match.
@@ -29,7 +29,7 @@ pub enum Source {
 #[derive(Debug)]
 pub struct Columns {
     pub schema: SchemaRef,
-    pub sources: Vec<Source>,
+    pub origins: Vec<Origin>,
 }
 
 /// A join, as seen with the table on its left.
@@ -220,20 +220,20 @@ impl Prober {
                 && rows.values().iter().zip(0..).fold(true, |all, (row, n)| all & (*row == n))
         };
         let whole_batch = picked.probe.as_ref().filter(is_whole).is_some();
-        let column = |(index, source): (usize, &Source)| -> Result<ArrayRef> {
-            Ok(match (*source, picked, &self.batch) {
-                (Source::Table(column), Picked { table: Some(rows), .. }, _) => {
+        let column = |(index, origin): (usize, &Origin)| -> Result<ArrayRef> {
+            Ok(match (*origin, picked, &self.batch) {
+                (Origin::Table(column), Picked { table: Some(rows), .. }, _) => {
                     take(self.table.rows.value.column(column), rows, None)?
                 }
-                (Source::Probe(column), _, Some(batch)) if whole_batch => Arc::clone(batch.column(column)),
-                (Source::Probe(column), Picked { probe: Some(rows), .. }, Some(batch)) => {
+                (Origin::Probe(column), _, Some(batch)) if whole_batch => Arc::clone(batch.column(column)),
+                (Origin::Probe(column), Picked { probe: Some(rows), .. }, Some(batch)) => {
                     take(batch.column(column), rows, None)?
                 }
-                (Source::Mark, Picked { marks: Some(marks), .. }, _) => Arc::new(marks.clone()),
+                (Origin::Mark, Picked { marks: Some(marks), .. }, _) => Arc::new(marks.clone()),
                 _ => new_null_array(columns.schema.field(index).data_type(), picked.len()),
             })
         };
-        let arrays = columns.sources.iter().enumerate().map(column).collect::<Result<_>>()?;
+        let arrays = columns.origins.iter().enumerate().map(column).collect::<Result<_>>()?;
         let options = RecordBatchOptions::new().with_row_count(Some(picked.len()));
         Ok(RecordBatch::try_new_with_options(Arc::clone(&columns.schema), arrays, &options)?)
     }

@@ -14,9 +14,9 @@ use crate::broadcast::Charged;
 pub type Link = u32;
 pub const END: Link = 0;
 
-/// An array with a place for every possible code is used if it has at most this many for each row, or is small.
-const PLACES_PER_ROW: u64 = 10;
-const CACHED_PLACES: u64 = 1 << 17;
+/// An array with a slot for every possible code is used if it has at most this many for each row, or is small.
+const SLOTS_PER_ROW: u64 = 10;
+const CACHED_SLOTS: u64 = 1 << 17;
 
 /// Slots are looked at this many at a time, so that their cache misses overlap.
 const BLOCK: usize = 256;
@@ -35,7 +35,7 @@ pub struct Table {
 /// From a code to its first row.
 #[derive(Debug)]
 enum Index {
-    /// The last place is for all codes that are out of range.
+    /// The last slot is for all codes that are out of range.
     Direct(Vec<Link>),
     Hashed(Vec<(u64, Link)>),
 }
@@ -53,7 +53,7 @@ impl Table {
         }
         let keys: Vec<_> = keys.iter().map(|key| Arc::clone(rows.value.column(*key))).collect();
         let coder = Coder::for_table(&keys, nulls_match);
-        let direct = coder.range().filter(|range| *range <= (count as u64 * PLACES_PER_ROW).max(CACHED_PLACES));
+        let direct = coder.range().filter(|range| *range <= (count as u64 * SLOTS_PER_ROW).max(CACHED_SLOTS));
         let slots = (count * 5 / 3 + 2).next_power_of_two();
         let index_bytes = direct.map_or(slots * size_of::<(u64, Link)>(), |range| range as usize * size_of::<Link>());
         reservation.try_grow(index_bytes + count * (size_of::<Link>() + size_of::<u64>()))?;
@@ -91,7 +91,7 @@ impl Table {
     pub fn find(&self, keys: &[ArrayRef], rows: usize) -> Result<Vec<Link>> {
         let codes = self.coder.codes(keys, rows)?;
         Ok(match &self.index {
-            Index::Direct(places) => codes.iter().map(|code| places[(*code as usize).min(places.len() - 1)]).collect(),
+            Index::Direct(slots) => codes.iter().map(|code| slots[(*code as usize).min(slots.len() - 1)]).collect(),
             Index::Hashed(slots) => {
                 let mut links = Vec::with_capacity(rows);
                 for codes in codes.chunks(BLOCK) {
@@ -112,7 +112,7 @@ impl Index {
     /// Gives the row that was first before.
     fn insert(&mut self, code: u64, link: Link) -> Link {
         match self {
-            Self::Direct(places) => std::mem::replace(&mut places[code as usize], link),
+            Self::Direct(slots) => std::mem::replace(&mut slots[code as usize], link),
             Self::Hashed(slots) => {
                 let slot = slot_of(slots, code);
                 std::mem::replace(&mut slots[slot], (code, link)).1

@@ -29,18 +29,19 @@ impl Assembler {
         matching(input, filter.column, set, filter.nulls_match, filter.distinct)
     }
 
-    pub(crate) fn stretch(&self, scan: Exec, port: Port, column: usize, joins: &[LeftKey]) -> Result<Exec> {
-        let stretch = self.assignment.stretches.iter().find(|(own, _)| *own == port);
-        let (_, stretch) = stretch.ok_or_else(|| internal_datafusion_err!("a scan was given no stretch"))?;
-        if stretch.is_empty() {
+    pub(crate) fn key_range(&self, scan: Exec, port: Port, column: usize, joins: &[LeftKey]) -> Result<Exec> {
+        let key_range = self.assignment.key_ranges.iter().find(|(own, _)| *own == port);
+        let (_, key_range) = key_range.ok_or_else(|| internal_datafusion_err!("a scan was given no key range"))?;
+        if key_range.is_empty() {
             return Ok(Arc::new(EmptyExec::new(scan.schema())));
         }
-        let test = between(&scan, column, stretch).ok_or_else(|| internal_datafusion_err!("a stretch does not fit"))?;
+        let test =
+            between(&scan, column, key_range).ok_or_else(|| internal_datafusion_err!("a key range does not fit"))?;
         let mut rows = keep(scan, test)?;
-        // A frugal attempt joins by sorting, and so holds nothing.
+        // An attempt in spilling mode joins by sorting, and so holds nothing.
         for (held, key) in joins.iter().filter_map(|(join, key)| Some((self.held.get(join)?, *key))) {
             let set = KeySet::new(std::slice::from_ref(held.value.column(key)))?;
-            rows = matching(rows, column, Arc::new(set), false, stretch.end().abs_diff(*stretch.start()))?;
+            rows = matching(rows, column, Arc::new(set), false, key_range.end().abs_diff(*key_range.start()))?;
         }
         Ok(rows)
     }

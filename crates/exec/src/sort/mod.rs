@@ -1,6 +1,6 @@
 //! Sorts in memory by packed keys. DataFusion's operator, which can spill, takes over if memory runs short.
 
-pub mod digits;
+pub mod normalized_keys;
 mod order;
 
 use std::sync::Arc;
@@ -20,7 +20,7 @@ use holdfast_plan::template::Exec;
 use holdfast_shuffle::compact;
 
 use super::batches::Batches;
-use super::source;
+use super::leaf;
 use super::stand_in::{Run, over, with_inputs};
 
 /// One sort cannot be interrupted, and its offsets into strings have 32 bits.
@@ -31,12 +31,12 @@ pub fn stand_in(operator: &Exec) -> Option<Run> {
     let first_key = sort.expr().first().expr.data_type(&sort.schema()).ok()?;
     let run: Run =
         Arc::new(|operator, context| Ok(stream::once(sorted(Arc::clone(operator), context)).try_flatten().boxed()));
-    digits::is_supported(&first_key).then_some(run)
+    normalized_keys::is_supported(&first_key).then_some(run)
 }
 
 /// A top-k cannot spill, and its heap is slower than a sort once it is large.
-pub fn without_large_heap(operator: Exec, frugal: bool) -> Transformed<Exec> {
-    let most_rows = if frugal { 0 } else { 100_000 };
+pub fn without_large_heap(operator: Exec, spilling: bool) -> Transformed<Exec> {
+    let most_rows = if spilling { 0 } else { 100_000 };
     match (operator.downcast_ref::<SortExec>(), operator.fetch()) {
         (Some(top), Some(rows)) if rows > most_rows => {
             let sort = Arc::new(SortExec::new(top.expr().clone(), Arc::clone(top.input())));
@@ -46,8 +46,8 @@ pub fn without_large_heap(operator: Exec, frugal: bool) -> Transformed<Exec> {
     }
 }
 
-/// DataFusion's sort counts the strings that its batches share once, but once for each batch while it spills. So it would
-/// run out of memory just when it tries to free some, however early that is.
+/// DataFusion's sort counts the strings that its batches share once, but once for each batch while it spills. So it
+/// would run out of memory just when it tries to free some, however early that is.
 pub fn with_compact_input(operator: Exec) -> Result<Transformed<Exec>> {
     let Some(sort) = operator.downcast_ref::<SortExec>().filter(|sort| sort.fetch().is_none()) else {
         return Ok(Transformed::no(operator));
@@ -75,7 +75,7 @@ async fn sorted(operator: Exec, context: Arc<TaskContext>) -> Result<Batches> {
         let bytes = 2 * counter.count_batch(&batch) + order::BYTES_PER_ROW * batch.num_rows();
         batches.push(batch);
         if reservation.size() + bytes > MAX_BYTES || reservation.try_grow(bytes).is_err() {
-            let all = source::from_stream(sort.schema(), stream::iter(batches).map(Ok).chain(input).boxed())?;
+            let all = leaf::from_stream(sort.schema(), stream::iter(batches).map(Ok).chain(input).boxed())?;
             return Ok(with_inputs(operator, vec![compacted(all)])?.execute(0, context)?.boxed());
         }
     }

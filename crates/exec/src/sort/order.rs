@@ -9,14 +9,14 @@ use std::ops::Range;
 use datafusion::arrow::compute::{LexicographicalComparator, SortColumn};
 use datafusion::common::Result;
 
-use super::digits::{self, Digit};
+use super::normalized_keys::{self, Digit};
 
 /// What a round needs besides the rows themselves.
 pub const BYTES_PER_ROW: usize = 32;
 
 /// Rows with equal keys keep their order.
 pub fn of(keys: &[SortColumn], rows: usize) -> Result<Vec<u32>> {
-    let (digits, complete) = digits::of(keys);
+    let (digits, complete) = normalized_keys::of(keys);
     let mut digits = digits.into_iter().peekable();
     let mut order: Vec<u32> = (0..rows as u32).collect();
     let mut ties = Vec::from_iter((rows > 1).then_some(0..rows));

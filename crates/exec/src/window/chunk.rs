@@ -79,7 +79,7 @@ impl Chunk {
     }
 }
 
-/// The stretches of rows with equal keys.
+/// The runs of rows with equal keys.
 pub fn runs(keys: &[Expr], rows: &RecordBatch) -> Result<Vec<Range<usize>>> {
     if keys.is_empty() {
         return Ok(Vec::from_iter(Some(0..rows.num_rows())));

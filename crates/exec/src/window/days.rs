@@ -36,15 +36,15 @@ impl Days {
     /// The chunk must have whole partitions.
     pub fn ranges(&self, chunk: &Chunk) -> Result<Vec<Range<usize>>> {
         let dates = chunk.values(&self.key.expr)?;
-        let places = self.places(dates.as_primitive());
+        let positions = self.positions(dates.as_primitive());
         let mut ranges = Vec::with_capacity(chunk.own.len());
         for Piece { own, .. } in &chunk.pieces {
             let (mut start, mut end) = (own.start, own.start);
             for row in own.clone() {
-                while places[start] < places[row] - self.back {
+                while positions[start] < positions[row] - self.back {
                     start += 1;
                 }
-                while end < own.end && places[end] <= places[row] + self.ahead {
+                while end < own.end && positions[end] <= positions[row] + self.ahead {
                     end += 1;
                 }
                 ranges.push(start..end);
@@ -54,7 +54,7 @@ impl Days {
     }
 
     /// Numbers that rise within a partition, with NULL out of any date's reach.
-    fn places(&self, dates: &Date32Array) -> Vec<i64> {
+    fn positions(&self, dates: &Date32Array) -> Vec<i64> {
         let direction = if self.key.options.descending { -1 } else { 1 };
         let null = if self.key.options.nulls_first { i64::MIN / 2 } else { i64::MAX / 2 };
         dates.iter().map(|date| date.map_or(null, |date| direction * i64::from(date))).collect()

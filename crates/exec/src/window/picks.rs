@@ -96,24 +96,24 @@ fn extremes(
     let compare = make_comparator(values, values, SortOptions::default())?;
     let mut best = UInt64Array::builder(frames.len());
     // The rows that no later one equals or beats, so the best is the oldest.
-    let mut contenders = VecDeque::new();
+    let mut partial_top_n = VecDeque::new();
     for (_, frames) in chunk.pieces_with(frames) {
-        contenders.clear();
+        partial_top_n.clear();
         // It lies after all other rows, so it never leaves the frame.
-        contenders.extend(carried.take().filter(|row| values.is_valid(*row)));
+        partial_top_n.extend(carried.take().filter(|row| values.is_valid(*row)));
         let mut entered = frames[0].start;
         for frame in frames {
             for row in (entered..frame.end).filter(|row| values.is_valid(*row)) {
-                while contenders.back().is_some_and(|older| compare(*older, row) != better) {
-                    contenders.pop_back();
+                while partial_top_n.back().is_some_and(|older| compare(*older, row) != better) {
+                    partial_top_n.pop_back();
                 }
-                contenders.push_back(row);
+                partial_top_n.push_back(row);
             }
             entered = frame.end;
-            while contenders.front().is_some_and(|oldest| *oldest < frame.start) {
-                contenders.pop_front();
+            while partial_top_n.front().is_some_and(|oldest| *oldest < frame.start) {
+                partial_top_n.pop_front();
             }
-            best.append_option(contenders.front().map(|row| *row as u64));
+            best.append_option(partial_top_n.front().map(|row| *row as u64));
         }
     }
     Ok(best.finish())

@@ -1,4 +1,4 @@
-//! Functions of a row's place in its partition.
+//! Functions of a row's position in its partition.
 
 use std::iter::repeat_n;
 use std::ops::Range;

@@ -71,8 +71,8 @@ pub fn broadcast() -> Runner {
     runner
 }
 
-pub fn frugal() -> Runner {
-    let mut runner = Runner { frugality: 1, ..partitioned() };
+pub fn spilling() -> Runner {
+    let mut runner = Runner { spill_level: 1, ..partitioned() };
     runner.settings.filter_bytes = 0;
     runner
 }
@@ -91,7 +91,7 @@ pub fn every_runner() -> [(&'static str, Runner); 5] {
     [
         ("partitioned", partitioned()),
         ("broadcast", broadcast()),
-        ("frugal", frugal()),
+        ("spilling", spilling()),
         ("mixed", mixed()),
         ("single", single()),
     ]

@@ -1,10 +1,10 @@
 //! Queries spread over many tasks must answer as single-node DataFusion does.
 
-mod aligned;
+mod colocated;
 mod harness;
 mod queries;
+mod range_partitioned;
 mod repeatability;
-mod sent;
 mod shapes;
 mod traps;
 mod windows;

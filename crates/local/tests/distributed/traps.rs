@@ -6,7 +6,7 @@ use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use holdfast_local::Runner;
 use holdfast_protocol::ErrorCode;
 
-use crate::harness::{World, every_runner, frugal, partitioned, single};
+use crate::harness::{World, every_runner, partitioned, single, spilling};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_task_reads_only_its_own_splits_even_through_a_union() {
@@ -39,7 +39,7 @@ async fn a_nested_loop_that_spills_keeps_each_unmatched_row_once() {
     let wide = "(select id, repeat('x', 100) || id as text from facts)";
     for join in ["left", "right", "full"] {
         let sql = format!("select a.text, b.text from {wide} a {join} join {wide} b on a.id > b.id + 2990");
-        let runners = [("single", single()), ("frugal", frugal())];
+        let runners = [("single", single()), ("spilling", spilling())];
         world.check_with(runners.map(|(name, it)| (name, Runner { runtime: runtime.clone(), ..it })), &sql).await;
     }
 }

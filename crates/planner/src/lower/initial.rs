@@ -23,26 +23,27 @@ pub async fn plan(analyzed: &Analyzed) -> Result<Exec> {
         let session = holdfast_sql::session();
         SessionStateBuilder::new_from_existing(session.clone())
             .with_config(session.config().clone().with_target_partitions(1))
-            .with_physical_optimizer_rules(vec![Arc::new(ProjectionPushdown::new()), Arc::new(Seal)])
+            .with_physical_optimizer_rules(vec![Arc::new(ProjectionPushdown::new()), Arc::new(Conceal)])
             .build()
     });
-    let sealed = DefaultPhysicalPlanner::default().create_physical_plan(&analyzed.plan, &*STATE).await?;
-    let sealed = sealed.downcast_ref::<SealedExec>().ok_or_else(|| internal_datafusion_err!("the plan is unsealed"))?;
-    Ok(Arc::clone(&sealed.0))
+    let opaque = DefaultPhysicalPlanner::default().create_physical_plan(&analyzed.plan, &*STATE).await?;
+    let opaque =
+        opaque.downcast_ref::<OpaqueExec>().ok_or_else(|| internal_datafusion_err!("the plan is not concealed"))?;
+    Ok(Arc::clone(&opaque.0))
 }
 
 /// DataFusion's planner ends by checking that windows have their sorts, and so on. Those are added in each task, so
 /// the plan is hidden from the check inside a leaf.
 #[derive(Debug)]
-struct Seal;
+struct Conceal;
 
-impl PhysicalOptimizerRule for Seal {
+impl PhysicalOptimizerRule for Conceal {
     fn optimize(&self, plan: Exec, _: &ConfigOptions) -> Result<Exec> {
-        Ok(Arc::new(SealedExec(plan)))
+        Ok(Arc::new(OpaqueExec(plan)))
     }
 
     fn name(&self) -> &str {
-        "Seal"
+        "Conceal"
     }
 
     fn schema_check(&self) -> bool {
@@ -51,17 +52,17 @@ impl PhysicalOptimizerRule for Seal {
 }
 
 #[derive(Debug)]
-struct SealedExec(Exec);
+struct OpaqueExec(Exec);
 
-impl DisplayAs for SealedExec {
+impl DisplayAs for OpaqueExec {
     fn fmt_as(&self, _: DisplayFormatType, f: &mut fmt::Formatter) -> fmt::Result {
         f.write_str(self.name())
     }
 }
 
-impl ExecutionPlan for SealedExec {
+impl ExecutionPlan for OpaqueExec {
     fn name(&self) -> &str {
-        "SealedExec"
+        "OpaqueExec"
     }
 
     fn properties(&self) -> &Arc<PlanProperties> {
@@ -81,6 +82,6 @@ impl ExecutionPlan for SealedExec {
     }
 
     fn execute(&self, _: usize, _: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        internal_err!("a sealed plan is only for lowering")
+        internal_err!("an opaque plan is only for lowering")
     }
 }

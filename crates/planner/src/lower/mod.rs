@@ -31,7 +31,7 @@ pub async fn lower(analyzed: &Analyzed) -> Result<(Graph, SchemaRef)> {
     let plan = initial::plan(analyzed).await?;
     let explain = !matches!(analyzed.mode, Mode::Run);
     let mut lowering = Lowering { explain, ..Lowering::default() };
-    let root = lowering.lower(&plan, Place::Result)?;
+    let root = lowering.lower(&plan, Position::Result)?;
     let schema = result_schema(&plan.schema(), analyzed.plan.schema().as_arrow());
     Ok((Graph { nodes: lowering.nodes, root, result_schema: EncodedSchema::encode(&schema)?, explain }, schema))
 }
@@ -43,7 +43,7 @@ fn result_schema(physical: &Schema, logical: &Schema) -> SchemaRef {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Place {
+enum Position {
     /// Only row-wise operators are above, so the order of the rows is the order of the result.
     Result,
     Inner,
@@ -113,31 +113,31 @@ struct Lowering {
 }
 
 impl Lowering {
-    fn lower(&mut self, operator: &Exec, place: Place) -> Result<NodeIndex> {
+    fn lower(&mut self, operator: &Exec, position: Position) -> Result<NodeIndex> {
         if self.depth == MAX_DEPTH {
             return not_impl_err!("the query nests more than {MAX_DEPTH} operators");
         }
         self.depth += 1;
         let node = match operator.downcast_ref::<ScalarSubqueryExec>() {
-            Some(scope) => self.scope(scope, place),
-            None => self.operator(operator, place),
+            Some(scope) => self.scope(scope, position),
+            None => self.operator(operator, position),
         };
         self.depth -= 1;
         node
     }
 
-    fn lower_inputs(&mut self, operator: &Exec, place: Place) -> Result<Vec<NodeIndex>> {
-        operator.children().into_iter().map(|input| self.lower(input, place)).collect()
+    fn lower_inputs(&mut self, operator: &Exec, position: Position) -> Result<Vec<NodeIndex>> {
+        operator.children().into_iter().map(|input| self.lower(input, position)).collect()
     }
 
     /// DataFusion's operator shares values in memory. We hang each subquery on the operators that use it instead.
-    fn scope(&mut self, scope: &ScalarSubqueryExec, place: Place) -> Result<NodeIndex> {
+    fn scope(&mut self, scope: &ScalarSubqueryExec, position: Position) -> Result<NodeIndex> {
         let mut scalars = HashMap::new();
         for link in scope.subqueries() {
-            scalars.insert(link.index.as_usize(), self.lower(&link.plan, Place::Inner)?);
+            scalars.insert(link.index.as_usize(), self.lower(&link.plan, Position::Inner)?);
         }
         let outer = std::mem::replace(&mut self.scalars, scalars);
-        let node = self.lower(scope.input(), place);
+        let node = self.lower(scope.input(), position);
         self.scalars = outer;
         node
     }

@@ -25,13 +25,13 @@ use holdfast_plan::split::Split;
 use holdfast_plan::template::{EncodedSchema, Exec};
 
 use super::columns::{column_index, columns_of};
-use super::{Draft, Lowering, Place, join, repeatable, top_rows};
+use super::{Draft, Lowering, Position, join, repeatable, top_rows};
 
 impl Lowering {
-    pub(super) fn operator(&mut self, operator: &Exec, place: Place) -> Result<NodeIndex> {
+    pub(super) fn operator(&mut self, operator: &Exec, position: Position) -> Result<NodeIndex> {
         if let Some(local) = operator.downcast_ref::<LocalLimitExec>() {
             // It comes only under a global limit, which is given one of our own.
-            return self.lower(local.input(), place);
+            return self.lower(local.input(), position);
         }
         if let Some(recursive) = operator.downcast_ref::<RecursiveQueryExec>() {
             return self.recursive(operator, recursive);
@@ -39,15 +39,15 @@ impl Lowering {
         let keeps_order = operator.is::<ProjectionExec>() || operator.is::<FilterExec>();
         self.tops.extend(top_rows::under(operator));
         let top = self.tops.pop_if(|(window, _)| Arc::ptr_eq(window, operator));
-        let mut inputs = self.lower_inputs(operator, if keeps_order { place } else { Place::Inner })?;
+        let mut inputs = self.lower_inputs(operator, if keeps_order { position } else { Position::Inner })?;
         if let Some((_, top)) = top {
             let input = operator.children()[0];
             let copied: Vec<_> =
                 (0..input.schema().fields().len()).map(|at| top.keys.contains(&at).then_some(at)).collect();
-            inputs = vec![self.add(input, Draft::new(Kind::Contenders(top), inputs).copying(copied))?];
+            inputs = vec![self.add(input, Draft::new(Kind::PartialTopN(top), inputs).copying(copied))?];
         }
         if let Some(sort) = operator.downcast_ref::<SortExec>() {
-            self.sort(operator, sort, inputs, place)
+            self.sort(operator, sort, inputs, position)
         } else if let Some(limit) = operator.downcast_ref::<GlobalLimitExec>() {
             self.limit(operator, limit, inputs)
         } else if let Some(table) = operator.downcast_ref::<WorkTableExec>() {
@@ -67,7 +67,13 @@ impl Lowering {
         self.add(operator, in_one_task(operator, inputs)?.order_dependent(true).labelled("limit"))
     }
 
-    fn sort(&mut self, operator: &Exec, sort: &SortExec, inputs: Vec<NodeIndex>, place: Place) -> Result<NodeIndex> {
+    fn sort(
+        &mut self,
+        operator: &Exec,
+        sort: &SortExec,
+        inputs: Vec<NodeIndex>,
+        position: Position,
+    ) -> Result<NodeIndex> {
         match sort.fetch() {
             Some(rows) => {
                 let shrink = Shrink::First(rows as u64);
@@ -75,7 +81,7 @@ impl Lowering {
                 let local = self.add(operator, local.labelled("top"))?;
                 self.add(operator, in_one_task(operator, vec![local])?.order_dependent(true).labelled("top"))
             }
-            None if place == Place::Result => self.order(sort, inputs),
+            None if position == Position::Result => self.order(sort, inputs),
             None => self.add(operator, in_one_task(operator, inputs)?.labelled("sort")),
         }
     }
@@ -116,7 +122,7 @@ impl Lowering {
     fn recursive(&mut self, operator: &Exec, recursive: &RecursiveQueryExec) -> Result<NodeIndex> {
         let name = recursive.name().to_owned();
         self.work_tables.push((name.clone(), operator.schema()));
-        let inputs = self.lower_inputs(operator, Place::Inner)?;
+        let inputs = self.lower_inputs(operator, Position::Inner)?;
         self.work_tables.pop();
         let distinct = recursive.is_distinct();
         let draft = Draft::new(Kind::Recursive { name, distinct }, inputs);

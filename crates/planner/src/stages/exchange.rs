@@ -8,15 +8,15 @@ use holdfast_plan::template::EncodedSchema;
 use holdfast_protocol::{Repeatability, Sink, Stage, StageId, StageSizes, codec};
 use itertools::Itertools;
 
-use super::fragment::{Fragment, HashKeys, Source, Spread};
-use super::progress::{Kept, Layout};
+use super::fragment::{Fragment, HashKeys, Partitioning, PortKind};
+use super::progress::{Layout, Materialized};
 use super::{Decided, Waiting, Walk};
 use crate::explain::Account;
 
 impl Walk<'_> {
     /// All of the node's rows in one task.
     pub(super) fn gather(&mut self, index: NodeIndex) -> Decided<Fragment> {
-        if self.survey.is_shared(index) || self.progress.kept_for(index, &[]).is_some() {
+        if self.analysis.is_shared(index) || self.progress.materialized_for(index, &[]).is_some() {
             let stage = self.keep(index, &[])?;
             return Ok(self.read_whole(stage));
         }
@@ -24,26 +24,26 @@ impl Walk<'_> {
         if fragment.is_single() {
             return Ok(fragment);
         }
-        if let (Some(enough), Spread::Splits(..)) = (self.enough_rows(index), &fragment.spread) {
+        if let (Some(enough), Partitioning::Splits(..)) = (self.enough_rows(index), &fragment.partitioning) {
             return self.gather_in_waves(index, fragment, enough);
         }
         let stage = self.cut(index, fragment, &[], 1);
         Ok(self.read_whole(stage))
     }
 
-    /// A stage that makes the node's rows. If it has to be defined, it is partitioned by `wish`.
-    pub(super) fn keep(&mut self, index: NodeIndex, wish: &[usize]) -> Decided<StageId> {
-        if let Some(kept) = self.progress.kept_for(index, wish) {
-            return Ok(kept.stage);
+    /// A stage that makes the node's rows. If it has to be defined, it is partitioned by `preferred_keys`.
+    pub(super) fn keep(&mut self, index: NodeIndex, preferred_keys: &[usize]) -> Decided<StageId> {
+        if let Some(materialized) = self.progress.materialized_for(index, preferred_keys) {
+            return Ok(materialized.stage);
         }
         let fragment = self.compute(index)?;
-        let keys = match &fragment.spread {
+        let keys = match &fragment.partitioning {
             // It may be in an order that a second reader counts on.
-            Spread::Single if self.survey.is_shared(index) => Vec::new(),
-            Spread::Hashed { keys, .. } if wish.is_empty() && self.survey.is_shared(index) => {
+            Partitioning::Single if self.analysis.is_shared(index) => Vec::new(),
+            Partitioning::Hashed { keys, .. } if preferred_keys.is_empty() && self.analysis.is_shared(index) => {
                 keys.columns().unwrap_or_default()
             }
-            _ => wish.to_vec(),
+            _ => preferred_keys.to_vec(),
         };
         let partitions = if keys.is_empty() { 1 } else { self.sizing.partitions(self.guess_bytes(index, &fragment)) };
         Ok(self.cut(index, fragment, &keys, partitions))
@@ -66,9 +66,9 @@ impl Walk<'_> {
         read.map_or_else(|| self.bytes(index, fragment.rows), |sizes| sizes.bytes)
     }
 
-    pub(super) fn stage_at(&self, port: Port) -> &Kept {
+    pub(super) fn stage_at(&self, port: Port) -> &Materialized {
         match self.ports[port] {
-            Source::Read(stage) => self.progress.get(stage),
+            PortKind::Read(stage) => self.progress.get(stage),
             other => unreachable!("port {port} is {other:?}"),
         }
     }
@@ -76,27 +76,31 @@ impl Walk<'_> {
     /// A stage's rows, spread as its size deserves.
     pub(super) fn read(&mut self, stage: StageId) -> Decided<Fragment> {
         let bytes = self.sizes(stage)?.bytes;
-        let kept = self.progress.get(stage);
-        Ok(match &kept.layout {
+        let materialized = self.progress.get(stage);
+        Ok(match &materialized.layout {
             _ if self.sizing.is_small(bytes) => self.read_whole(stage),
-            Layout::Hashed(keys) if self.sizing.enough_partitions(kept.partitions, bytes) => {
+            Layout::Hashed(keys) if self.sizing.enough_partitions(materialized.partitions, bytes) => {
                 let keys = HashKeys::new(keys);
-                self.read_spread(stage, |port| Spread::Hashed { reads: vec![port], keys })
+                self.read_partitioned(stage, |port| Partitioning::Hashed { reads: vec![port], keys })
             }
-            _ => self.read_spread(stage, Spread::Producers),
+            _ => self.read_partitioned(stage, Partitioning::Producers),
         })
     }
 
-    pub(super) fn read_spread(&mut self, stage: StageId, spread: impl FnOnce(Port) -> Spread) -> Fragment {
+    pub(super) fn read_partitioned(
+        &mut self,
+        stage: StageId,
+        partitioning: impl FnOnce(Port) -> Partitioning,
+    ) -> Fragment {
         let mut fragment = self.read_whole(stage);
         let port = fragment.whole.remove(0);
-        Fragment { spread: spread(port), ..fragment }
+        Fragment { partitioning: partitioning(port), ..fragment }
     }
 
     pub(super) fn read_whole(&mut self, stage: StageId) -> Fragment {
-        let Kept { node, guessed_rows, ref sizes, .. } = *self.progress.get(stage);
+        let Materialized { node, guessed_rows, ref sizes, .. } = *self.progress.get(stage);
         let rows = sizes.as_ref().map_or(guessed_rows, |sizes| sizes.rows as f64);
-        let port = self.port(Source::Read(stage));
+        let port = self.port(PortKind::Read(stage));
         let read = Action::Read { port, schema: self.graph.nodes[node].schema.clone() };
         Fragment::single(Operator::new(node, read, Vec::new()), vec![port], rows)
     }
@@ -109,12 +113,12 @@ impl Walk<'_> {
     }
 
     pub(super) fn cut_as(&mut self, index: NodeIndex, fragment: Fragment, how: (Routing, Layout, u32)) -> StageId {
-        let partial = matches!(self.graph.nodes[index].kind, Kind::Partial(..) | Kind::Contenders(_));
+        let partial = matches!(self.graph.nodes[index].kind, Kind::Partial(..) | Kind::PartialTopN(_));
         let at_best = if partial { Repeatability::Equivalent } else { Repeatability::Exact };
-        self.define_kept(index, fragment, how, at_best)
+        self.materialize(index, fragment, how, at_best)
     }
 
-    pub(super) fn define_kept(
+    pub(super) fn materialize(
         &mut self,
         node: NodeIndex,
         fragment: Fragment,
@@ -124,7 +128,15 @@ impl Walk<'_> {
         let (schema, guessed_rows) = (self.graph.nodes[node].schema.clone(), fragment.rows);
         let stage = self.define(fragment, schema, routing, Sink::Shuffle { partitions }, at_best);
         let tasks = stage.tasks.len() as u32;
-        self.progress.kept.push(Kept { stage: stage.id, node, layout, tasks, partitions, guessed_rows, sizes: None });
+        self.progress.materialized.push(Materialized {
+            stage: stage.id,
+            node,
+            layout,
+            tasks,
+            partitions,
+            guessed_rows,
+            sizes: None,
+        });
         stage.id
     }
 
@@ -141,13 +153,13 @@ impl Walk<'_> {
         let mut labels = Vec::new();
         body.for_each(&mut |operator| match &operator.action {
             Action::Read { port, .. } => ports.push(*port),
-            Action::Filter(_) | Action::NotNull(_) | Action::Stretch { .. } => {}
+            Action::Filter(_) | Action::NotNull(_) | Action::KeyRange { .. } => {}
             Action::Sample { .. } => labels.push("sample"),
             Action::Bounds { .. } => labels.push("choose ranges"),
             Action::Text(_) => labels.push("explain"),
             _ => labels.push(self.graph.nodes[operator.node].label.as_str()),
         });
-        labels.extend(matches!(fragment.spread, Spread::Skewed { .. }).then_some("hot keys divided"));
+        labels.extend(matches!(fragment.partitioning, Partitioning::Skewed { .. }).then_some("hot keys divided"));
         let label = labels.into_iter().filter(|label| !label.is_empty()).unique().join(", ");
         body.inputs = ports;
         let stage = Arc::new(Stage {
@@ -155,7 +167,7 @@ impl Walk<'_> {
             label: if label.is_empty() { "exchange".to_owned() } else { label },
             body: codec::encode(&body),
             inputs: body.inputs.iter().map(|port| self.stage_at(*port).stage).collect(),
-            tasks: self.tasks(&fragment.spread, &fragment.whole, &body.inputs),
+            tasks: self.tasks(&fragment.partitioning, &fragment.whole, &body.inputs),
             repeatability: if fragment.volatile { Repeatability::Volatile } else { at_best },
             sink,
         });

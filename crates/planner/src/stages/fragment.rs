@@ -6,10 +6,10 @@ use holdfast_plan::body::{Action, Operator, Port};
 use holdfast_plan::graph::{Node, NodeIndex, Origin};
 use holdfast_protocol::StageId;
 
-use super::stretches::Hand;
+use super::key_ranges::RangeTask;
 
 #[derive(Clone, Copy, Debug)]
-pub enum Source {
+pub enum PortKind {
     Scan(NodeIndex),
     Read(StageId),
     Union,
@@ -18,7 +18,7 @@ pub enum Source {
 #[derive(Debug)]
 pub struct Fragment {
     pub root: Operator,
-    pub spread: Spread,
+    pub partitioning: Partitioning,
     /// The scans and reads of which every task gets all.
     pub whole: Vec<Port>,
     pub volatile: bool,
@@ -28,15 +28,15 @@ pub struct Fragment {
 
 /// How a fragment's work is divided among tasks.
 #[derive(Debug)]
-pub enum Spread {
+pub enum Partitioning {
     Single,
     /// Each task gets some of these splits of a scan.
     Splits(Port, Range<usize>),
-    /// Each task gets one stretch of a key from each of the scans, and what is in that stretch from each of `sent`.
-    Stretches {
+    /// Each task gets one key range from each of the scans, and what is in that key range from each of `range_inputs`.
+    KeyRanges {
         scans: Vec<Port>,
-        sent: Vec<Port>,
-        hands: Vec<Hand>,
+        range_inputs: Vec<Port>,
+        range_tasks: Vec<RangeTask>,
     },
     /// Each task gets all that some of a stage's tasks made.
     Producers(Port),
@@ -45,7 +45,7 @@ pub enum Spread {
         reads: Vec<Port>,
         keys: HashKeys,
     },
-    /// As `Hashed`, but a range in which `divided` has too many rows is dealt to several tasks by producer, and each
+    /// As `Hashed`, but a range in which `divided` has too many rows is assigned to several tasks by producer, and each
     /// of them gets all of that range from `repeated`.
     Skewed {
         divided: Port,
@@ -53,8 +53,8 @@ pub enum Spread {
     },
     /// Each task gets one range of the sort keys, and the tasks are in their order.
     Ranges(Port),
-    /// Each task runs one input of a union, which has a spread and whole ports of its own.
-    Branches(Port, Vec<(Spread, Vec<Port>)>),
+    /// Each task runs one input of a union, which has a partitioning and whole ports of its own.
+    Branches(Port, Vec<(Partitioning, Vec<Port>)>),
 }
 
 /// For each value that went into the hash, the columns that still hold it.
@@ -95,7 +95,7 @@ impl HashKeys {
     }
 }
 
-impl Spread {
+impl Partitioning {
     pub fn through(self, node: &Node, input: usize) -> Self {
         match self {
             Self::Hashed { reads, keys } => Self::Hashed { reads, keys: keys.through(node, input) },
@@ -106,10 +106,10 @@ impl Spread {
 
 impl Fragment {
     pub fn single(root: Operator, whole: Vec<Port>, rows: f64) -> Self {
-        Self { root, spread: Spread::Single, whole, volatile: false, rows }
+        Self { root, partitioning: Partitioning::Single, whole, volatile: false, rows }
     }
 
-    /// An operator over several fragments, as one task. A caller that knows better sets the spread.
+    /// An operator over several fragments, as one task. A caller that knows better sets the partitioning.
     pub fn combine(node: NodeIndex, action: Action, inputs: Vec<Self>) -> Self {
         let mut combined = Self::single(Operator::new(node, action, Vec::new()), Vec::new(), 1.0);
         for input in inputs {
@@ -124,20 +124,20 @@ impl Fragment {
     /// Puts a node with one input on top.
     pub fn apply(self, index: NodeIndex, node: &Node) -> Self {
         let root = Operator::new(index, Action::of(&node.kind), vec![self.root]);
-        Self { root, spread: self.spread.through(node, 0), ..self }
+        Self { root, partitioning: self.partitioning.through(node, 0), ..self }
     }
 
     pub fn is_single(&self) -> bool {
-        matches!(self.spread, Spread::Single)
+        matches!(self.partitioning, Partitioning::Single)
     }
 
     pub fn is_ordered(&self) -> bool {
-        matches!(self.spread, Spread::Ranges(_))
+        matches!(self.partitioning, Partitioning::Ranges(_))
     }
 
     pub fn hash_keys(&self) -> Option<&HashKeys> {
-        match &self.spread {
-            Spread::Hashed { keys, .. } => Some(keys),
+        match &self.partitioning {
+            Partitioning::Hashed { keys, .. } => Some(keys),
             _ => None,
         }
     }

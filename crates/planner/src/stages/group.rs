@@ -3,7 +3,7 @@
 use holdfast_plan::body::Action;
 use holdfast_plan::graph::{Kind, NodeIndex, Shrink};
 
-use super::fragment::{Fragment, Spread};
+use super::fragment::{Fragment, Partitioning};
 use super::{Decided, Walk};
 
 /// Some of a grouping's keys, by which a coarser grouping above wants the rows. One shuffle by them serves both.
@@ -17,10 +17,10 @@ impl Walk<'_> {
     /// The input of the node, with the rows that are equal in `keys` in one task.
     pub(super) fn group(&mut self, index: NodeIndex, keys: &[usize]) -> Decided<Fragment> {
         let (input, narrowed) = (self.graph.nodes[index].inputs[0], self.narrowed.remove(&index));
-        if let Some(fragment) = self.group_in_place(input, keys)? {
+        if let Some(fragment) = self.colocated_group(input, keys)? {
             return Ok(fragment);
         }
-        match narrowed.filter(|_| !self.progress.all_for(input).any(|kept| kept.is_hashed_by(keys))) {
+        match narrowed.filter(|_| !self.progress.all_for(input).any(|materialized| materialized.is_hashed_by(keys))) {
             Some(narrowed) => self.shuffle_narrowly(input, keys, &narrowed),
             None => self.shuffle(input, keys, keys),
         }
@@ -45,12 +45,12 @@ impl Walk<'_> {
 
     fn shuffle_narrowly(&mut self, index: NodeIndex, keys: &[usize], narrowed: &Narrowed) -> Decided<Fragment> {
         let fragment = self.shuffle(index, keys, &narrowed.keys)?;
-        match (&fragment.root.action, &fragment.spread) {
-            (&Action::Read { port, .. }, Spread::Hashed { .. })
+        match (&fragment.root.action, &fragment.partitioning) {
+            (&Action::Read { port, .. }, Partitioning::Hashed { .. })
                 if !narrowed.is_skewed_anyway && self.is_lopsided(port) =>
             {
                 let (stage, partitions) = (self.stage_at(port).stage, self.stage_at(port).partitions);
-                let all = self.read_spread(stage, Spread::Producers);
+                let all = self.read_partitioned(stage, Partitioning::Producers);
                 let again = self.cut(index, all, keys, partitions);
                 self.read(again)
             }
@@ -62,10 +62,10 @@ impl Walk<'_> {
     fn narrow(&mut self, index: NodeIndex, keys: &[usize], is_skewed_anyway: bool) {
         let node = &self.graph.nodes[index];
         let beneath = keys.iter().map(|key| Some(node.origins[*key].first()?.column)).collect::<Option<Vec<_>>>();
-        let Some(beneath) = beneath.filter(|_| !self.survey.is_shared(index)) else { return };
+        let Some(beneath) = beneath.filter(|_| !self.analysis.is_shared(index)) else { return };
         match &node.kind {
             Kind::RowWise(_) => self.narrow(node.inputs[0], &beneath, is_skewed_anyway),
-            Kind::Partial(..) | Kind::Contenders(_) => self.narrow(node.inputs[0], &beneath, false),
+            Kind::Partial(..) | Kind::PartialTopN(_) => self.narrow(node.inputs[0], &beneath, false),
             Kind::Grouped { keys: own, .. } if own.len() > beneath.len() => {
                 let values = keys.iter().filter_map(|key| self.most_values(index, *key)).max();
                 if values.is_some_and(|values| self.sizing.spreads_well(values)) {

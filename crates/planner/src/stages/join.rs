@@ -1,15 +1,15 @@
 //! Chooses how the two sides of a join meet, from their real sizes.
 //!
 //! The left side, which is expected to be the smaller, always runs first. If it is small enough it is broadcast, and
-//! the right side is joined where it is made, without ever being shuffled. So it is if the left can be `sent` to it.
-//! Otherwise both are partitioned.
+//! the right side is joined where it is made, without ever being shuffled. So it is if the left can be
+//! range-partitioned to match it. Otherwise both are partitioned.
 
-use holdfast_plan::body::{Action, Meeting};
+use holdfast_plan::body::{Action, JoinDistribution};
 use holdfast_plan::graph::{Join, NodeIndex};
 use holdfast_protocol::StageId;
 
 use super::exchange::Size;
-use super::fragment::{Fragment, HashKeys, Spread};
+use super::fragment::{Fragment, HashKeys, Partitioning};
 use super::{Decided, Walk};
 
 pub(super) const LEFT: usize = 0;
@@ -17,7 +17,7 @@ pub(super) const RIGHT: usize = 1;
 
 impl<'a> Walk<'a> {
     pub(super) fn join(&mut self, index: NodeIndex, join: &'a Join) -> Decided<Fragment> {
-        if let Some(fragment) = self.join_in_place(index, join)? {
+        if let Some(fragment) = self.colocated_join(index, join)? {
             return Ok(fragment);
         }
         let inputs = &self.graph.nodes[index].inputs;
@@ -33,11 +33,13 @@ impl<'a> Walk<'a> {
         if join.keys.is_empty() {
             return self.join_without_keys(index, join, left, right);
         }
-        if let Some(kept) = self.progress.kept_for(inputs[RIGHT], &join.keys_of(RIGHT)).map(|kept| kept.stage) {
-            let other = self.sizes(kept)?;
+        if let Some(materialized) =
+            self.progress.materialized_for(inputs[RIGHT], &join.keys_of(RIGHT)).map(|materialized| materialized.stage)
+        {
+            let other = self.sizes(materialized)?;
             if join.sides[RIGHT].replicable && self.sizing.broadcasts(other, size) {
                 let left = self.read(left)?;
-                return Ok(self.broadcast(index, join, RIGHT, kept, left));
+                return Ok(self.broadcast(index, join, RIGHT, materialized, left));
             }
         }
         self.partition_both(index, join, left, right)
@@ -53,14 +55,14 @@ impl<'a> Walk<'a> {
     /// and would make a broadcast slow.
     fn keep_left(&mut self, index: NodeIndex, join: &'a Join) -> Decided<StageId> {
         let (input, keys) = (self.graph.nodes[index].inputs[LEFT], join.keys_of(LEFT));
-        let is_settled = self.survey.is_shared(input) || self.progress.kept_for(input, &keys).is_some();
+        let is_settled = self.analysis.is_shared(input) || self.progress.materialized_for(input, &keys).is_some();
         if is_settled || keys.is_empty() || !join.sides[LEFT].replicable {
             return self.keep(input, &keys);
         }
         let fragment = self.compute(input)?;
         let bytes = self.guess_bytes(input, &fragment);
-        Ok(match self.stretches_of_right(index, join, bytes) {
-            Some((key, hands)) => self.cut_by_stretches(input, fragment, key, &hands),
+        Ok(match self.key_ranges_of_right(index, join, bytes) {
+            Some((key, range_tasks)) => self.cut_by_key_ranges(input, fragment, key, &range_tasks),
             None if self.sizing.is_better_whole(bytes) => self.cut(input, fragment, &[], 1),
             None => self.cut(input, fragment, &keys, self.sizing.partitions(bytes)),
         })
@@ -79,12 +81,13 @@ impl<'a> Walk<'a> {
         stage: StageId,
         mut probe: Fragment,
     ) -> Fragment {
-        let spread = std::mem::replace(&mut probe.spread, Spread::Single).through(&self.graph.nodes[index], 1 - build);
+        let partitioning = std::mem::replace(&mut probe.partitioning, Partitioning::Single)
+            .through(&self.graph.nodes[index], 1 - build);
         let table = self.read_whole(stage);
         let rows = if join.keys.is_empty() { table.rows * probe.rows } else { table.rows.max(probe.rows) };
-        let action = Action::Join { template: join.template.clone(), build, meeting: Meeting::Broadcast };
+        let action = Action::Join { template: join.template.clone(), build, distribution: JoinDistribution::Broadcast };
         let inputs = if build == LEFT { vec![table, probe] } else { vec![probe, table] };
-        Fragment { spread, rows, ..Fragment::combine(index, action, inputs) }
+        Fragment { partitioning, rows, ..Fragment::combine(index, action, inputs) }
     }
 
     /// Any row may match any other, so one side goes to every task however large it is, or one task does it all.
@@ -96,8 +99,8 @@ impl<'a> Walk<'a> {
         right: Fragment,
     ) -> Decided<Fragment> {
         let input = self.graph.nodes[index].inputs[RIGHT];
-        let right = match self.progress.kept_for(input, &[]) {
-            Some(kept) => kept.stage,
+        let right = match self.progress.materialized_for(input, &[]) {
+            Some(materialized) => materialized.stage,
             None => self.cut(input, right, &[], 1),
         };
         let (stages, sizes) = ([left, right], [self.sizes(left)?, self.sizes(right)?]);
@@ -118,19 +121,22 @@ impl<'a> Walk<'a> {
         let side_bytes = [LEFT, RIGHT].map(|side| self.guess_bytes(node.inputs[side], &sides[side]));
         let build = if side_bytes[LEFT] <= side_bytes[RIGHT] { LEFT } else { RIGHT };
         let skewed = self.skewed(join, &sides);
-        let spreads =
-            [LEFT, RIGHT].map(|side| std::mem::replace(&mut sides[side].spread, Spread::Single).through(node, side));
-        let [Spread::Hashed { reads, keys }, Spread::Hashed { reads: more_reads, keys: more_keys }] = spreads else {
+        let spreads = [LEFT, RIGHT]
+            .map(|side| std::mem::replace(&mut sides[side].partitioning, Partitioning::Single).through(node, side));
+        let [Partitioning::Hashed { reads, keys }, Partitioning::Hashed { reads: more_reads, keys: more_keys }] =
+            spreads
+        else {
             unreachable!("both sides were just partitioned");
         };
-        let spread =
-            skewed.unwrap_or(Spread::Hashed { reads: [reads, more_reads].concat(), keys: keys.merge(more_keys) });
-        let action = Action::Join { template: join.template.clone(), build, meeting: Meeting::Partitioned };
-        Ok(Fragment { spread, ..Fragment::combine(index, action, sides.into()) })
+        let partitioning =
+            skewed.unwrap_or(Partitioning::Hashed { reads: [reads, more_reads].concat(), keys: keys.merge(more_keys) });
+        let action =
+            Action::Join { template: join.template.clone(), build, distribution: JoinDistribution::Partitioned };
+        Ok(Fragment { partitioning, ..Fragment::combine(index, action, sides.into()) })
     }
 
     /// A hot partition can be divided if its rows come straight from a stage, and the other side's may be repeated.
-    fn skewed(&self, join: &Join, sides: &[Fragment; 2]) -> Option<Spread> {
+    fn skewed(&self, join: &Join, sides: &[Fragment; 2]) -> Option<Partitioning> {
         let (&Action::Read { port: left, .. }, &Action::Read { port: right, .. }) =
             (&sides[LEFT].root.action, &sides[RIGHT].root.action)
         else {
@@ -140,24 +146,27 @@ impl<'a> Walk<'a> {
         let (divided, repeated, _) = choices
             .into_iter()
             .find(|(divided, repeated, other)| other.replicable && self.has_hot_range(*divided, *repeated))?;
-        Some(Spread::Skewed { divided, repeated })
+        Some(Partitioning::Skewed { divided, repeated })
     }
 
     /// One side, hashed by exactly `keys`, finely enough for a join of `bytes` in all.
     fn partition(&mut self, index: NodeIndex, side: Fragment, keys: &[usize], bytes: u64) -> Decided<Fragment> {
         let fine = |partitions| self.sizing.enough_partitions(partitions, bytes);
-        if let Spread::Hashed { reads, keys: own } = &side.spread
+        if let Partitioning::Hashed { reads, keys: own } = &side.partitioning
             && own.are(keys)
             && reads.iter().all(|port| fine(self.stage_at(*port).partitions))
         {
             return Ok(side);
         }
-        let kept = self.progress.all_for(index).find(|kept| kept.is_hashed_by(keys) && fine(kept.partitions));
-        let stage = match kept {
-            Some(kept) => kept.stage,
+        let materialized = self
+            .progress
+            .all_for(index)
+            .find(|materialized| materialized.is_hashed_by(keys) && fine(materialized.partitions));
+        let stage = match materialized {
+            Some(materialized) => materialized.stage,
             None => self.cut(index, side, keys, self.sizing.partitions(bytes)),
         };
         self.sizes(stage)?;
-        Ok(self.read_spread(stage, |port| Spread::Hashed { reads: vec![port], keys: HashKeys::new(keys) }))
+        Ok(self.read_partitioned(stage, |port| Partitioning::Hashed { reads: vec![port], keys: HashKeys::new(keys) }))
     }
 }

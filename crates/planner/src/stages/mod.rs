@@ -1,4 +1,4 @@
-//! Cuts the graph into stages, a step at a time.
+//! Cuts the graph into stages, a step at a time, from real sizes: adaptive query execution.
 //!
 //! Each step walks down from the root and stops at nodes whose rows a stage already makes. On the way up it grows
 //! *fragments*: operators that can run in the same tasks. Where rows must move, the fragment becomes a stage. Where a
@@ -7,19 +7,19 @@
 //! A step remembers only the stages that it defined. Every other choice is made again next time, and may then come
 //! out differently, since nothing was built on it.
 
-mod aligned;
+mod analysis;
+mod assignment;
+mod colocated;
 mod exchange;
-mod filters;
 mod fragment;
 mod group;
 mod join;
+mod key_ranges;
 mod order;
 mod progress;
-mod sent;
-mod shares;
+mod range_partitioned;
+mod runtime_filters;
 mod sizing;
-mod stretches;
-mod survey;
 mod waves;
 mod weights;
 
@@ -32,12 +32,12 @@ pub use progress::Progress;
 pub use sizing::Sizing;
 
 use crate::explain::{self, Figures};
-use filters::Pushed;
-use fragment::{Fragment, Source, Spread};
+use analysis::Analysis;
+use fragment::{Fragment, Partitioning, PortKind};
 use group::Narrowed;
-use holdfast_plan::body::{Action, Meeting, Operator, Port, Routing};
+use holdfast_plan::body::{Action, JoinDistribution, Operator, Port, Routing};
 use holdfast_plan::graph::{Graph, Kind, NodeIndex, Shrink};
-use survey::Survey;
+use runtime_filters::Pushed;
 
 /// The answer depends on a stage that has not finished.
 #[derive(Clone, Copy, Debug)]
@@ -69,12 +69,12 @@ pub fn rehearse(graph: &Graph, sizing: Sizing) -> PlanStep {
 
 struct Walk<'a> {
     graph: &'a Graph,
-    survey: Survey,
+    analysis: Analysis,
     sizing: Sizing,
     figures: Figures,
     progress: Progress,
     /// What each port stands for.
-    ports: Vec<Source>,
+    ports: Vec<PortKind>,
     /// By node.
     pushed: Vec<Vec<Pushed>>,
     /// Groupings that are to be partitioned by only some of their keys, to suit the one above.
@@ -87,10 +87,10 @@ struct Walk<'a> {
 
 impl<'a> Walk<'a> {
     fn new(graph: &'a Graph, progress: Progress, sizing: Sizing, figures: Figures) -> Self {
-        let (survey, pushed) = (Survey::of(graph, sizing), vec![Vec::new(); graph.nodes.len()]);
+        let (analysis, pushed) = (Analysis::of(graph, sizing), vec![Vec::new(); graph.nodes.len()]);
         Self {
             graph,
-            survey,
+            analysis,
             sizing,
             figures,
             progress,
@@ -131,10 +131,11 @@ impl<'a> Walk<'a> {
         Ok(Fragment::single(Operator::new(self.graph.root, text, Vec::new()), Vec::new(), 0.0))
     }
 
-    /// A fragment that makes the node's rows. If several stages hold them, one partitioned by `wish` is preferred.
-    fn distribute(&mut self, index: NodeIndex, wish: &[usize]) -> Decided<Fragment> {
-        if self.survey.is_shared(index) || self.progress.kept_for(index, wish).is_some() {
-            let stage = self.keep(index, wish)?;
+    /// A fragment that makes the node's rows. If several stages hold them, one partitioned by `preferred_keys` is
+    /// preferred.
+    fn distribute(&mut self, index: NodeIndex, preferred_keys: &[usize]) -> Decided<Fragment> {
+        if self.analysis.is_shared(index) || self.progress.materialized_for(index, preferred_keys).is_some() {
+            let stage = self.keep(index, preferred_keys)?;
             return self.read(stage);
         }
         self.compute(index)
@@ -142,15 +143,16 @@ impl<'a> Walk<'a> {
 
     fn compute(&mut self, index: NodeIndex) -> Decided<Fragment> {
         let filters = self.push_filters(index);
-        let fragment = if self.survey.is_local(index) { self.local(index) } else { self.spread(index)? };
+        let fragment =
+            if self.analysis.is_local(index) { self.local(index) } else { self.fragment_with_subqueries(index)? };
         self.apply_filters(fragment, &filters)
     }
 
-    fn spread(&mut self, index: NodeIndex) -> Decided<Fragment> {
+    fn fragment_with_subqueries(&mut self, index: NodeIndex) -> Decided<Fragment> {
         let node = &self.graph.nodes[index];
         // The subqueries and the inputs each get as far as they can, whether or not the others wait.
         let scalars: Vec<_> = node.scalars.iter().map(|(_, scalar)| self.keep(*scalar, &[])).collect();
-        let mut fragment = self.place(index)?;
+        let mut fragment = self.build_fragment(index)?;
         for ((number, _), stage) in node.scalars.iter().zip(scalars) {
             let scalar = self.read_whole(stage?);
             fragment.whole.extend(scalar.whole);
@@ -161,18 +163,18 @@ impl<'a> Walk<'a> {
     }
 
     /// Spreads the node's inputs as it needs them, and puts it on top.
-    fn place(&mut self, index: NodeIndex) -> Decided<Fragment> {
+    fn build_fragment(&mut self, index: NodeIndex) -> Decided<Fragment> {
         let node = &self.graph.nodes[index];
         match &node.kind {
             Kind::Scan(scan) => {
-                let port = self.port(Source::Scan(index));
+                let port = self.port(PortKind::Scan(index));
                 let root = Operator::new(index, Action::Scan { port, spec: scan.spec.clone() }, Vec::new());
                 Ok(Fragment {
-                    spread: Spread::Splits(port, 0..scan.splits.len()),
+                    partitioning: Partitioning::Splits(port, 0..scan.splits.len()),
                     ..Fragment::single(root, Vec::new(), scan.rows as f64)
                 })
             }
-            Kind::RowWise(_) | Kind::Contenders(_) => Ok(self.distribute(node.inputs[0], &[])?.apply(index, node)),
+            Kind::RowWise(_) | Kind::PartialTopN(_) => Ok(self.distribute(node.inputs[0], &[])?.apply(index, node)),
             Kind::Partial(_, shrink) => {
                 let mut input = self.distribute(node.inputs[0], &[])?;
                 if input.is_single() && node.scalars.is_empty() && matches!(shrink, Shrink::Any(_) | Shrink::First(_)) {
@@ -196,17 +198,17 @@ impl<'a> Walk<'a> {
 
     fn union(&mut self, index: NodeIndex) -> Decided<Fragment> {
         let mut branches = self.each_input(index, |walk, input| walk.distribute(input, &[]))?;
-        let port = self.port(Source::Union);
+        let port = self.port(PortKind::Union);
         let action = Action::Union { port, schema: self.graph.nodes[index].schema.clone() };
         let rows: f64 = branches.iter().map(|branch| branch.rows).sum();
         if branches.iter().all(Fragment::is_single) && self.sizing.is_small(self.bytes(index, rows)) {
             return Ok(Fragment { rows, ..Fragment::combine(index, action, branches) });
         }
-        let spreads = branches
-            .iter_mut()
-            .map(|branch| (std::mem::replace(&mut branch.spread, Spread::Single), std::mem::take(&mut branch.whole)));
-        let spread = Spread::Branches(port, spreads.collect());
-        Ok(Fragment { rows, spread, ..Fragment::combine(index, action, branches) })
+        let spreads = branches.iter_mut().map(|branch| {
+            (std::mem::replace(&mut branch.partitioning, Partitioning::Single), std::mem::take(&mut branch.whole))
+        });
+        let partitioning = Partitioning::Branches(port, spreads.collect());
+        Ok(Fragment { rows, partitioning, ..Fragment::combine(index, action, branches) })
     }
 
     /// The node and all beneath it, in one task.
@@ -216,10 +218,12 @@ impl<'a> Walk<'a> {
         let mut port = None;
         let action = match &node.kind {
             Kind::Scan(scan) => {
-                Action::Scan { port: *port.insert(self.port(Source::Scan(index))), spec: scan.spec.clone() }
+                Action::Scan { port: *port.insert(self.port(PortKind::Scan(index))), spec: scan.spec.clone() }
             }
-            Kind::Join(join) => Action::Join { template: join.template.clone(), build: 0, meeting: Meeting::Local },
-            Kind::Union => Action::Union { port: self.port(Source::Union), schema: node.schema.clone() },
+            Kind::Join(join) => {
+                Action::Join { template: join.template.clone(), build: 0, distribution: JoinDistribution::Local }
+            }
+            Kind::Union => Action::Union { port: self.port(PortKind::Union), schema: node.schema.clone() },
             Kind::Recursive { name, distinct } => {
                 Action::Recursive { name: name.clone(), distinct: *distinct, schema: node.schema.clone() }
             }
@@ -253,8 +257,8 @@ impl<'a> Walk<'a> {
         visited.into_iter().collect()
     }
 
-    fn port(&mut self, source: Source) -> Port {
-        self.ports.push(source);
+    fn port(&mut self, kind: PortKind) -> Port {
+        self.ports.push(kind);
         self.ports.len() - 1
     }
 

@@ -5,7 +5,7 @@ use holdfast_plan::graph::{NodeIndex, SortKey};
 use holdfast_protocol::{Repeatability, StageId};
 
 use super::exchange::Size;
-use super::fragment::{Fragment, Spread};
+use super::fragment::{Fragment, Partitioning};
 use super::progress::Layout;
 use super::{Decided, Walk};
 
@@ -15,16 +15,16 @@ const SAMPLES_PER_RANGE: u64 = 100;
 impl Walk<'_> {
     /// The node's rows, spread so that sorting within each task sorts them all.
     pub(super) fn order(&mut self, index: NodeIndex, keys: &[SortKey]) -> Decided<Fragment> {
-        let ranged = self.progress.all_for(index).find(|kept| kept.layout == Layout::Ranges);
-        if let Some(stage) = ranged.map(|kept| kept.stage) {
-            return Ok(self.read_spread(stage, Spread::Ranges));
+        let ranged = self.progress.all_for(index).find(|materialized| materialized.layout == Layout::Ranges);
+        if let Some(stage) = ranged.map(|materialized| materialized.stage) {
+            return Ok(self.read_partitioned(stage, Partitioning::Ranges));
         }
         let fragment = self.distribute(index, &[])?;
         if fragment.is_single() {
             return Ok(fragment);
         }
-        let stage = match self.progress.kept_for(index, &[]) {
-            Some(kept) => kept.stage,
+        let stage = match self.progress.materialized_for(index, &[]) {
+            Some(materialized) => materialized.stage,
             None => self.cut(index, fragment, &[], 1),
         };
         let size = self.sizes(stage)?;
@@ -32,7 +32,7 @@ impl Walk<'_> {
             return Ok(self.read_whole(stage));
         }
         let ranged = self.divide(index, stage, size, keys)?;
-        Ok(self.read_spread(ranged, Spread::Ranges))
+        Ok(self.read_partitioned(ranged, Partitioning::Ranges))
     }
 
     fn divide(&mut self, index: NodeIndex, rows: StageId, size: Size, keys: &[SortKey]) -> Decided<StageId> {
@@ -44,13 +44,13 @@ impl Walk<'_> {
 
         // Any sample will do, but all tasks must route by one choice of bounds.
         let sample = on_top(Action::Sample { stride }, self.read(rows)?);
-        let sample = self.define_kept(index, sample, plain(), Repeatability::Equivalent);
+        let sample = self.materialize(index, sample, plain(), Repeatability::Equivalent);
         let bounds = on_top(Action::Bounds { keys: keys.to_vec(), ranges }, self.read_whole(sample));
-        let bounds = self.define_kept(index, bounds, plain(), Repeatability::Volatile);
+        let bounds = self.materialize(index, bounds, plain(), Repeatability::Volatile);
 
         let (mut fragment, bounds) = (self.read(rows)?, self.read_whole(bounds));
         fragment.whole.extend(bounds.whole);
         let routing = Routing::Range { keys: keys.to_vec(), bounds: bounds.root };
-        Ok(self.define_kept(index, fragment, (routing, Layout::Ranges, ranges), Repeatability::Exact))
+        Ok(self.materialize(index, fragment, (routing, Layout::Ranges, ranges), Repeatability::Exact))
     }
 }

@@ -13,7 +13,7 @@ pub struct Progress {
     /// How many stages have been defined.
     pub(super) stages: u32,
     /// The stages that a later one may read, in the order of their ids.
-    pub(super) kept: Vec<Kept>,
+    pub(super) materialized: Vec<Materialized>,
     /// The rows that nodes turned out to have, which outlast their stages as a bound on what is made from them.
     pub(super) rows: BTreeMap<NodeIndex, u64>,
     /// Of every stage, if the query is being explained.
@@ -22,7 +22,7 @@ pub struct Progress {
 
 /// A stage that makes the rows of a node.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Kept {
+pub(super) struct Materialized {
     pub stage: StageId,
     pub node: NodeIndex,
     pub layout: Layout,
@@ -38,10 +38,10 @@ pub(super) enum Layout {
     Plain,
     Hashed(Vec<usize>),
     Ranges,
-    /// Each of the borders begins a partition.
-    Stretches {
+    /// Each of the boundaries begins a partition.
+    KeyRanges {
         key: usize,
-        borders: Vec<i64>,
+        boundaries: Vec<i64>,
     },
     /// Only those that come from the scan's splits before `end`, and after the wave before.
     Wave {
@@ -52,7 +52,7 @@ pub(super) enum Layout {
     Aside,
 }
 
-impl Kept {
+impl Materialized {
     fn has_node_rows(&self) -> bool {
         !matches!(self.layout, Layout::Aside | Layout::Wave { .. })
     }
@@ -65,10 +65,12 @@ impl Kept {
 impl Progress {
     pub fn learn(&mut self, finished: &[StageSizes]) {
         for sizes in finished {
-            if let Some(kept) = self.kept.iter_mut().find(|kept| kept.stage == sizes.stage) {
-                kept.sizes = Some(sizes.clone());
-                if kept.has_node_rows() {
-                    self.rows.insert(kept.node, sizes.rows);
+            if let Some(materialized) =
+                self.materialized.iter_mut().find(|materialized| materialized.stage == sizes.stage)
+            {
+                materialized.sizes = Some(sizes.clone());
+                if materialized.has_node_rows() {
+                    self.rows.insert(materialized.node, sizes.rows);
                 }
             }
             if let Some(account) = self.accounts.get_mut(sizes.stage.index()) {
@@ -79,32 +81,37 @@ impl Progress {
     }
 
     pub(super) fn take_guesses_for_sizes(&mut self, graph: &Graph) {
-        let guess = |kept: &Kept| {
-            let rows = kept.guessed_rows as u64;
-            let bytes = rows.saturating_mul(u64::from(graph.nodes[kept.node].row_bytes));
+        let guess = |materialized: &Materialized| {
+            let rows = materialized.guessed_rows as u64;
+            let bytes = rows.saturating_mul(u64::from(graph.nodes[materialized.node].row_bytes));
             StageSizes {
-                stage: kept.stage,
-                tasks: kept.tasks,
+                stage: materialized.stage,
+                tasks: materialized.tasks,
                 rows,
                 bytes,
                 partition_bytes: Vec::new(),
                 effort: Default::default(),
             }
         };
-        self.learn(&self.kept.iter().map(guess).collect::<Vec<_>>());
+        self.learn(&self.materialized.iter().map(guess).collect::<Vec<_>>());
     }
 
-    pub(super) fn get(&self, stage: StageId) -> &Kept {
-        self.kept.iter().find(|kept| kept.stage == stage).expect("a walk meets only stages that are kept")
+    pub(super) fn get(&self, stage: StageId) -> &Materialized {
+        self.materialized
+            .iter()
+            .find(|materialized| materialized.stage == stage)
+            .expect("a walk meets only materialized stages")
     }
 
-    pub(super) fn all_for(&self, node: NodeIndex) -> impl DoubleEndedIterator<Item = &Kept> {
-        self.kept.iter().filter(move |kept| kept.node == node && kept.has_node_rows())
+    pub(super) fn all_for(&self, node: NodeIndex) -> impl DoubleEndedIterator<Item = &Materialized> {
+        self.materialized.iter().filter(move |materialized| materialized.node == node && materialized.has_node_rows())
     }
 
-    /// The latest stage that is partitioned by `wish`, or else the first, which alone may have kept an order.
-    pub(super) fn kept_for(&self, node: NodeIndex, wish: &[usize]) -> Option<&Kept> {
-        self.all_for(node).rfind(|kept| kept.is_hashed_by(wish)).or_else(|| self.all_for(node).next())
+    /// The latest stage that is partitioned by `preferred_keys`, or else the first, which alone may have kept an order.
+    pub(super) fn materialized_for(&self, node: NodeIndex, preferred_keys: &[usize]) -> Option<&Materialized> {
+        self.all_for(node)
+            .rfind(|materialized| materialized.is_hashed_by(preferred_keys))
+            .or_else(|| self.all_for(node).next())
     }
 
     /// Forgets the stages that no later walk can come to, and gives the open ones.
@@ -120,7 +127,7 @@ impl Progress {
                 node.children().for_each(|child| reached[child] = true);
             }
         }
-        self.kept.retain(|kept| reached[kept.node]);
-        self.kept.iter().map(|kept| kept.stage).collect()
+        self.materialized.retain(|materialized| reached[materialized.node]);
+        self.materialized.iter().map(|materialized| materialized.stage).collect()
     }
 }

@@ -79,7 +79,7 @@ impl Sizing {
     }
 
     /// `None` if `most` are too few.
-    pub fn stretch_tasks(self, stored_bytes: u64, held_bytes: u64, most: u64) -> Option<u64> {
+    pub fn key_range_tasks(self, stored_bytes: u64, held_bytes: u64, most: u64) -> Option<u64> {
         let needed = stored_bytes.div_ceil(self.split_bytes).max(self.tasks_to_hold(held_bytes)).max(1);
         let in_rounds = if needed > self.slots { needed.next_multiple_of(self.slots) } else { needed };
         (needed <= most).then(|| self.scan_tasks(stored_bytes).max(in_rounds).min(most))
@@ -111,8 +111,9 @@ impl Sizing {
         (self.read_tasks(bytes.saturating_mul(2)) * 3 / 2).next_power_of_two().min(MAX_PARTITIONS) as u32
     }
 
-    /// Whether a side that may be broadcast should be made in one partition, at the risk of a second shuffle. Each worker
-    /// takes in a block for every producer and partition, which on a wide fleet costs more than a small table's rows.
+    /// Whether a side that may be broadcast should be made in one partition, at the risk of a second shuffle. Each
+    /// worker takes in a block for every producer and partition, which on a wide fleet costs more than a small table's
+    /// rows.
     pub fn is_better_whole(self, bytes: u64) -> bool {
         bytes <= self.broadcast_bytes && self.slots > FREE_WIDTH / 2
     }
@@ -142,8 +143,8 @@ impl Sizing {
             && ((quicker && lighter) || table.bytes <= self.worth_of_shuffle(other.bytes))
     }
 
-    /// The bytes that a task takes in for the fixed cost of one more shuffle. That grows with the shuffle's width, since
-    /// each reader asks every producer.
+    /// The bytes that a task takes in for the fixed cost of one more shuffle. That grows with the shuffle's width,
+    /// since each reader asks every producer.
     fn worth_of_shuffle(self, bytes: u64) -> u64 {
         const NARROW: u64 = 8;
         self.small_bytes().saturating_mul(self.read_tasks(bytes).clamp(NARROW, SLOTS_THAT_COUNT)) / NARROW

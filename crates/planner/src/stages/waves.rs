@@ -4,7 +4,7 @@ use holdfast_plan::body::{Action, Routing};
 use holdfast_plan::graph::{Kind, NodeIndex, Shrink};
 use holdfast_protocol::{Repeatability, StageId};
 
-use super::fragment::{Fragment, Source, Spread};
+use super::fragment::{Fragment, Partitioning, PortKind};
 use super::progress::Layout;
 use super::{Decided, Walk};
 
@@ -18,7 +18,7 @@ impl Walk<'_> {
     /// the first, if other ones, provided that nothing beneath it is volatile.
     pub(super) fn enough_rows(&self, index: NodeIndex) -> Option<u64> {
         match self.graph.nodes[index].kind {
-            Kind::Partial(_, Shrink::Any(rows)) if !self.survey.is_volatile(index) => Some(rows),
+            Kind::Partial(_, Shrink::Any(rows)) if !self.analysis.is_volatile(index) => Some(rows),
             _ => None,
         }
     }
@@ -30,26 +30,28 @@ impl Walk<'_> {
         mut fragment: Fragment,
         enough: u64,
     ) -> Decided<Fragment> {
-        let Spread::Splits(port, _) = fragment.spread else { unreachable!("only a scan is read in waves") };
-        let Source::Scan(scan) = self.ports[port] else { unreachable!("port {port} is not a scan") };
+        let Partitioning::Splits(port, _) = fragment.partitioning else { unreachable!("only a scan is read in waves") };
+        let PortKind::Scan(scan) = self.ports[port] else { unreachable!("port {port} is not a scan") };
         let splits = self.scan(scan).splits.len();
-        let waves = self.progress.kept.iter().filter_map(|kept| match kept.layout {
-            Layout::Wave { scan: own, end } if kept.node == index && own == scan => Some((kept.stage, end)),
+        let waves = self.progress.materialized.iter().filter_map(|materialized| match materialized.layout {
+            Layout::Wave { scan: own, end } if materialized.node == index && own == scan => {
+                Some((materialized.stage, end))
+            }
             _ => None,
         });
         let mut waves: Vec<(StageId, usize)> = waves.collect();
         let start = waves.last().map_or(0, |(_, end)| *end);
         if waves.is_empty() || (start < splits && self.rows_of(&waves)? < enough) {
             let end = (start * GROWTH).max(1).min(splits);
-            fragment.spread = Spread::Splits(port, start..end);
+            fragment.partitioning = Partitioning::Splits(port, start..end);
             let layout = (Routing::Single, Layout::Wave { scan, end }, 1);
-            waves.push((self.define_kept(index, fragment, layout, Repeatability::Equivalent), end));
+            waves.push((self.materialize(index, fragment, layout, Repeatability::Equivalent), end));
             if end < splits {
                 self.rows_of(&waves)?;
             }
         }
         let reads = waves.into_iter().map(|(stage, _)| self.read_whole(stage)).collect();
-        let union = Action::Union { port: self.port(Source::Union), schema: self.graph.nodes[index].schema.clone() };
+        let union = Action::Union { port: self.port(PortKind::Union), schema: self.graph.nodes[index].schema.clone() };
         Ok(Fragment::combine(index, union, reads))
     }
 

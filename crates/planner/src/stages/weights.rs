@@ -25,17 +25,17 @@ pub(super) fn even_runs(weights: &[u64], count: u64) -> Vec<Range<usize>> {
     runs
 }
 
-/// Gives each item, in order, to the one of `count` hands that has the least so far.
+/// Gives each item, in order, to the one of `count` bins that has the least so far.
 pub(super) fn in_turn(weights: &[u64], count: u64) -> Vec<Vec<usize>> {
-    let mut hands = vec![Vec::new(); count as usize];
-    let mut lightest: BinaryHeap<_> = (0..hands.len()).map(|hand| Reverse((0, hand))).collect();
+    let mut bins = vec![Vec::new(); count as usize];
+    let mut lightest: BinaryHeap<_> = (0..bins.len()).map(|bin| Reverse((0, bin))).collect();
     for (index, weight) in weights.iter().enumerate() {
-        if let Some(Reverse((load, hand))) = lightest.peek_mut().as_deref_mut() {
-            hands[*hand].push(index);
+        if let Some(Reverse((load, bin))) = lightest.peek_mut().as_deref_mut() {
+            bins[*bin].push(index);
             *load += weight;
         }
     }
-    hands
+    bins
 }
 
 #[cfg(test)]

@@ -27,7 +27,7 @@ const REMEMBERED_MISSES: u64 = 1 << 16;
 pub struct DiskCache {
     folder: PathBuf,
     capacity_bytes: u64,
-    /// Outputs and spills have the first claim on the disk, and other workers may share it.
+    /// Outputs and spills come first on the disk, and other workers may share it.
     keep_free_bytes: u64,
     entries: Cache<Key, Arc<Entry>>,
     /// Once the cache is full, a column is written only on its second miss, so that one huge scan writes nothing.

@@ -12,7 +12,7 @@ use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, ParquetRecordBatchR
 use parquet::errors::ParquetError;
 
 use crate::cache::disk::DiskCache;
-use crate::cache::peer::{Lenders, Wish, borrow};
+use crate::cache::peer::{CachePeers, ColumnRequest, read_from_peers};
 use crate::parquet::block::Block;
 use crate::parquet::fetch::{Chunks, Key};
 use crate::parquet::interval::refuse_months;
@@ -47,7 +47,7 @@ pub struct ColumnCache {
     entries: Cache<Key, Contents>,
     largest_bytes: usize,
     disk: Option<Arc<DiskCache>>,
-    lenders: Lenders,
+    cache_peers: CachePeers,
 }
 
 impl std::fmt::Debug for ColumnCache {
@@ -61,11 +61,11 @@ impl ColumnCache {
         let weigh = |_: &Key, contents: &Contents| contents.memory_bytes().try_into().unwrap_or(u32::MAX);
         let entries = Cache::builder().max_capacity(capacity_bytes).weigher(weigh).build();
         let largest_bytes = (capacity_bytes / LARGEST_SHARE) as usize;
-        Self { entries, largest_bytes, disk: disk.map(Arc::new), lenders: Lenders::default() }
+        Self { entries, largest_bytes, disk: disk.map(Arc::new), cache_peers: CachePeers::default() }
     }
 
-    pub fn borrowing_from(&self, lenders: Lenders) -> Self {
-        Self { lenders, ..self.clone() }
+    pub fn with_cache_peers(&self, cache_peers: CachePeers) -> Self {
+        Self { cache_peers, ..self.clone() }
     }
 
     pub fn disk(&self) -> Option<&Arc<DiskCache>> {
@@ -92,10 +92,10 @@ impl ColumnCache {
         let key = |field| (footer.fingerprint, row_group.index, field);
         let kept = join_all(fields.iter().map(|&field| disk.read(key(field)))).await;
         let missing = still_missing(fields, &kept);
-        let wish = |&field| Wish { key: key(field), layout: Chunks::layout(footer, row_group, field) };
-        let borrowed = borrow(&self.lenders, &missing.iter().map(wish).collect::<Vec<_>>()).await;
-        let fetched = Chunks::fetch(footers, footer, row_group, &still_missing(&missing, &borrowed)).await?;
-        let arrived = fill_gaps(borrowed, fetched);
+        let request = |&field| ColumnRequest { key: key(field), layout: Chunks::layout(footer, row_group, field) };
+        let from_peers = read_from_peers(&self.cache_peers, &missing.iter().map(request).collect::<Vec<_>>()).await;
+        let fetched = Chunks::fetch(footers, footer, row_group, &still_missing(&missing, &from_peers)).await?;
+        let arrived = fill_gaps(from_peers, fetched);
         for (&field, chunks) in missing.iter().zip(&arrived) {
             disk.offer(key(field), &footer.file, chunks);
         }

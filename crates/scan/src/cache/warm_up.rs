@@ -1,6 +1,6 @@
-//! A new worker fetches what its peers read most, before a query has to wait for it.
+//! Cache warm-up: a new worker fetches what its peers read most, before a query has to wait for it.
 //!
-//! The bytes are borrowed from those peers, or else read from the store, under the same checks as for any scan. So a
+//! The bytes are read from those peers, or else read from the store, under the same checks as for any scan. So a
 //! list that is stale or wrong can cost time and nothing else.
 
 use std::cmp::Reverse;
@@ -12,7 +12,7 @@ use holdfast_tables::file::PinnedFile;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use crate::{Lenders, ScanReader};
+use crate::{CachePeers, ScanReader};
 
 const MOST_COLUMNS: usize = 8192;
 const MOST_BYTES: u64 = 2 << 30;
@@ -39,7 +39,7 @@ struct HotColumn {
 
 /// Columns of one row group, which are fetched together.
 #[derive(Debug, PartialEq)]
-struct Errand {
+struct RowGroupFetch {
     file: PinnedFile,
     row_group: usize,
     fields: Vec<usize>,
@@ -59,16 +59,17 @@ impl ScanReader {
     }
 
     /// Returns the number of row groups that it fetched from.
-    pub async fn inherit(&self, peers: Vec<HotColumns>, lenders: Lenders) -> usize {
-        // The lenders take turns at being asked first.
-        let in_turn =
-            |turn| lenders.iter().cycle().skip(turn % lenders.len().max(1)).take(lenders.len()).cloned().collect();
-        let errands = stream::iter(errands(peers).into_iter().enumerate());
-        let errands = errands.map(|(turn, errand)| self.borrowing_from(in_turn(turn)).run_errand(errand));
-        errands.buffer_unordered(ROW_GROUPS_AT_ONCE).filter(|outcome| std::future::ready(outcome.is_ok())).count().await
+    pub async fn warm_up(&self, peers: Vec<HotColumns>, cache_peers: CachePeers) -> usize {
+        // The peers take turns at being asked first.
+        let in_turn = |turn| {
+            cache_peers.iter().cycle().skip(turn % cache_peers.len().max(1)).take(cache_peers.len()).cloned().collect()
+        };
+        let fetches = stream::iter(fetches(peers).into_iter().enumerate());
+        let fetches = fetches.map(|(turn, fetch)| self.with_cache_peers(in_turn(turn)).run_fetch(fetch));
+        fetches.buffer_unordered(ROW_GROUPS_AT_ONCE).filter(|outcome| std::future::ready(outcome.is_ok())).count().await
     }
 
-    async fn run_errand(self, Errand { file, row_group, mut fields }: Errand) -> Result<()> {
+    async fn run_fetch(self, RowGroupFetch { file, row_group, mut fields }: RowGroupFetch) -> Result<()> {
         let footer = self.footers.get(&file).await?;
         let Some(disk) = self.columns.disk() else { return Ok(()) };
         let Some(group) = footer.row_groups.iter().find(|group| group.index == row_group) else { return Ok(()) };
@@ -89,7 +90,7 @@ fn hottest(mut columns: Vec<HotColumn>) -> Vec<HotColumn> {
 
 /// What only one peer reads is that peer's own share of the tables. What two read, any worker is likely to be asked
 /// for: on a small fleet that is all the hot data, and on a large one little more than the dimension tables.
-fn errands(peers: Vec<HotColumns>) -> Vec<Errand> {
+fn fetches(peers: Vec<HotColumns>) -> Vec<RowGroupFetch> {
     let needed = peers.len().min(2);
     let mut copies = HashMap::<_, Vec<HotColumn>>::new();
     for column in peers.into_iter().flat_map(|peer| peer.0) {
@@ -102,11 +103,11 @@ fn errands(peers: Vec<HotColumns>) -> Vec<Errand> {
     let columns = hottest(shared.collect());
     let mut fields =
         columns.iter().map(|column| ((column.file.clone(), column.row_group), column.field)).into_group_map();
-    let errand = |column: &HotColumn| {
+    let fetch = |column: &HotColumn| {
         let fields = fields.remove(&(column.file.clone(), column.row_group))?;
-        Some(Errand { file: column.file.clone(), row_group: column.row_group, fields })
+        Some(RowGroupFetch { file: column.file.clone(), row_group: column.row_group, fields })
     };
-    columns.iter().filter_map(errand).collect()
+    columns.iter().filter_map(fetch).collect()
 }
 
 #[cfg(test)]
@@ -124,7 +125,7 @@ mod tests {
         };
         let peers =
             vec![peer(&[(0, 0, 1), (1, 0, 9), (1, 1, 2), (2, 0, 99)]), peer(&[(0, 0, 1), (1, 0, 9), (1, 1, 2)])];
-        let errand = |row_group, fields| Errand { file: file.clone(), row_group, fields };
-        assert_eq!(errands(peers), [errand(1, vec![0, 1]), errand(0, vec![0])]);
+        let fetch = |row_group, fields| RowGroupFetch { file: file.clone(), row_group, fields };
+        assert_eq!(fetches(peers), [fetch(1, vec![0, 1]), fetch(0, vec![0])]);
     }
 }

@@ -106,7 +106,8 @@ impl Block {
         }
     }
 
-    /// Like `take`, for an operator that may keep the result, and would be charged for all the memory that it points to.
+    /// Like `take`, for an operator that may keep the result, and would be charged for all the memory that it points
+    /// to.
     pub fn take_owned(&self, rows: &Rows) -> Result<ArrayRef, ArrowError> {
         let array = match (self, rows) {
             (Self::Plain(array), Rows::Run(run)) => {

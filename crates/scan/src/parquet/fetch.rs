@@ -43,7 +43,8 @@ impl Chunks {
         &self.pieces
     }
 
-    /// One for each of `fields`. A page that fails its checksum may have been damaged on the way, and is read once more.
+    /// One for each of `fields`. A page that fails its checksum may have been damaged on the way, and is read once
+    /// more.
     pub async fn fetch(
         footers: &Footers,
         footer: &Footer,

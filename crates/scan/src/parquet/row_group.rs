@@ -6,7 +6,7 @@ use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
 use arrow::datatypes::SchemaRef;
 use holdfast_tables::error::{Result, corrupt, decoding, unsupported};
 use holdfast_tables::file::DataFile;
-use holdfast_tables::footer::{Footer, Footers, RowGroup, Source};
+use holdfast_tables::footer::{ColumnOrigin, Footer, Footers, RowGroup};
 use holdfast_tables::prune::Bounds;
 use holdfast_tables::schema::{TableColumn, field_id};
 
@@ -19,7 +19,7 @@ pub struct OpenFile {
     pub data: Arc<DataFile>,
     pub columns: Arc<[TableColumn]>,
     /// For each of the columns.
-    sources: Vec<Source>,
+    origins: Vec<ColumnOrigin>,
 }
 
 impl OpenFile {
@@ -35,8 +35,8 @@ impl OpenFile {
         if let Some(reason) = columns.iter().find_map(|column| column.identity.ambiguity(footer.fields())) {
             return Err(corrupt(&footer.file, reason));
         }
-        let sources = columns.iter().map(|column| footer.source(&data, column)).collect();
-        Ok(Arc::new(Self { footer, data, columns, sources }))
+        let origins = columns.iter().map(|column| footer.origin(&data, column)).collect();
+        Ok(Arc::new(Self { footer, data, columns, origins }))
     }
 
     pub fn bounds(&self, column: usize) -> Bounds {
@@ -45,7 +45,7 @@ impl OpenFile {
 
     /// For each column, the field that stores it.
     pub fn fields(&self) -> impl Iterator<Item = Option<usize>> {
-        self.sources.iter().map(|source| if let Source::Stored(field) = source { Some(*field) } else { None })
+        self.origins.iter().map(|origin| if let ColumnOrigin::Stored(field) = origin { Some(*field) } else { None })
     }
 }
 
@@ -124,13 +124,13 @@ impl RowGroupReader {
         if let Some(block) = &self.blocks[column] {
             return Ok(block.clone());
         }
-        let block = match (&mut self.columns[column], &self.file.sources[column]) {
+        let block = match (&mut self.columns[column], &self.file.origins[column]) {
             (Some(stored), _) => stored.block(self.number)?,
-            (None, Source::Constant(value)) => {
+            (None, ColumnOrigin::Constant(value)) => {
                 let value = value.to_array().map_err(|error| corrupt(&self.file.footer.file, error))?;
                 Arc::new(Block::constant(value, self.current().len()))
             }
-            (None, Source::Stored(_)) => unreachable!("a stored column is fetched"),
+            (None, ColumnOrigin::Stored(_)) => unreachable!("a stored column is fetched"),
         };
         Ok(self.blocks[column].insert(block).clone())
     }

@@ -28,7 +28,7 @@ pub(crate) struct Block {
     stored: Bytes,
 }
 
-/// The columns of a block that has no place yet.
+/// The columns of a block that has no position yet.
 pub(crate) struct Draft<'a> {
     pub(super) body: &'a [u8],
     pub(super) fingerprint: u64,
@@ -43,7 +43,7 @@ impl Draft<'_> {
     }
 
     /// With `compress`, the body is compressed if that saves at least a quarter.
-    pub fn seal(&self, name: Name, partition: u32, offset: u64, compress: bool) -> Bytes {
+    pub fn encode(&self, name: Name, partition: u32, offset: u64, compress: bool) -> Bytes {
         let compressed = compress.then(|| lz4_flex::block::compress(self.body));
         let stored = compressed.as_deref().filter(|it| it.len() < self.body.len() / 4 * 3).unwrap_or(self.body);
         let mut bytes = Vec::with_capacity((HEADER_BYTES + stored.len()).next_multiple_of(ALIGNMENT));
@@ -72,7 +72,7 @@ impl Header {
 }
 
 /// The length that the block at the start of `bytes` claims to have.
-pub(crate) fn claimed_bytes(bytes: &[u8]) -> Option<u64> {
+pub(crate) fn declared_bytes(bytes: &[u8]) -> Option<u64> {
     Header::read(bytes).map(|header| header.block_bytes())
 }
 

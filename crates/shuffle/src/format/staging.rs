@@ -151,14 +151,14 @@ impl Column {
         Self { validity: (kind != Kind::Other).then(|| NullBufferBuilder::new(0)), values: values::of_kind(kind) }
     }
 
-    fn append(&mut self, source: &ArrayData, rows: &[u32]) -> Result<usize, ArrowError> {
+    fn append(&mut self, input: &ArrayData, rows: &[u32]) -> Result<usize, ArrowError> {
         if let Some(validity) = &mut self.validity {
-            match source.nulls().filter(|nulls| nulls.null_count() > 0) {
+            match input.nulls().filter(|nulls| nulls.null_count() > 0) {
                 Some(nulls) => rows.iter().for_each(|row| validity.append(nulls.is_valid(*row as usize))),
                 None => validity.append_n_non_nulls(rows.len()),
             }
         }
-        self.values.append(source, rows)
+        self.values.append(input, rows)
     }
 
     fn drain_into(&mut self, out: &mut Vec<u8>) -> Result<(), ArrowError> {

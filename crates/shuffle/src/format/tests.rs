@@ -48,12 +48,12 @@ fn staged(batch: &RecordBatch) -> Staging {
     staging
 }
 
-fn sealed(batch: &RecordBatch, compress: bool) -> Bytes {
-    staged(batch).draft(0).unwrap().unwrap().seal(name(), 0, 0, compress)
+fn encoded(batch: &RecordBatch, compress: bool) -> Bytes {
+    staged(batch).draft(0).unwrap().unwrap().encode(name(), 0, 0, compress)
 }
 
-fn decode(mut sealed: Bytes, schema: SchemaRef) -> Option<RecordBatch> {
-    Layout::new(schema).decode(&Block::take(&mut sealed, name(), 0, 0).ok()?).ok()
+fn decode(mut encoded: Bytes, schema: SchemaRef) -> Option<RecordBatch> {
+    Layout::new(schema).decode(&Block::take(&mut encoded, name(), 0, 0).ok()?).ok()
 }
 
 #[test]
@@ -67,8 +67,8 @@ fn every_type_comes_back_in_order_from_slices_and_reused_buffers() {
         }
         for partition in 0..3 {
             let mine = BooleanArray::from_iter((0..1500).map(|row| Some(row % 3 == partition)));
-            let sealed = staging.draft(partition).unwrap().unwrap().seal(name(), 0, 0, compress);
-            assert_eq!(decode(sealed, whole.schema()), filter_record_batch(&whole.slice(start, 1500), &mine).ok());
+            let encoded = staging.draft(partition).unwrap().unwrap().encode(name(), 0, 0, compress);
+            assert_eq!(decode(encoded, whole.schema()), filter_record_batch(&whole.slice(start, 1500), &mine).ok());
         }
         assert_eq!(staging.bytes(), 0);
     }
@@ -77,42 +77,42 @@ fn every_type_comes_back_in_order_from_slices_and_reused_buffers() {
 #[test]
 fn rows_without_columns_keep_their_count() {
     let batch = every_type(5).project(&[]).unwrap();
-    assert_eq!(decode(sealed(&batch, true), batch.schema()).unwrap().num_rows(), 5);
+    assert_eq!(decode(encoded(&batch, true), batch.schema()).unwrap().num_rows(), 5);
 }
 
 #[test]
 fn a_slice_does_not_drag_the_rest_along() {
-    assert!(sealed(&every_type(100_000).slice(50_000, 2), false).len() < 8 << 10);
+    assert!(encoded(&every_type(100_000).slice(50_000, 2), false).len() < 8 << 10);
 }
 
 #[test]
 fn a_block_is_compressed_only_if_that_pays() {
     let mut random = ChaCha8Rng::seed_from_u64(1);
-    let sealed_bytes = |values: Vec<i64>| {
+    let encoded_bytes = |values: Vec<i64>| {
         let batch = RecordBatch::try_from_iter([("c", Arc::new(Int64Array::from(values)) as ArrayRef)]).unwrap();
-        sealed(&batch, true).len()
+        encoded(&batch, true).len()
     };
-    assert!(sealed_bytes(vec![7; 1000]) < 200);
-    assert_eq!(sealed_bytes((0..1000).map(|_| random.random()).collect()), HEADER_BYTES + 32 + 8000);
+    assert!(encoded_bytes(vec![7; 1000]) < 200);
+    assert_eq!(encoded_bytes((0..1000).map(|_| random.random()).collect()), HEADER_BYTES + 32 + 8000);
 }
 
 #[test]
-fn a_block_is_refused_if_damaged_or_in_any_other_place() {
+fn a_block_is_refused_if_damaged_or_at_any_other_position() {
     let batch = every_type(10);
-    let sealed = sealed(&batch, false);
+    let encoded = encoded(&batch, false);
     let take = |bytes: &[u8], name, partition, offset| -> Result<(), Corrupt> {
         Block::take(&mut Bytes::copy_from_slice(bytes), name, partition, offset).map(drop)
     };
-    assert!(take(&sealed, name(), 0, 0).is_ok());
-    for at in 0..sealed.len() {
-        let mut damaged = sealed.to_vec();
+    assert!(take(&encoded, name(), 0, 0).is_ok());
+    for at in 0..encoded.len() {
+        let mut damaged = encoded.to_vec();
         damaged[at] ^= 0x10;
-        assert!(take(&damaged, name(), 0, 0).is_err() && take(&sealed[..at], name(), 0, 0).is_err());
+        assert!(take(&damaged, name(), 0, 0).is_err() && take(&encoded[..at], name(), 0, 0).is_err());
     }
-    assert!(take(&sealed, Name::new(&query(), attempt(0, 1)), 0, 0).is_err());
-    assert!(take(&sealed, Name::new(&"other".parse().unwrap(), attempt(0, 0)), 0, 0).is_err());
-    assert!(take(&sealed, name(), 1, 0).is_err() && take(&sealed, name(), 0, 16).is_err());
-    assert!(decode(sealed, batch.project(&[1, 0]).unwrap().schema()).is_none());
+    assert!(take(&encoded, Name::new(&query(), attempt(0, 1)), 0, 0).is_err());
+    assert!(take(&encoded, Name::new(&"other".parse().unwrap(), attempt(0, 0)), 0, 0).is_err());
+    assert!(take(&encoded, name(), 1, 0).is_err() && take(&encoded, name(), 0, 16).is_err());
+    assert!(decode(encoded, batch.project(&[1, 0]).unwrap().schema()).is_none());
 }
 
 /// A checksum is no signature, so the decoder must survive anything.
@@ -131,7 +131,7 @@ fn garbage_under_a_good_checksum_is_an_error_and_not_a_panic() {
         if random.random_bool(0.1) {
             draft.rows = random.random::<u64>() >> random.random_range(0..64);
         }
-        if let Some(batch) = decode(draft.seal(name(), 0, 0, random.random()), batch.schema()) {
+        if let Some(batch) = decode(draft.encode(name(), 0, 0, random.random()), batch.schema()) {
             batch.columns().iter().for_each(|column| column.to_data().validate_full().unwrap());
         }
     }

@@ -15,7 +15,7 @@ use crate::compact::compact;
 
 pub(super) trait Values: Send {
     /// Returns the bytes that these rows take as Arrow, not counting bitmaps.
-    fn append(&mut self, source: &ArrayData, rows: &[u32]) -> Result<usize, ArrowError>;
+    fn append(&mut self, input: &ArrayData, rows: &[u32]) -> Result<usize, ArrowError>;
     /// Keeps its capacity for the next block.
     fn drain_into(&mut self, out: &mut Vec<u8>) -> Result<(), ArrowError>;
 }
@@ -37,8 +37,8 @@ pub(super) fn of_kind(kind: Kind) -> Box<dyn Values> {
 struct Words<W>(Vec<W>);
 
 impl<W: Word> Values for Words<W> {
-    fn append(&mut self, source: &ArrayData, rows: &[u32]) -> Result<usize, ArrowError> {
-        let values = source.buffer::<W>(0);
+    fn append(&mut self, input: &ArrayData, rows: &[u32]) -> Result<usize, ArrowError> {
+        let values = input.buffer::<W>(0);
         self.0.extend(rows.iter().map(|row| values[*row as usize]));
         Ok(rows.len() * size_of::<W>())
     }
@@ -52,8 +52,8 @@ impl<W: Word> Values for Words<W> {
 struct Bits(BooleanBufferBuilder);
 
 impl Values for Bits {
-    fn append(&mut self, source: &ArrayData, rows: &[u32]) -> Result<usize, ArrowError> {
-        let values = BooleanBuffer::new(source.buffers()[0].clone(), source.offset(), source.len());
+    fn append(&mut self, input: &ArrayData, rows: &[u32]) -> Result<usize, ArrowError> {
+        let values = BooleanBuffer::new(input.buffers()[0].clone(), input.offset(), input.len());
         rows.iter().for_each(|row| self.0.append(values.value(*row as usize)));
         Ok(0)
     }
@@ -71,8 +71,8 @@ struct Strings {
 }
 
 impl Strings {
-    fn append_between_offsets(&mut self, source: &ArrayData, rows: &[u32]) -> usize {
-        let (offsets, bytes, before) = (source.buffer::<i32>(0), source.buffers()[1].as_slice(), self.data.len());
+    fn append_between_offsets(&mut self, input: &ArrayData, rows: &[u32]) -> usize {
+        let (offsets, bytes, before) = (input.buffer::<i32>(0), input.buffers()[1].as_slice(), self.data.len());
         self.lengths.extend(rows.iter().map(|row| {
             let (start, end) = (offsets[*row as usize], offsets[*row as usize + 1]);
             self.data.extend_from_slice(&bytes[start as usize..end as usize]);
@@ -81,8 +81,8 @@ impl Strings {
         rows.len() * size_of::<i32>() + self.data.len() - before
     }
 
-    fn append_views(&mut self, source: &ArrayData, rows: &[u32]) -> usize {
-        let (views, buffers, mut long_bytes) = (source.buffer::<u128>(0), &source.buffers()[1..], 0);
+    fn append_views(&mut self, input: &ArrayData, rows: &[u32]) -> usize {
+        let (views, buffers, mut long_bytes) = (input.buffer::<u128>(0), &input.buffers()[1..], 0);
         self.lengths.extend(rows.iter().map(|row| {
             let view = views[*row as usize];
             let ByteView { length, buffer_index, offset, .. } = view.into();
@@ -102,10 +102,10 @@ impl Strings {
 }
 
 impl Values for Strings {
-    fn append(&mut self, source: &ArrayData, rows: &[u32]) -> Result<usize, ArrowError> {
-        let added = match source.data_type() {
-            DataType::Utf8 | DataType::Binary => self.append_between_offsets(source, rows),
-            _ => self.append_views(source, rows),
+    fn append(&mut self, input: &ArrayData, rows: &[u32]) -> Result<usize, ArrowError> {
+        let added = match input.data_type() {
+            DataType::Utf8 | DataType::Binary => self.append_between_offsets(input, rows),
+            _ => self.append_views(input, rows),
         };
         i32::try_from(self.data.len()).map(|_| added).map_err(|_| ArrowError::OffsetOverflowError(self.data.len()))
     }
@@ -121,8 +121,8 @@ impl Values for Strings {
 struct Other(Vec<ArrayRef>);
 
 impl Values for Other {
-    fn append(&mut self, source: &ArrayData, rows: &[u32]) -> Result<usize, ArrowError> {
-        let part = compact(&take(&make_array(source.clone()), &UInt32Array::from(rows.to_vec()), None)?)?;
+    fn append(&mut self, input: &ArrayData, rows: &[u32]) -> Result<usize, ArrowError> {
+        let part = compact(&take(&make_array(input.clone()), &UInt32Array::from(rows.to_vec()), None)?)?;
         let added = part.get_array_memory_size();
         self.0.push(part);
         Ok(added)

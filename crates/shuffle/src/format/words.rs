@@ -1,4 +1,4 @@
-//! Integers in as few bits as their range within a block needs.
+//! Bit-packing: integers in as few bits as their range within a block needs.
 //!
 //! ```text
 //! packed = each value less the least, in `bits` bits | the least (8 bytes) | bits (1 byte)

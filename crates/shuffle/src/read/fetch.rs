@@ -100,7 +100,7 @@ impl Fetcher {
         let mut blocks = self.get(&path, start..start + bytes, patience).await?;
         match whole_blocks(&blocks) {
             0 if bytes > 0 => {
-                let first = block::claimed_bytes(&blocks).ok_or(io::ErrorKind::InvalidData)?;
+                let first = block::declared_bytes(&blocks).ok_or(io::ErrorKind::InvalidData)?;
                 blocks = self.get(&path, start..entries[0].end().min(start.saturating_add(first)), patience).await?;
             }
             whole => blocks.truncate(whole),
@@ -159,7 +159,7 @@ fn no_answer(place: &str, error: &io::Error) -> NoAnswer {
 /// The length of the longest prefix that ends between blocks.
 fn whole_blocks(bytes: &[u8]) -> usize {
     let mut end = 0;
-    while let Some(next) = block::claimed_bytes(&bytes[end..]).filter(|next| *next <= (bytes.len() - end) as u64) {
+    while let Some(next) = block::declared_bytes(&bytes[end..]).filter(|next| *next <= (bytes.len() - end) as u64) {
         end += next as usize;
     }
     end

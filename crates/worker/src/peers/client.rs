@@ -43,7 +43,7 @@ impl Http {
 struct Regulars(HashMap<String, Instant>);
 
 impl Regulars {
-    /// A place falls vacant only when its connections have timed out, so those never pile up.
+    /// A slot falls vacant only when its connections have timed out, so those never pile up.
     fn admit(&mut self, url: &str, now: Instant) -> bool {
         if let Some(asked) = self.0.get_mut(url) {
             *asked = now;

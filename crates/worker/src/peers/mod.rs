@@ -1,7 +1,7 @@
 //! Carries reads of outputs, and of cached table data, between workers, over HTTP.
 
+pub mod cache;
 mod client;
-pub mod loans;
 mod speed;
 
 use std::convert::Infallible;

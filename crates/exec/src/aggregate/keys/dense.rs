@@ -1,4 +1,4 @@
-//! Groups by one whole number with an array that has a place for every value, while the values lie close together.
+//! Groups by one whole number with an array that has a slot for every value, while the values lie close together.
 //!
 //! Ids mostly do, and those of a sorted file then walk through the array from front to back.
 
@@ -9,18 +9,18 @@ use datafusion::common::Result;
 use super::Keys;
 use crate::integers::Integers;
 
-/// The array may have this many places for each group, and this many more for each row of a batch.
-const PLACES_PER_GROUP: u64 = 16;
-const PLACES_PER_ROW: u64 = 256;
+/// The array may have this many slots for each group, and this many more for each row of a batch.
+const SLOTS_PER_GROUP: u64 = 16;
+const SLOTS_PER_ROW: u64 = 256;
 
 /// Far below what 32 bits can number.
-const MAX_PLACES: u64 = 1 << 28;
+const MAX_SLOTS: u64 = 1 << 28;
 
 pub struct Dense {
-    /// The key of the first place.
+    /// The key of the first slot.
     least: i64,
     /// A group's number plus one, or zero.
-    places: Vec<u32>,
+    slots: Vec<u32>,
     groups: usize,
     /// The keys of the groups that each batch added.
     firsts: Vec<ArrayRef>,
@@ -31,13 +31,13 @@ pub struct Dense {
 
 impl Dense {
     pub fn new(sparse: Box<dyn Keys>) -> Self {
-        Self { least: 0, places: Vec::new(), groups: 0, firsts: Vec::new(), sparse, is_sparse: false }
+        Self { least: 0, slots: Vec::new(), groups: 0, firsts: Vec::new(), sparse, is_sparse: false }
     }
 
-    /// Whether there now is a place for each of the keys.
+    /// Whether there now is a slot for each of the keys.
     fn make_room(&mut self, (least, greatest): (i64, i64), rows: usize) -> bool {
         let (mut start, mut end) = (i128::from(least), i128::from(greatest) + 1);
-        let (old_start, old_length) = (i128::from(self.least), self.places.len() as i128);
+        let (old_start, old_length) = (i128::from(self.least), self.slots.len() as i128);
         if old_length > 0 {
             // By at least half each time, so that keys that drift do not have it copied again and again.
             start = if start < old_start { start.min(old_start - old_length / 2) } else { old_start };
@@ -50,19 +50,19 @@ impl Dense {
         if end - start == old_length {
             return true;
         }
-        let allowed = (self.groups as u64 * PLACES_PER_GROUP + rows as u64 * PLACES_PER_ROW).min(MAX_PLACES);
+        let allowed = (self.groups as u64 * SLOTS_PER_GROUP + rows as u64 * SLOTS_PER_ROW).min(MAX_SLOTS);
         let (Ok(least), true) = (i64::try_from(start), end - start <= allowed.into()) else { return false };
-        let mut places = vec![0; (end - start) as usize];
+        let mut slots = vec![0; (end - start) as usize];
         if old_length > 0 {
-            places[(old_start - start) as usize..][..self.places.len()].copy_from_slice(&self.places);
+            slots[(old_start - start) as usize..][..self.slots.len()].copy_from_slice(&self.slots);
         }
-        (self.least, self.places) = (least, places);
+        (self.least, self.slots) = (least, slots);
         true
     }
 
     /// The keys go over in the order of their groups, and so keep their numbers.
     fn become_sparse(&mut self, groups: &mut Vec<usize>) -> Result<()> {
-        (self.is_sparse, self.places) = (true, Vec::new());
+        (self.is_sparse, self.slots) = (true, Vec::new());
         let firsts = std::mem::take(&mut self.firsts);
         firsts.into_iter().try_for_each(|keys| self.sparse.intern(std::slice::from_ref(&keys), keys.len(), groups))
     }
@@ -77,15 +77,15 @@ impl Keys for Dense {
         };
         groups.resize(rows, 0);
         // Without a branch, since whether a key is new is hard to predict.
-        let (places, least, known) = (&mut self.places[..], self.least, self.groups as u32);
+        let (slots, least, known) = (&mut self.slots[..], self.least, self.groups as u32);
         let (mut firsts, mut count, mut row) = (vec![0; rows], known, 0);
         keys.for_each(|key| {
-            let place = &mut places[key.wrapping_sub(least) as usize];
+            let slot = &mut slots[key.wrapping_sub(least) as usize];
             firsts[(count - known) as usize] = row as u32;
-            let is_new = u32::from(*place == 0);
+            let is_new = u32::from(*slot == 0);
             count += is_new;
-            *place |= count * is_new;
-            groups[row] = *place as usize - 1;
+            *slot |= count * is_new;
+            groups[row] = *slot as usize - 1;
             row += 1;
         });
         firsts.truncate((count - known) as usize);
@@ -102,7 +102,7 @@ impl Keys for Dense {
 
     fn bytes(&self) -> usize {
         self.sparse.bytes()
-            + size_of_val(&self.places[..])
+            + size_of_val(&self.slots[..])
             + if self.is_sparse { 0 } else { self.groups * size_of::<i64>() }
     }
 

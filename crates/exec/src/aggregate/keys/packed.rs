@@ -1,6 +1,6 @@
 //! Packs a row's keys into a few words, each string as a number of its own.
 //!
-//! Finding its group then takes one look at one place in memory, however many columns there are.
+//! Finding its group then takes one look at one slot, however many columns there are.
 
 use std::hint::black_box;
 use std::sync::Arc;
@@ -75,18 +75,21 @@ impl<const WORDS: usize> Packed<WORDS> {
             let (data, keys, word, shift) = (column.to_data(), &mut self.packed[..], lane.word, lane.shift);
             let width = column.data_type().primitive_width().unwrap_or(4);
             match (&mut lane.strings, width) {
-                (Some(strings), _) => {
-                    place(keys, word, shift, number_strings(strings.as_mut(), column)?.iter().map(|n| u64::from(*n)))
-                }
-                (_, 1) => place(keys, word, shift, data.buffer::<u8>(0).iter().map(|value| u64::from(*value))),
-                (_, 2) => place(keys, word, shift, data.buffer::<u16>(0).iter().map(|value| u64::from(*value))),
-                (_, 4) => place(keys, word, shift, data.buffer::<u32>(0).iter().map(|value| u64::from(*value))),
+                (Some(strings), _) => pack_column(
+                    keys,
+                    word,
+                    shift,
+                    number_strings(strings.as_mut(), column)?.iter().map(|n| u64::from(*n)),
+                ),
+                (_, 1) => pack_column(keys, word, shift, data.buffer::<u8>(0).iter().map(|value| u64::from(*value))),
+                (_, 2) => pack_column(keys, word, shift, data.buffer::<u16>(0).iter().map(|value| u64::from(*value))),
+                (_, 4) => pack_column(keys, word, shift, data.buffer::<u32>(0).iter().map(|value| u64::from(*value))),
 
-                (_, 8) => place(keys, word, 0, data.buffer::<u64>(0).iter().copied()),
+                (_, 8) => pack_column(keys, word, 0, data.buffer::<u64>(0).iter().copied()),
                 _ => {
                     let halves = &data.buffers()[0].typed_data::<u64>()[2 * data.offset()..];
-                    place(keys, word, 0, halves.iter().copied().step_by(2));
-                    place(keys, word + 1, 0, halves.iter().copied().skip(1).step_by(2));
+                    pack_column(keys, word, 0, halves.iter().copied().step_by(2));
+                    pack_column(keys, word + 1, 0, halves.iter().copied().skip(1).step_by(2));
                 }
             }
             let own_bits = if width <= 4 { GROUP_BITS << shift } else { u64::MAX };
@@ -117,11 +120,11 @@ impl<const WORDS: usize> Packed<WORDS> {
         let factor = if size_of_val(&self.slots[..]) < 16 * Self::CACHED_BYTES { 4 } else { 2 };
         let mut slots = vec![[0; WORDS]; self.slots.len() * factor];
         for slot in self.slots.iter().filter(|slot| slot[WORDS - 1] & GROUP_BITS != 0) {
-            let mut place = Self::home(slots.len(), slot);
-            while slots[place][WORDS - 1] & GROUP_BITS != 0 {
-                place = (place + 1) & (slots.len() - 1);
+            let mut index = Self::home(slots.len(), slot);
+            while slots[index][WORDS - 1] & GROUP_BITS != 0 {
+                index = (index + 1) & (slots.len() - 1);
             }
-            slots[place] = *slot;
+            slots[index] = *slot;
         }
         self.slots = slots;
     }
@@ -135,9 +138,9 @@ impl<const WORDS: usize> Packed<WORDS> {
             black_box(groups.iter().fold(0, |any, home| any | slots[*home][WORDS - 1]));
         }
         for (row, (key, group)) in keys.iter().zip(groups).enumerate() {
-            let mut place = *group;
+            let mut index = *group;
             *group = loop {
-                let slot = &mut slots[place];
+                let slot = &mut slots[index];
                 let difference =
                     (0..WORDS - 1).fold((slot[WORDS - 1] ^ key[WORDS - 1]) >> 32, |d, w| d | (slot[w] ^ key[w]));
                 match slot[WORDS - 1] & GROUP_BITS {
@@ -149,7 +152,7 @@ impl<const WORDS: usize> Packed<WORDS> {
                         break count - 1;
                     }
                     number if difference == 0 => break number as usize - 1,
-                    _ => place = (place + 1) & (size - 1),
+                    _ => index = (index + 1) & (size - 1),
                 }
             };
         }
@@ -199,7 +202,12 @@ impl<const WORDS: usize> Keys for Packed<WORDS> {
     }
 }
 
-fn place<const WORDS: usize>(keys: &mut [[u64; WORDS]], word: usize, shift: u32, values: impl Iterator<Item = u64>) {
+fn pack_column<const WORDS: usize>(
+    keys: &mut [[u64; WORDS]],
+    word: usize,
+    shift: u32,
+    values: impl Iterator<Item = u64>,
+) {
     keys.iter_mut().zip(values).for_each(|(key, value)| key[word] |= value << shift);
 }
 

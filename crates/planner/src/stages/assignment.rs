@@ -1,4 +1,4 @@
-//! Deals a fragment's splits and reads out to tasks.
+//! Assigns a fragment's splits and reads to tasks.
 
 use std::ops::Range;
 
@@ -8,9 +8,9 @@ use holdfast_plan::split::Split;
 use holdfast_protocol::{Read, Task, codec};
 
 use super::Walk;
-use super::fragment::{Source, Spread};
-use super::progress::Kept;
-use super::stretches::Hand;
+use super::fragment::{Partitioning, PortKind};
+use super::key_ranges::RangeTask;
+use super::progress::Materialized;
 use super::weights::{even_runs, in_turn};
 
 /// What one task gets.
@@ -33,7 +33,7 @@ impl Share {
 }
 
 impl<'a> Walk<'a> {
-    pub(super) fn tasks(&self, spread: &Spread, whole: &[Port], inputs: &[Port]) -> Vec<Task> {
+    pub(super) fn tasks(&self, partitioning: &Partitioning, whole: &[Port], inputs: &[Port]) -> Vec<Task> {
         let task = |share: Share| {
             let read = |port: &Port| match share.reads.iter().find(|(own, _)| own == port) {
                 Some((_, read)) => read.clone(),
@@ -42,27 +42,28 @@ impl<'a> Walk<'a> {
             let reads = inputs.iter().map(read).collect();
             Task { splits: codec::encode(&share.assignment), reads, affinity: share.affinity }
         };
-        self.shares(spread, whole).into_iter().map(task).collect()
+        self.shares(partitioning, whole).into_iter().map(task).collect()
     }
 
-    fn shares(&self, spread: &Spread, whole: &[Port]) -> Vec<Share> {
-        let mut shares = match spread {
-            Spread::Single => vec![Share { affinity: self.neighbourhood(whole), ..Share::default() }],
-            Spread::Splits(port, splits) => self.deal_splits(*port, splits.clone()),
-            Spread::Stretches { scans, sent, hands } => {
-                hands.iter().map(|hand| self.deal_stretch(scans, sent, hand)).collect()
+    fn shares(&self, partitioning: &Partitioning, whole: &[Port]) -> Vec<Share> {
+        let mut shares = match partitioning {
+            Partitioning::Single => vec![Share { affinity: self.neighbourhood(whole), ..Share::default() }],
+            Partitioning::Splits(port, splits) => self.assign_splits(*port, splits.clone()),
+            Partitioning::KeyRanges { scans, range_inputs, range_tasks } => {
+                range_tasks.iter().map(|range_task| self.assign_key_range(scans, range_inputs, range_task)).collect()
             }
-            Spread::Skewed { divided, repeated } => self.deal_skewed(*divided, *repeated),
-            Spread::Producers(port) => self.deal_producers(*port),
-            Spread::Hashed { reads, .. } => self.deal_hashes(reads),
-            Spread::Ranges(port) => {
-                let kept = self.stage_at(*port);
-                let range = |partition| (*port, Read { partitions: partition..partition + 1, ..kept.everything() });
-                (0..kept.partitions).map(|partition| Share::reading([range(partition)])).collect()
+            Partitioning::Skewed { divided, repeated } => self.assign_skewed(*divided, *repeated),
+            Partitioning::Producers(port) => self.assign_producers(*port),
+            Partitioning::Hashed { reads, .. } => self.assign_hashes(reads),
+            Partitioning::Ranges(port) => {
+                let materialized = self.stage_at(*port);
+                let range =
+                    |partition| (*port, Read { partitions: partition..partition + 1, ..materialized.everything() });
+                (0..materialized.partitions).map(|partition| Share::reading([range(partition)])).collect()
             }
-            Spread::Branches(port, branches) => {
-                let each = branches.iter().enumerate().flat_map(|(branch, (spread, whole))| {
-                    let mut shares = self.shares(spread, whole);
+            Partitioning::Branches(port, branches) => {
+                let each = branches.iter().enumerate().flat_map(|(branch, (partitioning, whole))| {
+                    let mut shares = self.shares(partitioning, whole);
                     shares.iter_mut().for_each(|share| share.assignment.branches.push((*port, branch)));
                     shares
                 });
@@ -72,7 +73,7 @@ impl<'a> Walk<'a> {
         for share in &mut shares {
             for port in whole {
                 match self.ports[*port] {
-                    Source::Scan(index) => share.add_splits(*port, self.scan(index).splits.clone()),
+                    PortKind::Scan(index) => share.add_splits(*port, self.scan(index).splits.clone()),
                     _ => share.reads.push((*port, self.stage_at(*port).everything())),
                 }
             }
@@ -83,7 +84,7 @@ impl<'a> Walk<'a> {
     /// Dashboards read weeks that overlap but start on different days. They should still meet the same cache.
     fn neighbourhood(&self, whole: &[Port]) -> Option<u64> {
         let scans = whole.iter().filter_map(|port| match self.ports[*port] {
-            Source::Scan(index) => Some(self.scan(index)),
+            PortKind::Scan(index) => Some(self.scan(index)),
             _ => None,
         });
         scans.max_by_key(|scan| scan.stored_bytes())?.splits.first().map(Split::neighbourhood)
@@ -96,45 +97,49 @@ impl<'a> Walk<'a> {
         }
     }
 
-    fn deal_splits(&self, port: Port, splits: Range<usize>) -> Vec<Share> {
-        let Source::Scan(index) = self.ports[port] else { unreachable!("port {port} is not a scan") };
+    fn assign_splits(&self, port: Port, splits: Range<usize>) -> Vec<Share> {
+        let PortKind::Scan(index) = self.ports[port] else { unreachable!("port {port} is not a scan") };
         let pieces: Vec<Split> = self.scan(index).splits[splits].iter().flat_map(Split::extents).collect();
         let weights: Vec<u64> = pieces.iter().map(Split::bytes).collect();
         let tasks = self.sizing.scan_tasks(weights.iter().sum());
         let may_be_uneven = self.thinned.contains(&index) && self.sizing.is_one_round(tasks);
-        let hands: Vec<Vec<usize>> = if may_be_uneven && pieces.len() as u64 > tasks {
-            // The filter may leave only one stretch of the table. Every task should have a part of that stretch.
+        let range_tasks: Vec<Vec<usize>> = if may_be_uneven && pieces.len() as u64 > tasks {
+            // The filter may leave only one region of the table. Every task should have a part of that region.
             in_turn(&weights, tasks)
         } else {
             even_runs(&weights, tasks).into_iter().map(Vec::from_iter).collect()
         };
-        let share = |hand: Vec<usize>| {
+        let share = |range_task: Vec<usize>| {
             let mut share = Share::default();
-            share.add_splits(port, Split::joined(hand.into_iter().map(|piece| &pieces[piece])));
+            share.add_splits(port, Split::joined(range_task.into_iter().map(|piece| &pieces[piece])));
             share
         };
-        hands.into_iter().map(share).collect()
+        range_tasks.into_iter().map(share).collect()
     }
 
-    fn deal_stretch(&self, scans: &[Port], sent: &[Port], hand: &Hand) -> Share {
-        let read = |kept: &Kept| Read { partitions: kept.partitions_touching(&hand.stretch), ..kept.everything() };
-        let mut share = Share::reading(sent.iter().map(|port| (*port, read(self.stage_at(*port)))));
-        share.affinity = Some(hand.affinity);
-        for (port, (stretch, splits)) in scans.iter().zip(&hand.parts) {
-            share.assignment.stretches.push((*port, stretch.clone()));
+    fn assign_key_range(&self, scans: &[Port], range_inputs: &[Port], range_task: &RangeTask) -> Share {
+        let read = |materialized: &Materialized| Read {
+            partitions: materialized.partitions_touching(&range_task.key_range),
+            ..materialized.everything()
+        };
+        let mut share = Share::reading(range_inputs.iter().map(|port| (*port, read(self.stage_at(*port)))));
+        share.affinity = Some(range_task.affinity);
+        for (port, (key_range, splits)) in scans.iter().zip(&range_task.parts) {
+            share.assignment.key_ranges.push((*port, key_range.clone()));
             share.add_splits(*port, splits.clone());
         }
         share
     }
 
-    fn deal_producers(&self, port: Port) -> Vec<Share> {
-        let kept = self.stage_at(port);
-        let runs = even_runs(&vec![1; kept.tasks as usize], self.sizing.read_tasks(kept.bytes()));
-        let read = |run: Range<usize>| Read { producers: run.start as u32..run.end as u32, ..kept.everything() };
+    fn assign_producers(&self, port: Port) -> Vec<Share> {
+        let materialized = self.stage_at(port);
+        let runs = even_runs(&vec![1; materialized.tasks as usize], self.sizing.read_tasks(materialized.bytes()));
+        let read =
+            |run: Range<usize>| Read { producers: run.start as u32..run.end as u32, ..materialized.everything() };
         runs.into_iter().map(|run| Share::reading([(port, read(run))])).collect()
     }
 
-    fn deal_hashes(&self, ports: &[Port]) -> Vec<Share> {
+    fn assign_hashes(&self, ports: &[Port]) -> Vec<Share> {
         let hashes = Hashes::of(self, ports);
         even_runs(&hashes.weights, hashes.tasks).into_iter().map(|run| hashes.share(run)).collect()
     }
@@ -151,7 +156,7 @@ impl<'a> Walk<'a> {
         hashes.weights.iter().any(|bytes| *bytes > 3 * usual && !self.sizing.is_small(bytes / 8))
     }
 
-    fn deal_skewed(&self, divided: Port, repeated: Port) -> Vec<Share> {
+    fn assign_skewed(&self, divided: Port, repeated: Port) -> Vec<Share> {
         let hashes = Hashes::of(self, &[divided, repeated]);
         let producers = vec![1; self.stage_at(divided).tasks as usize];
         let (mut hot, mut rest) = (Vec::new(), Vec::new());
@@ -171,7 +176,7 @@ impl<'a> Walk<'a> {
 /// Stages that are hashed alike. They may have different numbers of partitions, so they are divided into the ranges
 /// of the coarsest.
 struct Hashes<'a> {
-    inputs: Vec<(Port, &'a Kept)>,
+    inputs: Vec<(Port, &'a Materialized)>,
     /// The bytes in each range.
     weights: Vec<u64>,
     tasks: u64,
@@ -180,7 +185,7 @@ struct Hashes<'a> {
 impl<'a> Hashes<'a> {
     fn of(walk: &'a Walk, ports: &[Port]) -> Self {
         let inputs: Vec<_> = ports.iter().map(|port| (*port, walk.stage_at(*port))).collect();
-        let ranges = inputs.iter().map(|(_, kept)| kept.partitions).min().unwrap_or(1) as usize;
+        let ranges = inputs.iter().map(|(_, materialized)| materialized.partitions).min().unwrap_or(1) as usize;
         let mut hashes = Self { inputs, weights: vec![0; ranges], tasks: 1 };
         hashes.weights =
             (0..ranges).map(|range| (0..ports.len()).map(|input| hashes.bytes(input, range)).sum()).collect();
@@ -188,33 +193,36 @@ impl<'a> Hashes<'a> {
         hashes
     }
 
-    fn partitions(&self, kept: &Kept, run: &Range<usize>) -> Range<u32> {
-        let each = kept.partitions / self.weights.len() as u32;
+    fn partitions(&self, materialized: &Materialized, run: &Range<usize>) -> Range<u32> {
+        let each = materialized.partitions / self.weights.len() as u32;
         run.start as u32 * each..run.end as u32 * each
     }
 
     fn bytes(&self, input: usize, range: usize) -> u64 {
-        let (_, kept) = self.inputs[input];
-        kept.bytes_in(self.partitions(kept, &(range..range + 1)))
+        let (_, materialized) = self.inputs[input];
+        materialized.bytes_in(self.partitions(materialized, &(range..range + 1)))
     }
 
     fn share(&self, run: Range<usize>) -> Share {
-        let read = |kept| Read { partitions: self.partitions(kept, &run), ..Kept::everything(kept) };
-        Share::reading(self.inputs.iter().map(|(port, kept)| (*port, read(kept))))
+        let read = |materialized| Read {
+            partitions: self.partitions(materialized, &run),
+            ..Materialized::everything(materialized)
+        };
+        Share::reading(self.inputs.iter().map(|(port, materialized)| (*port, read(materialized))))
     }
 
     /// Into how many tasks the first input's part of a range should be divided: several if it would make one task
     /// twice as long as the others.
     fn pieces(&self, range: usize) -> u64 {
         let ranges = self.weights.len() as u64;
-        let total: u64 = self.inputs.iter().map(|(_, kept)| kept.bytes()).sum();
+        let total: u64 = self.inputs.iter().map(|(_, materialized)| materialized.bytes()).sum();
         let (bytes, usual) = (self.bytes(0, range), (total / self.tasks.min(ranges)).max(1));
         // Each piece has to take in the other input's part again.
         if bytes > 2 * usual { bytes.div_ceil(usual / 2 + self.bytes(1, range) + 1) } else { 1 }
     }
 }
 
-impl Kept {
+impl Materialized {
     fn everything(&self) -> Read {
         Read { producers: 0..self.tasks, partitions: 0..self.partitions }
     }

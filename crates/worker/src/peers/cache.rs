@@ -1,4 +1,4 @@
-//! Carries loans of cached table data between workers.
+//! Carries reads of the peer cache between workers.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -11,7 +11,7 @@ use axum::routing::post;
 use bytes::Bytes;
 use holdfast_net::Peer;
 use holdfast_protocol::{Class, ENGINE_VERSION};
-use holdfast_scan::{Lender, Lenders, ScanReader};
+use holdfast_scan::{CachePeer, CachePeers, ScanReader};
 use holdfast_shuffle::Throttle;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -22,14 +22,14 @@ use super::{Http, paced};
 /// The store would have answered by now.
 const BEGIN_WITHIN: Duration = Duration::from_millis(60);
 const END_WITHIN: Duration = Duration::from_millis(500);
-/// Long enough for coordinators to stop naming a lender that has vanished, or for a busy one to catch its breath.
+/// Long enough for coordinators to stop naming a peer that has vanished, or for a busy one to catch its breath.
 const SHUN_FOR: Duration = Duration::from_secs(2);
 /// A scan reads dozens of row groups ahead, which would take as many connections.
 const REQUESTS_AT_ONCE: usize = 4;
 
 /// Which scans ask other workers' caches before the store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
-pub enum Borrowing {
+pub enum PeerCacheUse {
     All,
     Dashboards,
     Never,
@@ -40,47 +40,50 @@ fn path() -> String {
 }
 
 pub fn routes(scans: Arc<ScanReader>, sending: Throttle) -> Router {
-    let lend = async move |_: Peer, request: Bytes| paced(vec![scans.lend(&request).await], sending);
-    Router::new().route(&path(), post(lend))
+    let serve_peer = async move |_: Peer, request: Bytes| paced(vec![scans.serve_peer(&request).await], sending);
+    Router::new().route(&path(), post(serve_peer))
 }
 
 #[derive(Debug)]
-pub struct Borrower {
+pub struct PeerCacheClient {
     http: Http,
-    policy: Borrowing,
+    policy: PeerCacheUse,
     receiving: Throttle,
     shunned_until: Mutex<HashMap<Arc<str>, Instant>>,
-    borrowed_bytes: AtomicU64,
+    read_bytes: AtomicU64,
 }
 
-impl Borrower {
-    pub fn new(http: Http, policy: Borrowing, receiving: Throttle) -> Self {
-        Self { http, policy, receiving, shunned_until: Mutex::default(), borrowed_bytes: AtomicU64::new(0) }
+impl PeerCacheClient {
+    pub fn new(http: Http, policy: PeerCacheUse, receiving: Throttle) -> Self {
+        Self { http, policy, receiving, shunned_until: Mutex::default(), read_bytes: AtomicU64::new(0) }
     }
 
     /// Those of the workers at `urls` that a scan for this class may ask.
-    pub fn lenders(self: &Arc<Self>, class: Class, urls: &[Arc<str>]) -> Lenders {
-        let may_borrow = match self.policy {
-            Borrowing::All => true,
-            Borrowing::Dashboards => class == Class::Dashboard,
-            Borrowing::Never => false,
+    pub fn cache_peers(self: &Arc<Self>, class: Class, urls: &[Arc<str>]) -> CachePeers {
+        let is_allowed = match self.policy {
+            PeerCacheUse::All => true,
+            PeerCacheUse::Dashboards => class == Class::Dashboard,
+            PeerCacheUse::Never => false,
         };
-        let lender = |url: &Arc<str>| {
-            Arc::new(Neighbour { borrower: self.clone(), url: url.clone(), turns: Semaphore::new(REQUESTS_AT_ONCE) })
-                as _
+        let cache_peer = |url: &Arc<str>| {
+            Arc::new(HttpCachePeer {
+                peer_cache: self.clone(),
+                url: url.clone(),
+                turns: Semaphore::new(REQUESTS_AT_ONCE),
+            }) as _
         };
-        urls.iter().filter(|_| may_borrow).map(lender).collect()
+        urls.iter().filter(|_| is_allowed).map(cache_peer).collect()
     }
 
-    pub fn borrowed_bytes(&self) -> u64 {
-        self.borrowed_bytes.load(Relaxed)
+    pub fn read_bytes(&self) -> u64 {
+        self.read_bytes.load(Relaxed)
     }
 
     async fn exchange(&self, url: &str, request: Bytes) -> Option<Bytes> {
         let response = timeout(BEGIN_WITHIN, self.http.post(url, &path()).body(request).send()).await.ok()?.ok()?;
         let reply = timeout(END_WITHIN, response.error_for_status().ok()?.bytes()).await.ok()?.ok()?;
         self.receiving.pass(reply.len()).await;
-        self.borrowed_bytes.fetch_add(reply.len() as u64, Relaxed);
+        self.read_bytes.fetch_add(reply.len() as u64, Relaxed);
         Some(reply)
     }
 
@@ -96,22 +99,22 @@ impl Borrower {
 }
 
 #[derive(Debug)]
-struct Neighbour {
-    borrower: Arc<Borrower>,
+struct HttpCachePeer {
+    peer_cache: Arc<PeerCacheClient>,
     url: Arc<str>,
     turns: Semaphore,
 }
 
 #[async_trait]
-impl Lender for Neighbour {
+impl CachePeer for HttpCachePeer {
     async fn ask(&self, request: Bytes) -> Option<Bytes> {
         let _turn = self.turns.acquire().await.ok()?;
-        if self.borrower.is_shunned(&self.url) {
+        if self.peer_cache.is_shunned(&self.url) {
             return None;
         }
-        let reply = self.borrower.exchange(&self.url, request).await;
+        let reply = self.peer_cache.exchange(&self.url, request).await;
         if reply.is_none() {
-            self.borrower.shun(self.url.clone());
+            self.peer_cache.shun(self.url.clone());
         }
         reply
     }

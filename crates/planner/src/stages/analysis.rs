@@ -4,13 +4,13 @@ use holdfast_plan::graph::{Graph, Kind, NodeIndex};
 
 use super::Sizing;
 
-pub struct Survey {
+pub struct Analysis {
     mentions: Vec<u32>,
     local: Vec<bool>,
     volatile: Vec<bool>,
 }
 
-impl Survey {
+impl Analysis {
     pub fn of(graph: &Graph, sizing: Sizing) -> Self {
         let mut mentions = vec![0; graph.nodes.len()];
         mentions[graph.root] = 1;

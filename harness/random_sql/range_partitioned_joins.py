@@ -49,7 +49,7 @@ def _key_values(rng: np.random.Generator, type: pa.DataType) -> np.ndarray:
     return values.astype(f"int{type.bit_width}")
 
 
-def sent_join_query(seed: int, zero: str) -> str:
+def range_partitioned_join_query(seed: int, zero: str) -> str:
     """`zero` is a literal of the keys' type."""
     rng = random.Random(seed)
     query = _Query(rng, zero)

@@ -1,4 +1,5 @@
-//! Sort keys as a sequence of unsigned words, so that rows compare as their words do.
+//! Normalized keys: each sort key as a sequence of unsigned words, its *digits*, so that rows compare as their words
+//! do.
 
 use datafusion::arrow::array::{Array, ArrayRef, AsArray};
 use datafusion::arrow::compute::{SortColumn, SortOptions};
@@ -40,7 +41,7 @@ pub fn of(keys: &[SortColumn]) -> (Vec<Digit<'_>>, bool) {
                 if let Some(nulls) = nulls {
                     // Any one word will do for all NULLs. One that occurs anyway keeps the range narrow.
                     let is_valid = |row: &u32| nulls.is_valid(*row as usize);
-                    let filler = rows.iter().position(is_valid).map_or(0, |place| words[place]);
+                    let filler = rows.iter().position(is_valid).map_or(0, |row| words[row]);
                     words
                         .iter_mut()
                         .zip(rows)

@@ -1,6 +1,6 @@
-"""Random queries give DuckDB's answers where a join's left side is sent to the stretches of its right side.
+"""Random queries give DuckDB's answers where a join's left side is partitioned by the key ranges of its right side.
 
-A failure names its seed, which `sent_join_query` turns back into the text.
+A failure names its seed, which `range_partitioned_join_query` turns back into the text.
 """
 
 import re
@@ -11,7 +11,7 @@ import pytest
 
 from harness import Client, Oracle, QueryFailed
 from harness.compare import WrongAnswer
-from harness.random_sql import sent_join_query, write_keyed_tables
+from harness.random_sql import range_partitioned_join_query, write_keyed_tables
 
 COUNT = 60
 NO_BROADCASTS = {"split_bytes": "32KiB", "partition_bytes": "256KiB", "broadcast_bytes": 0, "single_task_bytes": 0}
@@ -25,13 +25,13 @@ KEYS = {
 
 
 def is_sent(client: Client, sql: str) -> bool:
-    """A stage that was cut into stretches may still be broadcast or shuffled, so this looks at its reader too."""
+    """A stage that was cut into key ranges may still be broadcast or shuffled, so this looks at its reader too."""
     plan = "\n".join(line for (line,) in client.query(f"EXPLAIN ANALYZE {sql}").rows)
-    return any(f"[build] Read: stage {stage}\n" in plan for stage in re.findall(r"Stage (\d+) .* stretches of", plan))
+    return any(f"[build] Read: stage {stage}\n" in plan for stage in re.findall(r"Stage (\d+) .* key ranges of", plan))
 
 
 @pytest.mark.parametrize("key", KEYS)
-def test_sent_joins(key, new_cluster, tmp_path):
+def test_range_partitioned_joins(key, new_cluster, tmp_path):
     type, zero, sizes = KEYS[key]
     number, tables = list(KEYS).index(key), tmp_path / "tables"
     write_keyed_tables(tables, number, type)
@@ -39,7 +39,7 @@ def test_sent_joins(key, new_cluster, tmp_path):
     oracle = Oracle(tables, threads=1)
 
     def has_sent_rows(seed: int) -> bool:
-        sql = sent_join_query(seed, zero)
+        sql = range_partitioned_join_query(seed, zero)
         try:
             answer = client.query(sql).table
             oracle.check_exactly(sql, answer)
@@ -50,5 +50,5 @@ def test_sent_joins(key, new_cluster, tmp_path):
     with ThreadPoolExecutor(4) as pool:
         sent = sum(pool.map(has_sent_rows, range(number * COUNT, (number + 1) * COUNT)))
 
-    print(f"{sent} of {COUNT} had a sent join and rows")
+    print(f"{sent} of {COUNT} had a range-partitioned join and rows")
     assert sent >= COUNT / 4

@@ -22,7 +22,7 @@ pub(super) struct Pushed {
 #[derive(Clone, Copy, Debug)]
 enum Test {
     /// What it reaches must wait with it, or the rows that it would drop get shuffled.
-    Keys(Decided<Source>),
+    Keys(Decided<BuildKeys>),
     /// With a guess at the share of rows that pass.
     NotNull(f64),
 }
@@ -31,7 +31,7 @@ enum Test {
 const MIN_NULLS: f32 = 0.05;
 
 #[derive(Clone, Copy, Debug)]
-struct Source {
+struct BuildKeys {
     stage: StageId,
     key: usize,
     nulls_match: bool,
@@ -52,7 +52,7 @@ impl Walk<'_> {
     /// NULL keys match nothing, and would all be shuffled to one task.
     pub(super) fn offer_null_filters(&mut self, index: NodeIndex, join: &Join) {
         for (side, &input) in self.graph.nodes[index].inputs.iter().enumerate() {
-            if join.nulls_match || !join.sides[side].needs_match || self.survey.is_shared(input) {
+            if join.nulls_match || !join.sides[side].needs_match || self.analysis.is_shared(input) {
                 continue;
             }
             for column in join.keys_of(side) {
@@ -67,7 +67,7 @@ impl Walk<'_> {
     /// Hands a filter for each key of the join to its right side, where it promises to pay.
     pub(super) fn offer_filters(&mut self, index: NodeIndex, join: &Join, left: Decided<(StageId, Size)>) {
         let [left_input, right] = self.graph.nodes[index].inputs[..] else { return };
-        if !join.sides[1].needs_match || self.survey.is_shared(right) {
+        if !join.sides[1].needs_match || self.analysis.is_shared(right) {
             return;
         }
         for &[key, column] in &join.keys {
@@ -75,14 +75,14 @@ impl Walk<'_> {
             if reach.rows == 0 {
                 continue;
             }
-            let source = left.map(|(stage, size)| {
+            let keys = left.map(|(stage, size)| {
                 let keys = self.most_values(left_input, key).unwrap_or(u64::MAX);
                 let selectivity = (keys as f64 / reach.distinct.max(1) as f64).min(1.0);
-                (Source { stage, key, nulls_match: join.nulls_match, reach, selectivity }, size)
+                (BuildKeys { stage, key, nulls_match: join.nulls_match, reach, selectivity }, size)
             });
-            let pays = |(source, size): (Source, Size)| self.sizing.filters(size, source.selectivity, reach.rows);
-            if source.map_or(true, pays) {
-                self.pushed[right].push(Pushed { column, test: Test::Keys(source.map(|(source, _)| source)) });
+            let pays = |(keys, size): (BuildKeys, Size)| self.sizing.filters(size, keys.selectivity, reach.rows);
+            if keys.map_or(true, pays) {
+                self.pushed[right].push(Pushed { column, test: Test::Keys(keys.map(|(keys, _)| keys)) });
             }
         }
     }
@@ -121,12 +121,12 @@ impl Walk<'_> {
     pub(super) fn push_filters(&mut self, index: NodeIndex) -> Vec<Pushed> {
         let node = &self.graph.nodes[index];
         let mut filters = std::mem::take(&mut self.pushed[index]);
-        if self.survey.is_local(index) {
+        if self.analysis.is_local(index) {
             return filters;
         }
         filters.retain(|filter| {
             let origins = &node.origins[filter.column];
-            let is_private = |origin: &Origin| !self.survey.is_shared(node.inputs[origin.input]);
+            let is_private = |origin: &Origin| !self.analysis.is_shared(node.inputs[origin.input]);
             let covered = match node.kind {
                 Kind::Union => origins.iter().all(is_private),
                 _ => origins.iter().any(is_private),
@@ -144,7 +144,7 @@ impl Walk<'_> {
         let (index, mut ready) = (fragment.root.node, Vec::new());
         for &Pushed { column, test } in filters {
             match test {
-                Test::Keys(source) => ready.push((column, source?)),
+                Test::Keys(keys) => ready.push((column, keys?)),
                 Test::NotNull(selectivity) => {
                     fragment.root = Operator::new(index, Action::NotNull(column), vec![fragment.root]);
                     fragment.rows *= selectivity;
@@ -158,7 +158,7 @@ impl Walk<'_> {
         }
         ready.sort_by(|a, b| a.1.selectivity.total_cmp(&b.1.selectivity));
         let mut seen = Vec::new();
-        for (column, Source { stage, key, nulls_match, reach, selectivity }) in ready {
+        for (column, BuildKeys { stage, key, nulls_match, reach, selectivity }) in ready {
             let keys = self.read_whole(stage);
             fragment.whole.extend(keys.whole);
             let filter = KeyFilter { column, key, nulls_match, distinct: reach.distinct };

@@ -7,14 +7,14 @@ use crate::harness::World;
 
 pub fn runners() -> [(&'static str, Runner); 2] {
     let settings = PlannerSettings { single_task_bytes: 0, ..PlannerSettings::default() };
-    let aligned = Runner { rerun: true, ..Runner::new(settings) };
-    [("aligned", aligned.clone()), ("frugal", Runner { frugality: 1, ..aligned })]
+    let colocated = Runner { rerun: true, ..Runner::new(settings) };
+    [("co-located", colocated.clone()), ("spilling", Runner { spill_level: 1, ..colocated })]
 }
 
-async fn check(world: &World, sql: &str, in_place: bool) {
+async fn check(world: &World, sql: &str, is_colocated: bool) {
     world.check_with(runners(), sql).await;
     let account = world.rows(&runners()[0].1, &format!("explain analyze {sql}")).await;
-    assert_eq!(account.iter().any(|line| line.contains("Stretch")), in_place, "{sql}: {account:#?}");
+    assert_eq!(account.iter().any(|line| line.contains("KeyRange")), is_colocated, "{sql}: {account:#?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -36,7 +36,7 @@ async fn joins_of_every_type_need_no_shuffle() {
 #[tokio::test(flavor = "multi_thread")]
 async fn null_keys_that_matter_rule_it_out() {
     let world = World::new().await;
-    for (sql, in_place) in [
+    for (sql, is_colocated) in [
         ("select f.id, l.g from facts f join lines l on f.id = l.maybe", true),
         ("select f.id, l.g from facts f left join lines l on f.id = l.maybe", true),
         ("select f.id, l.g from facts f right join lines l on f.id = l.maybe", false),
@@ -46,7 +46,7 @@ async fn null_keys_that_matter_rule_it_out() {
         ("select n, s from facts join (select maybe, count(*) n from lines group by maybe) on id = maybe", true),
         ("select l.maybe, count(*) from facts f left join lines l on f.id = l.maybe group by 1", true),
     ] {
-        check(&world, sql, in_place).await;
+        check(&world, sql, is_colocated).await;
     }
 }
 

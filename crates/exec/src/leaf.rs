@@ -22,8 +22,8 @@ pub fn from_fn(
     schema: SchemaRef,
     open: impl Fn(Arc<TaskContext>) -> Result<Batches> + Send + Sync + 'static,
 ) -> Result<Exec> {
-    let source = Arc::new(Source { schema: Arc::clone(&schema), open: Arc::new(open) });
-    Ok(Arc::new(StreamingTableExec::try_new(schema, vec![source], None, [], false, None)?))
+    let opener = Arc::new(Opener { schema: Arc::clone(&schema), open: Arc::new(open) });
+    Ok(Arc::new(StreamingTableExec::try_new(schema, vec![opener], None, [], false, None)?))
 }
 
 /// It can be executed only once.
@@ -40,18 +40,18 @@ pub fn from_rows(rows: Arc<Charged<RecordBatch>>) -> Result<Exec> {
     from_fn(rows.value.schema(), move |_| Ok(stream::iter([Ok(rows.value.clone())]).boxed()))
 }
 
-struct Source {
+struct Opener {
     schema: SchemaRef,
     open: Arc<dyn Fn(Arc<TaskContext>) -> Result<Batches> + Send + Sync>,
 }
 
-impl fmt::Debug for Source {
+impl fmt::Debug for Opener {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_struct("Source").field("schema", &self.schema).finish_non_exhaustive()
+        f.debug_struct("Opener").field("schema", &self.schema).finish_non_exhaustive()
     }
 }
 
-impl PartitionStream for Source {
+impl PartitionStream for Opener {
     fn schema(&self) -> &SchemaRef {
         &self.schema
     }

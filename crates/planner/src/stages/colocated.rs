@@ -1,22 +1,22 @@
-//! Joins and groups without a shuffle, where the tables already lie in the order of the key.
+//! Co-located joins and groups, which need no shuffle because the tables are clustered by the key.
 //!
 //! Orders and their lines, or shipments and their events, are stored as they arrive, so their ids rise through the
-//! files. A task that takes one stretch of ids from each table has every row that it needs. The stretches come from the
+//! files. A task that takes one key range from each table has every row that it needs. The key ranges come from the
 //! pinned files' statistics, so every attempt of the task reads the same rows.
 
-use holdfast_plan::body::{Action, LeftKey, Meeting, Operator, Port};
+use holdfast_plan::body::{Action, JoinDistribution, LeftKey, Operator, Port};
 use holdfast_plan::graph::{Join, Kind, NodeIndex, Origin};
 
-use super::fragment::{Fragment, Source, Spread};
+use super::fragment::{Fragment, Partitioning, PortKind};
 use super::join::{LEFT, RIGHT};
-use super::stretches::{self, Hand, Member, Stretch, common, hull};
+use super::key_ranges::{self, KeyRange, Member, RangeTask, common, hull};
 use super::{Decided, Walk};
 
 /// How a column of `node` comes from tables that lie in its order.
 struct Descent<'a> {
     node: NodeIndex,
     /// Has all of the column's values.
-    values: Stretch,
+    values: KeyRange,
     step: Step<'a>,
 }
 
@@ -24,9 +24,10 @@ enum Step<'a> {
     Scan {
         column: usize,
     },
-    /// An operator with one input, which needs no rows of other stretches.
+    /// An operator with one input, which needs no rows of other key ranges.
     Over(Box<Descent<'a>>),
-    /// The right side of a join, whose left side will have to be broadcast, or sent by the key that the column meets.
+    /// The right side of a join, whose left side will have to be broadcast, or range-partitioned by the key that the
+    /// column meets.
     Probe(&'a Join, Option<usize>, Box<Descent<'a>>),
     /// Both sides of a join, by the key that is this column on the left.
     Both(&'a Join, usize, Box<[Descent<'a>; 2]>),
@@ -37,47 +38,48 @@ enum Step<'a> {
 struct Trail {
     /// Of its scans, from left to right.
     scans: Vec<Port>,
-    /// Of the left sides that are sent to them.
-    sent: Vec<Port>,
+    /// Of the left sides that are range-partitioned to match them.
+    range_inputs: Vec<Port>,
     /// A guess at what the tasks will hold in memory between them.
     held_bytes: u64,
 }
 
 impl<'a> Walk<'a> {
     /// The node's rows with those that are equal in `keys` in one task, if that takes no shuffle.
-    pub(super) fn group_in_place(&mut self, index: NodeIndex, keys: &[usize]) -> Decided<Option<Fragment>> {
+    pub(super) fn colocated_group(&mut self, index: NodeIndex, keys: &[usize]) -> Decided<Option<Fragment>> {
         let descent = keys.iter().find_map(|key| self.descent(index, *key, true));
         descent.map_or(Ok(None), |descent| self.align(&descent, true))
     }
 
-    pub(super) fn join_in_place(&mut self, index: NodeIndex, join: &'a Join) -> Decided<Option<Fragment>> {
+    pub(super) fn colocated_join(&mut self, index: NodeIndex, join: &'a Join) -> Decided<Option<Fragment>> {
         let descent = join.keys.iter().find_map(|pair| self.both(index, join, *pair, true));
         if let Some(fragment) = descent.map_or(Ok(None), |descent| self.align(&descent, false))? {
             return Ok(Some(fragment));
         }
-        let left = self.progress.kept_for(self.graph.nodes[index].inputs[LEFT], &join.keys_of(LEFT));
-        let mut sendable = join.keys.iter().filter(|pair| left.is_some_and(|left| self.is_sendable(left, pair[LEFT])));
-        let descent = sendable.find_map(|pair| self.right_alone(index, join, *pair));
+        let left = self.progress.materialized_for(self.graph.nodes[index].inputs[LEFT], &join.keys_of(LEFT));
+        let mut partitioned =
+            join.keys.iter().filter(|pair| left.is_some_and(|left| self.is_range_partitioned(left, pair[LEFT])));
+        let descent = partitioned.find_map(|pair| self.right_alone(index, join, *pair));
         descent.map_or(Ok(None), |descent| self.align(&descent, false))
     }
 
     /// A key of the left side, and the tasks that about `bytes` of it could be sent to by that key.
-    pub(super) fn stretches_of_right(
+    pub(super) fn key_ranges_of_right(
         &self,
         index: NodeIndex,
         join: &'a Join,
         bytes: u64,
-    ) -> Option<(usize, Vec<Hand>)> {
+    ) -> Option<(usize, Vec<RangeTask>)> {
         join.keys.iter().find_map(|pair| {
             let descent = self.right_alone(index, join, *pair)?;
-            let hands = stretches::deal(&self.members(&descent, descent.values.clone()), bytes, self.sizing)?;
-            self.sizing.enough_partitions(hands.len() as u32, bytes).then_some((pair[LEFT], hands))
+            let range_tasks = key_ranges::assign(&self.members(&descent, descent.values.clone()), bytes, self.sizing)?;
+            self.sizing.enough_partitions(range_tasks.len() as u32, bytes).then_some((pair[LEFT], range_tasks))
         })
     }
 
     fn right_alone(&self, index: NodeIndex, join: &'a Join, pair: [usize; 2]) -> Option<Descent<'a>> {
         let input = self.graph.nodes[index].inputs[RIGHT];
-        if join.nulls_match || !join.sides[LEFT].replicable || self.survey.is_local(input) {
+        if join.nulls_match || !join.sides[LEFT].replicable || self.analysis.is_local(input) {
             return None;
         }
         let right = self.descent(input, pair[RIGHT], !join.sides[RIGHT].needs_match)?;
@@ -88,10 +90,13 @@ impl<'a> Walk<'a> {
         })
     }
 
-    /// A NULL is in no stretch, so a column may have any only if their rows do not matter.
+    /// A NULL is in no key range, so a column may have any only if their rows do not matter.
     fn descent(&self, index: NodeIndex, column: usize, nulls_matter: bool) -> Option<Descent<'a>> {
         let node = &self.graph.nodes[index];
-        if self.survey.is_shared(index) || !node.scalars.is_empty() || self.progress.kept_for(index, &[]).is_some() {
+        if self.analysis.is_shared(index)
+            || !node.scalars.is_empty()
+            || self.progress.materialized_for(index, &[]).is_some()
+        {
             return None;
         }
         let origins = &node.origins[column];
@@ -104,7 +109,7 @@ impl<'a> Walk<'a> {
                 (hull(&clustering.spans), Step::Scan { column })
             }
             // Only the keys of a grouping have an origin.
-            Kind::RowWise(_) | Kind::Partial(..) | Kind::Contenders(_) | Kind::Grouped { .. } => {
+            Kind::RowWise(_) | Kind::Partial(..) | Kind::PartialTopN(_) | Kind::Grouped { .. } => {
                 let input = beneath(origins.first()?)?;
                 (input.values.clone(), Step::Over(input))
             }
@@ -138,17 +143,20 @@ impl<'a> Walk<'a> {
     /// `grouped` if the descent starts beneath the node that is being placed, which will hold all of its rows.
     fn align(&mut self, descent: &Descent<'a>, grouped: bool) -> Decided<Option<Fragment>> {
         let members = self.members(descent, descent.values.clone());
-        let Some(hands) = stretches::deal(&members, 0, self.sizing) else { return Ok(None) };
+        let Some(range_tasks) = key_ranges::assign(&members, 0, self.sizing) else { return Ok(None) };
         let (pushed, mut trail) = (self.pushed.clone(), Trail::default());
         let fragment =
             if grouped { self.follow(descent, &[], &mut trail)? } else { self.step(descent, &[], &mut trail)? };
         if let Some(fragment) = fragment {
             let held_bytes = trail.held_bytes + if grouped { self.bytes(descent.node, fragment.rows) } else { 0 };
-            let fit = self.sizing.tasks_to_hold(held_bytes) <= hands.len() as u64;
-            let hands = if fit { Some(hands) } else { stretches::deal(&members, held_bytes, self.sizing) };
-            if let Some(hands) = hands.filter(|hands| self.can_hold(&trail.sent, hands)) {
-                let spread = Spread::Stretches { scans: trail.scans, sent: trail.sent, hands };
-                return Ok(Some(Fragment { spread, ..fragment }));
+            let fit = self.sizing.tasks_to_hold(held_bytes) <= range_tasks.len() as u64;
+            let range_tasks =
+                if fit { Some(range_tasks) } else { key_ranges::assign(&members, held_bytes, self.sizing) };
+            if let Some(range_tasks) = range_tasks.filter(|range_tasks| self.can_hold(&trail.range_inputs, range_tasks))
+            {
+                let partitioning =
+                    Partitioning::KeyRanges { scans: trail.scans, range_inputs: trail.range_inputs, range_tasks };
+                return Ok(Some(Fragment { partitioning, ..fragment }));
             }
         }
         // The ordinary way comes next, and needs the filters that this one has used up.
@@ -156,7 +164,7 @@ impl<'a> Walk<'a> {
         Ok(None)
     }
 
-    fn members(&self, descent: &Descent, wanted: Stretch) -> Vec<Member<'a>> {
+    fn members(&self, descent: &Descent, wanted: KeyRange) -> Vec<Member<'a>> {
         match &descent.step {
             Step::Scan { column } => {
                 let scan = self.scan(descent.node);
@@ -184,11 +192,11 @@ impl<'a> Walk<'a> {
         let (index, node) = (descent.node, &self.graph.nodes[descent.node]);
         Ok(match &descent.step {
             Step::Scan { column } => {
-                let (scan, port) = (self.scan(index), self.port(Source::Scan(index)));
+                let (scan, port) = (self.scan(index), self.port(PortKind::Scan(index)));
                 trail.scans.push(port);
                 let all = Operator::new(index, Action::Scan { port, spec: scan.spec.clone() }, Vec::new());
-                let stretch = Action::Stretch { port, column: *column, joins: joins.to_vec() };
-                Some(Fragment::single(Operator::new(index, stretch, vec![all]), Vec::new(), scan.rows as f64))
+                let key_range = Action::KeyRange { port, column: *column, joins: joins.to_vec() };
+                Some(Fragment::single(Operator::new(index, key_range, vec![all]), Vec::new(), scan.rows as f64))
             }
             Step::Over(input) => self.follow(input, joins, trail)?.map(|input| {
                 if matches!(node.kind, Kind::Grouped { .. }) {
@@ -199,10 +207,10 @@ impl<'a> Walk<'a> {
             Step::Probe(join, key, right) => {
                 let left = self.run_left(index, join);
                 if let (Some(key), Ok((stage, _))) = (*key, left)
-                    && self.is_sendable(self.progress.get(stage), key)
+                    && self.is_range_partitioned(self.progress.get(stage), key)
                 {
                     let mut left = self.read_whole(stage);
-                    trail.sent.append(&mut left.whole);
+                    trail.range_inputs.append(&mut left.whole);
                     return self.meet((index, key), join, Ok(Some(left)), right, joins, trail);
                 }
                 self.offer_filters(index, join, left);
@@ -219,7 +227,7 @@ impl<'a> Walk<'a> {
         })
     }
 
-    /// Joins a left side of which each task has its stretch.
+    /// Joins a left side of which each task has its key range.
     fn meet(
         &mut self,
         (index, key): LeftKey,
@@ -233,7 +241,11 @@ impl<'a> Walk<'a> {
         let right = self.follow(right, &Vec::from_iter(joins.iter().copied().chain(own)), trail);
         Ok(left?.zip(right?).map(|(left, right)| {
             trail.held_bytes += self.guess_bytes(left.root.node, &left);
-            let action = Action::Join { template: join.template.clone(), build: LEFT, meeting: Meeting::Aligned };
+            let action = Action::Join {
+                template: join.template.clone(),
+                build: LEFT,
+                distribution: JoinDistribution::Colocated,
+            };
             let rows = if join.only_tests_left { left.rows } else { left.rows.max(right.rows) };
             Fragment { rows, ..Fragment::combine(index, action, vec![left, right]) }
         }))
@@ -241,7 +253,7 @@ impl<'a> Walk<'a> {
 }
 
 /// The keys of those rows of one side that may leave a trace in the join's.
-fn with_a_trace(join: &Join, sides: &[Descent; 2], side: usize) -> Stretch {
+fn with_a_trace(join: &Join, sides: &[Descent; 2], side: usize) -> KeyRange {
     let own = &sides[side].values;
     if join.sides[side].needs_match { common(own, &sides[1 - side].values) } else { own.clone() }
 }

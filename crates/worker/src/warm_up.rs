@@ -30,8 +30,8 @@ pub async fn warm(runner: Arc<Runner>, client: Client, join: Vec<Url>) {
     let (warm_peers, lists): (Vec<_>, Vec<_>) =
         peers.into_iter().zip(answers).filter_map(|(peer, list)| Some((peer.into(), list?))).unzip();
     // It is dashboards that a cold cache would hold up.
-    let lenders = runner.borrower.lenders(Class::Dashboard, &warm_peers);
-    let outcome = timeout(WARM_WITHIN, runner.scans.inherit(lists, lenders)).await;
+    let cache_peers = runner.peer_cache.cache_peers(Class::Dashboard, &warm_peers);
+    let outcome = timeout(WARM_WITHIN, runner.scans.warm_up(lists, cache_peers)).await;
     if outcome != Ok(0) {
         tracing::info!(row_groups = outcome.ok(), elapsed_ms = started.elapsed().as_millis(), "cache warmed");
     }

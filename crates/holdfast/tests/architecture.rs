@@ -1,0 +1,57 @@
+//! Holds the crates' imports to what ARCHITECTURE.md says of them. What tests import does not count.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::path::Path;
+
+const COORDINATOR_SIDE: [&str; 4] = ["coordinator", "planner", "sql", "catalog"];
+const WORKER_SIDE: [&str; 3] = ["worker", "exec", "scan"];
+
+fn root() -> &'static Path {
+    Path::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../.."))
+}
+
+/// For each of our crates, those of ours that it imports directly.
+fn imports() -> BTreeMap<String, Vec<String>> {
+    let of_crate = |folder: std::io::Result<fs::DirEntry>| {
+        let folder = folder.unwrap();
+        let manifest: toml::Table = fs::read_to_string(folder.path().join("Cargo.toml")).unwrap().parse().unwrap();
+        let names =
+            manifest.get("dependencies").and_then(toml::Value::as_table).into_iter().flat_map(toml::Table::keys);
+        let ours = names.filter_map(|name| name.strip_prefix("holdfast-")).map(str::to_owned).collect();
+        (folder.file_name().into_string().unwrap(), ours)
+    };
+    fs::read_dir(root().join("crates")).unwrap().map(of_crate).collect()
+}
+
+fn reached<'a>(from: &str, imports: &'a BTreeMap<String, Vec<String>>) -> BTreeSet<&'a str> {
+    imports[from].iter().flat_map(|next| reached(next, imports).into_iter().chain([next.as_str()])).collect()
+}
+
+#[test]
+fn the_two_sides_never_import_each_other() {
+    let imports = imports();
+    for (side, other_side) in [(&COORDINATOR_SIDE[..], &WORKER_SIDE[..]), (&WORKER_SIDE, &COORDINATOR_SIDE)] {
+        for name in side {
+            let crossing = Vec::from_iter(reached(name, &imports).into_iter().filter(|it| other_side.contains(it)));
+            assert!(
+                crossing.is_empty(),
+                "{name} imports {crossing:?}: move what they share to plan, tables or functions"
+            );
+        }
+    }
+}
+
+#[test]
+fn the_table_of_crates_is_complete_and_imports_point_down_it() {
+    let document = fs::read_to_string(root().join("ARCHITECTURE.md")).unwrap();
+    let rows = document.lines().filter_map(|line| Some(line.strip_prefix("| `")?.split_once('`')?.0));
+    let imports = imports();
+    let table: Vec<&str> = rows.filter(|name| imports.contains_key(*name)).collect();
+    let row = |name: &str| table.iter().position(|it| *it == name).unwrap_or_else(|| panic!("{name} has no row"));
+    for (name, imported) in &imports {
+        let own = row(name);
+        let above = Vec::from_iter(imported.iter().filter(|other| row(other) < own));
+        assert!(above.is_empty(), "{name} imports {above:?}, which ARCHITECTURE.md puts above it");
+    }
+}
