@@ -4,12 +4,31 @@ One entry for each decision or bottleneck: the problem, what was tried, the numb
 what was true when they were written. The present figures are in [performance.md](../docs/performance.md) and
 [scale.md](../docs/scale.md).
 
+## Old words
+Entries keep the words of their day. [ARCHITECTURE.md](../ARCHITECTURE.md#glossary) has today's.
+
+| then | now |
+|---|---|
+| `planner/task`; `catalog/scan` | the crates `exec`; `scan` |
+| aligned join; sent join | co-located join; range-partitioned join |
+| stretch, border, hand, deal | key range, boundary, a task's range, assign |
+| meeting; spread; kept stage | join distribution; partitioning; materialized stage |
+| contenders; early totals; digits | partial top-N; eager aggregation; normalized keys |
+| frugal, frugality | spilling mode, spill level |
+| borrow, lender, loan, `--borrow`; inherit | peer cache, `--peer-cache`; cache warm-up |
+| backup; overdue | speculative attempt; straggler |
+| directory; source, place (of an output) | shuffle locations; location |
+| places (of a worker) | attempts per slot |
+| tenant; story; caution | a worker's local query; profile recorder; poison-task backoff |
+| pulse, beat; survey; roster | heartbeat; failure detector; membership |
+
 ## Start here
 - [The base: DataFusion's operators under a scheduler of our own](base.md)
 - [The scheduler works from facts, and has no recovery mode](scheduler.md)
 - [Stages that cannot be repeated](volatile-stages.md)
 - [The ledger: a log for each query, fenced by position](ledger.md)
 - [Takeover: ask the workers, and record almost nothing](takeover.md)
+- [Two sides that never import each other](layout.md)
 - [The first version, as a yardstick](first-version.md)
 
 ## Surviving churn
@@ -56,6 +75,7 @@ what was true when they were written. The present figures are in [performance.md
 - [Arithmetic that is exact or fails](exact-arithmetic.md)
 - [Finding wrong answers](finding-wrong-answers.md)
 - [Wrong answers from reading tables](reading-tables.md)
+- [Damaged spills and pages, and folders that were not what they seemed](checksums-and-listings.md)
 - [What counts as a right answer](checking-answers.md)
 - [A simulator round the production scheduler, and what it found](simulator.md)
 - [Hitting a query at a known point](fault-tests.md)
