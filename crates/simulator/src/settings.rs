@@ -38,6 +38,9 @@ pub struct Settings {
     /// How likely one coordinator is to hear from another that a query has moved or was cancelled. No promise
     /// depends on such hints.
     pub hint_chance: f64,
+    /// Whether a node's invariants are checked after each of its events. That is a pass over all its tasks, so the
+    /// experiments on large fleets do without.
+    pub check_invariants: bool,
 }
 
 /// Small cloud machines, etcd in the same region, and the limits that S3 documents for one prefix.
@@ -62,6 +65,7 @@ impl Default for Settings {
             quiet_tick: Duration::from_millis(50),
             clock_skew: Duration::ZERO,
             hint_chance: 1.0,
+            check_invariants: true,
         }
     }
 }

@@ -158,6 +158,13 @@ impl World {
             Event::Fault(fault) => self.inflict(fault),
             Event::Sample => self.sample(),
         }
+        match node.filter(|_| self.settings.check_invariants) {
+            Some(Endpoint::Worker(index)) => self.workers[index].machine.iter().for_each(|it| it.check_invariants()),
+            Some(Endpoint::Coordinator(index)) => {
+                self.coordinators[index].scheduler.iter().for_each(|it| it.check_invariants());
+            }
+            _ => {}
+        }
     }
 
     pub fn elapsed(&self) -> Duration {

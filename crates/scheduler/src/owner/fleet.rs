@@ -152,6 +152,10 @@ impl Fleet {
         self.members.get(&id).is_some_and(|member| member.draining)
     }
 
+    pub fn is_gone(&self, id: NodeId) -> bool {
+        self.members.get(&id).is_none_or(|member| member.gone_since.is_some())
+    }
+
     pub fn set_gone(&mut self, now: Time, id: NodeId) {
         self.disconnect(id);
         self.suspects.remove(&id);
@@ -257,6 +261,16 @@ impl Fleet {
             unsaved_bytes: member.occupancy.reported.unsaved_bytes,
             saved_bytes: member.occupancy.reported.saved_bytes,
         })
+    }
+
+    /// `attempts` are those that the queries have on each worker, by class.
+    pub fn check_invariants(&self, attempts: &BTreeMap<NodeId, [u32; 2]>) {
+        for (id, member) in &self.members {
+            let counted = attempts.get(id).copied().unwrap_or_default();
+            assert_eq!(member.occupancy.mine, counted, "the attempts on {id} are miscounted");
+            let is_active = self.state(member) == NodeState::Active;
+            assert_eq!(self.placement.slots_of(*id) > 0, is_active, "placement is wrong about {id}");
+        }
     }
 
     fn state(&self, member: &Member) -> NodeState {

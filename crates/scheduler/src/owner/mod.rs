@@ -152,7 +152,7 @@ impl Scheduler {
             self.reviewed = now;
             self.shared.shares = self.shared.fleet.shares(&self.shared.settings);
             self.shared.fleet.review_pools(now);
-            self.queries.values_mut().for_each(|query| query.check_overdue(&mut self.shared));
+            self.queries.values_mut().for_each(|query| query.review(&mut self.shared));
         }
         self.shared.fleet.send_heartbeats(now, &self.shared.settings, self.shared.shares);
         self.shared.rebuilds.advance(now, self.shared.shares.rebuilds);
@@ -224,6 +224,20 @@ impl Scheduler {
 
     pub fn counters(&self) -> &Counters {
         &self.shared.counters
+    }
+
+    /// Panics if the scheduler's records contradict each other. It takes a pass over every task, so it is for the
+    /// simulator; what is cheap to check is asserted wherever it changes.
+    pub fn check_invariants(&self) {
+        let mut attempts = BTreeMap::<NodeId, [u32; 2]>::new();
+        for query in self.queries.values() {
+            query.check_invariants(&self.shared);
+            let class = query.context().class as usize;
+            query.workers_of_attempts().for_each(|worker| attempts.entry(worker).or_default()[class] += 1);
+        }
+        self.shared.fleet.check_invariants(&attempts);
+        let admitted_or_waiting: usize = self.admissions.iter().map(|it| it.running().len() + it.waiting()).sum();
+        assert_eq!(admitted_or_waiting, self.queries.len(), "admission has lost count");
     }
 
     /// After a pause of its own, a coordinator blames no worker for the silence, and launches nothing until the

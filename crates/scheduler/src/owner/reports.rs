@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use holdfast_protocol::{Envelope, Holding, MarkKind, NodeId, QueryId, ToCoordinator, ToWorker, WorkerInfo};
+use holdfast_protocol::{Envelope, Holding, NodeId, QueryId, ToCoordinator, ToWorker, WorkerInfo};
 
 use super::Scheduler;
 use super::fleet::Arrival;
-use super::query::Query;
+use super::query::{Churn, Query};
 use crate::session::Received;
 use crate::{Event, Sabotage, Time};
 
@@ -41,10 +41,10 @@ impl Scheduler {
                 if self.shared.fleet.set_draining(worker) {
                     // Its share of the budget cannot wait for the next review.
                     self.reviewed = Time::default();
-                    self.tell_queries(worker, Event::WorkerDraining, MarkKind::Notice);
+                    self.tell_queries(worker, Churn::Notice);
                 }
             }
-            ToCoordinator::Goodbye => self.bury(worker, Event::WorkerLeft, MarkKind::Drained),
+            ToCoordinator::Goodbye => self.bury(worker, Churn::Drained),
             ToCoordinator::Inventory { round, holdings } => self.handle_inventory(worker, round, holdings),
             ToCoordinator::Finished { query, output } => {
                 self.with_query(&query, |query, shared| query.handle_finished(shared, worker, output));
@@ -125,7 +125,7 @@ impl Scheduler {
     pub(super) fn check_liveness(&mut self) {
         for (worker, silence) in self.shared.fleet.silent(self.shared.now, self.shared.settings.suspect_after) {
             if silence >= self.shared.settings.dead_after {
-                self.bury(worker, Event::WorkerDeclaredDead, MarkKind::Lost);
+                self.bury(worker, Churn::Dead);
             } else {
                 self.suspect(worker);
             }
@@ -140,7 +140,7 @@ impl Scheduler {
 
     fn suspect(&mut self, worker: NodeId) {
         if self.shared.fleet.set_suspect(worker, true) {
-            self.tell_queries(worker, Event::WorkerSuspected, MarkKind::Suspected);
+            self.tell_queries(worker, Churn::Suspected);
         }
     }
 
@@ -148,20 +148,20 @@ impl Scheduler {
         if self.shared.fleet.set_suspect(worker, false) {
             self.shared.counters.count(Event::WorkerRevived);
             for id in self.queries_on(worker) {
-                self.with_query(&id, |query, _| query.review_holder(worker));
+                self.with_query(&id, |query, _| query.handle_revived(worker));
             }
         }
     }
 
-    fn bury(&mut self, worker: NodeId, event: Event, mark: MarkKind) {
-        self.tell_queries(worker, event, mark);
+    fn bury(&mut self, worker: NodeId, churn: Churn) {
+        self.tell_queries(worker, churn);
         self.shared.fleet.set_gone(self.shared.now, worker);
     }
 
-    fn tell_queries(&mut self, worker: NodeId, event: Event, mark: MarkKind) {
-        self.shared.counters.count(event);
+    fn tell_queries(&mut self, worker: NodeId, churn: Churn) {
+        self.shared.counters.count(churn.event());
         for id in self.queries_on(worker) {
-            self.with_query(&id, |query, shared| query.handle_churn(shared, worker, mark));
+            self.with_query(&id, |query, shared| query.handle_churn(shared, worker, churn));
         }
     }
 

@@ -122,6 +122,14 @@ impl Worker {
         self.saver.unsaved_bytes()
     }
 
+    /// Panics if the worker's records contradict each other. It is for the simulator.
+    pub fn check_invariants(&self) {
+        self.slots.check_invariants(self.queries.values().flat_map(|local| local.jobs.values()));
+        for (query, local) in &self.queries {
+            assert!(local.jobs.keys().all(|id| !local.outputs.contains_key(id)), "{query} runs what it holds");
+        }
+    }
+
     fn set_time(&mut self, now: Time) {
         self.now = self.now.max(now);
     }

@@ -41,6 +41,16 @@ pub(super) struct Slots {
 }
 
 impl Slots {
+    pub fn check_invariants<'a>(&self, jobs: impl Iterator<Item = &'a Job>) {
+        let mut counted = [(0, 0); 2];
+        for job in jobs {
+            let (queued, active) = &mut counted[job.class as usize];
+            *queued += usize::from(job.started.is_none());
+            *active += u32::from(job.is_active());
+        }
+        assert_eq!(self.lanes.each_ref().map(|lane| (lane.queue.len(), lane.active)), counted, "slots are miscounted");
+    }
+
     pub fn release(&mut self, query: &QueryId, id: AttemptId, job: &Job) {
         let lane = &mut self.lanes[job.class as usize];
         match job.started {

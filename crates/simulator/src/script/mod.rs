@@ -214,6 +214,7 @@ fn configure(mut settings: Settings, line: &mut Line) -> Result<Settings, Error>
     line.update("store-delay", &mut settings.store_delay)?;
     line.update("store-gets", &mut settings.store_gets_per_s)?;
     line.update("quiet-tick", &mut settings.quiet_tick)?;
+    line.update("check-invariants", &mut settings.check_invariants)?;
     line.update("planning", &mut settings.planning)?;
     line.update("task-overhead", &mut settings.task_overhead)?;
     line.update("recovery-bandwidth", &mut settings.owner.recovery_bytes_per_s)?;

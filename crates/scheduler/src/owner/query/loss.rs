@@ -1,12 +1,10 @@
-//! What is lost when a worker or an output goes. Only the facts change here; `lineage` draws the consequences.
+//! What is lost when a worker or an output goes. Only the facts change here; lineage draws the consequences.
 
 use std::time::Duration;
 
-use holdfast_protocol::{
-    AttemptEnd, AttemptId, Durability, ErrorCode, MarkKind, Miss, MissReason, NodeId, QueryError, ToWorker,
-};
+use holdfast_protocol::{AttemptEnd, AttemptId, Durability, ErrorCode, MarkKind, Miss, MissReason, NodeId, QueryError};
 
-use super::stage::Winner;
+use super::graph::{Remains, Winner};
 use super::{Phase, Query};
 use crate::Event;
 use crate::owner::Shared;
@@ -14,125 +12,122 @@ use crate::owner::Shared;
 /// How long a live holder that some reader cannot reach has to put its output in the store.
 const DOUBT_LIMIT: Duration = Duration::from_secs(5);
 
-impl Query {
-    pub fn handle_churn(&mut self, shared: &mut Shared, worker: NodeId, kind: MarkKind) {
-        let at_stake = self.depends_on(worker);
-        if at_stake || self.holds_anything_on(worker) {
-            self.recorder.mark(shared.now, kind, Some(worker));
+/// What has become of a worker.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Churn {
+    Notice,
+    Suspected,
+    /// It has said goodbye.
+    Drained,
+    Dead,
+}
+
+impl Churn {
+    pub fn event(self) -> Event {
+        match self {
+            Self::Notice => Event::WorkerDraining,
+            Self::Suspected => Event::WorkerSuspected,
+            Self::Drained => Event::WorkerLeft,
+            Self::Dead => Event::WorkerDeclaredDead,
         }
-        self.checkpoints.has_news = true;
-        self.move_restores_from(worker);
-        match kind {
-            MarkKind::Drained | MarkKind::Lost => self.lose_worker(shared, worker),
-            MarkKind::Suspected => self.suspect_worker(shared, worker),
-            _ => return self.review_within(shared.now, Duration::ZERO),
+    }
+
+    fn mark(self) -> MarkKind {
+        match self {
+            Self::Notice => MarkKind::Notice,
+            Self::Suspected => MarkKind::Suspected,
+            Self::Drained => MarkKind::Drained,
+            Self::Dead => MarkKind::Lost,
+        }
+    }
+}
+
+impl Query {
+    pub fn handle_churn(&mut self, shared: &mut Shared, worker: NodeId, churn: Churn) {
+        let at_stake = self.depends_on(worker);
+        if at_stake || self.graph.winners().any(|winner| winner.holder() == Some(worker)) {
+            self.recorder.mark(shared.now, churn.mark(), Some(worker));
+        }
+        self.checkpoints.note_news();
+        self.restores.move_from(worker);
+        match churn {
+            Churn::Drained | Churn::Dead => self.lose_worker(shared, worker),
+            Churn::Suspected => self.suspect_worker(shared, worker),
+            // Its saved outputs may need their next holders.
+            Churn::Notice => return self.graph.review_within(shared.now, Duration::ZERO),
         }
         if at_stake {
-            self.note_trouble(shared.now, QueryError::new(ErrorCode::NoProgress, "its workers kept going away"));
+            self.stall.note_trouble(shared.now, QueryError::new(ErrorCode::NoProgress, "its workers kept going away"));
             if self.context().durability == Durability::Restart {
                 self.restart(shared);
             }
         }
     }
 
+    pub fn handle_revived(&mut self, worker: NodeId) {
+        self.graph.review_holder(worker);
+    }
+
     fn depends_on(&self, worker: NodeId) -> bool {
-        let only_there = |winner: &Winner| winner.holder == Some(worker) && !winner.output.saved;
-        self.running.values().any(|attempt| attempt.worker == worker)
-            || self.stages.iter().any(|stage| stage.wanted && stage.winners().any(only_there))
-    }
-
-    fn holds_anything_on(&self, worker: NodeId) -> bool {
-        self.stages.iter().any(|stage| stage.winners().any(|winner| winner.holder == Some(worker)))
-    }
-
-    pub(super) fn outputs_on(&self, worker: NodeId) -> Vec<AttemptId> {
-        let winners = self.stages.iter().flat_map(|stage| stage.winners());
-        winners.filter(|winner| winner.copies().any(|at| at == worker)).map(|winner| winner.output.id).collect()
-    }
-
-    pub(super) fn attempts_on(&self, worker: NodeId) -> Vec<AttemptId> {
-        self.running.iter().filter(|(_, attempt)| attempt.worker == worker).map(|(&id, _)| id).collect()
+        let only_there = |winner: &Winner| winner.holder() == Some(worker) && !winner.is_saved();
+        self.attempts.count_on(worker) > 0
+            || self.graph.stages().iter().any(|stage| stage.need().is_wanted() && stage.winners().any(only_there))
     }
 
     fn suspect_worker(&mut self, shared: &Shared, worker: NodeId) {
-        let launches = self.running.values().filter(|attempt| attempt.worker == worker).map(|attempt| attempt.started);
+        let launches = self.attempts.iter().filter(|(_, it)| it.worker == worker).map(|(_, it)| it.started);
         if let Some(launched) = launches.max().filter(|_| !shared.fleet.is_draining(worker)) {
             self.poison.note_loss(shared.now, launched);
         }
-        self.review_holder(worker);
-    }
-
-    /// The worker has become suspect, or is no longer.
-    pub fn review_holder(&mut self, worker: NodeId) {
-        self.stale = true;
-        for id in self.outputs_on(worker) {
-            self.stages[id.task.stage.index()].readers.note_change(id.task.index);
-        }
+        self.graph.review_holder(worker);
     }
 
     fn lose_worker(&mut self, shared: &mut Shared, worker: NodeId) {
-        for id in self.attempts_on(worker) {
+        for id in self.attempts.select(|_, attempt| attempt.worker == worker) {
             self.lose_attempt(shared, id);
         }
-        for id in self.outputs_on(worker) {
+        for id in self.graph.outputs_on(worker) {
             self.lose_copy(shared, worker, id);
         }
-        self.stages.iter_mut().for_each(|stage| stage.readers.forget(worker));
-        self.workers.remove(&worker);
-        self.awaited_inventories.remove(&worker);
+        self.graph.forget_reader(worker);
+        self.orders.forget_worker(worker);
+        self.adoption.forget(worker);
     }
 
     pub(super) fn lose_attempt(&mut self, shared: &mut Shared, id: AttemptId) {
         shared.counters.count(Event::AttemptLost);
-        self.retire(shared, id, AttemptEnd::Lost);
-        self.stale = true;
+        self.write_off(shared, id, AttemptEnd::Lost);
     }
 
-    pub(super) fn winner_mut(&mut self, id: AttemptId) -> Option<&mut Winner> {
-        self.task_mut(id.task)?.winner.as_mut().filter(|winner| winner.output.id == id)
-    }
-
-    pub(super) fn has_copy_on(&mut self, worker: NodeId, id: AttemptId) -> bool {
-        self.winner_mut(id).is_some_and(|winner| winner.copies().any(|at| at == worker))
-    }
-
-    /// The worker's copy is gone. A saved output lives on, and only such a one has more copies than one.
-    pub fn lose_copy(&mut self, shared: &mut Shared, worker: NodeId, id: AttemptId) {
-        let Some(winner) = self.winner_mut(id) else { return };
-        winner.forget_copy_on(worker);
-        if winner.output.saved {
-            self.checkpoints.has_news = true;
-            self.stale |= self.stages[id.task.stage.index()].restores;
-            self.stages[id.task.stage.index()].readers.note_change(id.task.index);
-        } else {
-            self.lose_output(shared, id);
+    pub(super) fn lose_copy(&mut self, shared: &mut Shared, worker: NodeId, id: AttemptId) {
+        match self.graph[id.task.stage].lose_copy(id, worker) {
+            Some(Remains::Saved) => self.checkpoints.note_news(),
+            Some(Remains::Nothing(winner)) => self.bury(shared, &winner),
+            None => {}
         }
     }
 
     fn lose_output(&mut self, shared: &mut Shared, id: AttemptId) {
-        shared.counters.count(Event::OutputLost);
-        let stage = &mut self.stages[id.task.stage.index()];
-        stage.readers.note_change(id.task.index);
-        if let Some(winner) = stage.tasks[id.task.index as usize].winner.take() {
-            self.discard_copies(shared, &winner);
+        if let Some(winner) = self.graph[id.task.stage].lose_output(id) {
+            self.bury(shared, &winner);
         }
-        self.stale = true;
     }
 
-    pub(super) fn discard_copies(&self, shared: &mut Shared, winner: &Winner) {
-        winner.copies().for_each(|worker| self.send_discard(shared, worker, vec![winner.output.id]));
+    fn bury(&self, shared: &mut Shared, winner: &Winner) {
+        shared.counters.count(Event::OutputLost);
+        self.orders.discard_copies(&mut shared.fleet, winner);
     }
 
     pub fn handle_misses(&mut self, shared: &mut Shared, misses: Vec<Miss>) {
         for Miss { output: id, reason } in misses {
             // A complaint about an earlier winner has been answered by a patch already.
-            let Some(winner) = self.winner_mut(id) else { continue };
+            let Some(winner) = self.graph.winner(id) else { continue };
             match reason {
                 MissReason::HolderUnreachable => self.doubt_holder(shared, id),
                 MissReason::HolderLostIt => {
-                    if let Some(holder) = winner.holder {
+                    if let Some(holder) = winner.holder() {
                         self.lose_copy(shared, holder, id);
-                        self.send_discard(shared, holder, vec![id]);
+                        self.orders.discard(&mut shared.fleet, holder, vec![id]);
                     }
                 }
                 MissReason::StoreLostIt => {
@@ -145,22 +140,17 @@ impl Query {
 
     /// The holder talks to us but not to a reader, so the store has to carry the output between them.
     fn doubt_holder(&mut self, shared: &mut Shared, id: AttemptId) {
-        let Some(winner) = self.winner_mut(id) else { return };
-        let Some(holder) = winner.holder.filter(|&holder| !shared.fleet.is_suspect(holder)) else { return };
-        if winner.output.saved {
-            return self.stages[id.task.stage.index()].readers.note_change(id.task.index);
+        let is_live = |winner: &&Winner| winner.holder().is_some_and(|holder| !shared.fleet.is_suspect(holder));
+        let Some(winner) = self.graph.winner(id).filter(is_live) else { return };
+        if winner.is_saved() {
+            return self.graph[id.task.stage].repeat_location(id);
         }
-        let doubted_for = winner.doubted_since.map(|since| shared.now - since);
-        winner.doubted_since.get_or_insert(shared.now);
-        match doubted_for {
+        match self.graph[id.task.stage].doubt_holder(shared.now, id) {
             None => {
                 shared.counters.count(Event::HolderDoubted);
-                self.stages[id.task.stage.index()].save_first = true;
-                shared
-                    .fleet
-                    .send(holder, ToWorker::Save { query: self.id.clone(), epoch: self.epoch, outputs: vec![id] });
+                self.orders.save(&mut shared.fleet, self.graph.winner(id));
             }
-            Some(doubted) if doubted >= DOUBT_LIMIT => self.lose_output(shared, id),
+            Some(doubted_for) if doubted_for >= DOUBT_LIMIT => self.lose_output(shared, id),
             Some(_) => {}
         }
     }
@@ -170,8 +160,8 @@ impl Query {
         if self.phase == Phase::Running && !self.publication.has_begun() {
             shared.counters.count(Event::Restart);
             self.recorder.mark(shared.now, MarkKind::Restart, None);
-            (0..self.stages.len()).for_each(|index| self.reset_stage(shared, index));
-            self.update_bases();
+            let dropped = self.graph.restart();
+            self.discard_stages(shared, dropped);
         }
     }
 }

@@ -3,58 +3,75 @@
 //! Events only record facts: this attempt finished, that worker is gone. `settle` then works out what follows from
 //! the facts as they now stand. There is no recovery mode, because under churn there would be no leaving it.
 //!
+//! A query is made of parts that each guard their own state. Those that lineage depends on know when they have changed
+//! in a way that it must see.
+//!
+//! | part | what it knows |
+//! |---|---|
+//! | `graph` | The stages, their tasks and outputs; by lineage, which must run and which must be kept |
+//! | `attempts` | What is running, and where |
+//! | `restores` | Who is about to serve a saved output whose holder has gone |
+//! | `planning` | When more stages are defined |
+//! | `pages` | When pages are published |
+//! | `writer`, `checkpoints` | How anything reaches the ledger, and what goes there for a successor |
+//! | `orders` | Which workers have something, and how to address them |
+//! | `stall`, `poison` | Whether the query is getting nowhere, or is itself what kills the workers |
+//! | `recorder` | What people get to see of all this |
+//!
+//! The other files each answer one question that spans several parts.
+//!
 //! | file | question |
 //! |---|---|
-//! | `planning` | When are more stages defined? |
-//! | `lineage` | Which tasks must run, and which outputs must be kept? |
-//! | `launch` | Which task starts next, and where? |
-//! | `attempts` | What happens when an attempt ends? |
+//! | `launch`, `placing` | Which task starts next, and where? |
+//! | `outcomes` | What happens when an attempt ends? |
 //! | `loss` | What is lost when a worker or an output goes? |
-//! | `poison` | What if the query itself kills the workers? |
-//! | `restore` | Who serves a saved output once its holder has gone? |
 //! | `volatile` | How do stages that cannot be repeated keep to one history? |
-//! | `locations` | How do readers learn where their inputs are? |
-//! | `pages` | When are pages published? |
-//! | `writer` | How does anything reach the ledger? |
 //! | `takeover` | How does a new owner carry on? |
-//! | `recorder` | What do people get to see of all this? |
+//! | `view`, `invariants` | What does it show, and what must always hold? |
 
 mod attempts;
+mod checkpoints;
+mod graph;
+mod invariants;
 mod launch;
-mod lineage;
-mod locations;
 mod loss;
+mod orders;
+mod outcomes;
 mod pages;
+mod placing;
 mod planning;
 mod poison;
 mod recorder;
-mod restore;
-mod stage;
+mod restores;
+mod stall;
 mod takeover;
+mod view;
 mod volatile;
 mod writer;
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use holdfast_protocol::{
-    Acceptance, AttemptEnd, AttemptId, Ending, Entry, Epoch, ErrorCode, Generation, NodeId, Outcome, Output,
-    QueryContext, QueryError, QueryId, QueryLog, StageId, TaskId, ToWorker,
+    Acceptance, AttemptEnd, Durability, Ending, Entry, Epoch, ErrorCode, Hold, NodeId, Outcome, PlanStep, QueryContext,
+    QueryError, QueryId, QueryLog,
 };
 
-use self::attempts::Running;
+use self::attempts::Attempts;
+use self::checkpoints::Checkpoints;
+use self::graph::Graph;
+pub(super) use self::loss::Churn;
+use self::orders::Orders;
 use self::pages::Publication;
 use self::planning::Planning;
 use self::poison::PoisonBackoff;
 use self::recorder::ProfileRecorder;
-use self::restore::Restoring;
-use self::stage::{StageState, TaskState};
-use self::takeover::Checkpoints;
+use self::restores::Restores;
+use self::stall::Stall;
+use self::takeover::Adoption;
 pub(super) use self::writer::Standing;
 use self::writer::Writer;
-use super::{Action, Shared};
-use crate::Time;
+use super::{Action, AppendOutcome, Shared};
+use crate::{Event, Time};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Phase {
@@ -72,87 +89,54 @@ enum Phase {
 
 #[derive(Debug)]
 pub(super) struct Query {
-    id: QueryId,
     acceptance: Arc<Acceptance>,
-    epoch: Epoch,
     phase: Phase,
     admitted: bool,
-    writer: Writer,
+    graph: Graph,
+    attempts: Attempts,
+    restores: Restores,
     planning: Planning,
-    stages: Vec<StageState>,
-    running: BTreeMap<AttemptId, Running>,
-    /// How many of those are on each worker.
-    attempts_by_worker: BTreeMap<NodeId, u32>,
-    restoring: BTreeMap<AttemptId, Restoring>,
-    attempts_launched: u32,
-    /// Every worker that may have something of this query.
-    workers: BTreeSet<NodeId>,
-    /// Workers whose link broke, each with the round of the claim whose answer will say what they still have.
-    awaited_inventories: BTreeMap<NodeId, u64>,
-    /// Saved outputs from the log, until the claim is written and they can be adopted.
-    inherited: Vec<Output>,
-    /// Stages with adopted attempts on a worker that has had no shuffle locations from this owner.
-    uninformed: BTreeSet<(StageId, NodeId)>,
-    /// What is wanted or available may have changed, so lineage must be traced again.
-    stale: bool,
-    /// When to trace it again in any case.
-    review_at: Option<Time>,
-    newest_generation: Generation,
-    rolled_back: bool,
     publication: Publication,
+    writer: Writer,
     checkpoints: Checkpoints,
-    last_progress: Time,
-    /// The latest thing to go wrong since then.
-    trouble: Option<QueryError>,
+    adoption: Adoption,
+    orders: Orders,
+    stall: Stall,
     poison: PoisonBackoff,
     recorder: ProfileRecorder,
 }
 
 impl Query {
     pub fn accepted(shared: &Shared, log: QueryLog) -> Self {
-        Self::from_log(shared, &log)
+        Self::from_log(shared, &log, log.epoch)
     }
 
-    fn from_log(shared: &Shared, log: &QueryLog) -> Self {
+    fn from_log(shared: &Shared, log: &QueryLog, epoch: Epoch) -> Self {
         let mut query = Self {
-            id: log.id.clone(),
             acceptance: log.acceptance.clone(),
-            epoch: log.epoch,
             phase: Phase::Running,
             admitted: false,
-            writer: Writer::new(log.next_position),
+            graph: Graph::default(),
+            attempts: Attempts::new(log.acceptance.context.class),
+            restores: Restores::default(),
             planning: Planning::default(),
-            stages: Vec::new(),
-            running: BTreeMap::new(),
-            attempts_by_worker: BTreeMap::new(),
-            restoring: BTreeMap::new(),
-            attempts_launched: 0,
-            workers: BTreeSet::new(),
-            awaited_inventories: BTreeMap::new(),
-            inherited: Vec::new(),
-            uninformed: BTreeSet::new(),
-            stale: true,
-            review_at: None,
-            newest_generation: Generation::default(),
-            rolled_back: false,
             publication: Publication::default(),
+            writer: Writer::new(log.id.clone(), log.next_position),
             checkpoints: Checkpoints::new(shared.now),
-            last_progress: shared.now,
-            trouble: None,
+            adoption: Adoption::default(),
+            orders: Orders::new(log.id.clone(), epoch),
+            stall: Stall::new(shared.now),
             poison: PoisonBackoff::default(),
             recorder: ProfileRecorder::new(log, shared.now),
         };
-        for step in &log.steps {
-            if let Err(error) = query.add_step(shared, step.clone(), 0) {
-                query.fail(shared, error);
-                break;
-            }
+        if let Err(error) = query.planning.replay(shared, &log.steps, &mut query.graph) {
+            query.fail(shared, error);
         }
         query
     }
 
     pub fn id(&self) -> &QueryId {
-        &self.id
+        self.orders.query()
     }
 
     pub fn context(&self) -> &QueryContext {
@@ -160,94 +144,156 @@ impl Query {
     }
 
     pub fn epoch(&self) -> Epoch {
-        self.epoch
+        self.orders.epoch()
     }
 
     pub fn attempts(&self) -> usize {
-        self.running.len()
+        self.attempts.len()
     }
 
     pub fn has_used(&self, worker: NodeId) -> bool {
-        self.workers.contains(&worker)
+        self.orders.workers().contains(&worker)
     }
 
     pub fn admit(&mut self, shared: &Shared) {
         self.admitted = true;
-        self.last_progress = shared.now;
+        self.stall.note_admitted(shared.now);
         self.note_wait(shared.now);
     }
 
+    pub fn handle_planned(&mut self, shared: &Shared, number: u32, result: Result<PlanStep, QueryError>) {
+        if self.phase == Phase::Running
+            && let Err(error) = self.planning.handle_answer(shared, number, result, &mut self.graph, &mut self.writer)
+        {
+            self.fail(shared, error);
+        }
+    }
+
+    pub fn handle_appended(&mut self, shared: &mut Shared, position: u32, outcome: AppendOutcome) -> Standing {
+        self.writer.handle_appended(shared, position, outcome)
+    }
+
+    /// Only a write proves ownership, so this makes one.
+    pub fn confirm_ownership(&mut self) {
+        if self.phase == Phase::Running && self.writer.is_sure_of_ownership() {
+            self.writer.confirm_by(Entry::Progress(self.stats()));
+        }
+    }
+
+    /// Whether this read of the log shows a record that is not ours where ours should go.
+    pub fn is_superseded_by(&self, log: &QueryLog) -> bool {
+        self.writer.is_overtaken_in(log) || log.epoch > self.epoch()
+    }
+
     pub fn handle_tick(&mut self, shared: &mut Shared) {
-        if self.phase != Phase::Running {
-            return;
+        if self.phase == Phase::Running {
+            self.graph.handle_tick(shared.now);
+            self.check_progress(shared);
         }
-        if self.review_at.is_some_and(|at| at <= shared.now) {
-            (self.review_at, self.stale) = (None, true);
-        }
-        self.check_progress(shared);
     }
 
     /// Once a second, for what takes a pass over everything that is under way.
-    pub fn check_overdue(&mut self, shared: &mut Shared) {
+    pub fn review(&mut self, shared: &mut Shared) {
         if self.phase == Phase::Running {
-            self.back_up_overdue(shared);
-            self.give_up_overdue_restores(shared);
+            self.find_stragglers(shared);
+            self.restores.give_up_late(shared, &mut self.graph);
         }
     }
 
     /// Does whatever follows from the events since the last call, except launching.
     pub fn settle(&mut self, shared: &mut Shared) {
         self.finish_adoption(shared);
-        if self.phase == Phase::Running && self.stale {
+        if self.phase == Phase::Running && self.is_stale() {
             self.trace_lineage(shared);
         }
         if self.phase == Phase::Running {
             self.inform_adopted(shared);
-            self.start_restores(shared);
+            self.restores.start_queued(shared, &mut self.graph, &mut self.orders);
             self.send_patches(shared);
-            self.ask_planner(shared);
+            self.planning.ask(shared, self.orders.query(), &self.acceptance.plan, &self.graph);
             self.publish(shared);
         }
         self.write(shared);
         self.note_wait(shared.now);
     }
 
-    /// Churn uses up no retry budget. A query fails only when it has been in trouble, and got nowhere, for long.
+    fn is_stale(&self) -> bool {
+        self.graph.is_stale() || self.attempts.is_stale() || self.restores.is_stale()
+    }
+
+    fn trace_lineage(&mut self, shared: &mut Shared) {
+        self.graph.begin_review();
+        self.attempts.begin_review();
+        self.restores.begin_review();
+        let open = self.planning.open().collect();
+        self.graph.find_missing(&open, &shared.fleet);
+        while let Some(broken) = self.graph.broken_choice() {
+            self.roll_back(shared, broken);
+            if self.phase != Phase::Running {
+                return;
+            }
+            self.graph.find_missing(&open, &shared.fleet);
+        }
+        for id in self.attempts.select(|id, _| !self.graph[id.task.stage].need().is_missing(id.task.index)) {
+            self.cancel(shared, id, AttemptEnd::Discarded);
+        }
+        for stage in self.graph.ids() {
+            let under_way = self.attempts.reliable(&self.graph[stage], &shared.fleet);
+            self.graph.queue_missing(shared.now, stage, &under_way);
+            self.graph[stage].queue_restores(shared.now, &shared.fleet, shared.settings.restore_for_readers);
+            self.choose_winners(shared, stage);
+        }
+        for change in self.graph.update_holds(self.context().durability != Durability::Restart) {
+            for &holder in &change.holders {
+                self.orders.hold(&mut shared.fleet, holder, change.stage, change.hold);
+            }
+            if change.hold == Hold::Released {
+                shared.counters.count(Event::StageReleased);
+            }
+        }
+    }
+
+    fn send_patches(&mut self, shared: &mut Shared) {
+        for stage in self.graph.ids() {
+            if let Some((patch, readers)) = self.graph[stage].take_patch(shared.now, &shared.fleet) {
+                readers.iter().for_each(|&worker| self.orders.locate(&mut shared.fleet, worker, patch.clone()));
+            }
+        }
+    }
+
+    fn write(&mut self, shared: &mut Shared) {
+        self.writer.retry(shared);
+        if !self.writer.is_idle() {
+            return;
+        }
+        if self.phase == Phase::Running {
+            self.checkpoint(shared);
+        }
+        // The planner's answer is a moment away and will need a write too, so the two share one.
+        if !(self.phase == Phase::Running && self.planning.is_under_way()) {
+            self.writer.flush(shared);
+        }
+    }
+
     fn check_progress(&mut self, shared: &Shared) {
-        let no_progress = |why: String| QueryError::new(ErrorCode::NoProgress, why);
         if self.recorder.age(shared.now) >= shared.settings.time_limit {
-            let limit = shared.settings.time_limit.as_secs();
-            return self.fail(shared, no_progress(format!("the query passed the time limit of {limit} s")));
+            let message = format!("the query passed the time limit of {} s", shared.settings.time_limit.as_secs());
+            return self.fail(shared, QueryError::new(ErrorCode::NoProgress, message));
         }
-        if shared.fleet.placement.workers() == 0 && self.trouble.is_none() {
-            self.note_trouble(shared.now, no_progress("no worker was available".into()));
+        if shared.fleet.placement.workers() == 0 {
+            self.stall.note_no_workers(shared.now);
         }
-        let stalled = shared.now - self.last_progress;
-        let stuck = stalled >= shared.settings.stall_timeout && !self.has_long_runner(shared);
-        if let Some(trouble) = self.trouble.as_ref().filter(|_| stuck) {
-            let message = format!("no task finished for {} s: {}", stalled.as_secs(), trouble.message);
-            self.fail(shared, QueryError::new(trouble.code, message));
+        if let Some(error) = self.stall.verdict(shared.now, shared.settings.stall_timeout)
+            && !self.has_long_runner(shared)
+        {
+            self.fail(shared, error);
         }
     }
 
     /// An attempt that has all its inputs and has outlived the trouble around it is a long task, not a stall.
     fn has_long_runner(&self, shared: &Shared) -> bool {
-        self.running.iter().any(|(id, attempt)| {
-            let mut inputs = self.stages[id.task.stage.index()].definition.inputs.iter();
-            shared.now - attempt.started >= shared.settings.stall_timeout / 2
-                && inputs.all(|input| self.stages[input.index()].missing == 0)
-        })
-    }
-
-    /// The stall is timed from the first trouble, so that a long task is not blamed for a loss near its end.
-    fn note_trouble(&mut self, now: Time, error: QueryError) {
-        if self.trouble.replace(error).is_none() {
-            self.last_progress = now;
-        }
-    }
-
-    fn review_within(&mut self, now: Time, delay: Duration) {
-        self.review_at = Some(self.review_at.map_or(now + delay, |at| at.min(now + delay)));
+        let is_old = |started| shared.now - started >= shared.settings.stall_timeout / 2;
+        self.attempts.iter().any(|(id, attempt)| is_old(attempt.started) && self.graph.has_all_inputs(id.task.stage))
     }
 
     fn fail(&mut self, shared: &Shared, error: QueryError) {
@@ -268,37 +314,20 @@ impl Query {
     /// The ledger says that the query has ended, so the workers may drop it.
     pub fn close(mut self, shared: &mut Shared) {
         self.abandon_attempts(shared);
-        for &worker in &self.workers {
-            shared.fleet.send(worker, ToWorker::End { query: self.id.clone() });
-        }
+        self.orders.end(&mut shared.fleet);
         let profile = Box::new(self.profile(shared.now));
-        shared.act(Action::Ended { query: self.id, profile });
+        shared.act(Action::Ended { query: self.id().clone(), profile });
     }
 
     /// Somebody else owns the query now. What the workers have of it is theirs to adopt.
     pub fn disown(mut self, shared: &mut Shared) {
         self.abandon_attempts(shared);
-        for &worker in &self.workers {
-            shared.fleet.send(worker, ToWorker::Disown { query: self.id.clone() });
-        }
+        self.orders.disown(&mut shared.fleet);
     }
 
     fn abandon_attempts(&mut self, shared: &mut Shared) {
-        for id in self.running.keys().copied().collect::<Vec<_>>() {
-            self.retire(shared, id, AttemptEnd::Discarded);
+        for id in self.attempts.select(|_, _| true) {
+            self.dismiss(shared, id, AttemptEnd::Discarded);
         }
-    }
-
-    /// Ids come off the wire, so they may name nothing.
-    fn task_mut(&mut self, id: TaskId) -> Option<&mut TaskState> {
-        self.stages.get_mut(id.stage.index())?.tasks.get_mut(id.index as usize)
-    }
-
-    fn result_stage(&self) -> Option<&StageState> {
-        self.stages.last().filter(|stage| stage.is_result())
-    }
-
-    fn send_discard(&self, shared: &mut Shared, worker: NodeId, attempts: Vec<AttemptId>) {
-        shared.fleet.send(worker, ToWorker::Discard { query: self.id.clone(), epoch: self.epoch, attempts });
     }
 }

@@ -10,6 +10,8 @@ use crate::{Event, Time};
 
 /// Finished pages wait this long for the rest, so that a quick query needs one write for its pages and its end.
 const GATHER: Duration = Duration::from_millis(100);
+/// An older query gathers for this part of its age, which nobody notices and which bounds its number of records.
+const GATHER_PARTS_OF_AGE: u32 = 50;
 const LONGEST_GATHER: Duration = Duration::from_secs(2);
 /// They wait longer if publishing early would mean saving volatile outputs.
 const GATHER_BEFORE_SEAL: Duration = Duration::from_secs(1);
@@ -39,15 +41,15 @@ impl Publication {
 
 impl Query {
     pub(super) fn publish(&mut self, shared: &mut Shared) {
-        let Some(result) = self.result_stage() else { return };
-        if result.missing == 0 {
+        let Some(result) = self.graph.result() else { return };
+        if result.need().missing() == 0 {
             // With nothing left to do, there is no need to remember the tasks that had no rows.
             let segments: Vec<_> = self.take_segments().into_iter().filter(|segment| segment.pages > 0).collect();
             self.writer.push(Entry::Published(segments));
             return self.conclude(shared, Outcome::Complete);
         }
         let Some(waited) = self.publication.waiting_since.map(|since| shared.now - since) else { return };
-        let gather = (self.recorder.age(shared.now) / 50).clamp(GATHER, LONGEST_GATHER);
+        let gather = (self.recorder.age(shared.now) / GATHER_PARTS_OF_AGE).clamp(GATHER, LONGEST_GATHER);
         if waited < gather || !self.writer.is_idle() {
             return;
         }
@@ -62,36 +64,33 @@ impl Query {
 
     /// If an output of the seal is gone already, this never succeeds, and the pages are published all at once.
     fn try_to_seal(&mut self, shared: &mut Shared, waited: Duration) -> bool {
-        let seal = self.seal();
-        if seal.iter().all(|&index| self.stages[index].is_saved()) {
-            self.record_saved(|stage, _, _| seal.contains(&stage.index()));
+        let seal = self.graph.seal();
+        if seal.iter().all(|&stage| self.graph[stage].is_saved()) {
+            self.record_saved(|_, winner| seal.contains(&winner.id().task.stage));
             return true;
         }
         let asked_lately = self.publication.seal_requested.is_some_and(|at| shared.now - at < LONGEST_GATHER);
         if waited >= GATHER_BEFORE_SEAL && !asked_lately {
             shared.counters.count(Event::SealRequested);
             self.publication.seal_requested = Some(shared.now);
-            seal.into_iter().for_each(|index| self.request_saves(shared, index));
+            seal.into_iter().for_each(|stage| self.orders.save(&mut shared.fleet, self.graph[stage].winners()));
         }
         false
     }
 
     /// The winners that could take the next page numbers.
     fn publishable(&self) -> impl Iterator<Item = &Output> {
-        self.result_stage().into_iter().flat_map(|result| {
-            let ordered = result.definition.sink == Sink::Result { ordered: true };
-            let unpublished = result.tasks.iter().filter(|task| !task.published);
-            let in_turn = unpublished.take_while(move |task| !ordered || task.winner.is_some());
-            in_turn.filter_map(|task| Some(&task.winner.as_ref()?.output))
+        self.graph.result().into_iter().flat_map(|result| {
+            let ordered = result.definition().sink == Sink::Result { ordered: true };
+            let unpublished = result.tasks().iter().filter(|task| !task.is_published());
+            let in_turn = unpublished.take_while(move |task| !ordered || task.winner().is_some());
+            in_turn.filter_map(|task| Some(task.winner()?.output()))
         })
     }
 
     fn take_segments(&mut self) -> Vec<Segment> {
         let segments: Vec<_> = self.publishable().filter_map(segment).collect();
-        for segment in &segments {
-            let task = self.task_mut(segment.output.task).expect("a winner's task exists");
-            (task.published, task.winner) = (true, None);
-        }
+        segments.iter().for_each(|segment| self.graph.note_published(segment.output.task));
         (self.publication.begun, self.publication.waiting_since) = (true, None);
         segments
     }

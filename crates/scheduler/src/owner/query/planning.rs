@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use holdfast_protocol::{Entry, ErrorCode, PlanStep, QueryError, Repeatability, Sink, Stage, StageId};
+use bytes::Bytes;
+use holdfast_protocol::{Entry, ErrorCode, PlanStep, QueryError, QueryId, Repeatability, Sink, Stage, StageId};
 
-use super::stage::StageState;
-use super::{Phase, Query};
+use super::graph::Graph;
+use super::writer::Writer;
 use crate::Sabotage;
 use crate::owner::{Action, Shared};
 
@@ -25,97 +26,98 @@ impl Planning {
     pub fn open(&self) -> impl Iterator<Item = StageId> {
         self.latest.iter().flat_map(|step| step.open.iter().chain(&step.awaited)).copied()
     }
-}
 
-impl Query {
-    pub(super) fn ask_planner(&mut self, shared: &mut Shared) {
-        let Some(latest) = self.planning.latest.as_ref().filter(|_| !self.planning.is_under_way()) else { return };
-        if !latest.awaited.iter().any(|stage| self.stages[stage.index()].has_finished()) {
+    /// Takes the steps that are in the log.
+    pub fn replay(&mut self, shared: &Shared, steps: &[Arc<PlanStep>], graph: &mut Graph) -> Result<(), QueryError> {
+        for step in steps {
+            check_step(step, graph)?;
+            self.add_step(shared, step.clone(), 0, graph);
+        }
+        Ok(())
+    }
+
+    /// Asks for the next step, if a stage that the planner waits for has finished.
+    pub fn ask(&mut self, shared: &mut Shared, query: &QueryId, plan: &Bytes, graph: &Graph) {
+        let Some(latest) = self.latest.as_ref().filter(|_| !self.is_under_way()) else { return };
+        let has_finished = |stage: &StageId| graph[*stage].tally().has_finished();
+        if !latest.awaited.iter().any(has_finished) {
             return;
         }
-        let mut told: Vec<_> = self.planning.open().filter(|stage| self.stages[stage.index()].has_finished()).collect();
+        let mut told: Vec<_> = self.open().filter(has_finished).collect();
         told.sort_unstable();
         told.dedup();
         shared.act(Action::Plan {
-            query: self.id.clone(),
-            step: self.planning.steps,
-            plan: self.acceptance.plan.clone(),
+            query: query.clone(),
+            step: self.steps,
+            plan: plan.clone(),
             progress: latest.progress.clone(),
-            finished: told.iter().map(|stage| self.stages[stage.index()].sizes()).collect(),
+            finished: told.iter().map(|&stage| graph[stage].sizes()).collect(),
         });
-        self.planning.told = Some(told);
+        self.told = Some(told);
     }
 
-    pub fn handle_planned(&mut self, shared: &Shared, number: u32, result: Result<PlanStep, QueryError>) {
-        if self.phase != Phase::Running || number != self.planning.steps {
-            return;
+    pub fn handle_answer(
+        &mut self,
+        shared: &Shared,
+        number: u32,
+        answer: Result<PlanStep, QueryError>,
+        graph: &mut Graph,
+        writer: &mut Writer,
+    ) -> Result<(), QueryError> {
+        let Some(told) = self.told.take_if(|_| number == self.steps) else { return Ok(()) };
+        let step = Arc::new(answer?);
+        if step.stages.is_empty() && step.awaited.iter().any(|stage| told.contains(stage)) {
+            return Err(bad_plan("it waits for a stage that has finished"));
         }
-        let Some(told) = self.planning.told.take() else { return };
-        let added = result.and_then(|step| {
-            if step.stages.is_empty() && step.awaited.iter().any(|stage| told.contains(stage)) {
-                return Err(bad_plan("it waits for a stage that has finished"));
-            }
-            self.check_step(&step)?;
-            let (entry, step) = (Entry::Planned, Arc::new(step));
-            let position = match step.stages.is_empty() {
-                true => self.writer.push_lazily(entry(step.clone())),
-                false => self.writer.push(entry(step.clone())),
-            };
-            self.add_step(shared, step, position)
-        });
-        if let Err(error) = added {
-            self.fail(shared, error);
-        }
+        check_step(&step, graph)?;
+        let entry = Entry::Planned(step.clone());
+        let position = if step.stages.is_empty() { writer.push_lazily(entry) } else { writer.push(entry) };
+        self.add_step(shared, step, position, graph);
+        Ok(())
     }
 
-    pub(super) fn add_step(&mut self, shared: &Shared, step: Arc<PlanStep>, position: u32) -> Result<(), QueryError> {
-        self.check_step(&step)?;
-        for stage in &step.stages {
-            let depth = stage.inputs.iter().map(|input| self.stages[input.index()].depth + 1).max().unwrap_or(0);
-            // A result task is published once, from one attempt, so there is nothing to mix.
-            let volatile = stage.repeatability == Repeatability::Volatile
+    fn add_step(&mut self, shared: &Shared, step: Arc<PlanStep>, position: u32, graph: &mut Graph) {
+        // A result task is published once, from one attempt, so there is nothing to mix.
+        graph.add_stages(&step.stages, position, |stage| {
+            stage.repeatability == Repeatability::Volatile
                 && matches!(stage.sink, Sink::Shuffle { .. })
-                && !Sabotage::Volatile.is_on(shared.settings.sabotage);
-            self.stages.push(StageState::new(stage.clone(), position, depth, volatile));
-        }
-        self.planning.steps += 1;
-        self.planning.latest = Some(step);
-        self.update_bases();
-        self.stale = true;
-        Ok(())
+                && !Sabotage::Volatile.is_on(shared.settings.sabotage)
+        });
+        self.steps += 1;
+        self.latest = Some(step);
     }
+}
 
-    /// A planner's mistake must fail its query, not the coordinator and then every successor in turn.
-    fn check_step(&self, step: &PlanStep) -> Result<(), QueryError> {
-        let known = self.stages.iter().map(|stage| &*stage.definition);
-        let all: Vec<&Stage> = known.chain(step.stages.iter().map(Arc::as_ref)).collect();
-        for (index, stage) in all.iter().enumerate().skip(self.stages.len()) {
-            if stage.id.index() != index || stage.tasks.is_empty() {
-                return Err(bad_plan("a stage is misnumbered or has no tasks"));
-            }
-            if !stage.tasks.iter().all(|task| task.reads.len() == stage.inputs.len()) {
-                return Err(bad_plan("a task's reads do not match its stage's inputs"));
-            }
-            for (at, input) in stage.inputs.iter().enumerate() {
-                let Some(&Stage { ref tasks, sink: Sink::Shuffle { partitions }, .. }) =
-                    all[..index].get(input.index()).copied()
-                else {
-                    return Err(bad_plan("a stage reads something that is not an earlier shuffle"));
-                };
-                let mut reads = stage.tasks.iter().map(|task| &task.reads[at]);
-                if reads.any(|read| read.producers.end as usize > tasks.len() || read.partitions.end > partitions) {
-                    return Err(bad_plan("a task reads past the end of its input"));
-                }
+/// A planner's mistake must fail its query, not the coordinator and then every successor in turn.
+fn check_step(step: &PlanStep, graph: &Graph) -> Result<(), QueryError> {
+    let known = graph.stages().iter().map(|stage| &**stage.definition());
+    let all: Vec<&Stage> = known.chain(step.stages.iter().map(Arc::as_ref)).collect();
+    for (index, stage) in all.iter().enumerate().skip(graph.stages().len()) {
+        if stage.id.index() != index || stage.tasks.is_empty() {
+            return Err(bad_plan("a stage is misnumbered or has no tasks"));
+        }
+        if !stage.tasks.iter().all(|task| task.reads.len() == stage.inputs.len()) {
+            return Err(bad_plan("a task's reads do not match its stage's inputs"));
+        }
+        for (at, input) in stage.inputs.iter().enumerate() {
+            let Some(&Stage { ref tasks, sink: Sink::Shuffle { partitions }, .. }) =
+                all[..index].get(input.index()).copied()
+            else {
+                return Err(bad_plan("a stage reads something that is not an earlier shuffle"));
+            };
+            let mut reads = stage.tasks.iter().map(|task| &task.reads[at]);
+            if reads.any(|read| read.producers.end as usize > tasks.len() || read.partitions.end > partitions) {
+                return Err(bad_plan("a task reads past the end of its input"));
             }
         }
-        if step.open.iter().chain(&step.awaited).any(|stage| stage.index() >= all.len()) {
-            return Err(bad_plan("it waits for a stage that does not exist"));
-        }
-        if step.awaited.is_empty() != all.last().is_some_and(|stage| matches!(stage.sink, Sink::Result { .. })) {
-            return Err(bad_plan("it must either wait for a stage or end with the result"));
-        }
-        Ok(())
     }
+    if step.open.iter().chain(&step.awaited).any(|stage| stage.index() >= all.len()) {
+        return Err(bad_plan("it waits for a stage that does not exist"));
+    }
+    if step.awaited.is_empty() != all.last().is_some_and(|stage| matches!(stage.sink, Sink::Result { .. })) {
+        return Err(bad_plan("it must either wait for a stage or end with the result"));
+    }
+    Ok(())
 }
 
 fn bad_plan(why: &str) -> QueryError {

@@ -6,13 +6,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use holdfast_protocol::{Entry, Epoch, QueryLog, Record};
+use holdfast_protocol::{Entry, QueryId, QueryLog, Record};
 
-use super::{Phase, Query};
 use crate::owner::{Action, AppendOutcome, Shared};
 use crate::{Event, Sabotage, Time};
 
 const RETRY_AFTER: Duration = Duration::from_millis(100);
+/// A writer that has been fenced is in no hurry: whoever fenced it has taken its duties.
+const READ_AGAIN_AFTER: Duration = Duration::from_millis(500);
 
 /// What an append's outcome means for the scheduler.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,6 +25,7 @@ pub enum Standing {
 
 #[derive(Debug)]
 pub(super) struct Writer {
+    query: QueryId,
     /// Everything below this position is known to be written.
     next_position: u32,
     in_flight: Option<Arc<Record>>,
@@ -38,8 +40,9 @@ pub(super) struct Writer {
 }
 
 impl Writer {
-    pub fn new(next_position: u32) -> Self {
+    pub fn new(query: QueryId, next_position: u32) -> Self {
         Self {
+            query,
             next_position,
             in_flight: None,
             retry_at: None,
@@ -77,53 +80,58 @@ impl Writer {
     pub fn is_sure_of_ownership(&self) -> bool {
         !self.fenced && self.confirm_at.is_none_or(|position| self.is_written(position))
     }
-}
 
-impl Query {
-    pub(super) fn write(&mut self, shared: &mut Shared) {
-        if self.writer.retry_at.take_if(|at| *at <= shared.now).is_some() {
+    /// Nothing is launched until this entry has been written, which proves that the query is still ours.
+    pub fn confirm_by(&mut self, entry: Entry) {
+        self.confirm_at = Some(self.push(entry));
+    }
+
+    pub fn is_overtaken_in(&self, log: &QueryLog) -> bool {
+        self.fenced && log.next_position > self.next_position
+    }
+
+    pub fn retry(&mut self, shared: &mut Shared) {
+        if self.retry_at.take_if(|at| *at <= shared.now).is_some() {
             self.send_append(shared);
         }
-        if !self.writer.is_idle() {
-            return;
-        }
-        self.checkpoint(shared);
-        // The planner's answer is a moment away and will need a write too, so the two share one.
-        let worth_waiting = self.planning.is_under_way() && self.phase == Phase::Running;
-        if self.writer.due && !worth_waiting {
-            self.writer.due = false;
-            let entries = std::mem::take(&mut self.writer.queued);
-            self.writer.in_flight = Some(Arc::new(Record { writer: shared.me, entries }));
+    }
+
+    /// Sends all that is queued as one record, if any of it is due.
+    pub fn flush(&mut self, shared: &mut Shared) {
+        assert!(self.is_idle(), "{} has two appends under way", self.query);
+        if std::mem::take(&mut self.due) {
+            self.in_flight = Some(Arc::new(Record { writer: shared.me, entries: std::mem::take(&mut self.queued) }));
             self.send_append(shared);
         }
     }
 
     fn send_append(&mut self, shared: &mut Shared) {
-        let query = self.id.clone();
-        if self.writer.fenced {
-            self.writer.retry_at = Some(shared.now + RETRY_AFTER * 5);
+        let query = self.query.clone();
+        if self.fenced {
+            self.retry_at = Some(shared.now + READ_AGAIN_AFTER);
             shared.act(Action::ReadLog { query });
-        } else if let Some(record) = self.writer.in_flight.clone() {
-            shared.act(Action::Append { query, position: self.writer.next_position, record });
+        } else if let Some(record) = self.in_flight.clone() {
+            shared.act(Action::Append { query, position: self.next_position, record });
         }
     }
 
     pub fn handle_appended(&mut self, shared: &mut Shared, position: u32, outcome: AppendOutcome) -> Standing {
-        if position != self.writer.next_position || self.writer.in_flight.is_none() || self.writer.fenced {
+        if position != self.next_position || self.in_flight.is_none() || self.fenced {
             return Standing::Unchanged;
         }
         match outcome {
             AppendOutcome::Written => return self.written(),
             AppendOutcome::Unknown => {
                 shared.counters.count(Event::AppendUnknown);
-                self.writer.retry_at = Some(shared.now + RETRY_AFTER);
+                self.retry_at = Some(shared.now + RETRY_AFTER);
             }
             AppendOutcome::Conflict => {
                 shared.counters.count(Event::AppendConflict);
-                if Sabotage::Fencing.is_on(shared.settings.sabotage) && self.phase != Phase::Claiming {
-                    self.writer.next_position += 1;
+                let is_claim = self.in_flight.as_deref().is_some_and(claims);
+                if Sabotage::Fencing.is_on(shared.settings.sabotage) && !is_claim {
+                    self.next_position += 1;
                 } else {
-                    self.writer.fenced = true;
+                    self.fenced = true;
                 }
                 self.send_append(shared);
             }
@@ -132,32 +140,19 @@ impl Query {
     }
 
     fn written(&mut self) -> Standing {
-        self.writer.next_position += 1;
-        self.writer.retry_at = None;
-        let record = self.writer.in_flight.take().expect("checked by the caller");
+        self.next_position += 1;
+        self.retry_at = None;
+        let record = self.in_flight.take().expect("checked by the caller");
         if record.entries.iter().any(|entry| matches!(entry, Entry::Ended(_))) {
             Standing::Ended
-        } else if record.entries.iter().any(|entry| matches!(entry, Entry::Claimed { .. })) {
+        } else if claims(&record) {
             Standing::Claimed
         } else {
             Standing::Unchanged
         }
     }
+}
 
-    /// Only a write proves ownership, so this makes one.
-    pub fn confirm_ownership(&mut self) {
-        if self.phase == Phase::Running && self.writer.is_sure_of_ownership() {
-            self.writer.confirm_at = Some(self.writer.push(Entry::Progress(self.stats())));
-        }
-    }
-
-    /// Whether this read of the log shows a record that is not ours where ours should go.
-    pub fn is_superseded_by(&self, log: &QueryLog) -> bool {
-        let overtaken = self.writer.fenced && log.next_position > self.writer.next_position;
-        overtaken || log.epoch > self.epoch
-    }
-
-    pub(super) fn was_taken_over(&self) -> bool {
-        self.epoch > Epoch::FIRST
-    }
+fn claims(record: &Record) -> bool {
+    record.entries.iter().any(|entry| matches!(entry, Entry::Claimed { .. }))
 }

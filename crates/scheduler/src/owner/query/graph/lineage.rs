@@ -1,0 +1,224 @@
+//! Which tasks must run, and which outputs must be kept.
+//!
+//! Demand flows from the result towards the scans. A task is *missing* if its output is wanted and not available, and
+//! a missing task wants all that it reads. First runs and rebuilds come out of the same rule, an output that nobody
+//! wants is never rebuilt, and one that a thousand readers want is rebuilt once.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
+use std::time::Duration;
+
+use holdfast_protocol::{AttemptId, Hold, NodeId, StageId};
+
+use super::{Graph, StageState, Winner};
+use crate::Time;
+use crate::owner::fleet::Fleet;
+
+/// After a failed restore, readers go to the store for this long before another is tried.
+const RESTORE_AGAIN_AFTER: Duration = Duration::from_secs(10);
+
+/// What lineage has found of one stage.
+#[derive(Debug)]
+pub struct Need {
+    wanted: bool,
+    /// By task.
+    is_missing: Vec<bool>,
+    missing: u32,
+    pending: VecDeque<u32>,
+    /// How many tasks have yet to read an average output. Until they are defined, one is assumed for each partition.
+    readers_per_output: u32,
+    restores: bool,
+    to_restore: Vec<AttemptId>,
+}
+
+impl Need {
+    pub(super) fn new(tasks: usize) -> Self {
+        let (wanted, missing, pending, readers_per_output, restores, to_restore) = Default::default();
+        Self { wanted, is_missing: vec![false; tasks], missing, pending, readers_per_output, restores, to_restore }
+    }
+
+    /// Whether anybody needs any of the stage's outputs.
+    pub fn is_wanted(&self) -> bool {
+        self.wanted
+    }
+
+    pub fn is_missing(&self, index: u32) -> bool {
+        self.is_missing[index as usize]
+    }
+
+    pub fn missing(&self) -> u32 {
+        self.missing
+    }
+
+    /// Missing tasks that have no attempt to rely on, in order.
+    pub fn pending(&self) -> &VecDeque<u32> {
+        &self.pending
+    }
+
+    /// Whether readers are so many that they wait for a saved output to be restored, rather than each go to the store.
+    pub fn restores(&self) -> bool {
+        self.restores
+    }
+
+    /// Returns whether the task was pending.
+    pub(super) fn dequeue(&mut self, index: u32) -> bool {
+        self.pending.binary_search(&index).is_ok_and(|at| self.pending.remove(at).is_some())
+    }
+
+    /// The task has a winner. Returns whether it was missing.
+    pub(super) fn satisfy(&mut self, index: u32) -> bool {
+        // A speculative attempt may have been waiting for a slot.
+        self.dequeue(index);
+        let was_missing = std::mem::take(&mut self.is_missing[index as usize]);
+        self.missing -= u32::from(was_missing);
+        was_missing
+    }
+}
+
+/// The tasks of one stage whose outputs are wanted.
+#[derive(Clone, Debug, Default)]
+struct Demand {
+    ranges: Vec<Range<u32>>,
+    /// Each reader of each output counts once.
+    reads: u64,
+}
+
+impl Demand {
+    fn add(&mut self, range: Range<u32>) {
+        self.reads += range.len() as u64;
+        // The tasks of a stage mostly read the same producers, which keeps this short.
+        if !range.is_empty() && self.ranges.last() != Some(&range) {
+            self.ranges.push(range);
+        }
+    }
+
+    fn into_flags(mut self, tasks: usize) -> Vec<bool> {
+        self.ranges.sort_unstable_by_key(|range| range.start);
+        let (mut flags, mut covered) = (vec![false; tasks], 0);
+        for range in self.ranges {
+            let start = range.start.max(covered);
+            covered = range.end.max(start);
+            flags[start as usize..covered as usize].fill(true);
+        }
+        flags
+    }
+}
+
+/// The workers that must hear of a stage's new hold.
+pub struct HoldChange {
+    pub stage: StageId,
+    pub hold: Hold,
+    pub holders: BTreeSet<NodeId>,
+}
+
+impl Graph {
+    /// `open` are the stages that the planner may yet define readers of.
+    pub fn find_missing(&mut self, open: &BTreeSet<StageId>, fleet: &Fleet) {
+        let mut demands = vec![Demand::default(); self.stages.len()];
+        // The planner may leave a stage behind that nothing reads. It must not keep asking for inputs that are gone.
+        let mut is_read = vec![false; self.stages.len()];
+        for stage in self.stages.iter_mut().rev() {
+            let mut demand = std::mem::take(&mut demands[stage.id().index()]);
+            let is_root = stage.is_result() || open.contains(&stage.id());
+            let matters = is_root || is_read[stage.id().index()];
+            stage.definition.inputs.iter().for_each(|input| is_read[input.index()] |= matters);
+            // A choice needs every winner, whatever its readers want.
+            if is_root || (matters && stage.is_volatile() && stage.choice.is_none()) {
+                demand.add(0..stage.tasks.len() as u32);
+            }
+            let to_come = if open.contains(&stage.id()) { stage.partitions() } else { 0 };
+            let need = &mut stage.need;
+            need.wanted = !demand.ranges.is_empty();
+            need.readers_per_output = to_come.max((demand.reads / stage.tasks.len() as u64) as u32);
+            (need.is_missing, need.missing) = (demand.into_flags(stage.tasks.len()), 0);
+            for (index, (task, definition)) in stage.tasks.iter().zip(&stage.definition.tasks).enumerate() {
+                need.is_missing[index] &= !task.is_available(fleet);
+                if need.is_missing[index] {
+                    need.missing += 1;
+                    for (input, read) in stage.definition.inputs.iter().zip(&definition.reads) {
+                        demands[input.index()].add(read.producers.clone());
+                    }
+                }
+            }
+            stage.opened |= need.wanted && need.missing == 0;
+        }
+    }
+
+    /// `under_way` says for each task whether it has an attempt that can be relied on.
+    pub fn queue_missing(&mut self, now: Time, id: StageId, under_way: &[bool]) {
+        let stage = &self[id];
+        let (mut pending, mut next_retry) = (VecDeque::new(), None);
+        for index in (0..stage.tasks.len() as u32).filter(|&index| stage.need.is_missing(index)) {
+            let not_before = stage.retries(index).not_before();
+            if not_before > now {
+                next_retry = Some(next_retry.map_or(not_before, |at| not_before.min(at)));
+            } else if !under_way[index as usize] {
+                pending.push_back(index);
+            }
+        }
+        self[id].need.pending = pending;
+        if let Some(at) = next_retry {
+            self.review_within(now, at - now);
+        }
+    }
+
+    pub fn note_restore_failed(&mut self, now: Time, id: AttemptId) {
+        if self[id.task.stage].note_restore_failed(now, id) {
+            self.review_within(now, RESTORE_AGAIN_AFTER);
+        }
+    }
+
+    /// An input is kept until all that was made from it is saved, which stops a loss from cascading. A query that
+    /// never `rebuilds` has no use for that.
+    pub fn update_holds(&mut self, rebuilds: bool) -> Vec<HoldChange> {
+        // A query that is about to end is not worth the messages.
+        if self.result().is_some_and(|result| result.need.missing == 0) {
+            return Vec::new();
+        }
+        let (mut insures, mut changes) = (vec![false; self.stages.len()], Vec::new());
+        for stage in self.stages.iter_mut().rev() {
+            let hold = match () {
+                () if stage.need.wanted => Hold::Needed,
+                // A volatile output cannot be made again, and may have to be saved before pages are published.
+                () if stage.is_volatile() || (insures[stage.id().index()] && rebuilds) => Hold::Spare,
+                () => Hold::Released,
+            };
+            if hold != Hold::Released && !stage.is_saved() {
+                stage.definition.inputs.iter().for_each(|input| insures[input.index()] = true);
+            }
+            if std::mem::replace(&mut stage.hold, hold) != hold {
+                let holders = stage.winners().flat_map(Winner::copies).collect();
+                changes.push(HoldChange { stage: stage.id(), hold, holders });
+                if hold == Hold::Released {
+                    stage.release();
+                }
+            }
+        }
+        changes
+    }
+}
+
+impl StageState {
+    /// Lists the saved outputs that need a new holder, if each has at least `for_readers` readers left. A holder with
+    /// a notice still serves, so the next can be ready before it goes.
+    pub fn queue_restores(&mut self, now: Time, fleet: &Fleet, for_readers: u32) {
+        let restores = self.need.readers_per_output >= for_readers;
+        let changed = std::mem::replace(&mut self.need.restores, restores) != restores;
+        self.need.to_restore.clear();
+        if !(restores || changed) {
+            return;
+        }
+        for winner in self.tasks.iter().filter_map(|task| task.winner()).filter(|it| it.is_left_to_store(fleet)) {
+            if changed {
+                self.readers.note_change(winner.id().task.index);
+            }
+            if restores && winner.restore_failed.is_none_or(|at| now - at >= RESTORE_AGAIN_AFTER) {
+                self.need.to_restore.push(winner.id());
+            }
+        }
+    }
+
+    pub fn next_to_restore(&mut self) -> Option<AttemptId> {
+        self.need.to_restore.pop()
+    }
+}

@@ -1,0 +1,101 @@
+//! How readers learn where their inputs are: all of a stage's shuffle locations once for each worker, and patches
+//! after that.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use holdfast_protocol::{NodeId, OutputLocation, ShuffleLocations};
+
+use super::{Graph, StageState};
+use crate::Time;
+use crate::owner::fleet::Fleet;
+
+/// Patches go to every reader, so the more readers there are, the more changes each patch waits to gather.
+const PATCH_DELAY_PER_READER: Duration = Duration::from_micros(200);
+/// Up to this many readers, the messages cost less than the wait would.
+const FEW_READERS: usize = 64;
+
+/// The workers that have a stage's shuffle locations, and what they have yet to be told.
+#[derive(Debug, Default)]
+pub(super) struct Readers {
+    workers: BTreeSet<NodeId>,
+    changed: BTreeSet<u32>,
+    last_patch: Time,
+    /// Shared by all the workers that ask for it before the next change.
+    whole: Option<Arc<ShuffleLocations>>,
+}
+
+impl Readers {
+    pub fn note_change(&mut self, task: u32) {
+        self.whole = None;
+        if !self.workers.is_empty() {
+            self.changed.insert(task);
+        }
+    }
+
+    pub fn forget_all(&mut self) {
+        *self = Self::default();
+    }
+}
+
+impl Graph {
+    /// The worker has gone, or may have missed a patch.
+    pub fn forget_reader(&mut self, worker: NodeId) {
+        for stage in &mut self.stages {
+            stage.readers.workers.remove(&worker);
+        }
+    }
+}
+
+impl StageState {
+    /// Returns all the locations, unless the worker has them already.
+    pub fn add_reader(&mut self, worker: NodeId, fleet: &Fleet) -> Option<Arc<ShuffleLocations>> {
+        if !self.readers.workers.insert(worker) {
+            return None;
+        }
+        if self.readers.whole.is_none() {
+            self.readers.whole = self.list(fleet, 0..self.tasks.len() as u32);
+        }
+        self.readers.whole.clone()
+    }
+
+    /// A patch that is due, and the workers that must get it.
+    pub fn take_patch(&mut self, now: Time, fleet: &Fleet) -> Option<(Arc<ShuffleLocations>, &BTreeSet<NodeId>)> {
+        let count = self.readers.workers.len();
+        let gathering = count > FEW_READERS && now - self.readers.last_patch < PATCH_DELAY_PER_READER * count as u32;
+        if self.readers.changed.is_empty() || gathering {
+            return None;
+        }
+        if !self.need.is_wanted() {
+            // Nobody is reading. Whoever starts to will get all the locations again.
+            self.readers.forget_all();
+            return None;
+        }
+        self.readers.last_patch = now;
+        let changed = std::mem::take(&mut self.readers.changed);
+        Some((self.list(fleet, changed.into_iter())?, &self.readers.workers))
+    }
+
+    fn list(&self, fleet: &Fleet, tasks: impl Iterator<Item = u32>) -> Option<Arc<ShuffleLocations>> {
+        let history = self.history()?;
+        let (mut holders, mut numbers) = (Vec::new(), BTreeMap::new());
+        let mut locate = |index: u32| {
+            let winner = self.task(index).winner().filter(|winner| winner.is_available(fleet))?;
+            // Readers do better to wait for a rebuild, or go to the store, than to hang on a silent holder.
+            let holder = winner.holder().filter(|&holder| !fleet.is_suspect(holder)).and_then(|it| fleet.info(it));
+            if holder.is_none() && self.need.restores() && winner.restore_failed.is_none() {
+                return None;
+            }
+            let holder = holder.map(|info| {
+                *numbers.entry(info.id).or_insert_with(|| {
+                    holders.push((info.id, info.url.clone()));
+                    holders.len() as u32 - 1
+                })
+            });
+            Some(OutputLocation { attempt: winner.id().attempt, holder, saved: winner.is_saved() })
+        };
+        let outputs = tasks.map(|index| (index, locate(index))).collect();
+        Some(Arc::new(ShuffleLocations { stage: self.id(), history, holders, outputs }))
+    }
+}

@@ -1,0 +1,174 @@
+//! The owner's record of one stage and its tasks. Its size is linear in the number of tasks and partitions.
+
+use std::sync::Arc;
+
+use holdfast_protocol::{
+    AttemptId, Choice, Failure, Generation, Hold, NodeId, QueryError, Sink, Stage, StageId, StageSizes, TaskId,
+};
+
+use super::lineage::Need;
+use super::locations::Readers;
+use super::tally::Tally;
+use super::task::{Retries, TaskState, Winner};
+use crate::Time;
+
+#[derive(Debug)]
+pub struct StageState {
+    pub(super) definition: Arc<Stage>,
+    defined_at: u32,
+    depth: u32,
+    volatile: bool,
+    /// With the log position that records it.
+    pub(super) choice: Option<(Choice, u32)>,
+    pub(super) basis: Option<Generation>,
+    pub(super) tasks: Vec<TaskState>,
+    retries: Vec<Retries>,
+    pub(super) need: Need,
+    pub(super) hold: Hold,
+    /// Its consumers have been let go. From then on they start even while some of it is being rebuilt.
+    pub(super) opened: bool,
+    /// Readers could not reach a live holder, so new outputs go through the store.
+    pub(super) save_first: bool,
+    pub(super) readers: Readers,
+    pub(super) tally: Tally,
+    /// It has changed in a way that lineage has yet to see.
+    pub(super) stale: bool,
+}
+
+impl StageState {
+    pub(super) fn new(definition: Arc<Stage>, defined_at: u32, depth: u32, volatile: bool) -> Self {
+        Self {
+            tasks: definition.tasks.iter().map(|_| TaskState::default()).collect(),
+            retries: definition.tasks.iter().map(|_| Retries::default()).collect(),
+            need: Need::new(definition.tasks.len()),
+            tally: Tally::new(&definition),
+            definition,
+            defined_at,
+            depth,
+            volatile,
+            choice: None,
+            basis: None,
+            hold: Hold::Needed,
+            opened: false,
+            save_first: false,
+            readers: Readers::default(),
+            stale: true,
+        }
+    }
+
+    pub fn id(&self) -> StageId {
+        self.definition.id
+    }
+
+    pub fn definition(&self) -> &Arc<Stage> {
+        &self.definition
+    }
+
+    /// The log position that must be written before any of its tasks may start.
+    pub fn defined_at(&self) -> u32 {
+        self.defined_at
+    }
+
+    /// The number of shuffles upstream.
+    pub fn depth(&self) -> u32 {
+        self.depth
+    }
+
+    /// Whether later stages read it, and its attempts must not be mixed.
+    pub fn is_volatile(&self) -> bool {
+        self.volatile
+    }
+
+    pub fn is_result(&self) -> bool {
+        matches!(self.definition.sink, Sink::Result { .. })
+    }
+
+    pub fn partitions(&self) -> u32 {
+        match self.definition.sink {
+            Sink::Shuffle { partitions } => partitions.max(1),
+            Sink::Result { .. } => 1,
+        }
+    }
+
+    /// Unknown while a volatile stage upstream has no choice.
+    pub fn basis(&self) -> Option<Generation> {
+        self.basis
+    }
+
+    /// The log position of its choice, if it has one.
+    pub fn chosen_at(&self) -> Option<u32> {
+        self.choice.as_ref().map(|(_, position)| *position)
+    }
+
+    /// What its readers are told to read: its own choice if it is volatile, and otherwise its basis.
+    pub fn history(&self) -> Option<Generation> {
+        if self.volatile { self.choice.as_ref().map(|(choice, _)| choice.generation) } else { self.basis }
+    }
+
+    /// Whether an attempt on this basis belongs to the stage's present history.
+    pub fn accepts(&self, id: AttemptId, basis: Generation) -> bool {
+        let chosen = |(choice, _): &(Choice, u32)| choice.winners.get(id.task.index as usize) == Some(&id.attempt);
+        self.basis == Some(basis) && self.choice.as_ref().is_none_or(chosen)
+    }
+
+    pub fn task_id(&self, index: u32) -> TaskId {
+        TaskId { stage: self.id(), index }
+    }
+
+    pub fn tasks(&self) -> &[TaskState] {
+        &self.tasks
+    }
+
+    pub fn task(&self, index: u32) -> &TaskState {
+        &self.tasks[index as usize]
+    }
+
+    pub fn retries(&self, index: u32) -> &Retries {
+        &self.retries[index as usize]
+    }
+
+    pub fn winners(&self) -> impl Iterator<Item = &Winner> {
+        self.tasks.iter().filter_map(TaskState::winner)
+    }
+
+    pub fn is_saved(&self) -> bool {
+        self.tasks.iter().all(TaskState::is_saved)
+    }
+
+    pub fn need(&self) -> &Need {
+        &self.need
+    }
+
+    pub fn saves_first(&self) -> bool {
+        self.save_first
+    }
+
+    /// Waiting for a moment at which no output is missing would never end on a large fleet, so once readers have been
+    /// let go, more may start as soon as everything that they lack is on its way.
+    pub fn is_readable(&self) -> bool {
+        self.need.missing() == 0 || (self.opened && self.need.pending().is_empty())
+    }
+
+    pub fn tally(&self) -> &Tally {
+        &self.tally
+    }
+
+    pub fn sizes(&self) -> StageSizes {
+        self.tally.sizes(self.partitions())
+    }
+
+    /// Takes the task off the queue. Returns whether it has had an attempt before.
+    pub fn launch(&mut self, index: u32, at_ms: u64) -> bool {
+        assert!(self.need.dequeue(index), "{:?} is not pending", self.task_id(index));
+        let rerun = self.task(index).was_launched();
+        self.tasks[index as usize].launch();
+        self.tally.count_launch(rerun, at_ms);
+        rerun
+    }
+
+    /// Returns the error if the task is not to be tried again.
+    pub fn note_failure(&mut self, now: Time, index: u32, worker: NodeId, failure: &Failure) -> Result<(), QueryError> {
+        self.stale = true;
+        self.retries[index as usize].note(now, worker, failure)
+    }
+}

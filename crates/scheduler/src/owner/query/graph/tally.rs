@@ -1,0 +1,98 @@
+//! What the tasks of one stage have added up to: sizes for the planner, and a profile for people.
+
+use holdfast_protocol::{Effort, Output, Stage, StageProfile, StageSizes, TaskMetrics};
+
+/// A large stage asks only about this many tasks for their partition sizes, or the reports would grow as the product
+/// of producers and partitions.
+const SIZE_SAMPLE: u32 = 512;
+
+#[derive(Debug)]
+pub struct Tally {
+    profile: StageProfile,
+    sampled_tasks: u32,
+    sampled_partition_bytes: Vec<u64>,
+}
+
+impl Tally {
+    pub(super) fn new(definition: &Stage) -> Self {
+        let profile = StageProfile {
+            id: definition.id,
+            label: definition.label.clone(),
+            inputs: definition.inputs.clone(),
+            repeatability: definition.repeatability,
+            tasks: definition.tasks.len() as u32,
+            tasks_finished: 0,
+            tasks_rerun: 0,
+            rows: 0,
+            bytes: 0,
+            metrics: TaskMetrics::default(),
+            slowest_task_us: 0,
+            started_ms: None,
+            finished_ms: None,
+        };
+        Self { profile, sampled_tasks: 0, sampled_partition_bytes: Vec::new() }
+    }
+
+    pub fn profile(&self) -> &StageProfile {
+        &self.profile
+    }
+
+    pub fn has_finished(&self) -> bool {
+        self.profile.tasks_finished == self.profile.tasks
+    }
+
+    pub fn mean_run_us(&self) -> Option<u64> {
+        let metrics = &self.profile.metrics;
+        metrics.run_us.saturating_sub(metrics.blocked_us).checked_div(self.profile.tasks_finished.into())
+    }
+
+    pub fn mean_bytes(&self) -> u64 {
+        self.profile.bytes / u64::from(self.profile.tasks_finished.max(1))
+    }
+
+    pub fn is_sampled(&self, index: u32) -> bool {
+        index.is_multiple_of(self.profile.tasks.div_ceil(SIZE_SAMPLE))
+    }
+
+    pub(super) fn count_launch(&mut self, rerun: bool, at_ms: u64) {
+        self.profile.tasks_rerun += u32::from(rerun);
+        self.profile.started_ms.get_or_insert(at_ms);
+    }
+
+    /// For a task's first winner only.
+    pub(super) fn count(&mut self, output: &Output, at_ms: u64) {
+        assert!(!self.has_finished(), "{} is counted twice", output.id);
+        let profile = &mut self.profile;
+        profile.tasks_finished += 1;
+        profile.rows += output.rows;
+        profile.bytes += output.bytes;
+        profile.slowest_task_us = profile.slowest_task_us.max(output.metrics.run_us);
+        profile.finished_ms = (profile.tasks_finished == profile.tasks).then_some(at_ms);
+        let (sum, task) = (&mut profile.metrics, &output.metrics);
+        sum.run_us += task.run_us;
+        sum.cpu_us += task.cpu_us;
+        sum.blocked_us += task.blocked_us;
+        sum.scanned_bytes += task.scanned_bytes;
+        sum.fetched_bytes += task.fetched_bytes;
+        sum.spilled_bytes += task.spilled_bytes;
+        if !output.partition_bytes.is_empty() {
+            self.sampled_tasks += 1;
+            self.sampled_partition_bytes.resize(output.partition_bytes.len(), 0);
+            self.sampled_partition_bytes.iter_mut().zip(&output.partition_bytes).for_each(|(sum, bytes)| *sum += bytes);
+        }
+    }
+
+    pub(super) fn sizes(&self, partitions: u32) -> StageSizes {
+        let StageProfile { tasks, rows, bytes, .. } = self.profile;
+        let partition_bytes = match self.sampled_tasks {
+            0 => vec![bytes / u64::from(partitions); partitions as usize],
+            sampled => {
+                self.sampled_partition_bytes.iter().map(|sum| sum * u64::from(tasks) / u64::from(sampled)).collect()
+            }
+        };
+        let StageProfile { metrics, slowest_task_us, tasks_rerun, started_ms, finished_ms, .. } = self.profile;
+        let elapsed_ms = finished_ms.zip(started_ms).map_or(0, |(finished, started)| finished.saturating_sub(started));
+        let effort = Effort { elapsed_ms, metrics, slowest_task_us, tasks_rerun };
+        StageSizes { stage: self.profile.id, tasks, rows, bytes, partition_bytes, effort }
+    }
+}

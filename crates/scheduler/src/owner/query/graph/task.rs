@@ -1,0 +1,224 @@
+//! One task: how far it has got, which output counts for it, and how its attempts have failed.
+
+use std::time::Duration;
+
+use holdfast_protocol::{AttemptId, Failure, NodeId, Output, QueryError};
+
+use crate::Time;
+use crate::owner::fleet::Fleet;
+
+/// A panic may be the machine's fault once or twice. The third time it is the query's.
+const MAX_CRASHES: u8 = 3;
+/// Each level halves the size at which operators spill. Below an eighth, spilling sooner frees next to nothing.
+const MAX_SPILL_LEVEL: u8 = 3;
+const FIRST_RETRY: Duration = Duration::from_millis(50);
+/// A failed task waits about three seconds at most: long enough to spare a service in trouble.
+const FAILED_DOUBLINGS: u8 = 6;
+/// A task that was handed back waits 0.4 s at most, which only keeps it from bouncing between full workers.
+const RETURNED_DOUBLINGS: u8 = 3;
+/// A notice or a full queue is no fault of the task, so it is handed back this often before it waits at all.
+const FREE_RETURNS: u8 = 2;
+
+/// The output that counts for a task, and where it is.
+#[derive(Debug)]
+pub struct Winner {
+    pub(super) output: Output,
+    holder: Option<NodeId>,
+    /// Workers that were leaving or silent when another became the holder. They keep their copies.
+    former_holders: Vec<NodeId>,
+    /// The ledger knows that it is saved.
+    pub(super) recorded: bool,
+    /// When a reader first complained that a live holder did not answer.
+    pub(super) doubted_since: Option<Time>,
+    pub(super) restore_failed: Option<Time>,
+}
+
+impl Winner {
+    pub(super) fn new(output: Output, holder: Option<NodeId>) -> Self {
+        assert!(output.saved || holder.is_some(), "{} is nowhere", output.id);
+        Self { output, holder, former_holders: Vec::new(), recorded: false, doubted_since: None, restore_failed: None }
+    }
+
+    pub fn id(&self) -> AttemptId {
+        self.output.id
+    }
+
+    pub fn output(&self) -> &Output {
+        &self.output
+    }
+
+    pub fn is_saved(&self) -> bool {
+        self.output.saved
+    }
+
+    pub fn holder(&self) -> Option<NodeId> {
+        self.holder
+    }
+
+    /// Every worker that has a copy.
+    pub fn copies(&self) -> impl Iterator<Item = NodeId> {
+        self.holder.into_iter().chain(self.former_holders.iter().copied())
+    }
+
+    pub fn has_copy_on(&self, worker: NodeId) -> bool {
+        self.copies().any(|at| at == worker)
+    }
+
+    pub fn is_available(&self, fleet: &Fleet) -> bool {
+        self.output.saved || self.holder.is_some_and(|holder| !fleet.is_suspect(holder))
+    }
+
+    /// Whether it is saved, and its holder has gone or may be about to.
+    pub fn is_left_to_store(&self, fleet: &Fleet) -> bool {
+        self.output.saved && self.holder.is_none_or(|holder| fleet.is_draining(holder) || fleet.is_suspect(holder))
+    }
+
+    pub(super) fn hand_to(&mut self, worker: NodeId) {
+        self.former_holders.extend(self.holder.replace(worker));
+        self.former_holders.retain(|&former| former != worker);
+    }
+
+    pub(super) fn forget_copy_on(&mut self, worker: NodeId) {
+        self.former_holders.retain(|&former| former != worker);
+        if self.holder == Some(worker) {
+            self.holder = self.former_holders.pop();
+        }
+    }
+
+    pub(super) fn forget_copies(&mut self) {
+        (self.holder, self.former_holders) = (None, Vec::new());
+    }
+}
+
+/// ```text
+/// Fresh ── Launched ── Won ── Published
+///                      │ │
+///                      Lost
+/// ```
+#[derive(Debug, Default)]
+#[expect(clippy::large_enum_variant, reason = "every task is won in the end, so a box would save nothing")]
+pub enum TaskState {
+    #[default]
+    Fresh,
+    /// It has had an attempt, and no winner yet.
+    Launched,
+    Won(Winner),
+    /// It has had a winner, which was lost, released or rolled back. A rebuild must match the digest, if there is one.
+    Lost {
+        digest: Option<u64>,
+    },
+    /// Its pages have their numbers, so it never runs again.
+    Published,
+}
+
+impl TaskState {
+    pub fn winner(&self) -> Option<&Winner> {
+        if let Self::Won(winner) = self { Some(winner) } else { None }
+    }
+
+    pub fn was_launched(&self) -> bool {
+        !matches!(self, Self::Fresh)
+    }
+
+    /// Whether it has ever had a winner, and so counts towards its stage's sizes.
+    pub fn has_finished(&self) -> bool {
+        !matches!(self, Self::Fresh | Self::Launched)
+    }
+
+    pub fn is_published(&self) -> bool {
+        matches!(self, Self::Published)
+    }
+
+    pub fn is_saved(&self) -> bool {
+        self.is_published() || self.winner().is_some_and(Winner::is_saved)
+    }
+
+    pub fn is_available(&self, fleet: &Fleet) -> bool {
+        self.is_published() || self.winner().is_some_and(|winner| winner.is_available(fleet))
+    }
+
+    /// What any further output of it must match.
+    pub fn digest(&self) -> Option<u64> {
+        match self {
+            Self::Won(winner) => winner.output.digest,
+            Self::Lost { digest } => *digest,
+            Self::Fresh | Self::Launched | Self::Published => None,
+        }
+    }
+
+    pub(super) fn winner_mut(&mut self) -> Option<&mut Winner> {
+        if let Self::Won(winner) = self { Some(winner) } else { None }
+    }
+
+    pub(super) fn launch(&mut self) {
+        if !self.was_launched() {
+            *self = Self::Launched;
+        }
+    }
+
+    /// Returns the winner before.
+    pub(super) fn win(&mut self, winner: Winner) -> Option<Winner> {
+        assert!(!self.is_published(), "{} would replace published pages", winner.id());
+        std::mem::replace(self, Self::Won(winner)).into_winner()
+    }
+
+    pub(super) fn lose(&mut self) -> Option<Winner> {
+        let digest = self.winner()?.output.digest;
+        std::mem::replace(self, Self::Lost { digest }).into_winner()
+    }
+
+    /// Like `lose`, but the next output belongs to another history and may differ.
+    pub(super) fn roll_back(&mut self) -> Option<Winner> {
+        let winner = self.lose();
+        if let Self::Lost { digest } = self {
+            *digest = None;
+        }
+        winner
+    }
+
+    fn into_winner(self) -> Option<Winner> {
+        if let Self::Won(winner) = self { Some(winner) } else { None }
+    }
+}
+
+/// What a task's failures mean for its next attempt.
+#[derive(Debug, Default)]
+pub struct Retries {
+    crashes: u8,
+    spill_level: u8,
+    setbacks: u8,
+    not_before: Time,
+    failed_on: Option<NodeId>,
+}
+
+impl Retries {
+    pub fn spill_level(&self) -> u8 {
+        self.spill_level
+    }
+
+    pub fn not_before(&self) -> Time {
+        self.not_before
+    }
+
+    pub fn avoids(&self, worker: NodeId) -> bool {
+        self.failed_on == Some(worker)
+    }
+
+    /// Returns the error if the task is not to be tried again.
+    pub(super) fn note(&mut self, now: Time, worker: NodeId, failure: &Failure) -> Result<(), QueryError> {
+        let returned = *failure == Failure::Returned;
+        self.failed_on = Some(worker);
+        self.setbacks = self.setbacks.saturating_add(1);
+        if !returned || self.setbacks > FREE_RETURNS {
+            let doublings = (self.setbacks - 1).min(if returned { RETURNED_DOUBLINGS } else { FAILED_DOUBLINGS });
+            self.not_before = now + FIRST_RETRY * (1 << doublings);
+        }
+        match failure {
+            Failure::Returned | Failure::Transient(_) => {}
+            Failure::OutOfMemory(_) if self.spill_level < MAX_SPILL_LEVEL => self.spill_level += 1,
+            Failure::Crashed(_) if self.crashes + 1 < MAX_CRASHES => self.crashes += 1,
+            Failure::OutOfMemory(error) | Failure::Crashed(error) | Failure::Fatal(error) => return Err(error.clone()),
+        }
+        Ok(())
+    }
+}

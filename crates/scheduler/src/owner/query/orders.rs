@@ -1,0 +1,98 @@
+//! What an owner says to workers about one query, and which workers it must tell when the query ends.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use holdfast_protocol::{AttemptId, Epoch, Hold, Launch, NodeId, Output, QueryId, ShuffleLocations, StageId, ToWorker};
+
+use super::graph::Winner;
+use crate::owner::fleet::Fleet;
+
+#[derive(Debug)]
+pub(super) struct Orders {
+    query: QueryId,
+    epoch: Epoch,
+    /// Every worker that may have something of the query.
+    workers: BTreeSet<NodeId>,
+}
+
+impl Orders {
+    pub fn new(query: QueryId, epoch: Epoch) -> Self {
+        Self { query, epoch, workers: BTreeSet::new() }
+    }
+
+    pub fn query(&self) -> &QueryId {
+        &self.query
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+
+    pub fn workers(&self) -> &BTreeSet<NodeId> {
+        &self.workers
+    }
+
+    /// The worker has something that this owner did not give it.
+    pub fn add_worker(&mut self, worker: NodeId) {
+        self.workers.insert(worker);
+    }
+
+    pub fn forget_worker(&mut self, worker: NodeId) {
+        self.workers.remove(&worker);
+    }
+
+    pub fn launch(&mut self, fleet: &mut Fleet, worker: NodeId, launch: Launch) {
+        self.workers.insert(worker);
+        fleet.send(worker, ToWorker::Launch { query: self.query.clone(), epoch: self.epoch, launch });
+    }
+
+    pub fn restore(&mut self, fleet: &mut Fleet, worker: NodeId, output: Output, partitions: u32) {
+        self.workers.insert(worker);
+        fleet.send(worker, ToWorker::Restore { query: self.query.clone(), epoch: self.epoch, output, partitions });
+    }
+
+    pub fn locate(&self, fleet: &mut Fleet, worker: NodeId, locations: Arc<ShuffleLocations>) {
+        fleet.send(worker, ToWorker::Locations { query: self.query.clone(), epoch: self.epoch, locations });
+    }
+
+    pub fn hold(&self, fleet: &mut Fleet, worker: NodeId, stage: StageId, hold: Hold) {
+        fleet.send(worker, ToWorker::Hold { query: self.query.clone(), epoch: self.epoch, stage, hold });
+    }
+
+    pub fn save<'a>(&self, fleet: &mut Fleet, winners: impl IntoIterator<Item = &'a Winner>) {
+        for (holder, outputs) in by_holder(winners.into_iter().filter(|winner| !winner.is_saved())) {
+            fleet.send(holder, ToWorker::Save { query: self.query.clone(), epoch: self.epoch, outputs });
+        }
+    }
+
+    pub fn discard(&self, fleet: &mut Fleet, worker: NodeId, attempts: Vec<AttemptId>) {
+        fleet.send(worker, ToWorker::Discard { query: self.query.clone(), epoch: self.epoch, attempts });
+    }
+
+    pub fn discard_copies(&self, fleet: &mut Fleet, winner: &Winner) {
+        winner.copies().for_each(|worker| self.discard(fleet, worker, vec![winner.id()]));
+    }
+
+    pub fn discard_all(&self, fleet: &mut Fleet, winners: &[Winner]) {
+        by_holder(winners.iter()).into_iter().for_each(|(holder, outputs)| self.discard(fleet, holder, outputs));
+    }
+
+    pub fn end(&self, fleet: &mut Fleet) {
+        self.workers.iter().for_each(|&worker| fleet.send(worker, ToWorker::End { query: self.query.clone() }));
+    }
+
+    pub fn disown(&self, fleet: &mut Fleet) {
+        self.workers.iter().for_each(|&worker| fleet.send(worker, ToWorker::Disown { query: self.query.clone() }));
+    }
+}
+
+fn by_holder<'a>(winners: impl Iterator<Item = &'a Winner>) -> BTreeMap<NodeId, Vec<AttemptId>> {
+    let mut outputs = BTreeMap::<_, Vec<_>>::new();
+    for winner in winners {
+        for holder in winner.copies() {
+            outputs.entry(holder).or_default().push(winner.id());
+        }
+    }
+    outputs
+}

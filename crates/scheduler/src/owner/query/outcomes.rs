@@ -1,0 +1,152 @@
+//! What happens when an attempt ends. The first to finish wins; whatever comes later is garbage that nobody names.
+
+use std::time::Duration;
+
+use holdfast_protocol::{AttemptEnd, AttemptId, ErrorCode, Failure, NodeId, Output, QueryError, TaskId};
+
+use super::attempts::Running;
+use super::poison::PoisonBackoff;
+use super::{Phase, Query};
+use crate::owner::Shared;
+use crate::policy::STRAGGLER_SLACK;
+use crate::{Event, Sabotage};
+
+/// A straggler has taken this many times its stage's mean, and the slack besides. Skew alone seldom comes to that.
+const STRAGGLER_FACTOR: u32 = 4;
+
+impl Query {
+    /// For an attempt whose task needs none any more.
+    pub(super) fn dismiss(&mut self, shared: &mut Shared, id: AttemptId, end: AttemptEnd) -> Option<Running> {
+        let attempt = self.attempts.dismiss(&mut shared.fleet, id)?;
+        self.recorder.attempt_ended(shared.now, id, &attempt, end);
+        Some(attempt)
+    }
+
+    /// For an attempt whose task may need another.
+    pub(super) fn write_off(&mut self, shared: &mut Shared, id: AttemptId, end: AttemptEnd) {
+        if let Some(attempt) = self.attempts.write_off(&mut shared.fleet, id) {
+            self.recorder.attempt_ended(shared.now, id, &attempt, end);
+        }
+    }
+
+    pub(super) fn cancel(&mut self, shared: &mut Shared, id: AttemptId, end: AttemptEnd) {
+        let spared = Sabotage::Winner.is_on(shared.settings.sabotage);
+        if let Some(attempt) = self.dismiss(shared, id, end).filter(|_| !spared) {
+            self.orders.discard(&mut shared.fleet, attempt.worker, vec![id]);
+        }
+    }
+
+    pub fn handle_finished(&mut self, shared: &mut Shared, worker: NodeId, output: Output) {
+        if self.attempts.is_running_on(output.id, worker) {
+            self.offer(shared, Some(worker), output);
+        } else if Sabotage::Winner.is_on(shared.settings.sabotage) {
+            self.publish_regardless(&output);
+        } else if self.phase == Phase::Running && !self.adoption.awaits_any_from(worker) {
+            shared.counters.count(Event::LateOutputRefused);
+            self.orders.discard(&mut shared.fleet, worker, vec![output.id]);
+        }
+    }
+
+    /// Makes an output its task's winner, unless the task has one or the output belongs to another history.
+    /// Returns whether it did.
+    pub(super) fn offer(&mut self, shared: &mut Shared, holder: Option<NodeId>, output: Output) -> bool {
+        let id = output.id;
+        let wins = self.graph.task(id.task).is_some_and(|task| {
+            let stage = &self.graph[id.task.stage];
+            let well_formed = stage.is_result() == output.pages.is_some();
+            well_formed && stage.accepts(id, output.basis) && !task.is_available(&shared.fleet)
+        });
+        if wins && self.matches_first(shared, &output) {
+            self.dismiss(shared, id, AttemptEnd::Won);
+            self.crown(shared, holder, output);
+            return true;
+        }
+        self.write_off(shared, id, AttemptEnd::Discarded);
+        if let Some(holder) = holder {
+            self.orders.discard(&mut shared.fleet, holder, vec![id]);
+        }
+        false
+    }
+
+    /// Readers may have taken some partitions from the first output, so a rebuild that differs would mix two.
+    fn matches_first(&mut self, shared: &mut Shared, output: &Output) -> bool {
+        let TaskId { stage, index } = output.id.task;
+        let stage = &self.graph[stage];
+        let Some((first, second)) = stage.task(index).digest().zip(output.digest) else { return true };
+        if first == second {
+            shared.counters.count(Event::DigestConfirmed);
+        } else {
+            let label = &stage.definition().label;
+            let message = format!("{} ({label}) differs from the output that it replaces", output.id);
+            self.fail(shared, QueryError::new(ErrorCode::NotRepeatable, message));
+        }
+        first == second
+    }
+
+    fn crown(&mut self, shared: &mut Shared, holder: Option<NodeId>, output: Output) {
+        shared.counters.count(Event::AttemptWon);
+        self.stall.note_progress(shared.now);
+        self.poison = PoisonBackoff::default();
+        let id = output.id;
+        let stage = &mut self.graph[id.task.stage];
+        if stage.task(id.task.index).has_finished() {
+            self.recorder.wasted(Duration::from_micros(output.metrics.run_us));
+        }
+        if let Some(replaced) = stage.crown(output, holder, self.recorder.age_ms(shared.now)) {
+            self.orders.discard_copies(&mut shared.fleet, &replaced);
+        }
+        if stage.is_result() {
+            self.publication.note_finished(shared.now);
+        }
+        if stage.task(id.task.index).is_saved() {
+            self.handle_saved(shared, id);
+        }
+        for rival in self.attempts.of(id.task).map(|(&id, _)| id).collect::<Vec<_>>() {
+            self.cancel(shared, rival, AttemptEnd::Discarded);
+        }
+    }
+
+    pub fn handle_saved(&mut self, shared: &Shared, id: AttemptId) {
+        let Some(winner) = self.graph.winner(id) else { return };
+        if winner.holder().is_some_and(|holder| shared.fleet.is_draining(holder)) {
+            self.checkpoints.note_news();
+        }
+        self.graph.note_saved(shared.now, id);
+    }
+
+    pub fn handle_failed(&mut self, shared: &mut Shared, worker: NodeId, id: AttemptId, failure: Failure) {
+        if !self.attempts.is_running_on(id, worker) {
+            return;
+        }
+        let returned = failure == Failure::Returned;
+        shared.counters.count(if returned { Event::AttemptReturned } else { Event::AttemptFailed });
+        self.write_off(shared, id, if returned { AttemptEnd::Returned } else { AttemptEnd::Failed });
+        if let Err(error) = self.graph[id.task.stage].note_failure(shared.now, id.task.index, worker, &failure) {
+            self.fail(shared, error);
+        } else if let Failure::Transient(error) = failure {
+            self.stall.note_trouble(shared.now, error);
+        }
+    }
+
+    /// A worker can be alive and still get nowhere, for instance when it alone is cut off from the store. And a long
+    /// attempt on a worker with a notice may or may not make it, so it races a speculative one.
+    pub(super) fn find_stragglers(&mut self, shared: &mut Shared) {
+        let is_straggler = |id: AttemptId, attempt: &Running| {
+            let age = shared.now - attempt.started;
+            if attempt.straggler || age < STRAGGLER_SLACK {
+                return false;
+            }
+            let stage = &self.graph[id.task.stage];
+            let mean = stage.tally().mean_run_us().map(Duration::from_micros);
+            let is_slow = mean.is_some_and(|mean| age > mean * STRAGGLER_FACTOR + STRAGGLER_SLACK);
+            stage.need().pending().is_empty()
+                && (is_slow || shared.fleet.is_draining(attempt.worker))
+                && self.graph.has_all_inputs(stage.id())
+                && self.attempts.of(id.task).count() == 1
+        };
+        for id in self.attempts.select(is_straggler) {
+            shared.counters.count(Event::StragglerFound);
+            self.attempts.mark_straggler(id);
+        }
+    }
+}

@@ -1,0 +1,88 @@
+//! Which pending task of a stage goes to which worker.
+
+use std::collections::BTreeSet;
+
+use holdfast_protocol::{Class, NodeId};
+
+use super::attempts::Attempts;
+use super::graph::StageState;
+use crate::owner::placement::{Placement, Urgency};
+
+/// How far past the first pending task to look for one whose data is cached on a free worker.
+pub(super) const AFFINITY_WINDOW: u32 = 64;
+/// A scan's data is likely to be in the caches of so many of its homes, since it spills over to them when one is busy.
+const WARM_HOMES: usize = 3;
+/// A query that has used no more workers than this stays on them where it can: the fewer it touches, the less likely
+/// it is to meet a reclaim.
+const FEW_WORKERS: usize = 4;
+/// How many more tasks to try if no worker suits the first. Few are particular, and each try is a search.
+const OTHERS_TRIED: usize = 4;
+
+pub(super) struct Placing<'a> {
+    pub placement: &'a Placement,
+    /// It has a pending task.
+    pub stage: &'a StageState,
+    pub attempts: &'a Attempts,
+    /// The workers that the query has used.
+    pub used: &'a BTreeSet<NodeId>,
+    pub class: Class,
+    pub urgency: Urgency,
+    /// Whether the task may share a core with another query's.
+    pub may_share: bool,
+}
+
+impl Placing<'_> {
+    /// Returns the task's index, and its worker.
+    pub fn place(&self) -> Option<(u32, NodeId)> {
+        let pending = self.stage.need().pending();
+        let first = pending[0];
+        let Some(fallback) = self.any_worker(first) else {
+            // The first task may be particular about its worker, which must not hold up the others.
+            let mut others = pending.iter().skip(1).take(OTHERS_TRIED);
+            return others.find_map(|&index| Some((index, self.least_busy(index)?)));
+        };
+        self.at_home(first, fallback).or_else(|| Some((first, self.familiar(first).unwrap_or(fallback))))
+    }
+
+    fn any_worker(&self, index: u32) -> Option<NodeId> {
+        let least_busy = self.least_busy(index);
+        if !self.may_share || least_busy.is_some_and(|worker| self.placement.is_free(worker, self.class)) {
+            return least_busy;
+        }
+        let has_slot_without_us = |worker| self.attempts.count_on(worker) < self.placement.slots_of(worker);
+        let allowed = |worker| has_slot_without_us(worker) && self.suits(index, worker);
+        self.placement.least_busy(self.class, Urgency::Sharing, allowed).or(least_busy)
+    }
+
+    fn least_busy(&self, index: u32) -> Option<NodeId> {
+        self.placement.least_busy(self.class, self.urgency, |worker| self.suits(index, worker))
+    }
+
+    /// A task near the front whose first home is free, or is the worker that would get a task anyway.
+    fn at_home(&self, first: u32, fallback: NodeId) -> Option<(u32, NodeId)> {
+        let window = self.stage.need().pending().iter().take_while(|index| index.abs_diff(first) < AFFINITY_WINDOW);
+        window
+            .map_while(|&index| Some((index, self.homes(index).next()?)))
+            .find(|&(index, home)| self.is_ideal(index, home) || (home == fallback && self.suits(index, home)))
+    }
+
+    /// A free worker that may have the task's data, or that the query is on already.
+    fn familiar(&self, index: u32) -> Option<NodeId> {
+        let used = (self.used.len() <= FEW_WORKERS).then_some(self.used).into_iter().flatten().copied();
+        self.homes(index).take(WARM_HOMES).chain(used).find(|&worker| self.is_ideal(index, worker))
+    }
+
+    fn homes(&self, index: u32) -> impl Iterator<Item = NodeId> {
+        self.stage.definition().tasks[index as usize].affinity.into_iter().flat_map(|key| self.placement.homes(key))
+    }
+
+    fn is_ideal(&self, index: u32, worker: NodeId) -> bool {
+        self.placement.is_free(worker, self.class) && self.suits(index, worker)
+    }
+
+    /// Not beside another attempt of the same task, nor where it failed last if there is a choice.
+    fn suits(&self, index: u32, worker: NodeId) -> bool {
+        self.attempts.of(self.stage.task_id(index)).all(|(_, attempt)| attempt.worker != worker)
+            && (!self.stage.retries(index).avoids(worker) || self.placement.workers() == 1)
+    }
+}

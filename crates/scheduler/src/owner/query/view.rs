@@ -1,0 +1,67 @@
+//! What a query shows of itself: its status, its counts and its profile.
+
+use std::collections::BTreeSet;
+
+use holdfast_protocol::{Profile, QueryState, QueryStats, StageProfile};
+
+use super::recorder::Wait;
+use super::{Phase, Query};
+use crate::Time;
+use crate::owner::{QueryView, Shared};
+
+impl Query {
+    pub(super) fn note_wait(&mut self, now: Time) {
+        let cause = match self.phase {
+            _ if !self.attempts.is_empty() => None,
+            Phase::Claiming | Phase::Adopting { .. } => Some(Wait::Takeover),
+            _ if !self.admitted => Some(Wait::Admission),
+            _ if self.planning.is_under_way() => Some(Wait::Planning),
+            _ if !self.writer.is_idle() => Some(Wait::Ledger),
+            _ => Some(Wait::Slots),
+        };
+        self.recorder.wait(now, cause);
+    }
+
+    /// Over all stages.
+    pub(super) fn sum(&self, of: fn(&StageProfile) -> u64) -> u64 {
+        self.graph.stages().iter().map(|stage| of(stage.tally().profile())).sum()
+    }
+
+    pub(super) fn tasks_rerun(&self) -> u64 {
+        self.recorder.base().tasks_rerun + self.sum(|stage| stage.tasks_rerun.into())
+    }
+
+    pub(super) fn stats(&self) -> QueryStats {
+        let base = *self.recorder.base();
+        // A successor counts adopted outputs again and knows nothing of released ones, so it takes the larger figure.
+        QueryStats {
+            tasks: self.sum(|stage| stage.tasks.into()),
+            tasks_finished: self.sum(|stage| stage.tasks_finished.into()).max(base.tasks_finished),
+            tasks_rerun: self.tasks_rerun(),
+            cpu_ms: (self.sum(|stage| stage.metrics.cpu_us) / 1000).max(base.cpu_ms),
+            scanned_bytes: self.sum(|stage| stage.metrics.scanned_bytes).max(base.scanned_bytes),
+            shuffled_bytes: self.sum(|stage| stage.metrics.fetched_bytes).max(base.shuffled_bytes),
+            ..base
+        }
+    }
+
+    /// There is none until the ledger has confirmed that the query is ours.
+    pub fn view(&self, shared: &Shared) -> Option<QueryView> {
+        if self.phase == Phase::Claiming || !self.writer.is_sure_of_ownership() {
+            return None;
+        }
+        let started = self.attempts.has_launched() || self.was_taken_over();
+        let holders = self.graph.winners().filter_map(|winner| winner.holder());
+        let workers: BTreeSet<_> = self.workers_of_attempts().chain(holders).collect();
+        Some(QueryView {
+            state: if started { QueryState::Running } else { QueryState::Queued },
+            stats: self.stats(),
+            workers: workers.into_iter().filter(|&worker| !shared.fleet.is_suspect(worker)).collect(),
+        })
+    }
+
+    pub fn profile(&self, now: Time) -> Profile {
+        let stages = self.graph.stages().iter().map(|stage| stage.tally().profile().clone()).collect();
+        self.recorder.profile(now, self.stats(), stages, &self.attempts)
+    }
+}
