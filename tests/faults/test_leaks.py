@@ -101,9 +101,8 @@ def test_only_tombstones_outlast_the_retention(new_cluster, tpch, history):
     cluster.coordinators[0].kill()
 
     def only_tombstones() -> bool:
-        return files(cluster.folder / "ledger").keys() <= {"beat", "ended", "graves"} and not files(
-            cluster.folder / "store"
-        )
+        ledger, store = files(cluster.folder / "ledger"), files(cluster.folder / "store")
+        return ledger.keys() <= {"cluster", "heartbeat", "ended", "graves"} and store.keys() <= {"cluster"}
 
     wait_until(only_tombstones, "everything to be collected", interval=0.2)
     for query, sql in queries.items():

@@ -137,3 +137,18 @@ def test_an_owner_that_was_cut_off_publishes_nothing(zombie_owner):
 def test_without_fencing_its_pages_are_caught(zombie_owner):
     with pytest.raises(WrongAnswer):
         zombie_owner(sabotage="fencing")
+
+
+def test_an_owner_that_wakes_after_its_queries_have_expired_lets_go_of_them(new_cluster, tpch):
+    cluster = new_cluster(tpch, coordinator={"retention_seconds": 3, "max_running_adhoc": 2}).start(2, 0)
+    zombie, peer = cluster.coordinators
+    at_zombie, at_peer = Client([zombie.url], patience=30), Client([peer.url])
+    queries = [at_zombie.submit("SELECT 1")["id"] for _ in range(3)]
+    zombie.freeze()
+    cluster.add_worker(join=peer.url)
+    for query in queries:
+        wait_until(lambda query=query: at_peer.request("GET", f"/v1/queries/{query}").status == 410, "its expiry")
+
+    zombie.thaw()
+    cluster.wait_ready()
+    assert at_zombie.query("SELECT 2").rows == [(2,)]

@@ -7,11 +7,11 @@ use async_trait::async_trait;
 use datafusion::catalog::TableProvider;
 use holdfast_protocol::ErrorCode;
 use holdfast_store::Address;
-use holdfast_tables::error::Result;
+use holdfast_tables::error::{Result, unsupported};
 use holdfast_tables::footer::Footers;
 use holdfast_tables::storage::{Storage, parse_address};
 use itertools::Itertools;
-use object_store::path::PathPart;
+use object_store::path::{Path, PathPart};
 
 use crate::DEFAULT_SCHEMA;
 use crate::folder::Folders;
@@ -34,6 +34,8 @@ pub struct Catalog {
     storage: Storage,
     folders: Folders,
     iceberg: Iceberg,
+    /// Where the engine writes and deletes, and so where no table may be.
+    store: Option<Address>,
 }
 
 #[derive(Clone, Debug)]
@@ -53,7 +55,19 @@ impl Catalog {
         let storage = Storage::new(RETRY_FOR);
         let footers = Footers::new(storage.clone(), FOOTER_CACHE_BYTES);
         let folders = Folders::new(storage.clone(), footers.clone());
-        Ok(Self { root, folders, iceberg: Iceberg::new(storage.clone(), footers), storage })
+        Ok(Self { root, folders, iceberg: Iceberg::new(storage.clone(), footers), storage, store: None })
+    }
+
+    /// Refuses a folder of tables that overlaps the engine's store, and from then on any table of a REST catalog that
+    /// does. A hidden folder among the tables is no table, so the store may be in one.
+    pub fn apart_from(self, store: Address) -> Result<Self> {
+        if let Root::Folder(root) = &self.root {
+            let is_hidden = |way: Path| way.parts().next().is_some_and(|name| folder_name(name.as_ref()).is_none());
+            if !store.below(root).is_some_and(is_hidden) {
+                refuse_overlap(root, &store)?;
+            }
+        }
+        Ok(Self { store: Some(store), ..self })
     }
 
     /// In order. A folder has only [`DEFAULT_SCHEMA`], and a REST catalog has one for each of its namespaces.
@@ -125,6 +139,9 @@ impl Catalog {
             (Root::Folder(_), _) => return Ok(None),
             (Root::Rest(rest), _) => {
                 let Some(table) = rest.load_table(schema, name).await? else { return Ok(None) };
+                if let Some((store, location)) = self.store.as_ref().zip(table.location()) {
+                    refuse_overlap(&location, store)?;
+                }
                 return Ok(Some(self.iceberg.pin_loaded(table).await?));
             }
         };
@@ -163,4 +180,11 @@ fn folder_name(name: &str) -> Option<PathPart<'_>> {
     const LONGEST_FILE_NAME: usize = 255;
     let plausible = (1..=LONGEST_FILE_NAME).contains(&name.len()) && !name.starts_with('.') && !name.contains('\\');
     PathPart::parse(name).ok().filter(|_| plausible)
+}
+
+fn refuse_overlap(tables: &Address, store: &Address) -> Result<()> {
+    match tables.below(store).or_else(|| store.below(tables)) {
+        Some(_) => Err(unsupported(format!("{tables} overlaps the store, {store}; give --store a place of its own"))),
+        None => Ok(()),
+    }
 }

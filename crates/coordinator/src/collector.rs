@@ -3,20 +3,22 @@
 //! Every sweep lists the store first and asks the ledger afterwards, and deletes only on facts that can never be
 //! undone: a query has ended, was retired, has expired. So any coordinator may sweep at any time, even a zombie. What
 //! a zombie writes later is found by a later sweep.
+//!
+//! It deletes only objects with names of the engine's own making, and judges no age by this machine's wall clock: a
+//! query's by the ledger's clock, and an object's by the store's.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use holdfast_ledger::{Found, LedgerError, RECORDS, Reading};
-use holdfast_net::clock::wall_us_before;
-use holdfast_protocol::keys::{self, OUTPUTS, PAGES};
+use holdfast_ledger::{Found, LedgerError, RECORDS, Reading, names_a_record};
+use holdfast_protocol::keys::{self, CLOCK, OUTPUTS, PAGES, names_an_attempt};
 use holdfast_protocol::{QueryId, QueryState};
 use holdfast_scheduler::owner::NodeState;
 use object_store::path::Path;
-use object_store::{ObjectMeta, ObjectStore};
-use tokio::time::{Instant, sleep};
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::service::QueryService;
 
@@ -24,6 +26,7 @@ use crate::service::QueryService;
 const QUICK_SWEEP_INTERVAL: Duration = Duration::from_secs(2);
 /// An object that the ledger knows nothing of may belong to an acceptance that is still being written.
 const STRAY_LIFETIME: Duration = Duration::from_secs(3600);
+const LONGEST_WAIT_FOR_STORE_TIME: Duration = Duration::from_secs(2);
 const QUERIES_AT_ONCE: usize = 8;
 /// How many of the `Emptied` folders a quick sweep looks into again.
 const REVISITS: usize = 32;
@@ -35,6 +38,8 @@ pub struct Collector {
     /// Until one gains an object or is due to expire, the ledger is not asked about it again.
     clean: HashMap<Path, (usize, i64)>,
     emptied: Emptied,
+    /// The time by the store's own clock, when that was last asked.
+    store_time: SystemTime,
 }
 
 /// Folders of outputs that have been swept and are still listed, and when that was. Either a zombie has written to one
@@ -62,7 +67,7 @@ impl Emptied {
 
 impl Collector {
     pub fn new(service: Arc<QueryService>, store: Arc<dyn ObjectStore>) -> Self {
-        Self { service, store, clean: HashMap::new(), emptied: Emptied::default() }
+        Self { service, store, clean: HashMap::new(), emptied: Emptied::default(), store_time: SystemTime::UNIX_EPOCH }
     }
 
     pub async fn run(mut self) {
@@ -95,8 +100,23 @@ impl Collector {
         Duration::from_secs(self.service.settings.retention_seconds)
     }
 
+    /// A store that takes no writes must still be swept, so a failure only leaves the older time.
+    async fn read_store_time(&mut self) {
+        let touch = async {
+            self.store.put(&CLOCK.into(), "".into()).await?;
+            self.store.head(&CLOCK.into()).await
+        };
+        if let Ok(Ok(touched)) = timeout(LONGEST_WAIT_FOR_STORE_TIME, touch).await {
+            self.store_time = touched.last_modified.into();
+        }
+    }
+
+    fn store_time_before(&self, age: Duration) -> SystemTime {
+        self.store_time.checked_sub(age).unwrap_or(SystemTime::UNIX_EPOCH).max(SystemTime::UNIX_EPOCH)
+    }
+
     async fn sweep_quickly(&mut self) -> Result<(), LedgerError> {
-        self.service.ledger.expire(wall_us_before(self.retention())).await?;
+        self.service.ledger.expire(self.service.ledger.clock().us_before(self.retention())).await?;
         let folders = self.store.list_with_delimiter(Some(&OUTPUTS.into())).await?.common_prefixes;
         let sweeps = stream::iter(self.emptied.due(folders)).map(|folder| self.sweep_outputs(folder));
         let mut swept = Vec::new();
@@ -121,9 +141,12 @@ impl Collector {
     }
 
     async fn sweep_fully(&mut self) -> Result<(), LedgerError> {
-        let settings = &self.service.settings;
-        let tombstone_lifetime = Duration::from_secs(u64::from(settings.tombstone_days) * 86_400);
-        self.service.ledger.forget(wall_us_before(self.retention().saturating_add(tombstone_lifetime))).await?;
+        self.read_store_time().await;
+        let tombstone_lifetime = Duration::from_secs(u64::from(self.service.settings.tombstone_days) * 86_400);
+        self.service
+            .ledger
+            .forget(self.service.ledger.clock().us_before(self.retention().saturating_add(tombstone_lifetime)))
+            .await?;
         self.service.ledger.tidy().await?;
 
         let mut clean = HashMap::new();
@@ -134,11 +157,8 @@ impl Collector {
             clean.extend(swept.into_iter().flatten());
         }
         self.clean = clean;
-        holdfast_store::collect_unfinished_uploads(
-            &settings.store,
-            STRAY_LIFETIME.min(self.retention().max(Duration::from_secs(30))),
-        )
-        .await?;
+        let cutoff = self.store_time_before(STRAY_LIFETIME.min(self.retention().max(Duration::from_secs(30))));
+        holdfast_store::collect_unfinished_uploads(&self.service.settings.store, cutoff, is_ours).await?;
         Ok(())
     }
 
@@ -162,7 +182,9 @@ impl Collector {
     ) -> Result<Option<(Path, (usize, i64))>, LedgerError> {
         let folder = Path::from_iter([root, query.as_str()]);
         let clean = match self.clean.get(&folder) {
-            Some(&(count, ended_at_us)) if count == objects.len() && ended_at_us > wall_us_before(self.retention()) => {
+            Some(&(count, ended_at_us))
+                if count == objects.len() && ended_at_us > self.service.ledger.clock().us_before(self.retention()) =>
+            {
                 Some((count, ended_at_us))
             }
             _ => self.sweep_folder(root, &query, objects).await?,
@@ -181,8 +203,8 @@ impl Collector {
         let mut ended_at_us = None;
         match self.service.ledger.read(query, self.service.logs.cached(query)).await? {
             Found::Nothing => {
-                let cutoff_us = wall_us_before(STRAY_LIFETIME.max(self.retention()));
-                objects.retain(|object| object.last_modified.timestamp_micros() < cutoff_us);
+                let cutoff = self.store_time_before(STRAY_LIFETIME.max(self.retention()));
+                objects.retain(|object| SystemTime::from(object.last_modified) < cutoff);
             }
             Found::Expired { .. } => {}
             Found::Query(reading) => {
@@ -191,6 +213,7 @@ impl Collector {
                 ended_at_us = reading.log.ended_at_us();
             }
         }
+        objects.retain(|object| is_ours(&object.location));
         let left = listed - objects.len();
         if !objects.is_empty() {
             tracing::debug!(%query, root, objects = objects.len(), "collecting");
@@ -208,6 +231,15 @@ impl Collector {
             }
         }
         Ok(())
+    }
+}
+
+/// Whether the engine could have made this key.
+fn is_ours(key: &Path) -> bool {
+    match key.as_ref().split('/').collect::<Vec<_>>()[..] {
+        [OUTPUTS | PAGES, query, name] => query.parse::<QueryId>().is_ok() && names_an_attempt(name),
+        [RECORDS, query, name] => query.parse::<QueryId>().is_ok() && names_a_record(name),
+        _ => false,
     }
 }
 

@@ -7,6 +7,7 @@
 //! - `trino` says the same in Trino's protocol, and `console` is the web page that shows it.
 //! - `driver` feeds the scheduler and carries out its actions.
 //! - `survey` beats, watches the other coordinators, and finds orphans.
+//! - `ledger_watch` sees to it that the ledger is the store's own, and has not gone back in time.
 //! - `collector` deletes what the ledger says is garbage.
 
 mod collector;
@@ -17,6 +18,7 @@ mod fleet_log;
 mod http;
 mod in_hand;
 mod json;
+mod ledger_watch;
 mod logs;
 mod metrics;
 mod node;

@@ -6,13 +6,15 @@ use std::time::Duration;
 
 use holdfast_catalog::Catalog;
 use holdfast_ledger::{Ledger, LedgerError};
-use holdfast_net::clock::Clock;
 use holdfast_net::{Listener, Notices, SetupError};
 use holdfast_protocol::{ENGINE_VERSION, NodeId, QueryError, Role};
 use holdfast_scheduler::owner::{NodeState, Scheduler};
+use holdfast_store::Address;
 use object_store::ObjectStore;
 use tokio::task::{JoinError, JoinSet};
 use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::collector::Collector;
 use crate::driver::{Driver, Effects, Engine};
@@ -23,11 +25,12 @@ use crate::pulse::Pulse;
 use crate::roster::{Member, Roster};
 use crate::service::{PageReader, QueryService};
 use crate::survey::Survey;
-use crate::{Settings, fleet_log, http};
+use crate::{Settings, fleet_log, http, ledger_watch};
 
 /// Time for peers and workers to learn of the notice, and so to stop sending work here.
 const LINGER: Duration = Duration::from_millis(700);
 const LONGEST_WAIT_FOR_WORKERS: Duration = Duration::from_secs(3);
+const LONGEST_WAIT_FOR_PAIRING: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Debug, thiserror::Error)]
@@ -50,9 +53,22 @@ pub enum StartError {
 pub async fn run(settings: Settings) -> Result<(), StartError> {
     let listener = Listener::bind(&settings.node).await?;
     let (notice_routes, notices) = holdfast_net::notices(&settings.node)?;
+    let address = Address::parse(&settings.store)?;
+    // Before the store is opened, which would make its folder among the tables.
+    let catalog = Catalog::open(&settings.tables).and_then(|catalog| catalog.apart_from(address.clone()));
+    let catalog = catalog.map_err(StartError::Tables)?;
     let store = holdfast_store::open(&settings.store)?;
-    let clock = Clock::start();
-    let (service, engine) = assemble(Arc::new(settings), &listener, store.clone(), clock)?;
+    let ledger = Ledger::open(&settings.ledger, store.clone())?;
+
+    // If the ledger or the store is down the node starts anyway, and answers 503 until it has checked them.
+    let tried = CancellationToken::new();
+    let mut refusal = AbortOnDropHandle::new(tokio::spawn(ledger_watch::run(ledger.clone(), address, tried.clone())));
+    tokio::select! {
+        refusal = &mut refusal => return Err(refusal?.into()),
+        _ = timeout(LONGEST_WAIT_FOR_PAIRING, tried.cancelled()) => {}
+    }
+
+    let (service, engine) = assemble(Arc::new(settings), &listener, ledger, catalog, store.clone())?;
     let effects = Effects {
         settings: service.settings.clone(),
         ledger: service.ledger.clone(),
@@ -64,10 +80,10 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
 
     let mut parts = JoinSet::new();
     parts.spawn(engine.run(Arc::new(effects)));
-    let (mut pulse, mut survey) = (Pulse::new(service.clone(), listener.url()), Survey::new(service.clone(), clock));
-    // Peers should know of this node, and it of them, before it takes a query. If the ledger is down it serves anyway.
+    let (mut pulse, mut survey) = (Pulse::new(service.clone(), listener.url()), Survey::new(service.clone()));
+    // Peers should know of this node, and it of them, before it takes a query.
     pulse.beat().await;
-    let _ = survey.read_beats().await;
+    let _ = survey.meet_peers().await;
     parts.spawn(pulse.run());
     parts.spawn(survey.run());
     parts.spawn(Collector::new(service.clone(), store).run());
@@ -79,6 +95,7 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
         () = listener.serve(router, drain(&service, notices)) => {}
         // A coordinator with a part missing would hold its queries for ever. One that has exited is taken over.
         crash = first_crash(&mut parts) => return Err(crash.into()),
+        refusal = refusal => return Err(refusal?.into()),
     }
     parts.shutdown().await;
     let _ = timeout(LINGER, service.ledger.remove_heartbeat(service.id)).await;
@@ -89,11 +106,12 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
 fn assemble(
     settings: Arc<Settings>,
     listener: &Listener,
+    ledger: Ledger,
+    catalog: Catalog,
     store: Arc<dyn ObjectStore>,
-    clock: Clock,
 ) -> Result<(Arc<QueryService>, Engine), StartError> {
     let id = NodeId::new(Role::Coordinator, rand::random());
-    let ledger = Ledger::open(&settings.ledger, store.clone())?;
+    let clock = ledger.clock().clone();
     let (driver, engine) = Driver::new(Scheduler::new(id, settings.scheduler(), clock.now()), clock);
     let me = Member {
         id,
@@ -108,13 +126,14 @@ fn assemble(
         id,
         logs: Arc::new(Logs::new(ledger.clone(), settings.log_cache_bytes)),
         ledger,
-        catalog: Catalog::open(&settings.tables).map_err(StartError::Tables)?,
+        catalog,
         planning: [planning()?, planning()?],
         in_hand: Default::default(),
         driver,
         roster: Arc::new(Roster::new(me, listener.client())),
         pages: Arc::new(PageReader::new(store)),
         metrics: Arc::new(Metrics::default()),
+        in_doubt: Default::default(),
         confirmed: Default::default(),
         survey_now: Default::default(),
         ready: Default::default(),

@@ -5,7 +5,7 @@ use std::time::Duration;
 use holdfast_ledger::{Found, LedgerError};
 use holdfast_protocol::{ENGINE_VERSION, Entry, ErrorCode, NodeId, Outcome, QueryError, QueryId, QueryLog, Record};
 
-use crate::service::{QueryService, ending, record_lost};
+use crate::service::{QueryService, record_lost};
 
 /// `hint` is the owner that the live index names. `unseen_for` says how long an engine version has had no coordinator.
 pub async fn settle(
@@ -41,6 +41,7 @@ pub async fn settle(
 /// If the log has grown since it was read, nothing is written, and the next survey looks again.
 async fn fail(service: &QueryService, log: &QueryLog, error: QueryError) -> Result<(), LedgerError> {
     tracing::warn!(query = %log.id, %error, "an orphan cannot be taken over");
-    let record = Record { writer: service.id, entries: vec![Entry::Ended(ending(log, Outcome::Failed(error)))] };
+    let record =
+        Record { writer: service.id, entries: vec![Entry::Ended(service.ending(log, Outcome::Failed(error)))] };
     service.ledger.append(&log.id, log.next_position, &record).await.map(drop)
 }

@@ -36,6 +36,7 @@ impl Pulse {
         self.beat.draining = self.service.draining.is_cancelled();
         // Asking the driver also makes the beat stand still if the driver does.
         self.beat.workers = self.service.driver.inspect(|scheduler, _| scheduler.active_workers()).await;
+        self.beat.ledger_time_us = self.service.ledger.clock().now_us();
         if let Err(error) = self.service.ledger.write_heartbeat(&self.beat).await {
             tracing::warn!(%error, "could not beat");
         }

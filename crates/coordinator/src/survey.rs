@@ -5,8 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use holdfast_ledger::{LedgerError, LiveQuery};
-use holdfast_net::clock::Clock;
+use holdfast_ledger::{Census, Clock, LedgerError, LiveQuery};
 use holdfast_protocol::{Heartbeat, NodeId, QueryId};
 use holdfast_scheduler::owner::NodeState;
 use holdfast_scheduler::peers::Peers;
@@ -37,11 +36,11 @@ pub struct Survey {
 }
 
 impl Survey {
-    pub fn new(service: Arc<QueryService>, clock: Clock) -> Self {
+    pub fn new(service: Arc<QueryService>) -> Self {
         Self {
             peers: Peers::new(service.id, Duration::from_millis(service.settings.takeover_after_ms)),
+            clock: service.ledger.clock().clone(),
             service,
-            clock,
             started: Instant::now(),
             versions: HashMap::new(),
             members: HashMap::new(),
@@ -63,20 +62,26 @@ impl Survey {
     }
 
     async fn survey(&mut self) -> Result<(), LedgerError> {
-        // In this order, every query that was owned is in the index, and every owner in the index has beaten.
+        // In this order, every query that was owned is in the index.
         let owned = self.service.driver.inspect(|scheduler, _| scheduler.owned().cloned().collect()).await;
         let asked = Instant::now();
-        let live = self.service.ledger.live_queries().await?;
-        self.read_beats().await?;
+        let Census { live, heartbeats } = self.service.ledger.census().await?;
+        self.judge(heartbeats).await;
         self.service.confirmed.replace(asked, self.check_ownership(&owned, &live));
         self.find_orphans(&owned, live);
         Ok(())
     }
 
-    pub async fn read_beats(&mut self) -> Result<(), LedgerError> {
+    /// Learns who else is there, and takes nothing over.
+    pub async fn meet_peers(&mut self) -> Result<(), LedgerError> {
+        self.judge(self.service.ledger.census().await?.heartbeats).await;
+        Ok(())
+    }
+
+    async fn judge(&mut self, found: Vec<(NodeId, Option<Heartbeat>)>) {
         let ledger = &self.service.ledger;
         let (mut beats, mut stale) = (Vec::new(), Vec::new());
-        for (node, beat) in ledger.heartbeats().await? {
+        for (node, beat) in found {
             match beat {
                 Some(beat) => beats.push(beat),
                 None => stale.push(node),
@@ -98,7 +103,6 @@ impl Survey {
             self.peers.handle_refused(node);
         }
         self.update_roster();
-        Ok(())
     }
 
     fn update_roster(&mut self) {

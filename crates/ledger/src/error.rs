@@ -1,6 +1,8 @@
 //! What can go wrong with the ledger.
 
+use holdfast_protocol::keys::PAIRING;
 use holdfast_protocol::{ErrorCode, QueryError};
+use object_store::path::Path;
 
 #[derive(Debug, thiserror::Error)]
 pub enum LedgerError {
@@ -11,7 +13,7 @@ pub enum LedgerError {
     /// A write that fails like this may still take effect, now or later.
     #[error("the ledger does not answer: {0}")]
     Unavailable(String),
-    #[error("the store does not answer for a large ledger record: {0}")]
+    #[error("the store does not answer: {0}")]
     Store(#[from] object_store::Error),
     #[error("a ledger record is damaged: {0}")]
     Damaged(String),
@@ -20,6 +22,32 @@ pub enum LedgerError {
          its queries, and give this one a ledger and a store of its own (a new prefix or folder will do)"
     )]
     OldFormat,
+    #[error("the ledger and the store have not been checked against each other yet: {0}")]
+    Unpaired(String),
+    #[error(
+        "the store belongs to another ledger; check --ledger and --store. A new or emptied ledger needs a new prefix \
+         or folder in the store"
+    )]
+    OtherLedger,
+    #[error(
+        "the ledger has another store; check --store and the AWS_* variables. If this is the right store, and it has \
+         lost its object {PAIRING}, write this text there: {0}"
+    )]
+    OtherStore(String),
+    #[error("the store already holds {0}, which this ledger did not write; give --store a prefix or folder of its own")]
+    StoreInUse(Path),
+    #[error(
+        "the ledger has gone back in time, as after a restore from a copy, and could give wrong answers; start the \
+         cluster with an empty ledger and a new prefix or folder in the store"
+    )]
+    Rewound,
+}
+
+impl LedgerError {
+    /// Whether this ledger can never be used with this store, however long one waits.
+    pub fn is_final(&self) -> bool {
+        matches!(self, Self::OldFormat | Self::OtherLedger | Self::OtherStore(_) | Self::StoreInUse(_) | Self::Rewound)
+    }
 }
 
 impl From<std::io::Error> for LedgerError {
@@ -37,11 +65,9 @@ impl From<prost::DecodeError> for LedgerError {
 impl From<LedgerError> for QueryError {
     fn from(error: LedgerError) -> Self {
         let code = match error {
-            LedgerError::Unavailable(_) => ErrorCode::LedgerUnavailable,
             LedgerError::Store(_) => ErrorCode::StoreUnavailable,
-            LedgerError::BadUrl(_) | LedgerError::Tls(_) | LedgerError::Damaged(_) | LedgerError::OldFormat => {
-                ErrorCode::Internal
-            }
+            LedgerError::BadUrl(_) | LedgerError::Tls(_) | LedgerError::Damaged(_) => ErrorCode::Internal,
+            _ => ErrorCode::LedgerUnavailable,
         };
         Self::new(code, error.to_string())
     }

@@ -1,26 +1,47 @@
 //! Coordinators' signs of life. They decide when a query is taken over, never whether that is safe.
 
+use std::time::Duration;
+
 use holdfast_protocol::{Heartbeat, NodeId};
 
-use crate::kv::{Read, Write};
-use crate::{Ledger, LedgerError, format, keys};
+use crate::kv::{Pair, Read, Write};
+use crate::log::live_queries_in;
+use crate::{Ledger, LedgerError, LiveQuery, format, keys};
+
+/// All that it takes to find the queries without an owner.
+pub struct Census {
+    pub live: Vec<LiveQuery>,
+    /// The last of every coordinator, or `None` for one that a power cut garbled. They were read after the queries, so
+    /// no owner is missing for being new.
+    pub heartbeats: Vec<(NodeId, Option<Heartbeat>)>,
+}
 
 impl Ledger {
     pub async fn write_heartbeat(&self, heartbeat: &Heartbeat) -> Result<(), LedgerError> {
         self.kv.write(vec![Write::Hint(keys::heartbeat(heartbeat.id), format::encode(heartbeat))]).await
     }
 
-    /// The last heartbeat of every coordinator, or `None` for one that a power cut garbled.
-    pub async fn heartbeats(&self) -> Result<Vec<(NodeId, Option<Heartbeat>)>, LedgerError> {
-        let [pairs] = self.kv.read_each([Read::all(keys::HEARTBEAT)]).await?;
-        Ok(pairs
-            .iter()
-            .filter_map(|pair| Some((keys::id_in(&pair.key, keys::HEARTBEAT)?, format::decode(&pair.value).ok())))
-            .collect())
+    /// Takes one round trip, and keeps the clock in step with the peers'.
+    pub async fn census(&self) -> Result<Census, LedgerError> {
+        let reads = [Read::Keys(keys::LIVE.into()), Read::all(keys::OWNER), Read::all(keys::HEARTBEAT)];
+        let [live, hints, heartbeats] = self.kv.read_each(reads).await?;
+        let heartbeats = heartbeats_in(&heartbeats);
+        self.clock.observe(latest_time(&heartbeats));
+        Ok(Census { live: live_queries_in(&live, &hints), heartbeats })
     }
 
     /// If the node is alive after all, its next heartbeat puts it back.
     pub async fn remove_heartbeat(&self, node: NodeId) -> Result<(), LedgerError> {
         self.kv.write(vec![Write::Delete(keys::heartbeat(node))]).await
     }
+}
+
+pub(crate) fn heartbeats_in(pairs: &[Pair]) -> Vec<(NodeId, Option<Heartbeat>)> {
+    let read = |pair: &Pair| Some((keys::id_in(&pair.key, keys::HEARTBEAT)?, format::decode(&pair.value).ok()));
+    pairs.iter().filter_map(read).collect()
+}
+
+pub(crate) fn latest_time(heartbeats: &[(NodeId, Option<Heartbeat>)]) -> Duration {
+    let times = heartbeats.iter().filter_map(|(_, heartbeat)| heartbeat.as_ref()?.ledger_time_us.try_into().ok());
+    Duration::from_micros(times.max().unwrap_or(0))
 }

@@ -13,6 +13,11 @@ pub const OWNER: &str = "owner/";
 pub const HISTORY: &str = "history/";
 pub const GRAVES: &str = "graves/";
 pub const HEARTBEAT: &str = "heartbeat/";
+pub const ID: &str = "cluster/id";
+pub const PAIRING: &str = "cluster/pairing";
+pub const SEQUENCE: &str = "cluster/sequence";
+pub const TIME: &str = "cluster/time";
+pub const REWOUND: &str = "cluster/rewound";
 
 pub fn record(query: &QueryId, position: u32) -> String {
     if position == 0 { format!("{LIVE}{query}") } else { numbered(&log(query), position) }

@@ -13,42 +13,59 @@
 //! | `user-history/<user>.<age>.<query>` | The same digest, so that listing one user's queries reads no others. | until expired |
 //! | `graves/<time>.<query>` | The queries that expired together. The queue for forgetting. | until forgotten |
 //! | `heartbeat/<node>` | A coordinator's sign of life. | until a peer removes it |
+//! | `cluster/id`, `cluster/pairing` | The ledger's name, and the marker of its store. | for ever |
+//! | `cluster/sequence`, `cluster/time`, `cluster/rewound` | What shows that the ledger has not gone back in time, or that it has. | for ever |
 //!
 //! `format` declares the values, in an encoding that every later version can read and add to.
 //!
 //! The crate decides nothing: it does not know who should own a query, or when one should expire.
 
+mod clock;
 mod error;
 mod expiry;
 mod format;
+mod gate;
 mod heartbeats;
 mod keys;
 pub mod kv;
 mod log;
 mod outline;
+mod pairing;
 mod retire;
 mod stored;
+mod witness;
 
 use std::sync::Arc;
 
+pub use clock::Clock;
 pub use error::LedgerError;
+pub use heartbeats::Census;
 pub use log::{Appended, Found, LiveQuery, Reading};
 use object_store::ObjectStore;
 pub use outline::abridge;
 pub use retire::{Digest, shrink};
-pub use stored::RECORDS;
+pub use stored::{RECORDS, names_a_record};
+pub use witness::Witness;
 
 /// A handle on the ledger. Clones share their connections.
 #[derive(Clone)]
 pub struct Ledger {
+    /// The gate, as a back end.
     kv: Arc<dyn kv::Kv>,
+    gate: Arc<gate::Gate>,
     /// Holds the values that are too large for the ledger.
     store: Arc<dyn ObjectStore>,
+    clock: Clock,
 }
 
 impl Ledger {
-    /// Opens `etcd://host:port,host:port[/prefix]` or `file:///path`. It does not wait for etcd to answer.
+    /// Opens `etcd://host:port,host:port[/prefix]` or `file:///path`. It serves once it is [paired](Self::pair).
     pub fn open(url: &str, store: Arc<dyn ObjectStore>) -> Result<Self, LedgerError> {
-        Ok(Self { kv: kv::open(url)?, store })
+        let gate = Arc::new(gate::Gate::new(kv::open(url)?));
+        Ok(Self { kv: gate.clone(), gate, store, clock: Clock::default() })
+    }
+
+    pub fn clock(&self) -> &Clock {
+        &self.clock
     }
 }

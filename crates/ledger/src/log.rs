@@ -147,12 +147,7 @@ impl Ledger {
     /// Every query that was accepted before the call and is not yet retired.
     pub async fn live_queries(&self) -> Result<Vec<LiveQuery>, LedgerError> {
         let [live, hints] = self.kv.read_each([Read::Keys(keys::LIVE.into()), Read::all(keys::OWNER)]).await?;
-        let owners: HashMap<QueryId, NodeId> = hints
-            .iter()
-            .filter_map(|pair| Some((keys::id_in(&pair.key, keys::OWNER)?, format::decode(&pair.value).ok()?)))
-            .collect();
-        let ids = live.iter().filter_map(|pair| keys::id_in::<QueryId>(&pair.key, keys::LIVE));
-        Ok(ids.map(|id| LiveQuery { owner: owners.get(&id).copied(), id }).collect())
+        Ok(live_queries_in(&live, &hints))
     }
 
     /// Makes [`LiveQuery::owner`] agree with the log again.
@@ -161,11 +156,20 @@ impl Ledger {
     }
 }
 
+pub(crate) fn live_queries_in(live: &[Pair], hints: &[Pair]) -> Vec<LiveQuery> {
+    let owners: HashMap<QueryId, NodeId> = hints
+        .iter()
+        .filter_map(|pair| Some((keys::id_in(&pair.key, keys::OWNER)?, format::decode(&pair.value).ok()?)))
+        .collect();
+    let ids = live.iter().filter_map(|pair| keys::id_in::<QueryId>(&pair.key, keys::LIVE));
+    ids.map(|id| LiveQuery { owner: owners.get(&id).copied(), id }).collect()
+}
+
 fn owner_hint(query: &QueryId, owner: NodeId) -> Write {
     Write::Hint(keys::owner(query), format::encode(&owner))
 }
 
-fn mark(pair: Pair) -> Result<u64, LedgerError> {
+pub(crate) fn mark(pair: Pair) -> Result<u64, LedgerError> {
     let bytes = pair.value[..].try_into().map_err(|_| LedgerError::Damaged(format!("{} is no mark", pair.key)))?;
     Ok(u64::from_be_bytes(bytes))
 }

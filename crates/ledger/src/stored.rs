@@ -42,6 +42,11 @@ impl Stored {
     }
 }
 
+/// Whether the last part of a key under [`RECORDS`] is one that the ledger could have made.
+pub fn names_a_record(name: &str) -> bool {
+    hex::decode(name).is_ok_and(|checksum| checksum.len() == Sha256::output_size())
+}
+
 fn object(query: &QueryId, checksum: &[u8]) -> Path {
     format!("{RECORDS}/{query}/{}", hex::encode(checksum)).into()
 }

@@ -1,4 +1,4 @@
-//! The time that the state machines are told.
+//! This machine's time. Coordinators decide by the ledger's clock instead.
 
 use std::time::{Duration, Instant, SystemTime};
 
@@ -20,11 +20,7 @@ impl Clock {
     }
 }
 
-/// Microseconds since 1970.
+/// Microseconds since 1970. For `now()` and for showing: a machine's clock may be wrong, so nothing is decided by it.
 pub fn wall_us() -> i64 {
     SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_micros() as i64)
-}
-
-pub fn wall_us_before(age: Duration) -> i64 {
-    wall_us().saturating_sub(age.as_micros().try_into().unwrap_or(i64::MAX))
 }

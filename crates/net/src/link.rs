@@ -25,6 +25,8 @@ use crate::{ApiError, Peer};
 
 pub const LINK_PATH: &str = "/internal/link";
 const NODE_HEADER: &str = "holdfast-node";
+/// The marker in the store of the node that is dialled.
+const PAIRING_HEADER: &str = "holdfast-pairing";
 const MAX_FRAME_BYTES: usize = 256 << 20;
 /// A frozen node accepts connections and never answers.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
@@ -54,15 +56,17 @@ pub struct Link {
 }
 
 impl Link {
-    pub async fn dial(client: &reqwest::Client, url: &str, me: NodeId) -> Result<Self, LinkError> {
+    /// Also returns the marker in the other node's store, which the caller should find in its own.
+    pub async fn dial(client: &reqwest::Client, url: &str, me: NodeId) -> Result<(Self, String), LinkError> {
         let request = client
             .get(format!("{}{LINK_PATH}", url.trim_end_matches('/')))
             .header(CONNECTION, "upgrade")
             .header(UPGRADE, protocol_name())
             .header(NODE_HEADER, me.to_string());
         let response = tokio::time::timeout(DIAL_TIMEOUT, request.send()).await.map_err(|_| LinkError::Silent)??;
+        let pairing = response.headers().get(PAIRING_HEADER).and_then(|it| it.to_str().ok()).unwrap_or("").to_owned();
         match (response.status(), node(response.headers())) {
-            (StatusCode::SWITCHING_PROTOCOLS, Some(peer)) => Ok(Self::over(response.upgrade().await?, peer)),
+            (StatusCode::SWITCHING_PROTOCOLS, Some(peer)) => Ok((Self::over(response.upgrade().await?, peer), pairing)),
             (StatusCode::UPGRADE_REQUIRED, _) => Err(LinkError::OtherVersion),
             (StatusCode::UNAUTHORIZED, _) => Err(LinkError::WrongSecret),
             (status, _) => Err(LinkError::Refused(status)),
@@ -148,7 +152,7 @@ pub struct LinkRequest {
 
 impl LinkRequest {
     /// The response to send. Once it has gone, `serve` runs in a task of its own.
-    pub fn accept<F>(self, me: NodeId, serve: impl FnOnce(Link) -> F + Send + 'static) -> Response
+    pub fn accept<F>(self, me: NodeId, pairing: &str, serve: impl FnOnce(Link) -> F + Send + 'static) -> Response
     where
         F: Future<Output = ()> + Send,
     {
@@ -157,7 +161,12 @@ impl LinkRequest {
                 serve(Link::over(TokioIo::new(stream), self.peer)).await;
             }
         });
-        let headers = [("connection", "upgrade".into()), ("upgrade", protocol_name()), (NODE_HEADER, me.to_string())];
+        let headers = [
+            ("connection", "upgrade".into()),
+            ("upgrade", protocol_name()),
+            (NODE_HEADER, me.to_string()),
+            (PAIRING_HEADER, pairing.into()),
+        ];
         (StatusCode::SWITCHING_PROTOCOLS, headers).into_response()
     }
 }

@@ -62,7 +62,7 @@ async fn serve(settings: &NodeSettings) -> String {
         .route("/peer", get(async |_: Peer| ()))
         .route("/body", post(async |JsonBody(text): JsonBody<String>| text.len().to_string()))
         .route("/inverse/{n}", get(async |PathParameter(n): PathParameter<u32>| (1 / n).to_string()))
-        .route(LINK_PATH, get(async |request: LinkRequest| request.accept(coordinator(), echo)));
+        .route(LINK_PATH, get(async |request: LinkRequest| request.accept(coordinator(), "", echo)));
     let listener = Listener::bind(settings).await.unwrap();
     let url = listener.url().to_owned();
     tokio::spawn(listener.serve(router, std::future::pending()));
@@ -105,7 +105,9 @@ async fn a_link_needs_the_secret_a_trusted_certificate_and_the_same_version() {
     let (dir, other_dir) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
     let settings = secured(dir.path());
     let url = serve(&settings).await;
-    let dial = async |settings: &NodeSettings| Link::dial(&node_client(settings).unwrap(), &url, worker()).await;
+    let dial = async |settings: &NodeSettings| {
+        Link::dial(&node_client(settings).unwrap(), &url, worker()).await.map(|(link, _)| link)
+    };
 
     let guess = NodeSettings { cluster_secret: Some("open barley".parse().unwrap()), ..settings.clone() };
     assert!(matches!(dial(&guess).await, Err(LinkError::WrongSecret)));

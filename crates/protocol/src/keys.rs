@@ -6,6 +6,12 @@ use crate::{AttemptId, QueryId};
 pub const OUTPUTS: &str = "outputs";
 /// Holds one folder for each query, of page objects. A folder is garbage once its query has expired.
 pub const PAGES: &str = "pages";
+/// Names the ledger that the store belongs to.
+pub const PAIRING: &str = "cluster/pairing";
+/// How far that ledger is known to have got.
+pub const SEQUENCE: &str = "cluster/sequence";
+/// Is rewritten to learn the time by the store's own clock.
+pub const CLOCK: &str = "cluster/clock";
 
 pub fn output(query: &QueryId, id: AttemptId) -> String {
     format!("{OUTPUTS}/{query}/{id}")
@@ -13,4 +19,10 @@ pub fn output(query: &QueryId, id: AttemptId) -> String {
 
 pub fn pages(query: &QueryId, id: AttemptId) -> String {
     format!("{PAGES}/{query}/{id}")
+}
+
+/// Whether the last part of a key is one that [`output`] or [`pages`] could have made.
+pub fn names_an_attempt(name: &str) -> bool {
+    let numbered = |(part, letter): (&str, char)| part.strip_prefix(letter).is_some_and(|n| n.parse::<u32>().is_ok());
+    name.split('-').count() == 4 && name.split('-').zip(['s', 't', 'e', 'a']).all(numbered)
 }

@@ -11,6 +11,9 @@ use holdfast_protocol::{Heartbeat, NodeId, QueryId};
 
 use crate::{Time, hash};
 
+/// On a slow ledger, a peer is given up once this node has been heard this often since the peer last was.
+const SLOW_ROUNDS: u32 = 4;
+
 #[derive(Debug)]
 struct Peer {
     beat: Heartbeat,
@@ -37,16 +40,17 @@ impl Peers {
     }
 
     /// Takes every beat in the ledger, this node's included.
-    pub fn handle_beats(&mut self, now: Time, beats: Vec<Heartbeat>) {
-        // While this node could not read the ledger, or could not write to it, the others may have fared no better, so
-        // that time does not count.
-        let own_count = beats.iter().find(|beat| beat.id == self.me).map(|beat| beat.count);
+    pub fn handle_beats(&mut self, now: Time, heartbeats: Vec<Heartbeat>) {
+        // While this node could not read the ledger, or could not write to it, the others may have fared no better. So
+        // silence is counted in rounds in which it did both.
+        let own_count = heartbeats.iter().find(|heartbeat| heartbeat.id == self.me).map(|heartbeat| heartbeat.count);
         let unheard = self.peers.get(&self.me).is_some_and(|me| Some(me.beat.count) == own_count);
-        let gap = self.last_read.map(|last| now - last);
-        let blind = gap.filter(|gap| unheard || *gap > self.silence / 2).unwrap_or_default();
+        let gap = self.last_read.map_or(Duration::ZERO, |last| now - last);
+        let counted = if unheard { Duration::ZERO } else { self.credit(gap) };
+        let blind = gap - counted;
         self.last_read = Some(now);
         let mut known = std::mem::take(&mut self.peers);
-        for beat in beats {
+        for beat in heartbeats {
             let peer = match known.remove(&beat.id) {
                 Some(peer) if peer.beat.count >= beat.count => Peer { changed: peer.changed + blind, ..peer },
                 before => {
@@ -59,6 +63,12 @@ impl Peers {
         for (peer, stranded) in self.peers.values_mut().zip(stranded) {
             peer.stranded_since = stranded.then(|| peer.stranded_since.unwrap_or(now));
         }
+    }
+
+    /// A long round may have been an outage that the peers shared, so it counts for little. But it does count, or a
+    /// ledger that is always slow would never show anybody to be gone.
+    fn credit(&self, round: Duration) -> Duration {
+        if round <= self.silence / 2 { round } else { self.silence / SLOW_ROUNDS }
     }
 
     pub fn handle_refused(&mut self, id: NodeId) {
@@ -170,6 +180,21 @@ mod tests {
             peers.orphans(now, [("q".parse().unwrap(), owner)]).len()
         });
         assert_eq!(taken.collect::<Vec<_>>(), [0, 0, 1, 1]);
+    }
+
+    #[test]
+    fn a_slow_ledger_delays_a_takeover_by_a_few_round_trips_and_deposes_no_healthy_owner() {
+        for round_ms in [700, 1500, 3900, 60_000] {
+            let [me, lost, healthy] = [1, 2, 3].map(|number| NodeId::new(Role::Coordinator, number));
+            let mut peers = Peers::new(me, Duration::from_millis(2500));
+            let alive = (0..9).map(|round| {
+                // The healthy one's calls take three times as long as this node's.
+                let beats = vec![beat(me, round, 1), beat(lost, 0, 1), beat(healthy, round / 3, 1)];
+                peers.handle_beats(Time::from_micros(round * round_ms * 1000), beats);
+                peers.alive().count()
+            });
+            assert_eq!(alive.collect::<Vec<_>>(), [3, 3, 3, 3, 2, 2, 2, 2, 2]);
+        }
     }
 
     #[test]

@@ -40,6 +40,24 @@ impl Address {
     pub fn at(&self, path: Path) -> Self {
         Self { volume: self.volume.clone(), path }
     }
+
+    /// The way from `folder` down to this address, if it is that folder or lies within it. On a disk, symbolic links
+    /// are followed.
+    pub fn below(&self, folder: &Self) -> Option<Path> {
+        let (path, folder_path) = (self.real_path(), folder.real_path());
+        let parts = path.prefix_match(&folder_path).filter(|_| self.volume == folder.volume)?;
+        Some(parts.collect())
+    }
+
+    fn real_path(&self) -> Path {
+        let path = std::path::PathBuf::from(format!("/{}", self.path));
+        let resolve = |ancestor: &std::path::Path| {
+            let real = ancestor.canonicalize().ok()?.join(path.strip_prefix(ancestor).ok()?);
+            Path::parse(real.to_str()?).ok()
+        };
+        let real = (self.volume == Volume::Disk).then(|| path.ancestors().find_map(resolve));
+        real.flatten().unwrap_or_else(|| self.path.clone())
+    }
 }
 
 fn absolute(path: &str) -> std::io::Result<String> {
@@ -77,6 +95,22 @@ mod tests {
         ] {
             assert_eq!(Address::parse(url).unwrap().to_string(), expected);
         }
+    }
+
+    #[test]
+    fn one_address_is_below_another_by_whole_names_and_through_links() {
+        let below = |inner: &str, outer: &str| {
+            Address::parse(inner).unwrap().below(&Address::parse(outer).unwrap()).map(|way| way.to_string())
+        };
+        assert_eq!(below("s3://b/x/y", "s3://b").as_deref(), Some("x/y"));
+        assert_eq!(below("s3://b/x", "s3a://b/x/").as_deref(), Some(""));
+        assert_eq!([below("s3://b/xy", "s3://b/x"), below("s3://c/x", "s3://b/x")], [None, None]);
+
+        let folder = tempfile::tempdir().unwrap();
+        let root = folder.path().to_str().unwrap();
+        std::fs::create_dir(format!("{root}/real")).unwrap();
+        std::os::unix::fs::symlink("real", format!("{root}/link")).unwrap();
+        assert_eq!(below(&format!("{root}/link/new"), &format!("{root}/real")).as_deref(), Some("new"));
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! Uploads whose writer died. No listing of objects shows them, but they take up space until someone removes them.
 
 use std::io::ErrorKind;
+use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use chrono::{DateTime, Utc};
@@ -15,17 +16,20 @@ use serde::Deserialize;
 
 use crate::{Address, RETRY_FOR, Volume, s3};
 
-/// Removes the unfinished uploads below `url` that are at least `older_than` old, and says how many there were.
+/// Is asked of an upload's key, relative to the store.
+type Filter = fn(&Path) -> bool;
+
+/// Removes the unfinished uploads below `url` that were begun by `cutoff`, on the store's clock, and whose keys are
+/// `ours`. Says how many there were.
 ///
 /// Removing one whose writer still lives only fails that upload, so the age is a matter of cost, not of safety.
-pub async fn collect_unfinished_uploads(url: &str, older_than: Duration) -> Result<usize> {
+pub async fn collect_unfinished_uploads(url: &str, cutoff: SystemTime, ours: Filter) -> Result<usize> {
     let address = Address::parse(url).map_err(failed)?;
-    let cutoff = SystemTime::now() - older_than;
     match &address.volume {
-        Volume::Bucket(name) => abort_uploads(&s3::connect(name, RETRY_FOR)?, &address.path, cutoff.into()).await,
+        Volume::Bucket(name) => abort_uploads(&s3::connect(name, RETRY_FOR)?, &address.path, cutoff.into(), ours).await,
         Volume::Disk => {
-            let folder = format!("/{}", address.path);
-            tokio::task::spawn_blocking(move || remove_staged_files(folder.as_ref(), cutoff)).await?.map_err(failed)
+            let staged = StagedFiles { root: format!("/{}", address.path).into(), cutoff, ours };
+            tokio::task::spawn_blocking(move || staged.remove_in(&staged.root)).await?.map_err(failed)
         }
     }
 }
@@ -35,31 +39,44 @@ fn failed(source: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> Error 
 }
 
 /// A folder stages each put as `name#n`, and renames it when it is whole.
-fn remove_staged_files(folder: &std::path::Path, cutoff: SystemTime) -> std::io::Result<usize> {
-    let mut removed = 0;
-    for entry in std::fs::read_dir(folder)? {
-        removed += match remove_staged_entry(&entry?, cutoff) {
-            Err(error) if error.kind() == ErrorKind::NotFound => 0,
-            other => other?,
-        };
-    }
-    Ok(removed)
+struct StagedFiles {
+    root: PathBuf,
+    cutoff: SystemTime,
+    ours: Filter,
 }
 
-fn remove_staged_entry(entry: &std::fs::DirEntry, cutoff: SystemTime) -> std::io::Result<usize> {
-    if entry.file_type()?.is_dir() {
-        let removed = remove_staged_files(&entry.path(), cutoff)?;
-        if removed > 0 {
-            // This fails, as it should, if anything else is in the folder.
-            _ = std::fs::remove_dir(entry.path());
+impl StagedFiles {
+    fn remove_in(&self, folder: &std::path::Path) -> std::io::Result<usize> {
+        let mut removed = 0;
+        for entry in std::fs::read_dir(folder)? {
+            removed += match self.remove_entry(&entry?) {
+                Err(error) if error.kind() == ErrorKind::NotFound => 0,
+                other => other?,
+            };
         }
-        return Ok(removed);
+        Ok(removed)
     }
-    let staged = entry.file_name().to_string_lossy().rsplit_once('#').is_some_and(|(_, n)| n.parse::<u64>().is_ok());
-    if !staged || entry.metadata()?.modified()? > cutoff {
-        return Ok(0);
+
+    fn remove_entry(&self, entry: &std::fs::DirEntry) -> std::io::Result<usize> {
+        let path = entry.path();
+        if entry.file_type()?.is_dir() {
+            let removed = self.remove_in(&path)?;
+            if removed > 0 {
+                // This fails, as it should, if anything else is in the folder.
+                _ = std::fs::remove_dir(path);
+            }
+            return Ok(removed);
+        }
+        if !self.key_of(&path).is_some_and(|key| (self.ours)(&key)) || entry.metadata()?.modified()? > self.cutoff {
+            return Ok(0);
+        }
+        std::fs::remove_file(path).map(|()| 1)
     }
-    std::fs::remove_file(entry.path()).map(|()| 1)
+
+    fn key_of(&self, file: &std::path::Path) -> Option<Path> {
+        let (key, number) = file.strip_prefix(&self.root).ok()?.to_str()?.rsplit_once('#')?;
+        number.parse::<u64>().ok().and(Path::parse(key).ok())
+    }
 }
 
 #[derive(Deserialize)]
@@ -83,14 +100,17 @@ struct Upload {
     initiated: Option<DateTime<Utc>>,
 }
 
-async fn abort_uploads(bucket: &AmazonS3, prefix: &Path, cutoff: DateTime<Utc>) -> Result<usize> {
+async fn abort_uploads(bucket: &AmazonS3, prefix: &Path, cutoff: DateTime<Utc>, ours: Filter) -> Result<usize> {
     let client = ReqwestConnector::default().connect(&ClientOptions::new().with_allow_http(true))?;
     let prefix = if prefix.as_ref().is_empty() { String::new() } else { format!("{prefix}/") };
-    let mut query = vec![("uploads", String::new()), ("prefix", prefix)];
+    let mut query = vec![("uploads", String::new()), ("prefix", prefix.clone())];
+    let is_ours = |upload: &Upload| upload.key.strip_prefix(&prefix).is_some_and(|key| ours(&key.into()));
     let mut aborted = 0;
     loop {
         let page = list_uploads(bucket, &client, &query).await?;
-        for upload in page.uploads.iter().filter(|upload| upload.initiated.is_some_and(|time| time <= cutoff)) {
+        for upload in
+            page.uploads.iter().filter(|upload| is_ours(upload) && upload.initiated.is_some_and(|time| time <= cutoff))
+        {
             match bucket.abort_multipart(&Path::parse(&upload.key)?, &upload.upload_id).await {
                 Ok(()) => aborted += 1,
                 Err(Error::NotFound { .. }) => {}

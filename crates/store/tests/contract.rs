@@ -108,9 +108,12 @@ async fn an_unfinished_upload_is_invisible_and_collectable() {
         upload.put_part(vec![7; 5 << 20].into()).await.unwrap();
         assert_eq!(keys(store, "q").await, ["q/kept"]);
 
-        assert_eq!(collect_unfinished_uploads(url, Duration::from_secs(3600)).await.unwrap(), 0);
-        assert_eq!(collect_unfinished_uploads(url, Duration::ZERO).await.unwrap(), 1);
-        assert_eq!(collect_unfinished_uploads(url, Duration::ZERO).await.unwrap(), 0);
+        let collect = async |age, ours| collect_unfinished_uploads(url, SystemTime::now() - age, ours).await.unwrap();
+        let abandoned: fn(&_) -> bool = |key: &object_store::path::Path| key.as_ref() == "q/abandoned";
+        assert_eq!(collect(Duration::from_secs(3600), abandoned).await, 0);
+        assert_eq!(collect(Duration::ZERO, |_| false).await, 0);
+        assert_eq!(collect(Duration::ZERO, abandoned).await, 1);
+        assert_eq!(collect(Duration::ZERO, abandoned).await, 0);
         assert!(upload.complete().await.is_err());
         assert_eq!(keys(store, "q").await, ["q/kept"]);
     })

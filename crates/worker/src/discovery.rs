@@ -13,6 +13,7 @@ use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 use crate::link::{Dialler, LinkEvent};
+use crate::pairing::Pairing;
 
 const ASK_EVERY: Duration = Duration::from_secs(1);
 /// However many links break, and however fast coordinators refuse.
@@ -45,8 +46,8 @@ pub struct Discovery {
 }
 
 impl Discovery {
-    pub fn new(me: NodeId, client: Client, join: &[Url], events: mpsc::Sender<LinkEvent>) -> Self {
-        let dialler = Dialler { me, client, events, broken: Arc::new(Notify::new()) };
+    pub fn new(me: NodeId, client: Client, pairing: Pairing, join: &[Url], events: mpsc::Sender<LinkEvent>) -> Self {
+        let dialler = Dialler { me, client, pairing, events, broken: Arc::new(Notify::new()) };
         let join = join.iter().map(|url| url.origin().ascii_serialization()).collect();
         Self { dialler, join, known: BTreeMap::new(), turn: me.number() as usize, failing: false }
     }

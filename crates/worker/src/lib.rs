@@ -14,6 +14,7 @@ mod failure;
 mod link;
 mod memory;
 mod metrics;
+mod pairing;
 mod peers;
 mod queries;
 mod settings;
@@ -37,6 +38,7 @@ use crate::discovery::Discovery;
 use crate::driver::Driver;
 use crate::memory::Guard;
 use crate::metrics::Metrics;
+use crate::pairing::Pairing;
 
 /// Beyond this, links stop reading and coordinators feel the backpressure.
 const LINK_EVENTS: usize = 1024;
@@ -77,7 +79,8 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
         memory_bytes: settings.memory,
     };
     let (link_sender, link_events) = mpsc::channel(LINK_EVENTS);
-    let discovery = Discovery::new(id, listener.client(), &settings.join, link_sender);
+    let pairing = Pairing::new(runner.store.store.clone());
+    let discovery = Discovery::new(id, listener.client(), pairing, &settings.join, link_sender);
     let router = notice_routes
         .merge(peers::routes(runner.outputs.clone(), sending.clone()))
         .merge(peers::cache::routes(runner.scans.clone(), sending))

@@ -1,5 +1,6 @@
 //! The link to one coordinator: dials, carries messages, and dials again.
 
+use std::mem::discriminant;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -8,6 +9,8 @@ use holdfast_net::{Link, LinkError, LinkReceiver};
 use holdfast_protocol::{Envelope, NodeId, ToCoordinator, ToWorker};
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio_util::sync::{CancellationToken, DropGuard};
+
+use crate::pairing::{Pairing, PairingError};
 
 /// A coordinator that is this far behind loses its link, and catches up through a new session.
 const OUTBOX_MESSAGES: usize = 16_384;
@@ -50,10 +53,19 @@ impl Outbox {
     }
 }
 
+#[derive(Debug, thiserror::Error)]
+enum DialError {
+    #[error(transparent)]
+    Link(#[from] LinkError),
+    #[error(transparent)]
+    Pairing(#[from] PairingError),
+}
+
 #[derive(Clone)]
 pub struct Dialler {
     pub me: NodeId,
     pub client: reqwest::Client,
+    pub pairing: Pairing,
     pub events: mpsc::Sender<LinkEvent>,
     /// Told whenever a link breaks, since the coordinator may have a successor.
     pub broken: Arc<Notify>,
@@ -61,9 +73,9 @@ pub struct Dialler {
 
 impl Dialler {
     pub async fn keep_linked(self, url: String, listed: Arc<AtomicBool>) {
-        let (mut pause, mut warned) = (FIRST_PAUSE, false);
+        let (mut pause, mut warned) = (FIRST_PAUSE, None);
         while listed.load(Relaxed) && !self.events.is_closed() {
-            match Link::dial(&self.client, &url, self.me).await {
+            match self.dial(&url).await {
                 Ok(link) => {
                     let since = Instant::now();
                     self.carry(link).await;
@@ -71,15 +83,23 @@ impl Dialler {
                     if since.elapsed() > LONGEST_PAUSE {
                         pause = FIRST_PAUSE;
                     }
-                    warned = false;
+                    warned = None;
                 }
-                Err(error) if !std::mem::replace(&mut warned, true) => tracing::warn!(url, %error, "cannot link"),
+                Err(error) if warned.replace(discriminant(&error)) != Some(discriminant(&error)) => {
+                    tracing::warn!(url, %error, "cannot link")
+                }
                 Err(_) => {}
             }
             // Spread out, because a whole fleet loses a coordinator at the same moment.
             tokio::time::sleep(pause.mul_f64(rand::random_range(0.5..1.0))).await;
             pause = LONGEST_PAUSE.min(pause * 2);
         }
+    }
+
+    async fn dial(&self, url: &str) -> Result<Link, DialError> {
+        let (link, marker) = Link::dial(&self.client, url, self.me).await?;
+        self.pairing.prove(&marker).await?;
+        Ok(link)
     }
 
     async fn carry(&self, link: Link) {

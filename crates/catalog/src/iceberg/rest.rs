@@ -33,6 +33,15 @@ pub struct LoadedTable {
     pub metadata: Box<RawValue>,
 }
 
+impl LoadedTable {
+    /// The table's folder, going by the usual `FOLDER/metadata/FILE`, or else the folder of its metadata file. The
+    /// metadata itself may be megabytes, and is parsed only when it has changed.
+    pub fn location(&self) -> Option<holdfast_store::Address> {
+        let (folder, _) = self.metadata_location.rsplit_once('/')?;
+        holdfast_store::Address::parse(folder.strip_suffix("/metadata").unwrap_or(folder)).ok()
+    }
+}
+
 #[derive(Deserialize)]
 struct Configuration {
     #[serde(default)]

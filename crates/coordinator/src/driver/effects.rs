@@ -47,8 +47,8 @@ impl Effects {
     }
 
     pub(super) async fn read_log(self: Arc<Self>, query: QueryId) {
-        if let Ok(Found::Query(reading)) = self.logs.read(&query).await {
-            self.driver.log_read(reading.log).await;
+        if let Ok(found) = self.logs.read(&query).await {
+            self.driver.log_read(&query, found).await;
         }
     }
 

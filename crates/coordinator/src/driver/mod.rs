@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use effects::Effects;
-use holdfast_net::clock::Clock;
+use holdfast_ledger::{Clock, Found};
 use holdfast_planner::Fleet;
 use holdfast_protocol::{Envelope, NodeId, PlanStep, QueryError, QueryId, QueryLog, ToCoordinator};
 use holdfast_scheduler::Time;
@@ -35,6 +35,7 @@ enum Event {
     Accepted(Arc<QueryLog>),
     Orphan(Arc<QueryLog>),
     LogRead(Arc<QueryLog>),
+    Expired(QueryId),
     Appended { query: QueryId, position: u32, outcome: AppendOutcome },
     Planned { query: QueryId, step: u32, result: Result<PlanStep, QueryError> },
     Notice,
@@ -75,8 +76,13 @@ impl Driver {
         self.post(Event::Orphan(log)).await;
     }
 
-    pub async fn log_read(&self, log: Arc<QueryLog>) {
-        self.post(Event::LogRead(log)).await;
+    /// What a fresh read of the ledger found of a query that this node may own.
+    pub async fn log_read(&self, query: &QueryId, found: Found) {
+        self.post(match found {
+            Found::Query(reading) => Event::LogRead(reading.log),
+            Found::Expired { .. } | Found::Nothing => Event::Expired(query.clone()),
+        })
+        .await;
     }
 
     pub async fn notice(&self) {
@@ -130,6 +136,7 @@ impl Engine {
             Event::Accepted(log) => scheduler.handle_accepted(now, Arc::unwrap_or_clone(log)),
             Event::Orphan(log) => scheduler.handle_orphan(now, Arc::unwrap_or_clone(log)),
             Event::LogRead(log) => scheduler.handle_log(now, &log),
+            Event::Expired(query) => scheduler.handle_expired(now, &query),
             Event::Appended { query, position, outcome } => scheduler.handle_appended(now, &query, position, outcome),
             Event::Planned { query, step, result } => scheduler.handle_planned(now, &query, step, result),
             Event::Notice => scheduler.handle_notice(now),

@@ -9,7 +9,7 @@ use axum::http::StatusCode;
 use axum::http::request::Parts;
 use axum::response::Response;
 use holdfast_net::{ApiError, LinkRequest, Peer, User};
-use holdfast_protocol::ErrorCode;
+use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_scheduler::owner::NodeState;
 use rand::seq::IteratorRandom;
 use serde_json::{Value, json};
@@ -63,7 +63,8 @@ pub async fn metrics(State(service): Service, _: User) -> Response {
     holdfast_net::metrics_response(&service.metrics.registry(snapshot))
 }
 
-pub async fn link(State(service): Service, request: LinkRequest) -> Response {
+pub async fn link(State(service): Service, request: LinkRequest) -> Result<Response, ApiError> {
+    let pairing = service.ledger.pairing().map_err(QueryError::from)?;
     let driver = service.driver.clone();
-    request.accept(service.id, |link| driver.serve_link(link))
+    Ok(request.accept(service.id, pairing, |link| driver.serve_link(link)))
 }

@@ -2,9 +2,8 @@
 
 use std::time::{Duration, Instant};
 
-use holdfast_ledger::{Appended, Found};
+use holdfast_ledger::Appended;
 use holdfast_net::User;
-use holdfast_net::clock::wall_us;
 use holdfast_protocol::{Ending, Entry, ErrorCode, Outcome, QueryError, QueryId, QueryLog, Record};
 
 use super::{QueryService, Status};
@@ -28,7 +27,7 @@ impl QueryService {
                 writer: self.id,
                 entries: vec![Entry::Ended(Ending {
                     stats: stats.unwrap_or(log.stats),
-                    ..ending(log, Outcome::Cancelled)
+                    ..self.ending(log, Outcome::Cancelled)
                 })],
             };
             if self.ledger.append(query, log.next_position, &record).await? == Appended::Written {
@@ -47,14 +46,14 @@ impl QueryService {
 
     /// Tells the scheduler now what it would otherwise learn at its next append or survey.
     pub async fn log_changed(&self, query: &QueryId) {
-        if let Ok(Found::Query(reading)) = self.logs.read(query).await {
-            self.driver.log_read(reading.log).await;
+        if let Ok(found) = self.logs.read(query).await {
+            self.driver.log_read(query, found).await;
         }
     }
-}
 
-/// An end that is written by someone other than the query's scheduler.
-pub fn ending(log: &QueryLog, outcome: Outcome) -> Ending {
-    let elapsed_us = wall_us().saturating_sub(log.acceptance.context.ledger_time_us);
-    Ending { outcome, stats: log.stats, elapsed_ms: elapsed_us.max(0) as u64 / 1000 }
+    /// An end that is written by someone other than the query's scheduler.
+    pub fn ending(&self, log: &QueryLog, outcome: Outcome) -> Ending {
+        let elapsed_us = self.ledger.clock().now_us().saturating_sub(log.acceptance.context.ledger_time_us);
+        Ending { outcome, stats: log.stats, elapsed_ms: elapsed_us.max(0) as u64 / 1000 }
+    }
 }

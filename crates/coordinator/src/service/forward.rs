@@ -2,7 +2,7 @@
 //! front door.
 //!
 //! If the peer fails in any way, the query is submitted here as well. That is safe, because only one acceptance can
-//! be written.
+//! be written. But unless the peer has said no, it may yet write that one, and then nobody else may say no.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,16 +17,27 @@ use crate::roster::calls;
 /// A peer can beat through the ledger and still be cut off from this node.
 const PATIENCE: Duration = Duration::from_secs(3);
 
+pub(super) enum Forwarded {
+    Answered(Box<Result<Submitted, QueryError>>),
+    /// No peer has the query.
+    No,
+    /// A peer may have accepted it, or may yet.
+    InDoubt,
+}
+
 impl QueryService {
-    /// `None` if the query should be submitted here.
-    pub(super) async fn forward(&self, request: &Request) -> Option<Result<Submitted, QueryError>> {
-        let peer = self.choose_peer()?;
-        let answer = tokio::time::timeout(PATIENCE, self.roster.call(peer, calls::SUBMIT, request)).await;
-        let Ok(Some::<Result<Submitted, QueryError>>(answer)) = answer else {
-            self.roster.shun(peer);
-            return None;
-        };
-        (!answer.as_ref().is_err_and(|error| error.code.retryable())).then_some(answer)
+    pub(super) async fn forward(&self, request: &Request) -> Forwarded {
+        let Some(peer) = self.choose_peer() else { return Forwarded::No };
+        let call = self.roster.call::<Result<Submitted, QueryError>>(peer, calls::SUBMIT, request);
+        match tokio::time::timeout(PATIENCE, call).await {
+            Ok(Some(Err(error))) if error.code == ErrorCode::Overloaded => Forwarded::No,
+            Ok(Some(Err(error))) if error.code.retryable() => Forwarded::InDoubt,
+            Ok(Some(answer)) => Forwarded::Answered(answer.into()),
+            Ok(None) | Err(_) => {
+                self.roster.shun(peer);
+                Forwarded::InDoubt
+            }
+        }
     }
 
     fn choose_peer(&self) -> Option<NodeId> {
@@ -45,7 +56,7 @@ impl QueryService {
 
     pub async fn submit_for_peer(self: &Arc<Self>, request: Request) -> Result<Submitted, QueryError> {
         if self.driver.inspect(|scheduler, _| scheduler.active_workers()).await == 0 {
-            return Err(QueryError::new(ErrorCode::Overloaded, "this coordinator reaches no worker"));
+            return Err(self.overloaded(&request, "this coordinator reaches no worker"));
         }
         self.submit_here(request).await
     }

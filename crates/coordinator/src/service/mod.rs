@@ -2,6 +2,7 @@
 
 mod cancel;
 mod forward;
+mod in_doubt;
 mod list;
 mod page_reader;
 mod pages;
@@ -13,12 +14,11 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
-pub use cancel::ending;
 use holdfast_catalog::Catalog;
 use holdfast_ledger::{Found, Ledger, Reading};
 use holdfast_net::User;
-use holdfast_net::clock::wall_us_before;
 use holdfast_protocol::{ErrorCode, NodeId, QueryError, QueryId, QueryLog};
+pub use in_doubt::InDoubt;
 pub use page_reader::PageReader;
 pub use pages::{NumberedPage, PageReply};
 pub use status::Status;
@@ -44,6 +44,7 @@ pub struct QueryService {
     /// By class, so that no dashboard waits behind the planning of large queries.
     pub planning: [Planning; 2],
     pub in_hand: InHand,
+    pub in_doubt: InDoubt,
     pub confirmed: Confirmed,
     pub driver: Driver,
     pub roster: Arc<Roster>,
@@ -71,7 +72,7 @@ impl QueryService {
 
     /// The log as it is now. That of an ended query cannot change before it expires, so the cache can answer for it.
     pub async fn log(&self, user: &User, query: &QueryId) -> Result<Arc<QueryLog>, QueryError> {
-        let oldest_kept_us = wall_us_before(Duration::from_secs(self.settings.retention_seconds));
+        let oldest_kept_us = self.ledger.clock().us_before(Duration::from_secs(self.settings.retention_seconds));
         match self.cached(user, query).filter(|log| log.ended_at_us() > Some(oldest_kept_us)) {
             Some(log) => Ok(log),
             None => Ok(self.read(user, query).await?.log),

@@ -12,6 +12,7 @@ use holdfast_protocol::{
 use holdfast_shuffle::Page;
 use serde::{Deserialize, Serialize};
 
+use super::forward::Forwarded;
 use super::system::VisibleTables;
 use super::{QueryService, Status, expired};
 use crate::driver::fleet;
@@ -60,8 +61,17 @@ impl QueryService {
         let started = Instant::now();
         let request = Request { user: user.clone(), query, submission };
         let submitted = match self.forward(&request).await {
-            Some(answer) => answer,
-            None => self.submit_here(request).await,
+            Forwarded::Answered(answer) => *answer,
+            Forwarded::No => self.submit_here(request).await,
+            Forwarded::InDoubt => {
+                self.in_doubt.note(&request.query);
+                self.submit_here(request).await.map_err(|error| match error.code {
+                    // The peer is bound to find the same.
+                    ErrorCode::IdConflict | ErrorCode::Expired | ErrorCode::SyntaxError => error,
+                    code if code.retryable() => error,
+                    _ => unsettled(),
+                })
+            }
         };
         self.metrics.submitted(submitted.as_ref().map(|submitted| submitted.created), started.elapsed());
         submitted
@@ -83,6 +93,7 @@ impl QueryService {
                 Ok(Some(status)) => return Ok(Submitted { created: true, status }),
                 Ok(None) => unsettled(),
                 Err(error) if error.code == ErrorCode::LedgerUnavailable => return Err(error),
+                Err(error) if error.code == ErrorCode::Overloaded => self.overloaded(request, &error.message),
                 Err(refusal) => refusal,
             },
         };
@@ -98,11 +109,17 @@ impl QueryService {
         }
     }
 
+    /// A 429 promises that the query will not run, so it is given only if no earlier try can still succeed.
+    pub(super) fn overloaded(&self, request: &Request, why: &str) -> QueryError {
+        if self.in_doubt.contains(&request.query) { unsettled() } else { QueryError::new(ErrorCode::Overloaded, why) }
+    }
+
     /// `None` if the id is taken.
     async fn accept(self: &Arc<Self>, request: &Request) -> Result<Option<Status>, QueryError> {
         let query = &request.query;
         let record = self.plan(request).await?;
-        if self.ledger.append(query, 0, &record).await? == Appended::Conflict {
+        if self.ledger.append(query, 0, &record).await.inspect_err(|_| self.in_doubt.note(query))? == Appended::Conflict
+        {
             return Ok(None);
         }
         let log = Arc::new(QueryLog::new(query.clone(), &record).expect("the record starts with an acceptance"));
@@ -113,6 +130,8 @@ impl QueryService {
     }
 
     async fn plan(self: &Arc<Self>, request: &Request) -> Result<Record, QueryError> {
+        // Until then the ledger's clock has not been read.
+        self.ledger.pairing()?;
         let Submission { sql, class, page_rows } = request.submission.clone();
         let class = class.unwrap_or_default();
         let user = request.user.name.clone();
@@ -126,7 +145,7 @@ impl QueryService {
             durability: self.settings.durability,
             page_rows: page_rows.map_or(self.settings.page_rows, |rows| rows.try_into().unwrap_or(u32::MAX)),
             accepted_at_us: wall_us(),
-            ledger_time_us: wall_us(),
+            ledger_time_us: self.ledger.clock().now_us(),
             ..QueryContext::default()
         });
         let (service, user) = (self.clone(), request.user.clone());

@@ -2,6 +2,7 @@
 //! such as `etcd://127.0.0.1:2379`, as it does under `make test`.
 
 mod kv;
+mod pairing;
 mod queries;
 
 /// Runs `test` with the URL of an empty ledger of each kind.

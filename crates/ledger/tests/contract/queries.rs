@@ -41,8 +41,14 @@ fn completion(writer: u64, elapsed_ms: u64) -> Record {
     Record { writer: node(writer), entries: vec![Entry::Published(vec![segment]), Entry::Ended(ending)] }
 }
 
-fn open(url: &str) -> (Ledger, QueryId) {
-    (Ledger::open(url, Arc::new(InMemory::new())).unwrap(), "q".parse().unwrap())
+async fn open(url: &str) -> (Ledger, QueryId) {
+    open_with(url, Arc::new(InMemory::new())).await
+}
+
+async fn open_with(url: &str, store: Arc<InMemory>) -> (Ledger, QueryId) {
+    let ledger = Ledger::open(url, store).unwrap();
+    ledger.pair("memory").await.unwrap();
+    (ledger, "q".parse().unwrap())
 }
 
 async fn read(ledger: &Ledger, query: &QueryId, known: Option<&Reading>) -> Reading {
@@ -61,7 +67,7 @@ async fn run_and_retire(ledger: &Ledger, query: &QueryId, elapsed_ms: u64) {
 #[tokio::test]
 async fn a_takeover_fences_the_old_owner() {
     on_each_back_end(async |url| {
-        let (ledger, query) = open(url);
+        let (ledger, query) = open(url).await;
         assert!(matches!(ledger.read(&query, None).await.unwrap(), Found::Nothing));
         let first = acceptance(100);
         assert_eq!(ledger.append(&query, 0, &first).await.unwrap(), Appended::Written);
@@ -83,7 +89,7 @@ async fn a_takeover_fences_the_old_owner() {
 #[tokio::test]
 async fn a_zombie_revives_nothing_once_the_log_is_gone() {
     on_each_back_end(async |url| {
-        let (ledger, query) = open(url);
+        let (ledger, query) = open(url).await;
         let zombie_is_refused = async || {
             for (position, record) in [(0, acceptance(100)), (1, completion(9, 1)), (2, claim(9))] {
                 assert_eq!(ledger.append(&query, position, &record).await.unwrap(), Appended::Conflict);
@@ -117,7 +123,7 @@ async fn a_zombie_revives_nothing_once_the_log_is_gone() {
 #[tokio::test]
 async fn queries_expire_in_the_order_that_they_ended_and_then_are_forgotten() {
     on_each_back_end(async |url| {
-        let (ledger, oldest) = open(url);
+        let (ledger, oldest) = open(url).await;
         run_and_retire(&ledger, &oldest, 0).await;
         for n in 1..=50 {
             run_and_retire(&ledger, &format!("q{n}").parse().unwrap(), n).await;
@@ -141,7 +147,7 @@ async fn queries_expire_in_the_order_that_they_ended_and_then_are_forgotten() {
 async fn a_large_record_lives_in_the_store_under_its_checksum() {
     on_each_back_end(async |url| {
         let store = Arc::new(InMemory::new());
-        let (ledger, query) = (Ledger::open(url, store.clone()).unwrap(), "q".parse().unwrap());
+        let (ledger, query) = open_with(url, store.clone()).await;
         let record = acceptance(3 << 20);
         assert_eq!(ledger.append(&query, 0, &record).await.unwrap(), Appended::Written);
         assert_eq!(ledger.append(&query, 0, &record).await.unwrap(), Appended::Written);
@@ -164,13 +170,13 @@ async fn a_large_record_lives_in_the_store_under_its_checksum() {
 #[tokio::test]
 async fn the_last_heartbeat_of_each_node_is_kept() {
     on_each_back_end(async |url| {
-        let (ledger, _) = open(url);
+        let (ledger, _) = open(url).await;
         for (number, count) in [(1, 10), (2, 20), (1, 11), (3, 30)] {
             ledger.write_heartbeat(&heartbeat(number, count)).await.unwrap();
         }
         ledger.remove_heartbeat(node(3)).await.unwrap();
         let kept = [(node(1), Some(heartbeat(1, 11))), (node(2), Some(heartbeat(2, 20)))];
-        assert_eq!(ledger.heartbeats().await.unwrap(), kept);
+        assert_eq!(ledger.census().await.unwrap().heartbeats, kept);
     })
     .await;
 }

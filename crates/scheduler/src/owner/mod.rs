@@ -116,11 +116,19 @@ impl Scheduler {
         if Sabotage::Fencing.is_on(self.shared.settings.sabotage) && log.owner != self.shared.me {
             return;
         }
+        // After a long enough absence, the id may have been forgotten and given to another query.
+        let is_namesake = log.acceptance.context.ledger_time_us != query.context().ledger_time_us;
         if log.ending.is_some() {
             self.end(&log.id);
-        } else if query.is_superseded_by(log) {
+        } else if is_namesake || query.is_superseded_by(log) {
             self.disown(&log.id);
         }
+    }
+
+    /// The ledger has no log of the query any more: it ended under another owner, and has expired since.
+    pub fn handle_expired(&mut self, now: Time, id: &QueryId) {
+        self.set_time(now);
+        self.end(id);
     }
 
     pub fn handle_appended(&mut self, now: Time, id: &QueryId, position: u32, outcome: AppendOutcome) {

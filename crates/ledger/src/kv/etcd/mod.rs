@@ -5,6 +5,7 @@ mod tls;
 mod wire;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -20,6 +21,8 @@ pub struct Etcd {
     members: Arc<Members>,
     /// Starts every key, so that several clusters can share one etcd.
     root: String,
+    /// The highest in any reply so far.
+    revision: AtomicI64,
 }
 
 impl Etcd {
@@ -30,7 +33,11 @@ impl Etcd {
         }
         let (addresses, prefix) = location.split_once('/').unwrap_or((location, ""));
         let prefix = Some(prefix.trim_matches('/')).filter(|prefix| !prefix.is_empty()).unwrap_or("holdfast");
-        Some(Self { members: Arc::new(Members::new(addresses, tls)?), root: format!("/{prefix}/") })
+        Some(Self {
+            members: Arc::new(Members::new(addresses, tls)?),
+            root: format!("/{prefix}/"),
+            revision: AtomicI64::new(0),
+        })
     }
 
     fn key(&self, key: &str) -> Bytes {
@@ -84,7 +91,16 @@ impl Etcd {
     }
 
     async fn perform(&self, success: Vec<RequestOp>) -> Result<wire::TxnResponse, LedgerError> {
-        self.members.call(wire::TXN, TxnRequest { success, ..Default::default() }).await
+        self.transact(TxnRequest { success, ..Default::default() }).await
+    }
+
+    /// A linearizable reply shows all that was seen before its request was sent, unless etcd has gone back in time.
+    async fn transact(&self, request: TxnRequest) -> Result<wire::TxnResponse, LedgerError> {
+        // A member answers an empty transaction by itself, however far behind it is.
+        let seen = if request.success.is_empty() { 0 } else { self.revision.load(Ordering::SeqCst) };
+        let reply = self.members.call(wire::TXN, request).await?;
+        self.revision.fetch_max(reply.header.revision, Ordering::SeqCst);
+        if reply.header.revision < seen { Err(LedgerError::Rewound) } else { Ok(reply) }
     }
 }
 
@@ -104,7 +120,7 @@ impl Kv for Etcd {
             success: writes.map(|write| self.write_op(write)).collect(),
             failure: obstacles().map(|key| self.read_op(Read::Get(key.clone()))).collect(),
         };
-        let reply = self.members.call(wire::TXN, request).await?;
+        let reply = self.transact(request).await?;
         let found: Vec<Pair> = reply.responses.into_iter().flat_map(|response| self.pairs(response)).collect();
         Ok(if reply.succeeded || found == [Pair { key, value }] { Created::Yes } else { Created::No })
     }

@@ -1,0 +1,89 @@
+"""Wall clocks need not agree: a coordinator whose clock is a day off expires, fails and deletes nothing for it."""
+
+import subprocess
+from collections.abc import Callable
+
+import pytest
+
+from harness import Client, Cluster, Node, wait_until
+
+SHIFT = """
+#include <stdlib.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t clock, struct timespec *time) {
+    int failed = syscall(SYS_clock_gettime, clock, time);
+    if (!failed && clock == CLOCK_REALTIME) time->tv_sec += 3600 * atol(getenv("SHIFT_HOURS"));
+    return failed;
+}
+"""
+SQL = "SELECT o_orderkey, o_comment FROM orders WHERE o_orderkey < 20000"
+
+
+@pytest.fixture(params=[25, -25], ids=["ahead", "behind"])
+def add_skewed(request, tmp_path) -> Callable[..., Node]:
+    """Adds a coordinator whose clock is wrong."""
+    library = tmp_path / "shift.so"
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-o", library, "-"], input=SHIFT, text=True, check=True)
+
+    def add(cluster: Cluster, **settings) -> Node:
+        cluster.env["coordinator"] = {"LD_PRELOAD": str(library), "SHIFT_HOURS": str(request.param)}
+        node = cluster.add_coordinator(**settings)
+        cluster.env["coordinator"] = None
+        return node
+
+    return add
+
+
+def sweep_twice(cluster: Cluster, ended: str) -> None:
+    for _ in range(2):
+        (late := cluster.folder / "store" / "pages" / ended / "s9-t9-e1-a9").write_text("late")
+        wait_until(lambda late=late: not late.exists(), "a sweep")
+
+
+@pytest.mark.parametrize("collector", ["skewed", "sound"])
+def test_no_result_expires_early(new_cluster, tpch, add_skewed, collector):
+    cluster = new_cluster(tpch, coordinator={"sweep_seconds": 1})
+    # The stable one collects, and passes its queries on.
+    skewed = add_skewed(cluster, stable=collector == "skewed")
+    sound = cluster.add_coordinator(stable=collector == "sound")
+    cluster.start(0, 1)
+    result = cluster.client().query(SQL)
+    # It may be part of an acceptance that is still being written.
+    (young := cluster.folder / "store" / "records" / "coming" / ("ab" * 32)).parent.mkdir(parents=True)
+    young.write_text("record")
+
+    sweep_twice(cluster, result.id)
+    for node in skewed, sound:
+        assert Client([node.url]).status(result.id)["state"] == "complete"
+        assert Client([node.url]).result(result.id).table == result.table
+    assert young.exists()
+
+
+@pytest.mark.parametrize("successor", ["skewed", "sound"])
+def test_a_takeover_does_not_use_up_the_time_limit(new_cluster, tpch, add_skewed, successor):
+    cluster = new_cluster(tpch)
+    nodes = {"sound": cluster.add_coordinator(), "skewed": add_skewed(cluster)}
+    survivor = nodes.pop(successor)
+    [owner] = nodes.values()
+    query = Client([owner.url]).submit("SELECT count(*) FROM nation WHERE n_name > 'B'")["id"]
+    owner.kill()
+
+    client = cluster.client()
+    client.wait_for(query, lambda status: status["owner"] == survivor.id, "a takeover")
+    cluster.add_worker()
+    assert client.result(query).rows == [(23,)]
+    assert client.status(query)["elapsed_ms"] < 600_000
+
+
+def test_limits_and_expiry_still_come_when_only_a_skewed_coordinator_is_left(new_cluster, tpch, add_skewed):
+    cluster = new_cluster(tpch, coordinator={"time_limit_seconds": 3, "retention_seconds": 5}).start(1, 0)
+    client = cluster.client(patience=30)
+    query = client.submit("SELECT count(*) FROM nation WHERE n_name > 'B'")["id"]
+    cluster.coordinators[0].kill()
+    add_skewed(cluster)
+
+    status = client.wait_ended(query)
+    assert "time limit" in status["error"]["message"] and 3000 <= status["elapsed_ms"] < 30_000
+    wait_until(lambda: client.request("GET", f"/v1/queries/{query}").status == 410, "its expiry", timeout=30)

@@ -1,0 +1,184 @@
+"""An operator's mistake is refused, and destroys nothing: the wrong store, the wrong ledger, a ledger from a backup."""
+
+import os
+import shutil
+import time
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from harness import Client, Cluster, Node, QueryFailed, wait_until
+from harness.etcd import Etcd
+from harness.iceberg import NAMESPACE, rest_catalog
+from harness.wire import NoAnswer, answers
+
+
+@pytest.fixture
+def tables(tmp_path: Path) -> Path:
+    (folder := tmp_path / "lake" / "tables" / "records" / "2024").mkdir(parents=True)
+    pq.write_table(pa.table({"n": [1, 2, 3]}), folder / "a.parquet")
+    return folder.parents[1]
+
+
+def refused(cluster: Cluster, because: str, **settings) -> None:
+    with pytest.raises(RuntimeError, match=because):
+        cluster.add_coordinator(**settings)
+
+
+def kill_all(cluster: Cluster) -> None:
+    for node in cluster.nodes:
+        node.kill()
+
+
+def test_a_store_and_a_ledger_are_paired_for_good(new_cluster, tables, tmp_path):
+    cluster = new_cluster(tables).start(1, 1)
+    result = cluster.client().query("SELECT sum(n) FROM records")
+    refused(cluster, "the store belongs to another ledger", ledger=f"file://{tmp_path}/other-ledger")
+    refused(cluster, "the ledger has another store", store=f"file://{tmp_path}/other-store")
+
+    kill_all(cluster)
+    refused(cluster, "the store belongs to another ledger", ledger=f"file://{tmp_path}/other-ledger")
+    cluster.add_coordinator()
+    assert cluster.client().result(result.id).rows == [(6,)]
+
+
+def test_coordinators_that_start_together_agree_on_the_pair_in_etcd_and_s3(new_cluster, tables, services, etcd, s3):
+    cluster = new_cluster(tables, **services).start(4, 1)
+    assert cluster.client().query("SELECT sum(n) FROM records").rows == [(6,)]
+    refused(cluster, "the store belongs to another ledger", ledger=etcd.new_url())
+    refused(cluster, "the ledger has another store", store=s3.new_url())
+
+
+def test_a_coordinator_that_starts_before_its_ledger_serves_nothing_until_it_has_checked(new_cluster, tables, tmp_path):
+    first = new_cluster(tables).start(1, 0)
+    with Etcd(tmp_path, members=1) as etcd:
+        etcd.members[0].freeze()
+        second = new_cluster(tables, ledger=etcd.url, store=first.store)
+        stranger = second.add_coordinator()
+        assert second.client().request("PUT", "/v1/queries/q", {"sql": "SELECT 1"}).status == 503
+        etcd.members[0].thaw()
+        assert stranger.process.wait(30) != 0
+        assert "the store belongs to another ledger" in stranger.process.tail()
+
+
+@pytest.mark.parametrize("other_store", ["empty", "in use"])
+def test_a_worker_with_another_store_is_not_let_in(new_cluster, tables, other_store):
+    cluster = new_cluster(tables).start(1, 1)
+    other = new_cluster(tables).start(coordinators=other_store == "in use", workers=0)
+    stranger = cluster.add_worker(store=other.store)
+    wait_until(lambda: "uses another store" in stranger.process.tail(), "the worker to say what is wrong", timeout=20)
+    assert not answers(stranger.url, "/v1/linked")
+    assert stranger.id not in cluster.client().nodes()
+
+
+@pytest.mark.parametrize("store", ["tables", "tables/store", "tables/records/2024", ".", "link"])
+def test_a_store_that_overlaps_the_tables_is_refused(new_cluster, tables, store):
+    (tables.parent / "link").symlink_to(tables)
+    before = set(tables.parent.rglob("*"))
+    refused(new_cluster(tables, store=f"file://{tables.parent / store}"), "overlaps the store")
+    assert set(tables.parent.rglob("*")) == before
+
+
+def test_a_table_of_a_rest_catalog_that_overlaps_the_store_is_refused(new_cluster, s3):
+    catalog, url, login = rest_catalog(s3)
+    rows = pa.table({"n": [1, 2, 3]})
+    shared, apart = (catalog.create_table(f"{NAMESPACE}.{name}", rows.schema) for name in ("shared", "apart"))
+    shared.append(rows), apart.append(rows)
+    store = f"{shared.location()}/data/store"
+    client = new_cluster(f"{url}&namespace={NAMESPACE}", store=store, env=s3.env | login).start(1, 1).client()
+    assert client.query("SELECT sum(n) FROM apart").rows == [(6,)]
+    with pytest.raises(QueryFailed, match="overlaps the store"):
+        client.query("SELECT sum(n) FROM shared")
+
+
+def test_a_store_that_holds_a_strangers_files_is_refused(new_cluster, tables, tmp_path):
+    refused(new_cluster(tmp_path / "no-tables", store=f"file://{tables}"), "already holds records/2024/a.parquet")
+
+
+def test_the_collector_deletes_only_what_has_a_name_of_its_own_making(new_cluster, tables):
+    cluster = new_cluster(tables, coordinator={"sweep_seconds": 1}).start(1, 0)
+
+    def plant(*names: str) -> list[Path]:
+        paths = [cluster.folder / "store" / name for name in names]
+        for path in paths:
+            path.parent.mkdir(parents=True, exist_ok=True)
+            path.write_text("data")
+            os.utime(path, (time.time() - 3 * 86400,) * 2)
+        return paths
+
+    theirs = plant("records/2024/a.parquet", "pages/q/deeper/s0-t0-e1-a0", "outputs/q/notes", "archive/take#1")
+    for _ in range(2):
+        ours = plant(
+            f"records/2024/{'ab' * 32}", "pages/q/s0-t0-e1-a0", "outputs/q/s0-t0-e1-a0", "pages/r/s0-t0-e1-a0#1"
+        )
+        wait_until(lambda ours=ours: not any(path.exists() for path in ours), "a sweep", timeout=30)
+    assert all(path.exists() for path in theirs)
+
+
+def sequence_in_store(cluster: Cluster) -> int:
+    path = cluster.folder / "store" / "cluster" / "sequence"
+    return int(path.read_text()) if path.exists() else 0
+
+
+def restore(backup: Path, folder: Path) -> None:
+    shutil.rmtree(folder)
+    shutil.copytree(backup, folder)
+
+
+def test_a_ledger_that_was_restored_while_the_cluster_was_down_is_refused(new_cluster, tables, tmp_path):
+    cluster = new_cluster(tables).start(1, 0)
+    kill_all(cluster)
+    shutil.copytree(cluster.folder / "ledger", tmp_path / "backup")
+    cluster.start(1, 1).client().query("SELECT sum(n) FROM records")
+    wait_until(lambda: sequence_in_store(cluster), "the store to witness the query", timeout=20)
+    kill_all(cluster)
+
+    restore(tmp_path / "backup", cluster.folder / "ledger")
+    refused(cluster, "has gone back in time")
+
+
+def stops_for_a_rewound_ledger(node: Node) -> bool:
+    return node.process.wait(30) != 0 and "has gone back in time" in node.process.tail()
+
+
+def test_a_folder_that_is_restored_under_a_coordinator_stops_it_and_all_that_follow(new_cluster, tables, tmp_path):
+    cluster = new_cluster(tables).start(1, 1)
+    [coordinator] = cluster.coordinators
+    coordinator.freeze()
+    shutil.copytree(cluster.folder / "ledger", tmp_path / "backup")
+    coordinator.thaw()
+    cluster.client().query("SELECT sum(n) FROM records")
+    wait_until(lambda: sequence_in_store(cluster), "the store to witness the query", timeout=20)
+
+    coordinator.freeze()
+    restore(tmp_path / "backup", cluster.folder / "ledger")
+    (cluster.folder / "store" / "cluster" / "sequence").unlink()
+    coordinator.thaw()
+    assert stops_for_a_rewound_ledger(coordinator)
+    refused(cluster, "has gone back in time")
+
+
+def test_an_etcd_that_is_restored_under_its_coordinators_never_denies_a_query(new_cluster, tables, tmp_path):
+    with Etcd(tmp_path, members=1) as etcd:
+        [member] = etcd.members
+        cluster = new_cluster(tables, ledger=etcd.url).start(2, 1)
+        owner, other = cluster.coordinators
+        member.freeze()
+        shutil.copytree(member.data_dir, tmp_path / "backup")
+        member.thaw()
+        query = [Client([owner.url]).query("SELECT sum(n) FROM records") for _ in range(10)][-1].id
+        Client([other.url]).request("GET", "/v1/queries/another")
+
+        member.kill()
+        restore(tmp_path / "backup", member.data_dir)
+        etcd.restart(member)
+        statuses = set()
+        while other.alive and 404 not in statuses:
+            try:
+                statuses.add(Client([other.url]).request("GET", f"/v1/queries/{query}").status)
+            except NoAnswer:
+                break
+        assert statuses <= {503}
+        assert stops_for_a_rewound_ledger(owner) and stops_for_a_rewound_ledger(other)
