@@ -151,4 +151,5 @@ def test_an_owner_that_wakes_after_its_queries_have_expired_lets_go_of_them(new_
 
     zombie.thaw()
     cluster.wait_ready()
-    assert at_zombie.query("SELECT 2").rows == [(2,)]
+    # For a moment its peer still believes that it reaches no worker, and may take a new query from it.
+    wait_until(lambda: at_zombie.status(at_zombie.query("SELECT 2").id)["owner"] == zombie.id, "it to run a query")
