@@ -92,7 +92,7 @@ impl Collector {
 
     /// Only saves work. Several coordinators may think so at once.
     fn is_my_turn(&self) -> bool {
-        let active = self.service.roster.members().into_iter().filter(|member| member.state == NodeState::Active);
+        let active = self.service.membership.members().into_iter().filter(|member| member.state == NodeState::Active);
         active.min_by_key(|member| (!member.stable, member.id)).is_some_and(|first| first.id == self.service.id)
     }
 

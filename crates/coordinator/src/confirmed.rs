@@ -1,4 +1,4 @@
-//! The queries that the last survey found to be this node's.
+//! The queries that the last round of failure detection found to be this node's.
 //!
 //! One read of the ledger thus serves all the clients that wait for them. Were each to ask for itself, a full queue
 //! would load the ledger most just when it is needed to empty it.

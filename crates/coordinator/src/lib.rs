@@ -6,7 +6,7 @@
 //! - `http` speaks to clients and to other nodes, and `service` is what it says, free of any protocol.
 //! - `trino` says the same in Trino's protocol, and `console` is the web page that shows it.
 //! - `driver` feeds the scheduler and carries out its actions.
-//! - `survey` beats, watches the other coordinators, and finds orphans.
+//! - `heartbeat` shows that this node lives, and `failure_detector` watches the other coordinators, and finds orphans.
 //! - `ledger_watch` sees to it that the ledger is the store's own, and has not gone back in time.
 //! - `collector` deletes what the ledger says is garbage.
 
@@ -14,21 +14,21 @@ mod collector;
 mod confirmed;
 mod console;
 mod driver;
+mod failure_detector;
 mod fleet_log;
+mod heartbeat;
 mod http;
-mod in_hand;
 mod json;
 mod ledger_watch;
 mod logs;
+mod membership;
 mod metrics;
 mod node;
 mod orphan;
 mod planning;
-mod pulse;
-mod roster;
+mod query_locks;
 mod service;
 mod settings;
-mod survey;
 mod trino;
 
 pub use node::{StartError, run};

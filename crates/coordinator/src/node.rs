@@ -18,13 +18,13 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::collector::Collector;
 use crate::driver::{Driver, Effects, Engine};
+use crate::failure_detector::FailureDetector;
+use crate::heartbeat::HeartbeatWriter;
 use crate::logs::Logs;
+use crate::membership::{Member, Membership};
 use crate::metrics::Metrics;
 use crate::planning::Planning;
-use crate::pulse::Pulse;
-use crate::roster::{Member, Roster};
 use crate::service::{PageReader, QueryService};
-use crate::survey::Survey;
 use crate::{Settings, fleet_log, http, ledger_watch};
 
 /// Time for peers and workers to learn of the notice, and so to stop sending work here.
@@ -75,17 +75,18 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
         logs: service.logs.clone(),
         metrics: service.metrics.clone(),
         driver: service.driver.clone(),
-        in_hand: service.in_hand.clone(),
+        locks: service.locks.clone(),
     };
 
     let mut parts = JoinSet::new();
     parts.spawn(engine.run(Arc::new(effects)));
-    let (mut pulse, mut survey) = (Pulse::new(service.clone(), listener.url()), Survey::new(service.clone()));
+    let (mut heartbeats, mut detector) =
+        (HeartbeatWriter::new(service.clone(), listener.url()), FailureDetector::new(service.clone()));
     // Peers should know of this node, and it of them, before it takes a query.
-    pulse.beat().await;
-    let _ = survey.meet_peers().await;
-    parts.spawn(pulse.run());
-    parts.spawn(survey.run());
+    heartbeats.write().await;
+    let _ = detector.meet_peers().await;
+    parts.spawn(heartbeats.run());
+    parts.spawn(detector.run());
     parts.spawn(Collector::new(service.clone(), store).run());
     parts.spawn(fleet_log::run(service.driver.clone()));
 
@@ -128,14 +129,14 @@ fn assemble(
         ledger,
         catalog,
         planning: [planning()?, planning()?],
-        in_hand: Default::default(),
+        locks: Default::default(),
         driver,
-        roster: Arc::new(Roster::new(me, listener.client())),
+        membership: Arc::new(Membership::new(me, listener.client())),
         pages: Arc::new(PageReader::new(store)),
         metrics: Arc::new(Metrics::default()),
         in_doubt: Default::default(),
         confirmed: Default::default(),
-        survey_now: Default::default(),
+        detect_now: Default::default(),
         ready: Default::default(),
         draining: Default::default(),
         closing: Default::default(),
@@ -157,7 +158,7 @@ async fn first_crash(parts: &mut JoinSet<()>) -> JoinError {
 /// Workers learn of a coordinator only from its peers. If the peers were replaced before that, as they are once this
 /// node says that it is ready, the fleet would be left knowing nobody.
 async fn become_ready(service: Arc<QueryService>, url: String) {
-    let peers_workers = || service.roster.active_peers().iter().map(|peer| peer.workers).max().unwrap_or(0);
+    let peers_workers = || service.membership.active_peers().iter().map(|peer| peer.workers).max().unwrap_or(0);
     let found_by_workers = async {
         while service.driver.inspect(|scheduler, _| scheduler.active_workers()).await < peers_workers() {
             sleep(POLL_INTERVAL).await;
@@ -178,7 +179,7 @@ async fn drain(service: &QueryService, mut notices: Notices) {
 
     let handed_off = async {
         sleep(LINGER).await;
-        while service.driver.inspect(|scheduler, _| scheduler.owned().len() > 0).await || !service.in_hand.is_empty() {
+        while service.driver.inspect(|scheduler, _| scheduler.owned().len() > 0).await || !service.locks.is_empty() {
             sleep(POLL_INTERVAL).await;
         }
     };

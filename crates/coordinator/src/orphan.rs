@@ -24,7 +24,7 @@ pub async fn settle(
     if log.ending.is_some() {
         ledger.retire(&log, None).await?;
     } else if hint != Some(log.owner) {
-        // Most likely another coordinator has just taken it. The next survey judges the real owner.
+        // Most likely another coordinator has just taken it. The next round of failure detection judges the real owner.
         ledger.correct_owner(&log).await?;
     } else if log.has_gap {
         fail(service, &log, record_lost()).await?;
@@ -38,7 +38,7 @@ pub async fn settle(
     Ok(())
 }
 
-/// If the log has grown since it was read, nothing is written, and the next survey looks again.
+/// If the log has grown since it was read, nothing is written, and the next round of failure detection looks again.
 async fn fail(service: &QueryService, log: &QueryLog, error: QueryError) -> Result<(), LedgerError> {
     tracing::warn!(query = %log.id, %error, "an orphan cannot be taken over");
     let record =

@@ -7,13 +7,13 @@ use tokio::sync::Semaphore;
 
 /// Plans are walked, and dropped, recursively. Only the pages that a deep plan touches cost memory.
 const STACK_BYTES: usize = 256 << 20;
-/// Long SQL takes several places in the queue, so that the queue's memory is bounded too.
-const SQL_BYTES_PER_PLACE: usize = 256 << 10;
+/// Long SQL takes several permits of the queue, so that the queue's memory is bounded too.
+const SQL_BYTES_PER_PERMIT: usize = 256 << 10;
 
 pub struct Planning {
     /// Only its pool of blocking threads is used.
     threads: Option<Runtime>,
-    places: Semaphore,
+    permits: Semaphore,
 }
 
 impl Planning {
@@ -25,7 +25,7 @@ impl Planning {
             .build()?;
         Ok(Self {
             threads: Some(pool),
-            places: Semaphore::new(threads + queue.max(MAX_BODY_BYTES / SQL_BYTES_PER_PLACE)),
+            permits: Semaphore::new(threads + queue.max(MAX_BODY_BYTES / SQL_BYTES_PER_PERMIT)),
         })
     }
 
@@ -35,8 +35,8 @@ impl Planning {
         sql_bytes: usize,
         work: impl Future<Output = Result<T, QueryError>> + Send + 'static,
     ) -> Result<T, QueryError> {
-        let places = 1 + (sql_bytes / SQL_BYTES_PER_PLACE) as u32;
-        let (Some(threads), Ok(_place)) = (&self.threads, self.places.try_acquire_many(places)) else {
+        let permits = 1 + (sql_bytes / SQL_BYTES_PER_PERMIT) as u32;
+        let (Some(threads), Ok(_permit)) = (&self.threads, self.permits.try_acquire_many(permits)) else {
             return Err(QueryError::new(ErrorCode::Overloaded, "too many queries are waiting to be planned"));
         };
         let caller = Handle::current();

@@ -6,7 +6,7 @@
 //! |---|---|---|
 //! | `live/<query>` | The acceptance record. These keys are the index of live queries, so it cannot miss one. | until retired |
 //! | `log/<query>.<position>` | Each later record. | until retired |
-//! | `owner/<query>` | A hint that spares a survey the reading of every log. | until retired |
+//! | `owner/<query>` | A hint that spares a round of failure detection the reading of every log. | until retired |
 //! | `ended/<query>` | What is left of the log once it is retired, and later a tombstone. Fences all appends. | until forgotten |
 //! | `ack/<query>` | The acknowledged page. | until expired |
 //! | `history/<age>.<query>` | A digest for listings, newest first. Read from the far end, the queue for expiry. | until expired |

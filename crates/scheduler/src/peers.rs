@@ -1,7 +1,7 @@
 //! Which coordinator takes over a query whose owner has gone.
 //!
-//! Each coordinator rewrites its beat in the ledger twice a second and reads everyone's. A beat that stands still
-//! marks its writer as gone. Beats go through the ledger because a coordinator that cannot write there can do nothing
+//! Each coordinator rewrites its heartbeat in the ledger twice a second and reads everyone's. A heartbeat that stands still
+//! marks its writer as gone. Heartbeats go through the ledger because a coordinator that cannot write there can do nothing
 //! for its queries either. A wrong guess is safe: the log fences whoever loses.
 
 use std::collections::BTreeMap;
@@ -16,11 +16,11 @@ const SLOW_ROUNDS: u32 = 4;
 
 #[derive(Debug)]
 struct Peer {
-    beat: Heartbeat,
+    heartbeat: Heartbeat,
     changed: Time,
-    /// Its port refused a connection since its last beat, so there is no need to wait for the silence.
+    /// Its port refused a connection since its last heartbeat, so there is no need to wait for the silence.
     refused: bool,
-    /// Since when its beats have said that it reaches no worker while another's have said otherwise.
+    /// Since when its heartbeats have said that it reaches no worker while another's have said otherwise.
     stranded_since: Option<Time>,
 }
 
@@ -34,32 +34,35 @@ pub struct Peers {
 }
 
 impl Peers {
-    /// A coordinator whose beat stands still for `silence` loses its queries.
+    /// A coordinator whose heartbeat stands still for `silence` loses its queries.
     pub fn new(me: NodeId, silence: Duration) -> Self {
         Self { me, silence, peers: BTreeMap::new(), last_read: None, orphaned_since: BTreeMap::new() }
     }
 
-    /// Takes every beat in the ledger, this node's included.
-    pub fn handle_beats(&mut self, now: Time, heartbeats: Vec<Heartbeat>) {
+    /// Takes every heartbeat in the ledger, this node's included.
+    pub fn handle_heartbeats(&mut self, now: Time, heartbeats: Vec<Heartbeat>) {
         // While this node could not read the ledger, or could not write to it, the others may have fared no better. So
         // silence is counted in rounds in which it did both.
         let own_count = heartbeats.iter().find(|heartbeat| heartbeat.id == self.me).map(|heartbeat| heartbeat.count);
-        let unheard = self.peers.get(&self.me).is_some_and(|me| Some(me.beat.count) == own_count);
+        let unheard = self.peers.get(&self.me).is_some_and(|me| Some(me.heartbeat.count) == own_count);
         let gap = self.last_read.map_or(Duration::ZERO, |last| now - last);
         let counted = if unheard { Duration::ZERO } else { self.credit(gap) };
         let blind = gap - counted;
         self.last_read = Some(now);
         let mut known = std::mem::take(&mut self.peers);
-        for beat in heartbeats {
-            let peer = match known.remove(&beat.id) {
-                Some(peer) if peer.beat.count >= beat.count => Peer { changed: peer.changed + blind, ..peer },
-                before => {
-                    Peer { beat, changed: now, refused: false, stranded_since: before.and_then(|it| it.stranded_since) }
-                }
+        for heartbeat in heartbeats {
+            let peer = match known.remove(&heartbeat.id) {
+                Some(peer) if peer.heartbeat.count >= heartbeat.count => Peer { changed: peer.changed + blind, ..peer },
+                before => Peer {
+                    heartbeat,
+                    changed: now,
+                    refused: false,
+                    stranded_since: before.and_then(|it| it.stranded_since),
+                },
             };
-            self.peers.insert(peer.beat.id, peer);
+            self.peers.insert(peer.heartbeat.id, peer);
         }
-        let stranded: Vec<bool> = self.peers.values().map(|peer| self.is_stranded(&peer.beat)).collect();
+        let stranded: Vec<bool> = self.peers.values().map(|peer| self.is_stranded(&peer.heartbeat)).collect();
         for (peer, stranded) in self.peers.values_mut().zip(stranded) {
             peer.stranded_since = stranded.then(|| peer.stranded_since.unwrap_or(now));
         }
@@ -77,23 +80,25 @@ impl Peers {
         }
     }
 
-    /// Every beat, with how long it had stood still when the ledger was last read.
+    /// Every heartbeat, with how long it had stood still when the ledger was last read.
     pub fn all(&self) -> impl Iterator<Item = (&Heartbeat, Duration)> {
-        self.peers.values().map(|peer| (&peer.beat, self.stillness(peer)))
+        self.peers.values().map(|peer| (&peer.heartbeat, self.stillness(peer)))
     }
 
     pub fn alive(&self) -> impl Iterator<Item = &Heartbeat> {
-        self.peers.values().filter(|peer| self.is_alive(peer)).map(|peer| &peer.beat)
+        self.peers.values().filter(|peer| self.is_alive(peer)).map(|peer| &peer.heartbeat)
     }
 
     /// The coordinators that should own this query, best first: those of this engine version that have no notice,
     /// and reach workers if any does. Stable ones come last, being the front door for everybody.
     pub fn successors(&self, query: &QueryId) -> Vec<&Heartbeat> {
-        let version = self.peers.get(&self.me).map(|me| me.beat.engine_version);
-        let mut fit: Vec<_> =
-            self.alive().filter(|beat| Some(beat.engine_version) == version && self.is_fit(beat)).collect();
+        let version = self.peers.get(&self.me).map(|me| me.heartbeat.engine_version);
+        let mut fit: Vec<_> = self
+            .alive()
+            .filter(|heartbeat| Some(heartbeat.engine_version) == version && self.is_fit(heartbeat))
+            .collect();
         let key = hash::text(query.as_str());
-        fit.sort_by_key(|beat| (beat.stable, hash::mix(key, beat.id.number())));
+        fit.sort_by_key(|heartbeat| (heartbeat.stable, hash::mix(key, heartbeat.id.number())));
         fit
     }
 
@@ -121,29 +126,32 @@ impl Peers {
             // Our own acceptance may have reached the ledger a moment before the news of it reaches us.
             return Some(1);
         }
-        self.successors(query).iter().position(|beat| beat.id == self.me).map(|rank| rank as u64)
+        self.successors(query).iter().position(|heartbeat| heartbeat.id == self.me).map(|rank| rank as u64)
     }
 
     fn keeps_its_queries(&self, owner: NodeId) -> bool {
-        // Beats lag, so when the first workers arrive every coordinator but one seems stranded for a moment.
+        // Heartbeats lag, so when the first workers arrive every coordinator but one seems stranded for a moment.
         let long_stranded = |peer: &Peer| {
             peer.stranded_since.zip(self.last_read).is_some_and(|(since, read)| read - since >= self.silence)
         };
-        self.peers.get(&owner).is_some_and(|peer| self.is_alive(peer) && !peer.beat.draining && !long_stranded(peer))
+        self.peers
+            .get(&owner)
+            .is_some_and(|peer| self.is_alive(peer) && !peer.heartbeat.draining && !long_stranded(peer))
     }
 
-    fn is_fit(&self, beat: &Heartbeat) -> bool {
-        !beat.draining && !self.is_stranded(beat)
+    fn is_fit(&self, heartbeat: &Heartbeat) -> bool {
+        !heartbeat.draining && !self.is_stranded(heartbeat)
     }
 
-    fn is_stranded(&self, beat: &Heartbeat) -> bool {
-        let better_placed =
-            |other: &Heartbeat| other.workers > 0 && !other.draining && other.engine_version == beat.engine_version;
-        beat.workers == 0 && self.alive().any(better_placed)
+    fn is_stranded(&self, heartbeat: &Heartbeat) -> bool {
+        let better_placed = |other: &Heartbeat| {
+            other.workers > 0 && !other.draining && other.engine_version == heartbeat.engine_version
+        };
+        heartbeat.workers == 0 && self.alive().any(better_placed)
     }
 
     fn is_alive(&self, peer: &Peer) -> bool {
-        peer.beat.id == self.me || (!peer.refused && self.stillness(peer) < self.silence)
+        peer.heartbeat.id == self.me || (!peer.refused && self.stillness(peer) < self.silence)
     }
 
     fn stillness(&self, peer: &Peer) -> Duration {
@@ -157,7 +165,7 @@ mod tests {
 
     use super::*;
 
-    fn beat(id: NodeId, count: u64, workers: u32) -> Heartbeat {
+    fn heartbeat(id: NodeId, count: u64, workers: u32) -> Heartbeat {
         Heartbeat {
             id,
             url: String::new(),
@@ -176,7 +184,7 @@ mod tests {
         let mut peers = Peers::new(me, Duration::from_secs(2));
         let taken = (0..4).map(|second| {
             let now = Time::from_micros(second * 1_000_000);
-            peers.handle_beats(now, vec![beat(me, second, 1), beat(owner, second, 0)]);
+            peers.handle_heartbeats(now, vec![heartbeat(me, second, 1), heartbeat(owner, second, 0)]);
             peers.orphans(now, [("q".parse().unwrap(), owner)]).len()
         });
         assert_eq!(taken.collect::<Vec<_>>(), [0, 0, 1, 1]);
@@ -189,8 +197,8 @@ mod tests {
             let mut peers = Peers::new(me, Duration::from_millis(2500));
             let alive = (0..9).map(|round| {
                 // The healthy one's calls take three times as long as this node's.
-                let beats = vec![beat(me, round, 1), beat(lost, 0, 1), beat(healthy, round / 3, 1)];
-                peers.handle_beats(Time::from_micros(round * round_ms * 1000), beats);
+                let heartbeats = vec![heartbeat(me, round, 1), heartbeat(lost, 0, 1), heartbeat(healthy, round / 3, 1)];
+                peers.handle_heartbeats(Time::from_micros(round * round_ms * 1000), heartbeats);
                 peers.alive().count()
             });
             assert_eq!(alive.collect::<Vec<_>>(), [3, 3, 3, 3, 2, 2, 2, 2, 2]);
@@ -203,7 +211,7 @@ mod tests {
         let mut peers = Peers::new(me, Duration::from_secs(2));
         let taken = [0, 0, 0, 0, 1, 2].into_iter().zip(0..).map(|(own_count, second)| {
             let now = Time::from_micros(second * 1_000_000);
-            peers.handle_beats(now, vec![beat(me, own_count, 1), beat(owner, 0, 1)]);
+            peers.handle_heartbeats(now, vec![heartbeat(me, own_count, 1), heartbeat(owner, 0, 1)]);
             peers.orphans(now, [("q".parse().unwrap(), owner)]).len()
         });
         assert_eq!(taken.collect::<Vec<_>>(), [0, 0, 0, 0, 0, 1]);

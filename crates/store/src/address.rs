@@ -36,7 +36,7 @@ impl Address {
         Ok(Self { volume, path: Path::parse(path).map_err(|error| bad(&error))? })
     }
 
-    /// Another place on the same volume.
+    /// Another address on the same volume.
     pub fn at(&self, path: Path) -> Self {
         Self { volume: self.volume.clone(), path }
     }
@@ -85,7 +85,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn spellings_of_one_place_agree() {
+    fn spellings_of_one_address_agree() {
         for (url, expected) in [
             ("s3://bucket", "s3://bucket/"),
             ("s3a://bucket/a/b/", "s3://bucket/a/b"),

@@ -15,7 +15,7 @@ export const stageName = ({ id, label }) => [html("i", { class: "swatch", style:
 
 /** Puts each stage just left of its first consumer, and as nearly level with it as there is room for. */
 function layOut(stages) {
-  const [places, taken] = [new Map(), []];
+  const [positions, taken] = [new Map(), []];
   const steps = new Map(stages.map((stage) => [stage.id, 0]));
   // A stage's inputs have lower numbers, so this order sees every consumer before its inputs.
   for (const { id, inputs } of stages.toReversed()) {
@@ -28,12 +28,12 @@ function layOut(stages) {
   for (const { id } of stages.toSorted((a, b) => steps.get(a.id) - steps.get(b.id) || depths.get(b.id) - depths.get(a.id))) {
     const column = columns - 1 - steps.get(id);
     const consumer = stages.find((stage) => stage.inputs.includes(id));
-    let row = consumer ? places.get(consumer.id).row : 0;
+    let row = consumer ? positions.get(consumer.id).row : 0;
     while ((taken[column] ??= new Set()).has(row)) row += 1;
     taken[column].add(row);
-    places.set(id, { row, x: column * (WIDTH + GAP_X), y: row * (HEIGHT + GAP_Y) });
+    positions.set(id, { row, x: column * (WIDTH + GAP_X), y: row * (HEIGHT + GAP_Y) });
   }
-  return places;
+  return positions;
 }
 
 function edge(from, to) {
@@ -57,12 +57,12 @@ function box(stage, { x, y }) {
 }
 
 export function stageGraph(stages) {
-  const places = layOut(stages);
-  const extent = (axis) => Math.max(...[...places.values()].map((place) => place[axis]));
+  const positions = layOut(stages);
+  const extent = (axis) => Math.max(...[...positions.values()].map((position) => position[axis]));
   const [width, height] = [extent("x") + WIDTH + 2, extent("y") + HEIGHT + 2];
   const style = `width: clamp(${width * SMALLEST_SCALE}px, 100%, ${width}px)`;
   return html("div", { class: "scroll graph" },
     svg("svg", { style, viewBox: `-1 -1 ${width} ${height}`, role: "img", "aria-label": "Stage graph" },
-      stages.flatMap((stage) => stage.inputs.map((input) => edge(places.get(input), places.get(stage.id)))),
-      stages.map((stage) => box(stage, places.get(stage.id)))));
+      stages.flatMap((stage) => stage.inputs.map((input) => edge(positions.get(input), positions.get(stage.id)))),
+      stages.map((stage) => box(stage, positions.get(stage.id)))));
 }

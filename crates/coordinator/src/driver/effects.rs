@@ -11,10 +11,10 @@ use holdfast_scheduler::owner::AppendOutcome;
 
 use super::{Driver, Event};
 use crate::Settings;
-use crate::in_hand::InHand;
 use crate::logs::Logs;
 use crate::metrics::Metrics;
 use crate::planning::crashed;
+use crate::query_locks::QueryLocks;
 
 pub struct Effects {
     pub settings: Arc<Settings>,
@@ -22,7 +22,7 @@ pub struct Effects {
     pub logs: Arc<Logs>,
     pub metrics: Arc<Metrics>,
     pub driver: Driver,
-    pub in_hand: InHand,
+    pub locks: QueryLocks,
 }
 
 impl Effects {
@@ -68,9 +68,9 @@ impl Effects {
         self.driver.post(Event::Planned { query, step, result }).await;
     }
 
-    /// If this fails, the query stays in the live index, and a survey retires it without its profile.
+    /// If this fails, the query stays in the live index, and a round of failure detection retires it without its profile.
     pub(super) async fn retire(self: Arc<Self>, query: QueryId, profile: Box<Profile>) {
-        let _grip = self.in_hand.take(&query).await;
+        let _guard = self.locks.lock(&query).await;
         if let Err(error) = self.try_retire(&query, &profile).await {
             tracing::warn!(%query, %error, "could not retire the query yet");
         }

@@ -43,7 +43,7 @@ pub async fn nodes(State(service): Service, _: UserOrPeer) -> Json<Value> {
 
 /// Those that a worker should dial, and that a client may move to.
 pub async fn coordinators(State(service): Service, _: UserOrPeer) -> Json<Value> {
-    let members = service.roster.members().into_iter().filter(|member| member.state != NodeState::Gone);
+    let members = service.membership.members().into_iter().filter(|member| member.state != NodeState::Gone);
     let coordinators: Vec<Value> = members.map(|member| json!({ "id": member.id, "url": member.url })).collect();
     Json(json!({ "coordinators": coordinators }))
 }

@@ -1,4 +1,4 @@
-//! Answers to the requests of other coordinators, which `roster` makes.
+//! Answers to the requests of other coordinators, which `membership` makes.
 
 use std::sync::Arc;
 
@@ -12,7 +12,7 @@ use holdfast_protocol::{ErrorCode, QueryId, codec};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::roster::{ADDRESSEE, calls, path};
+use crate::membership::{ADDRESSEE, calls, path};
 use crate::service::{QueryService, Request};
 
 type Service = Arc<QueryService>;
@@ -26,7 +26,7 @@ pub fn router() -> Router<Service> {
         .route(&path(calls::VIEW), call(async |service: Service, query: QueryId| service.view_here(&query).await))
         .route(&path(calls::PROFILE), call(async |service: Service, query: QueryId| service.profile_here(&query).await))
         .route(&path(calls::CHANGED), call(async |service: Service, query: QueryId| service.log_changed(&query).await))
-        .route(&path(calls::SURVEY), call(async |service: Service, (): ()| service.survey_now.notify_one()))
+        .route(&path(calls::DETECT), call(async |service: Service, (): ()| service.detect_now.notify_one()))
         .route(&path(calls::WAIT), call(wait))
         .layer(DefaultBodyLimit::max(2 * MAX_BODY_BYTES))
 }

@@ -7,10 +7,10 @@ use holdfast_net::User;
 use holdfast_protocol::{Ending, Entry, ErrorCode, Outcome, QueryError, QueryId, QueryLog, Record};
 
 use super::{QueryService, Status};
-use crate::roster::calls;
+use crate::membership::calls;
 
 /// How long to race an owner that keeps taking the next position first.
-const PATIENCE: Duration = Duration::from_secs(10);
+const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
 
 impl QueryService {
     /// Cancels the query, unless it has ended.
@@ -19,7 +19,7 @@ impl QueryService {
         let mut reading = self.read(user, query).await?;
         let stats = self.view(&reading.log).await.map(|view| view.stats);
         while reading.log.ending.is_none() {
-            if started.elapsed() > PATIENCE {
+            if started.elapsed() > GIVE_UP_AFTER {
                 return Err(QueryError::new(ErrorCode::LedgerUnavailable, "the query is not cancelled yet; ask again"));
             }
             let log = &reading.log;
@@ -36,7 +36,7 @@ impl QueryService {
                 if log.owner == self.id {
                     self.log_changed(query).await;
                 } else {
-                    self.roster.ask_briefly::<()>(log.owner, calls::CHANGED, query).await;
+                    self.membership.ask_briefly::<()>(log.owner, calls::CHANGED, query).await;
                 }
             }
             reading = self.read(user, query).await?;
@@ -44,7 +44,7 @@ impl QueryService {
         Ok(Status::new(&reading.log, reading.acknowledged, None))
     }
 
-    /// Tells the scheduler now what it would otherwise learn at its next append or survey.
+    /// Tells the scheduler now what it would otherwise learn at its next append or round of failure detection.
     pub async fn log_changed(&self, query: &QueryId) {
         if let Ok(found) = self.logs.read(query).await {
             self.driver.log_read(query, found).await;

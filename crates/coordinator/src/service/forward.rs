@@ -12,10 +12,10 @@ use rand::seq::IndexedRandom;
 
 use super::QueryService;
 use super::submit::{Request, Submitted};
-use crate::roster::calls;
+use crate::membership::calls;
 
-/// A peer can beat through the ledger and still be cut off from this node.
-const PATIENCE: Duration = Duration::from_secs(3);
+/// A peer can be heard through the ledger and still be cut off from this node.
+const GIVE_UP_AFTER: Duration = Duration::from_secs(3);
 
 pub(super) enum Forwarded {
     Answered(Box<Result<Submitted, QueryError>>),
@@ -28,13 +28,13 @@ pub(super) enum Forwarded {
 impl QueryService {
     pub(super) async fn forward(&self, request: &Request) -> Forwarded {
         let Some(peer) = self.choose_peer() else { return Forwarded::No };
-        let call = self.roster.call::<Result<Submitted, QueryError>>(peer, calls::SUBMIT, request);
-        match tokio::time::timeout(PATIENCE, call).await {
+        let call = self.membership.call::<Result<Submitted, QueryError>>(peer, calls::SUBMIT, request);
+        match tokio::time::timeout(GIVE_UP_AFTER, call).await {
             Ok(Some(Err(error))) if error.code == ErrorCode::Overloaded => Forwarded::No,
             Ok(Some(Err(error))) if error.code.retryable() => Forwarded::InDoubt,
             Ok(Some(answer)) => Forwarded::Answered(answer.into()),
             Ok(None) | Err(_) => {
-                self.roster.shun(peer);
+                self.membership.shun(peer);
                 Forwarded::InDoubt
             }
         }
@@ -45,9 +45,9 @@ impl QueryService {
         if !draining && !self.settings.stable {
             return None;
         }
-        let mut peers = self.roster.active_peers();
-        peers.retain(|peer| (draining || !peer.stable) && !self.roster.is_shunned(peer.id));
-        // Beats lag behind a cluster that has just started, so if none tells of workers, any peer is worth asking.
+        let mut peers = self.membership.active_peers();
+        peers.retain(|peer| (draining || !peer.stable) && !self.membership.is_shunned(peer.id));
+        // Heartbeats lag behind a cluster that has just started, so if none tells of workers, any peer is worth asking.
         if peers.iter().any(|peer| peer.workers > 0) {
             peers.retain(|peer| peer.workers > 0);
         }

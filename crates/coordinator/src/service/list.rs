@@ -81,7 +81,7 @@ impl QueryService {
 
     /// The cluster as this coordinator sees it.
     pub async fn nodes(&self) -> Vec<Node> {
-        let coordinators = self.roster.members().into_iter().map(|member| Node {
+        let coordinators = self.membership.members().into_iter().map(|member| Node {
             id: member.id,
             role: Role::Coordinator,
             state: member.state,

@@ -29,11 +29,11 @@ use tokio_util::sync::CancellationToken;
 use crate::Settings;
 use crate::confirmed::Confirmed;
 use crate::driver::Driver;
-use crate::in_hand::InHand;
 use crate::logs::Logs;
+use crate::membership::Membership;
 use crate::metrics::Metrics;
 use crate::planning::Planning;
-use crate::roster::Roster;
+use crate::query_locks::QueryLocks;
 
 pub struct QueryService {
     pub id: NodeId,
@@ -43,15 +43,15 @@ pub struct QueryService {
     pub catalog: Catalog,
     /// By class, so that no dashboard waits behind the planning of large queries.
     pub planning: [Planning; 2],
-    pub in_hand: InHand,
+    pub locks: QueryLocks,
     pub in_doubt: InDoubt,
     pub confirmed: Confirmed,
     pub driver: Driver,
-    pub roster: Arc<Roster>,
+    pub membership: Arc<Membership>,
     pub pages: Arc<PageReader>,
     pub metrics: Arc<Metrics>,
-    /// Starts the next survey without waiting for its time.
-    pub survey_now: tokio::sync::Notify,
+    /// Starts the next round of failure detection without waiting for its time.
+    pub detect_now: tokio::sync::Notify,
     /// Whether the workers have had time to find this node.
     pub ready: AtomicBool,
     /// Cancelled when the node gets a notice.

@@ -69,7 +69,7 @@ impl PageReader {
     }
 
     fn read_ahead(self: &Arc<Self>, log: &Arc<QueryLog>, number: u64, guessed_bytes: u32) {
-        if let Entry::Vacant(place) = self.ahead.lock().entry((log.id.clone(), number))
+        if let Entry::Vacant(vacant) = self.ahead.lock().entry((log.id.clone(), number))
             && let Ok(_room) = self.ahead_bytes.clone().try_acquire_many_owned(guessed_bytes)
         {
             let (reader, log, (fetched, page)) = (self.clone(), log.clone(), oneshot::channel());
@@ -78,7 +78,7 @@ impl PageReader {
                 tokio::time::sleep(KEPT_FOR).await;
                 reader.ahead.lock().remove(&(log.id.clone(), number));
             });
-            place.insert(Ahead { page, _task: AbortOnDropHandle::new(task), _room });
+            vacant.insert(Ahead { page, _task: AbortOnDropHandle::new(task), _room });
         }
     }
 

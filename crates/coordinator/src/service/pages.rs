@@ -9,7 +9,7 @@ use holdfast_shuffle::Page;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::{QueryService, record_lost};
-use crate::roster::calls;
+use crate::membership::calls;
 
 /// The owner that a waiter waits on may have been replaced, so it must vouch for itself this often.
 const LONGEST_WAIT: Duration = Duration::from_secs(1);
@@ -89,7 +89,7 @@ impl QueryService {
             if log.owner == self.id {
                 return self.stays_as_it_is(&log.id, log.next_position).await;
             }
-            let answer = self.roster.call(log.owner, calls::WAIT, &(&log.id, log.next_position)).await;
+            let answer = self.membership.call(log.owner, calls::WAIT, &(&log.id, log.next_position)).await;
             if answer.is_none() {
                 sleep(POLL_INTERVAL).await;
             }

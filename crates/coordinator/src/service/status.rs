@@ -8,7 +8,7 @@ use holdfast_protocol::{Class, Column, NodeId, Profile, QueryError, QueryId, Que
 use serde::{Deserialize, Serialize};
 
 use super::QueryService;
-use crate::roster::calls;
+use crate::membership::calls;
 
 /// Its owner retires a query, with its profile, right after the end.
 const RETIREMENT_POLLS: u32 = 40;
@@ -111,7 +111,7 @@ impl QueryService {
         match log.owner {
             _ if log.ending.is_some() => None,
             owner if owner == self.id => self.view_here(&log.id).await,
-            owner => self.roster.ask_briefly(owner, calls::VIEW, &log.id).await?,
+            owner => self.membership.ask_briefly(owner, calls::VIEW, &log.id).await?,
         }
     }
 
@@ -127,7 +127,7 @@ impl QueryService {
         let live = match reading.log.owner {
             _ if reading.log.ending.is_some() => None,
             owner if owner == self.id => self.profile_here(query).await,
-            owner => self.roster.ask_briefly(owner, calls::PROFILE, query).await.flatten(),
+            owner => self.membership.ask_briefly(owner, calls::PROFILE, query).await.flatten(),
         };
         if let Some(profile) = live {
             return Ok(profile);

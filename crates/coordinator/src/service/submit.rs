@@ -86,7 +86,7 @@ impl QueryService {
     /// Nearly every id is new, so the ledger is read only when accepting fails. It must be read then: a repeated
     /// request is answered by what became of the first, even if it would be refused now.
     async fn accept_or_find(self: &Arc<Self>, request: &Request) -> Result<Submitted, QueryError> {
-        let grip = self.in_hand.take(&request.query).await;
+        let guard = self.locks.lock(&request.query).await;
         let refusal = match self.logs.cached(&request.query) {
             Some(_) => unsettled(),
             None => match self.accept(request).await {
@@ -97,7 +97,7 @@ impl QueryService {
                 Err(refusal) => refusal,
             },
         };
-        drop(grip);
+        drop(guard);
         let Request { user, query, .. } = request;
         match self.logs.read(query).await? {
             Found::Nothing => Err(refusal),

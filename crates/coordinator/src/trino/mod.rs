@@ -35,7 +35,7 @@ use crate::service::{NumberedPage, PageReply, QueryService, Status};
 type Service = Arc<QueryService>;
 
 /// Clients give up on a request after 30 seconds.
-const PATIENCE: Duration = Duration::from_secs(20);
+const GIVE_UP_AFTER: Duration = Duration::from_secs(20);
 const PAUSE_BEFORE_RETRY: Duration = Duration::from_millis(250);
 /// How long a request waits for its page, and so how often a client hears of progress.
 const WAIT: Duration = Duration::from_secs(1);
@@ -101,7 +101,7 @@ async fn run(service: &Service, session: Session, id: &QueryId, text: String) ->
 /// The client cannot repeat a submission under the same id, so that is done for it.
 async fn submit(service: &Service, session: &Session, id: &QueryId, sql: String) -> Result<Status, QueryError> {
     let submission = session.submission(sql)?;
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + GIVE_UP_AFTER;
     loop {
         match service.submit(&session.user, id.clone(), submission.clone()).await {
             Err(error) if will_pass(&error) && Instant::now() < deadline => sleep(PAUSE_BEFORE_RETRY).await,
@@ -117,7 +117,7 @@ async fn next(
 ) -> Result<Document, ApiError> {
     let document = || Document::new(&session.base_url, &id);
     let try_again = || document().continued_at(number);
-    let Ok(reply) = timeout(PATIENCE, service.page(&session.user, &id, number, WAIT)).await else {
+    let Ok(reply) = timeout(GIVE_UP_AFTER, service.page(&session.user, &id, number, WAIT)).await else {
         return Ok(try_again());
     };
     Ok(match reply {

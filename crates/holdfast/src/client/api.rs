@@ -20,7 +20,7 @@ use serde_json::{Value, json};
 /// It doubles on every miss, for the request that really is slow.
 const FIRST_TIMEOUT: Duration = Duration::from_secs(8);
 /// An address that has never taken a connection is more likely mistyped than failing over.
-const PATIENCE_AT_FIRST: Duration = Duration::from_secs(15);
+const FIRST_CONNECTION_WITHIN: Duration = Duration::from_secs(15);
 const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_millis(250);
 
 #[derive(Serialize)]
@@ -80,7 +80,7 @@ pub enum Error {
 pub struct Api {
     http: reqwest::Client,
     urls: Vec<String>,
-    patience: Duration,
+    retry_for: Duration,
     current: Cell<usize>,
     has_connected: Cell<bool>,
     has_sent: Cell<bool>,
@@ -93,11 +93,11 @@ struct Reply {
 }
 
 impl Api {
-    pub fn new(http: reqwest::Client, urls: Vec<String>, patience: Duration) -> Self {
+    pub fn new(http: reqwest::Client, urls: Vec<String>, retry_for: Duration) -> Self {
         Self {
             http,
             urls,
-            patience,
+            retry_for,
             current: Cell::new(0),
             has_connected: Cell::new(false),
             has_sent: Cell::new(false),
@@ -168,9 +168,9 @@ impl Api {
             self.current.set((index + 1) % self.urls.len());
             failures += 1;
             if failures % self.urls.len() == 0 {
-                let patience =
-                    if self.has_connected.get() { self.patience } else { self.patience.min(PATIENCE_AT_FIRST) };
-                if started.elapsed() >= patience {
+                let retry_for =
+                    if self.has_connected.get() { self.retry_for } else { self.retry_for.min(FIRST_CONNECTION_WITHIN) };
+                if started.elapsed() >= retry_for {
                     return Err(error);
                 }
                 tokio::time::sleep(pause.unwrap_or(PAUSE_BETWEEN_ROUNDS)).await;

@@ -33,10 +33,10 @@ struct Credentials {
 }
 
 impl Credentials {
-    fn connect(&self, urls: &[String], patience: Duration) -> anyhow::Result<Api> {
+    fn connect(&self, urls: &[String], retry_for: Duration) -> anyhow::Result<Api> {
         let urls: Vec<String> = urls.iter().map(|url| base_url(url)).collect::<Result<_, _>>()?;
         let http = holdfast_net::user_client(&urls, self.token.as_ref(), self.tls_ca.as_deref())?;
-        Ok(Api::new(http, urls, patience))
+        Ok(Api::new(http, urls, retry_for))
     }
 }
 

@@ -5,7 +5,7 @@
 mod folder;
 mod forward;
 mod ready;
-mod seat;
+mod supervisor;
 
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
@@ -25,7 +25,7 @@ use tokio::sync::{mpsc, watch};
 use self::folder::Folder;
 pub use self::folder::Node;
 pub use self::forward::{NodeArguments, with_node_settings};
-use self::seat::{Event, Seat};
+use self::supervisor::{Event, Supervisor};
 
 #[derive(clap::Args)]
 pub struct Settings {
@@ -98,21 +98,22 @@ pub async fn run(settings: Settings, arguments: NodeArguments) -> anyhow::Result
     let ports = reserve_ports(&settings)?;
     let addresses: Vec<SocketAddr> = ports.iter().map(TcpSocket::local_addr).try_collect()?;
     let tables = settings.tables.clone().map_or_else(|| folder.tables(), Ok)?;
-    let seats = seats(&settings, &arguments, &folder, &tables, &addresses)?;
+    let supervisors = supervisors(&settings, &arguments, &folder, &tables, &addresses)?;
 
-    let (events, mut inbox) = mpsc::channel(seats.len());
+    let (events, mut inbox) = mpsc::channel(supervisors.len());
     let (stop, stopped) = watch::channel(());
-    let keepers = seats.iter().map(|seat| seat.keep_filled(&folder, events.clone(), stopped.clone()));
+    let supervising =
+        supervisors.iter().map(|supervisor| supervisor.keep_running(&folder, events.clone(), stopped.clone()));
     let supervise = async {
         let outcome = tokio::select! {
-            outcome = publish(&mut inbox, seats.len(), &folder, &tables, &arguments) => outcome,
+            outcome = publish(&mut inbox, supervisors.len(), &folder, &tables, &arguments) => outcome,
             _ = interrupt.recv() => Ok(()),
             _ = terminate.recv() => Ok(()),
         };
         drop((stop, inbox));
         outcome
     };
-    let (outcome, _) = tokio::join!(supervise, futures::future::join_all(keepers.collect_vec()));
+    let (outcome, _) = tokio::join!(supervise, futures::future::join_all(supervising.collect_vec()));
     outcome.map(|()| ExitCode::SUCCESS)
 }
 
@@ -129,13 +130,13 @@ fn reserve_ports(settings: &Settings) -> anyhow::Result<Vec<TcpSocket>> {
     (0..settings.coordinators.get()).map(reserve).collect()
 }
 
-fn seats(
+fn supervisors(
     settings: &Settings,
     arguments: &NodeArguments,
     folder: &Folder,
     tables: &str,
     addresses: &[SocketAddr],
-) -> anyhow::Result<Vec<Seat>> {
+) -> anyhow::Result<Vec<Supervisor>> {
     let store = settings.store.clone().map_or_else(|| folder.url("store"), Ok)?;
     let ledger = settings.ledger.clone().map_or_else(|| folder.url("ledger"), Ok)?;
     let coordinators = addresses.iter().enumerate().map(|(index, address)| {
@@ -156,35 +157,35 @@ fn seats(
     ];
     let workers = std::iter::repeat_n((Role::Worker, worker), settings.workers);
 
-    let seat = |(number, (role, own)): (usize, (Role, Vec<String>))| Seat {
+    let supervisor = |(number, (role, own)): (usize, (Role, Vec<String>))| Supervisor {
         number,
         role,
         arguments: own.into_iter().map(Into::into).chain(arguments.for_role(role).iter().cloned()).collect(),
         cluster_secret: arguments.cluster_secret().cloned(),
         replace_after: settings.replace_after.0,
     };
-    Ok(coordinators.chain(workers).enumerate().map(seat).collect())
+    Ok(coordinators.chain(workers).enumerate().map(supervisor).collect())
 }
 
-/// Keeps cluster.json current, from the moment that every seat has been filled. Ends only on an error.
+/// Keeps cluster.json current, from the moment that every node has started. Ends only on an error.
 async fn publish(
     inbox: &mut mpsc::Receiver<(usize, Event)>,
-    seats: usize,
+    supervisors: usize,
     folder: &Folder,
     tables: &str,
     arguments: &NodeArguments,
 ) -> anyhow::Result<()> {
     let mut nodes = BTreeMap::new();
     let mut ready = false;
-    while let Some((seat, event)) = inbox.recv().await {
+    while let Some((supervisor, event)) = inbox.recv().await {
         match event {
             Event::Started(node) => {
                 if ready {
                     say(format_args!("{} started at {}", node.id, node.url));
                 }
-                nodes.insert(seat, node);
+                nodes.insert(supervisor, node);
             }
-            Event::Exited(status) => match nodes.remove(&seat) {
+            Event::Exited(status) => match nodes.remove(&supervisor) {
                 Some(node) if ready => say(format_args!("{} has gone ({status})", node.id)),
                 _ => bail!("a node exited at once ({status}); see {}", folder.logs().display()),
             },
@@ -193,12 +194,12 @@ async fn publish(
         }
         if ready {
             republish(folder, &nodes).await;
-        } else if nodes.len() == seats {
+        } else if nodes.len() == supervisors {
             ready = true;
             let client = arguments.client()?;
             ready::until_acquainted(&nodes.values().collect_vec(), &client).await;
             folder.publish(nodes.values()).context("cannot write cluster.json")?;
-            say(format_args!("{seats} nodes are up, with logs in {}", folder.logs().display()));
+            say(format_args!("{supervisors} nodes are up, with logs in {}", folder.logs().display()));
             tokio::spawn(ready::greet(nodes[&0].url.clone(), tables.into(), client));
         }
     }

@@ -12,7 +12,7 @@ use tokio::time::timeout;
 
 use super::{Node, say};
 
-const PATIENCE: Duration = Duration::from_secs(10);
+const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
 const TABLES_NAMED: usize = 8;
 
 /// Waits until every coordinator knows every node, so that the first query sees the whole fleet. Queries are safe
@@ -29,7 +29,7 @@ pub async fn until_acquainted(nodes: &[&Node], client: &reqwest::Client) {
             }
         }
     };
-    if timeout(PATIENCE, wait).await.is_err() {
+    if timeout(GIVE_UP_AFTER, wait).await.is_err() {
         say(format_args!("some nodes have not found each other yet"));
     }
 }
@@ -71,7 +71,7 @@ async fn ledger_trouble(url: &str, client: &reqwest::Client) -> Option<String> {
     struct Refusal {
         error: ErrorBody,
     }
-    let response = client.get(format!("{url}/v1/queries?limit=1")).timeout(PATIENCE).send().await.ok()?;
+    let response = client.get(format!("{url}/v1/queries?limit=1")).timeout(GIVE_UP_AFTER).send().await.ok()?;
     let Refusal { error } = response.json().await.ok()?;
     error.retryable.then_some(error.message)
 }

@@ -73,7 +73,7 @@ impl World {
     }
 
     pub(super) fn finish_survey(&mut self, index: usize, now: Time, Findings { beats, live }: Findings) {
-        self.coordinators[index].survey.peers.handle_beats(now, beats);
+        self.coordinators[index].survey.peers.handle_heartbeats(now, beats);
         self.probe_late_peers(index);
         let node = &mut self.coordinators[index];
         let Some(scheduler) = node.scheduler.as_ref() else { return };

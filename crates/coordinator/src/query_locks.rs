@@ -1,6 +1,6 @@
 //! The queries that a task of this node is working on outside the scheduler: accepting, retiring or examining them.
 //!
-//! One task has a query at a time. So a survey does not mistake a query that is being accepted for an orphan, and a
+//! One task has a query at a time. So a round of failure detection does not mistake a query that is being accepted for an orphan, and a
 //! client that repeats a slow submission does not have it planned twice.
 
 use std::collections::HashMap;
@@ -12,34 +12,34 @@ use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
 #[derive(Clone, Default)]
-pub struct InHand(Arc<Mutex<HashMap<QueryId, CancellationToken>>>);
+pub struct QueryLocks(Arc<Mutex<HashMap<QueryId, CancellationToken>>>);
 
 /// Lets go of the query when it is dropped.
-pub struct Grip {
-    in_hand: InHand,
+pub struct QueryGuard {
+    locks: QueryLocks,
     query: QueryId,
 }
 
-impl InHand {
-    pub async fn take(&self, query: &QueryId) -> Grip {
+impl QueryLocks {
+    pub async fn lock(&self, query: &QueryId) -> QueryGuard {
         loop {
-            match self.take_or_watch(query) {
-                Ok(grip) => return grip,
+            match self.lock_or_watch(query) {
+                Ok(guard) => return guard,
                 Err(released) => released.cancelled().await,
             }
         }
     }
 
-    pub fn try_take(&self, query: &QueryId) -> Option<Grip> {
-        self.take_or_watch(query).ok()
+    pub fn try_lock(&self, query: &QueryId) -> Option<QueryGuard> {
+        self.lock_or_watch(query).ok()
     }
 
-    fn take_or_watch(&self, query: &QueryId) -> Result<Grip, CancellationToken> {
+    fn lock_or_watch(&self, query: &QueryId) -> Result<QueryGuard, CancellationToken> {
         match self.0.lock().entry(query.clone()) {
             Entry::Occupied(held) => return Err(held.get().clone()),
             Entry::Vacant(free) => free.insert(CancellationToken::new()),
         };
-        Ok(Grip { in_hand: self.clone(), query: query.clone() })
+        Ok(QueryGuard { locks: self.clone(), query: query.clone() })
     }
 
     pub fn is_empty(&self) -> bool {
@@ -47,9 +47,9 @@ impl InHand {
     }
 }
 
-impl Drop for Grip {
+impl Drop for QueryGuard {
     fn drop(&mut self) {
-        if let Some(released) = self.in_hand.0.lock().remove(&self.query) {
+        if let Some(released) = self.locks.0.lock().remove(&self.query) {
             released.cancel();
         }
     }

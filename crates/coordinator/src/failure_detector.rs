@@ -1,4 +1,4 @@
-//! Twice a second: read everyone's beats and the live queries, and take over those that [`Peers`] says to.
+//! Twice a second: read everyone's heartbeats and the live queries, and take over those that [`Peers`] says to.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -12,30 +12,30 @@ use holdfast_scheduler::peers::Peers;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep_until};
 
+use crate::membership::Member;
 use crate::orphan;
-use crate::roster::Member;
 use crate::service::QueryService;
 
 pub const INTERVAL: Duration = Duration::from_millis(500);
 const SUSPECT_AFTER: Duration = Duration::from_millis(1400);
-/// How long a coordinator that has gone keeps its beat, and then its place in the list of nodes.
+/// How long a coordinator that has gone keeps its heartbeat, and then its place in the list of nodes.
 const REMEMBERED_FOR: Duration = Duration::from_secs(60);
 /// Paces a mass takeover.
 const EXAMINED_AT_ONCE: usize = 32;
 
-pub struct Survey {
+pub struct FailureDetector {
     service: Arc<QueryService>,
     clock: Clock,
     peers: Peers,
     started: Instant,
     /// When a live coordinator of each engine version was last seen.
     versions: HashMap<u32, Instant>,
-    /// Every coordinator in the roster, with when its beat was last in the ledger.
+    /// Every coordinator in the membership, with when its heartbeat was last in the ledger.
     members: HashMap<NodeId, (Member, Instant)>,
     examinations: Arc<Semaphore>,
 }
 
-impl Survey {
+impl FailureDetector {
     pub fn new(service: Arc<QueryService>) -> Self {
         Self {
             peers: Peers::new(service.id, Duration::from_millis(service.settings.takeover_after_ms)),
@@ -51,17 +51,17 @@ impl Survey {
     pub async fn run(mut self) {
         loop {
             let next = Instant::now() + INTERVAL;
-            if let Err(error) = self.survey().await {
-                tracing::warn!(%error, "could not survey the ledger");
+            if let Err(error) = self.round().await {
+                tracing::warn!(%error, "could not read the heartbeats");
             }
             tokio::select! {
                 () = sleep_until(next) => {}
-                () = self.service.survey_now.notified() => {}
+                () = self.service.detect_now.notified() => {}
             }
         }
     }
 
-    async fn survey(&mut self) -> Result<(), LedgerError> {
+    async fn round(&mut self) -> Result<(), LedgerError> {
         // In this order, every query that was owned is in the index.
         let owned = self.service.driver.inspect(|scheduler, _| scheduler.owned().cloned().collect()).await;
         let asked = Instant::now();
@@ -80,51 +80,52 @@ impl Survey {
 
     async fn judge(&mut self, found: Vec<(NodeId, Option<Heartbeat>)>) {
         let ledger = &self.service.ledger;
-        let (mut beats, mut stale) = (Vec::new(), Vec::new());
-        for (node, beat) in found {
-            match beat {
-                Some(beat) => beats.push(beat),
+        let (mut heartbeats, mut stale) = (Vec::new(), Vec::new());
+        for (node, heartbeat) in found {
+            match heartbeat {
+                Some(heartbeat) => heartbeats.push(heartbeat),
                 None => stale.push(node),
             }
         }
-        self.peers.handle_beats(self.clock.now(), beats);
-        stale.extend(self.peers.all().filter(|(_, still)| *still > REMEMBERED_FOR).map(|(beat, _)| beat.id));
+        self.peers.handle_heartbeats(self.clock.now(), heartbeats);
+        stale.extend(self.peers.all().filter(|(_, still)| *still > REMEMBERED_FOR).map(|(heartbeat, _)| heartbeat.id));
         join_all(stale.into_iter().map(|node| ledger.remove_heartbeat(node))).await;
 
-        let alive: HashSet<NodeId> = self.peers.alive().map(|beat| beat.id).collect();
-        // A beat that is late, or that is seen for the first time, may be all that is left of its node.
-        let late = self.peers.all().filter(|(beat, still)| {
-            let doubtful = !still.is_zero() || !self.members.contains_key(&beat.id);
-            doubtful && alive.contains(&beat.id) && beat.id != self.service.id
+        let alive: HashSet<NodeId> = self.peers.alive().map(|heartbeat| heartbeat.id).collect();
+        // A heartbeat that is late, or that is seen for the first time, may be all that is left of its node.
+        let late = self.peers.all().filter(|(heartbeat, still)| {
+            let doubtful = !still.is_zero() || !self.members.contains_key(&heartbeat.id);
+            doubtful && alive.contains(&heartbeat.id) && heartbeat.id != self.service.id
         });
-        let probes =
-            late.map(async |(beat, _)| self.service.roster.has_exited(beat.id, &beat.url).await.then_some(beat.id));
+        let probes = late.map(async |(heartbeat, _)| {
+            self.service.membership.has_exited(heartbeat.id, &heartbeat.url).await.then_some(heartbeat.id)
+        });
         for node in join_all(probes).await.into_iter().flatten() {
             self.peers.handle_refused(node);
         }
-        self.update_roster();
+        self.update_membership();
     }
 
-    fn update_roster(&mut self) {
+    fn update_membership(&mut self) {
         let now = Instant::now();
-        let alive: HashSet<NodeId> = self.peers.alive().map(|beat| beat.id).collect();
-        self.versions.extend(self.peers.alive().map(|beat| (beat.engine_version, now)));
+        let alive: HashSet<NodeId> = self.peers.alive().map(|heartbeat| heartbeat.id).collect();
+        self.versions.extend(self.peers.alive().map(|heartbeat| (heartbeat.engine_version, now)));
         self.members.retain(|_, (member, seen)| {
             member.state = NodeState::Gone;
             now - *seen < REMEMBERED_FOR
         });
-        for (beat, still) in self.peers.all() {
+        for (heartbeat, still) in self.peers.all() {
             let state = match () {
-                () if !alive.contains(&beat.id) => NodeState::Gone,
+                () if !alive.contains(&heartbeat.id) => NodeState::Gone,
                 () if still >= SUSPECT_AFTER => NodeState::Suspect,
-                () if beat.draining => NodeState::Draining,
+                () if heartbeat.draining => NodeState::Draining,
                 () => NodeState::Active,
             };
-            let Heartbeat { id, stable, engine_version, workers, .. } = *beat;
-            let member = Member { id, url: beat.url.as_str().into(), stable, engine_version, workers, state };
+            let Heartbeat { id, stable, engine_version, workers, .. } = *heartbeat;
+            let member = Member { id, url: heartbeat.url.as_str().into(), stable, engine_version, workers, state };
             self.members.insert(id, (member, now));
         }
-        self.service.roster.replace(self.members.values().map(|(member, _)| member.clone()));
+        self.service.membership.replace(self.members.values().map(|(member, _)| member.clone()));
     }
 
     /// An owner with nothing to append would otherwise never learn that its query was cancelled or taken. Returns
@@ -160,12 +161,12 @@ impl Survey {
     where
         F: Future<Output = ()> + Send + 'static,
     {
-        let Some(grip) = self.service.in_hand.try_take(&query) else { return };
+        let Some(guard) = self.service.locks.try_lock(&query) else { return };
         let (work, examinations) = (work(self.service.clone(), query), self.examinations.clone());
         tokio::spawn(async move {
             let _turn = examinations.acquire().await;
             work.await;
-            drop(grip);
+            drop(guard);
         });
     }
 }

@@ -22,7 +22,7 @@ pub mod calls {
     pub const PROFILE: &str = "profile";
     pub const WAIT: &str = "wait";
     pub const CHANGED: &str = "changed";
-    pub const SURVEY: &str = "survey";
+    pub const DETECT: &str = "detect";
 }
 
 /// How long a client waits for a coordinator that may be frozen.
@@ -45,15 +45,15 @@ pub struct Member {
     pub state: NodeState,
 }
 
-pub struct Roster {
+pub struct Membership {
     me: Member,
     client: reqwest::Client,
-    /// As of the last survey. This node is among them.
+    /// As of the last round of failure detection. This node is among them.
     members: watch::Sender<Vec<Member>>,
     shunned: Cache<NodeId, ()>,
 }
 
-impl Roster {
+impl Membership {
     pub fn new(me: Member, client: reqwest::Client) -> Self {
         let shunned = Cache::builder().time_to_live(SHUNNED_FOR).build();
         Self { shunned, members: watch::Sender::new(vec![me.clone()]), me, client }
@@ -65,7 +65,7 @@ impl Roster {
 
     pub fn replace(&self, members: impl Iterator<Item = Member>) {
         let mut members: Vec<Member> = members.collect();
-        // A peer removes the beat of a node that was frozen for long.
+        // A peer removes the heartbeat of a node that was frozen for long.
         members.retain(|member| member.id != self.me.id || member.state != NodeState::Gone);
         if members.iter().all(|member| member.id != self.me.id) {
             members.push(self.me.clone());

@@ -1,4 +1,4 @@
-//! A place in the cluster, filled by one node after another.
+//! Keeps one node of the cluster running, by starting another whenever it exits.
 
 use std::ffi::OsString;
 use std::fs;
@@ -19,7 +19,7 @@ use super::folder::{Folder, Node};
 /// Keeps a node that cannot start from being started in a tight loop.
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(1);
 
-pub struct Seat {
+pub struct Supervisor {
     pub number: usize,
     pub role: Role,
     pub arguments: Vec<OsString>,
@@ -40,9 +40,9 @@ struct Announcement {
     url: String,
 }
 
-impl Seat {
+impl Supervisor {
     /// Returns once the sender of `stop` is dropped and the node has been killed and reaped.
-    pub async fn keep_filled(
+    pub async fn keep_running(
         &self,
         folder: &Folder,
         events: mpsc::Sender<(usize, Event)>,
@@ -50,7 +50,7 @@ impl Seat {
     ) {
         let mut process = None;
         let report = async |event| drop(events.send((self.number, event)).await);
-        let fill = async {
+        let run = async {
             loop {
                 let data_dir = folder.worker_data().join(format!("{:016x}", rand::random::<u64>()));
                 match self.run_node(folder, &data_dir, &mut process, &report).await {
@@ -67,7 +67,7 @@ impl Seat {
             }
         };
         tokio::select! {
-            () = fill => {}
+            () = run => {}
             _ = stop.changed() => {}
         }
         if let Some(mut process) = process {
