@@ -6,6 +6,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use datafusion::catalog::TableProvider;
 use holdfast_protocol::ErrorCode;
+use holdfast_retry::Backoff;
 use holdfast_store::Address;
 use holdfast_tables::error::{Result, unsupported};
 use holdfast_tables::footer::Footers;
@@ -24,8 +25,9 @@ const FOOTER_CACHE_BYTES: u64 = 256 << 20;
 /// A client is waiting for the pin. It is better told soon that the store is down, and to send its query again.
 const RETRY_FOR: Duration = Duration::from_secs(4);
 
-/// A pin that meets a writer sees a file vanish or half written. It looks again after each of these pauses.
-const PIN_PAUSES: [Duration; 3] = [Duration::from_millis(10), Duration::from_millis(50), Duration::from_millis(250)];
+/// A pin that meets a writer sees a file vanish or half written. It looks again a few times.
+const PIN_BACKOFF: Backoff = Backoff::from_millis(90, 360);
+const PIN_RETRIES: usize = 3;
 
 /// The tables of a cluster. Clones share their caches.
 #[derive(Clone, Debug)]
@@ -88,11 +90,11 @@ impl Catalog {
     /// The table as it is now: every file and commit that was there before this call is in it. If no schema or table
     /// has exactly this name, but just one differs from it only in case, that one is meant. No other schema is tried.
     pub async fn pin(&self, schema: &str, name: &str) -> Result<Option<Arc<dyn TableProvider>>> {
-        let mut pauses = PIN_PAUSES.iter();
+        let mut pauses = PIN_BACKOFF.pauses().take(PIN_RETRIES);
         loop {
             match (self.find(schema, name).await, pauses.next()) {
                 (Err(error), Some(pause)) if matches!(error.code, ErrorCode::SnapshotGone | ErrorCode::CorruptFile) => {
-                    tokio::time::sleep(*pause).await;
+                    tokio::time::sleep(pause).await;
                 }
                 (found, _) => {
                     let origin =

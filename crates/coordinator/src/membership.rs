@@ -9,8 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use holdfast_protocol::{ENGINE_VERSION, NodeId, QueryId, codec};
+use holdfast_retry::SilentPeers;
 use holdfast_scheduler::owner::NodeState;
-use moka::sync::Cache;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::watch;
@@ -27,7 +27,7 @@ pub mod calls {
 
 /// How long a client waits for a coordinator that may be frozen.
 pub const BRIEFLY: Duration = Duration::from_millis(400);
-const SHUNNED_FOR: Duration = Duration::from_secs(5);
+const AVOID_SILENT_FOR: Duration = Duration::from_secs(5);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(100);
 
 pub fn path(call: &str) -> String {
@@ -50,13 +50,13 @@ pub struct Membership {
     client: reqwest::Client,
     /// As of the last round of failure detection. This node is among them.
     members: watch::Sender<Vec<Member>>,
-    shunned: Cache<NodeId, ()>,
+    /// Those that have failed to take a query from this node.
+    pub silent: SilentPeers<NodeId>,
 }
 
 impl Membership {
     pub fn new(me: Member, client: reqwest::Client) -> Self {
-        let shunned = Cache::builder().time_to_live(SHUNNED_FOR).build();
-        Self { shunned, members: watch::Sender::new(vec![me.clone()]), me, client }
+        Self { silent: SilentPeers::new(AVOID_SILENT_FOR), members: watch::Sender::new(vec![me.clone()]), me, client }
     }
 
     pub fn members(&self) -> Vec<Member> {
@@ -82,15 +82,6 @@ impl Membership {
             member.id != self.me.id && member.state == NodeState::Active && member.engine_version == ENGINE_VERSION
         };
         self.members.borrow().iter().filter(suits).cloned().collect()
-    }
-
-    /// Notes for a while that a peer has failed to answer.
-    pub fn shun(&self, node: NodeId) {
-        self.shunned.insert(node, ());
-    }
-
-    pub fn is_shunned(&self, node: NodeId) -> bool {
-        self.shunned.contains_key(&node)
     }
 
     /// Asks a coordinator, for as long as it seems to be alive. `None` stands for every way of not answering.

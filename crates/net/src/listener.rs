@@ -13,6 +13,7 @@ use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use futures::FutureExt;
 use holdfast_protocol::{ErrorCode, NodeId};
+use holdfast_retry::Backoff;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -30,6 +31,7 @@ const BACKLOG: u32 = 4096;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a connection may go without sending a whole request head. Longer than load balancers keep theirs idle.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(75);
+const ACCEPT_BACKOFF: Backoff = Backoff::steady(130);
 const SHUTDOWN_GRACE: Duration = Duration::from_secs(2);
 
 pub struct Listener {
@@ -133,13 +135,14 @@ fn first_interface_address() -> IpAddr {
 }
 
 async fn accept(socket: &TcpListener) -> TcpStream {
+    let mut pauses = ACCEPT_BACKOFF.pauses();
     loop {
         match socket.accept().await {
             Ok((stream, _)) => return stream,
             Err(error) => {
                 // Most likely out of file descriptors, which only time can cure.
                 tracing::warn!(%error, "cannot accept a connection");
-                tokio::time::sleep(Duration::from_millis(100)).await;
+                tokio::time::sleep(pauses.draw()).await;
             }
         }
     }

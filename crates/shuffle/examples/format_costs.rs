@@ -112,7 +112,7 @@ async fn ours(input: &[Routed], partitions: u32, lz4: bool, digest: bool) -> Res
         me,
         outputs,
         transport: Box::new(Alone),
-        silent: holdfast_shuffle::SilentPeers::default(),
+        silent: holdfast_retry::SilentPeers::new(Fetcher::AVOID_SILENT_FOR),
         store: Arc::new(object_store::memory::InMemory::new()),
         io: tokio::runtime::Handle::current(),
         receiving: Throttle::default(),

@@ -26,7 +26,7 @@ pub use error::{Corrupt, ShuffleError};
 pub use hash::hash_rows;
 pub use held::{HeldOutput, Outputs};
 pub use pages::{Page, PageLimits, PageObject, PageWriter, WrittenPages};
-pub use read::{Fetcher, Input, Observer, Reply, SilentPeers, Sources, Transport};
+pub use read::{Fetcher, Input, Observer, Reply, Sources, Transport};
 pub use route::{Route, Routed};
 pub use throttle::Throttle;
 pub use upload::StoreAccess;

@@ -14,10 +14,10 @@ use futures::{FutureExt, StreamExt, TryStreamExt};
 use holdfast_exec::{SharedBuilds, TaskEnv, TaskPlan, build_task, spill_to};
 use holdfast_net::Listener;
 use holdfast_protocol::{Failure, Launch, NodeId, Output, QueryId, Repeatability, Saving, Sink, TaskMetrics};
+use holdfast_retry::SilentPeers;
 use holdfast_scan::{DiskCache, ScanReader};
 use holdfast_shuffle::{
-    Fetcher, HeldOutput, Input, OutputWriter, Outputs, PageLimits, PageWriter, SilentPeers, StoreAccess, Throttle,
-    WriterSettings,
+    Fetcher, HeldOutput, Input, OutputWriter, Outputs, PageLimits, PageWriter, StoreAccess, Throttle, WriterSettings,
 };
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
@@ -82,7 +82,7 @@ impl Runner {
             me,
             outputs: outputs.clone(),
             transport: Box::new(http),
-            silent: SilentPeers::default(),
+            silent: SilentPeers::new(Fetcher::AVOID_SILENT_FOR),
             store: store.store.clone(),
             io: Handle::current(),
             receiving,

@@ -3,10 +3,11 @@
 use std::mem::discriminant;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use holdfast_net::{Link, LinkError, LinkReceiver};
 use holdfast_protocol::{Envelope, NodeId, ToCoordinator, ToWorker};
+use holdfast_retry::Backoff;
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
@@ -14,8 +15,7 @@ use crate::pairing::{Pairing, PairingError};
 
 /// A coordinator that is this far behind loses its link, and catches up through a new session.
 const OUTBOX_MESSAGES: usize = 16_384;
-const FIRST_PAUSE: Duration = Duration::from_millis(10);
-const LONGEST_PAUSE: Duration = Duration::from_millis(500);
+const REDIAL: Backoff = Backoff::from_millis(10, 500);
 
 pub enum LinkEvent {
     /// Answered with the number of the session.
@@ -73,15 +73,15 @@ pub struct Dialler {
 
 impl Dialler {
     pub async fn keep_linked(self, url: String, listed: Arc<AtomicBool>) {
-        let (mut pause, mut warned) = (FIRST_PAUSE, None);
+        let (mut pauses, mut warned) = (REDIAL.pauses(), None);
         while listed.load(Relaxed) && !self.events.is_closed() {
             match self.dial(&url).await {
                 Ok(link) => {
                     let since = Instant::now();
                     self.carry(link).await;
                     self.broken.notify_one();
-                    if since.elapsed() > LONGEST_PAUSE {
-                        pause = FIRST_PAUSE;
+                    if since.elapsed() > REDIAL.longest() {
+                        pauses = REDIAL.pauses();
                     }
                     warned = None;
                 }
@@ -90,9 +90,7 @@ impl Dialler {
                 }
                 Err(_) => {}
             }
-            // Spread out, because a whole fleet loses a coordinator at the same moment.
-            tokio::time::sleep(pause.mul_f64(rand::random_range(0.5..1.0))).await;
-            pause = LONGEST_PAUSE.min(pause * 2);
+            tokio::time::sleep(pauses.draw()).await;
         }
     }
 

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use holdfast_protocol::{ErrorCode, QueryError};
+use holdfast_retry::Backoff;
 use holdfast_tables::error::{Result, internal, unsupported};
 use reqwest::{Client, RequestBuilder, StatusCode};
 use serde::Deserialize;
@@ -20,7 +21,8 @@ const TOKEN_VARIABLE: &str = "ICEBERG_TOKEN";
 const CREDENTIAL_VARIABLE: &str = "ICEBERG_CREDENTIAL";
 
 const TIMEOUT: Duration = Duration::from_secs(10);
-const RETRY_PAUSES: [Duration; 2] = [Duration::from_millis(100), Duration::from_millis(500)];
+const BACKOFF: Backoff = Backoff::from_millis(400, 800);
+const RETRIES: usize = 2;
 /// Joins the levels of a namespace within one segment of a path.
 const LEVEL_SEPARATOR: &str = "\u{1f}";
 
@@ -164,7 +166,7 @@ impl RestCatalog {
     }
 
     async fn get<T: DeserializeOwned>(&self, url: Url, query: &[(&str, String)]) -> Result<Option<T>> {
-        let mut pauses = RETRY_PAUSES.iter();
+        let mut pauses = BACKOFF.pauses().take(RETRIES);
         loop {
             let request = self.client.get(url.clone()).query(query);
             let answer = send(self.token().await?.into_iter().fold(request, RequestBuilder::bearer_auth)).await;
@@ -173,7 +175,7 @@ impl RestCatalog {
                     if error.code == ErrorCode::PermissionDenied {
                         self.grant.lock().await.take();
                     }
-                    tokio::time::sleep(*pause).await;
+                    tokio::time::sleep(pause).await;
                 }
                 (answer, _) => return answer,
             }

@@ -5,7 +5,7 @@
 //! be written. But unless the peer has said no, it may yet write that one, and then nobody else may say no.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use holdfast_protocol::{ErrorCode, NodeId, QueryError};
 use rand::seq::IndexedRandom;
@@ -34,7 +34,7 @@ impl QueryService {
             Ok(Some(Err(error))) if error.code.retryable() => Forwarded::InDoubt,
             Ok(Some(answer)) => Forwarded::Answered(answer.into()),
             Ok(None) | Err(_) => {
-                self.membership.shun(peer);
+                self.membership.silent.note_silence(peer, Instant::now());
                 Forwarded::InDoubt
             }
         }
@@ -46,7 +46,7 @@ impl QueryService {
             return None;
         }
         let mut peers = self.membership.active_peers();
-        peers.retain(|peer| (draining || !peer.stable) && !self.membership.is_shunned(peer.id));
+        peers.retain(|peer| (draining || !peer.stable) && !self.membership.silent.contains(&peer.id, Instant::now()));
         // Heartbeats lag behind a cluster that has just started, so if none tells of workers, any peer is worth asking.
         if peers.iter().any(|peer| peer.workers > 0) {
             peers.retain(|peer| peer.workers > 0);

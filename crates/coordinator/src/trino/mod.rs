@@ -22,6 +22,7 @@ use axum::{Json, Router};
 use holdfast_net::clock::wall_us;
 use holdfast_net::{ApiError, TextBody, User};
 use holdfast_protocol::{ErrorCode, QueryError, QueryId, QueryStats};
+use holdfast_retry::Backoff;
 use holdfast_sql::{CATALOG, SCHEMA};
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep, timeout};
@@ -36,7 +37,7 @@ type Service = Arc<QueryService>;
 
 /// Clients give up on a request after 30 seconds.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(20);
-const PAUSE_BEFORE_RETRY: Duration = Duration::from_millis(250);
+const BACKOFF: Backoff = Backoff::steady(330);
 /// How long a request waits for its page, and so how often a client hears of progress.
 const WAIT: Duration = Duration::from_secs(1);
 
@@ -101,10 +102,10 @@ async fn run(service: &Service, session: Session, id: &QueryId, text: String) ->
 /// The client cannot repeat a submission under the same id, so that is done for it.
 async fn submit(service: &Service, session: &Session, id: &QueryId, sql: String) -> Result<Status, QueryError> {
     let submission = session.submission(sql)?;
-    let deadline = Instant::now() + GIVE_UP_AFTER;
+    let (deadline, mut pauses) = (Instant::now() + GIVE_UP_AFTER, BACKOFF.pauses());
     loop {
         match service.submit(&session.user, id.clone(), submission.clone()).await {
-            Err(error) if will_pass(&error) && Instant::now() < deadline => sleep(PAUSE_BEFORE_RETRY).await,
+            Err(error) if will_pass(&error) && Instant::now() < deadline => sleep(pauses.draw()).await,
             outcome => return outcome.map(|submitted| submitted.status),
         }
     }
@@ -133,7 +134,7 @@ async fn next(
         },
         Ok(PageReply::Never(error)) => document().failed(&error),
         Err(error) if will_pass(&error) => {
-            sleep(PAUSE_BEFORE_RETRY).await;
+            sleep(BACKOFF.pauses().draw()).await;
             try_again()
         }
         Err(error) if matches!(error.code, ErrorCode::NotFound | ErrorCode::Expired) => return Err(error.into()),

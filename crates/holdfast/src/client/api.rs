@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use holdfast_net::ErrorBody;
 use holdfast_protocol::{Column, QueryId, QueryState};
+use holdfast_retry::Backoff;
 use reqwest::header::RETRY_AFTER;
 use reqwest::{Method, StatusCode};
 use serde::de::DeserializeOwned;
@@ -21,7 +22,8 @@ use serde_json::{Value, json};
 const FIRST_TIMEOUT: Duration = Duration::from_secs(8);
 /// An address that has never taken a connection is more likely mistyped than failing over.
 const FIRST_CONNECTION_WITHIN: Duration = Duration::from_secs(15);
-const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_millis(250);
+/// Between rounds in which every coordinator has failed.
+const BACKOFF: Backoff = Backoff::steady(330);
 
 #[derive(Serialize)]
 pub struct Submission {
@@ -141,6 +143,7 @@ impl Api {
 
     async fn call(&self, method: Method, path: String, body: Option<Value>) -> Result<Reply, Error> {
         let (started, mut timeout, mut failures) = (Instant::now(), FIRST_TIMEOUT, 0);
+        let mut pauses = BACKOFF.pauses();
         loop {
             let index = self.current.get();
             let request = self.http.request(method.clone(), format!("{}/v1/{path}", self.urls[index]));
@@ -173,7 +176,7 @@ impl Api {
                 if started.elapsed() >= retry_for {
                     return Err(error);
                 }
-                tokio::time::sleep(pause.unwrap_or(PAUSE_BETWEEN_ROUNDS)).await;
+                tokio::time::sleep(pause.unwrap_or_else(|| pauses.draw())).await;
             }
         }
     }

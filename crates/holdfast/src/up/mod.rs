@@ -17,6 +17,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use holdfast_protocol::Role;
+use holdfast_retry::Backoff;
 use itertools::Itertools;
 use tokio::net::TcpSocket;
 use tokio::signal::unix::{SignalKind, signal};
@@ -208,9 +209,10 @@ async fn publish(
 
 /// A disk that is full for a moment is no reason to stop the cluster.
 async fn republish(folder: &Folder, nodes: &BTreeMap<usize, Node>) {
+    let mut pauses = Backoff::steady(1300).pauses();
     while let Err(error) = folder.publish(nodes.values()) {
         say(format_args!("cannot write cluster.json yet: {error}"));
-        tokio::time::sleep(Duration::from_secs(1)).await;
+        tokio::time::sleep(pauses.draw()).await;
     }
 }
 

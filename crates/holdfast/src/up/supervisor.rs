@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, anyhow};
 use holdfast_net::Secret;
 use holdfast_protocol::Role;
+use holdfast_retry::Backoff;
 use serde::Deserialize;
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
@@ -17,7 +18,7 @@ use tokio::sync::{mpsc, watch};
 use super::folder::{Folder, Node};
 
 /// Keeps a node that cannot start from being started in a tight loop.
-const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(1);
+const BACKOFF: Backoff = Backoff::steady(1300);
 
 pub struct Supervisor {
     pub number: usize,
@@ -48,7 +49,7 @@ impl Supervisor {
         events: mpsc::Sender<(usize, Event)>,
         mut stop: watch::Receiver<()>,
     ) {
-        let mut process = None;
+        let (mut process, mut pauses) = (None, BACKOFF.pauses());
         let report = async |event| drop(events.send((self.number, event)).await);
         let run = async {
             loop {
@@ -57,7 +58,7 @@ impl Supervisor {
                     Ok(status) => report(Event::Exited(status)).await,
                     Err(error) => {
                         report(Event::FailedToStart(error)).await;
-                        tokio::time::sleep(PAUSE_AFTER_FAILURE).await;
+                        tokio::time::sleep(pauses.draw()).await;
                     }
                 }
                 // A reclaimed machine's disk goes with it.

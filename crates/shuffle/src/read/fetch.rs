@@ -10,12 +10,13 @@ use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryFutureExt};
 use holdfast_protocol::{NodeId, QueryId, codec, keys};
+use holdfast_retry::SilentPeers;
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectStore};
 use tokio::runtime::Handle;
+use tokio::time::Instant;
 use tokio::time::timeout;
 
-use super::silence::SilentPeers;
 use super::sources::Holder;
 use crate::format::index::{self, ENTRY_BYTES};
 use crate::format::{Name, block};
@@ -39,7 +40,7 @@ pub struct Fetcher {
     pub me: NodeId,
     pub outputs: Arc<Outputs>,
     pub transport: Box<dyn Transport>,
-    pub silent: SilentPeers,
+    pub silent: SilentPeers<NodeId>,
     pub store: Arc<dyn ObjectStore>,
     /// Runs the requests, so that they go on while the task computes.
     pub io: Handle,
@@ -53,6 +54,9 @@ pub struct Fetcher {
 pub(super) struct NoAnswer;
 
 impl Fetcher {
+    /// How long readers go to the store first for the outputs of a holder that has not answered.
+    pub const AVOID_SILENT_FOR: Duration = Duration::from_secs(20);
+
     pub(super) fn limits(&self) -> Limits {
         Limits { enough_bytes: self.piece_bytes.min(2 << 20), most_bytes: self.piece_bytes }
     }
@@ -71,9 +75,9 @@ impl Fetcher {
             let reply = timeout(patience, self.transport.request(&holder.url, codec::encode(request))).await??;
             self.receive(reply, patience).await
         };
-        let reply = reply.await.inspect_err(|_| self.silent.note_silence(holder.id));
+        let reply = reply.await.inspect_err(|_| self.silent.note_silence(holder.id, Instant::now()));
         let reply = reply.map_err(|error| no_answer(&holder.url, &error))?;
-        self.silent.note_answer(holder.id);
+        self.silent.note_answer(&holder.id);
         Ok(wire::decode_reply(reply).unwrap_or_else(|_| vec![Answer::Lost]))
     }
 

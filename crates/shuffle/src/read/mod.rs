@@ -3,7 +3,6 @@
 mod fetch;
 mod pace;
 mod progress;
-mod silence;
 mod sources;
 #[cfg(test)]
 mod tests;
@@ -19,7 +18,6 @@ use arrow::datatypes::SchemaRef;
 pub use fetch::{Fetcher, Reply, Transport};
 use futures::{FutureExt, Stream};
 use holdfast_protocol::{Miss, QueryId, Read, StageId};
-pub use silence::SilentPeers;
 pub use sources::Sources;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
@@ -178,7 +176,7 @@ impl Reader {
         let outcome = self.input.fetcher.io.spawn(async move {
             match holder {
                 // The store and the owner come first. A later round asks the holder, and finds out if it is back.
-                Some(holder) if !again && fetcher.silent.contains(holder.id) => Err(NoAnswer),
+                Some(holder) if !again && fetcher.silent.contains(&holder.id, Instant::now()) => Err(NoAnswer),
                 Some(holder) => fetcher.ask_holder(&holder, &request, patience).await,
                 None => Ok(vec![fetcher.ask_store(&request.query, &request.wants[0], patience).await?]),
             }

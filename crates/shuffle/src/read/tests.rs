@@ -145,7 +145,7 @@ impl Fleet {
             me: node(0),
             outputs: self.network.holders[0].clone(),
             transport: Box::new(self.network.clone()),
-            silent: crate::SilentPeers::default(),
+            silent: holdfast_retry::SilentPeers::new(Fetcher::AVOID_SILENT_FOR),
             store: self.store.store.clone(),
             io: self.store.io.clone(),
             receiving: Throttle::default(),

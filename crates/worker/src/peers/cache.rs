@@ -1,6 +1,5 @@
 //! Carries reads of the peer cache between workers.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -11,9 +10,9 @@ use axum::routing::post;
 use bytes::Bytes;
 use holdfast_net::Peer;
 use holdfast_protocol::{Class, ENGINE_VERSION};
+use holdfast_retry::SilentPeers;
 use holdfast_scan::{CachePeer, CachePeers, ScanReader};
 use holdfast_shuffle::Throttle;
-use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 
@@ -23,7 +22,7 @@ use super::{Http, paced};
 const BEGIN_WITHIN: Duration = Duration::from_millis(60);
 const END_WITHIN: Duration = Duration::from_millis(500);
 /// Long enough for coordinators to stop naming a peer that has vanished, or for a busy one to catch its breath.
-const SHUN_FOR: Duration = Duration::from_secs(2);
+const AVOID_SILENT_FOR: Duration = Duration::from_secs(2);
 /// A scan reads dozens of row groups ahead, which would take as many connections.
 const REQUESTS_AT_ONCE: usize = 4;
 
@@ -49,13 +48,13 @@ pub struct PeerCacheClient {
     http: Http,
     policy: PeerCacheUse,
     receiving: Throttle,
-    shunned_until: Mutex<HashMap<Arc<str>, Instant>>,
+    silent: SilentPeers<Arc<str>>,
     read_bytes: AtomicU64,
 }
 
 impl PeerCacheClient {
     pub fn new(http: Http, policy: PeerCacheUse, receiving: Throttle) -> Self {
-        Self { http, policy, receiving, shunned_until: Mutex::default(), read_bytes: AtomicU64::new(0) }
+        Self { http, policy, receiving, silent: SilentPeers::new(AVOID_SILENT_FOR), read_bytes: AtomicU64::new(0) }
     }
 
     /// Those of the workers at `urls` that a scan for this class may ask.
@@ -86,16 +85,6 @@ impl PeerCacheClient {
         self.read_bytes.fetch_add(reply.len() as u64, Relaxed);
         Some(reply)
     }
-
-    fn is_shunned(&self, url: &str) -> bool {
-        self.shunned_until.lock().get(url).is_some_and(|until| Instant::now() < *until)
-    }
-
-    fn shun(&self, url: Arc<str>) {
-        let (mut shunned, now) = (self.shunned_until.lock(), Instant::now());
-        shunned.retain(|_, until| now < *until);
-        shunned.insert(url, now + SHUN_FOR);
-    }
 }
 
 #[derive(Debug)]
@@ -109,12 +98,12 @@ struct HttpCachePeer {
 impl CachePeer for HttpCachePeer {
     async fn ask(&self, request: Bytes) -> Option<Bytes> {
         let _turn = self.turns.acquire().await.ok()?;
-        if self.peer_cache.is_shunned(&self.url) {
+        if self.peer_cache.silent.contains(&self.url, Instant::now()) {
             return None;
         }
         let reply = self.peer_cache.exchange(&self.url, request).await;
         if reply.is_none() {
-            self.peer_cache.shun(self.url.clone());
+            self.peer_cache.silent.note_silence(self.url.clone(), Instant::now());
         }
         reply
     }

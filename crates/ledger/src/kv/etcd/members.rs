@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use holdfast_retry::Backoff;
 use tokio::time::{Instant, sleep_until, timeout_at};
 use tonic::Status;
 use tonic::codegen::http::uri::PathAndQuery;
@@ -20,7 +21,7 @@ use crate::LedgerError;
 /// for seven seconds. Requests can be repeated, so the next member is asked while the first may still answer.
 const ASK_NEXT_AFTER: Duration = Duration::from_millis(400);
 /// Paces the requests while every member refuses at once.
-const PAUSE_AFTER_REFUSALS: Duration = Duration::from_millis(100);
+const BACKOFF: Backoff = Backoff::steady(130);
 /// Outlasts an election at etcd's default timeouts.
 const DEADLINE: Duration = Duration::from_secs(4);
 const SEEK_LEADER_EVERY: Duration = Duration::from_secs(5);
@@ -67,7 +68,7 @@ impl Members {
         let first = self.preferred.load(Ordering::Relaxed);
         let deadline = Instant::now() + DEADLINE;
         let mut next_at = Instant::now();
-        let mut asked = 0;
+        let (mut asked, mut pauses) = (0, BACKOFF.pauses());
         let mut under_way = FuturesUnordered::new();
         let mut refusal = format!("no member of etcd replied within {DEADLINE:?}");
         while Instant::now() < deadline {
@@ -84,7 +85,7 @@ impl Members {
             };
             match reply {
                 Ok(response) if response.header.cluster_id != cluster_id => {
-                    next_at = Instant::now() + PAUSE_AFTER_REFUSALS;
+                    next_at = Instant::now() + pauses.draw();
                 }
                 Ok(response) => {
                     if member != first {
@@ -98,7 +99,7 @@ impl Members {
                 Err(status) => {
                     refusal = status.message().into();
                     let all_asked = asked % self.channels.len() == 0;
-                    next_at = Instant::now() + if all_asked { PAUSE_AFTER_REFUSALS } else { Duration::ZERO };
+                    next_at = Instant::now() + if all_asked { pauses.draw() } else { Duration::ZERO };
                 }
             }
         }
