@@ -224,7 +224,7 @@ def test_a_query_exists_only_for_its_user_and_for_admins(new_cluster, tpch, tmp_
     assert bob.query("SELECT id FROM system.runtime.queries").rows == []
     assert bob.request("POST", "/v1/notice", {"seconds": 1}).status == 403
     version = cluster.engine_version(token="root")
-    assert root.request("POST", f"/internal/{version}/survey", b"").status == 401
+    assert root.request("POST", f"/internal/{version}/detect", b"").status == 401
     assert [cluster.client().request("GET", p).status for p in ("/v1/health", "/v1/cluster", "/metrics")] == [
         200,
         401,
