@@ -22,7 +22,6 @@ test: lint test-rust test-python test-check
 
 lint: install
 	$(CARGO) fmt --all --check
-	rustfmt --check --edition 2024 harness/store_proxy.rs
 	$(CARGO) clippy --release --workspace --all-targets --all-features -- --deny warnings
 	$(VENV)/ruff format --check
 	$(VENV)/ruff check

@@ -11,8 +11,8 @@ import time
 from collections.abc import Callable
 
 from harness import Client, QueryFailed
-from harness.history import ENDED
-from harness.profile import Profile
+from harness.clients.history import ENDED
+from harness.clients.profile import Profile
 
 from .churn import Fault, Span
 from .reclaimer import Reclaimer

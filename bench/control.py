@@ -11,9 +11,9 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from harness import Client, Node, wait_until
-from harness.etcd import Etcd
 from harness.paths import DATA, build_once
-from harness.wire import Connections
+from harness.services.etcd import Etcd
+from harness.system.wire import Connections
 
 from . import engines
 from .cores import Cores

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from harness import History, Node
-from harness.process import memory_bytes
+from harness.system.process import memory_bytes
 
 from . import churn, engines, load
 from .control import etcd_requests

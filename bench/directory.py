@@ -6,7 +6,7 @@ import threading
 from collections.abc import Sequence
 from typing import Self
 
-from harness.wire import Connections
+from harness.system.wire import Connections
 
 
 class Directory:

@@ -13,7 +13,7 @@ import pyarrow.parquet as pq
 
 from harness import Client, Cluster, QueryFailed
 from harness.paths import DATA, build_once
-from harness.process import memory_bytes
+from harness.system.process import memory_bytes
 
 from . import huge_table
 from .figures import percentile, publish, spread, table

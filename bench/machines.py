@@ -9,9 +9,9 @@ import socket
 import time
 
 from harness import Client, Cluster, History
-from harness.etcd import Member
-from harness.s3 import S3Part, s3_client, upload
-from harness.store_proxy import CLOUD, StoreProxy
+from harness.services.etcd import Member
+from harness.services.s3 import S3Part, s3_client, upload
+from harness.services.store_proxy import CLOUD, StoreProxy
 
 from . import churn, load
 from .cascade import play_cascade

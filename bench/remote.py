@@ -10,8 +10,8 @@ from pathlib import Path
 from matplotlib.figure import Figure
 
 from harness import Client, Oracle, tpc
-from harness.client import rows_of
-from harness.s3 import s3_client, upload
+from harness.clients.client import rows_of
+from harness.services.s3 import s3_client, upload
 
 from .figures import publish, table
 from .freight import tables

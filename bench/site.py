@@ -6,10 +6,10 @@ import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 
-from harness.etcd import Etcd
-from harness.network import Network
-from harness.s3 import S3
-from harness.store_proxy import CLOUD, StoreProxy
+from harness.services.etcd import Etcd
+from harness.services.s3 import S3
+from harness.services.store_proxy import CLOUD, StoreProxy
+from harness.system.network import Network
 
 from .cores import Cores, pinned
 from .options import Options

@@ -6,8 +6,8 @@ from collections import defaultdict
 from dataclasses import asdict, dataclass, field
 
 from harness import Oracle, tpc
-from harness.compare import Expected
-from harness.process import memory_bytes
+from harness.answers.compare import Expected
+from harness.system.process import memory_bytes
 
 from . import engines
 from .cores import Cores

@@ -13,9 +13,9 @@ from pathlib import Path
 import pyarrow as pa
 
 from harness import History, Oracle, tpc
-from harness.client import rows_of
+from harness.clients.client import rows_of
 from harness.paths import DATA, build_once
-from harness.process import memory_bytes
+from harness.system.process import memory_bytes
 
 from . import engines, load
 from .cores import Cores

@@ -1,10 +1,11 @@
 """What the tests and the benchmarks share. It drives Holdfast through its public interface alone."""
 
-from .client import Client, QueryFailed, Result
+from .answers.oracle import Oracle
+from .clients.client import Client, QueryFailed, Result
+from .clients.history import History
 from .cluster import Cluster, Node
-from .history import History
-from .oracle import Oracle
-from .process import wait_until
-from .up import Up
+from .cluster.up import Up
+from .system.process import wait_until
+from .tables import tpc
 
-__all__ = ["Client", "Cluster", "History", "Node", "Oracle", "QueryFailed", "Result", "Up", "wait_until"]
+__all__ = ["Client", "Cluster", "History", "Node", "Oracle", "QueryFailed", "Result", "Up", "tpc", "wait_until"]

@@ -8,11 +8,11 @@ from pathlib import Path
 import pytest
 
 from harness import Cluster, History, Oracle, tpc
-from harness.etcd import Etcd
-from harness.load import Load, mixed_queries
-from harness.s3 import S3
-from harness.stalled import StalledScan
-from harness.store_proxy import StoreProxy
+from harness.services.etcd import Etcd
+from harness.services.s3 import S3
+from harness.services.store_proxy import StoreProxy
+from harness.workloads.load import Load, mixed_queries
+from harness.workloads.stalled import StalledScan
 
 
 @pytest.fixture(scope="session")

@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness import Client, Cluster
-from harness.security import Security
+from harness.cluster.security import Security
 
 MAX_RUNNING, MAX_QUEUED, SENDERS = 2, 20, 8
 COUNT = "SELECT count(*) FROM orders WHERE o_totalprice > 1000"

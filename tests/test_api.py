@@ -11,7 +11,7 @@ import pytest
 
 from harness import Client, Cluster, wait_until
 from harness.cluster import DISTRIBUTE
-from harness.wire import Response
+from harness.system.wire import Response
 
 NATIONS = "SELECT n_nationkey, n_name FROM nation"
 

@@ -2,8 +2,8 @@
 
 from harness import Cluster, Oracle
 from harness.cluster import DISTRIBUTE
-from harness.network import Network
-from harness.stalled import WIDE_SHUFFLE
+from harness.system.network import Network
+from harness.workloads.stalled import WIDE_SHUFFLE
 
 # Large partitions make replies long enough to measure the link by.
 SETTINGS = DISTRIBUTE | {"split_bytes": "4MiB", "partition_bytes": "64MiB"}

@@ -9,7 +9,7 @@ from playwright.sync_api import Page, expect, sync_playwright
 
 from harness import paths
 from harness.cluster import DISTRIBUTE
-from harness.security import Security
+from harness.cluster.security import Security
 
 SLOW = "SELECT l_partkey % 7, max(md5(repeat(l_comment, 300))) FROM lineitem GROUP BY 1"
 expect.set_options(timeout=120_000)

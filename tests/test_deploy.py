@@ -17,8 +17,8 @@ import yaml
 
 from harness import Node, paths, wait_until
 from harness.cluster import ready_line
-from harness.process import Process, free_port
-from harness.security import Security
+from harness.cluster.security import Security
+from harness.system.process import Process, free_port
 
 KUBERNETES = paths.ROOT / "deploy/kubernetes"
 

@@ -17,8 +17,8 @@ import pytest
 
 from harness import Client, Cluster, QueryFailed, tpc
 from harness.cluster import DISTRIBUTE
-from harness.process import memory_bytes
-from harness.wire import Connections, Response
+from harness.system.process import memory_bytes
+from harness.system.wire import Connections, Response
 
 SEED = int(os.environ.get("HARNESS_FUZZ_SEED", 1))
 ROUNDS = int(os.environ.get("HARNESS_FUZZ_ROUNDS", 2000))

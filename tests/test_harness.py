@@ -8,8 +8,8 @@ import pyarrow as pa
 import pytest
 
 from harness import History, Oracle
-from harness.compare import WrongAnswer
-from harness.wire import Response
+from harness.answers.compare import WrongAnswer
+from harness.system.wire import Response
 
 ROWS = "(VALUES (1, 'a'), (2, 'b'), (2, 'c'), (2, 'd'), (3, 'e')) t(k, v)"
 TIED_LIMIT = f"SELECT v FROM {ROWS} ORDER BY k LIMIT 3"

@@ -17,7 +17,7 @@ from pyiceberg.table import Table
 
 from harness import Cluster, QueryFailed
 from harness.cluster import DISTRIBUTE
-from harness.iceberg import NAMESPACE, append_files, data_files, delete_equal, delete_positions, folder_catalog
+from harness.tables.iceberg import NAMESPACE, append_files, data_files, delete_equal, delete_positions, folder_catalog
 
 SMALL_ROW_GROUPS = {"write.parquet.row-group-limit": "10"}
 

@@ -1,8 +1,8 @@
 """A ledger on an etcd that takes only TLS, and only clients with a certificate."""
 
+from harness.cluster.security import Security
 from harness.paths import tool
-from harness.process import Process, free_port
-from harness.security import Security
+from harness.system.process import Process, free_port
 
 
 def test_a_coordinator_needs_its_certificate(tmp_path, new_cluster, tpch):

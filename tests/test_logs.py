@@ -4,7 +4,7 @@ import json
 
 from harness import Client, Node, paths, wait_until
 from harness.cluster import flags, ready_line
-from harness.process import Process
+from harness.system.process import Process
 
 
 def messages(node: Node, **fields: str) -> list[str]:

@@ -6,7 +6,7 @@ import os
 import pytest
 
 from harness import Cluster, Oracle, QueryFailed, tpc, wait_until
-from harness.process import memory_bytes
+from harness.system.process import memory_bytes
 
 MIB = 1 << 20
 LIMIT = 256 * MIB

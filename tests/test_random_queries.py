@@ -11,8 +11,8 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness import Client, Oracle, QueryFailed
-from harness.client import Result
-from harness.compare import WrongAnswer
+from harness.answers.compare import WrongAnswer
+from harness.clients.client import Result
 from harness.random_sql import large_query, random_query, write_large_tables, write_tables
 
 COUNT = int(os.environ.get("RANDOM_QUERIES", "1000"))

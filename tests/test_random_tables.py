@@ -12,10 +12,10 @@ from pathlib import Path
 import pytest
 
 from harness import Oracle, QueryFailed
+from harness.answers.compare import WrongAnswer
 from harness.cluster import DISTRIBUTE
-from harness.compare import WrongAnswer
-from harness.iceberg import folder_catalog
-from harness.random_tables import COLUMNS, IcebergHistory, pruning_query, write_folder
+from harness.tables.iceberg import folder_catalog
+from harness.tables.random_tables import COLUMNS, IcebergHistory, pruning_query, write_folder
 
 COUNT = int(os.environ.get("RANDOM_TABLES", "8"))
 ROUND = int(os.environ.get("RANDOM_ROUND", "0"))

@@ -10,7 +10,7 @@ import pyarrow as pa
 import pytest
 
 from harness import Client, Oracle, QueryFailed
-from harness.compare import WrongAnswer
+from harness.answers.compare import WrongAnswer
 from harness.random_sql import range_partitioned_join_query, write_keyed_tables
 
 COUNT = 60

@@ -6,7 +6,7 @@ import subprocess
 import sys
 
 from harness import paths
-from harness.process import Process, free_port
+from harness.system.process import Process, free_port
 
 
 def test_a_newcomer_can_follow_the_readme(tmp_path):

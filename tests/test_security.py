@@ -10,8 +10,8 @@ import pytest
 
 from harness import Cluster, QueryFailed, Up, paths, tpc, wait_until
 from harness.cluster import DISTRIBUTE
-from harness.security import Security
-from harness.wire import Connections, NoAnswer
+from harness.cluster.security import Security
+from harness.system.wire import Connections, NoAnswer
 
 FOR_USERS = [
     "GET /v1/queries",

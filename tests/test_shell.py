@@ -10,8 +10,8 @@ import pytest
 
 from harness import Cluster, paths, wait_until
 from harness.cluster import DISTRIBUTE
-from harness.process import free_port
-from harness.terminal import Terminal
+from harness.system.process import free_port
+from harness.system.terminal import Terminal
 
 KEYS = "SELECT o_orderkey FROM orders ORDER BY 1"
 

@@ -8,8 +8,8 @@ import pytest
 
 from harness import QueryFailed, wait_until
 from harness.cluster import DISTRIBUTE
-from harness.iceberg import NAMESPACE, data_files, delete_positions, rest_catalog
-from harness.s3 import BUCKET
+from harness.services.s3 import BUCKET
+from harness.tables.iceberg import NAMESPACE, data_files, delete_positions, rest_catalog
 
 TOTAL = "SELECT count(*), sum(n) FROM t"
 

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from harness import Up, paths, wait_until
-from harness.process import free_port
+from harness.system.process import free_port
 
 COUNT = "SELECT count(*) FROM nation"
 

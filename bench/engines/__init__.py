@@ -10,8 +10,8 @@ from typing import Protocol
 import pyarrow as pa
 
 from harness import History, Node
-from harness.client import rows_of
-from harness.compare import Rounded
+from harness.answers.compare import Rounded
+from harness.clients.client import rows_of
 
 from ..load import Sender
 from ..options import Options

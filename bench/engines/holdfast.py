@@ -9,8 +9,8 @@ from pathlib import Path
 import pyarrow as pa
 
 from harness import Client, Cluster, History, Node
-from harness.process import free_port
-from harness.security import Security
+from harness.cluster.security import Security
+from harness.system.process import free_port
 
 from ..churn import pool_of
 from ..cores import Cores

@@ -14,8 +14,8 @@ import trino
 
 from harness import History, Node, Oracle, wait_until
 from harness.paths import CACHE, build_once
-from harness.process import Process, free_port
-from harness.wire import Connections
+from harness.system.process import Process, free_port
+from harness.system.wire import Connections
 
 from ..cores import Cores
 from ..freight.queries import Query

@@ -10,8 +10,8 @@ import duckdb
 import pyarrow as pa
 
 from harness import Oracle
-from harness.client import rows_of
-from harness.compare import Expected, WrongAnswer
+from harness.answers.compare import Expected, WrongAnswer
+from harness.clients.client import rows_of
 
 from .queries import Query
 

@@ -7,7 +7,7 @@ from typing import Any
 
 import pyarrow as pa
 
-from ..compare import same_value
+from ..answers.compare import same_value
 
 LAST_ORDER_BY = re.compile(r"\border\s+by\s+([^()]*?)(\b(limit|offset)\b[^()]*)?;?\s*$", re.I | re.S)
 LAST_LIMIT = re.compile(r"\blimit\s+\d+(\s+offset\s+\d+)?\s*;?\s*$", re.I)

@@ -8,7 +8,7 @@ from pathlib import Path
 import datafusion
 import pyarrow as pa
 
-from ..single_node import SingleNodeError, run
+from ..answers.single_node import SingleNodeError, run
 
 SCRATCH = "test_files/scratch"
 COMMENT = re.compile(r"--.*")

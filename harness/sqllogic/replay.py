@@ -13,8 +13,8 @@ from pathlib import Path
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from ..client import Client, QueryFailed
-from ..single_node import SingleNodeError, single_node
+from ..answers.single_node import SingleNodeError, single_node
+from ..clients.client import Client, QueryFailed
 from .answers import rows_of, same_answer, without_limit
 from .corpus import Record, records
 from .explained import explanation, fingerprint

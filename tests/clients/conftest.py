@@ -9,8 +9,8 @@ import pyarrow.parquet as pq
 import pytest
 
 from harness import Cluster
-from harness.security import Security
-from harness.trino import Server
+from harness.cluster.security import Security
+from harness.trino.clients import Server
 
 MOMENT = dt.datetime(2024, 2, 29, 23, 59, 58, 123456)
 # One value of each type. The table `kinds` has a row of them, and a row of NULLs.

@@ -8,8 +8,8 @@ import trino
 
 from harness import Client, wait_until
 from harness.cluster import DISTRIBUTE
-from harness.terminal import Terminal
-from harness.trino import Server
+from harness.system.terminal import Terminal
+from harness.trino.clients import Server
 
 # Every scan task publishes pages of its own, and the hash keeps the query running long after the first.
 SLOW = "SELECT l_orderkey, l_linenumber, md5(repeat(l_comment, 400)) FROM lineitem WHERE l_quantity <= 25"

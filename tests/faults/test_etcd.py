@@ -8,9 +8,9 @@ import pytest
 
 from harness import Client, Cluster, Oracle, tpc, wait_until
 from harness.cluster import DISTRIBUTE
-from harness.etcd import Etcd
-from harness.load import Load
-from harness.network import Network
+from harness.services.etcd import Etcd
+from harness.system.network import Network
+from harness.workloads.load import Load
 
 
 def light_load(client: Client, oracle: Oracle) -> Load:

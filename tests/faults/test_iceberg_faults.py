@@ -10,7 +10,7 @@ from pyiceberg.table import Table
 
 from harness import wait_until
 from harness.cluster import DISTRIBUTE
-from harness.iceberg import NAMESPACE, append_files, delete_equal, delete_positions, rest_catalog
+from harness.tables.iceberg import NAMESPACE, append_files, delete_equal, delete_positions, rest_catalog
 
 PARTS, ROWS_PER_PART = 12, 30
 QUERIES = {

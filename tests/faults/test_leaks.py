@@ -9,7 +9,7 @@ import pytest
 
 from harness import Client, Cluster, QueryFailed, wait_until
 from harness.cluster import DISTRIBUTE
-from harness.s3 import BUCKET, S3
+from harness.services.s3 import BUCKET, S3
 
 JOIN = (
     "SELECT o_orderkey, o_comment, sum(l_quantity) FROM orders JOIN lineitem ON o_orderkey = l_orderkey GROUP BY 1, 2"

@@ -5,8 +5,8 @@ import signal
 import pytest
 
 from harness import wait_until
-from harness.metadata import MetadataService
-from harness.stalled import StalledScan
+from harness.services.metadata import MetadataService
+from harness.workloads.stalled import StalledScan
 
 
 def wait_until_draining(scan: StalledScan) -> None:

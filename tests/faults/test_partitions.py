@@ -6,9 +6,9 @@ import pytest
 
 from harness import Cluster
 from harness.cluster import DISTRIBUTE
-from harness.etcd import Etcd
-from harness.network import Network
-from harness.s3 import S3
+from harness.services.etcd import Etcd
+from harness.services.s3 import S3
+from harness.system.network import Network
 
 
 def worker_from_workers(cluster: Cluster, etcd: Etcd) -> None:

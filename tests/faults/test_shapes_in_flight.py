@@ -10,9 +10,9 @@ from dataclasses import dataclass, field
 import pytest
 
 from harness import Client, Cluster, wait_until
+from harness.clients.profile import Profile
 from harness.cluster import DISTRIBUTE
-from harness.profile import Profile
-from harness.stalled import Task
+from harness.workloads.stalled import Task
 
 LAST_FILE = "/lineitem/11.parquet"
 PAGES = "/pages/"

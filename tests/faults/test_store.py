@@ -4,7 +4,7 @@ import pytest
 
 from harness import Cluster, wait_until
 from harness.cluster import DISTRIBUTE
-from harness.s3 import S3
+from harness.services.s3 import S3
 
 EXPORT = "SELECT o_orderkey, o_comment FROM orders"
 # So that every output and every page passes through the store.

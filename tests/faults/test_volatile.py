@@ -5,11 +5,12 @@ Every reader of a volatile stage finishes but one. Then all workers die, and the
 
 import pytest
 
-from harness import Cluster, History, Oracle, paths, volatile, wait_until
+from harness import Cluster, History, Oracle, paths, wait_until
+from harness.answers.compare import WrongAnswer
+from harness.clients.profile import Profile
 from harness.cluster import DISTRIBUTE
-from harness.compare import WrongAnswer
-from harness.profile import Profile
-from harness.store_proxy import StoreProxy
+from harness.services.store_proxy import StoreProxy
+from harness.workloads import volatile
 
 SETTINGS = DISTRIBUTE | {"durability": "lineage", "inline_result_bytes": 0}
 

@@ -7,8 +7,8 @@ import pytest
 
 from harness import Cluster, Node, QueryFailed, paths, wait_until
 from harness.cluster import DISTRIBUTE
-from harness.s3 import BUCKET
-from harness.stalled import WIDE_SHUFFLE, StalledScan
+from harness.services.s3 import BUCKET
+from harness.workloads.stalled import WIDE_SHUFFLE, StalledScan
 
 # So little that most outputs go to the data folder.
 SMALL = {"output_memory": "1MiB", "compression": "never"}

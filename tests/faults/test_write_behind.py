@@ -2,7 +2,7 @@
 
 from harness import tpc, wait_until
 from harness.cluster import DISTRIBUTE
-from harness.stalled import WIDE_SHUFFLE
+from harness.workloads.stalled import WIDE_SHUFFLE
 
 NEVER_MS = 3_600_000
 

@@ -7,12 +7,12 @@ from pathlib import Path
 import pytest
 
 from harness import Client, Cluster, Oracle, paths, wait_until
+from harness.answers.compare import WrongAnswer
 from harness.cluster import DISTRIBUTE
-from harness.compare import WrongAnswer
-from harness.etcd import Etcd
-from harness.network import Network
-from harness.s3 import S3
-from harness.store_proxy import StoreProxy
+from harness.services.etcd import Etcd
+from harness.services.s3 import S3
+from harness.services.store_proxy import StoreProxy
+from harness.system.network import Network
 
 # One stage, so that pages are published while a file is still awaited.
 EXPORT = "SELECT l_orderkey, l_linenumber FROM lineitem WHERE l_linenumber < 3"

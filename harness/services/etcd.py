@@ -7,10 +7,10 @@ import uuid
 from pathlib import Path
 from typing import Self
 
-from .network import Host, Network
-from .paths import tool
-from .process import Process, free_port, wait_until
-from .wire import Connections, answers
+from ..paths import tool
+from ..system.network import Host, Network
+from ..system.process import Process, free_port, wait_until
+from ..system.wire import Connections, answers
 
 
 class Member:

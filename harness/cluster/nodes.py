@@ -11,11 +11,11 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, Self
 
-from . import paths
-from .client import Client
-from .network import Host, Network
-from .process import Process, cpu_seconds, free_port, wait_until
-from .wire import Connections
+from .. import paths
+from ..clients.client import Client
+from ..system.network import Host, Network
+from ..system.process import Process, cpu_seconds, free_port, wait_until
+from ..system.wire import Connections
 
 # Settings under which even a few megabytes are split, shuffled and partitioned like a large table.
 DISTRIBUTE = {"split_bytes": "256KiB", "partition_bytes": "256KiB", "broadcast_bytes": "16KiB", "single_task_bytes": 0}

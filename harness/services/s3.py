@@ -12,8 +12,8 @@ import boto3
 import botocore.config
 import botocore.exceptions
 
-from .paths import tool
-from .process import Process, free_port
+from ..paths import tool
+from ..system.process import Process, free_port
 
 BUCKET = "holdfast"
 CREDENTIALS = {"AWS_ACCESS_KEY_ID": "holdfast", "AWS_SECRET_ACCESS_KEY": "not-a-secret"}

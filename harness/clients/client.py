@@ -11,10 +11,10 @@ from typing import Any
 
 import pyarrow as pa
 
+from ..system.process import wait_until
+from ..system.wire import Connections, NoAnswer, Response
 from .history import ENDED, History
-from .process import wait_until
 from .profile import Profile
-from .wire import Connections, NoAnswer, Response
 
 ARROW = {"Accept": "application/vnd.apache.arrow.stream"}
 # A page that is not ready is answered within 5 s, so a longer silence means that the coordinator is gone.

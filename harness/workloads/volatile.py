@@ -7,9 +7,9 @@ partitions from one execution and some from another, rows would be counted twice
 
 import pyarrow.compute as pc
 
-from .client import Result
-from .compare import WrongAnswer
-from .oracle import Oracle
+from ..answers.compare import WrongAnswer
+from ..answers.oracle import Oracle
+from ..clients.client import Result
 
 QUERIES = {
     "random": """

@@ -3,12 +3,12 @@
 import re
 from typing import Any
 
-from .cluster import DISTRIBUTE, Cluster
-from .history import History
-from .oracle import Oracle
-from .process import wait_until
-from .s3 import S3
-from .store_proxy import StoreProxy
+from ..answers.oracle import Oracle
+from ..clients.history import History
+from ..cluster import DISTRIBUTE, Cluster
+from ..services.s3 import S3
+from ..services.store_proxy import StoreProxy
+from ..system.process import wait_until
 
 Task = tuple[int, int]
 

@@ -21,7 +21,7 @@ from pyiceberg.manifest import DataFile, DataFileContent, FileFormat, ManifestCo
 from pyiceberg.table import Table
 from pyiceberg.typedef import Record
 
-from .s3 import CREDENTIALS, S3
+from ..services.s3 import CREDENTIALS, S3
 
 NAMESPACE = "tables"
 

@@ -1,6 +1,6 @@
 //! Stands between nodes and an S3 service, to make it slow, throttle or fail, and to count its requests.
 //!
-//! Usage: `store_proxy LISTEN UPSTREAM`. `GET /_proxy?median_ms=25&p99_ms=200&throttle=0.01&down=0` replaces the
+//! Usage: `store-proxy LISTEN UPSTREAM`. `GET /_proxy?median_ms=25&p99_ms=200&throttle=0.01&down=0` replaces the
 //! conditions, and `GET /_proxy/hold?A,B` keeps requests waiting while their path contains one of the texts.
 //! Any `/_proxy` request is answered with the counters. Other requests pass unchanged, so signatures hold.
 //! It needs only `rustc`, and a thread for each direction of a connection lets the kernel move the bytes.
@@ -26,7 +26,7 @@ static COUNTERS: Mutex<BTreeMap<String, u64>> = Mutex::new(BTreeMap::new());
 fn main() -> io::Result<()> {
     let arguments: Vec<String> = env::args().skip(1).collect();
     let [listen, upstream] = arguments.as_slice() else {
-        return Err(io::Error::other("usage: store_proxy LISTEN UPSTREAM"));
+        return Err(io::Error::other("usage: store-proxy LISTEN UPSTREAM"));
     };
     for client in TcpListener::bind(listen)?.incoming().flatten() {
         let upstream = upstream.clone();

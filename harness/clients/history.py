@@ -13,7 +13,7 @@ from dataclasses import asdict, dataclass
 from pathlib import Path
 from typing import Any
 
-from .wire import Response
+from ..system.wire import Response
 
 QUERY_PATH = re.compile(r"/v1/queries/([\w-]+)(?:/(ack|pages)(?:/(\d+))?)?")
 ENDED = ("complete", "failed", "cancelled")

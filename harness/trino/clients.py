@@ -5,9 +5,9 @@ from typing import Any
 
 import trino
 
-from . import paths
-from .client import Client
-from .security import Security
+from .. import paths
+from ..clients.client import Client
+from ..cluster.security import Security
 
 JARS = paths.CACHE / "jars"
 
@@ -42,9 +42,9 @@ class Server:
         return [*command, "--server", self.url, "--user", "ann", *words]
 
     def jdbc(self, *words: str, properties: str = "") -> list[str]:
-        """The command that runs harness/Jdbc.java."""
+        """The command that runs harness/trino/Jdbc.java."""
         url = f"jdbc:trino://{self.address}/holdfast/default?user=ann{properties}"
         if self.security:
             url += f"&password={self.security.tokens['ann']}&SSL=true&SSLTrustStorePath={self.security.ca_file}"
-        source = str(paths.ROOT / "harness/Jdbc.java")
+        source = str(paths.ROOT / "harness/trino/Jdbc.java")
         return ["java", "-Dfile.encoding=UTF-8", "-cp", str(JARS / "trino-jdbc.jar"), source, url, *words]

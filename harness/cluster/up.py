@@ -8,10 +8,10 @@ from collections.abc import Mapping
 from pathlib import Path
 from typing import Any, Self
 
-from . import paths
-from .client import Client
-from .cluster import flags
-from .process import Process
+from .. import paths
+from ..clients.client import Client
+from ..system.process import Process
+from .nodes import flags
 
 
 class Up:

@@ -14,7 +14,7 @@ from collections.abc import Iterable
 from pathlib import Path
 from typing import Protocol, Self
 
-from .paths import tool
+from ..paths import tool
 from .process import Process
 
 CLONE_NEWNET = 0x4000_0000

@@ -1,4 +1,4 @@
-"""Builds and steers store_proxy.rs."""
+"""Builds and steers the proxy in main.rs. It takes `rustc` alone, so a test never waits for the lock on target/."""
 
 import hashlib
 import subprocess
@@ -6,12 +6,12 @@ from pathlib import Path
 from typing import Self
 from urllib.parse import urlencode, urlsplit
 
-from .paths import CACHE, build_once
-from .process import Process, free_port
-from .s3 import s3_env
-from .wire import Connections, answers
+from ...paths import CACHE, build_once
+from ...system.process import Process, free_port
+from ...system.wire import Connections, answers
+from ..s3 import s3_env
 
-SOURCE = Path(__file__).with_suffix(".rs")
+SOURCE = Path(__file__).with_name("main.rs")
 # Time to first byte and throttling of a cloud object store on an ordinary day.
 CLOUD = {"median_ms": 25, "p99_ms": 200, "throttle": 0.002}
 
@@ -59,7 +59,7 @@ def proxy_counters(endpoint: str) -> dict[str, int]:
 
 def _binary() -> Path:
     def build(folder: Path) -> None:
-        subprocess.run(["rustc", "-O", "--edition=2024", "-Dwarnings", SOURCE, "--out-dir", folder], check=True)
+        subprocess.run(["rustc", "-O", "--edition=2024", SOURCE, "-o", folder / "store-proxy"], check=True)
 
     version = hashlib.sha1(SOURCE.read_bytes()).hexdigest()[:8]
-    return build_once(CACHE / f"store-proxy-{version}", build) / SOURCE.stem
+    return build_once(CACHE / f"store-proxy-{version}", build) / "store-proxy"

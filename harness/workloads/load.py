@@ -7,10 +7,11 @@ from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Self
 
-from . import tpc, volatile
-from .client import Client, QueryFailed, Result
-from .oracle import Oracle
-from .process import wait_until
+from ..answers.oracle import Oracle
+from ..clients.client import Client, QueryFailed, Result
+from ..system.process import wait_until
+from ..tables import tpc
+from . import volatile
 
 READERS = 4
 

@@ -8,7 +8,7 @@ from pathlib import Path
 import duckdb
 import pyarrow as pa
 
-from .client import Result, rows_of
+from ..clients.client import Result, rows_of
 from .compare import Expected, WrongAnswer, runs_of
 
 # Where SQL leaves a choice, DuckDB is set to make Holdfast's.

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pyarrow.parquet as pq
 
-from .paths import DATA, build_once, tool
+from ..paths import DATA, build_once, tool
 
 QUERY_NAMES = {suite: [f"q{n:02}" for n in range(1, count + 1)] for suite, count in (("tpch", 22), ("tpcds", 99))}
 

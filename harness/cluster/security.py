@@ -5,7 +5,7 @@ import secrets
 import subprocess
 from pathlib import Path
 
-from .cluster import Cluster
+from .nodes import Cluster
 
 
 class Security:

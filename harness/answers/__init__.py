@@ -1,0 +1,1 @@
+"""What the right answer is, and whether some rows are it."""

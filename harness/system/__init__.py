@@ -1,0 +1,1 @@
+"""Processes, networks, terminals and HTTP on this machine. Nothing here knows Holdfast."""

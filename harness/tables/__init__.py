@@ -1,0 +1,1 @@
+"""Tables to query: TPC-H and TPC-DS, Iceberg, and random ones."""

@@ -1,0 +1,1 @@
+"""Trino's side of things: its own clients, unmodified."""

@@ -1,0 +1,1 @@
+"""Queries that run while a test injects its faults."""
