@@ -11,7 +11,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from harness import QueryFailed
-from harness.compare import Expected, Run, WrongAnswer
+from harness.answers.compare import Expected, Run, WrongAnswer
 from harness.random_sql import write_tables
 from harness.random_sql.correlated import correlated_query, sqlite_answer
 from harness.random_sql.unrepeatable import FACTS, unrepeatable_query

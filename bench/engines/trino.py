@@ -9,9 +9,10 @@ from pathlib import Path
 import pyarrow as pa
 import trino
 
-from harness import History, Node, Oracle, trino_server, wait_until
-from harness.process import Process, free_port
-from harness.wire import Connections
+from harness import History, Node, Oracle, wait_until
+from harness.system.process import Process, free_port
+from harness.system.wire import Connections
+from harness.trino import server as trino_server
 
 from ..cores import Cores
 from ..freight.queries import Query

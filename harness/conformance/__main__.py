@@ -19,8 +19,8 @@ from pathlib import Path
 
 from ..cluster import DISTRIBUTE, Cluster
 from ..paths import CACHE, DATA
-from ..trino_answers import Answer, Endpoint, Verdict, judge
-from ..trino_server import VERSION, small_trino
+from ..trino.answers import Answer, Endpoint, Verdict, judge
+from ..trino.server import VERSION, small_trino
 from . import datasets, report
 from .sources import SOURCES, Case, cases
 

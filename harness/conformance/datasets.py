@@ -12,7 +12,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from ..paths import DATA, build_once
-from ..trino_answers import Endpoint
+from ..trino.answers import Endpoint
 
 _TYPES = {"bigint": pa.int64(), "integer": pa.int32(), "double": pa.float64(), "varchar": pa.string()}
 

@@ -5,7 +5,7 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass
 from pathlib import Path
 
-from ..trino_answers import Answer, Verdict
+from ..trino.answers import Answer, Verdict
 from .sources import SOURCES, Case
 
 # Trino accepts such a statement, and then fails on its values. An answer from us is worth a look.

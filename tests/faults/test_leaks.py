@@ -9,7 +9,7 @@ import pytest
 
 from harness import Client, Cluster, QueryFailed, wait_until
 from harness.cluster import DISTRIBUTE
-from harness.s3 import BUCKET, S3
+from harness.services.s3 import BUCKET, S3
 
 JOIN = (
     "SELECT o_orderkey, o_comment, sum(l_quantity) FROM orders JOIN lineitem ON o_orderkey = l_orderkey GROUP BY 1, 2"
@@ -101,9 +101,8 @@ def test_only_tombstones_outlast_the_retention(new_cluster, tpch, history):
     cluster.coordinators[0].kill()
 
     def only_tombstones() -> bool:
-        return files(cluster.folder / "ledger").keys() <= {"beat", "ended", "graves"} and not files(
-            cluster.folder / "store"
-        )
+        ledger, store = files(cluster.folder / "ledger"), files(cluster.folder / "store")
+        return ledger.keys() <= {"cluster", "heartbeat", "ended", "graves"} and store.keys() <= {"cluster"}
 
     wait_until(only_tombstones, "everything to be collected", interval=0.2)
     for query, sql in queries.items():

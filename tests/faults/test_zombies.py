@@ -7,12 +7,12 @@ from pathlib import Path
 import pytest
 
 from harness import Client, Cluster, Oracle, paths, wait_until
+from harness.answers.compare import WrongAnswer
 from harness.cluster import DISTRIBUTE
-from harness.compare import WrongAnswer
-from harness.etcd import Etcd
-from harness.network import Network
-from harness.s3 import S3
-from harness.store_proxy import StoreProxy
+from harness.services.etcd import Etcd
+from harness.services.s3 import S3
+from harness.services.store_proxy import StoreProxy
+from harness.system.network import Network
 
 # One stage, so that pages are published while a file is still awaited.
 EXPORT = "SELECT l_orderkey, l_linenumber FROM lineitem WHERE l_linenumber < 3"
@@ -137,3 +137,19 @@ def test_an_owner_that_was_cut_off_publishes_nothing(zombie_owner):
 def test_without_fencing_its_pages_are_caught(zombie_owner):
     with pytest.raises(WrongAnswer):
         zombie_owner(sabotage="fencing")
+
+
+def test_an_owner_that_wakes_after_its_queries_have_expired_lets_go_of_them(new_cluster, tpch):
+    cluster = new_cluster(tpch, coordinator={"retention_seconds": 3, "max_running_adhoc": 2}).start(2, 0)
+    zombie, peer = cluster.coordinators
+    at_zombie, at_peer = Client([zombie.url], patience=30), Client([peer.url])
+    queries = [at_zombie.submit("SELECT 1")["id"] for _ in range(3)]
+    zombie.freeze()
+    cluster.add_worker(join=peer.url)
+    for query in queries:
+        wait_until(lambda query=query: at_peer.request("GET", f"/v1/queries/{query}").status == 410, "its expiry")
+
+    zombie.thaw()
+    cluster.wait_ready()
+    # For a moment its peer still believes that it reaches no worker, and may take a new query from it.
+    wait_until(lambda: at_zombie.status(at_zombie.query("SELECT 2").id)["owner"] == zombie.id, "it to run a query")

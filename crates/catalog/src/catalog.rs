@@ -6,12 +6,13 @@ use std::time::Duration;
 use async_trait::async_trait;
 use datafusion::catalog::TableProvider;
 use holdfast_protocol::ErrorCode;
+use holdfast_retry::Backoff;
 use holdfast_store::Address;
-use holdfast_tables::error::Result;
+use holdfast_tables::error::{Result, unsupported};
 use holdfast_tables::footer::Footers;
 use holdfast_tables::storage::{Storage, parse_address};
 use itertools::Itertools;
-use object_store::path::PathPart;
+use object_store::path::{Path, PathPart};
 
 use crate::DEFAULT_SCHEMA;
 use crate::folder::Folders;
@@ -24,8 +25,9 @@ const FOOTER_CACHE_BYTES: u64 = 256 << 20;
 /// A client is waiting for the pin. It is better told soon that the store is down, and to send its query again.
 const RETRY_FOR: Duration = Duration::from_secs(4);
 
-/// A pin that meets a writer sees a file vanish or half written. It looks again after each of these pauses.
-const PIN_PAUSES: [Duration; 3] = [Duration::from_millis(10), Duration::from_millis(50), Duration::from_millis(250)];
+/// A pin that meets a writer sees a file vanish or half written. It looks again a few times.
+const PIN_BACKOFF: Backoff = Backoff::from_millis(90, 360);
+const PIN_RETRIES: usize = 3;
 
 /// The tables of a cluster. Clones share their caches.
 #[derive(Clone, Debug)]
@@ -34,6 +36,8 @@ pub struct Catalog {
     storage: Storage,
     folders: Folders,
     iceberg: Iceberg,
+    /// Where the engine writes and deletes, and so where no table may be.
+    store: Option<Address>,
 }
 
 #[derive(Clone, Debug)]
@@ -53,7 +57,19 @@ impl Catalog {
         let storage = Storage::new(RETRY_FOR);
         let footers = Footers::new(storage.clone(), FOOTER_CACHE_BYTES);
         let folders = Folders::new(storage.clone(), footers.clone());
-        Ok(Self { root, folders, iceberg: Iceberg::new(storage.clone(), footers), storage })
+        Ok(Self { root, folders, iceberg: Iceberg::new(storage.clone(), footers), storage, store: None })
+    }
+
+    /// Refuses a folder of tables that overlaps the engine's store, and from then on any table of a REST catalog that
+    /// does. A hidden folder among the tables is no table, so the store may be in one.
+    pub fn apart_from(self, store: Address) -> Result<Self> {
+        if let Root::Folder(root) = &self.root {
+            let is_hidden = |way: Path| way.parts().next().is_some_and(|name| folder_name(name.as_ref()).is_none());
+            if !store.below(root).is_some_and(is_hidden) {
+                refuse_overlap(root, &store)?;
+            }
+        }
+        Ok(Self { store: Some(store), ..self })
     }
 
     /// In order. A folder has only [`DEFAULT_SCHEMA`], and a REST catalog has one for each of its namespaces.
@@ -74,11 +90,11 @@ impl Catalog {
     /// The table as it is now: every file and commit that was there before this call is in it. If no schema or table
     /// has exactly this name, but just one differs from it only in case, that one is meant. No other schema is tried.
     pub async fn pin(&self, schema: &str, name: &str) -> Result<Option<Arc<dyn TableProvider>>> {
-        let mut pauses = PIN_PAUSES.iter();
+        let mut pauses = PIN_BACKOFF.pauses().take(PIN_RETRIES);
         loop {
             match (self.find(schema, name).await, pauses.next()) {
                 (Err(error), Some(pause)) if matches!(error.code, ErrorCode::SnapshotGone | ErrorCode::CorruptFile) => {
-                    tokio::time::sleep(*pause).await;
+                    tokio::time::sleep(pause).await;
                 }
                 (found, _) => {
                     let origin =
@@ -125,6 +141,9 @@ impl Catalog {
             (Root::Folder(_), _) => return Ok(None),
             (Root::Rest(rest), _) => {
                 let Some(table) = rest.load_table(schema, name).await? else { return Ok(None) };
+                if let Some((store, location)) = self.store.as_ref().zip(table.location()) {
+                    refuse_overlap(&location, store)?;
+                }
                 return Ok(Some(self.iceberg.pin_loaded(table).await?));
             }
         };
@@ -163,4 +182,11 @@ fn folder_name(name: &str) -> Option<PathPart<'_>> {
     const LONGEST_FILE_NAME: usize = 255;
     let plausible = (1..=LONGEST_FILE_NAME).contains(&name.len()) && !name.starts_with('.') && !name.contains('\\');
     PathPart::parse(name).ok().filter(|_| plausible)
+}
+
+fn refuse_overlap(tables: &Address, store: &Address) -> Result<()> {
+    match tables.below(store).or_else(|| store.below(tables)) {
+        Some(_) => Err(unsupported(format!("{tables} overlaps the store, {store}; give --store a place of its own"))),
+        None => Ok(()),
+    }
 }

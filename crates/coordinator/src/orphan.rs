@@ -5,7 +5,7 @@ use std::time::Duration;
 use holdfast_ledger::{Found, LedgerError};
 use holdfast_protocol::{ENGINE_VERSION, Entry, ErrorCode, NodeId, Outcome, QueryError, QueryId, QueryLog, Record};
 
-use crate::service::{QueryService, ending, record_lost};
+use crate::service::{QueryService, record_lost};
 
 /// `hint` is the owner that the live index names. `unseen_for` says how long an engine version has had no coordinator.
 pub async fn settle(
@@ -24,7 +24,7 @@ pub async fn settle(
     if log.ending.is_some() {
         ledger.retire(&log, None).await?;
     } else if hint != Some(log.owner) {
-        // Most likely another coordinator has just taken it. The next survey judges the real owner.
+        // Most likely another coordinator has just taken it. The next round of failure detection judges the real owner.
         ledger.correct_owner(&log).await?;
     } else if log.has_gap {
         fail(service, &log, record_lost()).await?;
@@ -38,9 +38,10 @@ pub async fn settle(
     Ok(())
 }
 
-/// If the log has grown since it was read, nothing is written, and the next survey looks again.
+/// If the log has grown since it was read, nothing is written, and the next round of failure detection looks again.
 async fn fail(service: &QueryService, log: &QueryLog, error: QueryError) -> Result<(), LedgerError> {
     tracing::warn!(query = %log.id, %error, "an orphan cannot be taken over");
-    let record = Record { writer: service.id, entries: vec![Entry::Ended(ending(log, Outcome::Failed(error)))] };
+    let record =
+        Record { writer: service.id, entries: vec![Entry::Ended(service.ending(log, Outcome::Failed(error)))] };
     service.ledger.append(&log.id, log.next_position, &record).await.map(drop)
 }

@@ -31,7 +31,7 @@ pub struct Runner {
     pub context: QueryContext,
     pub settings: PlannerSettings,
     pub fleet: Fleet,
-    pub frugality: u8,
+    pub spill_level: u8,
     /// Runs each task of a repeatable stage a second time, on its rows in another order. Readers then get alternate
     /// partitions from each attempt, and the two attempts of an `Exact` stage must agree.
     pub rerun: bool,
@@ -59,7 +59,7 @@ impl Runner {
             accepted_at_us: 1_700_000_000_000_000,
             ..Default::default()
         };
-        Self { context, settings, fleet, frugality: 0, rerun: false, scans, runtime: Arc::default() }
+        Self { context, settings, fleet, spill_level: 0, rerun: false, scans, runtime: Arc::default() }
     }
 
     pub async fn run(&self, sql: &str, tables: &dyn Tables) -> Result<Answer, QueryError> {
@@ -147,7 +147,7 @@ impl Runner {
             inline_limit_bytes: 0,
             report_partition_bytes: true,
             rebuild: false,
-            spill_level: self.frugality,
+            spill_level: self.spill_level,
             expected_ms: None,
             depth: 0,
             service_ms: 0,

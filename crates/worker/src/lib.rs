@@ -14,10 +14,11 @@ mod failure;
 mod link;
 mod memory;
 mod metrics;
+mod pairing;
 mod peers;
 mod queries;
 mod settings;
-mod warming;
+mod warm_up;
 
 use std::io;
 use std::sync::Arc;
@@ -37,6 +38,7 @@ use crate::discovery::Discovery;
 use crate::driver::Driver;
 use crate::memory::Guard;
 use crate::metrics::Metrics;
+use crate::pairing::Pairing;
 
 /// Beyond this, links stop reading and coordinators feel the backpressure.
 const LINK_EVENTS: usize = 1024;
@@ -64,7 +66,7 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
     let listener = Listener::bind(&settings.node).await?;
     let (notice_routes, notices) = holdfast_net::notices(&settings.node)?;
     let cloud = cloud::Watch::start(settings.notice_source, &settings.metadata_url)?;
-    let data_dir = DataDir::claim(&settings.data_dir, id).map_err(StartError::DataDir)?;
+    let data_dir = DataDir::lock(&settings.data_dir, id).map_err(StartError::DataDir)?;
     let sending = Throttle::new(settings.bandwidth);
     let runner = Arc::new(Runner::new(id, &settings, &data_dir, &listener, sending.clone())?);
     let metrics = Arc::new(Metrics::new(runner.clone()));
@@ -77,13 +79,14 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
         memory_bytes: settings.memory,
     };
     let (link_sender, link_events) = mpsc::channel(LINK_EVENTS);
-    let discovery = Discovery::new(id, listener.client(), &settings.join, link_sender);
+    let pairing = Pairing::new(runner.store.store.clone());
+    let discovery = Discovery::new(id, listener.client(), pairing, &settings.join, link_sender);
     let router = notice_routes
         .merge(peers::routes(runner.outputs.clone(), sending.clone()))
-        .merge(peers::loans::routes(runner.scans.clone(), sending))
-        .merge(warming::routes(runner.scans.clone()))
+        .merge(peers::cache::routes(runner.scans.clone(), sending))
+        .merge(warm_up::routes(runner.scans.clone()))
         .merge(routes(id, metrics.clone()));
-    let warming = tokio::spawn(warming::warm(runner.clone(), listener.client(), settings.join.clone()));
+    let warming = tokio::spawn(warm_up::warm(runner.clone(), listener.client(), settings.join.clone()));
     let squeezed = runner.clone();
     let guard = Guard::start(settings.memory, settings.cores.get(), move |on| squeezed.set_squeezed(on))
         .map_err(StartError::Threads)?;

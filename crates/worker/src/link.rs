@@ -1,18 +1,21 @@
 //! The link to one coordinator: dials, carries messages, and dials again.
 
+use std::mem::discriminant;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use holdfast_net::{Link, LinkError, LinkReceiver};
 use holdfast_protocol::{Envelope, NodeId, ToCoordinator, ToWorker};
+use holdfast_retry::Backoff;
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+use crate::pairing::{Pairing, PairingError};
+
 /// A coordinator that is this far behind loses its link, and catches up through a new session.
 const OUTBOX_MESSAGES: usize = 16_384;
-const FIRST_PAUSE: Duration = Duration::from_millis(10);
-const LONGEST_PAUSE: Duration = Duration::from_millis(500);
+const REDIAL: Backoff = Backoff::from_millis(10, 500);
 
 pub enum LinkEvent {
     /// Answered with the number of the session.
@@ -50,10 +53,19 @@ impl Outbox {
     }
 }
 
+#[derive(Debug, thiserror::Error)]
+enum DialError {
+    #[error(transparent)]
+    Link(#[from] LinkError),
+    #[error(transparent)]
+    Pairing(#[from] PairingError),
+}
+
 #[derive(Clone)]
 pub struct Dialler {
     pub me: NodeId,
     pub client: reqwest::Client,
+    pub pairing: Pairing,
     pub events: mpsc::Sender<LinkEvent>,
     /// Told whenever a link breaks, since the coordinator may have a successor.
     pub broken: Arc<Notify>,
@@ -61,25 +73,31 @@ pub struct Dialler {
 
 impl Dialler {
     pub async fn keep_linked(self, url: String, listed: Arc<AtomicBool>) {
-        let (mut pause, mut warned) = (FIRST_PAUSE, false);
+        let (mut pauses, mut warned) = (REDIAL.pauses(), None);
         while listed.load(Relaxed) && !self.events.is_closed() {
-            match Link::dial(&self.client, &url, self.me).await {
+            match self.dial(&url).await {
                 Ok(link) => {
                     let since = Instant::now();
                     self.carry(link).await;
                     self.broken.notify_one();
-                    if since.elapsed() > LONGEST_PAUSE {
-                        pause = FIRST_PAUSE;
+                    if since.elapsed() > REDIAL.longest() {
+                        pauses = REDIAL.pauses();
                     }
-                    warned = false;
+                    warned = None;
                 }
-                Err(error) if !std::mem::replace(&mut warned, true) => tracing::warn!(url, %error, "cannot link"),
+                Err(error) if warned.replace(discriminant(&error)) != Some(discriminant(&error)) => {
+                    tracing::warn!(url, %error, "cannot link")
+                }
                 Err(_) => {}
             }
-            // Spread out, because a whole fleet loses a coordinator at the same moment.
-            tokio::time::sleep(pause.mul_f64(rand::random_range(0.5..1.0))).await;
-            pause = LONGEST_PAUSE.min(pause * 2);
+            tokio::time::sleep(pauses.draw()).await;
         }
+    }
+
+    async fn dial(&self, url: &str) -> Result<Link, DialError> {
+        let (link, marker) = Link::dial(&self.client, url, self.me).await?;
+        self.pairing.prove(&marker).await?;
+        Ok(link)
     }
 
     async fn carry(&self, link: Link) {

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use holdfast_protocol::{ErrorCode, QueryError};
+use holdfast_retry::Backoff;
 use holdfast_tables::error::{Result, internal, unsupported};
 use reqwest::{Client, RequestBuilder, StatusCode};
 use serde::Deserialize;
@@ -20,7 +21,8 @@ const TOKEN_VARIABLE: &str = "ICEBERG_TOKEN";
 const CREDENTIAL_VARIABLE: &str = "ICEBERG_CREDENTIAL";
 
 const TIMEOUT: Duration = Duration::from_secs(10);
-const RETRY_PAUSES: [Duration; 2] = [Duration::from_millis(100), Duration::from_millis(500)];
+const BACKOFF: Backoff = Backoff::from_millis(400, 800);
+const RETRIES: usize = 2;
 /// Joins the levels of a namespace within one segment of a path.
 const LEVEL_SEPARATOR: &str = "\u{1f}";
 
@@ -31,6 +33,15 @@ type Namespace = Vec<String>;
 pub struct LoadedTable {
     pub metadata_location: String,
     pub metadata: Box<RawValue>,
+}
+
+impl LoadedTable {
+    /// The table's folder, going by the usual `FOLDER/metadata/FILE`, or else the folder of its metadata file. The
+    /// metadata itself may be megabytes, and is parsed only when it has changed.
+    pub fn location(&self) -> Option<holdfast_store::Address> {
+        let (folder, _) = self.metadata_location.rsplit_once('/')?;
+        holdfast_store::Address::parse(folder.strip_suffix("/metadata").unwrap_or(folder)).ok()
+    }
 }
 
 #[derive(Deserialize)]
@@ -155,7 +166,7 @@ impl RestCatalog {
     }
 
     async fn get<T: DeserializeOwned>(&self, url: Url, query: &[(&str, String)]) -> Result<Option<T>> {
-        let mut pauses = RETRY_PAUSES.iter();
+        let mut pauses = BACKOFF.pauses().take(RETRIES);
         loop {
             let request = self.client.get(url.clone()).query(query);
             let answer = send(self.token().await?.into_iter().fold(request, RequestBuilder::bearer_auth)).await;
@@ -164,7 +175,7 @@ impl RestCatalog {
                     if error.code == ErrorCode::PermissionDenied {
                         self.grant.lock().await.take();
                     }
-                    tokio::time::sleep(*pause).await;
+                    tokio::time::sleep(pause).await;
                 }
                 (answer, _) => return answer,
             }

@@ -2,16 +2,15 @@
 
 use std::time::{Duration, Instant};
 
-use holdfast_ledger::{Appended, Found};
+use holdfast_ledger::Appended;
 use holdfast_net::User;
-use holdfast_net::clock::wall_us;
 use holdfast_protocol::{Ending, Entry, ErrorCode, Outcome, QueryError, QueryId, QueryLog, Record};
 
 use super::{QueryService, Status};
-use crate::roster::calls;
+use crate::membership::calls;
 
 /// How long to race an owner that keeps taking the next position first.
-const PATIENCE: Duration = Duration::from_secs(10);
+const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
 
 impl QueryService {
     /// Cancels the query, unless it has ended.
@@ -20,7 +19,7 @@ impl QueryService {
         let mut reading = self.read(user, query).await?;
         let stats = self.view(&reading.log).await.map(|view| view.stats);
         while reading.log.ending.is_none() {
-            if started.elapsed() > PATIENCE {
+            if started.elapsed() > GIVE_UP_AFTER {
                 return Err(QueryError::new(ErrorCode::LedgerUnavailable, "the query is not cancelled yet; ask again"));
             }
             let log = &reading.log;
@@ -28,7 +27,7 @@ impl QueryService {
                 writer: self.id,
                 entries: vec![Entry::Ended(Ending {
                     stats: stats.unwrap_or(log.stats),
-                    ..ending(log, Outcome::Cancelled)
+                    ..self.ending(log, Outcome::Cancelled)
                 })],
             };
             if self.ledger.append(query, log.next_position, &record).await? == Appended::Written {
@@ -37,7 +36,7 @@ impl QueryService {
                 if log.owner == self.id {
                     self.log_changed(query).await;
                 } else {
-                    self.roster.ask_briefly::<()>(log.owner, calls::CHANGED, query).await;
+                    self.membership.ask_briefly::<()>(log.owner, calls::CHANGED, query).await;
                 }
             }
             reading = self.read(user, query).await?;
@@ -45,16 +44,16 @@ impl QueryService {
         Ok(Status::new(&reading.log, reading.acknowledged, None))
     }
 
-    /// Tells the scheduler now what it would otherwise learn at its next append or survey.
+    /// Tells the scheduler now what it would otherwise learn at its next append or round of failure detection.
     pub async fn log_changed(&self, query: &QueryId) {
-        if let Ok(Found::Query(reading)) = self.logs.read(query).await {
-            self.driver.log_read(reading.log).await;
+        if let Ok(found) = self.logs.read(query).await {
+            self.driver.log_read(query, found).await;
         }
     }
-}
 
-/// An end that is written by someone other than the query's scheduler.
-pub fn ending(log: &QueryLog, outcome: Outcome) -> Ending {
-    let elapsed_us = wall_us().saturating_sub(log.acceptance.context.ledger_time_us);
-    Ending { outcome, stats: log.stats, elapsed_ms: elapsed_us.max(0) as u64 / 1000 }
+    /// An end that is written by someone other than the query's scheduler.
+    pub fn ending(&self, log: &QueryLog, outcome: Outcome) -> Ending {
+        let elapsed_us = self.ledger.clock().now_us().saturating_sub(log.acceptance.context.ledger_time_us);
+        Ending { outcome, stats: log.stats, elapsed_ms: elapsed_us.max(0) as u64 / 1000 }
+    }
 }

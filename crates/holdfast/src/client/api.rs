@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use holdfast_net::ErrorBody;
 use holdfast_protocol::{Column, QueryId, QueryState};
+use holdfast_retry::Backoff;
 use reqwest::header::RETRY_AFTER;
 use reqwest::{Method, StatusCode};
 use serde::de::DeserializeOwned;
@@ -20,8 +21,9 @@ use serde_json::{Value, json};
 /// It doubles on every miss, for the request that really is slow.
 const FIRST_TIMEOUT: Duration = Duration::from_secs(8);
 /// An address that has never taken a connection is more likely mistyped than failing over.
-const PATIENCE_AT_FIRST: Duration = Duration::from_secs(15);
-const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_millis(250);
+const FIRST_CONNECTION_WITHIN: Duration = Duration::from_secs(15);
+/// Between rounds in which every coordinator has failed.
+const BACKOFF: Backoff = Backoff::steady(330);
 
 #[derive(Serialize)]
 pub struct Submission {
@@ -80,7 +82,7 @@ pub enum Error {
 pub struct Api {
     http: reqwest::Client,
     urls: Vec<String>,
-    patience: Duration,
+    retry_for: Duration,
     current: Cell<usize>,
     has_connected: Cell<bool>,
     has_sent: Cell<bool>,
@@ -93,11 +95,11 @@ struct Reply {
 }
 
 impl Api {
-    pub fn new(http: reqwest::Client, urls: Vec<String>, patience: Duration) -> Self {
+    pub fn new(http: reqwest::Client, urls: Vec<String>, retry_for: Duration) -> Self {
         Self {
             http,
             urls,
-            patience,
+            retry_for,
             current: Cell::new(0),
             has_connected: Cell::new(false),
             has_sent: Cell::new(false),
@@ -141,6 +143,7 @@ impl Api {
 
     async fn call(&self, method: Method, path: String, body: Option<Value>) -> Result<Reply, Error> {
         let (started, mut timeout, mut failures) = (Instant::now(), FIRST_TIMEOUT, 0);
+        let mut pauses = BACKOFF.pauses();
         loop {
             let index = self.current.get();
             let request = self.http.request(method.clone(), format!("{}/v1/{path}", self.urls[index]));
@@ -168,12 +171,12 @@ impl Api {
             self.current.set((index + 1) % self.urls.len());
             failures += 1;
             if failures % self.urls.len() == 0 {
-                let patience =
-                    if self.has_connected.get() { self.patience } else { self.patience.min(PATIENCE_AT_FIRST) };
-                if started.elapsed() >= patience {
+                let retry_for =
+                    if self.has_connected.get() { self.retry_for } else { self.retry_for.min(FIRST_CONNECTION_WITHIN) };
+                if started.elapsed() >= retry_for {
                     return Err(error);
                 }
-                tokio::time::sleep(pause.unwrap_or(PAUSE_BETWEEN_ROUNDS)).await;
+                tokio::time::sleep(pause.unwrap_or_else(|| pauses.draw())).await;
             }
         }
     }

@@ -11,7 +11,7 @@ use holdfast_sql::{SharedPlan, SharedScanExec};
 
 use super::columns::columns_of;
 use super::operators::draft;
-use super::{Lowering, Place};
+use super::{Lowering, Position};
 
 pub struct Materialized {
     node: NodeIndex,
@@ -22,7 +22,7 @@ pub struct Materialized {
 
 impl Lowering {
     pub(super) fn materialize(&mut self, shared: &SharedPlan, operator: Exec) -> Result<()> {
-        let node = self.lower(&operator, Place::Inner)?;
+        let node = self.lower(&operator, Position::Inner)?;
         self.materialized.insert(shared.id, Materialized { node, operator, columns: shared.columns.clone() });
         Ok(())
     }

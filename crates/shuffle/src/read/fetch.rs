@@ -10,12 +10,13 @@ use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryFutureExt};
 use holdfast_protocol::{NodeId, QueryId, codec, keys};
+use holdfast_retry::SilentPeers;
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectStore};
 use tokio::runtime::Handle;
+use tokio::time::Instant;
 use tokio::time::timeout;
 
-use super::silence::SilentPeers;
 use super::sources::Holder;
 use crate::format::index::{self, ENTRY_BYTES};
 use crate::format::{Name, block};
@@ -39,7 +40,7 @@ pub struct Fetcher {
     pub me: NodeId,
     pub outputs: Arc<Outputs>,
     pub transport: Box<dyn Transport>,
-    pub silent: SilentPeers,
+    pub silent: SilentPeers<NodeId>,
     pub store: Arc<dyn ObjectStore>,
     /// Runs the requests, so that they go on while the task computes.
     pub io: Handle,
@@ -53,6 +54,9 @@ pub struct Fetcher {
 pub(super) struct NoAnswer;
 
 impl Fetcher {
+    /// How long readers go to the store first for the outputs of a holder that has not answered.
+    pub const AVOID_SILENT_FOR: Duration = Duration::from_secs(20);
+
     pub(super) fn limits(&self) -> Limits {
         Limits { enough_bytes: self.piece_bytes.min(2 << 20), most_bytes: self.piece_bytes }
     }
@@ -71,9 +75,9 @@ impl Fetcher {
             let reply = timeout(patience, self.transport.request(&holder.url, codec::encode(request))).await??;
             self.receive(reply, patience).await
         };
-        let reply = reply.await.inspect_err(|_| self.silent.note_silence(holder.id));
+        let reply = reply.await.inspect_err(|_| self.silent.note_silence(holder.id, Instant::now()));
         let reply = reply.map_err(|error| no_answer(&holder.url, &error))?;
-        self.silent.note_answer(holder.id);
+        self.silent.note_answer(&holder.id);
         Ok(wire::decode_reply(reply).unwrap_or_else(|_| vec![Answer::Lost]))
     }
 
@@ -100,7 +104,7 @@ impl Fetcher {
         let mut blocks = self.get(&path, start..start + bytes, patience).await?;
         match whole_blocks(&blocks) {
             0 if bytes > 0 => {
-                let first = block::claimed_bytes(&blocks).ok_or(io::ErrorKind::InvalidData)?;
+                let first = block::declared_bytes(&blocks).ok_or(io::ErrorKind::InvalidData)?;
                 blocks = self.get(&path, start..entries[0].end().min(start.saturating_add(first)), patience).await?;
             }
             whole => blocks.truncate(whole),
@@ -159,7 +163,7 @@ fn no_answer(place: &str, error: &io::Error) -> NoAnswer {
 /// The length of the longest prefix that ends between blocks.
 fn whole_blocks(bytes: &[u8]) -> usize {
     let mut end = 0;
-    while let Some(next) = block::claimed_bytes(&bytes[end..]).filter(|next| *next <= (bytes.len() - end) as u64) {
+    while let Some(next) = block::declared_bytes(&bytes[end..]).filter(|next| *next <= (bytes.len() - end) as u64) {
         end += next as usize;
     }
     end

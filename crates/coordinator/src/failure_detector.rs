@@ -1,0 +1,172 @@
+//! Twice a second: read everyone's heartbeats and the live queries, and take over those that [`Peers`] says to.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use holdfast_ledger::{Census, Clock, LedgerError, LiveQuery};
+use holdfast_protocol::{Heartbeat, NodeId, QueryId};
+use holdfast_scheduler::owner::NodeState;
+use holdfast_scheduler::peers::Peers;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep_until};
+
+use crate::membership::Member;
+use crate::orphan;
+use crate::service::QueryService;
+
+pub const INTERVAL: Duration = Duration::from_millis(500);
+const SUSPECT_AFTER: Duration = Duration::from_millis(1400);
+/// How long a coordinator that has gone keeps its heartbeat, and then its place in the list of nodes.
+const REMEMBERED_FOR: Duration = Duration::from_secs(60);
+/// Paces a mass takeover.
+const EXAMINED_AT_ONCE: usize = 32;
+
+pub struct FailureDetector {
+    service: Arc<QueryService>,
+    clock: Clock,
+    peers: Peers,
+    started: Instant,
+    /// When a live coordinator of each engine version was last seen.
+    versions: HashMap<u32, Instant>,
+    /// Every coordinator in the membership, with when its heartbeat was last in the ledger.
+    members: HashMap<NodeId, (Member, Instant)>,
+    examinations: Arc<Semaphore>,
+}
+
+impl FailureDetector {
+    pub fn new(service: Arc<QueryService>) -> Self {
+        Self {
+            peers: Peers::new(service.id, Duration::from_millis(service.settings.takeover_after_ms)),
+            clock: service.ledger.clock().clone(),
+            service,
+            started: Instant::now(),
+            versions: HashMap::new(),
+            members: HashMap::new(),
+            examinations: Arc::new(Semaphore::new(EXAMINED_AT_ONCE)),
+        }
+    }
+
+    pub async fn run(mut self) {
+        loop {
+            let next = Instant::now() + INTERVAL;
+            if let Err(error) = self.round().await {
+                tracing::warn!(%error, "could not read the heartbeats");
+            }
+            tokio::select! {
+                () = sleep_until(next) => {}
+                () = self.service.detect_now.notified() => {}
+            }
+        }
+    }
+
+    async fn round(&mut self) -> Result<(), LedgerError> {
+        // In this order, every query that was owned is in the index.
+        let owned = self.service.driver.inspect(|scheduler, _| scheduler.owned().cloned().collect()).await;
+        let asked = Instant::now();
+        let Census { live, heartbeats } = self.service.ledger.census().await?;
+        self.judge(heartbeats).await;
+        self.service.confirmed.replace(asked, self.check_ownership(&owned, &live));
+        self.find_orphans(&owned, live);
+        Ok(())
+    }
+
+    /// Learns who else is there, and takes nothing over.
+    pub async fn meet_peers(&mut self) -> Result<(), LedgerError> {
+        self.judge(self.service.ledger.census().await?.heartbeats).await;
+        Ok(())
+    }
+
+    async fn judge(&mut self, found: Vec<(NodeId, Option<Heartbeat>)>) {
+        let ledger = &self.service.ledger;
+        let (mut heartbeats, mut stale) = (Vec::new(), Vec::new());
+        for (node, heartbeat) in found {
+            match heartbeat {
+                Some(heartbeat) => heartbeats.push(heartbeat),
+                None => stale.push(node),
+            }
+        }
+        self.peers.handle_heartbeats(self.clock.now(), heartbeats);
+        stale.extend(self.peers.all().filter(|(_, still)| *still > REMEMBERED_FOR).map(|(heartbeat, _)| heartbeat.id));
+        join_all(stale.into_iter().map(|node| ledger.remove_heartbeat(node))).await;
+
+        let alive: HashSet<NodeId> = self.peers.alive().map(|heartbeat| heartbeat.id).collect();
+        // A heartbeat that is late, or that is seen for the first time, may be all that is left of its node.
+        let late = self.peers.all().filter(|(heartbeat, still)| {
+            let doubtful = !still.is_zero() || !self.members.contains_key(&heartbeat.id);
+            doubtful && alive.contains(&heartbeat.id) && heartbeat.id != self.service.id
+        });
+        let probes = late.map(async |(heartbeat, _)| {
+            self.service.membership.has_exited(heartbeat.id, &heartbeat.url).await.then_some(heartbeat.id)
+        });
+        for node in join_all(probes).await.into_iter().flatten() {
+            self.peers.handle_refused(node);
+        }
+        self.update_membership();
+    }
+
+    fn update_membership(&mut self) {
+        let now = Instant::now();
+        let alive: HashSet<NodeId> = self.peers.alive().map(|heartbeat| heartbeat.id).collect();
+        self.versions.extend(self.peers.alive().map(|heartbeat| (heartbeat.engine_version, now)));
+        self.members.retain(|_, (member, seen)| {
+            member.state = NodeState::Gone;
+            now - *seen < REMEMBERED_FOR
+        });
+        for (heartbeat, still) in self.peers.all() {
+            let state = match () {
+                () if !alive.contains(&heartbeat.id) => NodeState::Gone,
+                () if still >= SUSPECT_AFTER => NodeState::Suspect,
+                () if heartbeat.draining => NodeState::Draining,
+                () => NodeState::Active,
+            };
+            let Heartbeat { id, stable, engine_version, workers, .. } = *heartbeat;
+            let member = Member { id, url: heartbeat.url.as_str().into(), stable, engine_version, workers, state };
+            self.members.insert(id, (member, now));
+        }
+        self.service.membership.replace(self.members.values().map(|(member, _)| member.clone()));
+    }
+
+    /// An owner with nothing to append would otherwise never learn that its query was cancelled or taken. Returns
+    /// those that are still this node's.
+    fn check_ownership(&self, owned: &HashSet<QueryId>, live: &[LiveQuery]) -> HashSet<QueryId> {
+        let mine = live.iter().filter(|query| query.owner == Some(self.service.id) && owned.contains(&query.id));
+        let confirmed: HashSet<QueryId> = mine.map(|query| query.id.clone()).collect();
+        for query in owned.difference(&confirmed) {
+            self.examine(query.clone(), async |service, query| service.log_changed(&query).await);
+        }
+        confirmed
+    }
+
+    fn find_orphans(&mut self, owned: &HashSet<QueryId>, live: Vec<LiveQuery>) {
+        let me = self.service.id;
+        let hints: HashMap<QueryId, Option<NodeId>> =
+            live.into_iter().filter(|query| !owned.contains(&query.id)).map(|query| (query.id, query.owner)).collect();
+        // A query without a hint is everybody's to look at.
+        let owners = hints.iter().map(|(query, hint)| (query.clone(), hint.unwrap_or(me)));
+        for query in self.peers.orphans(self.clock.now(), owners) {
+            let (hint, versions, started) = (hints[&query], self.versions.clone(), self.started);
+            let unseen_for = move |version| versions.get(&version).unwrap_or(&started).elapsed();
+            self.examine(query, async move |service, query| {
+                if let Err(error) = orphan::settle(&service, &query, hint, unseen_for).await {
+                    tracing::warn!(%query, %error, "could not look at an orphan");
+                }
+            });
+        }
+    }
+
+    /// Runs `work` in the background, unless something is being done about the query already.
+    fn examine<F>(&self, query: QueryId, work: impl FnOnce(Arc<QueryService>, QueryId) -> F)
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        let Some(guard) = self.service.locks.try_lock(&query) else { return };
+        let (work, examinations) = (work(self.service.clone(), query), self.examinations.clone());
+        tokio::spawn(async move {
+            let _turn = examinations.acquire().await;
+            work.await;
+            drop(guard);
+        });
+    }
+}

@@ -1,0 +1,241 @@
+//! Assigns a fragment's splits and reads to tasks.
+
+use std::ops::Range;
+
+use holdfast_plan::body::{Assignment, Port};
+use holdfast_plan::graph::{Kind, NodeIndex, Scan};
+use holdfast_plan::split::Split;
+use holdfast_protocol::{Read, Task, codec};
+
+use super::Walk;
+use super::fragment::{Partitioning, PortKind};
+use super::key_ranges::RangeTask;
+use super::progress::Materialized;
+use super::weights::{even_runs, in_turn};
+
+/// What one task gets.
+#[derive(Default)]
+struct Share {
+    assignment: Assignment,
+    reads: Vec<(Port, Read)>,
+    affinity: Option<u64>,
+}
+
+impl Share {
+    fn reading(reads: impl IntoIterator<Item = (Port, Read)>) -> Self {
+        Self { reads: reads.into_iter().collect(), ..Self::default() }
+    }
+
+    fn add_splits(&mut self, port: Port, splits: Vec<Split>) {
+        self.affinity = self.affinity.or(splits.first().map(Split::affinity));
+        self.assignment.splits.push((port, splits));
+    }
+}
+
+impl<'a> Walk<'a> {
+    pub(super) fn tasks(&self, partitioning: &Partitioning, whole: &[Port], inputs: &[Port]) -> Vec<Task> {
+        let task = |share: Share| {
+            let read = |port: &Port| match share.reads.iter().find(|(own, _)| own == port) {
+                Some((_, read)) => read.clone(),
+                None => Read { producers: 0..0, partitions: 0..0 },
+            };
+            let reads = inputs.iter().map(read).collect();
+            Task { splits: codec::encode(&share.assignment), reads, affinity: share.affinity }
+        };
+        self.shares(partitioning, whole).into_iter().map(task).collect()
+    }
+
+    fn shares(&self, partitioning: &Partitioning, whole: &[Port]) -> Vec<Share> {
+        let mut shares = match partitioning {
+            Partitioning::Single => vec![Share { affinity: self.neighbourhood(whole), ..Share::default() }],
+            Partitioning::Splits(port, splits) => self.assign_splits(*port, splits.clone()),
+            Partitioning::KeyRanges { scans, range_inputs, range_tasks } => {
+                range_tasks.iter().map(|range_task| self.assign_key_range(scans, range_inputs, range_task)).collect()
+            }
+            Partitioning::Skewed { divided, repeated } => self.assign_skewed(*divided, *repeated),
+            Partitioning::Producers(port) => self.assign_producers(*port),
+            Partitioning::Hashed { reads, .. } => self.assign_hashes(reads),
+            Partitioning::Ranges(port) => {
+                let materialized = self.stage_at(*port);
+                let range =
+                    |partition| (*port, Read { partitions: partition..partition + 1, ..materialized.everything() });
+                (0..materialized.partitions).map(|partition| Share::reading([range(partition)])).collect()
+            }
+            Partitioning::Branches(port, branches) => {
+                let each = branches.iter().enumerate().flat_map(|(branch, (partitioning, whole))| {
+                    let mut shares = self.shares(partitioning, whole);
+                    shares.iter_mut().for_each(|share| share.assignment.branches.push((*port, branch)));
+                    shares
+                });
+                each.collect()
+            }
+        };
+        for share in &mut shares {
+            for port in whole {
+                match self.ports[*port] {
+                    PortKind::Scan(index) => share.add_splits(*port, self.scan(index).splits.clone()),
+                    _ => share.reads.push((*port, self.stage_at(*port).everything())),
+                }
+            }
+        }
+        shares
+    }
+
+    /// Dashboards read weeks that overlap but start on different days. They should still meet the same cache.
+    fn neighbourhood(&self, whole: &[Port]) -> Option<u64> {
+        let scans = whole.iter().filter_map(|port| match self.ports[*port] {
+            PortKind::Scan(index) => Some(self.scan(index)),
+            _ => None,
+        });
+        scans.max_by_key(|scan| scan.stored_bytes())?.splits.first().map(Split::neighbourhood)
+    }
+
+    pub(super) fn scan(&self, index: NodeIndex) -> &'a Scan {
+        match &self.graph.nodes[index].kind {
+            Kind::Scan(scan) => scan,
+            _ => unreachable!("node {index} is not a scan"),
+        }
+    }
+
+    fn assign_splits(&self, port: Port, splits: Range<usize>) -> Vec<Share> {
+        let PortKind::Scan(index) = self.ports[port] else { unreachable!("port {port} is not a scan") };
+        let pieces: Vec<Split> = self.scan(index).splits[splits].iter().flat_map(Split::extents).collect();
+        let weights: Vec<u64> = pieces.iter().map(Split::bytes).collect();
+        let tasks = self.sizing.scan_tasks(weights.iter().sum());
+        let may_be_uneven = self.thinned.contains(&index) && self.sizing.is_one_round(tasks);
+        let range_tasks: Vec<Vec<usize>> = if may_be_uneven && pieces.len() as u64 > tasks {
+            // The filter may leave only one region of the table. Every task should have a part of that region.
+            in_turn(&weights, tasks)
+        } else {
+            even_runs(&weights, tasks).into_iter().map(Vec::from_iter).collect()
+        };
+        let share = |range_task: Vec<usize>| {
+            let mut share = Share::default();
+            share.add_splits(port, Split::joined(range_task.into_iter().map(|piece| &pieces[piece])));
+            share
+        };
+        range_tasks.into_iter().map(share).collect()
+    }
+
+    fn assign_key_range(&self, scans: &[Port], range_inputs: &[Port], range_task: &RangeTask) -> Share {
+        let read = |materialized: &Materialized| Read {
+            partitions: materialized.partitions_touching(&range_task.key_range),
+            ..materialized.everything()
+        };
+        let mut share = Share::reading(range_inputs.iter().map(|port| (*port, read(self.stage_at(*port)))));
+        share.affinity = Some(range_task.affinity);
+        for (port, (key_range, splits)) in scans.iter().zip(&range_task.parts) {
+            share.assignment.key_ranges.push((*port, key_range.clone()));
+            share.add_splits(*port, splits.clone());
+        }
+        share
+    }
+
+    fn assign_producers(&self, port: Port) -> Vec<Share> {
+        let materialized = self.stage_at(port);
+        let runs = even_runs(&vec![1; materialized.tasks as usize], self.sizing.read_tasks(materialized.bytes()));
+        let read =
+            |run: Range<usize>| Read { producers: run.start as u32..run.end as u32, ..materialized.everything() };
+        runs.into_iter().map(|run| Share::reading([(port, read(run))])).collect()
+    }
+
+    fn assign_hashes(&self, ports: &[Port]) -> Vec<Share> {
+        let hashes = Hashes::of(self, ports);
+        even_runs(&hashes.weights, hashes.tasks).into_iter().map(|run| hashes.share(run)).collect()
+    }
+
+    pub(super) fn has_hot_range(&self, divided: Port, repeated: Port) -> bool {
+        let hashes = Hashes::of(self, &[divided, repeated]);
+        (0..hashes.weights.len()).any(|range| hashes.pieces(range) > 1)
+    }
+
+    /// Whether one task would get over three times its share.
+    pub(super) fn is_lopsided(&self, port: Port) -> bool {
+        let hashes = Hashes::of(self, &[port]);
+        let usual = hashes.weights.iter().sum::<u64>() / hashes.tasks.min(hashes.weights.len() as u64);
+        hashes.weights.iter().any(|bytes| *bytes > 3 * usual && !self.sizing.is_small(bytes / 8))
+    }
+
+    fn assign_skewed(&self, divided: Port, repeated: Port) -> Vec<Share> {
+        let hashes = Hashes::of(self, &[divided, repeated]);
+        let producers = vec![1; self.stage_at(divided).tasks as usize];
+        let (mut hot, mut rest) = (Vec::new(), Vec::new());
+        for range in 0..hashes.weights.len() {
+            let pieces = even_runs(&producers, hashes.pieces(range));
+            let shares = if pieces.len() > 1 { &mut hot } else { &mut rest };
+            shares.extend(pieces.into_iter().map(|run| {
+                let mut share = hashes.share(range..range + 1);
+                share.reads[0].1.producers = run.start as u32..run.end as u32;
+                share
+            }));
+        }
+        hot.into_iter().chain(rest).collect()
+    }
+}
+
+/// Stages that are hashed alike. They may have different numbers of partitions, so they are divided into the ranges
+/// of the coarsest.
+struct Hashes<'a> {
+    inputs: Vec<(Port, &'a Materialized)>,
+    /// The bytes in each range.
+    weights: Vec<u64>,
+    tasks: u64,
+}
+
+impl<'a> Hashes<'a> {
+    fn of(walk: &'a Walk, ports: &[Port]) -> Self {
+        let inputs: Vec<_> = ports.iter().map(|port| (*port, walk.stage_at(*port))).collect();
+        let ranges = inputs.iter().map(|(_, materialized)| materialized.partitions).min().unwrap_or(1) as usize;
+        let mut hashes = Self { inputs, weights: vec![0; ranges], tasks: 1 };
+        hashes.weights =
+            (0..ranges).map(|range| (0..ports.len()).map(|input| hashes.bytes(input, range)).sum()).collect();
+        hashes.tasks = walk.sizing.read_tasks(hashes.weights.iter().sum());
+        hashes
+    }
+
+    fn partitions(&self, materialized: &Materialized, run: &Range<usize>) -> Range<u32> {
+        let each = materialized.partitions / self.weights.len() as u32;
+        run.start as u32 * each..run.end as u32 * each
+    }
+
+    fn bytes(&self, input: usize, range: usize) -> u64 {
+        let (_, materialized) = self.inputs[input];
+        materialized.bytes_in(self.partitions(materialized, &(range..range + 1)))
+    }
+
+    fn share(&self, run: Range<usize>) -> Share {
+        let read = |materialized| Read {
+            partitions: self.partitions(materialized, &run),
+            ..Materialized::everything(materialized)
+        };
+        Share::reading(self.inputs.iter().map(|(port, materialized)| (*port, read(materialized))))
+    }
+
+    /// Into how many tasks the first input's part of a range should be divided: several if it would make one task
+    /// twice as long as the others.
+    fn pieces(&self, range: usize) -> u64 {
+        let ranges = self.weights.len() as u64;
+        let total: u64 = self.inputs.iter().map(|(_, materialized)| materialized.bytes()).sum();
+        let (bytes, usual) = (self.bytes(0, range), (total / self.tasks.min(ranges)).max(1));
+        // Each piece has to take in the other input's part again.
+        if bytes > 2 * usual { bytes.div_ceil(usual / 2 + self.bytes(1, range) + 1) } else { 1 }
+    }
+}
+
+impl Materialized {
+    fn everything(&self) -> Read {
+        Read { producers: 0..self.tasks, partitions: 0..self.partitions }
+    }
+
+    fn bytes(&self) -> u64 {
+        self.sizes.as_ref().map_or(0, |sizes| sizes.bytes)
+    }
+
+    pub(super) fn bytes_in(&self, partitions: Range<u32>) -> u64 {
+        let range = partitions.start as usize..partitions.end as usize;
+        match self.sizes.as_ref().and_then(|sizes| sizes.partition_bytes.get(range)) {
+            Some(measured) => measured.iter().sum(),
+            None => self.bytes() / u64::from(self.partitions) * partitions.len() as u64,
+        }
+    }
+}

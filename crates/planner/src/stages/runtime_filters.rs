@@ -1,0 +1,185 @@
+//! Runtime filters: once a join's left side has run, its keys weed out the right side's rows at the scans.
+//!
+//! A filter is not a value that the coordinator holds. A task that applies it reads the left side's stage, as it
+//! would a broadcast, so the filter comes from the same winners as the join's rows, and lineage covers it.
+
+use holdfast_plan::body::{Action, KeyFilter, Operator};
+use holdfast_plan::graph::{Join, Kind, NodeIndex, Origin, ScanColumn};
+use holdfast_protocol::StageId;
+
+use super::exchange::Size;
+use super::fragment::Fragment;
+use super::{Decided, Walk};
+
+/// A filter on its way down the graph.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Pushed {
+    /// Of the node that it has reached.
+    column: usize,
+    test: Test,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Test {
+    /// What it reaches must wait with it, or the rows that it would drop get shuffled.
+    Keys(Decided<BuildKeys>),
+    /// With a guess at the share of rows that pass.
+    NotNull(f64),
+}
+
+/// Fewer NULLs than this share are not worth a pass over the rows.
+const MIN_NULLS: f32 = 0.05;
+
+#[derive(Clone, Copy, Debug)]
+struct BuildKeys {
+    stage: StageId,
+    key: usize,
+    nulls_match: bool,
+    reach: Reach,
+    /// A guess at the share of rows that pass.
+    selectivity: f64,
+}
+
+/// The scans that a column comes from.
+#[derive(Clone, Copy, Debug, Default)]
+struct Reach {
+    rows: u64,
+    distinct: u64,
+    nulls: f32,
+}
+
+impl Walk<'_> {
+    /// NULL keys match nothing, and would all be shuffled to one task.
+    pub(super) fn offer_null_filters(&mut self, index: NodeIndex, join: &Join) {
+        for (side, &input) in self.graph.nodes[index].inputs.iter().enumerate() {
+            if join.nulls_match || !join.sides[side].needs_match || self.analysis.is_shared(input) {
+                continue;
+            }
+            for column in join.keys_of(side) {
+                let nulls = self.reach(input, column).nulls;
+                if nulls >= MIN_NULLS {
+                    self.pushed[input].push(Pushed { column, test: Test::NotNull(f64::from(1.0 - nulls)) });
+                }
+            }
+        }
+    }
+
+    /// Hands a filter for each key of the join to its right side, where it promises to pay.
+    pub(super) fn offer_filters(&mut self, index: NodeIndex, join: &Join, left: Decided<(StageId, Size)>) {
+        let [left_input, right] = self.graph.nodes[index].inputs[..] else { return };
+        if !join.sides[1].needs_match || self.analysis.is_shared(right) {
+            return;
+        }
+        for &[key, column] in &join.keys {
+            let reach = self.reach(right, column);
+            if reach.rows == 0 {
+                continue;
+            }
+            let keys = left.map(|(stage, size)| {
+                let keys = self.most_values(left_input, key).unwrap_or(u64::MAX);
+                let selectivity = (keys as f64 / reach.distinct.max(1) as f64).min(1.0);
+                (BuildKeys { stage, key, nulls_match: join.nulls_match, reach, selectivity }, size)
+            });
+            let pays = |(keys, size): (BuildKeys, Size)| self.sizing.filters(size, keys.selectivity, reach.rows);
+            if keys.map_or(true, pays) {
+                self.pushed[right].push(Pushed { column, test: Test::Keys(keys.map(|(keys, _)| keys)) });
+            }
+        }
+    }
+
+    /// A guess at the most values that the column can have, from what has run.
+    pub(super) fn most_values(&self, index: NodeIndex, column: usize) -> Option<u64> {
+        let node = &self.graph.nodes[index];
+        let each = node.origins[column].iter().map(|origin| self.most_values(node.inputs[origin.input], origin.column));
+        let beneath = match &node.kind {
+            Kind::Scan(scan) => Some(scan.columns[column].distinct),
+            Kind::Union => each.reduce(|a, b| Some(a?.saturating_add(b?))).flatten(),
+            _ => each.flatten().min(),
+        };
+        beneath.into_iter().chain(self.progress.rows.get(&index).copied()).min()
+    }
+
+    fn reach(&self, index: NodeIndex, column: usize) -> Reach {
+        let node = &self.graph.nodes[index];
+        if let Kind::Scan(scan) = &node.kind {
+            let ScanColumn { distinct, nulls, .. } = scan.columns[column];
+            return Reach { rows: scan.rows, distinct, nulls };
+        }
+        let each = node.origins[column].iter().map(|origin| self.reach(node.inputs[origin.input], origin.column));
+        each.reduce(|a, b| Reach {
+            rows: a.rows.saturating_add(b.rows),
+            distinct: a.distinct.max(b.distinct),
+            nulls: a.nulls.max(b.nulls),
+        })
+        .unwrap_or_default()
+    }
+
+    /// Hands the node's filters on to its inputs, and gives those that must be applied to its own rows.
+    ///
+    /// A filter that is applied at all is applied to every row with a doomed key. Were some of them spared, an
+    /// aggregate on the way would make a group of half its rows, and an expression over that might fail.
+    pub(super) fn push_filters(&mut self, index: NodeIndex) -> Vec<Pushed> {
+        let node = &self.graph.nodes[index];
+        let mut filters = std::mem::take(&mut self.pushed[index]);
+        if self.analysis.is_local(index) {
+            return filters;
+        }
+        filters.retain(|filter| {
+            let origins = &node.origins[filter.column];
+            let is_private = |origin: &Origin| !self.analysis.is_shared(node.inputs[origin.input]);
+            let covered = match node.kind {
+                Kind::Union => origins.iter().all(is_private),
+                _ => origins.iter().any(is_private),
+            };
+            for origin in with_matching_keys(&node.kind, origins).into_iter().filter(is_private) {
+                self.pushed[node.inputs[origin.input]].push(Pushed { column: origin.column, ..*filter });
+            }
+            !covered
+        });
+        filters
+    }
+
+    /// The most selective comes first.
+    pub(super) fn apply_filters(&mut self, mut fragment: Fragment, filters: &[Pushed]) -> Decided<Fragment> {
+        let (index, mut ready) = (fragment.root.node, Vec::new());
+        for &Pushed { column, test } in filters {
+            match test {
+                Test::Keys(keys) => ready.push((column, keys?)),
+                Test::NotNull(selectivity) => {
+                    fragment.root = Operator::new(index, Action::NotNull(column), vec![fragment.root]);
+                    fragment.rows *= selectivity;
+                }
+            }
+        }
+        if let Kind::Scan(scan) = &self.graph.nodes[index].kind
+            && ready.iter().any(|(column, _)| scan.columns[*column].clustering.is_some())
+        {
+            self.thinned.insert(index);
+        }
+        ready.sort_by(|a, b| a.1.selectivity.total_cmp(&b.1.selectivity));
+        let mut seen = Vec::new();
+        for (column, BuildKeys { stage, key, nulls_match, reach, selectivity }) in ready {
+            let keys = self.read_whole(stage);
+            fragment.whole.extend(keys.whole);
+            let filter = KeyFilter { column, key, nulls_match, distinct: reach.distinct };
+            fragment.root = Operator::new(index, Action::Filter(filter), vec![fragment.root, keys.root]);
+            // Two filters on one column, or from one join, mostly drop the same rows.
+            if !seen.iter().any(|(other_column, other_stage)| *other_column == column || *other_stage == stage) {
+                fragment.rows *= selectivity;
+            }
+            seen.push((column, stage));
+        }
+        Ok(fragment)
+    }
+}
+
+/// Rows of an outer join's other side that could only match doomed rows are doomed too.
+fn with_matching_keys(kind: &Kind, origins: &[Origin]) -> Vec<Origin> {
+    let mut all = origins.to_vec();
+    if let (Kind::Join(join), [origin]) = (kind, origins) {
+        let other = 1 - origin.input;
+        let pairs = join.keys.iter().filter(|pair| pair[origin.input] == origin.column);
+        all.extend(pairs.map(|pair| Origin { input: other, column: pair[other] }));
+    }
+    all
+}
