@@ -18,6 +18,7 @@ mod only_row;
 pub mod ops;
 pub mod registry;
 mod session;
+pub mod text;
 mod typed;
 pub mod types;
 mod window;
@@ -41,6 +42,7 @@ fn register(registry: &mut Registry) {
     aggregate::register(registry);
     window::register(registry);
     datetime::register(registry);
+    text::register(registry);
     // After text, so that a call with NULL, such as `concat('a', NULL)`, is one of text.
     nested::register(registry);
     lambda::register(registry);

@@ -19,6 +19,7 @@ fn converter(from: &Type, to: &Type) -> Option<Convert> {
         (Type::Unknown, _) => |values, _, to, _| Ok(new_null_array(&to.to_arrow(), values.len())),
         _ if scalars::can_cast(from, to) => |values, from, to, _| scalars::cast(values, from, to),
         _ if datetime::can_cast(from, to) => datetime::cast,
+        _ if crate::text::can_cast(from, to) => crate::text::cast,
         _ if crate::nested::can_cast(from, to) => crate::nested::cast,
         _ if crate::json::can_cast(from, to) => crate::json::cast,
         _ => return None,

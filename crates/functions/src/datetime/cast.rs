@@ -7,7 +7,7 @@ use super::calendar::{DAY, MINUTE};
 use super::moment::Moment;
 use super::{interval, parse, render};
 use crate::error::{invalid_value, quoted};
-use crate::kernel::{Column, Input, Output};
+use crate::kernel::{Column, Input, Output, map_array};
 use crate::{Context, Type, Zone};
 
 pub fn can_cast(from: &Type, to: &Type) -> bool {
@@ -31,17 +31,17 @@ pub fn cast(array: &ArrayRef, from: &Type, to: &Type, context: &Context) -> Resu
     match (from, to) {
         _ if from == to => Ok(array.clone()),
         (Type::Varchar(_) | Type::Char(_), Type::IntervalYearMonth) => {
-            map(array, from, to, |text: &str| interval::months_of_text(text).ok_or_else(|| cannot_read(text, to)))
+            map_array(array, from, to, |text: &str| interval::months_of_text(text).ok_or_else(|| cannot_read(text, to)))
         }
         (Type::Varchar(_) | Type::Char(_), Type::IntervalDayTime) => {
-            map(array, from, to, |text: &str| interval::millis_of_text(text).ok_or_else(|| cannot_read(text, to)))
+            map_array(array, from, to, |text: &str| interval::millis_of_text(text).ok_or_else(|| cannot_read(text, to)))
         }
         (Type::Varchar(_) | Type::Char(_), _) => {
-            map(array, from, to, |text: &str| read(text, to, context).ok_or_else(|| cannot_read(text, to)))
+            map_array(array, from, to, |text: &str| read(text, to, context).ok_or_else(|| cannot_read(text, to)))
         }
         (_, Type::Varchar(length)) => to_text(array, from, *length, render::date),
         _ if is_temporal(from) && is_temporal(to) => {
-            map(array, from, to, |moment| Ok(convert(moment, from, to, context)))
+            map_array(array, from, to, |moment| Ok(convert(moment, from, to, context)))
         }
         _ => internal_err!("there is no cast from {from} to {to}"),
     }
@@ -50,26 +50,12 @@ pub fn cast(array: &ArrayRef, from: &Type, to: &Type, context: &Context) -> Resu
 /// `TRY_CAST` of text. It takes only what Trino's does: where a cast's extension turns an error into a value, here
 /// it would turn one answer into another.
 pub fn try_read(array: &ArrayRef, from: &Type, to: &Type, context: &Context) -> Result<ArrayRef> {
-    map(array, from, to, |text: &str| Ok(read(text, to, context).filter(|_| parse::is_standard(text, to))))
+    map_array(array, from, to, |text: &str| Ok(read(text, to, context).filter(|_| parse::is_standard(text, to))))
 }
 
 /// What clients see. Unlike in a cast, a date after 9999 has a sign.
 pub fn display(array: &ArrayRef, ty: &Type) -> Result<ArrayRef> {
     to_text(array, ty, None, render::signed_date)
-}
-
-#[inline]
-fn map<'a, A: Input<'a>, R: Output>(
-    array: &'a ArrayRef,
-    from: &Type,
-    to: &Type,
-    mut f: impl FnMut(A) -> Result<R>,
-) -> Result<ArrayRef> {
-    let (values, mut builder) = (Column::new(array, from, false)?, R::builder(to, array.len()));
-    for row in 0..array.len() {
-        R::push(&mut builder, values.get(row).map(&mut f).transpose()?)?;
-    }
-    R::finish(builder, to)
 }
 
 fn cannot_read(text: &str, to: &Type) -> datafusion::common::DataFusionError {

@@ -15,9 +15,9 @@ mod literal;
 mod moment;
 mod operators;
 mod parse;
-mod pattern;
+pub(crate) mod pattern;
 mod preimage;
-mod render;
+pub(crate) mod render;
 mod unit;
 mod zoned;
 

@@ -24,7 +24,7 @@ use datafusion::logical_expr::{
 pub use input::{Column, Input};
 pub use invocation::Invocation;
 use itertools::Itertools;
-pub use output::{Output, check_size};
+pub use output::{Output, check_size, map_array};
 use serde::{Deserialize, Serialize};
 pub use size::{bytes_of_rows, total_bytes};
 

@@ -4,13 +4,14 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use arrow::array::{
-    ArrayData, ArrayRef, BinaryViewBuilder, BooleanBuilder, FixedSizeBinaryBuilder, ListArray, NullBufferBuilder,
-    StringViewBuilder, make_array,
+    Array, ArrayData, ArrayRef, BinaryViewBuilder, BooleanBuilder, FixedSizeBinaryBuilder, ListArray,
+    NullBufferBuilder, StringViewBuilder, make_array,
 };
 use arrow::buffer::{Buffer, OffsetBuffer};
 use arrow::datatypes::Field;
 use datafusion::common::{Result, internal_err};
 
+use super::{Column, Input};
 use crate::Type;
 use crate::error::invalid_value;
 
@@ -176,4 +177,19 @@ impl<T: Output> Output for Vec<T> {
 
 fn element_of(ty: &Type) -> &Type {
     if let Type::Array(element) = ty { element } else { ty }
+}
+
+/// Applies `f` to each value of an array that is not NULL.
+#[inline]
+pub fn map_array<'a, A: Input<'a>, R: Output>(
+    array: &'a ArrayRef,
+    from: &Type,
+    to: &Type,
+    mut f: impl FnMut(A) -> Result<R>,
+) -> Result<ArrayRef> {
+    let (values, mut builder) = (Column::new(array, from, false)?, R::builder(to, array.len()));
+    for row in 0..array.len() {
+        R::push(&mut builder, values.get(row).map(&mut f).transpose()?)?;
+    }
+    R::finish(builder, to)
 }

@@ -40,7 +40,7 @@ impl Type {
             Self::Boolean => DataType::Boolean,
             Self::Tinyint => DataType::Int8,
             Self::Smallint => DataType::Int16,
-            Self::Integer => DataType::Int32,
+            Self::Integer | Self::Color => DataType::Int32,
             Self::Bigint => DataType::Int64,
             Self::Real => DataType::Float32,
             Self::Double => DataType::Float64,

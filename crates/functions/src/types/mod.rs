@@ -56,6 +56,7 @@ pub enum Type {
     Row(Vec<RowField>),
     Uuid,
     IpAddress,
+    Color,
     /// Of a lambda: its parameters and its result. No value has this type.
     Function(Vec<Type>, Box<Type>),
 }
@@ -158,6 +159,7 @@ impl fmt::Display for Type {
             Self::Map(key, value) => write!(f, "map({key}, {value})"),
             Self::Row(fields) => write!(f, "row({})", fields.iter().format(", ")),
             Self::Uuid => f.write_str("uuid"),
+            Self::Color => f.write_str("color"),
             Self::IpAddress => f.write_str("ipaddress"),
             Self::Function(parameters, result) => {
                 write!(f, "function({})", parameters.iter().chain([&**result]).format(", "))

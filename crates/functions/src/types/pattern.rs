@@ -213,6 +213,7 @@ fn simple_type(word: &str) -> Option<Type> {
         "json" => Type::Json,
         "date" => Type::Date,
         "uuid" => Type::Uuid,
+        "color" => Type::Color,
         "ipaddress" => Type::IpAddress,
         _ => return None,
     })

@@ -1,0 +1,128 @@
+//! The functions that make a longer string: joining, padding and replacing.
+
+use arrow::array::{Array, ArrayRef, AsArray};
+use datafusion::common::Result;
+use itertools::Itertools;
+use memchr::memmem::Finder;
+
+use super::search::Needle;
+use super::slice::first;
+use super::{char_count, declared_length, require, size, varchar_of};
+use crate::error::invalid_query;
+use crate::kernel::{Column, check_size};
+use crate::types::MAX_CHAR_LENGTH;
+use crate::{Invocation, Registry, Type};
+
+pub fn register(registry: &mut Registry) {
+    (registry.scalar("concat", "Joins strings, bytes or arrays, as || does. It is NULL if any of them is."))
+        .kernel("varchar, varchar... -> varchar", concat)
+        .kernel("char(x), char(y) -> char(u)", concat)
+        .returns(|args, _| match args.iter().map(declared_length).sum::<u128>().try_into() {
+            Ok(length @ ..=MAX_CHAR_LENGTH) => Ok(Type::Char(length)),
+            _ => Err(invalid_query("the result would be too long for a char; cast the char to varchar first")),
+        });
+    (registry.scalar("concat_ws", "Joins strings with a separator, and skips those that are NULL."))
+        .kernel("varchar, varchar... -> varchar", concat_ws)
+        .called_on_null()
+        .kernel("varchar, array(varchar) -> varchar", concat_ws_of_array);
+    for text in ["varchar(x)", "char(x)"] {
+        (registry.scalar("lpad", "Cuts to a length, or fills up to it on the left."))
+            .kernel(&format!("{text}, bigint, varchar -> varchar"), |call| call.write3(pad::<true>))
+            .expansive();
+    }
+    (registry.scalar("rpad", "Cuts to a length, or fills up to it on the right."))
+        .kernel("varchar(x), bigint, varchar -> varchar", |call| call.write3(pad::<false>))
+        .expansive();
+    (registry.scalar("replace", "Replaces every instance of a part, or removes it."))
+        .kernel("varchar(x), varchar(y) -> varchar(x)", replace)
+        .kernel("varchar(x), varchar(y), varchar(z) -> varchar(u)", replace)
+        .returns(|args, _| {
+            let length = declared_length(&args[0]);
+            Ok(varchar_of(length + declared_length(&args[2]) * (length + 1)))
+        });
+}
+
+/// A row can name one long value many times, so it is checked as it grows.
+#[inline]
+pub fn append(out: &mut String, text: &str) -> Result<()> {
+    check_size(out.len() + text.len())?;
+    out.push_str(text);
+    Ok(())
+}
+
+fn texts<'a>(call: &'a Invocation) -> Result<Vec<Column<'a, &'a str>>> {
+    (0..call.arg_count()).map(|position| call.column(position)).try_collect()
+}
+
+fn concat(call: &Invocation) -> Result<ArrayRef> {
+    let parts = texts(call)?;
+    call.collect_text(|out, row| {
+        for part in &parts {
+            let Some(part) = part.get(row) else { return Ok(false) };
+            append(out, part)?;
+        }
+        Ok(true)
+    })
+}
+
+fn join<'a>(out: &mut String, separator: &str, parts: impl Iterator<Item = &'a str>) -> Result<bool> {
+    for (position, part) in parts.enumerate() {
+        append(out, if position == 0 { "" } else { separator })?;
+        append(out, part)?;
+    }
+    Ok(true)
+}
+
+fn concat_ws(call: &Invocation) -> Result<ArrayRef> {
+    let parts = texts(call)?;
+    call.collect_text(|out, row| match parts[0].get(row) {
+        Some(separator) => join(out, separator, parts[1..].iter().filter_map(|part| part.get(row))),
+        None => Ok(false),
+    })
+}
+
+fn concat_ws_of_array(call: &Invocation) -> Result<ArrayRef> {
+    let (separators, arrays) = (call.column::<&str>(0)?, call.raw(1).as_list::<i32>());
+    let elements = Column::<&str>::new(arrays.values(), &Type::VARCHAR, false)?;
+    call.collect_text(|out, row| {
+        let own = if call.is_constant(1) { 0 } else { row };
+        let Some(separator) = separators.get(row).filter(|_| arrays.is_valid(own)) else { return Ok(false) };
+        let range = arrays.offsets()[own] as usize..arrays.offsets()[own + 1] as usize;
+        join(out, separator, range.filter_map(|element| elements.get(element)))
+    })
+}
+
+/// How much filling a value of `length` needs.
+pub fn missing(length: usize, target: i64, filling_is_empty: bool) -> Result<usize> {
+    require((0..=i32::MAX.into()).contains(&target), "the length to pad to must be from 0 to 2147483647")?;
+    require(!filling_is_empty, "the padding cannot be empty")?;
+    Ok(size(target).saturating_sub(length))
+}
+
+pub fn pad<const LEFT: bool>(out: &mut String, text: &str, target: i64, filling: &str) -> Result<()> {
+    let missing = missing(char_count(text), target, filling.is_empty())?;
+    let (text, filling_length) = (first(text, size(target)), char_count(filling));
+    check_size(missing / filling_length * filling.len())?;
+    out.push_str(if LEFT { "" } else { text });
+    out.extend(std::iter::repeat_n(filling, missing / filling_length));
+    out.push_str(first(filling, missing % filling_length));
+    out.push_str(if LEFT { text } else { "" });
+    Ok(())
+}
+
+fn replace(call: &Invocation) -> Result<ArrayRef> {
+    let constant = call.constant::<&str>(1)?.map(Finder::new);
+    let replace = |out: &mut String, mut text: &str, old: &str, new: &str| {
+        if old.is_empty() {
+            return join(out, new, text.split("")).map(drop);
+        }
+        let needle = Needle::new(old, constant.as_ref());
+        while let Some(start) = needle.find(text) {
+            out.push_str(&text[..start]);
+            append(out, new)?;
+            text = &text[start + old.len()..];
+        }
+        append(out, text)
+    };
+    if call.arg_count() == 2 { call.write2(|out, text, old| replace(out, text, old, "")) } else { call.write3(replace) }
+}

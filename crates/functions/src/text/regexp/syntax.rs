@@ -1,0 +1,190 @@
+//! Translates a regular expression from Java's syntax, as Trino has it, to that of our engine.
+//!
+//! Only what differs is rewritten: `\w`, `\d` and `\s` are ASCII, named classes are Unicode, `$` also matches before a
+//! last line feed, and much that is an error or an operator in the engine is a plain character in Java.
+
+use std::fmt::Write;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Anchors {
+    /// Right for every text that does not end in a line feed.
+    Plain,
+    Exact,
+}
+
+const NAMED_CLASSES: [(&str, &str); 14] = [
+    ("alpha", r"\p{Alphabetic}"),
+    ("alnum", r"\p{Alphabetic}\p{Nd}"),
+    ("ascii", r"\x00-\x7F"),
+    ("blank", r"\p{Zs}\t"),
+    ("cntrl", r"\p{Cc}"),
+    ("digit", r"\p{Nd}"),
+    ("graph", r"[^\p{White_Space}\p{Cc}\p{Cn}]"),
+    ("lower", r"\p{Lowercase}"),
+    ("print", r"[^\p{Cc}\p{Cn}]"),
+    ("punct", r"\p{P}"),
+    ("space", r"\p{White_Space}"),
+    ("upper", r"\p{Uppercase}"),
+    ("word", r"\p{L}\p{M}\p{Nd}\p{Pc}"),
+    ("xdigit", "0-9A-Fa-f"),
+];
+
+struct Translator<'a> {
+    rest: &'a str,
+    out: String,
+    anchors: Anchors,
+    /// Of brackets.
+    depth: usize,
+}
+
+pub fn translate(pattern: &str, anchors: Anchors) -> String {
+    let mut translator = Translator { rest: pattern, out: String::new(), anchors, depth: 0 };
+    while let Some(symbol) = translator.next() {
+        match symbol {
+            '\\' => translator.escape(),
+            '[' => translator.open_class(),
+            _ if translator.depth > 0 => translator.in_class(symbol),
+            _ => translator.outside_class(symbol),
+        }
+    }
+    translator.out
+}
+
+fn named_class(name: &str) -> Option<&'static str> {
+    NAMED_CLASSES.iter().find(|(known, _)| known.eq_ignore_ascii_case(name)).map(|(_, members)| *members)
+}
+
+impl<'a> Translator<'a> {
+    fn next(&mut self) -> Option<char> {
+        let mut symbols = self.rest.chars();
+        let symbol = symbols.next();
+        self.rest = symbols.as_str();
+        symbol
+    }
+
+    fn eat(&mut self, text: &str) -> bool {
+        self.rest.strip_prefix(text).map(|rest| self.rest = rest).is_some()
+    }
+
+    /// What stands between `open` and `close`, if that comes next.
+    fn enclosed(&mut self, open: &str, close: &str) -> Option<&'a str> {
+        let inside;
+        (inside, self.rest) = self.rest.strip_prefix(open)?.split_once(close)?;
+        Some(inside)
+    }
+
+    /// A number of at most so many digits.
+    fn code(&mut self, radix: u32, most: usize) -> u32 {
+        let digits;
+        (digits, self.rest) =
+            self.rest.split_at(self.rest.chars().take(most).take_while(|c| c.is_digit(radix)).count());
+        u32::from_str_radix(digits, radix).unwrap_or(0)
+    }
+
+    fn plain(&mut self, symbol: impl Into<u32>) {
+        let _ = write!(self.out, r"\x{{{:X}}}", symbol.into());
+    }
+
+    fn class(&mut self, members: &str, negated: bool) {
+        let _ = write!(self.out, "[{}{members}]", if negated { "^" } else { "" });
+        // A class cannot start a range.
+        if self.depth > 0 && self.eat("-") {
+            self.plain('-');
+        }
+    }
+
+    fn open_class(&mut self) {
+        let named = self.rest.strip_prefix(':').and_then(|rest| rest.split_once(":]")).filter(|_| self.depth > 0);
+        if let Some((name, rest)) = named
+            && let Some(members) = named_class(name.trim_start_matches('^'))
+        {
+            self.rest = rest;
+            return self.class(members, name.starts_with('^'));
+        }
+        self.depth += 1;
+        self.out.push('[');
+        if self.eat("^") {
+            self.out.push('^');
+        }
+        for symbol in ["]", "-"] {
+            if self.eat(symbol) {
+                self.plain(symbol.as_bytes()[0]);
+                break;
+            }
+        }
+    }
+
+    fn in_class(&mut self, symbol: char) {
+        match symbol {
+            ']' => {
+                self.depth -= 1;
+                self.out.push(']');
+            }
+            '-' if self.out.ends_with('-') => self.plain(symbol),
+            '~' | ' ' | '#' => self.plain(symbol),
+            _ => self.out.push(symbol),
+        }
+    }
+
+    fn outside_class(&mut self, symbol: char) {
+        match symbol {
+            '$' if self.anchors == Anchors::Exact => self.out.push_str(r"(?:$|(?=\n\z))"),
+            '^' if self.anchors == Anchors::Exact => self.out.push_str(r"(?:^(?!\z))"),
+            '{' => {
+                let is_count = |text: &str| !text.is_empty() && text.bytes().all(|digit| digit.is_ascii_digit());
+                let bounds = self.rest.split_once('}').map_or("", |(bounds, _)| bounds);
+                let (least, most) = bounds.split_once(',').unwrap_or((bounds, ""));
+                if is_count(least) && (most.is_empty() || is_count(most)) {
+                    self.out.push('{')
+                } else {
+                    self.plain('{')
+                }
+            }
+            _ => self.out.push(symbol),
+        }
+    }
+
+    fn escape(&mut self) {
+        let Some(symbol) = self.next() else { return self.out.push('\\') };
+        match symbol {
+            'd' | 'D' => self.class("0-9", symbol == 'D'),
+            'w' | 'W' => self.class("0-9A-Za-z_", symbol == 'W'),
+            's' | 'S' => self.class(r"\x20\t-\r", symbol == 'S'),
+            'p' | 'P' => self.property(symbol == 'P'),
+            'Q' => {
+                let quoted;
+                (quoted, self.rest) = self.rest.split_once(r"\E").unwrap_or((self.rest, ""));
+                quoted.chars().for_each(|symbol| self.plain(symbol));
+            }
+            '0' | 'u' | 'x' | 'c' => {
+                let code = match symbol {
+                    '0' => self.code(8, 2),
+                    'u' => self.code(16, 4),
+                    'c' => self.next().map_or(0, |letter| u32::from(letter) & 0x1f),
+                    _ => match self.enclosed("{", "}") {
+                        Some(digits) => u32::from_str_radix(digits, 16).unwrap_or(u32::MAX),
+                        None => self.code(16, 2),
+                    },
+                };
+                self.plain(code);
+            }
+            'a' | 'e' | 'f' | 'n' | 'r' | 't' | 'v' => {
+                self.plain(b"\x07\x1b\x0c\n\r\t\x0b"["aefnrtv".find(symbol).unwrap_or(0)]);
+            }
+            'b' if self.depth > 0 => self.plain(8_u8),
+            _ if self.depth > 0 => self.plain(symbol),
+            'Z' => self.out.push_str(if self.anchors == Anchors::Exact { r"(?=\n?\z)" } else { r"\z" }),
+            'A' | 'b' | 'B' | 'G' | 'k' | 'z' | '1'..='9' => self.out.extend(['\\', symbol]),
+            _ => self.plain(symbol),
+        }
+    }
+
+    fn property(&mut self, negated: bool) {
+        let name = self.enclosed("{", "}").map_or_else(|| self.next().into_iter().collect(), str::to_owned);
+        let (name, negated) = name.strip_prefix('^').map_or((&*name, negated), |name| (name, !negated));
+        match named_class(name) {
+            Some(members) => self.class(members, negated),
+            None => self.class(&format!(r"\p{{{name}}}"), negated),
+        }
+    }
+}
