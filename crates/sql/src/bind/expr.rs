@@ -104,7 +104,7 @@ impl Binder<'_> {
             ExprKind::Lambda(..) => return Err(invalid(expr.span, "a lambda can only be the argument of a function")),
             ExprKind::Grouping(keys) => self.grouping_bits(keys, expr.span, scope)?,
             ExprKind::Call(call) => self.call(call, scope)?,
-            ExprKind::Json(_) => return Err(SqlError::not_supported(expr.span, "this JSON function")),
+            ExprKind::Json(call) => self.json(call, expr.span, scope)?,
         })
     }
 

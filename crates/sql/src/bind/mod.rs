@@ -16,6 +16,7 @@ mod frame;
 mod grouping;
 mod items;
 mod join;
+mod json;
 mod query;
 mod relation;
 mod scope;
