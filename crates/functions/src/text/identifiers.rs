@@ -47,7 +47,7 @@ pub fn cast(array: &ArrayRef, from: &Type, to: &Type, _: &Context) -> Result<Arr
             map_array(array, from, to, |t: &str| read_uuid(t).ok_or_else(|| cannot_read(t)))
         }
         (Type::Varchar(_), _) => {
-            map_array(array, from, to, |text: &str| text.parse().map(mapped).map_err(|_| cannot_read(text)))
+            map_array(array, from, to, |text: &str| read_address(text).ok_or_else(|| cannot_read(text)))
         }
         (Type::Varbinary, _) => map_array(array, from, to, |bytes: &[u8]| match <[u8; 4]>::try_from(bytes) {
             Ok(octets) if *to == Type::IpAddress => Ok(mapped(Ipv4Addr::from(octets).into())),
@@ -71,6 +71,12 @@ fn write_uuid(bytes: [u8; 16]) -> String {
     let mut text = HEXLOWER.encode(&bytes);
     [20, 16, 12, 8].into_iter().for_each(|at| text.insert(at, '-'));
     text
+}
+
+/// The scope of an address of version 6, as in `fe80::1%eth0`, is dropped.
+fn read_address(text: &str) -> Option<[u8; 16]> {
+    let unscoped = text.split_once('%').filter(|(address, _)| address.contains(':'));
+    unscoped.map_or(text, |(address, _)| address).parse().ok().map(mapped)
 }
 
 fn mapped(address: IpAddr) -> [u8; 16] {

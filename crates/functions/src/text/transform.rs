@@ -1,5 +1,6 @@
 //! The functions that change a string's characters: case, order, normal forms, sounds and stems.
 
+use std::borrow::Cow;
 use std::collections::HashMap;
 
 use arrow::array::ArrayRef;
@@ -32,8 +33,8 @@ pub fn register(registry: &mut Registry) {
     (registry.scalar("soundex", "A code for how an English name sounds."))
         .kernel("varchar -> varchar(4)", |call| call.write1(soundex));
     (registry.scalar("word_stem", "The stem of a word, in English or the language with a given code."))
-        .kernel("varchar(x) -> varchar(x)", |call| call.map1(|word| Ok(stemmer("en")?.stem(word))))
-        .kernel("varchar(x), varchar(2) -> varchar(x)", |call| call.map2(|word, code| Ok(stemmer(code)?.stem(word))));
+        .kernel("varchar(x) -> varchar(x)", |call| call.map1(|word| stem(word, "en")))
+        .kernel("varchar(x), varchar(2) -> varchar(x)", |call| call.map2(stem));
 }
 
 /// One character always stays one, so that the length in the type holds.
@@ -88,7 +89,7 @@ fn translate(call: &Invocation) -> Result<ArrayRef> {
     })
 }
 
-fn normalize<'a>(text: &'a str, form: &str) -> Result<std::borrow::Cow<'a, str>> {
+fn normalize<'a>(text: &'a str, form: &str) -> Result<Cow<'a, str>> {
     Ok(match form {
         "NFC" => ComposingNormalizerBorrowed::new_nfc().normalize(text),
         "NFKC" => ComposingNormalizerBorrowed::new_nfkc().normalize(text),
@@ -120,23 +121,28 @@ fn soundex(out: &mut String, name: &str) -> Result<()> {
     Ok(())
 }
 
-fn stemmer(language: &str) -> Result<Stemmer> {
-    Ok(Stemmer::create(match language {
+/// The library has an older Snowball than Trino. These are the languages whose rules have not changed since, and
+/// English, which has one more: "added" and "egged" keep their double letter.
+fn stem<'a>(word: &'a str, language: &str) -> Result<Cow<'a, str>> {
+    let stemmer = Stemmer::create(match language {
         "da" => Algorithm::Danish,
-        "de" => Algorithm::German,
         "en" => Algorithm::English,
         "es" => Algorithm::Spanish,
-        "fi" => Algorithm::Finnish,
-        "fr" => Algorithm::French,
         "hu" => Algorithm::Hungarian,
         "it" => Algorithm::Italian,
         "nl" => Algorithm::Dutch,
         "no" => Algorithm::Norwegian,
         "pt" => Algorithm::Portuguese,
-        "ro" => Algorithm::Romanian,
         "ru" => Algorithm::Russian,
-        "sv" => Algorithm::Swedish,
-        "tr" => Algorithm::Turkish,
         _ => return Err(not_supported(format!("word_stem in the language {}", quoted(language)))),
-    }))
+    });
+    let stem = stemmer.stem(word);
+    Ok(match (language, stem.as_bytes(), word.as_bytes()) {
+        ("en", [b'a' | b'e' | b'o', letter], [_, _, twin @ b'a'..=b'z', rest @ ..])
+            if twin == letter && *twin != b'l' && (rest.starts_with(b"ed") || rest.starts_with(b"ing")) =>
+        {
+            word[..3].into()
+        }
+        _ => stem,
+    })
 }

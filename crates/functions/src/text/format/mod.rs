@@ -106,7 +106,12 @@ fn format(call: &Invocation) -> Result<ArrayRef> {
 
 /// `None` if the conversion is not for such a value.
 fn convert(specifier: &Specifier, value: Value) -> Result<Option<String>> {
-    let cut = |text: &str| super::slice::first(text, specifier.precision.unwrap_or(usize::MAX)).to_owned();
+    let cut = |text: &str| {
+        let mut room = specifier.precision.unwrap_or(usize::MAX);
+        text.chars()
+            .take_while(|symbol| room.checked_sub(symbol.len_utf16()).map(|left| room = left).is_some())
+            .collect()
+    };
     Ok(match (specifier.conversion, value) {
         ('b', value) => Some(cut(&(!matches!(value, Value::Null | Value::Boolean(false))).to_string())),
         (_, Value::Null) => Some(cut("null")),

@@ -110,7 +110,12 @@ pub fn float(specifier: &Specifier, float: f64) -> String {
 }
 
 pub fn decimal(specifier: &Specifier, digits: i128, scale: u8) -> String {
-    signed(specifier, digits < 0, &fractional(specifier, Digits::of_decimal(digits, scale)), true)
+    let mut number = Digits::of_decimal(digits, scale);
+    if digits == 0 && specifier.conversion != 'f' {
+        // The exponent of a decimal zero shows its scale.
+        number.point -= i64::from(scale);
+    }
+    signed(specifier, digits < 0, &fractional(specifier, number), true)
 }
 
 fn fractional(specifier: &Specifier, number: Digits) -> String {

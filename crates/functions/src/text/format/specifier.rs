@@ -2,7 +2,6 @@
 
 use datafusion::common::Result;
 
-use super::super::char_count;
 use super::super::compose::append;
 use crate::error::{invalid_value, not_supported, quoted};
 
@@ -121,7 +120,7 @@ impl Specifier {
     pub fn justify(&self, out: &mut String, text: &str) -> Result<()> {
         let text = if self.is_upper { &text.to_uppercase() } else { text };
         // Java counts a character beyond the first plane as two.
-        let length = if text.is_ascii() { char_count(text) } else { text.encode_utf16().count() };
+        let length = text.encode_utf16().count();
         let filling = " ".repeat(self.width.saturating_sub(length));
         let (first, second) = if self.has('-') { (text, &*filling) } else { (&*filling, text) };
         append(out, first)?;
