@@ -14,6 +14,7 @@ demo: build
 
 docs: build
 	target/release/holdfast settings > docs/settings.md
+	target/release/holdfast functions > docs/functions.md
 
 install:
 	scripts/install

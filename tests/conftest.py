@@ -11,6 +11,7 @@ from harness import Cluster, History, Oracle, tpc
 from harness.services.etcd import Etcd
 from harness.services.s3 import S3
 from harness.services.store_proxy import StoreProxy
+from harness.trino.server import small_trino
 from harness.workloads.load import Load, mixed_queries
 from harness.workloads.stalled import StalledScan
 
@@ -30,6 +31,13 @@ def tpch_oracle(tpch: Path) -> Oracle:
 def etcd(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Etcd]:
     with Etcd(tmp_path_factory.mktemp("etcd")) as etcd:
         yield etcd
+
+
+@pytest.fixture(scope="session")
+def trino_url(tmp_path_factory: pytest.TempPathFactory) -> Iterator[str]:
+    """A real Trino. Put its tests in the xdist_group "trino", so that a run starts only one."""
+    with small_trino(tmp_path_factory.mktemp("trino")) as url:
+        yield url
 
 
 @pytest.fixture(scope="session")

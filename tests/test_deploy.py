@@ -13,6 +13,7 @@ import urllib.request
 from pathlib import Path
 
 import kubernetes_validate
+import pytest
 import yaml
 
 from harness import Node, paths, wait_until
@@ -29,9 +30,10 @@ def resources() -> list[dict]:
     return [resource for file in files for resource in yaml.safe_load_all((KUBERNETES / file).read_text())]
 
 
-def test_the_settings_reference_is_current():
-    printed = subprocess.check_output([paths.BINARY, "settings"], text=True)
-    assert (paths.ROOT / "docs/settings.md").read_text() == printed, "run `make docs`"
+@pytest.mark.parametrize("reference", ["settings", "functions"])
+def test_a_generated_reference_is_current(reference):
+    printed = subprocess.check_output([paths.BINARY, reference], text=True)
+    assert (paths.ROOT / f"docs/{reference}.md").read_text() == printed, "run `make docs`"
 
 
 def test_the_dockerfile_passes_its_linter_and_has_the_right_compiler():

@@ -82,11 +82,12 @@ class Client:
         query_id = self.submit(sql, **options)["id"]
         return self.result(query_id, acknowledge=acknowledge)
 
-    def submit(
-        self, sql: str, *, id: str | None = None, query_class: str | None = None, page_rows: int | None = None
-    ) -> dict:
-        """Returns the status once the query is accepted. Waits out refusals for load."""
-        fields = {"sql": sql, "class": query_class, "page_rows": page_rows}
+    def submit(self, sql: str, *, id: str | None = None, query_class: str | None = None, **options: Any) -> dict:
+        """Returns the status once the query is accepted. Waits out refusals for load.
+
+        The options are the body's other fields: `page_rows`, `catalog`, `schema` and `time_zone`.
+        """
+        fields = {"sql": sql, "class": query_class, **options}
         body = {name: value for name, value in fields.items() if value is not None}
         return self._definite("PUT", id or uuid.uuid4().hex, "", body).json()
 

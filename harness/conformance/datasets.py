@@ -37,18 +37,26 @@ def on_trino(url: str, dataset: str) -> Endpoint:
 def as_parquet(trino: Endpoint, dataset: str) -> Path:
     def build(folder: Path) -> None:
         for table in _tables(trino, dataset):
-            answer = trino.ask(f"TABLE {table}")
-            assert answer.error is None, answer
-            columns = [_array([row[n] for row in answer.rows], kind) for n, kind in enumerate(answer.types)]
-            (folder / table).mkdir()
-            pq.write_table(pa.table(columns, names=answer.names), folder / table / "0.parquet", row_group_size=10_000)
+            export(trino, table, folder)
 
     return build_once(DATA / f"trino-tiny-{dataset}", build)
+
+
+def export(trino: Endpoint, table: str, tables: Path) -> None:
+    answer = trino.ask(f"TABLE {table}")
+    assert answer.error is None, answer
+    columns = [_array([row[n] for row in answer.rows], kind) for n, kind in enumerate(answer.types)]
+    (tables / table).mkdir(parents=True)
+    pq.write_table(pa.table(columns, names=answer.names), tables / table / "0.parquet", row_group_size=10_000)
 
 
 def _array(values: list, kind: str) -> pa.Array:
     if kind == "date":
         return pa.array([value and datetime.date.fromisoformat(value) for value in values], pa.date32())
+    if kind == "timestamp(3)":
+        return pa.array([value and datetime.datetime.fromisoformat(value) for value in values], pa.timestamp("ms"))
+    if kind == "array(varchar)":
+        return pa.array(values, pa.list_(pa.string()))
     if digits := re.fullmatch(r"decimal\((\d+), ?(\d+)\)", kind):
         return pa.array(
             [value and decimal.Decimal(value) for value in values], pa.decimal128(*map(int, digits.groups()))

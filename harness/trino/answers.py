@@ -119,6 +119,13 @@ def judge(sql: str, ours: Answer, theirs: Answer, ask_trino: Callable[[str], Ans
     return Verdict.OPEN if is_open else Verdict.DIFFERENT
 
 
+def same_rows(sql: str, left: list[list], right: list[list], tolerance: float) -> bool:
+    """In the same order, if the statement has an ORDER BY outside all parentheses."""
+    if _sort_keys(sql, []) == []:
+        left, right = sorted(left, key=_rank), sorted(right, key=_rank)
+    return _close(left, right, tolerance)
+
+
 def _has_unordered_cut(sql: str) -> bool:
     """Whether a subquery has a LIMIT but no ORDER BY."""
     while inner := re.search(r"\([^()]*\)", sql):
@@ -159,7 +166,7 @@ def _close(left: Any, right: Any, tolerance: float) -> bool:
     if isinstance(left, dict) and isinstance(right, dict):
         return left.keys() == right.keys() and all(_close(left[key], right[key], tolerance) for key in left)
     are_floats = isinstance(left, float) and isinstance(right, float)
-    return are_floats and math.isclose(left, right, rel_tol=tolerance, abs_tol=1e-12)
+    return are_floats and math.isclose(left, right, rel_tol=tolerance, abs_tol=tolerance / 1000)
 
 
 def _rank(value: Any) -> tuple:

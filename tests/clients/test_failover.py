@@ -12,7 +12,8 @@ from harness.system.terminal import Terminal
 from harness.trino.clients import Server
 
 # Every scan task publishes pages of its own, and the hash keeps the query running long after the first.
-SLOW = "SELECT l_orderkey, l_linenumber, md5(repeat(l_comment, 400)) FROM lineitem WHERE l_quantity <= 25"
+SLOW = """SELECT l_orderkey, l_linenumber, md5(rpad(l_comment, CAST(400 * length(l_comment) AS integer), l_comment))
+          FROM lineitem WHERE l_quantity <= 25"""
 
 
 def only_query(client: Client) -> str:

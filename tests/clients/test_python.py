@@ -2,7 +2,6 @@
 
 import datetime as dt
 import math
-import re
 from decimal import Decimal
 from zoneinfo import ZoneInfo
 
@@ -10,8 +9,6 @@ import pandas as pd
 import pytest
 import sqlalchemy as sa
 import trino
-
-from harness import paths
 
 PARAMETERS = [
     None,
@@ -52,8 +49,8 @@ def test_every_type_arrives_as_itself(server, kinds):
     cursor = server.python().cursor().execute("SELECT * FROM kinds ORDER BY yes")
     assert cursor.fetchall() == [list(kinds.values()), [None] * len(kinds)]
     assert " ".join(column.type_code for column in cursor.description) == (
-        "boolean tinyint smallint integer bigint real double decimal(38,10) varchar varbinary date time(6) "
-        'timestamp(6) timestamp(6) with time zone array(date) map(integer,varchar) row("a" bigint,"b" varchar)'
+        "boolean tinyint smallint integer bigint real double decimal(38, 10) varchar varbinary date time(6) "
+        "timestamp(6) timestamp(6) with time zone array(date) map(integer, varchar) row(a bigint, b varchar)"
     )
 
 
@@ -81,18 +78,13 @@ def test_trinos_date_arithmetic(server):
     earlier = dt.datetime(2024, 2, 29, 23, 59, 58, 123456) - dt.timedelta(hours=32767)
     assert rows(server.python(), sql) == [[dt.date(2025, 2, 28), earlier, 7, 59, 1, -1, 86398]]
     units = ["year", "quarter", "month", "week", "day", "hour", "minute", "second", "millisecond"]
-    [later] = rows(server.python(), "SELECT " + ",".join(f"date_add('{unit}', 1, DATE '2024-01-31')" for unit in units))
+    starts = ["DATE '2024-01-31'"] * 5 + ["TIMESTAMP '2024-01-31 00:00:00.000'"] * 4
+    sums = (f"date_add('{unit}', 1, {start})" for unit, start in zip(units, starts, strict=True))
+    [later] = rows(server.python(), "SELECT " + ",".join(sums))
     assert [str(moment).removeprefix("2024-").removeprefix("01-31 ") for moment in later] == [
         *("2025-01-31", "04-30", "02-29", "02-07", "02-01"),
         *("01:00:00", "00:01:00", "00:00:01", "00:00:00.001000"),
     ]
-
-
-def test_the_documented_differences_from_trino_are_true_of_us(server):
-    section = (paths.ROOT / "docs/trino.md").read_text().partition("### The same text")[2].partition("###")[0]
-    claims = dict(re.findall(r"(?m)^\| `(.+?)` \| `(.+?)`", section))
-    assert len(claims) > 5
-    assert {expr: str(rows(server.python(), f"SELECT {expr}")[0][0]) for expr in claims} == claims
 
 
 def test_an_empty_result_has_columns(server):

@@ -37,6 +37,8 @@ enum Command {
     Sample(demo::SampleSettings),
     /// Print the reference of every option, as Markdown
     Settings,
+    /// Print the reference of every SQL function, as Markdown
+    Functions,
 }
 
 /// The derived command, with what is added to it by rule.
@@ -63,6 +65,10 @@ fn run() -> anyhow::Result<ExitCode> {
         Command::Notice(settings) => on_this_thread(client::notice(settings)),
         Command::Demo(settings) => on_this_thread(demo::run(settings)),
         Command::Sample(settings) => demo::sample(&settings),
+        Command::Functions => {
+            print!("{}", holdfast_sql::function_reference());
+            Ok(ExitCode::SUCCESS)
+        }
         Command::Settings => {
             print!("{}", settings::reference(&command));
             Ok(ExitCode::SUCCESS)

@@ -144,7 +144,7 @@ pub struct Assignment {
 
 /// Of the rows that [`Action::Text`] makes.
 pub fn text_schema() -> SchemaRef {
-    Arc::new(Schema::new(vec![Field::new("plan", DataType::Utf8, true)]))
+    Arc::new(Schema::new(vec![Field::new("Query Plan", DataType::Utf8, true)]))
 }
 
 impl Action {

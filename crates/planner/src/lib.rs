@@ -48,7 +48,9 @@ pub async fn plan(
     let sizing = Sizing::new(settings, fleet);
     let (schema, columns) = match analyzed.mode {
         Mode::Run => (schema, analyzed.columns),
-        Mode::Explain { .. } | Mode::ExplainAnalyze => (text_schema(), holdfast_sql::columns_of(&text_schema())),
+        Mode::Explain { .. } | Mode::ExplainAnalyze => {
+            (text_schema(), vec![Column { name: "Query Plan".to_owned(), sql_type: "varchar".to_owned() }])
+        }
     };
     let (plan, first) = match analyzed.mode {
         Mode::Explain { .. } => (Bytes::new(), stages::rehearse(&graph, sizing)),

@@ -31,6 +31,7 @@ macro_rules! error_codes {
 
 error_codes! {
     SyntaxError = "SYNTAX_ERROR", retryable: false;
+    SchemaNotFound = "SCHEMA_NOT_FOUND", retryable: false;
     TableNotFound = "TABLE_NOT_FOUND", retryable: false;
     ColumnNotFound = "COLUMN_NOT_FOUND", retryable: false;
     FunctionNotFound = "FUNCTION_NOT_FOUND", retryable: false;

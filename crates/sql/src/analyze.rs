@@ -2,9 +2,8 @@
 
 use std::sync::LazyLock;
 
-use arrow::datatypes::{DataType, Schema};
 use datafusion::logical_expr::LogicalPlan;
-use holdfast_functions::{Context, Type, Zone};
+use holdfast_functions::{Context, Zone};
 use holdfast_protocol::{Column, ErrorCode, QueryContext, QueryError};
 use tokio::runtime::{Builder, Runtime};
 
@@ -35,9 +34,12 @@ pub async fn analyze(sql: &str, tables: &dyn Tables, query: &QueryContext) -> Re
         Ok((request, names, context))
     })
     .await?;
+    if let Some([catalog, schema]) = &request.schema {
+        metadata::check_schema(catalog, schema, tables).await?;
+    }
     let pinned = pin(names, tables, &context, &request.sql).await;
     // Even dropping the tree is recursive, so it goes back to a planning thread whatever became of the tables.
-    on_planning_thread(move || plan(&request, &pinned?, &context).map_err(|error| error.render(&request.sql))).await
+    on_planning_thread(move || plan(&request, &pinned?, &context)).await
 }
 
 fn context_of(query: &QueryContext) -> Result<Context, QueryError> {
@@ -51,30 +53,22 @@ fn context_of(query: &QueryContext) -> Result<Context, QueryError> {
     })
 }
 
-fn plan(request: &Request, tables: &PinnedTables, context: &Context) -> Result<Analyzed, SqlError> {
-    let Bound { plans, columns } = bind(&request.query, tables, context)?;
-    plans.iter().try_for_each(limits::check_plan)?;
-    if request.describe {
-        let plan = metadata::describe(&columns)?;
-        return Ok(Analyzed {
-            columns: columns_of(plan.schema().as_arrow()),
-            plan,
-            shared: Vec::new(),
-            mode: request.mode,
-        });
+fn plan(request: &Request, tables: &PinnedTables, context: &Context) -> Result<Analyzed, QueryError> {
+    let render = |error: SqlError| error.render(&request.sql);
+    let bound = bind(&request.query, tables, context).map_err(render)?;
+    match &request.description {
+        Some(description) => {
+            let answer = statement::resolve(&description.query(&bound.columns), context)?;
+            plan(&Request { mode: request.mode, ..answer }, tables, context)
+        }
+        None => optimized(bound, request.mode).map_err(render),
     }
+}
+
+fn optimized(Bound { plans, columns }: Bound, mode: Mode) -> Result<Analyzed, SqlError> {
+    plans.iter().try_for_each(limits::check_plan)?;
     let Plans { root, shared } = plans.optimize(optimize)?;
-    Ok(Analyzed { plan: root, shared, columns, mode: request.mode })
-}
-
-/// The columns of rows that no query has typed.
-pub fn columns_of(schema: &Schema) -> Vec<Column> {
-    let fields = schema.fields().iter();
-    fields.map(|field| Column { name: field.name().clone(), sql_type: type_name(field.data_type()) }).collect()
-}
-
-pub fn type_name(data_type: &DataType) -> String {
-    Type::from_arrow(data_type).unwrap_or(Type::Unknown).to_string()
+    Ok(Analyzed { plan: root, shared, columns, mode })
 }
 
 /// Planning is recursive and bound by the CPU, so it has threads of its own. Their stacks, which cost only address

@@ -11,15 +11,15 @@ mod metadata;
 mod optimize;
 mod pin;
 mod plan;
-mod statement;
+pub mod statement;
 mod suggest;
 pub mod syntax;
 mod tables;
 
-use analyze::type_name;
-pub use analyze::{Analyzed, analyze, columns_of};
+pub use analyze::{Analyzed, analyze};
 use holdfast_functions::classify;
 pub use holdfast_functions::{CATALOG, SCHEMA};
+pub use metadata::{check_schema, function_reference};
 pub use optimize::estimate_rows;
 pub use plan::{SharedPlan, SharedScanExec};
 pub use statement::Mode;

@@ -13,7 +13,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::{Id, Service};
-use crate::json::{NATIVE, write_rows};
+use crate::json::{Spelling, write_rows};
 use crate::planning::crashed;
 use crate::service::{NumberedPage, PageReply};
 
@@ -50,9 +50,14 @@ fn to_json(page: &NumberedPage) -> Result<Vec<u8>, QueryError> {
     let NumberedPage { number, last, page, log } = page;
     let columns = json!(log.acceptance.columns);
     let mut body = format!(r#"{{"page":{number},"last":{last},"columns":{columns},"rows":"#).into_bytes();
-    page.batches().and_then(|batches| write_rows(&mut body, &batches, NATIVE)).map_err(|error| {
-        QueryError::new(ErrorCode::InvalidValue, format!("page {number} has no JSON form; ask for {ARROW}: {error}"))
-    })?;
+    page.batches()
+        .and_then(|batches| write_rows(&mut body, &log.acceptance.columns, &batches, Spelling::Native))
+        .map_err(|error| {
+            QueryError::new(
+                ErrorCode::InvalidValue,
+                format!("page {number} has no JSON form; ask for {ARROW}: {error}"),
+            )
+        })?;
     body.push(b'}');
     Ok(body)
 }

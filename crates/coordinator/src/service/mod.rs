@@ -22,7 +22,7 @@ pub use in_doubt::InDoubt;
 pub use page_reader::PageReader;
 pub use pages::{NumberedPage, PageReply};
 pub use status::Status;
-pub use submit::{Request, Submission};
+pub use submit::{Request, Submission, parse_zone};
 pub use system::VisibleTables;
 use tokio_util::sync::CancellationToken;
 

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
+use holdfast_functions::{CATALOG, SCHEMA, Zone};
 use holdfast_ledger::{Appended, Found, abridge};
 use holdfast_net::User;
 use holdfast_net::clock::wall_us;
@@ -18,11 +19,38 @@ use super::{QueryService, Status, expired};
 use crate::driver::fleet;
 use crate::planning::crashed;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Submission {
     pub sql: String,
     pub class: Option<Class>,
     pub page_rows: Option<u64>,
+    pub catalog: Option<String>,
+    pub schema: Option<String>,
+    pub time_zone: Option<String>,
+}
+
+/// The ledger keeps these names with the query, and a lookup of a longer one could only fail.
+const MAX_NAME_BYTES: usize = 1_024;
+
+impl Submission {
+    /// Its catalog, schema and time zone, in the spelling that is stored.
+    fn session(&self) -> Result<[String; 3], QueryError> {
+        let name = |given: &Option<String>, default: &str| match given.as_deref().unwrap_or(default) {
+            name if (1..=MAX_NAME_BYTES).contains(&name.len()) => Ok(name.to_lowercase()),
+            _ => {
+                let message = format!("the name of a catalog or schema has from 1 to {MAX_NAME_BYTES} bytes");
+                Err(QueryError::new(ErrorCode::BadRequest, message))
+            }
+        };
+        let zone = self.time_zone.as_deref().map_or(Ok(Zone::UTC), parse_zone)?;
+        Ok([name(&self.catalog, CATALOG)?, name(&self.schema, SCHEMA)?, zone.to_string()])
+    }
+}
+
+pub fn parse_zone(name: &str) -> Result<Zone, QueryError> {
+    let advice = "write a name such as Europe/Paris, or an offset such as +05:30";
+    Zone::parse(name)
+        .ok_or_else(|| QueryError::new(ErrorCode::BadRequest, format!("there is no time zone '{name:.100}'; {advice}")))
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -43,7 +71,10 @@ pub struct Request {
 impl Request {
     fn is_repeat_of(&self, log: &QueryLog) -> bool {
         let (accepted, sql) = (&log.acceptance, &self.submission.sql);
-        accepted.context.user == self.user.name && (accepted.sql == *sql || log.has_gap && accepted.sql == abridge(sql))
+        let QueryContext { user, catalog, schema, time_zone, .. } = &*accepted.context;
+        *user == self.user.name
+            && self.submission.session().is_ok_and(|session| session.each_ref() == [catalog, schema, time_zone])
+            && (accepted.sql == *sql || log.has_gap && accepted.sql == abridge(sql))
     }
 }
 
@@ -132,7 +163,8 @@ impl QueryService {
     async fn plan(self: &Arc<Self>, request: &Request) -> Result<Record, QueryError> {
         // Until then the ledger's clock has not been read.
         self.ledger.pairing()?;
-        let Submission { sql, class, page_rows } = request.submission.clone();
+        let [catalog, schema, time_zone] = request.submission.session()?;
+        let Submission { sql, class, page_rows, .. } = request.submission.clone();
         let class = class.unwrap_or_default();
         let user = request.user.name.clone();
         let admitted = self.driver.inspect(move |it, _| it.admits_from(class, &user).then(|| fleet(it)));
@@ -146,7 +178,9 @@ impl QueryService {
             page_rows: page_rows.map_or(self.settings.page_rows, |rows| rows.try_into().unwrap_or(u32::MAX)),
             accepted_at_us: wall_us(),
             ledger_time_us: self.ledger.clock().now_us(),
-            ..QueryContext::default()
+            catalog,
+            schema,
+            time_zone,
         });
         let (service, user) = (self.clone(), request.user.clone());
         let planning = async move {

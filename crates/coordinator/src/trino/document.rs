@@ -1,15 +1,15 @@
 //! The one kind of document that answers every request of a statement.
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::Schema;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
-use holdfast_protocol::{ErrorCode, QueryError, QueryId, QueryState, QueryStats};
+use holdfast_protocol::{Column, ErrorCode, QueryError, QueryId, QueryState, QueryStats};
 use serde_json::{Value, json};
 
+use super::outcome::Outcome;
+use super::session::{IN_MILLISECONDS, Session};
 use super::types;
-use super::values::TRINO;
-use crate::json::write_rows;
+use crate::json::{Spelling, type_of, write_rows};
 
 /// A document without `nextUri` is the last. So a client takes one that lacks both it and an error for success.
 pub struct Document {
@@ -17,14 +17,21 @@ pub struct Document {
     /// Rows, already as JSON.
     data: Option<Vec<u8>>,
     statement_url: String,
+    knows_precisions: bool,
 }
 
 impl Document {
     /// The last document of a statement that went well.
-    pub fn new(base_url: &str, query: &QueryId) -> Self {
+    pub fn new(session: &Session, query: &QueryId) -> Self {
+        let (base_url, knows_precisions) = (&session.base_url, session.knows_precisions);
         let fields = json!({ "id": query, "infoUri": format!("{base_url}/#/queries/{query}"), "warnings": [] });
         let statement_url = format!("{base_url}/v1/statement/{query}");
-        Self { fields, data: None, statement_url }.progress(QueryState::Complete, &QueryStats::default(), 0, 0)
+        Self { fields, data: None, statement_url, knows_precisions }.progress(
+            QueryState::Complete,
+            &QueryStats::default(),
+            0,
+            0,
+        )
     }
 
     pub fn progress(mut self, state: QueryState, stats: &QueryStats, workers: usize, elapsed_ms: u64) -> Self {
@@ -44,24 +51,43 @@ impl Document {
             "queuedTimeMillis": 0, "elapsedTimeMillis": elapsed_ms, "processedRows": 0,
             "processedBytes": stats.scanned_bytes, "physicalInputBytes": stats.scanned_bytes,
             "internalNetworkInputBytes": stats.shuffled_bytes, "peakMemoryBytes": 0, "spilledBytes": 0,
+            "planningTimeMillis": 0, "analysisTimeMillis": 0, "finishingTimeMillis": 0, "physicalInputTimeMillis": 0,
+            "physicalWrittenBytes": 0,
         });
         self
     }
 
-    pub fn continued_at(mut self, page: u64) -> Self {
-        self.fields["nextUri"] = format!("{}/{page}", self.statement_url).into();
+    pub fn continued_at(self, page: u64) -> Self {
+        self.followed_by(&page.to_string())
+    }
+
+    /// Trino's last document has no rows, and some clients rely on it.
+    pub fn followed_by_end(self) -> Self {
+        self.followed_by("end")
+    }
+
+    pub fn followed_by_outcome(self, outcome: &Outcome) -> Self {
+        self.followed_by(&format!("outcome/{}", outcome.encode()))
+    }
+
+    fn followed_by(mut self, path: &str) -> Self {
+        let query = if self.knows_precisions { String::new() } else { format!("?{IN_MILLISECONDS}") };
+        self.fields["nextUri"] = format!("{}/{path}{query}", self.statement_url).into();
         if self.fields["stats"]["state"] == "FINISHED" {
             self.fields["stats"]["state"] = "RUNNING".into();
         }
         self
     }
 
-    pub fn rows(mut self, schema: &Schema, batches: &[RecordBatch]) -> Result<Self, QueryError> {
-        self.fields["columns"] = json!(types::columns(schema));
+    pub fn rows(mut self, columns: &[Column], batches: &[RecordBatch]) -> Result<Self, QueryError> {
+        let knows_precisions = self.knows_precisions;
+        let unfit = |error| QueryError::new(ErrorCode::InvalidValue, format!("a value has no form in Trino: {error}"));
+        let described =
+            columns.iter().map(|column| Ok(types::Column::new(&column.name, &type_of(column)?, knows_precisions)));
+        self.fields["columns"] = json!(described.collect::<Result<Vec<_>, _>>().map_err(unfit)?);
         if batches.iter().any(|batch| batch.num_rows() > 0) {
-            let unfit =
-                |error| QueryError::new(ErrorCode::InvalidValue, format!("a value has no form in Trino: {error}"));
-            write_rows(self.data.insert(Vec::new()), batches, TRINO).map_err(unfit)?;
+            write_rows(self.data.insert(Vec::new()), columns, batches, Spelling::Trino { knows_precisions })
+                .map_err(unfit)?;
         }
         Ok(self)
     }
@@ -82,8 +108,28 @@ impl Document {
             "message": message, "errorCode": number, "errorName": name, "errorType": kind,
             "failureInfo": { "type": error.code.name(), "message": message, "suppressed": [], "stack": [] },
         });
+        if let Some((line, column)) = location(&error.message) {
+            let location = json!({ "lineNumber": line, "columnNumber": column });
+            self.fields["error"]["failureInfo"]["errorLocation"] = location.clone();
+            self.fields["error"]["errorLocation"] = location;
+        }
         self
     }
+
+    /// The little of Trino's `QueryInfo` that clients read.
+    pub fn into_query_info(self, sql: &str) -> Value {
+        let Self { fields, .. } = self;
+        json!({
+            "queryId": fields["id"], "state": fields["stats"]["state"], "query": sql, "self": fields["infoUri"],
+            "queryStats": fields["stats"], "failureInfo": fields["error"]["failureInfo"], "warnings": [],
+        })
+    }
+}
+
+/// A message about a place in the text starts with `line 1:8: `.
+fn location(message: &str) -> Option<(u32, u32)> {
+    let (line, column) = message.strip_prefix("line ")?.split_once(": ")?.0.split_once(':')?;
+    Some((line.parse().ok()?, column.parse().ok()?))
 }
 
 /// Trino's own name where it has one for the same thing. Only an error that is not retryable is a `USER_ERROR`.
@@ -99,6 +145,7 @@ fn trino_error(code: ErrorCode) -> (u32, &'static str, &'static str) {
         ErrorCode::DivisionByZero => (8, code.name(), USER),
         ErrorCode::NotSupported => (13, code.name(), USER),
         ErrorCode::NumericOverflow => (19, "NUMERIC_VALUE_OUT_OF_RANGE", USER),
+        ErrorCode::SchemaNotFound => (45, code.name(), USER),
         ErrorCode::TableNotFound => (46, code.name(), USER),
         ErrorCode::ColumnNotFound => (47, code.name(), USER),
         ErrorCode::Overloaded => (131_074, "QUERY_QUEUE_FULL", RESOURCES),

@@ -4,12 +4,11 @@
 //! Trino's clients retry little (Python's for under a second) and never elsewhere. So trouble that will pass is never
 //! reported to them: they get a document without rows that points at the same page again.
 
-mod describe;
 mod document;
+mod outcome;
 mod session;
 mod statement;
 mod types;
-mod values;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,19 +16,19 @@ use std::time::Duration;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::response::{AppendHeaders, IntoResponse, Response};
-use axum::routing::{delete, get, post};
+use axum::routing::{get, post};
 use axum::{Json, Router};
 use holdfast_net::clock::wall_us;
 use holdfast_net::{ApiError, TextBody, User};
-use holdfast_protocol::{ErrorCode, QueryError, QueryId, QueryStats};
+use holdfast_protocol::{ErrorCode, QueryError, QueryId, QueryLog, QueryStats};
 use holdfast_retry::Backoff;
-use holdfast_sql::{CATALOG, SCHEMA};
 use serde_json::{Value, json};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use self::document::Document;
-use self::session::{Session, check_property, encode};
-use self::statement::Statement;
+use self::outcome::Outcome;
+use self::session::Session;
+use self::statement::Started;
 use crate::planning::crashed;
 use crate::service::{NumberedPage, PageReply, QueryService, Status};
 
@@ -46,7 +45,12 @@ pub fn router() -> Router<Service> {
         .route("/v1/info", get(info))
         .route("/v1/statement", post(start).head(heartbeat))
         .route("/v1/statement/{id}/{page}", get(next).head(heartbeat).delete(cancel))
-        .route("/v1/query/{id}", delete(cancel))
+        .route("/v1/statement/{id}/end", get(end).head(heartbeat).delete(cancel))
+        .route(
+            "/v1/statement/{id}/outcome/{outcome}",
+            get(outcome).head(heartbeat).delete(async |_: User| StatusCode::NO_CONTENT),
+        )
+        .route("/v1/query/{id}", get(query_info).delete(cancel))
 }
 
 async fn info() -> Json<Value> {
@@ -59,56 +63,52 @@ async fn heartbeat(_: User) {}
 
 async fn start(State(service): State<Service>, session: Session, TextBody(text): TextBody) -> Response {
     let id: QueryId = format!("trino_{:024x}", rand::random::<u128>() >> 32).parse().expect("a valid id");
-    let failure = Document::new(&session.base_url, &id);
-    run(&service, session, &id, text).await.unwrap_or_else(|error| failure.failed(&error).into_response())
+    let document = Document::new(&session, &id);
+    match statement::start(&service, &session, &id, text).await {
+        Ok(Started::Query(status)) => with_status(document, &status).continued_at(0).into_response(),
+        Ok(Started::Update { kind, headers }) => {
+            let document = document.update(kind).followed_by_outcome(&Outcome::Updated(kind.to_owned()));
+            (AppendHeaders(headers), document).into_response()
+        }
+        Err(error) => document.followed_by_outcome(&Outcome::failed(error)).into_response(),
+    }
 }
 
-async fn run(service: &Service, session: Session, id: &QueryId, text: String) -> Result<Response, QueryError> {
-    // Megabytes of text take too long to read on a thread that others are waiting for.
-    let parse = move || (statement::parse(&text, |name| session.prepared(name)), session);
-    let (statement, session) = tokio::task::spawn_blocking(parse).await.map_err(|panic| crashed(&panic))?;
-    let document = Document::new(&session.base_url, id);
-    let (kind, headers) = match statement? {
-        Statement::Query(sql) => {
-            let status = submit(service, &session, id, sql).await?;
-            return Ok(with_status(document, &status).continued_at(0).into_response());
-        }
-        Statement::DescribeInput { parameters } => return Ok(describe::input(document, parameters)?.into_response()),
-        Statement::DescribeOutput(sql) => {
-            return Ok(describe::output(document, service, &session.user, sql).await?.into_response());
-        }
-        Statement::Prepare { name, sql } => {
-            ("PREPARE", vec![("x-trino-added-prepare", format!("{}={}", encode(&name), encode(&sql)))])
-        }
-        Statement::Deallocate { name } => ("DEALLOCATE", vec![("x-trino-deallocated-prepare", encode(&name))]),
-        Statement::SetSession { name, value } => {
-            let name = name.to_lowercase();
-            check_property(&name, &value)?;
-            ("SET SESSION", vec![("x-trino-set-session", format!("{name}={}", encode(&value)))])
-        }
-        Statement::ResetSession { name } => {
-            ("RESET SESSION", vec![("x-trino-clear-session", encode(&name.to_lowercase()))])
-        }
-        Statement::Use { names } if names == [SCHEMA] || names == [CATALOG, SCHEMA] => {
-            ("USE", vec![("x-trino-set-catalog", CATALOG.into()), ("x-trino-set-schema", SCHEMA.into())])
-        }
-        Statement::Use { .. } => {
-            return Err(QueryError::new(ErrorCode::NotSupported, format!("every table is in {CATALOG}.{SCHEMA}")));
-        }
-    };
-    Ok((AppendHeaders(headers), document.update(kind)).into_response())
+async fn outcome(session: Session, Path((id, encoded)): Path<(QueryId, String)>) -> Result<Document, ApiError> {
+    match Outcome::decode(&encoded) {
+        Some(Outcome::Updated(kind)) => Ok(Document::new(&session, &id).update(&kind)),
+        Some(Outcome::Failed(error)) => Ok(Document::new(&session, &id).failed(&error)),
+        None => Err(ApiError::new(ErrorCode::NotFound, "this is no nextUri that a coordinator gave")),
+    }
 }
 
-/// The client cannot repeat a submission under the same id, so that is done for it.
-async fn submit(service: &Service, session: &Session, id: &QueryId, sql: String) -> Result<Status, QueryError> {
-    let submission = session.submission(sql)?;
-    let (deadline, mut pauses) = (Instant::now() + GIVE_UP_AFTER, BACKOFF.pauses());
-    loop {
-        match service.submit(&session.user, id.clone(), submission.clone()).await {
-            Err(error) if will_pass(&error) && Instant::now() < deadline => sleep(pauses.draw()).await,
-            outcome => return outcome.map(|submitted| submitted.status),
+/// The document after the last page.
+async fn end(State(service): State<Service>, session: Session, Path(id): Path<QueryId>) -> Result<Document, ApiError> {
+    let document = Document::new(&session, &id);
+    match timeout(GIVE_UP_AFTER, service.log(&session.user, &id)).await {
+        Ok(Ok(log)) => {
+            acknowledge_before(&service, &session.user, &log, log.published_pages());
+            Ok(with_log(document, &log).rows(&log.acceptance.columns, &[])?)
+        }
+        Ok(Err(error)) if !will_pass(&error) => Err(error.into()),
+        _ => {
+            sleep(BACKOFF.pauses().draw()).await;
+            Ok(document.followed_by_end())
         }
     }
+}
+
+async fn query_info(
+    State(service): State<Service>,
+    session: Session,
+    Path(id): Path<QueryId>,
+) -> Result<Json<Value>, ApiError> {
+    let log = service.log(&session.user, &id).await?;
+    let mut document = with_log(Document::new(&session, &id), &log);
+    if let Some(error) = log.error() {
+        document = document.failed(&error);
+    }
+    Ok(Json(document.into_query_info(&log.acceptance.sql)))
 }
 
 async fn next(
@@ -116,14 +116,14 @@ async fn next(
     session: Session,
     Path((id, number)): Path<(QueryId, u64)>,
 ) -> Result<Document, ApiError> {
-    let document = || Document::new(&session.base_url, &id);
+    let document = || Document::new(&session, &id);
     let try_again = || document().continued_at(number);
     let Ok(reply) = timeout(GIVE_UP_AFTER, service.page(&session.user, &id, number, WAIT)).await else {
         return Ok(try_again());
     };
     Ok(match reply {
         Ok(PageReply::Ready(page)) => {
-            acknowledge_before(&service, &session.user, &page);
+            acknowledge_before(&service, &session.user, &page.log, page.number);
             let blank = document();
             let encoded = tokio::task::spawn_blocking(move || with_page(blank, &page)).await;
             encoded.unwrap_or_else(|panic| Err(crashed(&panic))).unwrap_or_else(|error| document().failed(&error))
@@ -142,10 +142,11 @@ async fn next(
     })
 }
 
-/// Asking for a page says that the one before has arrived. Nothing waits for the mark: it serves only `attach`.
-fn acknowledge_before(service: &Service, user: &User, page: &NumberedPage) {
-    if let Some(previous) = page.number.checked_sub(1) {
-        let (service, user, id) = (service.clone(), user.clone(), page.log.id.clone());
+/// Asking for a page says that the one before has arrived. Nothing waits for the mark: it serves only `attach`,
+/// and is not worth a write to the ledger for a result of one page.
+fn acknowledge_before(service: &Service, user: &User, log: &QueryLog, page: u64) {
+    if let Some(previous) = page.checked_sub(1).filter(|_| log.published_pages() > 1) {
+        let (service, user, id) = (service.clone(), user.clone(), log.id.clone());
         tokio::spawn(async move { timeout(WAIT, service.acknowledge(&user, &id, previous)).await });
     }
 }
@@ -160,12 +161,14 @@ fn with_page(
     NumberedPage { number, last, page, log }: &NumberedPage,
 ) -> Result<Document, QueryError> {
     let unreadable = |error| QueryError::new(ErrorCode::Internal, format!("page {number} cannot be read: {error}"));
-    let reader = arrow::ipc::reader::StreamReader::try_new(log.acceptance.schema.as_ref(), None).map_err(unreadable)?;
+    let document = with_log(document, log).rows(&log.acceptance.columns, &page.batches().map_err(unreadable)?)?;
+    Ok(if *last { document.followed_by_end() } else { document.continued_at(number + 1) })
+}
+
+fn with_log(document: Document, log: &QueryLog) -> Document {
     let elapsed_ms =
         log.ending.as_ref().map_or_else(|| since_ms(log.acceptance.context.accepted_at_us), |end| end.elapsed_ms);
-    let document = document.progress(log.state(), &log.stats, 0, elapsed_ms);
-    let document = document.rows(&reader.schema(), &page.batches().map_err(unreadable)?)?;
-    Ok(if *last { document } else { document.continued_at(number + 1) })
+    document.progress(log.state(), &log.stats, 0, elapsed_ms)
 }
 
 fn with_status(document: Document, Status { state, stats, accepted_at_us, .. }: &Status) -> Document {

@@ -1,20 +1,28 @@
 //! The session, which the client keeps and sends in headers with each request.
 
 use axum::extract::FromRequestParts;
-use axum::http::HeaderMap;
 use axum::http::header::HOST;
 use axum::http::request::Parts;
+use axum::http::{HeaderMap, Method};
 use holdfast_net::{ApiError, User};
 use holdfast_protocol::{Class, ErrorCode, QueryError};
+use holdfast_sql::statement;
+use holdfast_sql::statement::session::TIME_ZONE;
 use url::form_urlencoded;
 
 use super::Service;
-use crate::service::Submission;
+use crate::service::{Submission, parse_zone};
 
+/// Clients state their capabilities only in the `POST`, so each `nextUri` repeats the one that matters.
+pub const IN_MILLISECONDS: &str = "times=ms";
+
+#[derive(Clone)]
 pub struct Session {
     pub user: User,
     /// This coordinator as the client reached it, perhaps through a load balancer.
     pub base_url: String,
+    /// Whether the client can take times with other than three digits after the seconds.
+    pub knows_precisions: bool,
     headers: HeaderMap,
 }
 
@@ -29,22 +37,40 @@ impl FromRequestParts<Service> for Session {
         let is_tls =
             first("x-forwarded-proto").map_or(service.settings.node.tls_cert.is_some(), |name| name == "https");
         let base_url = format!("{}://{host}", if is_tls { "https" } else { "http" });
-        Ok(Self { user, base_url, headers: parts.headers.clone() })
+        let capabilities = parts.headers.get("x-trino-client-capabilities").and_then(|names| names.to_str().ok());
+        let knows_precisions = match parts.method {
+            Method::POST => capabilities.is_some_and(|names| names.contains("PARAMETRIC_DATETIME")),
+            _ => parts.uri.query() != Some(IN_MILLISECONDS),
+        };
+        Ok(Self { user, base_url, knows_precisions, headers: parts.headers.clone() })
+    }
+}
+
+impl statement::session::Session for Session {
+    fn prepared(&self, name: &str) -> Option<String> {
+        self.pairs("x-trino-prepared-statement").find(|(other, _)| other.eq_ignore_ascii_case(name)).map(|(_, sql)| sql)
+    }
+
+    fn property(&self, name: &str) -> Option<String> {
+        self.pairs("x-trino-session").find(|(other, _)| other == name).map(|(_, value)| value)
     }
 }
 
 impl Session {
-    pub fn prepared(&self, name: &str) -> Option<String> {
-        self.pairs("x-trino-prepared-statement").find(|(other, _)| other.eq_ignore_ascii_case(name)).map(|(_, sql)| sql)
-    }
-
     /// Properties that are Trino's and not ours are ignored, since tools set them unasked.
     pub fn submission(&self, sql: String) -> Result<Submission, QueryError> {
-        let mut submission = Submission { sql, class: None, page_rows: None };
+        let [catalog, schema] = ["x-trino-catalog", "x-trino-schema"].map(|name| self.header(name));
+        let time_zone = self.header("x-trino-time-zone");
+        let mut submission = Submission { sql, catalog, schema, time_zone, ..Submission::default() };
         for (name, value) in self.pairs("x-trino-session") {
             apply(&name, &value, &mut submission)?;
         }
         Ok(submission)
+    }
+
+    pub fn header(&self, name: &str) -> Option<String> {
+        let value = String::from_utf8_lossy(self.headers.get(name)?.as_bytes().trim_ascii());
+        (!value.is_empty()).then(|| value.into_owned())
     }
 
     /// Each header is a list of `name=value`, both URL-encoded.
@@ -55,9 +81,9 @@ impl Session {
 }
 
 pub fn check_property(name: &str, value: &str) -> Result<(), QueryError> {
-    match apply(name, value, &mut Submission { sql: String::new(), class: None, page_rows: None })? {
+    match apply(name, value, &mut Submission::default())? {
         true => Ok(()),
-        false => Err(bad("the session properties are query_class and page_rows")),
+        false => Err(bad("there is no such session property; SHOW SESSION lists them")),
     }
 }
 
@@ -68,6 +94,7 @@ fn apply(name: &str, value: &str, submission: &mut Submission) -> Result<bool, Q
         ("query_class", "dashboard") => submission.class = Some(Class::Dashboard),
         ("query_class", _) => return Err(bad("query_class is 'adhoc' or 'dashboard'")),
         ("page_rows", _) => submission.page_rows = Some(value.parse().map_err(|_| bad("page_rows is a number"))?),
+        (TIME_ZONE, _) => submission.time_zone = Some(parse_zone(value)?.to_string()),
         _ => return Ok(false),
     }
     Ok(true)

@@ -25,12 +25,15 @@ const FIRST_CONNECTION_WITHIN: Duration = Duration::from_secs(15);
 /// Between rounds in which every coordinator has failed.
 const BACKOFF: Backoff = Backoff::steady(330);
 
-#[derive(Serialize)]
+#[derive(Clone, Default, Serialize)]
 pub struct Submission {
     pub sql: String,
     pub class: String,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub page_rows: Option<u32>,
+    pub catalog: Option<String>,
+    pub schema: Option<String>,
+    pub time_zone: Option<String>,
 }
 
 #[derive(Deserialize)]

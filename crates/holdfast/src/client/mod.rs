@@ -5,6 +5,7 @@ pub mod format;
 pub mod progress;
 mod session;
 mod shell;
+mod state;
 mod statements;
 mod table;
 
@@ -20,6 +21,7 @@ use holdfast_protocol::QueryId;
 use self::api::{Api, Submission};
 use self::format::Format;
 use self::session::Session;
+use self::state::State;
 
 #[derive(clap::Args)]
 struct Credentials {
@@ -104,14 +106,23 @@ pub struct SqlSettings {
     #[arg(long, value_name = "N")]
     page_rows: Option<u32>,
 
+    /// Where a table is looked for, unless its name says. `USE` changes it. [default: default]
+    #[arg(long, value_name = "NAME")]
+    schema: Option<String>,
+
+    /// Such as Europe/Paris or +05:30. `SET TIME ZONE` changes it. [default: UTC]
+    #[arg(long, value_name = "ZONE", allow_hyphen_values = true)]
+    time_zone: Option<String>,
+
     /// Where the shell keeps its history. [default: ~/.holdfast_history]
     #[arg(long, value_name = "FILE")]
     history: Option<PathBuf>,
 }
 
 impl SqlSettings {
-    fn submission(&self, sql: &str) -> Submission {
-        Submission { sql: sql.into(), class: self.class.clone(), page_rows: self.page_rows }
+    fn state(&self) -> State {
+        let (class, schema, time_zone) = (self.class.clone(), self.schema.clone(), self.time_zone.clone());
+        State::new(Submission { class, page_rows: self.page_rows, schema, time_zone, ..Submission::default() })
     }
 
     /// `None` if the statements are to be typed.
@@ -139,8 +150,10 @@ pub async fn sql(settings: SqlSettings) -> anyhow::Result<ExitCode> {
     let statements = statements::split(&script).all();
     ensure!(!statements.is_empty(), "there is no statement to run");
     ensure!(settings.id.is_none() || statements.len() == 1, "--id names one query, so give one statement");
+    let mut state = settings.state();
     for sql in statements {
-        let (id, submission) = (settings.id.clone().unwrap_or_else(fresh_id), settings.submission(sql));
+        let Some(submission) = state.apply(sql)? else { continue };
+        let id = settings.id.clone().unwrap_or_else(fresh_id);
         if settings.detach {
             session.api.submit(&id, &submission).await?;
             println!("{id}");

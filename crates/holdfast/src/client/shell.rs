@@ -10,11 +10,13 @@ use rustyline::{Config, Editor};
 
 use super::format::Format;
 use super::session::{Ending, Session};
+use super::state::State;
 use super::{SqlSettings, fresh_id, statements};
 
 const HELP: &str = "\
 A statement may take several lines, and ends with a semicolon. Ctrl-C cancels it.
-  SHOW TABLES;  DESCRIBE name;  EXPLAIN [ANALYZE] query;
+  SHOW TABLES;  DESCRIBE name;  EXPLAIN [ANALYZE] query;  SHOW FUNCTIONS LIKE 'date%';
+  USE schema;  SET TIME ZONE 'Europe/Paris';
   \\format table|csv|json    change how rows are printed
   \\attach ID                print the result of an earlier query
   \\quit                     or Ctrl-D";
@@ -27,6 +29,7 @@ pub async fn run(mut session: Session, settings: &SqlSettings) -> anyhow::Result
     // The shell works without its history, and the first time there is none.
     let _ = history.as_ref().map(|path| editor.load_history(path));
     println!("Holdfast {}. Type \\help for help.", env!("CARGO_PKG_VERSION"));
+    let mut state = settings.state();
     loop {
         let input = match editor.readline("holdfast> ") {
             Ok(input) => input,
@@ -38,7 +41,7 @@ pub async fn run(mut session: Session, settings: &SqlSettings) -> anyhow::Result
         let outcome = match shell_command(&input).as_deref() {
             Some(["q" | "quit" | "exit"]) => return Ok(ExitCode::SUCCESS),
             Some(words) => run_shell_command(&mut session, words).await,
-            None => run_statements(&session, settings, &input).await,
+            None => run_statements(&session, &mut state, &input).await,
         };
         if let Err(error) = outcome {
             eprintln!("error: {}", crate::describe(&error));
@@ -62,9 +65,10 @@ async fn run_shell_command(session: &mut Session, words: &[&str]) -> anyhow::Res
     Ok(())
 }
 
-async fn run_statements(session: &Session, settings: &SqlSettings, input: &str) -> anyhow::Result<()> {
+async fn run_statements(session: &Session, state: &mut State, input: &str) -> anyhow::Result<()> {
     for sql in statements::split(input).complete {
-        if !matches!(session.run(&fresh_id(), &settings.submission(sql)).await?, Ending::Complete) {
+        let Some(submission) = state.apply(sql)? else { continue };
+        if !matches!(session.run(&fresh_id(), &submission).await?, Ending::Complete) {
             break;
         }
     }

@@ -59,7 +59,7 @@ async fn perform(cluster: &mut Cluster, expected: &Answer) -> anyhow::Result<()>
     let api = cluster.until_ready().await?;
     println!("\nWhich shipments could have shared a vehicle?\n\n{QUERY}\n");
     let show = Show { api, cluster, id: fresh_id(), started: Instant::now() };
-    let submission = Submission { sql: QUERY.into(), class: "adhoc".into(), page_rows: None };
+    let submission = Submission { sql: QUERY.into(), class: "adhoc".into(), ..Submission::default() };
     let status = show.api.submit(&show.id, &submission).await?;
     show.say(&status, "the query is accepted");
 

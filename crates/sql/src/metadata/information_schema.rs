@@ -4,36 +4,36 @@ use arrow::array::RecordBatch;
 use holdfast_protocol::QueryError;
 
 use super::{INFORMATION_SCHEMA, Rows, all_columns, all_schemas, all_tables, yes_or_no};
-use crate::{CATALOG, Tables, type_name};
+use crate::Tables;
 
 const OWN_TABLES: [&str; 4] = ["columns", "schemata", "tables", "views"];
 
-pub async fn rows(table: &str, tables: &dyn Tables) -> Result<Option<RecordBatch>, QueryError> {
+pub async fn rows(catalog: &str, table: &str, tables: &dyn Tables) -> Result<Option<RecordBatch>, QueryError> {
     Ok(Some(match table {
         "schemata" => Rows::of(&all_schemas(tables).await?)
-            .text("catalog_name", |_| CATALOG)
+            .text("catalog_name", |_| catalog)
             .text("schema_name", |name| name)
             .finish(),
         "tables" => {
             let names = all_tables(tables).await?;
             let stored = names.iter().map(|(schema, name)| (schema.as_str(), name.as_str(), "BASE TABLE"));
-            let all: Vec<_> = stored.chain(OWN_TABLES.map(|name| (INFORMATION_SCHEMA, name, "SYSTEM TABLE"))).collect();
+            let all: Vec<_> = stored.chain(OWN_TABLES.map(|name| (INFORMATION_SCHEMA, name, "BASE TABLE"))).collect();
             Rows::of(&all)
-                .text("table_catalog", |_| CATALOG)
+                .text("table_catalog", |_| catalog)
                 .text("table_schema", |(schema, _, _)| schema)
                 .text("table_name", |(_, name, _)| name)
                 .text("table_type", |(_, _, kind)| kind)
                 .finish()
         }
         "columns" => Rows::of(&all_columns(tables).await?)
-            .text("table_catalog", |_| CATALOG)
+            .text("table_catalog", |_| catalog)
             .text("table_schema", |column| &column.schema)
             .text("table_name", |column| &column.table)
-            .text("column_name", |column| column.field.name())
+            .text("column_name", |column| &column.name)
             .number("ordinal_position", |column| Some(column.position))
             .blank(&["column_default"])
-            .text("is_nullable", |column| yes_or_no(column.field.is_nullable()))
-            .text("data_type", |column| type_name(column.field.data_type()))
+            .text("is_nullable", |column| yes_or_no(column.is_nullable))
+            .text("data_type", |column| column.ty.to_string())
             .blank(&["comment"])
             .finish(),
         "views" => {

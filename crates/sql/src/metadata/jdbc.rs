@@ -1,11 +1,11 @@
 //! `system.jdbc`, from which Trino's JDBC driver answers `DatabaseMetaData`. JDBC fixes the columns.
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::DataType;
+use holdfast_functions::Type;
 use holdfast_protocol::QueryError;
 
-use super::{Rows, SYSTEM_CATALOG, TableColumn, all_columns, all_schemas, all_tables, yes_or_no};
-use crate::{CATALOG, Tables, type_name};
+use super::{CATALOGS, Rows, TableColumn, all_columns, all_schemas, all_tables, yes_or_no};
+use crate::{CATALOG, Tables};
 
 /// Each type's name, and its number in `java.sql.Types`.
 const TYPES: [(&str, i64); 14] = [
@@ -53,7 +53,7 @@ const JAVA_OBJECT: i64 = 2000;
 
 pub async fn rows(table: &str, tables: &dyn Tables) -> Result<Option<RecordBatch>, QueryError> {
     Ok(Some(match table {
-        "catalogs" => Rows::of(&[CATALOG, SYSTEM_CATALOG]).text("table_cat", |name| name).finish(),
+        "catalogs" => Rows::of(&CATALOGS).text("table_cat", |name| name).finish(),
         "schemas" => Rows::of(&all_schemas(tables).await?)
             .text("table_schem", |name| name)
             .text("table_catalog", |_| CATALOG)
@@ -76,28 +76,24 @@ pub async fn rows(table: &str, tables: &dyn Tables) -> Result<Option<RecordBatch
 }
 
 fn columns(columns: &[TableColumn]) -> RecordBatch {
-    let digits = |column: &TableColumn| match column.field.data_type() {
-        DataType::Decimal128(precision, scale) => Some((i64::from(*precision), i64::from(*scale))),
-        _ => None,
-    };
     Rows::of(columns)
         .text("table_cat", |_| CATALOG)
         .text("table_schem", |column| &column.schema)
         .text("table_name", |column| &column.table)
-        .text("column_name", |column| column.field.name())
-        .number("data_type", |column| Some(type_number(column.field.data_type())))
-        .text("type_name", |column| type_name(column.field.data_type()))
-        .number("column_size", |column| digits(column).map(|(precision, _)| precision))
+        .text("column_name", |column| &column.name)
+        .number("data_type", |column| Some(type_number(&column.ty)))
+        .text("type_name", |column| column.ty.to_string())
+        .number("column_size", |column| size(&column.ty))
         .number("buffer_length", |_| Some(0))
-        .number("decimal_digits", |column| digits(column).map(|(_, scale)| scale))
-        .number("num_prec_radix", |column| column.field.data_type().is_numeric().then_some(10))
-        .number("nullable", |column| Some(column.field.is_nullable().into()))
+        .number("decimal_digits", |column| fraction_digits(&column.ty))
+        .number("num_prec_radix", |column| column.ty.is_numeric().then_some(if column.ty.is_float() { 2 } else { 10 }))
+        .number("nullable", |column| Some(column.is_nullable.into()))
         .blank(&["remarks", "column_def"])
         .number("sql_data_type", |_| None)
         .number("sql_datetime_sub", |_| None)
         .number("char_octet_length", |_| None)
         .number("ordinal_position", |column| Some(column.position))
-        .text("is_nullable", |column| yes_or_no(column.field.is_nullable()))
+        .text("is_nullable", |column| yes_or_no(column.is_nullable))
         .blank(&["scope_catalog", "scope_schema", "scope_table"])
         .number("source_data_type", |_| None)
         .blank(&["is_autoincrement", "is_generatedcolumn"])
@@ -124,11 +120,41 @@ fn types() -> RecordBatch {
         .finish()
 }
 
-fn type_number(data_type: &DataType) -> i64 {
-    if matches!(data_type, DataType::Timestamp(_, Some(_))) {
+/// In digits for a number, and otherwise in the characters of its longest text.
+fn size(ty: &Type) -> Option<i64> {
+    let fraction = |digits: u8| if digits == 0 { 0 } else { 1 + i64::from(digits) };
+    Some(match *ty {
+        Type::Tinyint => 3,
+        Type::Smallint => 5,
+        Type::Integer => 10,
+        Type::Bigint => 19,
+        Type::Real => 24,
+        Type::Double => 53,
+        Type::Decimal { precision, .. } => precision.into(),
+        Type::Varchar(_) | Type::Varbinary => i32::MAX.into(),
+        Type::Date => 14,
+        Type::Time(digits) => 8 + fraction(digits),
+        Type::Timestamp(digits) => 21 + fraction(digits),
+        Type::TimestampTz { precision, .. } => 27 + fraction(precision),
+        _ => return None,
+    })
+}
+
+fn fraction_digits(ty: &Type) -> Option<i64> {
+    match *ty {
+        Type::Decimal { scale: digits, .. }
+        | Type::Time(digits)
+        | Type::Timestamp(digits)
+        | Type::TimestampTz { precision: digits, .. } => Some(digits.into()),
+        _ => None,
+    }
+}
+
+fn type_number(ty: &Type) -> i64 {
+    if matches!(ty, Type::TimestampTz { .. }) {
         return TIMESTAMP_WITH_TIMEZONE;
     }
-    let name = type_name(data_type);
+    let name = ty.to_string();
     let base = name.split('(').next();
     TYPES.iter().find(|(name, _)| Some(*name) == base).map_or(JAVA_OBJECT, |(_, number)| *number)
 }

@@ -1,23 +1,34 @@
 //! Tables about tables. Each is a few literal rows, made when a query names it.
 
+mod functions;
 mod information_schema;
 mod jdbc;
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringArray};
-use arrow::datatypes::FieldRef;
+use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringViewArray};
 use datafusion::catalog::{MemTable, TableProvider};
 use datafusion::common::{DataFusionError, ResolvedTableReference, Result};
-use datafusion::datasource::provider_as_source;
-use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder};
+pub use functions::function_reference;
 use futures::{StreamExt, stream};
-use holdfast_protocol::{Column, QueryError};
+use holdfast_functions::Type;
+use holdfast_protocol::{ErrorCode, QueryError};
 
+use crate::suggest::did_you_mean;
 use crate::{CATALOG, Tables, classify};
 
 pub const INFORMATION_SCHEMA: &str = "information_schema";
 const SYSTEM_CATALOG: &str = "system";
+const CATALOGS: [&str; 2] = [CATALOG, SYSTEM_CATALOG];
+/// The schemas of the catalog `system`, each with its tables.
+const SYSTEM_TABLES: [(&str, &str); 3] = [
+    (
+        "jdbc",
+        "attributes catalogs columns procedure_columns procedures pseudo_columns schemas super_tables super_types table_types tables types udts",
+    ),
+    ("metadata", "catalogs functions materialized_views table_comments"),
+    ("runtime", "nodes queries"),
+];
 const CONCURRENT_PINS: usize = 16;
 
 pub async fn table(
@@ -25,26 +36,72 @@ pub async fn table(
     tables: &dyn Tables,
 ) -> Result<Option<Arc<dyn TableProvider>>, QueryError> {
     let rows = match (&*name.catalog, &*name.schema) {
-        (CATALOG, INFORMATION_SCHEMA) => information_schema::rows(&name.table, tables).await?,
-        (SYSTEM_CATALOG, "jdbc") => jdbc::rows(&name.table, tables).await?,
-        // SQLAlchemy cannot reflect a table without it.
-        (SYSTEM_CATALOG, "metadata") if &*name.table == "table_comments" => {
-            Some(Rows::<()>::of(&[]).blank(&["catalog_name", "schema_name", "table_name", "comment"]).finish())
+        (CATALOG, INFORMATION_SCHEMA) => information_schema::rows(CATALOG, &name.table, tables).await?,
+        (SYSTEM_CATALOG, INFORMATION_SCHEMA) => {
+            information_schema::rows(SYSTEM_CATALOG, &name.table, &SystemTables(tables)).await?
         }
+        (SYSTEM_CATALOG, "jdbc") => jdbc::rows(&name.table, tables).await?,
+        (SYSTEM_CATALOG, "metadata") => system_metadata(&name.table),
         (SYSTEM_CATALOG, "runtime") => tables.runtime_table(&name.table).await?,
         _ => None,
     };
     rows.map(|rows| provider(rows).map_err(|error| classify(&error))).transpose()
 }
 
-/// The answer to `DESCRIBE`.
-pub fn describe(columns: &[Column]) -> Result<LogicalPlan> {
-    let rows = Rows::of(columns)
-        .text("column_name", |column| &column.name)
-        .text("data_type", |column| &column.sql_type)
-        .text("is_nullable", |_| yes_or_no(true))
-        .finish();
-    LogicalPlanBuilder::scan("description", provider_as_source(provider(rows)?), None)?.build()
+fn system_metadata(table: &str) -> Option<RecordBatch> {
+    let empty = |columns: &'static str| Rows::<()>::of(&[]).blank(&columns.split(' ').collect::<Vec<_>>()).finish();
+    Some(match table {
+        "catalogs" => Rows::of(&CATALOGS)
+            .text("catalog_name", |name| name)
+            .text("connector_id", |name| name)
+            .text("connector_name", |name| name)
+            .finish(),
+        "functions" => functions::rows(),
+        // SQLAlchemy and dbt cannot look at a table without these.
+        "table_comments" => empty("catalog_name schema_name table_name comment"),
+        "materialized_views" => empty(
+            "catalog_name schema_name name storage_catalog storage_schema storage_table freshness last_fresh_time comment definition",
+        ),
+        _ => return None,
+    })
+}
+
+/// The catalog `system`, for its own `information_schema`.
+struct SystemTables<'a>(&'a dyn Tables);
+
+#[async_trait::async_trait]
+impl Tables for SystemTables<'_> {
+    async fn schemas(&self) -> Result<Vec<String>, QueryError> {
+        Ok(SYSTEM_TABLES.map(|(schema, _)| schema.to_owned()).into())
+    }
+
+    async fn table_names(&self, schema: &str) -> Result<Vec<String>, QueryError> {
+        let names = SYSTEM_TABLES.iter().filter(|(other, _)| *other == schema).flat_map(|(_, names)| names.split(' '));
+        Ok(names.map(str::to_owned).collect())
+    }
+
+    async fn pin(&self, schema: &str, name: &str) -> Result<Option<Arc<dyn TableProvider>>, QueryError> {
+        let name = ResolvedTableReference { catalog: SYSTEM_CATALOG.into(), schema: schema.into(), table: name.into() };
+        table(&name, self.0).await
+    }
+}
+
+/// Fails unless the catalog has the schema.
+pub async fn check_schema(catalog: &str, schema: &str, tables: &dyn Tables) -> Result<(), QueryError> {
+    let missing = |kind: &str, name: &str, known: Vec<&str>| {
+        let message = format!("{kind} '{name:.100}' does not exist{}", did_you_mean(name, known.into_iter()));
+        Err(QueryError::new(ErrorCode::SchemaNotFound, message))
+    };
+    let schemas = match catalog {
+        CATALOG | SYSTEM_CATALOG if schema == INFORMATION_SCHEMA => return Ok(()),
+        CATALOG => tables.schemas().await?,
+        SYSTEM_CATALOG => SystemTables(tables).schemas().await?,
+        _ => return missing("catalog", catalog, CATALOGS.into()),
+    };
+    if schemas.iter().any(|known| known.to_lowercase() == schema) {
+        return Ok(());
+    }
+    missing("schema", schema, schemas.iter().map(String::as_str).collect())
 }
 
 fn provider(rows: RecordBatch) -> Result<Arc<dyn TableProvider>, DataFusionError> {
@@ -74,7 +131,9 @@ struct TableColumn {
     table: String,
     /// Counts from 1.
     position: i64,
-    field: FieldRef,
+    name: String,
+    ty: Type,
+    is_nullable: bool,
 }
 
 /// Leaves out tables that can never be read, so that one corrupt table does not hide the others.
@@ -90,13 +149,11 @@ async fn all_columns(tables: &dyn Tables) -> Result<Vec<TableColumn>, QueryError
             Err(error) if error.code.retryable() => return Err(error),
             Ok(None) | Err(_) => continue,
         };
-        let fields = stored.fields().iter().cloned().zip(1..);
-        columns.extend(fields.map(|(field, position)| TableColumn {
-            schema: schema.clone(),
-            table: table.clone(),
-            position,
-            field,
-        }));
+        for (field, position) in stored.fields().iter().zip(1..) {
+            let (schema, table, name) = (schema.clone(), table.clone(), field.name().to_lowercase());
+            let ty = Type::from_arrow(field.data_type()).unwrap_or(Type::Unknown);
+            columns.push(TableColumn { schema, table, position, name, ty, is_nullable: field.is_nullable() });
+        }
     }
     Ok(columns)
 }
@@ -113,7 +170,7 @@ impl<'a, T> Rows<'a, T> {
     }
 
     fn text<S: AsRef<str>>(self, name: &'static str, value: impl Fn(&'a T) -> S) -> Self {
-        let values = StringArray::from_iter_values(self.items.iter().map(value));
+        let values = StringViewArray::from_iter_values(self.items.iter().map(value));
         self.with(name, Arc::new(values))
     }
 
@@ -124,7 +181,7 @@ impl<'a, T> Rows<'a, T> {
 
     /// Text columns that clients expect, and that we have nothing to put in.
     fn blank(self, names: &[&'static str]) -> Self {
-        let nulls: ArrayRef = Arc::new(StringArray::new_null(self.items.len()));
+        let nulls: ArrayRef = Arc::new(StringViewArray::new_null(self.items.len()));
         names.iter().fold(self, |rows, name| rows.with(name, Arc::clone(&nulls)))
     }
 

@@ -1,13 +1,16 @@
 //! Statements to queries. `SHOW`, `DESCRIBE` and `EXECUTE IMMEDIATE` each stand for a query, so the binder and
 //! everything after it know only queries.
 
+mod describe;
+pub mod session;
 mod show;
 
+use describe::Description;
 use holdfast_functions::Context;
 use holdfast_protocol::{ErrorCode, QueryError};
 
 use crate::syntax::ast::{ExplainKind, Query, Show, Statement};
-use crate::syntax::{bind_parameters, parse};
+use crate::syntax::{SqlError, bind_parameters, parse};
 
 /// What to do with the plan.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -17,47 +20,63 @@ pub enum Mode {
     ExplainAnalyze,
 }
 
-pub struct Request {
+pub(crate) struct Request {
     pub query: Box<Query>,
     /// The text that the query's spans refer to.
     pub sql: String,
     pub mode: Mode,
-    /// The answer is the query's columns instead of its rows.
-    pub describe: bool,
+    /// What is asked about the query's columns, if it is not its rows that are wanted.
+    pub description: Option<Description>,
+    /// A catalog and a schema that must exist.
+    pub schema: Option<[String; 2]>,
 }
 
 /// It parses, so it needs a planning thread's stack.
-pub fn resolve(sql: &str, context: &Context) -> Result<Request, QueryError> {
-    request(parse(sql).map_err(|error| error.render(sql))?, sql, context)
+pub(crate) fn resolve(sql: &str, context: &Context) -> Result<Request, QueryError> {
+    let render = |error: SqlError| error.render(sql);
+    match parse(sql).map_err(render)? {
+        Statement::ExecuteImmediate { sql: inner, parameters } => {
+            let bound = bind_parameters(&inner, &parameters, sql).map_err(render)?;
+            request(parse(&bound).map_err(|error| error.render(&bound))?, &bound, context)
+        }
+        statement => request(statement, sql, context),
+    }
 }
 
 fn request(statement: Statement, sql: &str, context: &Context) -> Result<Request, QueryError> {
-    let run = |query| Request { query, sql: sql.to_owned(), mode: Mode::Run, describe: false };
-    Ok(match statement {
-        Statement::Query(query) => run(query),
-        Statement::DescribeQuery(query) => Request { describe: true, ..run(query) },
+    let run = |query| Request { query, sql: sql.to_owned(), mode: Mode::Run, description: None, schema: None };
+    let describe = |statement: Statement, description| match request(statement, sql, context)? {
+        request @ Request { mode: Mode::Run, description: None, .. } => {
+            Ok(Request { description: Some(description), ..request })
+        }
+        _ => Err(QueryError::new(ErrorCode::NotSupported, "describing an EXPLAIN or a DESCRIBE is not supported")),
+    };
+    match statement {
+        Statement::Query(query) => Ok(run(query)),
+        Statement::DescribeQuery(query) => describe(Statement::Query(query), Description::Columns(None)),
+        Statement::DescribeResult(statement) => describe(*statement, Description::Output),
         Statement::Explain { kind, statement } => {
             let mode = match kind {
                 ExplainKind::Plan { verbose } => Mode::Explain { verbose },
-                ExplainKind::Validate => Mode::Explain { verbose: false },
                 ExplainKind::Analyze => Mode::ExplainAnalyze,
+                ExplainKind::Validate => return describe(*statement, Description::Validity),
             };
-            Request { mode, ..request(*statement, sql, context)? }
+            Ok(Request { mode, ..request(*statement, sql, context)? })
         }
-        Statement::Show { what, like } => {
-            let describe = matches!(what, Show::Columns(_));
-            Request { describe, ..resolve(&show::query(&what, like.as_ref(), context)?, context)? }
+        Statement::Show { what: Show::Columns(table), like } => {
+            Ok(Request { description: Some(Description::Columns(like)), ..run(Query::of_table(table).into()) })
         }
-        Statement::ExecuteImmediate { sql: inner, parameters } => {
-            let bound = bind_parameters(&inner, &parameters, sql).map_err(|error| error.render(sql))?;
-            resolve(&bound, context)?
+        Statement::Show { what: Show::CreateTable(table), .. } => {
+            let description = Description::Definition(show::full_name(&table, context));
+            Ok(Request { description: Some(description), ..run(Query::of_table(table).into()) })
         }
-        _ => return Err(needs_session()),
-    })
+        Statement::Show { what, like } => show::request(&what, like.as_ref(), context),
+        _ => Err(needs_session()),
+    }
 }
 
 fn needs_session() -> QueryError {
-    let message = "this statement is not supported without a session, which only Trino's protocol has; \
+    let message = "this statement is not supported without a session, as the shell and Trino's clients have; \
         a submission may give a catalog, a schema and a time_zone";
     QueryError::new(ErrorCode::NotSupported, message)
 }

@@ -46,6 +46,15 @@ pub fn tokenize(sql: &str) -> Result<Vec<Token>> {
     Ok(tokens)
 }
 
+/// The first token's text, without reading the rest.
+pub fn first_token(sql: &str) -> &str {
+    let mut lexer = Lexer { sql, start: 0, at: 0 };
+    match lexer.skip_blanks() {
+        Ok(true) if lexer.token().is_ok() => lexer.span().text(sql),
+        _ => "",
+    }
+}
+
 struct Lexer<'a> {
     sql: &'a str,
     /// Of the current token.

@@ -14,8 +14,9 @@ mod tests;
 mod walk;
 
 pub use error::SqlError;
+pub use lexer::first_token;
 pub use parameters::{bind_parameters, count_parameters};
-pub use parser::parse;
+pub use parser::{is_plain_name, parse};
 pub use walk::tables;
 
 type Result<T> = std::result::Result<T, SqlError>;

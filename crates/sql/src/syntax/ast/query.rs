@@ -18,6 +18,18 @@ pub struct Query {
     pub span: Span,
 }
 
+impl Query {
+    /// `SELECT * FROM table`.
+    pub fn of_table(table: Name) -> Query {
+        let span = table.span();
+        let items = vec![SelectItem::Wildcard(Wildcard { span, ..Wildcard::default() })];
+        let from = Some(Relation { kind: RelationKind::Table(table), span });
+        let body = QueryBody::Select(Box::new(Select { items, from, span, ..Select::default() }));
+        let (ctes, order_by) = (Vec::new(), Vec::new());
+        Query { recursive: false, ctes, body, order_by, offset: None, limit: None, with_ties: false, span }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Cte {
     pub alias: Alias,

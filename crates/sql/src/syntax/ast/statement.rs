@@ -39,9 +39,8 @@ pub enum Statement {
     },
     DescribeInput(Ident),
     DescribeOutput(Ident),
-    StartTransaction,
-    /// `COMMIT` or `ROLLBACK`, which are the same where nothing is written.
-    EndTransaction,
+    /// An extension: `DESCRIBE OUTPUT (statement)`, for a statement that is not prepared.
+    DescribeResult(Box<Statement>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

@@ -150,12 +150,14 @@ impl Parser<'_> {
         if self.opens_query(0) {
             return Ok((ExprKind::Quantified { value, op, all, query: self.subquery()? }, false));
         }
-        match (op, all) {
-            (CompareOp::Eq, false) | (CompareOp::NotEq, true) => {
-                Ok((call("contains", span, vec![self.bracketed(Self::expr)?, *value]), all))
-            }
-            _ => Err(SqlError::not_supported(span, "a comparison with an array's elements, but for = ANY and <> ALL,")),
+        let array = self.bracketed(Self::expr)?;
+        if matches!((op, all), (CompareOp::Eq, false) | (CompareOp::NotEq, true)) {
+            return Ok((call("contains", span, vec![array, *value]), all));
         }
+        let (name, node) = (Ident::new("$element", span), |kind| Box::new(Expr { kind, span }));
+        let test = node(ExprKind::Compare(op, value, node(ExprKind::Name(Name(vec![name.clone()])))));
+        let function = if all { "all_match" } else { "any_match" };
+        Ok((call(function, span, vec![array, *node(ExprKind::Lambda(vec![name], test))]), false))
     }
 
     fn is_test(&mut self, value: Box<Expr>) -> Result<(ExprKind, bool)> {

@@ -21,11 +21,11 @@ use super::{Result, SqlError};
 
 /// Words that are a name only in quotes, after `AS` or after a dot. Trino reserves these and a few more.
 #[rustfmt::skip]
-const RESERVED: [&str; 48] = [
+const RESERVED: [&str; 49] = [
     "and", "as", "between", "by", "case", "create", "cross", "delete", "describe", "distinct", "drop", "else", "end",
     "escape", "except", "false", "for", "from", "full", "group", "having", "in", "inner", "insert", "intersect", "into",
     "is", "join", "left", "like", "natural", "not", "null", "on", "or", "order", "outer", "recursive", "right", "select",
-    "table", "then", "true", "union", "using", "values", "when", "where",
+    "table", "then", "true", "union", "using", "values", "when", "where", "with",
 ];
 
 /// A slip of the finger in one of these is often read as an alias, and noticed only at the next token.
@@ -51,6 +51,13 @@ pub fn parse(sql: &str) -> Result<Statement> {
         _ if ended => Err(parser.error("a query is one statement; send each by itself")),
         _ => Err(parser.expected("the end of the statement")),
     }
+}
+
+/// Whether it can be written without quotes.
+pub fn is_plain_name(name: &str) -> bool {
+    name.starts_with(|c: char| c.is_ascii_lowercase() || c == '_')
+        && name.chars().all(|c| c.is_ascii_lowercase() || c.is_ascii_digit() || c == '_')
+        && RESERVED.binary_search(&name).is_err()
 }
 
 /// For each `(`, the position of its `)`, or of the end if it has none.
@@ -182,7 +189,7 @@ impl<'a> Parser<'a> {
 
     fn is_ident(&self, ahead: usize) -> bool {
         match self.kind(ahead) {
-            Kind::Word => self.key(ahead) != "with" && RESERVED.binary_search(&self.key(ahead)).is_err(),
+            Kind::Word => RESERVED.binary_search(&self.key(ahead)).is_err(),
             kind => kind == Kind::QuotedName,
         }
     }

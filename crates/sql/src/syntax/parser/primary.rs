@@ -1,6 +1,7 @@
 //! The operands of operators: names, brackets, lambdas, `CASE` and `CAST`.
 
 use super::Parser;
+use super::expr::call;
 use crate::syntax::ast::*;
 use crate::syntax::lexer::Kind;
 use crate::syntax::{Result, SqlError};
@@ -32,7 +33,8 @@ impl Parser<'_> {
                 self.advance();
                 ExprKind::Array(self.list_until("]", Self::expr)?)
             }
-            ("{", _) => return Err(SqlError::not_supported(start, "a value in braces, in the place of ROW or MAP,")),
+            ("{", _) => return Err(SqlError::not_supported(start, "a row in braces, in the place of ROW,")),
+            ("map", "{") => self.map_in_braces()?,
             ("case", _) => self.case()?,
             (_, "->") if self.is_ident(0) => {
                 let parameter = self.ident()?;
@@ -79,6 +81,9 @@ impl Parser<'_> {
 
     fn name_or_call(&mut self) -> Result<ExprKind> {
         let name = self.name()?;
+        if self.at("over") && (self.key(1) == "(" || (self.is_ident(1) && !self.starts_row_count(1))) {
+            return Err(SqlError::not_supported(name.span(), "a measure of row pattern recognition"));
+        }
         if !self.at("(") {
             return Ok(ExprKind::Name(name));
         }
@@ -91,6 +96,19 @@ impl Parser<'_> {
                 Err(SqlError::new(code, name.span(), format!("function '{name}' does not exist")))
             }
         }
+    }
+
+    /// The extension `MAP {'k': 1}`.
+    fn map_in_braces(&mut self) -> Result<ExprKind> {
+        let span = self.span();
+        self.expect("map {")?;
+        let entries = self.list_until("}", |p| {
+            let key = p.expr()?;
+            p.expect(":")?;
+            Ok((key, p.expr()?))
+        })?;
+        let (keys, values) = entries.into_iter().unzip();
+        Ok(call("map", span, [keys, values].map(|items| Expr { kind: ExprKind::Array(items), span }).into()))
     }
 
     fn lambda(&mut self, parameters: Vec<Ident>) -> Result<ExprKind> {

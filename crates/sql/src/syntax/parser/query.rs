@@ -85,18 +85,12 @@ impl Parser<'_> {
     }
 
     fn query_primary(&mut self) -> Result<QueryBody> {
-        let start = self.span();
         self.refuse_writing()?;
         Ok(match self.key(0) {
             "select" | "from" => QueryBody::Select(self.select()?),
             "(" => QueryBody::Nested(self.subquery()?),
             _ if self.eat("values") => QueryBody::Values(self.list(Self::expr)?),
-            _ if self.eat("table") => {
-                let name = self.name()?;
-                let from = Some(Relation { span: name.span(), kind: RelationKind::Table(name) });
-                let items = vec![SelectItem::Wildcard(Wildcard { span: start, ..Wildcard::default() })];
-                QueryBody::Select(Box::new(Select { items, from, span: self.since(start), ..Select::default() }))
-            }
+            _ if self.eat("table") => Query::of_table(self.name()?).body,
             _ => return Err(self.expected("SELECT, VALUES or TABLE")),
         })
     }

@@ -1,5 +1,7 @@
 //! Statements. Those that write, or that manage what we do not have, are refused at their first words.
 
+use holdfast_protocol::ErrorCode;
+
 use super::Parser;
 use crate::syntax::ast::*;
 use crate::syntax::lexer::Kind;
@@ -41,8 +43,10 @@ impl Parser<'_> {
             "set" | "reset" => {
                 return Err(SqlError::not_supported(self.span(), "SET of anything but SESSION or TIME ZONE"));
             }
-            "start" | "begin" => self.transaction_words(Statement::StartTransaction),
-            "commit" | "rollback" => self.transaction_words(Statement::EndTransaction),
+            "start" | "begin" | "commit" | "rollback" => {
+                let message = "transactions are not supported: each query has its own snapshot; turn auto-commit on";
+                return Err(SqlError::new(ErrorCode::NotSupported, self.span(), message));
+            }
             _ => return Err(self.expected("SELECT, WITH, VALUES, EXPLAIN, SHOW or DESCRIBE")),
         })
     }
@@ -70,14 +74,6 @@ impl Parser<'_> {
         let expr = self.expr()?;
         limits::check(Node::Expr(&expr))?;
         Ok(expr)
-    }
-
-    /// No mode of a transaction matters to us.
-    fn transaction_words(&mut self, statement: Statement) -> Statement {
-        while self.kind(0) == Kind::Word || self.at(",") {
-            self.advance();
-        }
-        statement
     }
 
     fn explain(&mut self) -> Result<Statement> {
@@ -144,6 +140,9 @@ impl Parser<'_> {
         self.advance();
         Ok(match self.key(0) {
             _ if self.is_ident(1) && self.eat("input") => Statement::DescribeInput(self.ident()?),
+            _ if self.key(1) == "(" && self.eat("output") => {
+                Statement::DescribeResult(Box::new(self.bracketed(Self::statement)?))
+            }
             _ if self.is_ident(1) && self.eat("output") => Statement::DescribeOutput(self.ident()?),
             "select" | "with" | "values" | "from" | "(" => Statement::DescribeQuery(self.root_query()?),
             _ => {

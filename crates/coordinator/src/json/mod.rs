@@ -1,0 +1,82 @@
+//! Results as JSON, for our protocol and for Trino's.
+
+mod rows;
+mod texts;
+
+use arrow::error::ArrowError;
+use holdfast_functions::Type;
+use holdfast_protocol::Column;
+pub use rows::write_rows;
+
+/// What differs between the protocols.
+#[derive(Clone, Copy)]
+pub enum Spelling {
+    /// Times are in ISO 8601, and rows are objects.
+    Native,
+    /// A client that does not know of precisions takes every time to have three digits after the seconds.
+    Trino { knows_precisions: bool },
+}
+
+pub fn type_of(column: &Column) -> Result<Type, ArrowError> {
+    Type::parse(&column.sql_type).ok_or_else(|| ArrowError::SchemaError(format!("unknown type {}", column.sql_type)))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use arrow::array::*;
+    use arrow::datatypes::{Field, Int32Type};
+
+    use super::*;
+
+    fn json(array: impl Array + 'static) -> String {
+        let columns = [Column { name: "c".into(), sql_type: Type::from_arrow(array.data_type()).unwrap().to_string() }];
+        let batch = RecordBatch::try_from_iter([("c", Arc::new(array) as ArrayRef)]).unwrap();
+        let mut out = Vec::new();
+        write_rows(
+            &mut out,
+            &columns,
+            &[batch.slice(0, 0), batch.slice(0, 1), batch.slice(1, batch.num_rows() - 1)],
+            Spelling::Native,
+        )
+        .unwrap();
+        String::from_utf8(out).unwrap()
+    }
+
+    #[test]
+    fn numbers_lose_nothing() {
+        assert_eq!(json(Int64Array::from(vec![Some(i64::MAX), None])), "[[9223372036854775807],[null]]");
+        assert_eq!(json(Float32Array::from(vec![0.1, f32::NAN])), r#"[[0.1],["NaN"]]"#);
+        assert_eq!(json(Float64Array::from(vec![f64::INFINITY, -f64::INFINITY])), r#"[["Infinity"],["-Infinity"]]"#);
+        let decimals = Decimal128Array::from(vec![Some(-5), None]).with_precision_and_scale(38, 2).unwrap();
+        assert_eq!(json(decimals), r#"[["-0.05"],[null]]"#);
+    }
+
+    #[test]
+    fn times_are_iso_8601() {
+        assert_eq!(json(Date32Array::from(vec![1])), r#"[["1970-01-02"]]"#);
+        assert_eq!(json(IntervalYearMonthArray::from(vec![-14])), r#"[["-P1Y2M"]]"#);
+        let in_tokyo = TimestampMillisecondArray::from(vec![0]).with_timezone("Asia/Tokyo");
+        assert_eq!(json(in_tokyo), r#"[["1970-01-01T09:00:00+09:00"]]"#);
+        assert_eq!(json(TimestampMicrosecondArray::from(vec![1])), r#"[["1970-01-01T00:00:00.000001"]]"#);
+        assert_eq!(json(TimestampSecondArray::from(vec![0]).with_timezone("UTC")), r#"[["1970-01-01T00:00:00Z"]]"#);
+    }
+
+    #[test]
+    fn text_is_escaped_and_bytes_are_base64() {
+        assert_eq!(json(DictionaryArray::<Int32Type>::from_iter([Some("a\"\n"), None])), r#"[["a\"\n"],[null]]"#);
+        assert_eq!(json(BinaryArray::from_vec(vec![b"\xff"])), r#"[["/w=="]]"#);
+        assert_eq!(json(NullArray::new(1)), "[[null]]");
+    }
+
+    #[test]
+    fn nested_values_stay_nested() {
+        let lists = [Some(vec![Some(1), None]), None, Some(vec![])];
+        let lists = Arc::new(ListArray::from_iter_primitive::<Int32Type, _, _>(lists)) as ArrayRef;
+        let structs = StructArray::from(vec![(Arc::new(Field::new("a", lists.data_type().clone(), true)), lists)]);
+        assert_eq!(json(structs), r#"[[{"a":[1,null]}],[{"a":null}],[{"a":[]}]]"#);
+        let maps = MapArray::new_from_strings(["x", "y"].into_iter(), &Int32Array::from(vec![1, 2]), &[0, 1, 2]);
+        assert_eq!(json(maps.unwrap()), r#"[[{"x":1}],[{"y":2}]]"#);
+    }
+}

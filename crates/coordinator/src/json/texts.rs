@@ -1,0 +1,82 @@
+//! The values that travel as strings without being text, such as dates, decimals and UUIDs.
+
+use arrow::array::{ArrayRef, AsArray, StringViewArray, StringViewBuilder};
+use arrow::datatypes::{DataType, Int32Type, IntervalYearMonthType};
+use arrow::error::ArrowError;
+use arrow::util::display::{ArrayFormatter, FormatOptions};
+use holdfast_functions::cast::cast_array;
+use holdfast_functions::text::describe_color;
+use holdfast_functions::{Context, Type, datetime};
+
+use super::Spelling;
+
+impl Spelling {
+    pub(super) fn texts(self, array: &ArrayRef, ty: &Type) -> Result<StringViewArray, ArrowError> {
+        // A type's name does not say whether all its values have one zone.
+        let ty = match (ty, Type::from_arrow(array.data_type())) {
+            (&Type::TimestampTz { precision, .. }, Some(Type::TimestampTz { zone, .. })) => {
+                &Type::TimestampTz { precision, zone }
+            }
+            _ => ty,
+        };
+        let texts = match (self, ty) {
+            (_, Type::Uuid | Type::IpAddress) => cast_array(array, ty, &Type::VARCHAR, &Context::default())?,
+            (_, Type::Color) => {
+                return Ok(array.as_primitive::<Int32Type>().iter().map(|color| color.map(describe_color)).collect());
+            }
+            (Spelling::Trino { .. }, Type::Real | Type::Double) => return Ok(as_java_prints(&by_arrow(array)?)),
+            (Spelling::Trino { knows_precisions: false }, _) if let Some(rounded) = in_milliseconds(ty) => {
+                datetime::display(&cast_array(array, ty, &rounded, &Context::default())?, &rounded)?
+            }
+            (Spelling::Trino { .. }, _) if datetime::is_temporal(ty) => datetime::display(array, ty)?,
+            (_, Type::TimeTz(_)) => datetime::display(array, ty)?,
+            (_, Type::TimestampTz { .. }) if let DataType::Struct(_) = array.data_type() => {
+                return by_arrow(array.as_struct().column(0));
+            }
+            (_, Type::IntervalYearMonth) if let Some(months) = array.as_primitive_opt::<IntervalYearMonthType>() => {
+                return Ok(months.iter().map(|months| months.map(iso_months)).collect());
+            }
+            _ => return by_arrow(array),
+        };
+        Ok(texts.as_string_view().clone())
+    }
+}
+
+fn in_milliseconds(ty: &Type) -> Option<Type> {
+    Some(match *ty {
+        Type::Time(_) => Type::Time(3),
+        Type::TimeTz(_) => Type::TimeTz(3),
+        Type::Timestamp(_) => Type::Timestamp(3),
+        Type::TimestampTz { zone, .. } => Type::TimestampTz { precision: 3, zone },
+        _ => return None,
+    })
+}
+
+/// Arrow spells times in ISO 8601.
+fn by_arrow(array: &ArrayRef) -> Result<StringViewArray, ArrowError> {
+    let formatter = ArrayFormatter::try_new(array, &FormatOptions::new().with_display_error(false))?;
+    let (mut texts, mut text) = (StringViewBuilder::with_capacity(array.len()), String::new());
+    for row in 0..array.len() {
+        text.clear();
+        formatter.value(row).write(&mut text)?;
+        texts.append_value(&text);
+    }
+    Ok(texts.finish())
+}
+
+fn iso_months(months: i32) -> String {
+    format!("{}P{}Y{}M", if months < 0 { "-" } else { "" }, (months / 12).abs(), (months % 12).abs())
+}
+
+/// A float is a string only as a map's key.
+fn as_java_prints(floats: &StringViewArray) -> StringViewArray {
+    let print = |value: f64| match value.abs() {
+        f64::INFINITY => format!("{}Infinity", if value < 0.0 { "-" } else { "" }),
+        size if size >= 1e7 || (size > 0.0 && size < 1e-3) => match format!("{value:E}") {
+            text if text.contains('.') => text,
+            text => text.replace('E', ".0E"),
+        },
+        _ => format!("{value:?}"),
+    };
+    floats.iter().map(|text| text?.parse().ok().map(print)).collect()
+}

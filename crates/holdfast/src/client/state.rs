@@ -1,0 +1,63 @@
+//! What the statements of one shell or script share. Coordinators keep no session, so `USE` and its like end here.
+
+use std::collections::HashMap;
+
+use anyhow::bail;
+use holdfast_sql::statement::session::{Command, Session, interpret, may_concern_session};
+
+use super::api::Submission;
+
+pub struct State {
+    /// As the command line gave it.
+    initial: Submission,
+    current: Submission,
+    prepared: HashMap<String, String>,
+}
+
+impl State {
+    pub fn new(initial: Submission) -> Self {
+        Self { current: initial.clone(), initial, prepared: HashMap::new() }
+    }
+
+    /// What to submit for a statement, or `None` if it only changes the state.
+    pub fn apply(&mut self, sql: &str) -> anyhow::Result<Option<Submission>> {
+        let command = if may_concern_session(sql) { interpret(sql, self)? } else { Command::Query(sql.to_owned()) };
+        let Self { initial, current, prepared } = self;
+        match command {
+            Command::Query(sql) => return Ok(Some(Submission { sql, ..current.clone() })),
+            Command::Prepare { name, sql } => _ = prepared.insert(name.to_lowercase(), sql),
+            Command::Deallocate { name } => _ = prepared.remove(&name.to_lowercase()),
+            Command::Use { catalog, schema } => {
+                (current.catalog, current.schema) = (catalog.or(current.catalog.take()), Some(schema));
+            }
+            Command::SetTimeZone(zone) => {
+                current.time_zone = zone.map(|zone| zone.to_string()).or_else(|| initial.time_zone.clone());
+            }
+            Command::SetProperty { name, value } => match (name.as_str(), value.as_str()) {
+                ("query_class", "adhoc" | "dashboard") => current.class = value,
+                ("page_rows", _) if let Ok(rows @ 1..) = value.parse() => current.page_rows = Some(rows),
+                _ => bail!("the session's properties are query_class, 'adhoc' or 'dashboard', and page_rows, a number"),
+            },
+            Command::ResetProperty { name } => match name.as_str() {
+                "query_class" => current.class = initial.class.clone(),
+                "page_rows" => current.page_rows = initial.page_rows,
+                _ => bail!("the session's properties are query_class and page_rows"),
+            },
+        }
+        Ok(None)
+    }
+}
+
+impl Session for State {
+    fn prepared(&self, name: &str) -> Option<String> {
+        self.prepared.get(&name.to_lowercase()).cloned()
+    }
+
+    fn property(&self, name: &str) -> Option<String> {
+        match name {
+            "query_class" => Some(self.current.class.clone()),
+            "page_rows" => self.current.page_rows.map(|rows| rows.to_string()),
+            _ => self.current.time_zone.clone(),
+        }
+    }
+}

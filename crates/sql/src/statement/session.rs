@@ -1,0 +1,207 @@
+//! The statements about a session, told apart from queries.
+//!
+//! The client holds the session and sends it with each request, so a coordinator keeps nothing. A statement that
+//! reads the session becomes the text of a query that needs none, since that text is what is accepted and stored.
+
+use holdfast_functions::Zone;
+use holdfast_protocol::{ErrorCode, QueryError};
+
+use super::show::{matches, quote};
+use crate::syntax::ast::*;
+use crate::syntax::{SqlError, bind_parameters, count_parameters, first_token, parse};
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Command {
+    Query(String),
+    Prepare {
+        name: String,
+        sql: String,
+    },
+    Deallocate {
+        name: String,
+    },
+    Use {
+        catalog: Option<String>,
+        schema: String,
+    },
+    /// `None` goes back to the client's own.
+    SetTimeZone(Option<Zone>),
+    SetProperty {
+        name: String,
+        value: String,
+    },
+    ResetProperty {
+        name: String,
+    },
+}
+
+pub trait Session {
+    fn prepared(&self, name: &str) -> Option<String>;
+
+    /// The value of one of `PROPERTIES`, if it is set.
+    fn property(&self, name: &str) -> Option<String>;
+}
+
+/// The property in which Trino's clients keep what `SET TIME ZONE` said.
+pub const TIME_ZONE: &str = "time_zone_id";
+/// Each one's name, default, type and description.
+const PROPERTIES: [[&str; 4]; 3] = [
+    ["page_rows", "", "integer", "The most rows in a page of a result"],
+    ["query_class", "adhoc", "varchar", "'dashboard' is served before 'adhoc'"],
+    [TIME_ZONE, "", "varchar", "The time zone, if not the client's own"],
+];
+
+/// False if the text is surely a query. It takes no time, and no stack.
+pub fn may_concern_session(sql: &str) -> bool {
+    let words = ["use", "set", "reset", "show", "prepare", "deallocate", "execute", "describe", "desc", "explain"];
+    let first = first_token(sql);
+    words.iter().any(|word| word.eq_ignore_ascii_case(first))
+}
+
+/// It parses, so it needs a planning thread's stack.
+pub fn interpret(sql: &str, session: &dyn Session) -> Result<Command, QueryError> {
+    let bound = match parse(sql).map_err(|error| error.render(sql))? {
+        Statement::Explain { kind, ref statement } if let Statement::Execute { name, parameters } = &**statement => {
+            let explain = match kind {
+                ExplainKind::Plan { verbose: false } => "EXPLAIN ",
+                ExplainKind::Plan { verbose: true } => "EXPLAIN VERBOSE ",
+                ExplainKind::Analyze => "EXPLAIN ANALYZE ",
+                ExplainKind::Validate => "EXPLAIN (TYPE VALIDATE) ",
+            };
+            prepared(name, session).and_then(|text| Ok(explain.to_owned() + &bind_parameters(&text, parameters, sql)?))
+        }
+        Statement::Execute { name, parameters } => {
+            prepared(&name, session).and_then(|text| bind_parameters(&text, &parameters, sql))
+        }
+        Statement::ExecuteImmediate { sql: text, parameters } => bind_parameters(&text, &parameters, sql),
+        other => return command(other, sql, session).map_err(|error| error.render(sql)),
+    };
+    let bound = bound.map_err(|error| error.render(sql))?;
+    if !may_concern_session(&bound) {
+        return Ok(Command::Query(bound));
+    }
+    parse(&bound).and_then(|statement| command(statement, &bound, session)).map_err(|error| error.render(&bound))
+}
+
+fn prepared(name: &Ident, session: &dyn Session) -> Result<String, SqlError> {
+    let unknown = || SqlError::new(ErrorCode::InvalidQuery, name.span, format!("no statement is prepared as {name}"));
+    session.prepared(&name.text).ok_or_else(unknown)
+}
+
+fn command(statement: Statement, sql: &str, session: &dyn Session) -> Result<Command, SqlError> {
+    let property = |name: Name| name.to_string().to_lowercase();
+    Ok(match statement {
+        Statement::Prepare { name, sql } => Command::Prepare { name: name.text, sql },
+        Statement::Deallocate(name) => Command::Deallocate { name: name.text },
+        Statement::Use { catalog, schema } => {
+            Command::Use { catalog: catalog.map(|name| name.name), schema: schema.name }
+        }
+        Statement::SetTimeZone(value) => Command::SetTimeZone(value.as_ref().map(zone).transpose()?),
+        Statement::SetSession(name, value) => Command::SetProperty { name: property(name), value: constant(value)? },
+        Statement::ResetSession(name) => Command::ResetProperty { name: property(name) },
+        Statement::Show { what: Show::Session, like } => Command::Query(show_session(session, like.as_ref())),
+        // A parameter takes its type from its value, so before there is one it is unknown.
+        Statement::DescribeInput(name) => Command::Query(format!(
+            r#"SELECT CAST(n - 1 AS integer) AS "Position", 'unknown' AS "Type"
+               FROM generate_series(1, {}) t(n) ORDER BY 1"#,
+            count_parameters(&prepared(&name, session)?)?
+        )),
+        Statement::DescribeOutput(name) => {
+            let text = prepared(&name, session)?;
+            let null = Expr { kind: ExprKind::Literal(Literal::Null), span: Span { start: 0, end: 4 } };
+            let bound = bind_parameters(&text, &vec![null; count_parameters(&text)?], "NULL")?;
+            Command::Query(format!("DESCRIBE OUTPUT ({bound}\n)"))
+        }
+        Statement::Execute { .. } | Statement::ExecuteImmediate { .. } => {
+            return Err(SqlError::not_supported(Span::default(), "EXECUTE inside EXECUTE"));
+        }
+        _ => Command::Query(sql.to_owned()),
+    })
+}
+
+fn show_session(session: &dyn Session, like: Option<&LikePattern>) -> String {
+    let row = |[name, default, kind, description]: [&str; 4]| {
+        let value = session.property(name).unwrap_or_else(|| default.to_owned());
+        format!("({})", [name, &value, default, kind, description].map(quote).join(", "))
+    };
+    format!(
+        r#"SELECT * FROM (VALUES {}) t("Name", "Value", "Default", "Type", "Description") WHERE {} ORDER BY 1"#,
+        PROPERTIES.map(row).join(", "),
+        matches("name", like),
+    )
+}
+
+fn constant(value: Expr) -> Result<String, SqlError> {
+    match value.kind {
+        ExprKind::Literal(Literal::String(text) | Literal::Decimal(text)) => Ok(text),
+        ExprKind::Literal(Literal::Integer(number)) => Ok(number.to_string()),
+        ExprKind::Literal(Literal::Boolean(truth)) => Ok(truth.to_string()),
+        _ => Err(SqlError::not_supported(value.span, "a session property that is no number, boolean or string")),
+    }
+}
+
+fn zone(value: &Expr) -> Result<Zone, SqlError> {
+    let zone = match &value.kind {
+        ExprKind::Literal(Literal::String(name)) => Zone::parse(name),
+        ExprKind::Literal(Literal::Interval { negative, text, from, to }) => {
+            let minutes = match (from, to) {
+                (Some(IntervalField::Hour), None) => text.parse().ok().map(|hours: i32| i64::from(hours) * 60),
+                (Some(IntervalField::Minute), None) => text.parse().ok().map(|minutes: i32| i64::from(minutes)),
+                (Some(IntervalField::Hour), Some(IntervalField::Minute)) => {
+                    let sign = if text.starts_with(['+', '-']) { "" } else { "+" };
+                    Zone::parse(&format!("{sign}{text}")).and_then(Zone::fixed_minutes).map(i64::from)
+                }
+                _ => None,
+            };
+            minutes.and_then(|minutes| Zone::from_offset(if *negative { -minutes } else { minutes }))
+        }
+        _ => return Err(SqlError::not_supported(value.span, "SET TIME ZONE to anything but a literal")),
+    };
+    let message = "this is no time zone; write a name such as 'Europe/Paris', or an offset such as '+05:30'";
+    zone.ok_or_else(|| SqlError::new(ErrorCode::InvalidValue, value.span, message))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    impl Session for &str {
+        fn prepared(&self, name: &str) -> Option<String> {
+            (name == "s").then(|| (*self).to_owned())
+        }
+
+        fn property(&self, _: &str) -> Option<String> {
+            None
+        }
+    }
+
+    fn run(sql: &str, prepared: &str) -> Result<Command, ErrorCode> {
+        interpret(sql, &prepared).map_err(|error| error.code)
+    }
+
+    #[test]
+    fn a_prepared_statement_becomes_its_text() {
+        let query = |text: &str| Ok(Command::Query(text.into()));
+        assert_eq!(run("EXECUTE s USING -1;", "SELECT 'é?', 1-?"), query("SELECT 'é?', 1- (-1) "));
+        assert_eq!(run("EXPLAIN ANALYZE EXECUTE s USING 1", "SELECT ?"), query("EXPLAIN ANALYZE SELECT  1 "));
+        assert_eq!(run("DESCRIBE input", ""), query("DESCRIBE input"));
+        assert_eq!(run("EXECUTE s", "USE a"), Ok(Command::Use { catalog: None, schema: "a".into() }));
+    }
+
+    #[test]
+    fn a_statement_and_its_parameters_must_exist() {
+        assert_eq!(run("EXECUTE s", "SELECT ?"), Err(ErrorCode::InvalidQuery));
+        assert_eq!(run("EXECUTE s USING 1, 2", "SELECT ?"), Err(ErrorCode::InvalidQuery));
+        assert_eq!(run("EXECUTE other", "SELECT 1"), Err(ErrorCode::InvalidQuery));
+        assert_eq!(run("EXECUTE s USING 1)", "SELECT ?"), Err(ErrorCode::SyntaxError));
+        assert_eq!(run("EXECUTE s", "EXECUTE s"), Err(ErrorCode::NotSupported));
+    }
+
+    #[test]
+    fn a_zone_is_a_name_or_an_interval() {
+        let zone = |name| Ok(Command::SetTimeZone(Zone::parse(name)));
+        assert_eq!(run("SET TIME ZONE 'Asia/Tokyo'", ""), zone("Asia/Tokyo"));
+        assert_eq!(run("SET TIME ZONE INTERVAL -'08:30' HOUR TO MINUTE", ""), zone("-08:30"));
+        assert_eq!(run("SET TIME ZONE INTERVAL '15' HOUR", ""), Err(ErrorCode::InvalidValue));
+    }
+}
