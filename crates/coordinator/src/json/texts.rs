@@ -28,7 +28,7 @@ impl Spelling {
             (Spelling::Trino { knows_precisions: false }, _) if let Some(rounded) = in_milliseconds(ty) => {
                 datetime::display(&cast_array(array, ty, &rounded, &Context::default())?, &rounded)?
             }
-            (Spelling::Trino { .. }, _) if datetime::is_temporal(ty) => datetime::display(array, ty)?,
+            (Spelling::Trino { .. }, _) if !ty.is_numeric() => datetime::display(array, ty)?,
             (_, Type::TimeTz(_)) => datetime::display(array, ty)?,
             (_, Type::TimestampTz { .. }) if let DataType::Struct(_) = array.data_type() => {
                 return by_arrow(array.as_struct().column(0));
