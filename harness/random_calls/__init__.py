@@ -1,0 +1,1 @@
+"""Seeded calls to every function, operator and cast with edge values, which must give a real Trino's answers."""
