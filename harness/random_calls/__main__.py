@@ -11,15 +11,17 @@ from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 from ..cluster import Cluster
-from ..trino_answers import Endpoint
-from ..trino_server import small_trino
+from ..trino.answers import Endpoint
+from ..trino.server import small_trino
 from .calls import calls
 from .check import differences
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("names", nargs="?", default=".*", help="a pattern; also cast, arithmetic, comparison, choice, like")
+    parser.add_argument(
+        "names", nargs="?", default=".*", help="a pattern; also cast, arithmetic, comparison, choice, like"
+    )
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--zone", default="UTC")
     parser.add_argument("--jobs", type=int, default=4)

@@ -6,7 +6,7 @@ import re
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-from ..trino_answers import Endpoint
+from ..trino.answers import Endpoint
 from .hints import hinted
 from .values import DECIMALS, TYPES, NoValues, split, value
 

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from ..trino_answers import Answer, Endpoint, Verdict, judge
+from ..trino.answers import Answer, Endpoint, Verdict, judge
 from .calls import Call
 from .known import is_known
 
@@ -14,7 +14,9 @@ _NAMES = [f"c{position}" for position in range(10)]
 
 def differences(call: Call, holdfast: Endpoint, trino: Endpoint) -> list[str]:
     found = _differences(call, holdfast, trino)
-    return [f"{sql}\n  here:  {ours}\n  Trino: {theirs}" for sql, ours, theirs in found if not is_known(sql, ours, theirs)]
+    return [
+        f"{sql}\n  here:  {ours}\n  Trino: {theirs}" for sql, ours, theirs in found if not is_known(sql, ours, theirs)
+    ]
 
 
 def _differences(call: Call, holdfast: Endpoint, trino: Endpoint) -> Iterator[tuple[str, Answer, Answer]]:

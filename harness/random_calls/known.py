@@ -2,7 +2,7 @@
 
 import re
 
-from ..trino_answers import Answer
+from ..trino.answers import Answer
 
 # Trino fails and we answer, by a pattern for the statement.
 EXTENSIONS = {

@@ -12,7 +12,9 @@ TYPES = [
 ]
 DECIMALS = ["1,0", "2,2", "5,2", "10,0", "15,4", "18,0", "18,9", "19,2", "30,15", "38,0", "38,10", "38,38"]
 _BITS = {"tinyint": 8, "smallint": 16, "integer": 32, "bigint": 64}
-_FLOATS = "0 -0 1 -1 0.5 -0.5 1.5 2.5 -2.5 0.1 0.285 0.975 2 3 10 127.5 1234.5678 1e-7 1e10 NaN Infinity -Infinity".split()
+_FLOATS = (
+    "0 -0 1 -1 0.5 -0.5 1.5 2.5 -2.5 0.1 0.285 0.975 2 3 10 127.5 1234.5678 1e-7 1e10 NaN Infinity -Infinity".split()
+)
 _TEXTS = [
     *("", " ", "a", "A", "ab", "abc", "a b", " ab ", "banana", "a,b,,c", "%", "a_c", "\\", "é", "İß", "信念 爱", "😀a"),
     *("0", "1", "-1", "12", " 7 ", "1.5", "-2.50", "1e3", "300", "true", "f", "NaN", "99999999999999999999"),
@@ -31,7 +33,10 @@ _POOLS = {
     "json": [f"JSON '{text}'" for text in _JSON],
     "date": [f"DATE '{day}'" for day in _DATES],
     "interval day to second": [
-        *(f"INTERVAL '{n}' {unit}" for n, unit in [(0, "DAY"), (1, "DAY"), (-40, "DAY"), (25, "HOUR"), (-90, "MINUTE")]),
+        *(
+            f"INTERVAL '{n}' {unit}"
+            for n, unit in [(0, "DAY"), (1, "DAY"), (-40, "DAY"), (25, "HOUR"), (-90, "MINUTE")]
+        ),
         "INTERVAL '1.001' SECOND",
     ],
     "interval year to month": [f"INTERVAL '{months}' MONTH" for months in (0, 1, -1, 12, 13, -25)],

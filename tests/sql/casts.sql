@@ -1,0 +1,52 @@
+-- Literals
+SELECT 1, 2147483648, -2147483648, -9223372036854775808, 0x1F, 0b101, 0o17, 1_000, 007.50, .5, 0., 1e0, 'é', X'00ff';
+--> integer, bigint, integer, bigint, integer, integer, integer, integer, decimal(3, 2), decimal(1, 1), decimal(1, 0), double, varchar(1), varbinary | [[1, 2147483648, -2147483648, -9223372036854775808, 31, 5, 15, 1000, "7.50", "0.5", "0", 1.0, "é", "AP8="]]
+SELECT DECIMAL '-0.00', DECIMAL '001', REAL '1.5', BIGINT '1', TINYINT '-1', DOUBLE 'NaN', BOOLEAN 'true', CHAR 'a ';
+--> decimal(2, 2), decimal(1, 0), real, bigint, tinyint, double, boolean, char(2) | [["0.00", "1", 1.5, 1, -1, "NaN", true, "a "]]
+SELECT DECIMAL '1e2'; --> fails INVALID_QUERY: not a valid decimal
+SELECT 12345678901234567890; --> extension decimal(20,0) | [["12345678901234567890"]]
+
+-- Halves go away from zero. A double stands for its shortest decimal.
+SELECT CAST(2.5 AS integer), CAST(-2.5 AS bigint), CAST(2.5e0 AS integer), CAST(-0.5e0 AS tinyint), CAST(1.25 AS decimal(2,1));
+--> integer, bigint, integer, tinyint, decimal(2, 1) | [[3, -3, 3, -1, "1.3"]]
+SELECT CAST(x AS decimal(38,18)), CAST(x AS decimal(10,2)) FROM (VALUES 1000000e0, 0.285e0, -1e-30) t(x);
+--> decimal(38, 18), decimal(10, 2) | [["1000000.000000000000000000", "1000000.00"], ["0.285000000000000000", "0.29"], ["0.000000000000000000", "0.00"]]
+SELECT CAST(x AS double), CAST(x AS real) FROM (VALUES 0.1, 12345678901234567890.123456789) t(x);
+--> double, real | [[0.1, 0.1], [1.2345678901234567e+19, 1.2345679e+19]]
+SELECT CAST(300 AS tinyint); --> fails NUMERIC_OVERFLOW: 300 is out of range for tinyint
+SELECT CAST(x AS decimal(3,1)) FROM (VALUES 1.00, 99.95) t(x); --> fails NUMERIC_OVERFLOW: 99.95 is out of range
+SELECT CAST(9223372036854775808e0 AS bigint); --> fails NUMERIC_OVERFLOW
+SELECT CAST(nan() AS integer); --> fails INVALID_VALUE: NaN cannot be cast to integer
+
+-- Text
+SELECT CAST(x AS varchar) FROM (VALUES 1e0, 123.456e0, 0e0, 1e-7, 0.1e0 + 0.2e0, 4.9e-324, nan(), -infinity()) t(x);
+--> varchar | [["1.0E0"], ["1.23456E2"], ["0E0"], ["1.0E-7"], ["3.0000000000000004E-1"], ["4.9E-324"], ["NaN"], ["-Infinity"]]
+SELECT CAST(REAL '3.14159274' AS varchar), CAST(-0.05 AS varchar), CAST(true AS varchar), CAST(12 AS varchar(2));
+--> varchar, varchar, varchar, varchar(2) | [["3.141593E0", "-0.05", "true", "12"]]
+SELECT CAST(123 AS varchar(2)); --> fails INVALID_VALUE
+SELECT x, TRY_CAST(x AS integer), TRY_CAST(x AS decimal(4,1)), TRY_CAST(x AS double), TRY_CAST(x AS boolean)
+FROM (VALUES '1', ' 1 ', '+1', '1.55', '.5', '1e2', '1e4', '1d', 'inf', '-Infinity', 'T', 'yes', '', '-', '1e') t(x);
+--> varchar(9), integer, decimal(4, 1), double, boolean | [["1", 1, "1.0", 1.0, true], [" 1 ", 1, null, 1.0, null], ["+1", 1, "1.0", 1.0, null], ["1.55", null, "1.6", 1.55, null], [".5", null, "0.5", 0.5, null], ["1e2", null, "100.0", 100.0, null], ["1e4", null, null, 10000.0, null], ["1d", null, null, 1.0, null], ["inf", null, null, null, null], ["-Infinity", null, null, "-Infinity", null], ["T", null, null, null, true], ["yes", null, null, null, null], ["", null, null, null, null], ["-", null, null, null, null], ["1e", null, null, null, null]]
+SELECT CAST('1.5' AS integer); --> fails INVALID_VALUE: '1.5' cannot be cast to integer
+SELECT CAST('héllo' AS varchar(2)), CAST('é' AS char(3)), CAST('abc' AS char(2)), CAST(CAST('a' AS char(3)) AS varchar), CAST('é' AS varbinary);
+--> varchar(2), char(3), char(2), varchar, varbinary | [["hé", "é  ", "ab", "a  ", "w6k="]]
+SELECT CAST(DATE '2024-01-01' AS integer); --> fails INVALID_QUERY: date cannot be cast to integer
+SELECT CAST(X'61' AS varchar), CAST(1 AS char(2)); --> extension varchar, char(2) | [["a", "1 "]]
+
+-- No rewrite moves a cast that loses something to the other side of a comparison.
+SELECT count(*) FROM (VALUES 1, 1000000000) t(n) WHERE TRY_CAST(n AS decimal(10,2)) > 0; --> bigint | [[1]]
+SELECT count(*) FROM (VALUES 1, 1000000000) t(n) WHERE CAST(n AS decimal(10,2)) > 0; --> fails NUMERIC_OVERFLOW
+SELECT x FROM (VALUES 1.4, 1.5, 2.4, 2.5) t(x) WHERE CAST(x AS integer) = 2; --> decimal(2, 1) | [["1.5"], ["2.4"]]
+SELECT x FROM (VALUES BIGINT '9007199254740992', 9007199254740993, 5) t(x) WHERE CAST(x AS double) = 9007199254740992e0;
+--> bigint | [[9007199254740992], [9007199254740993]]
+SELECT x FROM (VALUES '1', '01', '2') t(x) WHERE CAST(x AS integer) = 1; --> varchar(2) | [["1"], ["01"]]
+SELECT x FROM (VALUES TIMESTAMP '1969-12-31 23:59:59.400', TIMESTAMP '1969-12-31 23:59:59.600') t(x)
+WHERE CAST(x AS timestamp(0)) = TIMESTAMP '1969-12-31 23:59:59';
+--> timestamp(3) | [["1969-12-31 23:59:59.400"]]
+
+-- A constant that would fail does no harm in a branch that no row takes.
+SELECT CASE WHEN x > 5 THEN CAST('a' AS integer) WHEN x > 4 THEN 1 / 0 ELSE x END, coalesce(x, 1 / 0), if(x > 0, x, CAST(300 AS tinyint))
+FROM (VALUES 1, 2) t(x);
+--> integer, integer, integer | [[1, 1, 1], [2, 2, 2]]
+SELECT typeof(1 + 1.5), typeof(NULL), typeof('ab'), typeof(ARRAY[1e0]), typeof(CAST(ROW(1) AS ROW(a integer)));
+--> varchar, varchar, varchar, varchar, varchar | [["decimal(12,1)", "unknown", "varchar(2)", "array(double)", "row(a integer)"]]
