@@ -47,9 +47,11 @@ SELECT coalesce(NULL, NULL), coalesce(NULL, 1, 1.5), nullif(1, 1.0), nullif(1, N
 --> unknown, decimal(11, 1), integer, integer, integer, integer | [[null, "1.0", null, 1, null, 2]]
 SELECT coalesce(a + 1, b, 0), coalesce(a, b + 1, a), coalesce(a + 1, 10 / (b - 2)) FROM (VALUES (1, 2), (NULL, 3), (NULL, NULL)) t(a, b);
 --> integer, integer, integer | [[2, 1, 2], [3, 4, 10], [0, null, null]]
-SELECT x IN (1, 2) AND x IN (3, 4), x NOT IN (1, 2, 3, 4) OR x NOT IN (5, 6, 7, 8), x IN (1, 2, 3, NULL) AND x IN (3, 4, 5, 6), x = 1 AND x = 2, x * 0
+SELECT x IN (1, 2) AND x IN (3, 4), x NOT IN (1, 2, 3, 4) OR x NOT IN (5, 6, 7, 8), x = 1 AND x = 2, x * 0
 FROM (VALUES 1, 3, 4, NULL) t(x);
---> boolean, boolean, boolean, boolean, integer | [[false, true, false, false, 0], [false, true, true, false, 0], [false, true, false, false, 0], [null, null, null, null, null]]
+--> boolean, boolean, boolean, integer | [[false, true, false, 0], [false, true, false, 0], [false, true, false, 0], [null, null, null, null]]
+-- Trino's optimizer makes the NULL false.
+SELECT x IN (1, 2, 3, NULL) AND x IN (3, 4, 5, 6) FROM (VALUES 1, 3, 4) t(x); --> extension boolean | [[false], [true], [null]]
 SELECT CASE WHEN true THEN 1 ELSE DATE '2024-01-01' END; --> fails INVALID_QUERY: must have one type
 SELECT (a, b) = (1, 2), (a, b) <> (1, 2), (a, b) IN ((1, 2), (3, 4)), ARRAY[a, b] = ARRAY[1, 2] FROM (VALUES (1, 2), (1, NULL), (2, NULL)) t(a, b);
 --> boolean, boolean, boolean, boolean | [[true, false, true, true], [null, null, null, null], [false, true, false, false]]

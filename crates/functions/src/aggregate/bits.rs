@@ -7,7 +7,7 @@ use datafusion::common::Result;
 use serde::{Deserialize, Serialize};
 
 use super::function::{Aggregate, Repeatable, Setup};
-use super::hash::hashes;
+use super::hash::{PRIMES, hashes};
 use super::state::State;
 use crate::Type;
 
@@ -64,9 +64,7 @@ struct Checksum(Option<u64>);
 
 impl Checksum {
     fn finish(states: &[Self], _: &Setup) -> Result<ArrayRef> {
-        /// The first of xxHash's primes.
-        const PRIME: u64 = 0x9e37_79b1_85eb_ca87;
-        let bytes = states.iter().map(|total| Some(total.0?.wrapping_mul(PRIME).to_le_bytes()));
+        let bytes = states.iter().map(|total| Some(total.0?.wrapping_mul(PRIMES[0]).to_le_bytes()));
         Ok(Arc::new(bytes.collect::<BinaryViewArray>()))
     }
 }

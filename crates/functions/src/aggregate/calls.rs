@@ -7,7 +7,7 @@ use itertools::Itertools;
 use super::function;
 use crate::cast::cast;
 use crate::lambda::{Lambda, call_kernel};
-use crate::ops::{NAN_FIRST, NAN_LAST, check_orderable, has_key};
+use crate::ops::{NAN_FIRST, NAN_LAST, UNPADDED, check_orderable, has_key};
 use crate::{Call, Registry, Type, Typed, registry};
 
 pub fn register(registry: &mut Registry) {
@@ -170,9 +170,15 @@ fn bits(registry: &mut Registry) {
         .alias("every")
         .lower("boolean -> boolean", as_bits("bitwise_and_agg"));
     registry.aggregate("bool_or", "Whether any value is true.").lower("boolean -> boolean", as_bits("bitwise_or_agg"));
-    registry
-        .aggregate("checksum", "A checksum of the values that does not depend on their order.")
-        .lower("T -> varbinary", to("checksum"));
+    registry.aggregate("checksum", "A checksum of the values that does not depend on their order.").lower(
+        "T -> varbinary",
+        |mut call| {
+            if let Type::Char(_) = call.args[0].ty {
+                call.args = vec![UNPADDED.call(call.args, Type::VARCHAR, call.context)];
+            }
+            to("checksum")(call)
+        },
+    );
 }
 
 fn statistics(registry: &mut Registry) {

@@ -102,6 +102,10 @@ impl Setup {
         }
     }
 
+    pub fn is_descending(&self) -> bool {
+        self.order.first().is_some_and(|order| order.descending)
+    }
+
     pub fn without_distinct(&self) -> Arc<Self> {
         Arc::new(Self { is_distinct: false, ..self.clone() })
     }

@@ -9,19 +9,25 @@ use datafusion::common::Result;
 use itertools::Itertools;
 use xxhash_rust::xxh64::xxh64;
 
-use super::values::{Encoded, type_of};
+use super::values::type_of;
 use crate::ops;
 
-fn of_word(word: i64) -> u64 {
-    xxh64(&word.to_le_bytes(), 0)
-}
+/// The first two of xxHash's.
+pub const PRIMES: [u64; 2] = [0x9e37_79b1_85eb_ca87, 0xc2b2_ae3d_27d4_eb4f];
 
 /// `None` for NULL.
 pub fn hashes(values: &ArrayRef) -> Result<Vec<Option<u64>>> {
-    let ty = type_of(values.data_type())?;
-    let keys = ops::key_array(values, &ty)?;
+    of_keys(&ops::key_array(values, &type_of(values.data_type())?)?, |word| xxh64(&word.to_le_bytes(), 0))
+}
+
+/// Inside a row, a word goes through only one round of the hash.
+fn one_round(word: i64) -> u64 {
+    (word as u64).wrapping_mul(PRIMES[1]).rotate_left(31).wrapping_mul(PRIMES[0])
+}
+
+fn of_keys(keys: &ArrayRef, of_word: fn(i64) -> u64) -> Result<Vec<Option<u64>>> {
     let words = |scale: i64| -> Result<_> {
-        let words = cast(&keys, &DataType::Int64)?;
+        let words = cast(keys, &DataType::Int64)?;
         Ok(words.as_primitive::<Int64Type>().iter().map(|word| Some(of_word(word?.wrapping_mul(scale)))).collect())
     };
     let valid =
@@ -47,20 +53,24 @@ pub fn hashes(values: &ArrayRef) -> Result<Vec<Option<u64>>> {
         DataType::Utf8View => valid(&|row| xxh64(keys.as_string_view().value(row).as_bytes(), 0)),
         DataType::BinaryView => valid(&|row| xxh64(keys.as_binary_view().value(row), 0)),
         DataType::List(_) => {
-            let (lists, elements) = (keys.as_list::<i32>(), hashes(keys.as_list::<i32>().values())?);
-            let spans = lists.value_offsets().iter().map(|offset| *offset as usize).tuple_windows().collect_vec();
-            valid(&|row| {
-                let (start, end) = spans[row];
-                chained(&mut elements[start..end].iter().copied(), 0)
-            })
+            let lists = keys.as_list::<i32>();
+            let elements = of_keys(lists.values(), of_word)?;
+            valid(&|row| chained(&mut span(lists.value_offsets(), row).map(|at| elements[at]), 0))
+        }
+        DataType::Map(..) => {
+            let maps = keys.as_map();
+            let (keys, values) = (of_keys(maps.keys(), of_word)?, of_keys(maps.values(), of_word)?);
+            let entry = |at: usize| keys[at].unwrap_or(0) ^ values[at].unwrap_or(0);
+            valid(&|row| span(maps.value_offsets(), row).map(entry).fold(0, u64::wrapping_add))
         }
         DataType::Struct(_) => {
-            let fields: Vec<_> = keys.as_struct().columns().iter().map(hashes).try_collect()?;
+            let fields: Vec<_> = keys.as_struct().columns().iter().map(|it| of_keys(it, one_round)).try_collect()?;
             valid(&|row| chained(&mut fields.iter().map(|field| field[row]), 1))
         }
-        _ => {
-            let encoded = Encoded::values(std::slice::from_ref(&keys))?;
-            valid(&|row| xxh64(encoded.at(row), 0))
-        }
+        _ => valid(&|row| xxh64(keys.as_fixed_size_binary().value(row), 0)),
     })
+}
+
+fn span(offsets: &[i32], row: usize) -> std::ops::Range<usize> {
+    offsets[row] as usize..offsets[row + 1] as usize
 }

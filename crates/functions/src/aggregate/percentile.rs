@@ -17,9 +17,7 @@ use crate::error::invalid_value;
 /// Each takes a value and a fraction. Of the call's order, only the direction counts.
 pub fn functions() -> Vec<Aggregate> {
     vec![
-        Aggregate::new("percentile_cont", |_| Type::Double, Numbers::finish)
-            .heeding_order()
-            .repeatable(Repeatable::Always),
+        Aggregate::new("percentile_cont", |_| Type::Double, Numbers::finish).repeatable(Repeatable::Always),
         Aggregate::new("percentile_disc", |types| types[0].clone(), discrete)
             .heeding_order()
             .repeatable(Repeatable::IfPlain),
@@ -33,10 +31,6 @@ pub fn checked_fraction(fraction: f64) -> Result<f64> {
     }
 }
 
-fn is_descending(setup: &Setup) -> bool {
-    setup.order.first().is_some_and(|order| order.descending)
-}
-
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Numbers {
     values: Vec<f64>,
@@ -44,16 +38,15 @@ struct Numbers {
 }
 
 impl Numbers {
-    fn finish(states: &[Self], setup: &Setup) -> Result<ArrayRef> {
-        Ok(doubles(states, |numbers| numbers.interpolate(is_descending(setup))))
+    fn finish(states: &[Self], _: &Setup) -> Result<ArrayRef> {
+        Ok(doubles(states, Self::interpolate))
     }
 
-    fn interpolate(&self, is_descending: bool) -> Option<f64> {
+    fn interpolate(&self) -> Option<f64> {
         let place = self.fraction * self.values.len().checked_sub(1)? as f64;
-        let order = |a: &f64, b: &f64| if is_descending { b.total_cmp(a) } else { a.total_cmp(b) };
         let mut values = self.values.clone();
-        let (_, &mut before, later) = values.select_nth_unstable_by(place as usize, order);
-        Some(match later.iter().copied().min_by(order) {
+        let (_, &mut before, later) = values.select_nth_unstable_by(place as usize, f64::total_cmp);
+        Some(match later.iter().copied().min_by(f64::total_cmp) {
             Some(after) if place.fract() > 0. && after != before => {
                 let between = before + (after - before) * place.fract();
                 if between.is_finite() { between } else { before * (1. - place.fract()) + after * place.fract() }
@@ -101,7 +94,7 @@ fn discrete(bags: &[Bag], setup: &Setup) -> Result<ArrayRef> {
         let mut rows: Vec<usize> = span.filter(is_given).collect();
         let Some(first) = rows.first() else { return Ok(None) };
         let place = ((checked_fraction(fractions.value(*first))? * rows.len() as f64).ceil() as usize).max(1);
-        let place = if is_descending(setup) { rows.len() - place } else { place - 1 };
+        let place = if setup.is_descending() { rows.len() - place } else { place - 1 };
         Ok(Some(*rows.select_nth_unstable_by_key(place, |row| keys.at(*row)).1 as u64))
     };
     Ok(take(&rows.columns[0], &rows.spans().map(pick).collect::<Result<UInt64Array>>()?, None)?)

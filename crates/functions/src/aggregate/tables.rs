@@ -156,7 +156,7 @@ fn histogram(tables: &[Table<i64>], setup: &Setup) -> Result<ArrayRef> {
 
 /// Of values that are as common, the first in the call's order, or the least.
 fn mode(tables: &[Table<i64>], setup: &Setup) -> Result<ArrayRef> {
-    let is_descending = setup.order.first().is_some_and(|order| order.descending);
+    let is_descending = setup.is_descending();
     let modes = tables.iter().map(|table| {
         let mut entries = table.entries.values();
         let in_order = std::iter::from_fn(|| if is_descending { entries.next_back() } else { entries.next() });

@@ -18,7 +18,7 @@ use super::logic::{and, boolean, not};
 use super::operands::{comparands, is_unpadded, read_text};
 use super::order::{check_orderable, compare_arrays};
 use crate::cast::cast_scalar;
-use crate::types::common_supertype;
+use crate::types::{MAX_DECIMAL_PRECISION, common_supertype};
 use crate::{Context, Invocation, Kernel, Registry, Type, Typed, Zone};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -197,7 +197,11 @@ fn narrowed(comparison: Comparison, ty: &Type, constant: &Typed, context: &Conte
     // The literal is looked at in the zone in which the left side has its meaning.
     let finer = match (ty, common_supertype(ty, &constant.ty, context.zone)?) {
         (_, common) if common == *ty => return None,
-        (_, _) if is_exact(ty) && is_exact(&constant.ty) => constant.ty.clone(),
+        (_, _) if is_exact(ty) && is_exact(&constant.ty) => match constant.ty {
+            // With room for the neighbour above.
+            Type::Decimal { scale, .. } => Type::decimal(MAX_DECIMAL_PRECISION, scale),
+            _ => constant.ty.clone(),
+        },
         (Type::Date | Type::Timestamp(_), finer @ Type::Timestamp(_)) => finer,
         (Type::Date, Type::TimestampTz { precision, .. }) => Type::TimestampTz { precision, zone: Some(context.zone) },
         // In a zone with summer time, two local times may be one instant.

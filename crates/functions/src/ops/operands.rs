@@ -14,7 +14,7 @@ use crate::{Context, Kernel, Registry, Type, Typed};
 /// An unbounded `varchar` beside a `char` is a `char(65536)`. Beyond this length they are compared without padding.
 const MAX_PADDED_LENGTH: u32 = 256;
 
-const UNPADDED: Kernel = Kernel::new("$unpadded", |call| call.map1(|text: &str| Ok(text.trim_end_matches(' '))));
+pub const UNPADDED: Kernel = Kernel::new("$unpadded", |call| call.map1(|text: &str| Ok(text.trim_end_matches(' '))));
 
 pub fn register(registry: &mut Registry) {
     registry.kernels(&[UNPADDED]);

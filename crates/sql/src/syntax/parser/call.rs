@@ -103,6 +103,10 @@ impl Parser<'_> {
                 }
                 call.args.insert(0, key.expr);
             }
+            ("percentile_disc" | "quantile_disc", 1, 1) | ("mode", 1, 0) => {
+                call.args.insert(0, keys[0].expr.clone());
+                call.order_by = keys;
+            }
             (name, ..) => return Err(SqlError::not_supported(span, format!("this WITHIN GROUP for {name}"))),
         }
         Ok(())
