@@ -77,6 +77,9 @@ SELECT (SELECT sum(x) FROM UNNEST(xs) u(x)) FROM (VALUES ARRAY[1, 2], ARRAY[], N
 SELECT x FROM UNNEST((SELECT array_agg(y) FROM (VALUES 1, 2) t(y))) u(x); --> integer | [[1], [2]]
 SELECT x FROM (VALUES ARRAY[1, 2]) a(xs), (VALUES 0) b(y) CROSS JOIN UNNEST(xs) u(x); --> extension integer | [[1], [2]]
 SELECT * FROM UNNEST(ARRAY[]); --> unknown | []
+SELECT k, unnest(xs) + 1, unnest(ARRAY['a']) FROM (VALUES (1, ARRAY[5, 6])) t(k, xs); --> extension integer, integer, varchar(1) | [[1, 6, "a"], [1, 7, null]]
+SELECT unnest(unnest(ARRAY[ARRAY[1, 2], ARRAY[3]])); --> extension integer | [[1], [2], [3]]
+SELECT 1 WHERE unnest(ARRAY[true]); --> fails INVALID_QUERY: belongs in FROM
 SELECT * FROM UNNEST(1); --> fails INVALID_QUERY: an array or a map
 
 -- Table functions and samples.

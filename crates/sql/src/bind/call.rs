@@ -29,6 +29,7 @@ impl Binder<'_> {
             (Some(Kind::Scalar), _) if let Some(clause) = aggregate_clause(call) => {
                 Err(invalid(span, format!("{name} is no aggregate or window function, so it takes no {clause}")))
             }
+            (None, None) if name.name == "unnest" && aggregate_clause(call).is_none() => self.unnest_call(call, scope),
             _ => self.plain_call(call, scope),
         }
     }

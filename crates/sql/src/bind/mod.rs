@@ -36,7 +36,8 @@ use datafusion::common::DataFusionError;
 use holdfast_functions::{Context, classify};
 use holdfast_protocol::{ErrorCode, QueryError};
 
-use crate::plan::{self, ColumnIds, Plans, build};
+use crate::plan::build::{self, Definition};
+use crate::plan::{self, ColumnIds, Plans};
 use crate::syntax::SqlError;
 use crate::syntax::ast::{self, Ident, Name, Span};
 use scope::{Relation, Scope};
@@ -89,6 +90,8 @@ struct Block {
     aggregates: grouping::Aggregates,
     /// `None` in a clause that takes no window function.
     windows: Option<window::Windows>,
+    /// The calls of `unnest` in the `SELECT` list: the column of each one's elements, and its array.
+    unnested: Vec<Definition>,
     named_windows: Vec<(Ident, ast::Window)>,
     /// The items of the `SELECT`, in a clause where an alias may stand for one.
     aliases: Vec<(Ident, ast::Expr)>,

@@ -72,6 +72,7 @@ impl Binder<'_> {
         plan = self.keep_where(plan, having.unwrap_or_default())?;
         plan = self.compute_windows(plan, windows)?;
         plan = self.take_steps(plan, steps)?;
+        plan = self.unnest_items(plan)?;
         self.finish(plan, outputs, tail, select.distinct)
     }
 

@@ -3,15 +3,15 @@
 use datafusion::common::{Column, NullHandling, UnnestOptions};
 use datafusion::functions_nested::expr_fn::range;
 use datafusion::logical_expr::builder::unnest_with_options;
-use datafusion::logical_expr::{Expr, lit};
+use datafusion::logical_expr::{Expr, LogicalPlan, lit};
 use holdfast_functions::ops::{self, literal};
 use holdfast_functions::{Type, Typed, call, nested};
 use itertools::Itertools;
 
 use super::scope::{Field, Names, Relation, Scope};
 use super::{Binder, Result, invalid};
-use crate::plan::build;
-use crate::syntax::ast::{self, Ident};
+use crate::plan::build::{self, Definition};
+use crate::syntax::ast::{self, Call, Ident};
 
 impl Binder<'_> {
     /// Repeats each row of `input` for the elements of its values, and gives only the new fields. A row without any
@@ -74,22 +74,36 @@ impl Binder<'_> {
         }
         let is_kept = |column: &Column| sources.iter().all(|source| source.column != *column);
         let kept = plan.schema().columns().into_iter().filter(is_kept).collect();
-        let columns = lists.iter().map(|(column, _)| column.clone()).collect();
-        let nulls = if padded { NullHandling::PreserveAndExpandEmpty } else { NullHandling::Drop };
-        let plan = unnest_with_options(
-            build::project(plan, kept, lists)?,
-            columns,
-            UnnestOptions::new().with_null_handling(nulls),
-        )?;
-        self.spread_rows(plan, elements)
+        self.spread_rows(side_by_side(plan, kept, lists, padded)?, elements)
+    }
+
+    /// The extension `SELECT unnest(array)`.
+    pub(super) fn unnest_call(&mut self, call: &Call, scope: &Scope) -> Result<Typed> {
+        if self.block.clause != "SELECT" || scope.is_in_lambda() {
+            return Err(invalid(call.name.span, "UNNEST belongs in FROM, as in CROSS JOIN UNNEST(list) AS t(element)"));
+        }
+        let Ok([Typed { expr, ty: Type::Array(item) }]) = <[_; 1]>::try_from(self.exprs(&call.args, scope)?) else {
+            return Err(invalid(call.name.span, "in the SELECT list, unnest takes one array"));
+        };
+        let column = self.ids.fresh("element");
+        self.block.unnested.push((column.clone(), expr));
+        Ok(Typed { expr: column.into(), ty: *item })
+    }
+
+    /// Calls of `unnest` go side by side, unless one takes the elements of another.
+    pub(super) fn unnest_items(&mut self, mut plan: LogicalPlan) -> Result<LogicalPlan> {
+        let mut waiting = std::mem::take(&mut self.block.unnested);
+        while !waiting.is_empty() {
+            let elements = waiting.iter().map(|(column, _)| column.clone()).collect_vec();
+            let is_ready = |(_, list): &Definition| list.column_refs().iter().all(|it| !elements.contains(it));
+            let (ready, kept) = (waiting.extract_if(.., |it| is_ready(it)).collect(), plan.schema().columns());
+            plan = side_by_side(plan, kept, ready, false)?;
+        }
+        Ok(plan)
     }
 
     /// An array of rows gives a column for each field.
-    fn spread_rows(
-        &mut self,
-        plan: datafusion::logical_expr::LogicalPlan,
-        elements: Vec<(Field, bool)>,
-    ) -> Result<Relation> {
+    fn spread_rows(&mut self, plan: LogicalPlan, elements: Vec<(Field, bool)>) -> Result<Relation> {
         let (mut fields, mut computed) = (Vec::new(), Vec::new());
         for (element, is_spread) in elements {
             let (Type::Row(parts), true) = (&element.ty, is_spread) else {
@@ -108,4 +122,12 @@ impl Binder<'_> {
         }
         Ok(Relation { plan: build::extend(plan, computed)?, fields })
     }
+}
+
+/// A row for each element of the longest list, with the elements in the lists' columns.
+fn side_by_side(input: LogicalPlan, kept: Vec<Column>, lists: Vec<Definition>, padded: bool) -> Result<LogicalPlan> {
+    let columns = lists.iter().map(|(column, _)| column.clone()).collect();
+    let nulls = if padded { NullHandling::PreserveAndExpandEmpty } else { NullHandling::Drop };
+    let options = UnnestOptions::new().with_null_handling(nulls);
+    Ok(unnest_with_options(build::project(input, kept, lists)?, columns, options)?)
 }

@@ -1,14 +1,17 @@
-//! DataFusion's rule for pushing filters down, kept from two places where it changes the answer.
+//! DataFusion's rule for pushing filters down, kept from the places where it changes the answer.
 //!
-//! It moves a condition without columns beneath any aggregate. But totals have a row even when their input has none,
-//! and a random condition would drop rows instead of groups. Such conditions are common: `WHERE channel = 'web'`
-//! becomes one in each branch of a union that labels its totals.
+//! It moves a condition without columns beneath any aggregate, although an aggregate without keys has a row even when
+//! its input has none. Such conditions are common: `WHERE channel = 'web'` becomes one in each branch of a union that
+//! labels its totals. And it moves a random condition beneath aggregates and joins, where it draws for other rows.
 
 use datafusion::common::Result;
 use datafusion::common::tree_node::Transformed;
+use datafusion::logical_expr::utils::{conjunction, split_conjunction};
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion::optimizer::push_down_filter::PushDownFilter;
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
+
+use crate::plan::build;
 
 #[derive(Debug, Default)]
 pub struct PushDownFilterSafely(PushDownFilter);
@@ -23,33 +26,43 @@ impl OptimizerRule for PushDownFilterSafely {
     }
 
     fn rewrite(&self, plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
-        if must_stay(&plan) { Ok(Transformed::no(plan)) } else { self.0.rewrite(plan, config) }
-    }
-}
-
-/// The rule takes filters that lie on each other as one.
-fn must_stay(plan: &LogicalPlan) -> bool {
-    let (mut beneath, mut is_filtered, mut is_random) = (plan, false, false);
-    while let LogicalPlan::Filter(filter) = beneath {
-        (beneath, is_filtered, is_random) = (&filter.input, true, is_random || filter.predicate.is_volatile());
-    }
-    match beneath {
-        LogicalPlan::Aggregate(aggregate) => {
-            is_random || (is_filtered && matches!(aggregate.group_expr[..], [] | [Expr::GroupingSet(_)]))
+        // The rule takes filters that lie on each other as one.
+        let (mut beneath, mut conditions) = (&plan, Vec::new());
+        while let LogicalPlan::Filter(filter) = beneath {
+            conditions.extend(split_conjunction(&filter.predicate));
+            beneath = &filter.input;
         }
-        LogicalPlan::Window(_) => is_random,
-        _ => false,
+        match beneath {
+            LogicalPlan::Aggregate(aggregate) if matches!(aggregate.group_expr[..], [] | [Expr::GroupingSet(_)]) => {
+                Ok(Transformed::no(plan))
+            }
+            LogicalPlan::Join(join) if join.filter.as_ref().is_some_and(Expr::is_volatile) => Ok(Transformed::no(plan)),
+            LogicalPlan::Aggregate(_) | LogicalPlan::Join(_) | LogicalPlan::AsOfJoin(_) | LogicalPlan::Unnest(_)
+                if conditions.iter().any(|condition| condition.is_volatile()) =>
+            {
+                // The other conditions get a filter of their own, which the rule meets next.
+                let (random, others): (Vec<_>, Vec<_>) = conditions.into_iter().cloned().partition(Expr::is_volatile);
+                let parted = build::filter(build::filter(beneath.clone(), conjunction(others))?, conjunction(random))?;
+                Ok(if parted == plan { Transformed::no(plan) } else { Transformed::yes(parted) })
+            }
+            _ => self.0.rewrite(plan, config),
+        }
     }
 }
 
 #[cfg(test)]
 #[tokio::test]
-async fn datafusion_still_pushes_a_condition_without_columns_beneath_an_aggregate() {
-    for keys in ["HAVING (SELECT max(value) FROM range(3)) > 9", "GROUP BY value HAVING random() < 0.5"] {
-        let plan = super::unpatched(&format!("SELECT count(*) FROM range(9) {keys}")).await.into_unoptimized_plan();
-        let filter = plan.inputs()[0].clone();
-        assert!(must_stay(&filter), "{filter}");
-        let pushed = PushDownFilter::new().rewrite(filter, &datafusion::optimizer::OptimizerContext::new()).unwrap();
-        assert!(matches!(pushed.data, LogicalPlan::Aggregate(_)), "{}", pushed.data);
+async fn datafusion_still_pushes_conditions_beneath_operators_that_they_must_stay_above() {
+    for sql in [
+        "SELECT count(*) FROM range(9) HAVING (SELECT max(value) FROM range(3)) > 9",
+        "SELECT count(*) FROM range(9) GROUP BY value HAVING random() < 0.5",
+        "SELECT 1 FROM range(9) a, range(9) b WHERE random() < 0.5",
+    ] {
+        let filter = super::unpatched(sql).await.into_unoptimized_plan().inputs()[0].clone();
+        let stays = |rule: &dyn OptimizerRule| {
+            let rewritten = rule.rewrite(filter.clone(), &datafusion::optimizer::OptimizerContext::new()).unwrap();
+            matches!(rewritten.data, LogicalPlan::Filter(_))
+        };
+        assert!(!stays(&PushDownFilter::new()) && stays(&PushDownFilterSafely::default()), "{sql}");
     }
 }
