@@ -10,6 +10,7 @@ pub mod literal;
 mod logic;
 mod operands;
 mod order;
+mod range_key;
 
 pub use arithmetic::cannot_fail;
 pub use arithmetic::{decimal_modulus, decimal_modulus_type, integer_modulus};

@@ -41,7 +41,7 @@ async fn null_keys_that_matter_rule_it_out() {
         ("select f.id, l.g from facts f left join lines l on f.id = l.maybe", true),
         ("select f.id, l.g from facts f right join lines l on f.id = l.maybe", false),
         ("select count(*) from lines a join lines b on a.maybe is not distinct from b.maybe", false),
-        ("select id from facts where id not in (select maybe from lines)", false),
+        ("select id from facts where id not in (select maybe from lines)", true),
         ("select maybe, count(*) from lines group by maybe", false),
         ("select n, s from facts join (select maybe, count(*) n from lines group by maybe) on id = maybe", true),
         ("select l.maybe, count(*) from facts f left join lines l on f.id = l.maybe group by 1", true),

@@ -4,17 +4,21 @@ use std::fs::{self, File};
 use std::path::Path;
 use std::sync::Arc;
 
-use datafusion::arrow::array::RecordBatch;
+use datafusion::arrow::array::{RecordBatch, RecordBatchOptions};
 use datafusion::arrow::util::display::{ArrayFormatter, FormatOptions};
-use datafusion::execution::SessionStateBuilder;
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::datasource::memory::MemorySourceConfig;
+use datafusion::execution::{SessionState, SessionStateBuilder};
+use datafusion::logical_expr::LogicalPlan;
 use datafusion::parquet::arrow::ArrowWriter;
 use datafusion::parquet::file::properties::WriterProperties;
-use datafusion::physical_plan::collect;
+use datafusion::physical_plan::{ExecutionPlan, collect};
 use datafusion::physical_planner::{DefaultPhysicalPlanner, PhysicalPlanner};
 use datafusion::prelude::SessionContext;
 use holdfast_catalog::Catalog;
 use holdfast_local::{Answer, Runner};
 use holdfast_planner::PlannerSettings;
+use holdfast_sql::{SharedPlan, SharedScanExec};
 use tempfile::TempDir;
 
 /// Name, files, and the rows. A third of `facts` has one key, and keys are NULL or unmatched on both sides.
@@ -36,7 +40,8 @@ const TABLES: [(&str, usize, &str); 4] = [
         "dims",
         3,
         "select value as id, case when value % 20 = 0 then null else value % 170 + 5 end as k,
-            cast(value % 7 as int) as g, repeat('é', value % 19) as s
+            cast(value % 7 as int) as g, repeat('é', value % 19) as s,
+            arrow_cast(repeat('é', value % 19), 'Dictionary(Int32, Utf8)') as coded
         from range(200)",
     ),
     (
@@ -144,10 +149,39 @@ impl World {
         let config = config.set_bool("datafusion.optimizer.enable_dynamic_filter_pushdown", false);
         let state =
             SessionStateBuilder::new_from_existing(holdfast_functions::session().clone()).with_config(config).build();
-        let plan = DefaultPhysicalPlanner::default().create_physical_plan(&analyzed.plan, &state).await.unwrap();
-        let plan = single().scans.bind(plan, &state.task_ctx()).unwrap();
-        printed(&collect(plan, state.task_ctx()).await.unwrap())
+        let mut shared = Vec::new();
+        for subplan in &analyzed.shared {
+            shared.push((subplan, run_alone(&subplan.plan, &shared, &state).await));
+        }
+        printed(&run_alone(&analyzed.plan, &shared, &state).await)
     }
+}
+
+/// `shared` has the rows of the subplans that it may read.
+async fn run_alone(
+    plan: &LogicalPlan,
+    shared: &[(&SharedPlan, Vec<RecordBatch>)],
+    state: &SessionState,
+) -> Vec<RecordBatch> {
+    let read_from_memory = |operator: Arc<dyn ExecutionPlan>| {
+        let Some(mention) = operator.downcast_ref::<SharedScanExec>() else { return Ok(Transformed::no(operator)) };
+        let (subplan, batches) = shared.iter().find(|(subplan, _)| subplan.id == mention.id).unwrap();
+        let wanted: Vec<_> = mention.columns.iter().map(|it| subplan.columns.binary_search(it).unwrap()).collect();
+        let renamed = |batch: &RecordBatch| {
+            let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
+            RecordBatch::try_new_with_options(
+                operator.schema(),
+                batch.project(&wanted).unwrap().columns().to_vec(),
+                &options,
+            )
+            .unwrap()
+        };
+        let rows = MemorySourceConfig::try_new_exec(&[batches.iter().map(renamed).collect()], operator.schema(), None)?;
+        Ok(Transformed::yes(rows as Arc<dyn ExecutionPlan>))
+    };
+    let plan = DefaultPhysicalPlanner::default().create_physical_plan(plan, state).await.unwrap();
+    let plan = single().scans.bind(plan.transform_up(read_from_memory).unwrap().data, &state.task_ctx()).unwrap();
+    collect(plan, state.task_ctx()).await.unwrap()
 }
 
 async fn write_table(folder: &Path, files: usize, sql: &str) {

@@ -79,7 +79,7 @@ async fn group_keys_of_every_width_with_nulls_beside_zeros_and_empty_strings() {
         "select k, g, s, amount, count(*) from facts group by 1, 2, 3, 4",
         "select nullif(g, 1), cast(k % 3 as tinyint), cast(-k as smallint), s, s || 'x', count(*) from facts group by 1, 2, 3, 4, 5",
         "select cast(k as decimal(38, 0)) * 100000000000000000000, -amount, count(*) from facts group by 1, 2",
-        "select cast(k as date), to_timestamp(g), k > 9, count(*) from facts group by 1, 2, 3",
+        "select date '1970-01-01' + k, to_timestamp(g), k > 9, count(*) from facts group by 1, 2, 3",
         "select s, g, sum(100 / g) filter (where g > 0) from facts group by grouping sets ((s), (g), (s), (), (s, g))",
     ])
     .await;

@@ -36,7 +36,7 @@ async fn a_null_anywhere_in_a_not_in_list_is_seen_by_every_row() {
 async fn a_nested_loop_that_spills_keeps_each_unmatched_row_once() {
     let world = World::new().await;
     let runtime = RuntimeEnvBuilder::new().with_memory_limit(200_000, 1.0).build_arc().unwrap();
-    let wide = "(select id, repeat('x', 100) || id as text from facts)";
+    let wide = "(select id, rpad('', 100, 'x') || id as text from facts)";
     for join in ["left", "right", "full"] {
         let sql = format!("select a.text, b.text from {wide} a {join} join {wide} b on a.id > b.id + 2990");
         let runners = [("single", single()), ("spilling", spilling())];
@@ -83,7 +83,7 @@ async fn equal_keys_meet_whatever_their_type_or_their_bits() {
     world.check("select count(*) from facts group by f").await;
     world.check("select count(*) from facts f join dims d on f.f = d.g").await;
     world.check("select count(*) from facts f join dims d on f.amount = d.id").await;
-    world.check("select count(*) from facts f join dims d on f.s = arrow_cast(d.s, 'Dictionary(Int32, Utf8)')").await;
+    world.check("select count(*) from facts f join dims d on f.s = d.coded").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -77,7 +77,7 @@ async fn frames_of_rows() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn frames_of_days() {
-    let day = "cast(cast(late as int) as date)";
+    let day = "date '1970-01-01' + late";
     let windows = [
         format!("order by {day} range interval '3' day preceding"),
         format!("order by {day} desc range between interval '1' week preceding and interval '1' day following"),
@@ -87,7 +87,7 @@ async fn frames_of_days() {
     ];
     let functions = format!("{AGGREGATES}, first_value(late) over w, last_value(late) over w");
     check(&functions, &windows.each_ref().map(String::as_str)).await;
-    let far = "cast(cast(case when i % 997 = 0 then 2147483647 else late end as int) as date)";
+    let far = "date '1970-01-01' + case when i % 997 = 0 then 2147483647 else late end";
     let window = format!("order by {far} range between interval '2' day preceding and interval '2' day following");
     let error =
         single().run(&format!("select count(*) over ({window}) from {ROWS}"), &World::new().await.catalog).await;

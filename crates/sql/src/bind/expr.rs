@@ -124,6 +124,8 @@ impl Binder<'_> {
             Literal::Binary(bytes) => literal::binary(bytes.clone()),
             Literal::Typed(name, text) => match name.text.as_str() {
                 kind @ ("date" | "time" | "timestamp") => datetime::literal(kind, text)?,
+                // The text decides the length.
+                "char" => literal::typed(&Type::Char(1), text, self.context)?,
                 _ => literal::typed(&type_of(name)?, text, self.context)?,
             },
             Literal::Interval { negative, text, from, to } => {

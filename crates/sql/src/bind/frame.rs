@@ -134,11 +134,11 @@ fn temporal_range(key: Typed, offsets: &[Typed], span: Span) -> Result<(Typed, V
     let has_zones = ops::key_type(&key.ty) != key.ty;
     let key = Typed { ty: ops::key_type(&key.ty), expr: ops::key(key) };
     let per_ms = match key.ty.to_arrow() {
-        DataType::Date32 if is_near => return Ok((key, by_calendar(true))),
+        DataType::Date32 if is_near => return Ok((ops::range_key(key), by_calendar(true))),
         DataType::Timestamp(TimeUnit::Millisecond | TimeUnit::Microsecond, zone)
             if has_months && is_near && !has_zones =>
         {
-            return Ok((key, by_calendar(zone.is_none())));
+            return Ok((ops::range_key(key), by_calendar(zone.is_none())));
         }
         DataType::Timestamp(TimeUnit::Millisecond, _) | DataType::Duration(TimeUnit::Millisecond) if !has_months => 1,
         DataType::Timestamp(TimeUnit::Microsecond, _) if !has_months => 1_000,

@@ -10,6 +10,7 @@ mod empty_scans;
 mod joins;
 mod patches;
 mod selectivity;
+mod single_distinct;
 
 use std::sync::{Arc, LazyLock};
 
@@ -30,7 +31,6 @@ use datafusion::optimizer::optimize_unions::OptimizeUnions;
 use datafusion::optimizer::propagate_empty_relation::PropagateEmptyRelation;
 use datafusion::optimizer::push_down_limit::PushDownLimit;
 use datafusion::optimizer::simplify_expressions::SimplifyExpressions;
-use datafusion::optimizer::single_distinct_to_groupby::SingleDistinctToGroupBy;
 use datafusion::optimizer::{Optimizer, OptimizerContext, OptimizerRule};
 
 pub use cardinality::Estimate;
@@ -54,7 +54,6 @@ static RULES: LazyLock<Optimizer> = LazyLock::new(|| {
         Arc::new(PushDownLimit::new()),
         Arc::new(PushDownFilterSafely::default()),
         Arc::new(EliminateAggregateDistinct::new()),
-        Arc::new(SingleDistinctToGroupBy::new()),
         Arc::new(CommonSubexprEliminate::new()),
         Arc::new(ExtractLeafExpressions::new()),
         Arc::new(PushDownLeafProjections::new()),
@@ -63,7 +62,7 @@ static RULES: LazyLock<Optimizer> = LazyLock::new(|| {
 });
 
 pub fn optimize(plan: LogicalPlan) -> Result<LogicalPlan> {
-    let plan = RULES.optimize(plan, &context(), |_, _| {})?;
+    let plan = single_distinct::rewrite(RULES.optimize(plan, &context(), |_, _| {})?)?;
     keep_column_of_series(count_distinct::rewrite(with_joins_by_cost(plan)?)?)
 }
 

@@ -1,4 +1,4 @@
-//! Totals taken before a join instead of after it.
+//! Eager aggregation: partial aggregates before a join, and the final ones after it.
 //!
 //! To total sales by a customer's name and address, first total them by the customer's key. The join, and the
 //! grouping by all those strings, then see a row for each customer instead of one for each sale. It is right whether
@@ -16,7 +16,7 @@ use itertools::Itertools;
 
 use crate::optimize::cardinality::{Estimate, column_index};
 use crate::optimize::joins::{choose_sides, mirror};
-use partials::Partials;
+pub use partials::Partials;
 
 /// The step may be another stage to schedule, which fewer rows than this do not pay for.
 const MIN_ROWS: f64 = 200_000.;

@@ -74,16 +74,21 @@ impl Partials {
 
     /// The partial results of the original rows.
     pub fn begin(&self, input: Arc<LogicalPlan>, keys: Vec<Expr>) -> Result<LogicalPlan> {
-        grouped(input, keys, self.calls.iter().cloned())
+        Aggregate::try_new(input, keys, named(self.calls.iter().cloned())).map(LogicalPlan::Aggregate)
     }
 
     /// The partial results of coarser groups, from those of finer ones.
     pub fn merge(&self, input: Arc<LogicalPlan>, keys: Vec<Expr>) -> Result<LogicalPlan> {
+        Aggregate::try_new(input, keys, self.merges()).map(LogicalPlan::Aggregate)
+    }
+
+    /// The calls that merge partial results, each under the name of the column that it merges.
+    pub fn merges(&self) -> Vec<Expr> {
         let merges = self.calls.iter().enumerate().map(|(index, call)| {
             let function = if call.func.name() == "count" { "sum" } else { call.func.name() };
             aggregate(function, Expr::Column(Column::from_name(partial_name(index))), None)
         });
-        grouped(input, keys, merges)
+        named(merges)
     }
 
     /// Gives the columns of the original aggregate, or `None` if `merged` does not have as many keys.
@@ -107,13 +112,8 @@ fn term(argument: &Expr, data_type: &DataType) -> Option<Expr> {
     }
 }
 
-fn grouped(
-    input: Arc<LogicalPlan>,
-    keys: Vec<Expr>,
-    calls: impl Iterator<Item = AggregateFunction>,
-) -> Result<LogicalPlan> {
-    let named = calls.enumerate().map(|(index, call)| Expr::AggregateFunction(call).alias(partial_name(index)));
-    Aggregate::try_new(input, keys, named.collect()).map(LogicalPlan::Aggregate)
+fn named(calls: impl Iterator<Item = AggregateFunction>) -> Vec<Expr> {
+    calls.enumerate().map(|(index, call)| Expr::AggregateFunction(call).alias(partial_name(index))).collect()
 }
 
 fn partial_name(index: usize) -> String {

@@ -32,10 +32,12 @@ fn keep_column(scan: TableScan) -> Result<LogicalPlan> {
 #[cfg(test)]
 #[tokio::test]
 async fn datafusion_still_decodes_a_series_with_a_column_that_it_did_not_have() {
+    use datafusion::execution::SessionStateBuilder;
+    use datafusion::physical_planner::{DefaultPhysicalPlanner, PhysicalPlanner};
     use datafusion_proto::bytes::{physical_plan_from_bytes, physical_plan_to_bytes};
-    let session = holdfast_functions::session();
+    let session = SessionStateBuilder::new().with_physical_optimizer_rules(Vec::new()).build();
     let plan = super::unpatched("SELECT 1 FROM range(3)").await.into_optimized_plan().unwrap();
-    let scan = session.create_physical_plan(plan.inputs()[0]).await.unwrap();
+    let scan = DefaultPhysicalPlanner::default().create_physical_plan(plan.inputs()[0], &session).await.unwrap();
     let decoded = physical_plan_from_bytes(&physical_plan_to_bytes(Arc::clone(&scan)).unwrap(), &session.task_ctx());
     assert_eq!([scan, decoded.unwrap()].map(|plan| plan.schema().fields().len()), [0, 1]);
 }
