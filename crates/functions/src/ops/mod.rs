@@ -23,10 +23,12 @@ pub use like::like;
 pub use logic::{and, is_null, not, or};
 pub use operands::{UNPADDED, unify};
 pub use order::{check_orderable, compare_arrays};
+pub use range_key::range_key;
 
 use crate::Registry;
 
 pub(crate) fn register(registry: &mut Registry) {
+    registry.kernels(&[range_key::RANGE_KEY]);
     arithmetic::register(registry);
     compare::register(registry);
     conditional::register(registry);
