@@ -7,7 +7,9 @@ use arrow::error::ArrowError;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use holdfast_functions::{RowField, Type};
 use holdfast_protocol::Column;
+use itertools::Itertools;
 use serde::Serialize;
+use serde_json::Value;
 
 use super::Spelling;
 
@@ -160,10 +162,27 @@ fn maps(array: &ArrayRef, key: &Type, value: &Type, spelling: Spelling) -> Resul
             // JSON's keys are strings.
             if out[start] != b'"' {
                 let key = out.split_off(start);
-                write(out, &String::from_utf8_lossy(&key))?;
+                match (spelling, serde_json::from_slice(&key)) {
+                    (Spelling::Trino { .. }, Ok(nested @ (Value::Array(_) | Value::Object(_)))) => {
+                        write(out, &as_java_prints(&nested))?;
+                    }
+                    _ => write(out, &String::from_utf8_lossy(&key))?,
+                }
             }
             out.push(b':');
             values.write(out, at)
         })
     }))
+}
+
+fn as_java_prints(value: &Value) -> String {
+    match value {
+        Value::String(text) => text.clone(),
+        Value::Array(items) => format!("[{}]", items.iter().map(as_java_prints).format(", ")),
+        Value::Object(entries) => {
+            let entries = entries.iter().map(|(key, value)| format!("{key}={}", as_java_prints(value)));
+            format!("{{{}}}", entries.format(", "))
+        }
+        _ => value.to_string(),
+    }
 }
