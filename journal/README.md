@@ -87,5 +87,6 @@ Entries keep the words of their day. [ARCHITECTURE.md](../ARCHITECTURE.md#glossa
 - [Trino's protocol over durable pages](trino-protocol.md)
 - [The console](console.md)
 - [One port, one secret, one certificate](security.md)
+- [A parser of our own](parser.md)
 - [SQL that ends a node](hostile-sql.md)
 - [Trying it as a newcomer](first-use.md)

@@ -13,7 +13,7 @@ was reported far from its place; we parsed subqueries a second time just to find
 |---|---|
 | A `Dialect` of our own for `sqlparser` | It can change precedence and add expressions. But the binder would still face a tree with every engine's clauses, each of them a chance to ignore something in silence, and the tree changes with each upgrade of DataFusion. |
 | Generate a parser from Trino's ANTLR grammar | The grammar is ambiguous and leans on adaptive prediction, whose time we could not bound. The build would need Java, and our extensions a fork of the grammar. |
-| **Recursive descent, by hand** | The tree holds only what we bind, so whatever else is refused by name where it is read. It is about 2,000 lines. |
+| **Recursive descent, by hand** | The tree holds only what we bind, so whatever else is refused by name where it is read. With the tree, it is about 3,200 lines. |
 
 **How it stays linear.** It never backtracks. Trino reserves few words, so `limit`, `window` and `filter` may be
 aliases; two tokens of lookahead decide. A `(` may open a query, a join, a row or a lambda's parameters; one pass pairs
