@@ -8,7 +8,7 @@ use super::moment::Moment;
 use super::{interval, parse, render};
 use crate::error::{invalid_value, quoted};
 use crate::kernel::{Column, Input, Output, map_array};
-use crate::{Context, Type, Zone};
+use crate::{Context, Type, Typed, Zone};
 
 pub fn can_cast(from: &Type, to: &Type) -> bool {
     use Type::*;
@@ -17,6 +17,21 @@ pub fn can_cast(from: &Type, to: &Type) -> bool {
         (Varchar(_) | Char(_), other) | (other, Varchar(_)) => is_temporal(other) || is_interval(other),
         _ => (is_temporal(from) && is_temporal(to)) || (is_interval(from) && from == to),
     }
+}
+
+/// The type of a cast to `to` as SQL spells it, which cannot name a zone. If every result has one zone and that is
+/// known now, the type holds it, and the values stay plain instants.
+pub fn cast_type(value: &Typed, to: Type, context: &Context) -> Type {
+    let Type::TimestampTz { precision, zone: None } = to else { return to };
+    let zone = match value.ty {
+        Type::TimestampTz { zone, .. } => zone,
+        Type::Unknown | Type::Date | Type::Time(_) | Type::Timestamp(_) => Some(context.zone),
+        _ => {
+            let text = value.as_literal().and_then(|text| text.try_as_str().flatten());
+            text.and_then(|text| read(text, &to, context)).map(|moment| moment.zone)
+        }
+    };
+    Type::TimestampTz { precision, zone }
 }
 
 pub fn is_temporal(ty: &Type) -> bool {

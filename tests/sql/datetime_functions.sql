@@ -1,0 +1,60 @@
+-- Arithmetic on dates and times, their fields, and their formats.
+
+SELECT DATE '2024-01-31' + INTERVAL '1' MONTH, INTERVAL '2' DAY + DATE '2024-02-28', DATE '2024-02-29' - INTERVAL '1' YEAR, DATE '2024-03-01' - DATE '2024-02-01';
+SELECT TIMESTAMP '2024-01-31 10:00' + INTERVAL '1' MONTH, TIMESTAMP '2024-01-31 10:00' - INTERVAL '0.5' SECOND, TIMESTAMP '2024-01-31 10:00:00.0005' - TIMESTAMP '2024-01-30 09:00';
+SELECT TIME '23:30' + INTERVAL '25' HOUR, TIME '00:30' - TIME '23:00', TIME '01:00+02:00' - INTERVAL '2' HOUR, TIME '10:00+02:00' - TIME '10:00+03:00';
+SELECT INTERVAL '1' DAY * 1.5, 3 * INTERVAL '5' MONTH, INTERVAL '1' DAY / 7, -INTERVAL '1' YEAR, INTERVAL '1' DAY - INTERVAL '1' SECOND;
+SELECT INTERVAL '1' DAY / 0;
+SELECT d + i FROM (VALUES (DATE '2024-01-01', INTERVAL '1' HOUR), (DATE '2024-01-01', INTERVAL '1' DAY)) v(d, i);
+SELECT DATE '2024-01-31' + 30, DATE '2024-01-31' - 31, DATE '2024-01-31' + INTERVAL '36' HOUR;
+--> extension date, date, timestamp(3) | [["2024-03-01", "2023-12-31", "2024-02-01 12:00:00.000"]]
+SELECT INTERVAL '1' DAY * 9223372036854775807;
+--> extension fails NUMERIC_OVERFLOW
+
+SELECT year(d), quarter(d), month(d), week(d), day(d), dow(d), doy(d), yow(d), last_day_of_month(d), extract(DAY_OF_WEEK FROM d)
+FROM (VALUES DATE '2021-01-03', DATE '2024-12-30', DATE '2024-02-10', DATE '0001-01-01', DATE '9999-12-31', NULL) v(d);
+SELECT hour(t), minute(t), second(t), millisecond(t), extract(YEAR FROM t) FROM (VALUES TIMESTAMP '1969-12-31 23:59:58.9999', TIMESTAMP '2024-06-01 00:00') v(t);
+SELECT day(INTERVAL '-50' HOUR), hour(INTERVAL '-50' HOUR), extract(MONTH FROM INTERVAL '14' MONTH), to_milliseconds(INTERVAL '1' MINUTE), minute(TIME '10:20+05:30');
+
+SELECT u, date_trunc(u, TIMESTAMP '1969-08-22 03:04:05.321987'), date_add(u, -3, TIMESTAMP '2024-05-31 03:04:05'), date_diff(u, TIMESTAMP '2020-02-29 12:00', TIMESTAMP '2023-02-28 11:59')
+FROM (VALUES 'millisecond', 'second', 'minute', 'hour', 'DAY', 'week', 'month', 'quarter', 'year') v(u);
+SELECT date_trunc('month', DATE '9999-12-31'), date_trunc('hour', TIME '10:30:15'), date_add('minute', -90, TIME '00:30+01:00'), date_diff('hour', TIME '23:00', TIME '01:30');
+SELECT date_diff('month', DATE '2023-01-31', DATE '2023-02-28'), date_diff('month', DATE '2023-02-28', DATE '2023-01-31'), date_diff('year', DATE '2020-02-29', DATE '2021-02-28');
+SELECT date_trunc('hour', DATE '2024-01-01');
+SELECT date_add('year', 2000000000, TIMESTAMP '2024-01-01 00:00');
+SELECT sequence(DATE '2024-03-01', DATE '2024-02-28'), sequence(DATE '2024-01-31', DATE '2024-04-29', INTERVAL '1' MONTH), sequence(TIMESTAMP '2024-01-01 00:00', TIMESTAMP '2024-01-01 01:00', INTERVAL '25' MINUTE);
+SELECT sequence(DATE '1900-01-01', DATE '2000-01-01');
+SELECT sequence(DATE '2024-01-01', DATE '2024-01-05', INTERVAL '-1' DAY);
+
+-- These filters become ranges of the column.
+SELECT count_if(year(t) = 2024), count_if(date(t) <= DATE '2024-01-01'), count_if(date_trunc('month', t) = TIMESTAMP '2024-01-02 00:00'), count_if(date_trunc('week', t) <> DATE '2024-01-01'), count_if(date(t) IN (DATE '2023-12-31', DATE '9999-12-31'))
+FROM (VALUES TIMESTAMP '2023-12-31 23:59:59.999', TIMESTAMP '2024-01-01 00:00', TIMESTAMP '2024-01-01 23:59:59.999', TIMESTAMP '2024-01-02 00:00', TIMESTAMP '9999-12-31 00:00', NULL) v(t);
+SELECT count_if(d > TIMESTAMP '2024-01-01 00:00:01'), count_if(d = TIMESTAMP '2024-01-01 00:00:01'), count_if(d <= TIMESTAMP '2024-01-02 00:00')
+FROM (VALUES DATE '2024-01-01', DATE '2024-01-02', DATE '2024-01-03', NULL) v(d);
+
+SELECT date_format(TIMESTAMP '2021-01-03 00:04:05.6789', '%a %b %c %d %e %f %H %h %i %j %k %l %M %m %p %r %S %T %v %x %W %Y %y %% %q');
+SELECT date_format(TIMESTAMP '2021-01-03 00:00', '%U');
+SELECT date_parse(s, f) FROM (VALUES ('2024-2-9', '%Y-%m-%d'), ('10/Oct/2000:13:55:36', '%d/%b/%Y:%T'), ('69 12 am', '%y %h %p'), ('02-29', '%m-%d'), ('2020 53 Sunday', '%x %v %W'), ('1.5', '%s.%f')) v(s, f);
+SELECT date_parse('2023-02-29 00', '%Y-%m-%d %H');
+SELECT format_datetime(TIMESTAMP '2021-01-03 00:04:05.678 America/New_York', 'G C Y x w e E EEEE yy D MMM MMMM d a K h H k m s S SSSSS z zzzz Z ZZ ZZZ ''o''''clock''');
+SELECT format_datetime(TIMESTAMP '2021-01-03 00:00', 'Z');
+SELECT format_datetime(TIMESTAMP '2021-01-03 00:00 Asia/Dubai', 'z');
+--> refused: the format z
+SELECT parse_datetime(s, f) FROM (VALUES ('20240229103000', 'yyyyMMddHHmmss'), ('2024-02-29T10:30+0530', 'yyyy-MM-dd''T''HH:mmZ'), ('2020 US/Pacific', 'yyyy ZZZ'), ('1/2/2003 4:05 PM', 'M/d/yy h:mm a')) v(s, f);
+SELECT from_iso8601_date(s) FROM (VALUES '2020', '2020-05', '2020-05-11', '2020-W10', '2020-W53-7', '2020-123') v(s);
+SELECT from_iso8601_timestamp(s) FROM (VALUES '2020-05-11', '2020-05-11T11.5', '2020-05-11T11:15:05.0559Z', '2020-05-11T11:15-0130', 'T11:15') v(s);
+SELECT from_iso8601_timestamp('2020-05-11 11:15');
+SELECT from_iso8601_timestamp_nanos('2020-05-11T11:15:05.123456789+01:00'), from_iso8601_timestamp_nanos('2020-05-11T11:15+01:00[Europe/Paris]');
+SELECT to_iso8601(DATE '2020-05-11'), to_iso8601(TIMESTAMP '2020-05-11 11:15:05.12'), to_iso8601(TIMESTAMP '2020-05-11 11:15 UTC'), to_iso8601(TIMESTAMP '2020-05-11 11:15 Asia/Kathmandu');
+SELECT parse_duration('42.8ms'), parse_duration('3.81 d'), parse_duration('1500us'), human_readable_seconds(56363463), human_readable_seconds(0.4), human_readable_seconds(-61);
+
+SELECT date_part('dow', DATE '2024-03-03'), extract(DOW FROM DATE '2024-03-03'), date_part('year', DATE '2024-03-03'), extract(EPOCH FROM TIMESTAMP '1970-01-02 00:00:00.5'), extract(MILLISECOND FROM TIME '10:00:01.5');
+--> extension bigint, bigint, bigint, double, bigint | [[0, 7, 2024, 86400.5, 1500]]
+SELECT make_date(2024, 2, 29), date_bin(INTERVAL '15' MINUTE, TIMESTAMP '1969-12-31 23:50:00'), date_bin(INTERVAL '3' MONTH, TIMESTAMP '2024-02-14 00:00', TIMESTAMP '2024-05-15 00:00');
+--> extension date, timestamp(0), timestamp(0) | [["2024-02-29", "1969-12-31 23:45:00", "2023-11-15 00:00:00"]]
+SELECT to_char(DATE '2024-03-03', '%A'), to_char(TIMESTAMP '2024-03-03 14:05', 'yyyy-mm-dd hh24:mi'), to_date('1988/04/08', 'yyyy/mm/dd'), to_timestamp('2024-02-01 10', '%Y-%m-%d %H'), to_timestamp_millis(1500);
+--> extension varchar, varchar, date, timestamp(6), timestamp(3) | [["Sunday", "2024-03-03 14:05", "1988-04-08", "2024-02-01 10:00:00.000000", "1970-01-01 00:00:01.500"]]
+SELECT to_timestamp('2024-02-01 10:30', '%Y-%m-%d %I:%M');
+--> extension fails INVALID_VALUE
+SELECT to_char(DATE '2024-03-03', 'YYYY-MM');
+--> extension fails NOT_SUPPORTED
