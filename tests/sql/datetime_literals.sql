@@ -34,3 +34,12 @@ SELECT CAST(DATE '2020-01-01' AS varchar(5));
 SELECT CAST(DATE '2020-01-01' AS time);
 SELECT CAST(DATE '3000-01-01' AS timestamp(9));
 --> extension fails INVALID_VALUE: the years 1678 to 2261
+
+-- What a type's name means without its numbers.
+SELECT CAST(NULL AS time), CAST(NULL AS array(timestamp with time zone)), CAST(1.5 AS decimal), CAST(1.5 AS decimal(5)), CAST('ab' AS char), CAST('a' AS varchar(2147483647));
+SELECT CAST(NULL AS timestamp(12));
+--> refused: the type timestamp(12)
+SELECT CAST(1 AS decimal(5, 6));
+SELECT CAST(0.1 AS float(24)), CAST(0.1 AS float(53));
+--> extension real, double | [[0.1, 0.1]]
+SELECT version(), current_path, current_groups();

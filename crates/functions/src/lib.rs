@@ -8,6 +8,7 @@ pub mod cast;
 mod classify;
 mod codec;
 pub mod datetime;
+mod environment;
 pub mod error;
 pub mod json;
 pub mod kernel;
@@ -41,6 +42,7 @@ fn register(registry: &mut Registry) {
     math::register(registry);
     aggregate::register(registry);
     window::register(registry);
+    environment::register(registry);
     datetime::register(registry);
     text::register(registry);
     // After text, so that a call with NULL, such as `concat('a', NULL)`, is one of text.

@@ -19,9 +19,31 @@ pub fn register(registry: &mut Registry) {
     registry
         .scalar("current_date", "The date on which the query was accepted, in the session's zone.")
         .lower("-> date", |call| Ok(current("current_date", None, call.context)?.expr));
+    let clocks = [
+        ("current_timestamp", "The same as now, perhaps with more or fewer digits.", "timestamp(3) with time zone"),
+        ("current_time", "The time of now, with the offset of the session's zone.", "time(3) with time zone"),
+        ("localtimestamp", "The date and time of now in the session's zone, without the zone.", "timestamp(3)"),
+        ("localtime", "The time of now in the session's zone, without the zone.", "time(3)"),
+    ];
+    for (name, description, ty) in clocks {
+        let read = move |args: &[Typed], context: &Context| current(name, digits_asked(args)?, context);
+        for parameters in ["", "integer"] {
+            (registry.scalar(name, description))
+                .lower(&format!("{parameters} -> {ty}"), move |call| Ok(read(&call.args, call.context)?.expr))
+                .returns(move |args, context| Ok(read(args, context)?.ty));
+        }
+    }
     registry
         .scalar("current_timezone", "The session's time zone.")
         .lower("-> varchar", |call| Ok(Typed::text(call.context.zone.name()).expr));
+}
+
+fn digits_asked(args: &[Typed]) -> Result<Option<u8>> {
+    match args.first().map(Typed::as_literal) {
+        None => Ok(None),
+        Some(Some(ScalarValue::Int32(Some(digits @ 0..)))) => checked_precision(*digits as usize).map(Some),
+        Some(_) => Err(invalid_query("the digits of a time must be a constant from 0 to 9")),
+    }
 }
 
 fn constant(moment: Moment, ty: Type) -> Result<Typed> {

@@ -24,7 +24,7 @@ mod zoned;
 pub use cast::{can_cast, cast, cast_type, display, is_temporal, try_read};
 pub use column::key;
 pub use interval::interval;
-pub use literal::{current, literal};
+pub use literal::literal;
 pub use moment::Moment;
 pub(crate) use preimage::preimage;
 pub use unit::Unit;

@@ -91,6 +91,20 @@ impl Type {
         pattern::Pattern::parse_type(text)?.instantiate(&pattern::Variables::default())
     }
 
+    /// Whether values can have this type, with these numbers in its parentheses.
+    pub fn is_within_limits(&self) -> bool {
+        !self.contains(&|ty| match *ty {
+            Self::Decimal { precision, scale } => !(scale.max(1)..=MAX_DECIMAL_PRECISION).contains(&precision),
+            Self::Char(length) => length > MAX_CHAR_LENGTH,
+            Self::Time(precision)
+            | Self::TimeTz(precision)
+            | Self::Timestamp(precision)
+            | Self::TimestampTz { precision, .. } => precision > MAX_TIME_PRECISION,
+            Self::Function(..) => true,
+            _ => false,
+        })
+    }
+
     pub fn is_integer(&self) -> bool {
         matches!(self, Self::Tinyint | Self::Smallint | Self::Integer | Self::Bigint)
     }

@@ -92,7 +92,7 @@ fn with_numbers(like: &Type, numbers: &[u32], zone: Option<Zone>) -> Option<Type
     let small = |number: u32| u8::try_from(number).ok();
     Some(match (like, numbers) {
         (Type::Decimal { .. }, &[precision, scale]) => Type::decimal(small(precision)?, small(scale)?),
-        (Type::Varchar(_), &[length]) => Type::Varchar((length != u32::MAX).then_some(length)),
+        (Type::Varchar(_), &[length]) => Type::Varchar((length < i32::MAX as u32).then_some(length)),
         (Type::Char(_), &[length]) => Type::Char(length),
         (Type::Time(_), &[precision]) => Type::Time(small(precision)?),
         (Type::TimeTz(_), &[precision]) => Type::TimeTz(small(precision)?),
@@ -155,10 +155,17 @@ impl<'a> Reader<'a> {
     }
 
     fn family(&mut self, word: &str) -> Option<Pattern> {
-        let parameters = self.list(|reader| {
+        let parameter = |reader: &mut Self| {
             let word = reader.word()?;
             Some(word.parse().map_or_else(|_| Parameter::Variable(word.to_owned()), Parameter::Fixed))
-        })?;
+        };
+        let mut parameters = if self.0.starts_with('(') { self.list(parameter)? } else { Vec::new() };
+        let defaults: &[u32] = match word {
+            "decimal" => &[38, 0],
+            "char" => &[1],
+            _ => &[3],
+        };
+        parameters.extend(defaults.iter().skip(parameters.len()).copied().map(Parameter::Fixed));
         let like = match (word, self.eat("with time zone")) {
             ("decimal", false) => Type::decimal(1, 0),
             ("varchar", false) => Type::VARCHAR,

@@ -95,10 +95,11 @@ impl Binder<'_> {
             ExprKind::Case { operand, whens, otherwise } => {
                 self.case(operand.as_deref(), whens, otherwise.as_deref(), scope)?
             }
-            ExprKind::Cast { value, to, or_null: false } => {
-                cast::cast(self.expr(value, scope)?, &type_of(to)?, context)?
+            ExprKind::Cast { value, to, or_null } => {
+                let value = self.expr(value, scope)?;
+                let to = datetime::cast_type(&value, type_of(to)?, context);
+                if *or_null { cast::try_cast(value, &to, context)? } else { cast::cast(value, &to, context)? }
             }
-            ExprKind::Cast { value, to, .. } => cast::try_cast(self.expr(value, scope)?, &type_of(to)?, context)?,
             ExprKind::Array(elements) => call("$array", self.exprs(elements, scope)?, context)?,
             ExprKind::Row(fields) => call("$row", self.exprs(fields, scope)?, context)?,
             ExprKind::Lambda(..) => return Err(invalid(expr.span, "a lambda can only be the argument of a function")),
@@ -232,7 +233,8 @@ fn chain(operands: Vec<Typed>, combine: impl Fn(Typed, Typed) -> Result<Typed>) 
 }
 
 pub fn type_of(name: &TypeName) -> Result<Type> {
-    Type::parse(&name.text).ok_or_else(|| SqlError::not_supported(name.span, format_args!("the type {}", name.text)))
+    let ty = Type::parse(&name.text).filter(Type::is_within_limits);
+    ty.ok_or_else(|| SqlError::not_supported(name.span, format_args!("the type {}", name.text)))
 }
 
 pub fn comparison(op: CompareOp) -> Comparison {

@@ -81,6 +81,14 @@ impl Parser<'_> {
         } else {
             Vec::new()
         };
+        if let ("float", [bits]) = (written.as_str(), &parameters[..]) {
+            // The bits of the mantissa, as the standard has it.
+            match bits.parse::<u8>() {
+                Ok(1..=24) => return Ok("real".to_owned()),
+                Ok(25..=53) => return Ok("double".to_owned()),
+                _ => {}
+            }
+        }
         let has_zone = matches!(name, "time" | "timestamp")
             && self
                 .choose(&[("with time zone", true), ("without time zone", false)])

@@ -1,0 +1,32 @@
+//! What a query can ask about its session and its engine. All of it is known when the query is bound.
+
+use datafusion::common::{Result, ScalarValue};
+use datafusion::logical_expr::{Expr, lit};
+
+use crate::kernel::Output;
+use crate::{Call, Context, Registry, Type, Typed};
+
+/// The release of Trino whose SQL we speak. Clients choose their statements by it.
+const DIALECT_VERSION: &str = "476";
+
+type Fact = fn(&Context) -> &str;
+
+pub fn register(registry: &mut Registry) {
+    let facts: [(&str, &str, Fact); 5] = [
+        ("current_user", "Who submitted the query.", |context| &context.user),
+        ("current_catalog", "The session's catalog.", |context| &context.catalog),
+        ("current_schema", "The session's schema.", |context| &context.schema),
+        ("current_path", "Where functions are looked for. It is empty, since all are built in.", |_| ""),
+        ("version", "The release of Trino whose SQL this is.", |_| DIALECT_VERSION),
+    ];
+    for (name, description, fact) in facts {
+        registry.scalar(name, description).lower("-> varchar", move |call| Ok(Typed::text(fact(call.context)).expr));
+    }
+    registry.scalar("current_groups", "The user's groups. There are none.").lower("-> array(varchar)", no_groups);
+}
+
+fn no_groups(call: Call) -> Result<Expr> {
+    let mut builder = Vec::<&str>::builder(&call.returns, 1);
+    Output::push(&mut builder, Some(Vec::<&str>::new()))?;
+    Ok(lit(ScalarValue::try_from_array(&Vec::<&str>::finish(builder, &Type::array(Type::VARCHAR))?, 0)?))
+}
