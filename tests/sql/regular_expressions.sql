@@ -1,15 +1,22 @@
 -- Java's syntax, and its rules for replacements and empty matches.
 
 SELECT regexp_like('1a 2b', '\d+b'), regexp_like('é', '\w'), regexp_like('٣', '\d'), regexp_like('É', '(?i)é'), regexp_like('a', NULL), regexp_count('abc', 'b*');
+--> boolean, boolean, boolean, boolean, boolean, bigint | [[true, false, false, true, null, 4]]
 SELECT regexp_extract('1a 2b', '(\d)([a-z])', 2), regexp_extract('a', 'x'), regexp_extract('a', '(x)?a', 1), regexp_extract_all('1a 2 3c', '\d([a-z])?', 1);
+--> varchar(5), varchar(1), varchar(1), array(varchar(7)) | [["a", null, null, ["a", null, "c"]]]
 SELECT regexp_extract('a', '(a)', 2);
 SELECT regexp_split('a, b,,c,', ',\s*'), regexp_split('ab', ''), regexp_position('信念,爱,', ','), regexp_position('信念,爱,', ',', 4), regexp_position('a,b,', ',', 1, 3);
+--> array(varchar(8)), array(varchar(2)), integer, integer, integer | [[["a", "b", "", "c", ""], ["", "a", "b", ""], 3, 5, -1]]
 SELECT regexp_replace('1a 2b', '(\d)(?<letter>[a-z])', '${letter}$1$10\$'), regexp_replace('abc', 'b*', 'X'), regexp_replace('a b', '\s'), regexp_replace('aa', '(a)', '\1');
+--> varchar(245), varchar(7), varchar(3), varchar(8) | [["a110$ b220$", "XaXXcX", "ab", "11"]]
 SELECT regexp_replace('a', 'a', '$1');
 SELECT regexp_replace(s, '(\w)(\w*)', x -> upper(x[1]) || nullif(x[2], 'o')) FROM (VALUES 'new york', 'no go', '', NULL) v(s);
+--> varchar | [["New York"], [null], [""], [null]]
 SELECT p, regexp_replace('aÉ1 $<h{,2}-~.', p, '#')
 FROM (VALUES '\p{Alpha}', '[[:upper:]]', '\p{Punct}', '\P{L}', '\Q$<\E', '\<', '\h', 'h{,2}', '[\w-~]', '[a-z&&[^h]]', '[~~]', '\b', '\040', '\u00c9', '(?<=\d)\s', '(?!a)\w', '\w++1', '(.)\1') v(p);
+--> varchar(11), varchar(119) | [["\\p{Alpha}", "##1 $<#{,2}-~."], ["[[:upper:]]", "a#1 $<h{,2}-~."], ["\\p{Punct}", "aÉ1 $<h##2##~#"], ["\\P{L}", "aÉ####h#######"], ["\\Q$<\\E", "aÉ1 #h{,2}-~."], ["\\<", "aÉ1 $#h{,2}-~."], ["\\h", "aÉ1 $<#{,2}-~."], ["h{,2}", "aÉ1 $<#-~."], ["[\\w-~]", "#É############"], ["[a-z&&[^h]]", "#É1 $<h{,2}-~."], ["[~~]", "aÉ1 $<h{,2}-#."], ["\\b", "#aÉ1# $<#h#{,#2#}-~."], ["\\040", "aÉ1#$<h{,2}-~."], ["\\u00c9", "a#1 $<h{,2}-~."], ["(?<=\\d)\\s", "aÉ1#$<h{,2}-~."], ["(?!a)\\w", "aÉ# $<#{,#}-~."], ["\\w++1", "aÉ1 $<h{,2}-~."], ["(.)\\1", "aÉ1 $<h{,2}-~."]]
 SELECT p, regexp_replace(U&'a\000Aa\000A', p, '#') FROM (VALUES 'a$', '$', '^', '(?m)^', '(?m)$', 'a\Z', 'a\z', '.', '(?s).') v(p);
+--> varchar(5), varchar(14) | [["a$", "a\n#\n"], ["$", "a\na#\n#"], ["^", "#a\na\n"], ["(?m)^", "#a\n#a\n"], ["(?m)$", "a#\na#\n#"], ["a\\Z", "a\n#\n"], ["a\\z", "a\na\n"], [".", "#\n#\n"], ["(?s).", "####"]]
 SELECT regexp_like('a', '(');
 -- A pattern that is never used is never compiled.
 SELECT regexp_like(s, '(') FROM (VALUES 'a') v(s) WHERE s = 'b';
