@@ -5,12 +5,15 @@ SELECT length(x'010203'), substr(x'010203', -2), substr(x'010203', 2, 1), x'01' 
 SELECT to_hex(x'fbff'), to_base32(x'fbff'), to_base64(x'fbff'), to_base64url(x'fbff'), from_hex('fBfF'), from_base32('ME'), from_base64('YQ'), from_base64url('-_8=');
 --> varchar, varchar, varchar, varchar, varbinary, varbinary, varbinary, varbinary | [["FBFF", "7P7Q====", "+/8=", "-_8=", "+/8=", "YQ==", "YQ==", "+/8="]]
 SELECT from_base64('YQ=');
+--> fails INVALID_VALUE: is not base 64
 SELECT from_hex('abc');
+--> fails INVALID_VALUE: is not hexadecimal
 SELECT to_utf8('é'), from_utf8(x'F0808041E28241EDA080C0AF80'), from_utf8(x'41FF', '?'), from_utf8(x'41FF', ''), from_utf8(x'FF', 35);
 --> varbinary, varchar, varchar, varchar, varchar | [["w6k=", "�A�A���", "A?", "A", "#"]]
 SELECT to_big_endian_32(-2), from_big_endian_64(x'0000000000000100'), to_ieee754_32(1.5), from_ieee754_64(to_ieee754_64(0.1e0));
 --> varbinary, bigint, varbinary, double | [["/////g==", 256, "P8AAAA==", 0.1]]
 SELECT from_big_endian_32(x'01');
+--> fails INVALID_VALUE: expected 4 bytes, but there are 1
 SELECT to_hex(md5(b)), to_hex(sha1(b)), to_hex(sha256(b)), to_hex(substr(sha512(b), 1, 8)), crc32(b) FROM (VALUES x'', to_utf8('hello')) v(b);
 --> varchar, varchar, varchar, varchar, bigint | [["D41D8CD98F00B204E9800998ECF8427E", "DA39A3EE5E6B4B0D3255BFEF95601890AFD80709", "E3B0C44298FC1C149AFBF4C8996FB92427AE41E4649B934CA495991B7852B855", "CF83E1357EEFB8BD", 0], ["5D41402ABC4B2A76B9719D911017C592", "AAF4C61DDCC5E8A2DABEDE0F3B482CD9AEA9434D", "2CF24DBA5FB0A30E26E83B2AC5B9E29E1B161E5C1FA7425E73043362938B9824", "9B71D224BD62F378", 907060870]]
 SELECT n, to_hex(xxhash64(b)), to_hex(murmur3(b)), to_hex(spooky_hash_v2_32(b)), to_hex(spooky_hash_v2_64(b))
@@ -25,11 +28,14 @@ FROM (VALUES 'https://me@Example.com:8080/a%20b/../c?j&k=1+2%26&k=3#top', 'http:
 --> varchar(57), varchar(57), varchar(57), bigint, varchar(57), varchar(57), varchar(57), varchar(57) | [["https://me@Example.com:8080/a%20b/../c?j&k=1+2%26&k=3#top", "https", "Example.com", 8080, "/a b/../c", "j&k=1+2&&k=3", "top", "1 2&"], ["http://[::1]/", "http", "[::1]", null, "/", "", "", null], ["http://a_b/x", "http", "", null, "/x", "", "", null], ["/just/a/path?k", "", "", null, "/just/a/path", "k", "", ""], ["mailto:a@b", "mailto", "", null, "", "", "", null], ["http://a b/", null, null, null, null, null, null, null], ["http://e.com/%zz", null, null, null, null, null, null, null], ["", "", "", null, "", "", "", null]]
 SELECT url_encode('a b*~é&'), url_decode('a+b%C3%A9'); --> varchar(84), varchar(9) | [["a+b*%7E%C3%A9%26", "a bé"]]
 SELECT url_decode('%4');
+--> fails INVALID_VALUE: has a % without two hexadecimal digits
 
 SELECT UUID '12151FD2-7586-11e9-8f9e-2a86e4085a59', CAST(CAST(x'000102030405060708090a0b0c0d0e0f' AS uuid) AS varchar), length(CAST(uuid() AS varbinary));
 --> uuid, varchar, bigint | [["12151fd2-7586-11e9-8f9e-2a86e4085a59", "00010203-0405-0607-0809-0a0b0c0d0e0f", 16]]
 SELECT count(DISTINCT uuid()) FROM UNNEST(sequence(1, 100)); --> bigint | [[100]]
 SELECT CAST('12151fd2' AS uuid);
+--> fails INVALID_VALUE: cannot be cast to uuid
 SELECT a, contains('10.0.0.0/8', a), contains('2001:db8::/32', a) FROM (VALUES IPADDRESS '10.1.2.3', IPADDRESS '2001:0DB8:0:0::1', IPADDRESS '::ffff:11.0.0.1', CAST(x'01020304' AS ipaddress)) v(a) ORDER BY a;
 --> ipaddress, boolean, boolean | [["1.2.3.4", false, false], ["10.1.2.3", true, false], ["11.0.0.1", false, false], ["2001:db8::1", false, true]]
 SELECT contains('10.0.0.1/8', IPADDRESS '10.0.0.1');
+--> fails INVALID_VALUE: is not a network such as '10.0.0.0/8'

@@ -9,7 +9,9 @@ SELECT TIME '23:30' + INTERVAL '25' HOUR, TIME '00:30' - TIME '23:00', TIME '01:
 SELECT INTERVAL '1' DAY * 1.5, 3 * INTERVAL '5' MONTH, INTERVAL '1' DAY / 7, -INTERVAL '1' YEAR, INTERVAL '1' DAY - INTERVAL '1' SECOND;
 --> INTERVAL DAY TO SECOND, INTERVAL YEAR TO MONTH, INTERVAL DAY TO SECOND, INTERVAL YEAR TO MONTH, INTERVAL DAY TO SECOND | [["1 12:00:00.000", "1-3", "0 03:25:42.857", "-1-0", "0 23:59:59.000"]]
 SELECT INTERVAL '1' DAY / 0;
+--> fails DIVISION_BY_ZERO: division by zero
 SELECT d + i FROM (VALUES (DATE '2024-01-01', INTERVAL '1' HOUR), (DATE '2024-01-01', INTERVAL '1' DAY)) v(d, i);
+--> fails INVALID_VALUE: a date can only be moved by whole days
 SELECT DATE '2024-01-31' + 30, DATE '2024-01-31' - 31, DATE '2024-01-31' + INTERVAL '36' HOUR;
 --> extension date, date, timestamp(3) | [["2024-03-01", "2023-12-31", "2024-02-01 12:00:00.000"]]
 SELECT INTERVAL '1' DAY * 9223372036854775807;
@@ -31,11 +33,15 @@ SELECT date_trunc('month', DATE '9999-12-31'), date_trunc('hour', TIME '10:30:15
 SELECT date_diff('month', DATE '2023-01-31', DATE '2023-02-28'), date_diff('month', DATE '2023-02-28', DATE '2023-01-31'), date_diff('year', DATE '2020-02-29', DATE '2021-02-28');
 --> bigint, bigint, bigint | [[1, -1, 1]]
 SELECT date_trunc('hour', DATE '2024-01-01');
+--> fails INVALID_VALUE: is not a unit of date, whose units go from 'day' to 'year'
 SELECT date_add('year', 2000000000, TIMESTAMP '2024-01-01 00:00');
+--> fails INVALID_VALUE: a value is out of range for timestamp(0)
 SELECT sequence(DATE '2024-03-01', DATE '2024-02-28'), sequence(DATE '2024-01-31', DATE '2024-04-29', INTERVAL '1' MONTH), sequence(TIMESTAMP '2024-01-01 00:00', TIMESTAMP '2024-01-01 01:00', INTERVAL '25' MINUTE);
 --> array(date), array(date), array(timestamp(0)) | [[["2024-03-01", "2024-02-29", "2024-02-28"], ["2024-01-31", "2024-02-29", "2024-03-31"], ["2024-01-01 00:00:00", "2024-01-01 00:25:00", "2024-01-01 00:50:00"]]]
 SELECT sequence(DATE '1900-01-01', DATE '2000-01-01');
+--> fails INVALID_VALUE: a sequence can have at most 10000 elements
 SELECT sequence(DATE '2024-01-01', DATE '2024-01-05', INTERVAL '-1' DAY);
+--> fails INVALID_VALUE: the step of a sequence must lead from its start towards its end
 
 -- These filters become ranges of the column.
 SELECT count_if(year(t) = 2024), count_if(date(t) <= DATE '2024-01-01'), count_if(date_trunc('month', t) = TIMESTAMP '2024-01-02 00:00'), count_if(date_trunc('week', t) <> DATE '2024-01-01'), count_if(date(t) IN (DATE '2023-12-31', DATE '9999-12-31'))
@@ -48,12 +54,15 @@ FROM (VALUES DATE '2024-01-01', DATE '2024-01-02', DATE '2024-01-03', NULL) v(d)
 SELECT date_format(TIMESTAMP '2021-01-03 00:04:05.6789', '%a %b %c %d %e %f %H %h %i %j %k %l %M %m %p %r %S %T %v %x %W %Y %y %% %q');
 --> varchar | [["Sun Jan 1 03 3 679000 00 12 04 003 0 12 January 01 AM 12:04:05 AM 05 00:04:05 53 2020 Sunday 2021 21 % q"]]
 SELECT date_format(TIMESTAMP '2021-01-03 00:00', '%U');
+--> fails INVALID_VALUE: %U is not supported in the format of a date
 SELECT date_parse(s, f) FROM (VALUES ('2024-2-9', '%Y-%m-%d'), ('10/Oct/2000:13:55:36', '%d/%b/%Y:%T'), ('69 12 am', '%y %h %p'), ('02-29', '%m-%d'), ('2020 53 Sunday', '%x %v %W'), ('1.5', '%s.%f')) v(s, f);
 --> timestamp(3) | [["2024-02-09 00:00:00.000"], ["2000-10-10 13:55:36.000"], ["2069-01-01 00:00:00.000"], ["2000-02-29 00:00:00.000"], ["2021-01-03 00:00:00.000"], ["1970-01-01 00:00:01.500"]]
 SELECT date_parse('2023-02-29 00', '%Y-%m-%d %H');
+--> fails INVALID_VALUE: is no date or time of the format '%Y-%m-%d %H'
 SELECT format_datetime(TIMESTAMP '2021-01-03 00:04:05.678 America/New_York', 'G C Y x w e E EEEE yy D MMM MMMM d a K h H k m s S SSSSS z zzzz Z ZZ ZZZ ''o''''clock''');
 --> varchar | [["AD 20 2021 2020 53 7 Sun Sunday 21 3 Jan January 3 AM 0 12 0 24 4 5 6 67800 EST Eastern Standard Time -0500 -05:00 America/New_York o'clock"]]
 SELECT format_datetime(TIMESTAMP '2021-01-03 00:00', 'Z');
+--> fails INVALID_VALUE: a timestamp without a time zone cannot be written with z or Z
 SELECT format_datetime(TIMESTAMP '2021-01-03 00:00 Asia/Dubai', 'z');
 --> refused: the format z
 SELECT parse_datetime(s, f) FROM (VALUES ('20240229103000', 'yyyyMMddHHmmss'), ('2024-02-29T10:30+0530', 'yyyy-MM-dd''T''HH:mmZ'), ('2020 US/Pacific', 'yyyy ZZZ'), ('1/2/2003 4:05 PM', 'M/d/yy h:mm a')) v(s, f);
@@ -63,6 +72,7 @@ SELECT from_iso8601_date(s) FROM (VALUES '2020', '2020-05', '2020-05-11', '2020-
 SELECT from_iso8601_timestamp(s) FROM (VALUES '2020-05-11', '2020-05-11T11.5', '2020-05-11T11:15:05.0559Z', '2020-05-11T11:15-0130', 'T11:15') v(s);
 --> timestamp(3) with time zone | [["2020-05-11 00:00:00.000 UTC"], ["2020-05-11 11:30:00.000 UTC"], ["2020-05-11 11:15:05.055 UTC"], ["2020-05-11 11:15:00.000 -01:30"], ["1970-01-01 11:15:00.000 UTC"]]
 SELECT from_iso8601_timestamp('2020-05-11 11:15');
+--> fails INVALID_VALUE: is not as ISO 8601 has it
 SELECT from_iso8601_timestamp_nanos('2020-05-11T11:15:05.123456789+01:00'), from_iso8601_timestamp_nanos('2020-05-11T11:15+01:00[Europe/Paris]');
 --> timestamp(9) with time zone, timestamp(9) with time zone | [["2020-05-11 11:15:05.123456789 +01:00", "2020-05-11 12:15:00.000000000 Europe/Paris"]]
 SELECT to_iso8601(DATE '2020-05-11'), to_iso8601(TIMESTAMP '2020-05-11 11:15:05.12'), to_iso8601(TIMESTAMP '2020-05-11 11:15 UTC'), to_iso8601(TIMESTAMP '2020-05-11 11:15 Asia/Kathmandu');

@@ -5,11 +5,13 @@ SELECT regexp_like('1a 2b', '\d+b'), regexp_like('é', '\w'), regexp_like('٣', 
 SELECT regexp_extract('1a 2b', '(\d)([a-z])', 2), regexp_extract('a', 'x'), regexp_extract('a', '(x)?a', 1), regexp_extract_all('1a 2 3c', '\d([a-z])?', 1);
 --> varchar(5), varchar(1), varchar(1), array(varchar(7)) | [["a", null, null, ["a", null, "c"]]]
 SELECT regexp_extract('a', '(a)', 2);
+--> fails INVALID_VALUE: has no group 2
 SELECT regexp_split('a, b,,c,', ',\s*'), regexp_split('ab', ''), regexp_position('信念,爱,', ','), regexp_position('信念,爱,', ',', 4), regexp_position('a,b,', ',', 1, 3);
 --> array(varchar(8)), array(varchar(2)), integer, integer, integer | [[["a", "b", "", "c", ""], ["", "a", "b", ""], 3, 5, -1]]
 SELECT regexp_replace('1a 2b', '(\d)(?<letter>[a-z])', '${letter}$1$10\$'), regexp_replace('abc', 'b*', 'X'), regexp_replace('a b', '\s'), regexp_replace('aa', '(a)', '\1');
 --> varchar(245), varchar(7), varchar(3), varchar(8) | [["a110$ b220$", "XaXXcX", "ab", "11"]]
 SELECT regexp_replace('a', 'a', '$1');
+--> fails INVALID_VALUE: the replacement '$1' names no group after a $, or ends in \
 SELECT regexp_replace(s, '(\w)(\w*)', x -> upper(x[1]) || nullif(x[2], 'o')) FROM (VALUES 'new york', 'no go', '', NULL) v(s);
 --> varchar | [["New York"], [null], [""], [null]]
 SELECT p, regexp_replace('aÉ1 $<h{,2}-~.', p, '#')
@@ -18,6 +20,7 @@ FROM (VALUES '\p{Alpha}', '[[:upper:]]', '\p{Punct}', '\P{L}', '\Q$<\E', '\<', '
 SELECT p, regexp_replace(U&'a\000Aa\000A', p, '#') FROM (VALUES 'a$', '$', '^', '(?m)^', '(?m)$', 'a\Z', 'a\z', '.', '(?s).') v(p);
 --> varchar(5), varchar(14) | [["a$", "a\n#\n"], ["$", "a\na#\n#"], ["^", "#a\na\n"], ["(?m)^", "#a\n#a\n"], ["(?m)$", "a#\na#\n#"], ["a\\Z", "a\n#\n"], ["a\\z", "a\na\n"], [".", "#\n#\n"], ["(?s).", "####"]]
 SELECT regexp_like('a', '(');
+--> fails INVALID_VALUE: is not a regular expression that can be used: opening parenthesis without closing parenthesis
 -- A pattern that is never used is never compiled.
 SELECT regexp_like(s, '(') FROM (VALUES 'a') v(s) WHERE s = 'b';
 --> extension boolean | []

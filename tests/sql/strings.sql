@@ -17,7 +17,9 @@ SELECT concat_ws(',', 'a', NULL, '', 'b'), concat_ws(NULL, 'a', 'b'), concat_ws(
 SELECT lpad('信念', 5, 'ab'), rpad('abc', 2, 'x'), rpad('', 3, '爱x'), lpad(CAST('a' AS char(2)), 4, '-');
 --> varchar, varchar, varchar, varchar | [["aba信念", "ab", "爱x爱", "--a "]]
 SELECT lpad('a', 3, '');
+--> fails INVALID_VALUE: the padding cannot be empty
 SELECT rpad('a', -1, 'x');
+--> fails INVALID_VALUE: the length to pad to must be from 0 to 2147483647
 SELECT length(rpad('', 2000000000, 'x'));
 --> extension fails INVALID_VALUE: for one batch
 SELECT replace('abab', 'b', 'xyz'), replace('aaa', 'aa'), replace('信念', '', '-'), replace('', '', 'x'), translate('Palhoça', 'çaa', 'c');
@@ -25,17 +27,21 @@ SELECT replace('abab', 'b', 'xyz'), replace('aaa', 'aa'), replace('信念', '', 
 SELECT strpos('信念,爱', '爱'), position('x' IN 'abc'), strpos('abc', ''), strpos('aaaa', 'aa', 3), strpos('a,b,c', ',', -1), starts_with('a%c', 'a%'), starts_with('abc', 'a%');
 --> bigint, bigint, bigint, bigint, bigint, boolean, boolean | [[4, 0, 1, 3, 4, true, false]]
 SELECT strpos('a', 'a', 0);
+--> fails INVALID_VALUE: the instance of strpos cannot be 0
 SELECT split_part('a,b,', ',', n), split_part('信念', '', n) FROM (VALUES 1, 2, 3, 4) v(n);
 --> varchar(4), varchar(2) | [["a", "信"], ["b", "念"], ["", null], [null, null]]
 SELECT split_part('a', ',', 0);
+--> fails INVALID_VALUE: the index of split_part must be greater than zero
 SELECT split('a,,b,', ','), split('a--b--c', '--', 2), split('', ',');
 --> array(varchar(5)), array(varchar(7)), array(varchar(0)) | [[["a", "", "b", ""], ["a", "b--c"], [""]]]
 SELECT split_to_map('a=1,b=,', ',', '='), split_to_map('', ',', '='), split_to_multimap('a=1,b=2,a=3', ',', '=');
 --> map(varchar, varchar), map(varchar, varchar), map(varchar, array(varchar)) | [[{"a": "1", "b": ""}, {}, {"a": ["1", "3"], "b": ["2"]}]]
 SELECT split_to_map('a=1,a=2', ',', '=');
+--> fails INVALID_VALUE: the key 'a' is there twice
 SELECT chr(128512), codepoint('爱'), normalize(U&'e\0301') = U&'\00E9', length(normalize('é', NFD)), normalize('ﬁ', NFKC);
 --> varchar(1), integer, boolean, bigint, varchar | [["😀", 29233, true, 2, "fi"]]
 SELECT chr(55296);
+--> fails INVALID_VALUE: 55296 is not a code point of Unicode
 SELECT levenshtein_distance('kitten', 'sitting'), hamming_distance('信念', '信爱'), luhn_check('79927398713'), luhn_check('79927398714'), luhn_check('');
 --> bigint, bigint, boolean, boolean, boolean | [[3, 1, true, false, false]]
 SELECT soundex('Ashcraft'), soundex('Tymczak'), soundex('Pfister'), soundex('a'), soundex('');
@@ -52,7 +58,9 @@ SELECT format('%.2f|%,.1f|%.0f|%e|%g|%g|%08.2f|%f', 1.005e0, 1234567.891, 2.5e0,
 SELECT format('%s %s %s %s %s', 1e7, 1.50, REAL '0.1', DATE '2020-01-01', TIMESTAMP '2020-01-01 10:00:01.1 Asia/Tokyo'), format('%1$tY-%1$tm-%<td %<tT %<tB', TIMESTAMP '2020-01-02 03:04:05');
 --> varchar, varchar | [["1.0E7 1.50 0.1 2020-01-01 2020-01-01T10:00:01.100+09:00[Asia/Tokyo]", "2020-01-02 03:04:05 January"]]
 SELECT format('%d', 'a');
+--> fails INVALID_VALUE: %d in the format '%d' does not fit its argument's type
 SELECT format('%s %s', 1);
+--> fails INVALID_VALUE: %s in the format '%s %s' has no argument
 SELECT format_number(999), format_number(1125), format_number(123456), format_number(-123456789), format_number(1e18), parse_data_size('2.3MB'), parse_data_size('1YB');
 --> varchar, varchar, varchar, varchar, varchar, decimal(38, 0), decimal(38, 0) | [["999", "1.13K", "123K", "-123.46M", "1000Q", "2411724", "1208925819614629174706176"]]
 SELECT render('a', color('red')), render(true), render(1.5e0, color(0.5, rgb(255, 0, 0), color('#0f8'))), bar(0.5, 4);

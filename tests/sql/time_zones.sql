@@ -6,6 +6,7 @@ SELECT current_timezone(), timezone(now()), current_date = CAST(now() AS date), 
 SELECT TIMESTAMP '2020-07-01 00:00' AT TIME ZONE 'Asia/Tokyo', TIMESTAMP '2020-07-01 00:00 UTC' AT TIME ZONE INTERVAL '-90' MINUTE, TIME '10:00+01:00' AT TIME ZONE '+02:00';
 --> timestamp(0) with time zone, timestamp(0) with time zone, time(0) with time zone | [["2020-07-01 16:00:00 Asia/Tokyo", "2020-06-30 22:30:00 -01:30", "11:00:00+02:00"]]
 SELECT now() AT TIME ZONE 'Mars/Olympus';
+--> fails INVALID_VALUE: is not a time zone
 SELECT CAST(DATE '2024-07-01' AS timestamp with time zone), CAST('2024-07-01 10:00' AS timestamp(0) with time zone), CAST(TIMESTAMP '2024-07-01 23:00 Asia/Tokyo' AS date), CAST(TIMESTAMP '2024-07-01 23:00 Asia/Tokyo' AS time with time zone);
 --> timestamp(3) with time zone, timestamp(0) with time zone, date, time(3) with time zone | [["2024-07-01 00:00:00.000 America/Los_Angeles", "2024-07-01 10:00:00 America/Los_Angeles", "2024-07-01", "23:00:00.000+09:00"]]
 SELECT to_unixtime(TIMESTAMP '2020-01-02 03:04:05'), from_unixtime(1.5), from_unixtime(0, 'Asia/Kathmandu'), from_unixtime(0, -3, -30), from_unixtime_nanos(-1), from_unixtime_nanos(DECIMAL '1234.5');
@@ -32,9 +33,11 @@ SELECT TIME '01:00+02:00' = TIME '23:00+00:00', TIME '01:00+02:00' > TIME '12:00
 
 -- A skipped time is no literal, and moves forward in a cast.
 SELECT TIMESTAMP '2024-03-10 02:30 America/Los_Angeles';
+--> fails INVALID_QUERY: does not exist: the clocks were put forward
 SELECT CAST(TIMESTAMP '2024-03-10 02:30' AS timestamp(0) with time zone), with_timezone(TIMESTAMP '2024-03-31 02:30', 'Europe/Paris'), CAST('2024-03-31 02:30 Europe/Paris' AS timestamp);
 --> timestamp(0) with time zone, timestamp(0) with time zone, timestamp(3) | [["2024-03-10 03:30:00 America/Los_Angeles", "2024-03-31 03:30:00 Europe/Paris", "2024-03-31 03:30:00.000"]]
 SELECT parse_datetime('2024-03-10 02:30', 'yyyy-MM-dd HH:mm');
+--> fails INVALID_VALUE: is no date or time of the format 'yyyy-MM-dd HH:mm'
 -- A repeated time is the first in a literal. In a cast it is the first to the west of Greenwich, and the second to the east.
 SELECT to_iso8601(TIMESTAMP '2024-10-27 02:30 Europe/Paris'), to_iso8601(with_timezone(TIMESTAMP '2024-10-27 02:30', 'Europe/Paris')), to_iso8601(with_timezone(TIMESTAMP '2024-11-03 01:30', 'America/New_York'));
 --> varchar(28), varchar(28), varchar(28) | [["2024-10-27T02:30:00+02:00", "2024-10-27T02:30:00+01:00", "2024-11-03T01:30:00-04:00"]]
