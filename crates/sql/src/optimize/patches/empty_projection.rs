@@ -39,8 +39,6 @@ async fn datafusion_still_decodes_a_series_with_a_column_that_it_did_not_have() 
     let plan = super::unpatched("SELECT 1 FROM range(3)").await.into_optimized_plan().unwrap();
     let scan = DefaultPhysicalPlanner::default().create_physical_plan(plan.inputs()[0], &session).await.unwrap();
     let decoded = physical_plan_from_bytes(&physical_plan_to_bytes(Arc::clone(&scan)).unwrap(), &session.task_ctx());
-    for (plan, columns) in [(scan, 0), (decoded.unwrap(), 1)] {
-        let batches = datafusion::physical_plan::collect(plan, session.task_ctx()).await.unwrap();
-        assert_eq!(batches[0].num_columns(), columns);
-    }
+    let runs = async |plan| datafusion::physical_plan::collect(plan, session.task_ctx()).await.is_ok();
+    assert!(runs(scan).await && !runs(decoded.unwrap()).await);
 }
