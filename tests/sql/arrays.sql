@@ -27,8 +27,10 @@ SELECT array_sort(shuffle(sequence(1, 9))), count(DISTINCT shuffle(sequence(1, 3
 -- Joining
 SELECT a || b, concat(a, ARRAY[0], b), a || n, n || b FROM (VALUES (ARRAY[1], ARRAY[2, NULL], 7), (ARRAY[], ARRAY[3], 8), (NULL, ARRAY[4], 9), (ARRAY[5], ARRAY[6], NULL)) t(a, b, n);
 --> array(integer), array(integer), array(integer), array(integer) | [[[1, 2, null], [1, 0, 2, null], [1, 7], [7, 2, null]], [[3], [0, 3], [8], [8, 3]], [null, null, null, [9, 4]], [[5, 6], [5, 0, 6], null, null]]
-SELECT ARRAY[1] || 2.5, ARRAY[ARRAY[1]] || ARRAY[2], ARRAY['a'] || 'bc', ARRAY[] || 1, concat('a', NULL);
---> array(decimal(11, 1)), array(array(integer)), array(varchar(2)), array(integer), array(varchar(1)) | [[["1.0", "2.5"], [[1], [2]], ["a", "bc"], [1], null]]
+SELECT ARRAY[1] || 2.5, ARRAY[ARRAY[1]] || ARRAY[2], ARRAY['a'] || 'bc', ARRAY[] || 1;
+--> array(decimal(11, 1)), array(array(integer)), array(varchar(2)), array(integer) | [[["1.0", "2.5"], [[1], [2]], ["a", "bc"], [1]]]
+-- Trino takes this NULL for an array, and then refuses the whole.
+SELECT upper('a' || NULL); --> extension varchar | [[null]]
 SELECT flatten(a) FROM (VALUES ARRAY[ARRAY[1], NULL, ARRAY[2, NULL]], ARRAY[], NULL, ARRAY[ARRAY[3]]) t(a);
 --> array(integer) | [[[1, 2, null]], [[]], [null], [[3]]]
 SELECT flatten(a) FROM (VALUES ARRAY[ARRAY[1, 2]], ARRAY[]) t(a); --> array(integer) | [[[1, 2]], [[]]]
@@ -70,6 +72,8 @@ SELECT array_sort(a), array_min(a), array_max(a) FROM (VALUES ARRAY[2e0, nan(), 
 SELECT array_sort(ARRAY['b', 'é', 'B', '']), array_sort(ARRAY[ARRAY[2], ARRAY[1, 5], ARRAY[], ARRAY[1]]), array_max(ARRAY[(1, 'b'), (1, 'c'), (0, 'z')]), array_max(ARRAY[ARRAY[nan()], ARRAY[1e0]]);
 --> array(varchar(1)), array(array(integer)), row(integer, varchar(1)), array(double) | [[["", "B", "b", "é"], [[], [1], [1, 5], [2]], [1, "c"], [1.0]]]
 SELECT array_sort(ARRAY[map()]); --> fails INVALID_QUERY: have no order
+SELECT greatest(ARRAY[5e0], ARRAY[nan()]), least(ARRAY[nan()], ARRAY[5e0]), max(a), min(a), max_by(1 + cardinality(a), a) FROM (VALUES ARRAY[1e0], ARRAY[nan(), 1]) t(a);
+--> array(double), array(double), array(double), array(double), bigint | [[[5.0], [5.0], [1.0], [1.0], 2]]
 
 -- Made from little
 SELECT sequence(a, b), sequence(a, b, (b - a) / 2 + IF(b < a, -1, 1)) FROM (VALUES (1, 5), (3, -1), (2, 2), (NULL, 1)) t(a, b);

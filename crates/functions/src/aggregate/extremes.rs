@@ -3,7 +3,6 @@
 use std::collections::BinaryHeap;
 
 use arrow::array::{Array, ArrayRef, AsArray, Int64Array};
-use arrow::compute::SortOptions;
 use datafusion::common::Result;
 use serde::{Deserialize, Serialize};
 
@@ -37,12 +36,7 @@ pub fn functions() -> Vec<Aggregate> {
 
 /// The least bytes win. NaN loses either way, as it does in `min` and `max`.
 fn ranks(keys: &ArrayRef, choice: u8) -> Result<Encoded> {
-    let descending = choice == GREATEST;
-    let order = [SortOptions { descending, nulls_first: false }];
-    match descending && keys.data_type().is_floating() {
-        true => Encoded::key(&arrow::compute::kernels::numeric::neg(keys)?),
-        false => Encoded::keys(std::slice::from_ref(keys), order),
-    }
+    if choice == GREATEST { Encoded::greatest_first(keys) } else { Encoded::key(keys) }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

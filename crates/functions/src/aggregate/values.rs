@@ -56,6 +56,12 @@ impl Encoded {
         Self::keys(std::slice::from_ref(column), [SortOptions { descending: false, nulls_first: false }])
     }
 
+    /// Descending, but with NaN last.
+    pub fn greatest_first(column: &ArrayRef) -> Result<Self> {
+        let keys = crate::nested::keys_for_max(column, &type_of(column.data_type())?)?;
+        Self::new(&[keys], [SortOptions { descending: true, nulls_first: false }])
+    }
+
     fn new(columns: &[ArrayRef], order: impl IntoIterator<Item = SortOptions>) -> Result<Self> {
         let field = |(column, order): (&ArrayRef, _)| SortField::new_with_options(column.data_type().clone(), order);
         let converter = RowConverter::new(columns.iter().zip(order).map(field).collect())?;

@@ -12,6 +12,7 @@ mod path;
 mod reader;
 mod scalars;
 pub mod search;
+pub mod table;
 mod transport;
 mod value;
 mod writer;
@@ -26,5 +27,6 @@ pub fn register(registry: &mut Registry) {
     extract::register(registry);
     search::register(registry);
     constructors::register(registry);
+    table::register(registry);
     transport::register(registry);
 }

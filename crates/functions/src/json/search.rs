@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, BooleanArray, Scalar, new_null_array};
+use arrow::array::{Array, ArrayRef, BooleanArray, Int64Array, Scalar, new_null_array};
 use arrow::compute::kernels::zip::zip;
 use datafusion::common::{Result, internal_datafusion_err};
 use itertools::Itertools;
@@ -15,11 +15,15 @@ use super::value::Value;
 use super::writer::Astral;
 use crate::cast::{can_cast, coerce, try_cast_array};
 use crate::error::{invalid_query, invalid_value, not_supported, quoted};
+use crate::kernel::Output;
+use crate::nested::lists::{Shape, element_type};
+use crate::nested::row_array;
 use crate::{Context, Invocation, Kernel, Registry, Type, Typed, datetime};
 
 const EXISTS: Kernel = Kernel::new("$json_exists", run_exists).called_on_null();
 const VALUE: Kernel = Kernel::new("$json_value", run_value).called_on_null();
 const QUERY: Kernel = Kernel::new("$json_query", run_query).called_on_null();
+const ITEMS: Kernel = Kernel::new("$json_items", run_items).called_on_null();
 
 // The positions of their arguments.
 const CLAUSES: usize = 0;
@@ -29,7 +33,7 @@ const DOCUMENT: usize = 3;
 const FIRST_PARAMETER: usize = 4;
 
 pub(super) fn register(registry: &mut Registry) {
-    registry.kernels(&[EXISTS, VALUE, QUERY]);
+    registry.kernels(&[EXISTS, VALUE, QUERY, ITEMS]);
 }
 
 pub struct Search {
@@ -78,6 +82,11 @@ impl Search {
     /// Gives `varchar`.
     pub fn query(self, wrapping: Wrapping, context: &Context) -> Result<Typed> {
         self.call(QUERY, Type::VARCHAR, wrapping, context)
+    }
+
+    /// An array of each item's text and number. It is empty for NULL, and after an error that is not raised.
+    pub fn items(self, context: &Context) -> Result<Typed> {
+        self.call(ITEMS, Type::array(Type::anonymous_row([Type::VARCHAR, Type::Bigint])), Wrapping::None, context)
     }
 
     fn call(self, kernel: Kernel, returns: Type, wrapping: Wrapping, context: &Context) -> Result<Typed> {
@@ -235,4 +244,22 @@ fn run_query(call: &Invocation) -> Result<ArrayRef> {
         Ok(item.is_some())
     })?;
     run.with_defaults(results)
+}
+
+fn run_items(call: &Invocation) -> Result<ArrayRef> {
+    let prepared = prepare(call)?;
+    let mut run = Run::new(call, &prepared)?;
+    let (mut texts, mut numbers, mut out) = (<&str>::builder(&Type::VARCHAR, call.rows()), Vec::new(), String::new());
+    let shape = Shape::try_new((0..call.rows()).map(|row| {
+        let items = run.items(row)?.unwrap_or_default();
+        for item in &items {
+            out.clear();
+            item.write(&mut out, Astral::Plain);
+            <&str>::push(&mut texts, Some(&out))?;
+        }
+        numbers.extend(1..=items.len() as i64);
+        Ok(Some(items.len()))
+    }))?;
+    let fields = vec![<&str>::finish(texts, &Type::VARCHAR)?, Arc::new(Int64Array::from(numbers))];
+    shape.list(row_array(element_type(call.returns()), fields, None)?)
 }

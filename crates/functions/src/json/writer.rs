@@ -1,6 +1,6 @@
 //! JSON text as Trino writes it. Values of type `json` are compared and shown as text, so every character matters.
 
-use std::fmt::{LowerExp, Write};
+use std::fmt::{UpperExp, Write};
 
 use super::reader::{Malformed, Read, Reader, Token};
 
@@ -41,7 +41,7 @@ pub fn put(out: &mut String, value: impl std::fmt::Display) {
 }
 
 /// JSON has no word for NaN and the infinities, so they become strings.
-pub fn float<F: Into<f64> + LowerExp + std::fmt::Debug + Copy>(out: &mut String, value: F) {
+pub fn float<F: Into<f64> + UpperExp + std::fmt::Debug + Copy>(out: &mut String, value: F) {
     let quote = if value.into().is_finite() { "" } else { "\"" };
     out.push_str(quote);
     bare_float(out, value);
@@ -49,7 +49,7 @@ pub fn float<F: Into<f64> + LowerExp + std::fmt::Debug + Copy>(out: &mut String,
 }
 
 /// The shortest digits that identify the value, with an exponent outside of 0.001 to 10 million.
-pub fn bare_float<F: Into<f64> + LowerExp + std::fmt::Debug + Copy>(out: &mut String, value: F) {
+pub fn bare_float<F: Into<f64> + UpperExp + std::fmt::Debug + Copy>(out: &mut String, value: F) {
     let wide: f64 = value.into();
     if wide.is_nan() {
         out.push_str("NaN");
@@ -58,9 +58,9 @@ pub fn bare_float<F: Into<f64> + LowerExp + std::fmt::Debug + Copy>(out: &mut St
     } else if wide == 0. || (1e-3..1e7).contains(&wide.abs()) {
         put(out, format_args!("{value:?}"));
     } else {
-        let text = format!("{value:e}");
-        let (digits, exponent) = text.split_once('e').expect("the format has an exponent");
-        put(out, format_args!("{digits}{}E{exponent}", if digits.contains('.') { "" } else { ".0" }));
+        // Always with two digits, and 9.9E-324 is nearer to its value than 1.0E-323.
+        let shortest = Some(format!("{value:E}")).filter(|text| text.contains('.'));
+        out.push_str(&shortest.unwrap_or_else(|| format!("{value:.1E}")));
     }
 }
 

@@ -22,6 +22,7 @@ pub use cast::{can_cast, cast};
 pub use compare::compare;
 pub use keys::key;
 pub use maps::checked_map;
+pub use order::keys_for_max;
 pub use rows::{field, fields_of, row_array};
 
 use crate::Registry;

@@ -43,10 +43,9 @@ fn min(call: &Invocation) -> Result<ArrayRef> {
     pick_best(call, &lists, |range| range.min_by_key(|&index| keys.get(index)))
 }
 
-/// NaN wins only if there is nothing else, as in `min`.
 fn max(call: &Invocation) -> Result<ArrayRef> {
     let lists = Lists::arg(call, 0)?;
-    let keys = Keys::encode(&make_array(with_nan_least(key_array(&lists.values, call.returns())?.to_data())?))?;
+    let keys = Keys::encode(&keys_for_max(&lists.values, call.returns())?)?;
     pick_best(call, &lists, |range| range.min_by_key(|&index| Reverse(keys.get(index))))
 }
 
@@ -54,6 +53,11 @@ fn pick_best(call: &Invocation, lists: &Lists, best: impl Fn(Range<u32>) -> Opti
     let is_null = null_test(&lists.values);
     let row = |row| best(lists.get(row).filter(|range| !range.clone().any(|index| is_null(index as usize)))?);
     gather(&lists.values, &(0..call.rows()).map(|at| row(at).unwrap_or(NO_ELEMENT)).collect_vec())
+}
+
+/// Keys under which NaN, at any depth, is the least number. So it wins only if there is nothing else, as in `min`.
+pub fn keys_for_max(values: &ArrayRef, ty: &Type) -> Result<ArrayRef> {
+    Ok(make_array(with_nan_least(key_array(values, ty)?.to_data())?))
 }
 
 /// Arrow sorts a NaN with a minus sign before every number.

@@ -28,6 +28,7 @@ fn evaluate(expr: &Expr) -> Option<ScalarValue> {
         Expr::ScalarFunction(call) if call.func.signature().volatility == Volatility::Immutable => {
             let returns = BoundKernel::of(&call.func)?.binding().returns.to_arrow();
             let args: Vec<ScalarValue> = call.args.iter().map(evaluate).collect::<Option<_>>()?;
+            call.func.should_evaluate_const(&args.iter().collect::<Vec<_>>()).then_some(())?;
             let field = |data_type| Arc::new(Field::new("", data_type, true));
             let result = call.func.invoke_with_args(ScalarFunctionArgs {
                 arg_fields: args.iter().map(|arg| field(arg.data_type())).collect(),

@@ -2,7 +2,7 @@
 
 use std::cmp::Ordering;
 
-use arrow::array::{Array, ArrayRef, AsArray, BooleanArray};
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, make_comparator};
 use arrow::compute::kernels::{cmp, zip::zip};
 use arrow::compute::{is_null, nullif, or, or_kleene};
 use datafusion::common::Result;
@@ -10,6 +10,7 @@ use datafusion::common::Result;
 use super::compare::Comparison;
 use super::key::{key_array, with_low_nans};
 use crate::error::invalid_query;
+use crate::nested::keys_for_max;
 use crate::{Context, Invocation, Registry, Type, Typed};
 
 pub fn register(registry: &mut Registry) {
@@ -68,7 +69,11 @@ fn extreme(call: &Invocation, beats: Comparison) -> Result<ArrayRef> {
     for position in 1..call.arg_count() {
         let next = call.array(position)?;
         let mut wins = compare_arrays(beats, &next, &best, ty)?;
-        if ty.is_float() {
+        if ty.is_nested() && beats.is_greater() {
+            let order = make_comparator(&keys_for_max(&next, ty)?, &keys_for_max(&best, ty)?, Default::default())?;
+            wins =
+                BooleanArray::new((0..call.rows()).map(|row| order(row, row).is_gt()).collect(), wins.nulls().cloned());
+        } else if ty.is_float() {
             // Any number beats NaN, which alone is unequal to itself.
             wins = or_kleene(&wins, &compare_arrays(Comparison::NotEq, &best, &best, ty)?)?;
         }

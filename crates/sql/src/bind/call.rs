@@ -60,10 +60,20 @@ impl Binder<'_> {
         let (context, mut failure) = (self.context, None);
         let called = lambda::call(&call.name.name, args, context, &mut |position, values| {
             let ExprKind::Lambda(parameters, body) = &call.args[position].kind else { unreachable!("it is a lambda") };
-            self.expr(body, &scope.with(Names::Parameters(parameters, &values)))
+            self.lambda_body(body, &scope.with(Names::Parameters(parameters, &values)))
                 .map_err(|error| datafusion::common::DataFusionError::Plan(failure.insert(error).message.clone()))
         });
         called.map_err(|error| failure.unwrap_or_else(|| error.into()))
+    }
+
+    /// That of a `reduce` is bound again when its state's type widens, so nested ones multiply.
+    fn lambda_body(&mut self, body: &ast::Expr, scope: &Scope) -> Result<Typed> {
+        const MAX_LAMBDA_BYTES: usize = 4 << 20;
+        self.lambda_bytes += (body.span.end - body.span.start) as usize;
+        if self.lambda_bytes > MAX_LAMBDA_BYTES {
+            return Err(SqlError::too_complex("lambdas that are too long, or nested too deeply"));
+        }
+        self.expr(body, scope)
     }
 
     fn aggregate_call(&mut self, call: &Call, scope: &Scope) -> Result<Typed> {

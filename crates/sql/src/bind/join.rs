@@ -60,7 +60,7 @@ impl Binder<'_> {
     /// The elements are made from the left rows themselves, so nothing needs to be matched.
     fn join_unnest(&mut self, left: Relation, join: &Join, unnest: Unnest, lateral: &Scope) -> Result<Relation> {
         let mut fields = left.fields.clone();
-        let mut elements = self.unnest(left, unnest.values, unnest.ordinality, join.kind == JoinKind::Left, lateral)?;
+        let mut elements = self.unnest(left, unnest.kind, join.kind == JoinKind::Left, lateral)?;
         if let Some(alias) = unnest.alias {
             name_fields(&mut elements.fields, alias)?;
         }
@@ -208,8 +208,7 @@ fn shared_columns(condition: &JoinCondition, left: &[Field], right: &[Field]) ->
 }
 
 struct Unnest<'q> {
-    values: &'q [ast::Expr],
-    ordinality: bool,
+    kind: &'q RelationKind,
     alias: Option<&'q ast::Alias>,
 }
 
@@ -219,19 +218,22 @@ fn as_unnest(join: &Join) -> Option<Unnest<'_>> {
         RelationKind::Aliased(right, alias) => (&right.kind, Some(alias)),
         right => (right, None),
     };
-    let RelationKind::Unnest { values, ordinality } = right else { return None };
+    let is_unnest = matches!(right, RelationKind::Unnest { .. } | RelationKind::JsonTable(_));
     let is_direct = match (&join.kind, &join.condition) {
         (JoinKind::Inner, JoinCondition::None | JoinCondition::On(_)) => true,
         (JoinKind::Left, JoinCondition::On(on)) => on.kind == ExprKind::Literal(Literal::Boolean(true)),
         _ => false,
     };
-    is_direct.then_some(Unnest { values, ordinality: *ordinality, alias })
+    (is_unnest && is_direct).then_some(Unnest { kind: right, alias })
 }
 
 fn may_be_lateral(relation: &ast::Relation) -> bool {
     match &relation.kind {
         RelationKind::Table(_) | RelationKind::Subquery(_) => false,
-        RelationKind::Lateral(_) | RelationKind::Unnest { .. } | RelationKind::Function { .. } => true,
+        RelationKind::Lateral(_)
+        | RelationKind::Unnest { .. }
+        | RelationKind::Function { .. }
+        | RelationKind::JsonTable(_) => true,
         RelationKind::Aliased(input, _) | RelationKind::Sampled { input, .. } => may_be_lateral(input),
         RelationKind::Join(join) => {
             matches!(join.condition, JoinCondition::On(_)) || may_be_lateral(&join.left) || may_be_lateral(&join.right)

@@ -3,7 +3,7 @@
 use holdfast_functions::json::search::{Search, Wrapping};
 use holdfast_functions::json::{Format, Input, Output, constructors};
 use holdfast_functions::ops::literal;
-use holdfast_functions::{Type, Typed};
+use holdfast_functions::{Context, Type, Typed};
 use itertools::Itertools;
 
 use super::expr::type_of;
@@ -11,7 +11,7 @@ use super::scope::Scope;
 use super::{Binder, Result, invalid};
 use crate::syntax::SqlError;
 use crate::syntax::ast::{
-    ExprKind, JsonBehavior, JsonCall, JsonFormat, JsonInput, JsonPath, JsonReturning, JsonWrapper, Span,
+    ExprKind, Ident, JsonBehavior, JsonCall, JsonFormat, JsonInput, JsonPath, JsonReturning, JsonWrapper, Span,
 };
 
 impl Binder<'_> {
@@ -26,13 +26,7 @@ impl Binder<'_> {
                 return Ok(self.search(path, on_empty, on_error, scope)?.value(returns, context)?);
             }
             JsonCall::Query { path, returning, wrapper, omit_quotes, on_empty, on_error } => {
-                let wrapping = match (wrapper, omit_quotes) {
-                    (JsonWrapper::Without, Some(true)) => Wrapping::Unquoted,
-                    (JsonWrapper::Without, _) => Wrapping::None,
-                    (_, Some(_)) => return Err(invalid(span, "QUOTES cannot be combined with WITH WRAPPER")),
-                    (JsonWrapper::Conditional, None) => Wrapping::Conditional,
-                    (JsonWrapper::Unconditional, None) => Wrapping::Unconditional,
-                };
+                let wrapping = wrapping(*wrapper, *omit_quotes, span)?;
                 (self.search(path, on_empty, on_error, scope)?.query(wrapping, context)?, returning)
             }
             JsonCall::Object { members, absent_on_null, unique_keys, returning } => {
@@ -51,11 +45,13 @@ impl Binder<'_> {
                 (constructors::array(elements, *absent_on_null, context)?, returning)
             }
         };
-        let Some(JsonReturning { ty, format }) = returning else { return Ok(text) };
-        Ok(Output { ty: type_of(ty)?, format: format.map_or(Format::Json, format_of) }.convert(text, context)?)
+        match returning {
+            Some(returning) => returned_as(text, returning, context),
+            None => Ok(text),
+        }
     }
 
-    fn search(
+    pub(super) fn search(
         &mut self,
         path: &JsonPath,
         on_empty: &JsonBehavior,
@@ -64,9 +60,7 @@ impl Binder<'_> {
     ) -> Result<Search> {
         let mut passing = Vec::new();
         for (name, value) in &path.passing {
-            // A path minds capitals, and the standard folds a name without quotes to upper case.
-            let name = if name.quoted { name.text.clone() } else { name.text.to_uppercase() };
-            passing.push((name, self.json_input(value, scope)?));
+            passing.push((canonical(name), self.json_input(value, scope)?));
         }
         Ok(Search {
             document: self.json_input(&path.input, scope)?,
@@ -85,7 +79,7 @@ impl Binder<'_> {
         Ok(Input { value: self.expr(&input.value, scope)?, format })
     }
 
-    fn json_default(&mut self, behavior: &JsonBehavior, scope: &Scope) -> Result<Option<Typed>> {
+    pub(super) fn json_default(&mut self, behavior: &JsonBehavior, scope: &Scope) -> Result<Option<Typed>> {
         Ok(Some(match behavior {
             JsonBehavior::Error => return Ok(None),
             JsonBehavior::Null => literal::null(),
@@ -95,6 +89,25 @@ impl Binder<'_> {
             JsonBehavior::EmptyObject => literal::string("{}"),
         }))
     }
+}
+
+/// A path minds capitals, and the standard folds a name without quotes to upper case.
+pub fn canonical(name: &Ident) -> String {
+    if name.quoted { name.text.clone() } else { name.text.to_uppercase() }
+}
+
+pub fn wrapping(wrapper: JsonWrapper, omit_quotes: Option<bool>, span: Span) -> Result<Wrapping> {
+    Ok(match (wrapper, omit_quotes) {
+        (JsonWrapper::Without, Some(true)) => Wrapping::Unquoted,
+        (JsonWrapper::Without, _) => Wrapping::None,
+        (_, Some(_)) => return Err(invalid(span, "QUOTES cannot be combined with WITH WRAPPER")),
+        (JsonWrapper::Conditional, None) => Wrapping::Conditional,
+        (JsonWrapper::Unconditional, None) => Wrapping::Unconditional,
+    })
+}
+
+pub fn returned_as(text: Typed, JsonReturning { ty, format }: &JsonReturning, context: &Context) -> Result<Typed> {
+    Ok(Output { ty: type_of(ty)?, format: format.map_or(Format::Json, format_of) }.convert(text, context)?)
 }
 
 fn format_of(format: JsonFormat) -> Format {

@@ -17,6 +17,7 @@ mod grouping;
 mod items;
 mod join;
 mod json;
+mod json_table;
 mod query;
 mod relation;
 mod scope;
@@ -60,7 +61,14 @@ pub struct Bound {
 }
 
 pub fn bind(query: &ast::Query, tables: &PinnedTables, context: &Context) -> Result<Bound> {
-    let mut binder = Binder { context, tables, ids: ColumnIds::default(), ctes: Vec::new(), block: Block::default() };
+    let mut binder = Binder {
+        context,
+        tables,
+        ids: ColumnIds::default(),
+        ctes: Vec::new(),
+        block: Block::default(),
+        lambda_bytes: 0,
+    };
     let result = binder.ordered_query(query, &Scope::EMPTY, true)?;
     let Relation { plan, fields } = binder.with_own_columns(result)?;
     let plans = plan::finish(plan, &mut binder.ids)?;
@@ -78,6 +86,8 @@ struct Binder<'a> {
     /// Those in scope, the innermost last.
     ctes: Vec<cte::Cte>,
     block: Block,
+    /// The length of the lambdas' bodies, counted each time that one is bound.
+    lambda_bytes: usize,
 }
 
 /// What the expressions of one `SELECT` may use, and what they need beneath them.

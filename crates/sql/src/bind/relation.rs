@@ -23,9 +23,9 @@ impl Binder<'_> {
             RelationKind::Table(name) => self.table(name),
             RelationKind::Subquery(query) => self.query(query, outer),
             RelationKind::Lateral(query) => self.query(query, lateral),
-            RelationKind::Unnest { values, ordinality } => {
+            kind @ (RelationKind::Unnest { .. } | RelationKind::JsonTable(_)) => {
                 let input = Relation { plan: build::one_row(), fields: Vec::new() };
-                self.unnest(input, values, *ordinality, false, lateral)
+                self.unnest(input, kind, false, lateral)
             }
             RelationKind::Function { name, args } => self.table_function(name, args, lateral),
             RelationKind::Join(join) => self.join(join, outer, lateral),

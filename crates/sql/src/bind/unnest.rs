@@ -11,7 +11,7 @@ use itertools::Itertools;
 use super::scope::{Field, Names, Relation, Scope};
 use super::{Binder, Result, invalid};
 use crate::plan::build::{self, Definition};
-use crate::syntax::ast::{self, Call, Ident};
+use crate::syntax::ast::{Call, Ident, RelationKind};
 
 impl Binder<'_> {
     /// Repeats each row of `input` for the elements of its values, and gives only the new fields. A row without any
@@ -19,11 +19,17 @@ impl Binder<'_> {
     pub(super) fn unnest(
         &mut self,
         Relation { plan, fields }: Relation,
-        values: &[ast::Expr],
-        ordinality: bool,
+        kind: &RelationKind,
         padded: bool,
         lateral: &Scope,
     ) -> Result<Relation> {
+        let (values, ordinality) = match kind {
+            RelationKind::Unnest { values, ordinality } => (values, *ordinality),
+            RelationKind::JsonTable(table) => {
+                return self.json_table(Relation { plan, fields }, table, padded, lateral);
+            }
+            _ => unreachable!("only those two are unnested"),
+        };
         let scope = lateral.nested(Names::Columns(&fields));
         let (bound, steps) = self.in_clause("UNNEST", |binder| binder.exprs(values, &scope))?;
         if let Some((value, ast)) =

@@ -147,7 +147,6 @@ fn what_we_do_not_do_is_refused_by_name() {
         ("EXPLAIN CREATE TABLE t AS SELECT 1", "CREATE"),
         ("WITH d AS (DELETE FROM t) SELECT 1", "DELETE"),
         ("SELECT * FROM t MATCH_RECOGNIZE (PATTERN (a+) DEFINE a AS true)", "MATCH_RECOGNIZE"),
-        ("SELECT * FROM JSON_TABLE('[]', '$' COLUMNS (a int))", "JSON_TABLE"),
         ("WITH FUNCTION f() RETURNS int RETURN 1 SELECT f()", "WITH FUNCTION"),
         ("SELECT * FROM t FOR VERSION AS OF 1", "FOR VERSION AS OF"),
         ("SHOW STATS FOR t", "SHOW STATS"),

@@ -60,6 +60,7 @@ fn relation_children(kind: &RelationKind) -> Vec<Node<'_>> {
         RelationKind::Subquery(query) | RelationKind::Lateral(query) => vec![Node::Query(query)],
         RelationKind::Unnest { values, .. } => values.iter().map(Node::Expr).collect(),
         RelationKind::Function { args, .. } => args.iter().map(|(_, arg)| Node::Expr(arg)).collect(),
+        RelationKind::JsonTable(table) => table.exprs().into_iter().map(Node::Expr).collect(),
         RelationKind::Aliased(input, _) => vec![Node::Relation(input)],
         RelationKind::Sampled { input, percentage, .. } => vec![Node::Relation(input), Node::Expr(percentage)],
         RelationKind::Join(join) => {

@@ -43,6 +43,8 @@ pub struct JsonPath {
     pub input: JsonInput,
     pub path: String,
     pub path_span: Span,
+    /// What the `PLAN` of a `JSON_TABLE` calls it.
+    pub name: Option<Ident>,
     pub passing: Vec<(Ident, JsonInput)>,
 }
 
@@ -90,11 +92,7 @@ impl JsonCall {
         match self {
             JsonCall::Exists { path, .. } | JsonCall::Query { path, .. } => path.exprs().collect(),
             JsonCall::Value { path, on_empty, on_error, .. } => {
-                let defaults = [on_empty, on_error].into_iter().filter_map(|behavior| match behavior {
-                    JsonBehavior::Default(value) => Some(&**value),
-                    _ => None,
-                });
-                path.exprs().chain(defaults).collect()
+                path.exprs().chain(on_empty.value()).chain(on_error.value()).collect()
             }
             JsonCall::Object { members, .. } => members.iter().flat_map(|(key, input)| [key, &input.value]).collect(),
             JsonCall::Array { elements, .. } => elements.iter().map(|input| &input.value).collect(),
@@ -102,8 +100,14 @@ impl JsonCall {
     }
 }
 
+impl JsonBehavior {
+    pub(super) fn value(&self) -> Option<&Expr> {
+        if let Self::Default(value) = self { Some(value) } else { None }
+    }
+}
+
 impl JsonPath {
-    fn exprs(&self) -> impl Iterator<Item = &Expr> {
+    pub(super) fn exprs(&self) -> impl Iterator<Item = &Expr> {
         std::iter::once(&self.input).chain(self.passing.iter().map(|(_, input)| input)).map(|input| &input.value)
     }
 }

@@ -5,6 +5,7 @@
 
 mod expr;
 mod json;
+mod json_table;
 mod query;
 mod statement;
 
@@ -14,6 +15,7 @@ use std::hash::{Hash, Hasher};
 pub use expr::*;
 use itertools::Itertools;
 pub use json::*;
+pub use json_table::*;
 pub use query::*;
 pub use statement::*;
 

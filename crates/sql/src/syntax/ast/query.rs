@@ -156,6 +156,7 @@ pub enum RelationKind {
         name: Ident,
         args: Vec<(Option<Ident>, Expr)>,
     },
+    JsonTable(Box<super::JsonTable>),
     Join(Box<Join>),
     Aliased(Box<Relation>, Alias),
     Sampled {

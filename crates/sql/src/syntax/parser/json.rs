@@ -21,14 +21,20 @@ impl Parser<'_> {
             "json_value" => {
                 let (path, returning) = (self.json_path()?, self.after("returning", Self::type_name)?);
                 let (on_empty, on_error) = self.json_behaviors(Self::value_behavior)?;
-                JsonCall::Value { path, returning, on_empty, on_error }
+                JsonCall::Value { path, returning, on_empty, on_error: on_error.unwrap_or(JsonBehavior::Null) }
             }
             "json_query" => {
-                let (path, returning, wrapper) = (self.json_path()?, self.json_returning()?, self.json_wrapper()?);
-                let omit_quotes = self.choose(&[("keep quotes", false), ("omit quotes", true)]);
-                self.eat("on scalar string");
+                let (path, returning) = (self.json_path()?, self.json_returning()?);
+                let (wrapper, omit_quotes) = self.json_wrapping()?;
                 let (on_empty, on_error) = self.json_behaviors(Self::query_behavior)?;
-                JsonCall::Query { path, returning, wrapper, omit_quotes, on_empty, on_error }
+                JsonCall::Query {
+                    path,
+                    returning,
+                    wrapper,
+                    omit_quotes,
+                    on_empty,
+                    on_error: on_error.unwrap_or(JsonBehavior::Null),
+                }
             }
             "json_object" => {
                 let members = self.json_items(Self::json_member)?;
@@ -65,25 +71,25 @@ impl Parser<'_> {
         Ok((key, self.json_input()?))
     }
 
-    fn json_path(&mut self) -> Result<JsonPath> {
+    pub(super) fn json_path(&mut self) -> Result<JsonPath> {
         let input = self.json_input()?;
         self.expect(",")?;
         let (path_span, path) = (self.span(), self.string()?);
-        self.after("as", Self::ident)?;
+        let name = self.after("as", Self::ident)?;
         let argument = |p: &mut Self| {
             let input = p.json_input()?;
             p.expect("as")?;
             Ok((p.label()?, input))
         };
         let passing = self.after("passing", |p| p.list(argument))?.unwrap_or_default();
-        Ok(JsonPath { input, path, path_span, passing })
+        Ok(JsonPath { input, path, path_span, name, passing })
     }
 
     fn json_input(&mut self) -> Result<JsonInput> {
         Ok(JsonInput { value: self.expr()?, format: self.json_format() })
     }
 
-    fn json_format(&mut self) -> Option<JsonFormat> {
+    pub(super) fn json_format(&mut self) -> Option<JsonFormat> {
         self.choose(&[
             ("format json encoding utf8", JsonFormat::Utf8),
             ("format json encoding utf16", JsonFormat::Utf16),
@@ -94,6 +100,13 @@ impl Parser<'_> {
 
     fn json_returning(&mut self) -> Result<Option<JsonReturning>> {
         self.after("returning", |p| Ok(JsonReturning { ty: p.type_name()?, format: p.json_format() }))
+    }
+
+    /// The wrapper, and whether quotes are omitted.
+    pub(super) fn json_wrapping(&mut self) -> Result<(JsonWrapper, Option<bool>)> {
+        let wrapping = (self.json_wrapper()?, self.choose(&[("keep quotes", false), ("omit quotes", true)]));
+        self.eat("on scalar string");
+        Ok(wrapping)
     }
 
     fn json_wrapper(&mut self) -> Result<JsonWrapper> {
@@ -110,10 +123,10 @@ impl Parser<'_> {
     }
 
     /// Those on empty and on error.
-    fn json_behaviors(
+    pub(super) fn json_behaviors(
         &mut self,
         behavior: fn(&mut Self) -> Result<Option<JsonBehavior>>,
-    ) -> Result<(JsonBehavior, JsonBehavior)> {
+    ) -> Result<(JsonBehavior, Option<JsonBehavior>)> {
         let (mut on_empty, mut next) = (JsonBehavior::Null, behavior(self)?);
         if let Some(first) = next.take_if(|_| self.eat("on empty")) {
             (on_empty, next) = (first, behavior(self)?);
@@ -121,15 +134,15 @@ impl Parser<'_> {
         if next.is_some() {
             self.expect("on error")?;
         }
-        Ok((on_empty, next.unwrap_or(JsonBehavior::Null)))
+        Ok((on_empty, next))
     }
 
-    fn value_behavior(&mut self) -> Result<Option<JsonBehavior>> {
+    pub(super) fn value_behavior(&mut self) -> Result<Option<JsonBehavior>> {
         let default = self.after("default", Self::expr)?.map(|value| JsonBehavior::Default(Box::new(value)));
         Ok(default.or_else(|| self.choose(&[("error", JsonBehavior::Error), ("null", JsonBehavior::Null)])))
     }
 
-    fn query_behavior(&mut self) -> Result<Option<JsonBehavior>> {
+    pub(super) fn query_behavior(&mut self) -> Result<Option<JsonBehavior>> {
         Ok(self.choose(&[
             ("error", JsonBehavior::Error),
             ("null", JsonBehavior::Null),

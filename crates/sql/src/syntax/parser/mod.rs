@@ -6,6 +6,7 @@
 mod call;
 mod expr;
 mod json;
+mod json_table;
 mod literal;
 mod primary;
 mod query;

@@ -102,7 +102,6 @@ impl Parser<'_> {
 
     fn relation_primary(&mut self) -> Result<Relation> {
         let start = self.span();
-        self.refuse(&[("json_table (", "JSON_TABLE")])?;
         // What is beside `UNNEST` is in its scope with or without the word.
         if self.at("lateral unnest") {
             self.advance();
@@ -116,6 +115,8 @@ impl Parser<'_> {
         } else if self.key(1) == "(" && self.eat("unnest") {
             let values = self.bracketed(|p| p.list(Self::expr))?;
             RelationKind::Unnest { values, ordinality: self.eat("with ordinality") }
+        } else if self.key(1) == "(" && self.eat("json_table") {
+            RelationKind::JsonTable(Box::new(self.bracketed(Self::json_table)?))
         } else if self.key(1) == "(" && self.eat("table") {
             self.bracketed(|p| p.name().and_then(|name| p.table_function(&name)))?
         } else if self.kind(0) == Kind::String {
