@@ -68,6 +68,7 @@ impl FailureDetector {
         let Census { live, heartbeats } = self.service.ledger.census().await?;
         self.judge(heartbeats).await;
         self.service.confirmed.replace(asked, self.check_ownership(&owned, &live));
+        self.service.quota.release_all_but(&live, asked);
         self.find_orphans(&owned, live);
         Ok(())
     }

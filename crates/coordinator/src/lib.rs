@@ -19,6 +19,7 @@ mod fleet_log;
 mod heartbeat;
 mod http;
 mod json;
+mod ledger_quota;
 mod ledger_watch;
 mod logs;
 mod membership;

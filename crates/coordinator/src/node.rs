@@ -20,6 +20,7 @@ use crate::collector::Collector;
 use crate::driver::{Driver, Effects, Engine};
 use crate::failure_detector::FailureDetector;
 use crate::heartbeat::HeartbeatWriter;
+use crate::ledger_quota::LedgerQuota;
 use crate::logs::Logs;
 use crate::membership::{Member, Membership};
 use crate::metrics::Metrics;
@@ -126,6 +127,7 @@ fn assemble(
     let service = QueryService {
         id,
         logs: Arc::new(Logs::new(ledger.clone(), settings.log_cache_bytes)),
+        quota: Arc::new(LedgerQuota::new(ledger.clone(), settings.user_ledger_bytes)),
         ledger,
         catalog,
         planning: [planning()?, planning()?],

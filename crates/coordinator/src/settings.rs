@@ -90,6 +90,11 @@ pub struct Settings {
     #[arg(long, value_name = "N", default_value_t = defaults().max_queued)]
     pub max_queued: usize,
 
+    /// What one user's queries may take of the ledger, at 4 KiB for each that has ended and not yet expired. Further
+    /// ones are refused with 429. Keep it well below etcd's quota.
+    #[arg(long, value_name = "BYTES", value_parser = parse_bytes, default_value = "1GiB")]
+    pub user_ledger_bytes: u64,
+
     /// The whole fleet's budget for drains, rebuilds and write-behind.
     #[arg(long, value_name = "BYTES", value_parser = parse_bytes, default_value_t = defaults().recovery_bytes_per_s)]
     pub recovery_bytes_per_s: u64,

@@ -54,6 +54,11 @@ impl Kv for Gate {
         self.screen(self.back_end.read(reads).await)
     }
 
+    async fn count(&self, prefix: String) -> Result<u64, LedgerError> {
+        self.check()?;
+        self.screen(self.back_end.count(prefix).await)
+    }
+
     async fn create(&self, create: Create) -> Result<Created, LedgerError> {
         self.check()?;
         let created = self.back_end.create(create).await;

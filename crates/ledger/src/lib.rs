@@ -40,10 +40,10 @@ use std::sync::Arc;
 pub use clock::Clock;
 pub use error::LedgerError;
 pub use heartbeats::Census;
-pub use log::{Appended, Found, LiveQuery, Reading};
+pub use log::{Appended, Found, INLINE_RECORD_BYTES, LiveQuery, Reading};
 use object_store::ObjectStore;
 pub use outline::abridge;
-pub use retire::{Digest, shrink};
+pub use retire::{Digest, ENDED_QUERY_BYTES, shrink};
 pub use stored::{RECORDS, names_a_record};
 pub use witness::Witness;
 

@@ -12,7 +12,7 @@ use crate::stored::Unpacked;
 use crate::{Ledger, LedgerError, format, keys};
 
 /// A thousand queued queries of this size fill a sixteenth of etcd's default quota.
-const INLINE_RECORD_BYTES: usize = 128 << 10;
+pub const INLINE_RECORD_BYTES: usize = 128 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Appended {
@@ -51,18 +51,31 @@ pub struct LiveQuery {
 impl Ledger {
     /// Writes a record if its position is free. Position 0 accepts the query. After an error the outcome is unknown.
     pub async fn append(&self, query: &QueryId, position: u32, record: &Record) -> Result<Appended, LedgerError> {
+        Ok(self.append_within(query, position, record, INLINE_RECORD_BYTES).await?.0)
+    }
+
+    /// Like `append`, but moves the record to the store from a smaller size on. Also says how many bytes the ledger
+    /// itself was given.
+    pub async fn append_within(
+        &self,
+        query: &QueryId,
+        position: u32,
+        record: &Record,
+        inline_limit_bytes: usize,
+    ) -> Result<(Appended, u64), LedgerError> {
         let takes_ownership =
             record.entries.iter().any(|entry| matches!(entry, Entry::Accepted(_) | Entry::Claimed { .. }));
         let create = Create {
             key: keys::record(query, position),
-            value: format::encode(&self.pack(query, record, INLINE_RECORD_BYTES).await?),
+            value: format::encode(&self.pack(query, record, inline_limit_bytes).await?),
             // Retiring frees every position again. Without the fence, a zombie could take one and believe it.
             fence: Some(keys::ended(query)),
             then: takes_ownership.then(|| owner_hint(query, record.writer)).into_iter().collect(),
         };
+        let bytes = create.value.len() as u64;
         Ok(match self.kv.create(create).await? {
-            Created::Yes => Appended::Written,
-            Created::No => Appended::Conflict,
+            Created::Yes => (Appended::Written, bytes),
+            Created::No => (Appended::Conflict, bytes),
         })
     }
 

@@ -13,6 +13,8 @@ use crate::kv::{Create, Created, Read, Write};
 use crate::stored::{Stored, Unpacked};
 use crate::{Ledger, LedgerError, format, keys};
 
+/// About what a typical ended query takes of the ledger until it expires. None takes much more.
+pub const ENDED_QUERY_BYTES: u64 = 4 << 10;
 /// These limits bound what one query takes of the ledger until it expires.
 const INLINE_LOG_BYTES: usize = 3 << 10;
 const INLINE_PROFILE_BYTES: usize = 512;
@@ -100,6 +102,11 @@ impl Ledger {
             }
             _ => Ok(None),
         }
+    }
+
+    /// How many of the user's queries are retired and have not yet expired.
+    pub async fn count_history(&self, user: &str) -> Result<u64, LedgerError> {
+        self.kv.count(keys::user_history(user)).await
     }
 
     /// Up to `limit` of the retired queries, of one user or of all, the last to end first.

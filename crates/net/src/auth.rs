@@ -31,6 +31,17 @@ impl Gate {
         Ok(Self { users, cluster_secret })
     }
 
+    /// Whether the request comes from any user or node at all.
+    pub fn recognises(&self, headers: &HeaderMap) -> bool {
+        let is_user = |users: &Users| token(headers).is_some_and(|token| users.find(&token).is_some());
+        self.users.as_ref().is_none_or(is_user) || self.is_peer(headers)
+    }
+
+    fn is_peer(&self, headers: &HeaderMap) -> bool {
+        let shown = || headers.get(SECRET_HEADER).map(|shown| Digest::of(shown.as_bytes()));
+        self.cluster_secret.as_ref().is_none_or(|secret| shown().is_some_and(|shown| secret.matches(&shown)))
+    }
+
     /// A router that is served in some other way than by the listener lets nobody in.
     fn of(parts: &Parts) -> Result<&Self, ApiError> {
         let gate = parts.extensions.get::<Arc<Self>>();
@@ -101,10 +112,7 @@ impl<S: Sync> FromRequestParts<S> for Peer {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, ApiError> {
-        let Some(secret) = &Gate::of(parts)?.cluster_secret else { return Ok(Self) };
-        match parts.headers.get(SECRET_HEADER) {
-            Some(shown) if secret.matches(&Digest::of(shown.as_bytes())) => Ok(Self),
-            _ => Err(ApiError::new(ErrorCode::Unauthenticated, "HOLDFAST_CLUSTER_SECRET is missing or differs")),
-        }
+        let refusal = || ApiError::new(ErrorCode::Unauthenticated, "HOLDFAST_CLUSTER_SECRET is missing or differs");
+        Gate::of(parts)?.is_peer(&parts.headers).then_some(Self).ok_or_else(refusal)
     }
 }

@@ -14,6 +14,7 @@ mod metrics;
 mod notice;
 mod secret;
 mod settings;
+mod strangers;
 mod tls;
 mod users;
 

@@ -14,16 +14,19 @@ use axum::response::{IntoResponse, Response};
 use futures::FutureExt;
 use holdfast_protocol::{ErrorCode, NodeId};
 use holdfast_retry::Backoff;
+use hyper::body::Incoming;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
 use crate::auth::Gate;
+use crate::strangers::{Caller, Strangers};
 use crate::{ApiError, NodeSettings, SetupError, api_error, client, tls};
 
 /// A whole fleet dials a new coordinator at once.
@@ -32,6 +35,8 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a connection may go without sending a whole request head. Longer than load balancers keep theirs idle.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(75);
 const ACCEPT_BACKOFF: Backoff = Backoff::steady(130);
+/// How often a full port looks for a connection to evict.
+const EVICTION_INTERVAL: Duration = Duration::from_millis(50);
 const SHUTDOWN_GRACE: Duration = Duration::from_secs(2);
 
 pub struct Listener {
@@ -80,11 +85,14 @@ impl Listener {
         let router = router.layer(middleware::from_fn_with_state(self.gate, guard));
         let permits = Arc::new(Semaphore::new(self.max_connections as usize));
         let closing = CancellationToken::new();
+        let strangers = Strangers::default();
         let accept = async {
-            while let Ok(permit) = permits.clone().acquire_owned().await {
-                let stream = accept(&self.socket).await;
-                let connection = serve_stream(stream, self.tls.clone(), router.clone(), closing.clone());
-                tokio::spawn(connection.map(|()| drop(permit)));
+            loop {
+                let stream = accept(&self.socket, &strangers).await;
+                let (permit, caller) = (make_room(&permits, &strangers).await, strangers.admit());
+                let evicted = caller.evicted.clone();
+                let connection = serve_stream(stream, self.tls.clone(), router.clone(), caller, closing.clone());
+                tokio::spawn(evicted.run_until_cancelled_owned(connection).map(|_| drop(permit)));
             }
         };
         tokio::select! {
@@ -134,13 +142,25 @@ fn first_interface_address() -> IpAddr {
     addresses.find(|ip| !ip.is_loopback() && !ip.is_link_local()).unwrap_or(Ipv4Addr::LOCALHOST).into()
 }
 
-async fn accept(socket: &TcpListener) -> TcpStream {
+async fn make_room(permits: &Arc<Semaphore>, strangers: &Strangers) -> OwnedSemaphorePermit {
+    loop {
+        if permits.available_permits() == 0 {
+            strangers.evict_one();
+        }
+        if let Ok(permit) = timeout(EVICTION_INTERVAL, permits.clone().acquire_owned()).await {
+            return permit.expect("the semaphore is never closed");
+        }
+    }
+}
+
+async fn accept(socket: &TcpListener, strangers: &Strangers) -> TcpStream {
     let mut pauses = ACCEPT_BACKOFF.pauses();
     loop {
         match socket.accept().await {
             Ok((stream, _)) => return stream,
+            // Most likely out of file descriptors, which an eviction or time can cure.
+            Err(_) if strangers.evict_one() => tokio::task::yield_now().await,
             Err(error) => {
-                // Most likely out of file descriptors, which only time can cure.
                 tracing::warn!(%error, "cannot accept a connection");
                 tokio::time::sleep(pauses.draw()).await;
             }
@@ -148,23 +168,33 @@ async fn accept(socket: &TcpListener) -> TcpStream {
     }
 }
 
-async fn serve_stream(stream: TcpStream, tls: Option<TlsAcceptor>, router: Router, closing: CancellationToken) {
+async fn serve_stream(
+    stream: TcpStream,
+    tls: Option<TlsAcceptor>,
+    router: Router,
+    caller: Arc<Caller>,
+    closing: CancellationToken,
+) {
     let _ = stream.set_nodelay(true);
-    let Some(tls) = tls else { return serve_http(stream, router, closing).await };
+    let Some(tls) = tls else { return serve_http(stream, router, caller, closing).await };
     match timeout(HANDSHAKE_TIMEOUT, tls.accept(stream)).await {
-        Ok(Ok(stream)) => serve_http(stream, router, closing).await,
+        Ok(Ok(stream)) => serve_http(stream, router, caller, closing).await,
         Ok(Err(error)) => tracing::debug!(%error, "TLS handshake failed"),
         Err(_) => tracing::debug!("TLS handshake timed out"),
     }
 }
 
-async fn serve_http<S>(stream: S, router: Router, closing: CancellationToken)
+async fn serve_http<S>(stream: S, router: Router, caller: Arc<Caller>, closing: CancellationToken)
 where
     S: AsyncRead + AsyncWrite + Unpin + Send + 'static,
 {
     let mut http = hyper::server::conn::http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT);
-    let service = TowerToHyperService::new(router);
+    let router = TowerToHyperService::new(router);
+    let service = service_fn(move |mut request: Request<Incoming>| {
+        request.extensions_mut().insert(caller.clone());
+        router.call(request)
+    });
     let mut connection = pin!(http.serve_connection(TokioIo::new(stream), service).with_upgrades());
     // A connection that breaks concerns only the other side, which has noticed.
     if closing.run_until_cancelled(connection.as_mut()).await.is_none() {
@@ -179,6 +209,9 @@ async fn guard(State(gate): State<Arc<Gate>>, mut request: Request, next: Next) 
     if !request.method().is_safe() && request.headers().get("sec-fetch-site").is_some_and(|site| site != "same-origin")
     {
         return ApiError::new(ErrorCode::PermissionDenied, "requests from other sites are refused").into_response();
+    }
+    if let Some(caller) = request.extensions_mut().remove::<Arc<Caller>>() {
+        caller.vouch_if(|| gate.recognises(request.headers()));
     }
     request.extensions_mut().insert(gate);
     match AssertUnwindSafe(next.run(request)).catch_unwind().await {

@@ -47,7 +47,7 @@ pub struct NodeSettings {
     #[arg(long, value_name = "NAME", requires = "tls_ca")]
     pub tls_name: Option<String>,
 
-    /// Connections served at once. Further ones wait.
+    /// Connections served at once. A further one replaces the oldest that has shown no token, or else waits.
     #[arg(long, value_name = "N", default_value_t = DEFAULT_MAX_CONNECTIONS)]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     pub max_connections: u32,

@@ -83,7 +83,29 @@ pub struct QueryError {
 }
 
 impl QueryError {
+    /// A message that quotes a value can be of any length, and goes into logs, links, the ledger and every status.
+    pub const MAX_MESSAGE_BYTES: usize = 4096;
+
+    /// A longer message loses its middle: what went wrong is said at its start or at its end.
     pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
-        Self { code, message: message.into() }
+        let message = message.into();
+        if message.len() <= Self::MAX_MESSAGE_BYTES {
+            return Self { code, message };
+        }
+        let kept = Self::MAX_MESSAGE_BYTES / 2 - 32;
+        let (head, tail) = (message.floor_char_boundary(kept), message.ceil_char_boundary(message.len() - kept));
+        Self { code, message: format!("{} [{} bytes left out] {}", &message[..head], tail - head, &message[tail..]) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_message_keeps_both_ends_and_whole_characters() {
+        let error = QueryError::new(ErrorCode::InvalidValue, format!("cannot cast '{}' to integer", "€".repeat(9999)));
+        assert!(error.message.len() <= QueryError::MAX_MESSAGE_BYTES);
+        assert!(error.message.starts_with("cannot cast '€") && error.message.ends_with("€' to integer"));
     }
 }

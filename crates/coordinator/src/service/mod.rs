@@ -29,6 +29,7 @@ use tokio_util::sync::CancellationToken;
 use crate::Settings;
 use crate::confirmed::Confirmed;
 use crate::driver::Driver;
+use crate::ledger_quota::LedgerQuota;
 use crate::logs::Logs;
 use crate::membership::Membership;
 use crate::metrics::Metrics;
@@ -39,6 +40,7 @@ pub struct QueryService {
     pub id: NodeId,
     pub settings: Arc<Settings>,
     pub ledger: Ledger,
+    pub quota: Arc<LedgerQuota>,
     pub logs: Arc<Logs>,
     pub catalog: Catalog,
     /// By class, so that no dashboard waits behind the planning of large queries.

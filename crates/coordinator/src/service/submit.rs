@@ -118,9 +118,11 @@ impl QueryService {
     async fn accept(self: &Arc<Self>, request: &Request) -> Result<Option<Status>, QueryError> {
         let query = &request.query;
         let record = self.plan(request).await?;
-        if self.ledger.append(query, 0, &record).await.inspect_err(|_| self.in_doubt.note(query))? == Appended::Conflict
-        {
-            return Ok(None);
+        let user = &request.user.name;
+        let appended = self.ledger.append_within(query, 0, &record, self.quota.inline_limit_bytes(user)).await;
+        match appended.inspect_err(|_| self.in_doubt.note(query))? {
+            (Appended::Written, bytes) => self.quota.charge(user, query, bytes),
+            (Appended::Conflict, _) => return Ok(None),
         }
         let log = Arc::new(QueryLog::new(query.clone(), &record).expect("the record starts with an acceptance"));
         tracing::info!(%query, user = request.user.name, class = ?log.acceptance.context.class, "accepted");
@@ -132,6 +134,10 @@ impl QueryService {
     async fn plan(self: &Arc<Self>, request: &Request) -> Result<Record, QueryError> {
         // Until then the ledger's clock has not been read.
         self.ledger.pairing()?;
+        if !self.quota.has_room(&request.user.name) {
+            let message = "your ended queries fill your share of the ledger (--user-ledger-bytes) until some expire";
+            return Err(QueryError::new(ErrorCode::Overloaded, message));
+        }
         let Submission { sql, class, page_rows } = request.submission.clone();
         let class = class.unwrap_or_default();
         let user = request.user.name.clone();

@@ -32,6 +32,10 @@ impl Kv for Folder {
         self.blocking(move |folder| reads.into_iter().map(|read| folder.read_one(read)).collect()).await
     }
 
+    async fn count(&self, prefix: String) -> Result<u64, LedgerError> {
+        self.blocking(move |folder| Ok(folder.keys(&prefix)?.len() as u64)).await
+    }
+
     async fn create(&self, create: Create) -> Result<Created, LedgerError> {
         self.blocking(move |folder| folder.create_fenced(create)).await
     }

@@ -87,6 +87,9 @@ pub trait Kv: Send + Sync {
     /// Answers each read in turn.
     async fn read(&self, reads: Vec<Read>) -> Result<Vec<Vec<Pair>>, LedgerError>;
 
+    /// How many keys have this prefix.
+    async fn count(&self, prefix: String) -> Result<u64, LedgerError>;
+
     async fn create(&self, create: Create) -> Result<Created, LedgerError>;
 
     async fn write(&self, writes: Vec<Write>) -> Result<(), LedgerError>;

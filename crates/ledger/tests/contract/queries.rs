@@ -132,6 +132,7 @@ async fn queries_expire_in_the_order_that_they_ended_and_then_are_forgotten() {
         assert_eq!(ledger.expire(cutoff_us).await.unwrap(), 49);
         let history = ledger.history(None, 10).await.unwrap();
         assert_eq!(ledger.history(Some("ada"), 10).await.unwrap(), history);
+        assert_eq!([ledger.count_history("ada").await.unwrap(), ledger.count_history("bob").await.unwrap()], [2, 0]);
         assert_eq!(ledger.history(Some("bob"), 10).await.unwrap(), []);
         assert_eq!(history.iter().map(|digest| digest.id.as_str()).collect::<Vec<_>>(), ["q50", "q49"]);
 

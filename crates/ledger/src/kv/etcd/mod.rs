@@ -111,6 +111,13 @@ impl Kv for Etcd {
         Ok(reply.responses.into_iter().map(|response| self.pairs(response)).collect())
     }
 
+    async fn count(&self, prefix: String) -> Result<u64, LedgerError> {
+        let (key, range_end) = (self.key(&prefix), self.end_of(&prefix));
+        let request = RangeRequest { key, range_end, count_only: true, ..Default::default() };
+        let reply = self.perform(vec![Op::Range(request).into()]).await?;
+        Ok(reply.responses.iter().flat_map(|response| &response.range).map(|range| range.count).sum())
+    }
+
     async fn create(&self, create: Create) -> Result<Created, LedgerError> {
         let Create { key, value, fence, then } = create;
         let obstacles = || std::iter::once(&key).chain(&fence);

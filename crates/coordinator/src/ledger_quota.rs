@@ -1,0 +1,106 @@
+//! Bounds what one user may put in the ledger, so that nobody can fill it for everybody.
+//!
+//! Waiting queries take space by their size. Beyond a small part of the quota their acceptances go to the store
+//! instead, which costs a round trip and refuses nothing. Ended queries take space by their number, until they expire.
+//! A user who has too many of those is refused.
+
+use std::collections::hash_map::Entry;
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use holdfast_ledger::{ENDED_QUERY_BYTES, INLINE_RECORD_BYTES, Ledger, LiveQuery};
+use holdfast_protocol::QueryId;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+/// Each coordinator keeps up to this part of a user's quota in the ledger as acceptances of live queries.
+const LIVE_PARTS: u64 = 32;
+/// An acceptance this small takes little more room than its outline would.
+const ALWAYS_INLINE_BYTES: usize = 2 << 10;
+/// Ended queries are counted again once a coordinator has accepted this part of what the user had left.
+const RECOUNT_PARTS: u64 = 32;
+/// And no more often than this for a user who has nothing left.
+const RECOUNT_EVERY: Duration = Duration::from_secs(2);
+
+pub struct LedgerQuota {
+    ledger: Ledger,
+    bytes_per_user: u64,
+    usage: Mutex<Usage>,
+}
+
+#[derive(Default)]
+struct Usage {
+    users: HashMap<String, UserUsage>,
+    live: HashMap<QueryId, Charge>,
+}
+
+#[derive(Default)]
+struct UserUsage {
+    live_bytes: u64,
+    is_over: bool,
+    accepted_until_recount: u64,
+    counted_at: Option<Instant>,
+    is_counting: bool,
+}
+
+struct Charge {
+    user: String,
+    bytes: u64,
+    since: Instant,
+}
+
+impl LedgerQuota {
+    pub fn new(ledger: Ledger, bytes_per_user: u64) -> Self {
+        Self { ledger, bytes_per_user, usage: Mutex::default() }
+    }
+
+    /// By the last count, which is made in the background so that no submission waits for it.
+    pub fn has_room(self: &Arc<Self>, user: &str) -> bool {
+        let mut usage = self.usage.lock();
+        let used = usage.users.entry(user.into()).or_default();
+        let rests = used.is_over && used.counted_at.is_some_and(|at| at.elapsed() < RECOUNT_EVERY);
+        if used.accepted_until_recount == 0 && !rests && !std::mem::replace(&mut used.is_counting, true) {
+            tokio::spawn(self.clone().recount(user.into()));
+        }
+        !used.is_over
+    }
+
+    async fn recount(self: Arc<Self>, user: String) {
+        let ended = self.ledger.count_history(&user).await;
+        let mut usage = self.usage.lock();
+        let used = usage.users.entry(user).or_default();
+        (used.is_counting, used.counted_at) = (false, Some(Instant::now()));
+        if let Ok(ended) = ended {
+            let left = (self.bytes_per_user / ENDED_QUERY_BYTES).saturating_sub(ended);
+            (used.is_over, used.accepted_until_recount) = (left == 0, left / RECOUNT_PARTS);
+        }
+    }
+
+    /// The size above which the user's next acceptance must go to the store.
+    pub fn inline_limit_bytes(&self, user: &str) -> usize {
+        let live_bytes = self.usage.lock().users.get(user).map_or(0, |used| used.live_bytes);
+        let left = (self.bytes_per_user / LIVE_PARTS).saturating_sub(live_bytes);
+        usize::try_from(left).unwrap_or(usize::MAX).clamp(ALWAYS_INLINE_BYTES, INLINE_RECORD_BYTES)
+    }
+
+    /// Takes note of an acceptance that is in the ledger.
+    pub fn charge(&self, user: &str, query: &QueryId, bytes: u64) {
+        let usage = &mut *self.usage.lock();
+        if let Entry::Vacant(vacant) = usage.live.entry(query.clone()) {
+            vacant.insert(Charge { user: user.into(), bytes, since: Instant::now() });
+            let used = usage.users.entry(user.into()).or_default();
+            used.live_bytes += bytes;
+            used.accepted_until_recount = used.accepted_until_recount.saturating_sub(1);
+        }
+    }
+
+    /// Takes the live queries, as a read found them that began at `as_of`.
+    pub fn release_all_but(&self, live: &[LiveQuery], as_of: Instant) {
+        let live: HashSet<&QueryId> = live.iter().map(|query| &query.id).collect();
+        let usage = &mut *self.usage.lock();
+        for (_, charge) in usage.live.extract_if(|query, charge| charge.since < as_of && !live.contains(query)) {
+            usage.users.entry(charge.user).or_default().live_bytes -= charge.bytes;
+        }
+    }
+}
