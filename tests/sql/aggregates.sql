@@ -81,3 +81,20 @@ SELECT i, array_agg(n) OVER (PARTITION BY g ORDER BY i), max_by(i, d) OVER (PART
 FROM (VALUES (1, 1, 10, 1.25, 'a'), (2, 1, 30, 1.00, 'b'), (3, 1, 10, NULL, NULL), (4, 2, NULL, -2.50, 'c'), (5, 2, 70, -2.55, 'a'), (6, 3, NULL, NULL, NULL), (7, 1, 45, 9.99, 'b')) t(i, g, n, d, s); --> approx integer, array(integer), integer, double, double, double, bigint | [[4, [null], 4, 156.25, null, 40.0, 2], [5, [null, 70], 4, 156.25, 0.3818017741606063, 80.0, 2], [1, [10], 7, 515.9999999999999, null, 10.0, 1], [2, [10, 30], 7, 479.68749999999994, null, 40.0, 2], [3, [10, 30, 10], 7, 605.5555555555555, null, 40.0, 2], [7, [10, 30, 10, 45], 7, 0.0, 0.1505835237405973, 115.0, 2], [6, [null], null, 0.0, 0.3818017741606063, 70.0, 2]]
 SELECT sum(x) OVER (ORDER BY i ROWS 1 PRECEDING) FROM (VALUES (1, 1e30), (2, 1e0), (3, 2e0), (4, infinity()), (5, 3e0), (6, 4e0)) t(i, x);
 --> extension double | [[1e30], [1e30], [3.0], ["Infinity"], ["Infinity"], [7.0]]
+
+-- Stored sketches have Trino's bytes.
+SELECT CAST(approx_set(x) AS varbinary), CAST(approx_set(x * 1e0) AS varbinary), CAST(approx_set(CAST(x AS varchar)) AS varbinary), CAST(make_set_digest(x) AS varbinary),
+  CAST(empty_approx_set() AS varbinary), cardinality(approx_set(x)), hash_counts(make_set_digest(x))
+FROM (VALUES 1, 2, 2, NULL) t(x);
+--> varbinary, varbinary, varbinary, varbinary, varbinary, bigint, map(bigint, smallint) | [["AgwCAIADRACAIAje", "AgwCAAHwyTsA9L/u", "AgwCAICSdknAu/tx", "AQwAAAACCwIAgANEAIAgCN4AIAAAAgAAAKjAdmygIAjeSsQF+7cDRAACAAEA", "AgwAAA==", 2, {"-2447670524089286488": 2, "19144387141682250": 1}]]
+SELECT md5(CAST(approx_set(a * 1000 + b) AS varbinary)), md5(CAST(CAST(CAST(approx_set(a) AS P4HyperLogLog) AS HyperLogLog) AS varbinary)) FROM UNNEST(sequence(1, 100)) x(a), UNNEST(sequence(1, 1000)) y(b);
+--> varbinary, varbinary | [["zcgJlK7i6/Gs2sT0I49N1Q==", "g8WUCUN1rH+2YUHeebprMQ=="]]
+SELECT abs(cardinality(merge(CAST(s AS HyperLogLog))) / 1e4 - 1) < 0.05, cardinality(merge_set_digest(d)), abs(value_at_quantile(merge(CAST(t AS tdigest)), 0.9) - 9000) < 100
+FROM (SELECT CAST(approx_set(i) AS varbinary) s, make_set_digest(i % 50) d, CAST(tdigest_agg(i) AS varbinary) t FROM UNNEST(sequence(1, 10000)) t(i) GROUP BY i / 3000);
+--> boolean, bigint, boolean | [[true, 50, false]]
+SELECT intersection_cardinality(a, b), jaccard_index(a, b) FROM (SELECT make_set_digest(x) a, make_set_digest(x + 2) b FROM (VALUES 1, 2, 3, 4) t(x));
+--> bigint, double | [[2, 0.25]]
+SELECT value_at_quantile(q, 0.5), values_at_quantiles(q, ARRAY[0, 0.25, 1]), quantile_at_value(q, 30), quantile_at_value(q, 99), value_at_quantile(w, 0.5), values_at_quantiles(t, ARRAY[0.1, 0.5]), typeof(q)
+FROM (SELECT qdigest_agg(x) q, qdigest_agg(x * 1e0, x) w, tdigest_agg(x) t FROM (VALUES 10, 20, 30, 40, 50) t(x));
+--> bigint, array(bigint), double, double, double, array(double), varchar | [[30, [10, 20, 50], 0.4, null, 40.0, [10.0, 30.0], "qdigest(bigint)"]]
+SELECT cardinality(CAST(X'030c00' AS HyperLogLog)); --> fails INVALID_VALUE: not those of a sketch

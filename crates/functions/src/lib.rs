@@ -19,6 +19,7 @@ mod only_row;
 pub mod ops;
 pub mod registry;
 mod session;
+mod sketch;
 pub mod text;
 mod typed;
 pub mod types;
@@ -47,6 +48,7 @@ fn register(registry: &mut Registry) {
     text::register(registry);
     // After text, so that a call with NULL, such as `concat('a', NULL)`, is one of text.
     nested::register(registry);
+    sketch::register(registry);
     lambda::register(registry);
     json::register(registry);
     only_row::register(registry);

@@ -57,7 +57,7 @@ impl Encoder {
             (Type::Varchar(_) | Type::Char(_) | Type::Json, _) => {
                 strings(cast(array, &DataType::Utf8View)?.as_string_view().clone())
             }
-            (Type::Varbinary, _) => {
+            (Type::Varbinary | Type::Sketch(_), _) => {
                 let array = cast(array, &DataType::BinaryView)?.as_binary_view().clone();
                 by_value(array, |array, row| BASE64_STANDARD.encode(array.value(row)))
             }

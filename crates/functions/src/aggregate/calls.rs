@@ -19,6 +19,7 @@ pub fn register(registry: &mut Registry) {
     regressions(registry);
     estimates(registry);
     percentiles(registry);
+    sketches(registry);
 }
 
 /// The function of that name in plans, with the call's own arguments.
@@ -302,4 +303,41 @@ fn percentiles(registry: &mut Registry) {
         .alias("quantile_disc")
         .extension()
         .lower("T, double -> T", |call| check_orderable(&call.returns).and_then(|()| to("percentile_disc")(call)));
+}
+
+fn sketches(registry: &mut Registry) {
+    for ty in ["bigint", "double", "varchar(x)"] {
+        registry
+            .aggregate("approx_set", "A HyperLogLog of the values.")
+            .lower(&format!("{ty} -> hyperloglog"), to("approx_set"));
+    }
+    for ty in ["bigint", "varchar(x)"] {
+        registry
+            .aggregate("make_set_digest", "A set digest of the values.")
+            .lower(&format!("{ty} -> setdigest"), to("make_set_digest"));
+    }
+    registry
+        .aggregate("merge_set_digest", "The digest of the union of the sets.")
+        .lower("setdigest -> setdigest", to("make_set_digest"));
+    registry
+        .aggregate("merge", "The sketch of all the sketches' values.")
+        .lower("hyperloglog -> hyperloglog", to("approx_set"))
+        .lower("tdigest -> tdigest", to("tdigest_agg"));
+    // A quantile digest is a t-digest too.
+    let digest = |call: Call| {
+        let args = doubles(&call, ..call.args.len().min(2))?.into_iter().pad_using(2, |_| lit(1.));
+        Ok(function("tdigest_agg").call(args.collect()))
+    };
+    registry
+        .aggregate("tdigest_agg", "A t-digest of the values, which may have weights.")
+        .lower("double -> tdigest", digest)
+        .lower("double, double -> tdigest", digest);
+    for ty in ["bigint", "real", "double"] {
+        registry.aggregate("merge", "").lower(&format!("qdigest({ty}) -> qdigest({ty})"), to("tdigest_agg"));
+        for more in ["", ", bigint", ", bigint, double"] {
+            registry
+                .aggregate("qdigest_agg", "A digest of the values' quantiles. They may have weights.")
+                .lower(&format!("{ty}{more} -> qdigest({ty})"), digest);
+        }
+    }
 }

@@ -11,14 +11,13 @@ mod calls;
 mod extremes;
 mod function;
 mod hash;
-mod hyperloglog;
 mod lists;
 mod moments;
 mod percentile;
+mod sketches;
 mod sliding;
 mod state;
 mod tables;
-mod tdigest;
 mod total;
 mod values;
 
@@ -29,7 +28,9 @@ use arrow::datatypes::DataType;
 use datafusion::functions_aggregate::{count::count_udaf, min_max};
 use datafusion::logical_expr::AggregateUDF;
 use function::{Aggregate, Repeatable};
+pub(crate) use percentile::checked_fraction;
 pub use total::MEAN;
+pub(crate) use values::maps;
 
 use crate::Registry;
 
@@ -39,12 +40,11 @@ static FUNCTIONS: LazyLock<HashMap<String, Arc<AggregateUDF>>> = LazyLock::new(|
         bits::functions,
         buckets::functions,
         extremes::functions,
-        hyperloglog::functions,
         lists::functions,
         moments::functions,
         percentile::functions,
+        sketches::functions,
         tables::functions,
-        tdigest::functions,
     ];
     let ours = modules.into_iter().flat_map(|functions| functions()).map(AggregateUDF::from).chain(total::functions());
     let all = ours.map(Arc::new).chain([count_udaf(), min_max::min_udaf(), min_max::max_udaf()]);

@@ -9,7 +9,7 @@ use datafusion::common::Result;
 use super::scalars;
 use crate::error::invalid_query;
 use crate::lambda::null_on_failure;
-use crate::{Context, Type, datetime};
+use crate::{Context, Type, datetime, sketch};
 
 type Convert = fn(&ArrayRef, &Type, &Type, &Context) -> Result<ArrayRef>;
 
@@ -22,6 +22,7 @@ fn converter(from: &Type, to: &Type) -> Option<Convert> {
         _ if crate::text::can_cast(from, to) => crate::text::cast,
         _ if crate::nested::can_cast(from, to) => crate::nested::cast,
         _ if crate::json::can_cast(from, to) => crate::json::cast,
+        _ if sketch::can_cast(from, to) => sketch::cast_array,
         _ => return None,
     })
 }

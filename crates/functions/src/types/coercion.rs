@@ -2,6 +2,7 @@
 
 use std::mem::discriminant;
 
+use super::Sketch::{HyperLogLog, P4HyperLogLog};
 use super::{MAX_CHAR_LENGTH, MAX_DECIMAL_PRECISION, RowField, Type, Zone};
 
 /// The narrowest type to which both convert.
@@ -76,6 +77,9 @@ fn widest(a: &Type, b: &Type, zone: Zone) -> Option<Type> {
             Type::decimal(((p1 - s1).max(p2 - s2) + scale).min(MAX_DECIMAL_PRECISION), scale)
         }
         (Varchar(a), Varchar(b)) => Varchar(a.zip(*b).map(|(a, b)| a.max(b))),
+        (Sketch(a), Sketch(b)) if [a, b].iter().all(|it| matches!(it, HyperLogLog | P4HyperLogLog)) => {
+            Sketch(HyperLogLog)
+        }
         (Char(a), Char(b)) => Char(*a.max(b)),
         (Time(a), Time(b)) => Time(*a.max(b)),
         (TimeTz(a), TimeTz(b)) => TimeTz(*a.max(b)),

@@ -46,7 +46,7 @@ impl Type {
             Self::Double => DataType::Float64,
             Self::Decimal { precision, scale } => DataType::Decimal128(*precision, *scale as i8),
             Self::Varchar(_) | Self::Char(_) | Self::Json => DataType::Utf8View,
-            Self::Varbinary => DataType::BinaryView,
+            Self::Varbinary | Self::Sketch(_) => DataType::BinaryView,
             Self::Date => DataType::Date32,
             Self::Time(_) => DataType::Time64(TimeUnit::Nanosecond),
             Self::TimeTz(_) => {

@@ -57,6 +57,7 @@ pub enum Type {
     Uuid,
     IpAddress,
     Color,
+    Sketch(Sketch),
     /// Of a lambda: its parameters and its result. No value has this type.
     Function(Vec<Type>, Box<Type>),
 }
@@ -65,6 +66,31 @@ pub enum Type {
 pub struct RowField {
     pub name: Option<String>,
     pub ty: Type,
+}
+
+/// A summary of many values, held as bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Sketch {
+    HyperLogLog,
+    /// One that is never sparse.
+    P4HyperLogLog,
+    SetDigest,
+    TDigest,
+    BigintDigest,
+    RealDigest,
+    DoubleDigest,
+}
+
+impl Sketch {
+    const NAMES: [(Self, &str); 7] = [
+        (Self::HyperLogLog, "HyperLogLog"),
+        (Self::P4HyperLogLog, "P4HyperLogLog"),
+        (Self::SetDigest, "SetDigest"),
+        (Self::TDigest, "tdigest"),
+        (Self::BigintDigest, "qdigest(bigint)"),
+        (Self::RealDigest, "qdigest(real)"),
+        (Self::DoubleDigest, "qdigest(double)"),
+    ];
 }
 
 impl Type {
@@ -127,7 +153,7 @@ impl Type {
 
     /// Whether `<` and `ORDER BY` take it.
     pub fn is_orderable(&self) -> bool {
-        !self.contains(&|ty| matches!(ty, Self::Map(..) | Self::Json | Self::Function(..)))
+        !self.contains(&|ty| matches!(ty, Self::Map(..) | Self::Json | Self::Sketch(_) | Self::Function(..)))
     }
 
     /// Whether this type, or one inside it, passes the test.
@@ -174,6 +200,7 @@ impl fmt::Display for Type {
             Self::Row(fields) => write!(f, "row({})", fields.iter().format(", ")),
             Self::Uuid => f.write_str("uuid"),
             Self::Color => f.write_str("color"),
+            Self::Sketch(sketch) => f.write_str(Sketch::NAMES[*sketch as usize].1),
             Self::IpAddress => f.write_str("ipaddress"),
             Self::Function(parameters, result) => {
                 write!(f, "function({})", parameters.iter().chain([&**result]).format(", "))

@@ -1,6 +1,6 @@
 //! Types with variables in them, as signatures spell them: `array(T)`, `decimal(p,s)`, `function(K, V, boolean)`.
 
-use super::{RowField, Type, Zone};
+use super::{RowField, Sketch, Type, Zone};
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Pattern {
@@ -132,6 +132,11 @@ impl<'a> Reader<'a> {
     }
 
     pub fn pattern(&mut self) -> Option<Pattern> {
+        for (sketch, name) in Sketch::NAMES {
+            if self.eat(name) || self.eat(&name.to_lowercase()) {
+                return Some(Pattern::Exact(Type::Sketch(sketch)));
+            }
+        }
         let word = self.word()?;
         Some(match word {
             "array" => {

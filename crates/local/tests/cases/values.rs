@@ -50,7 +50,9 @@ fn value(array: &ArrayRef, row: usize, ty: &Type) -> Result<Value> {
         Type::Decimal { .. } | Type::Varchar(_) | Type::Char(_) | Type::Json => {
             array_value_to_string(array, row)?.into()
         }
-        Type::Varbinary => base64::prelude::BASE64_STANDARD.encode(array.as_binary_view().value(row)).into(),
+        Type::Varbinary | Type::Sketch(_) => {
+            base64::prelude::BASE64_STANDARD.encode(array.as_binary_view().value(row)).into()
+        }
         Type::Array(element) => all(&array.as_list::<i32>().value(row), element)?.into(),
         Type::Map(key, item) => {
             let entries = array.as_map().value(row);

@@ -1,32 +1,16 @@
-//! `approx_percentile`: Dunning's t-digest, whose clusters are small near the ends, where ranks matter most.
+//! Dunning's t-digest, whose clusters are small near the ends, where ranks matter most.
 
-use std::sync::Arc;
-
-use arrow::array::{Array, ArrayRef, AsArray, Float64Array, ListArray};
-use arrow::datatypes::Float64Type;
 use datafusion::common::Result;
 use serde::{Deserialize, Serialize};
 
-use super::function::{Aggregate, Setup};
-use super::moments::doubles;
-use super::percentile::checked_fraction;
-use super::state::State;
-use super::values::lists;
-use crate::Type;
+use super::bytes::{Stored, next, next_many};
 use crate::error::invalid_value;
 
+const FORMAT: u8 = 0;
 /// No cluster holds more than one part in so many of the weight, and up to twice as many values are kept exactly.
 const COMPRESSION: f64 = 100.;
 /// How many values may wait to be clustered.
 const BUFFER: usize = 1000;
-
-/// Each takes a double, its weight, and a fraction or an array of them.
-pub fn functions() -> Vec<Aggregate> {
-    vec![
-        Aggregate::new("approx_percentile", |_| Type::Double, Percentiles::one),
-        Aggregate::new("approx_percentiles", |_| Type::array(Type::Double), Percentiles::many),
-    ]
-}
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct Cluster {
@@ -64,7 +48,7 @@ impl TDigest {
     }
 
     fn compress(&mut self) {
-        self.clusters.sort_unstable_by(|a, b| a.mean.total_cmp(&b.mean));
+        self.clusters.sort_by(|a, b| a.mean.total_cmp(&b.mean));
         let (total, mut before) = (self.weight(), 0.);
         self.clusters.dedup_by(|next, last| {
             let weight = last.weight + next.weight;
@@ -83,7 +67,7 @@ impl TDigest {
         self.settled = self.clusters.len();
     }
 
-    pub fn weight(&self) -> f64 {
+    fn weight(&self) -> f64 {
         self.clusters.iter().map(|cluster| cluster.weight).sum()
     }
 
@@ -94,7 +78,7 @@ impl TDigest {
     /// The curve from ranks to values: level along a point, and straight from one cluster's middle to the next.
     fn curve(&self) -> Vec<(f64, f64)> {
         let mut clusters = self.clusters.clone();
-        clusters.sort_unstable_by(|a, b| a.mean.total_cmp(&b.mean));
+        clusters.sort_by(|a, b| a.mean.total_cmp(&b.mean));
         let (mut curve, mut before) = (Vec::new(), 0.);
         for Cluster { mean, weight, is_point } in clusters {
             match is_point {
@@ -104,6 +88,15 @@ impl TDigest {
             before += weight;
         }
         curve
+    }
+
+    /// The share of the weight that lies below the value. `None` outside the range of its values.
+    pub fn fraction_below(&self, value: f64) -> Option<f64> {
+        let curve = self.curve();
+        let next = curve.partition_point(|(_, at)| *at < value);
+        let (to, high) = *curve.get(next).filter(|(_, high)| next > 0 || *high == value)?;
+        let (from, low) = curve[next.saturating_sub(1)];
+        Some(if high == low { to } else { from + (to - from) * ((value - low) / (high - low)) } / self.weight())
     }
 
     /// Nothing if it has no values.
@@ -125,57 +118,38 @@ impl TDigest {
     }
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-struct Percentiles {
-    digest: TDigest,
-    fractions: Vec<f64>,
-}
-
-impl Percentiles {
-    fn values(&self) -> Vec<f64> {
-        self.digest.values_at(&self.fractions)
+impl Stored for TDigest {
+    fn write(&self, bytes: &mut Vec<u8>) {
+        let mut digest = self.clone();
+        digest.compress();
+        // Only a cluster of weight one is known for a point when it is read. So a heavier point keeps one at each end.
+        let split = |cluster: &Cluster| match *cluster {
+            Cluster { mean, weight, is_point: true } if weight >= 3. => {
+                vec![(mean, 1.), (mean, weight - 2.), (mean, 1.)]
+            }
+            Cluster { mean, weight: 2., is_point: true } => vec![(mean, 1.); 2],
+            Cluster { mean, weight, .. } => vec![(mean, weight)],
+        };
+        let (means, weights): (Vec<f64>, Vec<f64>) = digest.clusters.iter().flat_map(split).unzip();
+        let (least, most) = (means.first().unwrap_or(&f64::INFINITY), means.last().unwrap_or(&f64::NEG_INFINITY));
+        bytes.push(FORMAT);
+        bytes.extend([*least, *most, COMPRESSION, self.weight()].into_iter().flat_map(f64::to_le_bytes));
+        bytes.extend((means.len() as u32).to_le_bytes());
+        bytes.extend(means.iter().chain(&weights).flat_map(|number| number.to_le_bytes()));
     }
 
-    fn one(states: &[Self], _: &Setup) -> Result<ArrayRef> {
-        Ok(doubles(states, |state| state.values().pop()))
-    }
-
-    fn many(states: &[Self], setup: &Setup) -> Result<ArrayRef> {
-        let values: Vec<_> = states.iter().map(Self::values).collect();
-        lists(&setup.result, values.iter().map(Vec::len), Arc::new(Float64Array::from(values.concat())))
-    }
-}
-
-impl State for Percentiles {
-    type Batch = (Float64Array, Float64Array, ArrayRef);
-
-    const IS_SMALL: bool = false;
-
-    fn read(arguments: &[ArrayRef], _: &Setup) -> Result<Self::Batch> {
-        Ok((arguments[0].as_primitive().clone(), arguments[1].as_primitive().clone(), Arc::clone(&arguments[2])))
-    }
-
-    fn add(&mut self, (values, weights, fractions): &Self::Batch, row: usize) -> Result<()> {
-        if values.is_null(row) || weights.is_null(row) || fractions.is_null(row) {
-            return Ok(());
-        }
-        if self.fractions.is_empty() {
-            let own = fractions.as_list_opt().map_or_else(|| fractions.slice(row, 1), |all: &ListArray| all.value(row));
-            let check = |it: Option<f64>| checked_fraction(it.ok_or_else(|| invalid_value("a percentile is NULL"))?);
-            self.fractions = own.as_primitive::<Float64Type>().iter().map(check).collect::<Result<_>>()?;
-        }
-        self.digest.insert(values.value(row), weights.value(row))
-    }
-
-    fn merge(&mut self, later: &Self) -> Result<()> {
-        if self.fractions.is_empty() {
-            self.fractions.clone_from(&later.fractions);
-        }
-        self.digest.absorb(&later.digest);
-        Ok(())
-    }
-
-    fn heap_bytes(&self) -> usize {
-        self.digest.heap_bytes() + size_of_val(&self.fractions[..])
+    fn parse(bytes: &mut &[u8]) -> Option<Self> {
+        next(bytes, u8::from_le_bytes).filter(|format| *format == FORMAT)?;
+        let count = next_many(bytes, 4, f64::from_le_bytes).and_then(|_| next(bytes, u32::from_le_bytes))? as usize;
+        let (means, weights) =
+            (next_many(bytes, count, f64::from_le_bytes)?, next_many(bytes, count, f64::from_le_bytes)?);
+        let cluster = |(mean, weight): (f64, f64)| {
+            (mean.is_finite() && weight.is_finite() && weight > 0.).then_some(Cluster {
+                mean,
+                weight,
+                is_point: weight == 1.,
+            })
+        };
+        Some(Self { clusters: means.into_iter().zip(weights).map(cluster).collect::<Option<_>>()?, settled: count })
     }
 }
