@@ -21,6 +21,7 @@ Entries keep the words of their day. [ARCHITECTURE.md](../ARCHITECTURE.md#glossa
 | places (of a worker) | attempts per slot |
 | tenant; story; caution | a worker's local query; profile recorder; poison-task backoff |
 | pulse, beat; survey; roster | heartbeat; failure detector; membership |
+| in hand, grip; shun; seat | per-query lock, guard; avoid a silent peer; supervisor |
 
 ## Start here
 - [The base: DataFusion's operators under a scheduler of our own](base.md)
@@ -41,6 +42,8 @@ Entries keep the words of their day. [ARCHITECTURE.md](../ARCHITECTURE.md#glossa
 - [A "not found" that was out of date](stale-not-found.md)
 - [A query that kills its workers](poison-tasks.md)
 - [Upgrading without losing a query](upgrades.md)
+- [A ledger format that can grow, and a version that cannot be forgotten](ledger-format.md)
+- [A slow ledger, a long sleep, and a 429 that was not true](slow-ledger.md)
 
 ## Scale
 - [Coordinators push tasks; workers do not pull](sharing-workers.md)
@@ -90,3 +93,4 @@ Entries keep the words of their day. [ARCHITECTURE.md](../ARCHITECTURE.md#glossa
 - [A parser of our own](parser.md)
 - [SQL that ends a node](hostile-sql.md)
 - [Trying it as a newcomer](first-use.md)
+- [The wrong store, the wrong clock, the old ledger](operator-mistakes.md)

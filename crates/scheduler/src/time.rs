@@ -3,7 +3,7 @@
 use std::ops::{Add, Sub};
 use std::time::Duration;
 
-/// Microseconds since 1970, advanced by a monotonic clock. It decides when to act, never what is correct.
+/// Microseconds on a monotonic clock, which on a coordinator is the ledger's. It decides when to act, never what is correct.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Time(u64);
 
@@ -18,8 +18,8 @@ impl Time {
 }
 
 impl From<Duration> for Time {
-    fn from(since_1970: Duration) -> Self {
-        Self::default() + since_1970
+    fn from(since_origin: Duration) -> Self {
+        Self::default() + since_origin
     }
 }
 

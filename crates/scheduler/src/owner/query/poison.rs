@@ -4,14 +4,13 @@
 //! it would go from worker to worker and empty the fleet. So a query that loses wave after wave of attempts, and
 //! finishes none, launches ever more rarely. One finished task clears it.
 
-use std::time::Duration;
+use holdfast_retry::Backoff;
 
 use crate::Time;
 
 /// So many waves may be bad luck, as when a pool dries up under a rebuild.
 const FREE_STRIKES: u32 = 4;
-const FIRST_PAUSE: Duration = Duration::from_millis(500);
-const MOST_DOUBLINGS: u32 = 6;
+const BACKOFF: Backoff = Backoff::from_millis(500, 32_000);
 
 #[derive(Debug, Default)]
 pub(super) struct PoisonBackoff {
@@ -34,6 +33,6 @@ impl PoisonBackoff {
 
     pub fn allows_launch(&self, now: Time) -> bool {
         let Some(doublings) = self.strikes.checked_sub(FREE_STRIKES + 1) else { return true };
-        now - self.last_launch >= FIRST_PAUSE * (1 << doublings.min(MOST_DOUBLINGS))
+        now - self.last_launch >= BACKOFF.ceiling(doublings)
     }
 }

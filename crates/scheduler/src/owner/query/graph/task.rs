@@ -1,8 +1,7 @@
 //! One task: how far it has got, which output counts for it, and how its attempts have failed.
 
-use std::time::Duration;
-
 use holdfast_protocol::{AttemptId, Failure, NodeId, Output, QueryError};
+use holdfast_retry::Backoff;
 
 use crate::Time;
 use crate::owner::fleet::Fleet;
@@ -11,11 +10,10 @@ use crate::owner::fleet::Fleet;
 const MAX_CRASHES: u8 = 3;
 /// Each level halves the size at which operators spill. Below an eighth, spilling sooner frees next to nothing.
 const MAX_SPILL_LEVEL: u8 = 3;
-const FIRST_RETRY: Duration = Duration::from_millis(50);
 /// A failed task waits about three seconds at most: long enough to spare a service in trouble.
-const FAILED_DOUBLINGS: u8 = 6;
+const FAILED_BACKOFF: Backoff = Backoff::from_millis(50, 3200);
 /// A task that was handed back waits 0.4 s at most, which only keeps it from bouncing between full workers.
-const RETURNED_DOUBLINGS: u8 = 3;
+const RETURNED_BACKOFF: Backoff = Backoff::from_millis(50, 400);
 /// A notice or a full queue is no fault of the task, so it is handed back this often before it waits at all.
 const FREE_RETURNS: u8 = 2;
 
@@ -210,8 +208,8 @@ impl Retries {
         self.failed_on = Some(worker);
         self.setbacks = self.setbacks.saturating_add(1);
         if !returned || self.setbacks > FREE_RETURNS {
-            let doublings = (self.setbacks - 1).min(if returned { RETURNED_DOUBLINGS } else { FAILED_DOUBLINGS });
-            self.not_before = now + FIRST_RETRY * (1 << doublings);
+            let backoff = if returned { RETURNED_BACKOFF } else { FAILED_BACKOFF };
+            self.not_before = now + backoff.ceiling(u32::from(self.setbacks - 1));
         }
         match failure {
             Failure::Returned | Failure::Transient(_) => {}
