@@ -2,7 +2,7 @@
 
 SQL leaves open the order of rows whose sort keys tie, and which of them a LIMIT or OFFSET cuts off. So an expected
 answer is a list of runs of tied rows, and says how many rows to take from each. Values must be equal, except where one
-side computed with floats.
+side computed with floats. DuckDB divides and averages decimals into floats, so a decimal must be that float, rounded.
 """
 
 import math
@@ -21,7 +21,7 @@ class WrongAnswer(AssertionError):
 
 
 class Rounded(Decimal):
-    """From an engine that divides decimals into decimals. Against a float, its last digit may be off by one."""
+    """From a rival that may cut a quotient off. Against a float, its last digit may be off by one."""
 
 
 @dataclass(frozen=True)
@@ -68,7 +68,9 @@ def same_value(actual: Any, expected: Any) -> bool:
         return False
     if math.isnan(actual) or math.isnan(expected):
         return math.isnan(actual) and math.isnan(expected)
-    slack = 10.0 ** actual.as_tuple().exponent if isinstance(actual, Rounded) else ABSOLUTE_TOLERANCE
+    slack = ABSOLUTE_TOLERANCE
+    if isinstance(actual, Decimal):
+        slack += 10.0 ** actual.as_tuple().exponent * (1 if isinstance(actual, Rounded) else 0.5)
     return math.isclose(actual, expected, rel_tol=RELATIVE_TOLERANCE, abs_tol=slack)
 
 
