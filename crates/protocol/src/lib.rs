@@ -15,6 +15,7 @@ mod profile;
 mod query;
 mod size;
 mod stage;
+mod standing;
 
 pub use error::{ErrorCode, QueryError};
 pub use heartbeat::Heartbeat;
@@ -29,6 +30,7 @@ pub use profile::{AttemptEnd, AttemptSpan, Mark, MarkKind, Profile, QueryStats, 
 pub use query::{Class, Column, Durability, QueryContext, QueryState};
 pub use size::{InvalidSize, parse_bytes};
 pub use stage::{Effort, PlanStep, Read, Repeatability, Sink, Stage, StageSizes, Task};
+pub use standing::{Lane, Standing, work_us};
 
 /// Nodes of different versions never work on one query. Raise it whenever a message, the plan
 /// encoding, the partition hash or the output format changes.
