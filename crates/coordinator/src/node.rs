@@ -17,7 +17,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::collector::Collector;
-use crate::driver::{Driver, Effects, Engine};
+use crate::driver::{Driver, Effects, Engine, StoreSearch};
 use crate::failure_detector::FailureDetector;
 use crate::heartbeat::HeartbeatWriter;
 use crate::ledger_quota::LedgerQuota;
@@ -77,6 +77,7 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
         metrics: service.metrics.clone(),
         driver: service.driver.clone(),
         locks: service.locks.clone(),
+        search: StoreSearch::new(store.clone()),
     };
 
     let mut parts = JoinSet::new();

@@ -22,6 +22,7 @@ pub async fn settle(
     };
     let version = log.acceptance.engine_version;
     if log.ending.is_some() {
+        service.driver.stop_everywhere(query).await;
         ledger.retire(&log, None).await?;
     } else if hint != Some(log.owner) {
         // Most likely another coordinator has just taken it. The next round of failure detection judges the real owner.

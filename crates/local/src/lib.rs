@@ -152,6 +152,7 @@ impl Runner {
             depth: 0,
             service_ms: 0,
             foreground_ms: None,
+            time_left_ms: u64::MAX,
             cache_peers: Vec::new(),
         };
         (launch, inputs)

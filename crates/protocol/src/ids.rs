@@ -12,6 +12,8 @@ pub enum InvalidId {
     Query,
     #[error("a node id is 'c-' or 'w-' followed by hexadecimal digits")]
     Node,
+    #[error("an attempt is named like s1-t2-e3-a4")]
+    Attempt,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -156,7 +158,8 @@ pub struct TaskId {
     pub index: u32,
 }
 
-/// Tells the executions of a task apart. Owners number attempts independently, so the epoch is part of the name.
+/// Tells the executions of a task apart. An owner numbers on from the last attempt that it knows of, which
+/// need not be the last, so the epoch is part of the name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Attempt {
     pub epoch: Epoch,
@@ -177,6 +180,21 @@ impl fmt::Display for AttemptId {
     }
 }
 
+impl FromStr for AttemptId {
+    type Err = InvalidId;
+
+    fn from_str(text: &str) -> Result<Self, InvalidId> {
+        let mut parts = text.split('-');
+        let mut number = |letter| parts.next()?.strip_prefix(letter)?.parse().ok();
+        let [Some(stage), Some(index), Some(epoch), Some(number)] = ['s', 't', 'e', 'a'].map(&mut number) else {
+            return Err(InvalidId::Attempt);
+        };
+        let id =
+            Self { task: TaskId { stage: StageId(stage), index }, attempt: Attempt { epoch: Epoch(epoch), number } };
+        if id.to_string() == text { Ok(id) } else { Err(InvalidId::Attempt) }
+    }
+}
+
 impl fmt::Debug for AttemptId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         fmt::Display::fmt(self, f)
@@ -192,6 +210,14 @@ mod tests {
     fn a_node_id_survives_printing() {
         let id = NodeId::new(Role::Worker, u64::MAX);
         assert_eq!(id.to_string().parse(), Ok(id));
+    }
+
+    #[test]
+    fn only_the_printed_name_of_an_attempt_parses() {
+        assert_eq!("s1-t20-e3-a4".parse::<AttemptId>().unwrap().to_string(), "s1-t20-e3-a4");
+        for text in ["s1-t2-e3", "s1-t2-e3-a4#1", "s1-t2-e3-a4-", "s01-t2-e3-a4", "notes"] {
+            assert_eq!(text.parse::<AttemptId>(), Err(InvalidId::Attempt));
+        }
     }
 
     #[test]

@@ -1,4 +1,5 @@
-//! Where things live in the store. Every key can be derived from ids alone, so a reader never lists a folder.
+//! Where things live in the store. Every key can be derived from ids alone, so a reader never lists a folder. An
+//! owner does, to find saves that it has not heard of.
 
 use crate::{AttemptId, QueryId};
 

@@ -36,4 +36,4 @@ pub use standing::{Lane, Standing, work_us};
 /// encoding, the partition hash or the output format changes.
 ///
 /// A build that can be sabotaged counts as another version, so that it can never join a real cluster.
-pub const ENGINE_VERSION: u32 = 9 + if cfg!(feature = "sabotage") { 1_000_000 } else { 0 };
+pub const ENGINE_VERSION: u32 = 10 + if cfg!(feature = "sabotage") { 1_000_000 } else { 0 };

@@ -36,7 +36,7 @@ pub enum Entry {
         serial: u64,
     },
     Chosen(Choice),
-    /// Saved winners that a successor could not learn of from the workers.
+    /// Saved winners that have no holder to tell a successor of them, and pages that are not published yet.
     Saved(Vec<Output>),
     Published(Vec<Segment>),
     Progress(QueryStats),

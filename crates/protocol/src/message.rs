@@ -94,6 +94,9 @@ pub enum ToCoordinator {
         query: QueryId,
         misses: Vec<Miss>,
     },
+    /// The worker has something of these queries, and has not heard from their owners for a while. Any coordinator
+    /// answers with `End` for those that have ended.
+    Orphans(Vec<QueryId>),
     /// The worker has heard from a later owner, and obeys this one no longer.
     Fenced {
         query: QueryId,
@@ -233,6 +236,8 @@ pub struct Launch {
     pub service_ms: u64,
     /// The CPU time that the attempt may have before it gives way to those of shorter queries. A dashboard's never does.
     pub foreground_ms: Option<u32>,
+    /// Until the query's time limit. The worker stops its attempts then, whether or not it is told to.
+    pub time_left_ms: u64,
     /// The URLs of other workers whose caches are the likeliest to hold the task's table data.
     pub cache_peers: Vec<Arc<str>>,
 }

@@ -10,6 +10,8 @@ pub struct QueryStats {
     pub tasks_finished: u64,
     /// Every attempt after a task's first.
     pub tasks_rerun: u64,
+    /// Attempts that were launched, by all owners together.
+    pub attempts: u64,
     pub takeovers: u32,
     /// Task time that churn wasted: attempts that were lost, and those that made a lost output again.
     pub wasted_ms: u64,

@@ -8,6 +8,9 @@ use holdfast_protocol::Class;
 /// having a speculative attempt elsewhere.
 pub(crate) const STRAGGLER_SLACK: Duration = Duration::from_secs(5);
 
+/// What an upload is taken to cost, to set against the work that it insures: about a gigabit a second for each task.
+pub(crate) const UPLOAD_BYTES_PER_US: u64 = 100;
+
 /// Tasks of different queries may share a slot. They spend much of their time waiting for the store and for peers, and
 /// a short query should not have to wait for a long one's task to end.
 pub(crate) const TASKS_PER_SLOT: u32 = 2;

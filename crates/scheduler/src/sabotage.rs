@@ -10,6 +10,12 @@ pub enum Sabotage {
     Winner,
     /// Volatile stages are rebuilt like any other.
     Volatile,
+    /// Only its owner stops a query's attempts.
+    Orphans,
+    /// An owner never looks in the store.
+    Search,
+    /// A choice is not saved for the work that rests on it, and is given up as soon as one of its holders is suspect.
+    Waiting,
 }
 
 impl Sabotage {
@@ -27,7 +33,10 @@ impl FromStr for Sabotage {
             "fencing" => Ok(Self::Fencing),
             "winner" => Ok(Self::Winner),
             "volatile" => Ok(Self::Volatile),
-            _ => Err("expected fencing, winner or volatile"),
+            "orphans" => Ok(Self::Orphans),
+            "search" => Ok(Self::Search),
+            "waiting" => Ok(Self::Waiting),
+            _ => Err("expected fencing, winner, volatile, orphans, search or waiting"),
         }
     }
 }

@@ -14,6 +14,7 @@ mod piece;
 mod read;
 mod restore;
 mod route;
+mod saved;
 #[cfg(test)]
 mod testing;
 mod throttle;
@@ -28,6 +29,7 @@ pub use held::{HeldOutput, Outputs};
 pub use pages::{Page, PageLimits, PageObject, PageWriter, WrittenPages};
 pub use read::{Fetcher, Input, Observer, Reply, Sources, Transport};
 pub use route::{Route, Routed};
+pub use saved::{list_saved, read_report, save_report};
 pub use throttle::Throttle;
 pub use upload::StoreAccess;
 pub use wire::serve;

@@ -14,7 +14,7 @@ use crate::format::Name;
 use crate::format::block::{self, Block, HEADER_BYTES};
 use crate::format::index::{self, ENTRY_BYTES};
 use crate::held::Blocks;
-use crate::{Corrupt, Fetcher, HeldOutput, Outputs, ShuffleError, Throttle};
+use crate::{Corrupt, Fetcher, HeldOutput, Outputs, ShuffleError, Throttle, saved};
 
 const LONGEST_SILENCE: Duration = Duration::from_secs(20);
 /// Blocks are put away in batches of this size, since that may mean the disk.
@@ -46,9 +46,7 @@ impl Fetcher {
                 return Err(Corrupt("a partition does not add up to its index entry").into());
             }
         }
-        if !download.buffer.is_empty() || patiently(download.body.try_next()).await?.is_some() {
-            return Err(Corrupt("an output is longer than its index says").into());
-        }
+        saved::decode_footer(name, &download.take_rest().await?)?;
         Ok(HeldOutput::new(name, index, put_away(self.outputs.clone(), blocks, step).await?))
     }
 }
@@ -72,6 +70,16 @@ impl Download<'_> {
         let taken = Bytes::copy_from_slice(&self.buffer[..length]);
         self.buffer.advance(length);
         Ok(taken)
+    }
+
+    async fn take_rest(&mut self) -> Result<BytesMut, ShuffleError> {
+        while let Some(chunk) = patiently(self.body.try_next()).await? {
+            self.buffer.extend_from_slice(&chunk);
+            if self.buffer.len() > saved::LONGEST_FOOTER_BYTES {
+                return Err(Corrupt("an output is longer than its index says").into());
+            }
+        }
+        Ok(self.buffer.split())
     }
 
     async fn fill(&mut self, length: usize) -> Result<(), ShuffleError> {

@@ -2,6 +2,7 @@
 //! cancels it.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use holdfast_protocol::{AttemptId, Epoch, QueryId};
@@ -52,6 +53,8 @@ pub struct Query {
     pub prefix: Prefix,
     pub owner_troubled: Option<Time>,
     pub takeovers: Vec<Takeover>,
+    /// When an owner was waiting for the store to say what it has.
+    pub searches: Vec<Range<Time>>,
     read_due: bool,
 }
 
@@ -60,10 +63,15 @@ impl Query {
         self.takeovers.push(Takeover { cause: self.owner_troubled.take(), claimed: now, resumed: None });
     }
 
-    pub fn note_work(&mut self, now: Time, epoch: Epoch) {
-        if let Some(takeover) = (epoch.0 as usize).checked_sub(2).and_then(|nth| self.takeovers.get_mut(nth)) {
-            takeover.resumed.get_or_insert(now);
-        }
+    /// The one that began this epoch.
+    pub fn takeover(&self, epoch: Epoch) -> Option<&Takeover> {
+        self.takeovers.get((epoch.0 as usize).checked_sub(2)?)
+    }
+
+    /// Returns whether this is a new owner's first.
+    pub fn note_work(&mut self, now: Time, epoch: Epoch) -> bool {
+        let takeover = (epoch.0 as usize).checked_sub(2).and_then(|nth| self.takeovers.get_mut(nth));
+        takeover.filter(|it| it.resumed.is_none()).map(|it| it.resumed = Some(now)).is_some()
     }
 }
 
@@ -83,6 +91,7 @@ impl World {
             prefix: Prefix::new(&self.settings),
             owner_troubled: None,
             takeovers: Vec::new(),
+            searches: Vec::new(),
             read_due: false,
         });
         self.open_queries += 1;
@@ -137,9 +146,10 @@ impl World {
             let last_page = if from_store { self.store.delay(self.now, &mut self.random) } else { Duration::ZERO };
             state.ended = Some(self.now + last_page);
             self.open_queries -= 1;
+            let long_outage = self.mischief.disturbed_for >= self.settings.owner.stall_timeout;
             checked = checked
                 .and_then(|()| check::answer::published(log, &state.executions))
-                .and_then(|()| check::errors::ending(log, &state.shape, &state.history));
+                .and_then(|()| check::errors::ending(log, &state.shape, &state.history, long_outage));
         }
         self.note(checked);
     }

@@ -3,19 +3,22 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use holdfast_protocol::{Entry, ErrorCode, Failure, QueryError};
+use holdfast_protocol::Entry;
 use holdfast_scheduler::Time;
 
+use crate::client;
 use crate::model::ledger::Append;
 use crate::model::network::{Cut, Endpoint, Life, Noise};
+use crate::moments::Moment;
 use crate::node::{coordinator, worker};
-use crate::random::Random;
 use crate::world::{Event, QueryIndex, World};
 
 /// Who is hit. The choice is made when the fault happens.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Victims {
     Node(Endpoint),
+    /// Whoever takes the step at which the fault strikes.
+    Actor,
     /// One without a notice.
     AnyWorker,
     /// One that runs or holds something.
@@ -75,6 +78,11 @@ pub enum Fault {
     },
     LedgerDown(Duration),
     LedgerShaky(Duration),
+    /// Every request takes about `delay`, and all are answered.
+    LedgerSlow {
+        delay: Duration,
+        lasts: Duration,
+    },
     StoreDown(Duration),
     StoreSlow(Duration),
     /// Of this stage, or of any.
@@ -87,6 +95,11 @@ pub enum Fault {
     FlakyTasks(Duration),
     /// Coordinators are harmed just as they write to the ledger, above all just as they take over.
     Ambushes(Duration),
+    /// The client of every query that has been accepted cancels it.
+    CancelAll,
+    Together(Vec<Fault>),
+    /// These strike together when some node next takes this step.
+    At(Moment, Vec<Fault>),
     NewWorker {
         pool: u32,
     },
@@ -95,35 +108,27 @@ pub enum Fault {
     },
 }
 
-/// The faults that are in force.
-#[derive(Debug)]
-pub struct Mischief {
-    pub random: Random,
-    flaky_until: Time,
-    ambush_until: Time,
-    /// Until then an owner may be wrong about a worker that is alive, through no fault of its own.
-    pub confusing_until: Time,
-}
-
-impl Mischief {
-    pub fn new(random: Random) -> Self {
-        let (flaky_until, ambush_until, confusing_until) = Default::default();
-        Self { random, flaky_until, ambush_until, confusing_until }
-    }
-
-    pub fn task_failure(&mut self, now: Time) -> Option<Failure> {
-        let error = |code| QueryError::new(code, "injected");
-        (now < self.flaky_until && self.random.chance(0.05)).then(|| match self.random.within(0..6) {
-            0 => Failure::Crashed(error(ErrorCode::Internal)),
-            1 => Failure::OutOfMemory(error(ErrorCode::OutOfMemory)),
-            2 | 3 => Failure::Transient(error(ErrorCode::DiskFull)),
-            _ => Failure::Returned,
-        })
-    }
-
-    pub fn task_delay(&mut self, now: Time) -> Duration {
-        let dawdles = now < self.flaky_until && self.random.chance(0.05);
-        if dawdles { self.random.seconds(1.0..30.0) } else { Duration::ZERO }
+impl Fault {
+    /// Until it is over, and its victims have been replaced.
+    fn lasts(&self) -> Option<Duration> {
+        match *self {
+            Self::Harm { harm: Harm::Freeze(lasts), .. }
+            | Self::Cut { lasts, .. }
+            | Self::Noise { lasts, .. }
+            | Self::LedgerDown(lasts)
+            | Self::LedgerShaky(lasts)
+            | Self::LedgerSlow { lasts, .. }
+            | Self::StoreDown(lasts)
+            | Self::StoreSlow(lasts)
+            | Self::FlakyTasks(lasts) => Some(lasts),
+            Self::Harm { harm, ref replaced_after, .. } => {
+                let notice = if let Harm::Notice { lasts, .. } = harm { lasts } else { Duration::ZERO };
+                Some(notice + replaced_after.as_ref().map_or(Duration::ZERO, |wait| wait.end))
+            }
+            Self::StoreLosesOutput(_) | Self::WorkerLosesOutput { .. } => Some(Duration::ZERO),
+            Self::Ambushes(_) | Self::CancelAll | Self::Together(_) | Self::At(..) => None,
+            Self::NewWorker { .. } | Self::NewCoordinator { .. } => None,
+        }
     }
 }
 
@@ -135,6 +140,7 @@ impl World {
     pub(crate) fn inflict(&mut self, fault: Fault) {
         let now = self.now;
         let extend = |until: &mut Time, by: Duration| *until = (*until).max(now + by);
+        fault.lasts().into_iter().for_each(|lasts| self.mischief.disturb(now, lasts));
         match fault {
             Fault::Harm { victims, harm, replaced_after } => {
                 self.resolve(victims).into_iter().for_each(|node| self.harm(node, harm, replaced_after.clone()));
@@ -147,25 +153,28 @@ impl World {
                 if direction != Direction::Outward {
                     self.network.add_cut(now, Cut { from: others, to: victims, until, loses });
                 }
-                extend(&mut self.mischief.confusing_until, lasts);
+                self.mischief.confuse(now, until);
             }
             Fault::Noise { noise, lasts } => {
                 self.network.noise = Noise { until: now + lasts, ..noise };
-                extend(&mut self.mischief.confusing_until, lasts);
+                self.mischief.confuse(now, now + lasts);
             }
             Fault::LedgerDown(lasts) => extend(&mut self.ledger.down_until, lasts),
             Fault::LedgerShaky(lasts) => extend(&mut self.ledger.shaky_until, lasts),
-            Fault::StoreDown(lasts) => {
-                extend(&mut self.store.down_until, lasts);
-                if lasts >= self.settings.owner.stall_timeout {
-                    self.queries.iter_mut().for_each(|query| query.history.long_outage = true);
-                }
-            }
+            Fault::StoreDown(lasts) => extend(&mut self.store.down_until, lasts),
             Fault::StoreSlow(lasts) => extend(&mut self.store.slow_until, lasts),
             Fault::StoreLosesOutput(stage) => self.lose_stored_output(stage),
             Fault::WorkerLosesOutput { noticed } => self.lose_held_output(noticed),
             Fault::FlakyTasks(lasts) => extend(&mut self.mischief.flaky_until, lasts),
             Fault::Ambushes(lasts) => extend(&mut self.mischief.ambush_until, lasts),
+            Fault::LedgerSlow { delay, lasts } => self.ledger.slow = (delay, now + lasts),
+            Fault::CancelAll => {
+                for (query, _) in self.ledger.live().collect::<Vec<_>>() {
+                    self.after(Duration::ZERO, Event::Client(query, client::Event::Cancel));
+                }
+            }
+            Fault::Together(faults) => faults.into_iter().for_each(|fault| self.inflict(fault)),
+            Fault::At(moment, faults) => self.mischief.lying_in_wait.push((moment, faults)),
             Fault::NewWorker { pool } => self.add_worker(pool),
             Fault::NewCoordinator { stable } => self.add_coordinator(stable),
         }
@@ -177,6 +186,7 @@ impl World {
         };
         let candidates = match victims {
             Victims::Node(node) => vec![node],
+            Victims::Actor => Vec::new(),
             Victims::AnyWorker => workers(&|_, it| !it.noticed),
             Victims::BusyWorker => workers(&|_, it| !it.runs.is_empty() || !it.outputs.is_empty()),
             Victims::Holder(stage) | Victims::Holders(stage) => {
@@ -260,7 +270,7 @@ impl World {
     }
 
     fn freeze(&mut self, node: Endpoint, until: Time) {
-        self.mischief.confusing_until = self.mischief.confusing_until.max(until);
+        self.mischief.confuse(self.now, until);
         let host = match node {
             Endpoint::Worker(index) => {
                 self.workers[index].cpu.pause(self.now, until);

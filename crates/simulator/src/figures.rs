@@ -54,6 +54,8 @@ impl World {
         let (usage, measures) = (self.store.usage, &self.measures);
         let runs = || self.queries.iter().flat_map(|query| query.executions.runs_by_task());
         let (tasks, reruns) = (runs().count() as f64, runs().map(|runs| runs - 1).sum::<usize>() as f64);
+        let logs = || (0..self.queries.len()).filter_map(|query| self.ledger.log(QueryIndex(query)));
+        let launches = tasks + reruns + self.queries.iter().map(|query| query.launches.len()).sum::<usize>() as f64;
         let core_seconds: f64 = measures.samples.iter().map(|it| f64::from(it.workers * self.settings.slots)).sum();
         let moved = |sample: &crate::Sample| sample.uploaded_bytes + sample.downloaded_bytes;
         let watches = || self.coordinators.iter().map(|it| &it.stopwatch);
@@ -61,6 +63,8 @@ impl World {
         vec![
             ("tasks", tasks),
             ("reruns", reruns),
+            ("launched_again", launches - tasks),
+            ("reported_reruns", logs().map(|log| log.stats.tasks_rerun).sum::<u64>() as f64),
             ("rerun_share", reruns / tasks),
             ("cpu_s", measures.cpu.as_secs_f64()),
             ("busy_share", measures.cpu.as_secs_f64() / core_seconds),

@@ -9,7 +9,7 @@
 //! | `world` | The state of everything, and the loop over events |
 //! | `node`, `client` | The shells around the machines, and those who use them |
 //! | `model` | The stand-ins |
-//! | `faults` | What can go wrong |
+//! | `faults`, `mischief`, `moments` | What can go wrong, what is in force, and the steps at which it can be aimed |
 //! | [`check`] | One checker for each promise |
 //! | [`fuzz`] | Random clusters, queries and faults, from a seed |
 //! | [`script`], [`sweep`] | Stories and experiments, written as text |
@@ -22,7 +22,9 @@ mod faults;
 mod figures;
 pub mod fuzz;
 mod measure;
+mod mischief;
 mod model;
+mod moments;
 mod node;
 mod parallel;
 mod profiles;

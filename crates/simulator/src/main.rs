@@ -20,7 +20,9 @@ enum Command {
         from: u64,
         #[arg(long, default_value_t = 2000)]
         seeds: u64,
-        /// Switches off fencing, winner or volatile. Needs a build with the `sabotage` feature.
+        #[arg(long, value_enum, default_value_t)]
+        mix: fuzz::Mix,
+        /// Switches off one safety rule. Needs a build with the `sabotage` feature.
         #[arg(long)]
         sabotage: Option<Sabotage>,
         /// In place of the coordinator's default.
@@ -30,6 +32,9 @@ enum Command {
     /// Runs one seed again, and prints all that happens.
     Replay {
         seed: u64,
+        /// As it was given to `fuzz`.
+        #[arg(long, value_enum, default_value_t)]
+        mix: fuzz::Mix,
         /// As it was given to `fuzz`.
         #[arg(long, value_name = "MS", value_parser = milliseconds)]
         foreground_ms: Option<Duration>,
@@ -82,12 +87,12 @@ fn main() -> ExitCode {
 
 fn run(command: Command) -> Result<ExitCode, Box<dyn Error>> {
     match command {
-        Command::Fuzz { from, seeds, sabotage, foreground_ms: foreground } => {
-            let options = fuzz::Options { sabotage, foreground, trace: false };
+        Command::Fuzz { from, seeds, mix, sabotage, foreground_ms: foreground } => {
+            let options = fuzz::Options { mix, sabotage, foreground, trace: false };
             return Ok(verdict(&fuzz::run_seeds(from..from + seeds, options)));
         }
-        Command::Replay { seed, foreground_ms: foreground } => {
-            return Ok(verdict(&fuzz::run_seed(seed, fuzz::Options { sabotage: None, foreground, trace: true })));
+        Command::Replay { seed, mix, foreground_ms: foreground } => {
+            return Ok(verdict(&fuzz::run_seed(seed, fuzz::Options { mix, sabotage: None, foreground, trace: true })));
         }
         Command::Play { script, variables, seed, timeline } => {
             let outcome = script::play(&fs::read_to_string(script)?, seed, variables.into_iter().collect())?;

@@ -8,10 +8,11 @@ use holdfast_scheduler::{Counters, Time};
 
 use crate::Settings;
 use crate::agenda::Agenda;
-use crate::check::Violation;
+use crate::check::{self, Violation};
 use crate::client::{self, Query};
-use crate::faults::{Fault, Mischief};
+use crate::faults::Fault;
 use crate::measure::Measures;
+use crate::mischief::Mischief;
 use crate::model::ledger::{Append, Ledger};
 use crate::model::network::{Endpoint, Host, Network};
 use crate::model::store::Store;
@@ -156,7 +157,10 @@ impl World {
             Event::Append { append, answer_after } => self.land_append(&append, answer_after),
             Event::Client(query, event) => self.at_client(query, event),
             Event::Fault(fault) => self.inflict(fault),
-            Event::Sample => self.sample(),
+            Event::Sample => {
+                self.sample();
+                self.note(check::slots::of_ended_queries(self));
+            }
         }
         match node.filter(|_| self.settings.check_invariants) {
             Some(Endpoint::Worker(index)) => self.workers[index].machine.iter().for_each(|it| it.check_invariants()),

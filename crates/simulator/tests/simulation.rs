@@ -5,7 +5,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use holdfast_scheduler::Event;
-use holdfast_simulator::fuzz::{self, Options};
+use holdfast_simulator::fuzz::{self, Mix, Options};
 use holdfast_simulator::script;
 
 #[test]
@@ -13,8 +13,22 @@ fn ten_thousand_seeds_keep_every_promise_and_reach_every_rare_path() {
     let summary = fuzz::run_seeds(0..10_000, Options::default());
     println!("{summary}");
     assert_eq!(summary.violations, []);
-    let unreached: Vec<_> = summary.counters.iter().filter(|(_, count)| *count == 0).collect();
+    // Only coinciding faults keep a query without an owner for long enough, and the next test requires it of them.
+    let expected = summary.counters.iter().filter(|(event, _)| *event != Event::AbandonedAttemptStopped);
+    let unreached: Vec<_> = expected.filter(|(_, count)| *count == 0).collect();
     assert_eq!(unreached, []);
+}
+
+#[test]
+fn the_promises_hold_when_faults_coincide() {
+    let summary = fuzz::run_seeds(0..5000, Options { mix: Mix::Coinciding, ..Options::default() });
+    println!("{summary}");
+    assert_eq!(summary.violations, []);
+    for event in
+        [Event::OutputFoundInStore, Event::RollbackPutOff, Event::OrphanFoundEnded, Event::AbandonedAttemptStopped]
+    {
+        assert!(summary.counters.get(event) > 0, "{event:?}");
+    }
 }
 
 #[test]
@@ -64,6 +78,21 @@ fn each_safety_rule_is_missed_when_it_is_switched_off() {
         [(Sabotage::Fencing, Fencing), (Sabotage::Winner, StablePages), (Sabotage::Volatile, RightAnswer)]
     {
         let summary = fuzz::run_seeds(0..2000, Options { sabotage: Some(sabotage), ..Options::default() });
+        let caught = summary.violations.iter().filter(|(_, violation)| violation.promise == promise).count();
+        println!("{sabotage:?}: {caught} of {} seeds break {promise:?}", summary.seeds);
+        assert!(caught > 0);
+    }
+}
+
+#[cfg(feature = "sabotage")]
+#[test]
+fn each_rule_for_coinciding_faults_is_missed_when_it_is_switched_off() {
+    use holdfast_scheduler::Sabotage::{Orphans, Search, Waiting};
+    use holdfast_simulator::check::Promise::{BoundedRework, SlotsComeFree};
+
+    for (sabotage, promise) in [(Orphans, SlotsComeFree), (Search, BoundedRework), (Waiting, BoundedRework)] {
+        let options = Options { mix: Mix::Coinciding, sabotage: Some(sabotage), ..Options::default() };
+        let summary = fuzz::run_seeds(0..2000, options);
         let caught = summary.violations.iter().filter(|(_, violation)| violation.promise == promise).count();
         println!("{sabotage:?}: {caught} of {} seeds break {promise:?}", summary.seeds);
         assert!(caught > 0);

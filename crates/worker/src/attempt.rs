@@ -123,16 +123,20 @@ impl Runner {
 
     /// Belongs on `compute`. Dropping the future stops the attempt and frees all that it has.
     pub async fn run(&self, job: Job) -> Result<Finished, Failure> {
-        let (started, mut cpu, pool) = (Instant::now(), Duration::ZERO, job.pool.clone());
-        let mut work = pin!(AssertUnwindSafe(self.execute(job)).catch_unwind());
-        let outcome = std::future::poll_fn(|context| {
-            compute::shorten_turn(context);
-            compute::metered(&mut cpu, || pool.watch(|| work.poll_unpin(context)))
-        });
-        let outcome = outcome.await.map_err(|panic| failure::from_panic(&*panic))?;
-        let mut finished = outcome.map_err(|error| failure::from_error(&error))?;
-        finished.report.metrics.run_us = started.elapsed().as_micros() as u64;
-        finished.report.metrics.cpu_us = cpu.as_micros() as u64;
+        let (started, mut cpu) = (Instant::now(), Duration::ZERO);
+        let (pool, query, saving) = (job.pool.clone(), job.query.clone(), job.launch.saving);
+        let time = |report: &mut Output, cpu: Duration| {
+            (report.metrics.run_us, report.metrics.cpu_us) =
+                (started.elapsed().as_micros() as u64, cpu.as_micros() as u64);
+        };
+        let mut finished = supervise(self.execute(job), &pool, &mut cpu).await?;
+        time(&mut finished.report, cpu);
+        if let (Some(held), Saving::BeforeReport) = (&finished.held, saving) {
+            let save = async { held.save(self.store.clone(), &query, &finished.report).await.map_err(wrap) };
+            supervise(save, &pool, &mut cpu).await?;
+            finished.report.saved = true;
+            time(&mut finished.report, cpu);
+        }
         Ok(finished)
     }
 
@@ -152,11 +156,6 @@ impl Runner {
         };
         finished.report.metrics.scanned_bytes = plan.metrics.scanned_bytes();
         finished.report.metrics.spilled_bytes += plan.metrics.spilled_bytes();
-        drop(plan);
-        if let (Some(held), Saving::BeforeReport) = (&finished.held, launch.saving) {
-            held.save(self.store.clone(), &query, launch.id).await.map_err(wrap)?;
-            finished.report.saved = true;
-        }
         Ok(finished)
     }
 
@@ -211,6 +210,21 @@ impl Runner {
         };
         Ok(Finished { report, held: None })
     }
+}
+
+/// Adds the CPU time of `work` to `cpu`, counts its memory against `pool`, and turns its panic into a failure.
+async fn supervise<T>(
+    work: impl Future<Output = Result<T>>,
+    pool: &TaskPool,
+    cpu: &mut Duration,
+) -> Result<T, Failure> {
+    let mut work = pin!(AssertUnwindSafe(work).catch_unwind());
+    let outcome = std::future::poll_fn(|context| {
+        compute::shorten_turn(context);
+        compute::metered(cpu, || pool.watch(|| work.poll_unpin(context)))
+    });
+    let outcome = outcome.await.map_err(|panic| failure::from_panic(&*panic))?;
+    outcome.map_err(|error| failure::from_error(&error))
 }
 
 fn report(launch: &Launch, rows: u64) -> Output {

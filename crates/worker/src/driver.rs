@@ -221,8 +221,9 @@ impl Driver {
             }
             Action::Discard { query, attempt } => self.queries.discard(&query, attempt),
             Action::Locations { query, locations } => self.queries.patch(&query, &locations),
-            Action::Save { query, output } => {
-                if !self.queries.save(&query, output) {
+            Action::Save { query, output: report } => {
+                let output = report.id;
+                if !self.queries.save(&query, *report) {
                     self.machine.handle_save_failed(self.clock.now(), &query, output);
                     self.machine.handle_dropped(self.clock.now(), &query, output);
                 }

@@ -9,7 +9,7 @@ use holdfast_exec::SharedBuilds;
 use holdfast_protocol::{
     AttemptId, Failure, Generation, Launch, Miss, Output, QueryId, Read, ShuffleLocations, StageId,
 };
-use holdfast_shuffle::{HeldOutput, Input, Observer, ShuffleError, Sources};
+use holdfast_shuffle::{HeldOutput, Input, Observer, ShuffleError, Sources, save_report};
 use tokio::sync::{mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -135,11 +135,18 @@ impl Queries {
     }
 
     /// Returns false if there is no such output.
-    pub fn save(&mut self, id: &QueryId, attempt: AttemptId) -> bool {
-        let Some(output) = self.runner.outputs.get(id, attempt) else { return false };
+    pub fn save(&mut self, id: &QueryId, report: Output) -> bool {
+        let (attempt, held) = (report.id, self.runner.outputs.get(id, report.id));
+        if held.is_none() && report.pages.is_none() {
+            return false;
+        }
         let (store, reporter) = (self.runner.store.clone(), self.reporter(id));
         let task = tokio::spawn(async move {
-            reporter.report(EventKind::Saved(attempt, output.save(store, &reporter.query, attempt).await));
+            let outcome = match held {
+                Some(held) => held.save(store, &reporter.query, &report).await,
+                None => save_report(store, &reporter.query, &report).await,
+            };
+            reporter.report(EventKind::Saved(attempt, outcome));
         });
         self.query(id).transfers.insert(attempt, AbortOnDropHandle::new(task));
         true

@@ -9,7 +9,7 @@ use holdfast_planner::Fleet;
 use holdfast_protocol::{Profile, QueryId, Record, StageSizes};
 use holdfast_scheduler::owner::AppendOutcome;
 
-use super::{Driver, Event};
+use super::{Driver, Event, StoreSearch};
 use crate::Settings;
 use crate::logs::Logs;
 use crate::metrics::Metrics;
@@ -23,6 +23,7 @@ pub struct Effects {
     pub metrics: Arc<Metrics>,
     pub driver: Driver,
     pub locks: QueryLocks,
+    pub search: StoreSearch,
 }
 
 impl Effects {

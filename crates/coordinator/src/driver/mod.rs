@@ -7,6 +7,7 @@
 mod effects;
 mod encoding;
 mod links;
+mod search;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,10 +15,11 @@ use std::time::Duration;
 pub use effects::Effects;
 use holdfast_ledger::{Clock, Found};
 use holdfast_planner::Fleet;
-use holdfast_protocol::{Envelope, NodeId, PlanStep, QueryError, QueryId, QueryLog, ToCoordinator};
+use holdfast_protocol::{AttemptId, Envelope, NodeId, Output, PlanStep, QueryError, QueryId, QueryLog, ToCoordinator};
 use holdfast_scheduler::Time;
 use holdfast_scheduler::owner::{Action, AppendOutcome, NodeState, Scheduler};
 use links::{Links, Outbox};
+pub use search::StoreSearch;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::MissedTickBehavior;
 
@@ -36,6 +38,10 @@ enum Event {
     Orphan(Arc<QueryLog>),
     LogRead(Arc<QueryLog>),
     Expired(QueryId),
+    EndedByAnother(QueryId),
+    Listed { query: QueryId, outputs: Vec<AttemptId> },
+    Read { query: QueryId, reports: Vec<(AttemptId, Option<Output>)> },
+    SearchFailed(QueryId),
     Appended { query: QueryId, position: u32, outcome: AppendOutcome },
     Planned { query: QueryId, step: u32, result: Result<PlanStep, QueryError> },
     Notice,
@@ -83,6 +89,11 @@ impl Driver {
             Found::Expired { .. } | Found::Nothing => Event::Expired(query.clone()),
         })
         .await;
+    }
+
+    /// The query's end is in the ledger, and its owner may never tell the workers.
+    pub async fn stop_everywhere(&self, query: &QueryId) {
+        self.post(Event::EndedByAnother(query.clone())).await;
     }
 
     pub async fn notice(&self) {
@@ -137,6 +148,10 @@ impl Engine {
             Event::Orphan(log) => scheduler.handle_orphan(now, Arc::unwrap_or_clone(log)),
             Event::LogRead(log) => scheduler.handle_log(now, &log),
             Event::Expired(query) => scheduler.handle_expired(now, &query),
+            Event::EndedByAnother(query) => scheduler.handle_ended_by_another(now, &query),
+            Event::Listed { query, outputs } => scheduler.handle_listed(now, &query, outputs),
+            Event::Read { query, reports } => scheduler.handle_read(now, &query, reports),
+            Event::SearchFailed(query) => scheduler.handle_search_failed(now, &query),
             Event::Appended { query, position, outcome } => scheduler.handle_appended(now, &query, position, outcome),
             Event::Planned { query, step, result } => scheduler.handle_planned(now, &query, step, result),
             Event::Notice => scheduler.handle_notice(now),
@@ -152,6 +167,8 @@ impl Engine {
             Action::Disconnect { worker, session } => self.links.close(worker, session),
             Action::Append { query, position, record } => drop(tokio::spawn(effects().append(query, position, record))),
             Action::ReadLog { query } => drop(tokio::spawn(effects().read_log(query))),
+            Action::ListSaved { query } => drop(tokio::spawn(effects().list_saved(query))),
+            Action::ReadSaved { query, outputs } => drop(tokio::spawn(effects().read_saved(query, outputs))),
             Action::Plan { query, step, plan, progress, finished } => {
                 let fleet = fleet(&self.scheduler);
                 tokio::spawn(effects().plan(query, step, plan, progress, finished, fleet));

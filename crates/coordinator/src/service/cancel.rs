@@ -37,6 +37,8 @@ impl QueryService {
                     self.log_changed(query).await;
                 } else {
                     self.membership.ask_briefly::<()>(log.owner, calls::CHANGED, query).await;
+                    // The owner may be gone, or unable to read the log.
+                    self.driver.stop_everywhere(query).await;
                 }
             }
             reading = self.read(user, query).await?;

@@ -27,6 +27,7 @@ message!(QueryStats for live::QueryStats {
     cpu_ms: u64 = (uint64, tag = "6"),
     scanned_bytes: u64 = (uint64, tag = "7"),
     shuffled_bytes: u64 = (uint64, tag = "8"),
+    attempts: u64 = (uint64, tag = "9"),
 });
 
 message!(Waits for live::Waits {

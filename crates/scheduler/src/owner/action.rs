@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use holdfast_protocol::{
-    Envelope, NodeId, Profile, QueryId, QueryState, QueryStats, Record, StageSizes, ToWorker, WorkerInfo,
+    AttemptId, Envelope, NodeId, Profile, QueryId, QueryState, QueryStats, Record, StageSizes, ToWorker, WorkerInfo,
 };
 use serde::Serialize;
 
@@ -16,8 +16,12 @@ pub enum Action {
     Disconnect { worker: NodeId, session: u64 },
     /// Append to the query's log, and answer with `handle_appended`. A query has one append under way at most.
     Append { query: QueryId, position: u32, record: Arc<Record> },
-    /// Read the query's log, and answer with `handle_log` if that succeeds. Nothing waits for the answer.
+    /// Read the query's log, and answer with `handle_log` or `handle_expired` if that succeeds. Nothing waits for it.
     ReadLog { query: QueryId },
+    /// List the query's saved outputs in the store, and answer with `handle_listed` or `handle_search_failed`.
+    ListSaved { query: QueryId },
+    /// Read the reports of these saved outputs, and answer with `handle_read` or `handle_search_failed`.
+    ReadSaved { query: QueryId, outputs: Vec<AttemptId> },
     /// Ask the planner for the next step, and answer with `handle_planned`, passing `step` back.
     /// `finished` covers every open stage that has finished.
     Plan { query: QueryId, step: u32, plan: Bytes, progress: Bytes, finished: Vec<StageSizes> },

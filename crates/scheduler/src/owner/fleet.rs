@@ -190,6 +190,11 @@ impl Fleet {
         self.members.iter().all(|(&id, member)| member.answered_round >= round || excused(id, member))
     }
 
+    /// Whether a worker that has not been given up has yet to answer this round.
+    pub fn owes_answer(&self, round: u64) -> bool {
+        self.members.values().any(|member| member.gone_since.is_none() && member.answered_round < round)
+    }
+
     pub fn info(&self, id: NodeId) -> Option<&WorkerInfo> {
         self.members.get(&id).map(|member| &member.info)
     }

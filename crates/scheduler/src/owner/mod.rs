@@ -11,17 +11,19 @@ mod placement;
 mod query;
 mod reports;
 mod settings;
+mod unowned;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use holdfast_protocol::{Class, NodeId, PlanStep, Profile, QueryError, QueryId, QueryLog};
+use holdfast_protocol::{AttemptId, Class, NodeId, Output, PlanStep, Profile, QueryError, QueryId, QueryLog};
 
 pub use self::action::{Action, AppendOutcome, NodeState, QueryView, WorkerView};
 use self::admission::Admission;
 use self::fleet::Fleet;
 use self::query::{Query, Standing};
 pub use self::settings::Settings;
+use self::unowned::Inquiries;
 use crate::budget::{Pacer, Shares};
 use crate::{Counters, Event, Sabotage, Time};
 
@@ -61,6 +63,7 @@ pub struct Scheduler {
     /// Queries that something has happened to since the last poll.
     stirred: BTreeSet<QueryId>,
     just_claimed: Vec<QueryId>,
+    inquiries: Inquiries,
     /// Numbers the claims and the requests for inventories, so that an answer can be matched to its request.
     round: u64,
     reviewed: Time,
@@ -86,6 +89,7 @@ impl Scheduler {
             admissions: Default::default(),
             stirred: BTreeSet::new(),
             just_claimed: Vec::new(),
+            inquiries: Inquiries::default(),
             round: 0,
             reviewed: now,
         }
@@ -112,6 +116,9 @@ impl Scheduler {
     /// Takes note of a fresh read of a query's log, in which it may have ended or moved.
     pub fn handle_log(&mut self, now: Time, log: &QueryLog) {
         self.set_time(now);
+        if log.ending.is_some() {
+            self.answer_inquiry(&log.id);
+        }
         let Some(query) = self.queries.get(&log.id) else { return };
         if Sabotage::Fencing.is_on(self.shared.settings.sabotage) && log.owner != self.shared.me {
             return;
@@ -128,6 +135,7 @@ impl Scheduler {
     /// The ledger has no log of the query any more: it ended under another owner, and has expired since.
     pub fn handle_expired(&mut self, now: Time, id: &QueryId) {
         self.set_time(now);
+        self.answer_inquiry(id);
         self.end(id);
     }
 
@@ -145,6 +153,22 @@ impl Scheduler {
         self.with_query(id, |query, shared| query.handle_planned(shared, step, result));
     }
 
+    pub fn handle_listed(&mut self, now: Time, id: &QueryId, outputs: Vec<AttemptId>) {
+        self.set_time(now);
+        self.with_query(id, |query, shared| query.handle_listed(shared, outputs));
+    }
+
+    /// Each output comes with its report, unless the store has none that is intact.
+    pub fn handle_read(&mut self, now: Time, id: &QueryId, reports: Vec<(AttemptId, Option<Output>)>) {
+        self.set_time(now);
+        self.with_query(id, |query, shared| query.handle_read(shared, reports));
+    }
+
+    pub fn handle_search_failed(&mut self, now: Time, id: &QueryId) {
+        self.set_time(now);
+        self.with_query(id, |query, shared| query.handle_search_failed(shared));
+    }
+
     /// This node has a notice. It carries on until its peers have taken its queries.
     pub fn handle_notice(&mut self, now: Time) {
         self.set_time(now);
@@ -160,6 +184,7 @@ impl Scheduler {
             self.reviewed = now;
             self.shared.shares = self.shared.fleet.shares(&self.shared.settings);
             self.shared.fleet.review_pools(now);
+            self.inquiries.forget_old(now);
             self.queries.values_mut().for_each(|query| query.review(&mut self.shared));
         }
         self.shared.fleet.send_heartbeats(now, &self.shared.settings, self.shared.shares);

@@ -64,6 +64,7 @@ impl Scheduler {
             ToCoordinator::Missing { query, misses } => {
                 self.with_query(&query, |query, shared| query.handle_misses(shared, misses));
             }
+            ToCoordinator::Orphans(queries) => self.inquire(queries),
             ToCoordinator::Fenced { query, epoch } => {
                 let deposed = self.queries.get(&query).is_some_and(|query| query.epoch() < epoch);
                 if deposed && !Sabotage::Fencing.is_on(self.shared.settings.sabotage) {

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use holdfast_protocol::{AttemptId, Envelope, Launch, NodeId, QueryId, ShuffleLocations, StageId, ToCoordinator};
+use holdfast_protocol::{
+    AttemptId, Envelope, Launch, NodeId, Output, QueryId, ShuffleLocations, StageId, ToCoordinator,
+};
 
 #[derive(Clone, Debug)]
 pub enum Action {
@@ -18,8 +20,9 @@ pub enum Action {
     Discard { query: QueryId, attempt: AttemptId },
     /// Apply to the query's shuffle locations of this stage and history, and wake its readers.
     Locations { query: QueryId, locations: Arc<ShuffleLocations> },
-    /// Upload the output, and answer with `handle_saved` or `handle_save_failed`.
-    Save { query: QueryId, output: AttemptId },
+    /// Upload the output with this report, and answer with `handle_saved` or `handle_save_failed`. Of a result task,
+    /// upload only the report.
+    Save { query: QueryId, output: Box<Output> },
     /// Download the saved output and hold it, and answer with `handle_restored` or `handle_restore_failed`. A `Discard`
     /// or `Forget` calls that off.
     Restore { query: QueryId, output: AttemptId, partitions: u32 },

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use holdfast_protocol::{Failure, NodeId, ToCoordinator};
+use holdfast_protocol::{NodeId, ToCoordinator};
 
 use super::local_query::{Job, LocalQuery};
 use super::{Action, Worker};
@@ -85,8 +85,7 @@ impl Worker {
             .collect();
         for (query, attempt) in late {
             self.counters.count(Event::HandedOff);
-            self.discard(&query, attempt);
-            self.report(&query, |query| ToCoordinator::Failed { query, attempt, failure: Failure::Returned });
+            self.hand_back(&query, attempt);
         }
     }
 }

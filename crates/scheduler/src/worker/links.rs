@@ -1,6 +1,7 @@
 //! The worker's sessions with the coordinators, and what it tells each about its load.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use holdfast_protocol::{Class, Envelope, Load, NodeId, ToCoordinator, ToWorker};
 
@@ -66,6 +67,10 @@ impl Worker {
 
     pub(super) fn coordinators(&self) -> Vec<NodeId> {
         self.links.keys().copied().collect()
+    }
+
+    pub(super) fn silence_of(&self, coordinator: NodeId) -> Option<Duration> {
+        self.links.get(&coordinator).map(|link| self.now - link.last_heard)
     }
 
     fn close_link(&mut self, coordinator: NodeId) {

@@ -38,6 +38,8 @@ impl Job {
 #[derive(Debug)]
 pub(super) struct Held {
     pub output: Output,
+    /// The store has its report, so any owner can find it. Pages are `saved` without that.
+    pub findable: bool,
     /// When its attempt started: from then on, the loss of this worker would have cost that work.
     pub since: Time,
     pub durability: Durability,
@@ -53,6 +55,8 @@ pub(super) struct LocalQuery {
     pub epoch: Epoch,
     /// Since when nobody can be counted on to say when the query ends.
     pub orphaned_since: Option<Time>,
+    /// When its time limit passes.
+    pub deadline: Option<Time>,
     pub jobs: BTreeMap<AttemptId, Job>,
     pub outputs: BTreeMap<AttemptId, Held>,
     /// Outputs on their way from the store.
@@ -67,6 +71,7 @@ impl LocalQuery {
             owner,
             epoch,
             orphaned_since: Some(now),
+            deadline: None,
             jobs: BTreeMap::new(),
             outputs: BTreeMap::new(),
             restoring: BTreeMap::new(),

@@ -7,6 +7,7 @@ mod drain;
 mod links;
 mod local_query;
 mod orders;
+mod orphans;
 mod restoring;
 mod saving;
 mod settings;
@@ -15,7 +16,7 @@ mod slots;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use holdfast_protocol::{AttemptId, Miss, NodeId, QueryId, ToCoordinator, WorkerInfo};
+use holdfast_protocol::{AttemptId, Failure, Miss, NodeId, QueryId, ToCoordinator, WorkerInfo};
 
 pub use self::action::Action;
 use self::drain::Drain;
@@ -38,6 +39,8 @@ pub struct Worker {
     queries: BTreeMap<QueryId, LocalQuery>,
     /// Queries that ended lately, and when. A zombie's launches for them are refused.
     ended: BTreeMap<QueryId, Time>,
+    /// How often it has asked about orphans, so that it asks the coordinators in turn.
+    inquiries: usize,
     slots: Slots,
     saver: Saver,
     drain: Option<Drain>,
@@ -57,6 +60,7 @@ impl Worker {
             sessions: 0,
             queries: BTreeMap::new(),
             ended: BTreeMap::new(),
+            inquiries: 0,
             slots: Slots::default(),
             saver: Saver::new(now),
             drain: None,
@@ -92,7 +96,7 @@ impl Worker {
         if now - self.swept >= SWEEP_EVERY {
             self.swept = now;
             self.close_silent_links();
-            self.drop_orphans();
+            self.look_after_orphans();
         }
     }
 
@@ -138,6 +142,12 @@ impl Worker {
         if let Some(local) = self.queries.get(query) {
             self.send(local.owner, message(query.clone()));
         }
+    }
+
+    /// Stops an attempt through no fault of its own.
+    fn hand_back(&mut self, query: &QueryId, attempt: AttemptId) {
+        self.discard(query, attempt);
+        self.report(query, |query| ToCoordinator::Failed { query, attempt, failure: Failure::Returned });
     }
 
     fn discard(&mut self, query: &QueryId, attempt: AttemptId) {

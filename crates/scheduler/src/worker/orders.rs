@@ -112,22 +112,8 @@ impl Worker {
         queries.iter().for_each(|query| self.forget(query));
     }
 
-    pub(super) fn drop_orphans(&mut self) {
-        self.ended.retain(|_, at| self.now - *at < self.settings.orphan_timeout);
-        let expired =
-            |local: &LocalQuery| local.orphaned_since.is_some_and(|at| self.now - at >= self.settings.orphan_timeout);
-        let queries: Vec<_> = self.queries.iter().filter(|(_, it)| expired(it)).map(|(id, _)| id.clone()).collect();
-        for query in queries {
-            if !self.queries[&query].is_empty() {
-                self.counters.count(Event::OrphanDropped);
-            }
-            self.forget(&query);
-            self.queries.remove(&query);
-        }
-    }
-
     /// Drops all but the fence.
-    fn forget(&mut self, query: &QueryId) {
+    pub(super) fn forget(&mut self, query: &QueryId) {
         let Some(local) = self.queries.get_mut(query) else { return };
         let before = std::mem::replace(local, LocalQuery::new(local.owner, local.epoch, self.now));
         before.jobs.iter().for_each(|(&id, job)| self.slots.release(query, id, job));

@@ -23,8 +23,15 @@ impl Worker {
         let Some(local) = self.queries.get_mut(query) else { return };
         let Some(output) = local.restoring.remove(&id) else { return };
         // It is saved, so what would decide when to save it does not matter.
-        let held =
-            Held { output, since: now, durability: Durability::default(), depth: 0, requested: false, not_before: now };
+        let held = Held {
+            output,
+            findable: true,
+            since: now,
+            durability: Durability::default(),
+            depth: 0,
+            requested: false,
+            not_before: now,
+        };
         local.outputs.insert(id, held);
         self.report(query, |query| ToCoordinator::Restored { query, output: id });
     }

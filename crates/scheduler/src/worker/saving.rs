@@ -3,6 +3,9 @@
 //! Most outputs are read within a second and never saved. One that is still needed after a few seconds belongs to a
 //! query with something to lose, and is saved in the background. That keeps what a drain has to upload small, and a
 //! cap makes sure of it.
+//!
+//! Pages are durable from the start, and their owner records them. A worker that drains without an owner saves their
+//! reports too, or nobody would ever hear of them.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -13,6 +16,7 @@ use holdfast_protocol::{AttemptId, Durability, QueryId, ToCoordinator};
 use super::local_query::Held;
 use super::{Action, Settings, Worker};
 use crate::budget::Pacer;
+use crate::policy::UPLOAD_BYTES_PER_US;
 use crate::{Event, Time};
 
 const UPLOADS_AT_ONCE: usize = 4;
@@ -21,8 +25,8 @@ const REVIEW_EVERY: Duration = Duration::from_millis(200);
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 /// With no upload finishing for this long, the store is in trouble, and tasks no longer wait for it.
 const STORE_PATIENCE: Duration = Duration::from_secs(5);
-/// What an upload is taken to cost, to set against the time that it took to make the output.
-const UPLOAD_BYTES_PER_US: u64 = 100;
+/// An owner is heard from every second, so after this long it may well be gone.
+const OWNER_SILENCE: Duration = Duration::from_secs(2);
 /// An output that costs as much to upload as to make again is saved once it has been needed for this long. That is
 /// much shorter than a worker's life, because a loss also holds up every reader.
 const LOSS_HORIZON: Duration = Duration::from_secs(100);
@@ -118,7 +122,11 @@ impl Saver {
 impl Held {
     /// Microseconds to make a mebibyte of it again, guessing that each stage upstream would cost as much once more.
     fn worth(&self) -> u64 {
-        (self.cost_us() << 20) / self.output.stored_bytes.max(1)
+        (self.cost_us() << 20) / self.upload_bytes().max(1)
+    }
+
+    fn upload_bytes(&self) -> u64 {
+        if self.output.pages.is_some() { 0 } else { self.output.stored_bytes }
     }
 
     fn cost_us(&self) -> u64 {
@@ -170,18 +178,19 @@ impl Worker {
             if saver.uploading.is_empty() {
                 saver.last_success = self.now;
             }
-            saver.pacer.spend(held.output.stored_bytes);
+            saver.pacer.spend(held.upload_bytes());
             saver.uploading.insert((query.clone(), output), reason);
-            self.actions.push(Action::Save { query, output });
+            self.actions.push(Action::Save { query, output: Box::new(held.output.clone()) });
         }
     }
 
     fn review_backlog(&mut self) {
         let all = self.queries.iter().flat_map(|(query, it)| it.outputs.values().map(move |held| (query, it, held)));
-        let unsaved = all.filter(|(.., held)| !held.output.saved);
+        let unsaved = all.filter(|(.., held)| !held.findable);
         let mut by_query = BTreeMap::<&QueryId, u64>::new();
         for (query, _, held) in unsaved
             .clone()
+            .filter(|(.., held)| !held.output.saved)
             .filter(|(_, it, held)| it.is_needed(held.output.id) && held.durability == Durability::Adaptive)
         {
             *by_query.entry(query).or_default() += held.output.stored_bytes;
@@ -193,6 +202,7 @@ impl Worker {
         for (query, local, held) in unsaved.filter(|(.., held)| held.not_before <= self.now) {
             let (id, needed) = (held.output.id, local.is_needed(held.output.id));
             let reason = match held {
+                _ if held.output.saved && (self.drain.is_none() || self.unowned_for(local) < OWNER_SILENCE) => continue,
                 _ if held.requested => Reason::Requested,
                 _ if self.drain.is_some() && held.is_saved_by_drain() && needed => Reason::Drain,
                 _ if self.drain.is_some() && held.is_saved_by_drain() => Reason::DrainSpare,
@@ -225,13 +235,13 @@ impl Worker {
         self.set_time(now);
         let Some(reason) = self.saver.uploading.remove(&(query.clone(), output)) else { return };
         let Some(held) = self.queries.get_mut(query).and_then(|local| local.outputs.get_mut(&output)) else { return };
-        held.output.saved = true;
+        (held.output.saved, held.findable) = (true, true);
         self.counters.count(match reason {
             Reason::Requested => Event::SavedOnRequest,
             Reason::Drain | Reason::DrainSpare => Event::SavedByDrain,
             Reason::WriteBehind => Event::SavedBehind,
         });
-        self.saver.saved_bytes += held.output.stored_bytes;
+        self.saver.saved_bytes += held.upload_bytes();
         (self.saver.last_success, self.saver.failing) = (now, false);
         if !self.saver.held_back.is_empty() {
             self.saver.review();

@@ -87,6 +87,7 @@ impl Worker {
             blocked: false,
         };
         local.jobs.insert(id, job);
+        local.deadline = Some(self.now + Duration::from_millis(launch.time_left_ms));
         local.spare.remove(&id.task.stage);
         let turn = match context.class {
             Class::Dashboard => 0,
@@ -142,7 +143,9 @@ impl Worker {
             return self.actions.push(Action::Discard { query: query.clone(), attempt: output.id });
         };
         let (since, Job { durability, depth, .. }) = (job.started.unwrap_or(now), job);
-        let held = Held { output: output.clone(), since, durability, depth, requested: false, not_before: now };
+        let findable = output.saved && output.pages.is_none();
+        let held =
+            Held { output: output.clone(), findable, since, durability, depth, requested: false, not_before: now };
         self.queries.get_mut(query).expect("it had a job").outputs.insert(output.id, held);
         self.saver.note_output(output.stored_bytes, self.drain.is_some(), &self.settings);
         self.report(query, |query| ToCoordinator::Finished { query, output });

@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use holdfast_protocol::{AttemptId, QueryId, keys};
+use holdfast_protocol::{Output, QueryId, keys};
 use parking_lot::Mutex;
 
 use super::blocks::{Blocks, Stored, load};
@@ -11,7 +11,7 @@ use crate::format::Name;
 use crate::format::index::{self, ENTRY_BYTES, Entry};
 use crate::piece::{Limits, Piece, Want};
 use crate::upload::Upload;
-use crate::{ShuffleError, StoreAccess};
+use crate::{ShuffleError, StoreAccess, saved};
 
 const SAVE_STEP: Limits = Limits { enough_bytes: 2 << 20, most_bytes: 2 << 20 };
 
@@ -39,9 +39,10 @@ impl HeldOutput {
         self.index.iter().map(|entry| entry.bytes).sum()
     }
 
-    /// Uploads the output under the key that readers derive. Every block is checked on the way, so that a bad disk
-    /// cannot turn into a saved output that is no use.
-    pub async fn save(&self, store: StoreAccess, query: &QueryId, id: AttemptId) -> Result<(), ShuffleError> {
+    /// Uploads the output and its report under the key that readers derive. Every block is checked on the way, so that
+    /// a bad disk cannot turn into a saved output that is no use.
+    pub async fn save(&self, store: StoreAccess, query: &QueryId, report: &Output) -> Result<(), ShuffleError> {
+        let id = report.id;
         let mut upload = Upload::new(store, keys::output(query, id));
         upload.write(index::encode(self.name, 0, &self.index)).await?;
         let mut want = Want::new(id, 0..self.index.len() as u32);
@@ -52,6 +53,7 @@ impl HeldOutput {
                 upload.write(chunk).await?;
             }
         }
+        upload.write(saved::footer(query, report)).await?;
         Ok(upload.finish().await?)
     }
 

@@ -9,7 +9,7 @@ use arrow::array::{ArrayRef, AsArray, Int64Array};
 use arrow::datatypes::Int64Type;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
-use holdfast_protocol::{Generation, MissReason, NodeId, OutputLocation, Role, ShuffleLocations, keys};
+use holdfast_protocol::{Generation, MissReason, NodeId, Output, OutputLocation, Role, ShuffleLocations, keys};
 use object_store::ObjectStoreExt;
 use parking_lot::Mutex;
 use tempfile::TempDir;
@@ -120,7 +120,7 @@ impl Fleet {
 
     async fn save(&self, task: u32, holder: usize) -> Result<(), ShuffleError> {
         let output = self.network.holders[holder].get(&query(), attempt(task, 0)).unwrap();
-        output.save(self.store.clone(), &query(), attempt(task, 0)).await
+        output.save(self.store.clone(), &query(), &report(task)).await
     }
 
     fn name(&self, task: u32, number: u32, holder: Option<usize>, saved: bool) {
@@ -406,5 +406,44 @@ async fn a_restored_output_is_served_like_the_original() {
         fleet.network.holders[2].hold(&query(), attempt(0, 0), restored);
         fleet.name(0, 0, Some(2), false);
         fleet.assert_complete(fleet.open(0..1, 0..5).try_concat().await.unwrap(), 0..1, 0..5);
+    }
+}
+
+/// Task 1's is too long for the first request.
+fn report(task: u32) -> Output {
+    let (basis, digest, pages, saved, metrics) = Default::default();
+    let (id, partition_bytes) = (attempt(task, 0), vec![1 << 20; task as usize * 4096]);
+    Output { id, basis, rows: 1, bytes: 2, stored_bytes: 3, digest, partition_bytes, pages, saved, metrics }
+}
+
+#[tokio::test]
+async fn a_saved_output_is_found_with_its_report_and_a_damaged_report_is_a_loss() {
+    let fleet = Fleet::new(100, PLENTY);
+    let store = &*fleet.store.store;
+    for task in 0..2 {
+        fleet.produce(task, 0, 1);
+        fleet.save(task, 1).await.unwrap();
+    }
+    save_report(fleet.store.clone(), &query(), &report(2)).await.unwrap();
+    assert_eq!(list_saved(store, &query()).await.unwrap(), [0, 1, 2].map(|task| attempt(task, 0)));
+    for task in 0..3 {
+        assert_eq!(read_report(store, &query(), attempt(task, 0)).await.unwrap(), report(task));
+    }
+
+    let path = |task| keys::output(&query(), attempt(task, 0)).into();
+    let intact = store.get(&path(0)).await.unwrap().bytes().await.unwrap();
+    let flipped = |back: usize| {
+        let mut bytes = intact.to_vec();
+        bytes[intact.len() - back] ^= 1;
+        Bytes::from(bytes)
+    };
+    for damaged in (1..24).map(flipped).chain([intact.slice(..0), intact.slice(..intact.len() - 1)]) {
+        store.put(&path(0), damaged.into()).await.unwrap();
+        assert!(read_report(store, &query(), attempt(0, 0)).await.is_err_and(|error| error.is_loss()));
+    }
+    store.put(&path(1), intact.into()).await.unwrap();
+    for under_another_name_or_absent in [1, 3] {
+        let read = read_report(store, &query(), attempt(under_another_name_or_absent, 0)).await;
+        assert!(read.is_err_and(|error| error.is_loss()));
     }
 }

@@ -14,8 +14,6 @@ use crate::model::planner::{Flaw, Shape};
 pub struct History {
     pub cancelled: bool,
     pub store_lost_output: bool,
-    /// The store was gone for as long as a query may stall.
-    pub long_outage: bool,
     crashes: BTreeMap<TaskId, u32>,
     out_of_memory: BTreeMap<TaskId, u32>,
 }
@@ -30,7 +28,8 @@ impl History {
     }
 }
 
-pub fn ending(log: &QueryLog, shape: &Shape, history: &History) -> Result<(), Violation> {
+/// `long_outage` says whether faults have lasted for as long as a query may stall.
+pub fn ending(log: &QueryLog, shape: &Shape, history: &History, long_outage: bool) -> Result<(), Violation> {
     let Some(error) = log.error() else { return Ok(()) };
     let has_flaw = |flaw| shape.stages.iter().any(|stage| stage.work.flaw == Some(flaw));
     let justified = match error.code {
@@ -41,7 +40,7 @@ pub fn ending(log: &QueryLog, shape: &Shape, history: &History) -> Result<(), Vi
         ErrorCode::OutputLost => history.store_lost_output && !log.segments.is_empty(),
         ErrorCode::Internal => history.crashes.values().any(|&crashes| crashes >= 3),
         ErrorCode::OutOfMemory => history.out_of_memory.values().any(|&times| times >= 4),
-        ErrorCode::NoProgress | ErrorCode::StoreUnavailable => history.long_outage,
+        ErrorCode::NoProgress | ErrorCode::StoreUnavailable => long_outage,
         _ => false,
     };
     JustifiedErrors.requires(justified, || format!("{} failed with {error}", log.id))

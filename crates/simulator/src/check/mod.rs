@@ -8,6 +8,8 @@ pub(crate) mod leaks;
 pub(crate) mod pages;
 pub(crate) mod progress;
 pub(crate) mod rebuilds;
+pub(crate) mod rework;
+pub(crate) mod slots;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Promise {
@@ -18,6 +20,8 @@ pub enum Promise {
     Fencing,
     NoLeaks,
     NoNeedlessRebuilds,
+    BoundedRework,
+    SlotsComeFree,
     NoPanics,
 }
 

@@ -1,8 +1,9 @@
 //! Random runs. A seed picks a small cluster, its settings, its queries and a mix of faults. Then the faults stop,
 //! and everything must end, rightly, and leave nothing behind.
 
-mod mischief;
+mod coinciding;
 mod queries;
+mod scattered;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -22,9 +23,22 @@ use crate::{Settings, client, parallel, world};
 const TIME_TO_CONVERGE: Duration = Duration::from_secs(280);
 /// For timeouts to clear up what nobody was told of.
 const TIME_TO_TIDY: Duration = Duration::from_secs(400);
+/// The longer queries of coinciding faults may have to be run this many times over, on one core.
+const RUNS_OF_WORK: u32 = 5;
+
+/// How a seed's faults are laid out.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
+pub enum Mix {
+    /// Up to forty, of any length, at random times.
+    #[default]
+    Scattered,
+    /// A few pairs and triples, each at one instant, on longer queries and a ledger of any speed.
+    Coinciding,
+}
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Options {
+    pub mix: Mix,
     /// Has no effect without the `sabotage` feature.
     pub sabotage: Option<Sabotage>,
     /// In place of the default allowance of CPU time, after which an ad hoc query goes to the background.
@@ -50,7 +64,7 @@ pub fn run_seed(seed: u64, options: Options) -> Summary {
     let mut random = Random::new(seed, Stream::Queries);
     let mut world = World::new(settings(&mut random, options), seed);
     world.trace = options.trace;
-    let ran = catch_unwind(AssertUnwindSafe(|| play(&mut world, &mut random)));
+    let ran = catch_unwind(AssertUnwindSafe(|| play(&mut world, &mut random, options.mix)));
     let result = ran.unwrap_or_else(|_| Err(Promise::NoPanics.broken(format!("after {:?}", world.elapsed()))));
     let logs = || (0..world.queries.len()).filter_map(|query| world.ledger.log(QueryIndex(query)));
     let count = |state| logs().filter(|log| log.state() == state).count() as u64;
@@ -72,7 +86,7 @@ pub fn run_seeds(seeds: Range<u64>, options: Options) -> Summary {
 }
 
 /// Timeouts and limits are often set low, to reach in seconds what would otherwise take hours or terabytes.
-fn settings(random: &mut Random, Options { sabotage, foreground, .. }: Options) -> Settings {
+fn settings(random: &mut Random, Options { mix, sabotage, foreground, .. }: Options) -> Settings {
     use Durability::{Adaptive, Drain, Lineage, Restart, WriteThrough};
     let mut settings = Settings {
         durability: random.one_of([Restart, Lineage, Drain, WriteThrough, Adaptive, Adaptive]),
@@ -94,27 +108,34 @@ fn settings(random: &mut Random, Options { sabotage, foreground, .. }: Options) 
     settings.worker.write_behind_after = random.seconds(0.1..5.0);
     settings.worker.unsaved_cap_bytes = random.one_of([4 << 20, 1 << 30]);
     (settings.owner.sabotage, settings.worker.sabotage) = (sabotage, sabotage);
+    if mix == Mix::Coinciding {
+        coinciding::adjust(&mut settings, random);
+    }
     settings
 }
 
-fn play(world: &mut World, random: &mut Random) -> Result<(), Violation> {
+fn play(world: &mut World, random: &mut Random, mix: Mix) -> Result<(), Violation> {
     world.add_workers(random.within(1..9));
     (0..random.within(1..4)).for_each(|index| world.add_coordinator(index == 2));
     let span = random.seconds(4.0..40.0);
-    for _ in 0..random.within(1..7) {
-        let after = random.between(Duration::ZERO..span / 2);
-        let query = world.submit(after, queries::any(random));
-        if random.chance(0.1) {
-            world.after(after + random.seconds(0.001..10.0), world::Event::Client(query, client::Event::Cancel));
+    let (healed, work) = match mix {
+        Mix::Scattered => {
+            submit_any(world, random, span);
+            (scattered::plan(world, random, span), Duration::ZERO)
         }
-    }
-    let healed = mischief::plan(world, random, span);
+        Mix::Coinciding => {
+            let work = coinciding::submit(world, random, span);
+            coinciding::plan(world, random, span);
+            (span, work)
+        }
+    };
     if world.trace {
         println!("{:#?}", world.settings);
     }
     world.run_for(span)?;
-    world.run_until(TIME_TO_CONVERGE, |world| world.open_queries == 0)?;
+    world.run_until(TIME_TO_CONVERGE + work * RUNS_OF_WORK, |world| world.open_queries == 0)?;
     check::progress::all_ended(world)?;
+    world.mischief.lying_in_wait.clear();
     world.run_for(healed.saturating_sub(world.elapsed()))?;
     for _ in 0..TIME_TO_TIDY.as_secs() {
         if check::leaks::at_rest(world).is_ok() {
@@ -123,6 +144,16 @@ fn play(world: &mut World, random: &mut Random) -> Result<(), Violation> {
         world.run_for(Duration::from_secs(1))?;
     }
     check::leaks::at_rest(world)
+}
+
+fn submit_any(world: &mut World, random: &mut Random, span: Duration) {
+    for _ in 0..random.within(1..7) {
+        let after = random.between(Duration::ZERO..span / 2);
+        let query = world.submit(after, queries::any(random));
+        if random.chance(0.1) {
+            world.after(after + random.seconds(0.001..10.0), world::Event::Client(query, client::Event::Cancel));
+        }
+    }
 }
 
 impl Summary {

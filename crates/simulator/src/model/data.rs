@@ -8,8 +8,9 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::rc::Rc;
+use std::time::Duration;
 
-use holdfast_protocol::{Attempt, AttemptId, Generation, TaskId};
+use holdfast_protocol::{Attempt, AttemptId, Generation, Output, StageId, TaskId};
 use holdfast_scheduler::Time;
 use smallvec::SmallVec;
 
@@ -44,6 +45,10 @@ impl Draws {
         self.draws.as_ref()?.get(&task).copied()
     }
 
+    pub fn has_any_of(&self, stage: StageId) -> bool {
+        self.draws.iter().any(|draws| draws.keys().any(|task| task.stage == stage))
+    }
+
     pub fn add(&mut self, task: TaskId, draw: u64) {
         match self.get(task) {
             Some(known) => self.mixed = self.mixed.or((known != draw).then_some(task)),
@@ -75,19 +80,35 @@ pub struct Execution {
     pub value: u64,
     pub draws: Draws,
     pub bytes: u64,
+    pub cpu: Duration,
     /// Its worker has the output.
     pub held: bool,
     /// Other workers that have it.
     pub copies: Vec<usize>,
     /// Since when the store has the output.
     pub stored: Option<Time>,
+    /// Once it has finished.
+    pub report: Option<Box<Output>>,
+    /// It was saved after it had finished. Pages, unlike other outputs, are at first stored without their report.
+    pub report_stored: bool,
     /// A reader has taken something from it, so it was a winner.
     pub read: bool,
 }
 
 impl Execution {
+    /// The report that a search of the store would find.
+    pub fn find(&self) -> Option<&Output> {
+        self.report.as_deref().filter(|report| self.stored.is_some() && (self.report_stored || report.pages.is_none()))
+    }
+
+    /// Whether its output is anywhere, even on a worker that is paused or cut off.
+    pub fn exists(&self) -> bool {
+        self.held || self.stored.is_some()
+    }
+
     pub fn new(attempt: Attempt, basis: Generation, worker: usize, launched: Time) -> Self {
-        let (finished, value, draws, bytes, held, copies, stored, read) = Default::default();
+        let (finished, value, draws, bytes, cpu, held, copies, stored, report, report_stored, read) =
+            Default::default();
         Self {
             attempt,
             basis,
@@ -98,9 +119,12 @@ impl Execution {
             value,
             draws,
             bytes,
+            cpu,
             held,
             copies,
             stored,
+            report,
+            report_stored,
             read,
         }
     }
@@ -129,7 +153,7 @@ impl Executions {
         executions.push(execution);
     }
 
-    pub fn finish(&mut self, now: Time, id: AttemptId) -> &Execution {
+    pub fn finish(&mut self, now: Time, id: AttemptId) -> &mut Execution {
         let is_first = self.of(id.task).iter().all(|execution| execution.finished.is_none());
         self.progress[id.task.stage.index()].finished += u32::from(is_first);
         let execution = self.get_mut(id).expect("added at its start");
@@ -171,6 +195,10 @@ impl Executions {
     /// The executions of each task of the stage that has had any.
     pub fn by_task(&self, stage: usize) -> impl Iterator<Item = &[Execution]> {
         self.stages.get(stage).into_iter().flatten().map(SmallVec::as_slice).filter(|executions| !executions.is_empty())
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = &Execution> {
+        self.stages.iter().flatten().flatten()
     }
 
     pub fn all_mut(&mut self) -> impl Iterator<Item = (usize, &mut Execution)> {

@@ -10,6 +10,7 @@ use holdfast_scheduler::owner::AppendOutcome;
 
 use super::network::Endpoint;
 use crate::check;
+use crate::moments::Moment;
 use crate::node::coordinator;
 use crate::world::{Event, QueryIndex, World};
 
@@ -42,6 +43,8 @@ pub struct Ledger {
     pub down_until: Time,
     /// Until then it is slow, and often leaves the outcome of a write unknown.
     pub shaky_until: Time,
+    /// How long a request takes at least, and until when.
+    pub slow: (Duration, Time),
     pub writes: u64,
     pub written_bytes: u64,
 }
@@ -73,7 +76,8 @@ impl World {
     pub(crate) fn ledger_round_trip(&mut self, from: usize) -> Option<Duration> {
         let connects = self.network.connects(self.now, Endpoint::Coordinator(from), Endpoint::Ledger);
         let slowness = if self.now < self.ledger.shaky_until { self.random.magnitude(1.0..400.0) } else { 1.0 };
-        let delay = self.settings.ledger_delay.mul_f64(slowness * self.random.factor(0.3));
+        let least = if self.now < self.ledger.slow.1 { self.ledger.slow.0 } else { Duration::ZERO };
+        let delay = self.settings.ledger_delay.max(least).mul_f64(slowness * self.random.factor(0.3));
         (connects && self.ledger.down_until <= self.now).then_some(delay)
     }
 
@@ -105,6 +109,7 @@ impl World {
                 }
                 self.log_grew(query);
                 self.spring_ambush(append);
+                self.reach(record.entries.iter().find_map(Moment::of_entry), Endpoint::Coordinator(append.from));
                 AppendOutcome::Written
             }
         };

@@ -68,6 +68,10 @@ impl Store {
         }
     }
 
+    pub fn is_well_since(&self, since: Time) -> bool {
+        self.down_until.max(self.slow_until) < since
+    }
+
     /// Tables are spread over many prefixes, so only their bytes are limited.
     pub fn scan(&mut self, now: Time, random: &mut Random, bytes: u64) -> Time {
         self.usage.scan_gets += 1 + bytes.div_ceil(SCAN_REQUEST_BYTES);

@@ -5,19 +5,20 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use holdfast_protocol::{
-    Acceptance, ENGINE_VERSION, Ending, Entry, Envelope, NodeId, Outcome, PlanStep, QueryContext, QueryLog, Record,
-    Role, ToCoordinator, ToWorker,
+    Acceptance, AttemptId, ENGINE_VERSION, Ending, Entry, Envelope, NodeId, Outcome, Output, PlanStep, QueryContext,
+    QueryLog, Record, Role, ToCoordinator, ToWorker,
 };
 use holdfast_scheduler::Time;
 use holdfast_scheduler::owner::{Action, AppendOutcome, Scheduler};
 
 use super::survey::{Findings, Survey};
 use super::{TICK, worker};
-use crate::client;
 use crate::measure::{self, Stopwatch};
 use crate::model::ledger::{Append, Purpose};
 use crate::model::network::{Endpoint, Host};
+use crate::moments::Moment;
 use crate::world::{self, QueryIndex, World};
+use crate::{check, client};
 
 /// Events that arrive within this time of the first share one round of decisions.
 const ROUND: Duration = Duration::from_micros(200);
@@ -43,6 +44,9 @@ pub enum Event {
     Hint(QueryIndex),
     Log(Box<QueryLog>),
     Orphan(Box<QueryLog>),
+    Listed(QueryIndex, Vec<AttemptId>),
+    Read(QueryIndex, Vec<(AttemptId, Option<Output>)>),
+    SearchFailed(QueryIndex),
     Beat,
     /// One that is not `regular` was asked for by a peer with a notice.
     Survey {
@@ -123,7 +127,13 @@ impl World {
             Event::Planned { query, step, result } => scheduler.handle_planned(now, &query.id(), step, Ok(result)),
             Event::Hint(query) => self.read_log(index, query, Event::Log),
             Event::Log(log) => scheduler.handle_log(now, &log),
-            Event::Orphan(log) => watch.time(|| scheduler.handle_orphan(now, *log)),
+            Event::Orphan(log) => {
+                watch.time(|| scheduler.handle_orphan(now, *log));
+                self.reach(Moment::OrphanRead, Endpoint::Coordinator(index));
+            }
+            Event::Listed(query, outputs) => scheduler.handle_listed(now, &query.id(), outputs),
+            Event::Read(query, reports) => scheduler.handle_read(now, &query.id(), reports),
+            Event::SearchFailed(query) => scheduler.handle_search_failed(now, &query.id()),
             Event::Beat => self.beat(index),
             Event::Survey { regular } => self.start_survey(index, regular),
             Event::Surveyed(findings) => self.finish_survey(index, now, findings),
@@ -142,13 +152,16 @@ impl World {
         match action {
             Action::Send { worker, envelope } => {
                 self.measures.note_order(&envelope.message);
+                self.reach(Moment::of_order(&envelope.message), Endpoint::Coordinator(index));
                 if let ToWorker::Launch { query, epoch, .. } | ToWorker::Locations { query, epoch, .. } =
                     &envelope.message
+                    && self.queries[QueryIndex::of(query)].note_work(self.now, *epoch)
                 {
-                    self.queries[QueryIndex::of(query)].note_work(self.now, *epoch);
+                    self.reach(Moment::Resumed, Endpoint::Coordinator(index));
                 }
                 if let ToWorker::Launch { query, launch, .. } = &envelope.message {
                     self.queries[QueryIndex::of(query)].launches.insert(launch.id, self.now);
+                    self.note(check::rework::launch(self, QueryIndex::of(query), launch));
                 }
                 let bytes = measure::wire_bytes(&envelope.message);
                 self.send_to_worker(index, worker.number() as usize, bytes, || {
@@ -168,6 +181,8 @@ impl World {
                 });
             }
             Action::ReadLog { query } => self.read_log(index, QueryIndex::of(&query), Event::Log),
+            Action::ListSaved { query } => self.list_saved(index, QueryIndex::of(&query)),
+            Action::ReadSaved { query, outputs } => self.read_saved(index, QueryIndex::of(&query), outputs),
             Action::Plan { query, step, progress, finished, .. } => {
                 let query = QueryIndex::of(&query);
                 let result = self.queries[query].shape.next_step(&progress, &finished, &mut self.random);
@@ -234,6 +249,7 @@ impl World {
                 self.after(self.settings.network_delay, world::Event::Client(append.query, client::Event::Accepted));
             }
             (Purpose::Cancel, AppendOutcome::Written) if self.random.chance(self.settings.hint_chance) => {
+                scheduler.handle_ended_by_another(now, &id);
                 let owner = self.ledger.log(append.query).map_or(index, |log| log.owner.number() as usize);
                 self.tell_coordinator(owner, self.settings.network_delay, Event::Hint(append.query));
             }

@@ -3,6 +3,7 @@
 pub mod coordinator;
 mod reader;
 mod run;
+mod search;
 mod survey;
 mod transfer;
 pub mod worker;

@@ -274,7 +274,7 @@ impl World {
         draw.inspect(|&draw| draws.add(task, draw));
         let execution = self.queries[id.0].executions.get_mut(id.1).expect("added at its start");
         execution.value = data::value(run.work.salt, task.index, run.readers.iter().map(|it| it.sum), draw);
-        (execution.draws, execution.bytes) = (draws, run.work.output_bytes);
+        (execution.draws, execution.bytes, execution.cpu) = (draws, run.work.output_bytes, run.cpu);
         let must_upload = match run.launch.sink {
             Sink::Result { .. } => data::page_count(execution.value) > 0 && !is_inline(run),
             Sink::Shuffle { .. } => run.launch.saving == Saving::BeforeReport,
@@ -288,10 +288,12 @@ impl World {
             return self.fail_run(worker, id, store_unavailable());
         }
         self.note(check::rebuilds::finish(self, id.0, id.1));
+        self.note(check::rework::finish(self, id.0, id.1));
         let Some(run) = self.end_run(worker, id) else { return };
         let query = &mut self.queries[id.0];
         let execution = query.executions.finish(self.now, id.1);
         let (output, query) = (describe(&run, execution, self.now), query.id.clone());
+        execution.report = Some(Box::new(Output { partition_bytes: Vec::new(), ..output.clone() }));
         self.workers[worker].outputs.insert(id);
         self.feed(worker, |machine, now| machine.handle_finished(now, &query, output));
     }

@@ -4,14 +4,19 @@ use holdfast_protocol::AttemptId;
 
 use super::run::RunId;
 use super::worker::Event;
+use crate::model::data::Execution;
 use crate::model::network::Endpoint;
 use crate::model::store::Gets;
+use crate::moments::Moment;
 use crate::world::{QueryIndex, World};
 
 impl World {
     pub(super) fn upload(&mut self, index: usize, query: QueryIndex, output: AttemptId) {
+        self.reach(Moment::UploadStarted, Endpoint::Worker(index));
         let state = &mut self.queries[query];
-        let bytes = state.executions.get(output).map_or(0, |execution| execution.bytes);
+        // Of a result task that has been reported, only the report is left to save.
+        let has_rows = |it: &&Execution| it.report.as_ref().is_none_or(|report| report.pages.is_none());
+        let bytes = state.executions.get(output).filter(has_rows).map_or(0, |execution| execution.bytes);
         let sent = self.workers[index].host.sending.pass(self.now, bytes);
         let stored = self.store.put(self.now, &mut self.random, &mut state.prefix, bytes).max(sent);
         let succeeded = self.reaches_store(index);
@@ -20,11 +25,13 @@ impl World {
     }
 
     pub(super) fn uploaded(&mut self, index: usize, query: QueryIndex, output: AttemptId, succeeded: bool) {
+        self.reach(Moment::Uploaded, Endpoint::Worker(index));
         // A real worker breaks off the upload of what it discards. The machine is still told, as it can be in a race.
         let (node, state) = (&self.workers[index], &mut self.queries[query]);
         let went_on = node.runs.contains_key(&(query, output)) || node.outputs.contains(&(query, output));
         if let Some(execution) = state.executions.get_mut(output).filter(|_| succeeded && went_on) {
             execution.stored = Some(self.now);
+            execution.report_stored = execution.report.is_some();
         }
         let id = state.id.clone();
         match (self.workers[index].runs.contains_key(&(query, output)), succeeded) {

@@ -15,6 +15,7 @@ use super::{TICK, coordinator};
 use crate::model::cpu::Cpu;
 use crate::model::network::{Endpoint, Host, Life};
 use crate::model::view::View;
+use crate::moments::Moment;
 use crate::world::{self, QueryIndex, World};
 
 /// How often a worker asks which coordinators there are.
@@ -211,6 +212,7 @@ impl World {
     fn perform_for_worker(&mut self, index: usize, action: Action) {
         match action {
             Action::Send { coordinator, envelope } => {
+                self.reach(Moment::of_report(&envelope.message), Endpoint::Worker(index));
                 self.send_to_coordinator(index, coordinator.number() as usize, || {
                     coordinator::Event::Message(index, envelope.clone())
                 });
@@ -223,7 +225,7 @@ impl World {
             Action::Start { query, launch } => self.start_run(index, QueryIndex::of(&query), *launch),
             Action::Discard { query, attempt } => self.discard(index, (QueryIndex::of(&query), attempt)),
             Action::Locations { query, locations } => self.apply_locations(index, QueryIndex::of(&query), &locations),
-            Action::Save { query, output } => self.upload(index, QueryIndex::of(&query), output),
+            Action::Save { query, output } => self.upload(index, QueryIndex::of(&query), output.id),
             Action::Restore { query, output, .. } => self.download(index, QueryIndex::of(&query), output),
             Action::Cool { .. } => {}
             Action::Forget { query } => self.forget(index, |of| of == QueryIndex::of(&query)),

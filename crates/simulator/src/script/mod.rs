@@ -191,6 +191,8 @@ impl Player {
                 Fault::Cut { victims, others, direction: Direction::Both, lasts, loses: false }
             }
             "ledger-down" => Fault::LedgerDown(line.word()?),
+            "ledger-slow" => Fault::LedgerSlow { delay: line.word()?, lasts: line.word()? },
+            "cancel" => Fault::CancelAll,
             "store-down" => Fault::StoreDown(line.word()?),
             "store-loses" => Fault::StoreLosesOutput(Some(line.word()?)),
             _ => return Err(Error::Unexpected(name.to_owned())),

@@ -29,14 +29,25 @@ pub(super) struct Attempts {
     class: Class,
     running: BTreeMap<AttemptId, Running>,
     by_worker: BTreeMap<NodeId, u32>,
-    launched: u32,
+    /// Attempts are numbered across owners, so this is how many there have been.
+    next_number: u32,
+    /// How many of those were earlier owners'.
+    inherited: u32,
     /// A task may have been left without an attempt to rely on, which lineage has yet to see.
     stale: bool,
 }
 
 impl Attempts {
-    pub fn new(class: Class) -> Self {
-        Self { class, running: BTreeMap::new(), by_worker: BTreeMap::new(), launched: 0, stale: false }
+    pub fn new(class: Class, inherited: u64) -> Self {
+        let inherited = u32::try_from(inherited).unwrap_or(u32::MAX);
+        Self {
+            class,
+            running: BTreeMap::new(),
+            by_worker: BTreeMap::new(),
+            next_number: inherited,
+            inherited,
+            stale: false,
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -47,8 +58,16 @@ impl Attempts {
         self.running.is_empty()
     }
 
-    pub fn has_launched(&self) -> bool {
-        self.launched > 0
+    /// Of all owners.
+    pub fn total(&self) -> u64 {
+        self.next_number.into()
+    }
+
+    /// An earlier owner got at least as far as this number, whatever its last checkpoint says.
+    pub fn note_inherited(&mut self, number: u32) {
+        let unrecorded = number.saturating_add(1).saturating_sub(self.inherited);
+        self.inherited += unrecorded;
+        self.next_number = self.next_number.saturating_add(unrecorded);
     }
 
     /// In the order of stages, and then of tasks.
@@ -84,8 +103,8 @@ impl Attempts {
 
     /// Names a new attempt of this owner.
     pub fn name(&mut self, task: TaskId, epoch: Epoch) -> AttemptId {
-        self.launched += 1;
-        AttemptId { task, attempt: Attempt { epoch, number: self.launched - 1 } }
+        self.next_number += 1;
+        AttemptId { task, attempt: Attempt { epoch, number: self.next_number - 1 } }
     }
 
     pub fn start(&mut self, fleet: &mut Fleet, id: AttemptId, worker: NodeId, started: Time, rerun: bool) {

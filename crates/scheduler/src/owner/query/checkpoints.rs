@@ -1,4 +1,7 @@
 //! What an owner writes to the log for its successors, although nothing waits for it.
+//!
+//! A successor finds saved outputs in the store by itself, but it is quicker to read those that have no holder from the
+//! log. Pages that are not published yet, and how many attempts there have been, it could learn nowhere else.
 
 use std::time::Duration;
 
@@ -11,22 +14,32 @@ use crate::owner::Shared;
 
 /// News is gathered for this long, so that the ledger's load does not follow the churn.
 const EVERY: Duration = Duration::from_secs(1);
+/// Mere launches wait for this part of the query's age, so that a long query's log stays short.
+const LAUNCHES_PARTS_OF_AGE: u32 = 50;
 /// Without news a query still writes now and then, which is how an owner finds out that it was cancelled or deposed.
-const EVERY_WHEN_IDLE: Duration = Duration::from_secs(15);
+const EVERY_WHEN_IDLE: Duration = Duration::from_secs(10);
 
 #[derive(Debug)]
 pub(super) struct Checkpoints {
     last: Time,
+    /// A checkpoint may turn out to have nothing to say, and then it proves nothing about the query.
+    last_written: Time,
     has_news: bool,
     reruns_recorded: u64,
+    attempts_recorded: u64,
 }
 
 impl Checkpoints {
     pub fn new(now: Time) -> Self {
-        Self { last: now, has_news: false, reruns_recorded: 0 }
+        Self { last: now, last_written: now, has_news: false, reruns_recorded: 0, attempts_recorded: 0 }
     }
 
-    /// A worker with saved outputs may have left, or be about to.
+    /// Whether the query could have been cancelled long ago without its owner's finding out.
+    pub fn is_overdue(&self, now: Time) -> bool {
+        now - self.last_written >= EVERY_WHEN_IDLE
+    }
+
+    /// A result task has finished, or a worker with saved outputs may have left or be about to.
     pub fn note_news(&mut self) {
         self.has_news = true;
     }
@@ -35,21 +48,32 @@ impl Checkpoints {
 impl Query {
     /// Adds to the next record what a successor could not find out by itself.
     pub(super) fn checkpoint(&mut self, shared: &Shared) {
-        let Checkpoints { last, has_news, reruns_recorded } = self.checkpoints;
-        let (since, reruns) = (shared.now - last, self.tasks_rerun());
+        let Checkpoints { last, mut last_written, has_news, reruns_recorded, attempts_recorded } = self.checkpoints;
+        let (since, reruns, attempts) = (shared.now - last, self.tasks_rerun(), self.attempts.total());
         // A count that only waited its turn could read 0 after a takeover. This costs a logarithmic number of records.
-        let reruns_doubled = reruns > 2 * reruns_recorded;
-        let in_time = shared.leaving || reruns_doubled || since >= EVERY || self.writer.is_due();
-        let idle_too_long = self.admitted && since >= EVERY_WHEN_IDLE;
-        if !(idle_too_long || (has_news || reruns > reruns_recorded) && in_time) {
+        let at_once = shared.leaving || self.writer.is_due() || reruns > 2 * reruns_recorded;
+        let news_due = (has_news || reruns > reruns_recorded) && (at_once || since >= EVERY);
+        let launches_due = attempts > attempts_recorded
+            && (at_once || since >= EVERY.max(self.recorder.age(shared.now) / LAUNCHES_PARTS_OF_AGE));
+        let idle_too_long = self.admitted && self.checkpoints.is_overdue(shared.now);
+        if !(news_due || launches_due || idle_too_long) {
             return;
         }
-        let recorded_any =
-            self.record_saved(|hold, winner| hold != Hold::Released && winner.is_left_to_store(&shared.fleet));
-        if idle_too_long || recorded_any || reruns > reruns_recorded {
+        let recorded_any = (has_news || idle_too_long)
+            && self.record_saved(|hold, winner| {
+                winner.output().pages.is_some() || (hold != Hold::Released && winner.is_left_to_store(&shared.fleet))
+            });
+        if idle_too_long || recorded_any || reruns > reruns_recorded || attempts > attempts_recorded {
             self.writer.push(Entry::Progress(self.stats()));
+            last_written = shared.now;
         }
-        self.checkpoints = Checkpoints { last: shared.now, has_news: false, reruns_recorded: reruns };
+        self.checkpoints = Checkpoints {
+            last: shared.now,
+            last_written,
+            has_news: false,
+            reruns_recorded: reruns,
+            attempts_recorded: attempts,
+        };
     }
 
     /// Returns whether there was anything to record.

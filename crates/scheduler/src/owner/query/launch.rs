@@ -37,8 +37,11 @@ impl Query {
     pub fn launch_one(&mut self, shared: &mut Shared) -> bool {
         let Some(stage) = self.next_stage().filter(|_| self.poison.allows_launch(shared.now)) else { return false };
         let urgency = self.urgency(shared, stage);
-        let remakes_output = stage.task(stage.need().pending()[0]).has_finished();
-        if remakes_output && !shared.rebuilds.allows_first(shared.shares.rebuilds) {
+        let first = stage.task(stage.need().pending()[0]);
+        if self.search.awaits_listing() && (first.was_launched() || self.adoption.has_untraced_launches()) {
+            return false;
+        }
+        if first.has_finished() && !shared.rebuilds.allows_first(shared.shares.rebuilds) {
             return false;
         }
         let placing = Placing {
@@ -133,6 +136,7 @@ impl Query {
             expected_ms: stage.tally().mean_run_us().map(|us| u32::try_from(us / 1000).unwrap_or(u32::MAX)),
             depth: stage.depth(),
             service_ms: self.sum(|stage| stage.metrics.run_us) / 1000,
+            time_left_ms: shared.settings.time_limit.saturating_sub(self.recorder.age(shared.now)).as_millis() as u64,
             foreground_ms: self.foreground_ms(shared, stage),
         }
     }

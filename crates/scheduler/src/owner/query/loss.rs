@@ -51,13 +51,13 @@ impl Query {
         self.checkpoints.note_news();
         self.restores.move_from(worker);
         match churn {
-            Churn::Drained | Churn::Dead => self.lose_worker(shared, worker),
+            Churn::Drained | Churn::Dead => self.lose_worker(shared, worker, churn),
             Churn::Suspected => self.suspect_worker(shared, worker),
             // Its saved outputs may need their next holders.
             Churn::Notice => return self.graph.review_within(shared.now, Duration::ZERO),
         }
         if at_stake {
-            self.stall.note_trouble(shared.now, QueryError::new(ErrorCode::NoProgress, "its workers kept going away"));
+            self.stall.note_trouble(QueryError::new(ErrorCode::NoProgress, "its workers kept going away"));
             if self.context().durability == Durability::Restart {
                 self.restart(shared);
             }
@@ -82,12 +82,15 @@ impl Query {
         self.graph.review_holder(worker);
     }
 
-    fn lose_worker(&mut self, shared: &mut Shared, worker: NodeId) {
+    fn lose_worker(&mut self, shared: &mut Shared, worker: NodeId, churn: Churn) {
         for id in self.attempts.select(|_, attempt| attempt.worker == worker) {
             self.lose_attempt(shared, id);
         }
         for id in self.graph.outputs_on(worker) {
             self.lose_copy(shared, worker, id);
+            if churn == Churn::Dead && self.graph.winner(id).is_none() {
+                self.search.suppose_saved(shared, id);
+            }
         }
         self.graph.forget_reader(worker);
         self.orders.forget_worker(worker);
@@ -132,6 +135,7 @@ impl Query {
                 }
                 MissReason::StoreLostIt => {
                     shared.counters.count(Event::StoreCopyLost);
+                    self.search.rule_out(id);
                     self.lose_output(shared, id);
                 }
             }

@@ -11,6 +11,7 @@
 //! | `graph` | The stages, their tasks and outputs; by lineage, which must run and which must be kept |
 //! | `attempts` | What is running, and where |
 //! | `restores` | Who is about to serve a saved output whose holder has gone |
+//! | `search` | What the store has that nobody has told of |
 //! | `planning` | When more stages are defined |
 //! | `pages` | When pages are published |
 //! | `writer`, `checkpoints` | How anything reaches the ledger, and what goes there for a successor |
@@ -43,6 +44,7 @@ mod planning;
 mod poison;
 mod recorder;
 mod restores;
+mod search;
 mod stall;
 mod takeover;
 mod view;
@@ -66,7 +68,8 @@ use self::planning::Planning;
 use self::poison::PoisonBackoff;
 use self::recorder::ProfileRecorder;
 use self::restores::Restores;
-use self::stall::Stall;
+use self::search::Search;
+use self::stall::{Circumstance, Stall};
 use self::takeover::Adoption;
 pub(super) use self::writer::Standing;
 use self::writer::Writer;
@@ -95,6 +98,7 @@ pub(super) struct Query {
     graph: Graph,
     attempts: Attempts,
     restores: Restores,
+    search: Search,
     planning: Planning,
     publication: Publication,
     writer: Writer,
@@ -117,8 +121,9 @@ impl Query {
             phase: Phase::Running,
             admitted: false,
             graph: Graph::default(),
-            attempts: Attempts::new(log.acceptance.context.class),
+            attempts: Attempts::new(log.acceptance.context.class, log.stats.attempts),
             restores: Restores::default(),
+            search: Search::default(),
             planning: Planning::default(),
             publication: Publication::default(),
             writer: Writer::new(log.id.clone(), log.next_position),
@@ -157,7 +162,10 @@ impl Query {
 
     pub fn admit(&mut self, shared: &Shared) {
         self.admitted = true;
-        self.stall.note_admitted(shared.now);
+        // A query writes nothing while it waits.
+        if self.checkpoints.is_overdue(shared.now) {
+            self.confirm_ownership();
+        }
         self.note_wait(shared.now);
     }
 
@@ -188,6 +196,7 @@ impl Query {
     pub fn handle_tick(&mut self, shared: &mut Shared) {
         if self.phase == Phase::Running {
             self.graph.handle_tick(shared.now);
+            self.search.handle_tick(shared.now, self.recorder.age(shared.now));
             self.check_progress(shared);
         }
     }
@@ -196,6 +205,7 @@ impl Query {
     pub fn review(&mut self, shared: &mut Shared) {
         if self.phase == Phase::Running {
             self.find_stragglers(shared);
+            self.insure_choices(shared);
             self.restores.give_up_late(shared, &mut self.graph);
         }
     }
@@ -203,10 +213,12 @@ impl Query {
     /// Does whatever follows from the events since the last call, except launching.
     pub fn settle(&mut self, shared: &mut Shared) {
         self.finish_adoption(shared);
+        self.reconcile_reruns();
         if self.phase == Phase::Running && self.is_stale() {
             self.trace_lineage(shared);
         }
         if self.phase == Phase::Running {
+            self.search.advance(shared, self.orders.query(), &self.graph);
             self.inform_adopted(shared);
             self.restores.start_queued(shared, &mut self.graph, &mut self.orders);
             self.send_patches(shared);
@@ -218,21 +230,22 @@ impl Query {
     }
 
     fn is_stale(&self) -> bool {
-        self.graph.is_stale() || self.attempts.is_stale() || self.restores.is_stale()
+        self.graph.is_stale() || self.attempts.is_stale() || self.restores.is_stale() || self.search.is_stale()
     }
 
     fn trace_lineage(&mut self, shared: &mut Shared) {
         self.graph.begin_review();
         self.attempts.begin_review();
         self.restores.begin_review();
-        let open = self.planning.open().collect();
-        self.graph.find_missing(&open, &shared.fleet);
-        while let Some(broken) = self.graph.broken_choice() {
-            self.roll_back(shared, broken);
-            if self.phase != Phase::Running {
-                return;
-            }
-            self.graph.find_missing(&open, &shared.fleet);
+        self.search.begin_review();
+        self.find_missing(shared);
+        while let Some(broken) = self.graph.broken_choice()
+            && self.roll_back_unless_worth_waiting(shared, broken)
+        {
+            self.find_missing(shared);
+        }
+        if self.phase != Phase::Running {
+            return;
         }
         for id in self.attempts.select(|id, _| !self.graph[id.task.stage].need().is_missing(id.task.index)) {
             self.cancel(shared, id, AttemptEnd::Discarded);
@@ -251,6 +264,13 @@ impl Query {
                 shared.counters.count(Event::StageReleased);
             }
         }
+    }
+
+    fn find_missing(&mut self, shared: &Shared) {
+        // A task with an attempt under way needs its inputs, whatever the store may have.
+        let is_coming = |task| self.attempts.of(task).any(|(_, attempt)| attempt.is_reliable(&shared.fleet));
+        let is_sought = |task| self.search.awaits(task) && !is_coming(task);
+        self.graph.find_missing(&self.planning.open().collect(), &shared.fleet, is_sought);
     }
 
     fn send_patches(&mut self, shared: &mut Shared) {
@@ -280,13 +300,21 @@ impl Query {
             let message = format!("the query passed the time limit of {} s", shared.settings.time_limit.as_secs());
             return self.fail(shared, QueryError::new(ErrorCode::NoProgress, message));
         }
-        if shared.fleet.placement.workers() == 0 {
-            self.stall.note_no_workers(shared.now);
-        }
-        if let Some(error) = self.stall.verdict(shared.now, shared.settings.stall_timeout)
+        let circumstance = self.circumstance(shared);
+        if let Some(error) = self.stall.handle_tick(shared.now, circumstance, shared.settings.stall_timeout)
             && !self.has_long_runner(shared)
         {
             self.fail(shared, error);
+        }
+    }
+
+    fn circumstance(&self, shared: &Shared) -> Circumstance {
+        let waits_for_slot = || self.has_launchable() && self.poison.allows_launch(shared.now);
+        match () {
+            () if shared.fleet.placement.workers() == 0 => Circumstance::NoWorkers,
+            () if !self.attempts.is_empty() => Circumstance::BeingTried,
+            () if !self.admitted || !self.writer.is_idle() || waits_for_slot() => Circumstance::Waiting,
+            () => Circumstance::BeingTried,
         }
     }
 

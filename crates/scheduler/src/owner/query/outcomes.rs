@@ -97,6 +97,7 @@ impl Query {
         }
         if stage.is_result() {
             self.publication.note_finished(shared.now);
+            self.checkpoints.note_news();
         }
         if stage.task(id.task.index).is_saved() {
             self.handle_saved(shared, id);
@@ -124,7 +125,7 @@ impl Query {
         if let Err(error) = self.graph[id.task.stage].note_failure(shared.now, id.task.index, worker, &failure) {
             self.fail(shared, error);
         } else if let Failure::Transient(error) = failure {
-            self.stall.note_trouble(shared.now, error);
+            self.stall.note_trouble(error);
         }
     }
 

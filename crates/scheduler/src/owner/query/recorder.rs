@@ -66,6 +66,11 @@ impl ProfileRecorder {
         self.mark(now, MarkKind::Takeover, Some(me));
     }
 
+    /// For those that cannot be put down to any stage.
+    pub fn count_reruns(&mut self, reruns: u64) {
+        self.base.tasks_rerun += reruns;
+    }
+
     pub fn wasted(&mut self, time: Duration) {
         self.base.wasted_ms += time.as_millis() as u64;
     }

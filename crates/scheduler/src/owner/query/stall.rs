@@ -1,5 +1,5 @@
-//! When a query that gets nowhere is given up. Churn uses up no retry budget: a query fails only when it has been in
-//! trouble, and finished no task, for long.
+//! When a query that gets nowhere is given up. Churn uses up no retry budget: a query fails only when the fleet has had
+//! no worker for long, or when it has been tried for long, with trouble and without finishing a task.
 
 use std::time::Duration;
 
@@ -7,44 +7,55 @@ use holdfast_protocol::{ErrorCode, QueryError};
 
 use crate::Time;
 
+/// A longer gap between two ticks is a pause of the coordinator, or its takeover, and no fault of the query.
+const LONGEST_TICK: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Circumstance {
+    NoWorkers,
+    /// For admission, a slot or the ledger. Whatever went wrong before, nothing is going wrong now.
+    Waiting,
+    BeingTried,
+}
+
 #[derive(Debug)]
 pub(super) struct Stall {
-    since: Time,
-    /// The latest thing to go wrong since then.
+    last_tick: Time,
+    /// The length of the present gap in the fleet. One that has closed counts for nothing.
+    without_workers: Duration,
+    /// The latest thing to go wrong since a task last finished.
     trouble: Option<QueryError>,
+    /// From the first trouble on, so that a long task is not blamed for a loss near its end.
+    tried_for: Duration,
 }
 
 impl Stall {
     pub fn new(now: Time) -> Self {
-        Self { since: now, trouble: None }
-    }
-
-    pub fn note_admitted(&mut self, now: Time) {
-        self.since = now;
+        Self { last_tick: now, without_workers: Duration::ZERO, trouble: None, tried_for: Duration::ZERO }
     }
 
     pub fn note_progress(&mut self, now: Time) {
         *self = Self::new(now);
     }
 
-    /// The stall is timed from the first trouble, so that a long task is not blamed for a loss near its end.
-    pub fn note_trouble(&mut self, now: Time, error: QueryError) {
-        if self.trouble.replace(error).is_none() {
-            self.since = now;
-        }
+    pub fn note_trouble(&mut self, error: QueryError) {
+        self.trouble = Some(error);
     }
 
-    pub fn note_no_workers(&mut self, now: Time) {
-        if self.trouble.is_none() {
-            self.note_trouble(now, QueryError::new(ErrorCode::NoProgress, "no worker was available"));
-        }
-    }
-
-    /// The error to fail with, once the stall has lasted for `limit`.
-    pub fn verdict(&self, now: Time, limit: Duration) -> Option<QueryError> {
-        let stalled = now - self.since;
-        let trouble = self.trouble.as_ref().filter(|_| stalled >= limit)?;
-        let message = format!("no task finished for {} s: {}", stalled.as_secs(), trouble.message);
-        Some(QueryError::new(trouble.code, message))
+    /// Returns the error to fail with, once the stall has lasted for `limit`.
+    pub fn handle_tick(&mut self, now: Time, circumstance: Circumstance, limit: Duration) -> Option<QueryError> {
+        let passed = (now - std::mem::replace(&mut self.last_tick, now)).min(LONGEST_TICK);
+        self.without_workers =
+            if circumstance == Circumstance::NoWorkers { self.without_workers + passed } else { Duration::ZERO };
+        let (stalled, code, why) = match (circumstance, &self.trouble) {
+            (Circumstance::NoWorkers, _) => (self.without_workers, ErrorCode::NoProgress, "no worker was available"),
+            (Circumstance::BeingTried, Some(trouble)) => {
+                self.tried_for += passed;
+                (self.tried_for, trouble.code, trouble.message.as_str())
+            }
+            (Circumstance::BeingTried | Circumstance::Waiting, _) => return None,
+        };
+        (stalled >= limit)
+            .then(|| QueryError::new(code, format!("no task finished for {} s: {why}", stalled.as_secs())))
     }
 }

@@ -1,8 +1,7 @@
 //! How a new owner carries on.
 //!
 //! The log gives it the stages, the choices and the published pages. Everything about single tasks it learns from the
-//! workers, and adopts whatever belongs to the present history. The one thing that workers cannot tell it is what
-//! those who have left saved before they went, so the owner checkpoints that.
+//! workers and from the store (see `search`), and adopts whatever belongs to the present history.
 //!
 //! An owner catches up with a worker whose link broke in the same way.
 
@@ -38,9 +37,24 @@ pub(super) struct Adoption {
     awaited: BTreeMap<NodeId, u64>,
     /// Stages with adopted attempts on a worker that has had no shuffle locations from this owner.
     uninformed: BTreeSet<(StageId, NodeId)>,
+    /// The round in which all workers were asked after the takeover.
+    round: Option<u64>,
+    /// Earlier owners launched more tasks than there is any trace of, so any task may have run before.
+    has_untraced_launches: bool,
 }
 
 impl Adoption {
+    pub fn has_untraced_launches(&self) -> bool {
+        self.has_untraced_launches
+    }
+
+    /// Whether a worker that is not dead may have something that this owner has never heard of. One that is paused has
+    /// not even said hello to a coordinator that is new.
+    pub fn may_lack_inventories(&self, shared: &Shared) -> bool {
+        let is_new = shared.now - shared.started < shared.settings.dead_after;
+        self.round.is_some_and(|round| is_new || shared.fleet.owes_answer(round))
+    }
+
     pub fn awaits_any_from(&self, worker: NodeId) -> bool {
         self.awaited.contains_key(&worker)
     }
@@ -76,6 +90,7 @@ impl Query {
         self.recorder.took_over(shared.now, shared.me);
         if self.phase == Phase::Claiming {
             self.phase = Phase::Adopting { round, since: shared.now };
+            self.adoption.round = Some(round);
         }
         // Newest first: an older record of the same task names an output that the store has since lost.
         for output in std::mem::take(&mut self.adoption.inherited).into_iter().rev() {
@@ -97,12 +112,19 @@ impl Query {
         if fleet_is_known && (shared.now - since >= SLOW_ADOPTION_LIMIT || all_answered()) {
             self.phase = Phase::Running;
             self.infer_launches();
+            self.search.list(shared);
         }
     }
 
-    /// Launches are not recorded, but tasks start roughly in order and after their inputs. That is enough to count
-    /// re-runs across owners, except those of the last few tasks if their worker went together with the owner.
-    fn infer_launches(&mut self) {
+    pub(super) fn note_earlier_attempt(&mut self, id: AttemptId) {
+        if id.attempt.epoch < self.epoch() {
+            self.attempts.note_inherited(id.attempt.number);
+            self.graph.note_launched(id.task);
+        }
+    }
+
+    /// Only the number of launches is recorded, but tasks start roughly in order and after their inputs.
+    pub(super) fn infer_launches(&mut self) {
         let mut wholly_run = BTreeSet::<StageId>::new();
         for id in self.graph.ids().rev() {
             let stage = &self.graph[id];
@@ -117,6 +139,8 @@ impl Query {
             }
             (0..surely_launched as u32).for_each(|index| self.graph.note_launched(self.graph[id].task_id(index)));
         }
+        let traced = self.graph.stages().iter().flat_map(|stage| stage.tasks()).filter(|task| task.was_launched());
+        self.adoption.has_untraced_launches = self.attempts.total() > self.tasks_rerun() + traced.count() as u64;
     }
 
     /// A query that comes with work under way does not wait for admission again.
@@ -147,10 +171,11 @@ impl Query {
             return shared.fleet.send(worker, ToWorker::Disown { query: self.id().clone() });
         }
         let (running, outputs) = holding.map(|it| (it.running, it.outputs)).unwrap_or_default();
+        let listed: BTreeSet<_> = running.iter().map(|(id, _)| *id).chain(outputs.iter().map(|it| it.id)).collect();
+        listed.iter().for_each(|&id| self.note_earlier_attempt(id));
         if self.awaits(worker, round) {
             self.adoption.forget(worker);
-            let listed = running.iter().map(|(id, _)| *id).chain(outputs.iter().map(|output| output.id));
-            self.write_off_unlisted(shared, worker, &listed.collect());
+            self.write_off_unlisted(shared, worker, &listed);
         }
         if running.is_empty() && outputs.is_empty() {
             return;
@@ -191,7 +216,6 @@ impl Query {
                 return self.orders.discard(&mut shared.fleet, worker, vec![id]);
             }
             shared.counters.count(Event::AttemptAdopted);
-            self.graph.note_launched(id.task);
             self.attempts.start(&mut shared.fleet, id, worker, shared.now, false);
         }
         self.graph.open_inputs(id.task.stage);

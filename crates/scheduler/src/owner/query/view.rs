@@ -31,6 +31,13 @@ impl Query {
         self.recorder.base().tasks_rerun + self.sum(|stage| stage.tasks_rerun.into())
     }
 
+    /// A successor cannot tell of every task whether it has run before. But attempts that outnumber the tasks are
+    /// re-runs, whichever they were, so the count is right by the time that every task has been launched.
+    pub(super) fn reconcile_reruns(&mut self) {
+        let at_least = self.attempts.total().saturating_sub(self.sum(|stage| stage.tasks.into()));
+        self.recorder.count_reruns(at_least.saturating_sub(self.tasks_rerun()));
+    }
+
     pub(super) fn stats(&self) -> QueryStats {
         let base = *self.recorder.base();
         // A successor counts adopted outputs again and knows nothing of released ones, so it takes the larger figure.
@@ -38,6 +45,7 @@ impl Query {
             tasks: self.sum(|stage| stage.tasks.into()),
             tasks_finished: self.sum(|stage| stage.tasks_finished.into()).max(base.tasks_finished),
             tasks_rerun: self.tasks_rerun(),
+            attempts: self.attempts.total(),
             cpu_ms: (self.sum(|stage| stage.metrics.cpu_us) / 1000).max(base.cpu_ms),
             scanned_bytes: self.sum(|stage| stage.metrics.scanned_bytes).max(base.scanned_bytes),
             shuffled_bytes: self.sum(|stage| stage.metrics.fetched_bytes).max(base.shuffled_bytes),
@@ -50,7 +58,7 @@ impl Query {
         if self.phase == Phase::Claiming || !self.writer.is_sure_of_ownership() {
             return None;
         }
-        let started = self.attempts.has_launched() || self.was_taken_over();
+        let started = self.attempts.total() > 0 || self.was_taken_over();
         let holders = self.graph.winners().filter_map(|winner| winner.holder());
         let workers: BTreeSet<_> = self.workers_of_attempts().chain(holders).collect();
         Some(QueryView {

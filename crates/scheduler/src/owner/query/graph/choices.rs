@@ -3,6 +3,7 @@
 use holdfast_protocol::{Choice, Generation, StageId};
 
 use super::{Graph, StageState, TaskState, Winner};
+use crate::Time;
 
 impl Graph {
     pub fn has_rolled_back(&self) -> bool {
@@ -41,6 +42,8 @@ impl Graph {
     pub fn choose(&mut self, id: StageId, record: impl FnOnce(Choice) -> u32) -> bool {
         let stage = &self.stages[id.index()];
         let undecided = stage.is_volatile() && stage.choice.is_none() && stage.need.missing() == 0;
+        // A stage that nothing reads has nothing missing, however little of it has been made.
+        let undecided = undecided && stage.winners().count() == stage.tasks.len();
         let Some(basis) = stage.basis.filter(|_| undecided) else { return false };
         self.newest_generation.0 += 1;
         let winners = stage.winners().map(|winner| winner.id().attempt).collect();
@@ -53,6 +56,16 @@ impl Graph {
     /// The latest stage whose choice names an output that is wanted and not available.
     pub fn broken_choice(&self) -> Option<StageId> {
         self.stages.iter().rev().find(|stage| stage.choice.is_some() && stage.need.missing() > 0).map(StageState::id)
+    }
+
+    /// Returns since when a choice has been broken, and whether that is news.
+    pub fn note_broken(&mut self, now: Time) -> (Time, bool) {
+        let is_news = self.broken_since.is_none();
+        (*self.broken_since.get_or_insert(now), is_news)
+    }
+
+    pub fn broken_since(&self) -> Option<Time> {
+        self.broken_since
     }
 
     /// The stages that are made from this one, in order.

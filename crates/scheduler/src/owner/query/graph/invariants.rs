@@ -18,7 +18,7 @@ impl Graph {
             for winner in stage.winners() {
                 assert!(winner.is_saved() || winner.holder().is_some(), "{} is nowhere", winner.id());
                 assert!(winner.is_saved() || !winner.recorded, "{} is recorded, and not saved", winner.id());
-                assert_eq!(stage.basis, Some(winner.output.basis), "{} is of another history", winner.id());
+                assert!(stage.accepts(winner.id(), winner.output.basis), "{} is of another history", winner.id());
             }
         }
     }
@@ -44,6 +44,10 @@ impl Graph {
                     continue;
                 }
                 assert!(!stage.task(index).is_available(fleet), "{id:?} is missing, and available");
+                if need.is_deferred(index) {
+                    assert!(!is_pending, "{id:?} is pending, and deferred");
+                    continue;
+                }
                 let backs_off = self.review_at.is_some_and(|at| at <= stage.retries(index).not_before());
                 assert!(is_pending || backs_off || is_coming(id), "{id:?} is missing, and nothing will make it");
                 let producers = definition.reads.iter().map(|read| (read.producers.start, read.producers.end));

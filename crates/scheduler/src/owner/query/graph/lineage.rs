@@ -3,12 +3,15 @@
 //! Demand flows from the result towards the scans. A task is *missing* if its output is wanted and not available, and
 //! a missing task wants all that it reads. First runs and rebuilds come out of the same rule, an output that nobody
 //! wants is never rebuilt, and one that a thousand readers want is rebuilt once.
+//!
+//! A missing task is *deferred* if it must not run for now: its output is being looked for in the store, or it belongs to
+//! a choice that has not been given up. It wants nothing.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
-use holdfast_protocol::{AttemptId, Hold, NodeId, StageId};
+use holdfast_protocol::{AttemptId, Hold, NodeId, StageId, TaskId};
 
 use super::{Graph, StageState, Winner};
 use crate::Time;
@@ -17,12 +20,21 @@ use crate::owner::fleet::Fleet;
 /// After a failed restore, readers go to the store for this long before another is tried.
 const RESTORE_AGAIN_AFTER: Duration = Duration::from_secs(10);
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Lack {
+    #[default]
+    None,
+    Missing,
+    Deferred,
+}
+
 /// What lineage has found of one stage.
 #[derive(Debug)]
 pub struct Need {
     wanted: bool,
     /// By task.
-    is_missing: Vec<bool>,
+    lacks: Vec<Lack>,
+    /// The deferred ones too.
     missing: u32,
     pending: VecDeque<u32>,
     /// How many tasks have yet to read an average output. Until they are defined, one is assumed for each partition.
@@ -34,7 +46,7 @@ pub struct Need {
 impl Need {
     pub(super) fn new(tasks: usize) -> Self {
         let (wanted, missing, pending, readers_per_output, restores, to_restore) = Default::default();
-        Self { wanted, is_missing: vec![false; tasks], missing, pending, readers_per_output, restores, to_restore }
+        Self { wanted, lacks: vec![Lack::None; tasks], missing, pending, readers_per_output, restores, to_restore }
     }
 
     /// Whether anybody needs any of the stage's outputs.
@@ -43,7 +55,11 @@ impl Need {
     }
 
     pub fn is_missing(&self, index: u32) -> bool {
-        self.is_missing[index as usize]
+        self.lacks[index as usize] != Lack::None
+    }
+
+    pub(super) fn is_deferred(&self, index: u32) -> bool {
+        self.lacks[index as usize] == Lack::Deferred
     }
 
     pub fn missing(&self) -> u32 {
@@ -69,7 +85,7 @@ impl Need {
     pub(super) fn satisfy(&mut self, index: u32) -> bool {
         // A speculative attempt may have been waiting for a slot.
         self.dequeue(index);
-        let was_missing = std::mem::take(&mut self.is_missing[index as usize]);
+        let was_missing = std::mem::take(&mut self.lacks[index as usize]) != Lack::None;
         self.missing -= u32::from(was_missing);
         was_missing
     }
@@ -112,8 +128,9 @@ pub struct HoldChange {
 }
 
 impl Graph {
-    /// `open` are the stages that the planner may yet define readers of.
-    pub fn find_missing(&mut self, open: &BTreeSet<StageId>, fleet: &Fleet) {
+    /// `open` are the stages that the planner may yet define readers of. `is_sought` says whether a task's output is
+    /// being looked for in the store.
+    pub fn find_missing(&mut self, open: &BTreeSet<StageId>, fleet: &Fleet, is_sought: impl Fn(TaskId) -> bool) {
         let mut demands = vec![Demand::default(); self.stages.len()];
         // The planner may leave a stage behind that nothing reads. It must not keep asking for inputs that are gone.
         let mut is_read = vec![false; self.stages.len()];
@@ -130,17 +147,25 @@ impl Graph {
             let need = &mut stage.need;
             need.wanted = !demand.ranges.is_empty();
             need.readers_per_output = to_come.max((demand.reads / stage.tasks.len() as u64) as u32);
-            (need.is_missing, need.missing) = (demand.into_flags(stage.tasks.len()), 0);
-            for (index, (task, definition)) in stage.tasks.iter().zip(&stage.definition.tasks).enumerate() {
-                need.is_missing[index] &= !task.is_available(fleet);
-                if need.is_missing[index] {
-                    need.missing += 1;
-                    for (input, read) in stage.definition.inputs.iter().zip(&definition.reads) {
+            need.missing = 0;
+            for (index, wanted) in demand.into_flags(stage.tasks.len()).into_iter().enumerate() {
+                let id = TaskId { stage: stage.definition.id, index: index as u32 };
+                need.lacks[index] = match () {
+                    () if !wanted || stage.tasks[index].is_available(fleet) => Lack::None,
+                    () if stage.choice.is_some() || is_sought(id) => Lack::Deferred,
+                    () => Lack::Missing,
+                };
+                need.missing += u32::from(need.lacks[index] != Lack::None);
+                if need.lacks[index] == Lack::Missing {
+                    for (input, read) in stage.definition.inputs.iter().zip(&stage.definition.tasks[index].reads) {
                         demands[input.index()].add(read.producers.clone());
                     }
                 }
             }
             stage.opened |= need.wanted && need.missing == 0;
+        }
+        if self.broken_choice().is_none() {
+            self.broken_since = None;
         }
     }
 
@@ -148,7 +173,7 @@ impl Graph {
     pub fn queue_missing(&mut self, now: Time, id: StageId, under_way: &[bool]) {
         let stage = &self[id];
         let (mut pending, mut next_retry) = (VecDeque::new(), None);
-        for index in (0..stage.tasks.len() as u32).filter(|&index| stage.need.is_missing(index)) {
+        for index in (0..stage.tasks.len() as u32).filter(|&index| stage.need.lacks[index as usize] == Lack::Missing) {
             let not_before = stage.retries(index).not_before();
             if not_before > now {
                 next_retry = Some(next_retry.map_or(not_before, |at| not_before.min(at)));
@@ -199,6 +224,10 @@ impl Graph {
 }
 
 impl StageState {
+    pub fn missing(&self) -> impl Iterator<Item = TaskId> {
+        (0..self.tasks.len() as u32).filter(|&index| self.need.is_missing(index)).map(|index| self.task_id(index))
+    }
+
     /// Lists the saved outputs that need a new holder, if each has at least `for_readers` readers left. A holder with
     /// a notice still serves, so the next can be ready before it goes.
     pub fn queue_restores(&mut self, now: Time, fleet: &Fleet, for_readers: u32) {

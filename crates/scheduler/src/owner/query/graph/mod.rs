@@ -33,6 +33,8 @@ pub struct Graph {
     stages: Vec<StageState>,
     newest_generation: Generation,
     rolled_back: bool,
+    /// Since when there has been a broken choice.
+    broken_since: Option<Time>,
     /// When to trace lineage again, even if nothing changes.
     review_at: Option<Time>,
     review_due: bool,

@@ -54,8 +54,12 @@ impl StageState {
     pub fn note_saved(&mut self, id: AttemptId) {
         let Some(winner) = self.winner_mut(id) else { return };
         winner.output.saved = true;
-        // Other readers try the store unasked if they must, so only those who complained are worth a patch.
-        if winner.doubted_since.take().is_some() {
+        let was_doubted = winner.doubted_since.take().is_some();
+        // It was found in the store while its holder is silent.
+        let was_missing = self.need.is_missing(id.task.index);
+        self.stale |= was_missing;
+        // Other readers try the store unasked if they must, so only those who wait are worth a patch.
+        if was_doubted || was_missing {
             self.readers.note_change(id.task.index);
         }
     }

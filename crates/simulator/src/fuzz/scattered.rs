@@ -1,4 +1,4 @@
-//! Random faults. A seed leaves out most kinds, so that those that remain meet each other often.
+//! Faults at random times. A seed leaves out most kinds, so that those that remain meet each other often.
 
 use std::time::Duration;
 
@@ -63,20 +63,20 @@ fn spell(random: &mut Random) -> Duration {
     random.seconds(0.5..25.0)
 }
 
-fn death(random: &mut Random) -> Harm {
+pub fn death(random: &mut Random) -> Harm {
     random.one_of([Harm::Kill, Harm::Vanish])
 }
 
-fn notice(random: &mut Random) -> Harm {
+pub fn notice(random: &mut Random) -> Harm {
     let warning = random.seconds(0.2..30.0);
     Harm::Notice { warning, lasts: if random.chance(0.3) { random.between(Duration::ZERO..warning) } else { warning } }
 }
 
-fn harm(victims: Victims, harm: Harm) -> Fault {
+pub fn harm(victims: Victims, harm: Harm) -> Fault {
     Fault::Harm { victims, harm, replaced_after: Some(Duration::ZERO..Duration::from_secs(6)) }
 }
 
-fn cut(victims: Victims, others: Victims, random: &mut Random) -> Fault {
+pub fn cut(victims: Victims, others: Victims, random: &mut Random) -> Fault {
     let direction = random.one_of([Direction::Outward, Direction::Inward, Direction::Both]);
     Fault::Cut { victims, others, direction, lasts: spell(random), loses: random.chance(0.5) }
 }

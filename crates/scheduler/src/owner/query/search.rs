@@ -1,0 +1,188 @@
+//! Looking in the store for outputs that were saved without this owner hearing of it.
+//!
+//! A saved output ends with its own report, so it can be adopted without its holder and without the owner that it was
+//! made for. The query's folder is listed after a takeover, and again before a rollback. What the listing shows is only
+//! a *lead*: its report is read if lineage finds its task missing, and meanwhile the task neither runs nor wants its
+//! inputs. So a successor reads about as many reports as it lacks outputs, and none of stages that are long done.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use holdfast_protocol::{Attempt, AttemptId, Epoch, Output, QueryId, TaskId};
+
+use super::Query;
+use super::graph::Graph;
+use crate::owner::{Action, Shared};
+use crate::{Event, Sabotage, Time};
+
+/// A query waits for an answer of the store for this part of its age, since its age is the most that it could lose.
+const WAIT_PARTS_OF_AGE: u32 = 10;
+/// Nearly every request to a sound store is answered in this time.
+const SHORTEST_WAIT: Duration = Duration::from_millis(250);
+/// Enough to list a hundred thousand outputs.
+const LONGEST_WAIT: Duration = Duration::from_secs(10);
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+/// Few enough to be answered within the wait.
+const READS_AT_ONCE: usize = 256;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Request {
+    #[default]
+    None,
+    Listing {
+        asked: Time,
+    },
+    Reading,
+    Failed {
+        retry_at: Time,
+    },
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Search {
+    request: Request,
+    /// A listing is wanted that is no older than this.
+    list_from: Option<Time>,
+    leads: BTreeSet<AttemptId>,
+    /// Outputs whose reports were read already, or that a reader has found the store to have lost.
+    ruled_out: BTreeSet<AttemptId>,
+    /// Lineage has found a task missing that may have a lead.
+    has_new_need: bool,
+    unanswered_since: Option<Time>,
+    /// The store has kept the query waiting for too long. The search goes on, but nothing waits for it.
+    overdue: bool,
+    /// Which tasks are sought has changed, and lineage has yet to see it.
+    stale: bool,
+}
+
+impl Search {
+    pub fn list(&mut self, shared: &Shared) {
+        if !Sabotage::Search.is_on(shared.settings.sabotage) {
+            self.list_from = Some(shared.now);
+        }
+    }
+
+    /// Its holder went without a goodbye, and may have saved it while it could not say so.
+    pub fn suppose_saved(&mut self, shared: &Shared, id: AttemptId) {
+        if !Sabotage::Search.is_on(shared.settings.sabotage) && !self.ruled_out.contains(&id) {
+            self.stale |= self.leads.insert(id);
+        }
+    }
+
+    pub fn rule_out(&mut self, id: AttemptId) {
+        self.stale |= self.leads.remove(&id);
+        self.ruled_out.insert(id);
+    }
+
+    /// Whether the store may yet show something that is missing.
+    pub fn is_unfinished(&self) -> bool {
+        self.list_from.is_some() || self.request != Request::None
+    }
+
+    pub fn awaits_listing(&self) -> bool {
+        self.list_from.is_some() && !self.overdue
+    }
+
+    /// Whether the task should wait for what the store has of it.
+    pub fn awaits(&self, task: TaskId) -> bool {
+        let first = AttemptId { task, attempt: Attempt { epoch: Epoch(0), number: 0 } };
+        !self.overdue && self.leads.range(first..).next().is_some_and(|lead| lead.task == task)
+    }
+
+    pub fn handle_tick(&mut self, now: Time, age: Duration) {
+        let wait = (age / WAIT_PARTS_OF_AGE).clamp(SHORTEST_WAIT, LONGEST_WAIT);
+        if !self.overdue && self.unanswered_since.is_some_and(|since| now - since >= wait) {
+            (self.overdue, self.stale) = (true, true);
+        }
+        if matches!(self.request, Request::Failed { retry_at } if retry_at <= now) {
+            (self.request, self.has_new_need) = (Request::None, true);
+        }
+    }
+
+    /// Makes the next request, if there is call for one.
+    pub fn advance(&mut self, shared: &mut Shared, query: &QueryId, graph: &Graph) {
+        if self.request != Request::None {
+            return;
+        }
+        if self.list_from.is_some() {
+            self.request = Request::Listing { asked: shared.now };
+            shared.act(Action::ListSaved { query: query.clone() });
+        } else if std::mem::take(&mut self.has_new_need) {
+            let needed = self.leads.iter().filter(|lead| graph[lead.task.stage].need().is_missing(lead.task.index));
+            let outputs: Vec<_> = needed.take(READS_AT_ONCE).copied().collect();
+            if !outputs.is_empty() {
+                self.request = Request::Reading;
+                shared.act(Action::ReadSaved { query: query.clone(), outputs });
+            }
+        }
+        self.unanswered_since = self.is_unfinished().then(|| self.unanswered_since.unwrap_or(shared.now));
+    }
+
+    pub fn is_stale(&self) -> bool {
+        self.stale
+    }
+
+    pub fn begin_review(&mut self) {
+        (self.stale, self.has_new_need) = (false, true);
+    }
+
+    fn note_answer(&mut self) {
+        if let Request::Listing { asked } = std::mem::take(&mut self.request) {
+            self.list_from.take_if(|from| *from <= asked);
+        }
+        (self.unanswered_since, self.overdue, self.stale) = (None, false, true);
+    }
+}
+
+impl Query {
+    pub fn handle_listed(&mut self, shared: &mut Shared, outputs: Vec<AttemptId>) {
+        if !matches!(self.search.request, Request::Listing { .. }) {
+            return;
+        }
+        shared.counters.count(Event::StoreSearched);
+        self.search.note_answer();
+        for id in outputs {
+            self.note_earlier_attempt(id);
+            if self.graph.task(id.task).is_none() || self.search.ruled_out.contains(&id) {
+                continue;
+            }
+            if self.graph.winner(id).is_some() {
+                self.handle_saved(shared, id);
+            } else {
+                self.search.leads.insert(id);
+            }
+        }
+        self.infer_launches();
+    }
+
+    /// Each output comes with its report, unless the store has none that is intact.
+    pub fn handle_read(&mut self, shared: &mut Shared, reports: Vec<(AttemptId, Option<Output>)>) {
+        if self.search.request != Request::Reading {
+            return;
+        }
+        self.search.note_answer();
+        for (id, report) in reports {
+            // Another attempt has won meanwhile, and may yet be lost.
+            if self.graph.winner(id).is_none()
+                && self.graph.task(id.task).is_some_and(|it| it.is_available(&shared.fleet))
+            {
+                continue;
+            }
+            self.search.leads.remove(&id);
+            // A holder that is only cut off may still save it, so a later listing counts.
+            let Some(output) = report else { continue };
+            self.search.rule_out(id);
+            if self.graph.winner(id).is_some() {
+                self.handle_saved(shared, id);
+            } else if self.offer(shared, None, Output { id, saved: true, ..output }) {
+                shared.counters.count(Event::OutputFoundInStore);
+            }
+        }
+    }
+
+    pub fn handle_search_failed(&mut self, shared: &Shared) {
+        if self.search.request != Request::None {
+            self.search.request = Request::Failed { retry_at: shared.now + RETRY_AFTER };
+        }
+    }
+}

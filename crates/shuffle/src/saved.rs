@@ -1,0 +1,90 @@
+//! Finding saved outputs without being told of them.
+//!
+//! ```text
+//! saved output = output | report | length of the report: u32 | checksum: u64
+//! ```
+//!
+//! The report is what the worker told, or would have told, the query's owner. It goes in the same object, so there is
+//! no moment at which an output is in the store and cannot be adopted. Of a result task, whose pages are elsewhere, only
+//! the report is saved.
+
+use bytes::{Buf, BufMut, Bytes};
+use futures::TryStreamExt;
+use holdfast_protocol::{AttemptId, Output, QueryId, codec, keys};
+use object_store::path::Path;
+use object_store::{GetOptions, GetRange, ObjectStore};
+
+use crate::format::Name;
+use crate::upload::Upload;
+use crate::{Corrupt, ShuffleError, StoreAccess};
+
+const TRAILER_BYTES: usize = 12;
+/// Only a report with inline pages or the sizes of many partitions is longer, and takes a second request.
+const FIRST_READ_BYTES: usize = 4 << 10;
+/// Far more than any report.
+pub(crate) const LONGEST_FOOTER_BYTES: usize = 16 << 20;
+/// Seeds the checksum, as a partition's number does for its blocks.
+const PART: u32 = u32::MAX;
+
+pub(crate) fn footer(query: &QueryId, report: &Output) -> Bytes {
+    let mut footer = codec::encode(report).to_vec();
+    let checksum = Name::new(query, report.id).checksum(PART, &footer);
+    footer.put_u32_le(footer.len() as u32);
+    footer.put_u64_le(checksum);
+    footer.into()
+}
+
+/// The length of the footer that `tail` ends with.
+fn footer_bytes(tail: &[u8]) -> Result<usize, Corrupt> {
+    let trailer = tail.last_chunk::<TRAILER_BYTES>().ok_or(Corrupt("a report is cut short"))?;
+    let length = (&trailer[..]).get_u32_le() as usize + TRAILER_BYTES;
+    if length <= LONGEST_FOOTER_BYTES { Ok(length) } else { Err(Corrupt("a report is too long")) }
+}
+
+/// `footer` must be all of one, and no more.
+pub(crate) fn decode_footer(name: Name, footer: &[u8]) -> Result<Output, Corrupt> {
+    if footer_bytes(footer)? != footer.len() {
+        return Err(Corrupt("a report is not as long as it says"));
+    }
+    let (report, trailer) = footer.split_at(footer.len() - TRAILER_BYTES);
+    if name.checksum(PART, report) != (&trailer[size_of::<u32>()..]).get_u64_le() {
+        return Err(Corrupt("a report fails its checksum"));
+    }
+    codec::decode(report).map_err(|_| Corrupt("a report cannot be decoded"))
+}
+
+/// For a result task.
+pub async fn save_report(store: StoreAccess, query: &QueryId, report: &Output) -> Result<(), ShuffleError> {
+    let mut upload = Upload::new(store, keys::output(query, report.id));
+    upload.write(footer(query, report)).await?;
+    Ok(upload.finish().await?)
+}
+
+pub async fn list_saved(store: &dyn ObjectStore, query: &QueryId) -> Result<Vec<AttemptId>, ShuffleError> {
+    let objects = store.list(Some(&Path::from_iter([keys::OUTPUTS, query.as_str()])));
+    let id_of = |path: Path| path.filename()?.parse::<AttemptId>().ok();
+    let ids = objects.try_filter_map(|object| std::future::ready(Ok(id_of(object.location))));
+    Ok(ids.try_collect().await?)
+}
+
+/// [`ShuffleError::is_loss`] tells whether the store has no good copy.
+pub async fn read_report(store: &dyn ObjectStore, query: &QueryId, id: AttemptId) -> Result<Output, ShuffleError> {
+    let path = Path::from(keys::output(query, id));
+    let mut tail = read_tail(store, &path, FIRST_READ_BYTES).await?;
+    let length = footer_bytes(&tail)?;
+    if length > tail.len() {
+        tail = read_tail(store, &path, length).await?;
+    }
+    Ok(decode_footer(Name::new(query, id), &tail[tail.len().saturating_sub(length)..])?)
+}
+
+async fn read_tail(store: &dyn ObjectStore, path: &Path, bytes: usize) -> Result<Bytes, ShuffleError> {
+    match store.get_opts(path, GetOptions::new().with_range(Some(GetRange::Suffix(bytes as u64)))).await {
+        Ok(reply) => Ok(reply.bytes().await?),
+        // Stores report a range of an empty object like any other failure.
+        Err(error) => match store.get_opts(path, GetOptions::new().with_head(true)).await?.meta.size {
+            0 => Ok(Bytes::new()),
+            _ => Err(error.into()),
+        },
+    }
+}
