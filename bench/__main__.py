@@ -3,8 +3,22 @@ import signal
 import sys
 
 from . import control, crowd, hit, huge_catalog, machines, mix, remote, simulated, suites, targets
+from .cold import many_machines, one_machine
 
-MODULES = (suites, mix, hit, targets, control, crowd, huge_catalog, machines, remote, simulated)
+MODULES = (
+    one_machine,
+    many_machines,
+    suites,
+    mix,
+    hit,
+    targets,
+    control,
+    crowd,
+    huge_catalog,
+    machines,
+    remote,
+    simulated,
+)
 
 
 def main() -> int:

@@ -37,6 +37,7 @@ def add_commands(commands: Commands) -> None:
     add("--hosts", type=names, required=True, help="all machines of this service")
     add("--index", type=int, required=True, help="this machine's place in --hosts")
     add("--dir", type=absolute, required=True, help="for its data")
+    add("--one-copy", action="store_true", help="of each object in S3, as on the cold rig")
 
     parser = add_command(commands, "data", run_data)
     add_data_options(parser)
@@ -90,7 +91,7 @@ def run_service(options: Options) -> bool:
             members[options.index].start(",".join(f"{m.name}={m.peer_url}" for m in members), "new")
             signal.pause()
         else:
-            with S3Part(options.dir, options.hosts, options.index):
+            with S3Part(options.dir, options.hosts, options.index, replicated=not options.one_copy):
                 signal.pause()
     return True
 

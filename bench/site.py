@@ -3,7 +3,7 @@
 import contextlib
 import itertools
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from harness.services.etcd import Etcd
@@ -17,11 +17,21 @@ from .options import Options
 # Counted across sites, because one command may open several that keep their logs in the same folder.
 _FLEET_NUMBERS = itertools.count()
 
+# Copies a site's folder to its S3 service, and returns the URL.
+Upload = Callable[["Site"], str]
+
 
 class Site:
     """Serves one fleet after another. `folder` holds the tables, and `tables` is where nodes find them."""
 
-    def __init__(self, stack: contextlib.ExitStack, options: Options, folder: Path, network: Network | None):
+    def __init__(
+        self,
+        stack: contextlib.ExitStack,
+        options: Options,
+        folder: Path,
+        network: Network | None,
+        upload: Upload | None,
+    ):
         self.folder, self.network, self.tables = folder, network, str(folder)
         self.etcd = self.s3 = self.proxy = None
         self.env: dict[str, str] = {}
@@ -32,7 +42,7 @@ class Site:
             self.etcd = stack.enter_context(Etcd(_temporary_folder(stack, None), address=address))
         if options.store != "folder":
             self.s3 = stack.enter_context(S3(self.scratch, address=address))
-            self.tables = self.s3.upload(folder)
+            self.tables = upload(self) if upload else self.s3.upload(folder)
             self.proxy = stack.enter_context(StoreProxy(self.scratch, self.s3.endpoint, address=address))
             self.proxy.set(**CLOUD if options.store == "cloud" else {})
             self.env = self.proxy.env
@@ -49,10 +59,10 @@ def _temporary_folder(stack: contextlib.ExitStack, parent: Path | None) -> Path:
 
 
 @contextlib.contextmanager
-def open_site(options: Options, tables: Path, *, hosts: bool = False) -> Iterator[Site]:
+def open_site(options: Options, tables: Path, *, hosts: bool = False, upload: Upload | None = None) -> Iterator[Site]:
     """The caller, as the client, runs on the spare cores meanwhile. With `hosts`, each node has a network namespace."""
     options.out.mkdir(parents=True, exist_ok=True)
     with contextlib.ExitStack() as stack:
         stack.enter_context(pinned(Cores(options.workers, options.worker_cores).spare))
         network = stack.enter_context(Network(options.out / "logs")) if hosts else None
-        yield Site(stack, options, tables, network)
+        yield Site(stack, options, tables, network, upload)

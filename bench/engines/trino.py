@@ -3,8 +3,7 @@
 import contextlib
 import itertools
 import re
-from collections.abc import Callable, Iterator
-from pathlib import Path
+from collections.abc import Callable, Iterator, Mapping
 
 import pyarrow as pa
 import trino
@@ -67,7 +66,10 @@ class Trino:
         folder = self._logs / f"{role}-{next(self._numbers)}"
         host = self._site.network.add_host() if is_worker and self._site.network else None
         address, port = host.address if host else self._address, free_port() if is_worker else self._port
-        self._configure(folder, is_worker, address, port)
+        site = self._site
+        exchange = (f"{site.tables}-exchange" if site.s3 else site.scratch / "exchange") if self._retries else None
+        places = (f"{self._address}:{self._port}", site.env, f"local://{site.scratch}/metastore", exchange)
+        trino_server.configure(folder, settings(address, port, *places))
         heap = self._options.worker_memory.removesuffix("iB") if is_worker else "8G"
         command = trino_server.command(f"-Xms{heap}", f"-Xmx{heap}", *JVM)
         coordinator_cpus = self._cores.fleet if self._options.fleet_cores_only else self._cores.spare
@@ -87,8 +89,8 @@ class Trino:
             return False
 
         wait_until(all_joined, "Trino's workers", timeout=600, interval=1)
-        if not len(self.query("SHOW SCHEMAS LIKE 'bench'")):
-            self._declare_tables()
+        site = self._site
+        declare_tables(self.query, Oracle(site.folder), site.tables if site.s3 else f"local://{site.tables}")
 
     @contextlib.contextmanager
     def sender(self, history: History) -> Iterator[Sender]:
@@ -107,11 +109,7 @@ class Trino:
         yield send
 
     def query(self, sql: str) -> pa.Table:
-        with trino.dbapi.connect(self._address, self._port, "bench", catalog="hive", schema="bench") as connection:
-            cursor = connection.cursor().execute(_respell(sql))
-            rows = cursor.fetchall()
-            names = [column.name for column in cursor.description or ()]
-        return pa.table([[row[n] for row in rows] for n in range(len(names))], names=names)
+        return query(self._address, self._port, sql)
 
     def cpu_seconds(self) -> float:
         return sum(node.cpu_seconds() for node in self.nodes)
@@ -119,53 +117,63 @@ class Trino:
     def worker_cpu_seconds(self) -> float:
         return sum(node.cpu_seconds() for node in self.nodes if node.role == "worker")
 
-    def _declare_tables(self) -> None:
-        """With statistics, which its join ordering needs. The metastore lasts as long as the site."""
-        self.query("CREATE SCHEMA bench")
-        oracle, root = Oracle(self._site.folder), self._site.tables if self._site.s3 else f"local://{self._site.tables}"
-        for (table,) in oracle.rows("SHOW TABLES"):
-            columns = ", ".join(f"{name} {kind}" for name, kind, *_ in oracle.rows(f"DESCRIBE {table}"))
-            if table != "dbgen_version":
-                self.query(
-                    f"CREATE TABLE {table} ({columns}) WITH (format='PARQUET', external_location='{root}/{table}')"
-                )
-                self.query(f"ANALYZE {table}")
 
-    def _configure(self, folder: Path, is_worker: bool, address: str, port: int) -> None:
-        site, env = self._site, self._site.env
-        config = {
-            "coordinator": not is_worker,
-            "node.environment": "bench",
-            "node.internal-address": address,
-            "node.bind-ip": address,
-            "http-server.http.port": port,
-            "http-server.log.enabled": False,
-            "discovery.uri": f"http://{self._address}:{self._port}",
-            "plugin.dir": trino_server.home() / "plugin",
-            "query.max-memory": "1TB",
-            **({} if is_worker else {"node-scheduler.include-coordinator": False}),
-            **QUICK_TO_NOTICE,
-            **(RETRIES if self._retries else {}),
-        }
-        hive = {
-            "connector.name": "hive",
-            "hive.metastore": "file",
-            "hive.metastore.catalog.dir": f"local://{site.scratch}/metastore",
-            "hive.metastore-cache-ttl": "1h",
-            "hive.non-managed-table-writes-enabled": True,
-            "fs.native-local.enabled": True,
-            "local.location": "/",
-        }
-        exchange = {"exchange-manager.name": "filesystem", "exchange.base-directories": site.scratch / "exchange"}
-        if site.s3:
-            keys = {"aws-access-key": "AWS_ACCESS_KEY_ID", "aws-secret-key": "AWS_SECRET_ACCESS_KEY"}
-            keys |= {"endpoint": "AWS_ENDPOINT_URL", "region": "AWS_REGION"}
-            s3 = {f"s3.{key}": env[variable] for key, variable in keys.items()} | {"s3.path-style-access": True}
-            hive |= {"fs.native-s3.enabled": True, **s3}
-            exchange |= {f"exchange.{key}": value for key, value in s3.items()}
-            exchange["exchange.base-directories"] = f"{site.tables}-exchange"
-        files = {"config": config, "catalog/hive": hive} | ({"exchange-manager": exchange} if self._retries else {})
-        trino_server.configure(folder, files)
+def query(address: str, port: int, sql: str) -> pa.Table:
+    with trino.dbapi.connect(address, port, "bench", catalog="hive", schema="bench") as connection:
+        cursor = connection.cursor().execute(_respell(sql))
+        rows = cursor.fetchall()
+        names = [column.name for column in cursor.description or ()]
+    return pa.table([[row[n] for row in rows] for n in range(len(names))], names=names)
+
+
+def declare_tables(query: Callable[[str], pa.Table], oracle: Oracle, root: str) -> None:
+    """The oracle's tables, with the statistics that Trino's join ordering needs, unless the metastore has them."""
+    if len(query("SHOW SCHEMAS LIKE 'bench'")):
+        return
+    query("CREATE SCHEMA bench")
+    for (table,) in oracle.rows("SHOW TABLES"):
+        columns = ", ".join(f"{name} {kind}" for name, kind, *_ in oracle.rows(f"DESCRIBE {table}"))
+        if table != "dbgen_version":
+            query(f"CREATE TABLE {table} ({columns}) WITH (format='PARQUET', external_location='{root}/{table}')")
+            query(f"ANALYZE {table}")
+
+
+def settings(
+    address: str, port: int, coordinator: str, env: Mapping[str, str], metastore: str, exchange: object | None
+) -> dict[str, dict]:
+    """A node's files of properties. `coordinator` is a host and a port. With an `exchange`, tasks are retried."""
+    is_worker = coordinator != f"{address}:{port}"
+    config = {
+        "coordinator": not is_worker,
+        "node.environment": "bench",
+        "node.internal-address": address,
+        "node.bind-ip": address,
+        "http-server.http.port": port,
+        "http-server.log.enabled": False,
+        "discovery.uri": f"http://{coordinator}",
+        "plugin.dir": trino_server.home() / "plugin",
+        "query.max-memory": "1TB",
+        **({} if is_worker else {"node-scheduler.include-coordinator": False}),
+        **QUICK_TO_NOTICE,
+        **(RETRIES if exchange else {}),
+    }
+    hive = {
+        "connector.name": "hive",
+        "hive.metastore": "file",
+        "hive.metastore.catalog.dir": metastore,
+        "hive.metastore-cache-ttl": "1h",
+        "hive.non-managed-table-writes-enabled": True,
+        "fs.native-local.enabled": True,
+        "local.location": "/",
+    }
+    spool = {"exchange-manager.name": "filesystem", "exchange.base-directories": exchange}
+    if env:
+        keys = {"aws-access-key": "AWS_ACCESS_KEY_ID", "aws-secret-key": "AWS_SECRET_ACCESS_KEY"}
+        keys |= {"endpoint": "AWS_ENDPOINT_URL", "region": "AWS_REGION"}
+        s3 = {f"s3.{key}": env[variable] for key, variable in keys.items()} | {"s3.path-style-access": True}
+        hive |= {"fs.native-s3.enabled": True, **s3}
+        spool |= {f"exchange.{key}": value for key, value in s3.items()}
+    return {"config": config, "catalog/hive": hive} | ({"exchange-manager": spool} if exchange else {})
 
 
 @contextlib.contextmanager

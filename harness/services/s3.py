@@ -54,7 +54,9 @@ class _Seaweed:
         self._folder, self._address, self._port = folder, address, port
         self._leader, self._master, self._filer = leader, master, filer
         self._processes: list[Process] = []
+        self._replication = "001"
         self.endpoint = f"http://{address}:{port}"
+        self.filer_url = f"http://{leader}:{filer[0]}"
         self._catalog_port = free_port()
         self.catalog_url = f"http://{address}:{self._catalog_port}"  # Iceberg REST
         self.env = s3_env(self.endpoint)
@@ -66,7 +68,7 @@ class _Seaweed:
             shutil.rmtree(process.log.parent, ignore_errors=True)
 
     def _start_master_and_filer(self) -> None:
-        placement = ["-defaultReplication=001", "-volumeSizeLimitMB=4096"]
+        placement = [f"-defaultReplication={self._replication}", "-volumeSizeLimitMB=4096"]
         self._start("master", self._master, "-mdir=.", "-peers=none", "-telemetry=false", *placement)
         self._start("filer", self._filer, self._find("master"), "-defaultStoreDir=.", "-localSocket=filer.sock")
 
@@ -130,8 +132,12 @@ class S3(_Seaweed):
 class S3Part(_Seaweed):
     """One machine's share of a service on two or more. Each holds replicas and is an endpoint, on port 8333."""
 
-    def __init__(self, folder: Path, hosts: list[str], index: int):
-        super().__init__(folder, hosts[index], 8333, hosts[0], (9333, 9334), (8888, 8889))
+    MASTER_PORT, FILER_PORT = 9333, 8888
+
+    def __init__(self, folder: Path, hosts: list[str], index: int, *, replicated: bool = True):
+        master, filer = (self.MASTER_PORT, self.MASTER_PORT + 1), (self.FILER_PORT, self.FILER_PORT + 1)
+        super().__init__(folder, hosts[index], 8333, hosts[0], master, filer)
+        self._replication = self._replication if replicated else "000"
 
     def __enter__(self) -> Self:
         if self._address == self._leader:

@@ -1,0 +1,67 @@
+"""The queries, their answers, and the bytes that each cannot do without."""
+
+import datetime
+import re
+from collections.abc import Iterable
+
+from pyarrow.parquet import FileMetaData, RowGroupMetaData
+
+from harness import tpc
+
+TPCH = tpc.QUERY_NAMES["tpch"]
+# Every line with its order, then each customer's lines in time order: two shuffles of wide rows that nothing reduces.
+WIDE = """
+SELECT o_custkey % 64 AS bucket, count(*) AS lines, sum(n * l_linenumber) AS places,
+       sum(l_extendedprice * (n % 7)) AS weighted, sum(CASE WHEN l_comment > previous THEN 1 ELSE 0 END) AS rises,
+       sum(CASE WHEN o_comment > l_comment THEN n ELSE 0 END) AS mixed,
+       sum(CASE WHEN l_shipinstruct > l_shipmode THEN n ELSE length(o_clerk) END) AS other,
+       sum((l_partkey + l_suppkey + n) % 1000) AS keys
+FROM (SELECT o_custkey, o_comment, o_clerk, l_comment, l_linenumber, l_extendedprice, l_shipinstruct, l_shipmode,
+             l_partkey, l_suppkey, row_number() OVER w AS n, lag(l_comment) OVER w AS previous
+      FROM lineitem JOIN orders ON l_orderkey = o_orderkey {where}
+      WINDOW w AS (PARTITION BY o_custkey ORDER BY l_shipdate, l_orderkey, l_linenumber)) t
+GROUP BY 1 ORDER BY 1"""
+WIDE_ROWS = 64
+
+# The first and the last date that a query wants of a column.
+DATE_RANGES = {
+    "q01": {"l_shipdate": ("1992-01-01", "1998-09-02")},
+    "q03": {"l_shipdate": ("1995-03-16", "1998-12-31"), "o_orderdate": ("1992-01-01", "1995-03-14")},
+    "q04": {"o_orderdate": ("1993-07-01", "1993-09-30")},
+    "q05": {"o_orderdate": ("1994-01-01", "1994-12-31")},
+    "q06": {"l_shipdate": ("1994-01-01", "1994-12-31")},
+    "q07": {"l_shipdate": ("1995-01-01", "1996-12-31")},
+    "q08": {"o_orderdate": ("1995-01-01", "1996-12-31")},
+    "q10": {"o_orderdate": ("1993-10-01", "1993-12-31")},
+    "q12": {"l_receiptdate": ("1994-01-01", "1994-12-31")},
+    "q14": {"l_shipdate": ("1995-09-01", "1995-09-30")},
+    "q15": {"l_shipdate": ("1996-01-01", "1996-03-31")},
+    "q20": {"l_shipdate": ("1994-01-01", "1994-12-31")},
+}
+
+
+def text(name: str, scale: float) -> str:
+    if name == "wide":
+        return WIDE.format(where="")
+    # The specification scales the fraction of query 11.
+    return tpc.queries("tpch")[name].replace("0.0001000000", f"{0.0001 / scale:.10f}")
+
+
+def wide_rows(rows: range) -> str:
+    """Some rows of the wide query, for a machine that could not compute them all."""
+    return WIDE.format(where=f"WHERE o_custkey % {WIDE_ROWS} BETWEEN {rows.start} AND {rows.stop - 1}")
+
+
+def needed_bytes(name: str, footers: Iterable[FileMetaData]) -> int:
+    """The stored size of the columns that it names, once each, in the row groups that its dates do not rule out."""
+    named, dates = set(re.findall(r"\w+", text(name, 1))), DATE_RANGES.get(name, {})
+
+    def of_row_group(group: RowGroupMetaData) -> int:
+        chunks = {chunk.path_in_schema: chunk for chunk in map(group.column, range(group.num_columns))}
+        for column in dates.keys() & chunks.keys():
+            first, last = map(datetime.date.fromisoformat, dates[column])
+            if chunks[column].statistics.max < first or last < chunks[column].statistics.min:
+                return 0
+        return sum(chunks[column].total_compressed_size for column in named & chunks.keys())
+
+    return sum(of_row_group(footer.row_group(n)) for footer in footers for n in range(footer.num_row_groups))
