@@ -3,11 +3,18 @@ VENV := .cache/venv/bin
 # Each Python test runs a cluster of several processes.
 TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 AS_ROOT := $(if $(filter 0,$(shell id -u)),,sudo)
+CARGO_DENY := .cache/cargo-deny-0.22.3/bin/cargo-deny
+SABOTAGE := --release --workspace --features holdfast/sabotage,holdfast-simulator/sabotage
 
-.PHONY: build demo docs install lint test test-rust test-python test-check sabotage
+.PHONY: build check demo docs install prepare lint test programs sabotage test-rust test-python test-check
 
 build:
 	$(CARGO) build --release
+
+# The quick loop. It leaves out the simulator's long sweeps of seeds.
+check:
+	$(CARGO) fmt --all --check
+	CARGO=$(CARGO) scripts/rust-tests -- --skip ten_thousand_seeds --skip the_promises_hold_when
 
 demo: build
 	target/release/holdfast demo
@@ -16,34 +23,52 @@ docs: build
 	target/release/holdfast settings > docs/settings.md
 	target/release/holdfast functions > docs/functions.md
 
+# What only builds or downloads runs side by side. The tests then take turns, so that none starves another of CPU.
+test:
+	$(MAKE) --jobs --output-sync=target prepare lint programs
+	$(MAKE) test-rust test-python test-check
+
 install:
 	scripts/install
 
-test: lint test-rust test-python test-check
+prepare: install
+	$(VENV)/python -m harness.prepare
 
-lint: install
+# In the dev profile, whose folder has a lock of its own, so that it can run beside a release build.
+lint: install $(CARGO_DENY)
 	$(CARGO) fmt --all --check
-	$(CARGO) clippy --release --workspace --all-targets --all-features -- --deny warnings
+	$(CARGO) clippy --workspace --all-targets --all-features -- --deny warnings
+	RUSTDOCFLAGS="--deny warnings" $(CARGO) doc --workspace --all-features --no-deps --document-private-items
+	$(CARGO_DENY) check licenses sources
 	$(VENV)/ruff format --check
 	$(VENV)/ruff check
 
+# Unoptimized, it builds much sooner and is still quick.
+.cache/cargo-deny-%/bin/cargo-deny:
+	cargo install --quiet --locked --debug --root .cache/cargo-deny-$* cargo-deny@$*
+
+programs: sabotage
+	$(CARGO) build --release --workspace --bins --tests
+
+# A build whose safety rules can be switched off, to show that the tests notice. It must never stay in target/.
+sabotage:
+	$(CARGO) build $(SABOTAGE) --bin holdfast --test simulation
+	mkdir -p .cache/bin
+	cp --remove-destination target/release/holdfast .cache/bin/holdfast-sabotage
+	rm target/release/holdfast
+
 # The contract tests of the ledger and the store run against etcd and S3 too when they find them.
 test-rust: install
-	scripts/services $(CARGO) test --release --workspace
-	$(CARGO) test --release --package holdfast-simulator --features sabotage --test simulation switched_off
+	CARGO=$(CARGO) scripts/services scripts/rust-tests --release
+	$(CARGO) test --release --workspace --doc --quiet
+	$(CARGO) test $(SABOTAGE) --test simulation switched_off
 
 test-python: install sabotage
 	$(CARGO) build --release
 	$(VENV)/pytest --numprocesses $(TEST_JOBS) --dist loadgroup --durations 10
 
 # The short form of the independent check. It makes network namespaces and loop devices.
-test-check: install build
+test-check: install
+	$(CARGO) build --release
 	$(AS_ROOT) rm -rf .cache/check
 	$(AS_ROOT) $(VENV)/python -m check local --seed 1 --seconds 90 --out .cache/check
-
-# A build whose safety rules can be switched off, to show that the tests notice. It must never stay in target/.
-sabotage:
-	$(CARGO) build --release --features holdfast/sabotage
-	mkdir -p .cache/bin
-	cp --remove-destination target/release/holdfast .cache/bin/holdfast-sabotage
-	rm target/release/holdfast

@@ -18,6 +18,7 @@ pub struct Settings {
 
     /// Where queries are recorded: etcd://HOST:PORT[,HOST:PORT...][/PREFIX] or file:///PATH. For TLS, write
     /// etcds:// and end with ?ca=FILE[&cert=FILE&key=FILE].
+    #[allow(rustdoc::broken_intra_doc_links, reason = "this is the text of --help")]
     #[arg(long, value_name = "URL")]
     pub ledger: String,
 
