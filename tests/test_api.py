@@ -114,7 +114,7 @@ def test_json_spells_what_it_has_no_type_for(client):
         "DATE '2024-02-29'": "2024-02-29",
         "TIMESTAMP '2024-02-29 01:02:03.5'": "2024-02-29T01:02:03.500",
         "CAST('NaN' AS double)": "NaN",
-        "CAST('-inf' AS double)": "-Infinity",
+        "CAST('-Infinity' AS double)": "-Infinity",
         "9223372036854775807": 9223372036854775807,
         "'é\"'": 'é"',
         "NULL": None,

@@ -9,7 +9,7 @@ from urllib.parse import urlsplit
 import pytest
 
 from harness import Client, QueryFailed, wait_until
-from harness.security import Security
+from harness.cluster.security import Security
 
 COUNT = "SELECT count(*) FROM nation WHERE n_name > 'B'"
 

@@ -11,7 +11,9 @@ from harness import paths
 from harness.cluster import DISTRIBUTE
 from harness.cluster.security import Security
 
-SLOW = "SELECT l_partkey % 7, max(md5(repeat(l_comment, 300))) FROM lineitem GROUP BY 1"
+SLOW = """
+    SELECT l_partkey % 7, max(md5(rpad(l_comment, CAST(300 * length(l_comment) AS integer), l_comment)))
+    FROM lineitem GROUP BY 1"""
 expect.set_options(timeout=120_000)
 
 

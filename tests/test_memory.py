@@ -11,6 +11,11 @@ from harness.system.process import memory_bytes
 MIB = 1 << 20
 LIMIT = 256 * MIB
 
+
+def repeated(column: str, times: int) -> str:
+    return f"rpad({column}, CAST({times} * length({column}) AS integer), {column})"
+
+
 # Each handles several times the memory of the two workers together.
 LARGE = {
     "sort in one task": """
@@ -34,11 +39,11 @@ LARGE = {
         FROM lineitem a JOIN lineitem b ON a.l_orderkey = b.l_orderkey AND a.l_linenumber = b.l_linenumber""",
 }
 TOO_LARGE = {
-    "accounted": "SELECT length(string_agg(repeat(l_comment, 5), '')) FROM lineitem",
+    "accounted": f"SELECT length(string_agg({repeated('l_comment', 5)}, '')) FROM lineitem",
     # This window keeps all its rows, and tells no memory pool.
-    "unaccounted": """SELECT max(text || last) FROM (
+    "unaccounted": f"""SELECT max(text || last) FROM (
         SELECT text, max(text) OVER (ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING) AS last
-        FROM (SELECT repeat(l_comment, 10) AS text FROM lineitem)
+        FROM (SELECT {repeated("l_comment", 10)} AS text FROM lineitem)
     )""",
 }
 # Holds a few megabytes, and tells its pool, for as long as it is left to run.
@@ -83,9 +88,9 @@ def test_a_damaged_spill_costs_an_attempt_and_nothing_else(name, cluster):
 
 
 def test_texts_made_of_one_long_string_over_and_over_are_charged_in_full(cluster):
-    sql = """SELECT sum(length(text)) FROM (
+    sql = f"""SELECT sum(length(text)) FROM (
         SELECT string_agg(long, ',' ORDER BY c_custkey) AS text
-        FROM customer, (SELECT repeat(n_comment, 30) AS long FROM nation WHERE n_nationkey = 1)
+        FROM customer, (SELECT {repeated("n_comment", 30)} AS long FROM nation WHERE n_nationkey = 1)
         GROUP BY c_custkey % 8000
     )"""
     Oracle(tpc.tables("tpch", 1)).check(sql, cluster.client().query(sql))

@@ -45,7 +45,10 @@ def write_tables(tables: Path) -> None:
     for litter in ("_SUCCESS", ".1.parquet.crc", "README.md"):
         Path(file("drift", litter)).write_text("not data")
     pq.write_table(pa.Table.from_arrays([[1], [2]], ["a", "a"]), file("twins"))
-    waits = "SELECT to_days(2) AS days, to_months(n::int // 19999) AS months, [months] AS list FROM range(20000) t(n)"
+    waits = """
+        SELECT to_days(2) AS days, to_months(n::int // 19999) AS months, [months] AS list,
+            {'n': n, 'spans': [NULL, days + to_seconds(1)]} AS nested
+        FROM range(20000) t(n)"""
     duckdb.sql(waits).write_parquet(file("waits"))
     Path(file("broken")).write_text("PAR1 and no more")
     Path(file("sheets", "a.csv")).write_text("a\n1\n")
@@ -141,7 +144,7 @@ def client(tmp_path_factory) -> Iterator[Client]:
         ("SELECT record.until, list, map['k'] FROM spark_nested", [(MOMENTS[2], MOMENTS, MOMENTS[2])]),
         ("SELECT n FROM signs WHERE CAST(n AS boolean) IS NOT TRUE", [(0,)]),
         ("SELECT n FROM signs WHERE CAST(CAST(n AS boolean) AS int) = 0", [(0,)]),
-        ("SELECT n FROM signs WHERE CAST(n AS bytea) < X'01'", [(0,)]),
+        ("SELECT n FROM signs WHERE to_big_endian_64(n) < X'0000000000000001'", [(0,)]),
         ("SELECT count(*) FROM signs WHERE TRY_CAST(n AS tinyint) IS NOT DISTINCT FROM NULL", [(2,)]),
         ("SELECT surname FROM by_arrow ORDER BY id", [("NULL",), (None,)]),
         ("SELECT surname FROM by_duckdb ORDER BY id", [("NULL",), (None,)]),
@@ -150,6 +153,7 @@ def client(tmp_path_factory) -> Iterator[Client]:
         ("SELECT * FROM codecs ORDER BY 1", [(codec,) for codec in CODECS]),
         ("SELECT * FROM drift ORDER BY 1", [(1, 1.0, None), (2, 2.5, "x")]),
         ("SELECT count(*) FROM waits WHERE days = INTERVAL '2' DAY", [(20000,)]),
+        ("SELECT DISTINCT to_milliseconds(nested.spans[2]) FROM waits", [(172_801_000,)]),
         ("SELECT n FROM by_hive ORDER BY 1", [(1,), (2,)]),
         ("SELECT n FROM streamed ORDER BY 1", [(1,), (2,), (4,)]),
         ("SELECT * FROM capitals ORDER BY 1", [(1.0, {"City": "Oslo"}, "a"), (2.5, {"City": "Rome"}, "b")]),

@@ -113,7 +113,9 @@ def test_a_name_in_a_rest_catalog_never_leads_to_another_namespace(s3, new_clust
     counts = {f"{NAMESPACE}.t": 1, "other.t": 2, "other.single": 3, "default.t": 4}
     for name, stop in counts.items():
         catalog.create_table(name, numbers(0, 1).schema).append(numbers(0, stop))
-    listing = "SELECT table_schema, table_name FROM information_schema.tables WHERE table_type = 'BASE TABLE'"
+    listing = (
+        "SELECT table_schema, table_name FROM information_schema.tables WHERE table_schema <> 'information_schema'"
+    )
     assert {".".join(row) for row in client.query(listing).rows} == set(counts)
     for name, count in (counts | {"t": 4}).items():
         assert client.query(f"SELECT count(*) FROM {name}").rows == [(count,)]

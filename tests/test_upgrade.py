@@ -14,7 +14,9 @@ import pytest
 from harness import Client, Cluster, Node, Oracle, QueryFailed, paths, tpc, wait_until
 from harness.cluster import DISTRIBUTE
 
-SLOW = "SELECT l_partkey % 7, max(md5(repeat(l_comment, 300))) FROM lineitem GROUP BY 1"
+SLOW = """
+    SELECT l_partkey % 7, max(md5(rpad(l_comment, CAST(300 * length(l_comment) AS integer), l_comment)))
+    FROM lineitem GROUP BY 1"""
 PATIENT = {"coordinator": DISTRIBUTE | {"notice_seconds": 600}}
 
 
