@@ -15,11 +15,14 @@ from harness.trino.server import small_trino
 EVENTS = """
 SELECT n AS id,
     IF(n % 11 <> 0, transform(slice(sequence(1, 6), 1, n % 7), i -> (n / 7 + i * i) % 9)) AS numbers,
-    IF(n % 13 <> 0, CAST(ARRAY['a rather long tag ' || CAST(n % 5 AS varchar), IF(n % 3 > 0, 'b')] AS array(varchar))) AS tags,
-    IF(n % 17 <> 0, CAST(IF(n % 2 = 0, map(ARRAY['x', 'y'], ARRAY[n % 3, 1]), map(ARRAY['y', 'x'], ARRAY[1, nullif(n % 3, 2)]))
+    IF(n % 13 <> 0,
+        CAST(ARRAY['a rather long tag ' || CAST(n % 5 AS varchar), IF(n % 3 > 0, 'b')] AS array(varchar))) AS tags,
+    IF(n % 17 <> 0,
+        CAST(IF(n % 2 = 0, map(ARRAY['x', 'y'], ARRAY[n % 3, 1]), map(ARRAY['y', 'x'], ARRAY[1, nullif(n % 3, 2)]))
         AS map(varchar, bigint))) AS counts,
     IF(n % 19 <> 0, CAST((IF(n % 4 = 0, -0e0, n % 4 - 1), ARRAY[n % 2]) AS row(x double, path array(bigint)))) AS place,
-    IF(n % 23 = 0, '{"user": ', format('{"pad": "%s", "user": {"id": %s}, "list": [%s, "z"]}', n, n % 50, n % 3)) AS payload
+    IF(n % 23 = 0, '{"user": ',
+        format('{"pad": "%s", "user": {"id": %s}, "list": [%s, "z"]}', n, n % 50, n % 3)) AS payload
 FROM (SELECT a * 100 + b FROM UNNEST(sequence(0, 299)) t(a), UNNEST(sequence(0, 99)) u(b)) v(n)"""
 
 # Other layouts and field names than those that the functions compute with.
@@ -39,7 +42,8 @@ QUERIES = [
     "SELECT numbers, tags, count(*) FROM events GROUP BY 1, 2",
     "SELECT counts, count(*), min(id) FROM events GROUP BY counts",
     "SELECT place.x + 0, place.path, count(*) FROM events GROUP BY place",
-    "SELECT count(DISTINCT numbers), count(DISTINCT counts), count(DISTINCT place), max(numbers), min(numbers) FROM events",
+    "SELECT count(DISTINCT numbers), count(DISTINCT counts), count(DISTINCT place),"
+    " max(numbers), min(numbers) FROM events",
     "SELECT DISTINCT map_entries(map_filter(counts, (k, v) -> k = 'x')), ARRAY[NULL], map() FROM events",
     "SELECT numbers FROM events EXCEPT SELECT reverse(numbers) FROM events",
     "SELECT numbers, id FROM events ORDER BY numbers DESC, id",
@@ -49,13 +53,18 @@ QUERIES = [
     "SELECT a.id, b.place, b.counts FROM events a LEFT JOIN events b ON a.id = b.id * 2 AND a.counts = b.counts",
     "SELECT count(*) FROM events WHERE numbers IN (SELECT array_sort(numbers) FROM events WHERE id < 100)",
     "SELECT id FROM events WHERE any_match(numbers, x -> x = id % 100) AND element_at(counts, 'x') = 1",
-    "SELECT id, transform(numbers, x -> filter(numbers, y -> y < x + id % 2)), reduce(numbers, id, (s, x) -> s * 2 - x, s -> s) FROM events",
-    "SELECT id, array_sort(numbers, (x, y) -> CAST(sign(y % 3 - x % 3) AS integer)), array_histogram(numbers || place.path) FROM events",
-    "SELECT id % 100, array_sort(array_distinct(flatten(array_agg(numbers)))), max_by(place, id) FROM events GROUP BY 1",
+    "SELECT id, transform(numbers, x -> filter(numbers, y -> y < x + id % 2)),"
+    " reduce(numbers, id, (s, x) -> s * 2 - x, s -> s) FROM events",
+    "SELECT id, array_sort(numbers, (x, y) -> CAST(sign(y % 3 - x % 3) AS integer)),"
+    " array_histogram(numbers || place.path) FROM events",
+    "SELECT id % 100, array_sort(array_distinct(flatten(array_agg(numbers)))),"
+    " max_by(place, id) FROM events GROUP BY 1",
     "SELECT tag, number, count(*) FROM events CROSS JOIN UNNEST(tags, numbers) t(tag, number) GROUP BY 1, 2",
     "SELECT id, try(id / numbers[2]), try(counts[IF(id % 5 = 0, 'z', 'x')]), try(json_parse(payload)) FROM events",
-    "SELECT json_extract_scalar(payload, '$.user.id'), sum(json_value(payload, 'lax $.list[0]' RETURNING integer)) FROM events GROUP BY 1",
-    "SELECT id, CAST(CAST((numbers, counts) AS row(n array(bigint), c map(varchar, bigint))) AS json), TRY_CAST(json_extract(payload, '$') AS row(list array(varchar))) FROM events",
+    "SELECT json_extract_scalar(payload, '$.user.id'),"
+    " sum(json_value(payload, 'lax $.list[0]' RETURNING integer)) FROM events GROUP BY 1",
+    "SELECT id, CAST(CAST((numbers, counts) AS row(n array(bigint), c map(varchar, bigint))) AS json),"
+    " TRY_CAST(json_extract(payload, '$') AS row(list array(varchar))) FROM events",
 ]
 
 

@@ -24,9 +24,8 @@ def _differences(call: Call, holdfast: Endpoint, trino: Endpoint) -> Iterator[tu
     for row, theirs in zip(call.rows, answers, strict=False):
         sql = f"SELECT {call.of(row)} AS v"
         ours = holdfast.ask(sql)
-        if ours.error == "INTERNAL" or (theirs.error in BAD_VALUE and not ours.error):
-            yield sql, ours, theirs
-        elif not theirs.error and not _is_same(ours, theirs):
+        should_have_failed = theirs.error in BAD_VALUE and not ours.error
+        if ours.error == "INTERNAL" or should_have_failed or (not theirs.error and not _is_same(ours, theirs)):
             yield sql, ours, theirs
         elif not theirs.error:
             agreed.append((row, theirs))

@@ -6,7 +6,7 @@ from ..trino.answers import Answer
 
 # Trino fails and we answer, by a pattern for the statement.
 EXTENSIONS = {
-    r"\b(array|row)\(.* (<|BETWEEN) ": "an order among arrays or rows that a NULL leaves open is NULL, as the standard says",
+    r"\b(array|row)\(.* (<|BETWEEN) ": "an order of arrays or rows that a NULL leaves open is NULL, by the standard",
 }
 # Both answer, or only Trino does.
 EXCEPTIONS: dict[str, str] = {}

@@ -28,7 +28,8 @@ VALUES = [
 for number, value in enumerate(VALUES):
     print(number, t.select(t.load_id, value=value).order_by("load_id").to_pyarrow().slice(0, 60).to_pylist())
 
-totals = {"n": t.count(), "lanes": t.lane.nunique(), "mean": t.revenue.mean(), "big": t.pallets.sum(t.pallets > 9)}
+totals = {"n": t.count(), "lanes": t.lane.nunique(), "mean": t.revenue.mean()}
+totals["big"] = t.pallets.sum(where=t.pallets > 9)
 for number, table in enumerate(
     [
         t.filter(t.ship_date >= dt.date(2024, 3, 1), t.picked_at < dt.datetime(2024, 3, 9, 12)).select("load_id"),
