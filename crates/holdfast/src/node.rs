@@ -1,5 +1,6 @@
 //! The process around one coordinator or worker: logs, limits and the runtime.
 
+use std::backtrace::Backtrace;
 use std::io::IsTerminal;
 use std::process::ExitCode;
 
@@ -67,7 +68,7 @@ fn start_logging(filter: &str, format: Option<LogFormat>) -> anyhow::Result<()> 
         LogFormat::Text => logger.with_ansi(on_terminal).init(),
         LogFormat::Json => logger.json().flatten_event(true).with_span_list(false).init(),
     }
-    std::panic::set_hook(Box::new(|panic| tracing::error!("{panic}")));
+    std::panic::set_hook(Box::new(|panic| tracing::error!(backtrace = %Backtrace::force_capture(), "{panic}")));
     Ok(())
 }
 
