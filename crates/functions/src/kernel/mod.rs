@@ -196,12 +196,18 @@ impl ScalarUDFImpl for BoundKernel {
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
         let is_scalar = |arg: &ColumnarValue| matches!(arg, ColumnarValue::Scalar(_));
         let is_null = |arg: &ColumnarValue| matches!(arg, ColumnarValue::Scalar(value) if value.is_null());
-        if self.is_strict() && call.args.iter().any(is_null) {
+        if self.is_strict() && call.args.iter().any(|arg| is_null(arg) || arg.data_type().is_null()) {
             return Ok(ColumnarValue::Scalar(ScalarValue::try_new_null(&self.data_type)?));
         }
         // An empty batch must not fail for a constant that no row ever meets.
         if call.number_rows == 0 {
             return Ok(ColumnarValue::Array(arrow::array::new_empty_array(&self.data_type)));
+        }
+        // To learn whether a predicate rejects NULLs, the optimizer evaluates it on a column that has no type, and
+        // widens what it meets by its own rules. An error only means that it learns nothing.
+        let mut types = call.args.iter().map(ColumnarValue::data_type).zip(&self.binding.args);
+        if let Some((given, bound)) = types.find(|(given, bound)| !bound.is_laid_out_like(given)) {
+            return internal_err!("{} takes {bound}, not {given}", self.name());
         }
         let is_constant = !self.is_volatile() && call.args.iter().all(is_scalar);
         let rows = if is_constant { 1 } else { call.number_rows };

@@ -71,6 +71,15 @@ impl Type {
         }
     }
 
+    /// Whether a kernel that expects this type can read such an array. It looks only at the outermost level.
+    pub(crate) fn is_laid_out_like(&self, data_type: &DataType) -> bool {
+        match self {
+            Self::Function(..) => true,
+            Self::Array(_) | Self::Map(..) | Self::Row(_) => data_type.is_nested(),
+            _ => std::mem::discriminant(&self.to_arrow()) == std::mem::discriminant(data_type),
+        }
+    }
+
     /// `None` if no SQL type holds it. The values may still need converting to `to_arrow()`.
     pub fn from_arrow(data_type: &DataType) -> Option<Self> {
         use DataType::*;
