@@ -60,4 +60,4 @@ def test_a_cluster_gives_the_written_answers(file, holdfast_url):
         is_refusal = case.expected.startswith("refused")
         return answer.startswith("fails NOT_SUPPORTED") if is_refusal else is_as_written(case, answer)
 
-    check(file, holdfast_url, lambda case: "current_user" not in case.sql.lower(), passes)
+    check(file, holdfast_url, lambda _: True, passes)

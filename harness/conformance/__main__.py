@@ -37,7 +37,16 @@ def trinos_answer(trino: Endpoint, case: Case) -> Answer:
     return answer
 
 
-def run(trino: Endpoint, holdfast: Endpoint, source: str, case: Case) -> report.Outcome | None:
+def is_left_open(case: Case, ours: Answer, theirs: Answer, reordered: list[Endpoint]) -> bool:
+    """Whether Trino's own answer changes with the order of the tables' rows, and ours has the shape of all of them."""
+    others = [trino.ask(case.sql) for trino in reordered]
+    shapes = {(*answer.names, *answer.types, len(answer.rows)) for answer in (ours, theirs, *others)}
+    return len(shapes) == 1 and any(judge(case.sql, it, theirs, lambda _: theirs) is Verdict.DIFFERENT for it in others)
+
+
+def run(
+    trino: Endpoint, reordered: list[Endpoint], holdfast: Endpoint, source: str, case: Case
+) -> report.Outcome | None:
     theirs = trinos_answer(trino, case)
     if theirs.error and theirs.error not in report.VALUE_ERRORS:
         return None
@@ -50,6 +59,8 @@ def run(trino: Endpoint, holdfast: Endpoint, source: str, case: Case) -> report.
     if theirs.error:
         return report.outcome(source, case, None, ours, theirs)
     verdict = judge(case.sql, ours, theirs, lambda sql: trinos_answer(trino, dataclasses.replace(case, sql=sql)))
+    if verdict is Verdict.DIFFERENT and is_left_open(case, ours, theirs, reordered):
+        verdict = Verdict.OPEN
     return report.outcome(source, case, verdict, ours, theirs)
 
 
@@ -74,8 +85,10 @@ def main() -> int:
             with Cluster(Path(scratch, dataset), datasets.as_parquet(trino, dataset), coordinator=settings) as cluster:
                 holdfast = Endpoint(cluster.start(workers=2).coordinators[0].url)
                 work = zip(*((source, case) for source, case in chosen if case.dataset == dataset), strict=True)
+                # The benchmarks' queries order their rows, and TPC-DS has too many to copy.
+                reordered = datasets.reordered(trino) if dataset == "tpch" else []
                 with ProcessPoolExecutor(options.jobs) as pool:
-                    outcomes += filter(None, pool.map(functools.partial(run, trino, holdfast), *work))
+                    outcomes += filter(None, pool.map(functools.partial(run, trino, reordered, holdfast), *work))
     report.write_lists(outcomes, options.out)
     left_out = len(chosen) - sum(outcome.verdict is not None for outcome in outcomes)
     print(

@@ -3,6 +3,7 @@
 Parquet knows no lengths of text, so Trino reads its tables through views in which all text is `varchar`.
 """
 
+import dataclasses
 import datetime
 import decimal
 import re
@@ -14,6 +15,7 @@ import pyarrow.parquet as pq
 from ..paths import DATA, build_once
 from ..trino.answers import Endpoint
 
+ORDERS = 2
 _TYPES = {"bigint": pa.int64(), "integer": pa.int32(), "double": pa.float64(), "varchar": pa.string()}
 
 
@@ -32,6 +34,19 @@ def on_trino(url: str, dataset: str) -> Endpoint:
             columns.append(f"{value} AS {name}")
         trino.rows(f"CREATE OR REPLACE VIEW {table} AS SELECT {', '.join(columns)} FROM {dataset}.tiny.{table}")
     return trino
+
+
+def reordered(trino: Endpoint) -> list[Endpoint]:
+    """The same tables with their rows in other orders, which show what a statement leaves open."""
+    others = [dataclasses.replace(trino, schema=f"{trino.schema}_order_{number}") for number in range(ORDERS)]
+    for number, other in enumerate(others):
+        other.rows(f"CREATE SCHEMA IF NOT EXISTS {other.schema}")
+        for table in {name for (name,) in trino.rows("SHOW TABLES")} - {name for (name,) in other.rows("SHOW TABLES")}:
+            key = ", ".join(name for name, *_ in trino.rows(f"DESCRIBE {table}"))
+            order = f"xxhash64(to_utf8(json_format(CAST(ROW({number}, {key}) AS json))))"
+            # Trino drops an ORDER BY that has no LIMIT.
+            other.rows(f"CREATE TABLE {table} AS SELECT * FROM {trino.schema}.{table} ORDER BY {order} LIMIT 1000000")
+    return others
 
 
 def as_parquet(trino: Endpoint, dataset: str) -> Path:

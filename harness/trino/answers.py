@@ -82,12 +82,15 @@ class Verdict(Enum):
 
 
 REFUSALS = {"NOT_SUPPORTED", "FUNCTION_NOT_FOUND"}
-# What depends on the clock, on chance, on the engine, or on an approximation's insides.
+# What depends on the clock, on chance, or on the engine.
 _UNREPEATABLE = re.compile(
-    r"\b(rand|random|uuid|now|shuffle|version|arbitrary|any_value|approx_\w+)\s*\(|"
+    r'\b(rand|random|uuid|now|shuffle|version|arbitrary|any_value)"?\s*\(|'
     r"\b(current_(date|time|timestamp|catalog|schema)|localtime|localtimestamp|tablesample)\b",
     re.I,
 )
+_ESTIMATES = re.compile(r'\b(approx_\w+|[qt]digest_agg|make_set_digest)"?\s*\(', re.I)
+# Three standard errors of the difference between two estimates that each have the documented 2.3%.
+_ESTIMATE_TOLERANCE = 0.1
 _GATHERS = re.compile(r"\b(array_agg|multimap_agg|map_keys|map_values|map_entries)\s*\(", re.I)
 _CUT = r"\b(?:(?:limit|offset)\s+\d+(?:\s+rows?)?|fetch\s+(?:first|next)[\s\w]*?(?:only|ties))\s*"
 
@@ -101,28 +104,36 @@ def judge(sql: str, ours: Answer, theirs: Answer, ask_trino: Callable[[str], Ans
     tolerance = 1e-5 if any("real" in kind for kind in theirs.types) else 1e-9
     mine, wanted = _values(ours), _values(theirs)
 
-    def alike(left: list, right: list) -> bool:
-        return _close(sorted(left, key=_rank), sorted(right, key=_rank), tolerance)
+    def alike(left: list, right: list, tolerance: float = tolerance) -> bool:
+        return _close(_in_order(left), _in_order(right), tolerance)
 
+    has_same_columns = (ours.names, ours.types) == (theirs.names, theirs.types)
     keys = _sort_keys(sql, theirs.names)
     in_order = _close(*([[row[key] for key in keys or []] for row in rows] for rows in (mine, wanted)), tolerance)
     if alike(mine, wanted) and in_order:
-        if keys is None and not _close(mine, wanted, tolerance):
-            return Verdict.OPEN
-        return Verdict.SAME if (ours.names, ours.types) == (theirs.names, theirs.types) else Verdict.OTHER_TYPE
+        if not has_same_columns:
+            return Verdict.OTHER_TYPE
+        return Verdict.OPEN if keys is None and not _close(mine, wanted, tolerance) else Verdict.SAME
     is_open = (
         _UNREPEATABLE.search(sql)
         or _has_unordered_cut(sql)
         or (in_order and len(mine) == len(wanted) and _is_another_cut(sql, mine, ask_trino))
         or (_GATHERS.search(sql) and alike(*([list(map(_sorted, row)) for row in rows] for rows in (mine, wanted))))
+        or (_ESTIMATES.search(sql) and alike(_estimates(ours), _estimates(theirs), _ESTIMATE_TOLERANCE))
+        or (
+            any("map(map(" in kind for kind in theirs.types)
+            and alike(_with_sorted_keys(mine), _with_sorted_keys(wanted))
+        )
     )
-    return Verdict.OPEN if is_open else Verdict.DIFFERENT
+    if not is_open:
+        return Verdict.DIFFERENT
+    return Verdict.OPEN if has_same_columns else Verdict.OTHER_TYPE
 
 
 def same_rows(sql: str, left: list[list], right: list[list], tolerance: float) -> bool:
     """In the same order, if the statement has an ORDER BY outside all parentheses."""
     if _sort_keys(sql, []) == []:
-        left, right = sorted(left, key=_rank), sorted(right, key=_rank)
+        left, right = _in_order(left), _in_order(right)
     return _close(left, right, tolerance)
 
 
@@ -158,6 +169,26 @@ def _values(answer: Answer) -> list[list]:
     return [list(map(plain, row, answer.types)) for row in answer.rows]
 
 
+def _estimates(answer: Answer) -> list[list]:
+    """With all numbers as floats, which are compared within a tolerance, and without the bytes of sketches."""
+
+    def plain(value: Any, kind: str) -> Any:
+        if isinstance(value, list):
+            return [plain(item, kind) for item in value]
+        if re.match(r"varbinary|\w*(digest|hyperloglog)", kind, re.I):
+            return value is None
+        return float(value) if type(value) is int else value
+
+    return [list(map(plain, row, answer.types)) for row in answer.rows]
+
+
+def _with_sorted_keys(value: Any) -> Any:
+    """A map that is a key is spelled as text, with its entries in no particular order."""
+    if isinstance(value, dict):
+        return {str(sorted(key.strip("{}").split(", "))): item for key, item in value.items()}
+    return list(map(_with_sorted_keys, value)) if isinstance(value, list) else value
+
+
 def _close(left: Any, right: Any, tolerance: float) -> bool:
     if left == right:
         return True
@@ -167,6 +198,11 @@ def _close(left: Any, right: Any, tolerance: float) -> bool:
         return left.keys() == right.keys() and all(_close(left[key], right[key], tolerance) for key in left)
     are_floats = isinstance(left, float) and isinstance(right, float)
     return are_floats and math.isclose(left, right, rel_tol=tolerance, abs_tol=tolerance / 1000)
+
+
+def _in_order(rows: list[list]) -> list[list]:
+    """Rows whose ranks tie may still differ, as 172799.49 and 172799.52 do."""
+    return sorted(rows, key=lambda row: (_rank(row), str(row)))
 
 
 def _rank(value: Any) -> tuple:

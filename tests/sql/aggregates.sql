@@ -89,12 +89,14 @@ FROM (VALUES 1, 2, 2, NULL) t(x);
 --> varbinary, varbinary, varbinary, varbinary, varbinary, bigint, map(bigint, smallint) | [["AgwCAIADRACAIAje", "AgwCAAHwyTsA9L/u", "AgwCAICSdknAu/tx", "AQwAAAACCwIAgANEAIAgCN4AIAAAAgAAAKjAdmygIAjeSsQF+7cDRAACAAEA", "AgwAAA==", 2, {"-2447670524089286488": 2, "19144387141682250": 1}]]
 SELECT md5(CAST(approx_set(a * 1000 + b) AS varbinary)), md5(CAST(CAST(CAST(approx_set(a) AS P4HyperLogLog) AS HyperLogLog) AS varbinary)) FROM UNNEST(sequence(1, 100)) x(a), UNNEST(sequence(1, 1000)) y(b);
 --> varbinary, varbinary | [["zcgJlK7i6/Gs2sT0I49N1Q==", "g8WUCUN1rH+2YUHeebprMQ=="]]
-SELECT abs(cardinality(merge(CAST(s AS HyperLogLog))) / 1e4 - 1) < 0.05, cardinality(merge_set_digest(d)), abs(value_at_quantile(merge(CAST(t AS tdigest)), 0.9) - 9000) < 100
+SELECT abs(cardinality(merge(CAST(s AS HyperLogLog))) / 1e4 - 1) < 0.05, cardinality(merge_set_digest(d)), abs(value_at_quantile(merge(CAST(t AS tdigest)), 0.9) - 9000) < 300
 FROM (SELECT CAST(approx_set(i) AS varbinary) s, make_set_digest(i % 50) d, CAST(tdigest_agg(i) AS varbinary) t FROM UNNEST(sequence(1, 10000)) t(i) GROUP BY i / 3000);
---> boolean, bigint, boolean | [[true, 50, false]]
+--> boolean, bigint, boolean | [[true, 50, true]]
 SELECT intersection_cardinality(a, b), jaccard_index(a, b) FROM (SELECT make_set_digest(x) a, make_set_digest(x + 2) b FROM (VALUES 1, 2, 3, 4) t(x));
 --> bigint, double | [[2, 0.25]]
 SELECT value_at_quantile(q, 0.5), values_at_quantiles(q, ARRAY[0, 0.25, 1]), quantile_at_value(q, 30), quantile_at_value(q, 99), value_at_quantile(w, 0.5), values_at_quantiles(t, ARRAY[0.1, 0.5]), typeof(q)
 FROM (SELECT qdigest_agg(x) q, qdigest_agg(x * 1e0, x) w, tdigest_agg(x) t FROM (VALUES 10, 20, 30, 40, 50) t(x));
 --> bigint, array(bigint), double, double, double, array(double), varchar | [[30, [10, 20, 50], 0.4, null, 40.0, [10.0, 30.0], "qdigest(bigint)"]]
 SELECT cardinality(CAST(X'030c00' AS HyperLogLog)); --> fails INVALID_VALUE: not those of a sketch
+SELECT cardinality(make_set_digest(d)) FROM (VALUES DATE '2001-08-22', DATE '2001-08-22', DATE '2001-08-23') t(d);
+--> bigint | [[2]]

@@ -39,3 +39,4 @@ SELECT a, contains('10.0.0.0/8', a), contains('2001:db8::/32', a) FROM (VALUES I
 --> ipaddress, boolean, boolean | [["1.2.3.4", false, false], ["10.1.2.3", true, false], ["11.0.0.1", false, false], ["2001:db8::1", false, true]]
 SELECT contains('10.0.0.1/8', IPADDRESS '10.0.0.1');
 --> fails INVALID_VALUE: is not a network such as '10.0.0.0/8'
+SELECT SUBSTRING(X'4FE15FF5' FROM 3), SUBSTRING(X'4FE15FF5' FROM 1 FOR 1); --> varbinary, varbinary | [["X/U=", "Tw=="]]

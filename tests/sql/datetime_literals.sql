@@ -51,7 +51,8 @@ SELECT CAST(DATE '2020-01-01' AS varchar(5));
 SELECT CAST(DATE '2020-01-01' AS time);
 --> fails INVALID_QUERY: date cannot be cast to time(3)
 SELECT CAST(DATE '3000-01-01' AS timestamp(9));
---> extension fails INVALID_VALUE: the years 1678 to 2261
+--> refused: the years 1678 to 2261
+SELECT try(CAST('1500-01-01 00:00:00' AS timestamp(9))); --> refused: the years 1678 to 2261
 
 -- What a type's name means without its numbers.
 SELECT CAST(NULL AS time), CAST(NULL AS array(timestamp with time zone)), CAST(1.5 AS decimal), CAST(1.5 AS decimal(5)), CAST('ab' AS char), CAST('a' AS varchar(2147483647));

@@ -79,3 +79,11 @@ SELECT DISTINCT t.x + 1 FROM (VALUES 1, 1, 2) t(x) ORDER BY x + 1 DESC; --> inte
 SELECT DISTINCT count(*) FROM (VALUES 1, 1, 2, 3) t(x) GROUP BY x ORDER BY count(*); --> bigint | [[1], [2]]
 SELECT DISTINCT x FROM (VALUES (1, 2)) t(x, y) ORDER BY y; --> fails INVALID_QUERY: SELECT DISTINCT
 SELECT DISTINCT ON (k) k, x FROM (VALUES (1, 1), (1, 2), (2, 3)) t(k, x) ORDER BY k, x DESC; --> extension integer, integer | [[1, 2], [2, 3]]
+
+-- Two names for one column are two keys.
+SELECT a, b, count(*) FROM (SELECT k a, k b FROM (VALUES 1) v(k)) GROUP BY GROUPING SETS ((a, b), (a), (b));
+--> integer, integer, bigint | [[1, 1, 1], [null, 1, 1], [1, null, 1]]
+SELECT k, j, count(*) FROM (SELECT CAST(k AS varchar) j, k FROM (VALUES 'a') v(k)) GROUP BY GROUPING SETS ((k), (j));
+--> varchar(1), varchar, bigint | [["a", null, 1], [null, "a", 1]]
+SELECT a, b, count(*) FROM (SELECT sum(k) a, sum(k) b FROM (VALUES 1) v(k)) GROUP BY ROLLUP (a, b);
+--> bigint, bigint, bigint | [[null, null, 1], [1, 1, 1], [1, null, 1]]

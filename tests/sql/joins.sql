@@ -97,3 +97,14 @@ SELECT count(*) FROM (VALUES 1, 2) TABLESAMPLE SYSTEM (100) CROSS JOIN (VALUES 1
 SELECT count(DISTINCT a.sequential_number) > 90 FROM (TABLE(sequence(stop => 99)) a CROSS JOIN TABLE(sequence(stop => 99)) b) TABLESAMPLE BERNOULLI (20);
 --> boolean | [[true]]
 SELECT * FROM (VALUES 1) TABLESAMPLE SYSTEM (101); --> fails INVALID_QUERY
+
+-- A lateral relation is made for each left row, so a right or full join keeps none of its rows without one.
+SELECT * FROM (SELECT 1 WHERE false) t(a) RIGHT JOIN LATERAL (VALUES 2) u(b) ON true; --> integer, integer | []
+SELECT * FROM (SELECT 1 WHERE false) t(a) FULL JOIN UNNEST(ARRAY[5]) u(b) ON true; --> integer, integer | []
+SELECT * FROM (VALUES 1) t(a) FULL JOIN LATERAL (SELECT 2 WHERE false) u(b) ON true; --> integer, integer | [[1, null]]
+SELECT * FROM (VALUES 1, NULL) t(a) RIGHT JOIN LATERAL (VALUES 2) u(b) ON a < b; --> refused: RIGHT JOIN LATERAL
+
+-- The optimizer runs such a condition on a NULL that has no type.
+SELECT a, b FROM (VALUES 1, 2, 4) t(a) LEFT JOIN (VALUES 2, 3) u(b) ON a = b WHERE a % 2 = 0 AND (b % 2 = 0 OR b IS NULL);
+--> integer, integer | [[2, 2], [4, null]]
+SELECT a FROM (VALUES 1, 2, 4 INTERSECT VALUES 2, 1) t(a) WHERE a % 2 = 0; --> integer | [[2]]

@@ -48,3 +48,12 @@ SELECT (a, b) < (1, 2), ROW(a, b) < ROW(1, 2), ((a, b)) < ((1, 2)), (a, b) BETWE
 SELECT r[2], count(*) FROM (VALUES ROW((0e0, 'a')), ROW((-0e0, 'a')), ROW((NULL, 'b')), ROW((NULL, 'b')), ROW(NULL)) t(r) GROUP BY r;
 --> varchar(1), bigint | [["a", 2], [null, 1], ["b", 2]]
 SELECT struct(1, 'a'), named_struct('x', 1, 'y', NULL).x; --> extension row(c0 integer, c1 varchar(1)), integer | [[[1, "a"], 1]]
+
+-- Rows and subqueries.
+SELECT (SELECT 1 AS a, 2 AS b WHERE false), (SELECT 1 AS a, 2 AS b WHERE x = 1) FROM (VALUES 1, 2) t(x);
+--> row(a integer, b integer), row(a integer, b integer) | [[[null, null], [1, 2]], [[null, null], null]]
+SELECT ROW(1) IN (SELECT 1), ROW(0) IN (VALUES ROW(1), ROW(NULL)), ROW(2) > ALL (VALUES 0, 1), ROW(ROW(1)) IN (SELECT ROW(1));
+--> boolean, boolean, boolean, boolean | [[true, null, true, true]]
+SELECT r.a, (r).a, ARRAY[r][1].a FROM (VALUES ROW(CAST(ROW(1) AS ROW(a int)))) t(r); --> named a integer, a integer, _col2 integer | [[1, 1, 1]]
+SELECT cosine_similarity(MAP(ARRAY['a', 'b'], ARRAY[1e0, infinity()]), MAP(ARRAY['a'], ARRAY[1e0]));
+--> double | [[0.0]]

@@ -30,3 +30,6 @@ SELECT regexp_like(rpad('', 50, 'a'), '(a+)+\1b');
 --> extension fails INVALID_VALUE: too many steps
 SELECT regexp_match('a1', '([a-z])(\d)'), regexp_like('A', 'a', 'i'), regexp_replace('aAa', '(a)', '<\1>', 'i'), regexp_replace('aAa', 'a', 'x', 'gi');
 --> extension array(varchar), boolean, varchar, varchar | [[["a", "1"], true, "<a>Aa", "xxx"]]
+SELECT p, regexp_replace(' !-.09Aabcdghiz~', p, '#') FROM (VALUES '[b\d-h]', '[a-c\d-h]', '[\w-]', '[\w-.]', '[^\d-c]', '[\d-c-h]', '[a^.]') v(p);
+--> varchar(9), varchar(152) | [["[b\\d-h]", " !-.##Aa#####iz~"], ["[a-c\\d-h]", " !-.##A######iz~"], ["[\\w-]", " !#.###########~"], ["[\\w-.]", "###############~"], ["[^\\d-c]", " !-.09Aabc######"], ["[\\d-c-h]", "##########dg#iz~"], ["[a^.]", " !-#09A#bcdghiz~"]]
+SELECT regexp_like('ala', CHAR 'ala  '), regexp_like('ala  ', CHAR 'ala  '); --> boolean, boolean | [[false, true]]

@@ -54,3 +54,5 @@ SELECT date_add('day', 1, TIMESTAMP '2011-12-29 12:00 Pacific/Apia');
 -- Before railway time, after the last listed transition, and after the year 9999.
 SELECT t AT TIME ZONE 'UTC' FROM (VALUES TIMESTAMP '1850-01-01 00:00 America/New_York', TIMESTAMP '2038-07-01 00:00 America/New_York', TIMESTAMP '2500-07-01 00:00 Australia/Sydney', TIMESTAMP '12020-07-01 00:00 America/New_York') v(t);
 --> timestamp(0) with time zone | [["1850-01-01 04:56:02 UTC"], ["2038-07-01 04:00:00 UTC"], ["2500-06-30 14:00:00 UTC"], ["+12020-07-01 04:00:00 UTC"]]
+SELECT format_datetime(TIMESTAMP '2020-05-10 23:59:59.9995 Asia/Kathmandu', 'yyyy-MM-dd HH:mm:ss.SSS'), date_format(TIMESTAMP '2020-05-10 12:34:56.55555 UTC', '%f');
+--> varchar, varchar | [["2020-05-11 00:00:00.000", "556000"]]

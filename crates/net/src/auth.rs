@@ -61,6 +61,16 @@ impl User {
         Self { name: "anonymous".into(), admin: true }
     }
 
+    /// Where there are no users, a caller is whoever it says that it is, within a length that the ledger can spare.
+    pub fn or_as_claimed(self, parts: &Parts, name: Option<&str>) -> Self {
+        const MAX_NAME_BYTES: usize = 256;
+        let is_open = Gate::of(parts).is_ok_and(|gate| gate.users.is_none());
+        match name.filter(|name| is_open && (1..=MAX_NAME_BYTES).contains(&name.len())) {
+            Some(name) => Self { name: name.to_owned(), ..self },
+            None => self,
+        }
+    }
+
     /// Whether a query that `submitter` sent exists, as far as this user is concerned.
     pub fn may_see(&self, submitter: &str) -> bool {
         self.admin || self.name == submitter

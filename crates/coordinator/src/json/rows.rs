@@ -183,6 +183,7 @@ fn as_java_prints(value: &Value) -> String {
             let entries = entries.iter().map(|(key, value)| format!("{key}={}", as_java_prints(value)));
             format!("{{{}}}", entries.format(", "))
         }
+        Value::Number(number) if number.is_f64() => super::texts::java_float(number.as_f64().unwrap_or(f64::NAN)),
         _ => value.to_string(),
     }
 }

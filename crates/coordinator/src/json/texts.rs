@@ -70,13 +70,16 @@ fn iso_months(months: i32) -> String {
 
 /// A float is a string only as a map's key.
 fn as_java_prints(floats: &StringViewArray) -> StringViewArray {
-    let print = |value: f64| match value.abs() {
+    floats.iter().map(|text| text?.parse().ok().map(java_float)).collect()
+}
+
+pub(super) fn java_float(value: f64) -> String {
+    match value.abs() {
         f64::INFINITY => format!("{}Infinity", if value < 0.0 { "-" } else { "" }),
         size if size >= 1e7 || (size > 0.0 && size < 1e-3) => match format!("{value:E}") {
             text if text.contains('.') => text,
             text => text.replace('E', ".0E"),
         },
         _ => format!("{value:?}"),
-    };
-    floats.iter().map(|text| text?.parse().ok().map(print)).collect()
+    }
 }

@@ -31,6 +31,8 @@ impl FromRequestParts<Service> for Session {
 
     async fn from_request_parts(parts: &mut Parts, service: &Service) -> Result<Self, ApiError> {
         let user = User::from_request_parts(parts, service).await?;
+        let claimed = parts.headers.get("x-trino-user").and_then(|name| str::from_utf8(name.as_bytes()).ok());
+        let user = user.or_as_claimed(parts, claimed);
         let first = |name: &str| parts.headers.get(name)?.to_str().ok()?.split(',').next();
         let host = first("x-forwarded-host").or(first(HOST.as_str()));
         let host = host.ok_or_else(|| ApiError::new(ErrorCode::BadRequest, "the request names no host"))?;

@@ -316,6 +316,10 @@ fn sketches(registry: &mut Registry) {
             .aggregate("make_set_digest", "A set digest of the values.")
             .lower(&format!("{ty} -> setdigest"), to("make_set_digest"));
     }
+    registry.aggregate("make_set_digest", "").lower("date -> setdigest", |mut call| {
+        let [date] = call.take()?;
+        Ok(function("make_set_digest").call(vec![datafusion::logical_expr::cast(date.expr, Type::Bigint.to_arrow())]))
+    });
     registry
         .aggregate("merge_set_digest", "The digest of the union of the sets.")
         .lower("setdigest -> setdigest", to("make_set_digest"));

@@ -10,7 +10,7 @@ use datafusion::common::{DataFusionError, Result, internal_err};
 
 use super::calendar::{DAY, MINUTE};
 use super::moment::{Moment, NANOS_PER_MILLI};
-use crate::error::invalid_value;
+use crate::error::{invalid_value, not_supported};
 use crate::kernel::{Input, Output};
 use crate::types::time_unit;
 use crate::{Type, Zone};
@@ -95,13 +95,15 @@ pub struct MomentBuilder {
     zones: Vec<Zone>,
 }
 
+/// Nanoseconds in 64 bits are our limit and not Trino's, so that is a refusal, which `try` does not turn into NULL.
 #[cold]
 pub fn out_of_range(ty: &Type) -> DataFusionError {
-    let limits = match ty {
-        Type::Timestamp(7..) | Type::TimestampTz { precision: 7.., .. } => ", which holds the years 1678 to 2261",
-        _ => "",
-    };
-    invalid_value(format!("a value is out of range for {ty}{limits}"))
+    match ty {
+        Type::Timestamp(7..) | Type::TimestampTz { precision: 7.., .. } => {
+            not_supported(format_args!("a {ty} outside the years 1678 to 2261"))
+        }
+        _ => invalid_value(format!("a value is out of range for {ty}")),
+    }
 }
 
 /// The moment is rounded to the type's precision. A type without a zone takes the local time.

@@ -88,11 +88,10 @@ fn joda(call: &Invocation) -> impl Fn(&str) -> Result<Pattern> + use<> {
     move |format| Pattern::joda(format, this_year)
 }
 
-/// Patterns have milliseconds at most. A timestamp is rounded to them, and one with a zone is cut.
+/// Patterns have milliseconds at most, so a timestamp is rounded to them.
 fn write(call: &Invocation, compile: impl Fn(&str) -> Result<Pattern>) -> Result<ArrayRef> {
-    let precision = if matches!(call.arg_type(0), Type::Timestamp(_)) { 3 } else { 9 };
     let mut patterns = Compiled::new(call, 1, compile);
-    call.write2(|out, at: Moment, format| patterns.get(format)?.write(out, at.round(precision)))
+    call.write2(|out, at: Moment, format| patterns.get(format)?.write(out, at.round(3)))
 }
 
 fn format_datetime(call: &Invocation) -> Result<ArrayRef> {

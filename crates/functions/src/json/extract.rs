@@ -10,18 +10,20 @@ use crate::kernel::Compiled;
 use crate::{Invocation, Registry};
 
 pub fn register(registry: &mut Registry) {
-    registry
-        .scalar("json_extract", "The JSON value at a path such as '$.a[0]', or NULL.")
-        .kernel("varchar, varchar -> json", extract)
-        .kernel("json, varchar -> json", extract);
-    registry
-        .scalar("json_extract_scalar", "The string, number or boolean at a path, as text, or NULL.")
-        .kernel("varchar(x), varchar -> varchar(x)", extract_scalar)
-        .kernel("json, varchar -> varchar", extract_scalar);
-    registry
-        .scalar("json_size", "The number of elements or members of the value at a path. A scalar has 0.")
-        .kernel("varchar, varchar -> bigint", size)
-        .kernel("json, varchar -> bigint", size);
+    for path in ["varchar", "char(y)"] {
+        registry
+            .scalar("json_extract", "The JSON value at a path such as '$.a[0]', or NULL.")
+            .kernel(&format!("varchar, {path} -> json"), extract)
+            .kernel(&format!("json, {path} -> json"), extract);
+        registry
+            .scalar("json_extract_scalar", "The string, number or boolean at a path, as text, or NULL.")
+            .kernel(&format!("varchar(x), {path} -> varchar(x)"), extract_scalar)
+            .kernel(&format!("json, {path} -> varchar"), extract_scalar);
+        registry
+            .scalar("json_size", "The number of elements or members of the value at a path. A scalar has 0.")
+            .kernel(&format!("varchar, {path} -> bigint"), size)
+            .kernel(&format!("json, {path} -> bigint"), size);
+    }
 }
 
 /// Finds a member of an object, or, if it is a number, an element of an array.

@@ -72,7 +72,9 @@ fn sparse_cosine(call: &Invocation) -> Result<ArrayRef> {
     let cosine = |row| {
         let (left, right, product) = shape.get(row)?.try_fold((0., 0., 0.), |(aa, bb, ab), key| {
             let (a, b) = (value(0, key)?, value(1, key)?);
-            Some((aa + a * a, bb + b * b, ab + a * b))
+            // A key that one side lacks adds nothing to the product, even beside an infinity.
+            let is_shared = entries.iter().all(|side| side[key] != NO_ELEMENT);
+            Some((aa + a * a, bb + b * b, if is_shared { ab + a * b } else { ab }))
         })?;
         Some(product / (f64::sqrt(left) * f64::sqrt(right)))
     };

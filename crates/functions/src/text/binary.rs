@@ -18,11 +18,13 @@ pub fn register(registry: &mut Registry) {
     (registry.scalar("reverse", "")).kernel("varbinary -> varbinary", |call| {
         call.map1(|bytes: &[u8]| Ok(bytes.iter().rev().copied().collect_vec()))
     });
-    (registry.scalar("substr", ""))
-        .kernel("varbinary, bigint -> varbinary", |call| call.map2(|bytes, start| Ok(part(bytes, start, i64::MAX))))
-        .kernel("varbinary, bigint, bigint -> varbinary", |call| {
-            call.map3(|bytes, at, most| Ok(part(bytes, at, most)))
-        });
+    for name in ["substr", "substring"] {
+        (registry.scalar(name, ""))
+            .kernel("varbinary, bigint -> varbinary", |call| call.map2(|bytes, start| Ok(part(bytes, start, i64::MAX))))
+            .kernel("varbinary, bigint, bigint -> varbinary", |call| {
+                call.map3(|bytes, at, most| Ok(part(bytes, at, most)))
+            });
+    }
     let padding = "varbinary, bigint, varbinary -> varbinary";
     registry.scalar("lpad", "").kernel(padding, |call| call.map3(pad::<true>)).expansive();
     registry.scalar("rpad", "").kernel(padding, |call| call.map3(pad::<false>)).expansive();

@@ -78,14 +78,17 @@ fn compare(case: &Case, outcome: Result<Answer, QueryError>) -> Result<(), Strin
     let types = answer.columns.iter().map(describe).collect::<Vec<_>>().join(", ");
     let rows = values::rows(&answer).map_err(|error| format!("{types} | {error}"))?;
     match &case.expected {
-        // Trino itself writes a type now with a space after each comma, and now without.
-        Expected::Rows { types: wanted, rows: all }
-            if wanted.replace(", ", ",") == types.replace(", ", ",") && are_same(case, all, &rows) =>
-        {
+        Expected::Rows { types: wanted, rows: all } if plain(wanted) == plain(&types) && are_same(case, all, &rows) => {
             Ok(())
         }
         _ => Err(format!("{types} | {}", Value::Array(rows))),
     }
+}
+
+/// Trino's protocol spells types with a space after each comma and intervals in capitals, unlike `typeof`.
+fn plain(types: &str) -> String {
+    let intervals = ["INTERVAL DAY TO SECOND", "INTERVAL YEAR TO MONTH"];
+    intervals.iter().fold(types.replace(", ", ","), |types, interval| types.replace(interval, &interval.to_lowercase()))
 }
 
 fn are_same(case: &Case, expected: &[Value], rows: &[Value]) -> bool {

@@ -53,6 +53,7 @@ fn value(array: &ArrayRef, row: usize, ty: &Type) -> Result<Value> {
         Type::Varbinary | Type::Sketch(_) => {
             base64::prelude::BASE64_STANDARD.encode(array.as_binary_view().value(row)).into()
         }
+        Type::Date => holdfast_functions::datetime::display(&array.slice(row, 1), ty)?.as_string_view().value(0).into(),
         Type::Array(element) => all(&array.as_list::<i32>().value(row), element)?.into(),
         Type::Map(key, item) => {
             let entries = array.as_map().value(row);

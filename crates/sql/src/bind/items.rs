@@ -50,18 +50,22 @@ pub fn expand<'q>(items: &'q [SelectItem], from: &'q [Field], scope: &Scope<'q>)
     for item in items {
         match item {
             SelectItem::Expr { expr, alias } => {
-                let name = match &expr.kind {
-                    ExprKind::Name(name) => Some(name.last()),
-                    ExprKind::Field(_, name) => Some(name),
-                    _ => None,
-                };
-                let name = alias.as_ref().or(name).cloned();
+                let name = alias.as_ref().or(last_name(expr)).cloned();
                 expanded.push(Item { source: Source::Expr(expr), name, span: expr.span });
             }
             SelectItem::Wildcard(wildcard) => expanded.extend(expand_wildcard(wildcard, from, scope)?),
         }
     }
     Ok(expanded)
+}
+
+/// Only a chain of names gives its column a name: `r.a` does, but `r[1].a` does not.
+fn last_name(expr: &Expr) -> Option<&Ident> {
+    match &expr.kind {
+        ExprKind::Name(name) => Some(name.last()),
+        ExprKind::Field(row, name) => last_name(row).and(Some(name)),
+        _ => None,
+    }
 }
 
 fn expand_wildcard<'q>(wildcard: &'q Wildcard, from: &'q [Field], scope: &Scope<'q>) -> Result<Vec<Item<'q>>> {

@@ -35,7 +35,8 @@ impl Binder<'_> {
         }
         let is_lateral = may_be_lateral(&join.right)
             && outer_references(&right.plan)?.iter().any(|it| left.plan.schema().has_column(it));
-        let plan = match &join.kind {
+        let kind = if is_lateral { &join.kind } else { kind_for_each_left_row(join)? };
+        let plan = match kind {
             JoinKind::AsOf(nearest) if !is_lateral => {
                 self.asof_join(left.plan, right.plan, conjuncts, nearest, &scope)?
             }
@@ -221,10 +222,31 @@ fn as_unnest(join: &Join) -> Option<Unnest<'_>> {
     let is_unnest = matches!(right, RelationKind::Unnest { .. } | RelationKind::JsonTable(_));
     let is_direct = match (&join.kind, &join.condition) {
         (JoinKind::Inner, JoinCondition::None | JoinCondition::On(_)) => true,
-        (JoinKind::Left, JoinCondition::On(on)) => on.kind == ExprKind::Literal(Literal::Boolean(true)),
+        (JoinKind::Left, _) => is_on_true(join),
         _ => false,
     };
     (is_unnest && is_direct).then_some(Unnest { kind: right, alias })
+}
+
+fn is_on_true(join: &Join) -> bool {
+    matches!(&join.condition, JoinCondition::On(on) if on.kind == ExprKind::Literal(Literal::Boolean(true)))
+}
+
+/// Trino makes a lateral relation anew for each left row, even one that does not use that row. So without left rows
+/// a right or full join has no right rows to keep.
+fn kind_for_each_left_row(join: &Join) -> Result<&JoinKind> {
+    let right = if let RelationKind::Aliased(right, _) = &join.right.kind { &right.kind } else { &join.right.kind };
+    Ok(match (right, &join.kind) {
+        (RelationKind::Lateral(_), JoinKind::Right) if !is_on_true(join) => {
+            return Err(SqlError::not_supported(join.right.span, "RIGHT JOIN LATERAL on a condition other than TRUE"));
+        }
+        (RelationKind::Lateral(_) | RelationKind::Unnest { .. } | RelationKind::JsonTable(_), kind) => match kind {
+            JoinKind::Right if is_on_true(join) => &JoinKind::Inner,
+            JoinKind::Full if is_on_true(join) => &JoinKind::Left,
+            kind => kind,
+        },
+        (_, kind) => kind,
+    })
 }
 
 fn may_be_lateral(relation: &ast::Relation) -> bool {

@@ -21,8 +21,8 @@ impl Binder<'_> {
     pub(super) fn relation(&mut self, relation: &ast::Relation, outer: &Scope, lateral: &Scope) -> Result<Relation> {
         let bound = match &relation.kind {
             RelationKind::Table(name) => self.table(name),
-            RelationKind::Subquery(query) => self.query(query, outer),
-            RelationKind::Lateral(query) => self.query(query, lateral),
+            RelationKind::Subquery(query) => self.derived_table(query, outer),
+            RelationKind::Lateral(query) => self.derived_table(query, lateral),
             kind @ (RelationKind::Unnest { .. } | RelationKind::JsonTable(_)) => {
                 let input = Relation { plan: build::one_row(), fields: Vec::new() };
                 self.unnest(input, kind, false, lateral)
@@ -36,6 +36,12 @@ impl Binder<'_> {
             }
         };
         bound.map_err(at(relation.span))
+    }
+
+    /// Two items that are one column inside are two outside: a grouping set may have either without the other.
+    fn derived_table(&mut self, query: &ast::Query, outer: &Scope) -> Result<Relation> {
+        let relation = self.query(query, outer)?;
+        self.with_own_columns(relation)
     }
 
     fn table(&mut self, name: &Name) -> Result<Relation> {

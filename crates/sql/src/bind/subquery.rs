@@ -6,6 +6,7 @@ use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Column, DFSchema, ExprSchema};
 use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{Expr, LogicalPlan};
+use holdfast_functions::types::common_supertype;
 use holdfast_functions::{Type, Typed, call, ops};
 use itertools::Itertools;
 
@@ -117,7 +118,15 @@ impl Binder<'_> {
             Expr::Column(column) => build::project(plan, vec![column], Vec::new())?,
             row => build::project(plan, Vec::new(), vec![(self.ids.fresh("row"), row)])?,
         };
-        Ok(self.add_step("subquery", Kind::Scalar(plan), value.ty, query.span))
+        let is_uncorrelated_row = fields.len() > 1 && outer_references(&plan)?.is_empty();
+        let value = self.add_step("subquery", Kind::Scalar(plan), value.ty, query.span);
+        if !is_uncorrelated_row {
+            return Ok(value);
+        }
+        // If it has no row, Trino gives a row of NULLs, although a correlated one gives NULL.
+        let nulls = call("$row", vec![ops::literal::null(); fields.len()], self.context)?;
+        let nulls = holdfast_functions::cast::cast(nulls, &value.ty, self.context)?;
+        Ok(ops::coalesce(vec![value, nulls], self.context)?)
     }
 
     /// Several columns make a row, whose fields have their names.
@@ -162,8 +171,14 @@ impl Binder<'_> {
             }
             _ => {
                 let op = if is_membership { CompareOp::Eq } else { op };
-                let holds =
-                    ops::compare(comparison(op), self.reusable(value, scope)?, self.one_value(&fields)?, context)?;
+                let (value, mut candidate) = (self.reusable(value, scope)?, self.one_value(&fields)?);
+                // The subquery's rows are rows even if they have one column.
+                if matches!(value.ty, Type::Row(_))
+                    && common_supertype(&value.ty, &candidate.ty, context.zone).is_none()
+                {
+                    candidate = call("$row", fields.iter().map(Field::value).collect(), context)?;
+                }
+                let holds = ops::compare(comparison(op), value, candidate, context)?;
                 if all && !is_membership { !holds.expr } else { holds.expr }
             }
         };

@@ -17,7 +17,8 @@ use crate::{Invocation, Registry, Type};
 
 pub fn register(registry: &mut Registry) {
     (registry.scalar("regexp_like", "Whether a pattern matches anywhere in a string."))
-        .kernel("varchar, varchar -> boolean", |call| each(call, |regexp, text, _| regexp.is_match(text).map(Some)));
+        .kernel("varchar, varchar -> boolean", is_match)
+        .kernel("varchar, char(x) -> boolean", is_match);
     (registry.scalar("regexp_count", "How often a pattern matches.")).kernel("varchar, varchar -> bigint", |call| {
         each(call, |regexp, text, _| {
             regexp.find_all(text, 0).try_fold(0_i64, |n, found| found.map(|_| n + 1)).map(Some)
@@ -44,6 +45,10 @@ pub fn register(registry: &mut Registry) {
         Ok(varchar_of(text + (text * replacement / 2).max(replacement) * (text + 1)))
     })
     .kernel("varchar, varchar, function(array(varchar), varchar) -> varchar", replace_by_lambda);
+}
+
+fn is_match(call: &Invocation) -> Result<ArrayRef> {
+    each(call, |regexp, text, _| regexp.is_match(text).map(Some))
 }
 
 /// Applies `f` to the compiled pattern, the text and the number of each row that has both.

@@ -35,10 +35,12 @@ struct Translator<'a> {
     anchors: Anchors,
     /// Of brackets.
     depth: usize,
+    /// The latest single character in the brackets.
+    last_member: u32,
 }
 
 pub fn translate(pattern: &str, anchors: Anchors) -> String {
-    let mut translator = Translator { rest: pattern, out: String::new(), anchors, depth: 0 };
+    let mut translator = Translator { rest: pattern, out: String::new(), anchors, depth: 0, last_member: 0 };
     while let Some(symbol) = translator.next() {
         match symbol {
             '\\' => translator.escape(),
@@ -82,14 +84,17 @@ impl<'a> Translator<'a> {
     }
 
     fn plain(&mut self, symbol: impl Into<u32>) {
-        let _ = write!(self.out, r"\x{{{:X}}}", symbol.into());
+        self.last_member = symbol.into();
+        let _ = write!(self.out, r"\x{{{:X}}}", self.last_member);
     }
 
     fn class(&mut self, members: &str, negated: bool) {
         let _ = write!(self.out, "[{}{members}]", if negated { "^" } else { "" });
-        // A class cannot start a range.
-        if self.depth > 0 && self.eat("-") {
+        // In Java the dash of `[\w-.]` is itself. In Trino it makes a range, from the member before the class or from 0.
+        if self.depth > 0 && self.rest.starts_with("-]") && self.eat("-") {
             self.plain('-');
+        } else if self.depth > 0 && self.rest.starts_with('-') {
+            self.plain(self.last_member);
         }
     }
 
@@ -102,6 +107,7 @@ impl<'a> Translator<'a> {
             return self.class(members, name.starts_with('^'));
         }
         self.depth += 1;
+        self.last_member = 0;
         self.out.push('[');
         if self.eat("^") {
             self.out.push('^');
@@ -121,8 +127,8 @@ impl<'a> Translator<'a> {
                 self.out.push(']');
             }
             '-' if self.out.ends_with('-') => self.plain(symbol),
-            '~' | ' ' | '#' => self.plain(symbol),
-            _ => self.out.push(symbol),
+            '-' | '&' => self.out.push(symbol),
+            _ => self.plain(symbol),
         }
     }
 
