@@ -4,6 +4,7 @@
 //! operators are [`template`]s and [`scan`]s, and a task's [`split`]s. A change to any encoding here is a change of
 //! `ENGINE_VERSION`.
 
+mod anonymous;
 pub mod body;
 pub mod graph;
 pub mod inspect;

@@ -13,6 +13,7 @@ use datafusion::arrow::datatypes::{Schema, SchemaRef};
 use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::execution::TaskContext;
 use datafusion::logical_expr::physical_planning_context::ScalarSubqueryResults;
+use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_plan::{ExecutionPlan, PhysicalExpr};
 use datafusion_proto::physical_plan::to_proto::serialize_physical_expr_with_converter;
 use datafusion_proto::physical_plan::{
@@ -26,6 +27,9 @@ use datafusion_proto::protobuf::{
 use holdfast_functions::Codec;
 use prost::Message;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::anonymous;
 
 pub type Exec = Arc<dyn ExecutionPlan>;
 pub type Expr = Arc<dyn PhysicalExpr>;
@@ -37,12 +41,21 @@ const DEPTH_PER_MESSAGE: usize = 16;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Template(Bytes);
 
+pub struct Encoded {
+    pub template: Template,
+    /// Every expression that went into the encoding, so that none can escape inspection.
+    pub expressions: Vec<Expr>,
+    /// The same for operators that differ only in the names of their columns.
+    pub fingerprint: u128,
+}
+
 impl Template {
-    /// Also gives every expression that went into the encoding, so that none can escape inspection.
-    pub fn encode(operator: &Exec) -> Result<(Self, Vec<Expr>)> {
+    pub fn encode(operator: &Exec) -> Result<Encoded> {
         let holes = Holes { inputs: operator.children().into_iter().cloned().collect(), ..Holes::default() };
-        let node = PhysicalPlanNode::try_from_physical_plan_with_converter(Arc::clone(operator), &Codec, &holes)?;
-        Ok((Self(node.encode_to_vec().into()), holes.seen.into_inner()))
+        let mut node = PhysicalPlanNode::try_from_physical_plan_with_converter(Arc::clone(operator), &Codec, &holes)?;
+        let template = Self(node.encode_to_vec().into());
+        anonymous::strip_operator(&mut node);
+        Ok(Encoded { template, expressions: holes.seen.into_inner(), fingerprint: xxh3_128(&node.encode_to_vec()) })
     }
 
     pub fn decode(&self, inputs: Vec<Exec>, scalars: ScalarSubqueryResults, context: &TaskContext) -> Result<Exec> {
@@ -84,7 +97,8 @@ impl PhysicalProtoConverterExtension for Holes {
         }
         self.depth.set(depth + 1);
         // Each `min`, `max` and top-k numbers its dynamic filter, so two mentions of one CTE would look different.
-        let node = PhysicalExprNode { expr_id: None, ..serialize_physical_expr_with_converter(expr, codec, self)? };
+        let mut node = PhysicalExprNode { expr_id: None, ..serialize_physical_expr_with_converter(expr, codec, self)? };
+        anonymous::strip_expression(&mut node);
         self.depth.set(depth);
         if !(depth + 1).is_multiple_of(DEPTH_PER_MESSAGE) {
             return Ok(node);
@@ -100,8 +114,10 @@ impl PhysicalProtoConverterExtension for Holes {
         context: &PhysicalPlanDecodeContext<'_>,
     ) -> Result<Expr> {
         match &expr.expr_type {
-            Some(ExprType::Extension(wrapped)) => {
-                self.default_proto_to_physical_expr(&decode(&wrapped.expr)?, schema, context)
+            Some(ExprType::Extension(wrapped)) => self.proto_to_physical_expr(&decode(&wrapped.expr)?, schema, context),
+            Some(ExprType::Column(column)) => {
+                let index = column.index as usize;
+                Ok(Arc::new(Column::new(schema.fields().get(index).map_or("", |field| field.name()), index)))
             }
             Some(ExprType::DynamicFilter(_)) => {
                 // From the other end of the numbers that DataFusion gives out.

@@ -9,6 +9,8 @@ mod shared;
 mod top_rows;
 
 use std::collections::HashMap;
+use std::hash::Hash;
+use std::mem::discriminant;
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::{Schema, SchemaRef};
@@ -19,10 +21,10 @@ use datafusion::physical_expr_common::physical_expr::is_volatile;
 use datafusion::physical_plan::DisplayFormatType;
 use datafusion::physical_plan::scalar_subquery::ScalarSubqueryExec;
 use holdfast_plan::graph::{Graph, Kind, Node, NodeIndex, Origin, TopRows};
-use holdfast_plan::template::{EncodedSchema, Exec, Expr, Template};
+use holdfast_plan::template::{Encoded, EncodedSchema, Exec, Expr, Template};
 use holdfast_protocol::{Column, codec};
 use holdfast_sql::{Analyzed, Mode};
-use xxhash_rust::xxh3::xxh3_128;
+use xxhash_rust::xxh3::Xxh3;
 
 /// Plans are walked by recursion, here and on workers, and an overflowing stack would take the node down.
 const MAX_DEPTH: usize = 400;
@@ -60,6 +62,8 @@ struct Draft {
     /// May be shorter than the schema.
     origins: Vec<Vec<Origin>>,
     expressions: Vec<Expr>,
+    /// That of its template, if it has one.
+    fingerprint: Option<u128>,
     /// Whether the order of the input rows may change the output rows.
     order_dependent: bool,
     label: String,
@@ -67,13 +71,21 @@ struct Draft {
 
 impl Draft {
     fn new(kind: Kind, inputs: Vec<NodeIndex>) -> Self {
-        Self { kind, inputs, origins: vec![], expressions: vec![], order_dependent: false, label: String::new() }
+        Self {
+            kind,
+            inputs,
+            origins: vec![],
+            expressions: vec![],
+            fingerprint: None,
+            order_dependent: false,
+            label: String::new(),
+        }
     }
 
     fn encoding(operator: &Exec, inputs: Vec<NodeIndex>, kind: impl FnOnce(Template) -> Kind) -> Result<Self> {
-        let (template, expressions) = Template::encode(operator)
+        let Encoded { template, expressions, fingerprint } = Template::encode(operator)
             .map_err(|error| not_impl_datafusion_err!("{} cannot be sent to workers: {error}", operator.name()))?;
-        Ok(Self { expressions, ..Self::new(kind(template), inputs) })
+        Ok(Self { expressions, fingerprint: Some(fingerprint), ..Self::new(kind(template), inputs) })
     }
 
     fn labelled(self, label: impl Into<String>) -> Self {
@@ -148,6 +160,7 @@ impl Lowering {
     }
 
     /// Adds a node, unless the graph has the same subplan already, as it does for a CTE that is mentioned twice.
+    /// Its columns may have other names there, which is no matter: operators find their inputs by position.
     fn add(&mut self, operator: &Exec, draft: Draft) -> Result<NodeIndex> {
         let schema = operator.schema();
         let calls_volatile = draft.expressions.iter().any(is_volatile);
@@ -164,7 +177,7 @@ impl Lowering {
             label: draft.label,
             description: if self.explain { describe(operator) } else { String::new() },
         };
-        let identity = self.identity(&node, calls_volatile);
+        let identity = self.identity(&node, &schema, draft.fingerprint, calls_volatile);
         let index = self.nodes.len();
         if identity.costly && !identity.unique {
             let first = *self.shareable.entry(identity.fingerprint).or_insert(index);
@@ -177,13 +190,20 @@ impl Lowering {
         Ok(index)
     }
 
-    fn identity(&self, node: &Node, calls_volatile: bool) -> Identity {
+    fn identity(&self, node: &Node, schema: &Schema, template: Option<u128>, calls_volatile: bool) -> Identity {
         let children: Vec<Identity> = node.children().map(|child| self.identities[child]).collect();
         let fingerprints: Vec<u128> = children.iter().map(|child| child.fingerprint).collect();
         let costly = matches!(node.kind, Kind::Join(_) | Kind::Grouped { .. }) && !node.inputs.is_empty();
         let unique = calls_volatile || matches!(node.kind, Kind::WorkTable { .. });
+        let mut hasher = Xxh3::new();
+        match template {
+            Some(template) => (template, discriminant(&node.kind)).hash(&mut hasher),
+            None => codec::encode(&node.kind).hash(&mut hasher),
+        }
+        schema.fields().iter().for_each(|field| (field.data_type(), field.is_nullable()).hash(&mut hasher));
+        fingerprints.hash(&mut hasher);
         Identity {
-            fingerprint: xxh3_128(&codec::encode(&(&node.kind, &node.schema, fingerprints))),
+            fingerprint: hasher.digest128(),
             costly: costly || node.inputs.iter().any(|input| self.identities[*input].costly),
             unique: unique || children.iter().any(|child| child.unique),
         }

@@ -44,6 +44,9 @@ impl Lowering {
         self.tops.extend(top_rows::under(operator));
         let top = self.tops.pop_if(|(window, _)| Arc::ptr_eq(window, operator));
         let mut inputs = self.lower_inputs(operator, if keeps_order { position } else { Position::Inner })?;
+        if only_renames(operator) {
+            return Ok(inputs[0]);
+        }
         if let Some((_, top)) = top {
             let input = operator.children()[0];
             let copied: Vec<_> =
@@ -177,6 +180,13 @@ pub(super) fn draft(operator: &Exec, inputs: Vec<NodeIndex>) -> Result<Draft> {
     } else {
         unknown(operator, inputs)
     }
+}
+
+fn only_renames(operator: &Exec) -> bool {
+    operator.downcast_ref::<ProjectionExec>().is_some_and(|projection| {
+        let copied = projection.expr().iter().map(|column| column_index(&column.expr));
+        copied.eq((0..projection.input().schema().fields().len()).map(Some))
+    })
 }
 
 fn is_literal_rows(operator: &Exec) -> bool {

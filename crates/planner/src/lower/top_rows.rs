@@ -41,7 +41,7 @@ pub fn under(operator: &Exec) -> Option<(Exec, TopRows)> {
     let (descending, nulls_first) = (first.options.descending, first.options.nulls_first);
     let order = SortKey { column: plain(&first.expr)?, descending, nulls_first };
     let above = [operator].into_iter().chain(projection.map(|_| filter.input()));
-    let readers = above.map(|it| Some(Template::encode(it).ok()?.0)).collect::<Option<_>>()?;
+    let readers = above.map(|it| Some(Template::encode(it).ok()?.template)).collect::<Option<_>>()?;
     (1..=MOST_ROWS).contains(&rows).then(|| (Arc::clone(beneath), TopRows { keys, order, rows, readers }))
 }
 
