@@ -240,6 +240,7 @@ fn to_char(call: &Invocation) -> Result<ArrayRef> {
 }
 
 fn by_format(call: &Invocation) -> Result<ArrayRef> {
-    let mut formats = Compiled::new(call, 1, Format::compile);
+    // By itself `%f` counts nanoseconds, so that `01.5` would be a second and five of them.
+    let mut formats = Compiled::new(call, 1, |format| Format::compile(&format.replace(".%f", "%.f")));
     call.map2(|text, format| formats.get(format)?.read(text).ok_or_else(|| format::mismatch(text, format)))
 }

@@ -37,6 +37,16 @@ pub fn register(registry: &mut Registry) {
         }
         registry.scalar(name, description).extension().kernel("bigint, bigint -> bigint", run);
     }
+    // The operators `<<` and `>>` are a product and a quotient: exact, or an error.
+    registry.scalar("$shift_left", "").kernel("bigint, bigint -> bigint", |call| {
+        as_bigints(call, "'<<'", |value, places| {
+            let product = u32::try_from(places.min(64)).ok().map(|places| i128::from(value) << places);
+            Ok(product.and_then(|product| product.try_into().ok()))
+        })
+    });
+    registry.scalar("$shift_right", "").kernel("bigint, bigint -> bigint", |call| {
+        as_bigints(call, "'>>'", |value, places| Ok((places >= 0).then(|| value >> places.min(63))))
+    });
 }
 
 fn bit_count(value: i64, width: i64) -> Result<i64> {

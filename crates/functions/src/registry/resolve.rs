@@ -127,6 +127,8 @@ fn no_fit(name: &str, function: &Function, args: &[Argument]) -> DataFusionError
             "multiply" => "*",
             "divide" => "/",
             "modulus" => "%",
+            "shift_left" => "<<",
+            "shift_right" => ">>",
             "subscript" => "[]",
             other => &other.replace('_', " ").to_uppercase(),
         };

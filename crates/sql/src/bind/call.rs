@@ -14,6 +14,8 @@ use crate::syntax::ast::{self, Call, ExprKind, Ident, SortItem};
 
 /// Their lowering may look at the first argument twice.
 const REUSING: [&str; 2] = ["nullif", "coalesce"];
+/// They give one of their arguments. As in `CASE`, a text literal among those may stand for a value of the others' type.
+const CHOOSING: [&str; 5] = ["coalesce", "ifnull", "nvl", "greatest", "least"];
 
 impl Binder<'_> {
     pub(super) fn call(&mut self, call: &Call, scope: &Scope) -> Result<Typed> {
@@ -44,6 +46,9 @@ impl Binder<'_> {
         for (position, arg) in call.args.iter().enumerate() {
             let is_reused = REUSING.contains(&name) && position + 1 < call.args.len();
             args.push(if is_reused { self.reusable(arg, scope)? } else { self.expr(arg, scope)? });
+        }
+        if CHOOSING.contains(&name) {
+            args = ops::read_text(args, |text| text.as_literal().is_some(), context)?;
         }
         Ok(holdfast_functions::call(name, args, context)?)
     }

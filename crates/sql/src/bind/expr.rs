@@ -60,7 +60,12 @@ impl Binder<'_> {
             ExprKind::Parameter(_) => literal::null(),
             ExprKind::Name(name) => self.name(name, scope)?,
             ExprKind::Field(row, name) => field(self.expr(row, scope)?, name)?,
-            ExprKind::Subscript(base, index) => self.operator("$subscript", [base, index], scope)?,
+            ExprKind::Subscript(base, index) => match (self.expr(base, scope)?, &index.kind) {
+                (row @ Typed { ty: Type::Row(_), .. }, ExprKind::Literal(Literal::String(name))) => {
+                    field(row, &Ident::new(name.to_lowercase(), index.span))?
+                }
+                (base, _) => call("$subscript", vec![base, self.expr(index, scope)?], context)?,
+            },
             ExprKind::And(operands) => chain(self.exprs(operands, scope)?, |a, b| Ok(ops::and(a, b, context)?))?,
             ExprKind::Or(operands) => chain(self.exprs(operands, scope)?, |a, b| Ok(ops::or(a, b, context)?))?,
             ExprKind::Not(value) => ops::not(self.expr(value, scope)?, context)?,

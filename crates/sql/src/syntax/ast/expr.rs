@@ -151,7 +151,7 @@ pub enum LikeKind {
 /// | `CURRENT_TIME`, `CURRENT_TIMESTAMP`, `LOCALTIME`, `LOCALTIMESTAMP` | `localtime()`, or `localtime(p)` |
 /// | `LISTAGG(v, sep ON OVERFLOW ...) WITHIN GROUP (ORDER BY k)` | `listagg(v, sep, fails, filler, counts ORDER BY k)` |
 /// | `count(*)` | `count()` |
-/// | `a & b`, `a \| b`, `a << b`, `a >> b` | `bitwise_and`, `bitwise_or`, `bitwise_left_shift`, `bitwise_right_shift_arithmetic` |
+/// | `a & b`, `a \| b`, `a << b`, `a >> b` | `bitwise_and`, `bitwise_or`, `$shift_left`, `$shift_right` |
 /// | `s ~ p` | `regexp_like(s, p)` |
 /// | `percentile_cont(f) WITHIN GROUP (ORDER BY v)` | `percentile_cont(v, f)`, or `(v, 1 - f)` if descending |
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]

@@ -209,8 +209,8 @@ impl Parser<'_> {
         Some(match self.key(0) {
             "|" => (Infix::Function("bitwise_or"), 1),
             "^" => (Infix::Function("bitwise_xor"), 2),
-            "<<" => (Infix::Function("bitwise_left_shift"), 2),
-            ">" if self.key(1) == ">" => (Infix::Function("bitwise_right_shift_arithmetic"), 2),
+            "<<" => (Infix::Function("$shift_left"), 2),
+            ">" if self.key(1) == ">" => (Infix::Function("$shift_right"), 2),
             "&" => (Infix::Function("bitwise_and"), 3),
             "||" => (Infix::Operator(BinaryOp::Concat), 4),
             "+" => (Infix::Operator(BinaryOp::Add), 5),
