@@ -1,4 +1,7 @@
-"""Random queries give DuckDB's answers: intricate ones over tiny tables, and plain ones over large tables.
+"""Random queries give the right answers: intricate ones over tiny tables, and plain ones over large tables.
+
+DuckDB judges them all. Trino, which takes far longer to plan them, also judges a share of the intricate ones, with
+their columns' names and types.
 
 RANDOM_QUERIES=20000 runs more of them, and RANDOM_ROUND=1, 2, ... runs others, over other tables. A failure names its
 seed, which `random_query` or `large_query` turns back into the text.
@@ -14,9 +17,11 @@ from harness import Client, Oracle, QueryFailed
 from harness.answers.compare import WrongAnswer
 from harness.clients.client import Result
 from harness.random_sql import large_query, random_query, write_large_tables, write_tables
+from harness.trino.oracle import TrinoOracle
 
 COUNT = int(os.environ.get("RANDOM_QUERIES", "1000"))
 LARGE_COUNT = COUNT // 20
+TRINO_COUNT = COUNT // 8
 ROUND = int(os.environ.get("RANDOM_ROUND", "0"))
 SIZES = {
     "shuffled": {"split_bytes": "2KiB", "partition_bytes": "4KiB", "broadcast_bytes": 0, "single_task_bytes": 0},
@@ -59,6 +64,29 @@ def test_random_queries(sizes, new_cluster, tmp_path):
     queries = {seed: random_query(seed) for seed in range(number * COUNT, (number + 1) * COUNT)}
 
     check_all(client, queries, Oracle(tables, threads=1).check)
+
+
+@pytest.mark.xdist_group("sql")
+@pytest.mark.parametrize("sizes", SIZES)
+def test_random_queries_against_trino(sizes, new_cluster, tmp_path, trino_url):
+    number = ROUND * len(SIZES) + list(SIZES).index(sizes)
+    tables = write_tables(tmp_path / "tables", seed=number)
+    [url], trino = new_cluster(tables, coordinator=SIZES[sizes]).start(workers=3).urls(), TrinoOracle(trino_url, tables)
+
+    def verdict(seed: int) -> str:
+        sql = random_query(seed)
+        try:
+            return "refused" if trino.check(sql, url).error else "same"
+        except WrongAnswer as error:
+            return f"seed {seed} is wrong: {error}\n{sql}"
+
+    with ThreadPoolExecutor(4) as pool:
+        verdicts = list(pool.map(verdict, range(number * COUNT, number * COUNT + TRINO_COUNT)))
+
+    failures = sorted((text for text in verdicts if text not in ("same", "refused")), key=len)
+    print(*failures, f"Trino refused {verdicts.count('refused')}", sep="\n\n")
+    assert not failures, f"{len(failures)} of {TRINO_COUNT}; the shortest: {failures[0]}"
+    assert verdicts.count("same") > 0.75 * TRINO_COUNT
 
 
 @pytest.mark.parametrize("sizes", LARGE_SIZES)

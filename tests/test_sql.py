@@ -1,6 +1,7 @@
 """What docs/sql.md says, case by case, from the files in tests/sql/tables.
 
-A case ends with a semicolon. It must give DuckDB's answer, unless `-- gives ROWS` or `-- fails CODE` follows it.
+A case ends with a semicolon. If Trino answers it, we must give that answer. If not, we must give DuckDB's, unless
+`-- gives ROWS` or `-- fails CODE` follows it. `-- unlike Trino gives ROWS` marks where Trino contradicts itself.
 """
 
 import math
@@ -14,9 +15,11 @@ import pyarrow.parquet as pq
 import pytest
 
 from harness import Client, Cluster, Oracle, QueryFailed
+from harness.answers.compare import WrongAnswer
 from harness.random_sql import write_large_tables, write_tables
+from harness.trino.oracle import TrinoOracle
 
-CASE = re.compile(r"^(?!--|$)(.*?);(?: +-- (gives|fails) ([^\n]*))?$", re.M | re.S)
+CASE = re.compile(r"^(?!--|$)(.*?);(?: +-- (gives|fails|unlike Trino gives) ([^\n]*))?$", re.M | re.S)
 FILES = sorted((Path(__file__).parent / "sql" / "tables").glob("*.sql"))
 SIZES = {"split_bytes": "2KiB", "partition_bytes": "4KiB", "broadcast_bytes": 0, "single_task_bytes": 0}
 pytestmark = pytest.mark.xdist_group("sql")
@@ -44,12 +47,12 @@ def write_odd_floats(tables: Path) -> None:
 
 
 @pytest.fixture(scope="module")
-def engines(tmp_path_factory) -> Iterator[tuple[Client, Oracle]]:
+def engines(tmp_path_factory, trino_url) -> Iterator[tuple[Cluster, TrinoOracle, Oracle]]:
     folder = tmp_path_factory.mktemp("sql")
     tables = write_tables(folder / "tables", seed=0)
     write_odd_floats(tables)
     with Cluster(folder, tables, coordinator=SIZES) as cluster:
-        yield cluster.start(workers=2).client(), Oracle(tables)
+        yield cluster.start(workers=2), TrinoOracle(trino_url, tables), Oracle(tables)
 
 
 @pytest.fixture(scope="module")
@@ -69,14 +72,20 @@ def engines_on_sales(tmp_path_factory) -> Iterator[tuple[Client, Oracle]]:
     ],
 )
 def test_case(sql, kind, expected, engines):
-    client, oracle = engines
+    cluster, trino, duck = engines
+    client, [url] = cluster.client(), cluster.urls()
     if kind == "fails":
         with pytest.raises(QueryFailed, match=expected):
             client.query(sql)
-    elif kind == "gives":
+        assert sql.startswith("CREATE") or trino.ask(sql).error, "Trino answers"
+        return
+    if kind:
         assert "; ".join(", ".join(map(str, row)) for row in client.query(sql).rows) == expected
-    else:
-        oracle.check(sql, client.query(sql))
+    if kind == "unlike Trino gives":
+        with pytest.raises(WrongAnswer):
+            trino.check(sql, url)
+    elif trino.check(sql, url).error and not kind:
+        duck.check(sql, client.query(sql))
 
 
 @pytest.mark.parametrize("join", ["sales JOIN buyers", "sales RIGHT JOIN buyers", "buyers LEFT JOIN sales"])
@@ -85,7 +94,7 @@ def test_case(sql, kind, expected, engines):
     [
         ("sum(price), avg(price), count(price), min(price), max(items), avg(items)", True),
         ("sum(points), avg(points), sum(price) FILTER (WHERE items > 2)", True),
-        ("sum(price / items)", False),
+        ("sum(price % items)", False),
         ("sum(points + 1)", False),
     ],
 )
@@ -119,7 +128,7 @@ def test_distinct_values_are_gathered_to_be_counted_only_in_many_groups(rest, ha
 def test_a_join_in_one_task_finds_rows_that_hold_nulls(new_cluster, tmp_path):
     tables = write_tables(tmp_path / "tables", seed=0)
     client = new_cluster(tables, coordinator={"single_task_bytes": "1GiB"}).start(workers=1).client()
-    sql = "SELECT a.id, b.id FROM medium a JOIN small b ON (a.k, a.i) = (b.k, b.i)"
+    sql = "SELECT a.id, b.id FROM medium a JOIN small b ON (a.k, a.i) IS NOT DISTINCT FROM (b.k, b.i)"
     Oracle(tables).check(sql, client.query(sql))
 
 

@@ -2,6 +2,7 @@
 
 import copy
 import json
+import re
 from collections.abc import Iterable
 from pathlib import Path
 
@@ -9,10 +10,19 @@ import duckdb
 import pyarrow as pa
 
 from ..clients.client import Result, rows_of
+from . import nans
 from .compare import Expected, WrongAnswer, runs_of
 
 # Where SQL leaves a choice, DuckDB is set to make Holdfast's.
 DIALECT = {"integer_division": True}
+# What a query's comments for the oracle may call. DuckDB's own `greatest` and `least` pass over a NULL.
+MACROS = [
+    *nans.MACROS,
+    *(
+        f"CREATE MACRO strict_{name}(a, b) AS CASE WHEN a IS NOT NULL AND b IS NOT NULL THEN {name}(a, b) END"
+        for name in ("greatest", "least")
+    ),
+]
 
 
 class Oracle:
@@ -22,6 +32,8 @@ class Oracle:
         self.db = duckdb.connect(config={"threads": threads, "autoinstall_known_extensions": False})
         for name, value in {**DIALECT, "TimeZone": "UTC"}.items():
             self.db.execute(f"SET GLOBAL {name} = '{value}'")
+        for macro in MACROS:
+            self.db.execute(macro)
         self._expected: dict[str, Expected] = {}
         for folder in sorted(tables.iterdir()) if tables else ():
             if files := sorted(folder.rglob("*.parquet")):
@@ -45,7 +57,7 @@ class Oracle:
     def check_exactly(self, sql: str, answer: pa.Table, *, in_order: bool = False) -> None:
         """For large answers without rounded values, in any order or in the only one. Raises WrongAnswer."""
         with self.db.cursor() as cursor:
-            for name, table in {"answer": answer, "expected": cursor.sql(sql).to_arrow_table()}.items():
+            for name, table in {"answer": answer, "expected": cursor.sql(_uncommented(sql)).to_arrow_table()}.items():
                 cursor.register("given", table.append_column("place", pa.arange(0, len(table))) if in_order else table)
                 cursor.execute(f"CREATE TEMP TABLE {name} AS FROM given")
             extra = cursor.sql("(FROM answer EXCEPT ALL FROM expected) LIMIT 3").fetchall()
@@ -55,7 +67,7 @@ class Oracle:
 
     def expected(self, sql: str) -> Expected:
         if sql not in self._expected:
-            self._expected[sql] = self._compute(sql)
+            self._expected[sql] = self._compute(_uncommented(sql))
         return self._expected[sql]
 
     def _compute(self, sql: str) -> Expected:
@@ -76,6 +88,10 @@ class Oracle:
             if len(rows) < fetch or runs_of(rows[:-1], keys, len(names), start, stop) == runs:
                 return Expected(runs)
             fetch *= 16
+
+
+def _uncommented(sql: str) -> str:
+    return re.sub(r"/\*duckdb (.*?)\*/", r"\1", sql)
 
 
 def _modifier(select: dict, kind: str) -> dict | None:

@@ -36,7 +36,7 @@ TEMPLATES = {
         "({int} / 3)",
         "(- {int})",
         "abs({int})",
-        "greatest({int}, {int})",
+        "/*duckdb strict_*/greatest({int}, {int})",
         "length({text})",
         "extract(month FROM {date})",
         "CAST({decimal} AS BIGINT)",
@@ -48,7 +48,12 @@ TEMPLATES = {
         # DuckDB would drop a digit where the sum of one with fewer places meets the others.
         "CAST(round({decimal}, 1) AS DECIMAL(14,2))",
     ],
-    "float": ["({float} + {float})", "({float} - 0.25)", "least({float}, 1.5)", "CAST({int} AS DOUBLE)"],
+    "float": [
+        "({float} + {float})",
+        "({float} - 0.25)",
+        "/*duckdb strict_*/least({float}, 1.5)",
+        "CAST({int} AS DOUBLE)",
+    ],
     "text": ["({text} || {text})", "lower({text})", "substr({text}, 2, 11)", "CAST({int} AS VARCHAR)"],
     "date": ["CAST({date} + INTERVAL '1' MONTH AS DATE)", "CAST(date_trunc('month', {date}) AS DATE)"],
     "bool": [
@@ -66,7 +71,7 @@ TEMPLATES = {
         "({text} LIKE 'twelve%')",
         "({text} NOT LIKE '_')",
         "(CAST({date} AS TIMESTAMP) - CAST({date} AS TIMESTAMP) > INTERVAL '3' DAY)",
-        "({date} + INTERVAL '36' HOUR > {date})",
+        "(CAST({date} AS TIMESTAMP) + INTERVAL '36' HOUR > {date})",
         "({decimal} < {float})",
         "({int} >= {decimal})",
     ],

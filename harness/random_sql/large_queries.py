@@ -6,6 +6,7 @@ from dataclasses import dataclass
 
 import pyarrow as pa
 
+from ..answers import nans
 from .expressions import COMPARISONS
 from .large_tables import ROWS, Domain
 
@@ -17,6 +18,10 @@ MAX_JOINED_ROWS = 1_000_000
 class Column:
     sql: str
     domain: Domain
+
+    @property
+    def spelling(self) -> nans.Spelling:
+        return nans.Spelling(pa.types.is_floating(self.domain.type))
 
 
 def large_query(seed: int, domains: list[Domain]) -> str:
@@ -77,7 +82,8 @@ class _Generator:
 
     def aggregate(self, column: Column, may_round: bool) -> str:
         type, value = column.domain.type, column.sql
-        choices = ["count(*)", f"count({value})", f"count(DISTINCT {value})", f"min({value})", f"max({value})"]
+        choices = ["count(*)", f"count({value})", f"count(DISTINCT {value})", f"min({value})"]
+        choices.append(column.spelling.maximum(value))
         if pa.types.is_integer(type) or pa.types.is_decimal(type) or type == pa.float64():
             term = f"CAST({value} AS DECIMAL(20,0))" if type in (pa.int64(), pa.uint64()) else value
             choices += [f"sum({term})"] * 4 + [f"avg({value})"] * 3 * may_round
@@ -107,10 +113,11 @@ class _Generator:
             while pairs > MAX_JOINED_ROWS:
                 keys.append(self.rng.choice([c for c in columns if all(c.domain is not key.domain for key in keys)]))
                 pairs //= len(keys[-1].domain.values)
-            on = " AND ".join(f"{key.sql} = {table}.{key.domain.name}" for key in keys)
+            on = " AND ".join(key.spelling.compare(key.sql, "=", f"{table}.{key.domain.name}") for key in keys)
             if self.chance(0.2):
                 other = self.rng.choice(columns)
-                on += f" AND {other.sql} {self.rng.choice(COMPARISONS)} {table}.{other.domain.name}"
+                operator = self.rng.choice(COMPARISONS)
+                on += " AND " + other.spelling.compare(other.sql, operator, f"{table}.{other.domain.name}")
             right = f"(SELECT * FROM {table} WHERE {self.filter_of(table)}) {table}" if self.chance(0.5) else table
             sql += f" {self.rng.choice(JOINS)} {right} ON {on}"
             columns, rows = columns + self.columns(table), max(pairs, rows)
@@ -127,16 +134,18 @@ class _Generator:
         rest = f"FROM {self.rng.choice(['things', 'kinds'])} other WHERE {self.filter_of('other')}"
         negation, partner = self.rng.choice(["", "", "NOT "]), f"other.{column.domain.name}"
         if self.chance(0.5):
-            return f"{column.sql} {negation}IN (SELECT {partner} {rest})"
-        return f"{negation}EXISTS (SELECT 1 {rest} AND {partner} = {column.sql})"
+            return f"{column.spelling.high(column.sql)} {negation}IN (SELECT {column.spelling.low(partner)} {rest})"
+        return f"{negation}EXISTS (SELECT 1 {rest} AND {column.spelling.compare(partner, '=', column.sql)})"
 
     def predicate(self, column: Column) -> str:
         low, high, third = (self.literal(column.domain, place) for place in sorted(self.places(column.domain)))
-        choices = [f"{comparison} {high}" for comparison in COMPARISONS]
-        choices += [f"BETWEEN {low} AND {third}", f"NOT BETWEEN {low} AND {high}", "IS NULL", "IS NOT NULL"]
-        choices += [f"IN ({low}, {high}, {third}, {low})", f"NOT IN ({low}, {high}, {third}, {low})"]
-        choices += ["LIKE '%1'", "NOT LIKE '%2%'"] * (column.domain.type == pa.string())
-        return f"({column.sql} {self.rng.choice(choices)})"
+        value, spelling = column.sql, column.spelling
+        choices = [spelling.compare(value, comparison, high) for comparison in COMPARISONS]
+        choices += [spelling.between(value, low, third), spelling.between(value, low, high, "NOT ")]
+        choices += [f"{value} IS NULL", f"{value} IS NOT NULL"]
+        choices += [spelling.among(value, [low, high, third, low], no) for no in ("", "NOT ")]
+        choices += [f"{value} LIKE '%1'", f"{value} NOT LIKE '%2%'"] * (column.domain.type == pa.string())
+        return f"({self.rng.choice(choices)})"
 
     def places(self, domain: Domain) -> list[int]:
         last = len(domain.values) - 1
@@ -145,7 +154,7 @@ class _Generator:
     def literal(self, domain: Domain, place: int) -> str:
         type, value = domain.type, domain.values[place].as_py()
         if pa.types.is_floating(type):
-            return f"CAST('{value}' AS DOUBLE)" if not math.isfinite(value) or value == 0 else f"({value}e0)"
+            return nans.literal(value) if not math.isfinite(value) or value == 0 else f"({value}e0)"
         if pa.types.is_temporal(type):
             return f"{'DATE' if type == pa.date32() else 'TIMESTAMP'} '{value}'"
         if type == pa.binary():

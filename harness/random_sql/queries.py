@@ -56,7 +56,7 @@ class _Generator:
 
     def limit(self) -> str:
         offset = f" OFFSET {self.rng.randint(1, 12)}" if self.chance(0.3) else ""
-        return f" LIMIT {self.rng.choice([0, 1, 1, 3, 3, 10, 10, 40, 40, 200])}{offset}"
+        return f"{offset} LIMIT {self.rng.choice([0, 1, 1, 3, 3, 10, 10, 40, 40, 200])}"
 
     def query(self, types: list[str], depth: int) -> Relation:
         columns = [Column(f"c{number}", type) for number, type in enumerate(types)]

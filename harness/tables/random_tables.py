@@ -17,6 +17,7 @@ from pyiceberg import transforms, types
 from pyiceberg.catalog import Catalog
 from pyiceberg.manifest import DataFile
 
+from ..answers import nans
 from .iceberg import NAMESPACE, append_files, delete_equal, delete_positions
 
 Row = dict[str, Any]
@@ -247,7 +248,10 @@ def _stored(value: Any) -> Any:
 
 def _literal(rng: random.Random, name: str) -> str:
     kind = KINDS[name]
-    return "NULL" if rng.random() < 0.03 else f"CAST('{rng.choice(kind.values)}' AS {kind.sql})"
+    if rng.random() < 0.03:
+        return "NULL"
+    value = rng.choice(kind.values)
+    return nans.literal(value) if name == "f" else f"CAST('{value}' AS {kind.sql})"
 
 
 def _comparison(rng: random.Random) -> str:
@@ -258,13 +262,14 @@ def _comparison(rng: random.Random) -> str:
         form = rng.choice(["TRY_CAST({} AS tinyint)", f"-CAST({{}} AS {rng.choice(['bigint', 'double'])})"])
     column, no = form.format(name), rng.choice(["", "NOT "])
     values = [form.format(_literal(rng, name)) for _ in range(rng.choice([2, 3, 5, 25]))]
-    tests = [f"{operator} {values[0]}" for operator in ("=", "=", "<>", "<", "<=", ">", ">=")]
-    tests += [f"IS {no}NULL", f"IS {no}DISTINCT FROM {values[0]}", f"{no}BETWEEN {values[0]} AND {values[1]}"]
-    tests += [f"{no}IN ({', '.join(values)})"] * 2
+    floats = nans.Spelling(name == "f")
+    tests = [floats.compare(column, operator, values[0]) for operator in ("=", "=", "<>", "<", "<=", ">", ">=")]
+    tests += [f"{column} IS {no}NULL", f"{column} IS {no}DISTINCT FROM {values[0]}"]
+    tests += [floats.between(column, values[0], values[1], no), *[floats.among(column, values, no)] * 2]
     if name == "s":
         prefix = rng.choice(TEXTS)[: rng.choice([1, 2, 3, 17])].replace("\\", "_")
-        tests += [f"{no}LIKE '{prefix}{rng.choice(['%', '%', '_', '', '%b'])}'"] * 5
-    return f"({column} {rng.choice(tests)})"
+        tests += [f"{column} {no}LIKE '{prefix}{rng.choice(['%', '%', '_', '', '%b'])}'"] * 5
+    return f"({rng.choice(tests)})"
 
 
 def _condition(rng: random.Random, depth: int = 2) -> str:
@@ -280,19 +285,22 @@ def pruning_query(rng: random.Random, table: str, other: str) -> str:
     order = f"{rng.choice(['ASC', 'DESC'])} NULLS {rng.choice(['FIRST', 'LAST'])}"
     key, equals = rng.choice([a, a, "id"]), rng.choice(["=", "=", "IS NOT DISTINCT FROM"])
     join = rng.choice(["JOIN", "JOIN", "LEFT JOIN", "RIGHT JOIN", "FULL JOIN"])
+    most, keys = nans.Spelling(b == "f").maximum(b), nans.Spelling(key == "f")
     return rng.choice(
         [
             f"SELECT {COLUMNS} FROM {rows}",
             f"SELECT id FROM {rows}",
             f"SELECT count(*) FROM {rows}",
-            f"SELECT count(*), count({a}), min({a}), max({b}) FROM {rng.choice([table, rows])}",
-            f"SELECT min({a}), max({b}) FROM {rng.choice([table, rows])}",
+            f"SELECT count(*), count({a}), min({a}), {most} FROM {rng.choice([table, rows])}",
+            f"SELECT min({a}), {most} FROM {rng.choice([table, rows])}",
             f"SELECT min({a}), max({_comparison(rng)}), min(id) FILTER (WHERE {_comparison(rng)}) FROM {table}",
             f"SELECT min({a}), max(id % 7) FROM {table}",
             f"SELECT id FROM {table} ORDER BY {_comparison(rng)} {order}, id LIMIT 3",
             f"SELECT id FROM {rng.choice([table, rows])} ORDER BY {a} {order}, id LIMIT {rng.choice([1, 3, 10])}",
             f"SELECT count(*), min(id) FROM {rows} GROUP BY {key}",
-            f"SELECT x.id, y.id FROM (SELECT * FROM {rows}) x {join} {other} y ON x.{key} {equals} y.{key}",
-            f"SELECT id FROM {other} WHERE {key} {rng.choice(['IN', 'NOT IN'])} (SELECT {key} FROM {rows})",
+            f"SELECT x.id, y.id FROM (SELECT * FROM {rows}) x {join} {other} y ON "
+            + keys.compare(f"x.{key}", equals, f"y.{key}"),
+            f"SELECT id FROM {other} WHERE {keys.high(key)} {rng.choice(['IN', 'NOT IN'])} "
+            f"(SELECT {keys.low(key)} FROM {rows})",
         ]
     )

@@ -63,7 +63,7 @@ def configure(folder: Path, files: Mapping[str, Mapping[str, object]]) -> None:
 
 @contextlib.contextmanager
 def small_trino(folder: Path) -> Iterator[str]:
-    """The URL of one node with the catalogs memory, tpch and tpcds. HARNESS_TRINO_URL names one that already runs."""
+    """The URL of one node with the catalogs memory, tpch, tpcds and hive. HARNESS_TRINO_URL names one that runs."""
     if url := os.environ.get("HARNESS_TRINO_URL"):
         yield url
         return
@@ -82,6 +82,14 @@ def small_trino(folder: Path) -> Iterator[str]:
         "query.min-expire-age": "10s",
     }
     catalogs = {f"catalog/{name}": {"connector.name": name} for name in ("memory", "tpch", "tpcds")}
+    catalogs["catalog/hive"] = {
+        "connector.name": "hive",
+        "hive.metastore": "file",
+        "hive.metastore.catalog.dir": f"local://{folder}/metastore",
+        "hive.timestamp-precision": "MICROSECONDS",
+        "fs.native-local.enabled": True,
+        "local.location": "/",
+    }
     configure(folder, {"config": config, **catalogs})
     process = Process(command("-Xmx4G", "-XX:ActiveProcessorCount=4", "-Duser.timezone=UTC"), folder / "log")
 

@@ -1,13 +1,13 @@
 -- Where we are not DuckDB.
-SELECT substr('abc', -2), 2 ^ 3, 'abc' SIMILAR TO 'a%'; -- gives abc, 1, True
-SELECT CAST(1.23456 AS DECIMAL); -- gives 1.2345600000
+SELECT substr('abc', -2), 2 ^ 3, 'abc' SIMILAR TO 'a%'; -- gives bc, 1, True
+SELECT CAST(1.23456 AS DECIMAL);
 SELECT x FROM (VALUES (1), (NULL), (2)) t(x) ORDER BY x DESC; -- gives 2; 1; None
 
--- DataFusion would parse these and ignore them, or we could not send them to a worker.
-SELECT * FROM small TABLESAMPLE SYSTEM (10); -- fails NOT_SUPPORTED
-SELECT * FROM small ORDER BY k FETCH FIRST 1 ROW WITH TIES; -- fails NOT_SUPPORTED
+-- No clause is parsed and then ignored.
+SELECT count(*) BETWEEN 150 AND 350 FROM big TABLESAMPLE BERNOULLI (50);
+SELECT * FROM small ORDER BY k FETCH FIRST 1 ROW WITH TIES;
 SELECT * FROM small FOR UPDATE; -- fails NOT_SUPPORTED
-SELECT count(*) FROM small GROUP BY GROUPING SETS ((), ()); -- fails NOT_SUPPORTED
+SELECT count(*) FROM small GROUP BY GROUPING SETS ((), ());
 CREATE TABLE t AS SELECT 1; -- fails NOT_SUPPORTED
 
 -- Plans without columns or rows.
@@ -21,10 +21,10 @@ SELECT count(*) FROM big HAVING (SELECT count(*) FROM small) > 100;
 SELECT * FROM (SELECT max(i) FROM big) t JOIN small ON small.id = NULL;
 SELECT count(*) FROM (SELECT count(*) AS n FROM big GROUP BY id % 50 HAVING random() < 0.5) t WHERE n <> 10; -- gives 0
 
--- DataFusion would drop a part of each.
+-- No part of these is dropped.
 SELECT k, count(*) FROM big GROUP BY k WITH ROLLUP; -- fails NOT_SUPPORTED
 SELECT * ILIKE 'i%' FROM small; -- fails NOT_SUPPORTED
-SELECT id * 1_000 FROM small; -- fails NOT_SUPPORTED
+SELECT id * 1_000 FROM small;
 SELECT round(sum(d)) OVER () FROM small; -- fails INVALID_QUERY
 SELECT coalesce(sum(d), 0) FILTER (WHERE b) FROM small; -- fails INVALID_QUERY
 
@@ -36,11 +36,11 @@ SELECT id, i > ANY ([1, k]), i <> ANY ([1, k]), i <= ANY ([1, NULL]) FROM medium
 -- Rows are compared up to their first difference or NULL.
 SELECT id FROM medium WHERE (k, id) < (7, 60);
 SELECT (1, NULL) < (1, 2), (0, NULL) < (1, 2), (1, 2, 3) >= (1, 2, 3), (1, 2, 3) > (1, 2, 3), (NULL, 1) > (1, 0); -- gives None, True, True, False, None
-SELECT id FROM medium WHERE (k, id + 1) < (7, 60); -- fails NOT_SUPPORTED
+SELECT id FROM medium WHERE (k, id + 1) < (7, 60);
 
--- Where DataFusion fails on a valid query, the error says what to write instead.
-SELECT sum(i) OVER v, sum(i) OVER w FROM small WINDOW v AS (PARTITION BY d), w AS (PARTITION BY CAST(d AS INT)); -- fails compute one in a subquery
-SELECT INTERVAL '1' DAY * f FROM small; -- fails cast the factor
+-- Keys that differ only in a cast, and a factor that is not whole.
+SELECT sum(i) OVER v, sum(i) OVER w FROM small WINDOW v AS (PARTITION BY d), w AS (PARTITION BY CAST(d AS INT));
+SELECT INTERVAL '1' DAY * f FROM small;
 
 -- A number stands for a column of the result in grouping sets, in DISTINCT ON and in parentheses too.
 SELECT b, k % 3, count(*) FROM medium GROUP BY ROLLUP (1, 2);
@@ -49,7 +49,7 @@ SELECT 5 AS five, count(*) FROM medium GROUP BY CUBE (1);
 SELECT count(*) FROM (SELECT DISTINCT ON (1) k, id FROM medium) firsts;
 SELECT DISTINCT ON (1) k % 3 AS k, id FROM medium ORDER BY 1, 2;
 SELECT id FROM small ORDER BY (1) DESC LIMIT 2; -- gives 15; 14
-SELECT DISTINCT ON (2) * FROM small; -- fails NOT_SUPPORTED
+SELECT DISTINCT ON (2) * FROM small ORDER BY k, id;
 SELECT k FROM small GROUP BY ROLLUP (2); -- fails no column number 2
 
 -- The empty set of keys makes one group, even of no rows.

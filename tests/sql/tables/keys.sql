@@ -10,3 +10,4 @@ SELECT k, count(*) FROM (SELECT k, s, i FROM (SELECT DISTINCT k FROM small) g JO
 SELECT k, s, sum(count(*)) OVER (ORDER BY k) FROM (SELECT k FROM small GROUP BY k) g JOIN big USING (k) GROUP BY k, s;
 WITH g AS (SELECT k, count(*) AS n FROM small GROUP BY k), t AS (SELECT k, s FROM g JOIN big USING (k) GROUP BY k, s)
 SELECT k, max(s), (SELECT count(*) FROM medium LEFT JOIN t USING (k)) FROM t GROUP BY k;
+SELECT a.id, b.id FROM medium a JOIN small b ON (a.k, a.i) = (b.k, b.i);

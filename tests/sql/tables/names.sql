@@ -31,7 +31,7 @@ SELECT k, sum(i) AS i FROM medium GROUP BY k ORDER BY max(i) - min(i) DESC, i, k
 SELECT DISTINCT sum(i) AS i FROM medium GROUP BY k ORDER BY sum(i) LIMIT 3;
 SELECT coalesce(s, 'all') AS s, count(*) FROM medium GROUP BY ROLLUP (medium.s) ORDER BY grouping(s) DESC, medium.s;
 SELECT CAST(id AS VARCHAR) AS id FROM small ORDER BY small.id DESC LIMIT 2; -- gives 15; 14
-SELECT -id AS id FROM small ORDER BY rank() OVER (ORDER BY id) LIMIT 2; -- gives 0; -1
+SELECT -id AS id FROM small ORDER BY rank() OVER (ORDER BY id) LIMIT 2;
 SELECT * FROM (SELECT k, sum(i) AS i FROM medium GROUP BY k ORDER BY count(i) DESC, k LIMIT 3) most JOIN small USING (k);
 SELECT max(id) AS "min(small.id)" FROM small GROUP BY k ORDER BY min(id) LIMIT 2;
 SELECT count(*) OVER (PARTITION BY CAST(moment AS DATE)), count(*) OVER (PARTITION BY CAST(moment AT TIME ZONE 'Asia/Tokyo' AS DATE))

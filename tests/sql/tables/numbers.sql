@@ -7,7 +7,8 @@ SELECT 99999999999999999999999999999999999999 + id FROM small; -- fails NUMERIC_
 SELECT sum(id + 9223372036854775000) FROM big; -- fails NUMERIC_OVERFLOW
 SELECT sum(CASE WHEN id < 250 THEN 9223372036854775807 ELSE -9223372036854775807 END) FROM big; -- gives 0
 SELECT avg(id + 9223372036854775000) FROM big;
-SELECT 2147483647 + 1; -- gives 2147483648
+SELECT 2147483647 + 1; -- fails NUMERIC_OVERFLOW
+SELECT 2147483648 + 1;
 
 -- Division.
 SELECT 7 / 2, -7 / 2, -7 % 2, 7.0 / 2, 1.0 / 300000;
@@ -28,7 +29,7 @@ SELECT CAST(2.5e0 AS INT); -- gives 3
 
 -- A value that has left a frame leaves no trace.
 SELECT sum(x) OVER w, avg(x) OVER w
-FROM (VALUES (1, 1e20), (2, 1e0), (3, 1e0), (4, CAST('inf' AS DOUBLE)), (5, NULL), (6, NULL), (7, 2e0)) t(n, x)
+FROM (VALUES (1, 1e20), (2, 1e0), (3, 1e0), (4, CAST('Infinity' AS DOUBLE)), (5, NULL), (6, NULL), (7, 2e0)) t(n, x)
 WINDOW w AS (ORDER BY n ROWS 1 PRECEDING);
 SELECT id, sum(f) OVER (PARTITION BY b ORDER BY id RANGE BETWEEN 2 FOLLOWING AND 9 FOLLOWING) FROM big;
 
@@ -37,15 +38,15 @@ SELECT id, count(*) OVER (PARTITION BY f * 0), rank() OVER (ORDER BY CAST(f * 0 
 SELECT count(DISTINCT f * 0), count(DISTINCT CAST(f * 0 AS REAL)), avg(f) FROM medium;
 SELECT id, count(DISTINCT f * 0) OVER (PARTITION BY b) FROM medium;
 SELECT id FROM medium ORDER BY f * 0, id;
-SELECT id FROM medium ORDER BY f * CAST('inf' AS DOUBLE) DESC, id LIMIT 5;
-SELECT id, f * 0 * CAST('inf' AS DOUBLE) > 1, f * 0 * CAST('inf' AS DOUBLE) <= 1 FROM medium;
+SELECT id FROM medium ORDER BY f * CAST('Infinity' AS DOUBLE) DESC, id LIMIT 5;
+SELECT id, f * 0 * CAST('Infinity' AS DOUBLE) > 1, f * 0 * CAST('Infinity' AS DOUBLE) <= 1 FROM medium;
 
 -- A large value leaves no trace in the frames after it.
 SELECT n, stddev(x) OVER w, var_pop(x) OVER w, var_samp(x) OVER w, stddev_pop(x) OVER w
 FROM (VALUES (1, 1e20), (2, 1e0), (3, 2e0), (4, 4e0), (5, NULL), (6, NULL), (7, NULL), (8, 2e0)) t(n, x)
 WINDOW w AS (ORDER BY n ROWS 2 PRECEDING);
 SELECT id, stddev(f) OVER (PARTITION BY b ORDER BY id RANGE BETWEEN 20 PRECEDING AND 9 FOLLOWING) FROM medium;
-SELECT id FROM medium WHERE random() BETWEEN 0.25 AND 0.5; -- fails NOT_SUPPORTED
+SELECT count(*) BETWEEN 70 AND 180 FROM big WHERE random() BETWEEN 0.25 AND 0.5;
 SELECT * FROM (SELECT n, corr(y, x) OVER w, covar_pop(y, x) OVER w, covar_samp(y, x) OVER w, regr_slope(y, x) OVER w,
   regr_intercept(y, x) OVER w, regr_r2(y, x) OVER w, regr_avgx(y, x) OVER w, regr_avgy(y, x) OVER w,
   regr_sxx(y, x) OVER w, regr_syy(y, x) OVER w, regr_sxy(y, x) OVER w, regr_count(y, x) OVER w
@@ -71,13 +72,13 @@ SELECT quantile_cont(DISTINCT i, 0.3), quantile_cont(i, 0.3) FILTER (WHERE k > 9
 
 -- Ranks and lengths are bigints.
 SELECT id, (row_number() OVER (ORDER BY id) - 1) / 4, rank() OVER (ORDER BY k) - rank() OVER (ORDER BY i), -ntile(3) OVER (ORDER BY id) FROM small;
-SELECT array_length([1, 2, 3]) / 2, 9223372036854775808 / 4294967296; -- gives 1, 2147483648.0
+SELECT array_length([1, 2, 3]) / 2, 9223372036854775808 / 4294967296; -- gives 1, 2147483648
 
--- Nothing is rounded in silence to fit a window's type.
-SELECT lag(i, 1, 0.5) OVER (ORDER BY id) FROM small; -- fails NOT_SUPPORTED
-SELECT lag(i, 1, 1 / 2.0) OVER (ORDER BY id) FROM small; -- fails NOT_SUPPORTED
+-- Nothing is rounded to fit a window's type.
+SELECT lag(i, 1, 0.5) OVER (ORDER BY id) FROM small;
+SELECT lag(i, 1, 1 / 2.0) OVER (ORDER BY id) FROM small;
 SELECT id, lag(i, 1, 0.0) OVER (ORDER BY id), lag(d, 1, 0) OVER (ORDER BY id) FROM small;
-SELECT count(*) OVER (ORDER BY d RANGE 0.255 PRECEDING) FROM small; -- fails NOT_SUPPORTED
+SELECT count(*) OVER (ORDER BY d RANGE 0.255 PRECEDING) FROM small;
 SELECT id, count(*) OVER (ORDER BY d RANGE 0.25 PRECEDING) FROM medium;
 
 -- Text is not rounded to the places of a decimal beside it. DuckDB does round it, so these answers are stated.
@@ -87,9 +88,9 @@ SELECT d = '1.004', d < '1.004', d = '1', d IN (SELECT '1.004'), '1.004' IN (SEL
 SELECT count(*) FROM (SELECT CAST(d + 0.001 AS VARCHAR) AS s FROM medium) a JOIN big ON a.s = big.d; -- gives 0
 SELECT count(*) FROM (SELECT CAST(d AS VARCHAR) AS s FROM medium) a JOIN big ON a.s = big.d;
 SELECT coalesce(d, '0.50') FROM small;
-SELECT coalesce(CAST(d AS VARCHAR), 0.0) FROM small; -- fails NOT_SUPPORTED
-SELECT * FROM (VALUES ('0.25'), (0.5)) t; -- fails NOT_SUPPORTED
-SELECT count(*) FROM small WHERE (CAST(d + 0.001 AS VARCHAR), id) = (d, id); -- fails NOT_SUPPORTED
-SELECT count(*) FROM small WHERE (CAST(d + 0.001 AS VARCHAR), id) IN (SELECT d, id FROM small); -- fails NOT_SUPPORTED
-SELECT CAST(d + 0.001 AS VARCHAR) FROM small INTERSECT SELECT d FROM small; -- fails NOT_SUPPORTED
+SELECT coalesce(CAST(d AS VARCHAR), 0.0) FROM small; -- fails INVALID_QUERY
+SELECT * FROM (VALUES ('0.25'), (0.5)) t; -- gives 0.25; 0.50
+SELECT count(*) FROM small WHERE (CAST(d + 0.001 AS VARCHAR), id) = (d, id); -- gives 0
+SELECT count(*) FROM small WHERE (CAST(d + 0.001 AS VARCHAR), id) IN (SELECT d, id FROM small); -- gives 0
+SELECT CAST(d + 0.001 AS VARCHAR) FROM small INTERSECT SELECT d FROM small; -- fails INVALID_QUERY
 SELECT count(*) FROM medium WHERE (s, d) IN (SELECT s, d FROM big);

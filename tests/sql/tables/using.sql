@@ -23,6 +23,6 @@ WITH small AS (SELECT id, small.k FROM small RIGHT JOIN medium USING (id)) SELEC
 WITH RECURSIVE r(id) AS (SELECT 0::BIGINT UNION ALL SELECT id + 1 FROM r JOIN small USING (id)) SELECT * FROM r;
 SELECT * FROM range(3) a(id) RIGHT JOIN small USING (id);
 
-SELECT * FROM nulls JOIN small USING (missing); -- fails INVALID_QUERY
-SELECT * REPLACE (1 AS id) FROM nulls JOIN small USING (id); -- fails NOT_SUPPORTED
-SELECT 1 FROM (small a JOIN single b USING (id)) x LEFT JOIN nulls USING (id); -- fails NOT_SUPPORTED
+SELECT * FROM nulls JOIN small USING (missing); -- fails COLUMN_NOT_FOUND
+SELECT * REPLACE (1 AS id) FROM nulls JOIN small USING (id);
+SELECT 1 FROM (small a JOIN single b USING (id)) x LEFT JOIN nulls USING (id);
