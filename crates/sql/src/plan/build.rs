@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::datatypes::Schema;
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Column, DFSchema, NullEquality, Result, ScalarValue};
 use datafusion::execution::context::ExecutionProps;
 use datafusion::logical_expr::{
@@ -80,4 +81,10 @@ pub fn constant(expr: &Expr) -> Result<Option<ScalarValue>> {
 pub fn aggregate(input: LogicalPlan, keys: Vec<Column>, functions: Vec<Expr>) -> Result<LogicalPlan> {
     let keys = keys.into_iter().map(Expr::Column).collect();
     Aggregate::try_new(Arc::new(input), keys, functions).map(LogicalPlan::Aggregate)
+}
+
+/// The new input must have the old one's columns.
+pub fn with_first_input(plan: LogicalPlan, first: LogicalPlan) -> Result<LogicalPlan> {
+    let mut first = Some(first);
+    plan.map_children(|input| Ok(first.take().map_or_else(|| Transformed::no(input), Transformed::yes))).data()
 }

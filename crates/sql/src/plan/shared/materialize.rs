@@ -96,7 +96,7 @@ impl Finisher {
                 "reading a recursion's own rows twice, through a subquery that is not repeatable,",
             ));
         }
-        Ok(may_be_copied)
+        Ok(may_be_copied && (is_read_once || table.reads_work_table || !table.is_summary))
     }
 }
 

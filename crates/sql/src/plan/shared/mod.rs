@@ -38,6 +38,8 @@ pub struct SharedTable {
     reads_work_table: bool,
     /// Whether the optimizer may yet copy its one mention.
     is_in_expression: bool,
+    /// Whether it has few rows for the work that it takes, so that copies would only repeat that work.
+    is_summary: bool,
     /// With every shared subplan in it copied in.
     operators: usize,
     /// Known once it is optimized, which is before the plans that read it are.
@@ -47,6 +49,11 @@ pub struct SharedTable {
 /// Gives a handle for [`mention`].
 pub fn share(plan: LogicalPlan, ids: &mut ColumnIds) -> Result<LogicalPlan> {
     scan(SharedTable::new(plan, ids)?, ids)
+}
+
+/// For a plan that is not worth copying, though it might be.
+pub(super) fn share_summary(plan: LogicalPlan, ids: &mut ColumnIds) -> Result<LogicalPlan> {
+    scan(SharedTable { is_summary: true, ..SharedTable::new(plan, ids)? }, ids)
 }
 
 /// The rows of a shared plan, with its columns in their order under fresh names.
@@ -105,6 +112,7 @@ impl SharedTable {
             schema,
             is_repeatable,
             is_in_expression: false,
+            is_summary: false,
             operators,
             estimate: OnceLock::new(),
         })

@@ -17,7 +17,7 @@ use itertools::Itertools;
 
 use super::outer::Correlation;
 use super::{Decorrelated, MarkJoin, single_row};
-use crate::plan::shared::mention_as;
+use crate::plan::shared::{mention_as, share_summary};
 use crate::plan::{ColumnIds, SharedTable, build, mention, share};
 
 pub fn decorrelate(
@@ -45,11 +45,35 @@ fn with_domain(
     ids: &mut ColumnIds,
     push: impl FnOnce(&mut Pusher) -> Result<Bound>,
 ) -> Result<Decorrelated> {
-    let names = left.schema().columns();
-    let left = mention_as(&share(left, ids)?, names)?;
-    let domain = share(build::aggregate(left.clone(), correlation.columns.clone(), Vec::new())?, ids)?;
+    let (left, source) = share_source(left, &correlation.columns, ids)?;
+    let domain = share_summary(build::aggregate(source, correlation.columns.clone(), Vec::new())?, ids)?;
     let right = push(&mut Pusher { correlation, domain, shared: HashMap::new(), ids })?;
     Ok(Decorrelated { left, conditions: same_values(&correlation.columns, &right.bindings), right: right.plan })
+}
+
+/// Gives the plan, and a second mention of the part of it that has the values of `columns`. That lies beneath the
+/// joins of earlier subqueries, which keep every row: each would otherwise double the plan.
+fn share_source(plan: LogicalPlan, columns: &[Column], ids: &mut ColumnIds) -> Result<(LogicalPlan, LogicalPlan)> {
+    let keeps_rows = match &plan {
+        LogicalPlan::Projection(projection) if SharedTable::of(&projection.input).is_some() => {
+            if projection.expr.iter().all(|expr| expr.clone().unalias().try_as_col().is_some()) {
+                return Ok((plan.clone(), plan));
+            }
+            false
+        }
+        LogicalPlan::Projection(projection) => {
+            columns.iter().all(|column| projection.expr.iter().any(|expr| expr.try_as_col() == Some(column)))
+        }
+        LogicalPlan::Join(join) => join.join_type == JoinType::Left,
+        other => MarkJoin::of(other).is_some(),
+    };
+    if !keeps_rows || !columns.iter().all(|column| plan.inputs()[0].schema().has_column(column)) {
+        let names = plan.schema().columns();
+        let source = mention_as(&share(plan, ids)?, names)?;
+        return Ok((source.clone(), source));
+    }
+    let (first, source) = share_source(plan.inputs()[0].clone(), columns, ids)?;
+    Ok((build::with_first_input(plan, first)?, source))
 }
 
 /// A NULL is a value of the domain like any other.

@@ -169,12 +169,8 @@ fn filter_by(plan: &LogicalPlan, mark: &Column, wanted: bool, ids: &mut ColumnId
     if !passes_through {
         return Ok(None);
     }
-    let mut first = filter_by(plan.inputs()[0], mark, wanted, ids)?;
-    if first.is_none() {
-        return Ok(None);
-    }
-    let replace_first = |input| Ok(first.take().map_or_else(|| Transformed::no(input), Transformed::yes));
-    plan.clone().map_children(replace_first).data().map(Some)
+    let first = filter_by(plan.inputs()[0], mark, wanted, ids)?;
+    first.map(|first| build::with_first_input(plan.clone(), first)).transpose()
 }
 
 impl PartialOrd for MarkJoin {
