@@ -1,6 +1,7 @@
 """Subqueries in any place, correlated in any way and at any depth.
 
-SQLite is their oracle, because it shares no method with Holdfast: it runs a subquery again for each row.
+SQLite is their oracle, because it shares no method with Holdfast: it runs a subquery again for each row. It is
+sometimes wrong about an outer column beneath an outer join, so DuckDB gives a second opinion.
 """
 
 import itertools
@@ -8,6 +9,7 @@ import random
 import sqlite3
 from pathlib import Path
 
+import duckdb
 import pyarrow.parquet as pq
 
 from .tables import ROWS
@@ -16,11 +18,16 @@ COLUMNS = ["id", "k", "i"]
 TABLES = ["small"] * 8 + ["nulls"] * 3 + ["single", "vacant"]
 COMPARISONS = ["=", "=", "=", "<>", "<", "<=", ">", "IS NOT DISTINCT FROM"]
 JOINS = ["JOIN", "JOIN", "LEFT JOIN", "LEFT JOIN", "RIGHT JOIN", "FULL JOIN"]
+# Longer queries overflow the stack of SQLite's parser.
+MAX_LENGTH = 2500
 
 
 def correlated_query(seed: int, *, for_sqlite: bool = False) -> str:
-    generator = _Generator(random.Random(seed), for_sqlite)
-    return generator.select([], 3, depth=generator.rng.choice([1, 1, 2, 2, 3]))
+    def draw(attempt: int, for_sqlite: bool) -> str:
+        generator = _Generator(random.Random(f"{seed} {attempt}"), for_sqlite)
+        return generator.select([], 3, depth=generator.rng.choice([1, 1, 2, 2, 3]))
+
+    return draw(next(n for n in itertools.count() if len(draw(n, True)) <= MAX_LENGTH), for_sqlite)
 
 
 def sqlite_answer(tables: Path, seed: int) -> list[tuple]:
@@ -31,6 +38,13 @@ def sqlite_answer(tables: Path, seed: int) -> list[tuple]:
             f"INSERT INTO {name} VALUES (:id, :k, :i)", pq.read_table(tables / name, columns=COLUMNS).to_pylist()
         )
     return db.execute(correlated_query(seed, for_sqlite=True)).fetchall()
+
+
+def duckdb_answer(tables: Path, seed: int) -> list[tuple]:
+    db = duckdb.connect()
+    for name in set(TABLES):
+        db.execute(f"CREATE VIEW {name} AS FROM '{tables / name}/*.parquet'")
+    return db.execute(correlated_query(seed)).fetchall()
 
 
 class _Generator:
