@@ -77,6 +77,9 @@ Entries keep the words of their day. [ARCHITECTURE.md](../ARCHITECTURE.md#glossa
 ## Right answers, and how we know
 - [Arithmetic that is exact or fails](exact-arithmetic.md)
 - [Finding wrong answers](finding-wrong-answers.md)
+- [Why our own searches missed what outsiders found](missed-wrong-answers.md)
+- [One history, for a CTE too](one-history-for-ctes.md)
+- [Any subquery becomes joins](subqueries.md)
 - [Wrong answers from reading tables](reading-tables.md)
 - [Damaged spills and pages, and folders that were not what they seemed](checksums-and-listings.md)
 - [What counts as a right answer](checking-answers.md)
