@@ -104,7 +104,7 @@ def test_a_query_that_cannot_fit_fails_alone(sql, cluster):
     with pytest.raises(QueryFailed) as failure:
         client.query(sql)
 
-    assert failure.value.code == "OUT_OF_MEMORY"
+    assert (failure.value.code, failure.value.retryable) == ("MEMORY_LIMIT_EXCEEDED", False)
     assert "--memory" in failure.value.message
     assert client.query("SELECT count(*) FROM orders WHERE o_totalprice > 0").rows == [(1_500_000,)]
     assert_within_limit(cluster)
@@ -117,7 +117,7 @@ def test_a_query_beside_it_is_not_blamed(sql, new_cluster):
     bystander = client.submit(BYSTANDER)["id"]
     wait_until(lambda: cluster.workers[0].metric("operator_bytes") > MIB, "the bystander to fill its table")
 
-    with pytest.raises(QueryFailed, match="OUT_OF_MEMORY"):
+    with pytest.raises(QueryFailed, match="MEMORY_LIMIT_EXCEEDED"):
         client.query(sql)
 
     status = client.status(bystander)

@@ -4,6 +4,7 @@ import contextlib
 import functools
 import os
 import random
+import resource
 import signal
 import socket
 import subprocess
@@ -98,6 +99,9 @@ class Process:
 
     def signal(self, number: int) -> None:
         self._child.send_signal(number)
+
+    def limit_data(self, limit_bytes: int) -> None:
+        resource.prlimit(self.pid, resource.RLIMIT_DATA, (limit_bytes, limit_bytes))
 
     def wait(self, timeout: float = 120) -> int:
         return self._child.wait(timeout)

@@ -72,6 +72,7 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
     let (service, engine) = assemble(Arc::new(settings), &listener, ledger, catalog, store.clone())?;
     let effects = Effects {
         settings: service.settings.clone(),
+        steps: Planning::new(service.settings.planning_threads.into(), 0)?,
         ledger: service.ledger.clone(),
         logs: service.logs.clone(),
         metrics: service.metrics.clone(),

@@ -36,11 +36,20 @@ impl Planning {
         work: impl Future<Output = Result<T, QueryError>> + Send + 'static,
     ) -> Result<T, QueryError> {
         let permits = 1 + (sql_bytes / SQL_BYTES_PER_PERMIT) as u32;
-        let (Some(threads), Ok(_permit)) = (&self.threads, self.permits.try_acquire_many(permits)) else {
+        let Ok(_permit) = self.permits.try_acquire_many(permits) else {
             return Err(QueryError::new(ErrorCode::Overloaded, "too many queries are waiting to be planned"));
         };
         let caller = Handle::current();
-        threads.spawn_blocking(move || caller.block_on(work)).await.unwrap_or_else(|panic| Err(crashed(&panic)))
+        self.run_accepted(move || caller.block_on(work)).await
+    }
+
+    /// For a query that has been accepted, and so is never refused.
+    pub async fn run_accepted<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> Result<T, QueryError> + Send + 'static,
+    ) -> Result<T, QueryError> {
+        let threads = self.threads.as_ref().expect("only a drop takes them");
+        threads.spawn_blocking(work).await.unwrap_or_else(|panic| Err(crashed(&panic))).map_err(for_good)
     }
 }
 
@@ -55,4 +64,12 @@ impl Drop for Planning {
 
 pub fn crashed(panic: &tokio::task::JoinError) -> QueryError {
     QueryError::new(ErrorCode::Internal, panic.to_string())
+}
+
+/// The same text would meet the same bug again, so a client must not be told to repeat it.
+fn for_good(error: QueryError) -> QueryError {
+    match error.code {
+        ErrorCode::Internal => QueryError { code: ErrorCode::PlanningFailed, ..error },
+        _ => error,
+    }
 }

@@ -13,7 +13,10 @@ use datafusion::physical_expr::LexRequirement;
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_optimizer::filter_pushdown::FilterPushdown;
 use datafusion::physical_plan::aggregates::AggregateExec;
+use datafusion::physical_plan::coop::CooperativeExec;
+use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::joins::HashJoinExec;
+use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::recursive_query::RecursiveQueryExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::work_table::WorkTableExec;
@@ -60,7 +63,7 @@ impl Assembler {
         operator.for_each(&mut |part| recursive |= matches!(part.action, Action::Recursive { .. }));
         if recursive {
             // A dynamic filter that one round left behind would be wrong for the next.
-            return Ok(plan);
+            return plan.transform_up(with_yields).data();
         }
         let plan = plan.transform_up(|operator| Ok(sort::without_large_heap(operator, self.spilling))).data()?;
         // Dynamic filters only skip rows that a join or a top-k in this same task would drop.
@@ -71,7 +74,7 @@ impl Assembler {
         let plan = plan.transform_down(fuse_aggregates).data()?;
         let offers = [aggregate::stand_in, band_join::stand_in, sort::stand_in, window::stand_in];
         let plan = if self.spilling { plan } else { take_over(plan, &offers)? };
-        plan.transform_up(sort::with_compact_input).data()
+        plan.transform_up(sort::with_compact_input).data()?.transform_up(with_yields).data()
     }
 
     /// For inputs that are known to be small.
@@ -226,4 +229,12 @@ fn fuse_aggregates(operator: Exec) -> Result<Transformed<Exec>> {
         return AggregateExec::try_combine_partial_final(operator);
     }
     Ok(Transformed::no(operator))
+}
+
+/// Leaves yield, but a join, a sort or a recursion can give batch after batch without asking a leaf for any.
+fn with_yields(operator: Exec) -> Result<Transformed<Exec>> {
+    if operator.children().is_empty() || operator.is::<ProjectionExec>() || operator.is::<FilterExec>() {
+        return Ok(Transformed::no(operator));
+    }
+    Ok(Transformed::yes(Arc::new(CooperativeExec::new(operator))))
 }

@@ -11,7 +11,7 @@ use std::process::ExitCode;
 use clap::{CommandFactory, FromArgMatches, Parser};
 
 #[global_allocator]
-static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+static ALLOCATOR: holdfast_interrupt::Allocator = holdfast_interrupt::Allocator;
 
 /// A distributed SQL engine that keeps its answers right while its machines are taken away.
 ///

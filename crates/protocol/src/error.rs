@@ -53,12 +53,17 @@ error_codes! {
     IdConflict = "ID_CONFLICT", retryable: false;
     PageOutOfRange = "PAGE_OUT_OF_RANGE", retryable: false;
     Cancelled = "CANCELLED", retryable: false;
+    /// It needs more memory than a node has, and would on an idle fleet too.
+    MemoryLimitExceeded = "MEMORY_LIMIT_EXCEEDED", retryable: false;
+    /// A bug, which the same text would meet again.
+    PlanningFailed = "PLANNING_FAILED", retryable: false;
     /// A file of the pinned snapshot was overwritten or deleted.
     SnapshotGone = "SNAPSHOT_GONE", retryable: true;
     Overloaded = "OVERLOADED", retryable: true;
     LedgerUnavailable = "LEDGER_UNAVAILABLE", retryable: true;
     StoreUnavailable = "STORE_UNAVAILABLE", retryable: true;
     CatalogUnavailable = "CATALOG_UNAVAILABLE", retryable: true;
+    /// Other queries held the memory that it needed.
     OutOfMemory = "OUT_OF_MEMORY", retryable: true;
     DiskFull = "DISK_FULL", retryable: true;
     /// A worker's disk did not give back what was written to it.

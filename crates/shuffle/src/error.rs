@@ -5,6 +5,9 @@ use std::io;
 use arrow::error::ArrowError;
 use holdfast_protocol::{AttemptId, ErrorCode, QueryError};
 
+/// A page has at least one row, and a coordinator holds all of a page that it serves.
+pub(crate) const MAX_ROW_BYTES: usize = 64 << 20;
+
 #[derive(Debug, thiserror::Error)]
 pub enum ShuffleError {
     /// The attempt has passed on part of a partition, and no other attempt's rows can complete that part.
@@ -16,6 +19,8 @@ pub enum ShuffleError {
     Store(#[from] object_store::Error),
     #[error(transparent)]
     Corrupt(#[from] Corrupt),
+    #[error("a row of the result takes {} MiB, and the most is {} MiB", .0 >> 20, MAX_ROW_BYTES >> 20)]
+    RowTooLarge(usize),
     /// A bug: rows that do not match the plan.
     #[error(transparent)]
     Arrow(#[from] ArrowError),
@@ -39,6 +44,7 @@ impl From<&ShuffleError> for QueryError {
             _ if error.is_loss() => ErrorCode::OutputLost,
             ShuffleError::Disk(_) => ErrorCode::DiskFull,
             ShuffleError::Store(_) => ErrorCode::StoreUnavailable,
+            ShuffleError::RowTooLarge(_) => ErrorCode::MemoryLimitExceeded,
             _ => ErrorCode::Internal,
         };
         Self::new(code, error.to_string())

@@ -1,11 +1,8 @@
 //! The path from text to plan: parse, pin, bind, optimize.
 
-use std::sync::LazyLock;
-
 use datafusion::logical_expr::LogicalPlan;
 use holdfast_functions::{Context, Zone};
 use holdfast_protocol::{Column, ErrorCode, QueryContext, QueryError};
-use tokio::runtime::{Builder, Runtime};
 
 use crate::bind::{Bound, PinnedTables, bind};
 use crate::optimize::optimize;
@@ -13,6 +10,7 @@ use crate::pin::pin;
 use crate::plan::{Plans, SharedPlan};
 use crate::statement::{self, Mode, Request};
 use crate::syntax::{self, SqlError};
+use crate::threads::on_planning_thread;
 use crate::{Tables, limits, metadata};
 
 pub struct Analyzed {
@@ -69,20 +67,4 @@ fn optimized(Bound { plans, columns }: Bound, mode: Mode) -> Result<Analyzed, Sq
     plans.iter().try_for_each(limits::check_plan)?;
     let Plans { root, shared } = plans.optimize(optimize)?;
     Ok(Analyzed { plan: root, shared, columns, mode })
-}
-
-/// Planning is recursive and bound by the CPU, so it has threads of its own. Their stacks, which cost only address
-/// space until used, fit the deepest tree that `limits` lets the parser build.
-async fn on_planning_thread<T: Send + 'static>(
-    work: impl FnOnce() -> Result<T, QueryError> + Send + 'static,
-) -> Result<T, QueryError> {
-    const STACK_BYTES: usize = 256 << 20;
-    const MAX_THREADS: usize = 32;
-    static THREADS: LazyLock<Runtime> = LazyLock::new(|| {
-        let mut builder = Builder::new_current_thread();
-        builder.thread_name("sql").thread_stack_size(STACK_BYTES).max_blocking_threads(MAX_THREADS);
-        builder.build().expect("a runtime without drivers needs no resources")
-    });
-    let outcome = THREADS.spawn_blocking(work).await;
-    outcome.map_err(|error| QueryError::new(ErrorCode::Internal, format!("planning failed: {error}")))?
 }

@@ -15,6 +15,7 @@ pub mod statement;
 mod suggest;
 pub mod syntax;
 mod tables;
+mod threads;
 
 pub use analyze::{Analyzed, analyze};
 use holdfast_functions::classify;

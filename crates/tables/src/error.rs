@@ -51,6 +51,10 @@ pub fn external(error: QueryError) -> DataFusionError {
 pub fn decoding<T, E: Display>(file: impl Display, decode: impl FnOnce() -> Result<T, E>) -> Result<T> {
     match catch_unwind(AssertUnwindSafe(decode)) {
         Ok(result) => result.map_err(|error| corrupt(file, error)),
-        Err(_) => Err(corrupt(file, "its contents are malformed")),
+        Err(_) => {
+            // Or it was interrupted, and others who wait for the same bytes must not be told that they are corrupt.
+            holdfast_interrupt::check();
+            Err(corrupt(file, "its contents are malformed"))
+        }
     }
 }

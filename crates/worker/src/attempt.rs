@@ -3,6 +3,7 @@
 use std::panic::AssertUnwindSafe;
 use std::pin::pin;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use datafusion::arrow::array::RecordBatch;
@@ -26,7 +27,7 @@ use crate::compression::Policy;
 use crate::compute::{self, Compute};
 use crate::data_dir::DataDir;
 use crate::failure::{self, wrap};
-use crate::memory::{Budget, TaskMemory, TaskPool};
+use crate::memory::{Budget, Ceiling, TaskMemory, TaskPool};
 use crate::peers::LinkSpeed;
 use crate::peers::cache::PeerCacheClient;
 use crate::{Settings, StartError, peers};
@@ -40,6 +41,7 @@ pub struct Runner {
     pub fetcher: Arc<Fetcher>,
     pub store: StoreAccess,
     pub memory: Arc<TaskMemory>,
+    pub ceiling: Arc<Ceiling>,
     pub compute: Compute,
     pub link: Arc<LinkSpeed>,
     pub scans: Arc<ScanReader>,
@@ -90,11 +92,13 @@ impl Runner {
         };
         let disk_cache = (settings.cache_disk > 0).then(|| DiskCache::new(data_dir.cache(), settings.cache_disk));
         let runtime = RuntimeEnvBuilder::new().with_disk_manager_builder(spill_to(data_dir.spill()));
+        let ceiling = Ceiling::new(settings, &budget);
         Ok(Self {
             outputs,
             fetcher: Arc::new(fetcher),
             store,
-            memory: TaskMemory::new(budget.operator_bytes, settings.cores.get()),
+            memory: TaskMemory::new(budget.operator_bytes, settings.cores.get(), ceiling.allocations()),
+            ceiling,
             compute: Compute::start(settings.cores.get() as usize, settings.adhoc_nice).map_err(StartError::Threads)?,
             scans: Arc::new(ScanReader::new(budget.cache_bytes, disk_cache)),
             runtime: runtime.build().map_err(|error| StartError::DataDir(error.into()))?,
@@ -212,7 +216,7 @@ impl Runner {
     }
 }
 
-/// Adds the CPU time of `work` to `cpu`, counts its memory against `pool`, and turns its panic into a failure.
+/// Adds the CPU time of `work` to `cpu`, runs it in the scope of `pool`, and turns its panic into a failure.
 async fn supervise<T>(
     work: impl Future<Output = Result<T>>,
     pool: &TaskPool,
@@ -221,10 +225,12 @@ async fn supervise<T>(
     let mut work = pin!(AssertUnwindSafe(work).catch_unwind());
     let outcome = std::future::poll_fn(|context| {
         compute::shorten_turn(context);
-        compute::metered(cpu, || pool.watch(|| work.poll_unpin(context)))
+        match compute::metered(cpu, || pool.scope.run(|| work.poll_unpin(context))) {
+            Ok(step) => step.map_err(|panic| failure::from_panic(&*panic)),
+            Err(why) => Poll::Ready(Err(failure::from_interrupt(why, pool.all().limit_bytes()))),
+        }
     });
-    let outcome = outcome.await.map_err(|panic| failure::from_panic(&*panic))?;
-    outcome.map_err(|error| failure::from_error(&error))
+    outcome.await?.map_err(|error| failure::from_error(&error))
 }
 
 fn report(launch: &Launch, rows: u64) -> Output {

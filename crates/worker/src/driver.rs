@@ -181,7 +181,12 @@ impl Driver {
         }
     }
 
-    fn fail(&mut self, query: &QueryId, attempt: AttemptId, failure: Failure) {
+    fn fail(&mut self, query: &QueryId, attempt: AttemptId, mut failure: Failure) {
+        if let Failure::OutOfMemory(error) = &mut failure
+            && !self.queries.is_crowded(query)
+        {
+            error.code = ErrorCode::MemoryLimitExceeded;
+        }
         if self.queries.stop(query, attempt) {
             tracing::warn!(%query, %attempt, ?failure, "an attempt failed");
             self.metrics.failed(&failure);

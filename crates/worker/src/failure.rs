@@ -2,7 +2,9 @@
 
 use std::any::Any;
 
+use datafusion::common::human_readable_size;
 use datafusion::error::DataFusionError;
+use holdfast_interrupt::Interrupted;
 use holdfast_protocol::{ErrorCode, Failure, QueryError};
 use holdfast_shuffle::ShuffleError;
 
@@ -25,6 +27,16 @@ pub fn from_error(error: &DataFusionError) -> Failure {
         code if code.retryable() => Failure::Transient(error),
         _ => Failure::Fatal(error),
     }
+}
+
+/// `limit_bytes` is what all the worker's tasks may have together.
+pub fn from_interrupt(why: Interrupted, limit_bytes: usize) -> Failure {
+    let Interrupted::OutOfMemory(demand) = why else { return Failure::Returned };
+    let [held, asked] = [demand.own_bytes - demand.asked_bytes, demand.asked_bytes].map(human_readable_size);
+    let message = format!("a task that held {held} asked for {asked} more, which is beyond the worker's --memory");
+    let is_hopeless = demand.own_bytes > limit_bytes;
+    let code = if is_hopeless { ErrorCode::MemoryLimitExceeded } else { ErrorCode::OutOfMemory };
+    Failure::OutOfMemory(QueryError::new(code, message))
 }
 
 pub fn from_panic(panic: &(dyn Any + Send)) -> Failure {

@@ -88,7 +88,7 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
         .merge(routes(id, metrics.clone()));
     let warming = tokio::spawn(warm_up::warm(runner.clone(), listener.client(), settings.join.clone()));
     let squeezed = runner.clone();
-    let guard = Guard::start(settings.memory, settings.cores.get(), move |on| squeezed.set_squeezed(on))
+    let guard = Guard::start(runner.ceiling.clone(), settings.cores.get(), move |on| squeezed.set_squeezed(on))
         .map_err(StartError::Threads)?;
     let driver = Driver::new(info, &settings, runner, guard, metrics, warming);
 

@@ -46,6 +46,7 @@ struct Query {
     visit: u64,
     locations: HashMap<(StageId, Generation), watch::Sender<Sources>>,
     shared: Arc<SharedBuilds>,
+    shared_pool: Arc<TaskPool>,
     running: HashMap<AttemptId, Running>,
     /// Saves and restores.
     transfers: HashMap<AttemptId, AbortOnDropHandle<()>>,
@@ -60,6 +61,13 @@ struct Running {
     fetched_bytes: Arc<AtomicU64>,
     blocked_since: Option<Instant>,
     blocked_for: Duration,
+}
+
+impl Drop for Running {
+    /// Aborting the task stops it only at its next yield.
+    fn drop(&mut self) {
+        self.pool.scope.cancel();
+    }
 }
 
 impl Queries {
@@ -212,13 +220,23 @@ impl Queries {
         Some((id.clone(), *attempt, running.pool.footprint()))
     }
 
+    /// Whether other queries hold so much of the memory that this one might fit without them.
+    pub fn is_crowded(&self, id: &QueryId) -> bool {
+        let others = self.queries.iter().filter(|(other, _)| *other != id).map(|(_, query)| query);
+        let attempts = |query: &Query| query.running.values().map(|running| running.pool.footprint()).sum::<usize>();
+        let held_bytes: usize = others.map(|query| query.shared_pool.footprint() + attempts(query)).sum();
+        held_bytes > self.runner.memory.limit_bytes() / 4
+    }
+
     fn query(&mut self, id: &QueryId) -> &mut Query {
         self.queries.entry(id.clone()).or_insert_with(|| {
             self.visits += 1;
+            let shared_pool = self.runner.memory.pool(0);
             Query {
                 visit: self.visits,
                 locations: HashMap::new(),
-                shared: Arc::new(SharedBuilds::new(self.runner.memory.pool(0))),
+                shared: Arc::new(SharedBuilds::new(shared_pool.clone())),
+                shared_pool,
                 running: HashMap::new(),
                 transfers: HashMap::new(),
                 waits: Vec::new(),

@@ -13,7 +13,7 @@ use super::{Driver, Event, StoreSearch};
 use crate::Settings;
 use crate::logs::Logs;
 use crate::metrics::Metrics;
-use crate::planning::crashed;
+use crate::planning::Planning;
 use crate::query_locks::QueryLocks;
 
 pub struct Effects {
@@ -23,6 +23,8 @@ pub struct Effects {
     pub metrics: Arc<Metrics>,
     pub driver: Driver,
     pub locks: QueryLocks,
+    /// A step is short, so it does not queue behind the planning of new queries.
+    pub steps: Planning,
     pub search: StoreSearch,
 }
 
@@ -62,10 +64,9 @@ impl Effects {
         finished: Vec<StageSizes>,
         fleet: Fleet,
     ) {
-        // A step is short, so it does not queue behind the planning of new queries.
         let settings = self.settings.clone();
         let advance = move || holdfast_planner::advance(&plan, &progress, &finished, &settings.planner, fleet);
-        let result = tokio::task::spawn_blocking(advance).await.unwrap_or_else(|panic| Err(crashed(&panic)));
+        let result = self.steps.run_accepted(advance).await;
         self.driver.post(Event::Planned { query, step, result }).await;
     }
 

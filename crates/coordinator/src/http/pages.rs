@@ -13,7 +13,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::{Id, Service};
-use crate::json::{Spelling, write_rows};
+use crate::json::{Spelling, bounded, write_rows};
 use crate::planning::crashed;
 use crate::service::{NumberedPage, PageReply};
 
@@ -21,6 +21,7 @@ const ARROW: &str = "application/vnd.apache.arrow.stream";
 const WAIT: Duration = Duration::from_secs(5);
 /// A page of up to this many values is encoded in less time than it takes to hand it to another thread and back.
 const VALUES_ENCODED_IN_PLACE: u64 = 2000;
+const BYTES_ENCODED_IN_PLACE: usize = 64 << 10;
 
 pub async fn page(
     State(service): Service,
@@ -38,10 +39,13 @@ pub async fn page(
     if headers.get_all(ACCEPT).iter().any(|accepted| accepted.to_str().is_ok_and(|accepted| accepted.contains(ARROW))) {
         return Ok((labels, [(CONTENT_TYPE, ARROW)], page.page.ipc).into_response());
     }
-    let body = if page.page.rows * page.log.acceptance.columns.len() as u64 <= VALUES_ENCODED_IN_PLACE {
-        to_json(&page)?
+    let is_small = page.page.rows * page.log.acceptance.columns.len() as u64 <= VALUES_ENCODED_IN_PLACE
+        && page.page.ipc.len() <= BYTES_ENCODED_IN_PLACE;
+    let encode = move || bounded(|| to_json(&page));
+    let body = if is_small {
+        encode()?
     } else {
-        tokio::task::spawn_blocking(move || to_json(&page)).await.map_err(|panic| crashed(&panic))??
+        tokio::task::spawn_blocking(encode).await.map_err(|panic| crashed(&panic))??
     };
     Ok((labels, [(CONTENT_TYPE, "application/json")], body).into_response())
 }

@@ -1,9 +1,11 @@
 //! Results as JSON, for our protocol and for Trino's.
 
+mod bounded;
 mod rows;
 mod texts;
 
 use arrow::error::ArrowError;
+pub use bounded::bounded;
 use holdfast_functions::Type;
 use holdfast_protocol::Column;
 pub use rows::write_rows;

@@ -3,6 +3,7 @@
 use arrow::array::RecordBatch;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
 use holdfast_protocol::{Column, ErrorCode, QueryError, QueryId, QueryState, QueryStats};
 use serde_json::{Value, json};
 
@@ -150,13 +151,15 @@ fn trino_error(code: ErrorCode) -> (u32, &'static str, &'static str) {
         ErrorCode::ColumnNotFound => (47, code.name(), USER),
         ErrorCode::Overloaded => (131_074, "QUERY_QUEUE_FULL", RESOURCES),
         ErrorCode::OutOfMemory | ErrorCode::DiskFull => (131_072, code.name(), RESOURCES),
+        ErrorCode::MemoryLimitExceeded => (131_079, "EXCEEDED_LOCAL_MEMORY_LIMIT", RESOURCES),
+        ErrorCode::PlanningFailed => (65_536, code.name(), "INTERNAL_ERROR"),
         _ if code.retryable() => (65_536, code.name(), "INTERNAL_ERROR"),
         _ => (0, code.name(), USER),
     }
 }
 
-impl IntoResponse for Document {
-    fn into_response(self) -> Response {
+impl Document {
+    pub fn into_json(self) -> Vec<u8> {
         let mut body = self.fields.to_string().into_bytes();
         if let Some(data) = self.data {
             body.pop();
@@ -164,6 +167,16 @@ impl IntoResponse for Document {
             body.extend_from_slice(&data);
             body.push(b'}');
         }
-        ([(CONTENT_TYPE, "application/json")], body).into_response()
+        body
     }
+}
+
+impl IntoResponse for Document {
+    fn into_response(self) -> Response {
+        json_response(self.into_json().into())
+    }
+}
+
+pub fn json_response(body: Bytes) -> Response {
+    ([(CONTENT_TYPE, "application/json")], body).into_response()
 }

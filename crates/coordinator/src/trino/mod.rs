@@ -29,6 +29,7 @@ use self::document::Document;
 use self::outcome::Outcome;
 use self::session::Session;
 use self::statement::Started;
+use crate::json::bounded;
 use crate::planning::crashed;
 use crate::service::{NumberedPage, PageReply, QueryService, Status};
 
@@ -115,18 +116,25 @@ async fn next(
     State(service): State<Service>,
     session: Session,
     Path((id, number)): Path<(QueryId, u64)>,
-) -> Result<Document, ApiError> {
+) -> Result<Response, ApiError> {
     let document = || Document::new(&session, &id);
     let try_again = || document().continued_at(number);
     let Ok(reply) = timeout(GIVE_UP_AFTER, service.page(&session.user, &id, number, WAIT)).await else {
-        return Ok(try_again());
+        return Ok(try_again().into_response());
     };
-    Ok(match reply {
+    let without_rows = match reply {
         Ok(PageReply::Ready(page)) => {
             acknowledge_before(&service, &session.user, &page.log, page.number);
             let blank = document();
-            let encoded = tokio::task::spawn_blocking(move || with_page(blank, &page)).await;
-            encoded.unwrap_or_else(|panic| Err(crashed(&panic))).unwrap_or_else(|error| document().failed(&error))
+            let encode = move || bounded(|| with_page(blank, &page).map(Document::into_json));
+            match tokio::task::spawn_blocking(encode).await.unwrap_or_else(|panic| Err(crashed(&panic))) {
+                Ok(json) => return Ok(document::json_response(json)),
+                Err(error) if error.code == ErrorCode::OutOfMemory => {
+                    sleep(BACKOFF.pauses().draw()).await;
+                    try_again()
+                }
+                Err(error) => document().failed(&error),
+            }
         }
         Ok(PageReply::NotYet) => match timeout(WAIT, service.status(&session.user, &id)).await {
             Ok(Ok(status)) => with_status(document(), &status).continued_at(number),
@@ -139,7 +147,8 @@ async fn next(
         }
         Err(error) if matches!(error.code, ErrorCode::NotFound | ErrorCode::Expired) => return Err(error.into()),
         Err(error) => document().failed(&error),
-    })
+    };
+    Ok(without_rows.into_response())
 }
 
 /// Asking for a page says that the one before has arrived. Nothing waits for the mark: it serves only `attach`,

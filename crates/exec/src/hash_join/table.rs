@@ -64,6 +64,7 @@ impl Table {
         let (codes, mut next) = (coder.codes(&keys, count)?, Vec::new());
         // Backwards, so that chains run forwards through memory.
         for (block, codes) in codes.chunks(BLOCK).enumerate().rev() {
+            holdfast_interrupt::check();
             index.touch(codes);
             for (offset, code) in codes.iter().enumerate().rev().filter(|(_, code)| **code != NO_MATCH) {
                 let row = block * BLOCK + offset;

@@ -23,7 +23,7 @@ use super::batches::Batches;
 use super::leaf;
 use super::stand_in::{Run, over, with_inputs};
 
-/// One sort cannot be interrupted, and its offsets into strings have 32 bits.
+/// One sort does not yield, and its offsets into strings have 32 bits.
 const MAX_BYTES: usize = 1 << 30;
 
 pub fn stand_in(operator: &Exec) -> Option<Run> {

@@ -14,6 +14,9 @@ use super::normalized_keys::{self, Digit};
 /// What a round needs besides the rows themselves.
 pub const BYTES_PER_ROW: usize = 32;
 
+/// They are sorted in about a tenth of a second.
+const PIECE_ROWS: usize = if cfg!(test) { 50 } else { 4 << 20 };
+
 /// Rows with equal keys keep their order.
 pub fn of(keys: &[SortColumn], rows: usize) -> Result<Vec<u32>> {
     let (digits, complete) = normalized_keys::of(keys);
@@ -33,7 +36,12 @@ pub fn of(keys: &[SortColumn], rows: usize) -> Result<Vec<u32>> {
     }
     if !complete {
         let comparator = LexicographicalComparator::try_new(keys)?;
-        ties.into_iter().for_each(|tie| order[tie].sort_by(|a, b| comparator.compare(*a as usize, *b as usize)));
+        ties.into_iter().for_each(|tie| {
+            order[tie].sort_by(|a, b| {
+                holdfast_interrupt::check();
+                comparator.compare(*a as usize, *b as usize)
+            })
+        });
     }
     Ok(order)
 }
@@ -65,7 +73,7 @@ fn break_ties<K: Ord + Copy + Into<u128>>(
     let (mut keys, mut remaining) = (&mut keys[..], Vec::new());
     for tie in ties {
         let own = keys.split_off_mut(..tie.len()).expect("each tied row has a key");
-        own.sort_unstable();
+        sort_in_pieces(own);
         order[tie.clone()].iter_mut().zip(&*own).for_each(|(row, key)| *row = (*key).into() as u32);
         let mut start = tie.start;
         for equal in own.chunk_by(|a, b| (*a).into() >> u32::BITS == (*b).into() >> u32::BITS).take_while(|_| !is_last)
@@ -75,6 +83,17 @@ fn break_ties<K: Ord + Copy + Into<u128>>(
         }
     }
     remaining
+}
+
+/// A comparison of two numbers is too short to check for an interrupt in, and a sort of millions is too long not to.
+fn sort_in_pieces<K: Ord>(keys: &mut [K]) {
+    holdfast_interrupt::check();
+    if keys.len() <= PIECE_ROWS {
+        return keys.sort_unstable();
+    }
+    let (lesser, _, greater) = keys.select_nth_unstable(keys.len() / 2);
+    sort_in_pieces(lesser);
+    sort_in_pieces(greater);
 }
 
 #[cfg(test)]

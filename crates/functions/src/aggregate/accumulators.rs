@@ -23,6 +23,8 @@ impl OneGroup {
 
 impl Accumulator for OneGroup {
     fn update_batch(&mut self, arguments: &[ArrayRef]) -> Result<()> {
+        // A window calls it for each row, with the whole frame.
+        holdfast_interrupt::check();
         self.0.add(arguments, &vec![0; arguments[0].len()])
     }
 

@@ -176,6 +176,7 @@ impl<'a> Invocation<'a> {
     pub fn collect<R: Output>(&self, mut value: impl FnMut(usize) -> Result<Option<R>>) -> Result<ArrayRef> {
         let mut builder = R::builder(self.returns(), self.rows);
         for row in 0..self.rows {
+            holdfast_interrupt::check();
             R::push(&mut builder, value(row)?)?;
         }
         R::finish(builder, self.returns())
@@ -185,6 +186,7 @@ impl<'a> Invocation<'a> {
     pub fn collect_text(&self, mut write: impl FnMut(&mut String, usize) -> Result<bool>) -> Result<ArrayRef> {
         let (mut builder, mut text) = (<&str>::builder(self.returns(), self.rows), String::new());
         for row in 0..self.rows {
+            holdfast_interrupt::check();
             text.clear();
             let is_valid = write(&mut text, row)?;
             <&str>::push(&mut builder, is_valid.then_some(&text))?;

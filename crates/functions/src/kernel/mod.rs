@@ -194,6 +194,7 @@ impl ScalarUDFImpl for BoundKernel {
     }
 
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        holdfast_interrupt::check();
         let is_scalar = |arg: &ColumnarValue| matches!(arg, ColumnarValue::Scalar(_));
         let is_null = |arg: &ColumnarValue| matches!(arg, ColumnarValue::Scalar(value) if value.is_null());
         if self.is_strict() && call.args.iter().any(|arg| is_null(arg) || arg.data_type().is_null()) {

@@ -8,7 +8,6 @@ use datafusion::common::Result;
 use itertools::Itertools;
 
 use super::Closure;
-use super::budget::Budget;
 use crate::kernel::{bytes_of_rows, check_size, total_bytes};
 
 /// A captured value is copied for each element of its row, as the array is in `transform(a, i -> a[i])`. So the
@@ -22,7 +21,6 @@ pub struct Callable<'a> {
     captures: Vec<&'a ArrayRef>,
     /// For each row, or for all if there is one. Empty if nothing is captured.
     captured_bytes: Vec<usize>,
-    budget: Budget,
 }
 
 impl<'a> Callable<'a> {
@@ -32,7 +30,7 @@ impl<'a> Callable<'a> {
         {
             captured_bytes.iter_mut().zip(bytes.iter().cycle()).for_each(|(total, bytes)| *total += bytes);
         }
-        Self { closure, captures, captured_bytes, budget: Budget::open() }
+        Self { closure, captures, captured_bytes }
     }
 
     /// Its value for each element of `parameters`. `rows` says to which row of the batch each belongs.
@@ -45,7 +43,6 @@ impl<'a> Callable<'a> {
                 let rows = rows[run.clone()].iter().map(|&row| if capture.len() == 1 { 0 } else { row });
                 take(capture, &UInt32Array::from_iter_values(rows), None)
             });
-            self.budget.spend(run.len())?;
             results.push(self.closure.evaluate(parameters.chain(captures).try_collect()?, run.len())?)?;
             start = run.end;
             if start == rows.len() {
@@ -60,7 +57,6 @@ impl<'a> Callable<'a> {
             return self.apply(&[], &Vec::from_iter(rows.start as u32..rows.end as u32));
         }
         let captures = self.captures.iter().map(|capture| capture.slice(rows.start, rows.len()));
-        self.budget.spend(rows.len())?;
         self.closure.evaluate(captures.collect(), rows.len())
     }
 

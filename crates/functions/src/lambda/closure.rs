@@ -73,6 +73,7 @@ impl Closure {
 
     /// Each input has `rows` rows.
     pub fn evaluate(&self, inputs: Vec<ArrayRef>, rows: usize) -> Result<ArrayRef> {
+        holdfast_interrupt::check();
         let (schema, body) = match self.compiled.get() {
             Some(compiled) => compiled,
             None => self.compile(&inputs).map(|compiled| self.compiled.get_or_init(|| compiled))?,

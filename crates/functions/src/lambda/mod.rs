@@ -5,7 +5,6 @@
 //! where it would be evaluated for other rows, or fail where `try` cannot catch it.
 
 mod attempt;
-mod budget;
 mod callable;
 mod closure;
 mod encoding;

@@ -57,7 +57,10 @@ impl Keys {
         let sort = |range, indices: &mut Vec<u32>| {
             let start = indices.len();
             indices.extend(range);
-            indices[start..].sort_by_key(|&index| self.get(index));
+            indices[start..].sort_by_key(|&index| {
+                holdfast_interrupt::check();
+                self.get(index)
+            });
             Ok(())
         };
         Picks::collect(rows, |row| lists.get(row), sort)

@@ -167,6 +167,7 @@ impl Picks {
     ) -> Result<Self> {
         let mut indices = Vec::new();
         let shape = Shape::try_new((0..rows).map(|row| {
+            holdfast_interrupt::check();
             let before = indices.len();
             input(row).map(|input| pick(input, &mut indices).map(|()| indices.len() - before)).transpose()
         }))?;

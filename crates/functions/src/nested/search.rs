@@ -110,7 +110,10 @@ fn contains_sequence(call: &Invocation) -> Result<ArrayRef> {
     call.collect(|row| {
         Ok(both[0].get(row).zip(both[1].get(row)).map(|(whole, part)| {
             let mut starts = whole.start..(whole.end + 1).saturating_sub(part.len() as u32);
-            starts.any(|start| part.clone().zip(start..).all(|(wanted, at)| keys.get(wanted) == keys.get(at)))
+            starts.any(|start| {
+                holdfast_interrupt::check();
+                part.clone().zip(start..).all(|(wanted, at)| keys.get(wanted) == keys.get(at))
+            })
         }))
     })
 }

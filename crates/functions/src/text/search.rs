@@ -83,8 +83,10 @@ fn nth_position(text: &str, part: &str, instance: i64) -> Result<i64> {
     if part.is_empty() {
         return Ok(1);
     }
-    let mut starts =
-        memchr::memchr_iter(part.as_bytes()[0], text.as_bytes()).filter(|at| text[*at..].starts_with(part));
+    let mut starts = memchr::memchr_iter(part.as_bytes()[0], text.as_bytes()).filter(|at| {
+        holdfast_interrupt::check();
+        text[*at..].starts_with(part)
+    });
     let skipped = (instance.unsigned_abs() - 1) as usize;
     Ok(position(text, if instance > 0 { starts.nth(skipped) } else { starts.nth_back(skipped) }))
 }

@@ -10,6 +10,7 @@ use bytes::{BufMut, Bytes};
 use holdfast_protocol::{AttemptId, Pages, QueryId, keys};
 
 use crate::compact::compact;
+use crate::error::MAX_ROW_BYTES;
 use crate::format::Name;
 use crate::format::index::{self, Entry};
 use crate::upload::Upload;
@@ -65,6 +66,9 @@ impl PageWriter {
         while written < batch.num_rows() {
             let room = self.limits.page_rows - self.open_rows;
             let (rows, bytes) = self.fitting(batch.slice(written, room.min(batch.num_rows() - written)))?;
+            if bytes > MAX_ROW_BYTES {
+                return Err(ShuffleError::RowTooLarge(bytes));
+            }
             if self.open_bytes + bytes > self.limits.page_bytes {
                 self.close_page().await?;
             }

@@ -35,17 +35,6 @@ pub fn use_huge_pages(on: bool) {
     }
 }
 
-/// What this thread has allocated less what it has freed. Only differences mean anything.
-pub fn thread_balance() -> i64 {
-    let read = |name: &CStr| {
-        let (mut value, mut length) = (0_u64, size_of::<u64>());
-        // SAFETY: `name` ends in NUL, and jemalloc writes no more than `length` bytes to `value`.
-        unsafe { tikv_jemalloc_sys::mallctl(name.as_ptr(), (&raw mut value).cast(), &raw mut length, null_mut(), 0) };
-        value
-    };
-    read(c"thread.allocated").wrapping_sub(read(c"thread.deallocated")) as i64
-}
-
 fn control(name: &CStr, mut value: Option<isize>) -> bool {
     let (value, length) = value.as_mut().map_or((null_mut(), 0), |value| (&raw mut *value, size_of::<isize>()));
     // SAFETY: `name` ends in NUL, nothing is read back, and jemalloc checks `length` against the setting's type.

@@ -1,7 +1,7 @@
 //! Watches the size of the process. Pools see only what operators admit to, and a worker that the kernel kills takes
 //! all its outputs with it. So there are three steps. Near the limit, freed memory goes back to the system. If that is
 //! not enough, the worker is *squeezed*: what can go to the disk does, and then the cache is emptied. Beyond the limit,
-//! the largest task is failed.
+//! the largest task is failed. What grows too fast for that meets the [`Ceiling`].
 
 use std::io;
 use std::sync::Arc;
@@ -11,8 +11,9 @@ use std::time::{Duration, Instant};
 
 use tokio::sync::mpsc;
 
-use super::allocator;
+use super::{Ceiling, allocator};
 
+pub(super) const OVERRUN_PERCENT: u64 = 108;
 /// About the fastest that one thread can touch new memory. It says how soon to look again.
 const GROWTH_BYTES_PER_S: f64 = 4e9;
 const LOOK_AT_MOST_EVERY: Duration = Duration::from_millis(4);
@@ -33,11 +34,11 @@ pub struct Guard {
 }
 
 impl Guard {
-    pub fn start(memory_bytes: u64, cores: u32, squeeze: impl Fn(bool) + Send + 'static) -> io::Result<Self> {
+    pub fn start(ceiling: Arc<Ceiling>, cores: u32, squeeze: impl Fn(bool) + Send + 'static) -> io::Result<Self> {
         allocator::keep_freed_memory();
         let ((sender, overruns), busy) = (mpsc::channel(1), Arc::new(AtomicBool::new(false)));
         let watch = Watch {
-            memory_bytes,
+            ceiling: ceiling.clone(),
             cores,
             squeeze: Box::new(squeeze),
             tight: true,
@@ -46,6 +47,7 @@ impl Guard {
         };
         let is_busy = busy.clone();
         let thread = thread::Builder::new().name("memory".into()).spawn(move || watch.run(&is_busy))?;
+        ceiling.guard.get_or_init(|| thread.thread().clone());
         Ok(Self { overruns, busy, thread: thread.thread().clone(), blamed: None })
     }
 
@@ -72,7 +74,7 @@ impl Guard {
 }
 
 struct Watch {
-    memory_bytes: u64,
+    ceiling: Arc<Ceiling>,
     cores: u32,
     squeeze: Box<dyn Fn(bool) + Send>,
     /// Whether the process has lately been near its limit, or has yet to run a task.
@@ -86,7 +88,7 @@ impl Watch {
         while !self.overruns.is_closed() {
             let pause = self.look(busy.load(Relaxed));
             if busy.load(Relaxed) {
-                thread::sleep(pause);
+                thread::park_timeout(pause);
                 continue;
             }
             let resting = Instant::now();
@@ -99,20 +101,21 @@ impl Watch {
 
     /// Returns when to look again.
     fn look(&mut self, busy: bool) -> Duration {
-        let mut resident = resident_bytes();
-        if resident > self.percent(90) {
+        let (mut resident, awaited) = (resident_bytes(), self.ceiling.awaited_bytes.load(Relaxed));
+        if resident + awaited > self.percent(90) {
             self.set_tight(true);
             allocator::release();
             resident = resident_bytes();
         } else if busy && resident < self.percent(25) {
             self.set_tight(false);
         }
-        (self.squeeze)(resident > self.percent(90));
-        if resident > self.percent(108) && Instant::now() >= self.quiet_until {
+        self.ceiling.resident_bytes.store(resident, Relaxed);
+        (self.squeeze)(resident + awaited > self.percent(90));
+        if resident > self.percent(OVERRUN_PERCENT) && Instant::now() >= self.quiet_until {
             self.quiet_until = Instant::now() + SETTLE;
             let _ = self.overruns.try_send(resident);
         }
-        let headroom = self.memory_bytes.saturating_sub(resident) as f64;
+        let headroom = self.ceiling.memory_bytes.saturating_sub(resident + awaited) as f64;
         let soonest = Duration::from_secs_f64(headroom / GROWTH_BYTES_PER_S / f64::from(self.cores));
         soonest.clamp(LOOK_AT_MOST_EVERY, LOOK_AT_LEAST_EVERY)
     }
@@ -124,7 +127,7 @@ impl Watch {
     }
 
     fn percent(&self, percent: u64) -> u64 {
-        self.memory_bytes / 100 * percent
+        self.ceiling.memory_bytes / 100 * percent
     }
 }
 

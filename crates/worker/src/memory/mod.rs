@@ -1,10 +1,12 @@
 //! How `--memory` is divided, and what keeps the process within it.
 
 mod allocator;
+mod ceiling;
 mod guard;
 mod pool;
 
 pub use allocator::use_huge_pages;
+pub use ceiling::Ceiling;
 pub use guard::{Guard, resident_bytes};
 pub use pool::{TaskMemory, TaskPool};
 

@@ -10,28 +10,29 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use datafusion::common::{DataFusionError, Result, human_readable_size};
 use datafusion::execution::memory_pool::{MemoryLimit, MemoryPool, MemoryReservation};
-
-use super::allocator;
+use holdfast_interrupt::{Budget, Scope};
 
 /// Any operator may have this fraction of a share whatever the others hold, or it could not even spill.
 const FLOOR_DIVISOR: usize = 8;
 
-#[derive(Debug)]
 pub struct TaskMemory {
     limit_bytes: usize,
     share_bytes: usize,
     squeezed: AtomicBool,
     used_bytes: AtomicUsize,
+    /// For all that tasks allocate, whether they tell a pool or not.
+    allocations: Arc<Budget>,
 }
 
 impl TaskMemory {
-    pub fn new(limit_bytes: u64, slots: u32) -> Arc<Self> {
+    pub fn new(limit_bytes: u64, slots: u32, allocations: Arc<Budget>) -> Arc<Self> {
         let limit_bytes = limit_bytes as usize;
         Arc::new(Self {
             limit_bytes,
             share_bytes: limit_bytes / slots as usize,
             squeezed: AtomicBool::new(false),
             used_bytes: AtomicUsize::new(0),
+            allocations,
         })
     }
 
@@ -42,7 +43,7 @@ impl TaskMemory {
             all: self.clone(),
             spill_at_bytes: self.share_bytes.unbounded_shr(spill_level.into()),
             used_bytes: AtomicUsize::new(0),
-            seen_bytes: AtomicUsize::new(0),
+            scope: Scope::new(self.allocations.clone()),
         })
     }
 
@@ -51,35 +52,32 @@ impl TaskMemory {
         self.squeezed.store(squeezed, Relaxed);
     }
 
+    pub fn limit_bytes(&self) -> usize {
+        self.limit_bytes
+    }
+
     pub fn used_bytes(&self) -> usize {
         self.used_bytes.load(Relaxed)
     }
 }
 
 /// Of one attempt, or of what the attempts of one query share.
-#[derive(Debug)]
 pub struct TaskPool {
     all: Arc<TaskMemory>,
     spill_at_bytes: usize,
     used_bytes: AtomicUsize,
-    /// What the allocator has seen its attempt take and not give back.
-    seen_bytes: AtomicUsize,
+    /// Each step of the attempt runs in it.
+    pub scope: Scope,
 }
 
 impl TaskPool {
-    /// Runs one step of the attempt, and notes what that leaves allocated.
-    pub fn watch<T>(&self, step: impl FnOnce() -> T) -> T {
-        let before = allocator::thread_balance();
-        let outcome = step();
-        let growth = allocator::thread_balance().wrapping_sub(before);
-        // It also frees what other threads have fetched for it, which must not become credit.
-        self.seen_bytes.store(self.seen_bytes.load(Relaxed).saturating_add_signed(growth as isize), Relaxed);
-        outcome
+    pub fn all(&self) -> &TaskMemory {
+        &self.all
     }
 
     /// Not every operator tells its pool what it holds.
     pub fn footprint(&self) -> usize {
-        self.reserved().max(self.seen_bytes.load(Relaxed))
+        self.reserved().max(self.scope.held_bytes())
     }
 
     fn allows(&self, reservation: &MemoryReservation, more: usize) -> bool {
@@ -127,6 +125,12 @@ impl MemoryPool for TaskPool {
     }
 }
 
+impl fmt::Debug for TaskPool {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("TaskPool").field("used_bytes", &self.used_bytes).finish_non_exhaustive()
+    }
+}
+
 impl fmt::Display for TaskPool {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let [used, limit] = [self.all.used_bytes(), self.all.limit_bytes].map(human_readable_size);
@@ -146,7 +150,7 @@ mod tests {
 
     #[test]
     fn a_sort_spills_at_its_share_and_a_join_borrows_what_is_free() {
-        let memory = TaskMemory::new(1600, 2);
+        let memory = TaskMemory::new(1600, 2, Budget::new(|_| true));
         let (sort, join) = (operator(&memory, true), operator(&memory, false));
         assert!(sort.try_grow(801).is_err() && sort.try_grow(300).is_ok());
         assert!(join.try_grow(1301).is_err() && join.try_grow(1300).is_ok());

@@ -71,6 +71,7 @@ impl Regexp {
     ) -> impl Iterator<Item = Result<T>> + 'a {
         let mut next = Some(from);
         std::iter::from_fn(move || {
+            holdfast_interrupt::check();
             let from = next.take()?;
             let found = self.engine(text).and_then(|engine| search(engine, from).ok_or_else(|| self.too_costly()));
             Some(found.transpose()?.map(|(found, place)| {

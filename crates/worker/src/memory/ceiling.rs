@@ -1,0 +1,72 @@
+//! Refuses a task the allocation that would take the process beyond `--memory`.
+//!
+//! The guard looks at the process every few milliseconds, and so is too late for one request of many gigabytes, such as
+//! for a copy of a long array in every row of a batch. This is asked before the memory is touched.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+use std::thread::{self, Thread};
+use std::time::Duration;
+
+use holdfast_interrupt::{Demand, large_bytes};
+
+use super::guard::{OVERRUN_PERCENT, resident_bytes};
+use super::{Budget, FIXED_BYTES};
+use crate::Settings;
+
+/// Tasks that hold far more than pools would give them have run away, and are stopped short of the limit. Others may go
+/// as far as the guard lets the process go.
+const RUNAWAY_PERCENT: u64 = 95;
+/// How long a task waits for outputs and caches to give way, in so many pauses.
+const PAUSES: u32 = 30;
+const PAUSE: Duration = Duration::from_millis(10);
+
+pub struct Ceiling {
+    pub(super) memory_bytes: u64,
+    operator_bytes: u64,
+    share_bytes: u64,
+    /// As the guard last saw it.
+    pub(super) resident_bytes: AtomicU64,
+    /// What tasks are waiting for, which the guard counts as if it were taken.
+    pub(super) awaited_bytes: AtomicU64,
+    pub(super) guard: OnceLock<Thread>,
+}
+
+impl Ceiling {
+    pub fn new(settings: &Settings, budget: &Budget) -> Arc<Self> {
+        Arc::new(Self {
+            memory_bytes: settings.memory,
+            operator_bytes: budget.operator_bytes,
+            share_bytes: budget.operator_bytes / u64::from(settings.cores.get()),
+            resident_bytes: AtomicU64::new(0),
+            awaited_bytes: AtomicU64::new(0),
+            guard: OnceLock::new(),
+        })
+    }
+
+    pub fn allocations(self: &Arc<Self>) -> Arc<holdfast_interrupt::Budget> {
+        let ceiling = self.clone();
+        holdfast_interrupt::Budget::new(move |demand| ceiling.allows(demand))
+    }
+
+    fn allows(&self, demand: Demand) -> bool {
+        let [own, all, asked] = [demand.own_bytes, demand.all_bytes, demand.asked_bytes].map(|bytes| bytes as u64);
+        let has_run_away = all > (self.operator_bytes + self.memory_bytes) / 2;
+        let limit = self.memory_bytes / 100 * if has_run_away { RUNAWAY_PERCENT } else { OVERRUN_PERCENT };
+        let fits = |resident: u64| resident.max(large_bytes() as u64 + FIXED_BYTES / 2).saturating_add(asked) <= limit;
+        if own <= self.share_bytes || fits(self.resident_bytes.load(Relaxed)) {
+            return true;
+        }
+        if asked > limit {
+            return false;
+        }
+        self.awaited_bytes.fetch_add(asked, Relaxed);
+        self.guard.get().inspect(|guard| guard.unpark());
+        let has_room = (0..PAUSES).any(|_| {
+            thread::sleep(PAUSE);
+            fits(resident_bytes())
+        });
+        self.awaited_bytes.fetch_sub(asked, Relaxed);
+        has_room
+    }
+}

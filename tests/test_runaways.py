@@ -1,0 +1,144 @@
+"""A query that would compute for ever stops when it is told to, and one that would fill a node fails before it does."""
+
+import time
+
+import pytest
+
+from harness import Cluster, QueryFailed, tpc, wait_until
+from harness.cluster import DISTRIBUTE
+from harness.system.process import memory_bytes
+
+MIB = 1 << 20
+CORES = 2
+DEPTH = 130
+COUNT = "SELECT count(*) FROM nation WHERE n_name > 'B'"
+THOUSANDS = "sequence(1, 9000 + n_nationkey)"
+
+ENDLESS = {
+    "join that fans out": """
+        SELECT sum(a.l_tax * b.l_tax) FROM lineitem a JOIN lineitem b ON a.l_linestatus = b.l_linestatus""",
+    "join that gives nothing": """
+        SELECT count(*) FROM lineitem a JOIN lineitem b
+        ON CAST(a.l_linenumber AS double) = CAST(b.l_linenumber AS double) AND a.l_partkey + b.l_partkey = 0""",
+    "nested loop": "SELECT count(*) FROM lineitem a, lineitem b WHERE a.l_partkey + b.l_suppkey = 0",
+    "cross join": "SELECT max(a.l_partkey + b.l_suppkey) FROM lineitem a, lineitem b",
+    "recursion": "WITH RECURSIVE t(n) AS (SELECT BIGINT '1' UNION ALL SELECT n + 1 FROM t) SELECT max(n) FROM t",
+    "window": """
+        SELECT max(m) FROM (
+            SELECT approx_percentile(l_partkey, 0.5)
+                OVER (ORDER BY l_comment ROWS BETWEEN 200000 PRECEDING AND 9 FOLLOWING) m
+            FROM lineitem
+        )""",
+    "function": """
+        SELECT sum(levenshtein_distance(rpad(l_comment, 999, 'a'), rpad(l_comment, 999, 'b'))) FROM lineitem""",
+    "one long value": "SELECT max(strpos(rpad(n_name, 9000000, 'a'), rpad('a', 999999, 'a') || 'b', 2)) FROM nation",
+    "regular expression": r"""
+        SELECT count(*) FROM lineitem WHERE regexp_like(rpad(l_comment, 90, 'a'), '(a+)(a*)\1\d')""",
+    "lambdas": f"""
+        SELECT max(reduce({THOUSANDS}, BIGINT '0', (a, x) -> a + reduce({THOUSANDS}, x, (b, y) ->
+            greatest(b, reduce({THOUSANDS}, y, (c, z) -> greatest(c, z), c -> c)), b -> b), a -> a)) FROM nation""",
+    "sequences": "SELECT sum(cardinality(array_sort(sequence(l_partkey + 900, l_partkey, -1)))) FROM lineitem, region",
+}
+
+ALL_PRICES = "(SELECT array_agg(l_extendedprice) FROM lineitem)"
+# Each copies one long array for thousands of rows, in a single allocation or step of DataFusion's.
+TOO_LARGE = {
+    "window": "SELECT l_suppkey, array_agg(l_suppkey) OVER (PARTITION BY l_shipmode) FROM lineitem",
+    "subquery": f"SELECT l_orderkey, {ALL_PRICES} FROM lineitem",
+    "join": """
+        WITH a AS (SELECT l_shipmode, array_agg(l_suppkey) keys FROM lineitem GROUP BY 1)
+        SELECT count(*) FROM lineitem JOIN a USING (l_shipmode) WHERE contains(keys, l_suppkey + 1)""",
+    "unnest": f"SELECT a, x FROM (SELECT {ALL_PRICES} a), UNNEST(a) t(x)",
+    "row": "SELECT rpad(n_name, 40000000, 'x'), rpad(n_name, 40000000, 'y') FROM nation WHERE n_nationkey = 1",
+}
+
+
+@pytest.fixture
+def cluster(new_cluster) -> Cluster:
+    return new_cluster(tpc.tables("tpch", 0.1), worker={"cores": CORES, "memory": "1GiB"})
+
+
+def start_burning(cluster: Cluster, sql: str) -> str:
+    worker, client = cluster.workers[0], cluster.client()
+    before, query = worker.cpu_seconds(), client.submit(sql)["id"]
+    client.wait_for(query, lambda _: worker.cpu_seconds() > before + 2, "it to be under way")
+    return query
+
+
+def assert_stops(cluster: Cluster) -> None:
+    """By CPU time, which a loaded machine does not stretch."""
+    worker = cluster.workers[0]
+    wait_until(lambda: worker.metric("running_attempts") == 0, "the worker to be told")
+    told = worker.cpu_seconds()
+
+    def rests() -> bool:
+        before = worker.cpu_seconds()
+        time.sleep(1)
+        assert worker.cpu_seconds() - told < 1
+        return worker.cpu_seconds() - before < 0.05
+
+    wait_until(rests, "the worker to rest")
+    assert cluster.client().query(COUNT).rows == [(23,)]
+
+
+@pytest.mark.parametrize("sql", ENDLESS.values(), ids=ENDLESS.keys())
+def test_a_cancel_frees_the_cores(sql, cluster):
+    query = start_burning(cluster.start(workers=1), sql)
+
+    assert cluster.client().cancel(query)["state"] == "cancelled"
+    assert_stops(cluster)
+
+
+def test_so_does_the_time_limit(cluster):
+    cluster.settings["coordinator"]["time_limit_seconds"] = 8
+    client = cluster.start(workers=1).client()
+
+    assert client.wait_ended(client.submit(ENDLESS["window"])["id"])["state"] == "failed"
+    assert_stops(cluster)
+
+
+@pytest.mark.parametrize("sql", TOO_LARGE.values(), ids=TOO_LARGE.keys())
+def test_one_huge_allocation_fails_its_query_for_good_and_no_worker_passes_its_memory(sql, cluster):
+    client = cluster.start(workers=2).client()
+    for worker in cluster.workers:
+        # Should the refusal fail, this saves the machine.
+        worker.process.limit_data(8 << 30)
+
+    with pytest.raises(QueryFailed) as failure:
+        client.query(sql)
+
+    assert (failure.value.code, failure.value.retryable) == ("MEMORY_LIMIT_EXCEEDED", False)
+    assert [memory_bytes(worker.pid, "VmHWM") <= 1024 * MIB for worker in cluster.workers] == [True, True]
+    assert client.query(COUNT).rows == [(23,)]
+
+
+def test_constants_that_fold_to_gigabytes_are_refused(cluster):
+    client = cluster.start(workers=1).client()
+    long = "replace(replace('{}', 'a', '{}'), 'b', '{}')".format("a" * 400, "b" * 400, "c" * 400)
+
+    with pytest.raises(QueryFailed, match="QUERY_TOO_COMPLEX"):
+        client.query("SELECT " + ", ".join([long] * 40))
+
+    assert memory_bytes(cluster.coordinators[0].pid, "VmHWM") < 1024 * MIB
+
+
+def test_a_page_that_is_gigabytes_of_json_can_be_read_only_as_arrow(cluster):
+    client = cluster.start(workers=1).client()
+    sql = f"SELECT CAST(ROW(l_suppkey) AS ROW({'n' * 200_000} bigint)) FROM lineitem LIMIT 10000"
+    query = client.submit(sql, page_rows=10_000)["id"]
+    assert len(client.result(query).rows) == 10_000
+
+    error = client.request("GET", f"/v1/queries/{query}/pages/0").json()["error"]
+
+    assert (error["code"], error["retryable"]) == ("MEMORY_LIMIT_EXCEEDED", False)
+    assert memory_bytes(cluster.coordinators[0].pid, "VmHWM") < 1024 * MIB
+
+
+def test_a_plan_hundreds_of_operators_deep_overflows_no_stack(new_cluster, tpch):
+    steps = ["t0 AS (SELECT n_regionkey k, count(*) v FROM nation GROUP BY 1)"]
+    steps += [f"t{n + 1} AS (SELECT k, v + row_number() OVER (PARTITION BY k) v FROM t{n})" for n in range(DEPTH)]
+    client = new_cluster(tpch, coordinator=DISTRIBUTE).start(workers=1).client()
+
+    result = client.query(f"WITH {', '.join(steps)} SELECT sum(v) FROM t{DEPTH}")
+
+    assert result.rows == [(25 + 5 * DEPTH,)]
