@@ -7,9 +7,12 @@
 //! - [`owner::Scheduler`] runs the queries that one coordinator owns.
 //! - [`peers::Peers`] decides which coordinator takes over a query whose owner has gone.
 //! - [`worker::Worker`] decides what a worker runs, keeps and saves, and how it drains.
+//!
+//! Beside them, [`reader::Progress`] decides where one reader of a shuffle looks next.
 
 pub mod owner;
 pub mod peers;
+pub mod reader;
 pub mod worker;
 
 mod budget;

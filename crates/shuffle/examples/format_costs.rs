@@ -107,7 +107,7 @@ async fn ours(input: &[Routed], partitions: u32, lz4: bool, digest: bool) -> Res
     let mut sources = Sources::default();
     let source = OutputLocation { attempt: id.attempt, holder: Some(0), saved: false };
     let (holders, history) = (vec![(me, "".into())], Generation(0));
-    sources.apply(&ShuffleLocations { stage, history, holders, outputs: vec![(0, Some(source))] });
+    sources.apply(&Arc::new(ShuffleLocations { stage, history, holders, outputs: vec![(0, Some(source))] }));
     let fetcher = Arc::new(Fetcher {
         me,
         outputs,

@@ -3,41 +3,15 @@
 //! A piece is bounded, and arrives whole before any of its rows are passed on. So a request can be abandoned or sent
 //! elsewhere at any moment, and only a partition too large for one piece can ever be left half read.
 
-use std::ops::Range;
-
 use bytes::Bytes;
-use holdfast_protocol::{AttemptId, QueryId};
+use holdfast_protocol::QueryId;
+pub(crate) use holdfast_scheduler::reader::Want;
 use serde::{Deserialize, Serialize};
 
 use crate::Corrupt;
 use crate::format::block::Block;
 use crate::format::index::Entry;
 use crate::format::{Name, index};
-
-/// What is left to read of one output.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Want {
-    pub output: AttemptId,
-    pub partitions: Range<u32>,
-    /// How much has been read of the first of `partitions`.
-    pub offset: u64,
-    pub rows: u64,
-}
-
-impl Want {
-    pub fn new(output: AttemptId, partitions: Range<u32>) -> Self {
-        Self { output, partitions, offset: 0, rows: 0 }
-    }
-
-    pub fn is_met(&self) -> bool {
-        self.partitions.is_empty()
-    }
-
-    /// If so, no other attempt's output can stand in for this one.
-    pub fn is_within_partition(&self) -> bool {
-        self.offset > 0
-    }
-}
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Limits {

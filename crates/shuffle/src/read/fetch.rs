@@ -11,13 +11,13 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, TryFutureExt};
 use holdfast_protocol::{NodeId, QueryId, codec, keys};
 use holdfast_retry::SilentPeers;
+use holdfast_scheduler::reader::Holder;
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectStore};
 use tokio::runtime::Handle;
 use tokio::time::Instant;
 use tokio::time::timeout;
 
-use super::sources::Holder;
 use crate::format::index::{self, ENTRY_BYTES};
 use crate::format::{Name, block};
 use crate::piece::{Answer, Limits, Piece, Request, Want};

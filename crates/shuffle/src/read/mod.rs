@@ -2,8 +2,6 @@
 
 mod fetch;
 mod pace;
-mod progress;
-mod sources;
 #[cfg(test)]
 mod tests;
 
@@ -18,14 +16,15 @@ use arrow::datatypes::SchemaRef;
 pub use fetch::{Fetcher, Reply, Transport};
 use futures::{FutureExt, Stream};
 use holdfast_protocol::{Miss, QueryId, Read, StageId};
-pub use sources::Sources;
+use holdfast_scheduler::Time;
+pub use holdfast_scheduler::reader::Sources;
+use holdfast_scheduler::reader::{Errand, Progress, Vanished};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
 use self::fetch::NoAnswer;
 use self::pace::Pace;
-use self::progress::{Errand, Progress};
 use crate::ShuffleError;
 use crate::format::block::Block;
 use crate::format::{Layout, Name};
@@ -74,6 +73,7 @@ impl Input {
             flights: Vec::new(),
             ready: VecDeque::new(),
             blocked: false,
+            opened: Instant::now(),
             next_report: Instant::now(),
         };
         futures::stream::try_unfold(reader, async |mut reader| Ok(reader.next().await?.map(|batch| (batch, reader))))
@@ -95,10 +95,15 @@ struct Reader {
     flights: Vec<Flight>,
     ready: VecDeque<Block>,
     blocked: bool,
+    opened: Instant,
     next_report: Instant,
 }
 
 impl Reader {
+    fn now(&self) -> Time {
+        self.opened.elapsed().into()
+    }
+
     async fn next(&mut self) -> Result<Option<RecordBatch>, ShuffleError> {
         while self.ready.is_empty() {
             if self.progress.is_done() {
@@ -132,14 +137,17 @@ impl Reader {
         self.dispatch();
         let report_at = self.report();
         self.set_blocked(self.progress.is_blocked());
-        let alarm = report_at.into_iter().chain(self.progress.next_wake()).min();
+        let wake_at = self.progress.next_wake().map(|at| self.opened + (at - Time::default()));
+        let alarm = report_at.into_iter().chain(wake_at).min();
         tokio::select! {
             biased;
-            (errand, outcome) = first_landed(&mut self.flights) => self.land(errand, outcome)?,
+            (errand, outcome) = first_landed(&mut self.flights) => {
+                self.land(errand, outcome).map_err(|Vanished(output)| ShuffleError::Vanished(output))?;
+            }
             Ok(()) = self.input.sources.changed() => self.follow(),
             () = sleep_until(alarm.unwrap_or_else(Instant::now)), if alarm.is_some() => {}
         }
-        self.progress.wake(Instant::now());
+        self.progress.wake(self.now());
         self.dispatch();
         Ok(())
     }
@@ -184,7 +192,7 @@ impl Reader {
         self.flights.push(Flight { errand, outcome: AbortOnDropHandle::new(outcome) });
     }
 
-    fn land(&mut self, errand: Errand, outcome: Outcome) -> Result<(), ShuffleError> {
+    fn land(&mut self, errand: Errand, outcome: Outcome) -> Result<(), Vanished> {
         let holder = errand.holder.map(|holder| holder.id);
         let mut wants = errand.wants.into_iter();
         match (outcome, holder) {
@@ -195,14 +203,14 @@ impl Reader {
                     match (self.accept(answer, &mut want, remote), holder) {
                         (true, _) => self.progress.advanced(want, holder.is_none(), &self.input.sources.borrow()),
                         (false, Some(_)) => self.progress.holder_lost(task(&want)),
-                        (false, None) => self.progress.store_failed(task(&want), true, Instant::now())?,
+                        (false, None) => self.progress.store_failed(task(&want), true, self.now())?,
                     }
                 }
                 wants.for_each(|want| self.progress.resume(task(&want)));
             }
             (Err(NoAnswer), Some(holder)) => self.progress.holder_unreachable(holder, wants.map(|want| task(&want))),
             (Err(NoAnswer), None) => {
-                wants.try_for_each(|want| self.progress.store_failed(task(&want), false, Instant::now()))?;
+                wants.try_for_each(|want| self.progress.store_failed(task(&want), false, self.now()))?;
             }
         }
         Ok(())

@@ -133,7 +133,7 @@ impl Fleet {
             holders,
             outputs: vec![(task, Some(source))],
         };
-        self.sources.send_modify(|sources| sources.apply(&patch));
+        self.sources.send_modify(|sources| sources.apply(&Arc::new(patch)));
     }
 
     fn fail(&self, holder: usize, fault: Fault) {

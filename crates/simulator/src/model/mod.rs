@@ -7,4 +7,3 @@ pub mod network;
 pub mod pipe;
 pub mod planner;
 pub mod store;
-pub mod view;

@@ -1,39 +1,29 @@
-//! One read of one attempt. Like the real reader it tries the holder, then the store, then complains and waits for a
-//! patch, and it reads whatever else it can meanwhile.
+//! One read of one attempt: the production reader's decisions, with its errands carried out in simulated time.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::time::Duration;
 
-use holdfast_protocol::{AttemptId, Generation, Miss, MissReason, Read, ShuffleLocations, StageId, TaskId};
+use holdfast_protocol::{Generation, Miss, Read, ShuffleLocations, StageId};
 use holdfast_scheduler::Time;
+use holdfast_scheduler::reader::{Errand, Progress, Sources, Vanished, Want};
 
 use crate::model::data::{self, Draws};
 use crate::model::network::{Endpoint, Life};
-use crate::model::view::{Place, View};
+use crate::random::mix;
 use crate::world::{QueryIndex, World};
 
-const PATIENCE: Duration = Duration::from_secs(2);
-const FIRST_PAUSE: Duration = Duration::from_millis(100);
 /// A read this small goes partition by partition, so that it may take them from different attempts.
 const FINE_GRAINED: usize = 64;
-
-/// Where a piece stands that could not be had at once.
-#[derive(Clone, Debug, Default)]
-struct Lack {
-    place: Option<Place>,
-    retry_at: Option<Time>,
-    /// Its holder is silent, and the reader has not given up on it yet.
-    hopeful: bool,
-    rounds: u32,
-    holder_miss: Option<MissReason>,
-    store_lost: bool,
-}
+/// One in so many of those partitions comes in two pieces, as a very large one does.
+const HALVED: u64 = 4;
+/// A wider read goes through this many producers at a time, or thousands of readers would not fit in one process.
+const WINDOW: u32 = 512;
 
 /// What some pieces brought, and what it took to get them.
 #[derive(Debug, Default)]
 pub(super) struct Haul {
+    /// Those that are complete.
     pub pieces: u32,
+    pub has_half: bool,
     pub peer_pieces: u64,
     pub peer_bytes: u64,
     /// When the last holder has sent its part.
@@ -43,18 +33,41 @@ pub(super) struct Haul {
 }
 
 #[derive(Debug)]
+struct Window {
+    producers: Range<u32>,
+    progress: Progress,
+    /// Errands to holders that do not answer, each with when the reader gives up, and when to look again.
+    silent: Vec<(Errand, Time, Time)>,
+}
+
+impl Window {
+    /// Returns whether anything has moved.
+    fn follow(&mut self, sources: &Sources) -> bool {
+        let mut idle = self.progress.follow(sources);
+        let called_off = self.silent.extract_if(.., |(errand, ..)| tasks(errand).any(|task| idle.contains(&task)));
+        let called_off: Vec<_> = called_off.collect();
+        idle.extend(called_off.iter().flat_map(|(errand, ..)| tasks(errand)));
+        idle.iter().for_each(|&task| self.progress.resume(task));
+        !idle.is_empty()
+    }
+}
+
+fn tasks(errand: &Errand) -> impl Iterator<Item = u32> {
+    errand.wants.iter().map(|want| want.output.task.index)
+}
+
+#[derive(Debug)]
 pub(super) struct Reader {
     pub stage: StageId,
     pub history: Generation,
     read: Read,
     /// Of the input stage.
     partitions: u32,
-    pieces_per_producer: u32,
+    is_fine_grained: bool,
     pub pieces: u32,
-    first: u32,
-    tried: u32,
-    lacking: BTreeMap<u32, Lack>,
-    retries: BTreeSet<(Time, u32)>,
+    stagger: u64,
+    unopened: Range<u32>,
+    windows: Vec<Window>,
     pub sum: u64,
     pub draws: Draws,
 }
@@ -62,177 +75,160 @@ pub(super) struct Reader {
 impl Reader {
     /// Readers begin at different producers, as `stagger` says.
     pub fn new((stage, history): (StageId, Generation), read: Read, partitions: u32, stagger: u64) -> Self {
-        let (producers, wanted) = (read.producers.len(), read.partitions.len());
-        let pieces_per_producer = if producers * wanted <= FINE_GRAINED { wanted as u32 } else { 1 };
-        let pieces = producers as u32 * pieces_per_producer;
-        let first = stagger.checked_rem(pieces.into()).unwrap_or(0) as u32;
-        let (tried, lacking, retries, sum, draws) = Default::default();
-        Self {
-            stage,
-            history,
-            read,
-            partitions,
-            pieces_per_producer,
-            pieces,
-            first,
-            tried,
-            lacking,
-            retries,
-            sum,
-            draws,
-        }
-    }
-
-    pub fn has_untried(&self) -> bool {
-        self.tried < self.pieces
+        let (producers, wanted) = (read.producers.len() as u32, read.partitions.len() as u32);
+        let is_fine_grained = producers as usize * wanted as usize <= FINE_GRAINED;
+        let pieces = producers * if is_fine_grained { wanted } else { wanted.min(1) };
+        let unopened = 0..if pieces == 0 { 0 } else { producers.div_ceil(WINDOW) };
+        let (windows, sum, draws) = Default::default();
+        Self { stage, history, read, partitions, is_fine_grained, pieces, stagger, unopened, windows, sum, draws }
     }
 
     pub fn is_done(&self) -> bool {
-        !self.has_untried() && self.lacking.is_empty()
+        self.unopened.is_empty() && self.windows.is_empty()
     }
 
-    /// Whether all that is left is lost or being rebuilt.
     pub fn is_blocked(&self) -> bool {
-        !self.has_untried() && self.retries.iter().all(|(_, piece)| !self.lacking[piece].hopeful)
+        self.unopened.is_empty() && self.windows.iter().all(|window| window.progress.is_blocked())
     }
 
     pub fn next_retry(&self) -> Option<Time> {
-        self.retries.first().map(|(at, _)| *at)
+        let silent = self.windows.iter().flat_map(|window| &window.silent).map(|(.., look_again)| *look_again);
+        self.windows.iter().filter_map(|window| window.progress.next_wake()).chain(silent).min()
     }
 
     pub fn misses(&self) -> Vec<Miss> {
-        let mut misses = Vec::new();
-        for (piece, lack) in self.retries.iter().map(|(_, piece)| (*piece, &self.lacking[piece])) {
-            let Some(place) = lack.place else { continue };
-            let store_miss = (place.saved && lack.store_lost).then_some(MissReason::StoreLostIt);
-            let output = AttemptId { task: self.piece(piece).0, attempt: place.attempt };
-            misses.extend(lack.holder_miss.into_iter().chain(store_miss).map(|reason| Miss { output, reason }));
-        }
-        misses.dedup();
-        misses
+        self.windows.iter().flat_map(|window| window.progress.misses()).collect()
     }
 
-    /// Returns whether the patch has moved something that is lacking.
-    pub fn follow(&mut self, now: Time, patch: &ShuffleLocations, view: &View) -> bool {
-        if self.lacking.is_empty() {
-            return false;
-        }
-        let mut moved = false;
-        for &(producer, _) in patch.outputs.iter().filter(|(producer, _)| self.read.producers.contains(producer)) {
-            let first = (producer - self.read.producers.start) * self.pieces_per_producer;
-            for (&piece, lack) in self.lacking.range_mut(first..first + self.pieces_per_producer) {
-                if view.place(producer) != lack.place {
-                    if let Some(at) = lack.retry_at.replace(now) {
-                        self.retries.remove(&(at, piece));
-                    }
-                    self.retries.insert((now, piece));
-                    moved = true;
-                }
-            }
-        }
-        moved
+    /// Returns whether the patch has moved something that is still to be read.
+    pub fn follow(&mut self, patch: &ShuffleLocations, sources: &Sources) -> bool {
+        let concerns = |window: &&mut Window| patch.outputs.iter().any(|(task, _)| window.producers.contains(task));
+        self.windows.iter_mut().filter(concerns).fold(false, |moved, window| window.follow(sources) | moved)
     }
 
-    fn piece(&self, piece: u32) -> (TaskId, Range<u32>) {
-        let (producers, partitions) = (&self.read.producers, &self.read.partitions);
-        let task = |offset| TaskId { stage: self.stage, index: producers.start + offset };
-        if self.pieces_per_producer == 1 {
-            return (task(piece), partitions.clone());
-        }
-        let partition = partitions.start + piece % self.pieces_per_producer;
-        (task(piece / self.pieces_per_producer), partition..partition + 1)
-    }
-
-    fn next(&mut self, now: Time) -> Option<(u32, Lack)> {
-        if self.next_retry().is_some_and(|at| at <= now) {
-            let (_, piece) = self.retries.pop_first()?;
-            return self.lacking.remove(&piece).map(|lack| (piece, lack));
-        }
-        self.has_untried().then(|| {
-            self.tried += 1;
-            ((self.first + self.tried - 1) % self.pieces, Lack::default())
-        })
+    fn open_window(&mut self, sources: &Sources) -> Option<Window> {
+        let (count, all) = (self.unopened.end, &self.read.producers);
+        let nth = ((u64::from(self.unopened.next()?) + self.stagger % u64::from(count)) % u64::from(count)) as u32;
+        let producers = all.start + nth * WINDOW..all.end.min(all.start + (nth + 1) * WINDOW);
+        let read = Read { producers: producers.clone(), partitions: self.read.partitions.clone() };
+        let mut window = Window { producers, progress: Progress::new(self.stage, &read), silent: Vec::new() };
+        window.follow(sources);
+        window.progress.stagger(self.stagger as u32 as usize);
+        Some(window)
     }
 }
 
-/// Who reads what.
-#[derive(Clone, Copy)]
-pub(super) struct Errand<'a> {
+/// One turn of a reader, in which it gets up to `most` pieces.
+pub(super) struct Turn<'a> {
     pub worker: usize,
     pub query: QueryIndex,
-    pub view: &'a View,
+    pub sources: &'a Sources,
+    pub reader: &'a mut Reader,
+    pub most: u32,
+    pub haul: Haul,
+}
+
+impl Turn<'_> {
+    fn is_over(&self) -> bool {
+        self.haul.pieces >= self.most || self.haul.has_half
+    }
 }
 
 impl World {
-    /// Gets up to `most` of the pieces that can be had now.
-    pub(super) fn read_some(&mut self, errand: Errand<'_>, reader: &mut Reader, most: u32) -> Haul {
-        let mut haul = Haul::default();
-        while haul.pieces < most
-            && let Some((piece, before)) = reader.next(self.now)
+    pub(super) fn read_some(&mut self, mut turn: Turn<'_>) -> Result<Haul, Vanished> {
+        let mut open = std::mem::take(&mut turn.reader.windows).into_iter();
+        while !turn.is_over()
+            && let Some(mut window) = open.next().or_else(|| turn.reader.open_window(turn.sources))
         {
-            let place = errand.view.place(reader.piece(piece).0.index);
-            let before = if before.place == place { before } else { Lack { place, ..Lack::default() } };
-            match self.fetch(errand, reader, piece, before, &mut haul) {
-                Ok(()) => haul.pieces += 1,
-                Err(lack) => {
-                    reader.retries.extend(lack.retry_at.map(|at| (at, piece)));
-                    reader.lacking.insert(piece, lack);
-                }
-            }
+            self.run_errands(&mut turn, &mut window)?;
+            turn.reader.windows.extend((!window.progress.is_done()).then_some(window));
         }
-        haul
+        turn.reader.windows.extend(open);
+        Ok(turn.haul)
     }
 
-    fn fetch(
-        &mut self,
-        Errand { worker, query, .. }: Errand<'_>,
-        reader: &mut Reader,
-        piece: u32,
-        mut lack: Lack,
-        haul: &mut Haul,
-    ) -> Result<(), Lack> {
-        let Some(place) = lack.place else { return Err(Lack::default()) };
-        let (task, partitions) = reader.piece(piece);
-        let (now, reaches_store) = (self.now, self.reaches_store(worker));
-        let execution = self.queries[query].executions.get_mut(AttemptId { task, attempt: place.attempt });
-        let execution = execution.expect("a locations names only attempts that have run");
-        let bytes = execution.bytes * partitions.len() as u64 / u64::from(reader.partitions);
-
-        let mut from_holder = false;
-        if let Some(holder) = place.holder {
-            let connects = self.network.connects(now, Endpoint::Worker(worker), Endpoint::Worker(holder));
-            let host = &mut self.workers[holder].host;
-            let answers = holder == worker || (connects && host.is_responsive(now));
-            if !(answers || lack.hopeful || connects && host.life == Life::Killed) && lack.rounds == 0 {
-                let patience = if place.saved { PATIENCE / 4 } else { PATIENCE };
-                return Err(Lack { hopeful: true, retry_at: Some(now + patience), ..lack });
-            }
-            from_holder =
-                answers && ((execution.held && execution.worker == holder) || execution.copies.contains(&holder));
-            lack.holder_miss = Some(if answers { MissReason::HolderLostIt } else { MissReason::HolderUnreachable });
-            if from_holder && holder != worker {
-                (haul.peer_pieces, haul.peer_bytes) = (haul.peer_pieces + 1, haul.peer_bytes + bytes);
-                haul.sent = haul.sent.max(host.sending.pass(now, bytes));
+    fn run_errands(&mut self, turn: &mut Turn<'_>, window: &mut Window) -> Result<(), Vanished> {
+        window.progress.wake(self.now);
+        for (errand, gives_up, _) in window.silent.extract_if(.., |(.., at)| *at <= self.now).collect::<Vec<_>>() {
+            self.ask_holder(turn, window, errand, gives_up);
+        }
+        while !turn.is_over() {
+            if let Some(errand) = window.progress.next_holder_errand() {
+                let gives_up = self.now + errand.patience;
+                self.ask_holder(turn, window, errand, gives_up);
+            } else if let Some(errand) = window.progress.next_store_errand() {
+                errand.wants.into_iter().try_for_each(|want| self.ask_store(turn, &mut window.progress, want))?;
+            } else {
+                break;
             }
         }
-        if !from_holder {
-            if !reaches_store || execution.stored.is_none() {
-                haul.store_requests += u64::from(reaches_store);
-                let retry_at = Some(now + FIRST_PAUSE * (1 << lack.rounds.min(4)));
-                return Err(Lack {
-                    retry_at,
-                    hopeful: false,
-                    rounds: lack.rounds + 1,
-                    store_lost: reaches_store,
-                    ..lack
-                });
-            }
-            // One for the index and one for the blocks.
-            (haul.store_requests, haul.store_bytes) = (haul.store_requests + 2, haul.store_bytes + bytes);
-        }
-        execution.read = true;
-        reader.sum = reader.sum.wrapping_add(data::piece(execution.value, &partitions));
-        reader.draws.merge(&execution.draws);
         Ok(())
+    }
+
+    fn ask_holder(&mut self, turn: &mut Turn<'_>, window: &mut Window, errand: Errand, gives_up: Time) {
+        let id = errand.holder.as_ref().expect("it is an errand to a holder").id;
+        let (holder, now) = (id.number() as usize, self.now);
+        let connects = self.network.connects(now, Endpoint::Worker(turn.worker), Endpoint::Worker(holder));
+        let host = self.workers[holder].host;
+        if holder != turn.worker && !(connects && host.is_responsive(now)) {
+            if now >= gives_up || (connects && host.life == Life::Killed) {
+                return window.progress.holder_unreachable(id, tasks(&errand));
+            }
+            let look_again = if host.frozen_until > now { host.frozen_until.min(gives_up) } else { gives_up };
+            return window.silent.push((errand, gives_up, look_again));
+        }
+        for mut want in errand.wants {
+            let execution = self.queries[turn.query].executions.get(want.output).expect("locations name what has run");
+            if turn.is_over() {
+                window.progress.resume(want.output.task.index);
+            } else if (execution.held && execution.worker == holder) || execution.copies.contains(&holder) {
+                let bytes = self.take_piece(turn, &mut want);
+                if holder != turn.worker {
+                    (turn.haul.peer_pieces, turn.haul.peer_bytes) =
+                        (turn.haul.peer_pieces + 1, turn.haul.peer_bytes + bytes);
+                    turn.haul.sent = turn.haul.sent.max(self.workers[holder].host.sending.pass(now, bytes));
+                }
+                window.progress.advanced(want, false, turn.sources);
+            } else {
+                window.progress.holder_lost(want.output.task.index);
+            }
+        }
+    }
+
+    fn ask_store(&mut self, turn: &mut Turn<'_>, progress: &mut Progress, mut want: Want) -> Result<(), Vanished> {
+        let answers = self.reaches_store(turn.worker);
+        let execution = self.queries[turn.query].executions.get(want.output).expect("locations name what has run");
+        if !answers || execution.stored.is_none() {
+            turn.haul.store_requests += u64::from(answers);
+            return progress.store_failed(want.output.task.index, answers, self.now);
+        }
+        // One for the index and one for the blocks.
+        turn.haul.store_requests += 2;
+        turn.haul.store_bytes += self.take_piece(turn, &mut want);
+        progress.advanced(want, true, turn.sources);
+        Ok(())
+    }
+
+    /// Returns its bytes. The halves of a partition add up to it only if they come from the same attempt.
+    fn take_piece(&mut self, turn: &mut Turn<'_>, want: &mut Want) -> u64 {
+        let reader = &mut *turn.reader;
+        let execution = self.queries[turn.query].executions.get_mut(want.output).expect("it was just found");
+        let (first, attempt) = (want.partitions.start, want.output.attempt);
+        let taken = first..if reader.is_fine_grained { first + 1 } else { want.partitions.end };
+        let bytes = execution.bytes * taken.len() as u64 / u64::from(reader.partitions);
+        let first_half = mix(attempt.epoch.0.into(), attempt.number.into());
+        let is_halved = reader.is_fine_grained && mix(reader.stagger, first.into()).is_multiple_of(HALVED);
+        execution.read = true;
+        reader.draws.merge(&execution.draws);
+        if is_halved && !want.is_within_partition() {
+            (reader.sum, want.offset) = (reader.sum.wrapping_add(first_half), 1);
+            // It ends the turn, so that something can happen before the second half.
+            turn.haul.has_half = true;
+            return bytes / 2;
+        }
+        let rest = data::piece(execution.value, &taken).wrapping_sub(if is_halved { first_half } else { 0 });
+        (reader.sum, want.offset, want.partitions.start) = (reader.sum.wrapping_add(rest), 0, taken.end);
+        turn.haul.pieces += 1;
+        if is_halved { bytes - bytes / 2 } else { bytes }
     }
 }

@@ -9,7 +9,7 @@ use holdfast_protocol::{
 use holdfast_scheduler::Time;
 
 use super::TICK;
-use super::reader::{Errand, Haul, Reader};
+use super::reader::{Haul, Reader, Turn};
 use super::worker::Event;
 use crate::check;
 use crate::client::PAGE_ROWS;
@@ -159,7 +159,7 @@ impl World {
         let (view, mut woken) = (&node.views[&(query, patch.stage, patch.history)], Vec::new());
         for (&id, run) in node.runs.iter_mut().filter(|(id, _)| id.0 == query) {
             let readers = run.readers.iter_mut().filter(|it| (it.stage, it.history) == (patch.stage, patch.history));
-            let moved = readers.fold(false, |moved, reader| reader.follow(self.now, patch, view) | moved);
+            let moved = readers.fold(false, |moved, reader| reader.follow(patch, view) | moved);
             woken.extend((moved && run.doing == Doing::WaitingForInput).then_some(id));
         }
         woken.into_iter().for_each(|id| self.set_alarm(worker, id, self.now));
@@ -201,12 +201,17 @@ impl World {
             let key = (query, reader.stage, reader.history);
             let view = self.workers[worker].views.remove(&key).unwrap_or_default();
             let most = reader.pieces.div_ceil(STEPS_PER_READ);
-            let haul = self.read_some(Errand { worker, query, view: &view }, reader, most);
+            let haul = self.read_some(Turn { worker, query, sources: &view, reader, most, haul: Haul::default() });
             self.workers[worker].views.insert(key, view);
+            let Ok(haul) = haul else { return Step::Fail(Failure::Returned) };
             let input_arrives = self.carry_haul(worker, query, reader.pieces, &haul);
             run.metrics.fetched_bytes += haul.peer_bytes + haul.store_bytes;
             return match haul.pieces {
-                0 => Step::Wait { until: reader.next_retry(), blocked: reader.is_blocked() },
+                0 if haul.has_half => Step::Compute { cpu: Duration::ZERO, input_arrives },
+                0 => {
+                    let until = reader.next_retry().map(|at| at.min(self.now + REPORT_EVERY));
+                    Step::Wait { until, blocked: reader.is_blocked() }
+                }
                 pieces => Step::Compute { cpu: run.cpu_for(pieces), input_arrives },
             };
         }

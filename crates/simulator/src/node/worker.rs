@@ -8,13 +8,13 @@ use holdfast_protocol::{
     AttemptId, Envelope, Generation, NodeId, Role, ShuffleLocations, StageId, ToWorker, WorkerInfo,
 };
 use holdfast_scheduler::Time;
+use holdfast_scheduler::reader::Sources;
 use holdfast_scheduler::worker::{self as machine, Action};
 
 use super::run::{Run, RunId};
 use super::{TICK, coordinator};
 use crate::model::cpu::Cpu;
 use crate::model::network::{Endpoint, Host, Life};
-use crate::model::view::View;
 use crate::moments::Moment;
 use crate::world::{self, QueryIndex, World};
 
@@ -88,7 +88,7 @@ pub struct Worker {
     pub runs: BTreeMap<RunId, Box<Run>>,
     pub outputs: BTreeSet<RunId>,
     pub downloads: BTreeSet<RunId>,
-    pub views: BTreeMap<(QueryIndex, StageId, Generation), View>,
+    pub views: BTreeMap<(QueryIndex, StageId, Generation), Sources>,
 }
 
 impl Worker {

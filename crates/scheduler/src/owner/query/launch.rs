@@ -38,7 +38,7 @@ impl Query {
         let Some(stage) = self.next_stage().filter(|_| self.poison.allows_launch(shared.now)) else { return false };
         let urgency = self.urgency(shared, stage);
         let first = stage.task(stage.need().pending()[0]);
-        if self.search.awaits_listing() && (first.was_launched() || self.adoption.has_untraced_launches()) {
+        if self.search.awaits_listing() && (first.was_launched() || self.adoption.may_lack_launches()) {
             return false;
         }
         if first.has_finished() && !shared.rebuilds.allows_first(shared.shares.rebuilds) {

@@ -41,11 +41,14 @@ pub(super) struct Adoption {
     round: Option<u64>,
     /// Earlier owners launched more tasks than there is any trace of, so any task may have run before.
     has_untraced_launches: bool,
+    /// This coordinator is younger than the query, so whole drains may have come and gone with nobody to see them.
+    came_late: bool,
 }
 
 impl Adoption {
-    pub fn has_untraced_launches(&self) -> bool {
-        self.has_untraced_launches
+    /// Whether the store may have the output of a task of whose launch there is no trace.
+    pub fn may_lack_launches(&self) -> bool {
+        self.has_untraced_launches || self.came_late
     }
 
     /// Whether a worker that is not dead may have something that this owner has never heard of. One that is paused has
@@ -76,6 +79,7 @@ impl Query {
                 query.graph.note_published(segment.output.task);
             }
             query.adoption.inherited = log.saved;
+            query.adoption.came_late = query.recorder.age(shared.now) > shared.now - shared.started;
         }
         query
     }

@@ -1,18 +1,17 @@
-//! How far a reader has got with each producer, and where to look next. No I/O.
+//! How far a reader has got with each producer, and where to look next.
 //!
 //! A producer goes round: its holder, then the store, then a pause that grows with each round. A patch that names
 //! another place starts it afresh. What has been read stays read, wherever the rest comes from.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
 use holdfast_protocol::{AttemptId, Miss, MissReason, NodeId, Read, StageId, TaskId};
-use tokio::time::Instant;
 
+use super::Want;
 use super::sources::{Holder, Place, Sources};
-use crate::ShuffleError;
-use crate::piece::Want;
+use crate::Time;
 
 const WANTS_PER_REQUEST: usize = 256;
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
@@ -20,8 +19,13 @@ const FIRST_PATIENCE: Duration = Duration::from_secs(2);
 /// Pauses and patience double this many times.
 const DOUBLINGS: u32 = 4;
 
+/// The output is half read and nowhere to be had, so the attempt that reads it must start again.
+#[derive(Clone, Copy, Debug)]
+pub struct Vanished(pub AttemptId);
+
 /// A request that is worth making now.
-pub(super) struct Errand {
+#[derive(Debug)]
+pub struct Errand {
     /// `None` for the store.
     pub holder: Option<Holder>,
     pub wants: Vec<Want>,
@@ -30,6 +34,7 @@ pub(super) struct Errand {
     pub again: bool,
 }
 
+#[derive(Debug)]
 struct Producer {
     /// What is left.
     partitions: Range<u32>,
@@ -44,17 +49,18 @@ struct Producer {
     store_lost: bool,
 }
 
-#[derive(Default)]
+#[derive(Debug, Default)]
 struct Queues {
-    holders: HashMap<NodeId, VecDeque<u32>>,
+    holders: BTreeMap<NodeId, VecDeque<u32>>,
     /// The keys of `holders`, in the order of their turns.
     turns: VecDeque<Holder>,
     store: VecDeque<u32>,
-    paused: BTreeSet<(Instant, u32)>,
+    paused: BTreeSet<(Time, u32)>,
 }
 
 /// Each unfinished producer is in one queue, or in one errand, or has no place.
-pub(super) struct Progress {
+#[derive(Debug)]
+pub struct Progress {
     stage: StageId,
     producers: BTreeMap<u32, Producer>,
     queues: Queues,
@@ -105,6 +111,7 @@ impl Progress {
         let mut moved = BTreeSet::new();
         for (task, producer) in &mut self.producers {
             let latest = sources.place(*task);
+            let latest = latest.as_ref();
             let attempt = |place: Option<&Place>| place.map(|place| place.attempt);
             let same_attempt = attempt(latest) == attempt(producer.place.as_ref());
             if producer.begun.is_some() && !same_attempt {
@@ -158,11 +165,11 @@ impl Progress {
         turns.rotate_left(by % turns.len().max(1));
     }
 
-    pub fn next_wake(&self) -> Option<Instant> {
+    pub fn next_wake(&self) -> Option<Time> {
         self.queues.paused.first().map(|(until, _)| *until)
     }
 
-    pub fn wake(&mut self, now: Instant) {
+    pub fn wake(&mut self, now: Time) {
         while let Some((_, task)) =
             self.next_wake().filter(|until| *until <= now).and_then(|_| self.queues.paused.pop_first())
         {
@@ -200,7 +207,7 @@ impl Progress {
         (producer.rounds, producer.store_lost) = (0, false);
         producer.holder_miss = producer.holder_miss.filter(|_| from_store);
         if producer.begun.is_none() && !std::mem::replace(&mut producer.named, true) {
-            (producer.place, producer.holder_miss) = (sources.place(task).cloned(), None);
+            (producer.place, producer.holder_miss) = (sources.place(task), None);
         }
         self.resume(task);
     }
@@ -218,10 +225,10 @@ impl Progress {
     }
 
     /// Ends a round. `lost` if the store has no good copy, as opposed to not answering.
-    pub fn store_failed(&mut self, task: u32, lost: bool, now: Instant) -> Result<(), ShuffleError> {
+    pub fn store_failed(&mut self, task: u32, lost: bool, now: Time) -> Result<(), Vanished> {
         let producer = self.producers.get_mut(&task).expect("only unfinished producers are fetched");
         if let Some(begun) = producer.begun.as_ref().filter(|_| !producer.named) {
-            return Err(ShuffleError::Vanished(begun.output));
+            return Err(Vanished(begun.output));
         }
         producer.store_lost = lost;
         self.queues.paused.insert((now + doubled(FIRST_PAUSE, producer.rounds), task));

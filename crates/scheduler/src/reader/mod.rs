@@ -1,0 +1,39 @@
+//! The decisions of one reader of a shuffle: whom to ask for what, when to give up on them, and what to report.
+//!
+//! A worker carries out its errands over the network, and the simulator in simulated time.
+
+mod progress;
+mod sources;
+
+use std::ops::Range;
+
+use holdfast_protocol::AttemptId;
+use serde::{Deserialize, Serialize};
+
+pub use self::progress::{Errand, Progress, Vanished};
+pub use self::sources::{Holder, Sources};
+
+/// What is left to read of one output.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Want {
+    pub output: AttemptId,
+    pub partitions: Range<u32>,
+    /// How much has been read of the first of `partitions`.
+    pub offset: u64,
+    pub rows: u64,
+}
+
+impl Want {
+    pub fn new(output: AttemptId, partitions: Range<u32>) -> Self {
+        Self { output, partitions, offset: 0, rows: 0 }
+    }
+
+    pub fn is_met(&self) -> bool {
+        self.partitions.is_empty()
+    }
+
+    /// If so, no other attempt's output can stand in for this one.
+    pub fn is_within_partition(&self) -> bool {
+        self.offset > 0
+    }
+}

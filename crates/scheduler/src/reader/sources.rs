@@ -1,0 +1,54 @@
+//! One worker's copy of shuffle locations: who won each task of a stage, and where its output is.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use holdfast_protocol::{Attempt, NodeId, OutputLocation, ShuffleLocations};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Holder {
+    pub id: NodeId,
+    pub url: Arc<str>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct Place {
+    pub attempt: Attempt,
+    pub holder: Option<Holder>,
+    pub saved: bool,
+}
+
+/// The sum of the patches for one stage and one history of it. A task without a place is being rebuilt.
+#[derive(Debug, Default)]
+pub struct Sources {
+    /// The latest message that named every task, in order. It is large, so it is kept as it came.
+    whole: Option<Arc<ShuffleLocations>>,
+    patches: BTreeMap<u32, Option<Place>>,
+}
+
+impl Sources {
+    pub fn apply(&mut self, locations: &Arc<ShuffleLocations>) {
+        let count = locations.outputs.len();
+        let replaces_all = self.whole.as_ref().is_none_or(|whole| whole.outputs.len() <= count)
+            && self.patches.last_key_value().is_none_or(|(&task, _)| (task as usize) < count)
+            && locations.outputs.iter().zip(0..).all(|((task, _), index)| *task == index);
+        if replaces_all {
+            *self = Self { whole: Some(locations.clone()), patches: BTreeMap::new() };
+        } else {
+            self.patches.extend(locations.outputs.iter().map(|&(task, location)| (task, place(locations, location))));
+        }
+    }
+
+    pub(super) fn place(&self, task: u32) -> Option<Place> {
+        match self.patches.get(&task) {
+            Some(patched) => patched.clone(),
+            None => self.whole.as_ref().and_then(|whole| place(whole, whole.outputs.get(task as usize)?.1)),
+        }
+    }
+}
+
+fn place(locations: &ShuffleLocations, location: Option<OutputLocation>) -> Option<Place> {
+    let OutputLocation { attempt, holder, saved } = location?;
+    let holder = holder.and_then(|index| locations.holders.get(index as usize));
+    Some(Place { attempt, holder: holder.map(|(id, url)| Holder { id: *id, url: url.clone() }), saved })
+}
