@@ -133,7 +133,7 @@ impl Queries {
         }
     }
 
-    pub fn patch(&mut self, id: &QueryId, locations: &ShuffleLocations) {
+    pub fn patch(&mut self, id: &QueryId, locations: &Arc<ShuffleLocations>) {
         let sources = self.query(id).locations.entry((locations.stage, locations.history)).or_default();
         sources.send_modify(|sources| sources.apply(locations));
     }

@@ -49,8 +49,18 @@ pub fn submit(world: &mut World, random: &mut Random, span: Duration) -> Duratio
     let mut work = Duration::ZERO;
     for _ in 0..random.within(1..4) {
         let after = random.between(Duration::ZERO..span / 4);
-        let shape = if random.chance(0.25) { top_heavy(world, random) } else { lengthened(random) };
-        work += shape.stages.iter().map(|stage| Duration::from_micros(stage.work.cpu_us) * stage.tasks).sum();
+        let is_top_heavy = random.chance(0.25);
+        let shape = if is_top_heavy { top_heavy(world, random) } else { lengthened(random) };
+        let own: Duration =
+            shape.stages.iter().map(|stage| Duration::from_micros(stage.work.cpu_us) * stage.tasks).sum();
+        if is_top_heavy {
+            // Late, when there is most to lose. Faults at random times seldom come so late.
+            let lasts = own / (world.workers.len() as u32 * world.settings.slots);
+            let mut faults = vec![harm(Victims::Holder(0), pause(random))];
+            faults.extend(random.chance(0.5).then(|| harm(Victims::Owner, death(random))));
+            world.plan_fault(after + random.between(lasts / 2..lasts), Fault::Together(faults));
+        }
+        work += own;
         world.submit(after, shape);
     }
     if random.chance(0.3) {
