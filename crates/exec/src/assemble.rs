@@ -13,7 +13,6 @@ use datafusion::physical_expr::LexRequirement;
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_optimizer::filter_pushdown::FilterPushdown;
 use datafusion::physical_plan::aggregates::AggregateExec;
-use datafusion::physical_plan::coop::CooperativeExec;
 use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::joins::HashJoinExec;
 use datafusion::physical_plan::projection::ProjectionExec;
@@ -29,7 +28,7 @@ use holdfast_protocol::{ErrorCode, Generation, QueryError, StageId};
 
 use super::band_join;
 use super::broadcast::{Broadcast, Charged};
-use super::stand_in::{take_over, with_inputs};
+use super::stand_in::{take_over, with_inputs, yielding};
 use super::union::ConcatExec;
 use super::{
     DECODING, Input, TaskCounters, TaskEnv, aggregate, leaf, range_partition, runtime_filter, sort, top_n, window,
@@ -236,5 +235,5 @@ fn with_yields(operator: Exec) -> Result<Transformed<Exec>> {
     if operator.children().is_empty() || operator.is::<ProjectionExec>() || operator.is::<FilterExec>() {
         return Ok(Transformed::no(operator));
     }
-    Ok(Transformed::yes(Arc::new(CooperativeExec::new(operator))))
+    Ok(Transformed::yes(yielding(operator)))
 }

@@ -6,11 +6,13 @@ use std::sync::Arc;
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::physical_plan::coop::CooperativeExec;
 use datafusion::physical_plan::metrics::MetricsSet;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{
     ChildrenPropertiesMode, DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties, ReplaceChildrenOptions,
 };
+use futures::StreamExt;
 use holdfast_plan::template::{Exec, Expr};
 
 use super::batches::Batches;
@@ -37,6 +39,18 @@ pub fn take_over(plan: Exec, offers: &[Offer]) -> Result<Exec> {
 pub fn over(input: Exec, run: impl Fn(&Exec, Arc<TaskContext>) -> Result<Batches> + Send + Sync + 'static) -> Exec {
     let original = Arc::new(ConcatExec::new(input.schema(), vec![input]));
     Arc::new(StandIn { original, run: Arc::new(move |original, context| run(original.children()[0], context)) })
+}
+
+/// Counts each of the input's batches against the task's turn. DataFusion's own operator for that takes its part before it
+/// asks its input, so a few of them above each other would use up every turn, and never reach a leaf.
+pub fn yielding(input: Exec) -> Exec {
+    let count = async |batch| {
+        tokio::task::coop::consume_budget().await;
+        batch
+    };
+    let run: Run =
+        Arc::new(move |original, context| Ok(original.children()[0].execute(0, context)?.then(count).boxed()));
+    Arc::new(StandIn { original: Arc::new(CooperativeExec::new(input)), run })
 }
 
 pub fn with_inputs(operator: Exec, inputs: Vec<Exec>) -> Result<Exec> {
