@@ -6,7 +6,7 @@ AS_ROOT := $(if $(filter 0,$(shell id -u)),,sudo)
 CARGO_DENY := .cache/cargo-deny-0.22.3/bin/cargo-deny
 SABOTAGE := --release --workspace --features holdfast/sabotage,holdfast-simulator/sabotage
 
-.PHONY: build check demo docs install prepare lint test programs sabotage test-rust test-python test-check
+.PHONY: build check demo docs wheel install prepare lint test programs sabotage test-rust test-python test-check
 
 build:
 	$(CARGO) build --release
@@ -22,6 +22,11 @@ demo: build
 docs: build
 	target/release/holdfast settings > docs/settings.md
 	target/release/holdfast functions > docs/functions.md
+
+# The package for `pip install`, in dist/: the Python client, and the binary without its symbols.
+wheel: build
+	python3 -m pip wheel --quiet --disable-pip-version-check --no-deps --wheel-dir dist ./python
+	@ls dist/*.whl
 
 # What only builds or downloads runs side by side. The tests then take turns, so that none starves another of CPU.
 test:

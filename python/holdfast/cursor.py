@@ -1,0 +1,96 @@
+"""The cursor of DB-API 2.0."""
+
+import itertools
+from collections.abc import Iterable, Iterator, Sequence
+from typing import TYPE_CHECKING, Any, Self
+
+from .errors import InterfaceError, ProgrammingError
+from .query import Query
+from .values import rows_of
+
+if TYPE_CHECKING:
+    from .connection import Connection
+
+
+class Cursor:
+    arraysize = 1
+    # Rows are streamed, so their number is not known.
+    rowcount = -1
+
+    def __init__(self, connection: "Connection"):
+        self.connection = connection
+        self.query: Query | None = None
+        self._rows: _Rows | None = None
+        self._is_closed = False
+
+    @property
+    def description(self) -> list[tuple] | None:
+        return self.query and [(name, type, None, None, None, None, None) for name, type in self.query.columns]
+
+    def execute(self, sql: str, parameters: Sequence[Any] | None = None) -> Self:
+        """Waits for the first page, so that a statement's error is raised here as a rule, and a write has ended."""
+        if self._is_closed:
+            raise InterfaceError("the cursor is closed")
+        self.query, self._rows = None, None
+        query = self.connection.sql(sql, parameters or ())
+        pages = query.pages()
+        self._rows = _Rows(itertools.chain([next(pages)], pages), query.columns)
+        self.query = query
+        return self
+
+    def executemany(self, sql: str, parameter_lists: Iterable[Sequence[Any]]) -> None:
+        for parameters in parameter_lists:
+            self.execute(sql, parameters).fetchall()
+
+    def fetchone(self) -> tuple | None:
+        return next(iter(self), None)
+
+    def fetchmany(self, size: int | None = None) -> list[tuple]:
+        return list(itertools.islice(self, self.arraysize if size is None else size))
+
+    def fetchall(self) -> list[tuple]:
+        return list(self)
+
+    def __iter__(self) -> Iterator[tuple]:
+        if self._rows is None:
+            raise ProgrammingError("no statement has been executed")
+        return self._rows
+
+    def setinputsizes(self, sizes: object) -> None:
+        pass
+
+    def setoutputsize(self, size: int, column: int | None = None) -> None:
+        pass
+
+    def close(self) -> None:
+        """Cancels a query whose result is not whole yet, since nobody will read it."""
+        if self._rows is not None and not self._rows.has_ended:
+            self.query.cancel()
+        self._rows, self._is_closed = None, True
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+
+class _Rows:
+    """Unlike a generator it goes on failing once it has failed, so that half a result never looks like a whole one."""
+
+    def __init__(self, pages: Iterator, columns: list[tuple[str, str]]):
+        self._rows = (row for page in pages for row in rows_of(page, columns))
+        self._failure: BaseException | None = None
+        self.has_ended = False
+
+    def __iter__(self) -> Self:
+        return self
+
+    def __next__(self) -> tuple:
+        if self._failure:
+            raise self._failure
+        try:
+            return next(self._rows)
+        except BaseException as error:
+            self.has_ended, self._failure = True, error
+            raise

@@ -1,0 +1,103 @@
+"""A query that has been accepted, and its result. That is durable, so it can be read again, and from any page."""
+
+import contextlib
+import threading
+from collections import deque
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor, wait
+from typing import TYPE_CHECKING
+
+import pyarrow as pa
+
+from .progress import Progress
+from .transport import Transport
+from .values import plain
+
+if TYPE_CHECKING:
+    import pandas
+    import polars
+
+ARROW = "application/vnd.apache.arrow.stream"
+# Each page is a round trip to the store.
+PAGES_AT_ONCE = 4
+REFRESH_SECONDS = 0.25
+
+
+class Query:
+    def __init__(self, transport: Transport, status: dict, progress: bool | None):
+        self.id: str = status["id"]
+        self.columns: list[tuple[str, str]] = [(column["name"], column["type"]) for column in status["columns"]]
+        self._transport, self._progress, self._path = transport, progress, f"queries/{self.id}"
+
+    def __repr__(self) -> str:
+        return f"<holdfast.Query {self.id}: {', '.join(map(' '.join, self.columns))}>"
+
+    def status(self) -> dict:
+        return self._transport.request("GET", self._path).json()
+
+    def cancel(self) -> None:
+        """Does nothing to a query that has ended."""
+        self._transport.request("DELETE", self._path)
+
+    def acknowledge(self, page: int) -> None:
+        """Records that the pages up to this one are safely consumed. `status()["acknowledged"]` then says so."""
+        self._transport.request("POST", f"{self._path}/ack", {"page": page})
+
+    def to_arrow(self) -> pa.Table:
+        return pa.concat_tables(list(self.pages()))
+
+    def to_pandas(self, **options) -> "pandas.DataFrame":
+        """The options are those of `pyarrow.Table.to_pandas`."""
+        return self.to_arrow().to_pandas(**options)
+
+    def to_polars(self) -> "polars.DataFrame":
+        import polars
+
+        return polars.from_arrow(self.to_arrow())
+
+    def __arrow_c_stream__(self, requested_schema: object = None) -> object:
+        """Lets any library that speaks Arrow read the result a page at a time."""
+        pages = self.pages()
+        first = next(pages)
+
+        def batches() -> Iterator[pa.RecordBatch]:
+            yield from first.to_batches()
+            for page in pages:
+                yield from page.to_batches()
+
+        return pa.RecordBatchReader.from_batches(first.schema, batches()).__arrow_c_stream__(requested_schema)
+
+    def pages(self, first: int = 0) -> Iterator[pa.Table]:
+        """In order, and only a few in memory. A query can still fail after its first pages. Ctrl-C cancels it."""
+        stop, pool = threading.Event(), ThreadPoolExecutor(PAGES_AT_ONCE, "holdfast")
+        try:
+            with contextlib.closing(Progress(self._progress)) as progress:
+                ahead, following, last = deque([pool.submit(self._fetch, first, stop)]), first + 1, False
+                while not last:
+                    while not wait([ahead[0]], REFRESH_SECONDS).done:
+                        self._show(progress)
+                    page, last = ahead.popleft().result()
+                    # Those past the end fail, and are never looked at.
+                    while not last and len(ahead) < PAGES_AT_ONCE:
+                        ahead.append(pool.submit(self._fetch, following, stop))
+                        following += 1
+                    yield page
+        except KeyboardInterrupt:
+            self._transport.try_once("DELETE", self._path)
+            raise
+        finally:
+            stop.set()
+            pool.shutdown(wait=False, cancel_futures=True)
+
+    def _show(self, progress: Progress) -> None:
+        if progress.is_shown() and (status := self._transport.try_once("GET", self._path)):
+            progress.update(status)
+
+    def _fetch(self, number: int, stop: threading.Event) -> tuple[pa.Table, bool] | None:
+        """The page, and whether it is the last."""
+        while not stop.is_set():
+            response = self._transport.request("GET", f"{self._path}/pages/{number}", accept=ARROW, stop=stop)
+            if response.status == 200:
+                page = pa.ipc.open_stream(response.data).read_all()
+                return plain(page, self.columns), response.headers["Holdfast-Last"] == "true"
+        return None

@@ -1,0 +1,112 @@
+"""HTTP over several coordinators.
+
+Every request may be repeated, and any coordinator answers for any query. So to survive a failover, a client only has to
+send the same request to the next address.
+"""
+
+import contextlib
+import json
+import random
+import threading
+import time
+from collections.abc import Sequence
+
+import urllib3
+from urllib3.exceptions import HTTPError, ReadTimeoutError, SSLError
+
+from . import errors
+
+CONNECT_SECONDS = 3
+# A coordinator answers a request for a page within 5 seconds, so one that is silent for longer is likely frozen.
+# It doubles on every miss, for the request that really is slow.
+FIRST_TIMEOUT_SECONDS = 8
+# An address that has never answered is more likely mistyped than failing over.
+FIRST_ANSWER_SECONDS = 10
+# Coordinators on spot machines come and go.
+DISCOVER_EVERY_SECONDS = 60
+TRY_ANOTHER = (429, 502, 503, 504)
+
+
+class Transport:
+    def __init__(self, urls: Sequence[str], token: str | None, tls_ca: str | None, retry_seconds: float):
+        self._given = [(url if "://" in url else f"http://{url}").rstrip("/") for url in urls]
+        self._urls, self._current = self._given, self._given[0]
+        self._headers = {"Authorization": f"Bearer {token}"} if token else {}
+        self._pool = urllib3.PoolManager(maxsize=16, ca_certs=tls_ca)
+        self._retry_seconds = retry_seconds
+        self._has_answered = False
+        self._discover_at = 0.0
+
+    def close(self) -> None:
+        self._pool.clear()
+
+    def request(
+        self, method: str, path: str, body: dict | None = None, *, accept: str = "", stop: threading.Event | None = None
+    ) -> urllib3.BaseHTTPResponse:
+        """Tries the coordinators in turn until one says yes or no, the time is up, or `stop` is set."""
+        stop = stop or threading.Event()
+        started, timeout = time.monotonic(), FIRST_TIMEOUT_SECONDS
+        while True:
+            pause = random.uniform(0.15, 0.5)
+            refusal, silence = None, None
+            for url in self._in_turn():
+                try:
+                    response = self._send(url, method, path, body, accept, timeout)
+                except HTTPError as error:
+                    if isinstance(error, SSLError) and not self._has_answered:
+                        raise errors.OperationalError(f"no trusted connection to {url}: {error}") from None
+                    timeout *= 2 if isinstance(error, ReadTimeoutError) else 1
+                    silence = silence or errors.OperationalError(f"no answer from {url}: {error}", retryable=True)
+                    continue
+                self._has_answered = True
+                if response.status < 300:
+                    self._current = url
+                    return response
+                refusal = _error(url, response)
+                if response.status not in TRY_ANOTHER:
+                    raise refusal
+                if (seconds := response.headers.get("Retry-After", "")).isdigit():
+                    pause = max(pause, int(seconds))
+            patience = self._retry_seconds if self._has_answered else min(self._retry_seconds, FIRST_ANSWER_SECONDS)
+            if time.monotonic() - started >= patience or stop.wait(pause):
+                raise refusal or silence
+
+    def try_once(self, method: str, path: str) -> dict | None:
+        """For what is not worth a wait."""
+        with contextlib.suppress(HTTPError, ValueError):
+            response = self._send(self._current, method, path, None, "", CONNECT_SECONDS)
+            return response.json() if response.status == 200 else None
+        return None
+
+    def discover(self) -> None:
+        """Learns of the other coordinators, to have them when those that were given are gone."""
+        if time.monotonic() >= self._discover_at and (answer := self.try_once("GET", "coordinators")):
+            self._discover_at = time.monotonic() + DISCOVER_EVERY_SECONDS
+            # A token that was meant for TLS never travels without it.
+            scheme = self._current.partition("://")[0] + "://"
+            found = [peer["url"] for peer in answer["coordinators"] if peer["url"].startswith(scheme)]
+            self._urls = list(dict.fromkeys([*self._given, *found]))
+
+    def _in_turn(self) -> list[str]:
+        return list(dict.fromkeys([self._current, *self._urls]))
+
+    def _send(
+        self, url: str, method: str, path: str, body: dict | None, accept: str, timeout: float
+    ) -> urllib3.BaseHTTPResponse:
+        return self._pool.request(
+            method,
+            f"{url}/v1/{path}",
+            body=None if body is None else json.dumps(body),
+            headers=self._headers | {"Accept": accept or "application/json", "Content-Type": "application/json"},
+            timeout=urllib3.Timeout(connect=CONNECT_SECONDS, read=timeout),
+            retries=False,
+            redirect=False,
+        )
+
+
+def _error(url: str, response: urllib3.BaseHTTPResponse) -> errors.Error:
+    try:
+        return errors.from_body(response.json()["error"])
+    except (ValueError, KeyError, TypeError):
+        message = f"{url} answered {response.status}, and not as Holdfast does"
+        return errors.OperationalError(message, retryable=response.status in TRY_ANOTHER)

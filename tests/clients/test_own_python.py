@@ -1,0 +1,128 @@
+"""The client in python/, which the wheel installs."""
+
+import datetime as dt
+import functools
+import ipaddress
+import math
+import signal
+import sys
+import uuid
+from collections.abc import Iterator
+from decimal import Decimal
+
+import duckdb
+import pytest
+
+import holdfast
+from harness import paths, wait_until
+from harness.cluster import DISTRIBUTE
+from harness.system.terminal import Terminal
+
+KEYS = "SELECT o_orderkey FROM orders ORDER BY 1"
+INDIA = dt.timezone(dt.timedelta(hours=5, minutes=30))
+PARAMETERS = [
+    *(None, True, -7, -(2**63), 0.1, -math.inf, 1e300, Decimal("-0.000000050"), b"\x00\xff"),
+    *("it's ? -- $$ \\' 日本", "", dt.date(2024, 2, 29), dt.time(1, 2, 3, 4), dt.time(1, 2, 3, tzinfo=INDIA)),
+    *(dt.datetime(2024, 2, 29, 1, 2, 3, 4), dt.datetime(2024, 2, 29, 1, 2, 3, 4, INDIA)),
+    *(dt.timedelta(days=-2, milliseconds=1), uuid.UUID(int=7), ipaddress.ip_address("10.0.0.1"), [1, None], {"k": [2]}),
+]
+
+
+@pytest.fixture
+def connection(server) -> Iterator[holdfast.Connection]:
+    token, tls_ca = server.security.tokens["ann"], server.security.ca_file
+    with holdfast.connect(server.url, token=token, tls_ca=tls_ca, page_rows=1000, time_zone="Asia/Tokyo") as connection:
+        yield connection
+
+
+def test_every_type_of_column_arrives_as_pythons(connection, kinds):
+    cursor = connection.cursor().execute("SELECT * FROM kinds ORDER BY yes;")
+    names = [column[0] for column in cursor.description]
+    assert dict(zip(names, cursor.fetchone(), strict=True)) == kinds | {"record": {"a": 1, "b": "x"}}
+    assert cursor.fetchall() == [(None,) * len(kinds)]
+    assert cursor.fetchone() is None
+    types = {column[0]: column[1] for column in cursor.description}
+    assert (types["money"], types["words"], types["instant"]) == (holdfast.NUMBER, holdfast.STRING, holdfast.DATETIME)
+    assert types["list"] != holdfast.DATETIME
+
+
+def test_parameters_come_back_as_they_went(connection):
+    sql = f"SELECT '?', {', '.join('?' * len(PARAMETERS))} -- ?"
+    assert connection.cursor().execute(sql, PARAMETERS).fetchall() == [("?", *PARAMETERS)]
+    assert connection.cursor().execute("SELECT 1-? FROM nation LIMIT ?", [-1, 2]).fetchall() == [(2,), (2,)]
+
+
+def test_times_are_in_the_connections_zone_and_those_in_several_are_instants(connection):
+    sql = "SELECT current_timezone(), with_timezone(TIMESTAMP '2024-01-01 00:00', z) FROM (VALUES '+01:00', 'UTC') t(z)"
+    instants = [dt.datetime(2023, 12, 31, 23, tzinfo=dt.UTC), dt.datetime(2024, 1, 1, tzinfo=dt.UTC)]
+    assert sorted(connection.cursor().execute(sql)) == [("Asia/Tokyo", instant) for instant in instants]
+
+
+def test_a_result_is_read_again_in_any_form_and_from_any_page(connection, tpch_oracle):
+    keys = [key for (key,) in tpch_oracle.rows(KEYS)]
+    query = connection.sql(KEYS)
+    assert query.to_pandas()["o_orderkey"].tolist() == keys
+    assert duckdb.sql("SELECT sum(o_orderkey) FROM query").fetchall() == [(sum(keys),)]
+
+    query.acknowledge(99)
+    again = connection.attach(query.id)
+    rest = [key for page in again.pages(again.status()["acknowledged"] + 1) for key in page[0].to_pylist()]
+    assert 0 < len(rest) < len(keys) and rest == keys[-len(rest) :]
+    assert connection.sql(KEYS, id=query.id).status()["acknowledged"] == 99
+    assert connection.sql("SELECT n_name FROM nation WHERE false").to_arrow().shape == (0, 1)
+
+
+@pytest.mark.parametrize(
+    ("sql", "parameters", "kind", "code"),
+    [
+        ("SELECT n_nam FROM nation", [], holdfast.ProgrammingError, "COLUMN_NOT_FOUND"),
+        ("SELECT 1 / (n_nationkey - ?) FROM nation", [3], holdfast.DataError, "DIVISION_BY_ZERO"),
+        ("SELECT ?, ?", [1], holdfast.ProgrammingError, "INVALID_QUERY"),
+        ("SELECT ?", [object()], holdfast.ProgrammingError, None),
+    ],
+)
+def test_errors_are_of_their_kind(connection, sql, parameters, kind, code):
+    with pytest.raises(kind) as failure:
+        connection.cursor().execute(sql, parameters)
+    assert (failure.value.code, failure.value.retryable) == (code, False)
+
+
+def test_it_needs_the_token_and_a_certificate_that_it_trusts(server):
+    with pytest.raises(holdfast.OperationalError, match="UNAUTHENTICATED"):
+        holdfast.connect(server.url, token="wrong", tls_ca=server.security.ca_file).sql("SELECT 1")
+    with pytest.raises(holdfast.OperationalError, match="no trusted connection"):
+        holdfast.connect(server.url, token=server.security.tokens["ann"]).sql("SELECT 1")
+
+
+def test_it_reads_on_from_coordinators_that_it_was_never_told_of(new_cluster, tpch, tpch_oracle):
+    cluster = new_cluster(tpch, coordinator=DISTRIBUTE).start(coordinators=3)
+    given = cluster.coordinators[0]
+    ask = functools.partial(cluster.client().request, "GET", "/v1/coordinators", url=given.url)
+    wait_until(lambda: len(ask().json()["coordinators"]) == 3, "the coordinators to know each other")
+    cursor = holdfast.connect(given.url, page_rows=500).cursor().execute(KEYS)
+    rows = cursor.fetchmany(1000)
+    # The one that it will try next takes the connection, and never answers.
+    following = next(peer["id"] for peer in ask().json()["coordinators"] if peer["id"] != given.id)
+    cluster.node(following).process.signal(signal.SIGSTOP)
+    given.kill()
+    assert rows + cursor.fetchall() == tpch_oracle.rows(KEYS)
+
+
+def test_half_a_result_never_looks_whole(new_cluster, tpch):
+    [only] = new_cluster(tpch).start(coordinators=1).coordinators
+    cursor = holdfast.connect(only.url, page_rows=500, retry_seconds=0).cursor().execute(KEYS)
+    only.kill()
+    for _ in range(2):
+        with pytest.raises(holdfast.OperationalError, match="no answer"):
+            cursor.fetchall()
+
+
+def test_a_wait_shows_progress_and_ctrl_c_cancels(new_cluster, tpch):
+    cluster = new_cluster(tpch).start(workers=0)
+    script = f"import holdfast; holdfast.connect({cluster.urls()}).sql({KEYS!r}, id='waits').to_arrow()"
+    with Terminal(["env", f"PYTHONPATH={paths.ROOT / 'python'}", sys.executable, "-c", script]) as terminal:
+        terminal.expect(r"queued|0/\d+ tasks")
+        terminal.type("\x03")
+        terminal.expect("KeyboardInterrupt")
+        terminal.process.wait(120)
+    assert cluster.client().status("waits")["state"] == "cancelled"
