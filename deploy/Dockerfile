@@ -5,7 +5,7 @@ COPY Cargo.toml Cargo.lock ./
 COPY .cargo .cargo
 COPY crates crates
 COPY harness/services/store_proxy harness/services/store_proxy
-RUN cargo build --release --locked --package holdfast
+RUN cargo build --release --locked --package holdfast && strip target/release/holdfast
 
 FROM debian:bookworm-slim
 COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/

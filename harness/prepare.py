@@ -2,6 +2,7 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
+from . import go
 from .sqllogic.corpus import corpus_files
 from .tables import tpc
 from .trino import server, tools
@@ -9,6 +10,7 @@ from .trino import server, tools
 STEPS = [
     server.home,
     tools.install,
+    lambda: [go.program(name) for name in go.MODULES],
     corpus_files,
     lambda: tpc.queries("tpch"),
     lambda: tpc.tables("tpch", 1),

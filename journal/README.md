@@ -97,4 +97,5 @@ Entries keep the words of their day. [ARCHITECTURE.md](../ARCHITECTURE.md#glossa
 - [A parser of our own](parser.md)
 - [SQL that ends a node](hostile-sql.md)
 - [Trying it as a newcomer](first-use.md)
+- [A wheel, a client and a chart](packaging.md)
 - [The wrong store, the wrong clock, the old ledger](operator-mistakes.md)

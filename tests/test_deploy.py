@@ -1,33 +1,47 @@
-"""What can be checked of deploy/ without Docker or Kubernetes, and that the settings reference is current."""
+"""What can be checked of deploy/ and the workflows without Docker, Kubernetes or GitHub."""
 
 import contextlib
 import functools
+import json
 import re
 import shutil
 import signal
 import ssl
 import subprocess
 import tomllib
-import urllib.error
 import urllib.request
+from collections.abc import Iterator
 from pathlib import Path
 
 import kubernetes_validate
 import pytest
 import yaml
 
-from harness import Node, paths, wait_until
-from harness.cluster import ready_line
+from harness import go, paths, wait_until
+from harness.cluster.pods import Pods
 from harness.cluster.security import Security
-from harness.system.process import Process, free_port
 
-KUBERNETES = paths.ROOT / "deploy/kubernetes"
+CHART = paths.ROOT / "deploy/helm"
+PACKAGE = tomllib.loads((paths.ROOT / "Cargo.toml").read_text())["workspace"]["package"]
+REQUIRED = {
+    "image": {"repository": "registry.example/holdfast"},
+    "store": "s3://lake/store",
+    "tables": "s3://lake/tables",
+}
+POOLS = {
+    "spot": None,
+    "small": {"replicas": 1, "cores": 1, "memoryGiB": 1.5, "nodeSelector": {"size": "small"}},
+    "large": {"replicas": 1, "maxReplicas": 100, "cores": 2, "settings": {"cache-disk": 10_000_000}},
+}
 
 
-def resources() -> list[dict]:
-    files = yaml.safe_load((KUBERNETES / "kustomization.yaml").read_text())["resources"]
-    assert {*files, "kustomization.yaml"} == {file.name for file in KUBERNETES.glob("*.yaml")}
-    return [resource for file in files for resource in yaml.safe_load_all((KUBERNETES / file).read_text())]
+def helm(*words: object, values: dict) -> str:
+    command = [go.program("helm"), *words, CHART, "--kube-version", "1.35.0", "--values", "-"]
+    return subprocess.check_output(command, input=json.dumps(REQUIRED | values), text=True)
+
+
+def render(**values: object) -> list[dict]:
+    return [resource for resource in yaml.safe_load_all(helm("template", "sql", values=values)) if resource]
 
 
 @pytest.mark.parametrize("reference", ["settings", "functions"])
@@ -38,69 +52,136 @@ def test_a_generated_reference_is_current(reference):
 
 def test_the_dockerfile_passes_its_linter_and_has_the_right_compiler():
     subprocess.run([paths.tool("hadolint"), paths.ROOT / "deploy/Dockerfile"], check=True)
-    needed = tomllib.loads((paths.ROOT / "Cargo.toml").read_text())["workspace"]["package"]["rust-version"]
-    assert f"FROM rust:{needed}-" in (paths.ROOT / "deploy/Dockerfile").read_text()
+    assert f"FROM rust:{PACKAGE['rust-version']}-" in (paths.ROOT / "deploy/Dockerfile").read_text()
 
 
-def test_the_manifests_fit_the_schemas_of_kubernetes():
-    for resource in resources():
-        kubernetes_validate.validate(resource, "1.35", strict=True)
+def test_the_workflows_pass_their_linter():
+    workflows = list((paths.ROOT / ".github/workflows").iterdir())
+    subprocess.run([go.program("actionlint"), *workflows], check=True)
+    assert all(f"rust:{PACKAGE['rust-version']}-" in workflow.read_text() for workflow in workflows)
 
 
-def lay_out_volumes(folder: Path, tables: Path, front_port: int) -> Security:
-    """What the pods would find mounted, under `folder`. Only the addresses of things outside the pod are changed."""
-    text = (KUBERNETES / "holdfast.toml").read_text()
-    security = Security(folder / "made", f"DNS:{tomllib.loads(text)['tls-name']}")
-    mounts = {"users": "users/users.toml", "tls_cert": "tls/tls.crt", "tls_key": "tls/tls.key", "tls_ca": "tls/ca.crt"}
-    for setting, name in mounts.items():
-        (folder / "etc/holdfast" / name).parent.mkdir(parents=True, exist_ok=True)
-        shutil.copy(security.settings[setting], folder / "etc/holdfast" / name)
-    text = text.replace('"/', f'"{folder}/').replace("holdfast:8080", f"127.0.0.1:{front_port}")
-    for key, place in {"store": folder / "store", "ledger": folder / "ledger", "tables": tables}.items():
-        text = re.sub(f"(?m)^{key} = .*", f'{key} = "file://{place}"', text)
-    (folder / "etc/holdfast/holdfast.toml").write_text(text)
-    return security
+def test_the_chart_has_the_engines_version():
+    chart = yaml.safe_load((CHART / "Chart.yaml").read_text())
+    assert chart["version"] == chart["appVersion"] == PACKAGE["version"]
 
 
-def test_the_pods_commands_make_a_cluster_that_answers_probes_and_drains(tmp_path, tpch):
-    front_port = free_port()
-    security = lay_out_volumes(tmp_path, tpch, front_port)
-    # The kubelet checks no certificate.
+@pytest.mark.parametrize(
+    "values",
+    [
+        {},
+        {"ledger": "etcd://mine:2379", "serviceAccount": {"create": False, "name": "mine"}},
+        {"workers": {"pools": POOLS}, "etcd": {"replace": 0, "storageClass": "ssd"}, "monitoring": {"operator": True}},
+    ],
+    ids=["defaults", "own etcd", "everything"],
+)
+def test_the_chart_fits_the_schemas_of_kubernetes(values):
+    helm("lint", "--strict", values=values)
+    resources = render(**values)
+    assert any(resource["kind"] == "StatefulSet" for resource in resources) == ("ledger" not in values)
+    for resource in resources:
+        if resource["kind"] == "PrometheusRule":
+            assert resource["spec"] == yaml.safe_load((CHART / "alerts.yaml").read_text())
+        elif resource["kind"] != "PodMonitor":
+            kubernetes_validate.validate(resource, "1.35", strict=True)
+
+
+def test_each_alert_fires_for_its_trouble_and_not_otherwise():
+    subprocess.run([paths.tool("promtool"), "test", "rules", CHART / "alerts.test.yaml"], check=True)
+    alerts = re.findall(r"alert: (\w+)", (CHART / "alerts.yaml").read_text())
+    assert set(alerts) == set(re.findall(r'alertname="(\w+)"', (CHART / "alerts.test.yaml").read_text()))
+
+
+@pytest.fixture
+def security(tmp_path) -> Security:
+    return Security(tmp_path / "security", "DNS:nodes.holdfast.internal")
+
+
+@pytest.fixture
+def values(tmp_path, tpch) -> dict:
+    places = {"store": f"file://{tmp_path}/store", "tables": str(tpch)}
+    return places | {"coordinators": {"stableReplicas": 1, "spotReplicas": 1}, "workers": {"pools": POOLS}}
+
+
+@pytest.fixture
+def pods(tmp_path, values, security) -> Iterator[Pods]:
+    text = {name: Path(file).read_text() for name, file in security.settings.items()}
+    secrets = {
+        "holdfast-environment": security.env,
+        "holdfast-users": {"users.toml": text["users"]},
+        "holdfast-tls": {"tls.crt": text["tls_cert"], "tls.key": text["tls_key"], "ca.crt": text["tls_ca"]},
+    }
+    with contextlib.closing(Pods(tmp_path, render(**values, etcd={"bootstrap": True}), secrets)) as pods:
+        for pod in pods.all:
+            pods.start(pod)
+        for pod in pods.all:
+            wait_until(functools.partial(pod.passes, "readinessProbe"), f"{pod.name} to be ready")
+        yield pods
+
+
+def ask(address: str, security: Security, path: str, body: dict | None = None) -> str:
     tls = ssl.create_default_context(cafile=security.ca_file)
     tls.check_hostname = False
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=tls))
+    headers = {"Authorization": f"Bearer {security.tokens['root']}"}
+    options = {"data": json.dumps(body).encode(), "method": "PUT"} if body else {}
+    request = urllib.request.Request(f"https://{address}:8080{path}", headers=headers, **options)
+    return opener.open(request, timeout=120).read().decode()
 
-    def ask(url: str, body: bytes | None = None, method: str = "GET", token: str = "") -> str:
-        request = urllib.request.Request(url, body, {"Authorization": f"Bearer {token}"}, method=method)
-        return opener.open(request, timeout=120).read().decode()
 
-    def passes(probe: str) -> str | None:
+def assert_answers(pods: Pods, security: Security, query: str) -> None:
+    front = functools.partial(ask, pods.behind("sql")[0].address, security)
+
+    def answer() -> str | None:
         with contextlib.suppress(urllib.error.HTTPError):
-            return ask(probe)
+            front(f"/v1/queries/{query}", {"sql": "SELECT sum(n_nationkey) FROM nation"})
+            return page if "rows" in (page := front(f"/v1/queries/{query}/pages/0")) else None
 
-    nodes = []
-    for deployment in (resource for resource in resources() if resource["kind"] == "Deployment"):
-        [container] = deployment["spec"]["template"]["spec"]["containers"]
-        address = f"127.0.0.1:{0 if nodes else front_port}"
-        words = [
-            word.replace("$(POD_IP):8080", address).replace("/etc/", f"{tmp_path}/etc/") for word in container["args"]
-        ]
-        log = tmp_path / f"{deployment['metadata']['name']}.log"
-        process = Process([paths.BINARY, *words], log, env=security.env)
-        ready = process.wait_for(functools.partial(ready_line, log), "the node was ready")
-        nodes.append(Node(ready["id"], ready["url"], words[0], process, None, None))
-        for probe in ("readinessProbe", "livenessProbe"):
-            wait_until(functools.partial(passes, nodes[-1].url + container[probe]["httpGet"]["path"]), probe)
+    assert "[[300]]" in wait_until(answer, "an answer")
 
-    query, token = f"{nodes[0].url}/v1/queries/q", security.tokens["ann"]
-    ask(query, b'{"sql": "SELECT sum(n_nationkey) FROM nation"}', "PUT", token)
-    while "rows" not in (page := ask(f"{query}/pages/0", token=token)):
-        pass
-    assert "[[300]]" in page
-    [scaler] = (resource for resource in resources() if resource["kind"] == "HorizontalPodAutoscaler")
-    assert f"\n{scaler['spec']['metrics'][0]['external']['metric']['name']} " in ask(
-        f"{nodes[0].url}/metrics", token=token
-    )
+
+def test_the_pods_make_a_cluster_that_answers_has_the_metrics_and_drains(pods, security):
+    assert_answers(pods, security, "q")
+    nodes = [pod for pod in pods.all if pod not in pods.behind("sql-etcd")]
+    assert all(node.passes("livenessProbe") for node in nodes)
+    known = json.loads(ask(nodes[0].address, security, "/v1/cluster"))["nodes"]
+    assert sorted(node["pool"] for node in known if node["role"] == "worker") == ["large", "small"]
+
+    metrics = "".join(ask(node.address, security, "/metrics") for node in nodes)
+    watched = (CHART / "alerts.yaml").read_text() + (CHART / "templates/workers.yaml").read_text()
+    # A histogram's labels appear only once they have occurred.
+    wanted = re.findall(r'holdfast_\w+(?:\{event="\w+"\})?', watched)
+    assert [name for name in wanted if not re.search(rf"(?m)^{re.escape(name)}[ {{]", metrics)] == []
+
     for node in nodes:
         node.process.signal(signal.SIGTERM)
-    assert [node.process.wait() for node in nodes] == [0, 0, 0]
+    assert [node.process.wait() for node in nodes] == [0] * 4
+
+
+def test_a_member_of_etcd_that_has_lost_its_disk_returns_only_as_a_new_one(pods, values, security):
+    pods.resources = render(**values)
+    kept, lost, other = pods.behind("sql-etcd")
+
+    def restart(pod) -> None:
+        pods.start(pod)
+        wait_until(functools.partial(pod.passes, "readinessProbe"), f"{pod.name} to be ready")
+
+    def etcdctl(*words: str) -> str:
+        done = subprocess.run([paths.tool("etcdctl"), f"--endpoints={kept.address}:2379", *words], capture_output=True)
+        return done.stdout.decode() if done.returncode == 0 else ""
+
+    kept.process.kill()
+    restart(kept)
+    lost.process.kill()
+    shutil.rmtree(lost.folder)
+    with pytest.raises(subprocess.CalledProcessError):
+        pods.start(lost)
+
+    members = wait_until(lambda: etcdctl("member", "list"), "the members")
+    identity = re.search(rf"(?m)^(\w+), started, {lost.name},", members)[1]
+    wait_until(lambda: etcdctl("member", "remove", identity), "the removal")
+    wait_until(lambda: etcdctl("member", "add", lost.name, f"--peer-urls=http://{lost.address}:2380"), "the addition")
+    pods.resources = render(**values, etcd={"replace": 1})
+    restart(lost)
+    other.process.kill()
+    assert_answers(pods, security, "after")

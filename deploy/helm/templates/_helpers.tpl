@@ -1,0 +1,72 @@
+{{/* The labels of a component's pods. Takes the root and the component. */}}
+{{- define "holdfast.labels" -}}
+{{- $root := index . 0 -}}
+app.kubernetes.io/name: holdfast
+app.kubernetes.io/instance: {{ $root.Release.Name }}
+{{- with index . 1 }}
+app.kubernetes.io/component: {{ . }}
+{{- end }}
+{{- end }}
+
+{{- define "holdfast.image" -}}
+{{ required "set image.repository" .Values.image.repository }}:{{ .Values.image.tag | default .Chart.AppVersion }}
+{{- end }}
+
+{{- define "holdfast.serviceAccount" -}}
+{{ .Values.serviceAccount.name | default .Release.Name }}
+{{- end }}
+
+{{/* The names of etcd's pods, with spaces. */}}
+{{- define "holdfast.etcdPods" -}}
+{{- range $n := until (int .Values.etcd.replicas) }}{{ if $n }} {{ end }}{{ $.Release.Name }}-etcd-{{ $n }}{{ end }}
+{{- end }}
+
+{{- define "holdfast.ledger" -}}
+{{- $members := list }}
+{{- range splitList " " (include "holdfast.etcdPods" .) }}
+{{- $members = append $members (printf "%s.%s-etcd:2379" . $.Release.Name) }}
+{{- end }}
+{{- .Values.ledger | default (print "etcd://" (join "," $members)) }}
+{{- end }}
+
+{{/* Settings as a command line. A list repeats its option, and JSON keeps a large number from becoming 1e+06. */}}
+{{- define "holdfast.options" -}}
+{{- range $name, $setting := . }}
+{{- range kindIs "slice" $setting | ternary $setting (list $setting) }}
+{{- if kindIs "string" . }}
+- {{ printf "--%s=%s" $name . | quote }}
+{{- else if not (kindIs "bool" .) }}
+- --{{ $name }}={{ toJson . }}
+{{- else if . }}
+- --{{ $name }}
+{{- end }}
+{{- end }}
+{{- end }}
+{{- end }}
+
+{{- define "holdfast.podSecurity" -}}
+# They would set HOLDFAST_PORT, ETCD_PORT and others, which the programs read as their own settings.
+enableServiceLinks: false
+automountServiceAccountToken: false
+securityContext:
+  {runAsNonRoot: true, runAsUser: 65532, runAsGroup: 65532, fsGroup: 65532, seccompProfile: {type: RuntimeDefault}}
+{{- with .Values.image.pullSecrets }}
+imagePullSecrets: {{ toJson . }}
+{{- end }}
+{{- end }}
+
+{{- define "holdfast.containerSecurity" -}}
+securityContext: {readOnlyRootFilesystem: true, allowPrivilegeEscalation: false, capabilities: {drop: [ALL]}}
+{{- end }}
+
+{{/* Spreads a component evenly over machines and zones. Takes its labels, and whether machines are a must. */}}
+{{- define "holdfast.spread" -}}
+topologySpreadConstraints:
+  {{- range $key, $strict := dict "kubernetes.io/hostname" .strict "topology.kubernetes.io/zone" false }}
+  - topologyKey: {{ $key }}
+    maxSkew: 1
+    whenUnsatisfiable: {{ $strict | ternary "DoNotSchedule" "ScheduleAnyway" }}
+    labelSelector:
+      matchLabels: {{- $.labels | nindent 8 }}
+  {{- end }}
+{{- end }}

@@ -1,0 +1,59 @@
+{{/* The pod of a node. Takes the root, its role, the machines that it runs on, its size and its own settings. */}}
+{{- define "holdfast.node" -}}
+{{- $values := .root.Values -}}
+{{- $isWorker := eq .role "worker" -}}
+{{- $common := dict
+  "listen" "$(POD_IP):8080"
+  "store" (required "set store" $values.store)
+  "notice-seconds" $values.noticeSeconds
+  "users" "/etc/holdfast/users/users.toml"
+  "tls-cert" "/etc/holdfast/tls/tls.crt"
+  "tls-key" "/etc/holdfast/tls/tls.key"
+  "tls-ca" "/etc/holdfast/tls/ca.crt" -}}
+serviceAccountName: {{ include "holdfast.serviceAccount" .root }}
+nodeSelector: {{ toJson .machines.nodeSelector }}
+tolerations: {{ toJson .machines.tolerations }}
+terminationGracePeriodSeconds: {{ add $values.noticeSeconds 5 }}
+{{ include "holdfast.podSecurity" .root }}
+containers:
+  - name: holdfast
+    image: {{ include "holdfast.image" .root }}
+    args:
+      - {{ .role }}
+      {{- include "holdfast.options" (mergeOverwrite $common $values.settings .settings .size.settings) | indent 6 }}
+    env:
+      - name: POD_IP
+        valueFrom: {fieldRef: {fieldPath: status.podIP}}
+    envFrom:
+      - secretRef: {name: {{ $values.secrets.environment }}}
+    ports:
+      - {name: https, containerPort: 8080}
+    readinessProbe:
+      httpGet: {path: {{ $isWorker | ternary "/v1/linked" "/v1/health" }}, port: https, scheme: HTTPS}
+      periodSeconds: 2
+    livenessProbe:
+      httpGet: {path: /v1/health, port: https, scheme: HTTPS}
+      timeoutSeconds: 5
+      failureThreshold: 6
+    {{- if .settings.stable }}
+    # Time for the Service to stop sending clients here, before the node starts to leave.
+    lifecycle: {preStop: {sleep: {seconds: 4}}}
+    {{- end }}
+    resources:
+      requests:
+        cpu: {{ quote .size.cores }}
+        memory: {{ .size.memoryGiB }}Gi
+        {{- if $isWorker }}
+        ephemeral-storage: {{ .size.diskGiB }}Gi
+        {{- end }}
+      limits: {memory: {{ .size.memoryGiB }}Gi}
+    {{ include "holdfast.containerSecurity" . }}
+    volumeMounts:
+      - {name: users, mountPath: /etc/holdfast/users}
+      - {name: tls, mountPath: /etc/holdfast/tls}
+      - {name: scratch, mountPath: /scratch}
+volumes:
+  - {name: users, secret: {secretName: {{ $values.secrets.users }}}}
+  - {name: tls, secret: {secretName: {{ $values.secrets.tls }}}}
+  - {name: scratch, emptyDir: {}}
+{{- end }}

@@ -1,0 +1,100 @@
+# docs/operations.md has the steps. Any option of docs/settings.md can go under a `settings` here, without its dashes.
+
+image:
+  # Required: where you have pushed the image of deploy/Dockerfile.
+  repository: ""
+  # The default is the chart's appVersion.
+  tag: ""
+  pullSecrets: []
+
+# Required: s3://BUCKET/PREFIX. It belongs to this release's ledger alone.
+store: ""
+# Required: s3://BUCKET/PREFIX, or the URL of an Iceberg REST catalog.
+tables: ""
+# etcd://HOST:PORT,... for an etcd of your own. If it is empty, the chart runs one.
+ledger: ""
+
+# The names of secrets that you have made.
+secrets:
+  # HOLDFAST_CLUSTER_SECRET, and any AWS_* variables.
+  environment: holdfast-environment
+  # users.toml
+  users: holdfast-users
+  # tls.crt, tls.key and ca.crt. The certificate must bear `tls-name`, and the name that clients use.
+  tls: holdfast-tls
+
+serviceAccount:
+  create: true
+  # The default is the release's name.
+  name: ""
+  # To give the nodes a role in the cloud in place of keys, such as eks.amazonaws.com/role-arn.
+  annotations: {}
+
+# What SIGTERM stands for. Keep it below the cloud's shortest notice.
+noticeSeconds: 25
+
+# For every node.
+settings:
+  tls-name: nodes.holdfast.internal
+
+# Where etcd and the stable coordinators run: machines that are never reclaimed.
+stable:
+  nodeSelector: {holdfast/capacity: stable}
+  tolerations: []
+
+# Where the other coordinators and the workers run.
+spot:
+  nodeSelector: {holdfast/capacity: spot}
+  tolerations:
+    - {key: holdfast/capacity, value: spot, effect: NoSchedule}
+
+coordinators:
+  # These serve clients, and give queries to the others to own.
+  stableReplicas: 3
+  spotReplicas: 2
+  cores: 4
+  memoryGiB: 8
+  settings: {}
+
+workers:
+  # A pool is machines that tend to be reclaimed together: one instance type in one zone. Each may override any of
+  # `defaults`. To do without the pool `spot`, set it to null.
+  pools:
+    spot: {}
+  defaults:
+    # Added to that of `spot`.
+    nodeSelector: {}
+    cores: 8
+    # The container's limit. The worker gets nine tenths, because the limit also counts the kernel's buffers.
+    memoryGiB: 31
+    diskGiB: 200
+    replicas: 4
+    # Above `replicas`, an autoscaler moves between the two. It needs an adapter that serves the coordinators' average
+    # holdfast_fleet_occupancy as an external metric.
+    maxReplicas: 0
+    settings: {}
+
+etcd:
+  image: quay.io/coreos/etcd:v3.5.21
+  replicas: 3
+  diskGiB: 20
+  storageClass: ""
+  # A member that has lost its disk has forgotten its votes, so none starts with an empty one unless you say so here.
+  # True for the first installation only.
+  bootstrap: false
+  # The number of one that you have removed from the cluster and added again.
+  replace: null
+
+service:
+  type: ClusterIP
+  annotations: {}
+
+monitoring:
+  # Its pods may reach the nodes.
+  namespace: monitoring
+  # Makes a PodMonitor and a PrometheusRule, for the Prometheus operator.
+  operator: false
+  # By which your Prometheus selects them.
+  labels: {}
+  # A secret with the key `token`: that of a user in users.toml.
+  tokenSecret: holdfast-monitoring
