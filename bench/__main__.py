@@ -2,7 +2,7 @@ import argparse
 import signal
 import sys
 
-from . import control, crowd, hit, huge_catalog, machines, mix, remote, simulated, suites, targets
+from . import control, crowd, first_query, hit, huge_catalog, machines, mix, remote, simulated, suites, targets
 from .cold import many_machines, one_machine
 
 MODULES = (
@@ -14,6 +14,7 @@ MODULES = (
     targets,
     control,
     crowd,
+    first_query,
     huge_catalog,
     machines,
     remote,

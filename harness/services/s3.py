@@ -33,7 +33,7 @@ def s3_client(env: Mapping[str, str]):
         region_name=env.get("AWS_REGION"),
         aws_access_key_id=env.get("AWS_ACCESS_KEY_ID"),
         aws_secret_access_key=env.get("AWS_SECRET_ACCESS_KEY"),
-        config=botocore.config.Config(retries={"total_max_attempts": 2}, proxies={}),
+        config=botocore.config.Config(signature_version="s3v4", retries={"total_max_attempts": 2}, proxies={}),
     )
 
 

@@ -12,6 +12,7 @@ use holdfast_tables::error::{Result, unsupported};
 use holdfast_tables::footer::Footers;
 use holdfast_tables::storage::{Storage, parse_address};
 use itertools::Itertools;
+use object_store::ObjectStore;
 use object_store::path::{Path, PathPart};
 
 use crate::DEFAULT_SCHEMA;
@@ -56,7 +57,7 @@ impl Catalog {
         };
         let storage = Storage::new(RETRY_FOR);
         let footers = Footers::new(storage.clone(), FOOTER_CACHE_BYTES);
-        let folders = Folders::new(storage.clone(), footers.clone());
+        let folders = Folders::new(storage.clone());
         Ok(Self { root, folders, iceberg: Iceberg::new(storage.clone(), footers), storage, store: None })
     }
 
@@ -70,6 +71,11 @@ impl Catalog {
             }
         }
         Ok(Self { store: Some(store), ..self })
+    }
+
+    /// Shares the footers of large tables with other coordinators, and with later ones.
+    pub fn packing_footers_in(self, store: Arc<dyn ObjectStore>) -> Self {
+        Self { folders: self.folders.packing_footers_in(store), ..self }
     }
 
     /// In order. A folder has only [`DEFAULT_SCHEMA`], and a REST catalog has one for each of its namespaces.

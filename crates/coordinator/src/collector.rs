@@ -13,7 +13,7 @@ use std::time::{Duration, SystemTime};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use holdfast_ledger::{Found, LedgerError, RECORDS, Reading, names_a_record};
-use holdfast_protocol::keys::{self, CLOCK, OUTPUTS, PAGES, names_an_attempt};
+use holdfast_protocol::keys::{self, CLOCK, FOOTERS, OUTPUTS, PAGES, names_a_table, names_an_attempt};
 use holdfast_protocol::{QueryId, QueryState};
 use holdfast_scheduler::owner::NodeState;
 use object_store::path::Path;
@@ -26,6 +26,8 @@ use crate::service::QueryService;
 const QUICK_SWEEP_INTERVAL: Duration = Duration::from_secs(2);
 /// An object that the ledger knows nothing of may belong to an acceptance that is still being written.
 const STRAY_LIFETIME: Duration = Duration::from_secs(3600);
+/// Nothing says that a table has gone, so its footers are dropped by age. If it has not, one query packs them again.
+const FOOTERS_LIFETIME: Duration = Duration::from_secs(30 * 86_400);
 const LONGEST_WAIT_FOR_STORE_TIME: Duration = Duration::from_secs(2);
 const QUERIES_AT_ONCE: usize = 8;
 /// How many of the `Emptied` folders a quick sweep looks into again.
@@ -157,9 +159,17 @@ impl Collector {
             clean.extend(swept.into_iter().flatten());
         }
         self.clean = clean;
+        self.sweep_footers().await?;
         let cutoff = self.store_time_before(STRAY_LIFETIME.min(self.retention().max(Duration::from_secs(30))));
         holdfast_store::collect_unfinished_uploads(&self.service.settings.store, cutoff, is_ours).await?;
         Ok(())
+    }
+
+    async fn sweep_footers(&self) -> Result<(), LedgerError> {
+        let cutoff = self.store_time_before(FOOTERS_LIFETIME);
+        let mut packs: Vec<ObjectMeta> = self.store.list(Some(&FOOTERS.into())).try_collect().await?;
+        packs.retain(|pack| is_ours(&pack.location) && SystemTime::from(pack.last_modified) < cutoff);
+        self.delete(packs).await
     }
 
     async fn folders(&self, root: &str) -> Result<BTreeMap<QueryId, Vec<ObjectMeta>>, LedgerError> {
@@ -239,6 +249,7 @@ fn is_ours(key: &Path) -> bool {
     match key.as_ref().split('/').collect::<Vec<_>>()[..] {
         [OUTPUTS | PAGES, query, name] => query.parse::<QueryId>().is_ok() && names_an_attempt(name),
         [RECORDS, query, name] => query.parse::<QueryId>().is_ok() && names_a_record(name),
+        [FOOTERS, name] => names_a_table(name),
         _ => false,
     }
 }

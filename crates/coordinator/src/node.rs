@@ -59,6 +59,7 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
     let catalog = Catalog::open(&settings.tables).and_then(|catalog| catalog.apart_from(address.clone()));
     let catalog = catalog.map_err(StartError::Tables)?;
     let store = holdfast_store::open(&settings.store)?;
+    let catalog = catalog.packing_footers_in(store.clone());
     let ledger = Ledger::open(&settings.ledger, store.clone())?;
 
     // If the ledger or the store is down the node starts anyway, and answers 503 until it has checked them.

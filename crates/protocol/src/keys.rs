@@ -7,6 +7,8 @@ use crate::{AttemptId, QueryId};
 pub const OUTPUTS: &str = "outputs";
 /// Holds one folder for each query, of page objects. A folder is garbage once its query has expired.
 pub const PAGES: &str = "pages";
+/// Holds a copy of each large table's Parquet footers. It is only a cache.
+pub const FOOTERS: &str = "footers";
 /// Names the ledger that the store belongs to.
 pub const PAIRING: &str = "cluster/pairing";
 /// How far that ledger is known to have got.
@@ -20,6 +22,15 @@ pub fn output(query: &QueryId, id: AttemptId) -> String {
 
 pub fn pages(query: &QueryId, id: AttemptId) -> String {
     format!("{PAGES}/{query}/{id}")
+}
+
+pub fn footers(table_hash: u128) -> String {
+    format!("{FOOTERS}/{table_hash:032x}")
+}
+
+/// Whether the last part of a key is one that [`footers`] could have made.
+pub fn names_a_table(name: &str) -> bool {
+    name.len() == 32 && name.bytes().all(|byte| byte.is_ascii_hexdigit())
 }
 
 /// Whether the last part of a key is one that [`output`] or [`pages`] could have made.

@@ -16,29 +16,29 @@ use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
 use parquet::basic::{Encoding, SortOrder, Type};
 use parquet::errors::ParquetError;
 use parquet::file::FOOTER_SIZE;
-use parquet::file::metadata::{ColumnChunkMetaData, FooterTail, ParquetMetaData, ParquetMetaDataReader};
+use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaData, ParquetMetaDataReader};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::calendar::LegacyCalendar;
-use crate::error::{Result, corrupt, decoding, overwritten, unsupported};
+use crate::error::{Result, decoding, unsupported};
 use crate::file::{DataFile, PinnedFile, Version};
+use crate::footer_reader::{EncodedFooter, FooterReader};
 use crate::prune::Bounds;
 use crate::schema::{TableColumn, canonical};
-use crate::storage::{Storage, parse_address, same_e_tag};
-
-/// Most footers fit, and so cost one request.
-const FIRST_READ_BYTES: u64 = 256 << 10;
+use crate::storage::{Storage, parse_address};
 
 #[derive(Clone, Debug)]
 pub struct Footers {
     storage: Storage,
+    reader: FooterReader,
     cache: Cache<PinnedFile, Arc<Footer>>,
 }
 
 impl Footers {
     pub fn new(storage: Storage, capacity_bytes: u64) -> Self {
         let weigh = |_: &PinnedFile, footer: &Arc<Footer>| footer.memory_bytes().try_into().unwrap_or(u32::MAX);
-        Self { storage, cache: Cache::builder().max_capacity(capacity_bytes).weigher(weigh).build() }
+        let cache = Cache::builder().max_capacity(capacity_bytes).weigher(weigh).build();
+        Self { reader: FooterReader::new(storage.clone()), storage, cache }
     }
 
     pub fn has(&self, file: &PinnedFile) -> bool {
@@ -46,7 +46,7 @@ impl Footers {
     }
 
     pub async fn get(&self, file: &PinnedFile) -> Result<Arc<Footer>> {
-        let load = async { Footer::load(&self.storage, file).await.map(Arc::new) };
+        let load = async { Footer::decode(&self.reader.read(file).await?).map(Arc::new) };
         self.cache.try_get_with_by_ref(file, load).await.map_err(Arc::unwrap_or_clone)
     }
 
@@ -94,31 +94,14 @@ pub enum ColumnOrigin {
 }
 
 impl Footer {
-    async fn load(storage: &Storage, file: &PinnedFile) -> Result<Self> {
-        if file.size < FOOTER_SIZE as u64 {
-            return Err(corrupt(file, format!("{} bytes are too few for a Parquet file", file.size)));
-        }
+    pub fn decode(encoded: &EncodedFooter) -> Result<Self> {
+        let EncodedFooter { file, e_tag, bytes } = encoded.clone();
         let address = parse_address(&file.url)?;
-        let (tail, found) = storage.read_tail(&address, FIRST_READ_BYTES.min(file.size)).await?;
-        let (Some(last), true) = (tail.last_chunk(), found.size == file.size) else { return Err(overwritten(file)) };
-        if matches!(&file.version, Version::ETag(pinned) if !same_e_tag(pinned, &found)) {
-            return Err(overwritten(file));
-        }
-        let last = decoding(file, || FooterTail::try_new(last))?;
-        if last.is_encrypted_footer() {
-            return Err(unsupported(format!("{file} uses Parquet encryption, which is not supported")));
-        }
-        let (end, length) = (file.size - FOOTER_SIZE as u64, last.metadata_length());
-        let start = end.checked_sub(length as u64).ok_or_else(|| corrupt(file, "its footer is longer than it is"))?;
-        let encoded = match (tail.len() - FOOTER_SIZE).checked_sub(length) {
-            Some(skipped) => tail.slice(skipped..skipped + length),
-            None => storage.read_ranges(&address, found.e_tag.as_deref(), &[Range { start, end }]).await?.remove(0),
-        };
-        decoding(file, || {
-            let metadata = ParquetMetaDataReader::decode_metadata(&encoded)?;
-            let (row_groups, leaves) = (row_groups(&metadata, start)?, leaves(&metadata));
-            let reader = reader_metadata(Arc::new(metadata), &leaves)?;
-            let (file, e_tag, narrow_reader) = (file.clone(), found.e_tag, OnceLock::new());
+        let data_bytes = file.size.saturating_sub((bytes.len() + FOOTER_SIZE) as u64);
+        decoding(&encoded.file, || {
+            let metadata = ParquetMetaDataReader::decode_metadata(&bytes)?;
+            let (row_groups, leaves) = (row_groups(&metadata, data_bytes)?, leaves(&metadata));
+            let (reader, narrow_reader) = (reader_metadata(Arc::new(metadata), &leaves)?, OnceLock::new());
             let fingerprint = xxh3_128(&codec::encode(&(&file, &e_tag)));
             Ok::<_, ParquetError>(Self { file, fingerprint, reader, narrow_reader, row_groups, address, e_tag, leaves })
         })

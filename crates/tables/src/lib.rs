@@ -7,6 +7,7 @@ pub mod clustering;
 pub mod error;
 pub mod file;
 pub mod footer;
+pub mod footer_reader;
 mod hedge;
 pub mod prune;
 pub mod schema;

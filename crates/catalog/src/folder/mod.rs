@@ -2,39 +2,78 @@
 
 mod hive;
 mod listing;
+mod pack;
 mod snapshot;
 mod spelling;
 mod streaming_sink;
 
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use holdfast_store::Address;
+use holdfast_store::{Address, Volume};
 use holdfast_tables::error::{Result, internal};
-use holdfast_tables::footer::Footers;
+use holdfast_tables::file::PinnedFile;
+use holdfast_tables::footer::Footer;
+use holdfast_tables::footer_reader::{EncodedFooter, FooterReader};
 use holdfast_tables::storage::Storage;
 use moka::sync::Cache;
-use object_store::ListResult;
+use object_store::{ListResult, ObjectStore};
+use tokio::sync::{Mutex, Semaphore};
 
 use self::listing::Listing;
+use self::pack::Pack;
 use self::snapshot::FolderSnapshot;
 
-const CONCURRENT_FOOTERS: usize = 64;
+/// Over all tables. Each takes a connection.
+const CONCURRENT_FOOTERS: usize = 256;
+/// Fewer footers than this cost one round trip, which a pack would not save.
+const FOOTERS_WORTH_PACKING: usize = 64;
+/// A pack is waited for about as long as it would take to do without.
+const PACK_PATIENCE: Duration = Duration::from_secs(1);
+const PACK_PATIENCE_PER_FILE: Duration = Duration::from_micros(500);
 const SNAPSHOT_CACHE_BYTES: u64 = 256 << 20;
+const REMEMBERED_TABLES: u64 = 1_000;
+
+type KnownFooters = HashMap<PinnedFile, Arc<Footer>>;
 
 #[derive(Clone, Debug)]
 pub struct Folders {
     storage: Storage,
-    footers: Footers,
+    reader: FooterReader,
+    reads: Arc<Semaphore>,
+    packs: Option<Arc<dyn ObjectStore>>,
     /// Each table's latest snapshot. It is used again only if a fresh listing shows the very same files.
     latest: Cache<Address, Arc<FolderSnapshot>>,
+    /// The lock makes a burst of queries build one snapshot.
+    loading: Cache<Address, Arc<Mutex<Loading>>>,
+}
+
+#[derive(Debug, Default)]
+struct Loading {
+    /// For the next snapshot. They outlast a failure, so that one half-written file does not cost all the others again.
+    known: KnownFooters,
+    /// Those that the table's pack lacks.
+    unpacked: Vec<EncodedFooter>,
 }
 
 impl Folders {
-    pub fn new(storage: Storage, footers: Footers) -> Self {
+    pub fn new(storage: Storage) -> Self {
         let weigh =
             |_: &Address, snapshot: &Arc<FolderSnapshot>| snapshot.memory_bytes().try_into().unwrap_or(u32::MAX);
-        Self { storage, footers, latest: Cache::builder().max_capacity(SNAPSHOT_CACHE_BYTES).weigher(weigh).build() }
+        Self {
+            reader: FooterReader::new(storage.clone()),
+            storage,
+            reads: Arc::new(Semaphore::new(CONCURRENT_FOOTERS)),
+            packs: None,
+            latest: Cache::builder().max_capacity(SNAPSHOT_CACHE_BYTES).weigher(weigh).build(),
+            loading: Cache::new(REMEMBERED_TABLES),
+        }
+    }
+
+    pub fn packing_footers_in(self, store: Arc<dyn ObjectStore>) -> Self {
+        Self { packs: Some(store), ..self }
     }
 
     /// `children` is a fresh listing of what is directly in the folder.
@@ -45,18 +84,70 @@ impl Folders {
         if !sink_log.is_empty() {
             files = streaming_sink::committed(&self.storage, location, &sink_log, files).await?;
         }
-        if let Some(latest) = self.latest.get(location).filter(|latest| latest.files().eq(&files)) {
+        let has_these_files = |snapshot: &Arc<FolderSnapshot>| snapshot.footers().map(|it| &it.file).eq(&files);
+        if let Some(latest) = self.latest.get(location).filter(has_these_files) {
             return Ok(latest);
         }
-        let load = |file| {
-            let footers = self.footers.clone();
-            async move { tokio::spawn(async move { footers.get(&file).await }).await.map_err(internal)? }
-        };
-        let footers = stream::iter(files).map(load).buffered(CONCURRENT_FOOTERS).try_collect().await?;
+        let loading = self.loading.get_with_by_ref(location, Arc::default);
+        let mut loading = loading.lock().await;
+        match self.latest.get(location) {
+            Some(latest) if has_these_files(&latest) => return Ok(latest),
+            Some(latest) => loading.known.extend(latest.footers().map(|it| (it.file.clone(), Arc::clone(it)))),
+            None => {}
+        }
+        self.load_footers(location, &files, &mut loading).await?;
+        let known = std::mem::take(&mut loading.known);
+        let footers = files.iter().map(|file| Arc::clone(&known[file])).collect();
         let prefix = format!("{location}/");
         let build = tokio::task::spawn_blocking(move || FolderSnapshot::new(&prefix, footers));
         let snapshot = Arc::new(build.await.map_err(internal)??);
         self.latest.insert(location.clone(), snapshot.clone());
         Ok(snapshot)
+    }
+
+    /// Makes every file's footer known: from the table's pack if many are not, and otherwise from the files.
+    async fn load_footers(&self, location: &Address, files: &[PinnedFile], loading: &mut Loading) -> Result<()> {
+        let Loading { known, unpacked } = loading;
+        let unknown = |known: &KnownFooters| -> HashSet<PinnedFile> {
+            files.iter().filter(|file| !known.contains_key(file)).cloned().collect()
+        };
+        let is_worth_packing = location.volume != Volume::Disk && files.len() >= FOOTERS_WORTH_PACKING;
+        let pack = self.packs.clone().filter(|_| is_worth_packing).map(|store| Pack::of(location, store));
+        if let (Some(pack), wanted) = (&pack, unknown(known))
+            && wanted.len() >= FOOTERS_WORTH_PACKING
+        {
+            let patience = PACK_PATIENCE + PACK_PATIENCE_PER_FILE * wanted.len() as u32;
+            match tokio::time::timeout(patience, pack.footers(wanted)).await {
+                Ok(Ok(footers)) => known.extend(footers.into_iter().map(|it| (it.file.clone(), Arc::new(it)))),
+                Ok(Err(error)) => tracing::warn!(%location, %error, "could not read the table's packed footers"),
+                Err(_) => tracing::warn!(%location, "gave up waiting for the table's packed footers"),
+            }
+        }
+        let mut reads =
+            stream::iter(unknown(known)).map(|file| self.read_footer(file)).buffer_unordered(CONCURRENT_FOOTERS);
+        while let Some((footer, encoded)) = reads.try_next().await? {
+            known.insert(footer.file.clone(), Arc::new(footer));
+            unpacked.extend(pack.is_some().then_some(encoded));
+        }
+        if let Some(pack) = pack.filter(|_| unpacked.len() >= FOOTERS_WORTH_PACKING) {
+            let (location, files, added) =
+                (location.clone(), files.iter().cloned().collect(), std::mem::take(unpacked));
+            tokio::spawn(async move {
+                if let Err(error) = pack.update(files, added).await {
+                    tracing::warn!(%location, %error, "could not pack the table's footers");
+                }
+            });
+        }
+        Ok(())
+    }
+
+    async fn read_footer(&self, file: PinnedFile) -> Result<(Footer, EncodedFooter)> {
+        let _turn = self.reads.acquire().await;
+        let reader = self.reader.clone();
+        let read = async move {
+            let encoded = reader.read(&file).await?;
+            Ok((Footer::decode(&encoded)?, encoded))
+        };
+        tokio::spawn(read).await.map_err(internal)?
     }
 }

@@ -81,8 +81,8 @@ impl FolderSnapshot {
         Ok(Self { files, columns, rows, bounds, statistics })
     }
 
-    pub fn files(&self) -> impl Iterator<Item = &PinnedFile> {
-        self.files.iter().map(|file| &file.footer.file)
+    pub fn footers(&self) -> impl Iterator<Item = &Arc<Footer>> {
+        self.files.iter().map(|file| &file.footer)
     }
 
     pub fn memory_bytes(&self) -> usize {

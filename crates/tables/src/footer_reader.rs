@@ -1,0 +1,73 @@
+//! Reads a Parquet footer from the end of its file, mostly in one request and with few bytes to spare.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+use parquet::file::FOOTER_SIZE;
+use parquet::file::metadata::FooterTail;
+use serde::{Deserialize, Serialize};
+
+use crate::error::{Result, corrupt, decoding, overwritten, unsupported};
+use crate::file::{PinnedFile, Version};
+use crate::storage::{Storage, parse_address, same_e_tag};
+
+/// Fewer bytes would not make a request any quicker.
+const LEAST_GUESS_BYTES: u64 = 32 << 10;
+const LARGEST_GUESS_BYTES: u64 = 1 << 20;
+
+/// A footer as its file stores it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EncodedFooter {
+    pub file: PinnedFile,
+    /// As the store spells it in a reply.
+    pub(crate) e_tag: Option<String>,
+    pub(crate) bytes: Bytes,
+}
+
+#[derive(Clone, Debug)]
+pub struct FooterReader {
+    storage: Storage,
+    /// How much of a file's end to ask for. It rises at once to fit a large footer, and falls slowly.
+    guess_bytes: Arc<AtomicU64>,
+}
+
+impl FooterReader {
+    pub fn new(storage: Storage) -> Self {
+        Self { storage, guess_bytes: Arc::new(AtomicU64::new(2 * LEAST_GUESS_BYTES)) }
+    }
+
+    pub async fn read(&self, file: &PinnedFile) -> Result<EncodedFooter> {
+        if file.size < FOOTER_SIZE as u64 {
+            return Err(corrupt(file, format!("{} bytes are too few for a Parquet file", file.size)));
+        }
+        let address = parse_address(&file.url)?;
+        let (tail, found) = self.storage.read_tail(&address, self.guess_bytes.load(Relaxed).min(file.size)).await?;
+        let (Some(last), true) = (tail.last_chunk(), found.size == file.size) else { return Err(overwritten(file)) };
+        if matches!(&file.version, Version::ETag(pinned) if !same_e_tag(pinned, &found)) {
+            return Err(overwritten(file));
+        }
+        let last = decoding(file, || FooterTail::try_new(last))?;
+        if last.is_encrypted_footer() {
+            return Err(unsupported(format!("{file} uses Parquet encryption, which is not supported")));
+        }
+        let (end, length) = (file.size - FOOTER_SIZE as u64, last.metadata_length());
+        let start = end.checked_sub(length as u64).ok_or_else(|| corrupt(file, "its footer is longer than it is"))?;
+        self.learn(length as u64);
+        let bytes = match (tail.len() - FOOTER_SIZE).checked_sub(length) {
+            // A copy, which does not keep the rest of the tail in memory.
+            Some(skipped) => Bytes::copy_from_slice(&tail[skipped..skipped + length]),
+            None => {
+                self.storage.read_ranges(&address, found.e_tag.as_deref(), &[Range { start, end }]).await?.remove(0)
+            }
+        };
+        Ok(EncodedFooter { file: file.clone(), e_tag: found.e_tag, bytes })
+    }
+
+    fn learn(&self, footer_bytes: u64) {
+        let (guess, wanted) = (self.guess_bytes.load(Relaxed), footer_bytes + footer_bytes / 4);
+        self.guess_bytes.store(wanted.max(guess - guess / 64).clamp(LEAST_GUESS_BYTES, LARGEST_GUESS_BYTES), Relaxed);
+    }
+}
