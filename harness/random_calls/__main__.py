@@ -20,7 +20,7 @@ from .check import differences
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument(
-        "names", nargs="?", default=".*", help="a pattern; also cast, arithmetic, comparison, choice, like"
+        "names", nargs="?", default=".*", help="a pattern; also cast, arithmetic, comparison, choice, like and keys"
     )
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--zone", default="UTC")

@@ -13,13 +13,24 @@ _NAMES = [f"c{position}" for position in range(10)]
 
 
 def differences(call: Call, holdfast: Endpoint, trino: Endpoint) -> list[str]:
-    found = _differences(call, holdfast, trino)
+    found = (_over_all_rows if call.statements else _row_by_row)(call, holdfast, trino)
     return [
         f"{sql}\n  here:  {ours}\n  Trino: {theirs}" for sql, ours, theirs in found if not is_known(sql, ours, theirs)
     ]
 
 
-def _differences(call: Call, holdfast: Endpoint, trino: Endpoint) -> Iterator[tuple[str, Answer, Answer]]:
+def _over_all_rows(call: Call, holdfast: Endpoint, trino: Endpoint) -> Iterator[tuple[str, Answer, Answer]]:
+    for statement in call.statements:
+        sql = f"WITH t AS (SELECT * FROM {_table(call.rows)}) {statement.replace('@', call.of(_NAMES))}"
+        ours, theirs = holdfast.ask(sql), trino.ask(sql)
+        if theirs.error:
+            if ours.error == "INTERNAL" or (theirs.error in BAD_VALUE and not ours.error):
+                yield sql, ours, theirs
+        elif judge("", ours, theirs, lambda _, theirs=theirs: theirs) is not Verdict.SAME:
+            yield sql, ours, theirs
+
+
+def _row_by_row(call: Call, holdfast: Endpoint, trino: Endpoint) -> Iterator[tuple[str, Answer, Answer]]:
     answers, agreed = _trinos_answers(call, trino), []
     for row, theirs in zip(call.rows, answers, strict=False):
         sql = f"SELECT {call.of(row)} AS v"
@@ -44,9 +55,13 @@ def _differences(call: Call, holdfast: Endpoint, trino: Endpoint) -> Iterator[tu
 
 
 def _over(expression: str, rows: list[list[str]]) -> str:
+    return f"SELECT {expression} AS v FROM {_table(rows)} ORDER BY n"
+
+
+def _table(rows: list[list[str]]) -> str:
     values = ", ".join(f"({', '.join([str(number), *row])})" for number, row in enumerate(rows))
     names = ", ".join(["n", *_NAMES[: len(rows[0])]])
-    return f"SELECT {expression} AS v FROM (VALUES {values}) t({names}) ORDER BY n"
+    return f"(VALUES {values}) v({names})"
 
 
 def _trinos_answers(call: Call, trino: Endpoint) -> list[Answer]:

@@ -33,6 +33,13 @@ _HINTS = [
     ("json_(extract.*|size)", 1, "varchar", _PATHS),
     ("from_(hex|base32|base64.*)", 0, "varchar", ["", "61", "C3a9", "YQ==", "YQ", "ME======", "-_8=", "+/8=", "z"]),
     (".*_cdf|t_pdf|wilson_interval_.*", None, "double", [0, 0.025, 0.5, 0.9, 1, 1.96, 3, 30, -1]),
+    # Whether squares that overflow give an infinity or NaN depends on how the rows are split, in Trino too.
+    ("corr|covar_.*|regr_.*|stddev.*|var.*|skewness|kurtosis", None, "double|real", [0, -1, 0.1, 2.5, 1234.5, "NaN"]),
+    ("approx_distinct", 1, "double", [0.01]),
+    ("min|max", 1, "bigint", [3]),
+    ("lag|lead", 1, "bigint", [0, 1, 2, 20]),
+    ("nth_value", 1, "bigint", [1, 2, 20]),
+    ("ntile", 0, "bigint", [1, 4, 20]),
     # A large count would fill Trino's heap.
     ("[lr]pad|repeat|bar|sequence|ngrams|combinations", None, "(big|small|tiny)?int(eger)?", _SMALL),
 ]

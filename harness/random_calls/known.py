@@ -1,17 +1,52 @@
-"""The differences that are meant, or are Trino's defects. Each has its reason."""
+"""The differences that are meant, or are Trino's defects: a pattern for the statement, and the reason.
+
+docs/sql.md lists the defects that give another answer.
+"""
 
 import re
 
 from ..trino.answers import Answer
 
-# Trino fails and we answer, by a pattern for the statement.
+# Trino fails and we answer.
 EXTENSIONS = {
     r"\b(array|row)\(.* (<|BETWEEN) ": "an order of arrays or rows that a NULL leaves open is NULL, by the standard",
+    r"DATE '.*' [+-] INTERVAL": "a date plus hours is a timestamp, as in PostgreSQL and DuckDB",
+    r"SELECT (CAST|.date.)\(CAST\('[\d-]{10}[T ].*(AS date|char[()\d]*)\)+ AS v": "a date is read before a time",
+    r'"sum"\(c0\)': "only our final total must fit a bigint, and in Trino each one on the way",
+    r'"strpos"\(.*-\d{19} AS bigint': "Trino cannot negate the least bigint",
+    r'("mod"\(|\) [/%] ).*decimal\((38|30),[1-9]\d\)': "Trino overflows as it brings both to one scale",
 }
-# Both answer, or only Trino does.
-EXCEPTIONS: dict[str, str] = {}
+# Trino answers and we fail.
+FAILURES = {
+    r'"from_unixtime"\(.*\d{19} AS bigint': "Trino's count of minutes wraps around",
+    r'"from_utf8"\(.* AS bigint': "Trino checks the code point only when it needs it",
+    r'"width_bucket"\(.*CAST\(NULL AS double': "Trino reads a NULL bound as 0",
+    r"CAST\(true AS decimal\((\d+),\1\)\)": "Trino makes a 1 that the type cannot hold",
+    r"CAST\(-\d{19} AS bigint\) AS decimal": "Trino makes a decimal that the type cannot hold",
+    r'"sum"\(c0\) OVER': "in a frame that moves, Trino's sum wraps around",
+    r'decimal\(38,.*"avg"': "our sum of 38 digits overflows, while Trino's has more",
+    r'"transform_keys"\(.*NULL AS': "only here does Trino let a key have a NULL inside",
+    r"NULL AS.* LIKE .* ESCAPE": "Trino does not look at the pattern of a NULL",
+    r"ROW\(.*decimal\(38,\d\d\)": "the common type overflows, but Trino's optimizer drops the cast beside a constant",
+}
+# Trino's answer is wrong by its own documentation, or depends on its plan. We give another, or fail.
+DEFECTS = {
+    r"CAST\(CAST\(TIMESTAMP '19[06].*\) AS time\(\d\)\)": "before 1970, Trino takes a second off a fraction",
+    r"CAST\(REAL '(-?Infinity|3.4028235e38)' AS bigint": "Trino gives the nearest bigint, but fails for a double",
+    r'"array_except"\(.*, CAST\(ARRAY\[\] AS': "Trino keeps duplicates if the second array is empty",
+    r"(ARRAY\[|ROW\().*NULL.* IN \(SELECT": "Trino's hash table takes a NULL inside for a value, but its = does not",
+}
+_REFUSALS = ("outside the years 1678 to 2261", "word_stem in the language")
+# Trino's solver stops at an error of 1e-9 in the value, however small that is.
+_SOLVED, _SOLVER_ERROR = '"inverse_beta_cdf"', 2e-9
 
 
 def is_known(sql: str, ours: Answer, theirs: Answer) -> bool:
-    patterns = EXTENSIONS if theirs.error else EXCEPTIONS
-    return ours.error != "INTERNAL" and any(re.search(pattern, sql) for pattern in patterns)
+    if ours.error == "INTERNAL":
+        return False
+    if any(re.search(pattern, sql) for pattern in DEFECTS) or any(words in ours.message for words in _REFUSALS):
+        return True
+    if not ours.error and not theirs.error:
+        return _SOLVED in sql and abs(ours.rows[0][0] - theirs.rows[0][0]) <= _SOLVER_ERROR
+    patterns = EXTENSIONS if theirs.error else FAILURES
+    return any(re.search(pattern, sql) for pattern in patterns)

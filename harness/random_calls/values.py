@@ -66,15 +66,16 @@ def split(text: str) -> list[str]:
 
 
 def value(kind: str, rng: random.Random, nulls: float = 0.08) -> str:
+    """`nulls` is the share of NULLs, at every depth."""
     if rng.random() < nulls:
         return f"CAST(NULL AS {kind})"
     if kind in _POOLS:
         return rng.choice(_POOLS[kind])
     family, inner = re.fullmatch(r"(\w+)(?:\((.*)\))?.*", kind).groups()
-    return f"CAST({_spelled(kind, family, split(inner or ''), rng)} AS {kind})"
+    return f"CAST({_spelled(kind, family, split(inner or ''), rng, nulls)} AS {kind})"
 
 
-def _spelled(kind: str, family: str, parts: list[str], rng: random.Random) -> str:
+def _spelled(kind: str, family: str, parts: list[str], rng: random.Random, nulls: float) -> str:
     if family in _BITS:
         most = 2 ** (_BITS[family] - 1)
         return str(rng.choice([0, 1, -1, 2, 3, -2, 5, 8, 10, 16, -15, 64, 100, most - 1, -most]))
@@ -92,11 +93,11 @@ def _spelled(kind: str, family: str, parts: list[str], rng: random.Random) -> st
         return f"{family.upper()} '{day}{rng.choice(_TIMES)[: 9 + int(parts[0])].rstrip('.')}{zone}'"
     size = rng.choice([0, 1, 2, 3, 3, 5])
     if family == "array":
-        return f"ARRAY[{', '.join(value(parts[0], rng) for _ in range(size))}]"
+        return f"ARRAY[{', '.join(value(parts[0], rng, nulls) for _ in range(size))}]"
     if family == "map":
         keys = f"array_distinct(ARRAY[{', '.join(value(parts[0], rng, nulls=0) for _ in range(size))}])"
         values = f"ARRAY[{', '.join(value(parts[1], rng) for _ in range(size))}]"
         return f"MAP({keys}, slice({values}, 1, cardinality({keys})))" if size else "MAP()"
     if family == "row":
-        return f"ROW({', '.join(value(re.sub(r'^[a-z] ', '', field), rng) for field in parts)})"
+        return f"ROW({', '.join(value(re.sub(r'^[a-z] ', '', field), rng, nulls) for field in parts)})"
     raise NoValues(kind)

@@ -22,6 +22,14 @@ _local = threading.local()
 os.register_at_fork(after_in_child=lambda: _local.__dict__.clear())
 
 
+def _http() -> requests.Session:
+    if not hasattr(_local, "session"):
+        _local.session = requests.Session()
+        # To look for a proxy would cost more than the request.
+        _local.session.trust_env = False
+    return _local.session
+
+
 @dataclass
 class Answer:
     names: list[str] = field(default_factory=list)
@@ -45,7 +53,7 @@ class Endpoint:
     zone: str = "UTC"
 
     def ask(self, sql: str, timeout: float = 300) -> Answer:
-        http = _local.__dict__.setdefault("session", requests.Session())
+        http = _http()
         session = {"User": "ann", "Catalog": self.catalog, "Schema": self.schema, "Time-Zone": self.zone}
         headers = {f"X-Trino-{name}": value for name, value in session.items() if value}
         headers["X-Trino-Client-Capabilities"] = "PARAMETRIC_DATETIME"

@@ -57,7 +57,7 @@ SELECT var_pop(1e9 + i), skewness(i * i), kurtosis(i * i), typeof(corr(i, i)), t
 SELECT median(n), percentile_cont(0.25) WITHIN GROUP (ORDER BY n), percentile_disc(0.5) WITHIN GROUP (ORDER BY d), percentile_disc(0.5) WITHIN GROUP (ORDER BY i / 2 DESC),
   mode() WITHIN GROUP (ORDER BY s), mode() WITHIN GROUP (ORDER BY s DESC), string_agg(s, '-' ORDER BY i), string_agg(DISTINCT s, '' ORDER BY s DESC), first_value(s ORDER BY i), last_value(n ORDER BY i), regr_count(n, d)
 FROM (VALUES (1, 1, 10, 1.25, 'a'), (2, 1, 30, 1.00, 'b'), (3, 1, 10, NULL, NULL), (4, 2, NULL, -2.50, 'c'), (5, 2, 70, -2.55, 'a'), (6, 3, NULL, NULL, NULL), (7, 1, 45, 9.99, 'b')) t(i, g, n, d, s);
---> extension double, double, decimal(3,2), integer, varchar(1), varchar(1), varchar, varchar, varchar(1), integer, bigint | [[30.0, 10.0, "1.00", 2, "a", "b", "a-b-c-a-b", "cba", "a", 45, 4]]
+--> extension double, double, decimal(3, 2), integer, varchar(1), varchar(1), varchar, varchar, varchar(1), integer, bigint | [[30.0, 10.0, "1.00", 2, "a", "b", "a-b-c-a-b", "cba", "a", 45, 4]]
 
 -- Estimates are exact for few values, and keep their error for many.
 SELECT g, approx_distinct(s), approx_distinct(n, 0.01), approx_percentile(n, 0.5), approx_percentile(n * 1e0, ARRAY[0, 0.3, 0.75, 1]), approx_percentile(d, 0.5), approx_most_frequent(2, n / 40, 10)

@@ -6,7 +6,7 @@ SELECT a + b, a - b, a * b, a / b, a % b FROM (VALUES (1.25, 0.3), (-99.99, 7.0)
 SELECT x / CAST(3 AS decimal(20,10)), x % 0.0000000007 FROM (VALUES CAST('-1234567890123456789012345678' AS decimal(28,0))) t(x);
 --> decimal(38, 10), decimal(10, 10) | [["-411522630041152263004115226.0000000000", "-0.0000000002"]]
 SELECT CAST(1 AS decimal(38,0)) / CAST(3 AS decimal(38,37));
---> extension decimal(38,37) | [["0.3333333333333333333333333333333333333"]]
+--> extension decimal(38, 37) | [["0.3333333333333333333333333333333333333"]]
 SELECT x + 1 FROM (VALUES 99999999999999999999999999999999999999.) t(x); --> fails NUMERIC_OVERFLOW: decimal(38,0)
 SELECT x * x FROM (VALUES 10000000000000000000.) t(x); --> fails NUMERIC_OVERFLOW
 SELECT CAST(1 AS decimal(38,20)) * CAST(1 AS decimal(38,20)); --> fails INVALID_QUERY: needs 40
@@ -38,7 +38,7 @@ SELECT round(15, -1), round(-15, -1), round(REAL '2.55', 1), floor(3), mod(5, 2.
 SELECT round(TINYINT '127', -1); --> fails NUMERIC_OVERFLOW
 SELECT abs(-9223372036854775808); --> fails NUMERIC_OVERFLOW
 SELECT trunc(1.789e0, 2), round(1.25, BIGINT '1'), log(100), gcd(12, -18), lcm(4, 6), factorial(5);
---> extension double, decimal(4,2), double, bigint, bigint, bigint | [[1.78, "1.30", 2.0, 6, 12, 120]]
+--> extension double, decimal(4, 2), double, bigint, bigint, bigint | [[1.78, "1.30", 2.0, 6, 12, 120]]
 
 -- Other functions of numbers
 SELECT power(2, 10), power(1, nan()), sqrt(-1), ln(0), log(2, 8), log2(8), cbrt(27), degrees(pi()), is_finite(1), is_nan(nan());

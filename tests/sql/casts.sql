@@ -4,7 +4,7 @@ SELECT 1, 2147483648, -2147483648, -9223372036854775808, 0x1F, 0b101, 0o17, 1_00
 SELECT DECIMAL '-0.00', DECIMAL '001', REAL '1.5', BIGINT '1', TINYINT '-1', DOUBLE 'NaN', BOOLEAN 'true', CHAR 'a ';
 --> decimal(2, 2), decimal(1, 0), real, bigint, tinyint, double, boolean, char(2) | [["0.00", "1", 1.5, 1, -1, "NaN", true, "a "]]
 SELECT DECIMAL '1e2'; --> fails INVALID_QUERY: not a valid decimal
-SELECT 12345678901234567890; --> extension decimal(20,0) | [["12345678901234567890"]]
+SELECT 12345678901234567890; --> extension decimal(20, 0) | [["12345678901234567890"]]
 
 -- Halves go away from zero. A double stands for its shortest decimal.
 SELECT CAST(2.5 AS integer), CAST(-2.5 AS bigint), CAST(2.5e0 AS integer), CAST(-0.5e0 AS tinyint), CAST(1.25 AS decimal(2,1));
@@ -50,3 +50,11 @@ FROM (VALUES 1, 2) t(x);
 --> integer, integer, integer | [[1, 1, 1], [2, 2, 2]]
 SELECT typeof(1 + 1.5), typeof(NULL), typeof('ab'), typeof(ARRAY[1e0]), typeof(CAST(ROW(1) AS ROW(a integer)));
 --> varchar, varchar, varchar, varchar, varchar | [["decimal(12,1)", "unknown", "varchar(2)", "array(double)", "row(a integer)"]]
+
+-- A cast reads more kinds of text than Trino's does, but not where Trino's failure becomes a NULL.
+SELECT TRY_CAST('2024-02-29 12:30:45' AS date), try(CAST('2024-02-29T12:30:45' AS timestamp)), try(CAST('2024-02-29' AS date));
+--> date, timestamp(3), date | [[null, null, "2024-02-29"]]
+SELECT try(date(s)), try(year(CAST(s AS timestamp))), try(CAST(CAST(s AS date) AS varchar) IS NULL) FROM (VALUES '2024-02-29', '2024-02-29 12:30:45', '2024-02-29T12:30:45') t(s);
+--> date, bigint, boolean | [["2024-02-29", 2024, false], [null, 2024, null], [null, null, null]]
+SELECT date_diff('day', current_date, CAST(CAST(t AS timestamp with time zone) AS date)) FROM (VALUES TIME '00:00 +05:45', TIME '12:00 +05:45', TIME '23:00 -08:00') v(t);
+--> bigint | [[1], [0], [-1]]

@@ -26,7 +26,7 @@ SELECT INTERVAL '1-14' YEAR TO MONTH, INTERVAL '-1' MONTH, CAST(INTERVAL '3' YEA
 SELECT INTERVAL 'x' DAY;
 --> fails INVALID_QUERY: is not a valid interval day
 SELECT INTERVAL '3 days', INTERVAL '1 day 2 hours', INTERVAL '1 day 02:30', INTERVAL '1.5' DAY, INTERVAL '2' WEEK, INTERVAL '1 year 2 months';
---> extension interval day to second, interval day to second, interval day to second, interval day to second, interval day to second, interval year to month | [["3 00:00:00.000", "1 02:00:00.000", "1 02:30:00.000", "1 12:00:00.000", "14 00:00:00.000", "1-2"]]
+--> extension INTERVAL DAY TO SECOND, INTERVAL DAY TO SECOND, INTERVAL DAY TO SECOND, INTERVAL DAY TO SECOND, INTERVAL DAY TO SECOND, INTERVAL YEAR TO MONTH | [["3 00:00:00.000", "1 02:00:00.000", "1 02:30:00.000", "1 12:00:00.000", "14 00:00:00.000", "1-2"]]
 SELECT INTERVAL '1 month 2 hours';
 --> extension fails NOT_SUPPORTED: both months and days
 

@@ -56,7 +56,35 @@ SELECT count(*) OVER (ORDER BY d RANGE INTERVAL '1' HOUR PRECEDING) FROM (VALUES
 SELECT count(*) OVER (ORDER BY s RANGE 1 PRECEDING) FROM (VALUES 'a') t(s); --> fails INVALID_QUERY
 SELECT count(*) OVER (ORDER BY x ROWS -1 PRECEDING) FROM (VALUES 1) t(x); --> fails INVALID_QUERY
 SELECT count(*) OVER (ORDER BY x ROWS BETWEEN 1 FOLLOWING AND CURRENT ROW) FROM (VALUES 1) t(x); --> fails INVALID_QUERY
-SELECT count(*) OVER (ORDER BY x ROWS x PRECEDING) FROM (VALUES 1) t(x); --> refused: not a constant
+SELECT count(*) OVER (ORDER BY x ROWS x PRECEDING) FROM (VALUES 1, 1, 2) t(x); --> bigint | [[1], [2], [3]]
+
+-- Offsets that are computed, or that cross, and an order among the arguments.
+SELECT a, array_agg(a) OVER (ORDER BY a GROUPS BETWEEN x PRECEDING AND y FOLLOWING), sum(x) OVER (ORDER BY a, x ROWS BETWEEN y FOLLOWING AND 2 FOLLOWING)
+FROM (VALUES ('a', 1, 1), ('b', 2, 0), ('b', 0, 0), ('c', 1, 3)) t(a, x, y);
+--> varchar(1), array(varchar(1)), bigint | [["a", ["a", "b", "b"], 2], ["b", ["b", "b"], 3], ["b", ["a", "b", "b"], 3], ["c", ["b", "b", "c"], null]]
+SELECT a, array_agg(a) OVER (ORDER BY a DESC RANGE BETWEEN x * 10 PRECEDING AND y / 10.0 FOLLOWING) FROM (VALUES (1, 0.1, 10), (2, 0.2, 20), (4, 0.0, 5), (NULL, 0.5, 50)) t(a, x, y);
+--> integer, array(integer) | [[4, [4]], [2, [4, 2, 1]], [1, [2, 1]], [null, [null]]]
+SELECT d, count(*) OVER (ORDER BY d RANGE n * INTERVAL '1' DAY PRECEDING) FROM (VALUES (DATE '2024-01-01', 0), (DATE '2024-01-03', 1), (DATE '2024-01-04', 3)) t(d, n);
+--> date, bigint | [["2024-01-01", 1], ["2024-01-03", 1], ["2024-01-04", 3]]
+SELECT x, first_value(x) OVER w, last_value(x) OVER w, nth_value(x, 2) OVER w, row_number() OVER (ORDER BY x) FROM (VALUES 1, 2, 3, 4) t(x) WINDOW w AS (ORDER BY x ROWS BETWEEN x % 3 PRECEDING AND (SELECT 0) FOLLOWING);
+--> integer, integer, integer, integer, bigint | [[1, 1, 1, null, 1], [2, 1, 2, 2, 2], [3, 3, 3, null, 3], [4, 3, 4, 4, 4]]
+SELECT count(*) OVER (ORDER BY x ROWS BETWEEN 2 FOLLOWING AND 1 FOLLOWING), max(x) OVER (ORDER BY x RANGE BETWEEN 1 PRECEDING AND 10 PRECEDING) FROM (VALUES 1, 2, 3) t(x);
+--> bigint, integer | [[0, null], [0, null], [0, null]]
+SELECT count(*) OVER (ORDER BY x ROWS BETWEEN DECIMAL '1' PRECEDING AND DECIMAL '999999999999999999999999999999' FOLLOWING) FROM (VALUES 1, 2, 3) t(x);
+--> bigint | [[3], [3], [2]]
+SELECT count(*) OVER (ORDER BY x RANGE INTERVAL '1' YEAR PRECEDING) FROM (VALUES INTERVAL '1' MONTH, INTERVAL '13' MONTH, INTERVAL '14' MONTH) t(x);
+--> bigint | [[1], [2], [2]]
+SELECT count(*) OVER (ORDER BY x ROWS x PRECEDING) FROM (VALUES 1, -1) t(x); --> fails INVALID_VALUE: neither NULL nor negative
+SELECT count(*) OVER (ORDER BY 1 RANGE x PRECEDING) FROM (VALUES 1, NULL) t(x); --> fails INVALID_VALUE: neither NULL nor negative
+SELECT b, array_agg(c ORDER BY c DESC) OVER (ORDER BY b), array_agg(DISTINCT c ORDER BY c) OVER (), listagg(CAST(c AS varchar), '-') WITHIN GROUP (ORDER BY -c) OVER (ORDER BY b)
+FROM (VALUES (1, 2), (2, 3), (2, 1), (3, 2)) t(b, c);
+--> integer, array(integer), array(integer), varchar | [[1, [2], [1, 2, 3], "2"], [2, [3, 2, 1], [1, 2, 3], "3-2-1"], [2, [3, 2, 1], [1, 2, 3], "3-2-1"], [3, [3, 2, 2, 1], [1, 2, 3], "3-2-2-1"]]
+
+-- EXCLUDE. tests/test_frames.py compares many more with DuckDB.
+SELECT x, sum(x) OVER (w ROWS BETWEEN 1 PRECEDING AND 1 FOLLOWING EXCLUDE CURRENT ROW) FROM (VALUES 1, 2, 4) t(x) WINDOW w AS (ORDER BY x);
+--> extension integer, bigint | [[1, 2], [2, 5], [4, 2]]
+SELECT x, count(*) OVER (ORDER BY x RANGE UNBOUNDED PRECEDING EXCLUDE GROUP), count(*) OVER (ORDER BY x RANGE UNBOUNDED PRECEDING EXCLUDE TIES) FROM (VALUES 1, 2, 2) t(x);
+--> extension integer, bigint, bigint | [[1, 0, 1], [2, 1, 2], [2, 1, 2]]
 
 -- QUALIFY.
 SELECT k, x FROM (VALUES (1, 1), (1, 2), (2, 3)) t(k, x) QUALIFY row_number() OVER (PARTITION BY k ORDER BY x DESC) = 1; --> extension integer, integer | [[1, 2], [2, 3]]

@@ -32,3 +32,15 @@ SELECT count(*) FROM TABLE(sequence(stop => 999)) WHERE random(2) * 10 BETWEEN 1
 SELECT count(*) FROM TABLE(sequence(stop => 999)) WHERE random(2) IN (0, 1); --> extension bigint | [[1000]]
 SELECT count(CASE random(2) WHEN 0 THEN 1 WHEN 1 THEN 1 END) FROM TABLE(sequence(stop => 999)); --> extension bigint | [[1000]]
 SELECT count(coalesce(nullif(random(2), 0), 5)), min(nullif(random(2), 0)) FROM TABLE(sequence(stop => 999)); --> extension bigint, integer | [[1000, 1]]
+
+-- With NULLS FIRST, NaN is the least number.
+SELECT x FROM (VALUES 1e0, nan(), NULL, 2e0) t(x) ORDER BY x NULLS FIRST; --> double | [[null], ["NaN"], [1.0], [2.0]]
+SELECT x FROM (VALUES REAL '1', REAL 'NaN', NULL, REAL '2') t(x) ORDER BY x DESC NULLS FIRST LIMIT 2;
+--> real | [[null], [2.0]]
+SELECT x FROM (VALUES ARRAY[1e0], ARRAY[nan()], NULL) t(x) ORDER BY x NULLS FIRST;
+--> array(double) | [[null], [["NaN"]], [[1.0]]]
+SELECT array_agg(x ORDER BY x NULLS FIRST) FROM (VALUES 1e0, nan(), NULL) t(x);
+--> array(double) | [[[null, "NaN", 1.0]]]
+-- Here Trino takes NaN to lie within 1 of every number.
+SELECT x, count(*) OVER (ORDER BY x NULLS FIRST RANGE 1 PRECEDING), count(*) OVER (ORDER BY x NULLS FIRST RANGE BETWEEN CURRENT ROW AND y FOLLOWING) FROM (VALUES (1e0, 1), (nan(), 1), (NULL, 1), (2e0, 0)) t(x, y);
+--> extension double, bigint, bigint | [[null, 1, 1], ["NaN", 1, 1], [1.0, 1, 2], [2.0, 2, 1]]

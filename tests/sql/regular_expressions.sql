@@ -33,3 +33,4 @@ SELECT regexp_match('a1', '([a-z])(\d)'), regexp_like('A', 'a', 'i'), regexp_rep
 SELECT p, regexp_replace(' !-.09Aabcdghiz~', p, '#') FROM (VALUES '[b\d-h]', '[a-c\d-h]', '[\w-]', '[\w-.]', '[^\d-c]', '[\d-c-h]', '[a^.]') v(p);
 --> varchar(9), varchar(152) | [["[b\\d-h]", " !-.##Aa#####iz~"], ["[a-c\\d-h]", " !-.##A######iz~"], ["[\\w-]", " !#.###########~"], ["[\\w-.]", "###############~"], ["[^\\d-c]", " !-.09Aabc######"], ["[\\d-c-h]", "##########dg#iz~"], ["[a^.]", " !-#09A#bcdghiz~"]]
 SELECT regexp_like('ala', CHAR 'ala  '), regexp_like('ala  ', CHAR 'ala  '); --> boolean, boolean | [[false, true]]
+SELECT regexp_position('a', p, n) FROM (VALUES ('(', NULL), ('a', 1)) t(p, n); --> integer | [[null], [1]]

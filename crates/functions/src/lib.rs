@@ -23,7 +23,7 @@ mod sketch;
 pub mod text;
 mod typed;
 pub mod types;
-mod window;
+pub mod window;
 
 pub use aggregate::is_repeatable_aggregate;
 pub use classify::{causes, classify};

@@ -78,7 +78,7 @@ pub(super) fn java_float(value: f64) -> String {
         f64::INFINITY => format!("{}Infinity", if value < 0.0 { "-" } else { "" }),
         size if size >= 1e7 || (size > 0.0 && size < 1e-3) => match format!("{value:E}") {
             text if text.contains('.') => text,
-            text => text.replace('E', ".0E"),
+            _ => format!("{value:.1E}"),
         },
         _ => format!("{value:?}"),
     }

@@ -51,7 +51,7 @@ impl State for Bag {
         let has_keys = || setup.arguments.iter().flat_map(type_of).any(|ty| ops::has_key(&ty));
         let keys = || Encoded::keys(arguments, std::iter::repeat(SortOptions::default()));
         Ok(Rows {
-            order: (!setup.order.is_empty()).then(|| Encoded::keys(order, setup.order.iter().copied())).transpose()?,
+            order: (!setup.order.is_empty()).then(|| Encoded::new(order, setup.order.iter().copied())).transpose()?,
             keys: (setup.is_distinct && has_keys()).then(keys).transpose()?,
             values: Encoded::values(arguments)?,
             is_distinct: setup.is_distinct,

@@ -79,7 +79,7 @@ impl<const CHOICE: u8> State for Pick<CHOICE> {
     fn read(columns: &[ArrayRef], setup: &Setup) -> Result<Self::Batch> {
         let ranks = match (CHOICE, &columns[1..]) {
             (_, []) => None,
-            (FIRST | LAST, order) => Some(Encoded::keys(order, setup.order.iter().copied())?),
+            (FIRST | LAST, order) => Some(Encoded::new(order, setup.order.iter().copied())?),
             (_, [keys, ..]) => Some(ranks(keys, CHOICE)?),
         };
         Ok((Encoded::values(&columns[..1])?, ranks))

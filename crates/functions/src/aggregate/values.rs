@@ -62,7 +62,8 @@ impl Encoded {
         Self::new(&[keys], [SortOptions { descending: true, nulls_first: false }])
     }
 
-    fn new(columns: &[ArrayRef], order: impl IntoIterator<Item = SortOptions>) -> Result<Self> {
+    /// Of columns that are keys already, as those of an `ORDER BY` are.
+    pub fn new(columns: &[ArrayRef], order: impl IntoIterator<Item = SortOptions>) -> Result<Self> {
         let field = |(column, order): (&ArrayRef, _)| SortField::new_with_options(column.data_type().clone(), order);
         let converter = RowConverter::new(columns.iter().zip(order).map(field).collect())?;
         Ok(Self { rows: converter.convert_columns(columns)?, nulls: columns[0].logical_nulls() })

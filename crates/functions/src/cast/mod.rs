@@ -21,17 +21,20 @@ use datafusion::logical_expr::{Expr, lit};
 
 use crate::error::{invalid_query, not_supported};
 use crate::types::{can_coerce, promote};
-use crate::{Context, Invocation, Kernel, Registry, Type, Typed};
+use crate::{Context, Invocation, Kernel, Registry, Type, Typed, datetime};
 
 const CAST: Kernel =
     Kernel::new("$cast", |call| cast_array(&call.array(0)?, call.arg_type(0), call.returns(), &call.context()))
         .ascending();
 const TRY_CAST: Kernel =
     Kernel::new("$try_cast", |call| try_cast_array(&call.array(0)?, call.arg_type(0), call.returns(), &call.context()));
+const STRICT_CAST: Kernel = Kernel::new("$strict_cast", |call| {
+    datetime::read_strictly(&call.array(0)?, call.arg_type(0), call.returns(), &call.context())
+});
 const IMPORT: Kernel = Kernel::new("$import", in_canonical_layout);
 
 pub(crate) fn register(registry: &mut Registry) {
-    registry.kernels(&[CAST, TRY_CAST, IMPORT]);
+    registry.kernels(&[CAST, TRY_CAST, STRICT_CAST, IMPORT]);
 }
 
 pub fn cast(value: Typed, to: &Type, context: &Context) -> Result<Typed> {
@@ -40,6 +43,12 @@ pub fn cast(value: Typed, to: &Type, context: &Context) -> Result<Typed> {
 
 pub fn try_cast(value: Typed, to: &Type, context: &Context) -> Result<Typed> {
     convert(value, to, TRY_CAST, context)
+}
+
+/// A cast beneath `try`, where an extension that reads more kinds of text would turn Trino's NULL into a value.
+pub fn strict_cast(value: Typed, to: &Type, context: &Context) -> Result<Typed> {
+    let kernel = if value.ty.is_text() && datetime::is_temporal(to) { STRICT_CAST } else { CAST };
+    convert(value, to, kernel, context)
 }
 
 /// The conversion that SQL makes without being asked. As an extension, a text literal may stand for any flat value.
@@ -106,9 +115,11 @@ fn convert(value: Typed, to: &Type, kernel: Kernel, context: &Context) -> Result
     }
     // One that fails is left for the rows to meet, since it may lie in a branch that none takes.
     if let Some(literal) = value.as_literal()
-        && let Ok(converted) = cast_scalar(literal, &value.ty, to, context)
+        && let cast = if kernel.name == CAST.name { cast_array } else { try_cast_array }
+        && let Ok(converted) = cast(&literal.to_array()?, &value.ty, to, context)
+        && (converted.is_valid(0) || kernel.name != STRICT_CAST.name)
     {
-        return Ok(Typed::new(lit(converted), to.clone()));
+        return Ok(Typed::new(lit(ScalarValue::try_from_array(&converted, 0)?), to.clone()));
     }
     if is_native(&value.ty, to) {
         return Ok(Typed::new(datafusion::logical_expr::cast(value.expr, to.to_arrow()), to.clone()));

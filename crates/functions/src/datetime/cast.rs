@@ -68,6 +68,13 @@ pub fn try_read(array: &ArrayRef, from: &Type, to: &Type, context: &Context) -> 
     map_array(array, from, to, |text: &str| Ok(read(text, to, context).filter(|_| parse::is_standard(text, to))))
 }
 
+/// Fails where `try_read` gives NULL.
+pub fn read_strictly(array: &ArrayRef, from: &Type, to: &Type, context: &Context) -> Result<ArrayRef> {
+    map_array(array, from, to, |text: &str| {
+        read(text, to, context).filter(|_| parse::is_standard(text, to)).ok_or_else(|| cannot_read(text, to))
+    })
+}
+
 /// What clients see. Unlike in a cast, a date after 9999 has a sign.
 pub fn display(array: &ArrayRef, ty: &Type) -> Result<ArrayRef> {
     to_text(array, ty, None, render::signed_date)
@@ -104,7 +111,7 @@ fn read(text: &str, to: &Type, context: &Context) -> Option<Moment> {
 #[inline]
 fn convert(moment: Moment, from: &Type, to: &Type, context: &Context) -> Moment {
     let zone = context.zone;
-    let today = || {
+    let today = |moment: Moment| {
         let midnight = Moment { zone, ..Moment::utc(context.now_us.div_euclid(1000)) }.days() * DAY;
         Moment::utc(midnight + moment.local().rem_euclid(DAY)).with_nanos(moment.nanos)
     };
@@ -119,11 +126,14 @@ fn convert(moment: Moment, from: &Type, to: &Type, context: &Context) -> Moment 
         (Type::TimestampTz { .. }, Type::TimeTz(_)) => {
             at_offset(moment.without_zone(), Zone::from_offset(moment.offset() / MINUTE).unwrap_or_default())
         }
-        (Type::Time(_) | Type::TimeTz(_), Type::Timestamp(_)) => today(),
+        (Type::Time(_) | Type::TimeTz(_), Type::Timestamp(_)) => today(moment),
         (Type::Time(_), Type::TimestampTz { .. }) => {
-            Moment { zone, ..at_offset(today(), present_offset(zone, context)) }
+            Moment { zone, ..at_offset(today(moment), present_offset(zone, context)) }
         }
-        (Type::TimeTz(_), Type::TimestampTz { .. }) => at_offset(today(), moment.zone),
+        // Trino gives today's date to the time in UTC, so the clocks of the offset may show the day before or after.
+        (Type::TimeTz(_), Type::TimestampTz { precision, .. }) => {
+            Moment { zone: moment.zone, ..today(Moment { zone: Zone::UTC, ..moment }.round(*precision)) }
+        }
         _ => moment,
     }
 }

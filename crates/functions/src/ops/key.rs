@@ -16,7 +16,10 @@ use crate::{Context, Kernel, Registry, RowField, Type, Typed, Zone};
 
 const KEY: Kernel = Kernel::new("$key", |call| key_array(&call.array(0)?, call.arg_type(0)));
 /// As `KEY`, but NaN comes before every number, and does not equal the NaN of `KEY`.
-const LOW_KEY: Kernel = Kernel::new("$low_key", |call| Ok(floats(&call.array(0)?, -1., 0.)));
+const LOW_KEY: Kernel = Kernel::new("$low_key", |call| match call.arg_type(0) {
+    Type::Real | Type::Double => Ok(with_low_nans(&call.array(0)?)),
+    nested => crate::nested::keys_for_max(&call.array(0)?, nested),
+});
 /// These keep the sign of zero.
 pub const NAN_FIRST: Kernel = Kernel::new("$nan_first", |call| Ok(floats(&call.array(0)?, -1., -0.)));
 pub const NAN_LAST: Kernel = Kernel::new("$nan_last", |call| Ok(floats(&call.array(0)?, 1., -0.)));
@@ -34,9 +37,14 @@ pub fn key(value: Typed) -> Expr {
     fold(KEY.call(vec![value], returns, &Context::default())).expr
 }
 
-pub fn low_key(float: Typed) -> Expr {
-    let returns = float.ty.clone();
-    fold(LOW_KEY.call(vec![float], returns, &Context::default())).expr
+pub fn low_key(value: Typed) -> Expr {
+    let returns = key_type(&value.ty);
+    fold(LOW_KEY.call(vec![value], returns, &Context::default())).expr
+}
+
+/// For `ORDER BY`. With `NULLS FIRST`, in either direction, Trino takes NaN for the least number.
+pub fn sort_key(value: Typed, nulls_first: bool) -> Expr {
+    if nulls_first && value.ty.contains(&Type::is_float) { low_key(value) } else { key(value) }
 }
 
 /// Whether the call gives its argument's key, which has as many distinct values.

@@ -18,7 +18,7 @@ pub use compare::{Comparison, between, compare, in_list, is_distinct_from};
 pub use conditional::{case, coalesce, if_then, nullif};
 pub use constant::fold;
 pub use key::{NAN_FIRST, NAN_LAST};
-pub use key::{has_key, is_key, key, key_array, key_type};
+pub use key::{has_key, is_key, key, key_array, key_type, sort_key};
 pub use like::like;
 pub use logic::{and, is_null, not, or};
 pub use operands::{UNPADDED, read_text, unify};

@@ -5,7 +5,7 @@ use datafusion::logical_expr::expr::{AggregateFunctionParams, NullTreatment};
 use datafusion::logical_expr::{Expr, SortExpr};
 use holdfast_functions::lambda::{self, Argument};
 use holdfast_functions::registry::Kind;
-use holdfast_functions::{Typed, ops, registry};
+use holdfast_functions::{Type, Typed, cast, ops, registry};
 
 use super::scope::{Names, Scope};
 use super::{Binder, Result, invalid};
@@ -32,6 +32,12 @@ impl Binder<'_> {
                 Err(invalid(span, format!("{name} is no aggregate or window function, so it takes no {clause}")))
             }
             (None, None) if name.name == "unnest" && aggregate_clause(call).is_none() => self.unnest_call(call, scope),
+            _ if name.name == "try" => {
+                let was_tried = std::mem::replace(&mut self.block.is_tried, true);
+                let value = self.plain_call(call, scope);
+                self.block.is_tried = was_tried;
+                value
+            }
             _ => self.plain_call(call, scope),
         }
     }
@@ -50,7 +56,12 @@ impl Binder<'_> {
         if CHOOSING.contains(&name) {
             args = ops::read_text(args, |text| text.as_literal().is_some(), context)?;
         }
-        Ok(holdfast_functions::call(name, args, context)?)
+        match &args[..] {
+            [text] if name == "date" && self.block.is_tried && text.ty.is_text() => {
+                Ok(cast::strict_cast(args.remove(0), &Type::Date, context)?)
+            }
+            _ => Ok(holdfast_functions::call(name, args, context)?),
+        }
     }
 
     fn call_with_lambdas(&mut self, call: &Call, scope: &Scope) -> Result<Typed> {
@@ -148,7 +159,7 @@ pub fn sort_key(value: Typed, item: &SortItem) -> Result<SortExpr> {
     if !value.ty.is_orderable() {
         return Err(invalid(item.expr.span, format!("values of {} have no order", value.ty)));
     }
-    Ok(ops::key(value).sort(!item.descending, item.nulls_first))
+    Ok(ops::sort_key(value, item.nulls_first).sort(!item.descending, item.nulls_first))
 }
 
 pub fn null_treatment_of(call: &Call) -> Option<NullTreatment> {

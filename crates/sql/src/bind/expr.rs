@@ -103,7 +103,11 @@ impl Binder<'_> {
             ExprKind::Cast { value, to, or_null } => {
                 let value = self.expr(value, scope)?;
                 let to = datetime::cast_type(&value, type_of(to)?, context);
-                if *or_null { cast::try_cast(value, &to, context)? } else { cast::cast(value, &to, context)? }
+                match (or_null, self.block.is_tried) {
+                    (true, _) => cast::try_cast(value, &to, context)?,
+                    (false, true) => cast::strict_cast(value, &to, context)?,
+                    (false, false) => cast::cast(value, &to, context)?,
+                }
             }
             ExprKind::Array(elements) => call("$array", self.exprs(elements, scope)?, context)?,
             ExprKind::Row(fields) => call("$row", self.exprs(fields, scope)?, context)?,

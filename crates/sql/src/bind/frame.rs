@@ -5,9 +5,12 @@
 
 use arrow::datatypes::{DataType, IntervalMonthDayNano, TimeUnit};
 use datafusion::common::ScalarValue;
-use datafusion::logical_expr::{Expr, SortExpr, WindowFrame, WindowFrameBound, WindowFrameUnits, cast as raw_cast};
+use datafusion::logical_expr::{
+    Expr, SortExpr, WindowFrame, WindowFrameBound, WindowFrameUnits, cast as raw_cast, lit,
+};
 use holdfast_functions::types::common_supertype;
-use holdfast_functions::{Type, Typed, cast, ops};
+use holdfast_functions::window::{self, ComputedFrame};
+use holdfast_functions::{Type, Typed, call, cast, ops};
 use itertools::Itertools;
 
 use super::call::sort_key;
@@ -15,7 +18,7 @@ use super::scope::Scope;
 use super::{Binder, Result, invalid};
 use crate::plan::build;
 use crate::syntax::SqlError;
-use crate::syntax::ast::{self, Frame, FrameBound, FrameUnits, Span, Window};
+use crate::syntax::ast::{self, Frame, FrameBound, FrameExclusion, FrameUnits, SortItem, Span, Window};
 
 const DAY_MS: i64 = 86_400_000;
 /// Ten thousand years. Further than that, a date and its offset could leave the calendar.
@@ -23,31 +26,79 @@ const MAX_MONTHS: i32 = 120_000;
 const MAX_DAYS: i64 = 3_660_000;
 const WIDE: DataType = DataType::Decimal128(38, 0);
 
+pub enum Framing {
+    /// DataFusion's, for which tasks have faster operators.
+    Constant(WindowFrame),
+    Computed(Box<ComputedFrame>),
+}
+
 impl Binder<'_> {
-    pub(super) fn frame(&mut self, window: &Window, scope: &Scope) -> Result<(Vec<SortExpr>, WindowFrame)> {
-        let Some(frame) = &window.frame else {
-            let has_order = !window.order_by.is_empty();
-            return Ok((self.sort_keys(&window.order_by, scope)?, WindowFrame::new(has_order.then_some(false))));
+    /// `is_ordered_call` says whether the function's arguments have an `ORDER BY` of their own.
+    pub(super) fn frame(
+        &mut self,
+        window: &Window,
+        is_ordered_call: bool,
+        scope: &Scope,
+    ) -> Result<(Vec<SortExpr>, Framing)> {
+        let (start, end, span) = (FrameBound::UnboundedPreceding, FrameBound::CurrentRow, window.span);
+        let default = Frame { units: FrameUnits::Range, start, end, exclusion: FrameExclusion::NoOthers, span };
+        let frame = window.frame.as_ref().unwrap_or(&default);
+        check_bounds(frame, window.order_by.len())?;
+        let mut offset = |bound| offset_of(bound).map(|offset| self.offset(offset, frame.units, scope)).transpose();
+        let offsets = [offset(&frame.start)?, offset(&frame.end)?];
+        let keys: Vec<_> = window.order_by.iter().map(|item| self.expr(&item.expr, scope)).try_collect()?;
+        let sorted = |keys: Vec<Typed>| keys.into_iter().zip(&window.order_by).map(|(key, item)| sort_key(key, item));
+        if !is_ordered_call && let Some((keys, frame)) = self.constant_frame(frame, keys.clone(), &offsets)? {
+            return Ok((sorted(keys).try_collect()?, Framing::Constant(frame)));
+        }
+        let (keys, frame) = self.computed_frame(frame, keys, offsets, &window.order_by)?;
+        Ok((sorted(keys).try_collect()?, Framing::Computed(Box::new(frame))))
+    }
+
+    /// A literal, if it is constant. A count of rows or groups is a `bigint`.
+    fn offset(&mut self, offset: &ast::Expr, units: FrameUnits, scope: &Scope) -> Result<Typed> {
+        let mut value = self.reusable(offset, scope)?;
+        let wrong = || {
+            let what = if units == FrameUnits::Range { "a number or an interval" } else { "a whole number" };
+            invalid(offset.span, format!("the offset of this frame is {what}, and neither NULL nor negative"))
         };
-        check_bounds(frame)?;
-        let offsets = [&frame.start, &frame.end].into_iter().filter_map(offset_of).collect_vec();
-        let (keys, offsets) = match (frame.units, &window.order_by[..]) {
-            (FrameUnits::Range | FrameUnits::Groups, []) if offsets.is_empty() => {
-                return Ok((Vec::new(), WindowFrame::new(None)));
+        if units != FrameUnits::Range {
+            if let Type::Decimal { scale: 0, .. } = value.ty {
+                value = call("least", vec![value, Typed::bigint(i64::MAX)], self.context)?;
+                value = cast::cast(value, &Type::Bigint, self.context)?;
             }
-            (FrameUnits::Range, [item]) if !offsets.is_empty() => {
-                let key = self.expr(&item.expr, scope)?;
-                let offsets = offsets.into_iter().map(|offset| self.range_offset(offset)).try_collect()?;
-                let (key, offsets) = self.range(key, offsets, frame.span)?;
-                (vec![sort_key(key, item)?], offsets)
+            value = cast::coerce(value, &Type::Bigint, self.context).map_err(|_| wrong())?;
+        }
+        let zero = ScalarValue::new_zero(&value.ty.to_arrow()).map_err(|_| wrong())?;
+        match build::constant(&value.expr)? {
+            Some(constant) if constant.is_null() || constant < zero => Err(wrong()),
+            Some(constant) => Ok(Typed { expr: lit(constant), ty: value.ty }),
+            None => Ok(value),
+        }
+    }
+
+    /// The keys and the frame, if DataFusion has such a frame.
+    fn constant_frame(
+        &self,
+        frame: &Frame,
+        mut keys: Vec<Typed>,
+        offsets: &[Option<Typed>; 2],
+    ) -> Result<Option<(Vec<Typed>, WindowFrame)>> {
+        let offsets = offsets.iter().flatten().cloned().collect_vec();
+        if frame.exclusion != FrameExclusion::NoOthers || offsets.iter().any(|offset| offset.as_literal().is_none()) {
+            return Ok(None);
+        }
+        let offsets = match frame.units {
+            FrameUnits::Range | FrameUnits::Groups if keys.is_empty() => {
+                return Ok(Some((keys, WindowFrame::new(None))));
             }
-            (FrameUnits::Range, _) if !offsets.is_empty() => {
-                return Err(invalid(frame.span, "a RANGE with an offset needs exactly one key of ORDER BY"));
+            FrameUnits::Range if !offsets.is_empty() => {
+                let Some((key, offsets)) = self.range(keys.remove(0), offsets, frame.span)? else { return Ok(None) };
+                keys.push(key);
+                offsets
             }
-            (FrameUnits::Groups, []) => return Err(invalid(frame.span, "GROUPS with an offset needs ORDER BY")),
-            (_, items) => {
-                let offsets = offsets.into_iter().map(|offset| self.row_offset(offset)).try_collect()?;
-                (self.sort_keys(items, scope)?, offsets)
+            _ => {
+                offsets.iter().flat_map(Typed::as_literal).map(|rows| rows.cast_to(&DataType::UInt64)).try_collect()?
             }
         };
         let mut offsets = offsets.into_iter();
@@ -59,32 +110,67 @@ impl Binder<'_> {
                 FrameBound::UnboundedFollowing | FrameBound::Following(_) => WindowFrameBound::Following(offset),
             }
         });
+        let is_crossed = match (&start, &end) {
+            _ if start.is_unbounded() || end.is_unbounded() => false,
+            (WindowFrameBound::Preceding(start), WindowFrameBound::Preceding(end)) => start < end,
+            (WindowFrameBound::Following(start), WindowFrameBound::Following(end)) => start > end,
+            _ => false,
+        };
         let units = match frame.units {
             FrameUnits::Rows => WindowFrameUnits::Rows,
             FrameUnits::Range => WindowFrameUnits::Range,
             FrameUnits::Groups => WindowFrameUnits::Groups,
         };
-        Ok((keys, WindowFrame::new_bounds(units, start, end)))
+        Ok((!is_crossed).then(|| (keys, WindowFrame::new_bounds(units, start, end))))
     }
 
-    fn row_offset(&mut self, offset: &ast::Expr) -> Result<ScalarValue> {
-        let rows = self.row_count(offset, "the offset of a frame")?;
-        rows.map(|rows| (rows as u64).into())
-            .ok_or_else(|| invalid(offset.span, "the offset of a frame cannot be NULL"))
-    }
-
-    fn range_offset(&mut self, offset: &ast::Expr) -> Result<Typed> {
-        let value = self.constant(offset, "the offset of a frame")?;
-        let is_valid =
-            |it: &ScalarValue| !it.is_null() && ScalarValue::new_zero(&it.data_type()).is_ok_and(|zero| *it >= zero);
-        match value.expr.as_literal().is_some_and(is_valid) {
-            true => Ok(value),
-            false => Err(invalid(offset.span, "the offset of a RANGE is a number or an interval, and is not negative")),
+    fn computed_frame(
+        &self,
+        frame: &Frame,
+        mut keys: Vec<Typed>,
+        offsets: [Option<Typed>; 2],
+        order: &[SortItem],
+    ) -> Result<(Vec<Typed>, ComputedFrame)> {
+        let mut limits = [None, None];
+        if frame.units == FrameUnits::Range && offsets.iter().any(Option::is_some) {
+            let mut compared = vec![keys[0].clone()];
+            for (bound, offset) in [&frame.start, &frame.end].into_iter().zip(&offsets) {
+                let Some(offset) = offset else { continue };
+                let goes_down = matches!(bound, FrameBound::Preceding(_)) != order[0].descending;
+                let operands = vec![keys[0].clone(), offset.clone()];
+                let limit = call(if goes_down { "$subtract" } else { "$add" }, operands, self.context);
+                compared.push(limit.map_err(|_| mismatch(&keys[0], offset, frame.span))?);
+            }
+            let (compared, ty) = ops::unify(compared, "the key of a RANGE and its ends", self.context)?;
+            let mut compared = compared.into_iter().map(|expr| Typed::new(expr, ty.clone()));
+            keys = compared.next().into_iter().collect();
+            let mut limit = || Some(ops::sort_key(compared.next()?, order[0].nulls_first));
+            limits = offsets.each_ref().map(|offset| offset.as_ref().and_then(|_| limit()));
         }
+        let [start, end] = [&frame.start, &frame.end].map(|bound| match bound {
+            FrameBound::UnboundedPreceding | FrameBound::UnboundedFollowing => window::Bound::Unbounded,
+            FrameBound::Preceding(_) => window::Bound::Preceding,
+            FrameBound::CurrentRow => window::Bound::CurrentRow,
+            FrameBound::Following(_) => window::Bound::Following,
+        });
+        let units = match frame.units {
+            FrameUnits::Rows => window::Units::Rows,
+            FrameUnits::Range => window::Units::Range,
+            FrameUnits::Groups => window::Units::Groups,
+        };
+        let exclusion = match frame.exclusion {
+            FrameExclusion::NoOthers => window::Exclusion::NoOthers,
+            FrameExclusion::CurrentRow => window::Exclusion::CurrentRow,
+            FrameExclusion::Group => window::Exclusion::Group,
+            FrameExclusion::Ties => window::Exclusion::Ties,
+        };
+        let or_null = |expr: Option<Expr>| expr.unwrap_or(lit(ScalarValue::Null));
+        let (offsets, limits) = (offsets.map(|offset| or_null(offset.map(|it| it.expr))), limits.map(or_null));
+        Ok((keys, ComputedFrame { frame: window::Frame { units, start, end, exclusion }, offsets, limits }))
     }
 
-    /// The key and its offsets, in types that DataFusion can add.
-    fn range(&self, key: Typed, offsets: Vec<Typed>, span: Span) -> Result<(Typed, Vec<ScalarValue>)> {
+    /// The key and its offsets, in types that DataFusion can add, if there are any.
+    fn range(&self, key: Typed, offsets: Vec<Typed>, span: Span) -> Result<Option<(Typed, Vec<ScalarValue>)>> {
         if !key.ty.is_numeric() && key.ty != Type::Unknown {
             return temporal_range(key, &offsets, span);
         }
@@ -102,11 +188,11 @@ impl Binder<'_> {
         let widen =
             |offset| Ok(build::constant(&cast::cast(offset, &wide, self.context)?.expr)?.unwrap_or(ScalarValue::Null));
         let offsets = offsets.into_iter().map(widen).collect::<Result<_>>()?;
-        Ok((cast::cast(key, &wide, self.context)?, offsets))
+        Ok(Some((cast::cast(key, &wide, self.context)?, offsets)))
     }
 }
 
-fn temporal_range(key: Typed, offsets: &[Typed], span: Span) -> Result<(Typed, Vec<ScalarValue>)> {
+fn temporal_range(key: Typed, offsets: &[Typed], span: Span) -> Result<Option<(Typed, Vec<ScalarValue>)>> {
     let mut spans = Vec::new();
     for offset in offsets {
         spans.push(match (offset.expr.as_literal(), &key.ty) {
@@ -134,20 +220,20 @@ fn temporal_range(key: Typed, offsets: &[Typed], span: Span) -> Result<(Typed, V
     let has_zones = ops::key_type(&key.ty) != key.ty;
     let key = Typed { ty: ops::key_type(&key.ty), expr: ops::key(key) };
     let per_ms = match key.ty.to_arrow() {
-        DataType::Date32 if is_near => return Ok((ops::range_key(key), by_calendar(true))),
+        DataType::Date32 if is_near => return Ok(Some((ops::range_key(key), by_calendar(true)))),
         DataType::Timestamp(TimeUnit::Millisecond | TimeUnit::Microsecond, zone)
             if has_months && is_near && !has_zones =>
         {
-            return Ok((ops::range_key(key), by_calendar(zone.is_none())));
+            return Ok(Some((ops::range_key(key), by_calendar(zone.is_none()))));
         }
         DataType::Timestamp(TimeUnit::Millisecond, _) | DataType::Duration(TimeUnit::Millisecond) if !has_months => 1,
         DataType::Timestamp(TimeUnit::Microsecond, _) if !has_months => 1_000,
         DataType::Timestamp(TimeUnit::Nanosecond, _) if !has_months => 1_000_000,
-        _ => return Err(SqlError::not_supported(span, format_args!("a RANGE with this offset over {}", key.ty))),
+        _ => return Ok(None),
     };
     let ticks: Expr = raw_cast(raw_cast(key.expr, DataType::Int64), WIDE);
     let offsets = spans.iter().map(|(_, ms)| ScalarValue::Decimal128(Some(i128::from(*ms) * per_ms), 38, 0));
-    Ok((Typed { expr: ticks, ty: Type::Decimal { precision: 38, scale: 0 } }, offsets.collect()))
+    Ok(Some((Typed { expr: ticks, ty: Type::Decimal { precision: 38, scale: 0 } }, offsets.collect())))
 }
 
 fn mismatch(key: &Typed, offset: &Typed, span: Span) -> SqlError {
@@ -163,13 +249,20 @@ fn offset_of(bound: &FrameBound) -> Option<&ast::Expr> {
     }
 }
 
-fn check_bounds(frame: &Frame) -> Result<()> {
+fn check_bounds(frame: &Frame, keys: usize) -> Result<()> {
     use FrameBound::*;
+    let has_offset = offset_of(&frame.start).or(offset_of(&frame.end)).is_some();
     match (&frame.start, &frame.end) {
         (UnboundedFollowing, _)
         | (_, UnboundedPreceding)
         | (CurrentRow | Following(_), Preceding(_))
         | (Following(_), CurrentRow) => Err(invalid(frame.span, "this frame would end before it starts")),
+        _ if has_offset && frame.units == FrameUnits::Range && keys != 1 => {
+            Err(invalid(frame.span, "a RANGE with an offset needs exactly one key of ORDER BY"))
+        }
+        _ if has_offset && frame.units == FrameUnits::Groups && keys == 0 => {
+            Err(invalid(frame.span, "GROUPS with an offset needs ORDER BY"))
+        }
         _ => Ok(()),
     }
 }

@@ -95,6 +95,8 @@ struct Binder<'a> {
 struct Block {
     /// The clause that is being bound, for errors.
     clause: &'static str,
+    /// Whether the expression that is being bound lies beneath a call of `try`.
+    is_tried: bool,
     /// The subqueries of that clause.
     steps: Vec<subquery::Step>,
     aggregates: grouping::Aggregates,

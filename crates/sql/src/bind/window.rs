@@ -12,13 +12,13 @@ use holdfast_functions::{Typed, ops};
 use itertools::Itertools;
 
 use super::call::{kind_of, null_treatment_of};
+use super::frame::Framing;
 use super::scope::Scope;
 use super::subquery::Step;
 use super::{Binder, Result, invalid};
 use crate::plan::ColumnIds;
 use crate::plan::build::{self, Definition};
 use crate::suggest::did_you_mean;
-use crate::syntax::SqlError;
 use crate::syntax::ast::{Call, Ident, Window};
 
 const TAKING_IGNORE_NULLS: [&str; 5] = ["lag", "lead", "first_value", "last_value", "nth_value"];
@@ -38,7 +38,7 @@ pub struct Windows {
 pub struct Over {
     pub partition_by: Vec<Expr>,
     pub order_by: Vec<SortExpr>,
-    pub frame: WindowFrame,
+    pub frame: Framing,
 }
 
 impl Windows {
@@ -66,23 +66,26 @@ impl Windows {
         }
         let partition_by = over.partition_by.into_iter().unique().collect_vec();
         let as_column = |expr: Expr| {
-            let mut function = match expr {
-                Expr::WindowFunction(function) => *function,
+            let (mut function, call_order) = match expr {
+                Expr::WindowFunction(function) => (*function, Vec::new()),
                 Expr::AggregateFunction(AggregateFunction { func, params }) => {
                     let mut function = WindowFunction::new(WindowFunctionDefinition::AggregateUDF(func), params.args);
                     (function.params.distinct, function.params.filter) = (params.distinct, params.filter);
                     function.params.null_treatment = params.null_treatment;
-                    function
+                    (function, params.order_by)
                 }
                 other => return Ok(Transformed::no(other)),
             };
             function.params = WindowFunctionParams {
                 partition_by: partition_by.clone(),
                 order_by: over.order_by.clone(),
-                window_frame: over.frame.clone(),
                 null_treatment: null_treatment_of(call).or(function.params.null_treatment),
                 ..function.params
             };
+            match &over.frame {
+                Framing::Constant(frame) => function.params.window_frame = frame.clone(),
+                Framing::Computed(frame) => function = frame.clone().apply(function, call_order),
+            }
             let column = self.columns.entry(function.clone().into()).or_insert_with(|| {
                 let column = ids.fresh(&call.name.name);
                 self.calls.push((column.clone(), function));
@@ -134,10 +137,11 @@ impl Binder<'_> {
             return Err(invalid(name.span, format!("a window function cannot be used in {clause}{advice}")));
         };
         let is_aggregate = kind_of(name) == Some(Kind::Aggregate);
-        if !call.order_by.is_empty() {
-            return Err(SqlError::not_supported(name.span, "ORDER BY among the arguments of a window function"));
-        } else if !is_aggregate && (call.distinct || call.filter.is_some()) {
-            return Err(invalid(name.span, format!("{name} is no aggregate, so it takes neither DISTINCT nor FILTER")));
+        if !is_aggregate && (call.distinct || call.filter.is_some() || !call.order_by.is_empty()) {
+            return Err(invalid(
+                name.span,
+                format!("{name} is no aggregate, so it takes no DISTINCT, ORDER BY or FILTER"),
+            ));
         } else if call.ignore_nulls.is_some() && !TAKING_IGNORE_NULLS.contains(&name.name.as_str()) {
             return Err(invalid(name.span, format!("{name} takes neither IGNORE NULLS nor RESPECT NULLS")));
         }
@@ -145,7 +149,7 @@ impl Binder<'_> {
         let ((value, over), steps) = self.in_clause("a window function", |binder| {
             let value = binder.aggregate(call, scope)?;
             let partition_by = binder.exprs(&window.partition_by, scope)?.into_iter().map(ops::key).collect();
-            let (order_by, frame) = binder.frame(&window, scope)?;
+            let (order_by, frame) = binder.frame(&window, !call.order_by.is_empty(), scope)?;
             Ok((value, Over { partition_by, order_by, frame }))
         })?;
         windows.steps.extend(steps);
@@ -163,7 +167,8 @@ impl Binder<'_> {
         order_by: Vec<SortExpr>,
     ) -> Result<(LogicalPlan, Expr)> {
         let (mut windows, call) = (Windows::default(), Call::new(Ident::new(function, Default::default()), Vec::new()));
-        let over = Over { frame: WindowFrame::new((!order_by.is_empty()).then_some(false)), partition_by, order_by };
+        let frame = Framing::Constant(WindowFrame::new((!order_by.is_empty()).then_some(false)));
+        let over = Over { frame, partition_by, order_by };
         let value = holdfast_functions::call(function, Vec::new(), self.context)?.expr;
         let value = windows.add(value, &call, over, &mut self.ids)?;
         Ok((self.compute_windows(input, windows)?, value))

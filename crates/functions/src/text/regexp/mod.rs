@@ -51,14 +51,16 @@ fn is_match(call: &Invocation) -> Result<ArrayRef> {
     each(call, |regexp, text, _| regexp.is_match(text).map(Some))
 }
 
-/// Applies `f` to the compiled pattern, the text and the number of each row that has both.
+/// Applies `f` to the compiled pattern, the text and the number of each row without a NULL.
 pub(super) fn each<'a, R: Output>(
     call: &'a Invocation,
     mut f: impl FnMut(&Regexp, &'a str, usize) -> Result<Option<R>>,
 ) -> Result<ArrayRef> {
     let (texts, patterns) = (call.column(0)?, call.column(1)?);
     let mut compiled = Compiled::new(call, 1, Regexp::new);
+    let is_null = |at: usize, row| call.raw(at).is_null(if call.is_constant(at) { 0 } else { row });
     call.collect(|row| match texts.get(row).zip(patterns.get(row)) {
+        Some(_) if (2..call.arg_count()).any(|at| is_null(at, row)) => Ok(None),
         Some((text, pattern)) => f(compiled.get(pattern)?, text, row),
         None => Ok(None),
     })

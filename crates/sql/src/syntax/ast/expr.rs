@@ -190,6 +190,7 @@ pub struct Frame {
     pub start: FrameBound,
     /// `CurrentRow` if the text has no `BETWEEN`.
     pub end: FrameBound,
+    pub exclusion: FrameExclusion,
     pub span: Span,
 }
 
@@ -198,6 +199,14 @@ pub enum FrameUnits {
     Rows,
     Range,
     Groups,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum FrameExclusion {
+    NoOthers,
+    CurrentRow,
+    Group,
+    Ties,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]

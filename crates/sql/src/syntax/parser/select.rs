@@ -160,7 +160,6 @@ impl Parser<'_> {
         if matches!(self.key(0), "measures" | "after" | "initial" | "seek" | "pattern" | "subset" | "define") {
             return Err(SqlError::not_supported(self.span(), "row pattern recognition in a window"));
         }
-        self.refuse(&[("exclude", "EXCLUDE in a window's frame")])?;
         self.expect(")")?;
         Ok(Window { base, partition_by, order_by, frame, span: self.since(start) })
     }
@@ -172,7 +171,14 @@ impl Parser<'_> {
         let between = self.eat("between");
         let start = self.frame_bound()?;
         let end = if between { self.expect("and").and_then(|()| self.frame_bound())? } else { FrameBound::CurrentRow };
-        Ok(Some(Frame { units, start, end, span: self.since(first) }))
+        let exclusions = [
+            ("exclude no others", FrameExclusion::NoOthers),
+            ("exclude current row", FrameExclusion::CurrentRow),
+            ("exclude group", FrameExclusion::Group),
+            ("exclude ties", FrameExclusion::Ties),
+        ];
+        let exclusion = self.choose(&exclusions).unwrap_or(FrameExclusion::NoOthers);
+        Ok(Some(Frame { units, start, end, exclusion, span: self.since(first) }))
     }
 
     fn frame_bound(&mut self) -> Result<FrameBound> {

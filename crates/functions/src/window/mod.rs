@@ -3,6 +3,10 @@
 //! With constant counts they are DataFusion's, which tasks recognize and compute in a stream. Ours take a count from
 //! each row, and see a whole partition at once.
 
+mod frame;
+mod framed;
+mod segment_tree;
+
 use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 
@@ -13,6 +17,9 @@ use datafusion::common::{Result, ScalarValue};
 use datafusion::functions_window::{cume_dist, lead_lag, nth_value, ntile, rank, row_number};
 use datafusion::logical_expr::function::{PartitionEvaluatorArgs, WindowUDFFieldArgs};
 use datafusion::logical_expr::{Expr, PartitionEvaluator, Signature, Volatility, WindowUDF, WindowUDFImpl, cast};
+pub use frame::{Bound, Exclusion, Frame, Units};
+pub use framed::ComputedFrame;
+pub(crate) use framed::Framed;
 
 use crate::error::invalid_value;
 use crate::{Call, Registry, Typed};
@@ -127,19 +134,19 @@ struct Evaluator {
     ignores_nulls: bool,
 }
 
-impl Evaluator {
-    /// The rows that count.
-    fn candidates(&self, values: &ArrayRef) -> Vec<usize> {
-        match values.logical_nulls().filter(|_| self.ignores_nulls) {
-            Some(nulls) => nulls.valid_indices().collect(),
-            None => (0..values.len()).collect(),
-        }
+/// The rows that count.
+fn candidates(values: &ArrayRef, ignores_nulls: bool) -> Vec<usize> {
+    match values.logical_nulls().filter(|_| ignores_nulls) {
+        Some(nulls) => nulls.valid_indices().collect(),
+        None => (0..values.len()).collect(),
     }
+}
 
+impl Evaluator {
     fn shifted(&self, arguments: &[ArrayRef]) -> Result<ArrayRef> {
         let (values, offsets) = (&arguments[0], arguments.get(1).map(AsArray::as_primitive::<Int64Type>));
         let defaults = arguments.get(2).cloned().unwrap_or_else(|| new_null_array(values.data_type(), values.len()));
-        let candidates = self.candidates(values);
+        let candidates = candidates(values, self.ignores_nulls);
         let source = |row: usize| {
             let offset = offsets.map_or(Some(1), |offsets| offsets.is_valid(row).then(|| offsets.value(row)));
             let place = match offset.and_then(|offset| usize::try_from(offset).ok()) {
@@ -183,7 +190,7 @@ impl PartitionEvaluator for Evaluator {
     }
 
     fn evaluate_ranges(&mut self, arguments: &[ArrayRef], frames: &[Range<usize>]) -> Result<ArrayRef> {
-        let candidates = self.candidates(&arguments[0]);
+        let candidates = candidates(&arguments[0], self.ignores_nulls);
         let source = |(frame, position): (&Range<usize>, Option<i64>)| {
             let Some(position) = position.filter(|_| !frame.is_empty()) else { return Ok(None) };
             let place = candidates.partition_point(|at| *at < frame.start) + positive(position, "a position")? - 1;
