@@ -51,6 +51,7 @@ Entries keep the words of their day. [ARCHITECTURE.md](../ARCHITECTURE.md#glossa
 - [Stages wait for their inputs, and that has a price](stage-barriers.md)
 - [1,000 real workers: the shuffle was cut into crumbs](wide-shuffles.md)
 - [Planning on 16 million files](huge-catalog.md)
+- [A new coordinator and a table of 3,000 files](packed-footers.md)
 - [Overload: who is refused, and what the waiting cost](overload.md)
 - [What real machines showed](real-machines.md)
 - [Where the speed-up went](speed-up.md)
