@@ -91,7 +91,7 @@ def test_a_query_shows_its_churn_on_a_coordinator_that_never_saw_it(page, new_cl
     expect(timeline.locator(".worker", has_text=killed.id).locator(".suspected, .lost").first).to_be_visible()
     expect(timeline.locator(".attempt.rerun").first).to_be_visible()
     expect(page.locator(".figure.churn", has_text="Churn cost")).to_be_visible()
-    expect(page.get_by_text("For a new owner to take over")).to_be_visible()
+    expect(page.get_by_text("Before its present owner took over")).to_be_visible()
 
 
 def test_the_fleet_is_shown_by_pool_and_follows_changes(page, new_cluster, tpch):

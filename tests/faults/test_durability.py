@@ -1,8 +1,5 @@
 """Under each durability setting, every kind of loss costs time and no query."""
 
-import contextlib
-from pathlib import Path
-
 import pytest
 
 from harness.cluster import DISTRIBUTE
@@ -20,23 +17,12 @@ def test_nodes_go_in_every_way_under_load(durability, new_cluster, tpch_on_s3, s
     lose_nodes_under_load(cluster, new_load)
 
 
-def test_nodes_go_while_tasks_move_to_the_background(new_cluster, tpch_on_s3, services, new_load):
+def test_nodes_go_while_queries_prove_long(new_cluster, tpch_on_s3, services, new_load):
     # So little that these queries count as long, from the middle of their first tasks.
-    cluster = new_cluster(tpch_on_s3, **services, coordinator=DISTRIBUTE | {"foreground_ms": 1})
+    cluster = new_cluster(tpch_on_s3, **services, coordinator=DISTRIBUTE | {"long_after_ms": 5})
     cluster.start(coordinators=2, workers=4)
     lose_nodes_under_load(cluster, new_load)
-    assert sum(background_ticks(worker.pid) for worker in cluster.workers) > 0
-
-
-def background_ticks(pid: int) -> int:
-    """The user time of the process's background threads."""
-    ticks = 0
-    for path in Path(f"/proc/{pid}/task").glob("*/stat"):
-        # An idle thread may end meanwhile.
-        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-            fields = path.read_text().split()
-            ticks += int(fields[13]) if fields[1] == "(background)" else 0
-    return ticks
+    assert sum(coordinator.events("long_launched") for coordinator in cluster.coordinators) > 0
 
 
 def lose_nodes_under_load(cluster, new_load) -> None:

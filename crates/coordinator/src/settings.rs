@@ -82,9 +82,9 @@ pub struct Settings {
     #[arg(long, value_name = "N", default_value_t = defaults().max_running_adhoc)]
     pub max_running_adhoc: usize,
 
-    /// An ad hoc query that has had this much CPU time for each core of the fleet gives way to those that have not.
-    #[arg(long, value_name = "MS", default_value_t = defaults().foreground.as_millis() as u64)]
-    pub foreground_ms: u64,
+    /// A query that would need more than this on an idle fleet runs in the long lane, whatever its class.
+    #[arg(long, value_name = "MS", default_value_t = defaults().long_after.as_millis() as u64)]
+    pub long_after_ms: u64,
 
     /// Queries of each class that may be queued on one coordinator. More are refused with 429, except that a quarter
     /// as many again are taken from users who have few queued.
@@ -137,7 +137,7 @@ impl Settings {
             stall_timeout: Duration::from_secs(self.stall_seconds),
             time_limit: Duration::from_secs(self.time_limit_seconds),
             max_running_adhoc: self.max_running_adhoc,
-            foreground: Duration::from_millis(self.foreground_ms),
+            long_after: Duration::from_millis(self.long_after_ms),
             max_queued: self.max_queued,
             recovery_bytes_per_s: self.recovery_bytes_per_s,
             restore_for_readers: self.restore_for_readers,

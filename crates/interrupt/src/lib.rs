@@ -16,7 +16,7 @@ mod scope;
 
 pub use allocator::{Allocator, large_bytes};
 pub use budget::{Budget, Demand};
-pub use scope::{Interrupted, Scope, check};
+pub use scope::{Interrupted, Scope, check, shielded};
 
 #[cfg(test)]
 #[global_allocator]

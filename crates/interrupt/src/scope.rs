@@ -126,6 +126,14 @@ pub fn check() {
     }
 }
 
+/// For a short change to what others share, which unwinding would leave half made. It is in no scope meanwhile.
+pub fn shielded<T>(change: impl FnOnce() -> T) -> T {
+    let scope = enter(ptr::null());
+    let outcome = change();
+    enter(scope);
+    outcome
+}
+
 #[cold]
 fn unwind() {
     if !thread::panicking() {

@@ -150,8 +150,8 @@ impl Runner {
             spill_level: self.spill_level,
             expected_ms: None,
             depth: 0,
-            service_ms: 0,
-            foreground_ms: None,
+            standing: Default::default(),
+            waits_for_store: false,
             time_left_ms: u64::MAX,
             cache_peers: Vec::new(),
         };

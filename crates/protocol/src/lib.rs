@@ -26,7 +26,7 @@ pub use message::{
     ToCoordinator, ToWorker, WorkerInfo,
 };
 pub use output::{Generation, Output, Pages, TaskMetrics};
-pub use profile::{AttemptEnd, AttemptSpan, Mark, MarkKind, Profile, QueryStats, StageProfile, Waits};
+pub use profile::{AttemptEnd, AttemptSpan, Mark, MarkKind, Profile, QueryStats, StageProfile, Wait, Waits};
 pub use query::{Class, Column, Durability, QueryContext, QueryState};
 pub use size::{InvalidSize, parse_bytes};
 pub use stage::{Effort, PlanStep, Read, Repeatability, Sink, Stage, StageSizes, Task};

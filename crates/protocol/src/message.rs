@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Attempt, AttemptId, Epoch, Generation, NodeId, Output, QueryContext, QueryError, QueryId, Repeatability, Sink,
-    StageId, Task,
+    StageId, Standing, Task, TaskMetrics,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,12 +37,12 @@ pub struct WorkerInfo {
 /// How busy a worker is, as told to one coordinator.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Load {
-    /// Other coordinators' attempts that are queued or running and not blocked.
-    pub others: u32,
-    /// Those of `others` that belong to dashboards.
-    pub others_dashboard: u32,
-    /// This coordinator's attempts that wait for a lost input, and so leave their slot free.
-    pub blocked: u32,
+    /// Other coordinators' attempts that are queued or running and not blocked, by lane.
+    pub others: [u32; 3],
+    /// What it has lately read from the store and written to it.
+    pub store_bytes_per_s: u64,
+    /// Requests are waiting their turn for the store, so that is all that the store will give.
+    pub store_is_limit: bool,
     /// The worker is new, and still filling its cache.
     pub warming: bool,
     pub unsaved_bytes: u64,
@@ -65,6 +65,8 @@ pub enum ToCoordinator {
         round: u64,
         holdings: Vec<Holding>,
     },
+    /// What attempts that have been here for a while have used and waited for so far.
+    Progress(Vec<(QueryId, AttemptId, TaskMetrics)>),
     Finished {
         query: QueryId,
         output: Output,
@@ -168,6 +170,11 @@ pub enum ToWorker {
         epoch: Epoch,
         launch: Launch,
     },
+    /// The query has proved long, so the attempts that were launched before move to that lane too.
+    Demote {
+        query: QueryId,
+        epoch: Epoch,
+    },
     Locations {
         query: QueryId,
         epoch: Epoch,
@@ -232,10 +239,9 @@ pub struct Launch {
     pub expected_ms: Option<u32>,
     /// The number of shuffles upstream: the deeper an output, the more its loss may cost.
     pub depth: u32,
-    /// The task time that the query has had so far. Workers favour queries that have had little.
-    pub service_ms: u64,
-    /// The CPU time that the attempt may have before it gives way to those of shorter queries. A dashboard's never does.
-    pub foreground_ms: Option<u32>,
+    pub standing: Standing,
+    /// The stage's tasks mostly wait for the store, so more of them may run than there are cores.
+    pub waits_for_store: bool,
     /// Until the query's time limit. The worker stops its attempts then, whether or not it is told to.
     pub time_left_ms: u64,
     /// The URLs of other workers whose caches are the likeliest to hold the task's table data.

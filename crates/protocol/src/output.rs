@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::AttemptId;
+use crate::{AttemptId, work_us};
 
 /// Names one history of a query's volatile stages.
 ///
@@ -24,13 +24,54 @@ pub struct Pages {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TaskMetrics {
+    /// On the worker, before it was started.
+    pub queued_us: u64,
+    /// From its start. What the next four leave of this, it waited for the outputs of other stages.
     pub run_us: u64,
     pub cpu_us: u64,
+    pub core_wait_us: u64,
+    pub store_wait_us: u64,
     /// Time spent waiting for a lost input to be rebuilt.
     pub blocked_us: u64,
     pub scanned_bytes: u64,
     pub fetched_bytes: u64,
     pub spilled_bytes: u64,
+    /// Read from the store or written to it.
+    pub store_bytes: u64,
+    /// Of pages.
+    pub result_bytes: u64,
+}
+
+impl TaskMetrics {
+    #[must_use]
+    pub fn plus(self, other: Self) -> Self {
+        self.zip(other, u64::saturating_add)
+    }
+
+    #[must_use]
+    pub fn minus(self, other: Self) -> Self {
+        self.zip(other, u64::saturating_sub)
+    }
+
+    pub fn work_us(self) -> u64 {
+        work_us(self.cpu_us, self.store_bytes)
+    }
+
+    fn zip(self, other: Self, combine: fn(u64, u64) -> u64) -> Self {
+        Self {
+            queued_us: combine(self.queued_us, other.queued_us),
+            run_us: combine(self.run_us, other.run_us),
+            cpu_us: combine(self.cpu_us, other.cpu_us),
+            core_wait_us: combine(self.core_wait_us, other.core_wait_us),
+            store_wait_us: combine(self.store_wait_us, other.store_wait_us),
+            blocked_us: combine(self.blocked_us, other.blocked_us),
+            scanned_bytes: combine(self.scanned_bytes, other.scanned_bytes),
+            fetched_bytes: combine(self.fetched_bytes, other.fetched_bytes),
+            spilled_bytes: combine(self.spilled_bytes, other.spilled_bytes),
+            store_bytes: combine(self.store_bytes, other.store_bytes),
+            result_bytes: combine(self.result_bytes, other.result_bytes),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

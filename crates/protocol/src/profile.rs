@@ -31,14 +31,51 @@ pub struct Profile {
     pub marks: Vec<Mark>,
 }
 
-/// Time in which the query could have run but no attempt of it did, by cause.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Waits {
-    pub admission_ms: u64,
-    pub slots_ms: u64,
-    pub planning_ms: u64,
-    pub ledger_ms: u64,
-    pub takeover_ms: u64,
+macro_rules! waits {
+    ($($(#[$doc:meta])* $variant:ident => $field:ident,)*) => {
+        /// What a query's time can go to.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+        #[serde(rename_all = "snake_case")]
+        pub enum Wait {
+            $($(#[$doc])* $variant,)*
+        }
+
+        /// The query's whole age, by [`Wait`]. While its attempts differ in what they do, each counts for its part.
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+        pub struct Waits {
+            $(pub $field: u64,)*
+        }
+
+        impl Waits {
+            pub fn of(&mut self, wait: Wait) -> &mut u64 {
+                match wait { $(Wait::$variant => &mut self.$field,)* }
+            }
+        }
+    };
+}
+
+waits! {
+    /// In the queue, under a limit on queries at once.
+    Admission => admission_ms,
+    /// For a place on a worker or for a core, behind other queries.
+    Slots => slots_ms,
+    /// Its acceptance too.
+    Planning => planning_ms,
+    Ledger => ledger_ms,
+    /// All the time before its present owner could carry on.
+    Takeover => takeover_ms,
+    /// No worker takes tasks.
+    Workers => workers_ms,
+    /// It waits for nothing.
+    Computing => computing_ms,
+    /// For table data, or to write pages.
+    Store => store_ms,
+    /// For the outputs of other stages to arrive.
+    Stages => stages_ms,
+    /// For what was lost or has failed, and in doing it again.
+    Recovery => recovery_ms,
+    /// The result is far ahead of its reader.
+    Reader => reader_ms,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -56,6 +56,8 @@ pub struct Stage {
     pub inputs: Vec<StageId>,
     /// At least one.
     pub tasks: Vec<Task>,
+    /// A guess at the stored bytes of tables that the tasks read, all together.
+    pub scan_bytes: u64,
     pub repeatability: Repeatability,
     pub sink: Sink,
 }

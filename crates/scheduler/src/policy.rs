@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use holdfast_protocol::Class;
+use holdfast_protocol::Lane;
 
 /// An attempt is never taken for a straggler before this age. A worker with a notice counts on one that is older
 /// having a speculative attempt elsewhere.
@@ -11,14 +11,15 @@ pub(crate) const STRAGGLER_SLACK: Duration = Duration::from_secs(5);
 /// What an upload is taken to cost, to set against the work that it insures: about a gigabit a second for each task.
 pub(crate) const UPLOAD_BYTES_PER_US: u64 = 100;
 
-/// Tasks of different queries may share a slot. They spend much of their time waiting for the store and for peers, and
-/// a short query should not have to wait for a long one's task to end.
-pub(crate) const TASKS_PER_SLOT: u32 = 2;
-
-/// The foreground and the background together. This bounds the memory that a class's attempts can take.
-pub(crate) fn attempts_per_slot(class: Class) -> u32 {
-    match class {
-        Class::Dashboard => TASKS_PER_SLOT,
-        Class::Adhoc => 2 * TASKS_PER_SLOT,
+/// How many of a lane's attempts are under way for each core. There must be enough to keep the store and the cores
+/// busy at once, though most of them wait for the one or the other. More would only hold memory, and be bound to a
+/// worker too early. An attempt counts only those that go before it, so larger queries never keep out a smaller one.
+pub(crate) fn window_per_slot(lane: Lane) -> usize {
+    match lane {
+        Lane::Dashboard | Lane::Adhoc => 4,
+        Lane::Long => 2,
     }
 }
+
+/// One query has an attempt for each core at most, or this many if they mostly wait for the store.
+pub(crate) const WAITING_TASKS_PER_SLOT: u32 = 2;

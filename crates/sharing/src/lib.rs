@@ -16,6 +16,9 @@ mod split;
 mod ticket;
 
 pub use priority::{Priority, User};
-pub use queue::{FairQueue, Key, Turn};
+pub use queue::{FairQueue, Key, OLDEST_PARTS, Turn};
 pub use shares::{InvalidShares, Shares};
 pub use ticket::{StoreWait, Ticket};
+
+/// For each core of a worker. A query that needs no more than this is not slowed by those of other lanes and users.
+pub const CORE_CREDIT_US: u64 = 250_000;

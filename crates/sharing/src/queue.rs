@@ -7,8 +7,8 @@ use holdfast_protocol::Lane;
 use crate::split::Split;
 use crate::{Priority, Shares, User};
 
-/// What a user's oldest query gets of that user's part, however many smaller ones wait.
-const OLDEST_PART: f64 = 0.25;
+/// A user's oldest query gets one in so many of that user's turns, however many smaller ones wait.
+pub const OLDEST_PARTS: usize = 4;
 
 /// When its query was accepted, its position in the query, and when it was queued.
 type Age = (i64, (u32, u32), u64);
@@ -27,6 +27,14 @@ pub struct Turn {
     lane: Lane,
     user: User,
     as_oldest: bool,
+}
+
+impl Turn {
+    /// For an item whose query proves long while it is being served.
+    #[must_use]
+    pub fn in_lane(self, lane: Lane) -> Self {
+        Self { lane, ..self }
+    }
 }
 
 #[derive(Debug)]
@@ -159,7 +167,7 @@ impl<T> Users<T> {
     fn account(&mut self, user: User, credit: f64) -> &mut Account<T> {
         let account = self.accounts.entry(user).or_insert_with(|| Account {
             served: f64::MIN,
-            oldest: Split::new(OLDEST_PART, credit),
+            oldest: Split::new(1.0 / OLDEST_PARTS as f64, credit),
             by_size: BTreeSet::new(),
             by_age: BTreeMap::new(),
         });

@@ -1,9 +1,9 @@
 //! What the parts of a worker share about one running attempt.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
-use holdfast_protocol::Standing;
+use holdfast_protocol::{Lane, Standing};
 
 use crate::Priority;
 
@@ -16,6 +16,7 @@ pub struct Ticket(Arc<Account>);
 struct Account {
     launched: Priority,
     standing: Standing,
+    demoted: AtomicBool,
     cpu_us: AtomicU64,
     scanned_bytes: AtomicU64,
     store_bytes: AtomicU64,
@@ -28,7 +29,13 @@ impl Ticket {
     }
 
     pub fn priority(&self) -> Priority {
-        self.0.launched.after(self.0.standing, self.cpu_us(), self.store_bytes())
+        let priority = self.0.launched.after(self.0.standing, self.cpu_us(), self.store_bytes());
+        if self.0.demoted.load(Relaxed) { Priority { lane: Lane::Long, ..priority } } else { priority }
+    }
+
+    /// Its query has proved long elsewhere.
+    pub fn demote(&self) {
+        self.0.demoted.store(true, Relaxed);
     }
 
     pub fn add_cpu(&self, us: u64) {

@@ -27,7 +27,7 @@ enum Command {
         sabotage: Option<Sabotage>,
         /// In place of the coordinator's default.
         #[arg(long, value_name = "MS", value_parser = milliseconds)]
-        foreground_ms: Option<Duration>,
+        long_after_ms: Option<Duration>,
     },
     /// Runs one seed again, and prints all that happens.
     Replay {
@@ -37,7 +37,7 @@ enum Command {
         mix: fuzz::Mix,
         /// As it was given to `fuzz`.
         #[arg(long, value_name = "MS", value_parser = milliseconds)]
-        foreground_ms: Option<Duration>,
+        long_after_ms: Option<Duration>,
     },
     /// Plays a script once, and prints every figure that is not zero.
     Play {
@@ -87,12 +87,12 @@ fn main() -> ExitCode {
 
 fn run(command: Command) -> Result<ExitCode, Box<dyn Error>> {
     match command {
-        Command::Fuzz { from, seeds, mix, sabotage, foreground_ms: foreground } => {
-            let options = fuzz::Options { mix, sabotage, foreground, trace: false };
+        Command::Fuzz { from, seeds, mix, sabotage, long_after_ms: long_after } => {
+            let options = fuzz::Options { mix, sabotage, long_after, trace: false };
             return Ok(verdict(&fuzz::run_seeds(from..from + seeds, options)));
         }
-        Command::Replay { seed, mix, foreground_ms: foreground } => {
-            return Ok(verdict(&fuzz::run_seed(seed, fuzz::Options { mix, sabotage: None, foreground, trace: true })));
+        Command::Replay { seed, mix, long_after_ms: long_after } => {
+            return Ok(verdict(&fuzz::run_seed(seed, fuzz::Options { mix, sabotage: None, long_after, trace: true })));
         }
         Command::Play { script, variables, seed, timeline } => {
             let outcome = script::play(&fs::read_to_string(script)?, seed, variables.into_iter().collect())?;

@@ -4,12 +4,14 @@ use std::time::Duration;
 
 use holdfast_protocol::Durability;
 use holdfast_scheduler::{owner, worker};
+use holdfast_sharing::Shares;
 
 #[derive(Clone, Debug)]
 pub struct Settings {
     pub durability: Durability,
     pub owner: owner::Settings,
     pub worker: worker::Settings,
+    pub shares: Shares,
     /// How long a coordinator's beat may stand still before it loses its queries.
     pub takeover_after: Duration,
     /// The cores of each worker.
@@ -50,6 +52,7 @@ impl Default for Settings {
             durability: Durability::default(),
             owner: owner::Settings::default(),
             worker: worker::Settings::default(),
+            shares: Shares::default(),
             takeover_after: Duration::from_millis(2500),
             slots: 4,
             pools: 5,

@@ -14,7 +14,9 @@ fn ten_thousand_seeds_keep_every_promise_and_reach_every_rare_path() {
     println!("{summary}");
     assert_eq!(summary.violations, []);
     // Only coinciding faults keep a query without an owner for long enough, and the next test requires it of them.
-    let expected = summary.counters.iter().filter(|(event, _)| *event != Event::AbandonedAttemptStopped);
+    // Only a crowd of queries fills a lane, and `endless-beside-others.txt` requires that.
+    let elsewhere = [Event::AbandonedAttemptStopped, Event::Evicted];
+    let expected = summary.counters.iter().filter(|(event, _)| !elsewhere.contains(event));
     let unreached: Vec<_> = expected.filter(|(_, count)| *count == 0).collect();
     assert_eq!(unreached, []);
 }
@@ -32,11 +34,11 @@ fn the_promises_hold_when_faults_coincide() {
 }
 
 #[test]
-fn the_promises_hold_when_queries_go_to_the_background_at_once_or_soon() {
-    let launched_there = |foreground| {
-        let summary = fuzz::run_seeds(0..2000, Options { foreground, ..Options::default() });
-        assert_eq!(summary.violations, [], "with an allowance of {foreground:?}");
-        summary.counters.get(Event::BackgroundLaunched)
+fn the_promises_hold_when_queries_prove_long_at_once_or_soon() {
+    let launched_there = |long_after| {
+        let summary = fuzz::run_seeds(0..2000, Options { long_after, ..Options::default() });
+        assert_eq!(summary.violations, [], "with an allowance of {long_after:?}");
+        summary.counters.get(Event::LongLaunched)
     };
     let launches = [None, Some(Duration::from_millis(50)), Some(Duration::ZERO)].map(launched_there);
     assert!(launches.is_sorted_by(|fewer, more| fewer < more), "{launches:?}");

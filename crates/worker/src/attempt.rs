@@ -4,7 +4,7 @@ use std::panic::AssertUnwindSafe;
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::Poll;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use datafusion::arrow::array::RecordBatch;
 use datafusion::arrow::datatypes::SchemaRef;
@@ -17,6 +17,7 @@ use holdfast_net::Listener;
 use holdfast_protocol::{Failure, Launch, NodeId, Output, QueryId, Repeatability, Saving, Sink, TaskMetrics};
 use holdfast_retry::SilentPeers;
 use holdfast_scan::{DiskCache, ScanReader};
+use holdfast_sharing::Ticket;
 use holdfast_shuffle::{
     Fetcher, HeldOutput, Input, OutputWriter, Outputs, PageLimits, PageWriter, StoreAccess, Throttle, WriterSettings,
 };
@@ -55,6 +56,7 @@ pub struct Runner {
 pub struct Job {
     pub query: QueryId,
     pub launch: Launch,
+    pub ticket: Ticket,
     pub inputs: Vec<Input>,
     pub pool: Arc<TaskPool>,
     pub shared: Arc<SharedBuilds>,
@@ -99,7 +101,7 @@ impl Runner {
             store,
             memory: TaskMemory::new(budget.operator_bytes, settings.cores.get(), ceiling.allocations()),
             ceiling,
-            compute: Compute::start(settings.cores.get() as usize, settings.adhoc_nice).map_err(StartError::Threads)?,
+            compute: Compute::start(settings.cores.get() as usize, settings.shares).map_err(StartError::Threads)?,
             scans: Arc::new(ScanReader::new(budget.cache_bytes, disk_cache)),
             runtime: runtime.build().map_err(|error| StartError::DataDir(error.into()))?,
             peer_cache,
@@ -127,24 +129,21 @@ impl Runner {
 
     /// Belongs on `compute`. Dropping the future stops the attempt and frees all that it has.
     pub async fn run(&self, job: Job) -> Result<Finished, Failure> {
-        let (started, mut cpu) = (Instant::now(), Duration::ZERO);
         let (pool, query, saving) = (job.pool.clone(), job.query.clone(), job.launch.saving);
-        let time = |report: &mut Output, cpu: Duration| {
-            (report.metrics.run_us, report.metrics.cpu_us) =
-                (started.elapsed().as_micros() as u64, cpu.as_micros() as u64);
-        };
-        let mut finished = supervise(self.execute(job), &pool, &mut cpu).await?;
-        time(&mut finished.report, cpu);
+        let (started, ticket) = (Instant::now(), job.ticket.clone());
+        let mut finished = supervise(self.execute(job), &pool).await?;
         if let (Some(held), Saving::BeforeReport) = (&finished.held, saving) {
+            // For a successor that finds the report in the store.
+            let metrics = &mut finished.report.metrics;
+            (metrics.run_us, metrics.cpu_us) = (started.elapsed().as_micros() as u64, ticket.cpu_us());
             let save = async { held.save(self.store.clone(), &query, &finished.report).await.map_err(wrap) };
-            supervise(save, &pool, &mut cpu).await?;
+            supervise(save, &pool).await?;
             finished.report.saved = true;
-            time(&mut finished.report, cpu);
         }
         Ok(finished)
     }
 
-    async fn execute(&self, Job { query, launch, inputs, pool, shared }: Job) -> Result<Finished> {
+    async fn execute(&self, Job { query, launch, inputs, pool, shared, .. }: Job) -> Result<Finished> {
         // Every panic that SQL is known to cause gets mended, so a test of what one does needs this.
         #[cfg(feature = "sabotage")]
         assert_ne!(query.as_str(), "panic", "asked to");
@@ -216,16 +215,12 @@ impl Runner {
     }
 }
 
-/// Adds the CPU time of `work` to `cpu`, runs it in the scope of `pool`, and turns its panic into a failure.
-async fn supervise<T>(
-    work: impl Future<Output = Result<T>>,
-    pool: &TaskPool,
-    cpu: &mut Duration,
-) -> Result<T, Failure> {
+/// Runs `work` in the scope of `pool`, and turns its panic into a failure.
+async fn supervise<T>(work: impl Future<Output = Result<T>>, pool: &TaskPool) -> Result<T, Failure> {
     let mut work = pin!(AssertUnwindSafe(work).catch_unwind());
     let outcome = std::future::poll_fn(|context| {
         compute::shorten_turn(context);
-        match compute::metered(cpu, || pool.scope.run(|| work.poll_unpin(context))) {
+        match pool.scope.run(|| work.poll_unpin(context)) {
             Ok(step) => step.map_err(|panic| failure::from_panic(&*panic)),
             Err(why) => Poll::Ready(Err(failure::from_interrupt(why, pool.all().limit_bytes()))),
         }

@@ -163,6 +163,10 @@ impl Driver {
 
     fn on_tick(&mut self) {
         self.machine.set_warming(!self.warming.is_finished());
+        self.machine.set_memory_short(self.queries.is_memory_short());
+        for (query, attempt, metrics) in self.queries.progress() {
+            self.machine.handle_progress(query, attempt, metrics);
+        }
         self.machine.handle_tick(self.clock.now());
         let running = self.queries.running();
         self.guard.set_busy(running > 0);
@@ -224,6 +228,7 @@ impl Driver {
                 self.queries.start(query.clone(), *launch);
                 self.report_blocking(&query);
             }
+            Action::Demote { query } => self.queries.demote(&query),
             Action::Discard { query, attempt } => self.queries.discard(&query, attempt),
             Action::Locations { query, locations } => self.queries.patch(&query, &locations),
             Action::Save { query, output: report } => {

@@ -7,13 +7,15 @@ use std::time::{Duration, Instant};
 
 use holdfast_exec::SharedBuilds;
 use holdfast_protocol::{
-    AttemptId, Failure, Generation, Launch, Miss, Output, QueryId, Read, ShuffleLocations, StageId,
+    AttemptId, Failure, Generation, Launch, Miss, Output, QueryId, Read, ShuffleLocations, StageId, TaskMetrics,
 };
+use holdfast_sharing::{Priority, Ticket};
 use holdfast_shuffle::{HeldOutput, Input, Observer, ShuffleError, Sources, save_report};
 use tokio::sync::{mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::attempt::{Finished, Job, Runner};
+use crate::compute::Computation;
 use crate::memory::TaskPool;
 
 /// The number of these under way is bounded by the number of attempts and saves.
@@ -55,7 +57,7 @@ struct Query {
 }
 
 struct Running {
-    _task: AbortOnDropHandle<()>,
+    computation: Computation,
     pool: Arc<TaskPool>,
     reads: Vec<Wait>,
     fetched_bytes: Arc<AtomicU64>,
@@ -67,6 +69,14 @@ impl Drop for Running {
     /// Aborting the task stops it only at its next yield.
     fn drop(&mut self) {
         self.pool.scope.cancel();
+    }
+}
+
+impl Running {
+    fn metrics(&self) -> TaskMetrics {
+        let blocked = self.blocked_for + self.blocked_since.map_or(Duration::ZERO, |since| since.elapsed());
+        let (blocked_us, fetched_bytes) = (blocked.as_micros() as u64, self.fetched_bytes.load(Relaxed));
+        TaskMetrics { blocked_us, fetched_bytes, ..self.computation.metrics() }
     }
 }
 
@@ -94,20 +104,27 @@ impl Queries {
             }),
         };
         let (inputs, pool) = (reads.iter().map(input).collect(), runner.memory.pool(launch.spill_level));
-        let (class, foreground) =
-            (launch.context.class, launch.foreground_ms.map(|ms| Duration::from_millis(ms.into())));
-        let job = Job { query: id.clone(), launch, inputs, pool: pool.clone(), shared: query.shared.clone() };
+        let ticket = Ticket::new(Priority::of_attempt(&launch.context, launch.standing, attempt), launch.standing);
+        let job = Job {
+            query: id.clone(),
+            launch,
+            ticket: ticket.clone(),
+            inputs,
+            pool: pool.clone(),
+            shared: query.shared.clone(),
+        };
         let work = async move { reporter.report(EventKind::Ended(attempt, runner.run(job).await.map(Box::new))) };
-        let _task = self.runner.compute.spawn(class, foreground, Box::pin(work));
-        let running = Running { _task, pool, reads, fetched_bytes, blocked_since: None, blocked_for: Duration::ZERO };
+        let computation = self.runner.compute.spawn(ticket, Box::pin(work));
+        let running =
+            Running { computation, pool, reads, fetched_bytes, blocked_since: None, blocked_for: Duration::ZERO };
         self.query(&id).running.insert(attempt, running);
     }
 
     /// Holds the output of an attempt that is still wanted, and returns its report.
     pub fn finish(&mut self, id: &QueryId, Finished { mut report, held }: Finished) -> Option<Output> {
         let running = self.queries.get_mut(id)?.running.remove(&report.id)?;
-        report.metrics.fetched_bytes = running.fetched_bytes.load(Relaxed);
-        report.metrics.blocked_us = running.blocked_for.as_micros() as u64;
+        let TaskMetrics { scanned_bytes, spilled_bytes, .. } = report.metrics;
+        report.metrics = TaskMetrics { scanned_bytes, spilled_bytes, ..running.metrics() };
         if let Some(held) = held {
             self.runner.outputs.hold(id, report.id, held);
         }
@@ -136,6 +153,11 @@ impl Queries {
     pub fn patch(&mut self, id: &QueryId, locations: &Arc<ShuffleLocations>) {
         let sources = self.query(id).locations.entry((locations.stage, locations.history)).or_default();
         sources.send_modify(|sources| sources.apply(locations));
+    }
+
+    pub fn demote(&self, id: &QueryId) {
+        let running = self.queries.get(id).into_iter().flat_map(|query| query.running.values());
+        running.for_each(|running| running.computation.ticket().demote());
     }
 
     pub fn cool(&self, id: &QueryId, stage: StageId) {
@@ -207,6 +229,15 @@ impl Queries {
             Some((*attempt, blocked))
         };
         running.iter_mut().filter_map(change).collect()
+    }
+
+    pub fn progress(&self) -> impl Iterator<Item = (&QueryId, AttemptId, TaskMetrics)> {
+        let all = self.queries.iter().flat_map(|(id, query)| query.running.iter().map(move |running| (id, running)));
+        all.map(|(id, (&attempt, running))| (id, attempt, running.metrics()))
+    }
+
+    pub fn is_memory_short(&self) -> bool {
+        self.runner.memory.is_short()
     }
 
     pub fn running(&self) -> usize {

@@ -7,6 +7,7 @@ use std::time::Duration;
 use holdfast_net::NodeSettings;
 use holdfast_protocol::parse_bytes;
 use holdfast_scheduler::worker;
+use holdfast_sharing::Shares;
 use reqwest::Url;
 
 use crate::cloud::Cloud;
@@ -36,9 +37,9 @@ pub struct Settings {
     #[arg(long, value_name = "N", default_value_t = machine_cores(), hide_default_value = true)]
     pub cores: NonZero<u32>,
 
-    /// How much lower the priority of ad hoc tasks is than that of dashboards, as a niceness from 0 to 19.
-    #[arg(long, value_name = "N", default_value_t = 10, value_parser = clap::value_parser!(u8).range(..20))]
-    pub adhoc_nice: u8,
+    /// Each lane's guaranteed part of the cores and of the store's bandwidth. What one does not use goes to the others.
+    #[arg(long, value_name = "LANE=N,...", default_value_t)]
+    pub shares: Shares,
 
     /// The memory of the whole process: tasks, outputs and caches.
     #[arg(long, value_name = "BYTES", default_value = "4GiB", value_parser = parse_memory)]

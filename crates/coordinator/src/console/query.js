@@ -8,11 +8,17 @@ import { legend, timeline } from "./timeline.js";
 import { bytes, count, duration, elapsed, isLive, moment, number, sum } from "./units.js";
 
 const WAITS = {
+  computing_ms: "Computing",
   admission_ms: "In the queue, behind other queries",
-  slots_ms: "For a free slot on a worker",
-  planning_ms: "For its next stages to be planned",
-  ledger_ms: "For the ledger",
-  takeover_ms: "For a new owner to take over",
+  slots_ms: "Waiting for a core, behind other queries",
+  store_ms: "Waiting for the store",
+  stages_ms: "Waiting for the rows of other stages",
+  recovery_ms: "Recovering from a loss or a failure",
+  workers_ms: "Waiting for a worker to join",
+  reader_ms: "Paused until more of its result is read",
+  planning_ms: "Being planned",
+  ledger_ms: "Waiting for the ledger",
+  takeover_ms: "Before its present owner took over",
 };
 
 const STAGE_COLUMNS = [
@@ -43,7 +49,7 @@ export async function showQuery(main, signal, id) {
       summary(status, profile),
       card("Timeline", legend(), profile.attempts.length ? timeline(profile, elapsed(status), width) : note("No task is on record.")),
       profile.stages.length > 0 && card("Stages", null, stageGraph(profile.stages), table(STAGE_COLUMNS, profile.stages)),
-      html("div", { class: "pair" }, card("SQL", null, html("pre", { class: "scroll" }, profile.sql)), waits(profile.waits)));
+      html("div", { class: "pair" }, card("SQL", null, html("pre", { class: "scroll" }, profile.sql)), waits(profile.waits, status.waiting_for)));
     if (status.state === "complete") await showResults(results, signal, id);
     return isLive(status);
   });
@@ -71,7 +77,7 @@ function summary(status, { marks }) {
   );
 }
 
-function waits(all) {
+function waits(all, now) {
   const causes = Object.keys(WAITS).filter((cause) => all[cause] > 0).sort((a, b) => all[b] - all[a]);
   const total = sum(causes, (cause) => all[cause]);
   const columns = [
@@ -79,5 +85,5 @@ function waits(all) {
     ["", (cause) => meter(all[cause] / total)],
     ["Time", (cause) => duration(all[cause]), "number"],
   ];
-  return card("Why it waited", null, total ? table(columns, causes) : note("It did not wait."));
+  return card("Where the time went", now && `Now: ${WAITS[`${now}_ms`].toLowerCase()}`, total ? table(columns, causes) : note("None has passed."));
 }

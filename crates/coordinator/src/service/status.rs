@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use holdfast_ledger::Reading;
 use holdfast_net::{ErrorBody, User};
-use holdfast_protocol::{Class, Column, NodeId, Profile, QueryError, QueryId, QueryLog, QueryState, QueryStats};
+use holdfast_protocol::{
+    Class, Column, Lane, NodeId, Profile, QueryError, QueryId, QueryLog, QueryState, QueryStats, Wait, Waits,
+};
 use serde::{Deserialize, Serialize};
 
 use super::QueryService;
@@ -26,6 +28,10 @@ pub struct Status {
     pub stats: Stats,
     pub user: String,
     pub class: Class,
+    /// These three are present until it ends, as long as its owner answers.
+    pub lane: Option<Lane>,
+    pub waiting_for: Option<Wait>,
+    pub waits: Option<Waits>,
     pub columns: Vec<Column>,
     pub accepted_at_us: i64,
     /// Present once the query has ended.
@@ -46,18 +52,30 @@ pub struct Stats {
     pub shuffled_bytes: u64,
 }
 
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Pace {
+    pub lane: Option<Lane>,
+    pub waiting_for: Option<Wait>,
+    pub waits: Option<Waits>,
+}
+
 /// What only the owner knows.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LiveView {
     pub state: QueryState,
     pub stats: QueryStats,
     pub workers: Vec<NodeId>,
+    pub pace: Pace,
 }
 
 impl Status {
     pub(super) fn new(log: &QueryLog, acknowledged: Option<u64>, live: Option<LiveView>) -> Self {
-        let LiveView { state, stats, workers } =
-            live.unwrap_or(LiveView { state: log.state(), stats: log.stats, workers: Vec::new() });
+        let LiveView { state, stats, workers, pace } = live.unwrap_or(LiveView {
+            state: log.state(),
+            stats: log.stats,
+            workers: Vec::new(),
+            pace: Pace::default(),
+        });
         let QueryStats { tasks, tasks_finished, tasks_rerun, wasted_ms, cpu_ms, scanned_bytes, shuffled_bytes, .. } =
             stats;
         let takeovers = log.epoch.0 - 1;
@@ -82,6 +100,9 @@ impl Status {
             },
             user: context.user.clone(),
             class: context.class,
+            lane: pace.lane,
+            waiting_for: pace.waiting_for,
+            waits: pace.waits,
             columns: log.acceptance.columns.clone(),
             accepted_at_us: context.accepted_at_us,
             elapsed_ms: log.ending.as_ref().map(|ending| ending.elapsed_ms),
@@ -118,7 +139,8 @@ impl QueryService {
     pub async fn view_here(&self, query: &QueryId) -> Option<LiveView> {
         let query = query.clone();
         let view = self.driver.inspect(move |scheduler, _| scheduler.query(&query)).await?;
-        Some(LiveView { state: view.state, stats: view.stats, workers: view.workers })
+        let pace = Pace { lane: Some(view.lane), waiting_for: view.waiting_for, waits: Some(view.waits) };
+        Some(LiveView { state: view.state, stats: view.stats, workers: view.workers, pace })
     }
 
     /// Holds only the totals if the owner does not answer, or was lost just after the end.

@@ -25,6 +25,7 @@ message!(Stage for live::Stage {
     tasks: Vec<Task> = (message, repeated, tag = "5"),
     repeatability: u32 = (uint32, tag = "6"),
     sink: Sink = (message, required, tag = "7"),
+    scan_bytes: u64 = (uint64, tag = "8"),
 });
 
 enumeration!(live::Repeatability { Exact = 1, Equivalent = 2, Volatile = 3, } unknown: Volatile);
@@ -99,4 +100,9 @@ message!(TaskMetrics for live::TaskMetrics {
     scanned_bytes: u64 = (uint64, tag = "4"),
     fetched_bytes: u64 = (uint64, tag = "5"),
     spilled_bytes: u64 = (uint64, tag = "6"),
+    queued_us: u64 = (uint64, tag = "7"),
+    core_wait_us: u64 = (uint64, tag = "8"),
+    store_wait_us: u64 = (uint64, tag = "9"),
+    store_bytes: u64 = (uint64, tag = "10"),
+    result_bytes: u64 = (uint64, tag = "11"),
 });

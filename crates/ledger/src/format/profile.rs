@@ -36,6 +36,12 @@ message!(Waits for live::Waits {
     planning_ms: u64 = (uint64, tag = "3"),
     ledger_ms: u64 = (uint64, tag = "4"),
     takeover_ms: u64 = (uint64, tag = "5"),
+    workers_ms: u64 = (uint64, tag = "6"),
+    computing_ms: u64 = (uint64, tag = "7"),
+    store_ms: u64 = (uint64, tag = "8"),
+    stages_ms: u64 = (uint64, tag = "9"),
+    recovery_ms: u64 = (uint64, tag = "10"),
+    reader_ms: u64 = (uint64, tag = "11"),
 });
 
 message!(StageProfile for live::StageProfile {

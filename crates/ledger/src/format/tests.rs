@@ -58,7 +58,15 @@ fn stats() -> QueryStats {
 }
 
 fn metrics() -> TaskMetrics {
-    TaskMetrics { run_us: 1, cpu_us: 2, blocked_us: 3, scanned_bytes: 4, fetched_bytes: 5, spilled_bytes: 6 }
+    TaskMetrics {
+        run_us: 1,
+        cpu_us: 2,
+        blocked_us: 3,
+        scanned_bytes: 4,
+        fetched_bytes: 5,
+        spilled_bytes: 6,
+        ..TaskMetrics::default()
+    }
 }
 
 fn accepted() -> Record {
@@ -102,7 +110,7 @@ fn records_read_as_they_were_written() {
     let stage = |repeatability, sink| {
         let tasks = vec![Task { splits: "splits".into(), reads: reads.clone(), affinity: Some(5) }, Task::default()];
         let (id, label, body, inputs) = (StageId(6), "scan".into(), "body".into(), vec![StageId(7)]);
-        Arc::new(Stage { id, label, body, inputs, tasks, repeatability, sink })
+        Arc::new(Stage { id, label, body, inputs, tasks, scan_bytes: 0, repeatability, sink })
     };
     let stages = vec![
         stage(Repeatability::Exact, Sink::Shuffle { partitions: 8 }),
@@ -178,8 +186,46 @@ fn a_profile_reads_as_it_was_written() {
         let mark = |kind| Mark { at_ms: 1, kind, node: Some(node()) };
         [Notice, Drained, Suspected, Lost, Rollback, Restart, Takeover].map(mark).into()
     };
-    let waits = Waits { admission_ms: 1, slots_ms: 2, planning_ms: 3, ledger_ms: 4, takeover_ms: 5 };
+    let waits =
+        Waits { admission_ms: 1, slots_ms: 2, planning_ms: 3, ledger_ms: 4, takeover_ms: 5, ..Waits::default() };
     check("profile", Profile { stats: stats(), waits, stages: vec![stage], attempts, marks });
+}
+
+#[test]
+fn the_account_of_a_querys_time_reads_as_it_was_written() {
+    let waits = Waits {
+        workers_ms: 1,
+        computing_ms: 2,
+        store_ms: 3,
+        stages_ms: 4,
+        recovery_ms: 5,
+        reader_ms: 6,
+        ..Waits::default()
+    };
+    let metrics = TaskMetrics {
+        queued_us: 1,
+        core_wait_us: 2,
+        store_wait_us: 3,
+        store_bytes: 4,
+        result_bytes: 5,
+        ..TaskMetrics::default()
+    };
+    let stage = StageProfile {
+        id: StageId(0),
+        label: String::new(),
+        inputs: Vec::new(),
+        repeatability: Repeatability::Exact,
+        tasks: 1,
+        tasks_finished: 1,
+        tasks_rerun: 0,
+        rows: 0,
+        bytes: 0,
+        metrics,
+        slowest_task_us: 0,
+        started_ms: None,
+        finished_ms: None,
+    };
+    check("profile-with-all-waits", Profile { waits, stages: vec![stage], ..Profile::default() });
 }
 
 #[test]

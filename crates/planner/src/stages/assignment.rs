@@ -33,7 +33,8 @@ impl Share {
 }
 
 impl<'a> Walk<'a> {
-    pub(super) fn tasks(&self, partitioning: &Partitioning, whole: &[Port], inputs: &[Port]) -> Vec<Task> {
+    /// With a guess at the stored bytes that they read.
+    pub(super) fn tasks(&self, partitioning: &Partitioning, whole: &[Port], inputs: &[Port]) -> (Vec<Task>, u64) {
         let task = |share: Share| {
             let read = |port: &Port| match share.reads.iter().find(|(own, _)| own == port) {
                 Some((_, read)) => read.clone(),
@@ -42,7 +43,18 @@ impl<'a> Walk<'a> {
             let reads = inputs.iter().map(read).collect();
             Task { splits: codec::encode(&share.assignment), reads, affinity: share.affinity }
         };
-        self.shares(partitioning, whole).into_iter().map(task).collect()
+        let shares = self.shares(partitioning, whole);
+        // Workers share what every task reads whole.
+        let own = shares.iter().enumerate().flat_map(|(index, share)| {
+            share.assignment.splits.iter().filter(move |(port, _)| index == 0 || !whole.contains(port))
+        });
+        let scan_bytes = own.map(|(port, splits)| self.bytes_read(*port, splits)).sum();
+        (shares.into_iter().map(task).collect(), scan_bytes)
+    }
+
+    fn bytes_read(&self, port: Port, splits: &[Split]) -> u64 {
+        let PortKind::Scan(index) = self.ports[port] else { unreachable!("port {port} is not a scan") };
+        (splits.iter().map(Split::bytes).sum::<u64>() as f64 * f64::from(self.scan(index).share_of_columns)) as u64
     }
 
     fn shares(&self, partitioning: &Partitioning, whole: &[Port]) -> Vec<Share> {

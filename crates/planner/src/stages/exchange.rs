@@ -162,12 +162,14 @@ impl Walk<'_> {
         labels.extend(matches!(fragment.partitioning, Partitioning::Skewed { .. }).then_some("hot keys divided"));
         let label = labels.into_iter().filter(|label| !label.is_empty()).unique().join(", ");
         body.inputs = ports;
+        let (tasks, scan_bytes) = self.tasks(&fragment.partitioning, &fragment.whole, &body.inputs);
         let stage = Arc::new(Stage {
             id: StageId(self.progress.stages),
             label: if label.is_empty() { "exchange".to_owned() } else { label },
             body: codec::encode(&body),
             inputs: body.inputs.iter().map(|port| self.stage_at(*port).stage).collect(),
-            tasks: self.tasks(&fragment.partitioning, &fragment.whole, &body.inputs),
+            tasks,
+            scan_bytes,
             repeatability: if fragment.volatile { Repeatability::Volatile } else { at_best },
             sink,
         });

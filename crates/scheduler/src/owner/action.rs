@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use holdfast_protocol::{
-    AttemptId, Envelope, NodeId, Profile, QueryId, QueryState, QueryStats, Record, StageSizes, ToWorker, WorkerInfo,
+    AttemptId, Envelope, Lane, NodeId, Profile, QueryId, QueryState, QueryStats, Record, StageSizes, ToWorker, Wait,
+    Waits, WorkerInfo,
 };
 use serde::Serialize;
 
@@ -45,6 +46,9 @@ pub struct QueryView {
     /// `Queued` or `Running`.
     pub state: QueryState,
     pub stats: QueryStats,
+    pub lane: Lane,
+    pub waiting_for: Option<Wait>,
+    pub waits: Waits,
     /// Those that run its tasks or hold its outputs now.
     pub workers: Vec<NodeId>,
 }

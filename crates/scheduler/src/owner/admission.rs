@@ -9,6 +9,9 @@ const RESERVE_PARTS: usize = 4;
 /// Little is less than this part of the limit: 16 queries by default, which is one dashboard's worth.
 const LITTLE_PARTS: usize = 256;
 
+/// One user leaves this part of the limit on running queries to the others.
+const LEFT_PARTS: usize = 8;
+
 /// The queries of one class. The next to run belongs to the user who has the fewest running.
 #[derive(Debug, Default)]
 pub(super) struct Admission {
@@ -42,7 +45,10 @@ impl Admission {
         if self.waiting == 0 || self.running.len() >= limit {
             return None;
         }
-        let with_waiting = self.users.values_mut().filter(|user| !user.waiting.is_empty());
+        let with_waiting = self
+            .users
+            .values_mut()
+            .filter(|user| !user.waiting.is_empty() && user.running < limit - limit / LEFT_PARTS);
         let user = with_waiting.min_by_key(|user| (user.running, user.waiting[0].0))?;
         let (_, query) = user.waiting.pop_front()?;
         user.running += 1;

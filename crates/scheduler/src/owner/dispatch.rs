@@ -1,68 +1,92 @@
-//! Which query gets the next free slot.
+//! Which queries launch tasks, and how many.
+//!
+//! The rule is that of a worker's places, for the whole fleet. Each lane has a window of attempts, and each user an
+//! equal part of it. A query launches while those that go before it leave room in that part, however many attempts
+//! others have out. What is left of the window goes to whoever can use it.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::{BTreeMap, BTreeSet};
 
-use holdfast_protocol::Class;
+use holdfast_protocol::{Lane, QueryId};
+use holdfast_sharing::{OLDEST_PARTS, Priority, User};
 
-use super::Scheduler;
 use super::query::Query;
+use super::{Scheduler, Shared};
+use crate::policy::window_per_slot;
 
-/// Enough running dashboards to keep every slot busy while others are between stages.
-const DASHBOARDS_PER_SLOT: usize = 4;
-/// A small fleet runs this many all the same, since most of a dashboard's time goes to the ledger and the planner.
-const FEWEST_DASHBOARDS: usize = 64;
+/// The queries that compete for workers.
+#[derive(Debug, Default)]
+pub(super) struct Roster {
+    lanes: [BTreeMap<User, Queries>; 3],
+    listed: BTreeMap<QueryId, Priority>,
+}
 
-type Precedence = (usize, i64);
+#[derive(Debug, Default)]
+struct Queries {
+    by_rank: BTreeSet<((u8, i64), QueryId)>,
+    by_age: BTreeSet<(i64, QueryId)>,
+}
 
-impl Scheduler {
-    pub(super) fn admit_waiting(&mut self, class: Class) {
-        let limit = match class {
-            Class::Dashboard => {
-                (self.shared.fleet.placement.slots() as usize * DASHBOARDS_PER_SLOT).max(FEWEST_DASHBOARDS)
-            }
-            Class::Adhoc => self.shared.settings.max_running_adhoc,
-        };
-        while let Some(id) = self.admissions[class as usize].admit_next(limit) {
-            if let Some(query) = self.queries.get_mut(&id) {
-                query.admit(&self.shared);
-            }
-        }
-    }
-
-    /// Hands out slots one at a time, each to the user who has the fewest, and to the first of that user's queries.
-    pub(super) fn dispatch(&mut self, class: Class) {
-        if !self.shared.fleet.placement.has_any_room(class) {
+impl Roster {
+    /// `None` takes the query off the roster.
+    pub fn set(&mut self, id: &QueryId, priority: Option<Priority>) {
+        if self.listed.get(id) == priority.as_ref() {
             return;
         }
-        let mut by_user = BTreeMap::<&str, (usize, BinaryHeap<_>)>::new();
-        for id in self.admissions[class as usize].running() {
-            let Some(query) = self.queries.get(id) else { continue };
-            let (attempts, ranked) = by_user.entry(&query.context().user).or_default();
-            *attempts += query.attempts();
-            ranked.extend(query.has_launchable().then(|| Reverse((precedence(query), id))));
-        }
-        let mut users: Vec<_> = by_user.into_values().collect();
-        let turn = |user: usize, (attempts, ranked): &(usize, BinaryHeap<Reverse<(Precedence, _)>>)| {
-            ranked.peek().map(|Reverse((precedence, _))| Reverse((*attempts, *precedence, user)))
-        };
-        let mut turns: BinaryHeap<_> = users.iter().enumerate().filter_map(|(user, it)| turn(user, it)).collect();
-        while let Some(Reverse((.., user))) = turns.pop() {
-            let (attempts, ranked) = &mut users[user];
-            let Reverse((_, id)) = ranked.pop().expect("a user with a turn has a query");
-            let query = self.queries.get_mut(id).expect("the heap holds only owned queries");
-            if query.launch_one(&mut self.shared) {
-                *attempts += 1;
-                ranked.push(Reverse((precedence(query), id)));
+        if let Some(before) = self.listed.remove(id) {
+            let users = &mut self.lanes[before.lane as usize];
+            let queries = users.get_mut(&before.user).expect("it was listed");
+            queries.by_rank.remove(&(before.rank(), id.clone()));
+            queries.by_age.remove(&(before.accepted_us, id.clone()));
+            if queries.by_age.is_empty() {
+                users.remove(&before.user);
             }
-            turns.extend(turn(user, &users[user]));
+        }
+        if let Some(priority) = priority {
+            let queries = self.lanes[priority.lane as usize].entry(priority.user).or_default();
+            queries.by_rank.insert((priority.rank(), id.clone()));
+            queries.by_age.insert((priority.accepted_us, id.clone()));
+            self.listed.insert(id.clone(), priority);
         }
     }
 }
 
-/// Lower is better. Dashboards are alike and short, so they go first come, first served, which is best for the
-/// slowest of them. Ad hoc queries differ by orders of magnitude, so they share the slots evenly.
-fn precedence(query: &Query) -> Precedence {
-    let context = query.context();
-    (if context.class == Class::Dashboard { 0 } else { query.attempts() }, context.ledger_time_us)
+impl Scheduler {
+    pub(super) fn dispatch(&mut self, lane: Lane) {
+        let Self { roster, queries, shared, .. } = self;
+        let users = &roster.lanes[lane as usize];
+        let window = shared.fleet.placement.slots() as usize * window_per_slot(lane);
+        let part = window.div_ceil(users.len().max(1));
+        for user in users.values() {
+            fill(queries, shared, user.by_rank.iter().map(|(_, id)| id), part);
+            fill(queries, shared, user.by_age.iter().map(|(_, id)| id), part.div_ceil(OLDEST_PARTS));
+        }
+        if users.len() > 1 {
+            let has_room = |shared: &Shared| shared.fleet.attempts_in(lane) < window;
+            for (_, id) in users.values().flat_map(|user| &user.by_rank) {
+                if !has_room(shared) {
+                    break;
+                }
+                let query = queries.get_mut(id).expect("only owned queries are listed");
+                while has_room(shared) && query.launch_one(shared) {}
+            }
+        }
+    }
+}
+
+/// Launches from each query in turn, until it and those before it have `room` attempts.
+fn fill<'a>(
+    queries: &mut BTreeMap<QueryId, Query>,
+    shared: &mut Shared,
+    in_order: impl Iterator<Item = &'a QueryId>,
+    mut room: usize,
+) {
+    for id in in_order {
+        if room == 0 {
+            return;
+        }
+        let query = queries.get_mut(id).expect("only owned queries are listed");
+        // The attempts that fill the room may be waiting for the very rebuild.
+        while (query.attempts() < room || query.is_rebuilding()) && query.launch_one(shared) {}
+        room = room.saturating_sub(query.attempts());
+    }
 }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use holdfast_protocol::{Class, Envelope, Load, NodeId, ToCoordinator, ToWorker, WorkerInfo};
+use holdfast_protocol::{Envelope, Lane, Load, NodeId, ToCoordinator, ToWorker, WorkerInfo};
 
 use super::placement::{Occupancy, Placement};
 use super::{Action, NodeState, Settings, WorkerView};
@@ -50,13 +50,21 @@ pub(super) enum Arrival {
 pub(super) struct Fleet {
     members: BTreeMap<NodeId, Member>,
     suspects: BTreeSet<NodeId>,
+    /// This coordinator's, by lane.
+    attempts: [usize; 3],
     pub placement: Placement,
     pub outbox: Vec<Action>,
 }
 
 impl Fleet {
     pub fn new(me: NodeId) -> Self {
-        Self { members: BTreeMap::new(), suspects: BTreeSet::new(), placement: Placement::new(me), outbox: Vec::new() }
+        Self {
+            members: BTreeMap::new(),
+            suspects: BTreeSet::new(),
+            attempts: [0; 3],
+            placement: Placement::new(me),
+            outbox: Vec::new(),
+        }
     }
 
     /// Opens a session, unless a later one has been opened already.
@@ -164,19 +172,32 @@ impl Fleet {
 
     pub fn set_load(&mut self, id: NodeId, load: Load) {
         // Most heartbeats change nothing that placement looks at.
-        let tasks = |load: Load| (load.others, load.others_dashboard, load.blocked, load.warming);
+        let tasks = |load: Load| (load.others, load.warming);
         let Some(member) = self.members.get_mut(&id) else { return };
         if tasks(std::mem::replace(&mut member.occupancy.reported, load)) != tasks(load) {
             self.reindex(id);
         }
     }
 
-    pub fn attempt_started(&mut self, id: NodeId, class: Class) {
-        self.update(id, |member| member.occupancy.mine[class as usize] += 1);
+    pub fn attempt_started(&mut self, id: NodeId, lane: Lane) {
+        self.attempts[lane as usize] += 1;
+        self.update(id, |member| member.occupancy.mine[lane as usize] += 1);
     }
 
-    pub fn attempt_ended(&mut self, id: NodeId, class: Class) {
-        self.update(id, |member| member.occupancy.mine[class as usize] -= 1);
+    pub fn attempt_ended(&mut self, id: NodeId, lane: Lane) {
+        self.attempts[lane as usize] -= 1;
+        self.update(id, |member| member.occupancy.mine[lane as usize] -= 1);
+    }
+
+    pub fn attempts_in(&self, lane: Lane) -> usize {
+        self.attempts[lane as usize]
+    }
+
+    /// The whole fleet's rate lately, and whether most workers are waiting for the store to give more.
+    pub fn store_use(&self) -> (u64, bool) {
+        let loads = self.members.values().filter(|it| it.gone_since.is_none()).map(|it| it.occupancy.reported);
+        let limited = loads.clone().filter(|load| load.store_is_limit).count();
+        (loads.clone().map(|load| load.store_bytes_per_s).sum(), 2 * limited > loads.count())
     }
 
     pub fn answered(&mut self, id: NodeId, round: u64) {
@@ -268,8 +289,8 @@ impl Fleet {
         })
     }
 
-    /// `attempts` are those that the queries have on each worker, by class.
-    pub fn check_invariants(&self, attempts: &BTreeMap<NodeId, [u32; 2]>) {
+    /// `attempts` are those that the queries have on each worker, by lane.
+    pub fn check_invariants(&self, attempts: &BTreeMap<NodeId, [u32; 3]>) {
         for (id, member) in &self.members {
             let counted = attempts.get(id).copied().unwrap_or_default();
             assert_eq!(member.occupancy.mine, counted, "the attempts on {id} are miscounted");

@@ -7,28 +7,35 @@ mod action;
 mod admission;
 mod dispatch;
 mod fleet;
+mod history;
 mod placement;
 mod query;
 mod reports;
 mod settings;
+mod store_rate;
 mod unowned;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use holdfast_protocol::{AttemptId, Class, NodeId, Output, PlanStep, Profile, QueryError, QueryId, QueryLog};
+use holdfast_protocol::{AttemptId, Class, Lane, NodeId, Output, PlanStep, Profile, QueryError, QueryId, QueryLog};
 
 pub use self::action::{Action, AppendOutcome, NodeState, QueryView, WorkerView};
 use self::admission::Admission;
+use self::dispatch::Roster;
 use self::fleet::Fleet;
+use self::history::History;
 use self::query::{Query, Standing};
 pub use self::settings::Settings;
+use self::store_rate::StoreRate;
 use self::unowned::Inquiries;
 use crate::budget::{Pacer, Shares};
 use crate::{Counters, Event, Sabotage, Time};
 
 /// A gap between two events that only a pause of this process explains, given that ticks come every 50 ms.
 const OWN_PAUSE: Duration = Duration::from_millis(700);
+/// A dashboard that is admitted and has yet to launch costs nothing, and a small one must not queue behind large ones.
+const MAX_RUNNING_DASHBOARDS: usize = 4096;
 const REVIEW_EVERY: Duration = Duration::from_secs(1);
 
 /// What all of a coordinator's queries work with.
@@ -43,6 +50,8 @@ struct Shared {
     leaving: bool,
     settings: Settings,
     fleet: Fleet,
+    store_rate: StoreRate,
+    history: History,
     rebuilds: Pacer,
     shares: Shares,
     counters: Counters,
@@ -60,6 +69,7 @@ pub struct Scheduler {
     queries: BTreeMap<QueryId, Query>,
     /// By class.
     admissions: [Admission; 2],
+    roster: Roster,
     /// Queries that something has happened to since the last poll.
     stirred: BTreeSet<QueryId>,
     just_claimed: Vec<QueryId>,
@@ -78,6 +88,8 @@ impl Scheduler {
             last_arrival: now,
             leaving: false,
             fleet: Fleet::new(me),
+            store_rate: StoreRate::default(),
+            history: History::default(),
             rebuilds: Pacer::default(),
             shares: Shares::of(settings.recovery_bytes_per_s, 0, 0),
             settings,
@@ -87,6 +99,7 @@ impl Scheduler {
             shared,
             queries: BTreeMap::new(),
             admissions: Default::default(),
+            roster: Roster::default(),
             stirred: BTreeSet::new(),
             just_claimed: Vec::new(),
             inquiries: Inquiries::default(),
@@ -184,6 +197,7 @@ impl Scheduler {
             self.reviewed = now;
             self.shared.shares = self.shared.fleet.shares(&self.shared.settings);
             self.shared.fleet.review_pools(now);
+            self.shared.store_rate.observe(self.shared.fleet.store_use());
             self.inquiries.forget_old(now);
             self.queries.values_mut().for_each(|query| query.review(&mut self.shared));
         }
@@ -192,6 +206,7 @@ impl Scheduler {
         for query in self.queries.values_mut() {
             query.handle_tick(&mut self.shared);
             query.settle(&mut self.shared);
+            self.roster.set(query.id(), query.priority());
         }
     }
 
@@ -206,11 +221,11 @@ impl Scheduler {
                 query.admit(&self.shared);
             }
             query.settle(&mut self.shared);
+            self.roster.set(query.id(), query.priority());
         }
-        for class in [Class::Dashboard, Class::Adhoc] {
-            self.admit_waiting(class);
-            self.dispatch(class);
-        }
+        self.admit_waiting(Class::Dashboard, MAX_RUNNING_DASHBOARDS);
+        self.admit_waiting(Class::Adhoc, self.shared.settings.max_running_adhoc);
+        Lane::ALL.into_iter().for_each(|lane| self.dispatch(lane));
         std::mem::take(&mut self.shared.fleet.outbox)
     }
 
@@ -262,11 +277,11 @@ impl Scheduler {
     /// Panics if the scheduler's records contradict each other. It takes a pass over every task, so it is for the
     /// simulator; what is cheap to check is asserted wherever it changes.
     pub fn check_invariants(&self) {
-        let mut attempts = BTreeMap::<NodeId, [u32; 2]>::new();
+        let mut attempts = BTreeMap::<NodeId, [u32; 3]>::new();
         for query in self.queries.values() {
             query.check_invariants(&self.shared);
-            let class = query.context().class as usize;
-            query.workers_of_attempts().for_each(|worker| attempts.entry(worker).or_default()[class] += 1);
+            let lane = query.lane() as usize;
+            query.workers_of_attempts().for_each(|worker| attempts.entry(worker).or_default()[lane] += 1);
         }
         self.shared.fleet.check_invariants(&attempts);
         let admitted_or_waiting: usize = self.admissions.iter().map(|it| it.running().len() + it.waiting()).sum();
@@ -286,6 +301,15 @@ impl Scheduler {
         }
     }
 
+    fn admit_waiting(&mut self, class: Class, limit: usize) {
+        while let Some(id) = self.admissions[class as usize].admit_next(limit) {
+            if let Some(query) = self.queries.get_mut(&id) {
+                query.admit(&self.shared);
+                self.roster.set(&id, query.priority());
+            }
+        }
+    }
+
     fn with_query<T>(&mut self, id: &QueryId, act: impl FnOnce(&mut Query, &mut Shared) -> T) -> Option<T> {
         let result = act(self.queries.get_mut(id)?, &mut self.shared);
         self.stirred.insert(id.clone());
@@ -301,6 +325,7 @@ impl Scheduler {
 
     fn remove(&mut self, id: &QueryId) -> Option<Query> {
         let query = self.queries.remove(id)?;
+        self.roster.set(id, None);
         self.admissions[query.context().class as usize].remove(&query.context().user, id);
         Some(query)
     }

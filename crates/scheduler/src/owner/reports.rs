@@ -46,6 +46,14 @@ impl Scheduler {
             }
             ToCoordinator::Goodbye => self.bury(worker, Churn::Drained),
             ToCoordinator::Inventory { round, holdings } => self.handle_inventory(worker, round, holdings),
+            ToCoordinator::Progress(attempts) => {
+                // Nothing follows from it that cannot wait for the next tick.
+                for (query, attempt, metrics) in attempts {
+                    if let Some(query) = self.queries.get_mut(&query) {
+                        query.handle_progress(worker, attempt, metrics);
+                    }
+                }
+            }
             ToCoordinator::Finished { query, output } => {
                 self.with_query(&query, |query, shared| query.handle_finished(shared, worker, output));
             }

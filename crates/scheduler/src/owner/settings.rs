@@ -16,8 +16,8 @@ pub struct Settings {
     pub time_limit: Duration,
     /// Ad hoc queries that one coordinator runs at once. The rest wait.
     pub max_running_adhoc: usize,
-    /// An ad hoc query counts as short until it has had this much CPU time for each slot of the fleet.
-    pub foreground: Duration,
+    /// A query that would need more than this on an idle fleet is long, whatever its class.
+    pub long_after: Duration,
     /// Queries of each class that may wait on one coordinator. More are refused.
     pub max_queued: usize,
     /// For drains, rebuilds and write-behind together, over the whole fleet.
@@ -37,8 +37,8 @@ impl Default for Settings {
             dead_after: Duration::from_secs(10),
             stall_timeout: Duration::from_secs(300),
             time_limit: Duration::from_secs(12 * 3600),
-            max_running_adhoc: 64,
-            foreground: Duration::from_secs(1),
+            max_running_adhoc: 1024,
+            long_after: Duration::from_secs(5),
             max_queued: 4096,
             recovery_bytes_per_s: 128 << 30,
             restore_for_readers: 64,

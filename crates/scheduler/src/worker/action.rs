@@ -7,6 +7,7 @@ use holdfast_protocol::{
 };
 
 #[derive(Clone, Debug)]
+#[expect(clippy::large_enum_variant, reason = "most actions are messages")]
 pub enum Action {
     /// Write to the link of the envelope's session. If that link is gone, drop the message.
     Send { coordinator: NodeId, envelope: Envelope<ToCoordinator> },
@@ -15,6 +16,8 @@ pub enum Action {
     /// Run the attempt, and answer with `handle_finished` or `handle_failed`. Pages, and outputs that are to be saved
     /// before they are reported, must be durable by then.
     Start { query: QueryId, launch: Box<Launch> },
+    /// Move the tickets of the query's running attempts to the long lane.
+    Demote { query: QueryId },
     /// Stop the attempt if it runs, and drop its output if it has one. No answer is needed; an attempt that finishes
     /// all the same is dropped by another `Discard`.
     Discard { query: QueryId, attempt: AttemptId },

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use holdfast_protocol::{Class, Envelope, Load, NodeId, ToCoordinator, ToWorker};
+use holdfast_protocol::{Envelope, Load, NodeId, ToCoordinator, ToWorker};
 
 use super::{Action, Worker};
 use crate::Time;
@@ -15,13 +15,6 @@ pub(super) struct Link {
     last_heard: Time,
     last_beat: Time,
     told: Load,
-}
-
-#[derive(Clone, Copy, Debug, Default)]
-struct Share {
-    active: u32,
-    dashboards: u32,
-    blocked: u32,
 }
 
 impl Worker {
@@ -89,32 +82,29 @@ impl Worker {
         }
     }
 
-    /// A heartbeat goes early to a coordinator that would otherwise leave slots empty.
+    /// A heartbeat goes early to a coordinator that would otherwise take an idle worker for a busy one.
     pub(super) fn send_heartbeats(&mut self) {
-        let mut shares = BTreeMap::<NodeId, Share>::new();
-        let mut all = Share::default();
+        let (mut owned, mut all) = (BTreeMap::<NodeId, [u32; 3]>::new(), [0; 3]);
         for local in self.queries.values() {
-            for job in local.jobs.values() {
-                for share in [shares.entry(local.owner).or_default(), &mut all] {
-                    share.blocked += u32::from(job.blocked);
-                    share.active += u32::from(!job.blocked);
-                    share.dashboards += u32::from(!job.blocked && job.class == Class::Dashboard);
-                }
+            for job in local.jobs.values().filter(|job| !job.blocked) {
+                owned.entry(local.owner).or_default()[job.priority.lane as usize] += 1;
+                all[job.priority.lane as usize] += 1;
             }
         }
+        let total = |lanes: [u32; 3]| lanes.iter().sum::<u32>();
         for coordinator in self.coordinators() {
-            let own = shares.get(&coordinator).copied().unwrap_or_default();
+            let own = owned.get(&coordinator).copied().unwrap_or_default();
             let load = Load {
-                others: all.active - own.active,
-                others_dashboard: all.dashboards - own.dashboards,
-                blocked: own.blocked,
+                others: std::array::from_fn(|lane| all[lane] - own[lane]),
+                store_bytes_per_s: self.store_use.0,
+                store_is_limit: self.store_use.1,
                 warming: self.warming,
                 unsaved_bytes: self.saver.unsaved_bytes(),
                 saved_bytes: self.saver.saved_bytes(),
             };
             let link = self.links.get_mut(&coordinator).expect("just listed");
-            let has_news = (load.blocked, load.warming) != (link.told.blocked, link.told.warming)
-                || (load.others < link.told.others && all.active < self.info.slots);
+            let has_news = load.warming != link.told.warming
+                || (total(load.others) < total(link.told.others) && total(all) < self.info.slots);
             if has_news || self.now - link.last_beat >= self.settings.heartbeat {
                 (link.last_beat, link.told) = (self.now, load);
                 self.send(coordinator, ToCoordinator::Heartbeat(load));

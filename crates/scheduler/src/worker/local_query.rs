@@ -1,9 +1,11 @@
 //! What a worker has of one query, and whom it obeys about it.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
-use holdfast_protocol::{AttemptId, Class, Durability, Epoch, Generation, Holding, NodeId, Output, QueryId, StageId};
+use holdfast_protocol::{
+    AttemptId, Durability, Epoch, Generation, Holding, NodeId, Output, QueryId, StageId, Standing, TaskMetrics,
+};
+use holdfast_sharing::Priority;
 
 use crate::Time;
 
@@ -13,15 +15,19 @@ pub(super) const ENDED: Epoch = Epoch(u32::MAX);
 #[derive(Debug)]
 pub(super) struct Job {
     pub basis: Generation,
-    pub class: Class,
+    pub standing: Standing,
+    pub priority: Priority,
     pub durability: Durability,
     pub depth: u32,
     pub expected_ms: Option<u32>,
     pub spilling: bool,
-    pub foreground: Option<Duration>,
+    pub arrived: Time,
     /// `None` while it is queued.
     pub started: Option<Time>,
     pub blocked: bool,
+    pub metrics: TaskMetrics,
+    /// When its owner was last told of `metrics`.
+    pub reported: Time,
 }
 
 impl Job {
@@ -29,9 +35,8 @@ impl Job {
         self.started.is_some() && !self.blocked
     }
 
-    /// By the clock, which is never behind the CPU time. So an attempt that is held up leaves the foreground early.
-    pub fn is_in_background(&self, now: Time) -> bool {
-        self.foreground.is_some_and(|limit| now - self.started.unwrap_or(now) >= limit)
+    pub fn queued_us(&self, now: Time) -> u64 {
+        (self.started.unwrap_or(now) - self.arrived).as_micros() as u64
     }
 }
 

@@ -8,6 +8,7 @@ mod links;
 mod local_query;
 mod orders;
 mod orphans;
+mod places;
 mod restoring;
 mod saving;
 mod settings;
@@ -22,9 +23,9 @@ pub use self::action::Action;
 use self::drain::Drain;
 use self::links::Link;
 use self::local_query::LocalQuery;
+use self::places::Queue;
 use self::saving::Saver;
 pub use self::settings::Settings;
-use self::slots::Slots;
 use crate::{Counters, Time};
 
 const SWEEP_EVERY: Duration = Duration::from_secs(1);
@@ -41,7 +42,10 @@ pub struct Worker {
     ended: BTreeMap<QueryId, Time>,
     /// How often it has asked about orphans, so that it asks the coordinators in turn.
     inquiries: usize,
-    slots: Slots,
+    queue: Queue,
+    memory_is_short: bool,
+    /// The rate lately, and whether that is all that the store will give.
+    store_use: (u64, bool),
     saver: Saver,
     drain: Option<Drain>,
     warming: bool,
@@ -61,7 +65,9 @@ impl Worker {
             queries: BTreeMap::new(),
             ended: BTreeMap::new(),
             inquiries: 0,
-            slots: Slots::default(),
+            queue: Queue::default(),
+            memory_is_short: false,
+            store_use: (0, false),
             saver: Saver::new(now),
             drain: None,
             warming: false,
@@ -89,9 +95,16 @@ impl Worker {
         self.warming = warming;
     }
 
+    /// `is_limit` says that requests have had to wait their turn for the store.
+    pub fn set_store_use(&mut self, bytes_per_s: u64, is_limit: bool) {
+        self.store_use = (bytes_per_s, is_limit);
+    }
+
     /// Call every 50 ms.
     pub fn handle_tick(&mut self, now: Time) {
         self.set_time(now);
+        self.report_progress();
+        self.evict();
         self.send_heartbeats();
         if now - self.swept >= SWEEP_EVERY {
             self.swept = now;
@@ -128,7 +141,8 @@ impl Worker {
 
     /// Panics if the worker's records contradict each other. It is for the simulator.
     pub fn check_invariants(&self) {
-        self.slots.check_invariants(self.queries.values().flat_map(|local| local.jobs.values()));
+        let queued = self.queries.values().flat_map(|local| local.jobs.values()).filter(|job| job.started.is_none());
+        assert_eq!(queued.count(), self.queue.len(), "the queue is miscounted");
         for (query, local) in &self.queries {
             assert!(local.jobs.keys().all(|id| !local.outputs.contains_key(id)), "{query} runs what it holds");
         }

@@ -26,6 +26,7 @@ impl Worker {
             ToWorker::Launch { query, epoch, launch } => {
                 self.if_owner(from, query, epoch, |worker, query| worker.enqueue(query, launch));
             }
+            ToWorker::Demote { query, epoch } => self.if_owner(from, query, epoch, Self::demote),
             ToWorker::Locations { query, epoch, locations } => {
                 self.if_owner(from, query, epoch, |it, query| it.actions.push(Action::Locations { query, locations }));
             }
@@ -116,7 +117,7 @@ impl Worker {
     pub(super) fn forget(&mut self, query: &QueryId) {
         let Some(local) = self.queries.get_mut(query) else { return };
         let before = std::mem::replace(local, LocalQuery::new(local.owner, local.epoch, self.now));
-        before.jobs.iter().for_each(|(&id, job)| self.slots.release(query, id, job));
+        before.jobs.iter().for_each(|(&id, job)| self.queue.remove(query, id, job));
         self.saver.forget(query, None);
         self.actions.push(Action::Forget { query: query.clone() });
     }

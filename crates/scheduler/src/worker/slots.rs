@@ -1,64 +1,18 @@
-//! Which queued attempt runs next.
-//!
-//! Each class has a lane with all the worker's slots, and the lanes share the cores. An attempt that waits for a lost
-//! input gives up its slot, so it can never starve the rebuild that it waits for.
-//!
-//! The attempts of a long ad hoc query run in the background, which has a limit of its own. Nobody knows beforehand
-//! which queries are long, so an attempt can get there while it runs.
+//! An attempt's time on a worker, from its launch to its report. `places` says when it starts.
 
-use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use holdfast_protocol::{AttemptId, Class, Failure, Launch, Output, QueryId, ToCoordinator};
+use holdfast_protocol::{AttemptId, Failure, Lane, Launch, NodeId, Output, QueryId, TaskMetrics, ToCoordinator};
+use holdfast_sharing::Priority;
 
 use super::local_query::{Held, Job};
 use super::{Action, Worker};
 use crate::Time;
-use crate::policy::{TASKS_PER_SLOT, attempts_per_slot};
 
-/// Coordinators send little more than there is room for, so this is reached only if there are very many of them.
-const QUEUED_PER_SLOT: usize = 32;
-
-/// Each doubling of the task time that an ad hoc query has had counts as arriving this much later. So a short query
-/// goes first, and a long one waits a few seconds at most.
-const HANDICAP_PER_DOUBLING_MS: u64 = 200;
-
-/// Rebuilds come first; then, of ad hoc queries, the one that has had the least; then the oldest query.
-type Priority = (bool, u64, i64, QueryId, AttemptId);
-
-#[derive(Debug, Default)]
-struct Lane {
-    queue: BTreeMap<Priority, Box<Launch>>,
-    /// Running and not blocked.
-    active: u32,
-}
-
-#[derive(Debug, Default)]
-pub(super) struct Slots {
-    /// By class.
-    lanes: [Lane; 2],
-}
-
-impl Slots {
-    pub fn check_invariants<'a>(&self, jobs: impl Iterator<Item = &'a Job>) {
-        let mut counted = [(0, 0); 2];
-        for job in jobs {
-            let (queued, active) = &mut counted[job.class as usize];
-            *queued += usize::from(job.started.is_none());
-            *active += u32::from(job.is_active());
-        }
-        assert_eq!(self.lanes.each_ref().map(|lane| (lane.queue.len(), lane.active)), counted, "slots are miscounted");
-    }
-
-    pub fn release(&mut self, query: &QueryId, id: AttemptId, job: &Job) {
-        let lane = &mut self.lanes[job.class as usize];
-        match job.started {
-            None => lane.queue.retain(|(.., queued_query, queued), _| !(*queued == id && queued_query == query)),
-            Some(_) => lane.active -= u32::from(!job.blocked),
-        }
-    }
-}
+/// An attempt's progress is reported with each heartbeat at first, when it says most about the size of its query.
+const PROGRESS_PARTS_OF_AGE: u32 = 4;
+const RAREST_PROGRESS: Duration = Duration::from_millis(900);
 
 impl Worker {
     pub(super) fn enqueue(&mut self, query: QueryId, launch: Launch) {
@@ -67,8 +21,8 @@ impl Worker {
         if local.jobs.contains_key(&id) || local.outputs.contains_key(&id) {
             return;
         }
-        let lane = &mut self.slots.lanes[context.class as usize];
-        if self.drain.is_some() || lane.queue.len() >= QUEUED_PER_SLOT * self.info.slots as usize {
+        let priority = Priority::of_attempt(context, launch.standing, id);
+        if self.drain.is_some() || self.queue.is_full(priority.lane, self.info.slots) {
             return self.report(&query, |query| ToCoordinator::Failed {
                 query,
                 attempt: id,
@@ -77,63 +31,52 @@ impl Worker {
         }
         let job = Job {
             basis: launch.basis,
-            class: context.class,
+            standing: launch.standing,
+            priority,
             durability: context.durability,
             depth: launch.depth,
             expected_ms: launch.expected_ms,
             spilling: launch.spill_level > 0,
-            foreground: launch.foreground_ms.map(|ms| Duration::from_millis(ms.into())),
+            arrived: self.now,
             started: None,
             blocked: false,
+            metrics: TaskMetrics::default(),
+            reported: self.now,
         };
         local.jobs.insert(id, job);
         local.deadline = Some(self.now + Duration::from_millis(launch.time_left_ms));
         local.spare.remove(&id.task.stage);
-        let turn = match context.class {
-            Class::Dashboard => 0,
-            Class::Adhoc => {
-                self.now.as_micros() / 1000 + u64::from((launch.service_ms + 1).ilog2()) * HANDICAP_PER_DOUBLING_MS
-            }
-        };
-        lane.queue.insert((!launch.rebuild, turn, context.ledger_time_us, query, id), Box::new(launch));
+        self.queue.push(query, priority, launch);
     }
 
-    pub(super) fn start_queued(&mut self) {
-        for class in [Class::Dashboard, Class::Adhoc] {
-            while let Some(next) = self.next_to_start(class) {
-                let lane = &mut self.slots.lanes[class as usize];
-                let Some(((.., query, id), launch)) = lane.queue.remove_entry(&next) else { break };
-                lane.active += 1;
-                let job = self.queries.get_mut(&query).and_then(|local| local.jobs.get_mut(&id));
-                job.expect("a queued attempt has a job").started = Some(self.now);
-                self.actions.push(Action::Start { query, launch });
-            }
+    pub(super) fn demote(&mut self, query: QueryId) {
+        let Some(local) = self.queries.get_mut(&query) else { return };
+        local.jobs.values_mut().for_each(|job| job.priority.lane = Lane::Long);
+        self.queue.demote(&query);
+        self.actions.push(Action::Demote { query });
+    }
+
+    /// What a running attempt has used and waited for so far. Tell it with each tick.
+    pub fn handle_progress(&mut self, query: &QueryId, attempt: AttemptId, metrics: TaskMetrics) {
+        if let Some(job) = self.queries.get_mut(query).and_then(|local| local.jobs.get_mut(&attempt)) {
+            job.priority = job.priority.after(job.standing, metrics.cpu_us, metrics.store_bytes);
+            job.metrics = metrics;
         }
     }
 
-    fn next_to_start(&self, class: Class) -> Option<Priority> {
-        let (lane, slots) = (&self.slots.lanes[class as usize], self.info.slots);
-        let is_held_back = |query: &QueryId| class == Class::Adhoc && self.saver.holds_back(query);
-        let active = |query: &QueryId| self.queries[query].jobs.values().filter(|job| job.is_active()).count();
-        let all_active = || self.queries.values().flat_map(|it| it.jobs.values()).filter(|job| job.is_active());
-        let in_background = LazyCell::new(|| all_active().filter(|job| job.is_in_background(self.now)).count() as u32);
-        let fits = |launch: &Launch, extra: u32| {
-            let alike = match (class, launch.foreground_ms) {
-                (Class::Dashboard, _) => lane.active,
-                (Class::Adhoc, Some(0)) => *in_background,
-                (Class::Adhoc, _) => lane.active - *in_background,
-            };
-            alike < slots * TASKS_PER_SLOT + extra && lane.active < slots * attempts_per_slot(class) + extra
-        };
-        // An attempt that ran out of memory before gets a slot to itself.
-        let has_spilling = || all_active().any(|job| job.spilling);
-        let may_start = |query: &QueryId, launch: &Launch| match launch {
-            // One more than there is room for, in case the readers have yet to notice that they are blocked.
-            Launch { rebuild: true, .. } if fits(launch, 1) && active(query) <= slots as usize => true,
-            _ if is_held_back(query) || !fits(launch, 0) => false,
-            _ => lane.active < slots || (launch.spill_level == 0 && active(query) < slots as usize && !has_spilling()),
-        };
-        lane.queue.iter().find(|((.., query, _), launch)| may_start(query, launch)).map(|(next, _)| next.clone())
+    pub(super) fn report_progress(&mut self) {
+        let (now, mut reports) = (self.now, BTreeMap::<NodeId, Vec<_>>::new());
+        for (query, local) in &mut self.queries {
+            for (&id, job) in &mut local.jobs {
+                let interval = ((now - job.arrived) / PROGRESS_PARTS_OF_AGE).min(RAREST_PROGRESS);
+                if now - job.reported >= interval.max(self.settings.heartbeat) {
+                    job.reported = now;
+                    let metrics = TaskMetrics { queued_us: job.queued_us(now), ..job.metrics };
+                    reports.entry(local.owner).or_default().push((query.clone(), id, metrics));
+                }
+            }
+        }
+        reports.into_iter().for_each(|(owner, progress)| self.send(owner, ToCoordinator::Progress(progress)));
     }
 
     pub fn handle_finished(&mut self, now: Time, query: &QueryId, mut output: Output) {
@@ -142,6 +85,7 @@ impl Worker {
         let Some(job) = self.take_job(query, output.id) else {
             return self.actions.push(Action::Discard { query: query.clone(), attempt: output.id });
         };
+        output.metrics.queued_us = job.queued_us(now);
         let (since, Job { durability, depth, .. }) = (job.started.unwrap_or(now), job);
         let findable = output.saved && output.pages.is_none();
         let held =
@@ -162,16 +106,14 @@ impl Worker {
     pub fn handle_blocked(&mut self, now: Time, query: &QueryId, attempt: AttemptId, blocked: bool) {
         self.set_time(now);
         let job = self.queries.get_mut(query).and_then(|local| local.jobs.get_mut(&attempt));
-        if let Some(job) = job.filter(|job| job.started.is_some() && job.blocked != blocked) {
+        if let Some(job) = job.filter(|job| job.started.is_some()) {
             job.blocked = blocked;
-            let active = &mut self.slots.lanes[job.class as usize].active;
-            *active = if blocked { *active - 1 } else { *active + 1 };
         }
     }
 
     pub(super) fn take_job(&mut self, query: &QueryId, id: AttemptId) -> Option<Job> {
         let job = self.queries.get_mut(query)?.jobs.remove(&id)?;
-        self.slots.release(query, id, &job);
+        self.queue.remove(query, id, &job);
         Some(job)
     }
 }

@@ -42,7 +42,7 @@ pub struct Options {
     /// Has no effect without the `sabotage` feature.
     pub sabotage: Option<Sabotage>,
     /// In place of the default allowance of CPU time, after which an ad hoc query goes to the background.
-    pub foreground: Option<Duration>,
+    pub long_after: Option<Duration>,
     pub trace: bool,
 }
 
@@ -86,7 +86,7 @@ pub fn run_seeds(seeds: Range<u64>, options: Options) -> Summary {
 }
 
 /// Timeouts and limits are often set low, to reach in seconds what would otherwise take hours or terabytes.
-fn settings(random: &mut Random, Options { mix, sabotage, foreground, .. }: Options) -> Settings {
+fn settings(random: &mut Random, Options { mix, sabotage, long_after, .. }: Options) -> Settings {
     use Durability::{Adaptive, Drain, Lineage, Restart, WriteThrough};
     let mut settings = Settings {
         durability: random.one_of([Restart, Lineage, Drain, WriteThrough, Adaptive, Adaptive]),
@@ -103,7 +103,7 @@ fn settings(random: &mut Random, Options { mix, sabotage, foreground, .. }: Opti
     settings.owner.max_queued = random.one_of([1, 4096]);
     settings.owner.recovery_bytes_per_s = random.one_of([64 << 20, 32 << 30]);
     settings.owner.restore_for_readers = random.one_of([1, 3, 64]);
-    settings.owner.foreground = foreground.unwrap_or(settings.owner.foreground);
+    settings.owner.long_after = long_after.unwrap_or(settings.owner.long_after);
     settings.worker.orphan_timeout = Duration::from_secs(random.one_of([5, 20, 20, 300]));
     settings.worker.write_behind_after = random.seconds(0.1..5.0);
     settings.worker.unsaved_cap_bytes = random.one_of([4 << 20, 1 << 30]);

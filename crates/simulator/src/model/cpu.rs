@@ -1,53 +1,48 @@
-//! A worker's cores, shared by priority when there is more to run than there are cores.
+//! A worker's cores, dealt out by the production queue. A turn is much longer than a real step, to keep runs short.
 
 use std::time::Duration;
 
 use holdfast_scheduler::Time;
+use holdfast_sharing::{CORE_CREDIT_US, FairQueue, Shares, Ticket, Turn};
 
-/// The weights that Linux gives the worker's three sets of threads: dashboards, ad hoc and the background.
-const WEIGHTS: [f64; 3] = [1024.0, 110.0, 23.0];
+const TURN: Duration = Duration::from_millis(100);
 
 #[derive(Debug)]
 struct Job<K> {
     key: K,
-    left_us: f64,
-    /// The last of its work, which is done in the background. A dashboard has no such part.
-    background_us: Option<f64>,
-}
-
-impl<K> Job<K> {
-    fn tier(&self) -> usize {
-        self.background_us.map_or(0, |background| if self.left_us >= background + 1.0 { 1 } else { 2 })
-    }
-
-    fn left_in_tier_us(&self) -> f64 {
-        self.left_us - self.background_us.filter(|_| self.tier() == 1).unwrap_or(0.0)
-    }
+    ticket: Ticket,
+    left: Duration,
+    /// While it has a core.
+    turn: Option<Turn>,
 }
 
 #[derive(Debug)]
 pub struct Cpu<K> {
-    cores: f64,
+    cores: usize,
     updated: Time,
     jobs: Vec<Job<K>>,
+    /// Empty between calls: only its accounts last.
+    queue: FairQueue<usize>,
 }
 
 impl<K: Copy + PartialEq> Cpu<K> {
-    pub fn new(cores: u32) -> Self {
-        Self { cores: cores.into(), updated: Time::default(), jobs: Vec::new() }
+    pub fn new(cores: u32, shares: Shares) -> Self {
+        let queue = FairQueue::new(shares, CORE_CREDIT_US * u64::from(cores));
+        Self { cores: cores as usize, updated: Time::default(), jobs: Vec::new(), queue }
     }
 
-    pub fn start(&mut self, now: Time, key: K, work: Duration, foreground: Option<Duration>) {
+    pub fn start(&mut self, now: Time, key: K, work: Duration, ticket: Ticket) {
         self.advance(now);
-        let background_us = foreground.map(|it| work.saturating_sub(it).as_micros() as f64);
-        self.jobs.push(Job { key, left_us: work.as_micros() as f64, background_us });
+        self.jobs.push(Job { key, ticket, left: work, turn: None });
+        self.deal();
     }
 
     /// Returns the work that was left undone.
     pub fn stop(&mut self, now: Time, key: K) -> Duration {
         self.advance(now);
-        let left_us: f64 = self.jobs.extract_if(.., |job| job.key == key).map(|job| job.left_us.max(0.0)).sum();
-        Duration::from_micros(left_us as u64)
+        let left = self.jobs.extract_if(.., |job| job.key == key).map(|job| job.left).sum();
+        self.deal();
+        left
     }
 
     pub fn pause(&mut self, now: Time, until: Time) {
@@ -57,36 +52,37 @@ impl<K: Copy + PartialEq> Cpu<K> {
 
     pub fn take_finished(&mut self, now: Time) -> Vec<K> {
         self.advance(now);
-        self.jobs.extract_if(.., |job| job.left_us < 1.0).map(|job| job.key).collect()
+        let finished = self.jobs.extract_if(.., |job| job.left.as_micros() == 0).map(|job| job.key).collect();
+        self.deal();
+        finished
     }
 
-    /// When a job finishes, or moves to the background.
+    /// When a job finishes, or a turn ends.
     pub fn next_change(&self) -> Option<Time> {
-        let speeds = self.speeds();
-        let soonest_us =
-            self.jobs.iter().map(|job| job.left_in_tier_us() / speeds[job.tier()]).min_by(f64::total_cmp)?;
-        Some(self.updated + Duration::from_micros(soonest_us.ceil() as u64))
+        let soonest = self.jobs.iter().filter(|job| job.turn.is_some()).map(|job| job.left).min()?;
+        Some(self.updated + if self.jobs.len() > self.cores { soonest.min(TURN) } else { soonest })
     }
 
-    /// Of one job of each tier. A tier has as many threads as there are cores, and no thread gets more than one core.
-    fn speeds(&self) -> [f64; 3] {
-        let mut jobs = [0.0; 3];
-        self.jobs.iter().for_each(|job| jobs[job.tier()] += 1.0);
-        let (threads, mut cores) = (jobs.map(|jobs: f64| jobs.min(self.cores)), self.cores);
-        std::array::from_fn(|tier| {
-            if jobs[tier] == 0.0 {
-                return 0.0;
-            }
-            let weight: f64 = (tier..WEIGHTS.len()).map(|tier| threads[tier] * WEIGHTS[tier]).sum();
-            let taken = threads[tier] * (cores * WEIGHTS[tier] / weight).min(1.0);
-            cores -= taken;
-            taken / jobs[tier]
-        })
-    }
-
-    fn advance(&mut self, now: Time) {
-        let (passed_us, speeds) = ((now - self.updated).as_micros() as f64, self.speeds());
-        self.jobs.iter_mut().for_each(|job| job.left_us -= passed_us * speeds[job.tier()]);
+    pub fn advance(&mut self, now: Time) {
+        for job in &mut self.jobs {
+            let Some(turn) = job.turn else { continue };
+            let used = (now - self.updated).min(job.left);
+            job.left -= used;
+            job.ticket.add_cpu(used.as_micros() as u64);
+            self.queue.charge(turn, used.as_micros() as u64);
+        }
         self.updated = self.updated.max(now);
+    }
+
+    fn deal(&mut self) {
+        let keys: Vec<_> =
+            self.jobs.iter().enumerate().map(|(index, job)| self.queue.push(job.ticket.priority(), index)).collect();
+        self.jobs.iter_mut().for_each(|job| job.turn = None);
+        for (turn, index) in std::iter::from_fn(|| self.queue.pop()).take(self.cores) {
+            self.jobs[index].turn = Some(turn);
+        }
+        for key in keys {
+            self.queue.remove(key);
+        }
     }
 }

@@ -1,5 +1,7 @@
 //! Anything with a limited rate: a network card, or a store's allowance of bytes or requests.
 
+use std::time::Duration;
+
 use holdfast_scheduler::Time;
 
 /// Transfers of one size are served in turn. One that is smaller than those ahead of it gets its share of the rate
@@ -15,6 +17,12 @@ pub struct Pipe {
 impl Pipe {
     pub fn new(units_per_s: f64) -> Self {
         Self { us_per_unit: 1e6 / units_per_s, free_at_us: 0.0, typical_us: 0.0 }
+    }
+
+    /// How long so many units would take behind all that is there.
+    pub fn time_for(&self, now: Time, units: u64) -> Duration {
+        let backlog_us = (self.free_at_us - now.as_micros() as f64).max(0.0);
+        Duration::from_micros((backlog_us + units as f64 * self.us_per_unit) as u64)
     }
 
     /// Returns when the last unit is through.

@@ -114,6 +114,7 @@ impl Shape {
             body,
             inputs: shape.inputs.iter().map(|(id, _)| *id).collect(),
             tasks: (0..shape.tasks).map(&mut task).collect(),
+            scan_bytes: shape.work.scan_bytes * u64::from(shape.tasks),
             repeatability: shape.repeatability,
             sink: shape.sink,
         }

@@ -72,6 +72,10 @@ impl Store {
         self.down_until.max(self.slow_until) < since
     }
 
+    pub fn time_for(&self, now: Time, bytes: u64) -> Duration {
+        self.bytes.time_for(now, bytes)
+    }
+
     /// Tables are spread over many prefixes, so only their bytes are limited.
     pub fn scan(&mut self, now: Time, random: &mut Random, bytes: u64) -> Time {
         self.usage.scan_gets += 1 + bytes.div_ceil(SCAN_REQUEST_BYTES);

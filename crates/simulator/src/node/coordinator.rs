@@ -221,7 +221,7 @@ impl World {
             ledger_time_us: now.as_micros() as i64,
             ..QueryContext::default()
         });
-        let (sql, columns, schema, plan) = Default::default();
+        let (sql, (columns, schema, plan)) = (shape.label.clone(), Default::default());
         let acceptance = Acceptance { sql, context, engine_version: ENGINE_VERSION, columns, schema, plan };
         let first = shape.next_step(&Bytes::new(), &[], &mut self.random);
         let entries = vec![Entry::Accepted(Arc::new(acceptance)), Entry::Planned(Arc::new(first))];

@@ -1,6 +1,7 @@
 //! The shells around the production state machines, doing in simulated time what the servers do in real time.
 
 pub mod coordinator;
+mod fetch;
 mod reader;
 mod run;
 mod search;

@@ -7,8 +7,10 @@ use holdfast_protocol::{
     TaskMetrics, codec,
 };
 use holdfast_scheduler::Time;
+use holdfast_sharing::{Priority, Ticket};
 
 use super::TICK;
+use super::fetch::Fetch;
 use super::reader::{Haul, Reader, Turn};
 use super::worker::Event;
 use crate::check;
@@ -36,6 +38,10 @@ enum Doing {
     Computing {
         input_arrives: Time,
     },
+    /// The step's work is done, but pieces of its table data have yet to come.
+    Fetching {
+        since: Time,
+    },
     Resting,
     WaitingForInput,
     Uploading,
@@ -44,11 +50,13 @@ enum Doing {
 #[derive(Debug)]
 pub struct Run {
     launch: Launch,
+    pub(super) ticket: Ticket,
     work: Work,
     started: Time,
     cpu: Duration,
     /// The steps of work besides reading that are still to do: the scan, if there is one.
     own_steps: u32,
+    pieces_to_come: u64,
     readers: Vec<Reader>,
     doing: Doing,
     alarm: u32,
@@ -66,9 +74,11 @@ impl Run {
         self.blocked_since.is_some()
     }
 
-    fn foreground_left(&self) -> Option<Duration> {
-        let used = Duration::from_micros(self.metrics.cpu_us);
-        self.launch.foreground_ms.map(|ms| Duration::from_millis(ms.into()).saturating_sub(used))
+    fn metrics(&self, now: Time) -> TaskMetrics {
+        let (run_us, cpu_us) = ((now - self.started).as_micros() as u64, self.ticket.cpu_us());
+        let fetching = if let Doing::Fetching { since } = self.doing { now - since } else { Duration::ZERO };
+        let store_wait_us = self.metrics.store_wait_us + fetching.as_micros() as u64;
+        TaskMetrics { run_us, cpu_us, store_wait_us, store_bytes: self.ticket.store_bytes(), ..self.metrics }
     }
 
     /// A scan counts for as much as all the reads together.
@@ -100,8 +110,10 @@ impl World {
         let launched = self.queries[query].launches.remove(&id).unwrap_or(self.now);
         self.queries[query].executions.add(id.task, Execution::new(id.attempt, launch.basis, worker, launched));
         let run = Run {
+            ticket: Ticket::new(Priority::of_attempt(&launch.context, launch.standing, id), launch.standing),
             launch,
             work,
+            pieces_to_come: 0,
             started: self.now,
             cpu: Duration::from_micros(cpu_us as u64),
             own_steps: 1,
@@ -136,14 +148,41 @@ impl World {
             return;
         }
         for id in node.cpu.take_finished(self.now) {
-            match self.workers[worker].runs.get(&id).map(|run| run.doing) {
-                Some(Doing::Computing { input_arrives }) if input_arrives > self.now => {
+            let Some(run) = self.workers[worker].runs.get_mut(&id) else { continue };
+            match run.doing {
+                _ if run.pieces_to_come > 0 => run.doing = Doing::Fetching { since: self.now },
+                Doing::Computing { input_arrives } if input_arrives > self.now => {
+                    let is_scan = run.own_steps == 0;
+                    run.metrics.store_wait_us +=
+                        if is_scan { (input_arrives - self.now).as_micros() as u64 } else { 0 };
                     self.set_alarm(worker, id, input_arrives);
                 }
                 _ => self.step(worker, id),
             }
         }
         self.watch_cpu(worker);
+    }
+
+    pub(super) fn take_table_piece(&mut self, worker: usize, id: RunId, bytes: u64) {
+        let Some(run) = self.workers[worker].runs.get_mut(&id).filter(|run| run.pieces_to_come > 0) else { return };
+        run.ticket.add_store_bytes(bytes);
+        run.pieces_to_come -= 1;
+        if let (0, Doing::Fetching { since }) = (run.pieces_to_come, run.doing) {
+            run.metrics.store_wait_us += (self.now - since).as_micros() as u64;
+            self.step(worker, id);
+        }
+    }
+
+    pub(super) fn report_usage(&mut self, worker: usize) {
+        let node = &mut self.workers[worker];
+        let Some(machine) = node.machine.as_mut() else { return };
+        node.cpu.advance(self.now);
+        for (&(query, attempt), run) in &node.runs {
+            machine.handle_progress(&self.queries[query].id, attempt, run.metrics(self.now));
+        }
+        if let Some((bytes_per_s, is_limit)) = node.fetcher.take_use(self.now) {
+            machine.set_store_use(bytes_per_s, is_limit);
+        }
     }
 
     fn watch_cpu(&mut self, worker: usize) {
@@ -172,8 +211,7 @@ impl World {
         self.report_reading(worker, id, &mut run, blocked);
         run.doing = match next {
             Step::Compute { cpu, input_arrives } => {
-                self.workers[worker].cpu.start(self.now, id, cpu, run.foreground_left());
-                run.metrics.cpu_us += cpu.as_micros() as u64;
+                self.workers[worker].cpu.start(self.now, id, cpu, run.ticket.clone());
                 self.measures.cpu += cpu;
                 self.watch_cpu(worker);
                 Doing::Computing { input_arrives }
@@ -184,6 +222,7 @@ impl World {
         // An alarm that is still set is for a wait that is over.
         run.alarm += 1;
         self.workers[worker].runs.insert(id, run);
+        self.fetch_more(worker);
         match next {
             Step::Wait { until: Some(at), .. } => self.set_alarm(worker, id, at),
             Step::Finish => self.finish_run(worker, id),
@@ -227,8 +266,10 @@ impl World {
         if bytes > 0 && !self.reaches_store(worker) {
             return Step::Fail(store_unavailable());
         } else if bytes > 0 {
-            let received = self.workers[worker].host.receiving.pass(self.now, bytes);
-            input_arrives = self.store.scan(self.now, &mut self.random, bytes).max(received);
+            match self.fetch_table_data(worker, (query, run.launch.id), &run.ticket, bytes) {
+                Fetch::ArrivesAt(at) => input_arrives = at,
+                Fetch::Pieces(pieces) => run.pieces_to_come = pieces,
+            }
             run.metrics.scanned_bytes = bytes;
         }
         Step::Compute { cpu: run.cpu_for(0), input_arrives }
@@ -352,6 +393,6 @@ fn describe(run: &Run, execution: &Execution, now: Time) -> Output {
         partition_bytes: vec![bytes / u64::from(partitions.max(1)); partitions as usize],
         pages,
         saved: execution.stored.is_some(),
-        metrics: TaskMetrics { run_us: (now - run.started).as_micros() as u64, ..run.metrics },
+        metrics: run.metrics(now),
     }
 }

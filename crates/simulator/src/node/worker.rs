@@ -11,6 +11,7 @@ use holdfast_scheduler::Time;
 use holdfast_scheduler::reader::Sources;
 use holdfast_scheduler::worker::{self as machine, Action};
 
+use super::fetch::Fetcher;
 use super::run::{Run, RunId};
 use super::{TICK, coordinator};
 use crate::model::cpu::Cpu;
@@ -39,6 +40,10 @@ pub enum Event {
         run: RunId,
         alarm: u32,
     },
+    Fetched {
+        run: RunId,
+        bytes: u64,
+    },
     Uploaded {
         query: QueryIndex,
         output: AttemptId,
@@ -61,6 +66,7 @@ impl Event {
             Self::Tick
                 | Self::Discover
                 | Self::CpuAlarm
+                | Self::Fetched { .. }
                 | Self::Wake { .. }
                 | Self::Message(_, Envelope { message: ToWorker::Heartbeat { .. }, .. })
         )
@@ -84,6 +90,7 @@ pub struct Worker {
     links: Vec<Link>,
     next_tick: Option<Time>,
     pub cpu: Cpu<RunId>,
+    pub(super) fetcher: Fetcher,
     pub(super) cpu_alarm: Option<Time>,
     pub runs: BTreeMap<RunId, Box<Run>>,
     pub outputs: BTreeSet<RunId>,
@@ -121,7 +128,8 @@ impl World {
             machine: Some(Box::new(machine)),
             links: Vec::new(),
             next_tick: None,
-            cpu: Cpu::new(slots),
+            cpu: Cpu::new(slots, self.settings.shares),
+            fetcher: Fetcher::new(self.settings.shares, self.now),
             cpu_alarm: None,
             runs: BTreeMap::new(),
             outputs: BTreeSet::new(),
@@ -161,6 +169,7 @@ impl World {
                     return;
                 }
                 let delay = if node.noticed { TICK } else { self.settings.quiet_tick };
+                self.report_usage(index);
                 self.feed(index, machine::Worker::handle_tick);
                 self.tick_within(index, delay);
             }
@@ -177,6 +186,7 @@ impl World {
                 let from = self.coordinators[coordinator].id;
                 self.feed(index, |machine, now| machine.handle_disconnected(now, from, session));
             }
+            Event::Fetched { run, bytes } => self.fetched(index, run, bytes),
             Event::CpuAlarm => self.collect_cpu(index),
             Event::Wake { run, alarm } => self.wake(index, run, alarm),
             Event::Uploaded { query, output, succeeded } => self.uploaded(index, query, output, succeeded),
@@ -227,6 +237,10 @@ impl World {
             Action::Locations { query, locations } => self.apply_locations(index, QueryIndex::of(&query), &locations),
             Action::Save { query, output } => self.upload(index, QueryIndex::of(&query), output.id),
             Action::Restore { query, output, .. } => self.download(index, QueryIndex::of(&query), output),
+            Action::Demote { query } => {
+                let runs = self.workers[index].runs.iter().filter(|((its, _), _)| self.queries[*its].id == query);
+                runs.for_each(|(_, run)| run.ticket.demote());
+            }
             Action::Cool { .. } => {}
             Action::Forget { query } => self.forget(index, |of| of == QueryIndex::of(&query)),
             Action::Exit => self.stop(Endpoint::Worker(index), Life::Killed),

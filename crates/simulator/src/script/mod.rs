@@ -8,7 +8,7 @@
 //! coordinators 2 stable=1
 //! stage tasks=16 partitions=4 cpu=1s scan=64MiB output=1MiB
 //! result tasks=4 reads=0 cpu=2s   # also reads=0,1:broadcast after=2 repeat=volatile ordered=true
-//! submit                          # also label= class= count= over=
+//! submit                          # also label= class= count= over= user=
 //! until finished 0 share=0.5      # or: running STAGE, rebuilding, claimed N, pages N, ended
 //! vanish holder:0                 # or: kill, notice WHO 30s, freeze WHO 15s, cut WHO WHOM 10s
 //! churn brief 1h                  # see `profiles`, also for `traffic`
@@ -125,7 +125,8 @@ impl Player {
         let (label, class) = (line.or("label", "query".to_owned())?, line.or("class", Default::default())?);
         let (count, over) = (line.or("count", 1)?, line.or("over", Duration::ZERO)?);
         let stages = std::mem::take(&mut self.stages);
-        for user in 0..count {
+        let user = line.optional("user")?;
+        for user in (0..count).map(|each| user.unwrap_or(each)) {
             let shape = Shape { label: label.clone(), class, user, stages: stages.clone() };
             self.world.submit(self.random.between(Duration::ZERO..over), shape);
         }
@@ -221,10 +222,11 @@ fn configure(mut settings: Settings, line: &mut Line) -> Result<Settings, Error>
     line.update("task-overhead", &mut settings.task_overhead)?;
     line.update("recovery-bandwidth", &mut settings.owner.recovery_bytes_per_s)?;
     line.update("restore-for", &mut settings.owner.restore_for_readers)?;
-    line.update("foreground", &mut settings.owner.foreground)?;
+    line.update("long-after", &mut settings.owner.long_after)?;
     line.update("write-behind-after", &mut settings.worker.write_behind_after)?;
     line.update("unsaved-cap", &mut settings.worker.unsaved_cap_bytes)?;
     settings.node_bytes_per_s = line.or("bandwidth", settings.node_bytes_per_s as u64)? as f64;
+    settings.store_bytes_per_s = line.or("store-bandwidth", settings.store_bytes_per_s as u64)? as f64;
     Ok(settings)
 }
 

@@ -56,6 +56,11 @@ impl TaskMemory {
         self.limit_bytes
     }
 
+    /// Whether more tasks at once would only make each other spill.
+    pub fn is_short(&self) -> bool {
+        self.squeezed.load(Relaxed) || self.used_bytes() > self.limit_bytes / 4 * 3
+    }
+
     pub fn used_bytes(&self) -> usize {
         self.used_bytes.load(Relaxed)
     }

@@ -1,8 +1,9 @@
 //! The attempts of one query that are under way. This type keeps the fleet's count of them in step with its own.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 
-use holdfast_protocol::{Attempt, AttemptId, Class, Epoch, NodeId, TaskId};
+use holdfast_protocol::{Attempt, AttemptId, Epoch, Lane, NodeId, StageId, TaskId, TaskMetrics};
 
 use super::graph::StageState;
 use crate::Time;
@@ -14,6 +15,8 @@ pub(super) struct Running {
     pub started: Time,
     pub rerun: bool,
     pub straggler: bool,
+    /// As last reported.
+    pub metrics: TaskMetrics,
     /// It was launched in a session that broke, so it may never have arrived, or its report may be lost.
     unconfirmed: bool,
 }
@@ -26,9 +29,11 @@ impl Running {
 
 #[derive(Debug)]
 pub(super) struct Attempts {
-    class: Class,
+    lane: Lane,
     running: BTreeMap<AttemptId, Running>,
-    by_worker: BTreeMap<NodeId, u32>,
+    by_worker: BTreeMap<(NodeId, StageId), u32>,
+    /// The sum of their metrics.
+    used: TaskMetrics,
     /// Attempts are numbered across owners, so this is how many there have been.
     next_number: u32,
     /// How many of those were earlier owners'.
@@ -38,10 +43,11 @@ pub(super) struct Attempts {
 }
 
 impl Attempts {
-    pub fn new(class: Class, inherited: u64) -> Self {
+    pub fn new(lane: Lane, inherited: u64) -> Self {
         let inherited = u32::try_from(inherited).unwrap_or(u32::MAX);
         Self {
-            class,
+            lane,
+            used: TaskMetrics::default(),
             running: BTreeMap::new(),
             by_worker: BTreeMap::new(),
             next_number: inherited,
@@ -84,8 +90,36 @@ impl Attempts {
         self.running.range(first..).take_while(move |(id, _)| id.task == task)
     }
 
-    pub fn count_on(&self, worker: NodeId) -> u32 {
-        self.by_worker.get(&worker).copied().unwrap_or(0)
+    /// Those of this stage and of earlier ones. Later ones may be waiting for them.
+    pub fn count_on(&self, worker: NodeId, up_to: StageId) -> u32 {
+        self.by_worker.range((worker, StageId(0))..=(worker, up_to)).map(|(_, count)| count).sum()
+    }
+
+    pub fn has_any_on(&self, worker: NodeId) -> bool {
+        self.count_on(worker, StageId(u32::MAX)) > 0
+    }
+
+    pub fn lane(&self) -> Lane {
+        self.lane
+    }
+
+    pub fn move_to(&mut self, fleet: &mut Fleet, lane: Lane) {
+        let before = std::mem::replace(&mut self.lane, lane);
+        for attempt in self.running.values().filter(|_| lane != before) {
+            fleet.attempt_ended(attempt.worker, before);
+            fleet.attempt_started(attempt.worker, lane);
+        }
+    }
+
+    pub fn used(&self) -> TaskMetrics {
+        self.used
+    }
+
+    /// Returns the attempt as it was before, if it is on the books and on that worker.
+    pub fn note_metrics(&mut self, id: AttemptId, worker: NodeId, metrics: TaskMetrics) -> Option<Running> {
+        let attempt = self.running.get_mut(&id).filter(|attempt| attempt.worker == worker)?;
+        self.used = self.used.minus(attempt.metrics).plus(metrics);
+        Some(std::mem::replace(attempt, Running { metrics, ..*attempt }))
     }
 
     pub fn is_running_on(&self, id: AttemptId, worker: NodeId) -> bool {
@@ -108,17 +142,26 @@ impl Attempts {
     }
 
     pub fn start(&mut self, fleet: &mut Fleet, id: AttemptId, worker: NodeId, started: Time, rerun: bool) {
-        fleet.attempt_started(worker, self.class);
-        *self.by_worker.entry(worker).or_default() += 1;
-        let before = self.running.insert(id, Running { worker, started, rerun, straggler: false, unconfirmed: false });
+        fleet.attempt_started(worker, self.lane);
+        *self.by_worker.entry((worker, id.task.stage)).or_default() += 1;
+        let before = self.running.insert(
+            id,
+            Running { worker, started, rerun, straggler: false, metrics: TaskMetrics::default(), unconfirmed: false },
+        );
         assert!(before.is_none(), "two attempts are called {id}");
     }
 
     /// Takes an attempt off the books whose task needs none any more.
     pub fn dismiss(&mut self, fleet: &mut Fleet, id: AttemptId) -> Option<Running> {
         let attempt = self.running.remove(&id)?;
-        fleet.attempt_ended(attempt.worker, self.class);
-        self.by_worker.entry(attempt.worker).and_modify(|attempts| *attempts -= 1);
+        fleet.attempt_ended(attempt.worker, self.lane);
+        self.used = self.used.minus(attempt.metrics);
+        if let Entry::Occupied(mut count) = self.by_worker.entry((attempt.worker, id.task.stage)) {
+            *count.get_mut() -= 1;
+            if *count.get() == 0 {
+                count.remove();
+            }
+        }
         Some(attempt)
     }
 
@@ -156,8 +199,8 @@ impl Attempts {
     }
 
     pub fn check_invariants(&self) {
-        for (&worker, &count) in &self.by_worker {
-            let running = self.running.values().filter(|attempt| attempt.worker == worker).count();
+        for (&(worker, stage), &count) in &self.by_worker {
+            let running = self.iter().filter(|(id, it)| (it.worker, id.task.stage) == (worker, stage)).count();
             assert_eq!(running, count as usize, "the attempts on {worker} are miscounted");
         }
     }

@@ -1,13 +1,12 @@
 //! Which of a query's tasks starts next, and what its worker is told.
 
-use holdfast_protocol::{AttemptId, Class, Durability, Launch, NodeId, Saving, StageId, TaskId};
+use holdfast_protocol::{AttemptId, Durability, Lane, Launch, NodeId, Saving, StageId, TaskId};
 
 use super::graph::StageState;
 use super::placing::Placing;
 use super::{Phase, Query};
 use crate::Event;
 use crate::owner::Shared;
-use crate::owner::placement::Urgency;
 
 /// With more tasks pending than this for each slot, one that waits on a busy worker cannot hold up the stage's end.
 const BACKLOG_PER_SLOT: usize = 2;
@@ -18,7 +17,7 @@ impl Query {
     }
 
     /// Earlier stages go first, which puts a rebuild ahead of the readers that would wait for it.
-    fn next_stage(&self) -> Option<&StageState> {
+    pub(super) fn next_stage(&self) -> Option<&StageState> {
         if self.phase != Phase::Running || !self.writer.is_sure_of_ownership() {
             return None;
         }
@@ -36,7 +35,7 @@ impl Query {
     /// Returns whether there was a task to start and a worker to take it.
     pub fn launch_one(&mut self, shared: &mut Shared) -> bool {
         let Some(stage) = self.next_stage().filter(|_| self.poison.allows_launch(shared.now)) else { return false };
-        let urgency = self.urgency(shared, stage);
+        let rebuild = self.is_rebuild(stage);
         let first = stage.task(stage.need().pending()[0]);
         if self.search.awaits_listing() && (first.was_launched() || self.adoption.may_lack_launches()) {
             return false;
@@ -49,41 +48,32 @@ impl Query {
             stage,
             attempts: &self.attempts,
             used: self.orders.workers(),
-            class: self.context().class,
-            urgency,
-            may_share: self.may_share(shared, urgency),
+            lane: self.lane(),
+            rebuild,
+            waits_for_store: self.workload.waits_for_store(stage.id()),
+            has_backlog: stage.need().pending().len() > BACKLOG_PER_SLOT * shared.fleet.placement.slots() as usize,
         };
         let Some((index, worker)) = placing.place() else { return false };
-        self.launch(shared, stage.task_id(index), worker, urgency);
+        self.launch(shared, stage.task_id(index), worker, rebuild);
         true
     }
 
-    fn urgency(&self, shared: &Shared, stage: &StageState) -> Urgency {
-        if self.attempts.iter().next_back().is_some_and(|(id, _)| id.task.stage > stage.id()) {
-            Urgency::Rebuild
-        } else if stage.need().pending().len() > BACKLOG_PER_SLOT * shared.fleet.placement.slots() as usize {
-            Urgency::Backlog
-        } else {
-            Urgency::Ordinary
-        }
+    /// Whether attempts under way may be waiting for the next task to be launched.
+    pub fn is_rebuilding(&self) -> bool {
+        self.next_stage().is_some_and(|stage| self.is_rebuild(stage))
     }
 
-    /// Whether the query may put a task beside others' tasks. If long queries did so too, no room would be left for
-    /// the short ones. They may only when they have no task at all, so that a stream of short ones cannot starve them.
-    fn may_share(&self, shared: &Shared, urgency: Urgency) -> bool {
-        let is_short = || self.foreground_left_ms(shared) > 0;
-        urgency != Urgency::Rebuild
-            && self.attempts.len() < shared.fleet.placement.slots() as usize
-            && (self.attempts.is_empty() || is_short())
+    fn is_rebuild(&self, stage: &StageState) -> bool {
+        self.attempts.iter().next_back().is_some_and(|(id, _)| id.task.stage > stage.id())
     }
 
-    fn launch(&mut self, shared: &mut Shared, task: TaskId, worker: NodeId, urgency: Urgency) {
+    fn launch(&mut self, shared: &mut Shared, task: TaskId, worker: NodeId, rebuild: bool) {
         let id = self.attempts.name(task, self.epoch());
         self.poison.note_launch(shared.now);
         self.send_locations(shared, task.stage, worker);
-        let launch = self.describe(shared, id, worker, urgency);
-        if launch.foreground_ms == Some(0) {
-            shared.counters.count(Event::BackgroundLaunched);
+        let launch = self.describe(shared, id, worker, rebuild);
+        if launch.standing.lane == Lane::Long {
+            shared.counters.count(Event::LongLaunched);
         }
         self.orders.launch(&mut shared.fleet, worker, launch);
 
@@ -98,7 +88,7 @@ impl Query {
         }
         let rerun = stage.launch(task.index, self.recorder.age_ms(shared.now));
         self.attempts.start(&mut shared.fleet, id, worker, shared.now, rerun);
-        self.note_wait(shared.now);
+        self.note_wait(shared);
     }
 
     /// Makes sure that the worker can find all that `consumer` reads.
@@ -110,7 +100,7 @@ impl Query {
         }
     }
 
-    fn describe(&self, shared: &Shared, id: AttemptId, worker: NodeId, urgency: Urgency) -> Launch {
+    fn describe(&self, shared: &Shared, id: AttemptId, worker: NodeId, rebuild: bool) -> Launch {
         let stage = &self.graph[id.task.stage];
         let definition = stage.definition();
         let history = |input: &StageState| input.history().expect("a ready stage's inputs have a history");
@@ -131,26 +121,13 @@ impl Query {
             saving: if save_first { Saving::BeforeReport } else { Saving::Later },
             inline_limit_bytes: shared.settings.inline_result_bytes / stage.tasks().len() as u32,
             report_partition_bytes: !stage.is_result() && stage.tally().is_sampled(id.task.index),
-            rebuild: urgency == Urgency::Rebuild,
+            rebuild,
             spill_level: stage.retries(id.task.index).spill_level(),
             expected_ms: stage.tally().mean_run_us().map(|us| u32::try_from(us / 1000).unwrap_or(u32::MAX)),
             depth: stage.depth(),
-            service_ms: self.sum(|stage| stage.metrics.run_us) / 1000,
+            standing: self.workload.standing(shared, stage),
+            waits_for_store: self.workload.waits_for_store(stage.id()),
             time_left_ms: shared.settings.time_limit.saturating_sub(self.recorder.age(shared.now)).as_millis() as u64,
-            foreground_ms: self.foreground_ms(shared, stage),
         }
-    }
-
-    /// CPU time, because time spent waiting would count against a short query just when the fleet is busy.
-    fn foreground_left_ms(&self, shared: &Shared) -> u64 {
-        let allowed_ms = shared.settings.foreground.as_millis() as u64 * u64::from(shared.fleet.placement.slots());
-        allowed_ms.saturating_sub(self.sum(|stage| stage.metrics.cpu_us) / 1000)
-    }
-
-    /// What the query has left, divided among the tasks that can run at once.
-    fn foreground_ms(&self, shared: &Shared, stage: &StageState) -> Option<u32> {
-        let at_once = (stage.tasks().len() as u32).min(shared.fleet.placement.slots()).max(1);
-        let each = || u32::try_from(self.foreground_left_ms(shared) / u64::from(at_once)).unwrap_or(u32::MAX);
-        (self.context().class == Class::Adhoc).then(each)
     }
 }

@@ -70,7 +70,7 @@ impl Query {
 
     fn depends_on(&self, worker: NodeId) -> bool {
         let only_there = |winner: &Winner| winner.holder() == Some(worker) && !winner.is_saved();
-        self.attempts.count_on(worker) > 0
+        self.attempts.has_any_on(worker)
             || self.graph.stages().iter().any(|stage| stage.need().is_wanted() && stage.winners().any(only_there))
     }
 

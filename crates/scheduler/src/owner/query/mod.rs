@@ -17,7 +17,8 @@
 //! | `writer`, `checkpoints` | How anything reaches the ledger, and what goes there for a successor |
 //! | `orders` | Which workers have something, and how to address them |
 //! | `stall`, `poison` | Whether the query is getting nowhere, or is itself what kills the workers |
-//! | `recorder` | What people get to see of all this |
+//! | `workload` | How much work it is, and so where it stands among the others |
+//! | `recorder`, `latency` | What people get to see of all this, and where the time went |
 //!
 //! The other files each answer one question that spans several parts.
 //!
@@ -34,6 +35,7 @@ mod attempts;
 mod checkpoints;
 mod graph;
 mod invariants;
+mod latency;
 mod launch;
 mod loss;
 mod orders;
@@ -49,18 +51,22 @@ mod stall;
 mod takeover;
 mod view;
 mod volatile;
+mod workload;
 mod writer;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use holdfast_protocol::{
-    Acceptance, AttemptEnd, Durability, Ending, Entry, Epoch, ErrorCode, Hold, NodeId, Outcome, PlanStep, QueryContext,
-    QueryError, QueryId, QueryLog,
+    Acceptance, AttemptEnd, Durability, Ending, Entry, Epoch, ErrorCode, Hold, Lane, NodeId, Outcome, PlanStep,
+    QueryContext, QueryError, QueryId, QueryLog, Wait,
 };
+use holdfast_sharing::Priority;
 
 use self::attempts::Attempts;
 use self::checkpoints::Checkpoints;
 use self::graph::Graph;
+use self::latency::{Activity, Latency};
 pub(super) use self::loss::Churn;
 use self::orders::Orders;
 use self::pages::Publication;
@@ -71,6 +77,7 @@ use self::restores::Restores;
 use self::search::Search;
 use self::stall::{Circumstance, Stall};
 use self::takeover::Adoption;
+use self::workload::Workload;
 pub(super) use self::writer::Standing;
 use self::writer::Writer;
 use super::{Action, AppendOutcome, Shared};
@@ -107,6 +114,8 @@ pub(super) struct Query {
     orders: Orders,
     stall: Stall,
     poison: PoisonBackoff,
+    workload: Workload,
+    latency: Latency,
     recorder: ProfileRecorder,
 }
 
@@ -116,12 +125,13 @@ impl Query {
     }
 
     fn from_log(shared: &Shared, log: &QueryLog, epoch: Epoch) -> Self {
+        let recorder = ProfileRecorder::new(log, shared.now);
         let mut query = Self {
             acceptance: log.acceptance.clone(),
             phase: Phase::Running,
             admitted: false,
             graph: Graph::default(),
-            attempts: Attempts::new(log.acceptance.context.class, log.stats.attempts),
+            attempts: Attempts::new(log.acceptance.context.class.into(), log.stats.attempts),
             restores: Restores::default(),
             search: Search::default(),
             planning: Planning::default(),
@@ -132,7 +142,12 @@ impl Query {
             orders: Orders::new(log.id.clone(), epoch),
             stall: Stall::new(shared.now),
             poison: PoisonBackoff::default(),
-            recorder: ProfileRecorder::new(log, shared.now),
+            workload: Workload::new(&log.acceptance),
+            latency: Latency::new(
+                recorder.accepted(),
+                if epoch == Epoch::FIRST { Wait::Planning } else { Wait::Takeover },
+            ),
+            recorder,
         };
         if let Err(error) = query.planning.replay(shared, &log.steps, &mut query.graph) {
             query.fail(shared, error);
@@ -156,6 +171,15 @@ impl Query {
         self.attempts.len()
     }
 
+    pub fn lane(&self) -> Lane {
+        self.attempts.lane()
+    }
+
+    /// `None` unless it competes for workers.
+    pub fn priority(&self) -> Option<Priority> {
+        self.admitted.then(|| Priority::of_query(self.context(), self.lane(), self.workload.work_us()))
+    }
+
     pub fn has_used(&self, worker: NodeId) -> bool {
         self.orders.workers().contains(&worker)
     }
@@ -166,7 +190,7 @@ impl Query {
         if self.checkpoints.is_overdue(shared.now) {
             self.confirm_ownership();
         }
-        self.note_wait(shared.now);
+        self.note_wait(shared);
     }
 
     pub fn handle_planned(&mut self, shared: &Shared, number: u32, result: Result<PlanStep, QueryError>) {
@@ -223,10 +247,20 @@ impl Query {
             self.restores.start_queued(shared, &mut self.graph, &mut self.orders);
             self.send_patches(shared);
             self.planning.ask(shared, self.orders.query(), &self.acceptance.plan, &self.graph);
+            self.review_standing(shared);
             self.publish(shared);
         }
         self.write(shared);
-        self.note_wait(shared.now);
+        self.note_wait(shared);
+    }
+
+    fn review_standing(&mut self, shared: &mut Shared) {
+        self.workload.review(shared, &self.graph);
+        if self.workload.lane() == Lane::Long && self.lane() != Lane::Long {
+            let workers: BTreeSet<_> = self.workers_of_attempts().collect();
+            workers.into_iter().for_each(|worker| self.orders.demote(&mut shared.fleet, worker));
+        }
+        self.attempts.move_to(&mut shared.fleet, self.workload.lane());
     }
 
     fn is_stale(&self) -> bool {
@@ -331,6 +365,7 @@ impl Query {
     fn conclude(&mut self, shared: &Shared, outcome: Outcome) {
         if self.phase != Phase::Ending {
             self.phase = Phase::Ending;
+            self.latency.turn_to(shared.now, Activity::Over);
             let mut stats = self.stats();
             if outcome == Outcome::Complete {
                 stats.tasks_finished = stats.tasks;

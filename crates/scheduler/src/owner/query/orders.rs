@@ -66,6 +66,10 @@ impl Orders {
         }
     }
 
+    pub fn demote(&self, fleet: &mut Fleet, worker: NodeId) {
+        fleet.send(worker, ToWorker::Demote { query: self.query.clone(), epoch: self.epoch });
+    }
+
     pub fn discard(&self, fleet: &mut Fleet, worker: NodeId, attempts: Vec<AttemptId>) {
         fleet.send(worker, ToWorker::Discard { query: self.query.clone(), epoch: self.epoch, attempts });
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use holdfast_protocol::{AttemptEnd, AttemptId, ErrorCode, Failure, NodeId, Output, QueryError, TaskId};
+use holdfast_protocol::{AttemptEnd, AttemptId, ErrorCode, Failure, NodeId, Output, QueryError, TaskId, TaskMetrics};
 
 use super::attempts::Running;
 use super::poison::PoisonBackoff;
@@ -25,6 +25,8 @@ impl Query {
     /// For an attempt whose task may need another.
     pub(super) fn write_off(&mut self, shared: &mut Shared, id: AttemptId, end: AttemptEnd) {
         if let Some(attempt) = self.attempts.write_off(&mut shared.fleet, id) {
+            let reported = Duration::from_micros(attempt.metrics.queued_us + attempt.metrics.run_us);
+            self.latency.note_lost((shared.now - attempt.started).saturating_sub(reported));
             self.recorder.attempt_ended(shared.now, id, &attempt, end);
         }
     }
@@ -36,7 +38,15 @@ impl Query {
         }
     }
 
+    pub fn handle_progress(&mut self, worker: NodeId, id: AttemptId, metrics: TaskMetrics) {
+        if let Some(before) = self.attempts.note_metrics(id, worker, metrics) {
+            self.workload.note(id.task.stage, before.metrics, metrics);
+            self.latency.note(metrics.minus(before.metrics), before.rerun);
+        }
+    }
+
     pub fn handle_finished(&mut self, shared: &mut Shared, worker: NodeId, output: Output) {
+        self.handle_progress(worker, output.id, output.metrics);
         if self.attempts.is_running_on(output.id, worker) {
             self.offer(shared, Some(worker), output);
         } else if Sabotage::Winner.is_on(shared.settings.sabotage) {

@@ -46,6 +46,9 @@ impl Query {
             // With nothing left to do, there is no need to remember the tasks that had no rows.
             let segments: Vec<_> = self.take_segments().into_iter().filter(|segment| segment.pages > 0).collect();
             self.writer.push(Entry::Published(segments));
+            if !self.was_taken_over() {
+                self.workload.teach(shared);
+            }
             return self.conclude(shared, Outcome::Complete);
         }
         let Some(waited) = self.publication.waiting_since.map(|since| shared.now - since) else { return };

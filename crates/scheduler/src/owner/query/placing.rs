@@ -2,11 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use holdfast_protocol::{Class, NodeId};
+use holdfast_protocol::{Lane, NodeId};
 
 use super::attempts::Attempts;
 use super::graph::StageState;
-use crate::owner::placement::{Placement, Urgency};
+use crate::owner::placement::Placement;
+use crate::policy::WAITING_TASKS_PER_SLOT;
 
 /// How far past the first pending task to look for one whose data is cached on a free worker.
 pub(super) const AFFINITY_WINDOW: u32 = 64;
@@ -25,10 +26,12 @@ pub(super) struct Placing<'a> {
     pub attempts: &'a Attempts,
     /// The workers that the query has used.
     pub used: &'a BTreeSet<NodeId>,
-    pub class: Class,
-    pub urgency: Urgency,
-    /// Whether the task may share a core with another query's.
-    pub may_share: bool,
+    pub lane: Lane,
+    /// Readers may be waiting for it.
+    pub rebuild: bool,
+    pub waits_for_store: bool,
+    /// Many more follow, so one may wait on each worker to start the moment that another ends.
+    pub has_backlog: bool,
 }
 
 impl Placing<'_> {
@@ -36,7 +39,7 @@ impl Placing<'_> {
     pub fn place(&self) -> Option<(u32, NodeId)> {
         let pending = self.stage.need().pending();
         let first = pending[0];
-        let Some(fallback) = self.any_worker(first) else {
+        let Some(fallback) = self.least_busy(first) else {
             // The first task may be particular about its worker, which must not hold up the others.
             let mut others = pending.iter().skip(1).take(OTHERS_TRIED);
             return others.find_map(|&index| Some((index, self.least_busy(index)?)));
@@ -44,26 +47,19 @@ impl Placing<'_> {
         self.at_home(first, fallback).or_else(|| Some((first, self.familiar(first).unwrap_or(fallback))))
     }
 
-    fn any_worker(&self, index: u32) -> Option<NodeId> {
-        let least_busy = self.least_busy(index);
-        if !self.may_share || least_busy.is_some_and(|worker| self.placement.is_free(worker, self.class)) {
-            return least_busy;
-        }
-        let has_slot_without_us = |worker| self.attempts.count_on(worker) < self.placement.slots_of(worker);
-        let allowed = |worker| has_slot_without_us(worker) && self.suits(index, worker);
-        self.placement.least_busy(self.class, Urgency::Sharing, allowed).or(least_busy)
-    }
-
     fn least_busy(&self, index: u32) -> Option<NodeId> {
-        self.placement.least_busy(self.class, self.urgency, |worker| self.suits(index, worker))
+        self.placement.least_busy(self.lane, self.rebuild, |worker| self.suits(index, worker))
     }
 
-    /// A task near the front whose first home is free, or is the worker that would get a task anyway.
+    /// A task near the front whose first home is free, or hardly busier than the worker that would get it otherwise.
     fn at_home(&self, first: u32, fallback: NodeId) -> Option<(u32, NodeId)> {
         let window = self.stage.need().pending().iter().take_while(|index| index.abs_diff(first) < AFFINITY_WINDOW);
-        window
-            .map_while(|&index| Some((index, self.homes(index).next()?)))
-            .find(|&(index, home)| self.is_ideal(index, home) || (home == fallback && self.suits(index, home)))
+        window.map_while(|&index| Some((index, self.homes(index).next()?))).find(|&(index, home)| {
+            let will_do = home == fallback
+                || self.placement.is_free(home, self.lane)
+                || self.placement.is_hardly_busier(home, fallback, self.lane);
+            will_do && self.suits(index, home)
+        })
     }
 
     /// A free worker that may have the task's data, or that the query is on already.
@@ -77,12 +73,20 @@ impl Placing<'_> {
     }
 
     fn is_ideal(&self, index: u32, worker: NodeId) -> bool {
-        self.placement.is_free(worker, self.class) && self.suits(index, worker)
+        self.placement.is_free(worker, self.lane) && self.suits(index, worker)
+    }
+
+    fn has_room(&self, worker: NodeId) -> bool {
+        let slots = self.placement.slots_of(worker);
+        let room =
+            if self.waits_for_store { slots * WAITING_TASKS_PER_SLOT } else { slots + u32::from(self.has_backlog) };
+        self.attempts.count_on(worker, self.stage.id()) < room
     }
 
     /// Not beside another attempt of the same task, nor where it failed last if there is a choice.
     fn suits(&self, index: u32, worker: NodeId) -> bool {
-        self.attempts.of(self.stage.task_id(index)).all(|(_, attempt)| attempt.worker != worker)
+        self.has_room(worker)
+            && self.attempts.of(self.stage.task_id(index)).all(|(_, attempt)| attempt.worker != worker)
             && (!self.stage.retries(index).avoids(worker) || self.placement.workers() == 1)
     }
 }

@@ -1,4 +1,4 @@
-//! What people get to see of a query: its counts, its timeline, and why it waited.
+//! What people get to see of a query: its counts and its timeline.
 
 use std::time::Duration;
 
@@ -12,22 +12,11 @@ use crate::Time;
 /// Of ordinary attempts, and again of the others, and of marks.
 const TIMELINE_LIMIT: usize = 2000;
 
-#[derive(Clone, Copy, Debug)]
-pub(super) enum Wait {
-    Admission,
-    Slots,
-    Planning,
-    Ledger,
-    Takeover,
-}
-
 #[derive(Debug)]
 pub(super) struct ProfileRecorder {
     accepted: Time,
     /// What earlier owners recorded, and what is counted nowhere else.
     base: QueryStats,
-    waits: Waits,
-    waiting: Option<(Wait, Time)>,
     ordinary: Vec<AttemptSpan>,
     /// One ordinary attempt in this many is kept.
     stride: u32,
@@ -40,13 +29,15 @@ impl ProfileRecorder {
         Self {
             accepted: Time::from_micros(log.acceptance.context.ledger_time_us.max(0) as u64).min(now),
             base: log.stats,
-            waits: Waits::default(),
-            waiting: None,
             ordinary: Vec::new(),
             stride: 1,
             unusual: Vec::new(),
             marks: Vec::new(),
         }
+    }
+
+    pub fn accepted(&self) -> Time {
+        self.accepted
     }
 
     pub fn age(&self, now: Time) -> Duration {
@@ -99,28 +90,22 @@ impl ProfileRecorder {
         }
     }
 
-    pub fn profile(&self, now: Time, stats: QueryStats, stages: Vec<StageProfile>, attempts: &Attempts) -> Profile {
+    pub fn profile(
+        &self,
+        now: Time,
+        stats: QueryStats,
+        waits: Waits,
+        stages: Vec<StageProfile>,
+        attempts: &Attempts,
+    ) -> Profile {
         let running = attempts.iter().map(|(id, attempt)| self.span(now, id, attempt, AttemptEnd::Running));
         let ended = self.ordinary.iter().chain(&self.unusual).copied();
         let attempts = ended.chain(running.take(TIMELINE_LIMIT)).collect();
-        Profile { stats, waits: self.waits, stages, attempts, marks: self.marks.clone() }
+        Profile { stats, waits, stages, attempts, marks: self.marks.clone() }
     }
 
     fn span(&self, now: Time, id: AttemptId, attempt: &Running, end: AttemptEnd) -> AttemptSpan {
         let (started_ms, ended_ms) = (self.age_ms(attempt.started), self.age_ms(now));
         AttemptSpan { id, worker: attempt.worker, rerun: attempt.rerun, started_ms, ended_ms, end }
-    }
-
-    pub fn wait(&mut self, now: Time, cause: Option<Wait>) {
-        if let Some((before, since)) = std::mem::replace(&mut self.waiting, cause.map(|cause| (cause, now))) {
-            let waited_ms = self.age_ms(now) - self.age_ms(since);
-            *match before {
-                Wait::Admission => &mut self.waits.admission_ms,
-                Wait::Slots => &mut self.waits.slots_ms,
-                Wait::Planning => &mut self.waits.planning_ms,
-                Wait::Ledger => &mut self.waits.ledger_ms,
-                Wait::Takeover => &mut self.waits.takeover_ms,
-            } += waited_ms;
-        }
     }
 }

@@ -38,6 +38,10 @@ impl Stall {
         *self = Self::new(now);
     }
 
+    pub fn trouble(&self) -> Option<&QueryError> {
+        self.trouble.as_ref()
+    }
+
     pub fn note_trouble(&mut self, error: QueryError) {
         self.trouble = Some(error);
     }

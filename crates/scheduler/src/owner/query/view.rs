@@ -2,24 +2,38 @@
 
 use std::collections::BTreeSet;
 
-use holdfast_protocol::{Profile, QueryState, QueryStats, StageProfile};
+use holdfast_protocol::{ErrorCode, Profile, QueryState, QueryStats, StageProfile, Wait};
 
-use super::recorder::Wait;
+use super::latency::Activity;
 use super::{Phase, Query};
 use crate::Time;
 use crate::owner::{QueryView, Shared};
 
 impl Query {
-    pub(super) fn note_wait(&mut self, now: Time) {
-        let cause = match self.phase {
-            _ if !self.attempts.is_empty() => None,
-            Phase::Claiming | Phase::Adopting { .. } => Some(Wait::Takeover),
-            _ if !self.admitted => Some(Wait::Admission),
-            _ if self.planning.is_under_way() => Some(Wait::Planning),
-            _ if !self.writer.is_idle() => Some(Wait::Ledger),
-            _ => Some(Wait::Slots),
+    pub(super) fn note_wait(&mut self, shared: &Shared) {
+        let activity = match self.phase {
+            Phase::Ending => Activity::Over,
+            Phase::Claiming | Phase::Adopting { .. } => Activity::Waiting(Wait::Takeover),
+            Phase::Running if self.attempts.is_empty() => Activity::Waiting(self.why_idle(shared)),
+            Phase::Running => {
+                let pending = self.next_stage().map_or(0, |stage| stage.need().pending().len());
+                let usable = (self.attempts.len() + pending).min(shared.fleet.placement.slots() as usize);
+                Activity::Running { held_back: 1.0 - (self.attempts.len() as f64 / usable as f64).min(1.0) }
+            }
         };
-        self.recorder.wait(now, cause);
+        self.latency.turn_to(shared.now, activity);
+    }
+
+    fn why_idle(&self, shared: &Shared) -> Wait {
+        match () {
+            () if !self.admitted => Wait::Admission,
+            () if self.planning.is_under_way() => Wait::Planning,
+            () if !self.writer.is_idle() => Wait::Ledger,
+            () if shared.fleet.placement.workers() == 0 => Wait::Workers,
+            () if self.stall.trouble().is_some_and(|error| error.code == ErrorCode::StoreUnavailable) => Wait::Store,
+            () if self.has_launchable() && self.poison.allows_launch(shared.now) => Wait::Slots,
+            () => Wait::Recovery,
+        }
     }
 
     /// Over all stages.
@@ -46,7 +60,7 @@ impl Query {
             tasks_finished: self.sum(|stage| stage.tasks_finished.into()).max(base.tasks_finished),
             tasks_rerun: self.tasks_rerun(),
             attempts: self.attempts.total(),
-            cpu_ms: (self.sum(|stage| stage.metrics.cpu_us) / 1000).max(base.cpu_ms),
+            cpu_ms: ((self.sum(|stage| stage.metrics.cpu_us) + self.attempts.used().cpu_us) / 1000).max(base.cpu_ms),
             scanned_bytes: self.sum(|stage| stage.metrics.scanned_bytes).max(base.scanned_bytes),
             shuffled_bytes: self.sum(|stage| stage.metrics.fetched_bytes).max(base.shuffled_bytes),
             ..base
@@ -64,12 +78,15 @@ impl Query {
         Some(QueryView {
             state: if started { QueryState::Running } else { QueryState::Queued },
             stats: self.stats(),
+            lane: self.lane(),
+            waiting_for: self.latency.cause(),
+            waits: self.latency.waits(shared.now),
             workers: workers.into_iter().filter(|&worker| !shared.fleet.is_suspect(worker)).collect(),
         })
     }
 
     pub fn profile(&self, now: Time) -> Profile {
         let stages = self.graph.stages().iter().map(|stage| stage.tally().profile().clone()).collect();
-        self.recorder.profile(now, self.stats(), stages, &self.attempts)
+        self.recorder.profile(now, self.stats(), self.latency.waits(now), stages, &self.attempts)
     }
 }

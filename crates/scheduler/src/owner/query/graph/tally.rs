@@ -68,13 +68,7 @@ impl Tally {
         profile.bytes += output.bytes;
         profile.slowest_task_us = profile.slowest_task_us.max(output.metrics.run_us);
         profile.finished_ms = (profile.tasks_finished == profile.tasks).then_some(at_ms);
-        let (sum, task) = (&mut profile.metrics, &output.metrics);
-        sum.run_us += task.run_us;
-        sum.cpu_us += task.cpu_us;
-        sum.blocked_us += task.blocked_us;
-        sum.scanned_bytes += task.scanned_bytes;
-        sum.fetched_bytes += task.fetched_bytes;
-        sum.spilled_bytes += task.spilled_bytes;
+        profile.metrics = profile.metrics.plus(output.metrics);
         if !output.partition_bytes.is_empty() {
             self.sampled_tasks += 1;
             self.sampled_partition_bytes.resize(output.partition_bytes.len(), 0);

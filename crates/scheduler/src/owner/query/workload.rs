@@ -1,0 +1,147 @@
+//! How much work a query is, and whether it is long.
+//!
+//! Three things tell, each better than the last: the bytes that the planner expects it to read, what queries of its
+//! shape have needed, and what its own attempts use. Only CPU time and bytes count, never time spent waiting, which
+//! would count against a query just when the fleet is busy.
+
+use holdfast_protocol::{Acceptance, Class, Lane, StageId, Standing, TaskMetrics};
+
+use super::graph::{Graph, StageState};
+use crate::owner::Shared;
+use crate::owner::history::{Need, Shape};
+
+/// A guess at what one core decodes, filters and aggregates.
+const SCAN_BYTES_PER_CPU_US: u64 = 200;
+
+#[derive(Debug)]
+pub(super) struct Workload {
+    shape: Shape,
+    class: Class,
+    /// By stage.
+    stages: Vec<Seen>,
+    /// What the first step's stages read, which is all that can be compared with another query's before it runs.
+    first_scan_bytes: Option<u64>,
+    measured: Need,
+    expected: Need,
+    lane: Lane,
+}
+
+/// Of all attempts of a stage, lost ones too.
+#[derive(Clone, Copy, Debug, Default)]
+struct Seen {
+    sum: TaskMetrics,
+    most_cpu_us: u64,
+    most_store_bytes: u64,
+}
+
+/// Of one stage, done and to do.
+struct Estimate {
+    all: TaskMetrics,
+    /// With all the cores that it can use.
+    computing_us: u64,
+}
+
+impl Workload {
+    pub fn new(acceptance: &Acceptance) -> Self {
+        Self {
+            shape: Shape::of(acceptance),
+            class: acceptance.context.class,
+            stages: Vec::new(),
+            first_scan_bytes: None,
+            measured: Need::default(),
+            expected: Need::default(),
+            lane: acceptance.context.class.into(),
+        }
+    }
+
+    pub fn lane(&self) -> Lane {
+        self.lane
+    }
+
+    pub fn work_us(&self) -> u64 {
+        self.expected.work_us
+    }
+
+    /// An attempt has got from `before` to `now`.
+    pub fn note(&mut self, stage: StageId, before: TaskMetrics, now: TaskMetrics) {
+        if self.stages.len() <= stage.index() {
+            self.stages.resize(stage.index() + 1, Seen::default());
+        }
+        let seen = &mut self.stages[stage.index()];
+        seen.sum = seen.sum.plus(now.minus(before));
+        seen.most_cpu_us = seen.most_cpu_us.max(now.cpu_us);
+        seen.most_store_bytes = seen.most_store_bytes.max(now.store_bytes);
+    }
+
+    pub fn waits_for_store(&self, stage: StageId) -> bool {
+        let TaskMetrics { store_wait_us, cpu_us, .. } = self.seen(stage).sum;
+        store_wait_us > cpu_us / 4
+    }
+
+    pub fn review(&mut self, shared: &mut Shared, graph: &Graph) {
+        let (mut all, mut computing_us) = (TaskMetrics::default(), 0);
+        for estimate in graph.stages().iter().map(|stage| self.estimate(shared, stage)) {
+            (all, computing_us) = (all.plus(estimate.all), estimate.computing_us.saturating_add(computing_us));
+        }
+        let scanned = || graph.stages().iter().map(|stage| stage.definition().scan_bytes).sum();
+        let scan_bytes = *self.first_scan_bytes.get_or_insert_with(scanned);
+        let alone_us = computing_us.max(shared.store_rate.time_us(all.store_bytes));
+        self.measured = Need { work_us: all.work_us(), alone_us, scan_bytes };
+        let usual = shared.history.of(self.shape).unwrap_or_default().scaled_to(scan_bytes);
+        self.expected =
+            Need { work_us: usual.work_us.max(all.work_us()), alone_us: usual.alone_us.max(alone_us), scan_bytes };
+        let long_after_us = shared.settings.long_after.as_micros() as u64;
+        let lane = if self.expected.alone_us > long_after_us { Lane::Long } else { self.class.into() };
+        // It may never end, and fifty more like it should not each have to prove the same.
+        if usual.alone_us <= long_after_us && self.longest_attempt_us() > long_after_us {
+            shared.history.set(self.shape, self.measured);
+        }
+        self.lane = lane;
+    }
+
+    /// The query has completed, all of it under this owner.
+    pub fn teach(&self, shared: &mut Shared) {
+        shared.history.learn(self.shape, self.measured);
+    }
+
+    pub fn standing(&self, shared: &Shared, stage: &StageState) -> Standing {
+        let (tasks, width) = (stage.tasks().len() as u64, width(shared, stage));
+        let elsewhere_us = self.measured.alone_us.saturating_sub(self.estimate(shared, stage).computing_us);
+        let left_us = (shared.settings.long_after.as_micros() as u64).saturating_sub(elsewhere_us);
+        Standing {
+            lane: self.lane,
+            work_us: self.work_us(),
+            width: width as u32,
+            long_after_us: left_us * width / tasks,
+        }
+    }
+
+    fn longest_attempt_us(&self) -> u64 {
+        self.stages.iter().map(|seen| seen.most_cpu_us).max().unwrap_or(0)
+    }
+
+    fn seen(&self, stage: StageId) -> Seen {
+        self.stages.get(stage.index()).copied().unwrap_or_default()
+    }
+
+    fn estimate(&self, shared: &Shared, stage: &StageState) -> Estimate {
+        let (seen, profile) = (self.seen(stage.id()), stage.tally().profile());
+        let (tasks, finished) = (u64::from(profile.tasks), u64::from(profile.tasks_finished));
+        let total = |done: u64, guess: u64, most: u64| match done.checked_div(finished) {
+            Some(mean) if finished < tasks => done + mean * (tasks - finished - 1) + mean.max(most),
+            Some(_) => done,
+            None => guess.max(most.saturating_mul(tasks)),
+        };
+        let scan_bytes = stage.definition().scan_bytes;
+        let cpu_us = total(profile.metrics.cpu_us, scan_bytes / SCAN_BYTES_PER_CPU_US, seen.most_cpu_us);
+        let store_bytes = total(profile.metrics.store_bytes, scan_bytes, seen.most_store_bytes);
+        Estimate {
+            all: TaskMetrics { cpu_us, store_bytes, ..TaskMetrics::default() },
+            computing_us: (cpu_us / width(shared, stage)).max(seen.most_cpu_us),
+        }
+    }
+}
+
+fn width(shared: &Shared, stage: &StageState) -> u64 {
+    (stage.tasks().len() as u64).min(shared.fleet.placement.slots().into()).max(1)
+}

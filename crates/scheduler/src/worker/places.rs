@@ -1,0 +1,167 @@
+//! Which queued attempts start.
+//!
+//! An attempt that has started has a *place*: it holds memory, and takes its turns for cores and bytes. Places are
+//! given out by the same rule as those. Each lane has a window of them, each user an equal part of the window, and an
+//! attempt is kept out of its user's part only by attempts that would go before it. So a small query starts at once,
+//! beside large ones that will simply be served less.
+//!
+//! An attempt that waits for a lost input or for its reader has no place, so it can never keep out what it waits for.
+
+use std::collections::BTreeMap;
+
+use holdfast_protocol::{AttemptId, Class, Lane, Launch, QueryId};
+use holdfast_sharing::{OLDEST_PARTS, Priority, User};
+
+use super::local_query::Job;
+use super::{Action, Worker};
+use crate::Event;
+use crate::policy::{WAITING_TASKS_PER_SLOT, window_per_slot};
+
+/// Each coordinator sends a few windows at most, so this is reached only if there are very many of them.
+const QUEUED_PER_SLOT: usize = 128;
+/// A lane never has more attempts started than this many windows. That bounds their memory.
+const MOST_WINDOWS: usize = 4;
+
+/// Rebuilds come first.
+type Order = (bool, (u8, i64), (u32, u32), QueryId, AttemptId);
+
+#[derive(Debug, Default)]
+pub(super) struct Queue {
+    lanes: [BTreeMap<Order, (Priority, Box<Launch>)>; 3],
+}
+
+impl Queue {
+    pub fn len(&self) -> usize {
+        self.lanes.iter().map(BTreeMap::len).sum()
+    }
+
+    pub fn is_full(&self, lane: Lane, slots: u32) -> bool {
+        self.lanes[lane as usize].len() >= QUEUED_PER_SLOT * slots as usize
+    }
+
+    pub fn push(&mut self, query: QueryId, priority: Priority, launch: Launch) {
+        let order = (!launch.rebuild, priority.rank(), priority.position, query, launch.id);
+        self.lanes[priority.lane as usize].insert(order, (priority, Box::new(launch)));
+    }
+
+    pub fn demote(&mut self, query: &QueryId) {
+        let [short @ .., long] = &mut self.lanes;
+        for lane in short {
+            for (order, (mut priority, mut launch)) in lane.extract_if(.., |(.., its_query, _), _| its_query == query) {
+                (priority.lane, launch.standing.lane) = (Lane::Long, Lane::Long);
+                long.insert(order, (priority, launch));
+            }
+        }
+    }
+
+    pub fn remove(&mut self, query: &QueryId, id: AttemptId, job: &Job) {
+        if job.started.is_none() {
+            self.lanes[job.priority.lane as usize].retain(|(.., its_query, its), _| *its != id || its_query != query);
+        }
+    }
+}
+
+/// The attempts that have places in one lane, by user.
+#[derive(Default)]
+struct Holders {
+    users: BTreeMap<User, Vec<Priority>>,
+    count: usize,
+    any_spills: bool,
+}
+
+impl Holders {
+    fn of(&self, user: User) -> &[Priority] {
+        self.users.get(&user).map_or(&[], Vec::as_slice)
+    }
+
+    fn is_entitled(&self, newcomer: Priority, window: usize) -> bool {
+        let part = window.div_ceil(self.users.len() + usize::from(!self.users.contains_key(&newcomer.user)));
+        let count = |is_ahead: &dyn Fn(&&Priority) -> bool| self.of(newcomer.user).iter().filter(is_ahead).count();
+        count(&|it| it.rank() <= newcomer.rank() || it.accepted_us == newcomer.accepted_us) < part
+            || count(&|it| it.accepted_us <= newcomer.accepted_us) < part.div_ceil(OLDEST_PARTS)
+    }
+
+    fn greediest(&self) -> Option<User> {
+        self.users.iter().max_by_key(|(_, held)| held.len()).map(|(&user, _)| user)
+    }
+}
+
+impl Worker {
+    /// While memory is short, attempts start only as many as there are cores.
+    pub fn set_memory_short(&mut self, short: bool) {
+        self.memory_is_short = short;
+    }
+
+    pub(super) fn start_queued(&mut self) {
+        for lane in Lane::ALL {
+            while let Some(next) = self.next_to_start(lane) {
+                let queue = &mut self.queue.lanes[lane as usize];
+                let Some(((.., query, id), (_, launch))) = queue.remove_entry(&next) else { break };
+                let job = self.queries.get_mut(&query).and_then(|local| local.jobs.get_mut(&id));
+                job.expect("a queued attempt has a job").started = Some(self.now);
+                self.actions.push(Action::Start { query, launch });
+            }
+        }
+    }
+
+    fn next_to_start(&self, lane: Lane) -> Option<Order> {
+        let (queue, slots) = (&self.queue.lanes[lane as usize], self.info.slots as usize);
+        if queue.is_empty() {
+            return None;
+        }
+        let holders = self.holders(lane);
+        let may_start = |query: &QueryId, priority: Priority, launch: &Launch| {
+            // An attempt that ran out of memory before should have a core's share of it to itself.
+            let is_tight = self.memory_is_short || holders.any_spills || launch.spill_level > 0;
+            let window = if is_tight { slots } else { slots * window_per_slot(lane) };
+            let per_slot = if launch.waits_for_store && !is_tight { WAITING_TASKS_PER_SLOT } else { 1 };
+            let active = || self.queries[query].jobs.values().filter(|job| job.is_active()).count();
+            if launch.rebuild {
+                // One more than there is room for, in case the readers have yet to notice that they are blocked.
+                return active() <= slots;
+            }
+            let has_place = holders.count < window
+                || (holders.count < MOST_WINDOWS * window && holders.is_entitled(priority, window));
+            let is_held_back = launch.context.class == Class::Adhoc && self.saver.holds_back(query);
+            has_place && !is_held_back && active() < slots * per_slot as usize
+        };
+        let able = queue.iter().filter(|((.., query, _), (priority, launch))| may_start(query, *priority, launch));
+        able.min_by_key(|(_, (priority, _))| holders.of(priority.user).len()).map(|(next, _)| next.clone())
+    }
+
+    /// Hands back an attempt of the user who has most, if a lane is overfull with those that have proved long, or is
+    /// full while a user who has fewer waits. It is the only way in which work is lost to give way.
+    pub(super) fn evict(&mut self) {
+        for lane in Lane::ALL {
+            let most = MOST_WINDOWS * window_per_slot(lane) * self.info.slots as usize;
+            while self.active_jobs(lane).count() >= most {
+                let holders = self.holders(lane);
+                let user = holders.greediest().expect("the lane is full");
+                let has_fewer = |(it, _): &(Priority, _)| holders.of(it.user).len() + 1 < holders.of(user).len();
+                if holders.count == most && !self.queue.lanes[lane as usize].values().any(has_fewer) {
+                    break;
+                }
+                let own = self.active_jobs(lane).filter(|(.., job)| job.priority.user == user);
+                let youngest = own.max_by_key(|(.., job)| (job.priority.accepted_us, job.priority.position));
+                let (query, id) = youngest.map(|(query, id, _)| (query.clone(), id)).expect("the user has some");
+                self.counters.count(Event::Evicted);
+                self.hand_back(&query, id);
+            }
+        }
+    }
+
+    fn active_jobs(&self, lane: Lane) -> impl Iterator<Item = (&QueryId, AttemptId, &Job)> {
+        let all = self.queries.iter().flat_map(|(query, it)| it.jobs.iter().map(move |(&id, job)| (query, id, job)));
+        all.filter(move |(.., job)| job.is_active() && job.priority.lane == lane)
+    }
+
+    fn holders(&self, lane: Lane) -> Holders {
+        let mut holders = Holders::default();
+        for (.., job) in self.active_jobs(lane) {
+            holders.users.entry(job.priority.user).or_default().push(job.priority);
+            holders.count += 1;
+            holders.any_spills |= job.spilling;
+        }
+        holders
+    }
+}

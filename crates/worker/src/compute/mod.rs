@@ -1,0 +1,113 @@
+//! Shares the worker's cores among its attempts.
+//!
+//! An attempt is a future, and a *step* is one poll of it: a few batches. Between steps it holds no core, so one that
+//! waits for bytes costs none, and after each step the core goes to whoever is next in a [`FairQueue`].
+//!
+//! Nobody waits for a step to end, since a sort or a window can compute for minutes without yielding. An attempt that
+//! should go before a running step starts at once on another thread. The step runs on without a core to its name, and
+//! if that lasts, its thread is made so nice that the kernel gives it little more than what is left over.
+
+mod cores;
+mod job;
+mod threads;
+
+use std::io;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use futures::future::BoxFuture;
+use holdfast_sharing::{Shares, Ticket};
+
+use self::cores::Cores;
+pub use self::job::Computation;
+
+pub struct Compute(Arc<Cores>);
+
+impl Compute {
+    /// Its threads last as long as the process: a worker that leaves does not wait for its tasks.
+    pub fn start(cores: usize, shares: Shares) -> io::Result<Self> {
+        Cores::start(cores, shares).map(Self)
+    }
+
+    pub fn spawn(&self, ticket: Ticket, work: BoxFuture<'static, ()>) -> Computation {
+        Computation::start(self.0.clone(), ticket, work)
+    }
+}
+
+/// Tokio lets a task take 128 steps before it must yield, and in a plan a step is a batch. A task that is stopped for
+/// its memory would go on to read hundreds of megabytes more. So most of the allowance is spent in advance.
+pub fn shorten_turn(context: &mut Context<'_>) {
+    for _ in 0..120 {
+        if let Poll::Ready(step) = tokio::task::coop::poll_proceed(context) {
+            step.made_progress();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+    use std::time::Duration;
+
+    use futures::FutureExt;
+    use holdfast_protocol::{Lane, Standing};
+    use holdfast_sharing::Priority;
+    use tokio::sync::oneshot;
+    use tokio::time::timeout;
+
+    use super::*;
+
+    const PATIENCE: Duration = Duration::from_secs(60);
+
+    fn ticket(lane: Lane, accepted_us: i64) -> Ticket {
+        let standing = Standing { lane, long_after_us: 20_000, ..Standing::default() };
+        Ticket::new(Priority { lane, accepted_us, ..Priority::default() }, standing)
+    }
+
+    #[tokio::test]
+    async fn a_step_that_never_yields_proves_long_and_loses_its_core() {
+        let (compute, over) = (Compute::start(1, Shares::default()).unwrap(), Arc::new(AtomicBool::new(false)));
+        let (endless, seen) = (ticket(Lane::Dashboard, 1), over.clone());
+        let _endless = compute.spawn(endless.clone(), async move { while !seen.load(SeqCst) {} }.boxed());
+        let (done, is_done) = oneshot::channel();
+        let _short = compute.spawn(ticket(Lane::Dashboard, 2), async { done.send(()).unwrap() }.boxed());
+        timeout(PATIENCE, is_done).await.unwrap().unwrap();
+        assert_eq!(endless.priority().lane, Lane::Long);
+        over.store(true, SeqCst);
+    }
+
+    #[tokio::test]
+    async fn waiting_holds_no_core_and_a_dropped_attempt_is_freed() {
+        let compute = Compute::start(1, Shares::default()).unwrap();
+        let (alive, is_freed) = oneshot::channel::<()>();
+        let waiting = std::future::pending::<()>().map(|()| drop(alive));
+        let waiting = compute.spawn(ticket(Lane::Dashboard, 1), waiting.boxed());
+        let (done, is_done) = oneshot::channel();
+        let _long = compute.spawn(ticket(Lane::Long, 2), async { done.send(()).unwrap() }.boxed());
+        timeout(PATIENCE, is_done).await.unwrap().unwrap();
+        drop(waiting);
+        timeout(PATIENCE, is_freed).await.unwrap().unwrap_err();
+    }
+
+    #[tokio::test]
+    async fn one_querys_attempts_never_have_more_than_the_cores() {
+        let (compute, active) = (Compute::start(2, Shares::default()).unwrap(), Arc::new(AtomicUsize::new(0)));
+        let spawn = |_| {
+            let (active, (done, most)) = (active.clone(), oneshot::channel());
+            let work = async move {
+                let mut most = 0;
+                for _ in 0..200 {
+                    most = most.max(active.fetch_add(1, SeqCst) + 1);
+                    std::thread::yield_now();
+                    active.fetch_sub(1, SeqCst);
+                    tokio::task::yield_now().await;
+                }
+                done.send(most).unwrap();
+            };
+            (compute.spawn(ticket(Lane::Long, 1), work.boxed()), most)
+        };
+        for (_computation, most) in Vec::from_iter((0..8).map(spawn)) {
+            assert!(timeout(PATIENCE, most).await.unwrap().unwrap() <= 2);
+        }
+    }
+}
