@@ -19,7 +19,7 @@ from harness.system.wire import Connections
 from ..figures import publish, spread, table
 from . import queries
 
-# As if the tables were thousands of times the caches. Footers stay cached, as they would on long-lived nodes.
+# As if the tables were thousands of times the caches. Coordinators keep their footers.
 NO_CACHES = {"cache_memory": "1MiB", "cache_disk": 0}
 
 

@@ -23,8 +23,10 @@ use futures::future::BoxFuture;
 use futures::{FutureExt, TryStreamExt};
 use holdfast_plan::body::{Action, Assignment, Operator, Port, text_schema};
 use holdfast_plan::graph::NodeIndex;
+use holdfast_plan::scan::ScanSpec;
 use holdfast_plan::template::{Exec, Expr, Template};
 use holdfast_protocol::{ErrorCode, Generation, QueryError, StageId};
+use holdfast_scan::ScanExec;
 
 use super::band_join;
 use super::broadcast::{Broadcast, Charged};
@@ -47,10 +49,32 @@ pub struct Assembler {
     pub scalars: HashMap<NodeIndex, ScalarValue>,
     /// The left side of each co-located join whose right side is being put together.
     pub held: HashMap<NodeIndex, Arc<Charged<RecordBatch>>>,
+    /// The scans that have a head start, until the plan reaches them.
+    pub started: HashMap<Port, ScanExec>,
     pub counters: TaskCounters,
 }
 
 impl Assembler {
+    /// Lets scans fetch while the task waits for its other inputs, and builds filters and tables from them.
+    pub fn give_head_starts(&mut self, root: &Operator) {
+        let mut started = HashMap::new();
+        root.for_each(&mut |operator| {
+            if let Action::Scan { port, spec } = &operator.action
+                && self.assignment.head_starts.contains(port)
+                && !self.inputs.is_empty()
+            {
+                started.extend(self.scan(*port, spec).map(|scan| (*port, scan.with_head_start())));
+            }
+        });
+        self.started = started;
+    }
+
+    fn scan(&self, port: Port, spec: &ScanSpec) -> Result<ScanExec> {
+        let splits = self.assignment.splits.iter().find(|(own, _)| *own == port);
+        let (_, splits) = splits.ok_or_else(|| internal_datafusion_err!("a scan was given no splits"))?;
+        self.env.scans.scan(spec, splits.clone(), &DECODING)
+    }
+
     /// A plan that is ready to execute.
     pub async fn plan(&mut self, operator: &Operator) -> Result<Exec> {
         let plan = self.operator(operator).await?;
@@ -87,9 +111,7 @@ impl Assembler {
         async move {
             match &operator.action {
                 Action::Scan { port, spec } => {
-                    let splits = self.assignment.splits.iter().find(|(own, _)| own == port);
-                    let (_, splits) = splits.ok_or_else(|| internal_datafusion_err!("a scan was given no splits"))?;
-                    Ok(Arc::new(self.env.scans.scan(spec, splits.clone(), &DECODING)?) as Exec)
+                    Ok(Arc::new(self.started.remove(port).map_or_else(|| self.scan(*port, spec), Ok)?) as Exec)
                 }
                 Action::Read { port, schema } => {
                     let input = self.inputs.get(port).ok_or_else(|| internal_datafusion_err!("a read has no input"))?;

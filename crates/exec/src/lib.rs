@@ -116,6 +116,7 @@ pub fn build_task(launch: &Launch, inputs: Vec<Arc<dyn Input>>, env: &TaskEnv) -
         assignment,
         scalars: HashMap::new(),
         held: HashMap::new(),
+        started: HashMap::new(),
         counters: TaskCounters::default(),
     };
     let (schema, metrics) = (body.schema.decode()?, assembler.counters.clone());
@@ -124,6 +125,7 @@ pub fn build_task(launch: &Launch, inputs: Vec<Arc<dyn Input>>, env: &TaskEnv) -
 }
 
 async fn start(body: Body, schema: SchemaRef, mut assembler: Assembler) -> Result<BoxStream<'static, Result<Routed>>> {
+    assembler.give_head_starts(&body.root);
     let router = Router::new(body.routing, &mut assembler).await?;
     let plan = assembler.plan(&body.root).await?;
     assembler.env.shared.release_idle();

@@ -137,6 +137,8 @@ pub enum Routing {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Assignment {
     pub splits: Vec<(Port, Vec<Split>)>,
+    /// The scans that are expected to need all that their own predicates leave, whatever the task's other inputs hold.
+    pub head_starts: Vec<Port>,
     pub key_ranges: Vec<(Port, RangeInclusive<i64>)>,
     /// The one input that the task runs of a union. Of a union not listed, it runs them all.
     pub branches: Vec<(Port, usize)>,

@@ -147,7 +147,7 @@ impl DeleteFiles {
         mut state: T,
         add: impl Fn(&mut T, &RecordBatch) -> Result<()> + Send + 'static,
     ) -> Result<T> {
-        let mut reader = Wanted::new(file.clone(), row_group, &self.columns).fetch(&self.footers).await?;
+        let mut reader = Wanted::new(file.clone(), row_group, &self.columns).fetch().await?;
         let (schema, all): (_, Vec<_>) = (schema_of(file.columns.iter()), (0..file.columns.len()).collect());
         let decode = move || {
             while !reader.current().is_empty() {

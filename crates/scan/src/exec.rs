@@ -20,6 +20,7 @@ use holdfast_plan::scan::ScanSpec;
 use holdfast_plan::split::Split;
 
 use crate::ScanReader;
+use crate::head_start::HeadStart;
 use crate::prefetch::Scan;
 
 /// Gives the same rows in the same order each time that it is executed, but for those that a hint lets it drop.
@@ -33,6 +34,7 @@ pub struct ScanExec {
     /// Over the spec's columns. An operator above will discard the rows that fail one, so the scan may do so first.
     pub(crate) hints: Vec<Arc<dyn PhysicalExpr>>,
     pub(crate) metrics: ExecutionPlanMetricsSet,
+    pub(crate) head_start: HeadStart,
     properties: Arc<PlanProperties>,
 }
 
@@ -44,7 +46,13 @@ impl ScanExec {
         filters: Vec<Arc<dyn PhysicalExpr>>,
     ) -> Self {
         let (properties, metrics) = (spec.properties(), ExecutionPlanMetricsSet::new());
-        Self { reader, spec: Arc::new(spec), splits: splits.into(), filters, hints: Vec::new(), metrics, properties }
+        let (hints, head_start) = Default::default();
+        Self { reader, spec: Arc::new(spec), splits: splits.into(), filters, hints, metrics, head_start, properties }
+    }
+
+    /// Begins to fetch at once what the scan would read as it stands, though filters may yet be added to it.
+    pub fn with_head_start(self) -> Self {
+        Self { head_start: HeadStart::of(&self), ..self }
     }
 
     /// Adds a filter over the scan's output, which is applied to every row.

@@ -6,7 +6,9 @@
 mod cache;
 mod deletes;
 mod exec;
+mod fetch;
 mod filter;
+mod head_start;
 mod parquet;
 mod prefetch;
 
@@ -18,6 +20,7 @@ use datafusion::execution::TaskContext;
 use datafusion::physical_plan::ExecutionPlan;
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use holdfast_sharing::{Shares, Ticket};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
@@ -29,11 +32,15 @@ pub use crate::cache::peer::{CachePeer, CachePeers};
 pub use crate::cache::warm_up::HotColumns;
 use crate::deletes::DeleteFiles;
 pub use crate::exec::ScanExec;
+use crate::fetch::Fetcher;
+use crate::fetch::gate::Gate;
+pub use crate::fetch::gate::Pressure;
 use holdfast_plan::scan::{ScanSpec, TableScanExec};
 use holdfast_plan::split::Split;
 use holdfast_tables::error::{self, internal};
 use holdfast_tables::footer::Footers;
 use holdfast_tables::storage::Storage;
+pub use holdfast_tables::storage::resumed_reads;
 
 /// What the scans of one worker share: connections and caches. Clones share them too.
 #[derive(Clone, Debug)]
@@ -41,27 +48,53 @@ pub struct ScanReader {
     footers: Footers,
     deletes: DeleteFiles,
     columns: ColumnCache,
-    /// How much one scan may fetch before it is needed.
-    prefetch_bytes: u32,
+    /// For what has been asked for and not yet used.
+    ahead: Arc<Gate>,
     serving: Arc<Semaphore>,
     io: Handle,
 }
 
+#[derive(Clone, Copy, Debug)]
+pub struct ScanSettings {
+    /// Table data and footers that are kept for later queries.
+    pub cache_bytes: u64,
+    /// Table data that all scans together may fetch before they need it.
+    pub prefetch_bytes: u64,
+    pub shares: Shares,
+}
+
+impl ScanSettings {
+    /// For a process that shares its store with nobody.
+    pub fn with_cache(cache_bytes: u64) -> Self {
+        Self { cache_bytes, prefetch_bytes: cache_bytes / 4, shares: Shares::default() }
+    }
+}
+
 impl ScanReader {
     /// Reads will run on the current tokio runtime, so that they proceed while a task's own thread decodes.
-    pub fn new(cache_bytes: u64, disk: Option<DiskCache>) -> Self {
+    pub fn new(ScanSettings { cache_bytes, prefetch_bytes, shares }: ScanSettings, disk: Option<DiskCache>) -> Self {
         let sixteenth = cache_bytes / 16;
         let footers = Footers::new(Storage::new(holdfast_store::RETRY_FOR), sixteenth);
-        let columns = ColumnCache::new(14 * sixteenth, disk);
+        let columns = ColumnCache::new(14 * sixteenth, disk, Arc::new(Fetcher::new(footers.clone(), shares)));
         let deletes = DeleteFiles::new(footers.clone(), columns.clone(), sixteenth);
         Self {
             footers,
             deletes,
             columns,
-            prefetch_bytes: sixteenth.clamp(4 << 20, 64 << 20) as u32,
+            ahead: Gate::new(prefetch_bytes, shares),
             serving: Arc::new(Semaphore::new(SERVING_BYTES)),
             io: Handle::current(),
         }
+    }
+
+    /// The same reader, which takes its turns at the store by this attempt's priority, and notes there what it has read.
+    pub fn with_ticket(&self, ticket: Ticket) -> Self {
+        Self { columns: self.columns.with_ticket(ticket), ..self.clone() }
+    }
+
+    /// Of the window of bytes on their way from the store. Whenever some are waiting, the link or the store is full.
+    pub fn fetch_pressure(&self) -> Pressure {
+        self.columns.fetcher().pressure()
     }
 
     pub fn disk_cache_bytes(&self) -> u64 {

@@ -8,23 +8,29 @@ use arrow::datatypes::SchemaRef;
 use datafusion::error::Result;
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_plan::metrics::{Count, MetricBuilder};
+use futures::future::{BoxFuture, OptionFuture};
 use futures::stream::{self, BoxStream};
-use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
+use futures::{FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt};
 use holdfast_plan::split::Split;
+use holdfast_sharing::{Priority, Shares};
 use holdfast_tables::error::external;
 use holdfast_tables::footer::RowGroup;
 use holdfast_tables::prune::Pruner;
 use holdfast_tables::schema::schema_of;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use parking_lot::Mutex;
 
 use crate::ScanExec;
 use crate::exec::is_dynamic;
+use crate::fetch::gate::{Gate, Permit};
 use crate::filter::{Filters, Selection};
+use crate::head_start::Early;
 use crate::parquet::row_group::{OpenFile, RowGroupReader, Wanted};
 
 /// A store takes longer to answer than a row group takes to decode, so many requests must be on their way at once.
 const PREFETCH_FOOTERS: usize = 16;
 const PREFETCH_ROW_GROUPS: usize = 32;
+/// A scan may have this much, or else one row group, whatever other scans have taken of the worker's memory.
+const OWN_BYTES: u64 = 4 << 20;
 
 pub struct Scan {
     exec: ScanExec,
@@ -33,8 +39,9 @@ pub struct Scan {
     read: SchemaRef,
     pruner: Pruner,
     dynamic: Vec<Arc<dyn PhysicalExpr>>,
-    /// A permit for each byte that may be fetched and not yet used.
-    ahead: Arc<Semaphore>,
+    own_room: Arc<Gate>,
+    /// What a head start has opened and begun to fetch.
+    early: Mutex<Early>,
     batch_rows: usize,
     output_rows: Count,
     pruned_row_groups: Count,
@@ -53,7 +60,8 @@ impl Scan {
             pruner: Pruner::new(&read, exec.filters.iter().chain(&fixed)),
             read,
             dynamic,
-            ahead: Arc::new(Semaphore::new(exec.reader.prefetch_bytes as usize)),
+            own_room: Gate::new(OWN_BYTES, Shares::default()),
+            early: Mutex::default(),
             batch_rows,
             output_rows: MetricBuilder::new(&exec.metrics).output_rows(0),
             pruned_row_groups: counter("pruned_row_groups"),
@@ -64,24 +72,37 @@ impl Scan {
     }
 
     pub fn into_stream(self: Arc<Self>) -> BoxStream<'static, Result<RecordBatch>> {
-        let [opener, pruner, fetcher] = [(); 3].map(|()| self.clone());
+        let take_over = async move {
+            *self.early.lock() = self.exec.head_start.take();
+            self.clone().files_and_row_groups().map_ok(move |(file, row_group)| self.start_fetch(file, row_group))
+        };
+        take_over.flatten_stream().try_buffered(PREFETCH_ROW_GROUPS).map_ok(stream::iter).try_flatten().boxed()
+    }
+
+    /// All that has to be read, in order.
+    pub fn files_and_row_groups(self: Arc<Self>) -> impl Stream<Item = Result<(Arc<OpenFile>, RowGroup)>> + Send {
+        let opener = self.clone();
         stream::iter(0..self.exec.splits.len())
             .map(move |split| opener.open(split).map_ok(move |file| (split, file)))
             .buffered(PREFETCH_FOOTERS)
-            .map_ok(move |(split, file)| stream::iter(pruner.row_groups(&pruner.exec.splits[split], file)).map(Ok))
+            .map_ok(move |(split, file)| stream::iter(self.row_groups(&self.exec.splits[split], file)).map(Ok))
             .try_flatten()
-            .and_then(move |(file, row_group)| fetcher.clone().start_fetch(file, row_group).map(Ok))
-            .try_buffered(PREFETCH_ROW_GROUPS)
-            .map_ok(stream::iter)
-            .try_flatten()
-            .boxed()
     }
 
     fn open(&self, split: usize) -> impl Future<Output = Result<Arc<OpenFile>>> + use<> {
         let (footers, columns) = (self.exec.reader.footers.clone(), self.exec.spec.columns.clone());
         let data = self.exec.splits[split].file.clone();
-        let is_cached = footers.has(&data.pinned);
-        let open = async move { OpenFile::new(columns, data.clone(), footers.get(&data.pinned).await?) };
+        let known = self.early.lock().footer(&data.pinned);
+        let is_cached = known.is_some() || footers.has(&data.pinned);
+        let waiting = (!is_cached).then(|| self.exec.reader.columns.ticket().awaits_store());
+        let open = async move {
+            let footer = match known {
+                Some(footer) => footer,
+                None => footers.get(&data.pinned).await?,
+            };
+            drop(waiting);
+            OpenFile::new(columns, data, footer)
+        };
         self.exec.reader.start(is_cached, open).map_err(external)
     }
 
@@ -97,26 +118,40 @@ impl Scan {
         kept.into_iter().map(|(row_group, _)| (file.clone(), *row_group)).collect()
     }
 
-    /// Waits for room, which row groups get in the order in which they will be used, and gives the running fetch.
-    async fn start_fetch(
-        self: Arc<Self>,
-        file: Arc<OpenFile>,
-        row_group: RowGroup,
-    ) -> impl Future<Output = Result<Batches>> {
+    /// The fetch runs by itself, whatever the task is doing, as soon as there is memory for it.
+    fn start_fetch(self: &Arc<Self>, file: Arc<OpenFile>, row_group: RowGroup) -> BoxFuture<'static, Result<Batches>> {
         let reader = self.exec.reader.clone();
         let wanted = Wanted::new(file.clone(), row_group, &reader.columns);
         let (bytes, missing_bytes) = wanted.bytes();
         self.scanned_bytes.add(bytes as usize);
         self.fetched_bytes.add(missing_bytes as usize);
-        // However large they are, one row group is fetched while another is used.
-        let room =
-            self.ahead.clone().acquire_many_owned(missing_bytes.min(u64::from(reader.prefetch_bytes / 2)) as u32);
-        let room = room.await.expect("the semaphore is never closed");
         let is_cached = missing_bytes == 0 && file.data.deletes.is_empty();
-        let fetch =
-            async move { tokio::try_join!(wanted.fetch(&reader.footers), reader.deletes.live_rows(&file, row_group)) };
-        let fetch = self.exec.reader.start(is_cached, fetch).map_err(external);
-        fetch.map_ok(|(reader, live)| Batches { scan: self, reader, live, selected: None, _room: room })
+        let early = self.early.lock().take(&file, row_group);
+        let room = (early.is_none() && missing_bytes > 0).then(|| self.ask_for_room(missing_bytes));
+        let fetch = async move {
+            let ticket = reader.columns.ticket();
+            let _waiting = (!is_cached).then(|| ticket.awaits_store());
+            let room = OptionFuture::from(room).await;
+            let (columns, live) = tokio::try_join!(wanted.fetch(), reader.deletes.live_rows(&file, row_group))?;
+            ticket.add_scanned(bytes);
+            Ok((columns, live, room.or(early.map(|early| early.room))))
+        };
+        let (fetch, scan) = (self.exec.reader.start(is_cached, fetch).map_err(external), self.clone());
+        fetch.map_ok(|(reader, live, _room)| Batches { scan, reader, live, selected: None, _room }).boxed()
+    }
+
+    /// Row groups get the scan's own room in the order in which they will be used, so the next one always gets some.
+    fn ask_for_room(&self, bytes: u64) -> impl Future<Output = Permit> + use<> {
+        let reader = &self.exec.reader;
+        let own = self.own_room.acquire(Priority::default(), bytes);
+        let shared = reader.ahead.acquire(reader.columns.ticket().priority(), bytes);
+        async move {
+            tokio::select! {
+                biased;
+                room = own => room,
+                room = shared => room,
+            }
+        }
     }
 }
 
@@ -128,7 +163,7 @@ struct Batches {
     live: Option<BooleanBuffer>,
     /// In the current block, with how many of them have been given.
     selected: Option<(Selection, usize)>,
-    _room: OwnedSemaphorePermit,
+    _room: Option<Permit>,
 }
 
 impl Batches {

@@ -51,8 +51,17 @@ impl Footers {
     }
 
     /// Reads from the very version of the file that the footer came from.
-    pub async fn read(&self, footer: &Footer, ranges: &[Range<u64>]) -> Result<Vec<Bytes>> {
-        let result = self.storage.read_ranges(&footer.address, footer.e_tag.as_deref(), ranges).await;
+    pub async fn read(&self, footer: &Footer, range: Range<u64>) -> Result<Bytes> {
+        self.checked(footer, self.storage.read_range(&footer.address, footer.e_tag.as_deref(), range).await).await
+    }
+
+    /// The same for a file in a bucket, handing over its bytes in order as they come.
+    pub async fn stream(&self, footer: &Footer, range: Range<u64>, take: impl FnMut(&[u8])) -> Result<()> {
+        let e_tag = footer.e_tag.as_deref();
+        self.checked(footer, self.storage.stream_range(&footer.address, e_tag, range, take).await).await
+    }
+
+    async fn checked<T>(&self, footer: &Footer, result: Result<T>) -> Result<T> {
         if result.as_ref().is_err_and(|error| error.code == ErrorCode::SnapshotGone) {
             // An Iceberg file that was restored from a copy has a new ETag. The next query must be free to learn it.
             self.cache.invalidate(&footer.file).await;

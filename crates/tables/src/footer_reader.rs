@@ -1,6 +1,5 @@
 //! Reads a Parquet footer from the end of its file, mostly in one request and with few bytes to spare.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -59,9 +58,7 @@ impl FooterReader {
         let bytes = match (tail.len() - FOOTER_SIZE).checked_sub(length) {
             // A copy, which does not keep the rest of the tail in memory.
             Some(skipped) => Bytes::copy_from_slice(&tail[skipped..skipped + length]),
-            None => {
-                self.storage.read_ranges(&address, found.e_tag.as_deref(), &[Range { start, end }]).await?.remove(0)
-            }
+            None => self.storage.read_range(&address, found.e_tag.as_deref(), start..end).await?,
         };
         Ok(EncodedFooter { file: file.clone(), e_tag: found.e_tag, bytes })
     }

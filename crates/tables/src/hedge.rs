@@ -12,6 +12,7 @@ const FIRST_DELAY: Duration = Duration::from_millis(80);
 /// Below this, a wait says more about our own threads than about the store.
 const LEAST_DELAY: Duration = Duration::from_millis(20);
 const GREATEST_DELAY: Duration = Duration::from_secs(10);
+const LAST_COPY_AFTER: Duration = Duration::from_millis(500);
 
 #[derive(Debug)]
 pub struct Hedge {
@@ -29,11 +30,17 @@ impl Hedge {
         let mut first = std::pin::pin!(read());
         let answer = tokio::time::timeout(self.delay(), &mut first).await;
         self.learn(answer.is_err());
+        // With thousands of reads to a query, some second copy hangs too.
+        let third = async {
+            tokio::time::sleep(LAST_COPY_AFTER.max(4 * self.delay())).await;
+            read().await
+        };
         match answer {
             Ok(answer) => answer,
             Err(_) => tokio::select! {
                 answer = first => answer,
                 answer = read() => answer,
+                answer = third => answer,
             },
         }
     }
@@ -57,8 +64,8 @@ mod tests {
     #[tokio::test]
     async fn a_read_that_hangs_is_overtaken() {
         let sent = AtomicU64::new(0);
-        let read = async || if sent.fetch_add(1, Relaxed) == 0 { std::future::pending().await } else { "second" };
-        assert_eq!(Hedge::default().run(read).await, "second");
+        let read = async || if sent.fetch_add(1, Relaxed) < 2 { std::future::pending().await } else { "third" };
+        assert_eq!(Hedge::default().run(read).await, "third");
     }
 
     #[test]

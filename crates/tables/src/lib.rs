@@ -9,6 +9,7 @@ pub mod file;
 pub mod footer;
 pub mod footer_reader;
 mod hedge;
+mod pace;
 pub mod prune;
 pub mod schema;
 pub mod storage;

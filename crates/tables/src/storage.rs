@@ -5,19 +5,29 @@ use std::fs::File;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
 use chrono::{DateTime, Utc};
 use futures::TryStreamExt;
-use futures::future::try_join_all;
-use holdfast_protocol::QueryError;
+use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_store::{Address, Volume};
 use object_store::{GetOptions, GetRange, GetResult, GetResultPayload, ListResult, ObjectMeta, ObjectStore};
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use crate::error::{Result, from_store, internal, overwritten, unsupported};
 use crate::hedge::Hedge;
+use crate::pace::{PERIOD, Pace};
+
+static RESUMED: AtomicU64 = AtomicU64::new(0);
+
+/// How often this process has given up on a stalled body, and asked for the rest again.
+pub fn resumed_reads() -> u64 {
+    RESUMED.load(Relaxed)
+}
 
 pub fn parse_address(url: &str) -> Result<Address> {
     Address::parse(url).map_err(|error| unsupported(error.to_string()))
@@ -30,11 +40,13 @@ pub struct Storage {
     retry_for: Duration,
     reads: Arc<Hedge>,
     listings: Arc<Hedge>,
+    pace: Arc<Pace>,
 }
 
 impl Storage {
     pub fn new(retry_for: Duration) -> Self {
-        Self { volumes: Arc::default(), retry_for, reads: Arc::default(), listings: Arc::default() }
+        let (volumes, reads, listings, pace) = Default::default();
+        Self { volumes, retry_for, reads, listings, pace }
     }
 
     fn store(&self, address: &Address) -> Result<Arc<dyn ObjectStore>> {
@@ -62,21 +74,74 @@ impl Storage {
 
     /// All of a file that is never changed once it is written.
     pub async fn read(&self, file: &Address) -> Result<Bytes> {
-        body(file, self.get(file, None, None).await?).await
+        self.body(file, self.get(file, None, None).await?).await
     }
 
     /// The last `bytes` of whichever version is there now, and which version that is.
     pub async fn read_tail(&self, file: &Address, bytes: u64) -> Result<(Bytes, ObjectMeta)> {
         let response = self.get(file, Some(GetRange::Suffix(bytes)), None).await?;
         let meta = response.meta.clone();
-        Ok((body(file, response).await?, meta))
+        Ok((self.body(file, response).await?, meta))
     }
 
-    /// Reads ranges of the version with this ETag.
-    pub async fn read_ranges(&self, file: &Address, e_tag: Option<&str>, ranges: &[Range<u64>]) -> Result<Vec<Bytes>> {
-        let read =
-            async |range: &Range<u64>| body(file, self.get(file, Some(range.clone().into()), e_tag).await?).await;
-        try_join_all(ranges.iter().map(read)).await
+    /// Reads a range of the version with this ETag.
+    pub async fn read_range(&self, file: &Address, e_tag: Option<&str>, range: Range<u64>) -> Result<Bytes> {
+        self.body(file, self.get(file, Some(range.into()), e_tag).await?).await
+    }
+
+    /// The same for a file in a bucket, handing over its bytes in order as they come.
+    pub async fn stream_range(
+        &self,
+        file: &Address,
+        e_tag: Option<&str>,
+        range: Range<u64>,
+        take: impl FnMut(&[u8]),
+    ) -> Result<()> {
+        self.stream_body(file, self.get(file, Some(range.into()), e_tag).await?, take).await
+    }
+
+    async fn body(&self, address: &Address, response: GetResult) -> Result<Bytes> {
+        let GetResultPayload::File(file, _) = response.payload else {
+            let mut all = Vec::with_capacity((response.range.end - response.range.start) as usize);
+            self.stream_body(address, response, |bytes| all.extend_from_slice(bytes)).await?;
+            return Ok(all.into());
+        };
+        let address = address.clone();
+        let read = move || read_unchanged(&address, &file, &response.meta, response.range);
+        tokio::task::spawn_blocking(read).await.map_err(internal)?
+    }
+
+    /// A body that stalls is dropped, and the rest of the same version asked for again. The patience doubles each time,
+    /// so that a store which always pauses is still read, and one that is dead meets the client's own timeout.
+    async fn stream_body(&self, file: &Address, response: GetResult, mut take: impl FnMut(&[u8])) -> Result<()> {
+        let (whole, e_tag, started) = (response.range.clone(), response.meta.e_tag.clone(), Instant::now());
+        let (mut at, mut period, mut body) = (whole.start, PERIOD, response.into_stream());
+        loop {
+            let before = at;
+            let drain = async {
+                while let Some(bytes) = body.try_next().await? {
+                    at += bytes.len() as u64;
+                    take(&bytes);
+                }
+                Ok(())
+            };
+            let outcome = tokio::time::timeout(period, drain).await;
+            let left = whole.end.saturating_sub(at);
+            match outcome {
+                Ok(Err(error)) => return Err(from_store(file, error)),
+                _ if at == whole.end => break,
+                Ok(Ok(())) => return Err(wrong_length(file, at - whole.start, &whole)),
+                Err(_) if e_tag.is_some() && self.pace.has_stalled(at - before, period, left) => {
+                    drop(body);
+                    RESUMED.fetch_add(1, Relaxed);
+                    body = self.get(file, Some((at..whole.end).into()), e_tag.as_deref()).await?.into_stream();
+                    period *= 2;
+                }
+                Err(_) => {}
+            }
+        }
+        self.pace.learn(whole.end - whole.start, started.elapsed());
+        Ok(())
     }
 
     async fn get(&self, file: &Address, range: Option<GetRange>, e_tag: Option<&str>) -> Result<GetResult> {
@@ -98,13 +163,8 @@ pub fn same_e_tag(e_tag: &str, meta: &ObjectMeta) -> bool {
     meta.e_tag.as_ref().is_some_and(|found| found.trim_matches('"') == e_tag.trim_matches('"'))
 }
 
-async fn body(address: &Address, response: GetResult) -> Result<Bytes> {
-    let GetResultPayload::File(file, _) = response.payload else {
-        return response.bytes().await.map_err(|error| from_store(address, error));
-    };
-    let address = address.clone();
-    let read = move || read_unchanged(&address, &file, &response.meta, response.range);
-    tokio::task::spawn_blocking(read).await.map_err(internal)?
+fn wrong_length(file: &Address, bytes: u64, asked: &Range<u64>) -> QueryError {
+    QueryError::new(ErrorCode::StoreUnavailable, format!("the store gave {bytes} bytes for {asked:?} of {file}"))
 }
 
 /// Unlike an object, a file can change while it is open. A write moves the file's time before it moves any bytes, so
@@ -127,8 +187,6 @@ fn read_unchanged(address: &Address, file: &File, opened: &ObjectMeta, range: Ra
 mod tests {
     use std::time::SystemTime;
 
-    use holdfast_protocol::ErrorCode;
-
     use super::*;
 
     #[tokio::test]
@@ -139,9 +197,10 @@ mod tests {
         File::open(&path).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
         let address = parse_address(path.to_str().unwrap()).unwrap();
 
-        let opened = Storage::new(Duration::ZERO).get(&address, None, None).await.unwrap();
+        let storage = Storage::new(Duration::ZERO);
+        let opened = storage.get(&address, None, None).await.unwrap();
         std::fs::write(&path, "after!").unwrap();
 
-        assert_eq!(body(&address, opened).await.unwrap_err().code, ErrorCode::SnapshotGone);
+        assert_eq!(storage.body(&address, opened).await.unwrap_err().code, ErrorCode::SnapshotGone);
     }
 }

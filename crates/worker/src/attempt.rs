@@ -16,7 +16,7 @@ use holdfast_exec::{SharedBuilds, TaskEnv, TaskPlan, build_task, spill_to};
 use holdfast_net::Listener;
 use holdfast_protocol::{Failure, Launch, NodeId, Output, QueryId, Repeatability, Saving, Sink, TaskMetrics};
 use holdfast_retry::SilentPeers;
-use holdfast_scan::{DiskCache, ScanReader};
+use holdfast_scan::{DiskCache, ScanReader, ScanSettings};
 use holdfast_sharing::Ticket;
 use holdfast_shuffle::{
     Fetcher, HeldOutput, Input, OutputWriter, Outputs, PageLimits, PageWriter, StoreAccess, Throttle, WriterSettings,
@@ -93,6 +93,8 @@ impl Runner {
             piece_bytes: budget.piece_bytes,
         };
         let disk_cache = (settings.cache_disk > 0).then(|| DiskCache::new(data_dir.cache(), settings.cache_disk));
+        let Budget { cache_bytes, prefetch_bytes, .. } = budget;
+        let scanning = ScanSettings { cache_bytes, prefetch_bytes, shares: settings.shares };
         let runtime = RuntimeEnvBuilder::new().with_disk_manager_builder(spill_to(data_dir.spill()));
         let ceiling = Ceiling::new(settings, &budget);
         Ok(Self {
@@ -102,7 +104,7 @@ impl Runner {
             memory: TaskMemory::new(budget.operator_bytes, settings.cores.get(), ceiling.allocations()),
             ceiling,
             compute: Compute::start(settings.cores.get() as usize, settings.shares).map_err(StartError::Threads)?,
-            scans: Arc::new(ScanReader::new(budget.cache_bytes, disk_cache)),
+            scans: Arc::new(ScanReader::new(scanning, disk_cache)),
             runtime: runtime.build().map_err(|error| StartError::DataDir(error.into()))?,
             peer_cache,
             budget,
@@ -143,15 +145,14 @@ impl Runner {
         Ok(finished)
     }
 
-    async fn execute(&self, Job { query, launch, inputs, pool, shared, .. }: Job) -> Result<Finished> {
+    async fn execute(&self, Job { query, launch, inputs, pool, shared, ticket }: Job) -> Result<Finished> {
         // Every panic that SQL is known to cause gets mended, so a test of what one does needs this.
         #[cfg(feature = "sabotage")]
         assert_ne!(query.as_str(), "panic", "asked to");
         let runtime = Arc::new(RuntimeEnv { memory_pool: pool, ..self.runtime.clone() });
         let inputs = inputs.into_iter().map(|input| Arc::new(PlanInput(input)) as _).collect();
-        let scans = Arc::new(
-            self.scans.with_cache_peers(self.peer_cache.cache_peers(launch.context.class, &launch.cache_peers)),
-        );
+        let cache_peers = self.peer_cache.cache_peers(launch.context.class, &launch.cache_peers);
+        let scans = Arc::new(self.scans.with_cache_peers(cache_peers).with_ticket(ticket));
         let mut plan = build_task(&launch, inputs, &TaskEnv { scans, runtime, shared })?;
         let mut finished = match launch.sink {
             Sink::Shuffle { partitions } => self.write_output(&query, &launch, partitions, &mut plan).await?,

@@ -5,6 +5,7 @@ use std::sync::atomic::AtomicU64;
 
 use axum::response::Response;
 use holdfast_protocol::{Failure, Output};
+use holdfast_scan::Pressure;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
@@ -114,6 +115,11 @@ impl Collector for Readings {
         put("cached_disk_bytes", "Table data in the data folder", &gauge(runner.scans.disk_cache_bytes()))?;
         let from_peers = ConstCounter::new(runner.peer_cache.read_bytes());
         put("peer_cache_bytes", "Table data read from the caches of other workers", &from_peers)?;
+        let Pressure { limit_bytes, waiting_bytes, .. } = runner.scans.fetch_pressure();
+        put("fetch_window_bytes", "Table data that may be on its way from the store at once", &gauge(limit_bytes))?;
+        put("fetch_waiting_bytes", "Table data whose requests wait for room in that window", &gauge(waiting_bytes))?;
+        let resumed = ConstCounter::new(holdfast_scan::resumed_reads());
+        put("store_resumed_reads", "Reads of tables whose body stalled, and whose rest was asked for again", &resumed)?;
         put("store_gets", "Reads from the store, tables included", &ConstCounter::new(store.gets))?;
         put("store_puts", "Writes to the store", &ConstCounter::new(store.puts))?;
         put("store_failures", "Requests to the store that failed", &ConstCounter::new(store.failures))?;

@@ -33,9 +33,15 @@ class StoreProxy:
     def __exit__(self, *_: object) -> None:
         self._process.kill()
 
-    def set(self, *, median_ms: float = 0, p99_ms: float = 0, throttle: float = 0, down: bool = False) -> None:
-        """`throttle` is the share of requests that get a 503. While `down`, a request ends its connection."""
+    def set(
+        self, *, median_ms: float = 0, p99_ms: float = 0, throttle: float = 0, down: bool = False, stall_every: int = 0
+    ) -> None:
+        """`throttle` is the share of requests that get a 503. While `down`, a request ends its connection.
+
+        With `stall_every`, one in so many reads of Parquet files stops for good half way through its body.
+        """
         conditions = {"median_ms": median_ms, "p99_ms": p99_ms, "throttle": throttle, "down": int(down)}
+        conditions["stall_every"] = stall_every
         Connections().request("GET", self.endpoint, f"/_proxy?{urlencode(conditions)}")
 
     def hold(self, *texts: str) -> None:
@@ -53,7 +59,7 @@ class StoreProxy:
 
 
 def proxy_counters(endpoint: str) -> dict[str, int]:
-    """Requests by method (GET, PUT, LIST, ...); "throttled", "dropped", "held" and "held TEXT"; "bytes_written"."""
+    """Requests by method (GET, PUT, LIST, ...); "throttled", "dropped", "stalled", "held" and "held TEXT"; bytes."""
     return Connections().request("GET", endpoint, "/_proxy").json()
 
 

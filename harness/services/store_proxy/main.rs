@@ -1,7 +1,8 @@
 //! Stands between nodes and an S3 service, to make it slow, throttle or fail, and to count its requests.
 //!
 //! Usage: `store-proxy LISTEN UPSTREAM`. `GET /_proxy?median_ms=25&p99_ms=200&throttle=0.01&down=0` replaces the
-//! conditions, and `GET /_proxy/hold?A,B` keeps requests waiting while their path contains one of the texts.
+//! conditions, among which `stall_every=N` stops every Nth read of a Parquet file half way through its body.
+//! `GET /_proxy/hold?A,B` keeps requests waiting while their path contains one of the texts.
 //! Any `/_proxy` request is answered with the counters. Other requests pass unchanged, so signatures hold.
 //! It needs only `rustc`, and a thread for each direction of a connection lets the kernel move the bytes.
 
@@ -9,6 +10,8 @@ use std::collections::BTreeMap;
 use std::hash::{BuildHasher, RandomState};
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Condvar, Mutex};
 use std::time::Duration;
 use std::{env, thread};
@@ -48,14 +51,14 @@ fn serve(client: &TcpStream, upstream: &str) -> io::Result<()> {
             let _ = io::copy(&mut &server, &mut &*client);
             let _ = client.shutdown(Shutdown::Both);
         });
-        let relayed = relay_requests(client, &server);
+        let relayed = relay_requests(client, &server, upstream);
         let _ = server.shutdown(Shutdown::Both);
         relayed
     })
 }
 
 /// Clients send a request only once they have the last answer, so our own answers never cut into the server's.
-fn relay_requests(client: &TcpStream, mut server: &TcpStream) -> io::Result<()> {
+fn relay_requests(client: &TcpStream, mut server: &TcpStream, upstream: &str) -> io::Result<()> {
     let mut requests = BufReader::new(client);
     while let Some(head) = read_head(&mut requests)? {
         let mut words = head.split(' ');
@@ -75,11 +78,31 @@ fn relay_requests(client: &TcpStream, mut server: &TcpStream) -> io::Result<()> 
             count("bytes_written", body.limit());
             wait_while_held(target);
             thread::sleep(latency());
+            if method == "GET" && target.ends_with(".parquet") && is_due_to_stall() {
+                answer_half(client, upstream, &head)?;
+                return io::copy(&mut requests, &mut io::sink()).map(drop);
+            }
             server.write_all(head.as_bytes())?;
             io::copy(&mut body, &mut server)?;
         }
     }
     Ok(())
+}
+
+fn is_due_to_stall() -> bool {
+    static READS: AtomicU64 = AtomicU64::new(0);
+    let every = condition("stall_every") as u64;
+    every > 0 && READS.fetch_add(1, Relaxed).is_multiple_of(every)
+}
+
+fn answer_half(mut client: &TcpStream, upstream: &str, request: &str) -> io::Result<()> {
+    let mut server = TcpStream::connect(upstream)?;
+    server.write_all(request.as_bytes())?;
+    let mut response = BufReader::new(server);
+    let head = read_head(&mut response)?.unwrap_or_default();
+    count("stalled", 1);
+    client.write_all(head.as_bytes())?;
+    io::copy(&mut response.take(content_length(&head) / 2), &mut client).map(drop)
 }
 
 fn read_head(requests: &mut impl BufRead) -> io::Result<Option<String>> {

@@ -28,7 +28,12 @@ impl Fixture {
         let root = tempfile::tempdir().unwrap();
         let catalog = Catalog::open(root.path().join("tables").to_str().unwrap()).unwrap();
         let context = SessionContext::new_with_config(SessionConfig::new().with_target_partitions(1));
-        Self { root, catalog, reader: ScanReader::new(512 << 20, None), context }
+        Self {
+            root,
+            catalog,
+            reader: ScanReader::new(holdfast_scan::ScanSettings::with_cache(512 << 20), None),
+            context,
+        }
     }
 
     pub fn path(&self, relative: &str) -> PathBuf {

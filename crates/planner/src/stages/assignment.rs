@@ -123,6 +123,7 @@ impl<'a> Walk<'a> {
         };
         let share = |range_task: Vec<usize>| {
             let mut share = Share::default();
+            share.assignment.head_starts.extend((!self.thinned.contains(&index)).then_some(port));
             share.add_splits(port, Split::joined(range_task.into_iter().map(|piece| &pieces[piece])));
             share
         };

@@ -16,7 +16,7 @@ use moka::sync::Cache;
 use tokio::sync::Semaphore;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
-use crate::parquet::fetch::{Chunks, Key};
+use crate::parquet::chunks::{Chunks, Key};
 
 /// A column counts as at least this, which bounds the number of files and the memory of their index.
 const LEAST_WEIGHT: usize = 256 << 10;

@@ -3,9 +3,11 @@
 use std::sync::Arc;
 
 use arrow::array::ArrayRef;
+use futures::FutureExt;
 use futures::future::join_all;
+use holdfast_sharing::Ticket;
 use holdfast_tables::error::{Result, decoding};
-use holdfast_tables::footer::{Footer, Footers, RowGroup};
+use holdfast_tables::footer::{Footer, RowGroup};
 use moka::sync::Cache;
 use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder};
@@ -13,8 +15,10 @@ use parquet::errors::ParquetError;
 
 use crate::cache::disk::DiskCache;
 use crate::cache::peer::{CachePeers, ColumnRequest, read_from_peers};
+use crate::fetch::flights::{Claim, Flights};
+use crate::fetch::{Fetcher, Source};
 use crate::parquet::block::Block;
-use crate::parquet::fetch::{Chunks, Key};
+use crate::parquet::chunks::{Chunks, Key};
 use crate::parquet::interval::refuse_months;
 
 /// Makes one block of most writers' row groups, and bounds what is decoded at once from a huge one.
@@ -47,7 +51,11 @@ pub struct ColumnCache {
     entries: Cache<Key, Contents>,
     largest_bytes: usize,
     disk: Option<Arc<DiskCache>>,
+    fetcher: Arc<Fetcher>,
+    flights: Arc<Flights>,
+    /// These two are the attempt's own.
     cache_peers: CachePeers,
+    ticket: Ticket,
 }
 
 impl std::fmt::Debug for ColumnCache {
@@ -57,15 +65,28 @@ impl std::fmt::Debug for ColumnCache {
 }
 
 impl ColumnCache {
-    pub fn new(capacity_bytes: u64, disk: Option<DiskCache>) -> Self {
+    pub fn new(capacity_bytes: u64, disk: Option<DiskCache>, fetcher: Arc<Fetcher>) -> Self {
         let weigh = |_: &Key, contents: &Contents| contents.memory_bytes().try_into().unwrap_or(u32::MAX);
         let entries = Cache::builder().max_capacity(capacity_bytes).weigher(weigh).build();
         let largest_bytes = (capacity_bytes / LARGEST_SHARE) as usize;
-        Self { entries, largest_bytes, disk: disk.map(Arc::new), cache_peers: CachePeers::default() }
+        let (flights, cache_peers, ticket) = Default::default();
+        Self { entries, largest_bytes, disk: disk.map(Arc::new), fetcher, flights, cache_peers, ticket }
     }
 
     pub fn with_cache_peers(&self, cache_peers: CachePeers) -> Self {
         Self { cache_peers, ..self.clone() }
+    }
+
+    pub fn with_ticket(&self, ticket: Ticket) -> Self {
+        Self { ticket, ..self.clone() }
+    }
+
+    pub fn ticket(&self) -> &Ticket {
+        &self.ticket
+    }
+
+    pub fn fetcher(&self) -> &Fetcher {
+        &self.fetcher
     }
 
     pub fn disk(&self) -> Option<&Arc<DiskCache>> {
@@ -78,23 +99,32 @@ impl ColumnCache {
         self.entries.get(&key)
     }
 
-    /// Columns that are not in memory: from the worker's disk, or else from another's, or else from the table.
-    pub async fn fetch(
+    /// For columns that are not in memory. Nothing is fetched until a claim is awaited.
+    pub fn claim(&self, footer: &Arc<Footer>, row_group: RowGroup, fields: &[usize]) -> Vec<Claim> {
+        let keys: Vec<Key> = fields.iter().map(|&field| (footer.fingerprint, row_group.index, field)).collect();
+        self.flights.claim(Source::new(self.fetcher.clone(), self.ticket.clone()), &keys, |keys, source| {
+            let (cache, footer, fields) = (self.clone(), footer.clone(), Vec::from_iter(keys.iter().map(|key| key.2)));
+            async move { cache.fetch(&source, &footer, &row_group, &fields).await }.boxed()
+        })
+    }
+
+    /// From the worker's disk, or else from another's, or else from the table.
+    async fn fetch(
         &self,
-        footers: &Footers,
+        source: &Source,
         footer: &Footer,
         row_group: &RowGroup,
         fields: &[usize],
     ) -> Result<Vec<Chunks>> {
         let Some(disk) = self.disk().filter(|_| !footer.is_on_disk()) else {
-            return Chunks::fetch(footers, footer, row_group, fields).await;
+            return Chunks::fetch(source, footer, row_group, fields).await;
         };
         let key = |field| (footer.fingerprint, row_group.index, field);
         let kept = join_all(fields.iter().map(|&field| disk.read(key(field)))).await;
         let missing = still_missing(fields, &kept);
         let request = |&field| ColumnRequest { key: key(field), layout: Chunks::layout(footer, row_group, field) };
         let from_peers = read_from_peers(&self.cache_peers, &missing.iter().map(request).collect::<Vec<_>>()).await;
-        let fetched = Chunks::fetch(footers, footer, row_group, &still_missing(&missing, &from_peers)).await?;
+        let fetched = Chunks::fetch(source, footer, row_group, &still_missing(&missing, &from_peers)).await?;
         let arrived = fill_gaps(from_peers, fetched);
         for (&field, chunks) in missing.iter().zip(&arrived) {
             disk.offer(key(field), &footer.file, chunks);

@@ -16,7 +16,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::ScanReader;
-use crate::parquet::fetch::{Chunks, Key};
+use crate::parquet::chunks::{Chunks, Key};
 
 /// What a worker keeps in memory for peers who have yet to read it. Beyond this it serves nothing.
 pub(crate) const SERVING_BYTES: usize = 32 << 20;

@@ -6,12 +6,14 @@
 use std::cmp::Reverse;
 use std::collections::HashMap;
 
+use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use holdfast_tables::error::Result;
 use holdfast_tables::file::PinnedFile;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
+use crate::fetch::flights::Claim;
 use crate::{CachePeers, ScanReader};
 
 const MOST_COLUMNS: usize = 8192;
@@ -74,7 +76,7 @@ impl ScanReader {
         let Some(disk) = self.columns.disk() else { return Ok(()) };
         let Some(group) = footer.row_groups.iter().find(|group| group.index == row_group) else { return Ok(()) };
         fields.retain(|&field| field < footer.fields().len() && !disk.has(&(footer.fingerprint, row_group, field)));
-        self.columns.fetch(&self.footers, &footer, group, &fields).await.map(drop)
+        try_join_all(self.columns.claim(&footer, *group, &fields).iter().map(Claim::chunks)).await.map(drop)
     }
 }
 

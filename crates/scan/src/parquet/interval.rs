@@ -12,7 +12,7 @@ use parquet::errors::ParquetError;
 use parquet::file::metadata::ColumnChunkMetaData;
 use parquet::file::serialized_reader::SerializedPageReader;
 
-use crate::parquet::fetch::Chunks;
+use crate::parquet::chunks::Chunks;
 
 /// Fails if decoding this field of the row group would change a value.
 pub fn refuse_months(footer: &Footer, row_group: &RowGroup, field: usize, chunks: &Chunks) -> Result<()> {

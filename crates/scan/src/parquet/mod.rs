@@ -2,7 +2,7 @@
 
 pub mod block;
 mod checksum;
+pub mod chunks;
 mod conform;
-pub mod fetch;
 pub mod interval;
 pub mod row_group;

@@ -4,13 +4,15 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
 use arrow::datatypes::SchemaRef;
+use futures::future::try_join_all;
 use holdfast_tables::error::{Result, corrupt, decoding, unsupported};
 use holdfast_tables::file::DataFile;
-use holdfast_tables::footer::{ColumnOrigin, Footer, Footers, RowGroup};
+use holdfast_tables::footer::{ColumnOrigin, Footer, RowGroup};
 use holdfast_tables::prune::Bounds;
 use holdfast_tables::schema::{TableColumn, field_id};
 
 use crate::cache::memory::{BLOCK_ROWS, Column, ColumnCache, Contents};
+use crate::fetch::flights::Claim;
 use crate::parquet::block::{Block, Rows};
 use crate::parquet::conform::conform;
 
@@ -76,9 +78,10 @@ impl Wanted {
         self.stored.iter().flatten().filter(|(_, cached)| cached.is_none()).map(|(field, _)| *field)
     }
 
-    pub async fn fetch(self, footers: &Footers) -> Result<RowGroupReader> {
+    pub async fn fetch(self) -> Result<RowGroupReader> {
         let (footer, missing) = (&self.file.footer, self.missing().collect::<Vec<_>>());
-        let mut fetched = self.cache.fetch(footers, footer, &self.row_group, &missing).await?.into_iter();
+        let claims = if missing.is_empty() { Vec::new() } else { self.cache.claim(footer, self.row_group, &missing) };
+        let mut fetched = try_join_all(claims.iter().map(Claim::chunks)).await?.into_iter();
         let mut column = |(field, cached): (usize, Option<Contents>)| {
             let contents =
                 cached.or_else(|| fetched.next().map(Contents::Encoded)).expect("what was not cached was fetched");
@@ -91,6 +94,7 @@ impl Wanted {
             file: self.file,
             rows: self.row_group.rows as usize,
             number: 0,
+            _claims: claims,
         })
     }
 }
@@ -104,6 +108,8 @@ pub struct RowGroupReader {
     number: usize,
     /// Those of the current rows that have been asked for.
     blocks: Vec<Option<Arc<Block>>>,
+    /// While these last, other scans find the columns without fetching them.
+    _claims: Vec<Claim>,
 }
 
 impl RowGroupReader {

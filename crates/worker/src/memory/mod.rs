@@ -25,6 +25,8 @@ pub struct Budget {
     pub output_bytes: u64,
     /// Table data and footers.
     pub cache_bytes: u64,
+    /// Table data that has been asked for and not yet used, of all scans together.
+    pub prefetch_bytes: u64,
     /// For each task that writes an output.
     pub staging_bytes: u64,
     /// For each request of a reader.
@@ -43,6 +45,7 @@ impl Budget {
             operator_bytes: (usable / 100 * 80).saturating_sub(output_bytes + cache_bytes).max(usable / 10),
             output_bytes,
             cache_bytes,
+            prefetch_bytes: usable / 16,
             staging_bytes: (per_slot / 32).clamp(MIB, 64 * MIB),
             piece_bytes: (per_slot / 64).clamp(MIB, 16 * MIB),
         }

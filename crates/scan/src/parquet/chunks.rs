@@ -1,20 +1,16 @@
-//! Fetches column chunks in few requests, and hands them to the decoder as if they were the file.
+//! Fetches column chunks, checks them, and hands them to the decoder as if they were the file.
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
 use holdfast_tables::error::{Result, corrupt};
-use holdfast_tables::footer::{Footer, Footers, RowGroup, byte_range};
+use holdfast_tables::footer::{Footer, RowGroup, byte_range};
 use parquet::errors::ParquetError;
 use parquet::file::reader::{ChunkReader, Length};
 
 use super::checksum::damaged_page;
-
-/// From a bucket, reading this many unwanted bytes costs less than another request.
-const GAP_BYTES: u64 = 256 << 10;
-/// One connection is slower than several, so ranges are not merged beyond this.
-const REQUEST_BYTES: u64 = 8 << 20;
+use crate::fetch::Source;
 
 /// What the caches know a column's chunks by: the version of a file, a row group and a field.
 pub type Key = (u128, usize, usize);
@@ -45,16 +41,11 @@ impl Chunks {
 
     /// One for each of `fields`. A page that fails its checksum may have been damaged on the way, and is read once
     /// more.
-    pub async fn fetch(
-        footers: &Footers,
-        footer: &Footer,
-        row_group: &RowGroup,
-        fields: &[usize],
-    ) -> Result<Vec<Self>> {
-        let mut fetched = Self::read(footers, footer, row_group, fields).await?;
+    pub async fn fetch(source: &Source, footer: &Footer, row_group: &RowGroup, fields: &[usize]) -> Result<Vec<Self>> {
+        let mut fetched = Self::read(source, footer, row_group, fields).await?;
         for (chunks, &field) in fetched.iter_mut().zip(fields) {
             if chunks.verify(footer, row_group, field).is_err() {
-                *chunks = Self::read(footers, footer, row_group, &[field]).await?.remove(0);
+                *chunks = Self::read(source, footer, row_group, &[field]).await?.remove(0);
                 chunks.verify(footer, row_group, field)?;
             }
         }
@@ -72,16 +63,16 @@ impl Chunks {
         Ok(())
     }
 
-    async fn read(footers: &Footers, footer: &Footer, row_group: &RowGroup, fields: &[usize]) -> Result<Vec<Self>> {
+    async fn read(source: &Source, footer: &Footer, row_group: &RowGroup, fields: &[usize]) -> Result<Vec<Self>> {
         let wanted: Vec<_> = fields.iter().map(|&field| ranges_of(footer, row_group, field)).collect();
-        let requests = merge(wanted.concat(), GAP_BYTES, if footer.is_on_disk() { 0 } else { REQUEST_BYTES });
-        let answers = footers.read(footer, &requests).await?;
+        // Only a malformed file has chunks that overlap. Those that touch stay apart, so that each column has a buffer
+        // of its own and the cache can let go of it alone.
+        let distinct = merge(wanted.concat(), |end, start| start < end);
+        let answers = source.read(footer, &distinct).await?;
         let piece = |range: Range<u64>| {
-            let request = requests.partition_point(|request| request.start <= range.start) - 1;
-            let (start, bytes) = (requests[request].start, &answers[request]);
-            // A slice would keep the whole answer in memory for as long as this column is cached.
-            let part = || Bytes::copy_from_slice(&bytes[(range.start - start) as usize..(range.end - start) as usize]);
-            (range.start, if range == requests[request] { bytes.clone() } else { part() })
+            let place = distinct.partition_point(|other| other.start <= range.start) - 1;
+            let start = distinct[place].start;
+            (range.start, answers[place].slice((range.start - start) as usize..(range.end - start) as usize))
         };
         Ok(wanted.into_iter().map(|ranges| Self { pieces: ranges.into_iter().map(piece).collect() }).collect())
     }
@@ -101,16 +92,16 @@ impl Chunks {
 }
 
 fn ranges_of(footer: &Footer, row_group: &RowGroup, field: usize) -> Vec<Range<u64>> {
-    merge(footer.chunks(row_group, field).iter().map(byte_range).collect(), 0, u64::MAX)
+    merge(footer.chunks(row_group, field).iter().map(byte_range).collect(), |end, start| start <= end)
 }
 
-/// Gives ranges that do not overlap, in order, with each of the given ones inside one of them.
-fn merge(mut ranges: Vec<Range<u64>>, gap_bytes: u64, longest: u64) -> Vec<Range<u64>> {
+/// Gives ranges that do not overlap, in order, with each of the given ones inside one of them. `joins` is
+/// given the end of one and the start of the next.
+fn merge(mut ranges: Vec<Range<u64>>, joins: fn(u64, u64) -> bool) -> Vec<Range<u64>> {
     ranges.retain(|range| !range.is_empty());
     ranges.sort_unstable_by_key(|range| range.start);
     ranges.dedup_by(|next, merged| {
-        let near =
-            next.start < merged.end || (next.start <= merged.end + gap_bytes && next.end - merged.start <= longest);
+        let near = joins(merged.end, next.start);
         if near {
             merged.end = merged.end.max(next.end);
         }

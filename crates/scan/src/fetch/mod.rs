@@ -1,0 +1,129 @@
+//! Fetching from the store is the worker's job, and not each task's: all its requests wait in one queue, in the order of
+//! their attempts' priorities, for room in one window of bytes in flight.
+
+pub mod flights;
+pub mod gate;
+mod requests;
+mod window;
+
+use std::ops::Range;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use holdfast_sharing::{Shares, Ticket};
+use holdfast_tables::error::Result;
+use holdfast_tables::footer::{Footer, Footers};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::Instant;
+
+use self::gate::{Gate, Permit, Pressure};
+use self::requests::Request;
+use self::window::Window;
+
+/// However short, a request takes this much of the window, which bounds the number of connections.
+const LEAST_REQUEST_BYTES: u64 = 128 << 10;
+/// A request that brings nothing for this long gives up its room: one sick file must not hold up the others.
+const LONGEST_HOLD: Duration = Duration::from_secs(1);
+
+#[derive(Debug)]
+pub struct Fetcher {
+    footers: Footers,
+    in_flight: Arc<Gate>,
+    window: Mutex<Window>,
+}
+
+/// The store, as one fetch sees it.
+#[derive(Clone, Debug)]
+pub struct Source {
+    fetcher: Arc<Fetcher>,
+    /// On whose account it is. If several attempts wait for the same bytes, this is the most urgent of them.
+    sponsor: watch::Sender<Ticket>,
+}
+
+impl Source {
+    pub fn new(fetcher: Arc<Fetcher>, ticket: Ticket) -> Self {
+        Self { fetcher, sponsor: watch::Sender::new(ticket) }
+    }
+
+    /// `ranges` are in order, and neither overlap nor are empty.
+    pub async fn read(&self, footer: &Footer, ranges: &[Range<u64>]) -> Result<Vec<Bytes>> {
+        if footer.is_on_disk() {
+            return try_join_all(ranges.iter().map(|range| self.fetcher.footers.read(footer, range.clone()))).await;
+        }
+        let mut requests = Request::for_ranges(ranges);
+        try_join_all(requests.iter_mut().map(|it| self.fetcher.send(footer, it, self.sponsor.subscribe()))).await?;
+        Ok(Request::assemble(requests))
+    }
+
+    fn share_with(&self, ticket: &Ticket) {
+        let urgency = |ticket: &Ticket| (ticket.priority().lane, ticket.priority().rank());
+        self.sponsor.send_if_modified(|present| {
+            let is_better = urgency(ticket) < urgency(present);
+            if is_better {
+                *present = ticket.clone();
+            }
+            is_better
+        });
+    }
+}
+
+impl Fetcher {
+    pub fn new(footers: Footers, shares: Shares) -> Self {
+        let window = Mutex::new(Window::new(Instant::now()));
+        Self { footers, in_flight: Gate::new(window::LEAST_BYTES, shares), window }
+    }
+
+    pub fn pressure(&self) -> Pressure {
+        self.in_flight.pressure()
+    }
+
+    async fn send(&self, footer: &Footer, request: &mut Request, sponsor: watch::Receiver<Ticket>) -> Result<()> {
+        let range = request.range();
+        let length = range.end - range.start;
+        let (room, ticket) = self.wait_for_room(length.max(LEAST_REQUEST_BYTES), sponsor).await;
+        let (sent, left) = (Instant::now(), AtomicU64::new(length));
+        let take = |bytes: &[u8]| {
+            request.take(bytes);
+            let (arrived, before) = (bytes.len() as u64, left.load(Relaxed));
+            left.store(before.saturating_sub(arrived), Relaxed);
+            ticket.add_store_bytes(arrived);
+            room.shrink_to(before.saturating_sub(arrived));
+            let first = (before == length).then(|| sent.elapsed());
+            self.note_arrival(arrived + first.map_or(0, |_| LEAST_REQUEST_BYTES.saturating_sub(length)), first);
+        };
+        let mut read = pin!(self.footers.stream(footer, range, take));
+        loop {
+            let before = left.load(Relaxed);
+            match tokio::time::timeout(LONGEST_HOLD, &mut read).await {
+                Ok(outcome) => return outcome,
+                Err(_) if left.load(Relaxed) == before => room.shrink_to(0),
+                Err(_) => {}
+            }
+        }
+    }
+
+    async fn wait_for_room(&self, bytes: u64, mut sponsor: watch::Receiver<Ticket>) -> (Permit, Ticket) {
+        loop {
+            let ticket = sponsor.borrow_and_update().clone();
+            tokio::select! {
+                biased;
+                room = self.in_flight.acquire(ticket.priority(), bytes) => return (room, ticket),
+                _ = sponsor.changed() => {}
+            }
+        }
+    }
+
+    fn note_arrival(&self, bytes: u64, first_after: Option<Duration>) {
+        let mut window = self.window.lock();
+        first_after.into_iter().for_each(|waited| window.note_first_byte(waited));
+        if let Some(size) = window.note_arrival(Instant::now(), bytes, || self.pressure().waiting_bytes > 0) {
+            self.in_flight.set_limit(size);
+        }
+    }
+}
