@@ -24,7 +24,7 @@ def test_a_newcomer_can_follow_the_readme(tmp_path):
     run(*sample)
     cluster = Process(["bash", "-c", f"exec {up[1]}"], tmp_path / "up.log", env=env)
     try:
-        cluster.wait_for(lambda: "tables   shipments" in cluster.log.read_text(), "the tables were listed")
+        cluster.wait_for(lambda: re.search("tables .*shipments", cluster.log.read_text()), "the tables were listed")
         shell, pandas, curl = (run(*block) for block in rest)
     finally:
         cluster.stop()

@@ -34,8 +34,8 @@ def run(cluster: Cluster, *words: object, stdin: str = "", code: int = 0) -> str
 
 
 @contextlib.contextmanager
-def shell(cluster: Cluster, history: Path) -> Iterator[Terminal]:
-    with Terminal(command(cluster, "sql", "--history", history)) as terminal:
+def shell(cluster: Cluster, history: Path, *options: object, pager: str = "") -> Iterator[Terminal]:
+    with Terminal(["env", f"PAGER={pager}", *command(cluster, "sql", "--history", history, *options)]) as terminal:
         terminal.expect("holdfast> ")
         yield terminal
 
@@ -124,3 +124,76 @@ def test_the_shell_shows_progress_and_ctrl_c_cancels(new_cluster, tpch, tmp_path
         cluster.add_worker()
         terminal.type("SELECT count(*) FROM nation;\r")
         terminal.expect("│ +25 │")
+
+
+def test_tab_completes_tables_columns_and_functions(cluster, tmp_path):
+    with shell(cluster, tmp_path / "history") as terminal:
+        for keys, added in [
+            ("SELECT * FROM nat", "ion"),
+            (" n WHERE n.n_reg", "ionkey"),
+            (" = 4 AND levenshtein_d", "istance"),
+        ]:
+            terminal.type(keys + "\t")
+            terminal.expect(added)
+        terminal.type("(n_name, 'IRAN') = 0;\r")
+        terminal.expect(r"(?s)IRAN.*1 row in .*holdfast> ")
+        terminal.type("USE information_schema;\r")
+        terminal.expect("holdfast:information_schema> ")
+        terminal.type("DESCRIBE schema\t")
+        terminal.expect("ta")
+        terminal.type(";\r")
+        terminal.expect("catalog_name")
+
+
+@pytest.fixture
+def stalled(new_cluster, tpch_on_s3, services, proxy) -> Cluster:
+    """A scan of lineitem gives most of its rows, and never ends."""
+    proxy.hold("/lineitem/00.parquet")
+    return new_cluster(tpch_on_s3, **services, worker_env=proxy.env, coordinator=DISTRIBUTE).start(workers=3)
+
+
+def test_a_long_result_is_cut_short_and_paged_and_its_query_is_not_left_running(stalled, tmp_path):
+    with shell(stalled, tmp_path / "history", pager=f"cat > {tmp_path}/paged") as terminal:
+        terminal.type("SELECT l_orderkey FROM lineitem;\r")
+        query_id = terminal.expect(r"(?s)The first 1000 rows in .* · ([\w-]+).*There are more.*holdfast> ")[1].decode()
+        assert len((tmp_path / "paged").read_text().splitlines()) == 1000 + 4
+        assert stalled.client().status(query_id)["state"] == "cancelled"
+        # What fits on the screen is not paged, and what just meets the limit is whole.
+        terminal.type("\\limit 5\r")
+        terminal.expect("(?s)\n.*holdfast> ")
+        terminal.type("SELECT r_name FROM region;\r")
+        terminal.expect(r"(?s)EUROPE.*[\nK]5 rows in .*holdfast> ")
+
+
+def test_leaving_the_pager_ends_the_query_and_not_the_shell(stalled, tmp_path):
+    with shell(stalled, tmp_path / "history", "--row-limit", 0, pager="head --lines 5") as terminal:
+        terminal.type("SELECT l_orderkey FROM lineitem;\r")
+        terminal.expect(r"(?s)│ l_orderkey │.*holdfast> ")
+    [query] = stalled.client().request("GET", "/v1/queries").json()["queries"]
+    assert query["state"] == "cancelled"
+
+
+def test_rows_that_are_wider_than_the_terminal_are_printed_as_records(cluster, tmp_path):
+    sql = "SELECT * FROM lineitem WHERE l_orderkey = 1 AND l_linenumber = 1;"
+    assert run(cluster, "sql", "-c", sql).startswith("┌")
+    with shell(cluster, tmp_path / "history") as terminal:
+        terminal.type(sql + "\r")
+        terminal.expect(r"(?s)── row 1 ──.*l_shipmode +│ TRUCK.*1 row in")
+
+
+def test_the_samples_tables_join_as_it_says(new_cluster, tmp_path):
+    sample = [paths.BINARY, "sample", tmp_path / "tables"]
+    subprocess.run(sample, check=True)
+    assert "there already" in subprocess.run(sample, capture_output=True, text=True).stderr
+    client = new_cluster(tmp_path / "tables").start().client()
+    shipped = """
+        SELECT count(*), count(DISTINCT port) FROM shipments JOIN carriers ON carrier_id = l_suppkey
+        JOIN modes ON mode = l_shipmode JOIN ports ON port_id = home_port_id"""
+    assert client.query(shipped).rows == [(6_001_215, 12)]
+    delayed = """
+        SELECT count(hour(at_timezone(occurred_at, time_zone))), count(causes[1]), min(year(occurred_at)),
+            max(year(occurred_at)), count(json_extract_scalar(details, '$.insured'))
+        FROM incidents JOIN carriers USING (carrier_id) JOIN ports USING (port_id)"""
+    assert client.query(delayed).rows == [(100_000, 100_000, 1992, 1998, 100_000)]
+    example = (paths.ROOT / "docs/shell.md").read_text().split("```sql")[1].split(";")[0]
+    assert [port for port, *_ in client.query(example).rows] == ["Rotterdam"] * 5

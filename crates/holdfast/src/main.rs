@@ -3,6 +3,7 @@
 mod client;
 mod demo;
 mod node;
+mod sample;
 mod settings;
 mod up;
 
@@ -33,8 +34,8 @@ enum Command {
     Notice(client::NoticeSettings),
     /// Run a query on sample data while nodes are taken away, and check its answer
     Demo(demo::Settings),
-    /// Write the demo's table, to have something to query
-    Sample(demo::SampleSettings),
+    /// Write a few tables of freight, to have something to query
+    Sample(sample::Settings),
     /// Print the reference of every option, as Markdown
     Settings,
     /// Print the reference of every SQL function, as Markdown
@@ -64,7 +65,7 @@ fn run() -> anyhow::Result<ExitCode> {
         Command::Attach(settings) => on_this_thread(client::attach(settings)),
         Command::Notice(settings) => on_this_thread(client::notice(settings)),
         Command::Demo(settings) => on_this_thread(demo::run(settings)),
-        Command::Sample(settings) => demo::sample(&settings),
+        Command::Sample(settings) => sample::run(&settings),
         Command::Functions => {
             print!("{}", holdfast_sql::function_reference());
             Ok(ExitCode::SUCCESS)

@@ -8,12 +8,17 @@ use itertools::Itertools;
 use serde_json::value::RawValue;
 
 use super::api::{Page, text};
-use super::table::Table;
+use super::screen::Size;
+use super::table::{Records, Table};
 
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
 pub enum Format {
+    /// A table, or vertical if that would be wider than the terminal
+    Auto,
     /// Aligned columns, for people
     Table,
+    /// Each value on a line of its own, after its column's name
+    Vertical,
     /// RFC 4180, with a header; NULL is an empty field and the empty string is ""
     Csv,
     /// One object for each row, on a line of its own
@@ -22,6 +27,7 @@ pub enum Format {
 
 pub enum Printer {
     Table(Table),
+    Vertical(Records),
     Csv { header_printed: bool },
     Json,
 }
@@ -29,7 +35,9 @@ pub enum Printer {
 impl Printer {
     pub fn new(format: Format) -> Self {
         match format {
-            Format::Table => Self::Table(Table::default()),
+            Format::Auto => Self::Table(Table::within(Size::of_terminal().map(|size| size.columns))),
+            Format::Table => Self::Table(Table::within(None)),
+            Format::Vertical => Self::Vertical(Records::default()),
             Format::Csv => Self::Csv { header_printed: false },
             Format::Json => Self::Json,
         }
@@ -39,6 +47,7 @@ impl Printer {
     pub fn render(&mut self, page: &Page) -> Option<String> {
         match self {
             Self::Table(table) => table.render(page),
+            Self::Vertical(records) => Some(records.render(page)),
             Self::Csv { header_printed } => Some(csv(page, !std::mem::replace(header_printed, true))),
             Self::Json => Some(json_lines(page)),
         }
@@ -122,5 +131,15 @@ mod tests {
             "└──────────────────┴───────┴───────────┘",
         ];
         assert_eq!(render(Format::Table).lines().collect_vec(), expected);
+    }
+
+    #[test]
+    fn a_table_that_is_one_column_too_wide_becomes_records() {
+        let within = |columns| Table::within(Some(columns)).render(&serde_json::from_str(PAGE).unwrap()).unwrap();
+        assert_eq!(within(40), render(Format::Table));
+        assert_eq!(within(39), render(Format::Vertical));
+        let expected =
+            ["── row 1 ──", "n │ 9007199254740993", "s │ a,\"b\"", "  │ ", "s │ ", "── row 2 ──", "n │ NULL"];
+        assert_eq!(within(39).lines().take(7).collect_vec(), expected);
     }
 }

@@ -1,8 +1,11 @@
 //! `holdfast sql`, `attach` and `notice`. They use only the public HTTP interface.
 
 pub mod api;
+mod complete;
 pub mod format;
+mod names;
 pub mod progress;
+mod screen;
 mod session;
 mod shell;
 mod state;
@@ -59,7 +62,7 @@ struct SessionSettings {
     url: Vec<String>,
 
     /// How rows are printed.
-    #[arg(long, default_value = "table")]
+    #[arg(long, default_value = "auto")]
     format: Format,
 
     /// Give up once no coordinator has answered for this long. The query carries on.
@@ -73,7 +76,7 @@ struct SessionSettings {
 impl SessionSettings {
     fn open(&self) -> anyhow::Result<Session> {
         let api = self.credentials.connect(&self.url, Duration::from_secs(self.retry_seconds.into()))?;
-        Ok(Session { api, format: self.format })
+        Ok(Session { api, format: self.format, row_limit: None, pager: None })
     }
 }
 
@@ -113,6 +116,10 @@ pub struct SqlSettings {
     /// Such as Europe/Paris or +05:30. `SET TIME ZONE` changes it. [default: UTC]
     #[arg(long, value_name = "ZONE", allow_hyphen_values = true)]
     time_zone: Option<String>,
+
+    /// The most rows of a result that the shell shows, or 0 for all. A script always gets all.
+    #[arg(long, value_name = "N", default_value_t = 1000)]
+    row_limit: usize,
 
     /// Where the shell keeps its history. [default: ~/.holdfast_history]
     #[arg(long, value_name = "FILE")]

@@ -7,6 +7,7 @@ use holdfast_protocol::{QueryId, QueryState};
 use indicatif::{ProgressBar, ProgressStyle};
 
 use super::api::{Api, Stats, Status};
+use super::session::Printed;
 
 const REFRESH: Duration = Duration::from_millis(200);
 
@@ -24,10 +25,14 @@ impl Progress {
         }
         // A query that is over by the first refresh never shows a bar.
         tokio::time::sleep(REFRESH).await;
-        self.0.set_message("waiting for a coordinator");
-        self.0.enable_steady_tick(Duration::from_millis(100));
+        if !self.0.is_finished() {
+            self.0.set_message("waiting for a coordinator");
+            self.0.enable_steady_tick(Duration::from_millis(100));
+        }
         loop {
-            if let Ok(status) = api.status(id).await {
+            if let Ok(status) = api.status(id).await
+                && !self.0.is_finished()
+            {
                 // Stages are defined as the query goes, so the bar is full only once it has ended.
                 self.0.set_length(status.stats.tasks + u64::from(status.state != QueryState::Complete));
                 self.0.set_position(status.stats.tasks_finished);
@@ -38,18 +43,26 @@ impl Progress {
     }
 
     pub fn suspend<T>(&self, write: impl FnOnce() -> T) -> T {
-        if self.0.message().is_empty() { write() } else { self.0.suspend(write) }
+        if self.0.message().is_empty() || self.0.is_finished() { write() } else { self.0.suspend(write) }
     }
 
+    /// For good.
     pub fn clear(&self) {
-        self.0.finish_and_clear();
+        if !self.0.is_finished() {
+            self.0.finish_and_clear();
+        }
     }
 
-    pub async fn summarize(&self, api: &Api, id: &QueryId, rows: usize) {
+    pub fn elapsed(&self) -> Duration {
+        self.0.elapsed()
+    }
+
+    pub async fn summarize(&self, api: &Api, id: &QueryId, printed: Printed, elapsed: Duration) {
         if !self.0.is_hidden() {
-            let seconds = self.0.elapsed().as_secs_f64();
+            let seconds = elapsed.as_secs_f64();
             let churn = api.status(id).await.map(|status| churn(&status.stats)).unwrap_or_default();
-            eprintln!("{} in {seconds:.2} s{churn} · {id}", count(rows as u64, "row"));
+            let first = if printed.is_cut_short { "The first " } else { "" };
+            eprintln!("{first}{} in {seconds:.2} s{churn} · {id}", count(printed.rows as u64, "row"));
         }
     }
 }

@@ -1,6 +1,6 @@
 //! One query, from submit to last page.
 
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind};
 use std::process::ExitCode;
 
 use anyhow::Context;
@@ -10,14 +10,27 @@ use tokio::signal::ctrl_c;
 use super::api::{Api, Error, Submission};
 use super::format::{Format, Printer};
 use super::progress::Progress;
+use super::screen::Screen;
 
 pub struct Session {
     pub api: Api,
     pub format: Format,
+    /// Only the shell has these two. A script gets every row, and nothing waits for a key.
+    pub row_limit: Option<usize>,
+    pub pager: Option<String>,
+}
+
+/// What was printed of a result.
+#[derive(Clone, Copy, Default)]
+pub struct Printed {
+    pub rows: usize,
+    pub is_cut_short: bool,
 }
 
 pub enum Ending {
     Complete,
+    /// At the limit on rows.
+    CutShort,
     Interrupted,
     /// As by `| head`. The query is left alone, so that it can be attached to.
     OutputClosed,
@@ -27,7 +40,7 @@ impl Ending {
     /// `None` if the next statement should run. Otherwise what a shell would report for the signal.
     pub fn exit_code(self) -> Option<ExitCode> {
         match self {
-            Self::Complete => None,
+            Self::Complete | Self::CutShort => None,
             Self::Interrupted => Some(130.into()),
             Self::OutputClosed => Some(141.into()),
         }
@@ -36,20 +49,20 @@ impl Ending {
 
 impl Session {
     pub async fn run(&self, id: &QueryId, submission: &Submission) -> anyhow::Result<Ending> {
-        self.supervise(id, async |progress| {
+        self.supervise(id, async |progress, screen| {
             self.api.submit(id, submission).await?;
-            self.print_pages(id, 0, progress).await
+            self.print_pages(id, 0, progress, screen).await
         })
         .await
     }
 
     pub async fn attach(&self, id: &QueryId, from_page: Option<u64>) -> anyhow::Result<Ending> {
-        self.supervise(id, async |progress| {
+        self.supervise(id, async |progress, screen| {
             let after_mark = self.api.status(id).await?.acknowledged.map_or(0, |page| page + 1);
-            match self.print_pages(id, from_page.unwrap_or(after_mark), progress).await {
+            match self.print_pages(id, from_page.unwrap_or(after_mark), progress, screen).await {
                 Err(error) if from_page.is_none() && has_code(&error, ErrorCode::PageOutOfRange) => {
                     progress.suspend(|| eprintln!("Every page has been read. --from-page 0 prints them again."));
-                    Ok(0)
+                    Ok(Printed::default())
                 }
                 outcome => outcome,
             }
@@ -57,25 +70,28 @@ impl Session {
         .await
     }
 
-    /// Shows progress while `read` runs, and cancels the query on Ctrl-C. `read` returns the number of rows.
+    /// Shows progress while `read` runs, and cancels the query on Ctrl-C.
     async fn supervise(
         &self,
         id: &QueryId,
-        read: impl AsyncFnOnce(&Progress) -> anyhow::Result<usize>,
+        read: impl AsyncFnOnce(&Progress, &mut Screen) -> anyhow::Result<Printed>,
     ) -> anyhow::Result<Ending> {
         let progress = Progress::start();
+        let mut screen = Screen::Blank { pager: self.pager.as_deref() };
         let outcome = tokio::select! {
             biased;
             _ = ctrl_c() => None,
-            outcome = read(&progress) => Some(outcome),
+            outcome = read(&progress, &mut screen) => Some(outcome),
             never = progress.follow(&self.api, id) => match never {},
         };
         progress.clear();
+        let elapsed = progress.elapsed();
+        drop(screen);
         match outcome {
             None => self.cancel(id).await,
-            Some(Ok(rows)) => {
-                progress.summarize(&self.api, id, rows).await;
-                Ok(Ending::Complete)
+            Some(Ok(printed)) => {
+                progress.summarize(&self.api, id, printed, elapsed).await;
+                Ok(if printed.is_cut_short { Ending::CutShort } else { Ending::Complete })
             }
             Some(Err(error)) => match (error.downcast_ref::<io::Error>(), error.downcast_ref()) {
                 (Some(error), _) if error.kind() == ErrorKind::BrokenPipe => Ok(Ending::OutputClosed),
@@ -92,20 +108,37 @@ impl Session {
 
     /// A page is acknowledged only once it has been written out, and before the next is. So after a kill, `attach`
     /// misses nothing and repeats at most what was printed last.
-    async fn print_pages(&self, id: &QueryId, first: u64, progress: &Progress) -> anyhow::Result<usize> {
+    async fn print_pages(
+        &self,
+        id: &QueryId,
+        first: u64,
+        progress: &Progress,
+        screen: &mut Screen<'_>,
+    ) -> anyhow::Result<Printed> {
         let mut printer = Printer::new(self.format);
         let (mut number, mut rows) = (first, 0);
         let mut page = self.api.page(id, number).await?;
         loop {
+            let room = self.row_limit.map_or(usize::MAX, |limit| limit - rows);
+            let is_cut_short = page.rows.len() > room;
+            page.rows.truncate(room);
+            page.last |= is_cut_short;
             rows += page.rows.len();
             let text = printer.render(&page);
             if let Some(text) = &text {
-                let mut stdout = io::stdout().lock();
-                progress.suspend(|| stdout.write_all(text.as_bytes()).and_then(|()| stdout.flush()))?;
+                screen.open_for(text, page.last)?;
+                if screen.is_paged() {
+                    progress.clear();
+                }
+                progress.suspend(|| screen.write(text))?;
+            }
+            let printed = Printed { rows, is_cut_short };
+            if is_cut_short {
+                return Ok(printed);
             }
             let acknowledge = async { if text.is_some() { self.api.acknowledge(id, number).await } else { Ok(()) } };
             if page.last {
-                return Ok(acknowledge.await.map(|()| rows)?);
+                return Ok(acknowledge.await.map(|()| printed)?);
             }
             ((), page) = tokio::try_join!(acknowledge, self.api.page(id, number + 1))?;
             number += 1;

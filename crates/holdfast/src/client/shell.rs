@@ -2,36 +2,44 @@
 
 use std::process::ExitCode;
 
+use anyhow::Context;
 use clap::ValueEnum;
 use rustyline::error::ReadlineError;
 use rustyline::history::FileHistory;
 use rustyline::validate::{ValidationContext, ValidationResult, Validator};
-use rustyline::{Config, Editor};
+use rustyline::{CompletionType, Config, Editor};
 
 use super::format::Format;
+use super::names::Names;
+use super::screen::default_pager;
 use super::session::{Ending, Session};
 use super::state::State;
-use super::{SqlSettings, fresh_id, statements};
+use super::{SqlSettings, complete, fresh_id, statements};
 
 const HELP: &str = "\
-A statement may take several lines, and ends with a semicolon. Ctrl-C cancels it.
+A statement may take several lines, and ends with a semicolon. Tab completes a name, and Ctrl-C cancels.
   SHOW TABLES;  DESCRIBE name;  EXPLAIN [ANALYZE] query;  SHOW FUNCTIONS LIKE 'date%';
-  USE schema;  SET TIME ZONE 'Europe/Paris';
-  \\format table|csv|json    change how rows are printed
-  \\attach ID                print the result of an earlier query
-  \\quit                     or Ctrl-D";
+  USE schema;  SET TIME ZONE 'Europe/Paris';  SET SESSION query_class = 'dashboard';
+  \\format auto|table|vertical|csv|json    change how rows are printed
+  \\limit N                                show at most N rows of a result, or all with 0
+  \\pager on|off                           for a result that is larger than the screen: $PAGER, or less
+  \\attach ID                              print the result of an earlier query
+  \\quit                                   or Ctrl-D";
 
 pub async fn run(mut session: Session, settings: &SqlSettings) -> anyhow::Result<ExitCode> {
-    let config = Config::builder().max_history_size(5000)?.auto_add_history(true).build();
-    let mut editor = Editor::<UntilSemicolon, FileHistory>::with_config(config)?;
-    editor.set_helper(Some(UntilSemicolon));
+    let config = Config::builder().max_history_size(5000)?.auto_add_history(true);
+    let mut editor = Editor::<Typing, FileHistory>::with_config(config.completion_type(CompletionType::List).build())?;
     let history = settings.history.clone().or_else(|| Some(std::env::home_dir()?.join(".holdfast_history")));
     // The shell works without its history, and the first time there is none.
     let _ = history.as_ref().map(|path| editor.load_history(path));
     println!("Holdfast {}. Type \\help for help.", env!("CARGO_PKG_VERSION"));
+    (session.row_limit, session.pager) = (unless_zero(settings.row_limit), default_pager());
     let mut state = settings.state();
     loop {
-        let input = match editor.readline("holdfast> ") {
+        // The last statement may have changed the schema, or what is in it.
+        editor.set_helper(Some(Typing(Names::new(&settings.session, state.current().clone()))));
+        let prompt = state.current().schema.as_ref().map_or("holdfast> ".into(), |name| format!("holdfast:{name}> "));
+        let input = match editor.readline(&prompt) {
             Ok(input) => input,
             Err(ReadlineError::Interrupted) => continue,
             Err(ReadlineError::Eof) => return Ok(ExitCode::SUCCESS),
@@ -49,6 +57,10 @@ pub async fn run(mut session: Session, settings: &SqlSettings) -> anyhow::Result
     }
 }
 
+fn unless_zero(limit: usize) -> Option<usize> {
+    (limit > 0).then_some(limit)
+}
+
 /// The words of a line that is for the shell itself.
 fn shell_command(input: &str) -> Option<Vec<&str>> {
     let line = input.trim().trim_end_matches(';');
@@ -59,6 +71,9 @@ fn shell_command(input: &str) -> Option<Vec<&str>> {
 async fn run_shell_command(session: &mut Session, words: &[&str]) -> anyhow::Result<()> {
     match words {
         ["format", name] => session.format = Format::from_str(name, true).map_err(anyhow::Error::msg)?,
+        ["limit", rows] => session.row_limit = unless_zero(rows.parse().context("the limit is a number of rows")?),
+        ["pager", "on"] => session.pager = Some(default_pager().context("set PAGER, or install less")?),
+        ["pager", "off"] => session.pager = None,
         ["attach", id] => _ = session.attach(&id.parse()?, Some(0)).await?,
         _ => println!("{HELP}"),
     }
@@ -68,31 +83,44 @@ async fn run_shell_command(session: &mut Session, words: &[&str]) -> anyhow::Res
 async fn run_statements(session: &Session, state: &mut State, input: &str) -> anyhow::Result<()> {
     for sql in statements::split(input).complete {
         let Some(submission) = state.apply(sql)? else { continue };
-        if !matches!(session.run(&fresh_id(), &submission).await?, Ending::Complete) {
-            break;
+        let id = fresh_id();
+        let ending = session.run(&id, &submission).await?;
+        if matches!(ending, Ending::CutShort | Ending::OutputClosed) {
+            // Nobody will read the rest, which may be most of the work.
+            session.api.cancel(&id).await?;
+        }
+        match ending {
+            Ending::CutShort => eprintln!("There are more. \\limit 0 shows all the rows of the next query."),
+            Ending::Interrupted => break,
+            Ending::Complete | Ending::OutputClosed => {}
         }
     }
     Ok(())
 }
 
-/// Keeps a statement of several lines in one buffer, so that it is edited and recalled as a whole.
-struct UntilSemicolon;
+/// What helps while a statement is typed.
+struct Typing<'a>(Names<'a>);
 
-impl Validator for UntilSemicolon {
+/// Keeps a statement of several lines in one buffer, so that it is edited and recalled as a whole.
+impl Validator for Typing<'_> {
     fn validate(&self, context: &mut ValidationContext) -> rustyline::Result<ValidationResult> {
         let done = shell_command(context.input()).is_some() || statements::split(context.input()).unfinished.is_none();
         Ok(if done { ValidationResult::Valid(None) } else { ValidationResult::Incomplete })
     }
 }
 
-impl rustyline::Helper for UntilSemicolon {}
+impl rustyline::Helper for Typing<'_> {}
 
-impl rustyline::highlight::Highlighter for UntilSemicolon {}
+impl rustyline::highlight::Highlighter for Typing<'_> {}
 
-impl rustyline::hint::Hinter for UntilSemicolon {
+impl rustyline::hint::Hinter for Typing<'_> {
     type Hint = String;
 }
 
-impl rustyline::completion::Completer for UntilSemicolon {
+impl rustyline::completion::Completer for Typing<'_> {
     type Candidate = String;
+
+    fn complete(&self, line: &str, cursor: usize, _: &rustyline::Context) -> rustyline::Result<(usize, Vec<String>)> {
+        Ok(complete::candidates(line, cursor, |sql| self.0.ask(sql)))
+    }
 }

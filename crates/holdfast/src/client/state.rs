@@ -19,6 +19,10 @@ impl State {
         Self { current: initial.clone(), initial, prepared: HashMap::new() }
     }
 
+    pub fn current(&self) -> &Submission {
+        &self.current
+    }
+
     /// What to submit for a statement, or `None` if it only changes the state.
     pub fn apply(&mut self, sql: &str) -> anyhow::Result<Option<Submission>> {
         let command = if may_concern_session(sql) { interpret(sql, self)? } else { Command::Query(sql.to_owned()) };

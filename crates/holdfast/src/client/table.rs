@@ -1,4 +1,4 @@
-//! Aligned tables, of results too large to hold.
+//! Aligned tables and records, of results too large to hold.
 
 use holdfast_protocol::Column;
 use itertools::{Itertools, izip};
@@ -10,26 +10,38 @@ use super::api::{Page, text};
 const ROWS_HELD: usize = 10_000;
 const NUMBERS: [&str; 7] = ["tinyint", "smallint", "integer", "bigint", "real", "double", "decimal"];
 
-#[derive(Default)]
 pub struct Table {
+    /// If the first rows are wider than this, all are printed as records.
+    most_columns: Option<usize>,
+    records: Option<Records>,
     held: Vec<Vec<String>>,
     /// Those of the table that has been started, if any.
     widths: Option<Vec<usize>>,
 }
 
 impl Table {
+    pub fn within(most_columns: Option<usize>) -> Self {
+        Self { most_columns, records: None, held: Vec::new(), widths: None }
+    }
+
     pub fn render(&mut self, page: &Page) -> Option<String> {
-        let cells =
-            |row: &Vec<Box<_>>| row.iter().map(|value| printable(text(value).as_deref().unwrap_or("NULL"))).collect();
-        self.held.extend(page.rows.iter().map(cells));
+        if let Some(records) = &mut self.records {
+            return Some(records.render(page));
+        }
+        self.held.extend(cells(page));
         if !page.last && self.held.len() < ROWS_HELD {
             return None;
         }
         let rows = std::mem::take(&mut self.held);
-        let header = page.columns.iter().map(|column| printable(&column.name)).collect_vec();
+        let header = header(page);
         let mut widths = self.widths.clone().unwrap_or_else(|| vec![0; header.len()]);
         for (index, cell) in rows.iter().chain([&header]).flat_map(|row| row.iter().enumerate()) {
             widths[index] = cell.split('\n').map(UnicodeWidthStr::width).fold(widths[index], usize::max);
+        }
+        let is_too_wide = self.most_columns.is_some_and(|most| rule(&widths, ["┌", "┬", "┐"]).trim().width() > most);
+        // Records would make a single column no narrower, and would not name the columns of no rows.
+        if is_too_wide && self.widths.is_none() && header.len() > 1 && !rows.is_empty() {
+            return Some(self.records.insert(Records::default()).of_rows(&header, rows));
         }
 
         let mut out = String::new();
@@ -45,6 +57,40 @@ impl Table {
         self.widths = Some(widths);
         Some(out)
     }
+}
+
+#[derive(Default)]
+pub struct Records {
+    printed: usize,
+}
+
+impl Records {
+    pub fn render(&mut self, page: &Page) -> String {
+        self.of_rows(&header(page), cells(page))
+    }
+
+    fn of_rows(&mut self, header: &[String], rows: impl IntoIterator<Item = Vec<String>>) -> String {
+        let width = header.iter().map(|name| name.width()).max().unwrap_or(0);
+        let mut out = String::new();
+        for row in rows {
+            self.printed += 1;
+            out += &format!("── row {} ──\n", self.printed);
+            for (name, cell) in header.iter().zip(&row) {
+                for (name, line) in std::iter::once(name.as_str()).chain(std::iter::repeat("")).zip(cell.split('\n')) {
+                    out.extend([name, &" ".repeat(width - name.width()), " │ ", line, "\n"]);
+                }
+            }
+        }
+        out
+    }
+}
+
+fn header(page: &Page) -> Vec<String> {
+    page.columns.iter().map(|column| printable(&column.name)).collect()
+}
+
+fn cells(page: &Page) -> impl Iterator<Item = Vec<String>> {
+    page.rows.iter().map(|row| row.iter().map(|value| printable(text(value).as_deref().unwrap_or("NULL"))).collect())
 }
 
 fn is_number(column: &Column) -> bool {

@@ -4,9 +4,8 @@
 //! The demo fails if the query did not have to recover.
 
 mod cluster;
-mod shipments;
+pub mod shipments;
 
-use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
@@ -25,20 +24,6 @@ const TASKS_BETWEEN_BLOWS: u64 = 24;
 
 #[derive(clap::Args)]
 pub struct Settings {}
-
-#[derive(clap::Args)]
-pub struct SampleSettings {
-    /// The folder of tables. The table is written to `shipments` below it.
-    tables: PathBuf,
-}
-
-pub fn sample(settings: &SampleSettings) -> anyhow::Result<ExitCode> {
-    let folder = settings.tables.join("shipments");
-    ensure!(!folder.exists(), "{} is there already", folder.display());
-    shipments::make(&folder).with_context(|| format!("cannot write {}", folder.display()))?;
-    println!("Wrote six million shipments to {}.", folder.display());
-    Ok(ExitCode::SUCCESS)
-}
 
 pub async fn run(_: Settings) -> anyhow::Result<ExitCode> {
     let dir = tempfile::Builder::new().prefix("holdfast-demo-").tempdir()?;
