@@ -5,16 +5,17 @@ TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 AS_ROOT := $(if $(filter 0,$(shell id -u)),,sudo)
 CARGO_DENY := .cache/cargo-deny-0.22.3/bin/cargo-deny
 SABOTAGE := --release --workspace --features holdfast/sabotage,holdfast-simulator/sabotage
+SWEEPS := ten_thousand_seeds the_promises_hold_when manifest::tests::damage joins_of_every_type windows::frames_of
 
 .PHONY: build check demo docs wheel install prepare lint test programs sabotage test-rust test-python test-check
 
 build:
 	$(CARGO) build --release
 
-# The quick loop. It leaves out the simulator's long sweeps of seeds.
+# The quick loop. It leaves the long sweeps to `make test`.
 check:
 	$(CARGO) fmt --all --check
-	CARGO=$(CARGO) scripts/rust-tests -- --skip ten_thousand_seeds --skip the_promises_hold_when
+	CARGO=$(CARGO) scripts/rust-tests -- $(addprefix --skip ,$(SWEEPS))
 
 demo: build
 	target/release/holdfast demo

@@ -1,8 +1,8 @@
 //! The promises hold for every seed and in every scenario.
 
-use std::fs;
 use std::path::Path;
 use std::time::Duration;
+use std::{fs, thread};
 
 use holdfast_scheduler::Event;
 use holdfast_simulator::fuzz::{self, Mix, Options};
@@ -53,13 +53,17 @@ fn a_seed_replays_exactly() {
 
 #[test]
 fn every_scenario_goes_as_it_says() {
-    let mut failures = Vec::new();
+    let mut plays = Vec::new();
     for entry in fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("scenarios")).unwrap() {
         let path = entry.unwrap().path();
-        let text = fs::read_to_string(&path).unwrap();
-        let failure = (0..5).find_map(|seed| Some((seed, script::play(&text, seed, Default::default()).err()?)));
-        failures.extend(failure.map(|(seed, failure)| format!("{}, seed {seed}, {failure}", path.display())));
+        for seed in 0..5 {
+            let (name, text) = (format!("{}, seed {seed}", path.display()), fs::read_to_string(&path).unwrap());
+            let thread = thread::Builder::new().name(name.clone());
+            let play = move || script::play(&text, seed, Default::default()).err().map(|it| format!("{name}, {it}"));
+            plays.push(thread.spawn(play).unwrap());
+        }
     }
+    let failures: Vec<_> = plays.into_iter().filter_map(|play| play.join().unwrap()).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 

@@ -57,7 +57,7 @@ fn special_syntax_is_a_call() {
         ("EXTRACT(DOW FROM t)", "\"$extract_dow\"(t)"),
         ("LISTAGG(v, ',') WITHIN GROUP (ORDER BY k)", "\"listagg\"(v, ',', true, '...', false ORDER BY k)"),
         ("percentile_cont(0.1) WITHIN GROUP (ORDER BY v DESC)", "percentile_cont(v, 1 - 0.1)"),
-        ("a >> 1 & 3", "$shift_right(a, bitwise_and(1, 3))"),
+        ("a >> 1 & 3", "\"$shift_right\"(a, bitwise_and(1, 3))"),
         ("a SIMILAR TO 'a.%[_]'", r"regexp_like(a, '(?s)\A(?:a\..*[_])\z')"),
         ("json_value(j, '$' NULL ON ERROR)", "json_value(j, '$')"),
         ("json_object(KEY 'a' VALUE 1, key VALUE 'x')", "json_object('a': 1, key: 'x')"),
