@@ -2,7 +2,7 @@ import argparse
 import signal
 import sys
 
-from . import control, crowd, first_query, hit, huge_catalog, machines, mix, remote, simulated, suites, targets
+from . import control, crowd, first_query, hit, huge_catalog, machines, mix, remote, sick, simulated, suites, targets
 from .cold import many_machines, one_machine
 
 MODULES = (
@@ -11,6 +11,7 @@ MODULES = (
     suites,
     mix,
     hit,
+    sick,
     targets,
     control,
     crowd,

@@ -19,7 +19,8 @@ pub async fn run(driver: Driver) {
             let (worker, state, was) = (view.info.id, view.state, states.get(&view.info.id).copied());
             if state != was.unwrap_or(NodeState::Active) {
                 let (url, pool) = (&*view.info.url, &*view.info.pool);
-                tracing::info!(%worker, ?state, url, pool, view.unsaved_bytes, "a worker's state has changed");
+                let set_aside = view.set_aside.as_ref().map(|sickness| &sickness.message);
+                tracing::info!(%worker, ?state, set_aside, url, pool, view.unsaved_bytes, "a worker's state has changed");
             }
         }
         states = workers.iter().map(|view| (view.info.id, view.state)).collect();

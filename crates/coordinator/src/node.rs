@@ -140,6 +140,7 @@ fn assemble(
         pages: Arc::new(PageReader::new(store)),
         metrics: Arc::new(Metrics::default()),
         in_doubt: Default::default(),
+        turned_away: Default::default(),
         confirmed: Default::default(),
         detect_now: Default::default(),
         ready: Default::default(),

@@ -16,7 +16,7 @@ mod scope;
 
 pub use allocator::{Allocator, large_bytes};
 pub use budget::{Budget, Demand};
-pub use scope::{Interrupted, Scope, check, shielded};
+pub use scope::{Interrupted, Scope, check, current_address, shielded};
 
 #[cfg(test)]
 #[global_allocator]

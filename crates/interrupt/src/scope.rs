@@ -134,6 +134,11 @@ pub fn shielded<T>(change: impl FnOnce() -> T) -> T {
     outcome
 }
 
+/// The address of the scope that this thread is in. It may be called in a signal handler.
+pub fn current_address() -> Option<usize> {
+    with_current(|scope| ptr::from_ref(scope).addr())
+}
+
 #[cold]
 fn unwind() {
     if !thread::panicking() {

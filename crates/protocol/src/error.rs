@@ -55,6 +55,8 @@ error_codes! {
     Cancelled = "CANCELLED", retryable: false;
     /// It needs more memory than a node has, and would on an idle fleet too.
     MemoryLimitExceeded = "MEMORY_LIMIT_EXCEEDED", retryable: false;
+    /// A bug: its tasks keep ending the processes that run them.
+    QueryCrashesWorkers = "QUERY_CRASHES_WORKERS", retryable: false;
     /// A bug, which the same text would meet again.
     PlanningFailed = "PLANNING_FAILED", retryable: false;
     /// A file of the pinned snapshot was overwritten or deleted.

@@ -5,6 +5,7 @@
 
 pub mod codec;
 mod error;
+mod health;
 mod heartbeat;
 mod ids;
 pub mod keys;
@@ -18,6 +19,7 @@ mod stage;
 mod standing;
 
 pub use error::{ErrorCode, QueryError};
+pub use health::{Examination, Findings, Sickness, Symptom};
 pub use heartbeat::Heartbeat;
 pub use ids::{Attempt, AttemptId, Epoch, InvalidId, NodeId, QueryId, Role, StageId, TaskId};
 pub use log::{Acceptance, Choice, Ending, Entry, Outcome, PageAddress, PageLookup, QueryLog, Record, Segment};

@@ -10,8 +10,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attempt, AttemptId, Epoch, Generation, NodeId, Output, QueryContext, QueryError, QueryId, Repeatability, Sink,
-    StageId, Standing, Task, TaskMetrics,
+    Attempt, AttemptId, Epoch, Examination, Findings, Generation, NodeId, Output, QueryContext, QueryError, QueryId,
+    Repeatability, Sink, StageId, Standing, Task, TaskMetrics,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -99,6 +99,12 @@ pub enum ToCoordinator {
     /// The worker has something of these queries, and has not heard from their owners for a while. Any coordinator
     /// answers with `End` for those that have ended.
     Orphans(Vec<QueryId>),
+    /// The worker has cause to be examined.
+    Unwell {
+        slow: bool,
+    },
+    /// Answers `Examine`.
+    Examined(Findings),
     /// The worker has heard from a later owner, and obeys this one no longer.
     Fenced {
         query: QueryId,
@@ -128,7 +134,11 @@ pub enum Failure {
     OutOfMemory(QueryError),
     /// A panic or another surprise. Run it again, a few times.
     Crashed(QueryError),
-    /// The query or its data is at fault, or its snapshot is gone. Fail the query.
+    /// The attempt has crashed the worker's process, and this is the last that it says. Run the task again, alone.
+    KilledWorker(QueryError),
+    /// A file is forbidden, damaged or gone, or seems so to this worker. Fail the query once sound workers agree.
+    Unreadable(QueryError),
+    /// The query or its data is at fault. Fail the query.
     Fatal(QueryError),
 }
 
@@ -160,6 +170,7 @@ pub enum ToWorker {
     Heartbeat {
         upload_bytes_per_s: u64,
     },
+    Examine(Examination),
     /// The coordinator owns these queries, and asks for an `Inventory`.
     AskInventory {
         round: u64,

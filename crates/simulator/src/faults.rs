@@ -10,6 +10,7 @@ use crate::client;
 use crate::model::ledger::Append;
 use crate::model::network::{Cut, Endpoint, Life, Noise};
 use crate::moments::Moment;
+use crate::node::illness::{Bout, Illness};
 use crate::node::{coordinator, worker};
 use crate::world::{Event, QueryIndex, World};
 
@@ -72,6 +73,11 @@ pub enum Fault {
         lasts: Duration,
         loses: bool,
     },
+    Ill {
+        victims: Victims,
+        illness: Illness,
+        lasts: Duration,
+    },
     Noise {
         noise: Noise,
         lasts: Duration,
@@ -114,6 +120,7 @@ impl Fault {
         match *self {
             Self::Harm { harm: Harm::Freeze(lasts), .. }
             | Self::Cut { lasts, .. }
+            | Self::Ill { lasts, .. }
             | Self::Noise { lasts, .. }
             | Self::LedgerDown(lasts)
             | Self::LedgerShaky(lasts)
@@ -154,6 +161,13 @@ impl World {
                     self.network.add_cut(now, Cut { from: others, to: victims, until, loses });
                 }
                 self.mischief.confuse(now, until);
+            }
+            Fault::Ill { victims, illness, lasts } => {
+                for victim in self.resolve(victims) {
+                    let Endpoint::Worker(index) = victim else { continue };
+                    self.workers[index].bout = Some(Bout { illness, until: now + lasts, felt_since: None });
+                }
+                self.mischief.confuse(now, now + lasts);
             }
             Fault::Noise { noise, lasts } => {
                 self.network.noise = Noise { until: now + lasts, ..noise };

@@ -15,6 +15,8 @@ const AFTERMATH: Duration = Duration::from_secs(11);
 #[derive(Debug)]
 pub struct Mischief {
     pub random: Random,
+    /// The only faults are either illnesses or poison tasks.
+    pub is_single_kind: bool,
     pub flaky_until: Time,
     pub ambush_until: Time,
     pub lying_in_wait: Vec<(Moment, Vec<Fault>)>,
@@ -33,6 +35,7 @@ impl Mischief {
         let (confusing_until, confusing_since, disturbed_until, disturbed_for) = Default::default();
         Self {
             random,
+            is_single_kind: false,
             flaky_until,
             ambush_until,
             lying_in_wait,

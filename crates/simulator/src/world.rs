@@ -159,6 +159,7 @@ impl World {
             Event::Fault(fault) => self.inflict(fault),
             Event::Sample => {
                 self.sample();
+                self.note(check::blame::set_aside(self));
                 self.note(check::slots::of_ended_queries(self));
             }
         }

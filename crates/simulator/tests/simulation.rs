@@ -15,7 +15,8 @@ fn ten_thousand_seeds_keep_every_promise_and_reach_every_rare_path() {
     assert_eq!(summary.violations, []);
     // Only coinciding faults keep a query without an owner for long enough, and the next test requires it of them.
     // Only a crowd of queries fills a lane, and `endless-beside-others.txt` requires that.
-    let elsewhere = [Event::AbandonedAttemptStopped, Event::Evicted];
+    // Likewise only the mix with sick workers has poison tasks.
+    let elsewhere = [Event::AbandonedAttemptStopped, Event::Evicted, Event::WorkerCrashed];
     let expected = summary.counters.iter().filter(|(event, _)| !elsewhere.contains(event));
     let unreached: Vec<_> = expected.filter(|(_, count)| *count == 0).collect();
     assert_eq!(unreached, []);
@@ -29,6 +30,16 @@ fn the_promises_hold_when_faults_coincide() {
     for event in
         [Event::OutputFoundInStore, Event::RollbackPutOff, Event::OrphanFoundEnded, Event::AbandonedAttemptStopped]
     {
+        assert!(summary.counters.get(event) > 0, "{event:?}");
+    }
+}
+
+#[test]
+fn the_right_party_is_blamed_for_sick_workers_and_poison_tasks() {
+    let summary = fuzz::run_seeds(0..3000, Options { mix: Mix::Sick, ..Options::default() });
+    println!("{summary}");
+    assert_eq!(summary.violations, []);
+    for event in [Event::WorkerSetAside, Event::WorkerTakenBack, Event::SharedFaultFound, Event::WorkerCrashed] {
         assert!(summary.counters.get(event) > 0, "{event:?}");
     }
 }

@@ -149,6 +149,10 @@ impl Runner {
         // Every panic that SQL is known to cause gets mended, so a test of what one does needs this.
         #[cfg(feature = "sabotage")]
         assert_ne!(query.as_str(), "panic", "asked to");
+        #[cfg(feature = "sabotage")]
+        if query.as_str() == "crash" && launch.id.task.index == 1 {
+            crate::crash::overflow_stack(0);
+        }
         let runtime = Arc::new(RuntimeEnv { memory_pool: pool, ..self.runtime.clone() });
         let inputs = inputs.into_iter().map(|input| Arc::new(PlanInput(input)) as _).collect();
         let cache_peers = self.peer_cache.cache_peers(launch.context.class, &launch.cache_peers);

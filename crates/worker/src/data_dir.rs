@@ -33,6 +33,11 @@ impl DataDir {
         self.path.join("cache")
     }
 
+    /// A file that is written and removed again, to see whether the disk works.
+    pub fn probe(&self) -> PathBuf {
+        self.path.join("probe")
+    }
+
     fn create(root: &Path, id: NodeId) -> io::Result<Self> {
         fs::create_dir_all(root)?;
         // Keeps another starting worker from seeing our folder before it is locked.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use holdfast_protocol::NodeId;
+use holdfast_protocol::WorkerInfo;
 use reqwest::{Client, Url};
 use serde::Deserialize;
 use tokio::sync::{Notify, mpsc};
@@ -46,10 +46,17 @@ pub struct Discovery {
 }
 
 impl Discovery {
-    pub fn new(me: NodeId, client: Client, pairing: Pairing, join: &[Url], events: mpsc::Sender<LinkEvent>) -> Self {
+    pub fn new(
+        me: WorkerInfo,
+        client: Client,
+        pairing: Pairing,
+        join: &[Url],
+        events: mpsc::Sender<LinkEvent>,
+    ) -> Self {
+        let turn = me.id.number() as usize;
         let dialler = Dialler { me, client, pairing, events, broken: Arc::new(Notify::new()) };
         let join = join.iter().map(|url| url.origin().ascii_serialization()).collect();
-        Self { dialler, join, known: BTreeMap::new(), turn: me.number() as usize, failing: false }
+        Self { dialler, join, known: BTreeMap::new(), turn, failing: false }
     }
 
     /// Never returns.

@@ -15,6 +15,8 @@ use tokio::task::JoinHandle;
 use tokio::time::{sleep_until, timeout};
 
 use crate::attempt::Runner;
+use crate::crash::{self, Crash};
+use crate::health::{Health, Report};
 use crate::link::{LinkEvent, Outbox};
 use crate::memory::Guard;
 use crate::metrics::Metrics;
@@ -32,6 +34,7 @@ pub struct Driver {
     /// With the number of the session.
     links: HashMap<NodeId, (u64, Outbox)>,
     guard: Guard,
+    health: Health,
     metrics: Arc<Metrics>,
     warming: JoinHandle<()>,
     clock: Clock,
@@ -44,12 +47,13 @@ impl Driver {
         settings: &Settings,
         runner: Arc<Runner>,
         guard: Guard,
+        health: Health,
         metrics: Arc<Metrics>,
         warming: JoinHandle<()>,
     ) -> Self {
         let (clock, (queries, events)) = (Clock::start(), Queries::new(runner));
         let machine = Worker::new(info, settings.machine(), clock.now());
-        Self { machine, queries, events, links: HashMap::new(), guard, metrics, warming, clock, drained: false }
+        Self { machine, queries, events, links: HashMap::new(), guard, health, metrics, warming, clock, drained: false }
     }
 
     /// Returns when the drain is over.
@@ -65,16 +69,24 @@ impl Driver {
                 remaining = notices.next() => self.on_notice(remaining),
                 remaining = cloud.next() => self.on_notice(remaining),
                 Some(resident_bytes) = self.guard.overrun() => self.on_overrun(resident_bytes),
+                Some(report) = self.health.next() => self.on_health(report),
                 () = sleep_until(ticked + pause) => {
                     self.on_tick();
                     (ticked, resting) = (tokio::time::Instant::now(), true);
                 }
+            }
+            if let Some(crash) = crash::under_way() {
+                self.on_crash(&crash);
             }
             self.act();
         }
         drop(links);
         let flushes = self.links.into_values().map(|(_, outbox)| outbox.close());
         let _ = timeout(FLUSH, futures::future::join_all(flushes)).await;
+        if crash::under_way().is_some() {
+            crash::proceed();
+            return std::future::pending().await;
+        }
         tracing::info!("drained");
     }
 
@@ -168,11 +180,30 @@ impl Driver {
             self.machine.handle_progress(query, attempt, metrics);
         }
         self.machine.handle_tick(self.clock.now());
+        self.health.handle_tick(self.queries.longest_standstill());
         let running = self.queries.running();
         self.guard.set_busy(running > 0);
         self.metrics.running.set(running as i64);
         self.metrics.unsaved_bytes.set(self.machine.unsaved_bytes() as i64);
         self.metrics.links.set(self.links.len() as i64);
+    }
+
+    fn on_health(&mut self, report: Report) {
+        let now = self.clock.now();
+        match report {
+            Report::Unwell { slow } => self.machine.handle_unwell(now, slow),
+            Report::Examined { coordinator, findings } => self.machine.handle_examined(now, coordinator, findings),
+        }
+    }
+
+    fn on_crash(&mut self, Crash { scope, signal }: &Crash) {
+        let culprit = self.queries.in_scope(*scope);
+        tracing::error!(%signal, ?culprit, "a task has crashed the process");
+        if let Some((query, attempt)) = culprit {
+            let error = QueryError::new(ErrorCode::QueryCrashesWorkers, format!("it ended the process with {signal}"));
+            self.fail(&query, attempt, Failure::KilledWorker(error));
+        }
+        self.drained = true;
     }
 
     fn on_overrun(&mut self, resident_bytes: u64) {
@@ -241,6 +272,7 @@ impl Driver {
             Action::Restore { query, output, partitions } => self.queries.restore(&query, output, partitions),
             Action::Cool { query, stage } => self.queries.cool(&query, stage),
             Action::Forget { query } => self.queries.forget(&query),
+            Action::Examine { coordinator, examination } => self.health.examine(coordinator, examination),
             Action::Exit => self.drained = true,
         }
     }

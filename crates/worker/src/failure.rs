@@ -22,8 +22,8 @@ pub fn from_error(error: &DataFusionError) -> Failure {
     match error.code {
         ErrorCode::OutOfMemory => Failure::OutOfMemory(error),
         ErrorCode::Internal | ErrorCode::OutputLost => Failure::Crashed(error),
-        // Retryable as a new query, with a new snapshot, but not as another attempt.
-        ErrorCode::SnapshotGone => Failure::Fatal(error),
+        // This worker alone may have a stale key, a wrong clock, a missing mount or bad memory.
+        ErrorCode::SnapshotGone | ErrorCode::PermissionDenied | ErrorCode::CorruptFile => Failure::Unreadable(error),
         code if code.retryable() => Failure::Transient(error),
         _ => Failure::Fatal(error),
     }
@@ -71,6 +71,6 @@ mod tests {
         assert!(matches!(buried(DataFusionError::ResourcesExhausted("no".into())), Failure::OutOfMemory(_)));
         assert!(matches!(buried(ArrowError::DivideByZero.into()), Failure::Fatal(_)));
         let gone = QueryError::new(ErrorCode::SnapshotGone, "overwritten");
-        assert_eq!(buried(DataFusionError::External(Box::new(gone.clone()))), Failure::Fatal(gone));
+        assert_eq!(buried(DataFusionError::External(Box::new(gone.clone()))), Failure::Unreadable(gone));
     }
 }

@@ -7,10 +7,12 @@ mod attempt;
 mod cloud;
 mod compression;
 mod compute;
+mod crash;
 mod data_dir;
 mod discovery;
 mod driver;
 mod failure;
+mod health;
 mod link;
 mod memory;
 mod metrics;
@@ -36,6 +38,7 @@ use crate::attempt::Runner;
 use crate::data_dir::DataDir;
 use crate::discovery::Discovery;
 use crate::driver::Driver;
+use crate::health::{Health, Probes};
 use crate::memory::Guard;
 use crate::metrics::Metrics;
 use crate::pairing::Pairing;
@@ -62,6 +65,7 @@ pub enum StartError {
 pub async fn run(settings: Settings) -> Result<(), StartError> {
     // Until the first task, when the guard turns them on: they would be a third of an idle worker.
     memory::use_huge_pages(false);
+    crash::watch();
     let id = NodeId::new(Role::Worker, rand::random());
     let listener = Listener::bind(&settings.node).await?;
     let (notice_routes, notices) = holdfast_net::notices(&settings.node)?;
@@ -80,7 +84,7 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
     };
     let (link_sender, link_events) = mpsc::channel(LINK_EVENTS);
     let pairing = Pairing::new(runner.store.store.clone());
-    let discovery = Discovery::new(id, listener.client(), pairing, &settings.join, link_sender);
+    let discovery = Discovery::new(info.clone(), listener.client(), pairing, &settings.join, link_sender);
     let router = notice_routes
         .merge(peers::routes(runner.outputs.clone(), sending.clone()))
         .merge(peers::cache::routes(runner.scans.clone(), sending))
@@ -90,7 +94,9 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
     let squeezed = runner.clone();
     let guard = Guard::start(runner.ceiling.clone(), settings.cores.get(), move |on| squeezed.set_squeezed(on))
         .map_err(StartError::Threads)?;
-    let driver = Driver::new(info, &settings, runner, guard, metrics, warming);
+    let probes = Probes::new(runner.store.store.clone(), listener.client(), data_dir.probe(), settings.cores.get());
+    let health = Health::new(probes, runner.compute.pace());
+    let driver = Driver::new(info, &settings, runner, guard, health, metrics, warming);
 
     tracing::info!(%id, url = listener.url(), cores = settings.cores, memory_bytes = settings.memory, "worker ready");
     holdfast_net::announce(id, listener.url());

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Instant;
 
 use holdfast_net::{Link, LinkError, LinkReceiver};
-use holdfast_protocol::{Envelope, NodeId, ToCoordinator, ToWorker};
+use holdfast_protocol::{Envelope, NodeId, Sickness, Symptom, ToCoordinator, ToWorker, WorkerInfo};
 use holdfast_retry::Backoff;
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -63,7 +63,7 @@ enum DialError {
 
 #[derive(Clone)]
 pub struct Dialler {
-    pub me: NodeId,
+    pub me: WorkerInfo,
     pub client: reqwest::Client,
     pub pairing: Pairing,
     pub events: mpsc::Sender<LinkEvent>,
@@ -95,9 +95,24 @@ impl Dialler {
     }
 
     async fn dial(&self, url: &str) -> Result<Link, DialError> {
-        let (link, marker) = Link::dial(&self.client, url, self.me).await?;
-        self.pairing.prove(&marker).await?;
+        let (link, marker) = Link::dial(&self.client, url, self.me.id).await?;
+        if let Err(error) = self.pairing.prove(&marker).await {
+            // A worker with another store may be another cluster's, and has no place in this one's list.
+            if let PairingError::Store(_) = error {
+                self.explain_absence(url, &error).await;
+            }
+            return Err(error.into());
+        }
         Ok(link)
+    }
+
+    /// So that the reason shows in the list of nodes, and not only in this worker's log.
+    async fn explain_absence(&self, url: &str, error: &PairingError) {
+        let sickness = Sickness { symptom: Symptom::Store, message: format!("{:.400}", error.to_string()) };
+        let request = self.client.post(format!("{url}/internal/turned-away")).json(&(&self.me, sickness));
+        if let Err(error) = request.timeout(REDIAL.longest()).send().await {
+            tracing::debug!(url, %error, "cannot say why there is no link");
+        }
     }
 
     async fn carry(&self, link: Link) {

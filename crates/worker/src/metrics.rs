@@ -79,7 +79,8 @@ impl Metrics {
             Failure::Returned => "returned",
             Failure::Transient(_) => "transient",
             Failure::OutOfMemory(_) => "out_of_memory",
-            Failure::Crashed(_) => "crashed",
+            Failure::Crashed(_) | Failure::KilledWorker(_) => "crashed",
+            Failure::Unreadable(_) => "unreadable",
             Failure::Fatal(_) => "fatal",
         };
         self.attempts.get_or_create(&[("end", end)]).inc();

@@ -59,6 +59,8 @@ struct Query {
 struct Running {
     computation: Computation,
     pool: Arc<TaskPool>,
+    /// Its CPU time when that was last seen to have grown.
+    progress: (u64, Instant),
     reads: Vec<Wait>,
     fetched_bytes: Arc<AtomicU64>,
     blocked_since: Option<Instant>,
@@ -115,8 +117,15 @@ impl Queries {
         };
         let work = async move { reporter.report(EventKind::Ended(attempt, runner.run(job).await.map(Box::new))) };
         let computation = self.runner.compute.spawn(ticket, Box::pin(work));
-        let running =
-            Running { computation, pool, reads, fetched_bytes, blocked_since: None, blocked_for: Duration::ZERO };
+        let running = Running {
+            computation,
+            pool,
+            progress: (0, Instant::now()),
+            reads,
+            fetched_bytes,
+            blocked_since: None,
+            blocked_for: Duration::ZERO,
+        };
         self.query(&id).running.insert(attempt, running);
     }
 
@@ -246,9 +255,27 @@ impl Queries {
 
     /// The attempt that holds the most memory, and how much.
     pub fn largest(&self) -> Option<(QueryId, AttemptId, usize)> {
-        let all = self.queries.iter().flat_map(|(id, query)| query.running.iter().map(move |running| (id, running)));
-        let (id, (attempt, running)) = all.max_by_key(|(_, (_, running))| running.pool.footprint())?;
-        Some((id.clone(), *attempt, running.pool.footprint()))
+        let (id, attempt, running) = self.attempts().max_by_key(|(.., running)| running.pool.footprint())?;
+        Some((id.clone(), attempt, running.pool.footprint()))
+    }
+
+    /// The attempt whose scope is at this address.
+    pub fn in_scope(&self, address: usize) -> Option<(QueryId, AttemptId)> {
+        let (id, attempt, _) = self.attempts().find(|(.., it)| std::ptr::from_ref(&it.pool.scope).addr() == address)?;
+        Some((id.clone(), attempt))
+    }
+
+    /// The longest that any attempt has now gone without computing.
+    pub fn longest_standstill(&mut self) -> Duration {
+        let now = Instant::now();
+        let standstill = |running: &mut Running| {
+            let cpu_us = running.computation.ticket().cpu_us();
+            if cpu_us > running.progress.0 {
+                running.progress = (cpu_us, now);
+            }
+            now - running.progress.1
+        };
+        self.queries.values_mut().flat_map(|query| query.running.values_mut()).map(standstill).max().unwrap_or_default()
     }
 
     /// Whether other queries hold so much of the memory that this one might fit without them.
@@ -257,6 +284,10 @@ impl Queries {
         let attempts = |query: &Query| query.running.values().map(|running| running.pool.footprint()).sum::<usize>();
         let held_bytes: usize = others.map(|query| query.shared_pool.footprint() + attempts(query)).sum();
         held_bytes > self.runner.memory.limit_bytes() / 4
+    }
+
+    fn attempts(&self) -> impl Iterator<Item = (&QueryId, AttemptId, &Running)> {
+        self.queries.iter().flat_map(|(id, query)| query.running.iter().map(move |(attempt, it)| (id, *attempt, it)))
     }
 
     fn query(&mut self, id: &QueryId) -> &mut Query {

@@ -34,14 +34,22 @@ class StoreProxy:
         self._process.kill()
 
     def set(
-        self, *, median_ms: float = 0, p99_ms: float = 0, throttle: float = 0, down: bool = False, stall_every: int = 0
+        self,
+        *,
+        median_ms: float = 0,
+        p99_ms: float = 0,
+        throttle: float = 0,
+        down: bool = False,
+        refuse: bool = False,
+        stall_every: int = 0,
     ) -> None:
         """`throttle` is the share of requests that get a 503. While `down`, a request ends its connection.
 
+        With `refuse` it gets a 403, as it would for a stale key or a wrong clock.
         With `stall_every`, one in so many reads of Parquet files stops for good half way through its body.
         """
         conditions = {"median_ms": median_ms, "p99_ms": p99_ms, "throttle": throttle, "down": int(down)}
-        conditions["stall_every"] = stall_every
+        conditions |= {"refuse": int(refuse), "stall_every": stall_every}
         Connections().request("GET", self.endpoint, f"/_proxy?{urlencode(conditions)}")
 
     def hold(self, *texts: str) -> None:

@@ -69,6 +69,9 @@ fn relay_requests(client: &TcpStream, mut server: &TcpStream, upstream: &str) ->
         } else if condition("down") > 0.0 {
             count("dropped", 1);
             break;
+        } else if condition("refuse") > 0.0 {
+            io::copy(&mut body, &mut io::sink())?;
+            answer(client, "403 Forbidden", "")?;
         } else if uniform() < condition("throttle") {
             count("throttled", 1);
             io::copy(&mut body, &mut io::sink())?;

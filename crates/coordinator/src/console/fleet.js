@@ -14,6 +14,7 @@ const rate = (workers) => `${bytes(sum(workers, (worker) => worker.savingPerSeco
 const WORKER_COLUMNS = [
   ["Worker", (node) => node.id, "id"],
   ["State", (node) => badge(node.state)],
+  ["Set aside because", (node) => node.set_aside?.message ?? ""],
   ["Address", (node) => node.url, "dim"],
   ["Slots", (node) => node.slots, "number"],
   ["Memory", (node) => bytes(node.memory_bytes), "number"],
@@ -46,6 +47,10 @@ function summary(workers, coordinators) {
   );
 }
 
+function sharedFault({ message }) {
+  return card("A fault that the workers share", badge("failed"), note(`${message}. None is set aside for it.`));
+}
+
 function pool([name, workers]) {
   const unsaved = bytes(sum(workers.filter(isPresent), (node) => node.unsaved_bytes));
   return card(`Pool ${name}`, html("span", { class: "dim" }, `${byState(workers)} · ${unsaved} unsaved · saving ${rate(workers)}`),
@@ -57,7 +62,7 @@ function pool([name, workers]) {
 export async function showFleet(main, signal) {
   let before = { at: 0, saved: new Map() };
   await poll(signal, async () => {
-    const { nodes } = await call(signal, "GET", "cluster");
+    const { nodes, shared_faults } = await call(signal, "GET", "cluster");
     nodes.sort((a, b) => STATES.indexOf(a.state) - STATES.indexOf(b.state) || a.id.localeCompare(b.id));
     const { worker: workers = [], coordinator: coordinators = [] } = Object.groupBy(nodes, (node) => node.role);
     const seconds = (performance.now() - before.at) / 1000;
@@ -66,7 +71,7 @@ export async function showFleet(main, signal) {
     }
     before = { at: performance.now(), saved: new Map(workers.map((worker) => [worker.id, worker.saved_bytes])) };
     const pools = [...Map.groupBy(workers, (worker) => worker.pool)].sort(([a], [b]) => a.localeCompare(b));
-    refill(main, summary(workers, coordinators), pools.map(pool), card("Coordinators", null, table(COORDINATOR_COLUMNS, coordinators)));
+    refill(main, summary(workers, coordinators), shared_faults.map(sharedFault), pools.map(pool), card("Coordinators", null, table(COORDINATOR_COLUMNS, coordinators)));
     return true;
   });
 }

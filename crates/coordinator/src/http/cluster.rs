@@ -8,8 +8,8 @@ use axum::extract::{FromRequestParts, State};
 use axum::http::StatusCode;
 use axum::http::request::Parts;
 use axum::response::Response;
-use holdfast_net::{ApiError, LinkRequest, Peer, User};
-use holdfast_protocol::{ErrorCode, QueryError};
+use holdfast_net::{ApiError, JsonBody, LinkRequest, Peer, User};
+use holdfast_protocol::{ErrorCode, QueryError, Sickness, WorkerInfo};
 use holdfast_scheduler::owner::NodeState;
 use rand::seq::IteratorRandom;
 use serde_json::{Value, json};
@@ -38,7 +38,12 @@ pub async fn health(State(service): Service) -> Result<Json<Value>, ApiError> {
 }
 
 pub async fn nodes(State(service): Service, _: UserOrPeer) -> Json<Value> {
-    Json(json!({ "nodes": service.nodes().await }))
+    let shared_faults = service.driver.inspect(|scheduler, _| scheduler.shared_faults()).await;
+    Json(json!({ "nodes": service.nodes().await, "shared_faults": shared_faults }))
+}
+
+pub async fn turned_away(State(service): Service, _: Peer, JsonBody((worker, why)): JsonBody<(WorkerInfo, Sickness)>) {
+    service.turned_away.note(worker, why);
 }
 
 /// Those that a worker should dial, and that a client may move to.

@@ -29,6 +29,7 @@ pub fn router(service: Arc<QueryService>) -> Router {
         .route("/v1/cluster", get(cluster::nodes))
         .route("/v1/coordinators", get(cluster::coordinators))
         .route("/internal/some-workers", get(cluster::some_workers))
+        .route("/internal/turned-away", post(cluster::turned_away))
         .route("/metrics", get(cluster::metrics))
         .route(LINK_PATH, get(cluster::link))
         .merge(internal::router())

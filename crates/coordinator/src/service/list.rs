@@ -7,7 +7,7 @@ use std::sync::Arc;
 use futures::{StreamExt, stream};
 use holdfast_ledger::{Digest, Found};
 use holdfast_net::User;
-use holdfast_protocol::{NodeId, QueryError, QueryId, Role};
+use holdfast_protocol::{NodeId, QueryError, QueryId, Role, Sickness};
 use holdfast_scheduler::owner::{NodeState, WorkerView};
 use serde::Serialize;
 
@@ -38,6 +38,7 @@ pub struct WorkerDetails {
     pub slots: u32,
     pub memory_bytes: u64,
     pub attempts: u32,
+    pub set_aside: Option<Sickness>,
     pub unsaved_bytes: u64,
     pub saved_bytes: u64,
 }
@@ -88,19 +89,21 @@ impl QueryService {
             url: member.url,
             details: NodeDetails::Coordinator { stable: member.stable, engine_version: member.engine_version },
         });
-        let workers = self.driver.inspect(|scheduler, _| scheduler.workers()).await;
+        let mut workers = self.driver.inspect(|scheduler, _| scheduler.workers()).await;
+        self.turned_away.add_to(&mut workers);
         coordinators.chain(workers.into_iter().map(worker_node)).collect()
     }
 }
 
 fn worker_node(view: WorkerView) -> Node {
-    let WorkerView { info, state, attempts, unsaved_bytes, saved_bytes } = view;
+    let WorkerView { info, state, set_aside, attempts, unsaved_bytes, saved_bytes } = view;
     let (slots, memory_bytes) = (info.slots, info.memory_bytes);
     let details = NodeDetails::Worker(WorkerDetails {
         pool: info.pool,
         slots,
         memory_bytes,
         attempts,
+        set_aside,
         unsaved_bytes,
         saved_bytes,
     });

@@ -9,6 +9,7 @@ mod pages;
 mod status;
 mod submit;
 mod system;
+mod turned_away;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -25,6 +26,7 @@ pub use status::Status;
 pub use submit::{Request, Submission, parse_zone};
 pub use system::VisibleTables;
 use tokio_util::sync::CancellationToken;
+use turned_away::TurnedAway;
 
 use crate::Settings;
 use crate::confirmed::Confirmed;
@@ -47,6 +49,7 @@ pub struct QueryService {
     pub planning: [Planning; 2],
     pub locks: QueryLocks,
     pub in_doubt: InDoubt,
+    pub turned_away: TurnedAway,
     pub confirmed: Confirmed,
     pub driver: Driver,
     pub membership: Arc<Membership>,

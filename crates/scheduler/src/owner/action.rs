@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use holdfast_protocol::{
-    AttemptId, Envelope, Lane, NodeId, Profile, QueryId, QueryState, QueryStats, Record, StageSizes, ToWorker, Wait,
-    Waits, WorkerInfo,
+    AttemptId, Envelope, Lane, NodeId, Profile, QueryId, QueryState, QueryStats, Record, Sickness, StageSizes,
+    ToWorker, Wait, Waits, WorkerInfo,
 };
 use serde::Serialize;
 
@@ -58,6 +58,7 @@ pub struct QueryView {
 pub enum NodeState {
     Active,
     Draining,
+    /// Silent, or set aside.
     Suspect,
     Gone,
 }
@@ -66,6 +67,7 @@ pub enum NodeState {
 pub struct WorkerView {
     pub info: WorkerInfo,
     pub state: NodeState,
+    pub set_aside: Option<Sickness>,
     /// Attempts of all coordinators, queued or running.
     pub attempts: u32,
     pub unsaved_bytes: u64,

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use holdfast_protocol::{Envelope, Lane, Load, NodeId, ToCoordinator, ToWorker, WorkerInfo};
+use holdfast_protocol::{Envelope, Lane, Load, NodeId, Sickness, ToCoordinator, ToWorker, WorkerInfo};
 
 use super::placement::{Occupancy, Placement};
 use super::{Action, NodeState, Settings, WorkerView};
@@ -33,6 +33,8 @@ struct Member {
     last_heard: Time,
     last_beat_sent: Time,
     draining: bool,
+    /// Why it is set aside, if it is.
+    sickness: Option<Sickness>,
     gone_since: Option<Time>,
     occupancy: Occupancy,
     answered_round: u64,
@@ -87,6 +89,7 @@ impl Fleet {
             last_heard: now,
             last_beat_sent: Time::default(),
             draining: before.as_ref().is_some_and(|before| before.draining),
+            sickness: before.as_ref().and_then(|before| before.sickness.clone()),
             gone_since: None,
             occupancy: before.map(|before| before.occupancy).unwrap_or_default(),
             answered_round: 0,
@@ -158,6 +161,29 @@ impl Fleet {
 
     pub fn is_draining(&self, id: NodeId) -> bool {
         self.members.get(&id).is_some_and(|member| member.draining)
+    }
+
+    pub fn sickness(&self, id: NodeId) -> Option<&Sickness> {
+        self.members.get(&id)?.sickness.as_ref()
+    }
+
+    pub fn set_sickness(&mut self, id: NodeId, sickness: Option<Sickness>) {
+        self.update(id, |member| member.sickness = sickness);
+    }
+
+    /// Whether it takes tasks.
+    pub fn is_active(&self, id: NodeId) -> bool {
+        self.members.get(&id).is_some_and(|member| self.state(member) == NodeState::Active)
+    }
+
+    pub fn can_examine(&self, id: NodeId) -> bool {
+        self.session(id).is_some() && !self.is_suspect(id) && !self.is_draining(id)
+    }
+
+    /// Up to `most` workers that take tasks, in the order of their ids and round again.
+    pub fn active_after(&self, last: Option<NodeId>, most: usize) -> Vec<NodeId> {
+        let (later, earlier): (Vec<_>, Vec<_>) = self.members.keys().partition(|&&id| Some(id) > last);
+        later.into_iter().chain(earlier).filter(|&id| self.is_active(id)).take(most).collect()
     }
 
     pub fn is_gone(&self, id: NodeId) -> bool {
@@ -283,6 +309,7 @@ impl Fleet {
         self.members.values().map(|member| WorkerView {
             info: member.info.clone(),
             state: self.state(member),
+            set_aside: member.sickness.clone().filter(|_| member.gone_since.is_none()),
             attempts: member.occupancy.total(),
             unsaved_bytes: member.occupancy.reported.unsaved_bytes,
             saved_bytes: member.occupancy.reported.saved_bytes,
@@ -304,6 +331,7 @@ impl Fleet {
             Member { gone_since: Some(_), .. } => NodeState::Gone,
             _ if self.is_suspect(member.info.id) => NodeState::Suspect,
             Member { draining: true, .. } => NodeState::Draining,
+            Member { sickness: Some(_), .. } => NodeState::Suspect,
             _ => NodeState::Active,
         }
     }

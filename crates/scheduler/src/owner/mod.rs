@@ -13,12 +13,15 @@ mod query;
 mod reports;
 mod settings;
 mod store_rate;
+mod triage;
 mod unowned;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use holdfast_protocol::{AttemptId, Class, Lane, NodeId, Output, PlanStep, Profile, QueryError, QueryId, QueryLog};
+use holdfast_protocol::{
+    AttemptId, Class, Lane, NodeId, Output, PlanStep, Profile, QueryError, QueryId, QueryLog, Sickness,
+};
 
 pub use self::action::{Action, AppendOutcome, NodeState, QueryView, WorkerView};
 use self::admission::Admission;
@@ -28,6 +31,7 @@ use self::history::History;
 use self::query::{Query, Standing};
 pub use self::settings::Settings;
 use self::store_rate::StoreRate;
+use self::triage::Triage;
 use self::unowned::Inquiries;
 use crate::budget::{Pacer, Shares};
 use crate::{Counters, Event, Sabotage, Time};
@@ -52,6 +56,7 @@ struct Shared {
     fleet: Fleet,
     store_rate: StoreRate,
     history: History,
+    triage: Triage,
     rebuilds: Pacer,
     shares: Shares,
     counters: Counters,
@@ -90,6 +95,7 @@ impl Scheduler {
             fleet: Fleet::new(me),
             store_rate: StoreRate::default(),
             history: History::default(),
+            triage: Triage::new(),
             rebuilds: Pacer::default(),
             shares: Shares::of(settings.recovery_bytes_per_s, 0, 0),
             settings,
@@ -193,6 +199,7 @@ impl Scheduler {
     pub fn handle_tick(&mut self, now: Time) {
         self.set_time(now);
         self.check_liveness();
+        self.check_health();
         if now - self.reviewed >= REVIEW_EVERY {
             self.reviewed = now;
             self.shared.shares = self.shared.fleet.shares(&self.shared.settings);
@@ -258,6 +265,11 @@ impl Scheduler {
 
     pub fn workers(&self) -> Vec<WorkerView> {
         self.shared.fleet.views().collect()
+    }
+
+    /// What is wrong with all workers alike.
+    pub fn shared_faults(&self) -> Vec<Sickness> {
+        self.shared.triage.shared_faults()
     }
 
     /// The workers that take tasks.

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use holdfast_protocol::{Envelope, Holding, NodeId, QueryId, ToCoordinator, ToWorker, WorkerInfo};
+use holdfast_protocol::{Envelope, Holding, NodeId, QueryId, Symptom, ToCoordinator, ToWorker, WorkerInfo};
 
 use super::Scheduler;
 use super::fleet::Arrival;
 use super::query::{Churn, Query};
+use super::triage::Concern;
 use crate::session::Received;
 use crate::{Event, Sabotage, Time};
 
@@ -70,8 +71,12 @@ impl Scheduler {
                 self.with_query(&query, |query, shared| query.handle_restored(shared, worker, output));
             }
             ToCoordinator::Missing { query, misses } => {
-                self.with_query(&query, |query, shared| query.handle_misses(shared, misses));
+                self.with_query(&query, |query, shared| query.handle_misses(shared, worker, misses));
             }
+            ToCoordinator::Unwell { slow } => {
+                self.shared.triage.note_concern(worker, if slow { Concern::Speed } else { Concern::Own });
+            }
+            ToCoordinator::Examined(findings) => self.shared.triage.handle_findings(worker, findings),
             ToCoordinator::Orphans(queries) => self.inquire(queries),
             ToCoordinator::Fenced { query, epoch } => {
                 let deposed = self.queries.get(&query).is_some_and(|query| query.epoch() < epoch);
@@ -137,6 +142,19 @@ impl Scheduler {
                 self.bury(worker, Churn::Dead);
             } else {
                 self.suspect(worker);
+            }
+        }
+    }
+
+    pub(super) fn check_health(&mut self) {
+        let shared = &mut self.shared;
+        for worker in shared.triage.handle_tick(shared.now, &mut shared.fleet, &mut shared.counters) {
+            // Attempts that are going to fail will say so themselves.
+            if self.shared.fleet.sickness(worker).is_none_or(|sickness| sickness.symptom == Symptom::Tasks) {
+                continue;
+            }
+            for id in self.queries_on(worker) {
+                self.with_query(&id, |query, _| query.handle_set_aside(worker));
             }
         }
     }

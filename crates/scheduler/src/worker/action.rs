@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use holdfast_protocol::{
-    AttemptId, Envelope, Launch, NodeId, Output, QueryId, ShuffleLocations, StageId, ToCoordinator,
+    AttemptId, Envelope, Examination, Launch, NodeId, Output, QueryId, ShuffleLocations, StageId, ToCoordinator,
 };
 
 #[derive(Clone, Debug)]
@@ -33,6 +33,8 @@ pub enum Action {
     Cool { query: QueryId, stage: StageId },
     /// Stop and drop everything of the query, its shuffle locations too. The query may be launched here again later.
     Forget { query: QueryId },
+    /// Run the probes, and answer with `handle_examined`.
+    Examine { coordinator: NodeId, examination: Examination },
     /// The drain is over. Flush the links and exit.
     Exit,
 }

@@ -4,6 +4,7 @@
 
 mod action;
 mod drain;
+mod health;
 mod links;
 mod local_query;
 mod orders;

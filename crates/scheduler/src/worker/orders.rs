@@ -12,6 +12,7 @@ impl Worker {
             ToWorker::Welcome { expelled: false } => {}
             ToWorker::Welcome { expelled: true } => self.drop_queries_of(from),
             ToWorker::Heartbeat { upload_bytes_per_s } => self.saver.set_rate(upload_bytes_per_s),
+            ToWorker::Examine(examination) => self.examine(from, examination),
             ToWorker::AskInventory { round, queries } => self.send_inventory(from, round, queries),
             ToWorker::End { query } => {
                 self.forget(&query);

@@ -14,6 +14,7 @@ use crate::model::planner::{Flaw, Shape};
 pub struct History {
     pub cancelled: bool,
     pub store_lost_output: bool,
+    pub workers_killed: u32,
     crashes: BTreeMap<TaskId, u32>,
     out_of_memory: BTreeMap<TaskId, u32>,
 }
@@ -23,7 +24,8 @@ impl History {
         match failure {
             Failure::Crashed(_) => *self.crashes.entry(task).or_default() += 1,
             Failure::OutOfMemory(_) => *self.out_of_memory.entry(task).or_default() += 1,
-            Failure::Returned | Failure::Transient(_) | Failure::Fatal(_) => {}
+            Failure::KilledWorker(_) => self.workers_killed += 1,
+            Failure::Returned | Failure::Transient(_) | Failure::Unreadable(_) | Failure::Fatal(_) => {}
         }
     }
 }
@@ -35,6 +37,8 @@ pub fn ending(log: &QueryLog, shape: &Shape, history: &History, long_outage: boo
     let justified = match error.code {
         ErrorCode::Cancelled => history.cancelled,
         ErrorCode::DivisionByZero => has_flaw(Flaw::DividesByZero),
+        ErrorCode::QueryCrashesWorkers => history.workers_killed >= 3,
+        ErrorCode::PermissionDenied => has_flaw(Flaw::Forbidden),
         code if !code.retryable() => false,
         ErrorCode::NotRepeatable => has_flaw(Flaw::SecretlyVolatile),
         ErrorCode::OutputLost => history.store_lost_output && !log.segments.is_empty(),

@@ -2,6 +2,7 @@
 //! says of itself.
 
 pub(crate) mod answer;
+pub(crate) mod blame;
 pub(crate) mod errors;
 pub(crate) mod fence;
 pub(crate) mod leaks;
@@ -17,6 +18,7 @@ pub enum Promise {
     RightAnswer,
     StablePages,
     JustifiedErrors,
+    RightBlame,
     Fencing,
     NoLeaks,
     NoNeedlessRebuilds,

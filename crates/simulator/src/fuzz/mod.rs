@@ -4,6 +4,7 @@
 mod coinciding;
 mod queries;
 mod scattered;
+mod sick;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -34,6 +35,8 @@ pub enum Mix {
     Scattered,
     /// A few pairs and triples, each at one instant, on longer queries and a ledger of any speed.
     Coinciding,
+    /// Workers that are half alive, and tasks that crash workers.
+    Sick,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -123,6 +126,7 @@ fn play(world: &mut World, random: &mut Random, mix: Mix) -> Result<(), Violatio
             submit_any(world, random, span);
             (scattered::plan(world, random, span), Duration::ZERO)
         }
+        Mix::Sick => (sick::plan(world, random, span), Duration::ZERO),
         Mix::Coinciding => {
             let work = coinciding::submit(world, random, span);
             coinciding::plan(world, random, span);

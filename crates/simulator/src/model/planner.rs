@@ -63,6 +63,10 @@ pub struct Work {
 pub enum Flaw {
     /// The stage's first task fails whenever it runs.
     DividesByZero,
+    /// The stage's first task crashes whichever worker runs it.
+    KillsWorker,
+    /// The stage's first task reads a file that nobody may.
+    Forbidden,
     /// The stage is volatile, whatever it is declared to be.
     SecretlyVolatile,
 }

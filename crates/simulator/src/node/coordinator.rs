@@ -161,6 +161,7 @@ impl World {
                 }
                 if let ToWorker::Launch { query, launch, .. } = &envelope.message {
                     self.queries[QueryIndex::of(query)].launches.insert(launch.id, self.now);
+                    self.note(check::blame::launch(self, worker.number() as usize));
                     self.note(check::rework::launch(self, QueryIndex::of(query), launch));
                 }
                 let bytes = measure::wire_bytes(&envelope.message);

@@ -2,6 +2,7 @@
 
 pub mod coordinator;
 mod fetch;
+pub mod illness;
 mod reader;
 mod run;
 mod search;

@@ -11,11 +11,14 @@ use holdfast_sharing::{Priority, Ticket};
 
 use super::TICK;
 use super::fetch::Fetch;
+use super::illness::{Illness, SLOWDOWN};
 use super::reader::{Haul, Reader, Turn};
 use super::worker::Event;
 use crate::check;
 use crate::client::PAGE_ROWS;
+use crate::faults::{Fault, Harm, Victims};
 use crate::model::data::{self, Draws, Execution};
+use crate::model::network::Endpoint;
 use crate::model::planner::{self, Flaw, Work};
 use crate::model::store::Gets;
 use crate::random::{factor_of, mix};
@@ -23,6 +26,8 @@ use crate::world::{QueryIndex, World};
 
 /// More would follow a loss in mid-read more closely, and take longer to simulate.
 const STEPS_PER_READ: u32 = 8;
+/// A worker that has crashed.
+const REPLACED_WITHIN: Duration = Duration::from_secs(5);
 const REPORT_EVERY: Duration = Duration::from_secs(1);
 /// As in the real reader, except that it asks more holders at once while their replies are small.
 const HOLDER_REQUESTS: u64 = 3;
@@ -211,7 +216,8 @@ impl World {
         self.report_reading(worker, id, &mut run, blocked);
         run.doing = match next {
             Step::Compute { cpu, input_arrives } => {
-                self.workers[worker].cpu.start(self.now, id, cpu, run.ticket.clone());
+                let slowdown = self.feel(worker, Illness::Slow).map_or(1, |_| SLOWDOWN);
+                self.workers[worker].cpu.start(self.now, id, cpu * slowdown, run.ticket.clone());
                 self.measures.cpu += cpu;
                 self.watch_cpu(worker);
                 Doing::Computing { input_arrives }
@@ -235,6 +241,9 @@ impl World {
         if let Some(failure) = self.mischief.task_failure(self.now) {
             return Step::Fail(failure);
         }
+        if let Some(until) = self.feel(worker, Illness::HungDisk) {
+            return Step::Wait { until: Some(until), blocked: false };
+        }
         if let Some(at) = run.readers.iter().position(|reader| !reader.is_done()) {
             let reader = &mut run.readers[at];
             let key = (query, reader.stage, reader.history);
@@ -255,15 +264,18 @@ impl World {
             };
         }
         if std::mem::take(&mut run.own_steps) == 0 {
-            return match run.work.flaw {
-                Some(Flaw::DividesByZero) if run.launch.id.task.index == 0 => {
-                    Step::Fail(Failure::Fatal(QueryError::new(ErrorCode::DivisionByZero, "division by zero")))
-                }
-                _ => Step::Finish,
+            let error = |code| QueryError::new(code, "its flaw");
+            return match run.work.flaw.filter(|_| run.launch.id.task.index == 0) {
+                Some(Flaw::DividesByZero) => Step::Fail(Failure::Fatal(error(ErrorCode::DivisionByZero))),
+                Some(Flaw::KillsWorker) => Step::Fail(Failure::KilledWorker(error(ErrorCode::QueryCrashesWorkers))),
+                Some(Flaw::Forbidden) => Step::Fail(refused()),
+                Some(Flaw::SecretlyVolatile) | None => Step::Finish,
             };
         }
         let (bytes, mut input_arrives) = (run.work.scan_bytes, self.now);
-        if bytes > 0 && !self.reaches_store(worker) {
+        if bytes > 0 && self.feel(worker, Illness::RefusedByStore).is_some() {
+            return Step::Fail(refused());
+        } else if bytes > 0 && !self.reaches_store(worker) {
             return Step::Fail(store_unavailable());
         } else if bytes > 0 {
             match self.fetch_table_data(worker, (query, run.launch.id), &run.ticket, bytes) {
@@ -347,6 +359,11 @@ impl World {
     fn fail_run(&mut self, worker: usize, id: RunId, failure: Failure) {
         self.end_run(worker, id);
         self.queries[id.0].history.note_failure(id.1.task, &failure);
+        if let Failure::KilledWorker(_) = failure {
+            self.note(check::blame::crash(self, id.0));
+            let (victims, replaced_after) = (Victims::Node(Endpoint::Worker(worker)), Some(TICK..REPLACED_WITHIN));
+            self.plan_fault(Duration::from_micros(1), Fault::Harm { victims, harm: Harm::Kill, replaced_after });
+        }
         let query = self.queries[id.0].id.clone();
         self.feed(worker, |machine, now| machine.handle_failed(now, &query, id.1, failure));
     }
@@ -370,6 +387,10 @@ enum Step {
 
 fn is_inline(run: &Run) -> bool {
     run.work.output_bytes <= run.launch.inline_limit_bytes.into()
+}
+
+fn refused() -> Failure {
+    Failure::Unreadable(QueryError::new(ErrorCode::PermissionDenied, "the store refuses"))
 }
 
 fn store_unavailable() -> Failure {

@@ -2,6 +2,7 @@
 
 use holdfast_protocol::AttemptId;
 
+use super::illness::Illness;
 use super::run::RunId;
 use super::worker::Event;
 use crate::model::data::Execution;
@@ -68,6 +69,8 @@ impl World {
     }
 
     pub(super) fn reaches_store(&self, index: usize) -> bool {
-        self.store.down_until <= self.now && self.network.connects(self.now, Endpoint::Worker(index), Endpoint::Store)
+        self.store.down_until <= self.now
+            && !self.has(index, Illness::RefusedByStore)
+            && self.network.connects(self.now, Endpoint::Worker(index), Endpoint::Store)
     }
 }

@@ -5,13 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use holdfast_protocol::{
-    AttemptId, Envelope, Generation, NodeId, Role, ShuffleLocations, StageId, ToWorker, WorkerInfo,
+    AttemptId, Envelope, Findings, Generation, NodeId, Role, ShuffleLocations, StageId, ToWorker, WorkerInfo,
 };
 use holdfast_scheduler::Time;
 use holdfast_scheduler::reader::Sources;
 use holdfast_scheduler::worker::{self as machine, Action};
 
 use super::fetch::Fetcher;
+use super::illness::Bout;
 use super::run::{Run, RunId};
 use super::{TICK, coordinator};
 use crate::model::cpu::Cpu;
@@ -24,7 +25,6 @@ const DISCOVER_EVERY: Duration = Duration::from_secs(1);
 const REDIAL_AFTER: Duration = Duration::from_millis(100);
 
 #[derive(Debug)]
-#[expect(clippy::large_enum_variant, reason = "most events are messages, and a box for each would slow large runs")]
 pub enum Event {
     Tick,
     Discover,
@@ -54,6 +54,8 @@ pub enum Event {
         output: AttemptId,
         succeeded: bool,
     },
+    /// For this coordinator.
+    Examined(usize, Findings),
     Notice(Duration),
     /// The worker finds that its copy of this output is damaged.
     Damaged(QueryIndex, AttemptId),
@@ -84,6 +86,8 @@ pub struct Worker {
     pub host: Host,
     pub pool: u32,
     pub noticed: bool,
+    /// Its latest, which may be over.
+    pub bout: Option<Bout>,
     /// Until it dies.
     pub machine: Option<Box<machine::Worker>>,
     /// By coordinator.
@@ -125,6 +129,7 @@ impl World {
             host,
             pool,
             noticed: false,
+            bout: None,
             machine: Some(Box::new(machine)),
             links: Vec::new(),
             next_tick: None,
@@ -174,6 +179,7 @@ impl World {
                 self.tick_within(index, delay);
             }
             Event::Discover => {
+                self.check_own_health(index);
                 (0..self.coordinators.len()).for_each(|coordinator| self.dial(index, coordinator));
                 self.tell_worker(index, self.now + DISCOVER_EVERY, Event::Discover);
             }
@@ -191,6 +197,10 @@ impl World {
             Event::Wake { run, alarm } => self.wake(index, run, alarm),
             Event::Uploaded { query, output, succeeded } => self.uploaded(index, query, output, succeeded),
             Event::Downloaded { query, output, succeeded } => self.downloaded(index, (query, output), succeeded),
+            Event::Examined(coordinator, findings) => {
+                let asker = self.coordinators[coordinator].id;
+                self.feed(index, |machine, now| machine.handle_examined(now, asker, findings));
+            }
             Event::Notice(remaining) => self.feed(index, |machine, now| machine.handle_notice(now, remaining)),
             Event::Damaged(query, output) => {
                 self.feed(index, |machine, now| machine.handle_dropped(now, &query.id(), output));
@@ -243,6 +253,9 @@ impl World {
             }
             Action::Cool { .. } => {}
             Action::Forget { query } => self.forget(index, |of| of == QueryIndex::of(&query)),
+            Action::Examine { coordinator, examination } => {
+                self.examine(index, coordinator.number() as usize, &examination)
+            }
             Action::Exit => self.stop(Endpoint::Worker(index), Life::Killed),
         }
     }

@@ -9,6 +9,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::runtime::Handle;
 
 use super::job::{Job, State};
+use super::pace::Pace;
 use super::threads::{self, Thread};
 
 /// Most steps are shorter. One that lasts this long is charged as it goes, and may lose its core.
@@ -22,6 +23,7 @@ pub(super) struct Cores {
     runtime: Handle,
     table: Mutex<Table>,
     supervisor: Condvar,
+    pub pace: Arc<Pace>,
 }
 
 struct Table {
@@ -52,10 +54,11 @@ impl Step {
     }
 
     /// By the clock and not by CPU time, since nobody else can have a core that is held by a step which is asleep.
-    fn charge(&mut self, ready: &mut FairQueue<Arc<Job>>, now: Instant, cpu: Duration) {
+    fn charge(&mut self, ready: &mut FairQueue<Arc<Job>>, pace: &Pace, now: Instant, cpu: Duration) {
         let held = now.saturating_duration_since(std::mem::replace(&mut self.charged_until, now));
         if self.holds_core {
             ready.charge(self.turn, held.as_micros() as u64);
+            pace.note(held, cpu.saturating_sub(self.cpu_counted));
         }
         self.job.ticket.add_cpu(cpu.saturating_sub(self.cpu_counted).as_micros() as u64);
         self.cpu_counted = self.cpu_counted.max(cpu);
@@ -75,7 +78,13 @@ impl Cores {
     pub fn start(count: usize, shares: Shares) -> io::Result<Arc<Self>> {
         let ready = FairQueue::new(shares, CORE_CREDIT_US * count as u64);
         let table = Mutex::new(Table { ready, steps: Vec::new(), spare: Vec::new(), unsupervised: false });
-        let cores = Arc::new(Self { count, runtime: threads::runtime(count)?, table, supervisor: Condvar::new() });
+        let cores = Arc::new(Self {
+            count,
+            runtime: threads::runtime(count)?,
+            table,
+            supervisor: Condvar::new(),
+            pace: Arc::default(),
+        });
         for _ in 0..2 * count {
             let thread = cores.start_thread()?;
             cores.table.lock().spare.push(thread);
@@ -159,7 +168,7 @@ impl Cores {
         let (cpu, now) = (thread.note_cpu_time(), Instant::now());
         let mut table = self.table.lock();
         let at = table.steps.iter().position(|step| Arc::ptr_eq(&step.thread, thread)).expect("it was in a step");
-        table.steps.swap_remove(at).charge(&mut table.ready, now, cpu);
+        table.steps.swap_remove(at).charge(&mut table.ready, &self.pace, now, cpu);
         table.deal_cores(self.count);
         match job.state() {
             _ if outcome.is_ready() => job.enter(State::Over, now),
@@ -187,7 +196,7 @@ impl Cores {
             let now = Instant::now();
             let Table { ready, steps, .. } = &mut *table;
             for step in steps.iter_mut().filter(|step| step.is_long(now)) {
-                step.charge(ready, now, step.thread.cpu_time());
+                step.charge(ready, &self.pace, now, step.thread.cpu_time());
                 step.priority = step.job.ticket.priority();
                 step.turn = step.turn.in_lane(step.priority.lane);
                 if !step.holds_core && step.cpu_counted - step.cpu_at_start >= NICE_AFTER {

@@ -9,6 +9,7 @@
 
 mod cores;
 mod job;
+mod pace;
 mod threads;
 
 use std::io;
@@ -20,6 +21,7 @@ use holdfast_sharing::{Shares, Ticket};
 
 use self::cores::Cores;
 pub use self::job::Computation;
+pub use self::pace::Pace;
 
 pub struct Compute(Arc<Cores>);
 
@@ -27,6 +29,10 @@ impl Compute {
     /// Its threads last as long as the process: a worker that leaves does not wait for its tasks.
     pub fn start(cores: usize, shares: Shares) -> io::Result<Self> {
         Cores::start(cores, shares).map(Self)
+    }
+
+    pub fn pace(&self) -> Arc<Pace> {
+        self.0.pace.clone()
     }
 
     pub fn spawn(&self, ticket: Ticket, work: BoxFuture<'static, ()>) -> Computation {

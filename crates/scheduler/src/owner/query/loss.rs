@@ -8,6 +8,7 @@ use super::graph::{Remains, Winner};
 use super::{Phase, Query};
 use crate::Event;
 use crate::owner::Shared;
+use crate::owner::triage::Concern;
 
 /// How long a live holder that some reader cannot reach has to put its output in the store.
 const DOUBT_LIMIT: Duration = Duration::from_secs(5);
@@ -68,6 +69,13 @@ impl Query {
         self.graph.review_holder(worker);
     }
 
+    /// What runs there may never end.
+    pub fn handle_set_aside(&mut self, worker: NodeId) {
+        for id in self.attempts.select(|_, attempt| attempt.worker == worker) {
+            self.attempts.mark_straggler(id);
+        }
+    }
+
     fn depends_on(&self, worker: NodeId) -> bool {
         let only_there = |winner: &Winner| winner.holder() == Some(worker) && !winner.is_saved();
         self.attempts.has_any_on(worker)
@@ -121,12 +129,17 @@ impl Query {
         self.orders.discard_copies(&mut shared.fleet, winner);
     }
 
-    pub fn handle_misses(&mut self, shared: &mut Shared, misses: Vec<Miss>) {
+    pub fn handle_misses(&mut self, shared: &mut Shared, reader: NodeId, misses: Vec<Miss>) {
         for Miss { output: id, reason } in misses {
             // A complaint about an earlier winner has been answered by a patch already.
             let Some(winner) = self.graph.winner(id) else { continue };
             match reason {
-                MissReason::HolderUnreachable => self.doubt_holder(shared, id),
+                MissReason::HolderUnreachable => {
+                    if let Some(holder) = winner.holder().filter(|&holder| shared.fleet.can_examine(holder)) {
+                        shared.triage.note_concern(holder, Concern::Peer(reader));
+                    }
+                    self.doubt_holder(shared, id);
+                }
                 MissReason::HolderLostIt => {
                     if let Some(holder) = winner.holder() {
                         self.lose_copy(shared, holder, id);

@@ -66,6 +66,7 @@ use holdfast_sharing::Priority;
 use self::attempts::Attempts;
 use self::checkpoints::Checkpoints;
 use self::graph::Graph;
+pub(super) use self::graph::Mishap;
 use self::latency::{Activity, Latency};
 pub(super) use self::loss::Churn;
 use self::orders::Orders;

@@ -5,9 +5,9 @@ use std::time::Duration;
 use holdfast_protocol::{AttemptEnd, AttemptId, ErrorCode, Failure, NodeId, Output, QueryError, TaskId, TaskMetrics};
 
 use super::attempts::Running;
-use super::poison::PoisonBackoff;
 use super::{Phase, Query};
 use crate::owner::Shared;
+use crate::owner::triage::Concern;
 use crate::policy::STRAGGLER_SLACK;
 use crate::{Event, Sabotage};
 
@@ -96,11 +96,15 @@ impl Query {
     fn crown(&mut self, shared: &mut Shared, holder: Option<NodeId>, output: Output) {
         shared.counters.count(Event::AttemptWon);
         self.stall.note_progress(shared.now);
-        self.poison = PoisonBackoff::default();
         let id = output.id;
         let stage = &mut self.graph[id.task.stage];
         if stage.task(id.task.index).has_finished() {
             self.recorder.wasted(Duration::from_micros(output.metrics.run_us));
+        } else {
+            self.poison.note_progress();
+        }
+        for mishap in stage.note_success(id.task.index).into_iter().filter(|mishap| Some(mishap.worker) != holder) {
+            shared.triage.note_lone_failure(shared.now, &mut shared.fleet, mishap);
         }
         if let Some(replaced) = stage.crown(output, holder, self.recorder.age_ms(shared.now)) {
             self.orders.discard_copies(&mut shared.fleet, &replaced);
@@ -126,16 +130,39 @@ impl Query {
     }
 
     pub fn handle_failed(&mut self, shared: &mut Shared, worker: NodeId, id: AttemptId, failure: Failure) {
+        if let Failure::KilledWorker(error) = &failure {
+            self.handle_crash(shared, id, error);
+        }
         if !self.attempts.is_running_on(id, worker) {
             return;
         }
         let returned = failure == Failure::Returned;
         shared.counters.count(if returned { Event::AttemptReturned } else { Event::AttemptFailed });
         self.write_off(shared, id, if returned { AttemptEnd::Returned } else { AttemptEnd::Failed });
-        if let Err(error) = self.graph[id.task.stage].note_failure(shared.now, id.task.index, worker, &failure) {
+        if let Err(error) = self.graph[id.task.stage].note_failure(shared, id.task.index, worker, &failure) {
             self.fail(shared, error);
-        } else if let Failure::Transient(error) = failure {
-            self.stall.note_trouble(error);
+        } else if let Failure::Transient(error) | Failure::Unreadable(error) = failure {
+            shared.triage.note_concern(worker, Concern::Own);
+            // Until sound workers agree, nothing is known against the query.
+            let code = if error.code.retryable() { error.code } else { ErrorCode::StoreUnavailable };
+            self.stall.note_trouble(QueryError { code, ..error });
+        }
+    }
+
+    /// The stage's other attempts run the same code, so they are stopped before they do the same.
+    fn handle_crash(&mut self, shared: &mut Shared, id: AttemptId, error: &QueryError) {
+        shared.counters.count(Event::WorkerCrashed);
+        let Some(stage) = self.graph.task(id.task).map(|_| id.task.stage) else { return };
+        if let Some(crashes) = self.poison.note_crash() {
+            let label = &self.graph[stage].definition().label;
+            let message =
+                format!("the query has crashed {crashes} workers, the last in {id} ({label}): {}", error.message);
+            self.fail(shared, QueryError::new(ErrorCode::QueryCrashesWorkers, message));
+        }
+        if self.attempts.of(id.task).any(|(&running, _)| running == id) {
+            for other in self.attempts.select(|other, _| other.task.stage == stage && other != id) {
+                self.cancel(shared, other, AttemptEnd::Discarded);
+            }
         }
     }
 

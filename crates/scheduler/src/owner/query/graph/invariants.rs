@@ -49,7 +49,11 @@ impl Graph {
                     continue;
                 }
                 let backs_off = self.review_at.is_some_and(|at| at <= stage.retries(index).not_before());
-                assert!(is_pending || backs_off || is_coming(id), "{id:?} is missing, and nothing will make it");
+                let is_held_back = stage.on_trial.is_some_and(|tried| tried != index && need.is_missing(tried));
+                assert!(
+                    is_pending || backs_off || is_held_back || is_coming(id),
+                    "{id:?} is missing, and nothing will make it"
+                );
                 let producers = definition.reads.iter().map(|read| (read.producers.start, read.producers.end));
                 reads.extend(stage.definition.inputs.iter().zip(producers));
             }

@@ -173,7 +173,9 @@ impl Graph {
     pub fn queue_missing(&mut self, now: Time, id: StageId, under_way: &[bool]) {
         let stage = &self[id];
         let (mut pending, mut next_retry) = (VecDeque::new(), None);
-        for index in (0..stage.tasks.len() as u32).filter(|&index| stage.need.lacks[index as usize] == Lack::Missing) {
+        let is_missing = |&index: &u32| stage.need.lacks[index as usize] == Lack::Missing;
+        let allowed = stage.on_trial.filter(is_missing).map_or(0..stage.tasks.len() as u32, |alone| alone..alone + 1);
+        for index in allowed.filter(is_missing) {
             let not_before = stage.retries(index).not_before();
             if not_before > now {
                 next_retry = Some(next_retry.map_or(not_before, |at| not_before.min(at)));

@@ -8,6 +8,7 @@ mod invariants;
 mod lineage;
 mod locations;
 mod outputs;
+mod retries;
 mod stage;
 mod tally;
 mod task;
@@ -20,6 +21,7 @@ use std::time::Duration;
 use holdfast_protocol::{AttemptId, Generation, Hold, NodeId, Output, Stage, StageId, TaskId};
 
 pub use self::outputs::Remains;
+pub use self::retries::Mishap;
 pub use self::stage::StageState;
 pub use self::task::{TaskState, Winner};
 use crate::Time;

@@ -8,9 +8,10 @@ use holdfast_protocol::{
 
 use super::lineage::Need;
 use super::locations::Readers;
+use super::retries::{Mishap, Retries};
 use super::tally::Tally;
-use super::task::{Retries, TaskState, Winner};
-use crate::Time;
+use super::task::{TaskState, Winner};
+use crate::owner::Shared;
 
 #[derive(Debug)]
 pub struct StageState {
@@ -23,6 +24,8 @@ pub struct StageState {
     pub(super) basis: Option<Generation>,
     pub(super) tasks: Vec<TaskState>,
     retries: Vec<Retries>,
+    /// It has crashed a worker, so until it has finished no other task starts.
+    pub(super) on_trial: Option<u32>,
     pub(super) need: Need,
     pub(super) hold: Hold,
     /// Its consumers have been let go. From then on they start even while some of it is being rebuilt.
@@ -46,6 +49,7 @@ impl StageState {
             defined_at,
             depth,
             volatile,
+            on_trial: None,
             choice: None,
             basis: None,
             hold: Hold::Needed,
@@ -167,8 +171,23 @@ impl StageState {
     }
 
     /// Returns the error if the task is not to be tried again.
-    pub fn note_failure(&mut self, now: Time, index: u32, worker: NodeId, failure: &Failure) -> Result<(), QueryError> {
+    pub fn note_failure(
+        &mut self,
+        shared: &Shared,
+        index: u32,
+        worker: NodeId,
+        failure: &Failure,
+    ) -> Result<(), QueryError> {
         self.stale = true;
-        self.retries[index as usize].note(now, worker, failure)
+        if let Failure::KilledWorker(_) = failure {
+            self.on_trial = Some(index);
+        }
+        self.retries[index as usize].note(shared, worker, failure)
+    }
+
+    /// Returns the task's earlier failures, which this success may put down to their workers.
+    pub fn note_success(&mut self, index: u32) -> Vec<Mishap> {
+        self.stale |= self.on_trial.take_if(|tried| *tried == index).is_some();
+        self.retries[index as usize].take_mishaps()
     }
 }

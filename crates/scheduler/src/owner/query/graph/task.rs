@@ -1,21 +1,9 @@
-//! One task: how far it has got, which output counts for it, and how its attempts have failed.
+//! One task: how far it has got, and which output counts for it.
 
-use holdfast_protocol::{AttemptId, Failure, NodeId, Output, QueryError};
-use holdfast_retry::Backoff;
+use holdfast_protocol::{AttemptId, NodeId, Output};
 
 use crate::Time;
 use crate::owner::fleet::Fleet;
-
-/// A panic may be the machine's fault once or twice. The third time it is the query's.
-const MAX_CRASHES: u8 = 3;
-/// Each level halves the size at which operators spill. Below an eighth, spilling sooner frees next to nothing.
-const MAX_SPILL_LEVEL: u8 = 3;
-/// A failed task waits about three seconds at most: long enough to spare a service in trouble.
-const FAILED_BACKOFF: Backoff = Backoff::from_millis(50, 3200);
-/// A task that was handed back waits 0.4 s at most, which only keeps it from bouncing between full workers.
-const RETURNED_BACKOFF: Backoff = Backoff::from_millis(50, 400);
-/// A notice or a full queue is no fault of the task, so it is handed back this often before it waits at all.
-const FREE_RETURNS: u8 = 2;
 
 /// The output that counts for a task, and where it is.
 #[derive(Debug)]
@@ -176,47 +164,5 @@ impl TaskState {
 
     fn into_winner(self) -> Option<Winner> {
         if let Self::Won(winner) = self { Some(winner) } else { None }
-    }
-}
-
-/// What a task's failures mean for its next attempt.
-#[derive(Debug, Default)]
-pub struct Retries {
-    crashes: u8,
-    spill_level: u8,
-    setbacks: u8,
-    not_before: Time,
-    failed_on: Option<NodeId>,
-}
-
-impl Retries {
-    pub fn spill_level(&self) -> u8 {
-        self.spill_level
-    }
-
-    pub fn not_before(&self) -> Time {
-        self.not_before
-    }
-
-    pub fn avoids(&self, worker: NodeId) -> bool {
-        self.failed_on == Some(worker)
-    }
-
-    /// Returns the error if the task is not to be tried again.
-    pub(super) fn note(&mut self, now: Time, worker: NodeId, failure: &Failure) -> Result<(), QueryError> {
-        let returned = *failure == Failure::Returned;
-        self.failed_on = Some(worker);
-        self.setbacks = self.setbacks.saturating_add(1);
-        if !returned || self.setbacks > FREE_RETURNS {
-            let backoff = if returned { RETURNED_BACKOFF } else { FAILED_BACKOFF };
-            self.not_before = now + backoff.ceiling(u32::from(self.setbacks - 1));
-        }
-        match failure {
-            Failure::Returned | Failure::Transient(_) => {}
-            Failure::OutOfMemory(_) if self.spill_level < MAX_SPILL_LEVEL => self.spill_level += 1,
-            Failure::Crashed(_) if self.crashes + 1 < MAX_CRASHES => self.crashes += 1,
-            Failure::OutOfMemory(error) | Failure::Crashed(error) | Failure::Fatal(error) => return Err(error.clone()),
-        }
-        Ok(())
     }
 }

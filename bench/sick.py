@@ -1,0 +1,140 @@
+"""What one sick worker costs a steady load, beside a fleet that does without that worker."""
+
+import contextlib
+import math
+import time
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import asdict, dataclass
+
+from matplotlib.figure import Figure
+
+from harness import History
+from harness.cluster.illness import ILLNESSES, Patient
+from harness.services.store_proxy import StoreProxy
+
+from . import engines, load
+from .cold.measure import NO_CACHES
+from .cores import Cores
+from .figures import percentile, publish, table
+from .freight import tables
+from .freight.answers import Answer, Checker
+from .freight.queries import Templates
+from .mix import add_data_options
+from .options import Commands, Options, add_command, add_node_options, add_service_options, names
+from .site import Site, open_site
+
+ABSENT = "absent"
+KINDS = ("dashboard", "adhoc")
+# Before the illness, and after it.
+WELL_SECONDS = 10
+
+
+@dataclass
+class Trial:
+    outcomes: list[load.Outcome]
+    # In seconds from the start of the illness, and from its end.
+    set_aside_after: float = math.inf
+    back_after: float = math.inf
+
+
+def add_commands(commands: Commands) -> None:
+    parser = add_command(commands, "sick", run_sick)
+    add = parser.add_argument
+    add("--illnesses", type=names, default=",".join(ILLNESSES), help="each is a run of its own")
+    add("--seconds", type=float, default=120, help="how long the illness lasts")
+    add("--rate", type=float, default=8, help="queries a second, of which a fifth are ad hoc")
+    add_data_options(parser, scale=0.1)
+    add_node_options(parser)
+    add_service_options(parser, store="cloud")
+
+
+def run_sick(options: Options) -> bool:
+    """One worker falls sick under a steady load with the caches off, and later gets well. It needs root."""
+    folder, duration = tables.tables(options.scale, options.data_seed), options.seconds + 2 * WELL_SECONDS
+    counts = {"dashboard": round(0.8 * options.rate * duration), "adhoc": round(0.2 * options.rate * duration)}
+    planned = load.arrivals(Templates(1, options.rounds), counts, duration, seed=1)
+    trials, answers, history = {}, [], History()
+    with open_site(options, folder, hosts=True) as site:
+        for illness in (ABSENT, *options.illnesses):
+            trials[illness], its_answers = _trial(options, site, illness, planned, history)
+            answers += its_answers
+            print(*_row(illness, trials, options.seconds), sep="  ")
+    faults = Checker(folder).faults(answers) + history.violations()
+    header = ["one worker is", "errors", "set aside after s", "back after s"]
+    header += [f"{kind} {figure}" for kind in KINDS for figure in ("p95 s", "/ absent", "once set aside")]
+    report = [
+        f"{Cores(options.workers, options.worker_cores).describe()}; freight scale {options.scale:g}, store: "
+        f"{options.store}; {options.rate:g} queries a second, counted during {options.seconds:g} s of illness",
+        table(header, (_row(illness, trials, options.seconds) for illness in trials)),
+        *faults,
+        f"{len(answers)} answers checked, {len(faults)} wrong answers or broken promises",
+    ]
+    publish(options.out, report, {illness: asdict(trial) for illness, trial in trials.items()})
+    _plot(trials, options)
+    return not faults and not any(outcome.errors for trial in trials.values() for outcome in trial.outcomes)
+
+
+def _trial(
+    options: Options, site: Site, illness: str, planned: list[load.Arrival], history: History
+) -> tuple[Trial, list[Answer]]:
+    with (
+        engines.open_holdfast(options, site) as fleet,
+        StoreProxy(site.scratch, site.proxy.endpoint, address=site.network.address) as proxy,
+    ):
+        fleet.cluster.settings["worker"].update(NO_CACHES)
+        fleet.start_node("coordinator", 0)
+        for slot in range(1, options.workers):
+            fleet.start_node("worker", slot)
+        patient = Patient(fleet.cluster, proxy, cpus=Cores(options.workers, options.worker_cores).of_worker(0))
+        if illness == ABSENT:
+            patient.node.kill()
+        fleet.wait_ready()
+
+        def watch(seconds: float, wanted: bool) -> float:
+            """Waits so long, and returns how soon the patient was set aside, or no longer."""
+            began, found = time.time(), math.inf
+            while illness != ABSENT and (passed := time.time() - began) < seconds:
+                if bool(fleet.client.nodes()[patient.node.id]["set_aside"]) == wanted:
+                    found = min(found, passed)
+                time.sleep(0.1)
+            return found
+
+        with fleet.sender(history) as send, ThreadPoolExecutor(1) as pool:
+            playing = pool.submit(load.play, planned, send, start=time.time(), grace=60)
+            time.sleep(WELL_SECONDS)
+            with contextlib.nullcontext() if illness == ABSENT else patient.suffering(illness):
+                set_aside_after = watch(options.seconds, True)
+            back_after = watch(WELL_SECONDS, False)
+            outcomes, answers = playing.result()
+        return Trial(outcomes, set_aside_after, back_after), answers
+
+
+def _row(illness: str, trials: dict[str, Trial], seconds: float) -> list:
+    def p95(trial: Trial, kind: str, after: float) -> float:
+        chosen = [it.seconds for it in trial.outcomes if it.kind == kind and after <= it.at - WELL_SECONDS < seconds]
+        return percentile(chosen, 0.95) if chosen else math.nan
+
+    trial, absent = trials[illness], trials[ABSENT]
+    row = [illness, sum(len(outcome.errors) for outcome in trial.outcomes)]
+    row += [f"{it:.1f}" if math.isfinite(it) else "" for it in (trial.set_aside_after, trial.back_after)]
+    for kind in KINDS:
+        starts = (0, trial.set_aside_after if math.isfinite(trial.set_aside_after) else 0)
+        row += [p95(trial, kind, 0), *(f"{p95(trial, kind, at) / p95(absent, kind, at):.2f}" for at in starts)]
+    return row
+
+
+def _plot(trials: dict[str, Trial], options: Options) -> None:
+    figure = Figure(figsize=(9, 1 + 1.4 * len(trials)), layout="constrained")
+    grid = figure.subplots(len(trials), sharex=True, sharey=True, squeeze=False)[:, 0]
+    for axes, (illness, trial) in zip(grid, trials.items(), strict=True):
+        for kind in KINDS:
+            points = [(outcome.at, outcome.seconds) for outcome in trial.outcomes if outcome.kind == kind]
+            axes.scatter(*zip(*points, strict=True), s=4, label=kind)
+        axes.axvspan(WELL_SECONDS, WELL_SECONDS + options.seconds, color="red", alpha=0.06, label="sick")
+        axes.axvline(WELL_SECONDS + trial.set_aside_after, color="black", linewidth=0.7, label="set aside")
+        axes.set_yscale("log")
+        axes.set_title(illness, loc="left", fontsize=9)
+    figure.legend(*grid[-1].get_legend_handles_labels(), loc="outside upper right", frameon=False, ncols=4)
+    figure.supxlabel("seconds")
+    figure.supylabel("seconds to last page")
+    figure.savefig(options.out / "sick.png", dpi=100)

@@ -1,0 +1,52 @@
+//! Examinations, by which a coordinator tells a worker's own fault from one that all share.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::NodeId;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Symptom {
+    /// It gets a small part of the CPU time that it should.
+    Slow,
+    /// Its data folder hangs or fails.
+    Disk,
+    /// The store refuses it, or does not answer it.
+    Store,
+    /// It and some other workers cannot reach each other.
+    Peers,
+    /// No probe finds anything, but tasks keep failing on it that then succeed elsewhere.
+    Tasks,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sickness {
+    pub symptom: Symptom,
+    /// For people. Nothing is decided by it.
+    pub message: String,
+}
+
+/// Several workers get the same one at the same moment. Each probes its disk and the store.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Examination {
+    pub round: u64,
+    /// The workers to try to reach, with their URLs.
+    pub peers: Vec<(NodeId, Arc<str>)>,
+    /// Whether to measure its speed, which takes its cores for a moment.
+    pub speed: bool,
+    /// It showed a symptom last time, which the other coordinators should look into too.
+    pub suspected: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Findings {
+    pub round: u64,
+    /// What is wrong with it, if anything.
+    pub disk: Option<String>,
+    pub store: Option<String>,
+    /// The CPU time that it got, of what it asked for.
+    pub speed_percent: Option<u8>,
+    pub unreachable: Vec<NodeId>,
+}

@@ -1,0 +1,99 @@
+//! What is known of one worker's health.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use holdfast_protocol::{NodeId, Sickness, Symptom};
+use holdfast_retry::Backoff;
+
+use crate::Time;
+
+/// The least time for which a worker is set aside. It doubles with each relapse.
+const REST: Backoff = Backoff::from_millis(5_000, 320_000);
+/// A worker that has been well for this long starts afresh.
+const FORGIVEN_AFTER: Duration = Duration::from_secs(600);
+/// A worker that is set aside is examined this often.
+const FOLLOW_UP: Duration = Duration::from_secs(3);
+/// Failures that are further apart are not one illness.
+const FAILURE_MEMORY: Duration = Duration::from_secs(60);
+
+/// Why a worker should be examined.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Concern {
+    /// Its disk or its way to the store, which every examination probes.
+    Own,
+    Speed,
+    Peer(NodeId),
+}
+
+#[derive(Debug, Default)]
+pub struct Chart {
+    is_awaited: bool,
+    examined: Time,
+    pub doubts_speed: bool,
+    pub doubted_peers: BTreeSet<NodeId>,
+    /// The examinations in a row that have found a symptom which others did not have.
+    pub strikes: u8,
+    /// When the last examination began in which it could use its disk and the store, and the last ended in which not.
+    pub cleared: Option<Time>,
+    pub failed_probe: Option<Time>,
+    /// How often in a row a task has failed here and then succeeded elsewhere, and when last.
+    failures: (u32, Time),
+    stays: u32,
+    /// When it may, or did, return.
+    rested: Time,
+}
+
+impl Chart {
+    pub fn note_concern(&mut self, concern: Concern) {
+        self.is_awaited = true;
+        match concern {
+            Concern::Own => {}
+            Concern::Speed => self.doubts_speed = true,
+            Concern::Peer(peer) => drop(self.doubted_peers.insert(peer)),
+        }
+    }
+
+    /// Lower goes first. `None` if it needs no examination now.
+    pub fn urgency(&self, now: Time, is_set_aside: bool) -> Option<(bool, Time)> {
+        let is_due = if is_set_aside { now - self.examined >= FOLLOW_UP } else { self.is_awaited || self.strikes > 0 };
+        is_due.then_some((is_set_aside || self.strikes == 0, self.examined))
+    }
+
+    pub fn begin_examination(&mut self, now: Time) {
+        (self.is_awaited, self.examined) = (false, now);
+    }
+
+    pub fn note_findings(&mut self, sickness: Option<&Sickness>, cut_from: BTreeSet<NodeId>) {
+        self.strikes = if sickness.is_some() { self.strikes.saturating_add(1) } else { 0 };
+        // What has been raised since the round began is for the next.
+        if !self.is_awaited {
+            self.doubted_peers.clear();
+            self.doubts_speed = false;
+        }
+        self.doubts_speed |= sickness.is_some_and(|sickness| sickness.symptom == Symptom::Slow);
+        self.doubted_peers.extend(cut_from);
+    }
+
+    /// An outage fails many tasks at once, so only a failure counts that came after the last one had been made good.
+    pub fn note_lone_failure(&mut self, now: Time, failed: Time) {
+        if failed >= self.failures.1 {
+            self.failures = (self.lone_failures(now) + 1, now);
+        }
+    }
+
+    pub fn lone_failures(&self, now: Time) -> u32 {
+        if now - self.failures.1 < FAILURE_MEMORY { self.failures.0 } else { 0 }
+    }
+
+    pub fn begin_rest(&mut self, now: Time) {
+        if now - self.rested >= FORGIVEN_AFTER {
+            self.stays = 0;
+        }
+        (self.rested, self.stays, self.failures) = (now + REST.ceiling(self.stays), self.stays + 1, (0, now));
+    }
+
+    pub fn has_rested(&self, now: Time) -> bool {
+        now >= self.rested
+    }
+}

@@ -1,0 +1,224 @@
+//! Sets a sick worker aside, and takes it back.
+//!
+//! A failure alone proves nothing: the query, the worker or a service that all workers use may be at fault. So a concern
+//! only leads to an experiment. The worker and a panel of others run the same probes at the same moment, and it is set
+//! aside if, round after round, it fails one that another passes. No error's text is ever read.
+//!
+//! A worker that is set aside gets no tasks, and those that it has get speculative attempts. It still serves its outputs.
+
+mod chart;
+mod verdict;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use holdfast_protocol::{Examination, Findings, NodeId, Sickness, Symptom, ToWorker};
+
+use self::chart::Chart;
+pub(super) use self::chart::Concern;
+use self::verdict::{Evidence, Verdict};
+use super::fleet::Fleet;
+use super::query::Mishap;
+use crate::{Counters, Event, Time};
+
+const PANEL: usize = 7;
+const MOST_PATIENTS: usize = 32;
+/// Of one patient. The others wait for a later round.
+const MOST_DOUBTED_PEERS: usize = 2;
+/// Probes give up after a second.
+const LONGEST_ROUND: Duration = Duration::from_secs(3);
+const BETWEEN_ROUNDS: Duration = Duration::from_millis(200);
+/// A shared fault is shown for this long after it was last found.
+const SHOWN_FOR: Duration = Duration::from_secs(10);
+/// Fewer in a row fall on one worker by chance, when tasks fail now and then everywhere.
+const LONE_FAILURES: u32 = 5;
+
+#[derive(Debug)]
+struct Round {
+    began: Time,
+    panel: BTreeSet<NodeId>,
+    awaited: BTreeSet<NodeId>,
+    findings: BTreeMap<NodeId, Findings>,
+}
+
+#[derive(Debug)]
+pub(super) struct Triage {
+    /// Only of workers that have given cause, or have been on a panel.
+    charts: BTreeMap<NodeId, Chart>,
+    round: Option<Round>,
+    rounds: u64,
+    next_round: Time,
+    /// Panels take the workers in turn.
+    last_on_panel: Option<NodeId>,
+    usual_speed_percent: u8,
+    shared: BTreeMap<Symptom, (Sickness, Time)>,
+    /// Those that the queries have yet to be told of.
+    newly_set_aside: Vec<NodeId>,
+}
+
+impl Triage {
+    pub fn new() -> Self {
+        let (charts, round, rounds, next_round, last_on_panel, shared, newly_set_aside) = Default::default();
+        Self { charts, round, rounds, next_round, last_on_panel, usual_speed_percent: 100, shared, newly_set_aside }
+    }
+
+    pub fn note_concern(&mut self, worker: NodeId, concern: Concern) {
+        self.charts.entry(worker).or_default().note_concern(concern);
+    }
+
+    /// A task that failed on one worker has since succeeded on another.
+    pub fn note_lone_failure(&mut self, now: Time, fleet: &mut Fleet, Mishap { worker, at, code }: Mishap) {
+        if !fleet.is_active(worker) {
+            return;
+        }
+        let chart = self.charts.entry(worker).or_default();
+        chart.note_lone_failure(now, at);
+        let own = chart.lone_failures(now);
+        let all = || self.charts.values().map(|chart| chart.lone_failures(now)).sum::<u32>();
+        if own >= LONE_FAILURES && 4 * own > 3 * all() {
+            let message = format!("tasks keep failing on it with {}, and then succeed elsewhere", code.name());
+            self.set_aside(now, fleet, worker, Sickness { symptom: Symptom::Tasks, message });
+        }
+    }
+
+    /// Whether an examination since `time` has found the worker's disk and its way to the store in order.
+    pub fn has_cleared(&self, worker: NodeId, time: Time) -> bool {
+        self.charts.get(&worker).is_some_and(|chart| chart.cleared >= Some(time))
+    }
+
+    /// Whether one has found either of them out of order.
+    pub fn has_faulted(&self, worker: NodeId, time: Time) -> bool {
+        self.charts.get(&worker).is_some_and(|chart| chart.failed_probe >= Some(time))
+    }
+
+    pub fn shared_faults(&self) -> Vec<Sickness> {
+        self.shared.values().map(|(sickness, _)| sickness.clone()).collect()
+    }
+
+    pub fn handle_findings(&mut self, worker: NodeId, findings: Findings) {
+        if let Some(round) = self.round.as_mut().filter(|_| findings.round == self.rounds)
+            && round.awaited.remove(&worker)
+        {
+            round.findings.insert(worker, findings);
+        }
+    }
+
+    /// Returns the workers that have been set aside since the last call.
+    pub fn handle_tick(&mut self, now: Time, fleet: &mut Fleet, counters: &mut Counters) -> Vec<NodeId> {
+        let is_over = |round: &mut Round| {
+            now - round.began >= LONGEST_ROUND || round.awaited.iter().all(|&worker| !fleet.can_examine(worker))
+        };
+        if let Some(round) = self.round.take_if(is_over) {
+            self.conclude(now, fleet, counters, &round);
+            self.next_round = now + BETWEEN_ROUNDS;
+        }
+        if self.round.is_none() && now >= self.next_round {
+            self.charts.retain(|&worker, _| !fleet.is_gone(worker));
+            self.shared.retain(|_, (_, found)| now - *found < SHOWN_FOR);
+            self.next_round = now + BETWEEN_ROUNDS;
+            self.begin_round(now, fleet);
+        }
+        // A sick worker is better than none, and with nobody to compare it to, its fault is everybody's.
+        if fleet.placement.workers() == 0 {
+            self.charts.keys().for_each(|&worker| fleet.set_sickness(worker, None));
+        }
+        self.newly_set_aside.iter().for_each(|_| counters.count(Event::WorkerSetAside));
+        std::mem::take(&mut self.newly_set_aside)
+    }
+
+    fn begin_round(&mut self, now: Time, fleet: &mut Fleet) {
+        let is_set_aside = |worker| fleet.sickness(worker).is_some();
+        let charts = self.charts.iter().filter(|(worker, _)| fleet.can_examine(**worker));
+        let mut patients: Vec<_> =
+            charts.filter_map(|(&worker, chart)| Some((chart.urgency(now, is_set_aside(worker))?, worker))).collect();
+        if patients.is_empty() {
+            return;
+        }
+        patients.sort_unstable();
+        let patients: Vec<_> = patients.iter().take(MOST_PATIENTS).map(|(_, id)| (*id, &self.charts[id])).collect();
+        let panel = fleet.active_after(self.last_on_panel, PANEL);
+        self.last_on_panel = panel.last().copied();
+        let peers_of = |chart: &Chart| {
+            let present = chart.doubted_peers.iter().copied().filter(|&peer| fleet.can_examine(peer));
+            present.take(MOST_DOUBTED_PEERS).collect::<Vec<_>>()
+        };
+        let mut awaited: BTreeSet<_> = patients.iter().flat_map(|(_, chart)| peers_of(chart)).collect();
+        let doubts_peers = !awaited.is_empty();
+        awaited.extend(patients.iter().map(|(worker, _)| worker).chain(&panel));
+        // One that is set aside already is compared with the speed that the others had then.
+        let compares_speed = patients.iter().any(|(worker, chart)| chart.doubts_speed && !is_set_aside(*worker));
+        let urls = awaited.iter().filter(|_| doubts_peers).filter_map(|&id| Some((id, fleet.info(id)?.url.clone())));
+        let urls: Vec<_> = urls.collect();
+        self.rounds += 1;
+        for &worker in &awaited {
+            let chart = self.charts.entry(worker).or_default();
+            chart.begin_examination(now);
+            let examination = Examination {
+                round: self.rounds,
+                peers: urls.iter().filter(|(peer, _)| *peer != worker).cloned().collect(),
+                speed: compares_speed || chart.doubts_speed,
+                suspected: chart.strikes > 0,
+            };
+            fleet.send(worker, ToWorker::Examine(examination));
+        }
+        self.round = Some(Round { began: now, panel: panel.into_iter().collect(), awaited, findings: BTreeMap::new() });
+    }
+
+    fn conclude(&mut self, now: Time, fleet: &mut Fleet, counters: &mut Counters, round: &Round) {
+        let panelists: Vec<_> = round.panel.iter().filter_map(|worker| round.findings.get(worker)).collect();
+        if panelists.is_empty() {
+            return;
+        }
+        if let Some(mut speeds) = panelists.iter().map(|findings| findings.speed_percent).collect::<Option<Vec<_>>>() {
+            speeds.sort_unstable();
+            self.usual_speed_percent = speeds[speeds.len() / 2];
+        }
+        let set_aside = &round.findings.keys().copied().filter(|&worker| fleet.sickness(worker).is_some()).collect();
+        let (findings, panel, usual_speed_percent) = (&round.findings, &round.panel, self.usual_speed_percent);
+        let Verdict { own, shared, cuts } = Evidence { findings, panel, set_aside, usual_speed_percent }.verdict();
+        self.shared.retain(|symptom, _| !matches!(symptom, Symptom::Disk | Symptom::Store));
+        for sickness in shared {
+            counters.count(Event::SharedFaultFound);
+            self.shared.insert(sickness.symptom, (sickness, now));
+        }
+        // A service that is failing now and then would sooner or later fail any one worker twice.
+        let is_common = 2 * own.keys().filter(|worker| panel.contains(worker)).count() > panelists.len();
+        for (&worker, Findings { disk, store, .. }) in findings {
+            let (chart, sickness) = (self.charts.entry(worker).or_default(), own.get(&worker));
+            let cut_from = cuts.iter().filter(|(one, _)| *one == worker).map(|(_, other)| *other);
+            chart.note_findings(sickness, cut_from.collect());
+            match disk.is_none() && store.is_none() {
+                true => chart.cleared = Some(round.began),
+                false => chart.failed_probe = Some(now),
+            }
+            match (sickness, set_aside.contains(&worker)) {
+                (Some(sickness), true) => fleet.set_sickness(worker, Some(sickness.clone())),
+                (Some(sickness), false) if chart.strikes >= strikes_needed(sickness.symptom, is_common) => {
+                    self.set_aside(now, fleet, worker, sickness.clone());
+                }
+                (None, true) if chart.has_rested(now) => {
+                    counters.count(Event::WorkerTakenBack);
+                    fleet.set_sickness(worker, None);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn set_aside(&mut self, now: Time, fleet: &mut Fleet, worker: NodeId, sickness: Sickness) {
+        if fleet.is_active(worker) && fleet.placement.workers() > 1 {
+            self.charts.entry(worker).or_default().begin_rest(now);
+            fleet.set_sickness(worker, Some(sickness));
+            self.newly_set_aside.push(worker);
+        }
+    }
+}
+
+fn strikes_needed(symptom: Symptom, is_common: bool) -> u8 {
+    match symptom {
+        _ if is_common => 5,
+        // Its rounds are short, and a neighbour's burst is soon over.
+        Symptom::Slow => 3,
+        _ => 2,
+    }
+}

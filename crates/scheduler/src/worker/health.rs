@@ -1,0 +1,26 @@
+//! The worker's part in its examinations. Each coordinator judges for itself, so all must hear of a cause for one.
+
+use holdfast_protocol::{Examination, Findings, NodeId, ToCoordinator};
+
+use super::{Action, Worker};
+use crate::Time;
+
+impl Worker {
+    /// A probe of its own has failed, or its tasks get little CPU time.
+    pub fn handle_unwell(&mut self, now: Time, slow: bool) {
+        self.set_time(now);
+        self.coordinators().into_iter().for_each(|coordinator| self.send(coordinator, ToCoordinator::Unwell { slow }));
+    }
+
+    pub fn handle_examined(&mut self, now: Time, coordinator: NodeId, findings: Findings) {
+        self.set_time(now);
+        self.send(coordinator, ToCoordinator::Examined(findings));
+    }
+
+    pub(super) fn examine(&mut self, coordinator: NodeId, examination: Examination) {
+        for other in self.coordinators().into_iter().filter(|&other| examination.suspected && other != coordinator) {
+            self.send(other, ToCoordinator::Unwell { slow: examination.speed });
+        }
+        self.actions.push(Action::Examine { coordinator, examination });
+    }
+}

@@ -1,0 +1,76 @@
+//! A worker that is half alive, and what its probes find.
+
+use std::time::Duration;
+
+use holdfast_protocol::{Examination, Findings};
+use holdfast_scheduler::Time;
+
+use super::worker::Event;
+use crate::model::network::Endpoint;
+use crate::world::World;
+
+pub const SLOWDOWN: u32 = 20;
+/// A probe that gets no answer gives up after this long.
+const PATIENCE: Duration = Duration::from_secs(1);
+const SPIN: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Illness {
+    RefusedByStore,
+    HungDisk,
+    Slow,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Bout {
+    pub illness: Illness,
+    pub until: Time,
+    /// When it first held up or failed an attempt.
+    pub felt_since: Option<Time>,
+}
+
+impl World {
+    pub(crate) fn bout(&self, worker: usize) -> Option<Bout> {
+        self.workers[worker].bout.filter(|bout| self.now < bout.until)
+    }
+
+    pub(super) fn has(&self, worker: usize, illness: Illness) -> bool {
+        self.bout(worker).is_some_and(|bout| bout.illness == illness)
+    }
+
+    /// An attempt meets the illness, if the worker has it. Returns when that ends.
+    pub(super) fn feel(&mut self, worker: usize, illness: Illness) -> Option<Time> {
+        let now = self.now;
+        let bout = self.workers[worker].bout.as_mut().filter(|bout| bout.illness == illness && now < bout.until)?;
+        bout.felt_since.get_or_insert(now);
+        Some(bout.until)
+    }
+
+    /// A refusal is an answer, so the worker leaves that for the owner of the task to notice.
+    pub(super) fn check_own_health(&mut self, worker: usize) {
+        let felt =
+            self.bout(worker).filter(|bout| bout.felt_since.is_some() && bout.illness != Illness::RefusedByStore);
+        if let Some(bout) = felt {
+            self.feed(worker, |machine, now| machine.handle_unwell(now, bout.illness == Illness::Slow));
+        }
+    }
+
+    pub(super) fn examine(&mut self, worker: usize, coordinator: usize, examination: &Examination) {
+        let answers = |peer: usize| {
+            self.workers[peer].host.is_responsive(self.now)
+                && self.network.connects(self.now, Endpoint::Worker(worker), Endpoint::Worker(peer))
+        };
+        let peers = examination.peers.iter().map(|(peer, _)| *peer);
+        let speed_percent = if self.has(worker, Illness::Slow) { 100 / SLOWDOWN as u8 } else { 100 };
+        let findings = Findings {
+            round: examination.round,
+            disk: self.has(worker, Illness::HungDisk).then(|| "its disk does not answer".into()),
+            store: (!self.reaches_store(worker)).then(|| "the store does not answer".into()),
+            speed_percent: examination.speed.then_some(speed_percent),
+            unreachable: peers.filter(|peer| !answers(peer.number() as usize)).collect(),
+        };
+        let has_waited = findings.disk.is_some() || findings.store.is_some() || !findings.unreachable.is_empty();
+        let takes = if has_waited { PATIENCE } else { SPIN };
+        self.tell_worker(worker, self.now + takes, Event::Examined(coordinator, findings));
+    }
+}

@@ -1,0 +1,74 @@
+//! Notices that something may be wrong with this worker, and lets coordinators examine it. Only they can tell whether
+//! the other workers have the same, so only they decide: see `holdfast_scheduler::owner::triage`.
+
+mod probes;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use holdfast_protocol::{Examination, Findings, NodeId};
+pub use probes::Probes;
+use tokio::task::JoinSet;
+
+use crate::compute::Pace;
+
+const CHECK_EVERY: Duration = Duration::from_secs(2);
+/// Asking the store costs money, so it is asked only while some attempt has stood still for this long.
+const STALL: Duration = Duration::from_millis(500);
+/// To look into a worker's speed takes a moment of several workers' cores.
+const COMPLAIN_OF_SPEED_EVERY: Duration = Duration::from_secs(5);
+
+pub enum Report {
+    Unwell { slow: bool },
+    Examined { coordinator: NodeId, findings: Findings },
+}
+
+pub struct Health {
+    probes: Arc<Probes>,
+    pace: Arc<Pace>,
+    under_way: JoinSet<Option<Report>>,
+    disk_due: Instant,
+    store_due: Instant,
+    speed_due: Instant,
+}
+
+impl Health {
+    pub fn new(probes: Probes, pace: Arc<Pace>) -> Self {
+        let (probes, now) = (Arc::new(probes), Instant::now());
+        Self { probes, pace, under_way: JoinSet::new(), disk_due: now, store_due: now, speed_due: now }
+    }
+
+    /// `standstill` is that of the attempt which has gone longest without computing.
+    pub fn handle_tick(&mut self, standstill: Duration) {
+        let (now, unwell) = (Instant::now(), |_| Report::Unwell { slow: false });
+        if now >= self.disk_due {
+            self.disk_due = now + CHECK_EVERY;
+            let probes = self.probes.clone();
+            self.under_way.spawn(async move { probes.disk().await.map(unwell) });
+        }
+        if now >= self.store_due && standstill >= STALL {
+            self.store_due = now + CHECK_EVERY;
+            let probes = self.probes.clone();
+            self.under_way.spawn(async move { probes.store().await.map(unwell) });
+        }
+        if self.pace.take_is_slow() && now >= self.speed_due {
+            self.speed_due = now + COMPLAIN_OF_SPEED_EVERY;
+            self.under_way.spawn(async { Some(Report::Unwell { slow: true }) });
+        }
+    }
+
+    pub fn examine(&mut self, coordinator: NodeId, examination: Examination) {
+        let probes = self.probes.clone();
+        self.under_way
+            .spawn(async move { Some(Report::Examined { coordinator, findings: probes.examine(examination).await }) });
+    }
+
+    /// `None` at once if nothing is under way.
+    pub async fn next(&mut self) -> Option<Report> {
+        loop {
+            if let Ok(Some(report)) = self.under_way.join_next().await? {
+                return Some(report);
+            }
+        }
+    }
+}

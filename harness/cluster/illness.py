@@ -1,0 +1,106 @@
+"""A worker that can be made half alive, in each of the ways that machines are."""
+
+import contextlib
+import subprocess
+import threading
+from collections.abc import Iterator
+from typing import Any
+
+from ..services.store_proxy import StoreProxy
+from .nodes import Cluster
+
+# Opening a file below DISK waits while the file DISK.hung exists, and fails while DISK.failing does.
+SHIM = r"""#define _GNU_SOURCE
+#include <errno.h>
+#include <fcntl.h>
+#include <stdarg.h>
+#include <string.h>
+#include <unistd.h>
+#include <sys/syscall.h>
+int open64(const char *path, int flags, ...) {
+  va_list rest; va_start(rest, flags); int mode = va_arg(rest, int); va_end(rest);
+  if (strstr(path, DISK "/") == path) {
+    while (!access(DISK ".hung", F_OK)) usleep(50000);
+    if (!access(DISK ".failing", F_OK)) { errno = EIO; return -1; }
+  }
+  return syscall(SYS_openat, AT_FDCWD, path, flags, mode);
+}
+"""
+
+# With the symptom that a coordinator should name.
+ILLNESSES = {
+    "refused by the store": "store",
+    "cut off from the store": "store",
+    "hung disk": "disk",
+    "failing disk": "disk",
+    "slow": "slow",
+    "cut off from some peers": "peers",
+}
+
+
+class Patient:
+    """Adds a worker to a cluster that is on a `Network`. It reaches the store through `proxy`, which is its own."""
+
+    def __init__(self, cluster: Cluster, proxy: StoreProxy, **settings: Any):
+        self._cluster, self._proxy = cluster, proxy
+        self._disk, library = cluster.folder / "patient", cluster.folder / "patient.so"
+        compile = ["cc", "-shared", "-fPIC", f'-DDISK="{self._disk}"', "-o", library, "-xc", "-"]
+        subprocess.run(compile, input=SHIM, text=True, check=True)
+        usual, cluster.env["worker"] = cluster.env["worker"], {**proxy.env, "LD_PRELOAD": str(library)}
+        self.node = cluster.add_worker(data_dir=self._disk, **settings)
+        cluster.env["worker"] = usual
+
+    def suffering(self, illness: str) -> contextlib.AbstractContextManager:
+        others = [worker for worker in self._cluster.workers if worker is not self.node]
+        return {
+            "refused by the store": self._refused,
+            "cut off from the store": self._cut_from_store,
+            "hung disk": lambda: self._flag(".hung"),
+            "failing disk": lambda: self._flag(".failing"),
+            "slow": self._slow,
+            "cut off from some peers": lambda: self._cut_from(others[: max(len(others) // 2, 2)]),
+        }[illness]()
+
+    @contextlib.contextmanager
+    def _refused(self) -> Iterator[None]:
+        self._proxy.set(refuse=True)
+        yield
+        self._proxy.set()
+
+    @contextlib.contextmanager
+    def _cut_from_store(self) -> Iterator[None]:
+        self._proxy.hold("/")
+        yield
+        self._proxy.release()
+
+    @contextlib.contextmanager
+    def _cut_from(self, peers: list) -> Iterator[None]:
+        self._cluster.network.partition([self.node], peers)
+        yield
+        self._cluster.network.heal()
+
+    @contextlib.contextmanager
+    def _flag(self, suffix: str) -> Iterator[None]:
+        flag = self._disk.with_suffix(suffix)
+        flag.touch()
+        yield
+        flag.unlink()
+
+    @contextlib.contextmanager
+    def _slow(self) -> Iterator[None]:
+        """It runs for 5 ms of each 100, as under a container's quota."""
+        cured = threading.Event()
+
+        def throttle() -> None:
+            while not cured.wait(0.005):
+                self.node.freeze()
+                cured.wait(0.095)
+                self.node.thaw()
+
+        throttling = threading.Thread(target=throttle)
+        throttling.start()
+        try:
+            yield
+        finally:
+            cured.set()
+            throttling.join()

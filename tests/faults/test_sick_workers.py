@@ -1,0 +1,134 @@
+"""A failure is put down to the right party: one worker, a service that all use, or the query."""
+
+import signal
+from collections.abc import Iterator
+
+import pytest
+
+from harness import Client, Cluster, QueryFailed, paths, wait_until
+from harness.cluster import DISTRIBUTE, Node
+from harness.cluster.illness import ILLNESSES, Patient
+from harness.services.s3 import S3
+from harness.services.store_proxy import StoreProxy
+from harness.system.network import Network
+
+# As when the tables are far larger than the caches.
+COLD = {"cache_memory": "1MiB", "cache_disk": 0, "peer_cache": "never"}
+SQL = "SELECT l_shipmode, count(DISTINCT l_suppkey), sum(l_quantity) FROM lineitem GROUP BY 1"
+
+
+def symptoms(cluster: Cluster) -> list[dict[str, str]]:
+    """Of the workers that are set aside, according to each coordinator."""
+    views = (Client([url]).nodes() for url in cluster.urls())
+    return [{id: node["set_aside"]["symptom"] for id, node in view.items() if node.get("set_aside")} for view in views]
+
+
+def shared_faults(cluster: Cluster) -> list[dict]:
+    return cluster.client().request("GET", "/v1/cluster").json()["shared_faults"]
+
+
+def finished(worker: Node) -> float:
+    return worker.metric('attempts_total{end="finished"}')
+
+
+@pytest.fixture
+def ward(tmp_path, tpch) -> Iterator[tuple[Cluster, Patient]]:
+    with (
+        Network(tmp_path) as network,
+        S3(tmp_path, address=network.address) as s3,
+        StoreProxy(tmp_path, s3.endpoint, address=network.address) as proxy,
+    ):
+        places = {"store": s3.new_url(), "env": s3.env, "network": network}
+        with Cluster(tmp_path, s3.upload(tpch), **places, coordinator=DISTRIBUTE, worker=COLD) as cluster:
+            patient = Patient(cluster.start(coordinators=2, workers=3), proxy)
+            cluster.wait_ready()
+            yield cluster, patient
+
+
+@pytest.mark.parametrize("illness", ILLNESSES)
+def test_a_sick_worker_fails_no_query_and_is_set_aside_until_it_is_well(illness, ward, new_load):
+    cluster, patient = ward
+    with new_load(cluster).running() as load:
+        with patient.suffering(illness):
+            wait_until(lambda: symptoms(cluster) == [{patient.node.id: ILLNESSES[illness]}] * 2, "it to be set aside")
+            load.advances()
+            idle_at = finished(patient.node)
+            load.advances()
+            assert finished(patient.node) == idle_at
+        wait_until(lambda: finished(patient.node) > idle_at, "it to be given work again")
+        cluster.wait_ready()
+
+
+@pytest.mark.parametrize("fault", ["refuse", "down"])
+def test_a_fault_that_all_share_sets_none_aside(fault, new_cluster, tpch_on_s3, services, proxy, tpch_oracle):
+    cluster = new_cluster(tpch_on_s3, **services, worker_env=proxy.env, coordinator=DISTRIBUTE, worker=COLD).start()
+    client, coordinator = cluster.client(), cluster.coordinators[0]
+    proxy.set(**{fault: True})
+    query = client.submit(SQL)["id"]
+
+    wait_until(lambda: coordinator.events("shared_fault_found") >= 6, "several rounds of examinations")
+
+    assert [fault["symptom"] for fault in shared_faults(cluster)] == ["store"]
+    assert coordinator.events("worker_set_aside") == 0
+    proxy.set()
+    tpch_oracle.check(SQL, client.result(query))
+    wait_until(lambda: not shared_faults(cluster), "the fault to be forgotten")
+
+
+def test_a_worker_that_is_refused_from_its_start_is_listed_with_the_reason(new_cluster, tpch_on_s3, services, proxy):
+    cluster = new_cluster(tpch_on_s3, **services).start(workers=1)
+    proxy.set(refuse=True)
+    cluster.env["worker"] = proxy.env
+    refused = cluster.add_worker()
+
+    wait_until(lambda: symptoms(cluster) == [{refused.id: "store"}], "it to be listed")
+
+    assert "403" in cluster.client().nodes()[refused.id]["set_aside"]["message"]
+    proxy.set()
+    cluster.wait_ready()
+
+
+def test_a_worker_that_lacks_only_the_tables_is_found_out_by_its_tasks(new_cluster, tpch, tpch_oracle):
+    """It has no mount for them. Its probes pass, and to it the snapshot seems gone."""
+    cluster = new_cluster(tpch, coordinator=DISTRIBUTE, worker=COLD).start(workers=2)
+    script, binary = cluster.folder / "without-tables", cluster.binary
+    script.write_text(
+        f'#!/bin/sh\nexec unshare --mount sh -c \'mount -t tmpfs x {tpch} && exec "$0" "$@"\' {binary} "$@"\n'
+    )
+    script.chmod(0o755)
+    cluster.binary = script
+    blind = cluster.add_worker()
+    cluster.wait_ready()
+
+    def is_set_aside() -> bool:
+        tpch_oracle.check(SQL, cluster.client().query(SQL))
+        return symptoms(cluster) == [{blind.id: "tasks"}]
+
+    wait_until(is_set_aside, "it to be set aside")
+
+
+def test_a_task_that_crashes_workers_fails_its_query_at_the_third(new_cluster, tpch, tpch_oracle):
+    # In this build, the second task of each stage of the query named "crash" overflows its stack.
+    cluster = new_cluster(tpch, coordinator=DISTRIBUTE, binary=paths.SABOTAGE_BINARY).start(workers=6)
+    client, workers = cluster.client(), cluster.workers
+
+    with pytest.raises(QueryFailed) as failure:
+        client.query(SQL, id="crash")
+
+    assert (failure.value.code, failure.value.retryable) == ("QUERY_CRASHES_WORKERS", False)
+    assert "SIGSEGV" in failure.value.message
+    tpch_oracle.check(SQL, client.query(SQL))
+    wait_until(lambda: len(cluster.workers) == 3, "three workers to have died")
+    assert [worker.process.wait() for worker in workers if not worker.alive] == [-signal.SIGSEGV] * 3
+
+
+def test_no_storm_blames_a_query(new_cluster, tpch_on_s3, services, proxy, tpch_oracle):
+    cluster = new_cluster(tpch_on_s3, **services, worker_env=proxy.env, worker=COLD).start(workers=5)
+    client = cluster.client()
+    proxy.hold("lineitem")
+    query = client.submit(SQL)["id"]
+    for _ in range(4):
+        wait_until(lambda: next((it for it in cluster.workers if it.metric("running_attempts")), None)).kill()
+    proxy.release()
+
+    tpch_oracle.check(SQL, client.result(query))
