@@ -35,7 +35,7 @@ async fn main() -> Result<()> {
     let rows = lineitem.iter().map(RecordBatch::num_rows).sum::<usize>() as f64;
     println!("| columns | partitions | format | bytes a row | write, ns a row | read, ns a row |");
     for (label, columns) in [("keys and prices", vec![0, 1, 2, 4, 5, 6]), ("all 16", (0..16).collect())] {
-        for partitions in [16, 1024] {
+        for partitions in [16, 1024, 16384] {
             let route = |batch: &RecordBatch| -> Result<Routed> {
                 let route = Route::by_hash(&batch.columns()[..1], batch.num_rows(), 0..partitions)?;
                 Ok(Routed { batch: batch.project(&columns)?, route })
@@ -98,7 +98,7 @@ async fn ours(input: &[Routed], partitions: u32, lz4: bool, digest: bool) -> Res
     let id = AttemptId { task: TaskId { stage, index: 0 }, attempt: Attempt { epoch: Epoch::FIRST, number: 0 } };
     let (outputs, start) = (Outputs::new("unused".into(), u64::MAX / 2), cpu_us());
     let compression = if lz4 { Compression::Always } else { Compression::Never };
-    let settings = WriterSettings { partitions, digest, compression, staging_bytes: 64 << 20 };
+    let settings = WriterSettings { partitions, digest, compression };
     let mut writer = OutputWriter::new(outputs.clone(), &query, id, settings);
     input.iter().try_for_each(|routed| writer.write(routed))?;
     outputs.hold(&query, id, writer.finish()?.output);

@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, UInt32Array, make_array};
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, RecordBatchOptions, UInt32Array, make_array};
 use arrow::compute::take;
 use arrow::datatypes::DataType;
 use arrow::error::ArrowError;
@@ -15,11 +15,45 @@ pub fn compact(array: &ArrayRef) -> Result<ArrayRef, ArrowError> {
         DataType::Utf8View => Ok(Arc::new(array.as_string_view().gc())),
         DataType::BinaryView => Ok(Arc::new(array.as_binary_view().gc())),
         DataType::Dictionary(..) => compact_children(&garbage_collect_any_dictionary(array.as_any_dictionary())?),
-        nested if nested.is_nested() => {
-            compact_children(&take(array, &UInt32Array::from_iter_values(0..array.len() as u32), None)?)
-        }
+        nested if nested.is_nested() => compact_children(&all_rows(array)?),
         _ => Ok(array.clone()),
     }
+}
+
+/// Makes a batch fit to be kept: no column holds on to much more than its own rows. Also gives what keeping it takes,
+/// with a string that rows share counted for each, as it is once they are written.
+///
+/// The sizes of such batches simply add up, so nobody has to find out which buffers they have in common.
+pub fn without_slack(batch: &RecordBatch) -> Result<(RecordBatch, usize), ArrowError> {
+    let (mut columns, mut bytes) = (Vec::with_capacity(batch.num_columns()), 0);
+    for column in batch.columns() {
+        let own = own_bytes(column);
+        let kept = match own {
+            Some(own) if column.get_buffer_memory_size() <= 2 * own + 256 => column.clone(),
+            Some(_) if !matches!(column.data_type(), DataType::Utf8View | DataType::BinaryView) => all_rows(column)?,
+            _ => compact(column)?,
+        };
+        bytes += kept.get_array_memory_size().max(own.unwrap_or(0));
+        columns.push(kept);
+    }
+    let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
+    Ok((RecordBatch::try_new_with_options(batch.schema(), columns, &options)?, bytes))
+}
+
+/// What the rows of a column take by themselves. Unknown for those that have children.
+pub(crate) fn own_bytes(column: &ArrayRef) -> Option<usize> {
+    let views = column.len() * size_of::<u128>();
+    match column.data_type() {
+        DataType::Utf8View => Some(views + column.as_string_view().total_buffer_bytes_used()),
+        DataType::BinaryView => Some(views + column.as_binary_view().total_buffer_bytes_used()),
+        DataType::Dictionary(..) => None,
+        nested if nested.is_nested() => None,
+        _ => column.to_data().get_slice_memory_size().ok(),
+    }
+}
+
+fn all_rows(array: &ArrayRef) -> Result<ArrayRef, ArrowError> {
+    take(array, &UInt32Array::from_iter_values(0..array.len() as u32), None)
 }
 
 fn compact_children(array: &ArrayRef) -> Result<ArrayRef, ArrowError> {

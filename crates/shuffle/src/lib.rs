@@ -22,8 +22,9 @@ mod upload;
 mod wire;
 mod writer;
 
-pub use compact::compact;
+pub use compact::{compact, without_slack};
 pub use error::{Corrupt, ShuffleError};
+pub use format::{Body, Draft, Layout, Staging};
 pub use hash::hash_rows;
 pub use held::{HeldOutput, Outputs};
 pub use pages::{Page, PageLimits, PageObject, PageWriter, WrittenPages};

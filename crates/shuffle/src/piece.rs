@@ -22,22 +22,21 @@ pub(crate) struct Limits {
 }
 
 impl Limits {
-    /// How many of `entries` one piece touches, and how many bytes it takes from `offset` in the first.
-    pub fn extent(self, entries: &[Entry], offset: u64) -> (usize, u64) {
-        let Some(first) = entries.first() else { return (0, 0) };
-        let mut bytes = first.bytes.saturating_sub(offset);
+    /// Those of `entries` that one piece touches, and how many bytes it takes from `offset` in the first.
+    pub fn extent(self, mut entries: impl Iterator<Item = Entry>, offset: u64) -> (Vec<Entry>, u64) {
+        let mut touched = Vec::from_iter(entries.next());
+        let mut bytes = touched.first().map_or(0, |first| first.bytes.saturating_sub(offset));
         if bytes > self.most_bytes {
-            return (1, self.most_bytes);
+            return (touched, self.most_bytes);
         }
-        let mut count = 1;
-        for entry in &entries[1..] {
+        for entry in entries {
             if entry.bytes > 0 && bytes.saturating_add(entry.bytes) > self.enough_bytes {
                 break;
             }
             bytes += entry.bytes;
-            count += 1;
+            touched.push(entry);
         }
-        (count, bytes)
+        (touched, bytes)
     }
 }
 
@@ -82,7 +81,7 @@ impl Piece {
             while let Some(bytes) = chunk.as_mut().filter(|_| next.offset < entry.bytes) {
                 let block = Block::take(bytes, name, next.partitions.start, next.offset)?;
                 next.offset += block.header.block_bytes();
-                next.rows = next.rows.saturating_add(block.header.rows);
+                next.rows = next.rows.saturating_add(block.header.rows.into());
                 blocks.push(block);
                 if bytes.is_empty() {
                     chunk = chunks.next();

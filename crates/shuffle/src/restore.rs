@@ -1,9 +1,8 @@
 //! Brings a saved output back from the store, so that its many readers can have it from a peer again.
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::{Buf, Bytes, BytesMut};
+use bytes::{Bytes, BytesMut};
 use futures::TryStreamExt;
 use futures::stream::BoxStream;
 use holdfast_protocol::{AttemptId, QueryId, keys};
@@ -14,7 +13,7 @@ use crate::format::Name;
 use crate::format::block::{self, Block, HEADER_BYTES};
 use crate::format::index::{self, ENTRY_BYTES};
 use crate::held::Blocks;
-use crate::{Corrupt, Fetcher, HeldOutput, Outputs, ShuffleError, Throttle, saved};
+use crate::{Corrupt, Fetcher, HeldOutput, ShuffleError, Throttle, saved};
 
 const LONGEST_SILENCE: Duration = Duration::from_secs(20);
 /// Blocks are put away in batches of this size, since that may mean the disk.
@@ -27,18 +26,19 @@ impl Fetcher {
         let body = patiently(self.store.get(&path)).await?.into_stream();
         let mut download = Download { body, buffer: BytesMut::new(), receiving: &self.receiving };
         let index = index::decode(name, 0, &download.take(partitions as usize * ENTRY_BYTES).await?)?;
-        let mut blocks = self.outputs.new_blocks(query, id, index.len());
+        let mut blocks = self.outputs.new_blocks(query, id);
         let (mut step, mut step_bytes) = (Vec::new(), 0);
         for (partition, entry) in (0..).zip(&index) {
             let (mut offset, mut rows) = (0, 0);
             while offset < entry.bytes {
                 let bytes = download.take_block(entry.bytes - offset).await?;
-                rows += Block::take(&mut bytes.clone(), name, partition, offset)?.header.rows;
+                let block_rows = Block::take(&mut bytes.clone(), name, partition, offset)?.header.rows;
+                rows += u64::from(block_rows);
                 offset += bytes.len() as u64;
                 step_bytes += bytes.len();
-                step.push((partition, bytes));
+                step.push((partition, block_rows, bytes));
                 if step_bytes >= STEP_BYTES {
-                    blocks = put_away(self.outputs.clone(), blocks, std::mem::take(&mut step)).await?;
+                    blocks = put_away(blocks, std::mem::take(&mut step)).await?;
                     step_bytes = 0;
                 }
             }
@@ -47,7 +47,7 @@ impl Fetcher {
             }
         }
         saved::decode_footer(name, &download.take_rest().await?)?;
-        Ok(HeldOutput::new(name, index, put_away(self.outputs.clone(), blocks, step).await?))
+        Ok(HeldOutput::new(name, partitions, put_away(blocks, step).await?))
     }
 }
 
@@ -64,12 +64,9 @@ impl Download<'_> {
         self.take(length.ok_or(Corrupt("a block is longer than its partition"))? as usize).await
     }
 
-    /// Copied, so that it is aligned and is freed by itself.
     async fn take(&mut self, length: usize) -> Result<Bytes, ShuffleError> {
         self.fill(length).await?;
-        let taken = Bytes::copy_from_slice(&self.buffer[..length]);
-        self.buffer.advance(length);
-        Ok(taken)
+        Ok(self.buffer.split_to(length).freeze())
     }
 
     async fn take_rest(&mut self) -> Result<BytesMut, ShuffleError> {
@@ -97,11 +94,11 @@ async fn patiently<T>(request: impl Future<Output = object_store::Result<T>>) ->
     timeout(LONGEST_SILENCE, request).await.map_err(silent)?
 }
 
-async fn put_away(outputs: Arc<Outputs>, mut blocks: Blocks, step: Vec<(u32, Bytes)>) -> std::io::Result<Blocks> {
+/// Each of `step` is a partition, a number of rows and their block.
+async fn put_away(mut blocks: Blocks, step: Vec<(u32, u32, Bytes)>) -> std::io::Result<Blocks> {
     let push = move || {
-        for (partition, block) in step {
-            outputs.make_room(block.len() as u64);
-            blocks.push(partition, block)?;
+        for (partition, rows, block) in step {
+            blocks.push(partition, rows, |out| out.extend_from_slice(&block))?;
         }
         blocks.flush()?;
         Ok(blocks)

@@ -1,50 +1,50 @@
 //! Requests and replies between workers, as the bodies of whatever carries them.
 //!
 //! ```text
-//! reply = length of the table | table: for each answer, its index and its length | padding | blocks ...
+//! reply = length of the table | table: for each answer, its index and its length | blocks ...
 //! ```
 
-use bytes::{Buf, BufMut, Bytes};
+use bytes::{Buf, Bytes};
 use holdfast_protocol::codec::{self, DecodeError};
 
-use crate::format::ALIGNMENT;
 use crate::piece::{Answer, Limits, Piece, Request};
 use crate::{Corrupt, Outputs};
 
 /// No reader can make a holder load more than about this for one request.
 pub(crate) const MAX_PIECE_BYTES: u64 = 64 << 20;
 
+/// Blocks smaller than this are copied together, which is cheaper than sending each by itself.
+const SMALL_CHUNK_BYTES: usize = 32 << 10;
+
 type Table = Vec<Option<(Bytes, u64)>>;
 
-/// Answers a peer's request. The reply is the concatenation of the result, whose blocks are not copied.
+/// Answers a peer's request. The reply is the concatenation of the result.
 pub async fn serve(outputs: &Outputs, request: &[u8]) -> Result<Vec<Bytes>, DecodeError> {
     let mut request: Request = codec::decode(request)?;
     let most_bytes = request.limits.most_bytes.clamp(1, MAX_PIECE_BYTES);
     request.limits = Limits { enough_bytes: request.limits.enough_bytes.clamp(1, most_bytes), most_bytes };
-    let (mut table, mut reply) = (Table::new(), vec![Bytes::new()]);
+    let (mut table, mut chunks) = (Table::new(), Vec::new());
     for answer in outputs.answer(&request).await {
         table.push(match answer {
             Answer::Lost => None,
             Answer::Piece(piece) => {
                 let bytes = piece.bytes();
-                reply.extend(piece.chunks);
+                chunks.extend(piece.chunks);
                 Some((piece.index, bytes))
             }
         });
     }
-    let (table, mut head) = (codec::encode(&table), Vec::new());
-    head.put_u32_le(table.len() as u32);
-    head.put_slice(&table);
-    head.resize(head.len().next_multiple_of(ALIGNMENT), 0);
-    reply[0] = head.into();
-    Ok(reply)
+    let table = codec::encode(&table);
+    chunks.splice(..0, [Bytes::copy_from_slice(&(table.len() as u32).to_le_bytes()), table]);
+    let runs = chunks.chunk_by(|a, b| a.len().max(b.len()) < SMALL_CHUNK_BYTES);
+    Ok(runs.map(|run| if let [alone] = run { alone.clone() } else { run.concat().into() }).collect())
 }
 
 pub(crate) fn decode_reply(mut reply: Bytes) -> Result<Vec<Answer>, Corrupt> {
     let malformed = Corrupt("a reply is malformed");
     let table_end = 4 + (&reply[..]).try_get_u32_le().map_err(|_| malformed)? as usize;
     let mut take = |bytes: u64| (bytes <= reply.len() as u64).then(|| reply.split_to(bytes as usize)).ok_or(malformed);
-    let head = take(table_end.next_multiple_of(ALIGNMENT) as u64)?;
+    let head = take(table_end as u64)?;
     let table: Table = codec::decode(&head[4..table_end]).map_err(|_| malformed)?;
     if table.is_empty() {
         return Err(malformed);

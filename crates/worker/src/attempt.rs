@@ -9,6 +9,7 @@ use std::time::Instant;
 use datafusion::arrow::array::RecordBatch;
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::error::Result;
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryStreamExt};
@@ -35,6 +36,8 @@ use crate::{Settings, StartError, peers};
 
 /// What a coordinator must hold to serve one page.
 const PAGE_BYTES: usize = 8 << 20;
+/// Making blocks of staged rows is one step, in which the task cannot give way.
+const MOST_STAGED_BYTES: usize = 128 << 20;
 
 /// What all attempts on this worker share.
 pub struct Runner {
@@ -154,12 +157,13 @@ impl Runner {
             crate::crash::overflow_stack(0);
         }
         let runtime = Arc::new(RuntimeEnv { memory_pool: pool, ..self.runtime.clone() });
+        let staged = MemoryConsumer::new("rows of an output").with_can_spill(true).register(&runtime.memory_pool);
         let inputs = inputs.into_iter().map(|input| Arc::new(PlanInput(input)) as _).collect();
         let cache_peers = self.peer_cache.cache_peers(launch.context.class, &launch.cache_peers);
         let scans = Arc::new(self.scans.with_cache_peers(cache_peers).with_ticket(ticket));
         let mut plan = build_task(&launch, inputs, &TaskEnv { scans, runtime, shared })?;
         let mut finished = match launch.sink {
-            Sink::Shuffle { partitions } => self.write_output(&query, &launch, partitions, &mut plan).await?,
+            Sink::Shuffle { partitions } => self.write_output(&query, &launch, partitions, &mut plan, staged).await?,
             Sink::Result { .. } => self.write_pages(&query, &launch, &mut plan).await?,
         };
         finished.report.metrics.scanned_bytes = plan.metrics.scanned_bytes();
@@ -173,16 +177,22 @@ impl Runner {
         launch: &Launch,
         partitions: u32,
         plan: &mut TaskPlan,
+        staged: MemoryReservation,
     ) -> Result<Finished> {
         let settings = WriterSettings {
             partitions,
             digest: launch.repeatability == Repeatability::Exact,
             compression: self.compression.choose(launch.saving, self.link.bytes_per_s()),
-            staging_bytes: self.budget.staging_bytes as usize,
         };
         let mut writer = OutputWriter::new(self.outputs.clone(), query, launch.id, settings);
         while let Some(routed) = plan.batches.try_next().await? {
             writer.write(&routed).map_err(wrap)?;
+            // The more rows wait, the larger their blocks. Beyond a minimum they take what the operators have left.
+            let beyond = writer.staged_bytes().saturating_sub(self.budget.staging_bytes as usize);
+            if beyond > MOST_STAGED_BYTES || staged.try_resize(beyond).is_err() {
+                writer.flush().map_err(wrap)?;
+                staged.free();
+            }
             tokio::task::coop::consume_budget().await;
         }
         let written = writer.finish().map_err(wrap)?;

@@ -1,24 +1,22 @@
-//! A block: some rows of one partition, which say where they belong and prove that they are intact.
+//! A block: some rows of one partition, which prove that they are intact and where they belong.
 
 use bytes::{Buf, BufMut, Bytes};
 
-use super::{ALIGNMENT, Name, buffers};
+use super::{BLOCK_ROWS, Name};
 use crate::Corrupt;
 
-pub(crate) const HEADER_BYTES: usize = 48;
+pub(crate) const HEADER_BYTES: usize = 24;
 /// LZ4 cannot expand its input by more than this, so a header that claims more lies.
 const MAX_EXPANSION: u64 = 256;
 
-/// Follows the checksum, which covers the rest of the block and is seeded by the output's name and the partition.
+/// Follows the checksum, which covers the rest of the block, the output's name, the partition and the offset in that.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Header {
-    pub fingerprint: u64,
-    /// Of this block, from the start of its partition.
-    pub offset: u64,
-    pub rows: u64,
-    pub stored_bytes: u64,
+    pub fingerprint: u32,
+    pub rows: u32,
+    pub stored_bytes: u32,
     /// Larger than `stored_bytes` if the body is compressed.
-    pub plain_bytes: u64,
+    pub plain_bytes: u32,
 }
 
 /// A block whose checksum holds.
@@ -28,46 +26,54 @@ pub(crate) struct Block {
     stored: Bytes,
 }
 
-/// The columns of a block that has no position yet.
-pub(crate) struct Draft<'a> {
-    pub(super) body: &'a [u8],
-    pub(super) fingerprint: u64,
-    pub rows: u64,
+/// The encoded columns of some rows.
+#[derive(Clone, Copy)]
+pub struct Body<'a> {
+    pub rows: u32,
+    /// Fewer than 4 GiB.
+    pub bytes: &'a [u8],
+}
+
+/// The rows of a block that has no position yet.
+pub struct Draft<'a> {
+    pub partition: u32,
+    pub body: Body<'a>,
     /// What a reader needs to hold the rows.
     pub arrow_bytes: u64,
+    pub(super) fingerprint: u32,
 }
 
 impl Draft<'_> {
-    pub fn plain_bytes(&self) -> usize {
-        self.body.len()
-    }
-
-    /// With `compress`, the body is compressed if that saves at least a quarter.
-    pub fn encode(&self, name: Name, partition: u32, offset: u64, compress: bool) -> Bytes {
-        let compressed = compress.then(|| lz4_flex::block::compress(self.body));
-        let stored = compressed.as_deref().filter(|it| it.len() < self.body.len() / 4 * 3).unwrap_or(self.body);
-        let mut bytes = Vec::with_capacity((HEADER_BYTES + stored.len()).next_multiple_of(ALIGNMENT));
-        for field in [0, self.fingerprint, offset, self.rows, stored.len() as u64, self.body.len() as u64] {
-            bytes.put_u64_le(field);
+    /// Appends the block. With `compress`, the body is compressed if that saves at least a quarter.
+    pub(crate) fn encode(&self, name: Name, offset: u64, compress: bool, out: &mut Vec<u8>) {
+        let (start, plain) = (out.len(), self.body.bytes);
+        out.resize(start + HEADER_BYTES, 0);
+        let compressed = compress.then(|| lz4_flex::block::compress(plain));
+        let stored = compressed.as_deref().filter(|it| it.len() < plain.len() / 4 * 3).unwrap_or(plain);
+        out.put_slice(stored);
+        let (checksum, rest) = out[start..].split_at_mut(8);
+        let mut header = &mut rest[..];
+        for field in [self.fingerprint, self.body.rows, stored.len() as u32, plain.len() as u32] {
+            header.put_u32_le(field);
         }
-        bytes.put_slice(stored);
-        buffers::pad(&mut bytes);
-        let checksum = name.checksum(partition, &bytes[8..]);
-        bytes[..8].copy_from_slice(&checksum.to_le_bytes());
-        bytes.into()
+        checksum.copy_from_slice(&seal(name, self.partition, offset, rest).to_le_bytes());
     }
+}
+
+fn seal(name: Name, partition: u32, offset: u64, bytes: &[u8]) -> u64 {
+    name.checksum(partition, bytes).wrapping_add(offset.wrapping_mul(0x9e37_79b9_7f4a_7c15))
 }
 
 impl Header {
     fn read(mut bytes: &[u8]) -> Option<Self> {
         bytes = bytes.get(8..HEADER_BYTES)?;
-        let [fingerprint, offset, rows, stored_bytes, plain_bytes] = std::array::from_fn(|_| bytes.get_u64_le());
-        Some(Self { fingerprint, offset, rows, stored_bytes, plain_bytes })
+        let [fingerprint, rows, stored_bytes, plain_bytes] = std::array::from_fn(|_| bytes.get_u32_le());
+        Some(Self { fingerprint, rows, stored_bytes, plain_bytes })
     }
 
-    /// With the header and the padding.
+    /// With the header.
     pub fn block_bytes(&self) -> u64 {
-        self.stored_bytes.saturating_add((HEADER_BYTES + ALIGNMENT - 1) as u64) & !(ALIGNMENT as u64 - 1)
+        u64::from(self.stored_bytes) + HEADER_BYTES as u64
     }
 }
 
@@ -81,24 +87,32 @@ impl Block {
     pub fn take(from: &mut Bytes, name: Name, partition: u32, offset: u64) -> Result<Self, Corrupt> {
         let header = Header::read(from).filter(|header| header.block_bytes() <= from.len() as u64);
         let header = header.ok_or(Corrupt("a block is cut short"))?;
-        let mut bytes = from.split_to(header.block_bytes() as usize);
-        if bytes.get_u64_le() != name.checksum(partition, &bytes) {
+        let mut stored = from.split_to(header.block_bytes() as usize);
+        if stored.get_u64_le() != seal(name, partition, offset, &stored) {
             return Err(Corrupt("a block fails its checksum"));
         }
-        if header.offset != offset {
-            return Err(Corrupt("a block is out of place"));
+        let plausible = u64::from(header.plain_bytes) <= u64::from(header.stored_bytes) * MAX_EXPANSION;
+        if !plausible || !(1..=BLOCK_ROWS).contains(&(header.rows as usize)) {
+            return Err(Corrupt("a block has an impossible size"));
         }
-        let body = HEADER_BYTES - 8;
-        Ok(Self { header, stored: bytes.slice(body..body + header.stored_bytes as usize) })
+        stored.advance(HEADER_BYTES - 8);
+        Ok(Self { header, stored })
     }
 
-    pub(super) fn body(&self) -> Result<Bytes, Corrupt> {
-        let Header { stored_bytes, plain_bytes, .. } = self.header;
-        if plain_bytes == stored_bytes {
-            return Ok(self.stored.clone());
+    /// How much room [`Self::body`] takes.
+    pub(super) fn unpacked_bytes(&self) -> usize {
+        if self.header.plain_bytes == self.header.stored_bytes { 0 } else { self.header.plain_bytes as usize }
+    }
+
+    /// Decompresses it, if need be, into the start of `room`, which it takes off that.
+    pub(super) fn body<'a>(&'a self, room: &mut &'a mut [u8]) -> Result<Body<'a>, Corrupt> {
+        let (rows, plain) = (self.header.rows, room.split_off_mut(..self.unpacked_bytes()).expect("room was made"));
+        if plain.is_empty() {
+            return Ok(Body { rows, bytes: &self.stored });
         }
-        let plausible = plain_bytes <= stored_bytes * MAX_EXPANSION;
-        let plain = plausible.then(|| lz4_flex::block::decompress(&self.stored, plain_bytes as usize).ok()).flatten();
-        plain.map(Bytes::from).ok_or(Corrupt("a block does not decompress"))
+        match lz4_flex::block::decompress_into(&self.stored, plain) {
+            Ok(length) if length == plain.len() => Ok(Body { rows, bytes: plain }),
+            _ => Err(Corrupt("a block does not decompress")),
+        }
     }
 }

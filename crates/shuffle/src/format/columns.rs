@@ -1,4 +1,4 @@
-//! Which buffers a column of each type has, and how a batch is made from them again.
+//! How a column of each type is stored, and how one batch is made from the columns of many blocks.
 
 use std::sync::Arc;
 
@@ -7,20 +7,21 @@ use arrow::array::{
     StringViewArray, make_array,
 };
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer, OffsetBuffer};
-use arrow::compute::cast;
+use arrow::compute::{cast, concat};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use arrow::error::ArrowError;
 use arrow::ipc::reader::BufferStreamReader;
 use arrow::ipc::writer::StreamWriter;
-use bytes::Bytes;
+use bytes::{Buf, BufMut};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::block::Block;
-use super::buffers;
-use super::words::widen;
+use super::bits::Gathered;
+use super::block::{Block, Body};
+use super::take;
+use super::words::{self, Word};
 use crate::{Corrupt, ShuffleError};
 
-/// All but `Other` begin with a validity bitmap, which is empty if there are no nulls.
+/// All but `Other` begin with a validity bitmap.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Kind {
     /// Values of this many bytes, perhaps packed.
@@ -28,7 +29,8 @@ pub(super) enum Kind {
     Bits,
     /// Their lengths as words, then their bytes.
     Strings,
-    /// An Arrow IPC stream of one column. Nested types and dictionaries are too rare to earn code of their own.
+    /// An Arrow IPC stream of one column, led by its length. Nested types and dictionaries are too rare to earn code of
+    /// their own.
     Other,
 }
 
@@ -46,9 +48,9 @@ impl Kind {
 
 /// A schema, with the fingerprint of its types that its blocks carry.
 #[derive(Clone, Debug)]
-pub(crate) struct Layout {
-    pub schema: SchemaRef,
-    pub(super) fingerprint: u64,
+pub struct Layout {
+    pub(super) schema: SchemaRef,
+    pub(super) fingerprint: u32,
 }
 
 impl Layout {
@@ -57,58 +59,81 @@ impl Layout {
             Kind::Other => xxh3_64_with_seed(b"described by its own stream", seed),
             _ => xxh3_64_with_seed(field.data_type().to_string().as_bytes(), seed),
         });
-        Self { schema, fingerprint }
+        Self { schema, fingerprint: fingerprint as u32 }
     }
 
-    pub fn decode(&self, block: &Block) -> Result<RecordBatch, ShuffleError> {
-        if block.header.fingerprint != self.fingerprint {
+    /// `room` is for decompressing, and is best used again.
+    pub(crate) fn decode_blocks(&self, blocks: &[Block], room: &mut Vec<u8>) -> Result<RecordBatch, ShuffleError> {
+        if blocks.iter().any(|block| block.header.fingerprint != self.fingerprint) {
             return Err(ArrowError::SchemaError(format!("a block does not have the types of {}", self.schema)).into());
         }
-        let (mut body, rows) = (block.body()?, block.header.rows as usize);
-        let columns = self.schema.fields().iter().map(|field| decode_column(field.data_type(), rows, &mut body));
+        room.resize(room.len().max(blocks.iter().map(Block::unpacked_bytes).sum()), 0);
+        let mut room = &mut room[..];
+        self.decode(&mut blocks.iter().map(|block| block.body(&mut room)).collect::<Result<Vec<_>, _>>()?)
+    }
+
+    /// The rows of all the bodies, which it uses up. Each column has buffers of its own, and as few as it can.
+    pub fn decode(&self, bodies: &mut [Body]) -> Result<RecordBatch, ShuffleError> {
+        let rows = bodies.iter().map(|body| body.rows as usize).sum();
+        let columns = self.schema.fields().iter().map(|field| decode_column(field.data_type(), rows, bodies));
         let columns = columns.collect::<Result<_, _>>()?;
         let options = RecordBatchOptions::new().with_row_count(Some(rows));
         Ok(RecordBatch::try_new_with_options(self.schema.clone(), columns, &options)?)
     }
 }
 
-fn decode_column(data_type: &DataType, rows: usize, body: &mut Bytes) -> Result<ArrayRef, ShuffleError> {
+fn decode_column(data_type: &DataType, rows: usize, bodies: &mut [Body]) -> Result<ArrayRef, ShuffleError> {
     let kind = Kind::of(data_type);
     if kind == Kind::Other {
-        return decode_other(data_type, buffers::take(body)?);
+        let parts = bodies.iter_mut().map(|body| take_other(data_type, body)).collect::<Result<Vec<_>, _>>()?;
+        return Ok(concat(&parts.iter().map(AsRef::as_ref).collect::<Vec<_>>())?);
     }
-    let nulls = Some(buffers::take(body)?).filter(|validity| !validity.is_empty());
-    let nulls = nulls.map(|validity| bits(validity, rows).map(NullBuffer::new)).transpose()?;
-    let stored = buffers::take(body)?;
+    let nulls = bitmap(bodies)?.map(NullBuffer::new);
     let values = match kind {
-        Kind::Words(1) => widen::<i8>(stored, rows)?,
-        Kind::Words(2) => widen::<i16>(stored, rows)?,
-        Kind::Words(4) => widen::<i32>(stored, rows)?,
-        Kind::Words(8) => widen::<i64>(stored, rows)?,
-        Kind::Words(_) => widen::<i128>(stored, rows)?,
-        Kind::Bits => return Ok(Arc::new(BooleanArray::new(bits(stored, rows)?, nulls))),
-        _ => return decode_strings(data_type, widen::<i32>(stored, rows)?.typed_data(), buffers::take(body)?, nulls),
+        Kind::Words(1) => Buffer::from(numbers::<i8>(rows, bodies)?),
+        Kind::Words(2) => numbers::<i16>(rows, bodies)?.into(),
+        Kind::Words(4) => numbers::<i32>(rows, bodies)?.into(),
+        Kind::Words(8) => numbers::<i64>(rows, bodies)?.into(),
+        Kind::Words(_) => numbers::<i128>(rows, bodies)?.into(),
+        Kind::Bits => {
+            let values = bitmap(bodies)?.unwrap_or_else(|| BooleanBuffer::new_set(rows));
+            return Ok(Arc::new(BooleanArray::new(values, nulls)));
+        }
+        _ => return decode_strings(data_type, &numbers(rows, bodies)?, bodies, nulls),
     };
     Ok(make_array(ArrayData::builder(data_type.clone()).len(rows).nulls(nulls).add_buffer(values).build()?))
 }
 
-fn bits(buffer: Buffer, rows: usize) -> Result<BooleanBuffer, Corrupt> {
-    let fits = buffer.len() >= rows.div_ceil(8);
-    fits.then(|| BooleanBuffer::new(buffer, 0, rows)).ok_or(Corrupt("a bitmap is cut short"))
+fn bitmap(bodies: &mut [Body]) -> Result<Option<BooleanBuffer>, Corrupt> {
+    let mut all = Gathered::default();
+    bodies.iter_mut().try_for_each(|body| all.append(&mut body.bytes, body.rows as usize))?;
+    Ok(all.finish())
+}
+
+fn numbers<W: Word>(rows: usize, bodies: &mut [Body]) -> Result<Vec<W>, Corrupt> {
+    let mut all = Vec::with_capacity(rows);
+    bodies.iter_mut().try_for_each(|body| words::take_into(&mut body.bytes, body.rows as usize, &mut all))?;
+    Ok(all)
 }
 
 /// Views are made by way of offsets, because then UTF-8 is checked in one pass and not string by string.
 fn decode_strings(
     data_type: &DataType,
     lengths: &[i32],
-    data: Buffer,
+    bodies: &mut [Body],
     nulls: Option<NullBuffer>,
 ) -> Result<ArrayRef, ShuffleError> {
-    let total: u64 = lengths.iter().map(|length| u64::from(*length as u32)).sum();
-    if total != data.len() as u64 || total > i32::MAX as u64 {
+    let total = |lengths: &[i32]| lengths.iter().map(|length| *length as u32 as usize).sum::<usize>();
+    let (all_bytes, mut rest) = (total(lengths), lengths);
+    if all_bytes > bodies.iter().map(|body| body.bytes.len()).sum::<usize>().min(i32::MAX as usize) {
         return Err(Corrupt("strings do not add up to their lengths").into());
     }
-    let offsets = OffsetBuffer::from_lengths(lengths.iter().map(|length| *length as usize));
+    let mut data = Vec::with_capacity(all_bytes);
+    for body in bodies {
+        let own = rest.split_off(..body.rows as usize).expect("each row has a length");
+        data.extend_from_slice(take(&mut body.bytes, total(own))?);
+    }
+    let (offsets, data) = (OffsetBuffer::from_lengths(lengths.iter().map(|length| *length as usize)), data.into());
     Ok(match data_type {
         DataType::Utf8 => Arc::new(StringArray::try_new(offsets, data, nulls)?),
         DataType::Binary => Arc::new(BinaryArray::try_new(offsets, data, nulls)?),
@@ -117,15 +142,20 @@ fn decode_strings(
     })
 }
 
-pub(super) fn encode_other(column: ArrayRef) -> Result<Vec<u8>, ArrowError> {
+pub(super) fn put_other(out: &mut Vec<u8>, column: ArrayRef) -> Result<(), ArrowError> {
     let schema = Arc::new(Schema::new(vec![Field::new("", column.data_type().clone(), true)]));
     let mut stream = StreamWriter::try_new(Vec::new(), &schema)?;
     stream.write(&RecordBatch::try_new(schema, vec![column])?)?;
-    stream.into_inner()
+    let stream = stream.into_inner()?;
+    out.put_u64_le(stream.len() as u64);
+    out.put_slice(&stream);
+    Ok(())
 }
 
-fn decode_other(expected: &DataType, stream: Buffer) -> Result<ArrayRef, ShuffleError> {
-    let batch = BufferStreamReader::try_new(stream)?.next().transpose()?;
+fn take_other(expected: &DataType, body: &mut Body) -> Result<ArrayRef, ShuffleError> {
+    let length = take(&mut body.bytes, 8)?.get_u64_le() as usize;
+    // Copied, so that it is aligned.
+    let batch = BufferStreamReader::try_new(Buffer::from(take(&mut body.bytes, length)?))?.next().transpose()?;
     match batch.as_ref().map(RecordBatch::columns) {
         // The names of inner fields may differ between a plan and its batches.
         Some([column]) if column.data_type().equals_datatype(expected) => Ok(cast(column, expected)?),

@@ -2,16 +2,19 @@
 //!
 //! ```text
 //! output    = index | blocks of partition 0 | blocks of partition 1 | ...
-//! block     = header | column | column | ...          the columns perhaps compressed as one
-//! column    = buffer | buffer | ...                   like Arrow's, with integers packed in the bits they need
+//! block     = header | body                           the body perhaps compressed
+//! body      = column | column | ... | 8 zeros
+//! column    = validity | values                       like Arrow's, with integers packed in the bits they need
 //! ```
 //!
 //! An output has the same bytes wherever it is, so a reader that loses one place carries on from another at the same
-//! offset. Everything is padded to 16 bytes, the alignment of Arrow's widest values. Blocks carry no schema, which
-//! for a small partition would outweigh the rows: the reader knows it from the plan.
+//! offset.
+//!
+//! A wide shuffle has blocks of few rows, so a block must cost next to nothing. It carries no schema, which the reader
+//! knows from the plan, and no padding. Nothing is allocated for it, either when it is written or when it is read.
 
+mod bits;
 pub(crate) mod block;
-mod buffers;
 mod columns;
 pub(crate) mod index;
 mod name;
@@ -21,10 +24,19 @@ mod tests;
 mod values;
 mod words;
 
-pub(crate) use columns::Layout;
+pub use block::{Body, Draft};
+pub use columns::Layout;
 pub(crate) use name::Name;
-pub(crate) use staging::Staging;
+pub use staging::Staging;
 
-pub(crate) const ALIGNMENT: usize = 16;
+use crate::Corrupt;
 
 const _: () = assert!(cfg!(target_endian = "little"), "buffers are written as they lie in memory");
+
+/// The most rows in a block, and in a batch that is made of several.
+pub(crate) const BLOCK_ROWS: usize = 8192;
+
+/// Takes the first `length` bytes off what is left of a body.
+fn take<'a>(from: &mut &'a [u8], length: usize) -> Result<&'a [u8], Corrupt> {
+    from.split_off(..length).ok_or(Corrupt("a block ends within a column"))
+}

@@ -10,7 +10,11 @@ pub(crate) struct Name(u64);
 
 impl Name {
     pub fn new(query: &QueryId, attempt: AttemptId) -> Self {
-        Self(xxh3_64_with_seed(keys::output(query, attempt).as_bytes(), ENGINE_VERSION.into()))
+        // A reader does this for every producer, so nothing is formatted.
+        let AttemptId { task, attempt } = attempt;
+        let numbers = [task.stage.0, task.index, attempt.epoch.0, attempt.number].map(u32::to_le_bytes);
+        let of_query = xxh3_64_with_seed(query.as_str().as_bytes(), ENGINE_VERSION.into());
+        Self(xxh3_64_with_seed(numbers.as_flattened(), of_query))
     }
 
     /// Pages outlive an upgrade and any coordinator serves them, so their name holds no version.

@@ -1,170 +1,128 @@
-//! Scatters rows into one growing buffer for each column and partition, until there are enough for a block.
+//! Gathers rows over many batches, and then turns them into blocks all at once, partition by partition.
 //!
-//! Rows are copied out of a batch while it is still in the processor's cache, so no input buffer is kept alive, views
-//! are compacted on the way, and the cost for each batch and partition is one append for each column.
+//! Nothing is done for a partition until then. So the work that is not for a row is once for each block, however few
+//! rows a single batch has for each partition.
 
-use std::ops::Range;
-
-use arrow::array::{Array, ArrayData, NullBufferBuilder, RecordBatch};
+use arrow::array::{ArrayRef, RecordBatch};
 use arrow::datatypes::SchemaRef;
 use arrow::error::ArrowError;
 
-use super::block::Draft;
-use super::buffers;
-use super::columns::{Kind, Layout};
-use super::values::{self, Values};
-use crate::Route;
+use super::BLOCK_ROWS;
+use super::block::{Body, Draft};
+use super::columns::Layout;
+use super::values::{Column, Order, Span};
+use super::words::SLACK;
+use crate::{Route, without_slack};
 
-/// A partition becomes a block once it has this many rows, or `BLOCK_BYTES`.
-const BLOCK_ROWS: usize = 8192;
+/// Blocks of this many rows, or bytes, are as cheap as larger ones. More would only leave the processor's cache.
+const AMPLE_ROWS: usize = 2048;
+const AMPLE_BYTES: usize = 512 << 10;
+/// The rows of one partition are cut into blocks of about this size at most, as Arrow.
 const BLOCK_BYTES: usize = 1 << 20;
+/// A row's partition, its place, and its part of the column that is being put in order.
+const BYTES_PER_ROW: usize = 24;
 
-pub(crate) struct Staging {
+pub struct Staging {
     layout: Layout,
-    kinds: Vec<Kind>,
-    partitions: Vec<Partition>,
+    partitions: usize,
+    /// The arrays of each column.
+    columns: Vec<Vec<ArrayRef>>,
+    /// The partition of each row.
+    targets: Vec<u32>,
     bytes: usize,
-    /// The rows of the latest batch, ordered by partition.
-    order: Vec<u32>,
-    /// Where each partition's rows are in `order`.
-    groups: Vec<(u32, Range<usize>)>,
-    /// Of the latest draft.
-    body: Vec<u8>,
-}
-
-#[derive(Default)]
-struct Partition {
-    rows: usize,
-    bytes: usize,
-    /// Empty until the partition has had a row.
-    columns: Vec<Column>,
-}
-
-struct Column {
-    validity: Option<NullBufferBuilder>,
-    values: Box<dyn Values>,
 }
 
 impl Staging {
     pub fn new(schema: SchemaRef, partitions: u32) -> Self {
-        let kinds = schema.fields().iter().map(|field| Kind::of(field.data_type())).collect();
-        let partitions = (0..partitions).map(|_| Partition::default()).collect();
-        Self {
-            layout: Layout::new(schema),
-            kinds,
-            partitions,
-            bytes: 0,
-            order: Vec::new(),
-            groups: Vec::new(),
-            body: Vec::new(),
-        }
+        let columns = vec![Vec::new(); schema.fields().len()];
+        Self { layout: Layout::new(schema), partitions: partitions as usize, columns, targets: Vec::new(), bytes: 0 }
     }
 
-    pub fn accepts(&self, batch: &RecordBatch) -> bool {
+    pub(crate) fn accepts(&self, batch: &RecordBatch) -> bool {
         let types = self.layout.schema.fields().iter().map(|field| field.data_type());
         types.eq(batch.columns().iter().map(|column| column.data_type()))
     }
 
+    /// The memory that it holds, and will need to make blocks.
     pub fn bytes(&self) -> usize {
         self.bytes
     }
 
-    /// Returns the partitions that now have enough for a block.
-    pub fn append(&mut self, batch: &RecordBatch, route: &Route) -> Result<Vec<u32>, ArrowError> {
-        self.group(batch.num_rows(), route)?;
-        for (partition, span) in &self.groups {
-            let partition = &mut self.partitions[*partition as usize];
-            partition.rows += span.len();
-            if partition.columns.is_empty() {
-                partition.columns = self.kinds.iter().map(|kind| Column::new(*kind)).collect();
-            }
-        }
-        for (number, array) in batch.columns().iter().enumerate() {
-            let data = array.to_data();
-            for (partition, span) in &self.groups {
-                let partition = &mut self.partitions[*partition as usize];
-                let added = partition.columns[number].append(&data, &self.order[span.clone()])?;
-                partition.bytes += added;
-                self.bytes += added;
-            }
-        }
-        let touched = self.groups.iter().map(|(partition, _)| *partition);
-        Ok(touched.filter(|partition| self.partitions[*partition as usize].is_full()).collect())
+    /// Whether there is nothing to gain from waiting for more rows.
+    pub fn is_ample(&self) -> bool {
+        self.targets.len() >= BLOCK_ROWS.max(self.partitions * AMPLE_ROWS)
+            || self.bytes >= BLOCK_BYTES.max(self.partitions * AMPLE_BYTES)
     }
 
-    /// Empties the partition into a block, unless it has no rows.
-    pub fn draft(&mut self, partition: u32) -> Result<Option<Draft<'_>>, ArrowError> {
-        let partition = &mut self.partitions[partition as usize];
-        let (rows, staged) = (std::mem::take(&mut partition.rows), std::mem::take(&mut partition.bytes));
-        if rows == 0 {
-            return Ok(None);
-        }
-        self.bytes -= staged;
-        self.body.clear();
-        partition.columns.iter_mut().try_for_each(|column| column.drain_into(&mut self.body))?;
-        let (fingerprint, arrow_bytes) =
-            (self.layout.fingerprint, (staged + rows.div_ceil(8) * self.kinds.len()) as u64);
-        Ok(Some(Draft { body: &self.body, fingerprint, rows: rows as u64, arrow_bytes }))
-    }
-
-    /// A stable counting sort.
-    fn group(&mut self, rows: usize, route: &Route) -> Result<(), ArrowError> {
-        self.order.clear();
-        self.groups.clear();
-        let misrouted = || ArrowError::InvalidArgumentError("a route does not fit its rows or their stage".into());
+    /// Returns the rows as it keeps them.
+    pub fn append(&mut self, batch: &RecordBatch, route: &Route) -> Result<RecordBatch, ArrowError> {
+        let (rows, exists) = (batch.num_rows(), |partition: &u32| (*partition as usize) < self.partitions);
         match route {
-            Route::Partition(partition) if (*partition as usize) < self.partitions.len() => {
-                self.order.extend(0..rows as u32);
-                self.groups.push((*partition, 0..rows));
+            _ if !self.accepts(batch) => return Err(ArrowError::SchemaError("rows change their types".into())),
+            Route::Partition(partition) if exists(partition) => {
+                self.targets.resize(self.targets.len() + rows, *partition)
             }
-            Route::PerRow(targets) if targets.len() == rows => {
-                let mut next = vec![0; self.partitions.len()];
-                for target in targets {
-                    *next.get_mut(*target as usize).ok_or_else(misrouted)? += 1;
-                }
-                let mut start = 0;
-                for (partition, slot) in (0..).zip(&mut next).filter(|(_, count)| **count > 0) {
-                    let count = std::mem::replace(slot, start);
-                    self.groups.push((partition, start..start + count));
-                    start += count;
-                }
-                self.order.resize(rows, 0);
-                for (row, target) in (0..).zip(targets) {
-                    self.order[next[*target as usize]] = row;
-                    next[*target as usize] += 1;
-                }
+            Route::PerRow(targets) if targets.len() == rows && targets.iter().max().is_none_or(exists) => {
+                self.targets.extend_from_slice(targets);
             }
-            _ => return Err(misrouted()),
+            _ => return Err(ArrowError::InvalidArgumentError("a route does not fit its rows or their stage".into())),
+        }
+        let (batch, bytes) = without_slack(batch)?;
+        if rows > 0 {
+            self.columns.iter_mut().zip(batch.columns()).for_each(|(parts, part)| parts.push(part.clone()));
+            self.bytes += bytes + rows * BYTES_PER_ROW;
+        }
+        Ok(batch)
+    }
+
+    /// Hands over all rows, in the order of their partitions, and within those in the order in which they came.
+    pub fn drain<E: From<ArrowError>>(&mut self, mut emit: impl FnMut(Draft) -> Result<(), E>) -> Result<(), E> {
+        let targets = std::mem::take(&mut self.targets);
+        if targets.is_empty() {
+            return Ok(());
+        }
+        self.bytes = 0;
+        let (places, ends) = counting_sort(&targets, self.partitions);
+        let order = Order { partitions: &targets, places: &places };
+        let columns = self.columns.iter_mut().map(|parts| Column::scatter(&std::mem::take(parts), &order));
+        let columns = columns.collect::<Result<Vec<_>, _>>()?;
+        let (mut start, mut body) = (0, Vec::new());
+        for (partition, end) in (0..).zip(ends.into_iter().map(|end| end as usize)) {
+            while start < end {
+                let span = Span { partition, rows: start..start + rows_of_block(&columns, start, end) };
+                body.clear();
+                let arrow_bytes =
+                    columns.iter().map(|column| column.put(&span, &mut body)).sum::<Result<usize, _>>()?;
+                body.extend(SLACK);
+                if body.len() > i32::MAX as usize {
+                    return Err(ArrowError::OffsetOverflowError(body.len()).into());
+                }
+                let body = Body { rows: span.rows.len() as u32, bytes: &body };
+                emit(Draft { partition, body, arrow_bytes: arrow_bytes as u64, fingerprint: self.layout.fingerprint })?;
+                start = span.rows.end;
+            }
         }
         Ok(())
     }
 }
 
-impl Partition {
-    fn is_full(&self) -> bool {
-        self.rows >= BLOCK_ROWS || self.bytes >= BLOCK_BYTES
+/// Gives each row's place, and where each partition ends.
+fn counting_sort(targets: &[u32], partitions: usize) -> (Vec<u32>, Vec<u32>) {
+    if partitions == 1 {
+        return ((0..targets.len() as u32).collect(), vec![targets.len() as u32]);
     }
+    let (mut next, mut start) = (vec![0; partitions], 0);
+    targets.iter().for_each(|target| next[*target as usize] += 1);
+    next.iter_mut().for_each(|slot| start += std::mem::replace(slot, start));
+    let place = |target: &u32| {
+        next[*target as usize] += 1;
+        next[*target as usize] - 1
+    };
+    (targets.iter().map(place).collect(), next)
 }
 
-impl Column {
-    fn new(kind: Kind) -> Self {
-        Self { validity: (kind != Kind::Other).then(|| NullBufferBuilder::new(0)), values: values::of_kind(kind) }
-    }
-
-    fn append(&mut self, input: &ArrayData, rows: &[u32]) -> Result<usize, ArrowError> {
-        if let Some(validity) = &mut self.validity {
-            match input.nulls().filter(|nulls| nulls.null_count() > 0) {
-                Some(nulls) => rows.iter().for_each(|row| validity.append(nulls.is_valid(*row as usize))),
-                None => validity.append_n_non_nulls(rows.len()),
-            }
-        }
-        self.values.append(input, rows)
-    }
-
-    fn drain_into(&mut self, out: &mut Vec<u8>) -> Result<(), ArrowError> {
-        if let Some(validity) = &mut self.validity {
-            buffers::put(out, validity.finish().as_ref().map_or(&[], |nulls| nulls.validity()));
-        }
-        self.values.drain_into(out)
-    }
+/// Cuts what is left of a partition evenly.
+fn rows_of_block(columns: &[Column], start: usize, end: usize) -> usize {
+    let (rows, bytes) = (end - start, columns.iter().map(|column| column.bytes(&(start..end))).sum::<usize>());
+    rows.div_ceil(rows.div_ceil(BLOCK_ROWS).max(bytes.div_ceil(BLOCK_BYTES)))
 }

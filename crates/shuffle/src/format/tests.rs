@@ -7,10 +7,10 @@ use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::block::{Block, Draft, HEADER_BYTES};
+use super::block::{Block, Body, Draft, HEADER_BYTES};
 use super::{Layout, Name, Staging};
 use crate::testing::{attempt, query};
-use crate::{Corrupt, Route};
+use crate::{Corrupt, Route, ShuffleError};
 
 fn name() -> Name {
     Name::new(&query(), attempt(0, 0))
@@ -42,36 +42,81 @@ fn every_type(rows: usize) -> RecordBatch {
     RecordBatch::try_from_iter_with_nullable(columns.into_iter().map(|column| ("c", column, true))).unwrap()
 }
 
-fn staged(batch: &RecordBatch) -> Staging {
-    let mut staging = Staging::new(batch.schema(), 1);
-    staging.append(batch, &Route::Partition(0)).unwrap();
-    staging
+/// Each with its partition.
+fn drained(staging: &mut Staging, compress: bool) -> Vec<(u32, Bytes)> {
+    let mut blocks = Vec::new();
+    let keep = |draft: Draft| {
+        blocks.push((draft.partition, sealed(&Draft { partition: 0, ..draft }, compress)));
+        Ok::<_, ShuffleError>(())
+    };
+    staging.drain(keep).unwrap();
+    blocks
+}
+
+fn sealed(draft: &Draft, compress: bool) -> Bytes {
+    let mut block = Vec::new();
+    draft.encode(name(), 0, compress, &mut block);
+    block.into()
 }
 
 fn encoded(batch: &RecordBatch, compress: bool) -> Bytes {
-    staged(batch).draft(0).unwrap().unwrap().encode(name(), 0, 0, compress)
+    let mut staging = Staging::new(batch.schema(), 1);
+    staging.append(batch, &Route::Partition(0)).unwrap();
+    let [(_, block)] = drained(&mut staging, compress).try_into().unwrap();
+    block
 }
 
-fn decode(mut encoded: Bytes, schema: SchemaRef) -> Option<RecordBatch> {
-    Layout::new(schema).decode(&Block::take(&mut encoded, name(), 0, 0).ok()?).ok()
+fn decode_all(encoded: impl IntoIterator<Item = Bytes>, schema: SchemaRef) -> Option<RecordBatch> {
+    let blocks = encoded.into_iter().map(|mut block| Block::take(&mut block, name(), 0, 0).ok());
+    Layout::new(schema).decode_blocks(&blocks.collect::<Option<Vec<_>>>()?, &mut Vec::new()).ok()
+}
+
+fn decode(encoded: Bytes, schema: SchemaRef) -> Option<RecordBatch> {
+    decode_all([encoded], schema)
 }
 
 #[test]
-fn every_type_comes_back_in_order_from_slices_and_reused_buffers() {
-    let whole = every_type(3003);
-    let mut staging = Staging::new(whole.schema(), 3);
-    for (start, compress) in [(3, false), (1503, true)] {
-        for part in 0..3 {
-            let route = Route::PerRow((0..500).map(|row| (part * 500 + row) % 3).collect());
-            staging.append(&whole.slice(start + part as usize * 500, 500), &route).unwrap();
+fn every_type_comes_back_in_order_from_slices_and_from_many_blocks_at_once() {
+    let (whole, mut random) = (every_type(3003), ChaCha8Rng::seed_from_u64(4));
+    for partitions in [1, 3, 700] {
+        let targets: Vec<u32> = (0..3003).map(|_| random.random_range(0..partitions)).collect();
+        let (mut staging, mut blocks, mut start) = (Staging::new(whole.schema(), partitions), Vec::new(), 0);
+        for (rows, drain) in [(3, true), (0, true), (500, false), (1, false), (999, true), (2, true), (1498, true)] {
+            staging.append(&whole.slice(start, rows), &Route::PerRow(targets[start..start + rows].to_vec())).unwrap();
+            start += rows;
+            if drain {
+                blocks.extend(drained(&mut staging, random.random()));
+                assert_eq!(staging.bytes(), 0);
+            }
         }
-        for partition in 0..3 {
-            let mine = BooleanArray::from_iter((0..1500).map(|row| Some(row % 3 == partition)));
-            let encoded = staging.draft(partition).unwrap().unwrap().encode(name(), 0, 0, compress);
-            assert_eq!(decode(encoded, whole.schema()), filter_record_batch(&whole.slice(start, 1500), &mine).ok());
+        for partition in blocks.iter().map(|(partition, _)| *partition).take(40) {
+            let mine = BooleanArray::from_iter(targets.iter().map(|target| Some(*target == partition)));
+            let own = blocks.iter().filter(|block| block.0 == partition).map(|block| block.1.clone());
+            assert_eq!(decode_all(own, whole.schema()), filter_record_batch(&whole, &mine).ok());
         }
-        assert_eq!(staging.bytes(), 0);
     }
+}
+
+#[test]
+fn wide_decimals_and_long_strings_come_back() {
+    for greatest in [(1 << 55) - 1, 1 << 55, i128::from(i64::MAX) + 1, 10_i128.pow(37)] {
+        let decimals: ArrayRef = Arc::new(Decimal128Array::from(vec![greatest, -greatest - 1, 0]));
+        let texts = Arc::new(StringViewArray::from_iter_values([64, 65, 63].map(|length| "x".repeat(length))));
+        let batch = RecordBatch::try_from_iter([("d", decimals), ("t", texts)]).unwrap();
+        assert_eq!(decode(encoded(&batch, false), batch.schema()), Some(batch));
+    }
+}
+
+/// What made wide shuffles dear: an array, and a buffer of strings, for each block of a few rows.
+#[test]
+fn small_blocks_add_few_bytes_and_no_buffers() {
+    let batch = every_type(8000).project(&[1, 3, 5, 9]).unwrap();
+    let mut staging = Staging::new(batch.schema(), 1000);
+    staging.append(&batch, &Route::PerRow((0..8000).map(|row| row / 8).collect())).unwrap();
+    let blocks: Vec<Bytes> = drained(&mut staging, false).into_iter().map(|(_, block)| block).collect();
+    assert!(blocks.iter().map(Bytes::len).sum::<usize>() < encoded(&batch, false).len() + 64 * blocks.len());
+    let decoded = decode_all(blocks, batch.schema()).unwrap();
+    assert_eq!((&decoded, decoded.column(3).as_string_view().data_buffers().len()), (&batch, 1));
 }
 
 #[test]
@@ -93,7 +138,7 @@ fn a_block_is_compressed_only_if_that_pays() {
         encoded(&batch, true).len()
     };
     assert!(encoded_bytes(vec![7; 1000]) < 200);
-    assert_eq!(encoded_bytes((0..1000).map(|_| random.random()).collect()), HEADER_BYTES + 32 + 8000);
+    assert_eq!(encoded_bytes((0..1000).map(|_| random.random()).collect()), HEADER_BYTES + 10 + 8000);
 }
 
 #[test]
@@ -120,18 +165,17 @@ fn a_block_is_refused_if_damaged_or_at_any_other_position() {
 fn garbage_under_a_good_checksum_is_an_error_and_not_a_panic() {
     let mut random = ChaCha8Rng::seed_from_u64(2);
     let batch = every_type(40).project(&[0, 1, 2, 3, 4, 5, 7, 9, 10]).unwrap();
-    let mut staging = staged(&batch);
-    let intact = staging.draft(0).unwrap().unwrap();
+    let (intact, fingerprint) = (encoded(&batch, false).slice(HEADER_BYTES..), Layout::new(batch.schema()).fingerprint);
     for _ in 0..20_000 {
-        let mut body = intact.body.to_vec();
+        let mut body = intact.to_vec();
         for _ in 0..random.random_range(1..4) {
-            body[random.random_range(0..intact.body.len())] = random.random();
+            body[random.random_range(0..intact.len())] = random.random();
         }
-        let mut draft = Draft { body: &body, ..intact };
+        let mut draft = Draft { partition: 0, body: Body { rows: 40, bytes: &body }, arrow_bytes: 0, fingerprint };
         if random.random_bool(0.1) {
-            draft.rows = random.random::<u64>() >> random.random_range(0..64);
+            draft.body.rows = random.random::<u32>() >> random.random_range(0..32);
         }
-        if let Some(batch) = decode(draft.encode(name(), 0, 0, random.random()), batch.schema()) {
+        if let Some(batch) = decode(sealed(&draft, random.random()), batch.schema()) {
             batch.columns().iter().for_each(|column| column.to_data().validate_full().unwrap());
         }
     }

@@ -1,137 +1,258 @@
-//! The values of one column of one partition while they wait for their block, for each kind of column.
+//! One column of all the staged rows, put in the order of their partitions, for each kind of column.
+//!
+//! Each column is read from front to back and written at one moving spot for each partition. Even thousands of such
+//! spots stay in the processor's cache, so a row costs about the same however many partitions there are.
 
-use arrow::array::{
-    Array, ArrayData, ArrayRef, BooleanBufferBuilder, ByteView, MAX_INLINE_VIEW_LEN, UInt32Array, make_array,
-};
+use std::ops::Range;
+
+use arrow::array::{Array, ArrayData, ArrayRef, AsArray, ByteView, MAX_INLINE_VIEW_LEN, UInt32Array};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::{concat, take};
 use arrow::datatypes::DataType;
 use arrow::error::ArrowError;
 
-use super::buffers;
-use super::columns::{Kind, encode_other};
-use super::words::{self, Word};
+use super::bits;
+use super::columns::{Kind, put_other};
+use super::words::{self, MOST_BITS, Word};
 use crate::compact::compact;
 
-pub(super) trait Values: Send {
-    /// Returns the bytes that these rows take as Arrow, not counting bitmaps.
-    fn append(&mut self, input: &ArrayData, rows: &[u32]) -> Result<usize, ArrowError>;
-    /// Keeps its capacity for the next block.
-    fn drain_into(&mut self, out: &mut Vec<u8>) -> Result<(), ArrowError>;
+/// Where each staged row goes.
+pub(super) struct Order<'a> {
+    pub partitions: &'a [u32],
+    /// Its position among all the rows, once they are in order.
+    pub places: &'a [u32],
 }
 
-pub(super) fn of_kind(kind: Kind) -> Box<dyn Values> {
-    match kind {
-        Kind::Words(1) => Box::<Words<i8>>::default(),
-        Kind::Words(2) => Box::<Words<i16>>::default(),
-        Kind::Words(4) => Box::<Words<i32>>::default(),
-        Kind::Words(8) => Box::<Words<i64>>::default(),
-        Kind::Words(_) => Box::<Words<i128>>::default(),
-        Kind::Bits => Box::new(Bits(BooleanBufferBuilder::new(0))),
-        Kind::Strings => Box::<Strings>::default(),
-        Kind::Other => Box::<Other>::default(),
+/// Some consecutive rows of one partition, by their places.
+pub(super) struct Span {
+    pub partition: u32,
+    pub rows: Range<usize>,
+}
+
+pub(super) struct Column {
+    /// Absent if the values have their own, and `Some(None)` if none is NULL.
+    validity: Option<Option<BooleanBuffer>>,
+    values: Box<dyn Values>,
+}
+
+trait Values {
+    /// About what the rows take as Arrow, not counting bitmaps.
+    fn bytes(&self, rows: &Range<usize>) -> usize;
+    /// Returns what they really take.
+    fn put(&self, span: &Span, out: &mut Vec<u8>) -> Result<usize, ArrowError>;
+}
+
+impl Column {
+    /// `parts` are the column's arrays in the staged batches, of which there is at least one.
+    pub fn scatter(parts: &[ArrayRef], order: &Order) -> Result<Self, ArrowError> {
+        let (kind, places) = (Kind::of(parts[0].data_type()), order.places);
+        let values: Box<dyn Values> = match kind {
+            Kind::Words(1) => Box::new(Words::<i8>::scatter(parts, places, |word: i8| word)),
+            Kind::Words(2) => Box::new(Words::<i16>::scatter(parts, places, |word: i16| word)),
+            Kind::Words(4) => Box::new(Words::<i32>::scatter(parts, places, |word: i32| word)),
+            Kind::Words(8) => Box::new(Words::<i64>::scatter(parts, places, |word: i64| word)),
+            Kind::Words(_) => scatter_wide(parts, places),
+            Kind::Bits => {
+                let parts = numbered(parts).map(|(rows, part)| (rows.start, part.as_boolean().values()));
+                Box::new(bits::scatter(parts, places))
+            }
+            Kind::Strings => Box::new(Strings::scatter(parts, order)?),
+            Kind::Other => return Ok(Self { validity: None, values: Box::new(Other::new(parts, places)?) }),
+        };
+        let nulls = numbered(parts).filter_map(|(rows, part)| Some((rows.start, part.nulls()?.inner())));
+        let validity = parts.iter().any(|part| part.null_count() > 0).then(|| bits::scatter(nulls, places));
+        Ok(Self { validity: Some(validity), values })
+    }
+
+    pub fn bytes(&self, rows: &Range<usize>) -> usize {
+        self.values.bytes(rows)
+    }
+
+    /// Returns what the rows take as Arrow.
+    pub fn put(&self, span: &Span, out: &mut Vec<u8>) -> Result<usize, ArrowError> {
+        match &self.validity {
+            Some(Some(validity)) => bits::put(out, validity, span.rows.clone()),
+            Some(None) => out.push(bits::ALL_SET),
+            None => {}
+        }
+        Ok(self.values.put(span, out)? + span.rows.len().div_ceil(8))
     }
 }
 
-#[derive(Default)]
-struct Words<W>(Vec<W>);
+/// Each part with the numbers of its rows.
+fn numbered(parts: &[ArrayRef]) -> impl Iterator<Item = (Range<usize>, &ArrayRef)> {
+    parts.iter().scan(0, |end, part| {
+        *end += part.len();
+        Some((*end - part.len()..*end, part))
+    })
+}
+
+struct Words<W> {
+    words: Vec<W>,
+    /// Of one value as Arrow.
+    width: usize,
+}
+
+impl<W: Word> Words<W> {
+    fn scatter<T: Word>(parts: &[ArrayRef], places: &[u32], mut convert: impl FnMut(T) -> W) -> Self {
+        let mut words = vec![W::default(); places.len()];
+        for (rows, part) in numbered(parts) {
+            for (place, value) in places[rows].iter().zip(part.to_data().buffer::<T>(0)) {
+                words[*place as usize] = convert(*value);
+            }
+        }
+        Self { words, width: size_of::<T>() }
+    }
+}
+
+/// Decimals seldom need half of their bits. If all are sure to be packed, they are moved as narrower words.
+fn scatter_wide(parts: &[ArrayRef], places: &[u32]) -> Box<dyn Values> {
+    let mut magnitudes = 0;
+    let narrow = Words::scatter(parts, places, |word: i128| {
+        magnitudes |= word ^ (word >> 127);
+        word as i64
+    });
+    if magnitudes >> (MOST_BITS - 1) == 0 {
+        return Box::new(narrow);
+    }
+    drop(narrow);
+    Box::new(Words::scatter(parts, places, |word: i128| word))
+}
 
 impl<W: Word> Values for Words<W> {
-    fn append(&mut self, input: &ArrayData, rows: &[u32]) -> Result<usize, ArrowError> {
-        let values = input.buffer::<W>(0);
-        self.0.extend(rows.iter().map(|row| values[*row as usize]));
-        Ok(rows.len() * size_of::<W>())
+    fn bytes(&self, rows: &Range<usize>) -> usize {
+        rows.len() * self.width
     }
 
-    fn drain_into(&mut self, out: &mut Vec<u8>) -> Result<(), ArrowError> {
-        words::put(out, self.0.drain(..).as_slice());
-        Ok(())
+    fn put(&self, span: &Span, out: &mut Vec<u8>) -> Result<usize, ArrowError> {
+        words::put(out, &self.words[span.rows.clone()]);
+        Ok(self.bytes(&span.rows))
     }
 }
 
-struct Bits(BooleanBufferBuilder);
+impl Values for BooleanBuffer {
+    fn bytes(&self, _: &Range<usize>) -> usize {
+        0
+    }
 
-impl Values for Bits {
-    fn append(&mut self, input: &ArrayData, rows: &[u32]) -> Result<usize, ArrowError> {
-        let values = BooleanBuffer::new(input.buffers()[0].clone(), input.offset(), input.len());
-        rows.iter().for_each(|row| self.0.append(values.value(*row as usize)));
+    fn put(&self, span: &Span, out: &mut Vec<u8>) -> Result<usize, ArrowError> {
+        bits::put(out, self, span.rows.clone());
         Ok(0)
     }
-
-    fn drain_into(&mut self, out: &mut Vec<u8>) -> Result<(), ArrowError> {
-        buffers::put(out, self.0.finish().values());
-        Ok(())
-    }
 }
 
-#[derive(Default)]
 struct Strings {
     lengths: Vec<i32>,
+    /// The total length of the rows before each place, and of all.
+    offsets: Vec<usize>,
+    /// With a gap of `STRIDE` after each partition.
     data: Vec<u8>,
+    are_views: bool,
 }
 
-impl Strings {
-    fn append_between_offsets(&mut self, input: &ArrayData, rows: &[u32]) -> usize {
-        let (offsets, bytes, before) = (input.buffer::<i32>(0), input.buffers()[1].as_slice(), self.data.len());
-        self.lengths.extend(rows.iter().map(|row| {
-            let (start, end) = (offsets[*row as usize], offsets[*row as usize + 1]);
-            self.data.extend_from_slice(&bytes[start as usize..end as usize]);
-            end - start
-        }));
-        rows.len() * size_of::<i32>() + self.data.len() - before
-    }
+/// A string of up to this length is copied with whatever follows it, since a copy of fixed size has no branch. The
+/// excess lands on later rows of its partition, which are yet to be written, or in the gap.
+const STRIDE: usize = 64;
 
-    fn append_views(&mut self, input: &ArrayData, rows: &[u32]) -> usize {
-        let (views, buffers, mut long_bytes) = (input.buffer::<u128>(0), &input.buffers()[1..], 0);
-        self.lengths.extend(rows.iter().map(|row| {
-            let view = views[*row as usize];
-            let ByteView { length, buffer_index, offset, .. } = view.into();
-            if length <= MAX_INLINE_VIEW_LEN {
-                // A copy of fixed size is a single instruction.
-                let end = self.data.len() + length as usize;
-                self.data.extend_from_slice(&(view >> 32).to_le_bytes());
-                self.data.truncate(end);
-            } else {
-                self.data.extend_from_slice(&buffers[buffer_index as usize][offset as usize..][..length as usize]);
-                long_bytes += length as usize;
+impl Strings {
+    fn scatter(parts: &[ArrayRef], order: &Order) -> Result<Self, ArrowError> {
+        let are_views = matches!(parts[0].data_type(), DataType::Utf8View | DataType::BinaryView);
+        let parts: Vec<_> = numbered(parts).map(|(rows, part)| (rows, part.to_data())).collect();
+        let mut lengths = vec![0; order.places.len()];
+        for (rows, part) in &parts {
+            let places = order.places[rows.clone()].iter().map(|place| *place as usize);
+            match are_views {
+                true => places.zip(part.buffer::<u128>(0)).for_each(|(place, view)| lengths[place] = *view as i32),
+                false => places.zip(part.buffer::<i32>(0).windows(2)).for_each(|(at, it)| lengths[at] = it[1] - it[0]),
             }
-            length as i32
+        }
+        let (mut offsets, mut total) = (Vec::with_capacity(lengths.len() + 1), 0);
+        offsets.push(0);
+        offsets.extend(lengths.iter().map(|length| {
+            total += *length as u32 as usize;
+            total
         }));
-        rows.len() * size_of::<u128>() + long_bytes
+        if total > i32::MAX as usize {
+            return Err(ArrowError::OffsetOverflowError(total));
+        }
+        let gaps = order.partitions.iter().max().map_or(0, |last| *last as usize + 1);
+        let mut data = vec![0; total + gaps * STRIDE];
+        for (rows, part) in &parts {
+            let places = order.places[rows.clone()].iter().zip(&order.partitions[rows.clone()]);
+            let starts = places.map(|(place, partition)| offsets[*place as usize] + *partition as usize * STRIDE);
+            if are_views { copy_views(part, starts, &mut data) } else { copy_between_offsets(part, starts, &mut data) }
+        }
+        Ok(Self { lengths, offsets, data, are_views })
+    }
+}
+
+fn copy_views(part: &ArrayData, starts: impl Iterator<Item = usize>, data: &mut [u8]) {
+    let buffers: Vec<&[u8]> = part.buffers()[1..].iter().map(|buffer| buffer.as_slice()).collect();
+    for (start, view) in starts.zip(part.buffer::<u128>(0)) {
+        let ByteView { length, buffer_index, offset, .. } = (*view).into();
+        if length <= MAX_INLINE_VIEW_LEN {
+            data[start..start + 16].copy_from_slice(&(view >> 32).to_le_bytes());
+        } else {
+            copy(&buffers[buffer_index as usize][offset as usize..], length as usize, &mut data[start..]);
+        }
+    }
+}
+
+fn copy_between_offsets(part: &ArrayData, starts: impl Iterator<Item = usize>, data: &mut [u8]) {
+    let bytes = part.buffers()[1].as_slice();
+    for (start, ends) in starts.zip(part.buffer::<i32>(0).windows(2)) {
+        copy(&bytes[ends[0] as usize..], (ends[1] - ends[0]) as usize, &mut data[start..]);
+    }
+}
+
+#[inline]
+fn copy(from: &[u8], length: usize, to: &mut [u8]) {
+    match from.first_chunk::<STRIDE>() {
+        Some(stride) if length <= STRIDE => to[..STRIDE].copy_from_slice(stride),
+        _ => to[..length].copy_from_slice(&from[..length]),
     }
 }
 
 impl Values for Strings {
-    fn append(&mut self, input: &ArrayData, rows: &[u32]) -> Result<usize, ArrowError> {
-        let added = match input.data_type() {
-            DataType::Utf8 | DataType::Binary => self.append_between_offsets(input, rows),
-            _ => self.append_views(input, rows),
-        };
-        i32::try_from(self.data.len()).map(|_| added).map_err(|_| ArrowError::OffsetOverflowError(self.data.len()))
+    fn bytes(&self, rows: &Range<usize>) -> usize {
+        let each = if self.are_views { size_of::<u128>() } else { size_of::<i32>() };
+        rows.len() * each + self.offsets[rows.end] - self.offsets[rows.start]
     }
 
-    fn drain_into(&mut self, out: &mut Vec<u8>) -> Result<(), ArrowError> {
-        words::put(out, self.lengths.drain(..).as_slice());
-        buffers::put(out, self.data.drain(..).as_slice());
-        Ok(())
+    fn put(&self, Span { partition, rows }: &Span, out: &mut Vec<u8>) -> Result<usize, ArrowError> {
+        let lengths = &self.lengths[rows.clone()];
+        words::put(out, lengths);
+        let gaps = *partition as usize * STRIDE;
+        out.extend_from_slice(&self.data[self.offsets[rows.start] + gaps..self.offsets[rows.end] + gaps]);
+        let inlined = |length: &i32| if *length <= MAX_INLINE_VIEW_LEN as i32 { *length } else { 0 };
+        Ok(self.bytes(rows) - if self.are_views { lengths.iter().map(inlined).sum::<i32>() as usize } else { 0 })
     }
 }
 
-#[derive(Default)]
-struct Other(Vec<ArrayRef>);
+struct Other {
+    all: ArrayRef,
+    /// The row at each place.
+    rows: UInt32Array,
+    bytes_per_row: usize,
+}
+
+impl Other {
+    fn new(parts: &[ArrayRef], places: &[u32]) -> Result<Self, ArrowError> {
+        let all = concat(&parts.iter().map(AsRef::as_ref).collect::<Vec<_>>())?;
+        let mut rows = vec![0; places.len()];
+        (0..).zip(places).for_each(|(row, place)| rows[*place as usize] = row);
+        Ok(Self { bytes_per_row: all.get_buffer_memory_size() / all.len(), all, rows: rows.into() })
+    }
+}
 
 impl Values for Other {
-    fn append(&mut self, input: &ArrayData, rows: &[u32]) -> Result<usize, ArrowError> {
-        let part = compact(&take(&make_array(input.clone()), &UInt32Array::from(rows.to_vec()), None)?)?;
-        let added = part.get_array_memory_size();
-        self.0.push(part);
-        Ok(added)
+    fn bytes(&self, rows: &Range<usize>) -> usize {
+        rows.len() * self.bytes_per_row
     }
 
-    fn drain_into(&mut self, out: &mut Vec<u8>) -> Result<(), ArrowError> {
-        let whole = concat(&self.0.iter().map(AsRef::as_ref).collect::<Vec<_>>())?;
-        self.0.clear();
-        buffers::put(out, &encode_other(whole)?);
-        Ok(())
+    fn put(&self, Span { rows, .. }: &Span, out: &mut Vec<u8>) -> Result<usize, ArrowError> {
+        let part = compact(&take(&self.all, &self.rows.slice(rows.start, rows.len()), None)?)?;
+        let bytes = part.get_array_memory_size();
+        put_other(out, part).map(|()| bytes)
     }
 }

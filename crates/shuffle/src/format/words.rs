@@ -1,27 +1,29 @@
 //! Bit-packing: integers in as few bits as their range within a block needs.
 //!
 //! ```text
-//! packed = each value less the least, in `bits` bits | the least (8 bytes) | bits (1 byte)
+//! words = bits (1 byte) | the least, as a varint | each value less the least, in that many bits
+//!       | 255 | the values as they are
 //! ```
 //!
 //! Most of what is shuffled is keys, dates and decimals that fill a fraction of their type, and LZ4 finds little in
-//! them. Values are packed only if that is shorter, so the length tells which form a buffer has.
+//! them.
 
-use arrow::buffer::Buffer;
 use arrow::datatypes::{ArrowNativeType, ToByteSlice};
 
-use super::buffers;
+use super::take;
 use crate::Corrupt;
 
 /// Wherever a value starts within a byte, one load of eight bytes holds all of it.
-const MOST_BITS: usize = 56;
-/// It comes last, and so is also the room that those loads need at the end.
-const TRAILER_BYTES: usize = 9;
+pub(super) const MOST_BITS: usize = 56;
+/// The room that such a load needs after the last value. Every body ends with it.
+pub(super) const SLACK: [u8; 8] = [0; 8];
+const UNPACKED: u8 = 255;
 
 /// Any fixed-width value, seen as a signed integer of its size.
 pub(super) trait Word: ArrowNativeType + Ord {
     fn truncate(self) -> i64;
     fn extend(value: i64) -> Self;
+    fn read_all(bytes: &[u8], out: &mut Vec<Self>);
     /// The least and the greatest, unless there are none or they do not fit.
     fn range(words: &[Self]) -> Option<(i64, i64)> {
         let first = *words.first()?;
@@ -41,22 +43,30 @@ macro_rules! words {
             fn extend(value: i64) -> Self {
                 value as Self
             }
+
+            fn read_all(bytes: &[u8], out: &mut Vec<Self>) {
+                out.extend(bytes.as_chunks().0.iter().map(|word| Self::from_le_bytes(*word)));
+            }
         }
     )*};
 }
 
 words!(i8, i16, i32, i64, i128);
 
-fn packed_bytes(rows: usize, bits: usize) -> usize {
-    rows.saturating_mul(bits).div_ceil(8) + TRAILER_BYTES
-}
-
+/// What is packed can be read as words of any width that holds it.
 pub(super) fn put<W: Word>(out: &mut Vec<u8>, words: &[W]) {
-    // At least one bit, so that a buffer's length bounds the rows that it can claim.
-    let frame = W::range(words).map(|(least, most)| (least, (most.abs_diff(least) | 1).ilog2() as usize + 1));
-    match frame.filter(|(_, bits)| *bits <= MOST_BITS && packed_bytes(words.len(), *bits) < size_of_val(words)) {
-        Some((least, bits)) => pack(buffers::put_zeros(out, packed_bytes(words.len(), bits)), words, least, bits),
-        None => buffers::put(out, words.to_byte_slice()),
+    let frame = W::range(words).map(|(least, most)| (least, 64 - most.abs_diff(least).leading_zeros() as usize));
+    let Some((least, bits)) = frame.filter(|(_, bits)| *bits <= MOST_BITS && *bits < 8 * size_of::<W>()) else {
+        out.push(UNPACKED);
+        return out.extend_from_slice(words.to_byte_slice());
+    };
+    out.push(bits as u8);
+    put_varint(out, least);
+    if bits > 0 {
+        let (start, length) = (out.len(), (words.len() * bits).div_ceil(8));
+        out.resize(start + length + SLACK.len(), 0);
+        pack(&mut out[start..], words, least, bits);
+        out.truncate(start + length);
     }
 }
 
@@ -70,51 +80,70 @@ fn pack<W: Word>(out: &mut [u8], words: &[W], least: i64, bits: usize) {
         pending >>= pending_bits & !7;
         pending_bits %= 8;
     }
-    let trailer = out.last_chunk_mut::<TRAILER_BYTES>().expect("sized by packed_bytes");
-    trailer[..8].copy_from_slice(&least.to_le_bytes());
-    trailer[8] = bits as u8;
 }
 
-/// Copies nothing if the words were not packed.
-pub(super) fn widen<W: Word>(stored: Buffer, rows: usize) -> Result<Buffer, Corrupt> {
-    if rows.checked_mul(size_of::<W>()) == Some(stored.len()) {
-        return Ok(if stored.as_ptr().cast::<W>().is_aligned() { stored } else { Buffer::from(stored.as_slice()) });
+pub(super) fn take_into<W: Word>(from: &mut &[u8], rows: usize, out: &mut Vec<W>) -> Result<(), Corrupt> {
+    let bits = take(from, 1)?[0];
+    if bits == UNPACKED {
+        return take(from, rows * size_of::<W>()).map(|bytes| W::read_all(bytes, out));
     }
-    let misfit = Corrupt("a column does not have one value for each row");
-    let [least @ .., bits] = *stored.last_chunk::<TRAILER_BYTES>().ok_or(misfit)?;
-    let (packed, least, bits) = (stored.as_slice(), i64::from_le_bytes(least), usize::from(bits));
-    if !(1..=MOST_BITS).contains(&bits) || packed_bytes(rows, bits) != packed.len() {
-        return Err(misfit);
+    let (least, bits) = (take_varint(from)?, usize::from(bits));
+    let (packed, length) = (*from, (rows * bits).div_ceil(8));
+    if bits > MOST_BITS || packed.len() < length + SLACK.len() {
+        return Err(Corrupt("a column does not have one value for each row"));
     }
     let mask = (1 << bits) - 1;
-    let value = |row: usize| {
-        let bytes = packed[row * bits / 8..].first_chunk().expect("the trailer follows");
+    out.extend((0..rows).map(|row| {
+        let bytes = packed[row * bits / 8..].first_chunk().expect("the slack follows");
         W::extend(least.wrapping_add(((u64::from_le_bytes(*bytes) >> (row * bits % 8)) & mask) as i64))
-    };
-    Ok((0..rows).map(value).collect::<Vec<W>>().into())
+    }));
+    *from = &packed[length..];
+    Ok(())
+}
+
+/// Seven bits a byte, with the sign in the lowest.
+fn put_varint(out: &mut Vec<u8>, value: i64) {
+    let mut rest = ((value << 1) ^ (value >> 63)) as u64;
+    while rest >= 0x80 {
+        out.push(rest as u8 | 0x80);
+        rest >>= 7;
+    }
+    out.push(rest as u8);
+}
+
+fn take_varint(from: &mut &[u8]) -> Result<i64, Corrupt> {
+    let mut value = 0;
+    for shift in (0..64).step_by(7) {
+        let byte = take(from, 1)?[0];
+        value |= u64::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return Ok((value >> 1) as i64 ^ -((value & 1) as i64));
+        }
+    }
+    Err(Corrupt("a number has no end"))
 }
 
 #[cfg(test)]
 mod tests {
-    use bytes::Bytes;
-
     use super::*;
 
     fn stored_bytes<W: Word>(words: &[W]) -> usize {
-        let mut out = Vec::new();
+        let (mut out, mut back) = (Vec::new(), Vec::new());
         put(&mut out, words);
-        let stored = buffers::take(&mut Bytes::from(out)).unwrap();
-        assert_eq!(widen::<W>(stored.clone(), words.len()).unwrap().typed_data::<W>(), words);
-        stored.len()
+        out.extend(SLACK);
+        let mut rest = &out[..];
+        take_into::<W>(&mut rest, words.len(), &mut back).unwrap();
+        assert_eq!((&back[..], rest), (words, &SLACK[..]));
+        out.len() - SLACK.len()
     }
 
     #[test]
     fn values_take_the_bits_of_their_range() {
-        for bits in 1..=MOST_BITS {
-            let words: Vec<i128> = [-77, -77 + (1 << bits) - 1].repeat(40);
-            assert_eq!(stored_bytes(&words), 10 * bits + TRAILER_BYTES);
+        for bits in 0..=MOST_BITS {
+            let words: Vec<i128> = [-7, -7 + (1 << bits) - 1].repeat(40);
+            assert_eq!(stored_bytes(&words), 10 * bits + 2);
         }
-        assert_eq!(stored_bytes(&[0, 1_i64 << MOST_BITS].repeat(40)), 80 * 8);
+        assert_eq!(stored_bytes(&[0, 1_i64 << MOST_BITS].repeat(40)), 80 * 8 + 1);
     }
 
     #[test]

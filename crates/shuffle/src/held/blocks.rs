@@ -1,151 +1,130 @@
-//! Where each block of one output lies: in memory, or in the output's file.
+//! The blocks of one output, and where each lies. Nothing is kept for a partition that has no rows.
 
-use std::fs::{self, File};
-use std::io::{self, BufWriter, Write};
+use std::io;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
-use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
-use bytes::Bytes;
+use super::segments::{Segments, Stored};
+use crate::format::index::{ENTRY_BYTES, Entry};
 
-use super::Usage;
+/// Blocks are put away in runs of about this size, each in one allocation or one write.
+const SEGMENT_BYTES: usize = 1 << 20;
 
-#[derive(Clone, Debug)]
-pub(super) enum Stored {
-    Memory(Bytes),
-    Disk(Arc<SpillFile>, Range<u64>),
+#[derive(Clone, Copy, Debug)]
+struct Placed {
+    partition: u32,
+    segment: u32,
+    /// Within the segment.
+    start: u32,
+    bytes: u32,
+    /// The bytes and the rows of the output up to the end of this block. Until the list is sorted, just its own rows.
+    end: u64,
+    rows: u64,
 }
 
-impl Stored {
-    pub fn bytes(&self) -> u64 {
-        match self {
-            Self::Memory(bytes) => bytes.len() as u64,
-            Self::Disk(_, range) => range.end - range.start,
-        }
-    }
-}
-
-/// Deleted with its last block. It is never synced: a worker that restarts is a new worker.
-#[derive(Debug)]
-pub(super) struct SpillFile(PathBuf);
-
-impl Drop for SpillFile {
-    fn drop(&mut self) {
-        if let Err(error) = fs::remove_file(&self.0) {
-            tracing::debug!(path = %self.0.display(), %error, "cannot delete an output's file");
-        }
-    }
-}
-
-/// Reads what is on the disk, neighbours in one go. Files are opened for each read, since there may be thousands.
-pub(super) fn load(blocks: Vec<Stored>) -> io::Result<Vec<Bytes>> {
-    let mut runs: Vec<Stored> = Vec::new();
-    for block in blocks {
-        match (runs.last_mut(), &block) {
-            (Some(Stored::Disk(file, run)), Stored::Disk(next_file, next))
-                if Arc::ptr_eq(file, next_file) && run.end == next.start =>
-            {
-                run.end = next.end;
-            }
-            _ => runs.push(block),
-        }
-    }
-    let read = |run: Stored| match run {
-        Stored::Memory(bytes) => Ok(bytes),
-        Stored::Disk(file, range) => {
-            let mut bytes = vec![0; (range.end - range.start) as usize];
-            File::open(&file.0)?.read_exact_at(&mut bytes, range.start)?;
-            Ok(bytes.into())
-        }
-    };
-    runs.into_iter().map(read).collect()
-}
-
+/// Takes blocks in any order of partitions.
 pub(crate) struct Blocks {
-    path: PathBuf,
-    usage: Arc<Usage>,
-    pub(super) partitions: Vec<Vec<Stored>>,
-    file: Option<(Arc<SpillFile>, BufWriter<File>)>,
-    memory_bytes: u64,
-    disk_bytes: u64,
+    segments: Segments,
+    /// The next segment.
+    open: Vec<u8>,
+    placed: Vec<Placed>,
+}
+
+/// The blocks in the order of the output.
+pub(super) struct Directory {
+    partitions: u32,
+    placed: Vec<Placed>,
 }
 
 impl Blocks {
-    pub(super) fn new(path: PathBuf, usage: Arc<Usage>, partitions: usize) -> Self {
-        Self { path, usage, partitions: vec![Vec::new(); partitions], file: None, memory_bytes: 0, disk_bytes: 0 }
+    pub(super) fn new(segments: Segments) -> Self {
+        Self { segments, open: Vec::new(), placed: Vec::new() }
     }
 
-    pub fn push(&mut self, partition: u32, block: Bytes) -> io::Result<()> {
-        let stored = if self.usage.has_room(block.len() as u64) {
-            self.memory_bytes += block.len() as u64;
-            self.usage.memory_bytes.fetch_add(block.len() as u64, Relaxed);
-            Stored::Memory(block)
-        } else {
-            self.append_to_file(&block)?
-        };
-        self.partitions[partition as usize].push(stored);
+    /// `write` appends the block. Returns its length. May block on the disk.
+    pub fn push(&mut self, partition: u32, rows: u32, write: impl FnOnce(&mut Vec<u8>)) -> io::Result<usize> {
+        let start = self.open.len();
+        write(&mut self.open);
+        let (segment, bytes) = (self.segments.count() as u32, self.open.len() - start);
+        let rows = rows.into();
+        self.placed.push(Placed { partition, segment, start: start as u32, bytes: bytes as u32, end: 0, rows });
+        if self.open.len() >= SEGMENT_BYTES {
+            self.flush()?;
+        }
+        Ok(bytes)
+    }
+
+    /// Must follow the last block. May block on the disk.
+    pub fn flush(&mut self) -> io::Result<()> {
+        if !self.open.is_empty() {
+            self.segments.push(&self.open)?;
+            self.open.clear();
+        }
         Ok(())
     }
 
-    /// Makes what was pushed readable.
-    pub fn flush(&mut self) -> io::Result<()> {
-        self.file.as_mut().map_or(Ok(()), |(_, file)| file.flush())
-    }
-
-    /// Closes the file, once nothing more will be pushed.
-    pub(super) fn close(&mut self) {
-        self.file = None;
-    }
-
     pub fn disk_bytes(&self) -> u64 {
-        self.disk_bytes
+        self.segments.disk_bytes()
     }
 
-    /// The same blocks with none of them in memory, if any is now.
-    pub(super) fn copy_to_disk(&self) -> io::Result<Option<Self>> {
-        if self.memory_bytes == 0 {
-            return Ok(None);
+    pub(super) fn close(self, partitions: u32) -> (Directory, Segments) {
+        let Self { mut segments, open, mut placed } = self;
+        assert!(open.is_empty(), "the blocks were not flushed");
+        segments.close();
+        placed.sort_by_key(|block| block.partition);
+        placed.shrink_to_fit();
+        let (mut end, mut rows) = (0, 0);
+        for block in &mut placed {
+            (end, rows) = (end + u64::from(block.bytes), rows + block.rows);
+            (block.end, block.rows) = (end, rows);
         }
-        let mut copy = Self::new(self.path.with_extension("cool"), self.usage.clone(), 0);
-        for blocks in &self.partitions {
-            let on_disk = blocks.iter().map(|block| match block {
-                Stored::Memory(bytes) => copy.append_to_file(bytes),
-                Stored::Disk(..) => Ok(block.clone()),
-            });
-            let on_disk = on_disk.collect::<io::Result<_>>()?;
-            copy.partitions.push(on_disk);
-        }
-        copy.flush()?;
-        copy.close();
-        copy.count_on_disk(self.disk_bytes);
-        Ok(Some(copy))
-    }
-
-    fn append_to_file(&mut self, block: &[u8]) -> io::Result<Stored> {
-        let (name, file) = match &mut self.file {
-            Some(file) => file,
-            empty => {
-                let file = BufWriter::with_capacity(128 << 10, File::create(&self.path)?);
-                empty.insert((Arc::new(SpillFile(self.path.clone())), file))
-            }
-        };
-        file.write_all(block)?;
-        let stored = Stored::Disk(name.clone(), self.disk_bytes..self.disk_bytes + block.len() as u64);
-        self.count_on_disk(block.len() as u64);
-        Ok(stored)
-    }
-
-    fn count_on_disk(&mut self, bytes: u64) {
-        self.disk_bytes += bytes;
-        self.usage.disk_bytes.fetch_add(bytes, Relaxed);
+        (Directory { partitions, placed }, segments)
     }
 }
 
-impl Drop for Blocks {
-    fn drop(&mut self) {
-        self.usage.memory_bytes.fetch_sub(self.memory_bytes, Relaxed);
-        self.usage.disk_bytes.fetch_sub(self.disk_bytes, Relaxed);
+impl Directory {
+    pub fn partitions(&self) -> u32 {
+        self.partitions
+    }
+
+    /// Of all blocks.
+    pub fn bytes(&self) -> u64 {
+        self.before(self.placed.len()).0
+    }
+
+    /// The output's index, which is never stored in memory.
+    pub fn entries(&self, partitions: Range<u32>) -> impl Iterator<Item = Entry> {
+        let mut next = self.placed.partition_point(|block| block.partition < partitions.start);
+        partitions.map(move |partition| {
+            let (start, rows_before) = self.before(next);
+            next += self.placed[next..].iter().take_while(|block| block.partition == partition).count();
+            let (end, rows) = self.before(next);
+            Entry { start: self.index_bytes() + start, bytes: end - start, rows: rows - rows_before }
+        })
+    }
+
+    /// The blocks that hold these bytes of the output.
+    pub fn locate(&self, bytes: Range<u64>, segments: &Segments) -> Vec<Stored> {
+        let (start, end) = (bytes.start - self.index_bytes(), bytes.end - self.index_bytes());
+        let first = self.placed.partition_point(|block| block.end <= start);
+        let blocks =
+            self.placed[first..].iter().take_while(|block| start < end && block.end - u64::from(block.bytes) < end);
+        let mut runs: Vec<(u32, Range<usize>)> = Vec::new();
+        for block in blocks {
+            let bytes = block.start as usize..block.start as usize + block.bytes as usize;
+            match runs.last_mut() {
+                Some((segment, run)) if (*segment, run.end) == (block.segment, bytes.start) => run.end = bytes.end,
+                _ => runs.push((block.segment, bytes)),
+            }
+        }
+        runs.into_iter().map(|(segment, bytes)| segments.slice(segment as usize, bytes)).collect()
+    }
+
+    fn index_bytes(&self) -> u64 {
+        u64::from(self.partitions) * ENTRY_BYTES as u64
+    }
+
+    /// The bytes and the rows before a block.
+    fn before(&self, block: usize) -> (u64, u64) {
+        self.placed[..block].last().map_or((0, 0), |last| (last.end, last.rows))
     }
 }

@@ -2,8 +2,10 @@
 
 mod blocks;
 mod output;
+mod segments;
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::io;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
@@ -13,7 +15,9 @@ use holdfast_protocol::{AttemptId, QueryId, StageId};
 pub use output::HeldOutput;
 use parking_lot::Mutex;
 
-use crate::piece::{Answer, Limits, Request};
+use self::output::Located;
+use self::segments::Segments;
+use crate::piece::{Answer, Limits, Request, Want};
 
 pub struct Outputs {
     folder: PathBuf,
@@ -101,35 +105,47 @@ impl Outputs {
 
     /// Answers wants in order until the reply is large enough. The rest are left for the next request.
     pub(crate) async fn answer(&self, request: &Request) -> Vec<Answer> {
+        let located = self.locate(request);
+        let in_memory = located.iter().flatten().flatten().all(Located::is_in_memory);
+        let load = || located.into_iter().map(|it| it.map(|it| it.and_then(Located::load))).collect::<Vec<_>>();
+        let pieces = match in_memory {
+            true => load(),
+            false => tokio::task::spawn_blocking(load).await.unwrap_or_else(|error| vec![Some(Err(error.into()))]),
+        };
+        let answer = |(piece, want): (_, &Want)| match piece {
+            Some(Ok(piece)) => Answer::Piece(piece),
+            Some(Err(error)) => {
+                tracing::warn!(query = %request.query, output = %want.output, %error, "cannot read an output");
+                Answer::Lost
+            }
+            None => Answer::Lost,
+        };
+        pieces.into_iter().zip(&request.wants).map(answer).collect()
+    }
+
+    /// `None` for an output that is not held.
+    fn locate(&self, request: &Request) -> Vec<Option<io::Result<Located>>> {
         let Limits { enough_bytes, most_bytes } = request.limits;
-        let (mut answers, mut total_bytes) = (Vec::new(), 0);
+        let (mut located, mut total_bytes) = (Vec::new(), 0);
         for want in &request.wants {
             let Some(output) = self.get(&request.query, want.output) else {
-                answers.push(Answer::Lost);
+                located.push(None);
                 continue;
             };
             if total_bytes >= enough_bytes || (total_bytes > 0 && total_bytes + output.next_bytes(want) > most_bytes) {
                 break;
             }
-            let room = Limits { enough_bytes: enough_bytes - total_bytes, most_bytes };
-            answers.push(match output.piece(want, room).await {
-                Ok(piece) => {
-                    total_bytes += piece.bytes();
-                    Answer::Piece(piece)
-                }
-                Err(error) => {
-                    tracing::warn!(query = %request.query, output = %want.output, %error, "cannot read an output");
-                    Answer::Lost
-                }
-            });
+            let piece = output.locate(want, Limits { enough_bytes: enough_bytes - total_bytes, most_bytes });
+            total_bytes += piece.as_ref().map_or(0, Located::bytes);
+            located.push(Some(piece));
         }
-        answers
+        located
     }
 
-    pub(crate) fn new_blocks(&self, query: &QueryId, id: AttemptId, partitions: usize) -> Blocks {
+    pub(crate) fn new_blocks(self: &Arc<Self>, query: &QueryId, id: AttemptId) -> Blocks {
         // Numbered, because a query that was forgotten may come back while its old files are still being deleted.
         let path = self.folder.join(format!("{query}-{id}-{}", self.files.fetch_add(1, Relaxed)));
-        Blocks::new(path, self.usage.clone(), partitions)
+        Blocks::new(Segments::new(path, self.clone()))
     }
 
     pub(crate) fn is_under_pressure(&self) -> bool {
@@ -137,7 +153,7 @@ impl Outputs {
     }
 
     /// Moves cool outputs to the disk until `bytes` more fit in memory, or none is left. Blocks on the disk.
-    pub(crate) fn make_room(&self, bytes: u64) {
+    fn make_room(&self, bytes: u64) {
         while !self.usage.has_room(bytes) {
             let Some(coolest) = self.cool.lock().pop_front() else { return };
             if let Some(Err(error)) = coolest.upgrade().map(|output| output.spill()) {

@@ -3,12 +3,14 @@
 use std::io;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use holdfast_protocol::{Output, QueryId, keys};
 use parking_lot::Mutex;
 
-use super::blocks::{Blocks, Stored, load};
+use super::blocks::{Blocks, Directory};
+use super::segments::{Segments, Stored, load};
 use crate::format::Name;
-use crate::format::index::{self, ENTRY_BYTES, Entry};
+use crate::format::index;
 use crate::piece::{Limits, Piece, Want};
 use crate::upload::Upload;
 use crate::{ShuffleError, StoreAccess, saved};
@@ -17,26 +19,42 @@ const SAVE_STEP: Limits = Limits { enough_bytes: 2 << 20, most_bytes: 2 << 20 };
 
 pub struct HeldOutput {
     name: Name,
-    index: Vec<Entry>,
+    directory: Directory,
     /// Replaced as a whole when the output leaves memory.
-    blocks: Mutex<Arc<Blocks>>,
+    segments: Mutex<Arc<Segments>>,
     /// Held while it does.
     spilling: Mutex<()>,
 }
 
+/// A piece whose blocks may still be on the disk.
+pub(super) struct Located {
+    index: Bytes,
+    parts: Vec<Stored>,
+}
+
+impl Located {
+    pub fn bytes(&self) -> u64 {
+        self.parts.iter().map(Stored::bytes).sum()
+    }
+
+    pub fn is_in_memory(&self) -> bool {
+        self.parts.iter().all(|part| matches!(part, Stored::Memory(_)))
+    }
+
+    /// Blocks on the disk, unless it is in memory.
+    pub fn load(self) -> io::Result<Piece> {
+        Ok(Piece { index: self.index, chunks: load(self.parts)? })
+    }
+}
+
 impl HeldOutput {
-    pub(crate) fn new(name: Name, mut index: Vec<Entry>, mut blocks: Blocks) -> Self {
-        blocks.close();
-        let mut start = (index.len() * ENTRY_BYTES) as u64;
-        for entry in &mut index {
-            entry.start = start;
-            start = entry.end();
-        }
-        Self { name, index, blocks: Mutex::new(Arc::new(blocks)), spilling: Mutex::new(()) }
+    pub(crate) fn new(name: Name, partitions: u32, blocks: Blocks) -> Self {
+        let (directory, segments) = blocks.close(partitions);
+        Self { name, directory, segments: Mutex::new(Arc::new(segments)), spilling: Mutex::new(()) }
     }
 
     pub fn stored_bytes(&self) -> u64 {
-        self.index.iter().map(|entry| entry.bytes).sum()
+        self.directory.bytes()
     }
 
     /// Uploads the output and its report under the key that readers derive. Every block is checked on the way, so that
@@ -44,10 +62,15 @@ impl HeldOutput {
     pub async fn save(&self, store: StoreAccess, query: &QueryId, report: &Output) -> Result<(), ShuffleError> {
         let id = report.id;
         let mut upload = Upload::new(store, keys::output(query, id));
-        upload.write(index::encode(self.name, 0, &self.index)).await?;
-        let mut want = Want::new(id, 0..self.index.len() as u32);
+        let mut want = Want::new(id, 0..self.directory.partitions());
+        upload
+            .write(index::encode(self.name, 0, &Vec::from_iter(self.directory.entries(want.partitions.clone()))))
+            .await?;
         while !want.is_met() {
-            let piece = self.piece(&want, SAVE_STEP).await?;
+            let piece = match self.locate(&want, SAVE_STEP)? {
+                located if located.is_in_memory() => located.load()?,
+                located => tokio::task::spawn_blocking(|| located.load()).await.map_err(io::Error::from)??,
+            };
             piece.verify(self.name, &mut want)?;
             for chunk in piece.chunks {
                 upload.write(chunk).await?;
@@ -59,37 +82,25 @@ impl HeldOutput {
 
     /// What is left of the partition that `want` has got to.
     pub(super) fn next_bytes(&self, want: &Want) -> u64 {
-        self.index.get(want.partitions.start as usize).map_or(0, |entry| entry.bytes.saturating_sub(want.offset))
+        self.directory.entries(want.partitions.clone()).next().map_or(0, |it| it.bytes.saturating_sub(want.offset))
     }
 
-    pub(super) async fn piece(&self, want: &Want, limits: Limits) -> io::Result<Piece> {
-        let first = want.partitions.start as usize;
-        let entries = self.index.get(first..want.partitions.end as usize).ok_or(io::ErrorKind::InvalidInput)?;
-        let (count, mut wanted_bytes) = limits.extent(entries, want.offset);
-        let blocks = self.blocks.lock().clone();
-        let (mut chosen, mut skip_bytes) = (Vec::new(), want.offset);
-        for block in blocks.partitions[first..first + count].iter().flatten() {
-            if skip_bytes > 0 {
-                skip_bytes = skip_bytes.saturating_sub(block.bytes());
-            } else if wanted_bytes > 0 {
-                wanted_bytes = wanted_bytes.saturating_sub(block.bytes());
-                chosen.push(block.clone());
-            }
+    pub(super) fn locate(&self, want: &Want, limits: Limits) -> io::Result<Located> {
+        if want.is_met() || want.partitions.end > self.directory.partitions() {
+            return Err(io::ErrorKind::InvalidInput.into());
         }
-        let chunks = if chosen.iter().all(|block| matches!(block, Stored::Memory(_))) {
-            load(chosen)?
-        } else {
-            tokio::task::spawn_blocking(|| load(chosen)).await??
-        };
-        Ok(Piece { index: index::encode(self.name, want.partitions.start, &entries[..count]), chunks })
+        let (entries, bytes) = limits.extent(self.directory.entries(want.partitions.clone()), want.offset);
+        let (start, segments) = (entries[0].start + want.offset.min(entries[0].bytes), self.segments.lock().clone());
+        let parts = self.directory.locate(start..start + bytes, &segments);
+        Ok(Located { index: index::encode(self.name, want.partitions.start, &entries), parts })
     }
 
     /// Readers carry on from memory until the file is whole.
     pub(super) fn spill(&self) -> io::Result<()> {
         let _spilling = self.spilling.lock();
-        let blocks = self.blocks.lock().clone();
-        if let Some(on_disk) = blocks.copy_to_disk()? {
-            *self.blocks.lock() = Arc::new(on_disk);
+        let segments = self.segments.lock().clone();
+        if let Some(on_disk) = segments.copy_to_disk()? {
+            *self.segments.lock() = Arc::new(on_disk);
         }
         Ok(())
     }

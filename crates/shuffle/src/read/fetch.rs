@@ -99,7 +99,7 @@ impl Fetcher {
         let entries = entries.map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
         // A request to the store costs too much to stop at what is enough from a peer.
         let limits = Limits { enough_bytes: self.piece_bytes, most_bytes: self.piece_bytes };
-        let (count, bytes) = limits.extent(&entries, want.offset);
+        let (entries, bytes) = limits.extent(entries.into_iter(), want.offset);
         let start = entries[0].start + want.offset;
         let mut blocks = self.get(&path, start..start + bytes, patience).await?;
         match whole_blocks(&blocks) {
@@ -109,7 +109,7 @@ impl Fetcher {
             }
             whole => blocks.truncate(whole),
         }
-        Ok(Piece { index: index.slice(..count * ENTRY_BYTES), chunks: vec![blocks] })
+        Ok(Piece { index: index.slice(..entries.len() * ENTRY_BYTES), chunks: vec![blocks] })
     }
 
     /// An object that ends before `range` does is `InvalidData`.
@@ -136,7 +136,7 @@ impl Fetcher {
         self.receive(Reply { length: range.end - range.start, body }, patience).await
     }
 
-    /// Gathers a body in one buffer, which the decoded columns will point into.
+    /// Gathers a body in one buffer.
     async fn receive(&self, Reply { length, mut body }: Reply, patience: Duration) -> io::Result<Bytes> {
         let mut whole = Vec::new();
         while let Some(chunk) = timeout(patience, body.next()).await?.transpose()? {

@@ -11,7 +11,6 @@ use std::task::Poll;
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
-use arrow::compute::concat_batches;
 use arrow::datatypes::SchemaRef;
 pub use fetch::{Fetcher, Reply, Transport};
 use futures::{FutureExt, Stream};
@@ -27,12 +26,11 @@ use self::fetch::NoAnswer;
 use self::pace::Pace;
 use crate::ShuffleError;
 use crate::format::block::Block;
-use crate::format::{Layout, Name};
+use crate::format::{BLOCK_ROWS, Layout, Name};
 use crate::piece::{Answer, Limits, Request, Want};
 
 /// The store is slower to answer, and gives one output at a time.
 const STORE_REQUESTS: usize = 4;
-const BATCH_ROWS: u64 = 8192;
 /// For rows that are very long, as a group's list may be.
 const BATCH_BYTES: u64 = 4 << 20;
 const REPORT_EVERY: Duration = Duration::from_secs(1);
@@ -72,6 +70,8 @@ impl Input {
             layout: Layout::new(schema),
             flights: Vec::new(),
             ready: VecDeque::new(),
+            ready_size: Size::default(),
+            room: Vec::new(),
             blocked: false,
             opened: Instant::now(),
             next_report: Instant::now(),
@@ -94,9 +94,33 @@ struct Reader {
     pace: Pace,
     flights: Vec<Flight>,
     ready: VecDeque<Block>,
+    ready_size: Size,
+    /// For decompressing.
+    room: Vec<u8>,
     blocked: bool,
     opened: Instant,
     next_report: Instant,
+}
+
+/// Of some blocks.
+#[derive(Clone, Copy, Default)]
+struct Size {
+    rows: u64,
+    bytes: u64,
+}
+
+impl Size {
+    fn with(self, Block { header, .. }: &Block) -> Self {
+        Self { rows: self.rows + u64::from(header.rows), bytes: self.bytes + u64::from(header.plain_bytes) }
+    }
+
+    fn fits_a_batch(self) -> bool {
+        self.rows <= BLOCK_ROWS as u64 && self.bytes <= BATCH_BYTES
+    }
+
+    fn is_half_a_batch(self) -> bool {
+        !Self { rows: 2 * self.rows, bytes: 2 * self.bytes }.fits_a_batch()
+    }
 }
 
 impl Reader {
@@ -105,11 +129,15 @@ impl Reader {
     }
 
     async fn next(&mut self) -> Result<Option<RecordBatch>, ShuffleError> {
-        while self.ready.is_empty() {
-            if self.progress.is_done() {
-                return Ok(None);
-            }
+        // Many holders make small replies, and operators want large batches.
+        while !self.progress.is_done()
+            && !self.ready_size.is_half_a_batch()
+            && (self.ready.is_empty() || !self.flights.is_empty())
+        {
             self.wait().await?;
+        }
+        if self.ready.is_empty() {
+            return Ok(None);
         }
         self.set_blocked(false);
         // A task that always finds its input ready would otherwise never let go of its thread, even to be stopped.
@@ -117,16 +145,14 @@ impl Reader {
         self.next_batch().map(Some)
     }
 
-    /// Many producers and many partitions make small blocks, and operators want large batches.
     fn next_batch(&mut self) -> Result<RecordBatch, ShuffleError> {
-        let (mut batches, mut rows, mut bytes) = (Vec::new(), 0, 0);
-        while let Some(block) = self.ready.pop_front_if(|Block { header, .. }| {
-            rows == 0 || (rows + header.rows <= BATCH_ROWS && bytes + header.plain_bytes <= BATCH_BYTES)
-        }) {
-            (rows, bytes) = (rows + block.header.rows, bytes + block.header.plain_bytes);
-            batches.push(self.layout.decode(&block)?);
+        let (mut blocks, mut size) = (Vec::new(), Size::default());
+        while let Some(block) = self.ready.pop_front_if(|block| size.rows == 0 || size.with(block).fits_a_batch()) {
+            size = size.with(&block);
+            blocks.push(block);
         }
-        Ok(if batches.len() == 1 { batches.remove(0) } else { concat_batches(&self.layout.schema, &batches)? })
+        self.ready_size = Size { rows: self.ready_size.rows - size.rows, bytes: self.ready_size.bytes - size.bytes };
+        self.layout.decode_blocks(&blocks, &mut self.room)
     }
 
     /// Handles the next thing that happens.
@@ -224,6 +250,7 @@ impl Reader {
         }
         match piece.verify(Name::new(&self.input.query, want.output), want) {
             Ok(blocks) => {
+                self.ready_size = blocks.iter().fold(self.ready_size, Size::with);
                 self.ready.extend(blocks);
                 true
             }

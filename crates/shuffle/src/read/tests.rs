@@ -103,7 +103,7 @@ impl Fleet {
     /// Later attempts write their rows backwards.
     fn write(&self, task: u32, number: u32, holder: usize) -> Result<WrittenOutput, ShuffleError> {
         let compression = Compression::UnderPressure;
-        let settings = WriterSettings { partitions: PARTITIONS + 1, digest: true, compression, staging_bytes: 1 << 20 };
+        let settings = WriterSettings { partitions: PARTITIONS + 1, digest: true, compression };
         let mut writer =
             OutputWriter::new(self.network.holders[holder].clone(), &query(), attempt(task, number), settings);
         let rows = (0..self.rows).map(|row| if number == 0 { row } else { self.rows - 1 - row });
@@ -234,7 +234,7 @@ async fn small_partitions_take_one_request_for_each_remote_holder() {
     let fleet = Fleet::new(8, PLENTY);
     (0..300).for_each(|task| fleet.produce(task, 0, task as usize % 3));
     let batches: Vec<_> = fleet.open(0..300, 1..2).try_collect().await.unwrap();
-    assert_eq!((batches.len(), fleet.network.record.lock().requests), (3, 2));
+    assert_eq!((batches.len(), fleet.network.record.lock().requests), (1, 2));
 }
 
 #[tokio::test]

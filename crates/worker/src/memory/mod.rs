@@ -27,7 +27,7 @@ pub struct Budget {
     pub cache_bytes: u64,
     /// Table data that has been asked for and not yet used, of all scans together.
     pub prefetch_bytes: u64,
-    /// For each task that writes an output.
+    /// What each task that writes an output may stage, whatever its operators hold.
     pub staging_bytes: u64,
     /// For each request of a reader.
     pub piece_bytes: u64,
