@@ -71,6 +71,7 @@ Entries keep the words of their day. [ARCHITECTURE.md](../ARCHITECTURE.md#glossa
 - [The shuffle's format: not Arrow IPC](shuffle-format.md)
 - [When to compress a shuffle](shuffle-network.md)
 - [Staying within `--memory`](memory.md)
+- [Operators spill from within](spilling.md)
 - [The allocator: keep freed memory, in huge pages](allocator.md)
 - [Dashboards beside long queries](class-isolation.md)
 - [Long queries run in the background](background.md)

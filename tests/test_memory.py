@@ -28,6 +28,13 @@ LARGE = {
                 count(l_tax) OVER (ORDER BY l_linestatus ROWS UNBOUNDED PRECEDING) AS total
             FROM lineitem
         )""",
+    "window over large partitions": """
+        SELECT sum(total), sum(so_far), sum(tile), max(l_comment) FROM (
+            SELECT l_comment, sum(l_quantity) OVER (PARTITION BY l_linestatus) AS total,
+                count(l_tax) OVER (PARTITION BY l_linestatus ORDER BY l_returnflag) AS so_far,
+                ntile(7) OVER (PARTITION BY l_linestatus ORDER BY l_returnflag) AS tile
+            FROM lineitem
+        )""",
     "sort of strings": """
         SELECT l_comment, l_shipinstruct, l_orderkey FROM lineitem ORDER BY 1, 2, 3 LIMIT 100 OFFSET 6000000""",
     "aggregate": """
@@ -65,6 +72,7 @@ def test_what_does_not_fit_is_spilled(name, cluster):
     Oracle(tpc.tables("tpch", 1)).check(LARGE[name], cluster.client().query(LARGE[name]))
 
     assert sum(worker.metric("spilled_bytes_total") for worker in cluster.workers) > 0
+    assert not any(worker.metric('attempts_total{end="out_of_memory"}') for worker in cluster.workers)
     assert_within_limit(cluster)
 
 

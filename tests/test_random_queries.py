@@ -32,7 +32,10 @@ LARGE_SIZES = {
     "shuffled": {"split_bytes": "256KiB", "partition_bytes": "2MiB", "broadcast_bytes": 0, "single_task_bytes": 0},
     "broadcast": {"single_task_bytes": "128KiB"},
     "one-task": {"single_task_bytes": "1GiB"},
+    "spilling": {"broadcast_bytes": "256KiB", "single_task_bytes": "1MiB"},
 }
+# Every join, grouping, sort and window of any size spills.
+LITTLE_MEMORY = {"spill_bytes": "1MiB"}
 
 
 def check_all(client: Client, queries: dict[int, str], check: Callable[[str, Result], None]) -> None:
@@ -93,7 +96,8 @@ def test_random_queries_against_trino(sizes, new_cluster, tmp_path, trino_url):
 def test_random_queries_over_large_tables(sizes, new_cluster, tmp_path):
     number, tables = ROUND * len(LARGE_SIZES) + list(LARGE_SIZES).index(sizes), tmp_path / "tables"
     domains = write_large_tables(tables, seed=number)
-    client = new_cluster(tables, coordinator=LARGE_SIZES[sizes]).start(workers=3).client()
+    worker = LITTLE_MEMORY if sizes == "spilling" else {}
+    cluster = new_cluster(tables, coordinator=LARGE_SIZES[sizes], worker=worker).start(workers=3)
     queries = {seed: large_query(seed, domains) for seed in range(number * LARGE_COUNT, (number + 1) * LARGE_COUNT)}
     oracle = Oracle(tables, threads=1)
 
@@ -103,4 +107,7 @@ def test_random_queries_over_large_tables(sizes, new_cluster, tmp_path):
         else:
             oracle.check_exactly(sql, result.table, in_order=" ORDER BY r" in sql)
 
-    check_all(client, queries, check)
+    check_all(cluster.client(), queries, check)
+    if worker:
+        assert sum(node.metric("spilled_bytes_total") for node in cluster.workers) > 0
+        assert not any(node.metric('attempts_total{end="out_of_memory"}') for node in cluster.workers)

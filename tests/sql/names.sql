@@ -44,3 +44,4 @@ SELECT * EXCLUDE (b) REPLACE (a + 1 AS a) FROM (VALUES (1, 2, 3)) t(a, b, c); --
 SELECT (SELECT t.* FROM (VALUES 0)) FROM (VALUES 1, 2) t(x); --> integer | [[1], [2]]
 SELECT max(r).* FROM (VALUES ROW(ROW(1, 2)), ROW(ROW(3, 4))) t(r); --> integer, integer | [[3, 4]]
 SELECT a = b FROM (SELECT transform(ARRAY[random()], x -> ROW(x, x))[1].* AS (a, b) FROM (VALUES 1, 2)); --> extension boolean | [[true], [true]]
+SELECT count(b.*) FROM (VALUES 1, 2) a(id) LEFT JOIN (VALUES 1) b(id) ON a.id = b.id; --> fails NOT_SUPPORTED

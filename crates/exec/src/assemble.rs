@@ -33,7 +33,7 @@ use super::broadcast::{Broadcast, Charged};
 use super::stand_in::{take_over, with_inputs, yielding};
 use super::union::ConcatExec;
 use super::{
-    DECODING, Input, TaskCounters, TaskEnv, aggregate, leaf, range_partition, runtime_filter, sort, top_n, window,
+    DECODING, Input, TaskCounters, TaskEnv, aggregate, join, leaf, range_partition, runtime_filter, sort, top_n, window,
 };
 
 pub struct Assembler {
@@ -41,8 +41,6 @@ pub struct Assembler {
     pub env: TaskEnv,
     /// The stage and the history of it that each port reads.
     pub producers: HashMap<Port, (StageId, Generation)>,
-    /// Whether an earlier attempt ran out of memory.
-    pub spilling: bool,
     pub inputs: HashMap<Port, Arc<dyn Input>>,
     pub assignment: Assignment,
     /// The subqueries that have been evaluated. Each is evaluated once, however many operators use it.
@@ -86,18 +84,17 @@ impl Assembler {
         operator.for_each(&mut |part| recursive |= matches!(part.action, Action::Recursive { .. }));
         if recursive {
             // A dynamic filter that one round left behind would be wrong for the next.
-            return plan.transform_up(with_yields).data();
+            return take_over(plan, &[join::stand_in, sort::stand_in])?.transform_up(with_yields).data();
         }
-        let plan = plan.transform_up(|operator| Ok(sort::without_large_heap(operator, self.spilling))).data()?;
+        let plan = plan.transform_up(|operator| Ok(sort::without_large_heap(operator, &self.context))).data()?;
         // Dynamic filters only skip rows that a join or a top-k in this same task would drop.
         let plan = match plan.exists(|operator| Ok(has_nested_key(operator)))? {
             true => plan,
             false => FilterPushdown::new_post_optimization().optimize(plan, self.context.session_config().options())?,
         };
         let plan = plan.transform_down(fuse_aggregates).data()?;
-        let offers = [aggregate::stand_in, band_join::stand_in, sort::stand_in, window::stand_in];
-        let plan = if self.spilling { plan } else { take_over(plan, &offers)? };
-        plan.transform_up(sort::with_compact_input).data()?.transform_up(with_yields).data()
+        let offers = [aggregate::stand_in, band_join::stand_in, join::stand_in, sort::stand_in, window::stand_in];
+        take_over(plan, &offers)?.transform_up(with_yields).data()
     }
 
     /// For inputs that are known to be small.

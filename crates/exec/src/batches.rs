@@ -15,6 +15,8 @@ use futures::{StreamExt, TryStreamExt};
 
 pub type Batches = BoxStream<'static, Result<RecordBatch>>;
 
+pub const BATCH_ROWS: usize = 8192;
+
 /// Below this many rows, the work that an operator does once for each batch starts to show.
 const SMALL_BATCH_ROWS: usize = 512;
 const SMALL_BATCH_BYTES: usize = 256 << 10;

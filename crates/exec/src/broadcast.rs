@@ -6,12 +6,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use datafusion::arrow::array::RecordBatch;
-use datafusion::arrow::compute::concat_batches;
-use datafusion::common::utils::memory::{RecordBatchMemoryCounter, get_record_batch_memory_size};
-use datafusion::common::{Result, internal_datafusion_err};
+use datafusion::common::{DataFusionError, Result, internal_datafusion_err};
 use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryPool, MemoryReservation};
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt};
 use holdfast_plan::graph::NodeIndex;
 use holdfast_plan::template::Exec;
 use holdfast_protocol::{Generation, StageId};
@@ -19,6 +17,7 @@ use parking_lot::Mutex;
 
 use super::hash_join::Table;
 use super::runtime_filter::key_set::KeySet;
+use super::spill::Hoard;
 
 /// The task that is fetching may be waiting for a rebuild. The worker knows that of it, and lends its slot out, but
 /// cannot know it of a task that waits here. So that one soon fetches for itself.
@@ -58,7 +57,7 @@ pub struct SharedBuilds {
 #[derive(Debug)]
 pub struct Charged<T> {
     pub value: T,
-    _reservation: MemoryReservation,
+    pub reservation: MemoryReservation,
 }
 
 impl SharedBuilds {
@@ -75,8 +74,9 @@ impl SharedBuilds {
             let key = |batch: &RecordBatch| Arc::clone(batch.column(column));
             let (stage, history) = broadcast.producer;
             let wanted_whole = self.slots.lock().contains_key(&(stage, history, Product::Rows));
-            let keys: Vec<_> = if wanted_whole {
-                vec![key(&self.rows(broadcast).await?.value)]
+            let whole = if wanted_whole { unless_too_large(self.rows(broadcast).await)? } else { None };
+            let keys: Vec<_> = if let Some(whole) = whole {
+                vec![key(&whole.value)]
             } else {
                 broadcast
                     .plan
@@ -133,25 +133,23 @@ impl SharedBuilds {
     }
 }
 
-/// All of a plan's rows as one batch.
+/// `None` if memory was refused.
+pub fn unless_too_large<T>(made: Result<T>) -> Result<Option<T>> {
+    match made {
+        Err(error) if matches!(error.find_root(), DataFusionError::ResourcesExhausted(_)) => Ok(None),
+        other => other.map(Some),
+    }
+}
+
+/// All of a plan's rows as one batch. They may take memory that other tasks are not using.
 pub async fn collect(
     plan: &Exec,
     context: &Arc<TaskContext>,
     pool: &Arc<dyn MemoryPool>,
 ) -> Result<Arc<Charged<RecordBatch>>> {
-    let reservation = MemoryConsumer::new("rows of a join").register(pool);
-    let (mut stream, mut batches) = (plan.execute(0, Arc::clone(context))?, Vec::new());
-    let mut counter = RecordBatchMemoryCounter::new();
-    while let Some(batch) = stream.try_next().await? {
-        reservation.try_grow(counter.count_batch(&batch))?;
-        batches.push(batch);
-    }
-    // For a moment they are there twice.
-    reservation.try_grow(reservation.size())?;
-    let value = concat_batches(&plan.schema(), &batches)?;
-    drop(batches);
-    reservation.resize(get_record_batch_memory_size(&value));
-    Ok(Arc::new(Charged { value, _reservation: reservation }))
+    let mut hoard = Hoard::new(plan.schema(), MemoryConsumer::new("rows of a join").register(pool), |_, _| 0);
+    hoard.fill(&mut plan.execute(0, Arc::clone(context))?.boxed()).await??;
+    hoard.into_rows()
 }
 
 impl Slot {

@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 
 use super::Batches;
 use super::broadcast::Charged;
+use super::spill::Spilled;
 
 /// Calls `open` at the first poll of each execution. A join executes both its inputs at once, and the second should
 /// not start to fetch until it is wanted.
@@ -30,6 +31,16 @@ pub fn from_fn(
 pub fn from_stream(schema: SchemaRef, batches: Batches) -> Result<Exec> {
     let batches = Mutex::new(Some(batches));
     from_fn(schema, move |_| batches.lock().take().ok_or_else(|| internal_datafusion_err!("a stream is read twice")))
+}
+
+/// The rows of `plan`, whose first execution has been begun and is carried on by `begun`.
+pub fn resumed(plan: Exec, begun: Batches) -> Result<Exec> {
+    let begun = Mutex::new(Some(begun));
+    from_fn(plan.schema(), move |context| begun.lock().take().map_or_else(|| Ok(plan.execute(0, context)?.boxed()), Ok))
+}
+
+pub fn from_spilled(rows: Spilled) -> Result<Exec> {
+    from_fn(Arc::clone(&rows.schema), move |_| Ok(rows.read()))
 }
 
 pub fn from_batch(batch: RecordBatch) -> Result<Exec> {

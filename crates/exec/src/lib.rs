@@ -22,6 +22,7 @@ mod union;
 mod window;
 
 use std::collections::HashMap;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, LazyLock, OnceLock};
 
 use datafusion::arrow::array::RecordBatch;
@@ -76,11 +77,13 @@ struct Counted {
     root: OnceLock<Exec>,
     /// Of plans that ran while the root was put together. They are not kept, since they may hold tables.
     earlier: Mutex<Vec<MetricsSet>>,
+    /// By our own operators.
+    spilled: Arc<spill::SpilledBytes>,
 }
 
 impl TaskCounters {
     pub fn spilled_bytes(&self) -> u64 {
-        self.sum(MetricsSet::spilled_bytes)
+        self.sum(MetricsSet::spilled_bytes) + self.0.spilled.0.load(Relaxed)
     }
 
     /// Of table files, as stored.
@@ -107,17 +110,17 @@ pub fn build_task(launch: &Launch, inputs: Vec<Arc<dyn Input>>, env: &TaskEnv) -
     let malformed = |error| internal_datafusion_err!("task {} is malformed: {error}", launch.id);
     let body: Body = codec::decode(&launch.body).map_err(malformed)?;
     let assignment: Assignment = codec::decode(&launch.task.splits).map_err(malformed)?;
+    let counters = TaskCounters::default();
     let assembler = Assembler {
-        context: task_context(&env.runtime),
+        context: task_context(&env.runtime, &counters),
         env: env.clone(),
         producers: body.inputs.iter().copied().zip(launch.inputs.iter().copied()).collect(),
-        spilling: launch.spill_level > 0,
         inputs: body.inputs.iter().copied().zip(inputs).collect(),
         assignment,
         scalars: HashMap::new(),
         held: HashMap::new(),
         started: HashMap::new(),
-        counters: TaskCounters::default(),
+        counters,
     };
     let (schema, metrics) = (body.schema.decode()?, assembler.counters.clone());
     let batches = stream::once(start(body, Arc::clone(&schema), assembler)).try_flatten().boxed();
@@ -177,8 +180,8 @@ static DECODING: LazyLock<TaskContext> = LazyLock::new(|| {
 });
 
 /// For running plans, which looks up no function.
-fn task_context(runtime: &Arc<RuntimeEnv>) -> Arc<TaskContext> {
+fn task_context(runtime: &Arc<RuntimeEnv>, counters: &TaskCounters) -> Arc<TaskContext> {
     let (session, scalar, higher_order, aggregate, window) = Default::default();
-    let config = DECODING.session_config().clone();
+    let config = DECODING.session_config().clone().with_extension(Arc::clone(&counters.0.spilled));
     Arc::new(TaskContext::new(None, session, config, scalar, higher_order, aggregate, window, Arc::clone(runtime)))
 }

@@ -53,6 +53,12 @@ pub fn yielding(input: Exec) -> Exec {
     Arc::new(StandIn { original: Arc::new(CooperativeExec::new(input)), run })
 }
 
+/// The rows of `rows`, with all that is known of those of `original`, such as their order.
+pub fn posing_as(original: &Exec, rows: Exec) -> Exec {
+    let run: Run = Arc::new(move |_, context| Ok(rows.execute(0, context)?.boxed()));
+    Arc::new(StandIn { original: Arc::clone(original), run })
+}
+
 pub fn with_inputs(operator: Exec, inputs: Vec<Exec>) -> Result<Exec> {
     operator.replace_children(inputs, ReplaceChildrenOptions::new(ChildrenPropertiesMode::Recompute))
 }

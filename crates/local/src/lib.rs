@@ -10,7 +10,6 @@ use datafusion::arrow::array::{RecordBatch, UInt32Array};
 use datafusion::arrow::compute::take_record_batch;
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::Result;
-use datafusion::execution::memory_pool::UnboundedMemoryPool;
 use datafusion::execution::runtime_env::RuntimeEnv;
 use futures::{StreamExt, TryStreamExt, stream};
 use holdfast_exec::{Batches, Input, SharedBuilds, TaskEnv, build_task};
@@ -31,7 +30,6 @@ pub struct Runner {
     pub context: QueryContext,
     pub settings: PlannerSettings,
     pub fleet: Fleet,
-    pub spill_level: u8,
     /// Runs each task of a repeatable stage a second time, on its rows in another order. Readers then get alternate
     /// partitions from each attempt, and the two attempts of an `Exact` stage must agree.
     pub rerun: bool,
@@ -59,12 +57,12 @@ impl Runner {
             accepted_at_us: 1_700_000_000_000_000,
             ..Default::default()
         };
-        Self { context, settings, fleet, spill_level: 0, rerun: false, scans, runtime: Arc::default() }
+        Self { context, settings, fleet, rerun: false, scans, runtime: Arc::default() }
     }
 
     pub async fn run(&self, sql: &str, tables: &dyn Tables) -> Result<Answer, QueryError> {
         let planned = plan(sql, tables, &self.context, &self.settings, self.fleet).await?;
-        let shared = Arc::new(SharedBuilds::new(Arc::new(UnboundedMemoryPool::default())));
+        let shared = Arc::new(SharedBuilds::new(Arc::clone(&self.runtime.memory_pool)));
         let env = TaskEnv { scans: Arc::clone(&self.scans), runtime: Arc::clone(&self.runtime), shared };
         let mut answer =
             Answer { schema: planned.schema, columns: planned.columns, batches: Vec::new(), stages: Vec::new() };
@@ -147,7 +145,7 @@ impl Runner {
             inline_limit_bytes: 0,
             report_partition_bytes: true,
             rebuild: false,
-            spill_level: self.spill_level,
+            spill_level: 0,
             expected_ms: None,
             depth: 0,
             standing: Default::default(),

@@ -130,7 +130,7 @@ pub enum Failure {
     /// The worker or a service is in trouble. Run it again elsewhere after a pause, for as long as the query makes
     /// progress.
     Transient(QueryError),
-    /// Run it again in spilling mode, a few times.
+    /// Run it again with less memory for its operators, a few times.
     OutOfMemory(QueryError),
     /// A panic or another surprise. Run it again, a few times.
     Crashed(QueryError),
@@ -244,7 +244,7 @@ pub struct Launch {
     pub report_partition_bytes: bool,
     /// Whether blocked readers may be waiting for it.
     pub rebuild: bool,
-    /// How often the task has run out of memory. Above 0 it runs in spilling mode, trading speed for memory.
+    /// How often the task has run out of memory. Each time halves what its operators hold before they spill.
     pub spill_level: u8,
     /// What the stage's finished tasks took, if any has finished.
     pub expected_ms: Option<u32>,

@@ -83,7 +83,10 @@ impl Runner {
         let outputs = Outputs::new(data_dir.outputs(), budget.output_bytes);
         let store = StoreAccess { store: holdfast_store::open(&settings.store)?, io: Handle::current(), sending };
         let link = Arc::new(LinkSpeed::default());
-        let (http, receiving) = (peers::Http::new(listener.client(), link.clone()), Throttle::new(settings.bandwidth));
+        let (http, receiving) = (
+            peers::Http::new(listener.client(), link.clone(), budget.lasting_peers),
+            Throttle::new(settings.bandwidth),
+        );
         let peer_cache = Arc::new(PeerCacheClient::new(http.clone(), settings.peer_cache, receiving.clone()));
         let fetcher = Fetcher {
             me,
@@ -104,7 +107,12 @@ impl Runner {
             outputs,
             fetcher: Arc::new(fetcher),
             store,
-            memory: TaskMemory::new(budget.operator_bytes, settings.cores.get(), ceiling.allocations()),
+            memory: TaskMemory::new(
+                budget.operator_bytes,
+                settings.cores.get(),
+                settings.spill_bytes,
+                ceiling.allocations(),
+            ),
             ceiling,
             compute: Compute::start(settings.cores.get() as usize, settings.shares).map_err(StartError::Threads)?,
             scans: Arc::new(ScanReader::new(scanning, disk_cache)),

@@ -49,6 +49,10 @@ pub struct Settings {
     #[arg(long, value_name = "BYTES", value_parser = parse_bytes)]
     pub output_memory: Option<u64>,
 
+    /// The most that a task's joins, groupings, sorts and windows hold before they spill to --data-dir. [default: an equal share for each core]
+    #[arg(long, value_name = "BYTES", value_parser = parse_bytes)]
+    pub spill_bytes: Option<u64>,
+
     /// The part of --memory for caching table data. [default: from a seventh to a third]
     #[arg(long, value_name = "BYTES", value_parser = parse_bytes)]
     pub cache_memory: Option<u64>,

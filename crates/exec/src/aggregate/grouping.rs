@@ -5,8 +5,10 @@ use std::sync::Arc;
 use datafusion::arrow::array::{ArrayRef, AsArray};
 use datafusion::arrow::datatypes::FieldRef;
 use datafusion::common::Result;
-use datafusion::execution::memory_pool::MemoryReservation;
+use datafusion::execution::TaskContext;
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::logical_expr::{EmitTo, GroupsAccumulator};
+use datafusion::physical_expr::GroupsAccumulatorAdapter;
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 
 use super::keys::{self, Keys};
@@ -46,6 +48,9 @@ pub struct Grouping {
     keys: Box<dyn Keys>,
     accumulators: Vec<Box<dyn GroupsAccumulator>>,
     reservation: MemoryReservation,
+    /// What a table that is full could not reserve, and what it has borrowed instead.
+    lacking_bytes: usize,
+    borrowed: Option<MemoryReservation>,
     /// The group of each row of the last batch.
     groups: Vec<usize>,
     /// Rows taken in since the table was last empty.
@@ -68,6 +73,8 @@ impl Grouping {
             keys,
             accumulators,
             reservation,
+            lacking_bytes: 0,
+            borrowed: None,
             groups: vec![],
             rows: 0,
             given_up: false,
@@ -92,12 +99,27 @@ impl Grouping {
         }
         self.rows += rows.count;
         let bytes = self.keys.bytes() + self.accumulators.iter().map(|state| state.size()).sum::<usize>();
-        match self.reservation.try_resize(bytes) {
-            Err(error) if !self.partial => Err(error),
-            Err(_) => self.drain(),
-            Ok(()) if self.partial && self.should_drain(known) => self.drain(),
-            Ok(()) => Ok(None),
+        let is_refused = self.reservation.try_resize(bytes).is_err();
+        if self.partial && (is_refused || self.should_drain(known)) {
+            return self.drain();
         }
+        self.lacking_bytes = bytes - self.reservation.size();
+        Ok(None)
+    }
+
+    pub fn groups(&self) -> usize {
+        self.keys.len()
+    }
+
+    /// Whether it has been refused memory. A partial one never stays so.
+    pub fn is_full(&self) -> bool {
+        self.lacking_bytes > 0
+    }
+
+    /// For a full table that spilling would not help: it gets what other tasks are not using, or the task fails.
+    pub fn insist(&mut self, context: &TaskContext) -> Result<()> {
+        let borrow = || MemoryConsumer::new("a group").register(context.memory_pool());
+        self.borrowed.get_or_insert_with(borrow).try_resize(self.lacking_bytes)
     }
 
     /// A table is worth its cache misses only while rows come back to the groups that were `known` before their batch.
@@ -127,23 +149,39 @@ impl Grouping {
 
     /// Gives all groups, and starts again.
     pub fn drain(&mut self) -> Result<Option<Rows>> {
+        self.drain_as(self.partial)
+    }
+
+    /// The same, but as states that can be merged again.
+    pub fn drain_states(&mut self) -> Result<Option<Rows>> {
+        self.drain_as(true)
+    }
+
+    fn drain_as(&mut self, states: bool) -> Result<Option<Rows>> {
         let count = self.keys.len();
         if count == 0 {
             return Ok(None);
         }
         let keys = std::mem::replace(&mut self.keys, keys::new(&self.fields)?).finish()?;
-        let finish = |mut accumulator: Box<dyn GroupsAccumulator>| match self.partial {
+        let finish = |mut accumulator: Box<dyn GroupsAccumulator>| match states {
             true => accumulator.state(EmitTo::All),
             false => Ok(vec![accumulator.evaluate(EmitTo::All)?]),
         };
         let values = std::mem::replace(&mut self.accumulators, accumulators(&self.functions)?);
         let values = values.into_iter().map(finish).collect::<Result<_>>()?;
-        self.rows = 0;
+        (self.rows, self.lacking_bytes, self.borrowed) = (0, 0, None);
         self.reservation.free();
         Ok(Some(Rows { count, keys, values }))
     }
 }
 
 fn accumulators(functions: &[Arc<AggregateFunctionExpr>]) -> Result<Vec<Box<dyn GroupsAccumulator>>> {
-    functions.iter().map(|function| function.create_groups_accumulator()).collect()
+    let accumulator = |function: &Arc<AggregateFunctionExpr>| {
+        if function.groups_accumulator_supported() {
+            return function.create_groups_accumulator();
+        }
+        let function = Arc::clone(function);
+        Ok(Box::new(GroupsAccumulatorAdapter::new(move || function.create_accumulator())) as _)
+    };
+    functions.iter().map(accumulator).collect()
 }

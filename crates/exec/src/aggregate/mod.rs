@@ -1,10 +1,11 @@
 //! GROUP BY with DataFusion's accumulators, but our own table of groups and our own rule for when to empty it.
 //!
-//! It cannot spill, and takes only the common cases. DataFusion's operator runs the rest, and every attempt after one
-//! that ran out of memory.
+//! It takes every final aggregate that has to hold its groups, since DataFusion's can run out of memory while it spills,
+//! and the common partial ones.
 
 mod grouping;
 pub mod keys;
+mod overflow;
 mod sets;
 
 use std::sync::Arc;
@@ -13,7 +14,6 @@ use datafusion::arrow::array::{ArrayRef, RecordBatch};
 use datafusion::common::Result;
 use datafusion::common::cast::as_boolean_array;
 use datafusion::execution::TaskContext;
-use datafusion::execution::memory_pool::MemoryConsumer;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode, aggregate_expressions, evaluate_many};
 use datafusion::physical_plan::empty::EmptyExec;
 use datafusion::physical_plan::{ExecutionPlan, collect};
@@ -21,12 +21,14 @@ use futures::{StreamExt, TryStreamExt, stream};
 use holdfast_plan::template::{Exec, Expr};
 
 use super::batches::{Batches, coalesced, sliced};
+use super::spill;
 use super::stand_in::{self, with_inputs};
 use grouping::{Grouping, Rows, Terms};
+use overflow::Overflow;
 use sets::Sets;
 
 pub fn stand_in(operator: &Exec) -> Option<stand_in::Run> {
-    operator.downcast_ref::<AggregateExec>().filter(|aggregate| is_common(aggregate))?;
+    operator.downcast_ref::<AggregateExec>().filter(|aggregate| is_ours(aggregate))?;
     Some(Arc::new(|operator, context| {
         let aggregate = operator.downcast_ref::<AggregateExec>().expect("it stands in only for an aggregate");
         let steps = stream::try_unfold(Some(Run::new(Arc::new(aggregate.clone()), context)?), async |run| match run {
@@ -37,16 +39,20 @@ pub fn stand_in(operator: &Exec) -> Option<stand_in::Run> {
     }))
 }
 
-fn is_common(aggregate: &AggregateExec) -> bool {
+fn is_ours(aggregate: &AggregateExec) -> bool {
     let (groups, schema) = (aggregate.group_expr(), aggregate.schema());
     let keys = &schema.fields()[..groups.expr().len()];
     // An operator above may count on the order that DataFusion's would keep.
     aggregate.properties().output_ordering().is_none()
         && !keys.is_empty()
-        && keys.iter().all(|key| keys::is_supported(key.data_type()))
-        && aggregate.aggr_expr().iter().all(|f| f.groups_accumulator_supported() && f.order_bys().is_empty())
         && match aggregate.mode() {
-            AggregateMode::Partial => true,
+            AggregateMode::Partial => {
+                keys.iter().all(|key| keys::is_supported(key.data_type()))
+                    && aggregate
+                        .aggr_expr()
+                        .iter()
+                        .all(|f| f.groups_accumulator_supported() && f.order_bys().is_empty())
+            }
             AggregateMode::Final | AggregateMode::Single => !groups.has_grouping_set(),
             _ => false,
         }
@@ -60,6 +66,7 @@ struct Run {
     arguments: Vec<Vec<Expr>>,
     grouping: Grouping,
     sets: Option<Sets>,
+    overflow: Overflow,
     saw_rows: bool,
 }
 
@@ -68,13 +75,14 @@ impl Run {
         let (groups, mode, schema) = (aggregate.group_expr(), *aggregate.mode(), aggregate.schema());
         let keys = schema.fields()[..groups.expr().len()].to_vec();
         let partial = mode == AggregateMode::Partial;
-        let reservation = MemoryConsumer::new("groups").register(context.memory_pool());
+        let reservation = spill::reservation("groups", &context);
         let sets = groups.has_grouping_set().then(|| Sets::new(&aggregate, &reservation)).transpose()?;
         Ok(Self {
             input: coalesced(aggregate.input().execute(0, Arc::clone(&context))?),
             arguments: aggregate_expressions(aggregate.aggr_expr(), &mode, keys.len())?,
             grouping: Grouping::new(keys, aggregate.aggr_expr().to_vec(), partial, reservation)?,
             sets,
+            overflow: Overflow::default(),
             saw_rows: false,
             aggregate,
             context,
@@ -84,7 +92,7 @@ impl Run {
     /// Takes in one batch, or the end of the input, and gives what then comes out.
     async fn step(mut self) -> Result<(Vec<RecordBatch>, Option<Self>)> {
         let batch = self.input.try_next().await?;
-        let ended = batch.is_none();
+        let mut ended = batch.is_none();
         let grouped = match batch {
             Some(batch) if batch.num_rows() == 0 => None,
             Some(batch) => self.add(&batch)?,
@@ -93,8 +101,12 @@ impl Run {
                 let nothing = Arc::new(EmptyExec::new(self.aggregate.input().schema()));
                 return Ok((collect(with_inputs(self.aggregate, vec![nothing])?, self.context).await?, None));
             }
+            None if self.overflow.has_begun() => self.spill().map(|()| None)?,
             None => self.grouping.drain()?,
         };
+        if ended && let Some(bucket) = self.overflow.next_input()? {
+            (self.input, ended) = (bucket, false);
+        }
         let made: Vec<Vec<ArrayRef>> = match &mut self.sets {
             Some(sets) => sets.add(grouped, ended)?,
             None => grouped.into_iter().map(Rows::into_columns).collect(),
@@ -106,8 +118,22 @@ impl Run {
         Ok((batches, (!ended).then_some(self)))
     }
 
+    fn spill(&mut self) -> Result<()> {
+        self.grouping.drain_states()?.map_or(Ok(()), |states| self.overflow.write(states, &self.context))
+    }
+
     fn add(&mut self, batch: &RecordBatch) -> Result<Option<Rows>> {
         self.saw_rows = true;
+        // Not before more rows come, since a table that is complete need not go anywhere.
+        if self.grouping.is_full() {
+            match self.grouping.groups() > 1 && self.overflow.can_divide() {
+                true => self.spill()?,
+                false => self.grouping.insist(&self.context)?,
+            }
+        }
+        if self.overflow.is_merging() {
+            return self.grouping.add(self.overflow.states(batch), Terms::States);
+        }
         let evaluate = |expr: &Expr| expr.evaluate(batch)?.into_array(batch.num_rows());
         let keys = self.aggregate.group_expr().expr().iter().map(|(key, _)| evaluate(key)).collect::<Result<_>>()?;
         if *self.aggregate.mode() == AggregateMode::Final {

@@ -24,7 +24,7 @@ use holdfast_plan::template::{Exec, Expr};
 use itertools::Itertools;
 
 use crate::batches::{Batches, coalesced};
-use crate::broadcast::{self, Charged};
+use crate::broadcast::{self, Charged, unless_too_large};
 use crate::stand_in::Run;
 use points::Points;
 
@@ -49,12 +49,18 @@ struct Band {
 pub fn stand_in(operator: &Exec) -> Option<Run> {
     let band = Arc::new(Band::of(operator)?);
     Some(Arc::new(move |operator, context| {
-        let start = Joining::start(Arc::clone(&band), operator.children().into_iter().cloned().collect(), context);
-        let steps = |joining| {
-            stream::try_unfold(joining, async |mut joining: Joining| Ok(joining.next().await?.map(|it| (it, joining))))
-        };
-        Ok(stream::once(start).map_ok(steps).try_flatten().boxed())
+        Ok(stream::once(start(Arc::clone(&band), Arc::clone(operator), context)).try_flatten().boxed())
     }))
+}
+
+async fn start(band: Arc<Band>, operator: Exec, context: Arc<TaskContext>) -> Result<Batches> {
+    let inputs = operator.children();
+    let Some(held) = unless_too_large(broadcast::collect(inputs[HELD], &context, context.memory_pool()).await)? else {
+        // DataFusion's nested loop can spill.
+        return Ok(operator.execute(0, context)?.boxed());
+    };
+    let step = async |mut joining: Joining| Ok(joining.next().await?.map(|batch| (batch, joining)));
+    Ok(stream::try_unfold(Joining::new(band, held, inputs[STREAMED], context)?, step).boxed())
 }
 
 impl Band {
@@ -143,12 +149,11 @@ struct Joining {
 }
 
 impl Joining {
-    async fn start(band: Arc<Band>, inputs: Vec<Exec>, context: Arc<TaskContext>) -> Result<Self> {
-        let held = broadcast::collect(&inputs[HELD], &context, context.memory_pool()).await?;
-        let streamed = RecordBatch::new_empty(inputs[STREAMED].schema());
+    fn new(band: Arc<Band>, held: Arc<Charged<RecordBatch>>, input: &Exec, context: Arc<TaskContext>) -> Result<Self> {
+        let streamed = RecordBatch::new_empty(input.schema());
         Ok(Self {
             batch_rows: context.session_config().batch_size(),
-            input: Some(coalesced(inputs[STREAMED].execute(0, context)?)),
+            input: Some(coalesced(input.execute(0, context)?)),
             points: Points::sort([&held.value, &streamed][band.point.0].column(band.point.1))?,
             key_ranges: Vec::new(),
             matched: [vec![false; held.value.num_rows()], Vec::new()],

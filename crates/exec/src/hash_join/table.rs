@@ -41,6 +41,11 @@ enum Index {
 }
 
 impl Table {
+    /// About the most that a table takes besides its rows, given their bytes and their number.
+    pub fn needs(_: usize, rows: usize) -> usize {
+        rows * 48
+    }
+
     pub fn build(
         rows: Arc<Charged<RecordBatch>>,
         keys: &[usize],

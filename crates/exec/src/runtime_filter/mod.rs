@@ -38,7 +38,7 @@ impl Assembler {
         let test =
             between(&scan, column, key_range).ok_or_else(|| internal_datafusion_err!("a key range does not fit"))?;
         let mut rows = keep(scan, test)?;
-        // An attempt in spilling mode joins by sorting, and so holds nothing.
+        // A side that does not fit in memory is not held.
         for (held, key) in joins.iter().filter_map(|(join, key)| Some((self.held.get(join)?, *key))) {
             let set = KeySet::new(std::slice::from_ref(held.value.column(key)))?;
             rows = matching(rows, column, Arc::new(set), false, key_range.end().abs_diff(*key_range.start()))?;

@@ -1,15 +1,19 @@
 //! Cuts sorted rows into chunks, as soon as the functions allow.
 
+use std::sync::Arc;
+
 use datafusion::arrow::array::RecordBatch;
 use datafusion::arrow::compute::concat_batches;
 use datafusion::common::Result;
-use datafusion::common::utils::memory::RecordBatchMemoryCounter;
-use datafusion::execution::memory_pool::MemoryReservation;
-use futures::{StreamExt, TryStreamExt};
+use datafusion::execution::TaskContext;
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
+use futures::{StreamExt, TryStreamExt, stream};
 use holdfast_plan::template::Expr;
+use holdfast_shuffle::{Route, without_slack};
 
 use super::chunk::{Chunk, Keys, runs};
 use crate::batches::Batches;
+use crate::spill::{self, Spilled, Spiller};
 
 /// Well under a batch, as a cut is looked for within one.
 const MAX_NEIGHBOURS: usize = 1024;
@@ -68,57 +72,142 @@ impl Keys {
     }
 }
 
+pub enum Cut {
+    Chunk(Chunk),
+    /// Memory ran out before there was a place to cut.
+    TooLarge,
+    End,
+}
+
 pub struct Cutter {
-    input: Batches,
+    /// The last comes first. All but the first are rows that were put back.
+    inputs: Vec<Batches>,
     keys: Keys,
-    needs: Needs,
     pending: Vec<RecordBatch>,
     /// How many of the pending rows belonged to earlier chunks.
     done: usize,
+    /// What the pending rows take, and how that is covered.
+    bytes: usize,
     reservation: MemoryReservation,
+    context: Arc<TaskContext>,
 }
 
 impl Cutter {
-    pub fn new(input: Batches, keys: Keys, needs: Needs, reservation: MemoryReservation) -> Self {
-        Self { input: input.fuse().boxed(), keys, needs, pending: Vec::new(), done: 0, reservation }
+    pub fn new(input: Batches, keys: Keys, context: &Arc<TaskContext>) -> Self {
+        let (reservation, context) = (spill::reservation("window", context), Arc::clone(context));
+        Self { inputs: vec![input], keys, pending: Vec::new(), done: 0, bytes: 0, reservation, context }
     }
 
-    pub async fn next(&mut self) -> Result<Option<Chunk>> {
-        let own = self.done..self.read_to_a_cut().await?;
+    /// A cut must be allowed after `most_rows`.
+    pub async fn next(&mut self, needs: Needs, most_rows: usize) -> Result<Cut> {
+        let Some(cut) = self.read_to_a_cut(needs, most_rows).await? else { return Ok(Cut::TooLarge) };
+        let own = self.done..cut.min(self.done.saturating_add(most_rows));
         if own.is_empty() {
-            return Ok(None);
+            return Ok(Cut::End);
         }
         let rows = concat_batches(self.pending[0].schema_ref(), &self.pending)?;
-        self.done = own.end.min(self.needs.earlier_rows());
+        self.done = own.end.min(needs.earlier_rows());
         self.forget(own.end - self.done);
-        self.reservation.free();
-        Chunk::new(rows, own, self.keys.clone()).map(Some)
+        self.release();
+        Chunk::new(rows, own, self.keys.clone()).map(Cut::Chunk)
     }
 
-    /// Gives the number of pending rows before the cut.
-    async fn read_to_a_cut(&mut self) -> Result<usize> {
-        let mut counter = RecordBatchMemoryCounter::new();
-        let mut rows = self.pending.iter().map(RecordBatch::num_rows).sum();
-        while let Some(batch) = self.input.try_next().await? {
-            let cut = self.last_cut(&batch)?;
+    /// Until the next cut, the rows get what other tasks are not using, if that is enough.
+    pub fn insist(&mut self) -> Result<()> {
+        self.reservation = MemoryConsumer::new("a window's partition").register(self.context.memory_pool());
+        self.reservation.try_grow(self.bytes)
+    }
+
+    /// Moves the next rows that are `together` to the disk, from where they come again. Also gives the row before them.
+    pub async fn spill_first_run(&mut self, together: Together) -> Result<(Option<RecordBatch>, Spilled)> {
+        self.put_back();
+        let before = self.pending.last().map(|batch| batch.slice(batch.num_rows() - 1, 1));
+        let mut batch = self.read().await?.expect("rows were too many");
+        let (keys, first) = (self.keys.of(together), batch.slice(0, 1));
+        let mut spiller = Spiller::new(batch.schema(), 1, &self.context);
+        loop {
+            let rows = runs(&keys, &concat_batches(first.schema_ref(), [&first, &batch])?)?[0].len() - 1;
+            spiller.write(batch.slice(0, rows), Route::Partition(0))?;
+            if rows < batch.num_rows() {
+                self.inputs.push(stream::iter([Ok(batch.slice(rows, batch.num_rows() - rows))]).boxed());
+                break;
+            }
+            let Some(next) = self.read().await? else { break };
+            batch = next;
+        }
+        let spilled = spiller.finish()?.remove(0);
+        self.inputs.push(spilled.read());
+        Ok((before, spilled))
+    }
+
+    /// The rows that have been in no chunk.
+    pub fn into_rest(mut self) -> Batches {
+        self.put_back();
+        stream::iter(self.inputs.into_iter().rev()).flatten().boxed()
+    }
+
+    /// Leaves pending only the rows of earlier chunks.
+    fn put_back(&mut self) {
+        let (all, mut wanted) = (self.pending.clone(), self.done);
+        self.forget(self.done);
+        self.inputs.push(stream::iter(std::mem::take(&mut self.pending)).map(Ok).boxed());
+        for batch in all {
+            let rows = wanted.min(batch.num_rows());
+            wanted -= rows;
+            self.pending.extend((rows > 0).then(|| batch.slice(0, rows)));
+        }
+        self.release();
+    }
+
+    fn release(&mut self) {
+        self.bytes = 0;
+        match self.reservation.consumer().can_spill() {
+            true => drop(self.reservation.free()),
+            false => self.reservation = spill::reservation("window", &self.context),
+        }
+    }
+
+    /// Never an empty batch.
+    async fn read(&mut self) -> Result<Option<RecordBatch>> {
+        while let Some(input) = self.inputs.last_mut() {
+            match input.try_next().await? {
+                Some(batch) if batch.num_rows() > 0 => return Ok(Some(batch)),
+                Some(_) => {}
+                None => drop(self.inputs.pop()),
+            }
+        }
+        Ok(None)
+    }
+
+    /// Gives the number of pending rows before the cut, or `None` if memory is refused.
+    async fn read_to_a_cut(&mut self, needs: Needs, most_rows: usize) -> Result<Option<usize>> {
+        let mut rows: usize = self.pending.iter().map(RecordBatch::num_rows).sum();
+        let enough = (self.done + needs.neighbours).saturating_add(most_rows);
+        while rows < enough
+            && let Some(batch) = self.read().await?
+        {
+            let cut = self.last_cut(&batch, needs)?;
             if cut > 0 {
                 self.pending.push(batch);
-                return Ok(rows + cut);
+                return Ok(Some(rows + cut));
             }
-            self.reservation.try_grow(counter.count_batch(&batch) + self.needs.bytes_per_row * batch.num_rows())?;
-            rows += batch.num_rows();
+            let (batch, bytes) = without_slack(&batch)?;
+            (rows, self.bytes) = (rows + batch.num_rows(), self.bytes + bytes + needs.bytes_per_row * batch.num_rows());
             self.pending.push(batch);
+            if self.reservation.try_resize(self.bytes).is_err() {
+                return Ok(None);
+            }
         }
-        Ok(rows)
+        Ok(Some(rows))
     }
 
     /// Zero if there is none.
-    fn last_cut(&self, batch: &RecordBatch) -> Result<usize> {
-        let latest = batch.num_rows().saturating_sub(self.needs.neighbours);
-        if self.needs.together == Together::Nothing {
+    fn last_cut(&self, batch: &RecordBatch, needs: Needs) -> Result<usize> {
+        let latest = batch.num_rows().saturating_sub(needs.neighbours);
+        if needs.together == Together::Nothing {
             return Ok(latest);
         }
-        let runs = runs(&self.keys.of(self.needs.together), &batch.slice(0, latest))?;
+        let runs = runs(&self.keys.of(needs.together), &batch.slice(0, latest))?;
         Ok(runs.last().map_or(0, |last| last.start))
     }
 

@@ -10,6 +10,7 @@ use datafusion::physical_plan::WindowExpr;
 use super::chunk::{Chunk, Piece};
 use super::cutter::{Needs, Together};
 use super::days::Days;
+use super::function::Summary;
 
 /// The frames themselves, and the totals and counts up to each row and within each frame.
 const BYTES_PER_ROW: usize = 96;
@@ -56,6 +57,10 @@ impl Frame {
     /// Whether no row ever leaves it. A function then has to carry what it saw in earlier chunks.
     pub fn grows(&self) -> bool {
         matches!(self, Self::Between(Reach::Partition, _))
+    }
+
+    pub fn summary(&self) -> Option<Summary> {
+        matches!(self, Self::Between(Reach::Partition, Reach::Peers | Reach::Partition)).then_some(Summary::OneValue)
     }
 
     pub fn needs(&self) -> Needs {

@@ -25,6 +25,29 @@ pub trait Function: Send {
 
     /// A value for each of the chunk's own rows. It is given every chunk, in order.
     fn evaluate(&mut self, chunk: &Chunk) -> Result<ArrayRef>;
+
+    /// What it can make do with, if the rows that it needs together are too many to hold.
+    fn summary(&self) -> Option<Summary> {
+        None
+    }
+
+    /// For [`Summary::OneValue`]. It is given those rows part by part, and gives their value after the last.
+    fn sum_up(&mut self, part: &Chunk, is_last: bool) -> Result<Option<ArrayRef>> {
+        let values = self.evaluate(part)?;
+        Ok(is_last.then(|| values.slice(values.len() - 1, 1)))
+    }
+
+    /// For [`Summary::Count`]: the rows of the partition that comes next, or `None` once that is over. In between it
+    /// needs less.
+    fn expect_rows(&mut self, _: Option<usize>) {}
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Summary {
+    /// They all get the same value.
+    OneValue,
+    /// How many they are.
+    Count,
 }
 
 pub fn of(call: &dyn WindowExpr, input: &Schema) -> Option<Box<dyn Function>> {
@@ -56,7 +79,7 @@ fn of_window_function(call: &WindowUDFExpr, frame: Option<Frame>, input: &Schema
         ("dense_rank", _) => Box::new(Ranking::new(Rank::Dense)),
         ("percent_rank", _) => Box::new(Ranking::new(Rank::ShareBefore)),
         ("cume_dist", _) => Box::new(Ranking::new(Rank::ShareSoFar)),
-        ("ntile", [tiles]) => Box::new(Tiles(count(tiles).filter(|tiles| *tiles > 0)? as usize)),
+        ("ntile", [tiles]) => Box::new(Tiles::new(count(tiles).filter(|tiles| *tiles > 0)? as usize)),
         ("lag", arguments) => Box::new(shift(arguments, -1, input)?),
         ("lead", arguments) => Box::new(shift(arguments, 1, input)?),
         ("first_value", [value]) => pick(value, Choice::First)?,
@@ -69,7 +92,7 @@ fn of_aggregate(function: &AggregateFunctionExpr, frame: Frame, input: &Schema) 
     let [value] = <[Expr; 1]>::try_from(function.expressions()).ok()?;
     Some(match (function.fun().name(), value.data_type(input).ok()?) {
         _ if frame.is_whole_partition() && function.groups_accumulator_supported() => {
-            Box::new(OfPartition { function: function.clone(), value })
+            Box::new(OfPartition::new(function.clone(), value))
         }
         ("count", _) => Box::new(Count::new(value, frame)),
         ("sum" | "avg", DataType::Int64 | DataType::Decimal128(..) | DataType::Float64) => {

@@ -12,7 +12,7 @@ use holdfast_plan::template::Expr;
 use super::chunk::{Chunk, Piece};
 use super::cutter::Needs;
 use super::frame::Frame;
-use super::function::Function;
+use super::function::{Function, Summary};
 
 /// The value so many rows later in the partition.
 pub struct Shift {
@@ -63,6 +63,10 @@ impl Pick {
 impl Function for Pick {
     fn needs(&self) -> Needs {
         self.frame.needs()
+    }
+
+    fn summary(&self) -> Option<Summary> {
+        self.frame.summary()
     }
 
     fn evaluate(&mut self, chunk: &Chunk) -> Result<ArrayRef> {

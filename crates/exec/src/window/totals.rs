@@ -9,26 +9,49 @@ use datafusion::arrow::buffer::NullBuffer;
 use datafusion::arrow::compute::take;
 use datafusion::arrow::datatypes::{DataType, Decimal128Type, Int64Type};
 use datafusion::common::{Result, ScalarValue, internal_err};
-use datafusion::logical_expr::{Accumulator, EmitTo};
+use datafusion::logical_expr::{Accumulator, EmitTo, GroupsAccumulator};
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 use holdfast_plan::template::Expr;
 
 use super::chunk::{Chunk, Piece};
 use super::cutter::{Needs, Together};
 use super::frame::Frame;
-use super::function::Function;
+use super::function::{Function, Summary};
 
 /// Terms whose magnitudes add up to less cannot overflow 128 bits, in whatever order they come and go.
 const SAFE_MAGNITUDE: u128 = 10_u128.pow(37);
 
 pub struct OfPartition {
-    pub function: AggregateFunctionExpr,
-    pub value: Expr,
+    function: AggregateFunctionExpr,
+    value: Expr,
+    /// Of a partition that is being summed up.
+    so_far: Option<Box<dyn GroupsAccumulator>>,
+}
+
+impl OfPartition {
+    pub fn new(function: AggregateFunctionExpr, value: Expr) -> Self {
+        Self { function, value, so_far: None }
+    }
 }
 
 impl Function for OfPartition {
     fn needs(&self) -> Needs {
         Needs::whole(Together::Partitions)
+    }
+
+    fn summary(&self) -> Option<Summary> {
+        Some(Summary::OneValue)
+    }
+
+    fn sum_up(&mut self, part: &Chunk, is_last: bool) -> Result<Option<ArrayRef>> {
+        let mut accumulator = self.so_far.take().map_or_else(|| self.function.create_groups_accumulator(), Ok)?;
+        let values = part.values(&self.value)?.slice(part.own.start, part.own.len());
+        accumulator.update_batch(&[values], &vec![0; part.own.len()], None, 1)?;
+        if is_last {
+            return accumulator.evaluate(EmitTo::All).map(Some);
+        }
+        self.so_far = Some(accumulator);
+        Ok(None)
     }
 
     fn evaluate(&mut self, chunk: &Chunk) -> Result<ArrayRef> {
@@ -60,6 +83,10 @@ impl Function for Count {
         self.frame.needs()
     }
 
+    fn summary(&self) -> Option<Summary> {
+        self.frame.summary()
+    }
+
     fn evaluate(&mut self, chunk: &Chunk) -> Result<ArrayRef> {
         let mut counts = counts(&chunk.values(&self.value)?, &self.frame.ranges(chunk)?);
         counts[..carried_rows(&self.frame, chunk)].iter_mut().for_each(|count| *count += self.last);
@@ -87,6 +114,10 @@ struct LastFrame {
 impl Function for Total {
     fn needs(&self) -> Needs {
         self.frame.needs()
+    }
+
+    fn summary(&self) -> Option<Summary> {
+        self.frame.summary()
     }
 
     fn evaluate(&mut self, chunk: &Chunk) -> Result<ArrayRef> {

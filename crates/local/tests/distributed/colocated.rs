@@ -4,11 +4,12 @@ use holdfast_local::Runner;
 use holdfast_planner::PlannerSettings;
 
 use crate::harness::World;
+use crate::spilling::with_little_memory;
 
 pub fn runners() -> [(&'static str, Runner); 2] {
     let settings = PlannerSettings { single_task_bytes: 0, ..PlannerSettings::default() };
     let colocated = Runner { rerun: true, ..Runner::new(settings) };
-    [("co-located", colocated.clone()), ("spilling", Runner { spill_level: 1, ..colocated })]
+    [("co-located", colocated.clone()), ("spilling", with_little_memory(colocated))]
 }
 
 async fn check(world: &World, sql: &str, is_colocated: bool) {

@@ -21,6 +21,8 @@ use holdfast_planner::PlannerSettings;
 use holdfast_sql::{SharedPlan, SharedScanExec};
 use tempfile::TempDir;
 
+use crate::spilling::with_little_memory;
+
 /// Name, files, and the rows. A third of `facts` has one key, and keys are NULL or unmatched on both sides.
 /// `facts` and `lines` lie in the order of their ids, which overlap in part.
 const TABLES: [(&str, usize, &str); 4] = [
@@ -77,7 +79,7 @@ pub fn broadcast() -> Runner {
 }
 
 pub fn spilling() -> Runner {
-    let mut runner = Runner { spill_level: 1, ..partitioned() };
+    let mut runner = with_little_memory(partitioned());
     runner.settings.filter_bytes = 0;
     runner
 }
@@ -92,13 +94,15 @@ pub fn single() -> Runner {
     Runner::new(PlannerSettings::default())
 }
 
-pub fn every_runner() -> [(&'static str, Runner); 5] {
+pub fn every_runner() -> [(&'static str, Runner); 7] {
     [
         ("partitioned", partitioned()),
         ("broadcast", broadcast()),
         ("spilling", spilling()),
         ("mixed", mixed()),
         ("single", single()),
+        ("spilling broadcast", with_little_memory(broadcast())),
+        ("spilling single", with_little_memory(single())),
     ]
 }
 

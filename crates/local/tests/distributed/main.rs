@@ -6,5 +6,6 @@ mod queries;
 mod range_partitioned;
 mod repeatability;
 mod shapes;
+mod spilling;
 mod traps;
 mod windows;

@@ -3,6 +3,7 @@
 use holdfast_protocol::ErrorCode;
 
 use crate::harness::{World, single};
+use crate::spilling::with_little_memory;
 
 /// 30,000 rows. `late` is NULL for more than a batch. `x` rounds differently in each order of adding.
 const ROWS: &str = "(
@@ -21,7 +22,7 @@ async fn check(functions: &str, windows: &[&str]) {
     for partition in PARTITIONS {
         for window in windows {
             let sql = format!("select i, {functions} from {ROWS} window w as ({partition} {window})");
-            world.check_with([("single", single())], &sql).await;
+            world.check_with([("single", single()), ("spilling", with_little_memory(single()))], &sql).await;
         }
     }
 }

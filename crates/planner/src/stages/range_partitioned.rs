@@ -25,7 +25,7 @@ impl Walk<'_> {
         key: usize,
         range_tasks: &[RangeTask],
     ) -> StageId {
-        let stride = range_tasks.len().div_ceil(sizing::MAX_PARTITIONS as usize);
+        let stride = range_tasks.len().div_ceil(sizing::WIDE as usize);
         let boundaries: Vec<i64> =
             range_tasks.iter().step_by(stride).skip(1).map(|range_task| *range_task.key_range.start()).collect();
         let partitions = boundaries.len() as u32 + 1;

@@ -3,8 +3,10 @@
 use super::exchange::Size;
 use crate::{Fleet, PlannerSettings};
 
-/// Keeps an output's index, and a plan's record of sizes, small.
-pub(super) const MAX_PARTITIONS: u64 = 4096;
+/// Each producer has a block for each partition, so blocks shrink as a shuffle widens: to a 4,096th of a partition's
+/// size at this width. A larger shuffle widens only as the square root of its data. Its tasks grow instead, and divide
+/// their rows further on their own disks if they must, which is cheaper than a second hop over the network.
+pub(super) const WIDE: u64 = 4096;
 
 /// A plan that is made while no worker is up should still suit the workers that come.
 const ASSUMED_SLOTS: u32 = 8;
@@ -91,7 +93,8 @@ impl Sizing {
     }
 
     pub fn read_tasks(self, bytes: u64) -> u64 {
-        self.tasks(bytes, self.small_bytes() / 2, self.partition_bytes).min(MAX_PARTITIONS)
+        let tasks = self.tasks(bytes, self.small_bytes() / 2, self.partition_bytes);
+        tasks.min(tasks.saturating_mul(WIDE).isqrt())
     }
 
     /// One task for each slot if none is then under `least` bytes, and more, in whole rounds, if one is over `most`.
@@ -106,9 +109,10 @@ impl Sizing {
     }
 
     /// A power of two, so that the partitions of any two shuffles nest. More than the tasks that will read them, so
-    /// that those can be evened out, and because `bytes` is a guess.
+    /// that those can be evened out, and because `bytes` is a guess. A wide shuffle has about as many as readers.
     pub fn partitions(self, bytes: u64) -> u32 {
-        (self.read_tasks(bytes.saturating_mul(2)) * 3 / 2).next_power_of_two().min(MAX_PARTITIONS) as u32
+        let (ample, enough) = (self.read_tasks(bytes.saturating_mul(2)) * 3 / 2, self.read_tasks(bytes) * 3 / 4);
+        ample.min(enough.max(WIDE)).min(1 << 31).next_power_of_two() as u32
     }
 
     /// Whether a side that may be broadcast should be made in one partition, at the risk of a second shuffle. Each
@@ -160,7 +164,10 @@ mod tests {
         let fleet = Fleet { workers: 2500, slots: 10_000, slot_memory_bytes: 4 << 30 };
         let sizing = Sizing::new(&PlannerSettings::default(), fleet);
         assert_eq!([30 << 20, 20_000_000_000_000].map(|bytes| sizing.scan_tasks(bytes)), [7, 80_000]);
-        assert_eq!([1 << 20, 5 << 40].map(|bytes| sizing.partitions(bytes)), [4, 4096]);
+        assert_eq!(
+            [1 << 20, 200 << 30, 5 << 40, 80 << 40].map(|bytes| sizing.partitions(bytes)),
+            [4, 4096, 16_384, 65_536]
+        );
         let (table, week) = (Size { rows: 1_000_000, bytes: 40 << 20 }, Size { rows: 20_000_000, bytes: 400 << 20 });
         assert!(!sizing.broadcasts(table, week));
         assert!(sizing.broadcasts(table, Size { rows: week.rows << 10, bytes: week.bytes << 10 }));

@@ -15,6 +15,10 @@ use crate::Settings;
 const MIB: u64 = 1 << 20;
 /// Code, threads and connections.
 const FIXED_BYTES: u64 = 64 * MIB;
+/// The buffers of an idle connection, which has carried the small replies of a wide shuffle.
+const CONNECTION_BYTES: u64 = 128 << 10;
+/// Well under the connections that a worker accepts by default.
+const MOST_LASTING_PEERS: u64 = 4096;
 
 /// The parts leave a tenth over for what nobody accounts for: batches on their way between operators, and the
 /// allocator's slack.
@@ -31,6 +35,8 @@ pub struct Budget {
     pub staging_bytes: u64,
     /// For each request of a reader.
     pub piece_bytes: u64,
+    /// How many peers a worker stays connected to.
+    pub lasting_peers: usize,
 }
 
 impl Budget {
@@ -48,6 +54,7 @@ impl Budget {
             prefetch_bytes: usable / 16,
             staging_bytes: (per_slot / 32).clamp(MIB, 64 * MIB),
             piece_bytes: (per_slot / 64).clamp(MIB, 16 * MIB),
+            lasting_peers: (settings.memory / 32 / CONNECTION_BYTES).clamp(64, MOST_LASTING_PEERS) as usize,
         }
     }
 }

@@ -1,8 +1,8 @@
 //! The memory that operators ask for.
 //!
-//! Each slot has an equal share. An operator that can spill does so at its task's share. One that cannot, such as a
-//! hash join, may also borrow whatever the other tasks are not using, since its alternative is to fail. A task
-//! never fails within its own share for what another has borrowed; if the total is then too much, the guard steps in.
+//! Each slot has an equal share. An operator that can spill does so at its task's share. What cannot be spilled, such as
+//! a broadcast or one huge group, may also borrow whatever the other tasks are not using. A task never fails within its
+//! own share for what another has borrowed; if the total is then too much, the guard steps in.
 
 use std::fmt;
 use std::sync::Arc;
@@ -18,6 +18,8 @@ const FLOOR_DIVISOR: usize = 8;
 pub struct TaskMemory {
     limit_bytes: usize,
     share_bytes: usize,
+    /// At most a share.
+    spill_at_bytes: usize,
     squeezed: AtomicBool,
     used_bytes: AtomicUsize,
     /// For all that tasks allocate, whether they tell a pool or not.
@@ -25,23 +27,24 @@ pub struct TaskMemory {
 }
 
 impl TaskMemory {
-    pub fn new(limit_bytes: u64, slots: u32, allocations: Arc<Budget>) -> Arc<Self> {
-        let limit_bytes = limit_bytes as usize;
+    pub fn new(limit_bytes: u64, slots: u32, spill_at_bytes: Option<u64>, allocations: Arc<Budget>) -> Arc<Self> {
+        let (limit_bytes, share_bytes) = (limit_bytes as usize, limit_bytes as usize / slots as usize);
         Arc::new(Self {
             limit_bytes,
-            share_bytes: limit_bytes / slots as usize,
+            share_bytes,
+            spill_at_bytes: spill_at_bytes.map_or(share_bytes, |bytes| share_bytes.min(bytes as usize)),
             squeezed: AtomicBool::new(false),
             used_bytes: AtomicUsize::new(0),
             allocations,
         })
     }
 
-    /// Spilling takes memory too, and at times more than was set aside. So each time that a task has run out, which
-    /// `spill_level` counts, it spills at half the size.
+    /// Operators spill from within, so a task runs out only for what no pool sees, or what others hold. Each time that it
+    /// has, which `spill_level` counts, it leaves more room for that, by spilling at half the size.
     pub fn pool(self: &Arc<Self>, spill_level: u8) -> Arc<TaskPool> {
         Arc::new(TaskPool {
             all: self.clone(),
-            spill_at_bytes: self.share_bytes.unbounded_shr(spill_level.into()),
+            spill_at_bytes: self.spill_at_bytes.unbounded_shr(spill_level.into()),
             used_bytes: AtomicUsize::new(0),
             scope: Scope::new(self.allocations.clone()),
         })
@@ -86,7 +89,8 @@ impl TaskPool {
     }
 
     fn allows(&self, reservation: &MemoryReservation, more: usize) -> bool {
-        let within_floor = reservation.size().saturating_add(more) <= self.all.share_bytes / FLOOR_DIVISOR;
+        let floor_bytes = self.all.spill_at_bytes.min(self.all.share_bytes / FLOOR_DIVISOR);
+        let within_floor = reservation.size().saturating_add(more) <= floor_bytes;
         let total = self.reserved().saturating_add(more);
         let unused = self.all.used_bytes().saturating_add(more) <= self.all.limit_bytes;
         match reservation.consumer().can_spill() {
@@ -126,7 +130,7 @@ impl MemoryPool for TaskPool {
     }
 
     fn memory_limit(&self) -> MemoryLimit {
-        MemoryLimit::Finite(self.all.share_bytes)
+        MemoryLimit::Finite(self.spill_at_bytes)
     }
 }
 
@@ -154,20 +158,20 @@ mod tests {
     }
 
     #[test]
-    fn a_sort_spills_at_its_share_and_a_join_borrows_what_is_free() {
-        let memory = TaskMemory::new(1600, 2, Budget::new(|_| true));
-        let (sort, join) = (operator(&memory, true), operator(&memory, false));
+    fn a_sort_spills_at_its_share_and_a_broadcast_borrows_what_is_free() {
+        let memory = TaskMemory::new(1600, 2, None, Budget::new(|_| true));
+        let (sort, table) = (operator(&memory, true), operator(&memory, false));
         assert!(sort.try_grow(801).is_err() && sort.try_grow(300).is_ok());
-        assert!(join.try_grow(1301).is_err() && join.try_grow(1300).is_ok());
-        join.free();
+        assert!(table.try_grow(1301).is_err() && table.try_grow(1300).is_ok());
+        table.free();
         memory.set_squeezed(true);
-        assert!(sort.try_grow(1).is_err() && join.try_grow(1300).is_ok());
+        assert!(sort.try_grow(1).is_err() && table.try_grow(1300).is_ok());
         memory.set_squeezed(false);
         sort.free();
-        join.try_grow(300).unwrap();
+        table.try_grow(300).unwrap();
         assert!(sort.try_grow(101).is_err() && sort.try_grow(100).is_ok());
         assert!(operator(&memory, false).try_grow(801).is_err() && operator(&memory, false).try_grow(800).is_ok());
-        drop((sort, join));
+        drop((sort, table));
         assert_eq!(memory.used_bytes(), 0);
     }
 }

@@ -15,10 +15,6 @@ use reqwest::header::CONNECTION;
 
 use super::{LinkSpeed, PATH};
 
-/// Connections are kept open to this many peers. A wide shuffle reads from the whole fleet, and would otherwise leave
-/// a socket between every two workers.
-const MOST_REGULARS: usize = 64;
-
 #[derive(Clone, Debug)]
 pub struct Http {
     client: reqwest::Client,
@@ -27,8 +23,9 @@ pub struct Http {
 }
 
 impl Http {
-    pub fn new(client: reqwest::Client, speed: Arc<LinkSpeed>) -> Self {
-        Self { client, regulars: Arc::default(), speed }
+    /// Connections are kept open to `lasting_peers`. Any other is closed after its reply.
+    pub fn new(client: reqwest::Client, speed: Arc<LinkSpeed>, lasting_peers: usize) -> Self {
+        Self { client, regulars: Arc::new(Mutex::new(Regulars::new(lasting_peers))), speed }
     }
 
     pub(super) fn post(&self, url: &str, path: &str) -> reqwest::RequestBuilder {
@@ -38,20 +35,33 @@ impl Http {
     }
 }
 
-/// The peers whose connections are kept, each with when it was last asked.
-#[derive(Debug, Default)]
-struct Regulars(HashMap<String, Instant>);
+/// The peers whose connections are kept.
+#[derive(Debug)]
+struct Regulars {
+    most: usize,
+    /// When each was last asked.
+    asked: HashMap<String, Instant>,
+    /// Before this, none can have timed out.
+    next_vacancy: Option<Instant>,
+}
 
 impl Regulars {
+    fn new(most: usize) -> Self {
+        Self { most, asked: HashMap::new(), next_vacancy: None }
+    }
+
     /// A slot falls vacant only when its connections have timed out, so those never pile up.
     fn admit(&mut self, url: &str, now: Instant) -> bool {
-        if let Some(asked) = self.0.get_mut(url) {
+        if let Some(asked) = self.asked.get_mut(url) {
             *asked = now;
             return true;
         }
-        self.0.retain(|_, asked| now - *asked < KEEP_IDLE_FOR);
-        let has_room = self.0.len() < MOST_REGULARS;
-        self.0.extend(has_room.then(|| (url.to_owned(), now)));
+        if self.next_vacancy.is_none_or(|vacancy| vacancy <= now) {
+            self.asked.retain(|_, asked| now - *asked < KEEP_IDLE_FOR);
+            self.next_vacancy = Some(*self.asked.values().min().unwrap_or(&now) + KEEP_IDLE_FOR);
+        }
+        let has_room = self.asked.len() < self.most;
+        self.asked.extend(has_room.then(|| (url.to_owned(), now)));
         has_room
     }
 }
@@ -84,10 +94,11 @@ mod tests {
     use super::*;
 
     const PEERS: usize = 2500;
+    const MOST_REGULARS: usize = 64;
 
     #[test]
     fn connections_are_kept_to_a_few_peers_however_many_are_asked() {
-        let (mut regulars, start) = (Regulars::default(), Instant::now());
+        let (mut regulars, start) = (Regulars::new(MOST_REGULARS), Instant::now());
         let mut kept = |peers: std::ops::Range<u32>, now| peers.filter(|n| regulars.admit(&n.to_string(), now)).count();
         assert_eq!(kept(0..2500, start), MOST_REGULARS);
         assert_eq!(kept(0..10, start + KEEP_IDLE_FOR / 2), 10);
@@ -119,7 +130,7 @@ mod tests {
         let names: Vec<String> = (0..PEERS).map(|peer| format!("w{peer}.invalid")).collect();
         let anywhere = SocketAddr::new(address.ip(), 0);
         let client = names.iter().fold(reqwest::Client::builder(), |client, name| client.resolve(name, anywhere));
-        let http = Http::new(client.no_proxy().tls_certs_only([]).build().unwrap(), Arc::default());
+        let http = Http::new(client.no_proxy().tls_certs_only([]).build().unwrap(), Arc::default(), MOST_REGULARS);
 
         for name in names.iter().chain(&names) {
             let reply = http.request(&format!("http://{name}:{}", address.port()), Bytes::new()).await.unwrap();

@@ -1,0 +1,140 @@
+//! Joins as a task runs them.
+//!
+//! A join between stages uses our own table, which a worker builds once for all its tasks if it is a broadcast.
+//! DataFusion's operators run the joins of a query that is one task, and those with unusual keys or none. Of the joins
+//! without keys, `band_join` takes some. Any hash join whose build side does not fit in memory ends up in `grace`.
+
+mod grace;
+
+use std::sync::Arc;
+
+use datafusion::arrow::array::RecordBatch;
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::{NullEquality, Result, internal_err};
+use datafusion::execution::TaskContext;
+use datafusion::execution::memory_pool::MemoryConsumer;
+use datafusion::physical_expr::expressions::Column;
+use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec, NestedLoopJoinExec, PartitionMode};
+use futures::StreamExt;
+use holdfast_plan::body::{JoinDistribution, Operator};
+use holdfast_plan::template::{Exec, Expr, Template};
+
+pub use self::grace::stand_in;
+use super::assemble::Assembler;
+use super::broadcast::{Charged, unless_too_large};
+use super::hash_join::{ProbeExec, Table};
+use super::leaf;
+use super::spill::{self, Hoard};
+use super::stand_in::with_inputs;
+use super::union::ConcatExec;
+
+type Rows = Arc<Charged<RecordBatch>>;
+
+impl Assembler {
+    pub(crate) async fn join(
+        &mut self,
+        operator: &Operator,
+        template: &Template,
+        build: usize,
+        distribution: JoinDistribution,
+    ) -> Result<Exec> {
+        let (side, mut broadcast) = (&operator.inputs[build], None);
+        let (mut input, mut rows) = match distribution {
+            JoinDistribution::Broadcast => {
+                let read = broadcast.insert(self.broadcast(side).await?);
+                match unless_too_large(self.env.shared.rows(read).await)? {
+                    Some(rows) => (leaf::from_rows(Arc::clone(&rows))?, Some(rows)),
+                    None => (Arc::clone(&read.plan), None),
+                }
+            }
+            JoinDistribution::Colocated => {
+                let left = self.plan(side).await?;
+                let (input, rows) = self.hold(left).await?;
+                self.held.extend(rows.clone().map(|rows| (operator.node, rows)));
+                (input, rows)
+            }
+            _ => (self.operator(side).await?, None),
+        };
+        let mut inputs = vec![self.operator(&operator.inputs[1 - build]).await?];
+        self.held.remove(&operator.node);
+        inputs.insert(build, Arc::clone(&input));
+        let mut join = self.decode(template, operator, inputs.into_iter().map(without_order).collect()).await?;
+        let keys = join.downcast_ref().and_then(plain_keys).filter(|_| distribution != JoinDistribution::Local);
+        if keys.is_some() && distribution == JoinDistribution::Partitioned {
+            (input, rows) = self.hold(self.tune(input, side)?).await?;
+            let mut inputs: Vec<Exec> = join.children().into_iter().cloned().collect();
+            inputs[build] = input;
+            join = with_inputs(join, inputs)?;
+        }
+        if let (Some(hash), Some(mut keys), Some(rows)) = (join.downcast_ref::<HashJoinExec>(), keys, rows) {
+            let table = match &broadcast {
+                Some(read) => {
+                    unless_too_large(self.env.shared.table(read, operator.node, &keys[build], nulls_match(hash)).await)?
+                }
+                None => own_table(hash, rows, &keys[build], &self.context)?,
+            };
+            if let Some(table) = table {
+                return Ok(Arc::new(ProbeExec::new(hash, build, table, std::mem::take(&mut keys[1 - build]))));
+            }
+        }
+        if build == 0 { Ok(join) } else { swap(&join) }
+    }
+
+    /// Runs the plan for as long as its rows fit in memory. Gives what stands for it from now on, and its rows if they
+    /// all do.
+    async fn hold(&self, plan: Exec) -> Result<(Exec, Option<Rows>)> {
+        let mut hoard = Hoard::new(plan.schema(), spill::reservation("rows of a join", &self.context), Table::needs);
+        let mut rest = plan.execute(0, Arc::clone(&self.context))?.boxed();
+        let fits = hoard.fill(&mut rest).await?.is_ok();
+        self.counters.add_finished(&plan);
+        if !fits {
+            return Ok((leaf::resumed(plan, hoard.into_stream().chain(rest).boxed())?, None));
+        }
+        let rows = hoard.into_rows()?;
+        Ok((leaf::from_rows(Arc::clone(&rows))?, Some(rows)))
+    }
+}
+
+/// `None` if there is no memory for it.
+fn own_table(join: &HashJoinExec, rows: Rows, keys: &[usize], context: &TaskContext) -> Result<Option<Arc<Table>>> {
+    let reservation = MemoryConsumer::new("join").register(context.memory_pool());
+    unless_too_large(Table::build(rows, keys, nulls_match(join), reservation).map(Arc::new))
+}
+
+fn nulls_match(join: &HashJoinExec) -> bool {
+    join.null_equality == NullEquality::NullEqualsNull
+}
+
+/// DataFusion's joins promise to keep the order of an input, which one that spills cannot.
+fn without_order(input: Exec) -> Exec {
+    match input.properties().output_ordering() {
+        Some(_) => Arc::new(ConcatExec::new(input.schema(), vec![input])),
+        None => input,
+    }
+}
+
+/// The key columns of each side, if they are of one type and are equal only when their bits are.
+fn plain_keys(join: &HashJoinExec) -> Option<[Vec<usize>; 2]> {
+    let (left, right) = (join.left().schema(), join.right().schema());
+    let pair = |(a, b): &(Expr, Expr)| {
+        let (a, b) = (a.downcast_ref::<Column>()?.index(), b.downcast_ref::<Column>()?.index());
+        let data_type = left.field(a).data_type();
+        let is_plain = (data_type.is_primitive() && !data_type.is_floating()) || data_type.is_string();
+        (data_type == right.field(b).data_type() && (is_plain || data_type == &DataType::Boolean)).then_some((a, b))
+    };
+    let (left, right) = join.on().iter().map(pair).collect::<Option<(Vec<_>, Vec<_>)>>()?;
+    Some([left, right])
+}
+
+/// The same join with the same columns, but with the right side held in memory.
+fn swap(join: &Exec) -> Result<Exec> {
+    if let Some(hash) = join.downcast_ref::<HashJoinExec>() {
+        hash.swap_inputs(PartitionMode::CollectLeft)
+    } else if let Some(nested) = join.downcast_ref::<NestedLoopJoinExec>() {
+        nested.swap_inputs()
+    } else if let Some(cross) = join.downcast_ref::<CrossJoinExec>() {
+        cross.swap_inputs()
+    } else {
+        internal_err!("{} is not a join", join.name())
+    }
+}
