@@ -44,12 +44,6 @@ def render(**values: object) -> list[dict]:
     return [resource for resource in yaml.safe_load_all(helm("template", "sql", values=values)) if resource]
 
 
-@pytest.mark.parametrize("reference", ["settings", "functions"])
-def test_a_generated_reference_is_current(reference):
-    printed = subprocess.check_output([paths.BINARY, reference], text=True)
-    assert (paths.ROOT / f"docs/{reference}.md").read_text() == printed, "run `make docs`"
-
-
 def test_the_dockerfile_passes_its_linter_and_has_the_right_compiler():
     subprocess.run([paths.tool("hadolint"), paths.ROOT / "deploy/Dockerfile"], check=True)
     assert f"FROM rust:{PACKAGE['rust-version']}-" in (paths.ROOT / "deploy/Dockerfile").read_text()

@@ -1,0 +1,49 @@
+"""The documents point at things that exist."""
+
+import re
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from harness import paths
+
+FOLDERS = ("docs", "journal", "check", "tests", "deploy")
+DOCUMENTS = [*paths.ROOT.glob("*.md"), *(file for name in FOLDERS for file in (paths.ROOT / name).rglob("*.md"))]
+
+
+def prose(document: Path) -> str:
+    return re.sub(r"(?s)```.*?```", "", document.read_text())
+
+
+def anchors(document: Path) -> set[str]:
+    headings = re.findall(r"(?m)^#+ (.*)", prose(document))
+    return {re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings}
+
+
+@pytest.mark.parametrize("reference", ["settings", "functions"])
+def test_a_generated_reference_is_current(reference):
+    printed = subprocess.check_output([paths.BINARY, reference], text=True)
+    assert (paths.ROOT / f"docs/{reference}.md").read_text() == printed, "run `make docs`"
+
+
+def test_every_link_leads_to_a_file_and_a_heading():
+    broken = []
+    for document in DOCUMENTS:
+        for file, anchor in re.findall(r"\]\((?!\w+:)([^)#]*)#?([^)]*)\)", re.sub(r"`[^`\n]*`", "", prose(document))):
+            target = document.parent / file if file else document
+            if not target.exists() or (anchor and target.suffix == ".md" and anchor not in anchors(target)):
+                broken.append(f"{document.relative_to(paths.ROOT)}: {file}#{anchor}")
+    assert not broken, "\n".join(broken)
+
+
+def test_the_journal_lists_every_entry():
+    listed = (paths.ROOT / "journal/README.md").read_text()
+    entries = {entry.name for entry in (paths.ROOT / "journal").glob("*.md")} - {"README.md"}
+    assert sorted(name for name in entries if f"({name})" not in listed) == []
+
+
+def test_the_map_names_files_that_exist():
+    named = re.findall(r"`(\w+)/([\w/]+\.rs)`", (paths.ROOT / "ARCHITECTURE.md").read_text())
+    places = {f"{first}/{rest}": [f"crates/{first}/src/{rest}", f"{first}/{rest}"] for first, rest in named}
+    assert [name for name, where in places.items() if not any((paths.ROOT / it).exists() for it in where)] == []
