@@ -32,6 +32,7 @@ def write_tables(tables: Path) -> None:
     never["map"] = pa.array([[("k", MOMENTS[2])]], pa.map_(pa.string(), pa.timestamp("us")))
     pq.write_table(pa.table(never), file("spark_nested"), use_deprecated_int96_timestamps=True, store_schema=False)
     pq.write_table(pa.table({"n": [-500, 0, 500]}), file("signs"))
+    pq.write_table(pa.table({"day": pa.array([86_400_000], pa.date64())}), file("long_dates"))
     people = pa.table({"id": [1, 2], "surname": ["NULL", None]})
     pq.write_to_dataset(people, tables / "by_arrow", partition_cols=["surname"])
     duckdb.from_arrow(people).write_parquet(str(tables / "by_duckdb"), partition_by=["surname"])
@@ -154,6 +155,7 @@ def client(tmp_path_factory) -> Iterator[Client]:
         ("SELECT * FROM drift ORDER BY 1", [(1, 1.0, None), (2, 2.5, "x")]),
         ("SELECT count(*) FROM waits WHERE days = INTERVAL '2' DAY", [(20000,)]),
         ("SELECT DISTINCT to_milliseconds(nested.spans[2]) FROM waits", [(172_801_000,)]),
+        ("SELECT day_of_year(day) FROM long_dates", [(2,)]),
         ("SELECT n FROM by_hive ORDER BY 1", [(1,), (2,)]),
         ("SELECT n FROM streamed ORDER BY 1", [(1,), (2,), (4,)]),
         ("SELECT * FROM capitals ORDER BY 1", [(1.0, {"City": "Oslo"}, "a"), (2.5, {"City": "Rome"}, "b")]),

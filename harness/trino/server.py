@@ -4,6 +4,7 @@ import contextlib
 import os
 import subprocess
 import tarfile
+import zlib
 from collections.abc import Iterator, Mapping
 from pathlib import Path
 
@@ -37,7 +38,8 @@ def home() -> Path:
             )
         archive.unlink()
 
-    return build_once(CACHE / f"trino-{VERSION}", build) / f"trino-server-{VERSION}"
+    folder = CACHE / f"trino-{VERSION}-{zlib.crc32(repr(PLUGINS).encode()):08x}"
+    return build_once(folder, build) / f"trino-server-{VERSION}"
 
 
 def java() -> Path:

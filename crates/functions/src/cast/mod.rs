@@ -31,7 +31,7 @@ const TRY_CAST: Kernel =
 const STRICT_CAST: Kernel = Kernel::new("$strict_cast", |call| {
     datetime::read_strictly(&call.array(0)?, call.arg_type(0), call.returns(), &call.context())
 });
-const IMPORT: Kernel = Kernel::new("$import", in_canonical_layout);
+const IMPORT: Kernel = Kernel::new("$import", in_canonical_layout).taking_any_layout();
 
 pub(crate) fn register(registry: &mut Registry) {
     registry.kernels(&[CAST, TRY_CAST, STRICT_CAST, IMPORT]);

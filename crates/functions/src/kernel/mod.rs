@@ -43,6 +43,7 @@ pub struct Kernel {
     is_volatile: bool,
     is_expansive: bool,
     is_ascending: bool,
+    takes_any_layout: bool,
 }
 
 /// What a kernel knows of one call before it sees any row.
@@ -74,6 +75,7 @@ impl Kernel {
             is_volatile: false,
             is_expansive: false,
             is_ascending: false,
+            takes_any_layout: false,
         }
     }
 
@@ -94,6 +96,11 @@ impl Kernel {
     /// Its result never falls as a date or timestamp argument rises, so a filter on it becomes one on that argument.
     pub const fn ascending(self) -> Self {
         Self { is_ascending: true, ..self }
+    }
+
+    /// Its arguments need not be in the layout of their SQL types.
+    pub(crate) const fn taking_any_layout(self) -> Self {
+        Self { takes_any_layout: true, ..self }
     }
 
     pub fn call(self, args: Vec<Typed>, returns: Type, context: &Context) -> Typed {
@@ -207,7 +214,9 @@ impl ScalarUDFImpl for BoundKernel {
         // To learn whether a predicate rejects NULLs, the optimizer evaluates it on a column that has no type, and
         // widens what it meets by its own rules. An error only means that it learns nothing.
         let mut types = call.args.iter().map(ColumnarValue::data_type).zip(&self.binding.args);
-        if let Some((given, bound)) = types.find(|(given, bound)| !bound.is_laid_out_like(given)) {
+        if !self.kernel.takes_any_layout
+            && let Some((given, bound)) = types.find(|(given, bound)| !bound.is_laid_out_like(given))
+        {
             return internal_err!("{} takes {bound}, not {given}", self.name());
         }
         let is_constant = !self.is_volatile() && call.args.iter().all(is_scalar);
