@@ -51,7 +51,7 @@ API; Trino's spooling protocol would let clients fetch from the store, and is no
 Speaking the protocol invites Trino's SQL. We accept a spelling only where a template gives exactly the same meaning
 (`sql/src/dialect/shorthand.rs`), since a function that is not found is better than one that is nearly right. So `date_diff` has
 no months. Where DataFusion has the same name with another meaning we left it, and
-[list it](../docs/trino.md#the-same-text-another-answer); a test runs that list.
+[list it](../docs/sql.md); a test runs that list.
 
 ## Wrong guesses
 - `LIKE` has no escape character in Trino or DuckDB, and always the backslash in Arrow. We first translated only

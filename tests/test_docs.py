@@ -2,6 +2,7 @@
 
 import re
 import subprocess
+from collections import Counter
 from pathlib import Path
 
 import pytest
@@ -18,7 +19,8 @@ def prose(document: Path) -> str:
 
 def anchors(document: Path) -> set[str]:
     headings = re.findall(r"(?m)^#+ (.*)", prose(document))
-    return {re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings}
+    slugs = Counter(re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings)
+    return {f"{slug}-{n}" if n else slug for slug, count in slugs.items() for n in range(count)}
 
 
 @pytest.mark.parametrize("reference", ["settings", "functions"])
