@@ -25,7 +25,7 @@ use super::segment_tree::SegmentTree;
 use super::{candidates, positive};
 use crate::aggregate;
 
-/// A frame, and the expressions for its [`Columns`]. Those that it has no use for are NULL.
+/// A frame, and the expressions for its `Columns`. Those that it has no use for are NULL.
 #[derive(Clone)]
 pub struct ComputedFrame {
     pub frame: Frame,

@@ -1,7 +1,7 @@
 //! Shares the worker's cores among its attempts.
 //!
 //! An attempt is a future, and a *step* is one poll of it: a few batches. Between steps it holds no core, so one that
-//! waits for bytes costs none, and after each step the core goes to whoever is next in a [`FairQueue`].
+//! waits for bytes costs none, and after each step the core goes to whoever is next in a `FairQueue`.
 //!
 //! Nobody waits for a step to end, since a sort or a window can compute for minutes without yielding. An attempt that
 //! should go before a running step starts at once on another thread. The step runs on without a core to its name, and
