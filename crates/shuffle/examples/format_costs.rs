@@ -104,10 +104,10 @@ async fn ours(input: &[Routed], partitions: u32, lz4: bool, digest: bool) -> Res
     outputs.hold(&query, id, writer.finish()?.output);
     let (bytes, written) = (outputs.memory_bytes(), cpu_us());
 
-    let mut sources = Sources::default();
+    let mut known = Locations::default();
     let source = OutputLocation { attempt: id.attempt, holder: Some(0), saved: false };
     let (holders, history) = (vec![(me, "".into())], Generation(0));
-    sources.apply(&Arc::new(ShuffleLocations { stage, history, holders, outputs: vec![(0, Some(source))] }));
+    known.apply(&Arc::new(ShuffleLocations { stage, history, holders, outputs: vec![(0, Some(source))] }));
     let fetcher = Arc::new(Fetcher {
         me,
         outputs,
@@ -119,8 +119,8 @@ async fn ours(input: &[Routed], partitions: u32, lz4: bool, digest: bool) -> Res
         piece_bytes: 16 << 20,
     });
     let (locations, read) =
-        (tokio::sync::watch::Sender::new(sources), Read { producers: 0..1, partitions: 0..partitions });
-    let reader = Input { fetcher, query, stage, read, sources: locations.subscribe(), observer: Arc::new(Alone) };
+        (tokio::sync::watch::Sender::new(known), Read { producers: 0..1, partitions: 0..partitions });
+    let reader = Input { fetcher, query, stage, read, locations: locations.subscribe(), observer: Arc::new(Alone) };
     reader.open(input[0].batch.schema()).try_for_each(async |_| Ok(())).await?;
     Ok((bytes, written - start, cpu_us() - written))
 }

@@ -10,7 +10,7 @@ use holdfast_protocol::{
     AttemptId, Failure, Generation, Launch, Miss, Output, QueryId, Read, ShuffleLocations, StageId, TaskMetrics,
 };
 use holdfast_sharing::{Priority, Ticket};
-use holdfast_shuffle::{HeldOutput, Input, Observer, ShuffleError, Sources, save_report};
+use holdfast_shuffle::{HeldOutput, Input, Locations, Observer, ShuffleError, save_report};
 use tokio::sync::{mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -46,7 +46,7 @@ pub struct Queries {
 
 struct Query {
     visit: u64,
-    locations: HashMap<(StageId, Generation), watch::Sender<Sources>>,
+    locations: HashMap<(StageId, Generation), watch::Sender<Locations>>,
     shared: Arc<SharedBuilds>,
     shared_pool: Arc<TaskPool>,
     running: HashMap<AttemptId, Running>,
@@ -98,7 +98,7 @@ impl Queries {
             query: id.clone(),
             stage: wait.0.0,
             read: wait.1.clone(),
-            sources: query.locations.entry(wait.0).or_default().subscribe(),
+            locations: query.locations.entry(wait.0).or_default().subscribe(),
             observer: Arc::new(Watcher {
                 reporter: reporter.clone(),
                 wait: wait.clone(),
@@ -160,8 +160,8 @@ impl Queries {
     }
 
     pub fn patch(&mut self, id: &QueryId, locations: &Arc<ShuffleLocations>) {
-        let sources = self.query(id).locations.entry((locations.stage, locations.history)).or_default();
-        sources.send_modify(|sources| sources.apply(locations));
+        let watched = self.query(id).locations.entry((locations.stage, locations.history)).or_default();
+        watched.send_modify(|known| known.apply(locations));
     }
 
     pub fn demote(&self, id: &QueryId) {

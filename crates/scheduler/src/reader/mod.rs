@@ -1,17 +1,17 @@
 //! The decisions of one reader of a shuffle: whom to ask for what, when to give up on them, and what to report.
 //!
-//! A worker carries out its errands over the network, and the simulator in simulated time.
+//! A worker carries out its fetches over the network, and the simulator in simulated time.
 
+mod locations;
 mod progress;
-mod sources;
 
 use std::ops::Range;
 
 use holdfast_protocol::AttemptId;
 use serde::{Deserialize, Serialize};
 
-pub use self::progress::{Errand, Progress, Vanished};
-pub use self::sources::{Holder, Sources};
+pub use self::locations::{Holder, Locations};
+pub use self::progress::{Fetch, Progress, Vanished};
 
 /// What is left to read of one output.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,7 +1,7 @@
 //! How far a reader has got with each producer, and where to look next.
 //!
 //! A producer goes round: its holder, then the store, then a pause that grows with each round. A patch that names
-//! another place starts it afresh. What has been read stays read, wherever the rest comes from.
+//! another location starts it afresh. What has been read stays read, wherever the rest comes from.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
@@ -10,13 +10,13 @@ use std::time::Duration;
 use holdfast_protocol::{AttemptId, Miss, MissReason, NodeId, Read, StageId, TaskId};
 
 use super::Want;
-use super::sources::{Holder, Place, Sources};
+use super::locations::{Holder, Location, Locations};
 use crate::Time;
 
 const WANTS_PER_REQUEST: usize = 256;
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const FIRST_PATIENCE: Duration = Duration::from_secs(2);
-/// Pauses and patience double this many times.
+/// Pauses and timeouts double this many times.
 const DOUBLINGS: u32 = 4;
 
 /// The output is half read and nowhere to be had, so the attempt that reads it must start again.
@@ -25,11 +25,11 @@ pub struct Vanished(pub AttemptId);
 
 /// A request that is worth making now.
 #[derive(Debug)]
-pub struct Errand {
+pub struct Fetch {
     /// `None` for the store.
     pub holder: Option<Holder>,
     pub wants: Vec<Want>,
-    pub patience: Duration,
+    pub timeout: Duration,
     /// Whether everything that it asks for has failed a round before.
     pub again: bool,
 }
@@ -40,8 +40,8 @@ struct Producer {
     partitions: Range<u32>,
     /// Present while a partition is half read, which ties the producer to that attempt.
     begun: Option<Want>,
-    place: Option<Place>,
-    /// Whether the shuffle locations still names the attempt of `place`.
+    location: Option<Location>,
+    /// Whether the shuffle locations still name the attempt of `location`.
     named: bool,
     /// Rounds that have failed since the last success.
     rounds: u32,
@@ -58,13 +58,13 @@ struct Queues {
     paused: BTreeSet<(Time, u32)>,
 }
 
-/// Each unfinished producer is in one queue, or in one errand, or has no place.
+/// Each unfinished producer is in one queue, or in one fetch, or has no location.
 #[derive(Debug)]
 pub struct Progress {
     stage: StageId,
     producers: BTreeMap<u32, Producer>,
     queues: Queues,
-    /// Producers that have no place, or have failed a round.
+    /// Producers that have no location, or have failed a round.
     lacking: BTreeSet<u32>,
 }
 
@@ -73,7 +73,7 @@ impl Progress {
         let producer = || Producer {
             partitions: read.partitions.clone(),
             begun: None,
-            place: None,
+            location: None,
             named: false,
             rounds: 0,
             holder_miss: None,
@@ -97,23 +97,23 @@ impl Progress {
         let mut misses = Vec::new();
         for task in &self.lacking {
             let producer = &self.producers[task];
-            let Some(place) = &producer.place else { continue };
-            let store_miss = (place.saved && producer.store_lost).then_some(MissReason::StoreLostIt);
-            let output = self.want(*task, place).output;
+            let Some(location) = &producer.location else { continue };
+            let store_miss = (location.saved && producer.store_lost).then_some(MissReason::StoreLostIt);
+            let output = self.want(*task, location).output;
             misses.extend(producer.holder_miss.into_iter().chain(store_miss).map(|reason| Miss { output, reason }));
         }
         misses
     }
 
     /// Catches up with the shuffle locations. Returns the producers that have moved: they are in no queue, so the caller must
-    /// call off their errands and `resume` them.
-    pub fn follow(&mut self, sources: &Sources) -> BTreeSet<u32> {
+    /// call off their fetches and `resume` them.
+    pub fn follow(&mut self, locations: &Locations) -> BTreeSet<u32> {
         let mut moved = BTreeSet::new();
         for (task, producer) in &mut self.producers {
-            let latest = sources.place(*task);
+            let latest = locations.location(*task);
             let latest = latest.as_ref();
-            let attempt = |place: Option<&Place>| place.map(|place| place.attempt);
-            let same_attempt = attempt(latest) == attempt(producer.place.as_ref());
+            let attempt = |location: Option<&Location>| location.map(|location| location.attempt);
+            let same_attempt = attempt(latest) == attempt(producer.location.as_ref());
             if producer.begun.is_some() && !same_attempt {
                 // One more round for the attempt that it is tied to, which may well have been saved.
                 if std::mem::replace(&mut producer.named, false) {
@@ -123,12 +123,13 @@ impl Progress {
                 continue;
             }
             producer.named = true;
-            if latest != producer.place.as_ref() {
+            if latest != producer.location.as_ref() {
                 // A save is no reason to leave a holder that is doing well.
-                let holder =
-                    |place: Option<&Place>| place.and_then(|place| place.holder.as_ref().map(|holder| holder.id));
-                let same_holder = same_attempt && holder(latest) == holder(producer.place.as_ref());
-                producer.place = latest.cloned();
+                let holder = |location: Option<&Location>| {
+                    location.and_then(|location| location.holder.as_ref().map(|holder| holder.id))
+                };
+                let same_holder = same_attempt && holder(latest) == holder(producer.location.as_ref());
+                producer.location = latest.cloned();
                 producer.store_lost = false;
                 if !same_holder {
                     producer.holder_miss = None;
@@ -147,12 +148,12 @@ impl Progress {
         moved
     }
 
-    /// Queues a producer that is in no queue and no errand.
+    /// Queues a producer that is in no queue and no fetch.
     pub fn resume(&mut self, task: u32) {
         let producer = &self.producers[&task];
-        match &producer.place {
+        match &producer.location {
             None => drop(self.lacking.insert(task)),
-            Some(Place { holder: Some(holder), .. }) if producer.holder_miss.is_none() => {
+            Some(Location { holder: Some(holder), .. }) if producer.holder_miss.is_none() => {
                 self.queues.push(holder, task)
             }
             Some(_) => self.queues.store.push_back(task),
@@ -173,28 +174,28 @@ impl Progress {
         while let Some((_, task)) =
             self.next_wake().filter(|until| *until <= now).and_then(|_| self.queues.paused.pop_first())
         {
-            match self.producers[&task].place.as_ref().and_then(|place| place.holder.as_ref()) {
+            match self.producers[&task].location.as_ref().and_then(|location| location.holder.as_ref()) {
                 Some(holder) => self.queues.push(holder, task),
                 None => self.queues.store.push_back(task),
             }
         }
     }
 
-    pub fn next_holder_errand(&mut self) -> Option<Errand> {
+    pub fn next_holder_fetch(&mut self) -> Option<Fetch> {
         let holder = self.queues.turns.pop_front()?;
         let mut queue = self.queues.holders.remove(&holder.id).unwrap_or_default();
         let tasks: Vec<u32> = queue.drain(..queue.len().min(WANTS_PER_REQUEST)).collect();
         queue.into_iter().for_each(|task| self.queues.push(&holder, task));
-        Some(self.errand(Some(holder), &tasks))
+        Some(self.fetch(Some(holder), &tasks))
     }
 
-    pub fn next_store_errand(&mut self) -> Option<Errand> {
+    pub fn next_store_fetch(&mut self) -> Option<Fetch> {
         let task = self.queues.store.pop_front()?;
-        Some(self.errand(None, &[task]))
+        Some(self.fetch(None, &[task]))
     }
 
     /// `want` is what is left after a piece that came from the store, or else from the holder.
-    pub fn advanced(&mut self, want: Want, from_store: bool, sources: &Sources) {
+    pub fn advanced(&mut self, want: Want, from_store: bool, locations: &Locations) {
         let task = want.output.task.index;
         self.lacking.remove(&task);
         if want.is_met() {
@@ -207,7 +208,7 @@ impl Progress {
         (producer.rounds, producer.store_lost) = (0, false);
         producer.holder_miss = producer.holder_miss.filter(|_| from_store);
         if producer.begun.is_none() && !std::mem::replace(&mut producer.named, true) {
-            (producer.place, producer.holder_miss) = (sources.place(task), None);
+            (producer.location, producer.holder_miss) = (locations.location(task), None);
         }
         self.resume(task);
     }
@@ -242,19 +243,19 @@ impl Progress {
         self.queues.store.push_back(task);
     }
 
-    fn errand(&self, holder: Option<Holder>, tasks: &[u32]) -> Errand {
-        let want = |task: &u32| self.producers[task].place.as_ref().map(|place| self.want(*task, place));
+    fn fetch(&self, holder: Option<Holder>, tasks: &[u32]) -> Fetch {
+        let want = |task: &u32| self.producers[task].location.as_ref().map(|location| self.want(*task, location));
         let rounds = tasks.iter().map(|task| self.producers[task].rounds).min().unwrap_or(0);
         // Little is lost by giving up early on a holder whose outputs are all in the store.
-        let saved = |task: &u32| self.producers[task].place.as_ref().is_some_and(|place| place.saved);
-        let patience = if holder.is_some() && tasks.iter().all(saved) { FIRST_PATIENCE / 4 } else { FIRST_PATIENCE };
+        let saved = |task: &u32| self.producers[task].location.as_ref().is_some_and(|location| location.saved);
+        let timeout = if holder.is_some() && tasks.iter().all(saved) { FIRST_PATIENCE / 4 } else { FIRST_PATIENCE };
         let wants = tasks.iter().filter_map(want).collect();
-        Errand { holder, wants, patience: doubled(patience, rounds), again: rounds > 0 }
+        Fetch { holder, wants, timeout: doubled(timeout, rounds), again: rounds > 0 }
     }
 
-    fn want(&self, task: u32, place: &Place) -> Want {
+    fn want(&self, task: u32, location: &Location) -> Want {
         let producer = &self.producers[&task];
-        let output = AttemptId { task: TaskId { stage: self.stage, index: task }, attempt: place.attempt };
+        let output = AttemptId { task: TaskId { stage: self.stage, index: task }, attempt: location.attempt };
         producer.begun.clone().unwrap_or_else(|| Want::new(output, producer.partitions.clone()))
     }
 }

@@ -16,8 +16,8 @@ pub use fetch::{Fetcher, Reply, Transport};
 use futures::{FutureExt, Stream};
 use holdfast_protocol::{Miss, QueryId, Read, StageId};
 use holdfast_scheduler::Time;
-pub use holdfast_scheduler::reader::Sources;
-use holdfast_scheduler::reader::{Errand, Progress, Vanished};
+pub use holdfast_scheduler::reader::Locations;
+use holdfast_scheduler::reader::{Fetch, Progress, Vanished};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
@@ -53,7 +53,7 @@ pub struct Input {
     pub stage: StageId,
     pub read: Read,
     /// Of the one history of `stage` that the attempt was named.
-    pub sources: watch::Receiver<Sources>,
+    pub locations: watch::Receiver<Locations>,
     pub observer: Arc<dyn Observer>,
 }
 
@@ -62,7 +62,7 @@ impl Input {
     /// Nothing is fetched before the first poll.
     pub fn open(&self, schema: SchemaRef) -> impl Stream<Item = Result<RecordBatch, ShuffleError>> + Send + use<> {
         let mut input = self.clone();
-        input.sources.mark_changed();
+        input.locations.mark_changed();
         let reader = Reader {
             progress: Progress::new(input.stage, &input.read),
             pace: Pace::new(input.fetcher.limits()),
@@ -83,7 +83,7 @@ impl Input {
 type Outcome = Result<Vec<Answer>, NoAnswer>;
 
 struct Flight {
-    errand: Errand,
+    fetch: Fetch,
     outcome: AbortOnDropHandle<Outcome>,
 }
 
@@ -157,7 +157,7 @@ impl Reader {
 
     /// Handles the next thing that happens.
     async fn wait(&mut self) -> Result<(), ShuffleError> {
-        if self.input.sources.has_changed().unwrap_or(false) {
+        if self.input.locations.has_changed().unwrap_or(false) {
             self.follow();
         }
         self.dispatch();
@@ -167,10 +167,10 @@ impl Reader {
         let alarm = report_at.into_iter().chain(wake_at).min();
         tokio::select! {
             biased;
-            (errand, outcome) = first_landed(&mut self.flights) => {
-                self.land(errand, outcome).map_err(|Vanished(output)| ShuffleError::Vanished(output))?;
+            (fetch, outcome) = first_landed(&mut self.flights) => {
+                self.land(fetch, outcome).map_err(|Vanished(output)| ShuffleError::Vanished(output))?;
             }
-            Ok(()) = self.input.sources.changed() => self.follow(),
+            Ok(()) = self.input.locations.changed() => self.follow(),
             () = sleep_until(alarm.unwrap_or_else(Instant::now)), if alarm.is_some() => {}
         }
         self.progress.wake(self.now());
@@ -179,8 +179,8 @@ impl Reader {
     }
 
     fn follow(&mut self) {
-        let mut idle = self.progress.follow(&self.input.sources.borrow_and_update());
-        let tasks = |flight: &Flight| flight.errand.wants.iter().map(task).collect::<Vec<_>>();
+        let mut idle = self.progress.follow(&self.input.locations.borrow_and_update());
+        let tasks = |flight: &Flight| flight.fetch.wants.iter().map(task).collect::<Vec<_>>();
         let called_off = self.flights.extract_if(.., |flight| tasks(flight).iter().any(|task| idle.contains(task)));
         let called_off: Vec<u32> = called_off.flat_map(|flight| tasks(&flight)).collect();
         idle.extend(called_off);
@@ -190,44 +190,44 @@ impl Reader {
 
     fn dispatch(&mut self) {
         // A holder that is being tried again is probably still down, and must not keep the others waiting.
-        let counted = |flight: &&Flight| flight.errand.holder.is_some() && !flight.errand.again;
+        let counted = |flight: &&Flight| flight.fetch.holder.is_some() && !flight.fetch.again;
         while let Some(limits) = self.pace.next(self.flights.iter().filter(counted).count())
-            && let Some(errand) = self.progress.next_holder_errand()
+            && let Some(fetch) = self.progress.next_holder_fetch()
         {
-            self.launch(errand, limits);
+            self.launch(fetch, limits);
         }
-        while self.flights.iter().filter(|flight| flight.errand.holder.is_none()).count() < STORE_REQUESTS
-            && let Some(errand) = self.progress.next_store_errand()
+        while self.flights.iter().filter(|flight| flight.fetch.holder.is_none()).count() < STORE_REQUESTS
+            && let Some(fetch) = self.progress.next_store_fetch()
         {
-            self.launch(errand, self.input.fetcher.limits());
+            self.launch(fetch, self.input.fetcher.limits());
         }
     }
 
-    fn launch(&mut self, errand: Errand, limits: Limits) {
-        let (fetcher, holder, patience) = (self.input.fetcher.clone(), errand.holder.clone(), errand.patience);
-        let request = Request { query: self.input.query.clone(), wants: errand.wants.clone(), limits };
-        let again = errand.again;
+    fn launch(&mut self, fetch: Fetch, limits: Limits) {
+        let (fetcher, holder, timeout) = (self.input.fetcher.clone(), fetch.holder.clone(), fetch.timeout);
+        let request = Request { query: self.input.query.clone(), wants: fetch.wants.clone(), limits };
+        let again = fetch.again;
         let outcome = self.input.fetcher.io.spawn(async move {
             match holder {
                 // The store and the owner come first. A later round asks the holder, and finds out if it is back.
                 Some(holder) if !again && fetcher.silent.contains(&holder.id, Instant::now()) => Err(NoAnswer),
-                Some(holder) => fetcher.ask_holder(&holder, &request, patience).await,
-                None => Ok(vec![fetcher.ask_store(&request.query, &request.wants[0], patience).await?]),
+                Some(holder) => fetcher.ask_holder(&holder, &request, timeout).await,
+                None => Ok(vec![fetcher.ask_store(&request.query, &request.wants[0], timeout).await?]),
             }
         });
-        self.flights.push(Flight { errand, outcome: AbortOnDropHandle::new(outcome) });
+        self.flights.push(Flight { fetch, outcome: AbortOnDropHandle::new(outcome) });
     }
 
-    fn land(&mut self, errand: Errand, outcome: Outcome) -> Result<(), Vanished> {
-        let holder = errand.holder.map(|holder| holder.id);
-        let mut wants = errand.wants.into_iter();
+    fn land(&mut self, fetch: Fetch, outcome: Outcome) -> Result<(), Vanished> {
+        let holder = fetch.holder.map(|holder| holder.id);
+        let mut wants = fetch.wants.into_iter();
         match (outcome, holder) {
             (Ok(answers), _) => {
                 self.pace.note_reply(answers.iter().map(Answer::bytes).sum());
                 for (answer, mut want) in answers.into_iter().zip(wants.by_ref()) {
                     let remote = holder != Some(self.input.fetcher.me);
                     match (self.accept(answer, &mut want, remote), holder) {
-                        (true, _) => self.progress.advanced(want, holder.is_none(), &self.input.sources.borrow()),
+                        (true, _) => self.progress.advanced(want, holder.is_none(), &self.input.locations.borrow()),
                         (false, Some(_)) => self.progress.holder_lost(task(&want)),
                         (false, None) => self.progress.store_failed(task(&want), true, self.now())?,
                     }
@@ -289,11 +289,11 @@ fn task(want: &Want) -> u32 {
 }
 
 /// Never ready if there are no flights.
-async fn first_landed(flights: &mut Vec<Flight>) -> (Errand, Outcome) {
+async fn first_landed(flights: &mut Vec<Flight>) -> (Fetch, Outcome) {
     std::future::poll_fn(|context| {
         for position in 0..flights.len() {
             if let Poll::Ready(outcome) = flights[position].outcome.poll_unpin(context) {
-                return Poll::Ready((flights.remove(position).errand, outcome.unwrap_or(Err(NoAnswer))));
+                return Poll::Ready((flights.remove(position).fetch, outcome.unwrap_or(Err(NoAnswer))));
             }
         }
         Poll::Pending

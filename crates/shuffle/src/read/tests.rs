@@ -87,7 +87,7 @@ impl Observer for Network {
 struct Fleet {
     network: Network,
     store: StoreAccess,
-    sources: watch::Sender<Sources>,
+    locations: watch::Sender<Locations>,
     rows: i64,
     folder: TempDir,
 }
@@ -97,7 +97,7 @@ impl Fleet {
         let folder = TempDir::new().unwrap();
         let holders = (0..3).map(|_| Outputs::new(folder.path().into(), memory_bytes)).collect();
         let network = Network { holders, record: Arc::default() };
-        Self { network, store: memory_store(), sources: watch::Sender::default(), rows, folder }
+        Self { network, store: memory_store(), locations: watch::Sender::default(), rows, folder }
     }
 
     /// Later attempts write their rows backwards.
@@ -133,7 +133,7 @@ impl Fleet {
             holders,
             outputs: vec![(task, Some(source))],
         };
-        self.sources.send_modify(|sources| sources.apply(&Arc::new(patch)));
+        self.locations.send_modify(|locations| locations.apply(&Arc::new(patch)));
     }
 
     fn fail(&self, holder: usize, fault: Fault) {
@@ -159,7 +159,7 @@ impl Fleet {
             query: query(),
             stage: StageId(0),
             read: Read { producers, partitions },
-            sources: self.sources.subscribe(),
+            locations: self.locations.subscribe(),
             observer: Arc::new(self.network.clone()),
         };
         let values = |column: &ArrayRef| {

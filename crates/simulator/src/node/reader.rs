@@ -1,10 +1,10 @@
-//! One read of one attempt: the production reader's decisions, with its errands carried out in simulated time.
+//! One read of one attempt: the production reader's decisions, with its fetches carried out in simulated time.
 
 use std::ops::Range;
 
 use holdfast_protocol::{Generation, Miss, Read, ShuffleLocations, StageId};
 use holdfast_scheduler::Time;
-use holdfast_scheduler::reader::{Errand, Progress, Sources, Vanished, Want};
+use holdfast_scheduler::reader::{Fetch, Locations, Progress, Vanished, Want};
 
 use crate::model::data::{self, Draws};
 use crate::model::network::{Endpoint, Life};
@@ -36,24 +36,24 @@ pub(super) struct Haul {
 struct Window {
     producers: Range<u32>,
     progress: Progress,
-    /// Errands to holders that do not answer, each with when the reader gives up, and when to look again.
-    silent: Vec<(Errand, Time, Time)>,
+    /// Fetches to holders that do not answer, each with when the reader gives up, and when to look again.
+    silent: Vec<(Fetch, Time, Time)>,
 }
 
 impl Window {
     /// Returns whether anything has moved.
-    fn follow(&mut self, sources: &Sources) -> bool {
-        let mut idle = self.progress.follow(sources);
-        let called_off = self.silent.extract_if(.., |(errand, ..)| tasks(errand).any(|task| idle.contains(&task)));
+    fn follow(&mut self, locations: &Locations) -> bool {
+        let mut idle = self.progress.follow(locations);
+        let called_off = self.silent.extract_if(.., |(fetch, ..)| tasks(fetch).any(|task| idle.contains(&task)));
         let called_off: Vec<_> = called_off.collect();
-        idle.extend(called_off.iter().flat_map(|(errand, ..)| tasks(errand)));
+        idle.extend(called_off.iter().flat_map(|(fetch, ..)| tasks(fetch)));
         idle.iter().for_each(|&task| self.progress.resume(task));
         !idle.is_empty()
     }
 }
 
-fn tasks(errand: &Errand) -> impl Iterator<Item = u32> {
-    errand.wants.iter().map(|want| want.output.task.index)
+fn tasks(fetch: &Fetch) -> impl Iterator<Item = u32> {
+    fetch.wants.iter().map(|want| want.output.task.index)
 }
 
 #[derive(Debug)]
@@ -101,18 +101,18 @@ impl Reader {
     }
 
     /// Returns whether the patch has moved something that is still to be read.
-    pub fn follow(&mut self, patch: &ShuffleLocations, sources: &Sources) -> bool {
+    pub fn follow(&mut self, patch: &ShuffleLocations, locations: &Locations) -> bool {
         let concerns = |window: &&mut Window| patch.outputs.iter().any(|(task, _)| window.producers.contains(task));
-        self.windows.iter_mut().filter(concerns).fold(false, |moved, window| window.follow(sources) | moved)
+        self.windows.iter_mut().filter(concerns).fold(false, |moved, window| window.follow(locations) | moved)
     }
 
-    fn open_window(&mut self, sources: &Sources) -> Option<Window> {
+    fn open_window(&mut self, locations: &Locations) -> Option<Window> {
         let (count, all) = (self.unopened.end, &self.read.producers);
         let nth = ((u64::from(self.unopened.next()?) + self.stagger % u64::from(count)) % u64::from(count)) as u32;
         let producers = all.start + nth * WINDOW..all.end.min(all.start + (nth + 1) * WINDOW);
         let read = Read { producers: producers.clone(), partitions: self.read.partitions.clone() };
         let mut window = Window { producers, progress: Progress::new(self.stage, &read), silent: Vec::new() };
-        window.follow(sources);
+        window.follow(locations);
         window.progress.stagger(self.stagger as u32 as usize);
         Some(window)
     }
@@ -122,7 +122,7 @@ impl Reader {
 pub(super) struct Turn<'a> {
     pub worker: usize,
     pub query: QueryIndex,
-    pub sources: &'a Sources,
+    pub locations: &'a Locations,
     pub reader: &'a mut Reader,
     pub most: u32,
     pub haul: Haul,
@@ -138,26 +138,26 @@ impl World {
     pub(super) fn read_some(&mut self, mut turn: Turn<'_>) -> Result<Haul, Vanished> {
         let mut open = std::mem::take(&mut turn.reader.windows).into_iter();
         while !turn.is_over()
-            && let Some(mut window) = open.next().or_else(|| turn.reader.open_window(turn.sources))
+            && let Some(mut window) = open.next().or_else(|| turn.reader.open_window(turn.locations))
         {
-            self.run_errands(&mut turn, &mut window)?;
+            self.run_fetches(&mut turn, &mut window)?;
             turn.reader.windows.extend((!window.progress.is_done()).then_some(window));
         }
         turn.reader.windows.extend(open);
         Ok(turn.haul)
     }
 
-    fn run_errands(&mut self, turn: &mut Turn<'_>, window: &mut Window) -> Result<(), Vanished> {
+    fn run_fetches(&mut self, turn: &mut Turn<'_>, window: &mut Window) -> Result<(), Vanished> {
         window.progress.wake(self.now);
-        for (errand, gives_up, _) in window.silent.extract_if(.., |(.., at)| *at <= self.now).collect::<Vec<_>>() {
-            self.ask_holder(turn, window, errand, gives_up);
+        for (fetch, gives_up, _) in window.silent.extract_if(.., |(.., at)| *at <= self.now).collect::<Vec<_>>() {
+            self.ask_holder(turn, window, fetch, gives_up);
         }
         while !turn.is_over() {
-            if let Some(errand) = window.progress.next_holder_errand() {
-                let gives_up = self.now + errand.patience;
-                self.ask_holder(turn, window, errand, gives_up);
-            } else if let Some(errand) = window.progress.next_store_errand() {
-                errand.wants.into_iter().try_for_each(|want| self.ask_store(turn, &mut window.progress, want))?;
+            if let Some(fetch) = window.progress.next_holder_fetch() {
+                let gives_up = self.now + fetch.timeout;
+                self.ask_holder(turn, window, fetch, gives_up);
+            } else if let Some(fetch) = window.progress.next_store_fetch() {
+                fetch.wants.into_iter().try_for_each(|want| self.ask_store(turn, &mut window.progress, want))?;
             } else {
                 break;
             }
@@ -165,19 +165,19 @@ impl World {
         Ok(())
     }
 
-    fn ask_holder(&mut self, turn: &mut Turn<'_>, window: &mut Window, errand: Errand, gives_up: Time) {
-        let id = errand.holder.as_ref().expect("it is an errand to a holder").id;
+    fn ask_holder(&mut self, turn: &mut Turn<'_>, window: &mut Window, fetch: Fetch, gives_up: Time) {
+        let id = fetch.holder.as_ref().expect("it is a fetch to a holder").id;
         let (holder, now) = (id.number() as usize, self.now);
         let connects = self.network.connects(now, Endpoint::Worker(turn.worker), Endpoint::Worker(holder));
         let host = self.workers[holder].host;
         if holder != turn.worker && !(connects && host.is_responsive(now)) {
             if now >= gives_up || (connects && host.life == Life::Killed) {
-                return window.progress.holder_unreachable(id, tasks(&errand));
+                return window.progress.holder_unreachable(id, tasks(&fetch));
             }
             let look_again = if host.frozen_until > now { host.frozen_until.min(gives_up) } else { gives_up };
-            return window.silent.push((errand, gives_up, look_again));
+            return window.silent.push((fetch, gives_up, look_again));
         }
-        for mut want in errand.wants {
+        for mut want in fetch.wants {
             let execution = self.queries[turn.query].executions.get(want.output).expect("locations name what has run");
             if turn.is_over() {
                 window.progress.resume(want.output.task.index);
@@ -188,7 +188,7 @@ impl World {
                         (turn.haul.peer_pieces + 1, turn.haul.peer_bytes + bytes);
                     turn.haul.sent = turn.haul.sent.max(self.workers[holder].host.sending.pass(now, bytes));
                 }
-                window.progress.advanced(want, false, turn.sources);
+                window.progress.advanced(want, false, turn.locations);
             } else {
                 window.progress.holder_lost(want.output.task.index);
             }
@@ -205,7 +205,7 @@ impl World {
         // One for the index and one for the blocks.
         turn.haul.store_requests += 2;
         turn.haul.store_bytes += self.take_piece(turn, &mut want);
-        progress.advanced(want, true, turn.sources);
+        progress.advanced(want, true, turn.locations);
         Ok(())
     }
 

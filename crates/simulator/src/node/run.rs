@@ -249,7 +249,7 @@ impl World {
             let key = (query, reader.stage, reader.history);
             let view = self.workers[worker].views.remove(&key).unwrap_or_default();
             let most = reader.pieces.div_ceil(STEPS_PER_READ);
-            let haul = self.read_some(Turn { worker, query, sources: &view, reader, most, haul: Haul::default() });
+            let haul = self.read_some(Turn { worker, query, locations: &view, reader, most, haul: Haul::default() });
             self.workers[worker].views.insert(key, view);
             let Ok(haul) = haul else { return Step::Fail(Failure::Returned) };
             let input_arrives = self.carry_haul(worker, query, reader.pieces, &haul);

@@ -8,7 +8,7 @@ use holdfast_protocol::{
     AttemptId, Envelope, Findings, Generation, NodeId, Role, ShuffleLocations, StageId, ToWorker, WorkerInfo,
 };
 use holdfast_scheduler::Time;
-use holdfast_scheduler::reader::Sources;
+use holdfast_scheduler::reader::Locations;
 use holdfast_scheduler::worker::{self as machine, Action};
 
 use super::fetch::Fetcher;
@@ -99,7 +99,7 @@ pub struct Worker {
     pub runs: BTreeMap<RunId, Box<Run>>,
     pub outputs: BTreeSet<RunId>,
     pub downloads: BTreeSet<RunId>,
-    pub views: BTreeMap<(QueryIndex, StageId, Generation), Sources>,
+    pub views: BTreeMap<(QueryIndex, StageId, Generation), Locations>,
 }
 
 impl Worker {

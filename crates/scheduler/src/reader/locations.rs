@@ -12,21 +12,21 @@ pub struct Holder {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(super) struct Place {
+pub(super) struct Location {
     pub attempt: Attempt,
     pub holder: Option<Holder>,
     pub saved: bool,
 }
 
-/// The sum of the patches for one stage and one history of it. A task without a place is being rebuilt.
+/// The sum of the patches for one stage and one history of it. A task without a location is being rebuilt.
 #[derive(Debug, Default)]
-pub struct Sources {
+pub struct Locations {
     /// The latest message that named every task, in order. It is large, so it is kept as it came.
     whole: Option<Arc<ShuffleLocations>>,
-    patches: BTreeMap<u32, Option<Place>>,
+    patches: BTreeMap<u32, Option<Location>>,
 }
 
-impl Sources {
+impl Locations {
     pub fn apply(&mut self, locations: &Arc<ShuffleLocations>) {
         let count = locations.outputs.len();
         let replaces_all = self.whole.as_ref().is_none_or(|whole| whole.outputs.len() <= count)
@@ -35,20 +35,20 @@ impl Sources {
         if replaces_all {
             *self = Self { whole: Some(locations.clone()), patches: BTreeMap::new() };
         } else {
-            self.patches.extend(locations.outputs.iter().map(|&(task, location)| (task, place(locations, location))));
+            self.patches.extend(locations.outputs.iter().map(|&(task, location)| (task, resolve(locations, location))));
         }
     }
 
-    pub(super) fn place(&self, task: u32) -> Option<Place> {
+    pub(super) fn location(&self, task: u32) -> Option<Location> {
         match self.patches.get(&task) {
             Some(patched) => patched.clone(),
-            None => self.whole.as_ref().and_then(|whole| place(whole, whole.outputs.get(task as usize)?.1)),
+            None => self.whole.as_ref().and_then(|whole| resolve(whole, whole.outputs.get(task as usize)?.1)),
         }
     }
 }
 
-fn place(locations: &ShuffleLocations, location: Option<OutputLocation>) -> Option<Place> {
+fn resolve(locations: &ShuffleLocations, location: Option<OutputLocation>) -> Option<Location> {
     let OutputLocation { attempt, holder, saved } = location?;
     let holder = holder.and_then(|index| locations.holders.get(index as usize));
-    Some(Place { attempt, holder: holder.map(|(id, url)| Holder { id: *id, url: url.clone() }), saved })
+    Some(Location { attempt, holder: holder.map(|(id, url)| Holder { id: *id, url: url.clone() }), saved })
 }
