@@ -35,7 +35,7 @@ def etcd(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Etcd]:
 
 @pytest.fixture(scope="session")
 def trino_url(tmp_path_factory: pytest.TempPathFactory) -> Iterator[str]:
-    """A real Trino. Put its tests in the xdist_group "trino", so that a run starts only one."""
+    """A real Trino. Put its tests in the xdist_group "trino" or "sql", so that a run starts only two."""
     with small_trino(tmp_path_factory.mktemp("trino")) as url:
         yield url
 

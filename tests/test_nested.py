@@ -10,7 +10,8 @@ import pytest
 from harness import Cluster
 from harness.cluster import DISTRIBUTE
 from harness.trino.answers import Endpoint, Verdict, judge
-from harness.trino.server import small_trino
+
+pytestmark = pytest.mark.xdist_group("sql")
 
 EVENTS = """
 SELECT n AS id,
@@ -69,9 +70,8 @@ QUERIES = [
 
 
 @pytest.fixture(scope="module")
-def trino(tmp_path_factory):
-    with small_trino(tmp_path_factory.mktemp("trino")) as url:
-        yield Endpoint(url)
+def trino(trino_url):
+    return Endpoint(trino_url)
 
 
 @pytest.fixture(scope="module")

@@ -20,7 +20,8 @@ ZONE = "America/New_York"
 
 @pytest.mark.xdist_group("trino")
 def test_calls_with_edge_values_have_trinos_answers(new_cluster, trino_url, tmp_path):
-    cluster = new_cluster(tmp_path).start(workers=1)
+    (tmp_path / "tables").mkdir()
+    cluster = new_cluster(tmp_path / "tables").start(workers=1)
     holdfast, trino = Endpoint(cluster.urls()[0], zone=ZONE), Endpoint(trino_url, zone=ZONE)
     chosen = calls(holdfast, trino, SEED)
     assert len(chosen) > 1500
