@@ -50,7 +50,7 @@ def test_a_time_limit_stops_the_tasks_while_no_coordinator_is_up(new_cluster, tp
     wait_until_idle(worker, 25)
 
     cluster.add_coordinator()
-    assert cluster.client().wait_ended(query)["error"]["code"] == "NO_PROGRESS"
+    assert cluster.client().wait_ended(query)["error"]["code"] == "EXCEEDED_TIME_LIMIT"
 
 
 def test_a_worker_does_not_go_on_with_a_query_that_nobody_takes_over(new_cluster, tpch):

@@ -105,6 +105,7 @@ impl FailureDetector {
             self.peers.handle_refused(node);
         }
         self.update_membership();
+        self.service.driver.peers_seen(self.peers.alive().cloned().collect()).await;
     }
 
     fn update_membership(&mut self) {

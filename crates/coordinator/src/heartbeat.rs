@@ -27,6 +27,7 @@ impl HeartbeatWriter {
             draining: false,
             workers: 0,
             ledger_time_us: 0,
+            demand: Default::default(),
         };
         Self { service, heartbeat }
     }
@@ -35,7 +36,8 @@ impl HeartbeatWriter {
         self.heartbeat.count += 1;
         self.heartbeat.draining = self.service.draining.is_cancelled();
         // Asking the driver also makes the heartbeat stand still if the driver does.
-        self.heartbeat.workers = self.service.driver.inspect(|scheduler, _| scheduler.active_workers()).await;
+        (self.heartbeat.workers, self.heartbeat.demand) =
+            self.service.driver.inspect(|scheduler, _| (scheduler.active_workers(), scheduler.demand())).await;
         self.heartbeat.ledger_time_us = self.service.ledger.clock().now_us();
         if let Err(error) = self.service.ledger.write_heartbeat(&self.heartbeat).await {
             tracing::warn!(%error, "could not write a heartbeat");

@@ -21,6 +21,7 @@ mod http;
 mod json;
 mod ledger_quota;
 mod ledger_watch;
+mod limits;
 mod logs;
 mod membership;
 mod metrics;

@@ -21,6 +21,7 @@ pub mod calls {
     pub const VIEW: &str = "view";
     pub const PROFILE: &str = "profile";
     pub const WAIT: &str = "wait";
+    pub const READ: &str = "read";
     pub const CHANGED: &str = "changed";
     pub const DETECT: &str = "detect";
 }

@@ -44,6 +44,8 @@ pub enum StartError {
     Ledger(#[from] LedgerError),
     #[error("--tables: {}", .0.message)]
     Tables(QueryError),
+    #[error("--limits: {0}")]
+    Limits(String),
     #[error("cannot start the planning threads: {0}")]
     Threads(#[from] std::io::Error),
     #[error("a part of the coordinator stopped: {0}")]
@@ -133,6 +135,7 @@ fn assemble(
         quota: Arc::new(LedgerQuota::new(ledger.clone(), settings.user_ledger_bytes)),
         ledger,
         catalog,
+        rules: crate::limits::watch(settings.limits.clone()).map_err(StartError::Limits)?,
         planning: [planning()?, planning()?],
         locks: Default::default(),
         driver,

@@ -1,5 +1,6 @@
 //! Everything that can be set on a coordinator.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use clap::value_parser;
@@ -74,7 +75,7 @@ pub struct Settings {
     #[arg(long, value_name = "SECONDS", default_value_t = defaults().stall_timeout.as_secs())]
     pub stall_seconds: u64,
 
-    /// A query fails once it has run for this long.
+    /// A query fails once it has run for this long, whatever --limits says.
     #[arg(long, value_name = "SECONDS", default_value_t = defaults().time_limit.as_secs())]
     pub time_limit_seconds: u64,
 
@@ -85,6 +86,14 @@ pub struct Settings {
     /// A query that would need more than this on an idle fleet runs in the long lane, whatever its class.
     #[arg(long, value_name = "MS", default_value_t = defaults().long_after.as_millis() as u64)]
     pub long_after_ms: u64,
+
+    /// For the dashboard, ad hoc and long lanes: a query that could not start within this is refused with 429.
+    #[arg(long, value_name = "D,A,L", default_value = "60,120,3600", value_parser = three_numbers)]
+    pub longest_wait_seconds: [u64; 3],
+
+    /// A TOML file of limits for queries, by user and group. It is read again when it changes.
+    #[arg(long, value_name = "FILE")]
+    pub limits: Option<PathBuf>,
 
     /// Queries of each class that may be queued on one coordinator. More are refused with 429, except that a quarter
     /// as many again are taken from users who have few queued.
@@ -138,6 +147,7 @@ impl Settings {
             time_limit: Duration::from_secs(self.time_limit_seconds),
             max_running_adhoc: self.max_running_adhoc,
             long_after: Duration::from_millis(self.long_after_ms),
+            longest_wait: self.longest_wait_seconds.map(Duration::from_secs),
             max_queued: self.max_queued,
             recovery_bytes_per_s: self.recovery_bytes_per_s,
             restore_for_readers: self.restore_for_readers,
@@ -151,6 +161,11 @@ impl Settings {
 
 fn defaults() -> owner::Settings {
     owner::Settings::default()
+}
+
+fn three_numbers(text: &str) -> Result<[u64; 3], &'static str> {
+    let numbers = text.split(',').map(|number| number.trim().parse().ok()).collect::<Option<Vec<u64>>>();
+    numbers.and_then(|numbers| numbers.try_into().ok()).ok_or("expected three numbers, such as 60,120,3600")
 }
 
 fn durability(text: &str) -> Result<Durability, Error> {

@@ -143,6 +143,7 @@ impl Runner {
             sink: stage.sink,
             saving: Saving::Later,
             inline_limit_bytes: 0,
+            allowed_result_bytes: u64::MAX,
             report_partition_bytes: true,
             rebuild: false,
             spill_level: 0,

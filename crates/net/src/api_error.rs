@@ -1,5 +1,7 @@
 //! The one shape of an HTTP error.
 
+use std::time::Duration;
+
 use axum::Json;
 use axum::http::header::{CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::http::{HeaderValue, StatusCode};
@@ -27,6 +29,8 @@ impl From<&QueryError> for ErrorBody {
 pub struct ApiError {
     pub status: StatusCode,
     pub error: QueryError,
+    /// For a 429 or a 503. It is a second unless more is known.
+    pub retry_after: Option<Duration>,
 }
 
 impl ApiError {
@@ -54,7 +58,7 @@ impl From<QueryError> for ApiError {
             code if code.retryable() => StatusCode::SERVICE_UNAVAILABLE,
             _ => StatusCode::BAD_REQUEST,
         };
-        Self { status, error }
+        Self { status, error, retry_after: None }
     }
 }
 
@@ -63,11 +67,13 @@ impl IntoResponse for ApiError {
         let body = serde_json::json!({ "error": ErrorBody::from(&self.error) });
         let mut response = (self.status, Json(body)).into_response();
         let hint = match self.status {
-            StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE => Some((RETRY_AFTER, "1")),
-            StatusCode::UNAUTHORIZED => Some((WWW_AUTHENTICATE, "Bearer realm=\"holdfast\"")),
+            StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE => {
+                Some((RETRY_AFTER, (self.retry_after.unwrap_or_default().as_secs() + 1).into()))
+            }
+            StatusCode::UNAUTHORIZED => Some((WWW_AUTHENTICATE, HeaderValue::from_static("Bearer realm=\"holdfast\""))),
             _ => None,
         };
-        response.headers_mut().extend(hint.map(|(name, value)| (name, HeaderValue::from_static(value))));
+        response.headers_mut().extend(hint);
         response
     }
 }

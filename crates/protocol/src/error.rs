@@ -80,6 +80,10 @@ error_codes! {
     Internal = "INTERNAL", retryable: true;
     /// The text is larger or more deeply nested than a node will plan.
     QueryTooComplex = "QUERY_TOO_COMPLEX", retryable: false;
+    ExceededTimeLimit = "EXCEEDED_TIME_LIMIT", retryable: false;
+    ExceededCpuLimit = "EXCEEDED_CPU_LIMIT", retryable: false;
+    ExceededScanLimit = "EXCEEDED_SCAN_LIMIT", retryable: false;
+    ExceededResultLimit = "EXCEEDED_RESULT_LIMIT", retryable: false;
 }
 
 /// Why a request or a query failed. It crosses DataFusion as an external error and is found again by type.

@@ -1,5 +1,7 @@
 //! A coordinator's sign of life, which it rewrites in the ledger twice a second.
 
+use bytes::Bytes;
+
 use crate::NodeId;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -15,4 +17,6 @@ pub struct Heartbeat {
     pub workers: u32,
     /// The writer's reading of the ledger's clock.
     pub ledger_time_us: i64,
+    /// What its queries still ask of the fleet, in the encoding of its engine version's scheduler.
+    pub demand: Bytes,
 }

@@ -9,6 +9,7 @@ mod health;
 mod heartbeat;
 mod ids;
 pub mod keys;
+mod limits;
 mod log;
 mod message;
 mod output;
@@ -22,6 +23,7 @@ pub use error::{ErrorCode, QueryError};
 pub use health::{Examination, Findings, Sickness, Symptom};
 pub use heartbeat::Heartbeat;
 pub use ids::{Attempt, AttemptId, Epoch, InvalidId, NodeId, QueryId, Role, StageId, TaskId};
+pub use limits::{Concurrency, Limits};
 pub use log::{Acceptance, Choice, Ending, Entry, Outcome, PageAddress, PageLookup, QueryLog, Record, Segment};
 pub use message::{
     Envelope, Failure, Hold, Holding, Launch, Load, Miss, MissReason, OutputLocation, Saving, ShuffleLocations,

@@ -186,6 +186,13 @@ pub enum ToWorker {
         query: QueryId,
         epoch: Epoch,
     },
+    /// Raises the attempt's `allowed_result_bytes`.
+    Allow {
+        query: QueryId,
+        epoch: Epoch,
+        attempt: AttemptId,
+        result_bytes: u64,
+    },
     Locations {
         query: QueryId,
         epoch: Epoch,
@@ -241,6 +248,8 @@ pub struct Launch {
     pub saving: Saving,
     /// A result of at most this size is reported inline instead of being written to the store.
     pub inline_limit_bytes: u32,
+    /// The attempt pauses once its pages come to this much.
+    pub allowed_result_bytes: u64,
     pub report_partition_bytes: bool,
     /// Whether blocked readers may be waiting for it.
     pub rebuild: bool,

@@ -26,13 +26,15 @@ pub struct Pages {
 pub struct TaskMetrics {
     /// On the worker, before it was started.
     pub queued_us: u64,
-    /// From its start. What the next four leave of this, it waited for the outputs of other stages.
+    /// From its start. What the next five leave of this, it waited for the outputs of other stages.
     pub run_us: u64,
     pub cpu_us: u64,
     pub core_wait_us: u64,
     pub store_wait_us: u64,
     /// Time spent waiting for a lost input to be rebuilt.
     pub blocked_us: u64,
+    /// Time in which its pages were too far ahead of their reader.
+    pub paused_us: u64,
     pub scanned_bytes: u64,
     pub fetched_bytes: u64,
     pub spilled_bytes: u64,
@@ -65,6 +67,7 @@ impl TaskMetrics {
             core_wait_us: combine(self.core_wait_us, other.core_wait_us),
             store_wait_us: combine(self.store_wait_us, other.store_wait_us),
             blocked_us: combine(self.blocked_us, other.blocked_us),
+            paused_us: combine(self.paused_us, other.paused_us),
             scanned_bytes: combine(self.scanned_bytes, other.scanned_bytes),
             fetched_bytes: combine(self.fetched_bytes, other.fetched_bytes),
             spilled_bytes: combine(self.spilled_bytes, other.spilled_bytes),

@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::Limits;
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Class {
@@ -61,6 +63,7 @@ pub struct QueryContext {
     pub schema: String,
     /// A name such as `Europe/Paris`, or an offset such as `+05:30`.
     pub time_zone: String,
+    pub limits: Limits,
 }
 
 impl Default for QueryContext {
@@ -75,6 +78,7 @@ impl Default for QueryContext {
             catalog: "holdfast".into(),
             schema: "default".into(),
             time_zone: "UTC".into(),
+            limits: Limits::default(),
         }
     }
 }

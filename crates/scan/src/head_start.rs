@@ -13,9 +13,9 @@ use parking_lot::Mutex;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::ScanExec;
-use crate::fetch::gate::Permit;
 use crate::parquet::row_group::{OpenFile, RowGroupReader, Wanted};
 use crate::prefetch::Scan;
+use holdfast_store::gate::Permit;
 
 /// Dropping its last clone stops it. The default one has fetched nothing.
 #[derive(Clone, Default)]

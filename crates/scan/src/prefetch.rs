@@ -21,10 +21,10 @@ use parking_lot::Mutex;
 
 use crate::ScanExec;
 use crate::exec::is_dynamic;
-use crate::fetch::gate::{Gate, Permit};
 use crate::filter::{Filters, Selection};
 use crate::head_start::Early;
 use crate::parquet::row_group::{OpenFile, RowGroupReader, Wanted};
+use holdfast_store::gate::{Gate, Permit};
 
 /// A store takes longer to answer than a row group takes to decode, so many requests must be on their way at once.
 const PREFETCH_FOOTERS: usize = 16;

@@ -167,6 +167,7 @@ mod tests {
 
     fn heartbeat(id: NodeId, count: u64, workers: u32) -> Heartbeat {
         Heartbeat {
+            demand: Default::default(),
             id,
             url: String::new(),
             count,

@@ -38,6 +38,11 @@ impl Ticket {
         self.0.demoted.store(true, Relaxed);
     }
 
+    /// Whether anybody else still has the ticket.
+    pub fn is_shared(&self) -> bool {
+        Arc::strong_count(&self.0) > 1
+    }
+
     pub fn add_cpu(&self, us: u64) {
         self.0.cpu_us.fetch_add(us, Relaxed);
     }

@@ -19,6 +19,7 @@ mod saved;
 mod testing;
 mod throttle;
 mod upload;
+mod upload_window;
 mod wire;
 mod writer;
 
@@ -33,5 +34,6 @@ pub use route::{Route, Routed};
 pub use saved::{list_saved, read_report, save_report};
 pub use throttle::Throttle;
 pub use upload::StoreAccess;
+pub use upload_window::UploadWindow;
 pub use wire::serve;
 pub use writer::{Compression, OutputWriter, WriterSettings, WrittenOutput};

@@ -17,5 +17,5 @@ pub fn attempt(task: u32, number: u32) -> AttemptId {
 }
 
 pub fn memory_store() -> StoreAccess {
-    StoreAccess { store: Arc::new(InMemory::new()), io: Handle::current(), sending: Throttle::default() }
+    StoreAccess { store: Arc::new(InMemory::new()), io: Handle::current(), sending: Throttle::default(), turn: None }
 }

@@ -5,12 +5,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::TryStreamExt;
 use futures::stream::FuturesUnordered;
+use holdfast_sharing::Ticket;
 use object_store::path::Path;
 use object_store::{MultipartUpload, ObjectStore, ObjectStoreExt, PutPayload, Result};
 use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::Throttle;
+use crate::{Throttle, UploadWindow};
 
 const PART_BYTES: usize = 8 << 20;
 const PARTS_IN_FLIGHT: usize = 3;
@@ -22,9 +23,18 @@ pub struct StoreAccess {
     /// Runs the requests, so that they never wait behind a task's computation.
     pub io: Handle,
     pub sending: Throttle,
+    /// For an attempt's own uploads. Those that come after its report are paced by the scheduler.
+    pub turn: Option<(UploadWindow, Ticket)>,
 }
 
 impl StoreAccess {
+    fn send(&self, bytes: usize, request: impl Future<Output = Result<()>> + Send + 'static) -> Request<()> {
+        match self.turn.clone() {
+            Some((window, ticket)) => self.spawn(window.send(ticket, bytes as u64, request)),
+            None => self.spawn(request),
+        }
+    }
+
     fn spawn<T: Send + 'static>(&self, request: impl Future<Output = Result<T>> + Send + 'static) -> Request<T> {
         let task = AbortOnDropHandle::new(self.io.spawn(request));
         Box::pin(async { task.await.map_err(|source| object_store::Error::JoinError { source })? })
@@ -63,7 +73,10 @@ impl Upload {
     pub async fn finish(mut self) -> Result<()> {
         if self.multipart.is_none() {
             let (store, path, payload) = (self.access.store.clone(), self.path.clone(), self.take_pending().await);
-            return self.access.spawn(async move { store.put(&path, payload).await.map(drop) }).await;
+            return self
+                .access
+                .send(payload.content_length(), async move { store.put(&path, payload).await.map(drop) })
+                .await;
         }
         self.send_part().await?;
         while self.parts.try_next().await?.is_some() {}
@@ -75,7 +88,7 @@ impl Upload {
             }
             result.map(drop)
         };
-        self.access.spawn(complete).await
+        self.access.send(0, complete).await
     }
 
     async fn send_part(&mut self) -> Result<()> {
@@ -87,10 +100,11 @@ impl Upload {
             Some(multipart) => multipart,
             empty => {
                 let (store, path) = (self.access.store.clone(), self.path.clone());
+                let _waiting = self.access.turn.as_ref().map(|(_, ticket)| ticket.awaits_store());
                 empty.insert(self.access.spawn(async move { store.put_multipart(&path).await }).await?)
             }
         };
-        self.parts.push(self.access.spawn(multipart.put_part(payload)));
+        self.parts.push(self.access.send(payload.content_length(), multipart.put_part(payload)));
         Ok(())
     }
 

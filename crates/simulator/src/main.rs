@@ -88,11 +88,14 @@ fn main() -> ExitCode {
 fn run(command: Command) -> Result<ExitCode, Box<dyn Error>> {
     match command {
         Command::Fuzz { from, seeds, mix, sabotage, long_after_ms: long_after } => {
-            let options = fuzz::Options { mix, sabotage, long_after, trace: false };
+            let options = fuzz::Options { mix, sabotage, long_after, ..Default::default() };
             return Ok(verdict(&fuzz::run_seeds(from..from + seeds, options)));
         }
         Command::Replay { seed, mix, long_after_ms: long_after } => {
-            return Ok(verdict(&fuzz::run_seed(seed, fuzz::Options { mix, sabotage: None, long_after, trace: true })));
+            return Ok(verdict(&fuzz::run_seed(
+                seed,
+                fuzz::Options { mix, long_after, trace: true, ..Default::default() },
+            )));
         }
         Command::Play { script, variables, seed, timeline } => {
             let outcome = script::play(&fs::read_to_string(script)?, seed, variables.into_iter().collect())?;

@@ -12,6 +12,8 @@ pub struct Settings {
     pub owner: owner::Settings,
     pub worker: worker::Settings,
     pub shares: Shares,
+    /// How far a result may get ahead of its reader.
+    pub unread_bytes: Option<u64>,
     /// How long a coordinator's beat may stand still before it loses its queries.
     pub takeover_after: Duration,
     /// The cores of each worker.
@@ -52,6 +54,7 @@ impl Default for Settings {
             durability: Durability::default(),
             owner: owner::Settings::default(),
             worker: worker::Settings::default(),
+            unread_bytes: Some(1 << 30),
             shares: Shares::default(),
             takeover_after: Duration::from_millis(2500),
             slots: 4,

@@ -56,6 +56,15 @@ fn the_promises_hold_when_queries_prove_long_at_once_or_soon() {
 }
 
 #[test]
+fn the_promises_hold_when_results_pause_for_their_readers() {
+    for mix in [Mix::default(), Mix::Coinciding] {
+        let summary = fuzz::run_seeds(0..1500, Options { mix, unread_bytes: Some(2 << 20), ..Options::default() });
+        assert_eq!(summary.violations, []);
+        assert_ne!(summary.fingerprint, fuzz::run_seeds(0..1500, Options { mix, ..Options::default() }).fingerprint);
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let run = |seeds| fuzz::run_seeds(seeds, Options::default());
     assert_eq!(run(0..200), run(0..200));

@@ -5,6 +5,7 @@
 
 mod address;
 mod counted;
+pub mod gate;
 mod s3;
 mod unfinished;
 

@@ -1,6 +1,7 @@
 //! The S3 client, and how long it persists with a service that is slow, throttling or down.
 
-use std::time::Duration;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
@@ -13,7 +14,13 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// An object may be large, so a request is limited by how long the service says nothing, not by its duration.
 const LONGEST_SILENCE: Duration = Duration::from_secs(7);
 /// The service is silent while a body is being sent, so a write is also given the time that its body takes at this rate.
-const SLOWEST_UPLOAD_BYTES_PER_SECOND: f64 = 128e3;
+const SLOW_UPLOAD_BYTES_PER_SECOND: u64 = 128_000;
+/// If writes have lately been nearly as slow, they get this many times as long as those took. Otherwise, on a store that
+/// is short of bandwidth, all of it would go to writes that are given up.
+const PATIENCE: u64 = 4;
+const SLOWEST_UPLOAD_BYTES_PER_SECOND: u64 = 4000;
+/// The time of a shorter body says nothing of the bandwidth.
+const TELLING_BYTES: u64 = 256 << 10;
 
 pub fn connect(bucket: &str, retry_for: Duration) -> object_store::Result<AmazonS3> {
     let backoff =
@@ -38,7 +45,7 @@ impl HttpConnector for Connector {
         let options = options.clone().with_connect_timeout(CONNECT_TIMEOUT).with_timeout_disabled();
         let reads = ReqwestConnector::default().connect(&options.clone().with_read_timeout(LONGEST_SILENCE))?;
         let writes = ReqwestConnector::default().connect(&options.with_read_timeout_disabled())?;
-        Ok(HttpClient::new(Clients { reads, writes }))
+        Ok(HttpClient::new(Clients { reads, writes, upload_bytes_per_s: SLOW_UPLOAD_BYTES_PER_SECOND.into() }))
     }
 }
 
@@ -46,6 +53,8 @@ impl HttpConnector for Connector {
 struct Clients {
     reads: HttpClient,
     writes: HttpClient,
+    /// A write that is slower is given up.
+    upload_bytes_per_s: AtomicU64,
 }
 
 #[async_trait]
@@ -54,8 +63,14 @@ impl HttpService for Clients {
         if request.method().is_safe() {
             return self.reads.execute(request).await;
         }
-        let sending = Duration::from_secs_f64(request.body().content_length() as f64 / SLOWEST_UPLOAD_BYTES_PER_SECOND);
+        let (bytes, started) = (request.body().content_length() as u64, Instant::now());
+        let sending = Duration::from_millis(bytes * 1000 / self.upload_bytes_per_s.load(Relaxed));
         let answer = tokio::time::timeout(LONGEST_SILENCE + sending, self.writes.execute(request)).await;
+        if bytes >= TELLING_BYTES {
+            let rate = bytes * 1000 / (started.elapsed().as_millis() as u64 + 1) / PATIENCE;
+            self.upload_bytes_per_s
+                .store(rate.clamp(SLOWEST_UPLOAD_BYTES_PER_SECOND, SLOW_UPLOAD_BYTES_PER_SECOND), Relaxed);
+        }
         answer.map_err(|elapsed| HttpError::new(HttpErrorKind::Timeout, elapsed))?
     }
 }

@@ -4,7 +4,7 @@ use std::panic::AssertUnwindSafe;
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::Poll;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use datafusion::arrow::array::RecordBatch;
 use datafusion::arrow::datatypes::SchemaRef;
@@ -15,16 +15,21 @@ use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use holdfast_exec::{SharedBuilds, TaskEnv, TaskPlan, build_task, spill_to};
 use holdfast_net::Listener;
-use holdfast_protocol::{Failure, Launch, NodeId, Output, QueryId, Repeatability, Saving, Sink, TaskMetrics};
+use holdfast_protocol::{
+    ErrorCode, Failure, Launch, NodeId, Output, QueryId, Repeatability, Saving, Sink, TaskMetrics,
+};
 use holdfast_retry::SilentPeers;
 use holdfast_scan::{DiskCache, ScanReader, ScanSettings};
 use holdfast_sharing::Ticket;
 use holdfast_shuffle::{
-    Fetcher, HeldOutput, Input, OutputWriter, Outputs, PageLimits, PageWriter, StoreAccess, Throttle, WriterSettings,
+    Fetcher, HeldOutput, Input, OutputWriter, Outputs, PageLimits, PageWriter, StoreAccess, Throttle, UploadWindow,
+    WriterSettings,
 };
+use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
+use crate::allowance::Allowance;
 use crate::compression::Policy;
 use crate::compute::{self, Compute};
 use crate::data_dir::DataDir;
@@ -38,12 +43,15 @@ use crate::{Settings, StartError, peers};
 const PAGE_BYTES: usize = 8 << 20;
 /// Making blocks of staged rows is one step, in which the task cannot give way.
 const MOST_STAGED_BYTES: usize = 128 << 20;
+/// After a save has failed, attempts report without one for this long. Each would otherwise sit out the store's retries.
+const SAVE_NO_MORE_FOR: Duration = Duration::from_secs(30);
 
 /// What all attempts on this worker share.
 pub struct Runner {
     pub outputs: Arc<Outputs>,
     pub fetcher: Arc<Fetcher>,
     pub store: StoreAccess,
+    pub uploads: UploadWindow,
     pub memory: Arc<TaskMemory>,
     pub ceiling: Arc<Ceiling>,
     pub compute: Compute,
@@ -52,6 +60,7 @@ pub struct Runner {
     pub peer_cache: Arc<PeerCacheClient>,
     runtime: RuntimeEnv,
     budget: Budget,
+    save_failed_at: Mutex<Option<Instant>>,
     giving_way: Arc<Semaphore>,
     compression: Policy,
 }
@@ -60,6 +69,7 @@ pub struct Job {
     pub query: QueryId,
     pub launch: Launch,
     pub ticket: Ticket,
+    pub allowance: Arc<Allowance>,
     pub inputs: Vec<Input>,
     pub pool: Arc<TaskPool>,
     pub shared: Arc<SharedBuilds>,
@@ -81,7 +91,8 @@ impl Runner {
     ) -> Result<Self, StartError> {
         let budget = Budget::new(settings);
         let outputs = Outputs::new(data_dir.outputs(), budget.output_bytes);
-        let store = StoreAccess { store: holdfast_store::open(&settings.store)?, io: Handle::current(), sending };
+        let store =
+            StoreAccess { store: holdfast_store::open(&settings.store)?, io: Handle::current(), sending, turn: None };
         let link = Arc::new(LinkSpeed::default());
         let (http, receiving) = (
             peers::Http::new(listener.client(), link.clone(), budget.lasting_peers),
@@ -107,6 +118,8 @@ impl Runner {
             outputs,
             fetcher: Arc::new(fetcher),
             store,
+            uploads: UploadWindow::new(settings.shares),
+            save_failed_at: Mutex::default(),
             memory: TaskMemory::new(
                 budget.operator_bytes,
                 settings.cores.get(),
@@ -145,18 +158,31 @@ impl Runner {
         let (pool, query, saving) = (job.pool.clone(), job.query.clone(), job.launch.saving);
         let (started, ticket) = (Instant::now(), job.ticket.clone());
         let mut finished = supervise(self.execute(job), &pool).await?;
-        if let (Some(held), Saving::BeforeReport) = (&finished.held, saving) {
+        if let (Some(held), Saving::BeforeReport) = (&finished.held, saving)
+            && self.save_failed_at.lock().is_none_or(|at| at.elapsed() > SAVE_NO_MORE_FOR)
+        {
             // For a successor that finds the report in the store.
             let metrics = &mut finished.report.metrics;
             (metrics.run_us, metrics.cpu_us) = (started.elapsed().as_micros() as u64, ticket.cpu_us());
-            let save = async { held.save(self.store.clone(), &query, &finished.report).await.map_err(wrap) };
-            supervise(save, &pool).await?;
-            finished.report.saved = true;
+            let save = async { held.save(self.store_for(&ticket), &query, &finished.report).await.map_err(wrap) };
+            match supervise(save, &pool).await {
+                Ok(()) => finished.report.saved = true,
+                // It is only insurance, and lineage covers an output that has none.
+                Err(Failure::Transient(error)) if error.code == ErrorCode::StoreUnavailable => {
+                    tracing::warn!(%query, %error, "an output is reported without being saved");
+                    *self.save_failed_at.lock() = Some(Instant::now());
+                }
+                Err(failure) => return Err(failure),
+            }
         }
         Ok(finished)
     }
 
-    async fn execute(&self, Job { query, launch, inputs, pool, shared, ticket }: Job) -> Result<Finished> {
+    fn store_for(&self, ticket: &Ticket) -> StoreAccess {
+        StoreAccess { turn: Some((self.uploads.clone(), ticket.clone())), ..self.store.clone() }
+    }
+
+    async fn execute(&self, Job { query, launch, allowance, inputs, pool, shared, ticket }: Job) -> Result<Finished> {
         // Every panic that SQL is known to cause gets mended, so a test of what one does needs this.
         #[cfg(feature = "sabotage")]
         assert_ne!(query.as_str(), "panic", "asked to");
@@ -166,13 +192,14 @@ impl Runner {
         }
         let runtime = Arc::new(RuntimeEnv { memory_pool: pool, ..self.runtime.clone() });
         let staged = MemoryConsumer::new("rows of an output").with_can_spill(true).register(&runtime.memory_pool);
+        let store = self.store_for(&ticket);
         let inputs = inputs.into_iter().map(|input| Arc::new(PlanInput(input)) as _).collect();
         let cache_peers = self.peer_cache.cache_peers(launch.context.class, &launch.cache_peers);
         let scans = Arc::new(self.scans.with_cache_peers(cache_peers).with_ticket(ticket));
         let mut plan = build_task(&launch, inputs, &TaskEnv { scans, runtime, shared })?;
         let mut finished = match launch.sink {
             Sink::Shuffle { partitions } => self.write_output(&query, &launch, partitions, &mut plan, staged).await?,
-            Sink::Result { .. } => self.write_pages(&query, &launch, &mut plan).await?,
+            Sink::Result { .. } => self.write_pages(store, &query, &launch, &allowance, &mut plan).await?,
         };
         finished.report.metrics.scanned_bytes = plan.metrics.scanned_bytes();
         finished.report.metrics.spilled_bytes += plan.metrics.spilled_bytes();
@@ -215,15 +242,23 @@ impl Runner {
         Ok(Finished { report, held: Some(written.output) })
     }
 
-    async fn write_pages(&self, query: &QueryId, launch: &Launch, plan: &mut TaskPlan) -> Result<Finished> {
+    async fn write_pages(
+        &self,
+        store: StoreAccess,
+        query: &QueryId,
+        launch: &Launch,
+        allowance: &Allowance,
+        plan: &mut TaskPlan,
+    ) -> Result<Finished> {
         let limits = PageLimits {
             page_rows: launch.context.page_rows as usize,
             page_bytes: PAGE_BYTES,
             inline_bytes: launch.inline_limit_bytes as usize,
         };
-        let mut writer = PageWriter::new(self.store.clone(), query, launch.id, plan.schema.clone(), limits);
+        let mut writer = PageWriter::new(store, query, launch.id, plan.schema.clone(), limits);
         while let Some(routed) = plan.batches.try_next().await? {
             writer.write(&routed.batch).await.map_err(wrap)?;
+            allowance.pass(writer.written_bytes()).await;
             tokio::task::coop::consume_budget().await;
         }
         let written = writer.finish().await.map_err(wrap)?;

@@ -21,6 +21,7 @@ use crate::link::{LinkEvent, Outbox};
 use crate::memory::Guard;
 use crate::metrics::Metrics;
 use crate::queries::{Event, EventKind, Queries};
+use crate::store_use::StoreUse;
 use crate::{Settings, cloud};
 
 const TICK: Duration = Duration::from_millis(50);
@@ -33,6 +34,7 @@ pub struct Driver {
     events: mpsc::UnboundedReceiver<Event>,
     /// With the number of the session.
     links: HashMap<NodeId, (u64, Outbox)>,
+    store_use: StoreUse,
     guard: Guard,
     health: Health,
     metrics: Arc<Metrics>,
@@ -53,7 +55,19 @@ impl Driver {
     ) -> Self {
         let (clock, (queries, events)) = (Clock::start(), Queries::new(runner));
         let machine = Worker::new(info, settings.machine(), clock.now());
-        Self { machine, queries, events, links: HashMap::new(), guard, health, metrics, warming, clock, drained: false }
+        Self {
+            machine,
+            queries,
+            events,
+            links: HashMap::new(),
+            store_use: StoreUse::new(),
+            guard,
+            health,
+            metrics,
+            warming,
+            clock,
+            drained: false,
+        }
     }
 
     /// Returns when the drain is over.
@@ -176,8 +190,14 @@ impl Driver {
     fn on_tick(&mut self) {
         self.machine.set_warming(!self.warming.is_finished());
         self.machine.set_memory_short(self.queries.is_memory_short());
-        for (query, attempt, metrics) in self.queries.progress() {
+        for (query, attempt, metrics, is_blocked) in self.queries.progress() {
+            self.machine.handle_blocked(self.clock.now(), query, attempt, is_blocked);
             self.machine.handle_progress(query, attempt, metrics);
+        }
+        if let Some((bytes_per_s, is_limit)) =
+            self.store_use.handle_tick(self.queries.take_store_bytes(), self.queries.is_queueing_for_store())
+        {
+            self.machine.set_store_use(bytes_per_s, is_limit);
         }
         self.machine.handle_tick(self.clock.now());
         self.health.handle_tick(self.queries.longest_standstill());
@@ -260,6 +280,7 @@ impl Driver {
                 self.report_blocking(&query);
             }
             Action::Demote { query } => self.queries.demote(&query),
+            Action::Allow { query, attempt, result_bytes } => self.queries.allow(&query, attempt, result_bytes),
             Action::Discard { query, attempt } => self.queries.discard(&query, attempt),
             Action::Locations { query, locations } => self.queries.patch(&query, &locations),
             Action::Save { query, output: report } => {

@@ -3,6 +3,7 @@
 //! Tasks compute on threads of their own. Everything that others wait for, which is heartbeats, peers' reads and
 //! requests to the store, runs on the runtime that calls [`run`], and so never waits behind a task.
 
+mod allowance;
 mod attempt;
 mod cloud;
 mod compression;
@@ -20,6 +21,7 @@ mod pairing;
 mod peers;
 mod queries;
 mod settings;
+mod store_use;
 mod warm_up;
 
 use std::io;

@@ -14,6 +14,7 @@ use holdfast_shuffle::{HeldOutput, Input, Locations, Observer, ShuffleError, sav
 use tokio::sync::{mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::allowance::Allowance;
 use crate::attempt::{Finished, Job, Runner};
 use crate::compute::Computation;
 use crate::memory::TaskPool;
@@ -42,6 +43,8 @@ pub struct Queries {
     events: mpsc::UnboundedSender<Event>,
     queries: HashMap<QueryId, Query>,
     visits: u64,
+    /// The tickets of running attempts and of those that have just ended, with the bytes that have been counted of each.
+    counted: Vec<(Ticket, u64)>,
 }
 
 struct Query {
@@ -58,6 +61,7 @@ struct Query {
 
 struct Running {
     computation: Computation,
+    allowance: Arc<Allowance>,
     pool: Arc<TaskPool>,
     /// Its CPU time when that was last seen to have grown.
     progress: (u64, Instant),
@@ -78,14 +82,16 @@ impl Running {
     fn metrics(&self) -> TaskMetrics {
         let blocked = self.blocked_for + self.blocked_since.map_or(Duration::ZERO, |since| since.elapsed());
         let (blocked_us, fetched_bytes) = (blocked.as_micros() as u64, self.fetched_bytes.load(Relaxed));
-        TaskMetrics { blocked_us, fetched_bytes, ..self.computation.metrics() }
+        let (paused_us, result_bytes) =
+            (self.allowance.paused_for().as_micros() as u64, self.allowance.written_bytes());
+        TaskMetrics { blocked_us, paused_us, result_bytes, fetched_bytes, ..self.computation.metrics() }
     }
 }
 
 impl Queries {
     pub fn new(runner: Arc<Runner>) -> (Self, mpsc::UnboundedReceiver<Event>) {
         let (events, received) = mpsc::unbounded_channel();
-        (Self { runner, events, queries: HashMap::new(), visits: 0 }, received)
+        (Self { runner, events, queries: HashMap::new(), visits: 0, counted: Vec::new() }, received)
     }
 
     pub fn start(&mut self, id: QueryId, launch: Launch) {
@@ -106,19 +112,23 @@ impl Queries {
             }),
         };
         let (inputs, pool) = (reads.iter().map(input).collect(), runner.memory.pool(launch.spill_level));
+        let allowance = Arc::new(Allowance::new(launch.allowed_result_bytes));
         let ticket = Ticket::new(Priority::of_attempt(&launch.context, launch.standing, attempt), launch.standing);
         let job = Job {
             query: id.clone(),
             launch,
             ticket: ticket.clone(),
+            allowance: allowance.clone(),
             inputs,
             pool: pool.clone(),
             shared: query.shared.clone(),
         };
         let work = async move { reporter.report(EventKind::Ended(attempt, runner.run(job).await.map(Box::new))) };
+        self.counted.push((ticket.clone(), 0));
         let computation = self.runner.compute.spawn(ticket, Box::pin(work));
         let running = Running {
             computation,
+            allowance,
             pool,
             progress: (0, Instant::now()),
             reads,
@@ -167,6 +177,12 @@ impl Queries {
     pub fn demote(&self, id: &QueryId) {
         let running = self.queries.get(id).into_iter().flat_map(|query| query.running.values());
         running.for_each(|running| running.computation.ticket().demote());
+    }
+
+    pub fn allow(&self, id: &QueryId, attempt: AttemptId, result_bytes: u64) {
+        if let Some(running) = self.queries.get(id).and_then(|query| query.running.get(&attempt)) {
+            running.allowance.raise_to(result_bytes);
+        }
     }
 
     pub fn cool(&self, id: &QueryId, stage: StageId) {
@@ -240,9 +256,27 @@ impl Queries {
         running.iter_mut().filter_map(change).collect()
     }
 
-    pub fn progress(&self) -> impl Iterator<Item = (&QueryId, AttemptId, TaskMetrics)> {
+    /// With whether each is blocked or paused.
+    pub fn progress(&self) -> impl Iterator<Item = (&QueryId, AttemptId, TaskMetrics, bool)> {
         let all = self.queries.iter().flat_map(|(id, query)| query.running.iter().map(move |running| (id, running)));
-        all.map(|(id, (&attempt, running))| (id, attempt, running.metrics()))
+        all.map(|(id, (&attempt, running))| {
+            (id, attempt, running.metrics(), running.blocked_since.is_some() || running.allowance.is_paused())
+        })
+    }
+
+    /// What attempts have read from the store and written to it since the last call.
+    pub fn take_store_bytes(&mut self) -> u64 {
+        let mut more = 0;
+        self.counted.retain_mut(|(ticket, counted)| {
+            let (is_in_use, bytes) = (ticket.is_shared(), ticket.store_bytes());
+            more += bytes - std::mem::replace(counted, bytes);
+            is_in_use
+        });
+        more
+    }
+
+    pub fn is_queueing_for_store(&self) -> bool {
+        self.runner.scans.fetch_pressure().waiting_bytes > 0 || self.runner.uploads.is_full()
     }
 
     pub fn is_memory_short(&self) -> bool {
@@ -270,7 +304,7 @@ impl Queries {
         let now = Instant::now();
         let standstill = |running: &mut Running| {
             let cpu_us = running.computation.ticket().cpu_us();
-            if cpu_us > running.progress.0 {
+            if cpu_us > running.progress.0 || running.allowance.is_paused() {
                 running.progress = (cpu_us, now);
             }
             now - running.progress.1

@@ -2,6 +2,7 @@
 //!
 //! Usage: `store-proxy LISTEN UPSTREAM`. `GET /_proxy?median_ms=25&p99_ms=200&throttle=0.01&down=0` replaces the
 //! conditions, among which `stall_every=N` stops every Nth read of a Parquet file half way through its body.
+//! `bytes_per_s=N` shares that much evenly among all connections, both ways together, and `full=1` refuses writes.
 //! `GET /_proxy/hold?A,B` keeps requests waiting while their path contains one of the texts.
 //! Any `/_proxy` request is answered with the counters. Other requests pass unchanged, so signatures hold.
 //! It needs only `rustc`, and a thread for each direction of a connection lets the kernel move the bytes.
@@ -13,7 +14,7 @@ use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Condvar, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{env, thread};
 
 const SLOW_DOWN: &str = "<Error><Code>SlowDown</Code><Message>Reduce your request rate.</Message></Error>";
@@ -48,7 +49,7 @@ fn serve(client: &TcpStream, upstream: &str) -> io::Result<()> {
     server.set_nodelay(true)?;
     thread::scope(|scope| {
         scope.spawn(|| {
-            let _ = io::copy(&mut &server, &mut &*client);
+            let _ = carry(&mut &server, client);
             let _ = client.shutdown(Shutdown::Both);
         });
         let relayed = relay_requests(client, &server, upstream);
@@ -72,6 +73,10 @@ fn relay_requests(client: &TcpStream, mut server: &TcpStream, upstream: &str) ->
         } else if condition("refuse") > 0.0 {
             io::copy(&mut body, &mut io::sink())?;
             answer(client, "403 Forbidden", "")?;
+        } else if condition("full") > 0.0 && matches!(method, "PUT" | "POST") && !target.contains("?delete") {
+            count("refused_writes", 1);
+            io::copy(&mut body, &mut io::sink())?;
+            answer(client, "507 Insufficient Storage", "")?;
         } else if uniform() < condition("throttle") {
             count("throttled", 1);
             io::copy(&mut body, &mut io::sink())?;
@@ -86,10 +91,32 @@ fn relay_requests(client: &TcpStream, mut server: &TcpStream, upstream: &str) ->
                 return io::copy(&mut requests, &mut io::sink()).map(drop);
             }
             server.write_all(head.as_bytes())?;
-            io::copy(&mut body, &mut server)?;
+            carry(&mut body, server)?;
         }
     }
     Ok(())
+}
+
+/// Each connection takes a turn at the link for every few kilobytes.
+fn carry(from: &mut impl Read, mut to: &TcpStream) -> io::Result<()> {
+    static FREE_AT: Mutex<Option<Instant>> = Mutex::new(None);
+    loop {
+        let bytes_per_s = condition("bytes_per_s");
+        let turn_bytes = if bytes_per_s > 0.0 { (bytes_per_s as u64 / 2000).max(8 << 10) } else { 256 << 10 };
+        let bytes = io::copy(&mut from.take(turn_bytes), &mut to)?;
+        count("bytes_carried", bytes);
+        if bytes_per_s > 0.0 {
+            // A thread that wakes a little late does not leave the link idle.
+            let (mut free_at, earliest) = (FREE_AT.lock().unwrap(), Instant::now() - Duration::from_millis(5));
+            let due = free_at.unwrap_or(earliest).max(earliest) + Duration::from_secs_f64(bytes as f64 / bytes_per_s);
+            *free_at = Some(due);
+            drop(free_at);
+            thread::sleep(due.saturating_duration_since(Instant::now()));
+        }
+        if bytes < turn_bytes {
+            return Ok(());
+        }
+    }
 }
 
 fn is_due_to_stall() -> bool {

@@ -15,7 +15,9 @@ use std::time::Duration;
 pub use effects::Effects;
 use holdfast_ledger::{Clock, Found};
 use holdfast_planner::Fleet;
-use holdfast_protocol::{AttemptId, Envelope, NodeId, Output, PlanStep, QueryError, QueryId, QueryLog, ToCoordinator};
+use holdfast_protocol::{
+    AttemptId, Envelope, Heartbeat, NodeId, Output, PlanStep, QueryError, QueryId, QueryLog, ToCoordinator,
+};
 use holdfast_scheduler::Time;
 use holdfast_scheduler::owner::{Action, AppendOutcome, NodeState, Scheduler};
 use links::{Links, Outbox};
@@ -44,6 +46,8 @@ enum Event {
     SearchFailed(QueryId),
     Appended { query: QueryId, position: u32, outcome: AppendOutcome },
     Planned { query: QueryId, step: u32, result: Result<PlanStep, QueryError> },
+    Reader { query: QueryId, page: u64 },
+    Peers(Vec<Heartbeat>),
     Notice,
     Inspect(Inspection),
 }
@@ -94,6 +98,15 @@ impl Driver {
     /// The query's end is in the ledger, and its owner may never tell the workers.
     pub async fn stop_everywhere(&self, query: &QueryId) {
         self.post(Event::EndedByAnother(query.clone())).await;
+    }
+
+    /// A client has asked for this page.
+    pub async fn reader_at(&self, query: QueryId, page: u64) {
+        self.post(Event::Reader { query, page }).await;
+    }
+
+    pub async fn peers_seen(&self, alive: Vec<Heartbeat>) {
+        self.post(Event::Peers(alive)).await;
     }
 
     pub async fn notice(&self) {
@@ -154,6 +167,8 @@ impl Engine {
             Event::SearchFailed(query) => scheduler.handle_search_failed(now, &query),
             Event::Appended { query, position, outcome } => scheduler.handle_appended(now, &query, position, outcome),
             Event::Planned { query, step, result } => scheduler.handle_planned(now, &query, step, result),
+            Event::Reader { query, page } => scheduler.handle_reader(now, &query, page),
+            Event::Peers(alive) => scheduler.handle_peers(alive.iter()),
             Event::Notice => scheduler.handle_notice(now),
             Event::Inspect(look) => return Some(look),
         }

@@ -27,12 +27,16 @@ pub fn router() -> Router<Service> {
         .route(&path(calls::PROFILE), call(async |service: Service, query: QueryId| service.profile_here(&query).await))
         .route(&path(calls::CHANGED), call(async |service: Service, query: QueryId| service.log_changed(&query).await))
         .route(&path(calls::DETECT), call(async |service: Service, (): ()| service.detect_now.notify_one()))
+        .route(
+            &path(calls::READ),
+            call(async |service: Service, (query, page)| service.driver.reader_at(query, page).await),
+        )
         .route(&path(calls::WAIT), call(wait))
         .layer(DefaultBodyLimit::max(2 * MAX_BODY_BYTES))
 }
 
-async fn wait(service: Service, (query, length): (QueryId, u32)) -> bool {
-    service.closing.run_until_cancelled(service.stays_as_it_is(&query, length)).await.unwrap_or(false)
+async fn wait(service: Service, (query, length, page): (QueryId, u32, u64)) -> bool {
+    service.closing.run_until_cancelled(service.stays_as_it_is(&query, length, page)).await.unwrap_or(false)
 }
 
 fn call<Q, F>(answer: impl FnOnce(Service, Q) -> F + Clone + Send + Sync + 'static) -> MethodRouter<Service>

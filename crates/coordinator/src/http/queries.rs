@@ -5,6 +5,7 @@ use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use holdfast_net::{ApiError, JsonBody, User};
 use holdfast_protocol::{ErrorCode, InvalidId};
+use holdfast_scheduler::owner::Shape;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -21,7 +22,13 @@ pub async fn submit(
     JsonBody(submission): JsonBody<Submission>,
 ) -> Result<(StatusCode, Json<Status>), ApiError> {
     let query = id.parse().map_err(|error: InvalidId| ApiError::new(ErrorCode::BadRequest, error.to_string()))?;
-    let submitted = service.submit(&user, query, submission).await?;
+    let (class, shape) = (submission.class.unwrap_or_default(), Shape::new(&user.name, &submission.sql));
+    let submitted = match service.submit(&user, query, submission).await {
+        Err(error) if error.code == ErrorCode::Overloaded => {
+            return Err(ApiError { retry_after: service.retry_after(&user, class, shape).await, ..error.into() });
+        }
+        submitted => submitted?,
+    };
     Ok((if submitted.created { StatusCode::CREATED } else { StatusCode::OK }, Json(submitted.status)))
 }
 

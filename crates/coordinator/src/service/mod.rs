@@ -41,6 +41,7 @@ use crate::query_locks::QueryLocks;
 pub struct QueryService {
     pub id: NodeId,
     pub settings: Arc<Settings>,
+    pub rules: tokio::sync::watch::Receiver<crate::limits::Rules>,
     pub ledger: Ledger,
     pub quota: Arc<LedgerQuota>,
     pub logs: Arc<Logs>,

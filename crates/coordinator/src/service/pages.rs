@@ -9,7 +9,7 @@ use holdfast_shuffle::Page;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::{QueryService, record_lost};
-use crate::membership::calls;
+use crate::membership::{BRIEFLY, calls};
 
 /// The owner that a waiter waits on may have been replaced, so it must vouch for itself this often.
 const LONGEST_WAIT: Duration = Duration::from_secs(1);
@@ -52,12 +52,26 @@ impl QueryService {
                     return Ok(PageReply::NotYet);
                 }
                 PageLookup::NotYet => {
-                    self.await_growth(&log, deadline).await;
+                    self.await_growth(&log, number, deadline).await;
                     continue;
                 }
             };
             self.metrics.page_served(&page);
+            self.tell_owner_of_reader(&log, number).await;
             return Ok(PageReply::Ready(NumberedPage { number, last, page, log }));
+        }
+    }
+
+    /// A result that has paused goes on as it is read. If this is lost, the owner hears when the reader has caught up.
+    async fn tell_owner_of_reader(&self, log: &QueryLog, page: u64) {
+        let (owner, read) = (log.owner, (log.id.clone(), page));
+        match owner {
+            _ if log.ending.is_some() => {}
+            _ if owner == self.id => self.driver.reader_at(read.0, read.1).await,
+            _ => {
+                let membership = self.membership.clone();
+                tokio::spawn(async move { timeout(BRIEFLY, membership.call::<()>(owner, calls::READ, &read)).await });
+            }
         }
     }
 
@@ -70,7 +84,7 @@ impl QueryService {
             && log.page(number) == PageLookup::NotYet
         {
             seen = log.next_position;
-            self.await_growth(&log, deadline).await;
+            self.await_growth(&log, number, deadline).await;
         }
     }
 
@@ -84,12 +98,12 @@ impl QueryService {
     }
 
     /// Returns when the log may have grown, and by the deadline at the latest.
-    async fn await_growth(&self, log: &QueryLog, deadline: Instant) {
+    async fn await_growth(&self, log: &QueryLog, page: u64, deadline: Instant) {
         let owner_vouches = async || {
             if log.owner == self.id {
-                return self.stays_as_it_is(&log.id, log.next_position).await;
+                return self.stays_as_it_is(&log.id, log.next_position, page).await;
             }
-            let answer = self.membership.call(log.owner, calls::WAIT, &(&log.id, log.next_position)).await;
+            let answer = self.membership.call(log.owner, calls::WAIT, &(&log.id, log.next_position, page)).await;
             if answer.is_none() {
                 sleep(POLL_INTERVAL).await;
             }
@@ -107,7 +121,8 @@ impl QueryService {
     }
 
     /// Waits a while. True if the log has not grown beyond `length` and the query is still this node's.
-    pub async fn stays_as_it_is(&self, query: &QueryId, length: u32) -> bool {
+    pub async fn stays_as_it_is(&self, query: &QueryId, length: u32, awaited_page: u64) -> bool {
+        self.driver.reader_at(query.clone(), awaited_page).await;
         timeout(LONGEST_WAIT, self.logs.grown(query, length)).await.is_err() && self.confirmed.contains(query)
     }
 

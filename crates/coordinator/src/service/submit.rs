@@ -1,7 +1,8 @@
 //! Accepting a query: plan it, write it to the ledger, and only then tell the scheduler and the client.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use holdfast_functions::{CATALOG, SCHEMA, Zone};
 use holdfast_ledger::{Appended, Found, abridge};
@@ -10,6 +11,7 @@ use holdfast_net::clock::wall_us;
 use holdfast_protocol::{
     Acceptance, Class, ENGINE_VERSION, Entry, ErrorCode, QueryContext, QueryError, QueryId, QueryLog, Record,
 };
+use holdfast_scheduler::owner::{Refusal, Shape};
 use holdfast_shuffle::Page;
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +29,9 @@ pub struct Submission {
     pub catalog: Option<String>,
     pub schema: Option<String>,
     pub time_zone: Option<String>,
+    /// By the names of the session properties.
+    #[serde(default)]
+    pub limits: BTreeMap<String, String>,
 }
 
 /// The ledger keeps these names with the query, and a lookup of a longer one could only fail.
@@ -145,6 +150,15 @@ impl QueryService {
         if self.in_doubt.contains(&request.query) { unsettled() } else { QueryError::new(ErrorCode::Overloaded, why) }
     }
 
+    /// When a submission that was refused for load is worth sending again.
+    pub async fn retry_after(&self, user: &User, class: Class, shape: Shape) -> Option<Duration> {
+        let user = user.name.clone();
+        match self.driver.inspect(move |it, _| it.refusal(class, &user, shape)).await? {
+            Refusal::Backlog { retry_after, .. } => Some(retry_after),
+            Refusal::QueueFull => None,
+        }
+    }
+
     /// `None` if the id is taken.
     async fn accept(self: &Arc<Self>, request: &Request) -> Result<Option<Status>, QueryError> {
         let query = &request.query;
@@ -172,11 +186,11 @@ impl QueryService {
         let [catalog, schema, time_zone] = request.submission.session()?;
         let Submission { sql, class, page_rows, .. } = request.submission.clone();
         let class = class.unwrap_or_default();
-        let user = request.user.name.clone();
-        let admitted = self.driver.inspect(move |it, _| it.admits_from(class, &user).then(|| fleet(it)));
-        let Some(fleet) = admitted.await else {
-            return Err(QueryError::new(ErrorCode::Overloaded, "too many queries are queued; try again shortly"));
-        };
+        let limits = self.rules.borrow().limits(&request.user.name, &request.submission.limits)?;
+        let (user, shape) = (request.user.name.clone(), Shape::new(&request.user.name, &sql));
+        let admitted =
+            self.driver.inspect(move |it, _| it.refusal(class, &user, shape).map_or_else(|| Ok(fleet(it)), Err));
+        let fleet = admitted.await.map_err(refused)?;
         let context = Arc::new(QueryContext {
             user: request.user.name.clone(),
             class,
@@ -187,6 +201,7 @@ impl QueryService {
             catalog,
             schema,
             time_zone,
+            limits,
         });
         let (service, user) = (self.clone(), request.user.clone());
         let planning = async move {
@@ -207,6 +222,18 @@ impl QueryService {
         };
         self.planning[class as usize].run(request.submission.sql.len(), planning).await
     }
+}
+
+fn refused(refusal: Refusal) -> QueryError {
+    let message = match refusal {
+        Refusal::QueueFull => "too many queries are queued; try again shortly".to_owned(),
+        Refusal::Backlog { lane, retry_after } => format!(
+            "the fleet has more {} work than it can start within --longest-wait-seconds; try again in {} s",
+            lane.name(),
+            retry_after.as_secs() + 1
+        ),
+    };
+    QueryError::new(ErrorCode::Overloaded, message)
 }
 
 fn unsettled() -> QueryError {

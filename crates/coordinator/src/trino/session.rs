@@ -11,6 +11,7 @@ use holdfast_sql::statement::session::TIME_ZONE;
 use url::form_urlencoded;
 
 use super::Service;
+use crate::limits::is_limit;
 use crate::service::{Submission, parse_zone};
 
 /// Clients state their capabilities only in the `POST`, so each `nextUri` repeats the one that matters.
@@ -97,6 +98,7 @@ fn apply(name: &str, value: &str, submission: &mut Submission) -> Result<bool, Q
         ("query_class", _) => return Err(bad("query_class is 'adhoc' or 'dashboard'")),
         ("page_rows", _) => submission.page_rows = Some(value.parse().map_err(|_| bad("page_rows is a number"))?),
         (TIME_ZONE, _) => submission.time_zone = Some(parse_zone(value)?.to_string()),
+        _ if is_limit(name, value)? => drop(submission.limits.insert(name.to_owned(), value.to_owned())),
         _ => return Ok(false),
     }
     Ok(true)

@@ -44,6 +44,7 @@ struct Entry {
 }
 
 #[derive(Clone, PartialEq, Oneof)]
+#[expect(clippy::large_enum_variant, reason = "it lives only while a record is encoded or decoded")]
 enum Kind {
     #[prost(message, tag = "1")]
     Accepted(Acceptance),
@@ -110,6 +111,22 @@ message!(QueryContext for live::QueryContext {
     catalog: String = (string, tag = "7"),
     schema: String = (string, tag = "8"),
     time_zone: String = (string, tag = "9"),
+    limits: Limits = (message, required, tag = "10"),
+});
+
+message!(Limits for live::Limits {
+    run_ms: Option<u64> = (uint64, optional, tag = "1"),
+    execution_ms: Option<u64> = (uint64, optional, tag = "2"),
+    cpu_ms: Option<u64> = (uint64, optional, tag = "3"),
+    scan_bytes: Option<u64> = (uint64, optional, tag = "4"),
+    result_bytes: Option<u64> = (uint64, optional, tag = "5"),
+    unread_bytes: Option<u64> = (uint64, optional, tag = "6"),
+    concurrency: Vec<Concurrency> = (message, repeated, tag = "7"),
+});
+
+message!(Concurrency for live::Concurrency {
+    account: String = (string, tag = "1"),
+    queries: u32 = (uint32, tag = "2"),
 });
 
 enumeration!(live::Class { Dashboard = 1, Adhoc = 2, } unknown: Adhoc);

@@ -105,4 +105,5 @@ message!(TaskMetrics for live::TaskMetrics {
     store_wait_us: u64 = (uint64, tag = "9"),
     store_bytes: u64 = (uint64, tag = "10"),
     result_bytes: u64 = (uint64, tag = "11"),
+    paused_us: u64 = (uint64, tag = "12"),
 });

@@ -71,6 +71,7 @@ fn metrics() -> TaskMetrics {
 
 fn accepted() -> Record {
     let context = QueryContext {
+        limits: Limits::default(),
         user: "ada".into(),
         class: Class::Dashboard,
         durability: Durability::WriteThrough,
@@ -240,6 +241,7 @@ fn hints_read_as_they_were_written() {
         draining: false,
         workers: 3,
         ledger_time_us: 4,
+        demand: Bytes::new(),
     };
     check("heartbeat", heartbeat);
     check("owner", node());

@@ -184,5 +184,15 @@ async fn the_last_heartbeat_of_each_node_is_kept() {
 
 fn heartbeat(number: u64, count: u64) -> Heartbeat {
     let (url, engine_version, stable, draining, workers, ledger_time_us) = Default::default();
-    Heartbeat { id: node(number), url, count, engine_version, stable, draining, workers, ledger_time_us }
+    Heartbeat {
+        id: node(number),
+        url,
+        count,
+        engine_version,
+        stable,
+        draining,
+        workers,
+        ledger_time_us,
+        demand: Default::default(),
+    }
 }

@@ -2,7 +2,6 @@
 //! their attempts' priorities, for room in one window of bytes in flight.
 
 pub mod flights;
-pub mod gate;
 mod requests;
 mod window;
 
@@ -22,9 +21,9 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use self::gate::{Gate, Permit, Pressure};
 use self::requests::Request;
 use self::window::Window;
+use holdfast_store::gate::{Gate, Permit, Pressure};
 
 /// However short, a request takes this much of the window, which bounds the number of connections.
 const LEAST_REQUEST_BYTES: u64 = 128 << 10;

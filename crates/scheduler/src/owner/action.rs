@@ -10,6 +10,7 @@ use holdfast_protocol::{
 use serde::Serialize;
 
 #[derive(Clone, Debug)]
+#[expect(clippy::large_enum_variant, reason = "most actions are messages")]
 pub enum Action {
     /// Write to the link of the envelope's session. If that link is gone, drop the message.
     Send { worker: NodeId, envelope: Envelope<ToWorker> },

@@ -1,8 +1,12 @@
 //! Which accepted queries run and which wait, and when a new one is refused.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 
-use holdfast_protocol::QueryId;
+use holdfast_protocol::{QueryContext, QueryId};
+use serde::{Deserialize, Serialize};
+
+use super::pressure::Demand;
 
 /// Beyond its limit a queue has a quarter more for users who have little waiting, so that a flood refuses only its own.
 const RESERVE_PARTS: usize = 4;
@@ -12,66 +16,120 @@ const LITTLE_PARTS: usize = 256;
 /// One user leaves this part of the limit on running queries to the others.
 const LEFT_PARTS: usize = 8;
 
+/// What one coordinator has of a user's or a group's queries.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Running {
+    queries: u32,
+    /// When the first of those that wait was accepted.
+    waiting_since_us: Option<i64>,
+}
+
+/// How many queries run of each account that has a limit on that.
+#[derive(Debug, Default)]
+pub(super) struct Accounts(BTreeMap<String, u32>);
+
+impl Accounts {
+    fn count(&mut self, context: &QueryContext, change: i32) {
+        for limit in &context.limits.concurrency {
+            let running = self.0.entry(limit.account.clone()).or_default();
+            *running = running.saturating_add_signed(change);
+            if *running == 0 {
+                self.0.remove(&limit.account);
+            }
+        }
+    }
+
+    /// What peers run is known a second late, so a limit can be passed for that long. While several coordinators have
+    /// queries waiting, each keeps to an equal part, and what is left over goes to the one with the oldest.
+    fn allow(&self, context: &QueryContext, peers: &[Demand]) -> bool {
+        context.limits.concurrency.iter().all(|limit| {
+            let here = self.0.get(&limit.account).copied().unwrap_or(0);
+            let peers = peers.iter().filter_map(|peer| peer.running.get(&limit.account));
+            let rivals = peers.clone().filter_map(|peer| peer.waiting_since_us);
+            let part = limit.queries / (rivals.clone().count() as u32 + 1);
+            let is_oldest = rivals.min().is_none_or(|since| context.ledger_time_us <= since);
+            here + peers.map(|peer| peer.queries).sum::<u32>() < limit.queries
+                && (here < part || (is_oldest && here <= part))
+        })
+    }
+
+    pub fn summary(&self, classes: &[Admission]) -> BTreeMap<String, Running> {
+        let running =
+            |(account, &queries): (&String, _)| (account.clone(), Running { queries, waiting_since_us: None });
+        let mut summary: BTreeMap<_, _> = self.0.iter().map(running).collect();
+        for (_, first) in classes.iter().flat_map(|class| class.users.values()).filter_map(|user| user.waiting.front())
+        {
+            for limit in &first.limits.concurrency {
+                let since = &mut summary.entry(limit.account.clone()).or_default().waiting_since_us;
+                *since = Some(since.unwrap_or(i64::MAX).min(first.ledger_time_us));
+            }
+        }
+        summary
+    }
+}
+
 /// The queries of one class. The next to run belongs to the user who has the fewest running.
 #[derive(Debug, Default)]
 pub(super) struct Admission {
     users: BTreeMap<String, UserQueries>,
     running: BTreeSet<QueryId>,
     waiting: usize,
-    arrivals: u64,
 }
 
 #[derive(Debug, Default)]
 struct UserQueries {
     running: usize,
-    waiting: VecDeque<(u64, QueryId)>,
+    waiting: VecDeque<(QueryId, Arc<QueryContext>)>,
 }
 
 impl Admission {
-    pub fn enqueue(&mut self, user: &str, query: QueryId) {
-        self.arrivals += 1;
+    pub fn enqueue(&mut self, query: QueryId, context: Arc<QueryContext>) {
         self.waiting += 1;
-        self.users.entry(user.to_owned()).or_default().waiting.push_back((self.arrivals, query));
+        self.users.entry(context.user.clone()).or_default().waiting.push_back((query, context));
     }
 
     /// For a query that was taken over with work under way, which is cheaper to finish than to hold.
-    pub fn admit_at_once(&mut self, user: &str, query: QueryId) {
-        self.remove(user, &query);
-        self.users.entry(user.to_owned()).or_default().running += 1;
+    pub fn admit_at_once(&mut self, query: QueryId, context: &QueryContext, accounts: &mut Accounts) {
+        self.remove(&query, context, accounts);
+        self.users.entry(context.user.clone()).or_default().running += 1;
         self.running.insert(query);
+        accounts.count(context, 1);
     }
 
-    pub fn admit_next(&mut self, limit: usize) -> Option<QueryId> {
+    pub fn admit_next(&mut self, limit: usize, accounts: &mut Accounts, peers: &[Demand]) -> Option<QueryId> {
         if self.waiting == 0 || self.running.len() >= limit {
             return None;
         }
-        let with_waiting = self
-            .users
-            .values_mut()
-            .filter(|user| !user.waiting.is_empty() && user.running < limit - limit / LEFT_PARTS);
-        let user = with_waiting.min_by_key(|user| (user.running, user.waiting[0].0))?;
-        let (_, query) = user.waiting.pop_front()?;
+        let may_run = |user: &&mut UserQueries| {
+            user.running < limit - limit / LEFT_PARTS
+                && user.waiting.front().is_some_and(|(_, first)| accounts.allow(first, peers))
+        };
+        let user =
+            self.users.values_mut().filter(may_run).min_by_key(|it| (it.running, it.waiting[0].1.ledger_time_us))?;
+        let (query, context) = user.waiting.pop_front()?;
         user.running += 1;
         self.waiting -= 1;
         self.running.insert(query.clone());
+        accounts.count(&context, 1);
         Some(query)
     }
 
-    pub fn remove(&mut self, name: &str, query: &QueryId) {
-        let Some(user) = self.users.get_mut(name) else { return };
+    pub fn remove(&mut self, query: &QueryId, context: &QueryContext, accounts: &mut Accounts) {
+        let Some(user) = self.users.get_mut(&context.user) else { return };
         if self.running.remove(query) {
             user.running -= 1;
-        } else if let Some(at) = user.waiting.iter().position(|(_, waiting)| waiting == query) {
+            accounts.count(context, -1);
+        } else if let Some(at) = user.waiting.iter().position(|(waiting, _)| waiting == query) {
             user.waiting.remove(at);
             self.waiting -= 1;
         }
         if user.running == 0 && user.waiting.is_empty() {
-            self.users.remove(name);
+            self.users.remove(&context.user);
         }
     }
 
-    pub fn running(&self) -> &BTreeSet<QueryId> {
-        &self.running
+    pub fn running(&self) -> usize {
+        self.running.len()
     }
 
     pub fn waiting(&self) -> usize {
@@ -89,13 +147,19 @@ impl Admission {
 mod tests {
     use super::*;
 
+    fn of(user: &str) -> Arc<QueryContext> {
+        Arc::new(QueryContext { user: user.into(), ..QueryContext::default() })
+    }
+
     #[test]
     fn one_users_flood_does_not_hold_up_another() {
         let mut admission = Admission::default();
         for (user, query) in [("ann", "a1"), ("ann", "a2"), ("ann", "a3"), ("bob", "b1")] {
-            admission.enqueue(user, query.parse().unwrap());
+            admission.enqueue(query.parse().unwrap(), of(user));
         }
-        let order: Vec<_> = std::iter::from_fn(|| admission.admit_next(3)).map(|id| id.to_string()).collect();
+        let order: Vec<_> = std::iter::from_fn(|| admission.admit_next(3, &mut Accounts::default(), &[]))
+            .map(|id| id.to_string())
+            .collect();
         assert_eq!(order, ["a1", "b1", "a2"]);
         assert_eq!(admission.waiting(), 1);
     }
@@ -106,7 +170,7 @@ mod tests {
         let mut offer = |user: &str, query: usize| {
             let has_room = admission.has_room_for(user, 8);
             if has_room {
-                admission.enqueue(user, format!("{user}{query}").parse().unwrap());
+                admission.enqueue(format!("{user}{query}").parse().unwrap(), of(user));
             }
             has_room
         };

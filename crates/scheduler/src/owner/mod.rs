@@ -8,7 +8,9 @@ mod admission;
 mod dispatch;
 mod fleet;
 mod history;
+mod intake;
 mod placement;
+mod pressure;
 mod query;
 mod reports;
 mod settings;
@@ -19,15 +21,16 @@ mod unowned;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use holdfast_protocol::{
-    AttemptId, Class, Lane, NodeId, Output, PlanStep, Profile, QueryError, QueryId, QueryLog, Sickness,
-};
+use holdfast_protocol::{AttemptId, Lane, NodeId, Output, PlanStep, Profile, QueryError, QueryId, QueryLog, Sickness};
 
 pub use self::action::{Action, AppendOutcome, NodeState, QueryView, WorkerView};
-use self::admission::Admission;
+use self::admission::{Accounts, Admission};
 use self::dispatch::Roster;
 use self::fleet::Fleet;
 use self::history::History;
+pub use self::history::Shape;
+pub use self::intake::Refusal;
+use self::pressure::Pressure;
 use self::query::{Query, Standing};
 pub use self::settings::Settings;
 use self::store_rate::StoreRate;
@@ -38,8 +41,6 @@ use crate::{Counters, Event, Sabotage, Time};
 
 /// A gap between two events that only a pause of this process explains, given that ticks come every 50 ms.
 const OWN_PAUSE: Duration = Duration::from_millis(700);
-/// A dashboard that is admitted and has yet to launch costs nothing, and a small one must not queue behind large ones.
-const MAX_RUNNING_DASHBOARDS: usize = 4096;
 const REVIEW_EVERY: Duration = Duration::from_secs(1);
 
 /// What all of a coordinator's queries work with.
@@ -57,6 +58,7 @@ struct Shared {
     store_rate: StoreRate,
     history: History,
     triage: Triage,
+    pressure: Pressure,
     rebuilds: Pacer,
     shares: Shares,
     counters: Counters,
@@ -74,6 +76,7 @@ pub struct Scheduler {
     queries: BTreeMap<QueryId, Query>,
     /// By class.
     admissions: [Admission; 2],
+    accounts: Accounts,
     roster: Roster,
     /// Queries that something has happened to since the last poll.
     stirred: BTreeSet<QueryId>,
@@ -96,6 +99,7 @@ impl Scheduler {
             store_rate: StoreRate::default(),
             history: History::default(),
             triage: Triage::new(),
+            pressure: Pressure::default(),
             rebuilds: Pacer::default(),
             shares: Shares::of(settings.recovery_bytes_per_s, 0, 0),
             settings,
@@ -105,6 +109,7 @@ impl Scheduler {
             shared,
             queries: BTreeMap::new(),
             admissions: Default::default(),
+            accounts: Accounts::default(),
             roster: Roster::default(),
             stirred: BTreeSet::new(),
             just_claimed: Vec::new(),
@@ -188,6 +193,14 @@ impl Scheduler {
         self.with_query(id, |query, shared| query.handle_search_failed(shared));
     }
 
+    /// A client has asked for this page, on any coordinator.
+    pub fn handle_reader(&mut self, now: Time, id: &QueryId, page: u64) {
+        self.set_time(now);
+        if let Some(query) = self.queries.get_mut(id) {
+            query.handle_reader(&self.shared, page);
+        }
+    }
+
     /// This node has a notice. It carries on until its peers have taken its queries.
     pub fn handle_notice(&mut self, now: Time) {
         self.set_time(now);
@@ -205,6 +218,7 @@ impl Scheduler {
             self.shared.shares = self.shared.fleet.shares(&self.shared.settings);
             self.shared.fleet.review_pools(now);
             self.shared.store_rate.observe(self.shared.fleet.store_use());
+            self.review_pressure();
             self.inquiries.forget_old(now);
             self.queries.values_mut().for_each(|query| query.review(&mut self.shared));
         }
@@ -213,7 +227,7 @@ impl Scheduler {
         for query in self.queries.values_mut() {
             query.handle_tick(&mut self.shared);
             query.settle(&mut self.shared);
-            self.roster.set(query.id(), query.priority());
+            self.roster.set(query.id(), query.priority(&self.shared));
         }
     }
 
@@ -224,26 +238,15 @@ impl Scheduler {
             let Some(query) = self.queries.get_mut(&id) else { continue };
             if query.jumps_the_queue() {
                 let context = query.context();
-                self.admissions[context.class as usize].admit_at_once(&context.user, id);
+                self.admissions[context.class as usize].admit_at_once(id, context, &mut self.accounts);
                 query.admit(&self.shared);
             }
             query.settle(&mut self.shared);
-            self.roster.set(query.id(), query.priority());
+            self.roster.set(query.id(), query.priority(&self.shared));
         }
-        self.admit_waiting(Class::Dashboard, MAX_RUNNING_DASHBOARDS);
-        self.admit_waiting(Class::Adhoc, self.shared.settings.max_running_adhoc);
+        self.admit_waiting();
         Lane::ALL.into_iter().for_each(|lane| self.dispatch(lane));
         std::mem::take(&mut self.shared.fleet.outbox)
-    }
-
-    /// Whether there is room to accept another query of this class.
-    pub fn admits(&self, class: Class) -> bool {
-        self.admissions[class as usize].waiting() < self.shared.settings.max_queued
-    }
-
-    /// Whether there is room for one from this user, which there may be when there is none for all.
-    pub fn admits_from(&self, class: Class, user: &str) -> bool {
-        self.admissions[class as usize].has_room_for(user, self.shared.settings.max_queued)
     }
 
     /// Whether this node runs the query, or is claiming it.
@@ -296,7 +299,7 @@ impl Scheduler {
             query.workers_of_attempts().for_each(|worker| attempts.entry(worker).or_default()[lane] += 1);
         }
         self.shared.fleet.check_invariants(&attempts);
-        let admitted_or_waiting: usize = self.admissions.iter().map(|it| it.running().len() + it.waiting()).sum();
+        let admitted_or_waiting: usize = self.admissions.iter().map(|it| it.running() + it.waiting()).sum();
         assert_eq!(admitted_or_waiting, self.queries.len(), "admission has lost count");
     }
 
@@ -313,15 +316,6 @@ impl Scheduler {
         }
     }
 
-    fn admit_waiting(&mut self, class: Class, limit: usize) {
-        while let Some(id) = self.admissions[class as usize].admit_next(limit) {
-            if let Some(query) = self.queries.get_mut(&id) {
-                query.admit(&self.shared);
-                self.roster.set(&id, query.priority());
-            }
-        }
-    }
-
     fn with_query<T>(&mut self, id: &QueryId, act: impl FnOnce(&mut Query, &mut Shared) -> T) -> Option<T> {
         let result = act(self.queries.get_mut(id)?, &mut self.shared);
         self.stirred.insert(id.clone());
@@ -330,7 +324,7 @@ impl Scheduler {
 
     fn insert(&mut self, query: Query) {
         let (id, context) = (query.id().clone(), query.context());
-        self.admissions[context.class as usize].enqueue(&context.user, id.clone());
+        self.admissions[context.class as usize].enqueue(id.clone(), context.clone());
         self.stirred.insert(id.clone());
         self.queries.insert(id, query);
     }
@@ -338,7 +332,7 @@ impl Scheduler {
     fn remove(&mut self, id: &QueryId) -> Option<Query> {
         let query = self.queries.remove(id)?;
         self.roster.set(id, None);
-        self.admissions[query.context().class as usize].remove(&query.context().user, id);
+        self.admissions[query.context().class as usize].remove(id, query.context(), &mut self.accounts);
         Some(query)
     }
 

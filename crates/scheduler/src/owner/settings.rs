@@ -18,6 +18,8 @@ pub struct Settings {
     pub max_running_adhoc: usize,
     /// A query that would need more than this on an idle fleet is long, whatever its class.
     pub long_after: Duration,
+    /// By lane. A query that could not start within this is refused.
+    pub longest_wait: [Duration; 3],
     /// Queries of each class that may wait on one coordinator. More are refused.
     pub max_queued: usize,
     /// For drains, rebuilds and write-behind together, over the whole fleet.
@@ -39,6 +41,7 @@ impl Default for Settings {
             time_limit: Duration::from_secs(12 * 3600),
             max_running_adhoc: 1024,
             long_after: Duration::from_secs(5),
+            longest_wait: [60, 120, 3600].map(Duration::from_secs),
             max_queued: 4096,
             recovery_bytes_per_s: 128 << 30,
             restore_for_readers: 64,

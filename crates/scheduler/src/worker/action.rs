@@ -18,6 +18,8 @@ pub enum Action {
     Start { query: QueryId, launch: Box<Launch> },
     /// Move the tickets of the query's running attempts to the long lane.
     Demote { query: QueryId },
+    /// Let the running attempt's pages come to this much, if that is more than before.
+    Allow { query: QueryId, attempt: AttemptId, result_bytes: u64 },
     /// Stop the attempt if it runs, and drop its output if it has one. No answer is needed; an attempt that finishes
     /// all the same is dropped by another `Discard`.
     Discard { query: QueryId, attempt: AttemptId },

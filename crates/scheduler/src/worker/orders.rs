@@ -28,6 +28,11 @@ impl Worker {
                 self.if_owner(from, query, epoch, |worker, query| worker.enqueue(query, launch));
             }
             ToWorker::Demote { query, epoch } => self.if_owner(from, query, epoch, Self::demote),
+            ToWorker::Allow { query, epoch, attempt, result_bytes } => {
+                self.if_owner(from, query, epoch, |it, query| {
+                    it.actions.push(Action::Allow { query, attempt, result_bytes })
+                });
+            }
             ToWorker::Locations { query, epoch, locations } => {
                 self.if_owner(from, query, epoch, |it, query| it.actions.push(Action::Locations { query, locations }));
             }

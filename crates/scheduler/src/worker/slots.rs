@@ -102,7 +102,7 @@ impl Worker {
         }
     }
 
-    /// The attempt can do nothing but wait for a lost input, or can go on again.
+    /// The attempt can do nothing but wait for a lost input or for its reader, or can go on again.
     pub fn handle_blocked(&mut self, now: Time, query: &QueryId, attempt: AttemptId, blocked: bool) {
         self.set_time(now);
         let job = self.queries.get_mut(query).and_then(|local| local.jobs.get_mut(&attempt));

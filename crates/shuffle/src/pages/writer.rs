@@ -83,10 +83,15 @@ impl PageWriter {
         Ok(())
     }
 
+    /// Of the pages that are complete.
+    pub fn written_bytes(&self) -> u64 {
+        self.index.last().map_or(0, Entry::end)
+    }
+
     /// The pages are durable once this returns, or are inline.
     pub async fn finish(mut self) -> Result<WrittenPages, ShuffleError> {
         self.close_page().await?;
-        let (rows, bytes) = (self.index.iter().map(|page| page.rows).sum(), self.index.last().map_or(0, Entry::end));
+        let (rows, bytes) = (self.index.iter().map(|page| page.rows).sum(), self.written_bytes());
         self.append(index::encode(self.name, 0, &self.index)).await?;
         if self.held_back.is_none() {
             self.upload.finish().await?;
@@ -115,7 +120,7 @@ impl PageWriter {
         }
         let mut page = self.encode_open()?;
         page.put_u64_le(self.name.checksum(self.index.len() as u32, &page));
-        let start = self.index.last().map_or(0, Entry::end);
+        let start = self.written_bytes();
         self.index.push(Entry { start, bytes: page.len() as u64, rows: self.open_rows as u64 });
         self.open.clear();
         (self.open_rows, self.open_bytes) = (0, 0);

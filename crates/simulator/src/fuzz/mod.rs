@@ -46,6 +46,8 @@ pub struct Options {
     pub sabotage: Option<Sabotage>,
     /// In place of the default allowance of CPU time, after which an ad hoc query goes to the background.
     pub long_after: Option<Duration>,
+    /// In place of the default limit on how far a result gets ahead of its reader.
+    pub unread_bytes: Option<u64>,
     pub trace: bool,
 }
 
@@ -89,7 +91,7 @@ pub fn run_seeds(seeds: Range<u64>, options: Options) -> Summary {
 }
 
 /// Timeouts and limits are often set low, to reach in seconds what would otherwise take hours or terabytes.
-fn settings(random: &mut Random, Options { mix, sabotage, long_after, .. }: Options) -> Settings {
+fn settings(random: &mut Random, Options { mix, sabotage, long_after, unread_bytes, .. }: Options) -> Settings {
     use Durability::{Adaptive, Drain, Lineage, Restart, WriteThrough};
     let mut settings = Settings {
         durability: random.one_of([Restart, Lineage, Drain, WriteThrough, Adaptive, Adaptive]),
@@ -107,6 +109,7 @@ fn settings(random: &mut Random, Options { mix, sabotage, long_after, .. }: Opti
     settings.owner.recovery_bytes_per_s = random.one_of([64 << 20, 32 << 30]);
     settings.owner.restore_for_readers = random.one_of([1, 3, 64]);
     settings.owner.long_after = long_after.unwrap_or(settings.owner.long_after);
+    settings.unread_bytes = unread_bytes.or(settings.unread_bytes);
     settings.worker.orphan_timeout = Duration::from_secs(random.one_of([5, 20, 20, 300]));
     settings.worker.write_behind_after = random.seconds(0.1..5.0);
     settings.worker.unsaved_cap_bytes = random.one_of([4 << 20, 1 << 30]);

@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use holdfast_protocol::{
-    Acceptance, AttemptId, ENGINE_VERSION, Ending, Entry, Envelope, NodeId, Outcome, Output, PlanStep, QueryContext,
-    QueryLog, Record, Role, ToCoordinator, ToWorker,
+    Acceptance, AttemptId, ENGINE_VERSION, Ending, Entry, Envelope, Limits, NodeId, Outcome, Output, PlanStep,
+    QueryContext, QueryLog, Record, Role, ToCoordinator, ToWorker,
 };
 use holdfast_scheduler::Time;
-use holdfast_scheduler::owner::{Action, AppendOutcome, Scheduler};
+use holdfast_scheduler::owner::{self, Action, AppendOutcome, Scheduler};
 
 use super::survey::{Findings, Survey};
 use super::{TICK, worker};
@@ -211,11 +211,18 @@ impl World {
 
     fn accept(&mut self, index: usize, now: Time, query: QueryIndex) {
         let (node, shape) = (&self.coordinators[index], &self.queries[query].shape);
-        if !node.scheduler.as_ref().is_some_and(|scheduler| scheduler.admits(shape.class)) {
+        let user = format!("u{}", shape.user);
+        let like = owner::Shape::new(&user, &shape.label);
+        if node
+            .scheduler
+            .as_ref()
+            .is_none_or(|it| !it.admits(shape.class) || it.refusal(shape.class, &user, like).is_some())
+        {
             return;
         }
         let context = Arc::new(QueryContext {
-            user: format!("u{}", shape.user),
+            user,
+            limits: Limits { unread_bytes: self.settings.unread_bytes, ..Limits::default() },
             class: shape.class,
             durability: self.settings.durability,
             page_rows: client::PAGE_ROWS,

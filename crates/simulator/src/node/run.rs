@@ -47,6 +47,10 @@ enum Doing {
     Fetching {
         since: Time,
     },
+    /// Its pages are ahead of their reader.
+    Paused {
+        since: Time,
+    },
     Resting,
     WaitingForInput,
     Uploading,
@@ -83,7 +87,9 @@ impl Run {
         let (run_us, cpu_us) = ((now - self.started).as_micros() as u64, self.ticket.cpu_us());
         let fetching = if let Doing::Fetching { since } = self.doing { now - since } else { Duration::ZERO };
         let store_wait_us = self.metrics.store_wait_us + fetching.as_micros() as u64;
-        TaskMetrics { run_us, cpu_us, store_wait_us, store_bytes: self.ticket.store_bytes(), ..self.metrics }
+        let paused = if let Doing::Paused { since } = self.doing { now - since } else { Duration::ZERO };
+        let paused_us = self.metrics.paused_us + paused.as_micros() as u64;
+        TaskMetrics { run_us, cpu_us, store_wait_us, paused_us, store_bytes: self.ticket.store_bytes(), ..self.metrics }
     }
 
     /// A scan counts for as much as all the reads together.
@@ -178,6 +184,16 @@ impl World {
         }
     }
 
+    pub(super) fn allow(&mut self, worker: usize, id: RunId, result_bytes: u64) {
+        let Some(run) = self.workers[worker].runs.get_mut(&id) else { return };
+        run.launch.allowed_result_bytes = run.launch.allowed_result_bytes.max(result_bytes);
+        if let Doing::Paused { since } = run.doing {
+            run.metrics.paused_us += (self.now - since).as_micros() as u64;
+            run.doing = Doing::Resting;
+            self.set_alarm(worker, id, self.now);
+        }
+    }
+
     pub(super) fn report_usage(&mut self, worker: usize) {
         let node = &mut self.workers[worker];
         let Some(machine) = node.machine.as_mut() else { return };
@@ -212,7 +228,7 @@ impl World {
     fn step(&mut self, worker: usize, id: RunId) {
         let Some(mut run) = self.workers[worker].runs.remove(&id) else { return };
         let next = self.choose_step(worker, id.0, &mut run);
-        let blocked = matches!(next, Step::Wait { blocked: true, .. });
+        let blocked = matches!(next, Step::Wait { blocked: true, .. } | Step::Pause);
         self.report_reading(worker, id, &mut run, blocked);
         run.doing = match next {
             Step::Compute { cpu, input_arrives } => {
@@ -223,6 +239,7 @@ impl World {
                 Doing::Computing { input_arrives }
             }
             Step::Wait { .. } => Doing::WaitingForInput,
+            Step::Pause => Doing::Paused { since: self.now },
             Step::Finish | Step::Fail(_) => Doing::Uploading,
         };
         // An alarm that is still set is for a wait that is over.
@@ -233,7 +250,7 @@ impl World {
             Step::Wait { until: Some(at), .. } => self.set_alarm(worker, id, at),
             Step::Finish => self.finish_run(worker, id),
             Step::Fail(failure) => self.fail_run(worker, id, failure),
-            Step::Wait { .. } | Step::Compute { .. } => {}
+            Step::Wait { .. } | Step::Compute { .. } | Step::Pause => {}
         }
     }
 
@@ -269,6 +286,10 @@ impl World {
                 Some(Flaw::DividesByZero) => Step::Fail(Failure::Fatal(error(ErrorCode::DivisionByZero))),
                 Some(Flaw::KillsWorker) => Step::Fail(Failure::KilledWorker(error(ErrorCode::QueryCrashesWorkers))),
                 Some(Flaw::Forbidden) => Step::Fail(refused()),
+                _ if run.work.output_bytes > run.launch.allowed_result_bytes => {
+                    run.metrics.result_bytes = run.launch.allowed_result_bytes;
+                    Step::Pause
+                }
                 Some(Flaw::SecretlyVolatile) | None => Step::Finish,
             };
         }
@@ -342,7 +363,8 @@ impl World {
 
     /// The run has made its output and has uploaded it, or failed to, if it had to.
     pub(super) fn conclude_run(&mut self, worker: usize, id: RunId, uploaded: bool) {
-        if !uploaded {
+        // Pages cannot do without the store, but an output is then reported unsaved.
+        if !uploaded && matches!(self.workers[worker].runs[&id].launch.sink, Sink::Result { .. }) {
             return self.fail_run(worker, id, store_unavailable());
         }
         self.note(check::rebuilds::finish(self, id.0, id.1));
@@ -381,6 +403,7 @@ impl World {
 enum Step {
     Compute { cpu: Duration, input_arrives: Time },
     Wait { until: Option<Time>, blocked: bool },
+    Pause,
     Finish,
     Fail(Failure),
 }

@@ -36,6 +36,16 @@ impl World {
     pub(super) fn beat(&mut self, index: usize) {
         self.tell_coordinator(index, INTERVAL, Event::Beat);
         self.write_beat(index);
+        // Each client is waiting for its next page, and says so about as often.
+        let node = &mut self.coordinators[index];
+        let Some(scheduler) = node.scheduler.as_mut() else { return };
+        for id in Vec::from_iter(scheduler.owned().cloned()) {
+            scheduler.handle_reader(
+                self.now + node.host.skew,
+                &id,
+                self.queries[QueryIndex::of(&id)].pages.len() as u64,
+            );
+        }
     }
 
     pub(super) fn write_beat(&mut self, index: usize) {
@@ -45,6 +55,7 @@ impl World {
         let beat = Heartbeat {
             ledger_time_us: 0,
             id: node.id,
+            demand: node.scheduler.as_ref().map(|scheduler| scheduler.demand()).unwrap_or_default(),
             url: String::new(),
             count: node.survey.beats,
             engine_version: ENGINE_VERSION,
@@ -84,6 +95,7 @@ impl World {
             return self.stop(Endpoint::Coordinator(index), Life::Killed);
         }
         let me = node.id;
+        node.scheduler.iter_mut().for_each(|scheduler| scheduler.handle_peers(node.survey.peers.alive()));
         for query in owned.into_iter().filter(|&query| live.binary_search(&(query, me)).is_err()) {
             if self.random.chance(self.settings.hint_chance) {
                 self.read_log(index, query, Event::Log);

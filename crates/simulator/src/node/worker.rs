@@ -25,6 +25,7 @@ const DISCOVER_EVERY: Duration = Duration::from_secs(1);
 const REDIAL_AFTER: Duration = Duration::from_millis(100);
 
 #[derive(Debug)]
+#[expect(clippy::large_enum_variant, reason = "most events are messages")]
 pub enum Event {
     Tick,
     Discover,
@@ -250,6 +251,9 @@ impl World {
             Action::Demote { query } => {
                 let runs = self.workers[index].runs.iter().filter(|((its, _), _)| self.queries[*its].id == query);
                 runs.for_each(|(_, run)| run.ticket.demote());
+            }
+            Action::Allow { query, attempt, result_bytes } => {
+                self.allow(index, (QueryIndex::of(&query), attempt), result_bytes)
             }
             Action::Cool { .. } => {}
             Action::Forget { query } => self.forget(index, |of| of == QueryIndex::of(&query)),

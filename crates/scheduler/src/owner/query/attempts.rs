@@ -15,6 +15,8 @@ pub(super) struct Running {
     pub started: Time,
     pub rerun: bool,
     pub straggler: bool,
+    /// It was waiting for its reader when it last reported.
+    pub paused: bool,
     /// As last reported.
     pub metrics: TaskMetrics,
     /// It was launched in a session that broke, so it may never have arrived, or its report may be lost.
@@ -119,7 +121,8 @@ impl Attempts {
     pub fn note_metrics(&mut self, id: AttemptId, worker: NodeId, metrics: TaskMetrics) -> Option<Running> {
         let attempt = self.running.get_mut(&id).filter(|attempt| attempt.worker == worker)?;
         self.used = self.used.minus(attempt.metrics).plus(metrics);
-        Some(std::mem::replace(attempt, Running { metrics, ..*attempt }))
+        let paused = metrics.paused_us > attempt.metrics.paused_us;
+        Some(std::mem::replace(attempt, Running { metrics, paused, ..*attempt }))
     }
 
     pub fn is_running_on(&self, id: AttemptId, worker: NodeId) -> bool {
@@ -146,7 +149,15 @@ impl Attempts {
         *self.by_worker.entry((worker, id.task.stage)).or_default() += 1;
         let before = self.running.insert(
             id,
-            Running { worker, started, rerun, straggler: false, metrics: TaskMetrics::default(), unconfirmed: false },
+            Running {
+                worker,
+                started,
+                rerun,
+                straggler: false,
+                paused: false,
+                metrics: TaskMetrics::default(),
+                unconfirmed: false,
+            },
         );
         assert!(before.is_none(), "two attempts are called {id}");
     }

@@ -66,13 +66,14 @@ impl Latency {
 
     /// What an attempt has done since it last reported.
     pub fn note(&mut self, more: TaskMetrics, is_rerun: bool) {
-        let TaskMetrics { queued_us, run_us, cpu_us, core_wait_us, store_wait_us, blocked_us, .. } = more;
+        let TaskMetrics { queued_us, run_us, cpu_us, core_wait_us, store_wait_us, blocked_us, paused_us, .. } = more;
         let parts = [
             (Wait::Slots, queued_us + core_wait_us),
             (Wait::Computing, cpu_us),
             (Wait::Store, store_wait_us),
             (Wait::Recovery, blocked_us),
-            (Wait::Stages, run_us.saturating_sub(cpu_us + core_wait_us + store_wait_us + blocked_us)),
+            (Wait::Reader, paused_us),
+            (Wait::Stages, run_us.saturating_sub(cpu_us + core_wait_us + store_wait_us + blocked_us + paused_us)),
         ];
         for (cause, us) in parts.into_iter().filter(|(_, us)| *us > 0) {
             // A rerun that waits for the store or a core would have the status name those, and not hide them.

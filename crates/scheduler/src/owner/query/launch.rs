@@ -54,7 +54,9 @@ impl Query {
             has_backlog: stage.need().pending().len() > BACKLOG_PER_SLOT * shared.fleet.placement.slots() as usize,
         };
         let Some((index, worker)) = placing.place() else { return false };
-        self.launch(shared, stage.task_id(index), worker, rebuild);
+        let allowance = if stage.is_result() { self.first_allowance(shared, index) } else { Some(u64::MAX) };
+        let Some(allowed_result_bytes) = allowance else { return false };
+        self.launch(shared, stage.task_id(index), worker, rebuild, allowed_result_bytes);
         true
     }
 
@@ -64,14 +66,18 @@ impl Query {
     }
 
     fn is_rebuild(&self, stage: &StageState) -> bool {
-        self.attempts.iter().next_back().is_some_and(|(id, _)| id.task.stage > stage.id())
+        let waits_for_it = |id: AttemptId, is_paused: bool| {
+            id.task.stage > stage.id() || (is_paused && stage.is_result() && id.task.index > stage.need().pending()[0])
+        };
+        self.attempts.iter().next_back().is_some_and(|(id, attempt)| waits_for_it(id, attempt.paused))
     }
 
-    fn launch(&mut self, shared: &mut Shared, task: TaskId, worker: NodeId, rebuild: bool) {
+    fn launch(&mut self, shared: &mut Shared, task: TaskId, worker: NodeId, rebuild: bool, allowed_result_bytes: u64) {
         let id = self.attempts.name(task, self.epoch());
         self.poison.note_launch(shared.now);
         self.send_locations(shared, task.stage, worker);
-        let launch = self.describe(shared, id, worker, rebuild);
+        self.flow.note_launch(id, allowed_result_bytes);
+        let launch = Launch { allowed_result_bytes, ..self.describe(shared, id, worker, rebuild) };
         if launch.standing.lane == Lane::Long {
             shared.counters.count(Event::LongLaunched);
         }
@@ -120,6 +126,7 @@ impl Query {
             sink: definition.sink,
             saving: if save_first { Saving::BeforeReport } else { Saving::Later },
             inline_limit_bytes: shared.settings.inline_result_bytes / stage.tasks().len() as u32,
+            allowed_result_bytes: u64::MAX,
             report_partition_bytes: !stage.is_result() && stage.tally().is_sampled(id.task.index),
             rebuild,
             spill_level: stage.retries(id.task.index).spill_level(),
@@ -127,7 +134,7 @@ impl Query {
             depth: stage.depth(),
             standing: self.workload.standing(shared, stage),
             waits_for_store: self.workload.waits_for_store(stage.id()),
-            time_left_ms: shared.settings.time_limit.saturating_sub(self.recorder.age(shared.now)).as_millis() as u64,
+            time_left_ms: self.time_limit(shared).saturating_sub(self.recorder.age(shared.now)).as_millis() as u64,
         }
     }
 }

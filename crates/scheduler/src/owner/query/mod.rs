@@ -14,6 +14,7 @@
 //! | `search` | What the store has that nobody has told of |
 //! | `planning` | When more stages are defined |
 //! | `pages` | When pages are published |
+//! | `flow` | How far the result is ahead of its reader |
 //! | `writer`, `checkpoints` | How anything reaches the ledger, and what goes there for a successor |
 //! | `orders` | Which workers have something, and how to address them |
 //! | `stall`, `poison` | Whether the query is getting nowhere, or is itself what kills the workers |
@@ -26,6 +27,7 @@
 //! |---|---|
 //! | `launch`, `placing` | Which task starts next, and where? |
 //! | `outcomes` | What happens when an attempt ends? |
+//! | `limits` | Has it used more than it may? |
 //! | `loss` | What is lost when a worker or an output goes? |
 //! | `volatile` | How do stages that cannot be repeated keep to one history? |
 //! | `takeover` | How does a new owner carry on? |
@@ -33,10 +35,12 @@
 
 mod attempts;
 mod checkpoints;
+mod flow;
 mod graph;
 mod invariants;
 mod latency;
 mod launch;
+mod limits;
 mod loss;
 mod orders;
 mod outcomes;
@@ -58,13 +62,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use holdfast_protocol::{
-    Acceptance, AttemptEnd, Durability, Ending, Entry, Epoch, ErrorCode, Hold, Lane, NodeId, Outcome, PlanStep,
-    QueryContext, QueryError, QueryId, QueryLog, Wait,
+    Acceptance, AttemptEnd, Durability, Ending, Entry, Epoch, Hold, Lane, NodeId, Outcome, PlanStep, QueryContext,
+    QueryError, QueryId, QueryLog, Wait,
 };
 use holdfast_sharing::Priority;
 
 use self::attempts::Attempts;
 use self::checkpoints::Checkpoints;
+use self::flow::Flow;
 use self::graph::Graph;
 pub(super) use self::graph::Mishap;
 use self::latency::{Activity, Latency};
@@ -102,13 +107,15 @@ enum Phase {
 pub(super) struct Query {
     acceptance: Arc<Acceptance>,
     phase: Phase,
-    admitted: bool,
+    /// Since when.
+    admitted: Option<Time>,
     graph: Graph,
     attempts: Attempts,
     restores: Restores,
     search: Search,
     planning: Planning,
     publication: Publication,
+    flow: Flow,
     writer: Writer,
     checkpoints: Checkpoints,
     adoption: Adoption,
@@ -130,13 +137,14 @@ impl Query {
         let mut query = Self {
             acceptance: log.acceptance.clone(),
             phase: Phase::Running,
-            admitted: false,
+            admitted: None,
             graph: Graph::default(),
             attempts: Attempts::new(log.acceptance.context.class.into(), log.stats.attempts),
             restores: Restores::default(),
             search: Search::default(),
             planning: Planning::default(),
             publication: Publication::default(),
+            flow: Flow::default(),
             writer: Writer::new(log.id.clone(), log.next_position),
             checkpoints: Checkpoints::new(shared.now),
             adoption: Adoption::default(),
@@ -160,7 +168,7 @@ impl Query {
         self.orders.query()
     }
 
-    pub fn context(&self) -> &QueryContext {
+    pub fn context(&self) -> &Arc<QueryContext> {
         &self.acceptance.context
     }
 
@@ -177,8 +185,16 @@ impl Query {
     }
 
     /// `None` unless it competes for workers.
-    pub fn priority(&self) -> Option<Priority> {
-        self.admitted.then(|| Priority::of_query(self.context(), self.lane(), self.workload.work_us()))
+    pub fn priority(&self, shared: &Shared) -> Option<Priority> {
+        (self.admitted.is_some() && !self.is_paused(shared))
+            .then(|| Priority::of_query(self.context(), self.lane(), self.workload.work_us()))
+    }
+
+    /// What it has yet to do, unless it is paused, and what it has done since this was last asked.
+    pub fn take_work_us(&mut self, shared: &Shared) -> (u64, u64) {
+        let done_us = self.sum(|stage| stage.metrics.work_us()) + self.attempts.used().work_us();
+        let left_us = if self.is_paused(shared) { 0 } else { self.workload.work_us().saturating_sub(done_us) };
+        (left_us, self.workload.take_served_us())
     }
 
     pub fn has_used(&self, worker: NodeId) -> bool {
@@ -186,7 +202,7 @@ impl Query {
     }
 
     pub fn admit(&mut self, shared: &Shared) {
-        self.admitted = true;
+        self.admitted = Some(shared.now);
         // A query writes nothing while it waits.
         if self.checkpoints.is_overdue(shared.now) {
             self.confirm_ownership();
@@ -222,6 +238,7 @@ impl Query {
         if self.phase == Phase::Running {
             self.graph.handle_tick(shared.now);
             self.search.handle_tick(shared.now, self.recorder.age(shared.now));
+            self.grant_allowances(shared);
             self.check_progress(shared);
         }
     }
@@ -230,6 +247,7 @@ impl Query {
     pub fn review(&mut self, shared: &mut Shared) {
         if self.phase == Phase::Running {
             self.find_stragglers(shared);
+            self.repeat_grants(shared);
             self.insure_choices(shared);
             self.restores.give_up_late(shared, &mut self.graph);
         }
@@ -239,6 +257,11 @@ impl Query {
     pub fn settle(&mut self, shared: &mut Shared) {
         self.finish_adoption(shared);
         self.reconcile_reruns();
+        if self.phase == Phase::Running
+            && let Some(error) = self.passed_limit(shared)
+        {
+            self.fail(shared, error);
+        }
         if self.phase == Phase::Running && self.is_stale() {
             self.trace_lineage(shared);
         }
@@ -331,10 +354,6 @@ impl Query {
     }
 
     fn check_progress(&mut self, shared: &Shared) {
-        if self.recorder.age(shared.now) >= shared.settings.time_limit {
-            let message = format!("the query passed the time limit of {} s", shared.settings.time_limit.as_secs());
-            return self.fail(shared, QueryError::new(ErrorCode::NoProgress, message));
-        }
         let circumstance = self.circumstance(shared);
         if let Some(error) = self.stall.handle_tick(shared.now, circumstance, shared.settings.stall_timeout)
             && !self.has_long_runner(shared)
@@ -347,8 +366,9 @@ impl Query {
         let waits_for_slot = || self.has_launchable() && self.poison.allows_launch(shared.now);
         match () {
             () if shared.fleet.placement.workers() == 0 => Circumstance::NoWorkers,
+            () if self.is_paused(shared) => Circumstance::Waiting,
             () if !self.attempts.is_empty() => Circumstance::BeingTried,
-            () if !self.admitted || !self.writer.is_idle() || waits_for_slot() => Circumstance::Waiting,
+            () if self.admitted.is_none() || !self.writer.is_idle() || waits_for_slot() => Circumstance::Waiting,
             () => Circumstance::BeingTried,
         }
     }
@@ -378,6 +398,7 @@ impl Query {
     /// The ledger says that the query has ended, so the workers may drop it.
     pub fn close(mut self, shared: &mut Shared) {
         self.abandon_attempts(shared);
+        shared.pressure.note_served(self.lane(), self.workload.take_served_us());
         self.orders.end(&mut shared.fleet);
         let profile = Box::new(self.profile(shared.now));
         shared.act(Action::Ended { query: self.id().clone(), profile });

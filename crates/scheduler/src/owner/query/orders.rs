@@ -70,6 +70,10 @@ impl Orders {
         fleet.send(worker, ToWorker::Demote { query: self.query.clone(), epoch: self.epoch });
     }
 
+    pub fn allow(&self, fleet: &mut Fleet, worker: NodeId, attempt: AttemptId, result_bytes: u64) {
+        fleet.send(worker, ToWorker::Allow { query: self.query.clone(), epoch: self.epoch, attempt, result_bytes });
+    }
+
     pub fn discard(&self, fleet: &mut Fleet, worker: NodeId, attempts: Vec<AttemptId>) {
         fleet.send(worker, ToWorker::Discard { query: self.query.clone(), epoch: self.epoch, attempts });
     }

@@ -170,8 +170,8 @@ impl Query {
     /// attempt on a worker with a notice may or may not make it, so it races a speculative one.
     pub(super) fn find_stragglers(&mut self, shared: &mut Shared) {
         let is_straggler = |id: AttemptId, attempt: &Running| {
-            let age = shared.now - attempt.started;
-            if attempt.straggler || age < STRAGGLER_SLACK {
+            let age = (shared.now - attempt.started).saturating_sub(Duration::from_micros(attempt.metrics.paused_us));
+            if attempt.straggler || attempt.paused || age < STRAGGLER_SLACK {
                 return false;
             }
             let stage = &self.graph[id.task.stage];

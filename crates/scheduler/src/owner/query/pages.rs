@@ -93,6 +93,9 @@ impl Query {
 
     fn take_segments(&mut self) -> Vec<Segment> {
         let segments: Vec<_> = self.publishable().filter_map(segment).collect();
+        for (segment, bytes) in segments.iter().zip(Vec::from_iter(self.publishable().map(|output| output.bytes))) {
+            self.flow.note_published(segment.pages, bytes);
+        }
         segments.iter().for_each(|segment| self.graph.note_published(segment.output.task));
         (self.publication.begun, self.publication.waiting_since) = (true, None);
         segments

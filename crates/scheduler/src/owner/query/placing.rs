@@ -80,7 +80,9 @@ impl Placing<'_> {
         let slots = self.placement.slots_of(worker);
         let room =
             if self.waits_for_store { slots * WAITING_TASKS_PER_SLOT } else { slots + u32::from(self.has_backlog) };
-        self.attempts.count_on(worker, self.stage.id()) < room
+        let paused = || self.attempts.iter().filter(|(_, it)| it.paused && it.worker == worker).count() as u32;
+        let count = self.attempts.count_on(worker, self.stage.id());
+        count < room || (self.rebuild && self.stage.is_result() && count - paused() < room)
     }
 
     /// Not beside another attempt of the same task, nor where it failed last if there is a choice.

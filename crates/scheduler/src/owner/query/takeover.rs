@@ -76,6 +76,7 @@ impl Query {
             query.graph.inherit_choices(log.choices.into_values());
             for (_, segment) in log.segments {
                 query.publication.begin();
+                query.flow.note_published(segment.pages, 0);
                 query.graph.note_published(segment.output.task);
             }
             query.adoption.inherited = log.saved;
@@ -149,7 +150,7 @@ impl Query {
 
     /// A query that comes with work under way does not wait for admission again.
     pub fn jumps_the_queue(&self) -> bool {
-        !self.admitted && !self.orders.workers().is_empty()
+        self.admitted.is_none() && !self.orders.workers().is_empty()
     }
 
     /// After a takeover any worker may have something, and every worker must learn the new epoch.

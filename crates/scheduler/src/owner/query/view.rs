@@ -14,6 +14,7 @@ impl Query {
         let activity = match self.phase {
             Phase::Ending => Activity::Over,
             Phase::Claiming | Phase::Adopting { .. } => Activity::Waiting(Wait::Takeover),
+            Phase::Running if self.is_paused(shared) => Activity::Waiting(Wait::Reader),
             Phase::Running if self.attempts.is_empty() => Activity::Waiting(self.why_idle(shared)),
             Phase::Running => {
                 let pending = self.next_stage().map_or(0, |stage| stage.need().pending().len());
@@ -26,7 +27,7 @@ impl Query {
 
     fn why_idle(&self, shared: &Shared) -> Wait {
         match () {
-            () if !self.admitted => Wait::Admission,
+            () if self.admitted.is_none() => Wait::Admission,
             () if self.planning.is_under_way() => Wait::Planning,
             () if !self.writer.is_idle() => Wait::Ledger,
             () if shared.fleet.placement.workers() == 0 => Wait::Workers,
@@ -61,7 +62,8 @@ impl Query {
             tasks_rerun: self.tasks_rerun(),
             attempts: self.attempts.total(),
             cpu_ms: ((self.sum(|stage| stage.metrics.cpu_us) + self.attempts.used().cpu_us) / 1000).max(base.cpu_ms),
-            scanned_bytes: self.sum(|stage| stage.metrics.scanned_bytes).max(base.scanned_bytes),
+            scanned_bytes: (self.sum(|stage| stage.metrics.scanned_bytes) + self.attempts.used().scanned_bytes)
+                .max(base.scanned_bytes),
             shuffled_bytes: self.sum(|stage| stage.metrics.fetched_bytes).max(base.shuffled_bytes),
             ..base
         }

@@ -24,6 +24,7 @@ pub(super) struct Workload {
     measured: Need,
     expected: Need,
     lane: Lane,
+    served_us: u64,
 }
 
 /// Of all attempts of a stage, lost ones too.
@@ -51,6 +52,7 @@ impl Workload {
             measured: Need::default(),
             expected: Need::default(),
             lane: acceptance.context.class.into(),
+            served_us: 0,
         }
     }
 
@@ -67,10 +69,15 @@ impl Workload {
         if self.stages.len() <= stage.index() {
             self.stages.resize(stage.index() + 1, Seen::default());
         }
+        self.served_us += now.minus(before).work_us();
         let seen = &mut self.stages[stage.index()];
         seen.sum = seen.sum.plus(now.minus(before));
         seen.most_cpu_us = seen.most_cpu_us.max(now.cpu_us);
         seen.most_store_bytes = seen.most_store_bytes.max(now.store_bytes);
+    }
+
+    pub fn take_served_us(&mut self) -> u64 {
+        std::mem::take(&mut self.served_us)
     }
 
     pub fn waits_for_store(&self, stage: StageId) -> bool {

@@ -43,7 +43,10 @@ impl Tally {
 
     pub fn mean_run_us(&self) -> Option<u64> {
         let metrics = &self.profile.metrics;
-        metrics.run_us.saturating_sub(metrics.blocked_us).checked_div(self.profile.tasks_finished.into())
+        metrics
+            .run_us
+            .saturating_sub(metrics.blocked_us + metrics.paused_us)
+            .checked_div(self.profile.tasks_finished.into())
     }
 
     pub fn mean_bytes(&self) -> u64 {

@@ -1,0 +1,199 @@
+//! The limits file, and the session properties that lower what it says.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use holdfast_protocol::{Concurrency, ErrorCode, Limits, QueryError, parse_bytes};
+use serde::Deserialize;
+use tokio::sync::watch;
+
+const REREAD_EVERY: Duration = Duration::from_secs(2);
+const DEFAULT_RESULT_BYTES: u64 = 64 << 30;
+const DEFAULT_UNREAD_BYTES: u64 = 1 << 30;
+/// It is a convenience and no protection, so a session may raise it too.
+const UNREAD: &str = "result_max_unread_size";
+const AT_ONCE: &str = "queries_at_once";
+
+type Field = fn(&mut Limits) -> &mut Option<u64>;
+type Parser = fn(&str) -> Option<u64>;
+
+/// The first four are Trino's.
+const PROPERTIES: [(&str, Field, Parser); 6] = [
+    ("query_max_run_time", |it| &mut it.run_ms, milliseconds),
+    ("query_max_execution_time", |it| &mut it.execution_ms, milliseconds),
+    ("query_max_cpu_time", |it| &mut it.cpu_ms, milliseconds),
+    ("query_max_scan_physical_bytes", |it| &mut it.scan_bytes, bytes),
+    ("query_max_result_size", |it| &mut it.result_bytes, bytes),
+    (UNREAD, |it| &mut it.unread_bytes, bytes),
+];
+
+#[derive(Default, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+struct File {
+    default: toml::Table,
+    group: Vec<toml::Table>,
+    user: Vec<toml::Table>,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Rule {
+    name: String,
+    members: Vec<String>,
+    limits: Limits,
+    at_once: Option<u32>,
+}
+
+/// A user's own entry goes before those of the user's groups, and those before the default.
+#[derive(Clone, Debug, Default)]
+pub struct Rules {
+    default: Rule,
+    groups: Vec<Rule>,
+    users: Vec<Rule>,
+}
+
+/// The rules in force, from now on. A file that has become wrong leaves them as they were.
+pub fn watch(path: Option<PathBuf>) -> Result<watch::Receiver<Rules>, String> {
+    let (rules, watched) = watch::channel(path.as_deref().map(Rules::load).transpose()?.unwrap_or_default());
+    if let Some(path) = path {
+        tokio::spawn(async move {
+            let mut complaint = None;
+            while !rules.is_closed() {
+                tokio::time::sleep(REREAD_EVERY).await;
+                let error = Rules::load(&path).map(|now| drop(rules.send_replace(now))).err();
+                if let Some(error) = error.as_ref().filter(|_| error != complaint) {
+                    tracing::warn!(%error, "--limits is ignored until it is mended");
+                }
+                complaint = error;
+            }
+        });
+    }
+    Ok(watched)
+}
+
+impl Rules {
+    fn load(path: &Path) -> Result<Self, String> {
+        Self::parse(&std::fs::read_to_string(path).map_err(|error| format!("{}: {error}", path.display()))?)
+    }
+
+    fn parse(text: &str) -> Result<Self, String> {
+        let file: File = toml::from_str(text).map_err(|error| error.to_string())?;
+        let named = |tables: Vec<toml::Table>| {
+            let rules = tables.into_iter().map(Rule::parse).collect::<Result<Vec<_>, _>>()?;
+            match rules.iter().any(|rule| rule.name.is_empty()) {
+                true => Err("each [[group]] and [[user]] needs a name".to_owned()),
+                false => Ok(rules),
+            }
+        };
+        Ok(Self { default: Rule::parse(file.default)?, groups: named(file.group)?, users: named(file.user)? })
+    }
+
+    pub fn limits(&self, user: &str, session: &BTreeMap<String, String>) -> Result<Limits, QueryError> {
+        let own = self.users.iter().find(|rule| rule.name == user);
+        let groups = self.groups.iter().filter(|rule| rule.members.iter().any(|member| member == user));
+        let mut limits = Limits {
+            result_bytes: Some(DEFAULT_RESULT_BYTES),
+            unread_bytes: Some(DEFAULT_UNREAD_BYTES),
+            ..Limits::default()
+        };
+        for (_, field, _) in PROPERTIES {
+            let of = |rule: &Rule| *field(&mut rule.limits.clone());
+            let set = own.and_then(of).or(groups.clone().filter_map(of).max()).or(of(&self.default));
+            *field(&mut limits) = set.or(*field(&mut limits));
+        }
+        for (name, value) in session {
+            let (field, asked) = property(name, value)?
+                .ok_or_else(|| QueryError::new(ErrorCode::BadRequest, format!("there is no limit '{name:.100}'")))?;
+            let limit = field(&mut limits);
+            *limit = Some(limit.filter(|_| name != UNREAD).map_or(asked, |limit| limit.min(asked)));
+        }
+        let of_user = (format!("user {user}"), own.and_then(|rule| rule.at_once).or(self.default.at_once));
+        let accounts = groups.map(|rule| (format!("group {}", rule.name), rule.at_once)).chain([of_user]);
+        limits.concurrency =
+            accounts.filter_map(|(account, at_once)| Some(Concurrency { account, queries: at_once? })).collect();
+        Ok(limits)
+    }
+}
+
+impl Rule {
+    fn parse(table: toml::Table) -> Result<Self, String> {
+        let mut rule = Self::default();
+        for (key, value) in table {
+            let wrong = |error: toml::de::Error| format!("{key}: {}", error.message());
+            match key.as_str() {
+                "name" => rule.name = value.try_into().map_err(wrong)?,
+                "users" => rule.members = value.try_into().map_err(wrong)?,
+                AT_ONCE => rule.at_once = Some(value.try_into::<std::num::NonZeroU32>().map_err(wrong)?.get()),
+                _ => {
+                    let known = property(&key, &value.try_into::<String>().map_err(wrong)?).map_err(|it| it.message)?;
+                    let (field, limit) = known.ok_or_else(|| format!("there is no limit '{key}'"))?;
+                    *field(&mut rule.limits) = Some(limit);
+                }
+            }
+        }
+        Ok(rule)
+    }
+}
+
+/// Whether a session property is one of the limits. It is an error if so and its value makes no sense.
+pub fn is_limit(name: &str, value: &str) -> Result<bool, QueryError> {
+    Ok(property(name, value)?.is_some())
+}
+
+fn property(name: &str, value: &str) -> Result<Option<(Field, u64)>, QueryError> {
+    let Some((_, field, parse)) = PROPERTIES.into_iter().find(|(known, ..)| *known == name) else { return Ok(None) };
+    let example = if name.ends_with("time") { "a time such as '30s', '10m' or '2h'" } else { "a size such as '20GB'" };
+    let limit =
+        parse(value.trim()).ok_or_else(|| QueryError::new(ErrorCode::BadRequest, format!("{name} is {example}")))?;
+    Ok(Some((field, limit)))
+}
+
+fn milliseconds(text: &str) -> Option<u64> {
+    let (number, unit) = text.split_at(text.find(|c: char| c.is_ascii_alphabetic())?);
+    let units = [("ns", 1e-6), ("us", 1e-3), ("ms", 1.0), ("s", 1e3), ("m", 60e3), ("h", 3_600e3), ("d", 86_400e3)];
+    let (_, unit_ms) = units.into_iter().find(|(name, _)| *name == unit)?;
+    number.trim().parse::<f64>().ok().filter(|number| *number >= 0.0).map(|number| (number * unit_ms) as u64)
+}
+
+/// As in Trino, a kB is 1,024 bytes.
+fn bytes(text: &str) -> Option<u64> {
+    match text.strip_suffix("PB") {
+        Some(number) => Some(parse_bytes(&format!("{number}T")).ok()?.saturating_mul(1024)),
+        None => parse_bytes(text.strip_suffix('B').unwrap_or(text)).ok(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FILE: &str = r#"
+        default = { query_max_cpu_time = "1h", query_max_run_time = "10m", queries_at_once = 5 }
+        group = [{ name = "etl", users = ["ann", "bob"], query_max_cpu_time = "2d", queries_at_once = 8 }]
+        user = [{ name = "ann", query_max_cpu_time = "1.5s", query_max_result_size = "1PB" }]
+    "#;
+
+    fn limits(user: &str, session: &[(&str, &str)]) -> Result<Limits, QueryError> {
+        Rules::parse(FILE).unwrap().limits(user, &session.iter().map(|&(name, it)| (name.into(), it.into())).collect())
+    }
+
+    #[test]
+    fn the_nearest_entry_counts_and_a_session_can_only_lower_it() {
+        let cpu_ms = ["ann", "bob", "cat"].map(|user| limits(user, &[]).unwrap().cpu_ms.unwrap());
+        assert_eq!(cpu_ms, [1500, 172_800_000, 3_600_000]);
+        let session = [("query_max_cpu_time", "1d"), ("query_max_run_time", "5 s"), (UNREAD, "2GB")];
+        let anns = limits("ann", &session).unwrap();
+        assert_eq!((anns.cpu_ms, anns.run_ms), (Some(1500), Some(5000)));
+        assert_eq!((anns.result_bytes, anns.unread_bytes), (Some(1 << 50), Some(2 << 30)));
+        let at_once = Vec::from_iter(anns.concurrency.iter().map(|it| (it.account.as_str(), it.queries)));
+        assert_eq!(at_once, [("group etl", 8), ("user ann", 5)]);
+    }
+
+    #[test]
+    fn a_slip_is_refused_by_name() {
+        for slip in ["default.query_max_cpu = '1s'", "default.query_max_cpu_time = '1'", "[[user]]", "[users]"] {
+            assert!(Rules::parse(slip).is_err(), "{slip}");
+        }
+        assert!(limits("ann", &[(AT_ONCE, "9")]).is_err() && limits("ann", &[("query_max_run_time", "-1s")]).is_err());
+    }
+}

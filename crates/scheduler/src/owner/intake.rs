@@ -1,0 +1,83 @@
+//! Taking queries in: which are refused, and when those that were accepted begin to run.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use holdfast_protocol::{Class, ENGINE_VERSION, Heartbeat, Lane, codec};
+
+use super::Scheduler;
+use super::history::Shape;
+use super::pressure::Demand;
+
+/// A dashboard that is admitted and has yet to launch costs nothing, and a small one must not queue behind large ones.
+const MAX_RUNNING_DASHBOARDS: usize = 4096;
+/// What a query is taken for until one like it has run.
+const UNKNOWN_WORK_US: u64 = 100_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Refusal {
+    /// This coordinator holds as many waiting queries as it may.
+    QueueFull,
+    /// The fleet has more work in the lane than it can do within the lane's limit, and will have for `retry_after`.
+    Backlog { lane: Lane, retry_after: Duration },
+}
+
+impl Scheduler {
+    /// Whether there is room to accept another query of this class.
+    pub fn admits(&self, class: Class) -> bool {
+        self.admissions[class as usize].waiting() < self.shared.settings.max_queued
+    }
+
+    /// There may be room for this user when there is none for all.
+    pub fn refusal(&self, class: Class, user: &str, shape: Shape) -> Option<Refusal> {
+        let (shared, usual) = (&self.shared, self.shared.history.of(shape));
+        let is_long = usual.is_some_and(|need| u128::from(need.alone_us) > shared.settings.long_after.as_micros());
+        let lane = if is_long { Lane::Long } else { class.into() };
+        let work_us = usual.map_or(UNKNOWN_WORK_US, |need| need.work_us);
+        match shared.pressure.refusal(shared.now, &shared.settings, lane, user, work_us) {
+            Some(retry_after) => Some(Refusal::Backlog { lane, retry_after }),
+            None if self.admissions[class as usize].has_room_for(user, shared.settings.max_queued) => None,
+            None => Some(Refusal::QueueFull),
+        }
+    }
+
+    /// How long the work that all coordinators have accepted in this lane will take.
+    pub fn backlog(&self, lane: Lane) -> Duration {
+        self.shared.pressure.backlog(lane)
+    }
+
+    /// For this coordinator's heartbeat.
+    pub fn demand(&self) -> Bytes {
+        let (lanes, running) = (self.shared.pressure.own().clone(), self.accounts.summary(&self.admissions));
+        codec::encode(&Demand { lanes, running })
+    }
+
+    /// The latest heartbeats of the coordinators that are alive.
+    pub fn handle_peers<'a>(&mut self, heartbeats: impl Iterator<Item = &'a Heartbeat>) {
+        let peers = heartbeats.filter(|it| it.id != self.shared.me && it.engine_version == ENGINE_VERSION);
+        self.shared.pressure.peers = peers.filter_map(|peer| codec::decode(&peer.demand).ok()).collect();
+    }
+
+    pub(super) fn review_pressure(&mut self) {
+        let mut backlogs: [BTreeMap<&str, u64>; 3] = Default::default();
+        for query in self.queries.values_mut() {
+            let ((left_us, served_us), lane) = (query.take_work_us(&self.shared), query.lane());
+            self.shared.pressure.note_served(lane, served_us);
+            *backlogs[lane as usize].entry(&query.context().user).or_default() += left_us;
+        }
+        self.shared.pressure.review(self.shared.now, &self.shared.settings, backlogs);
+    }
+
+    pub(super) fn admit_waiting(&mut self) {
+        let limits = [MAX_RUNNING_DASHBOARDS, self.shared.settings.max_running_adhoc];
+        for (admission, limit) in self.admissions.iter_mut().zip(limits) {
+            while let Some(id) = admission.admit_next(limit, &mut self.accounts, &self.shared.pressure.peers) {
+                if let Some(query) = self.queries.get_mut(&id) {
+                    query.admit(&self.shared);
+                    self.roster.set(&id, query.priority(&self.shared));
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,35 @@
+//! Holds a query to its limits. Only the attempts that count and those under way are added up, so what churn has
+//! wasted is never held against it.
+
+use std::time::Duration;
+
+use holdfast_protocol::{ErrorCode, QueryError};
+
+use super::Query;
+use crate::owner::Shared;
+
+impl Query {
+    pub(super) fn time_limit(&self, shared: &Shared) -> Duration {
+        self.context().limits.run_ms.map_or(Duration::MAX, Duration::from_millis).min(shared.settings.time_limit)
+    }
+
+    pub(super) fn passed_limit(&self, shared: &Shared) -> Option<QueryError> {
+        let (limits, stats) = (&self.context().limits, self.stats());
+        let executed_ms = self.admitted.map_or(0, |at| (shared.now - at).as_millis() as u64);
+        let run_ms = Some(self.time_limit(shared).as_millis() as u64);
+        let seconds: fn(u64) -> String = |ms| format!("{} s", ms as f64 / 1000.0);
+        let bytes: fn(u64) -> String = |bytes| format!("{bytes} bytes");
+        use ErrorCode::{ExceededCpuLimit, ExceededResultLimit, ExceededScanLimit, ExceededTimeLimit};
+        let all = [
+            (ExceededTimeLimit, "time", "query_max_run_time", self.recorder.age_ms(shared.now), run_ms, seconds),
+            (ExceededTimeLimit, "time", "query_max_execution_time", executed_ms, limits.execution_ms, seconds),
+            (ExceededCpuLimit, "CPU", "query_max_cpu_time", stats.cpu_ms, limits.cpu_ms, seconds),
+            (ExceededScanLimit, "scan", "query_max_scan_physical_bytes", stats.scanned_bytes, limits.scan_bytes, bytes),
+            (ExceededResultLimit, "result", "query_max_result_size", self.result_bytes(), limits.result_bytes, bytes),
+        ];
+        all.into_iter().find_map(|(code, kind, name, used, limit, show)| {
+            let limit = show(limit.filter(|&limit| used > limit)?);
+            Some(QueryError::new(code, format!("the query passed its {kind} limit of {limit} ({name})")))
+        })
+    }
+}

@@ -1,0 +1,102 @@
+"""Passing a limit is a final error, a limit on queries at once only queues, and a result waits for its reader."""
+
+import time
+
+import pytest
+import trino
+
+from harness import Client, Cluster, QueryFailed, tpc, wait_until
+from harness.cluster.security import Security
+
+MIB = 1 << 20
+COUNT = "SELECT count(*) FROM nation WHERE n_name > 'B'"
+ENDLESS = "SELECT max(a.l_partkey + b.l_suppkey) FROM lineitem a, lineitem b"
+ENDLESS_RESULT = "SELECT a.l_partkey, b.l_suppkey FROM lineitem a, lineitem b"
+EXPORT = "SELECT l_orderkey, l_comment FROM lineitem"
+LIMITS = """
+    [[group]]
+    name = "analysts"
+    users = ["ann", "bob"]
+    queries_at_once = 2
+    query_max_cpu_time = "1h"
+
+    [[user]]
+    name = "bob"
+    query_max_cpu_time = "1s"
+"""
+
+
+@pytest.fixture
+def cluster(new_cluster) -> Cluster:
+    return new_cluster(tpc.tables("tpch", 0.1), coordinator={"sweep_seconds": 1})
+
+
+def error_of(client: Client, sql: str, **limits: str) -> tuple[str, bool]:
+    error = client.wait_ended(client.submit(sql, limits=limits)["id"])["error"]
+    return error["code"], error["retryable"]
+
+
+def stored_bytes(cluster: Cluster) -> int:
+    return sum(file.stat().st_size for file in (cluster.folder / "store" / "pages").rglob("*") if file.is_file())
+
+
+def test_each_limit_has_its_own_error_that_is_not_retryable(cluster):
+    client = cluster.start(1, 1).client()
+    assert error_of(client, ENDLESS, query_max_run_time="1s") == ("EXCEEDED_TIME_LIMIT", False)
+    assert error_of(client, ENDLESS, query_max_execution_time="1s") == ("EXCEEDED_TIME_LIMIT", False)
+    assert error_of(client, ENDLESS, query_max_cpu_time="500ms") == ("EXCEEDED_CPU_LIMIT", False)
+    assert error_of(client, EXPORT, query_max_scan_physical_bytes="1MB") == ("EXCEEDED_SCAN_LIMIT", False)
+    assert error_of(client, ENDLESS_RESULT, query_max_result_size="20MB") == ("EXCEEDED_RESULT_LIMIT", False)
+    assert client.query(COUNT, limits={"query_max_cpu_time": "1m", "query_max_result_size": "1kB"}).rows == [(23,)]
+    with pytest.raises(QueryFailed, match="query_max_cpu_time is a time"):
+        client.submit(COUNT, limits={"query_max_cpu_time": "soon"})
+
+    host, port = cluster.urls()[0].removeprefix("http://").split(":")
+    cursor = trino.dbapi.connect(host=host, port=int(port), user="ann").cursor()
+    cursor.execute("SET SESSION query_max_cpu_time = '300ms'").fetchall()
+    with pytest.raises(trino.exceptions.TrinoQueryError, match="EXCEEDED_CPU_LIMIT"):
+        cursor.execute(ENDLESS).fetchall()
+
+
+def test_the_file_limits_a_user_and_queues_a_group_across_coordinators(cluster, tmp_path):
+    (tmp_path / "limits.toml").write_text(LIMITS)
+    security = Security(tmp_path / "security")
+    cluster.settings["coordinator"]["limits"] = tmp_path / "limits.toml"
+    cluster.start(2, 1, **security.protect(cluster))
+    ann, root = (Client(cluster.urls()[:1], **security.client_options(user)) for user in ("ann", "root"))
+    bob = Client(cluster.urls()[1:], **security.client_options("bob"))
+    assert error_of(bob, ENDLESS, query_max_cpu_time="1d") == ("EXCEEDED_CPU_LIMIT", False)
+
+    anns = [ann.submit(ENDLESS)["id"] for _ in range(2)]
+    # Bob's coordinator learns of them from a heartbeat. Until it has, his queries pass.
+    waiting = wait_until(lambda: (status := bob.submit(COUNT))["waiting_for"] == "admission" and status, "the limit")
+    assert root.query(COUNT).rows == [(23,)]
+    assert bob.status(waiting["id"])["state"] == "queued"
+    ann.cancel(anns[0])
+    assert bob.result(waiting["id"]).rows == [(23,)]
+
+
+def test_a_result_that_nobody_reads_stops_growing_and_is_deleted_when_cancelled(cluster):
+    client = cluster.start(1, 1).client()
+    query = client.submit(ENDLESS_RESULT, limits={"result_max_unread_size": "40MB", "query_max_result_size": "1GB"})[
+        "id"
+    ]
+    client.wait_for(query, lambda status: status["waiting_for"] == "reader" and status["waits"]["reader_ms"] > 2000)
+    assert 0 < stored_bytes(cluster) < 60 * MIB
+    assert client.query(COUNT).rows == [(23,)]
+
+    client.cancel(query)
+    wait_until(lambda: stored_bytes(cluster) == 0, "its pages to be deleted")
+
+
+def test_a_paused_result_goes_on_as_it_is_read_even_under_a_new_owner(cluster, history):
+    cluster.settings["coordinator"] |= {"single_task_bytes": 0, "split_bytes": "1MiB"}
+    client = cluster.start(2, 2).client(history=history)
+    status = client.submit(EXPORT, page_rows=5000, limits={"result_max_unread_size": "2MB"})
+    query = status["id"]
+    client.wait_for(query, lambda status: status["waiting_for"] == "reader")
+    time.sleep(1)
+    assert client.status(query)["state"] == "running"
+
+    cluster.node(status["owner"]).kill()
+    assert client.result(query).table.num_rows == 600_572

@@ -1,0 +1,128 @@
+"""Who goes first. These tests judge by order and by CPU time, which a loaded machine does not change."""
+
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness import Client, tpc, wait_until
+from harness.cluster import DISTRIBUTE
+from harness.cluster.security import Security
+
+COUNT = "SELECT count(*) FROM nation WHERE n_name > 'B'"
+SMALL = "SELECT max(o_shippriority + o_custkey) FROM orders"
+LARGE = "SELECT max(l_comment), sum(l_extendedprice), max(l_partkey + l_orderkey) FROM lineitem WHERE l_suppkey <> {}"
+EXPORT = "SELECT o_orderkey, o_comment FROM orders"
+ENDLESS = "SELECT max(a.l_partkey + b.l_suppkey + {}) FROM lineitem a, lineitem b"
+# One step of it computes for minutes.
+NEVER_YIELDS = "SELECT max(strpos(rpad(n_name, 900000, 'a'), rpad('a', 99999, 'a') || 'b', 2 + {})) FROM nation"
+NO_CACHES = {"cache_memory": "1MiB", "cache_disk": 0}
+
+
+@pytest.fixture
+def tables():
+    return tpc.tables("tpch", 0.1)
+
+
+@pytest.mark.parametrize("query_class", ["adhoc", "dashboard"])
+@pytest.mark.parametrize("endless", [ENDLESS, NEVER_YIELDS], ids=["yielding", "never yielding"])
+def test_fifty_endless_queries_give_way_to_another_user_and_prove_long(
+    endless, query_class, new_cluster, tables, tmp_path
+):
+    security = Security(tmp_path / "security")
+    cluster = new_cluster(tables, coordinator={"long_after_ms": 500}, worker={"cores": 1})
+    cluster.start(2, 1, **security.protect(cluster))
+    ann, bob = (cluster.client(**security.client_options(user)) for user in ("ann", "bob"))
+    flood = [ann.submit(endless.format(number), query_class=query_class)["id"] for number in range(50)]
+
+    assert bob.query(COUNT, query_class=query_class).rows == [(23,)]
+    wait_until(lambda: all(ann.status(query)["lane"] == "long" for query in flood), "all to prove long", 120)
+    assert bob.query(COUNT, query_class=query_class).rows == [(23,)]
+    assert ann.query(COUNT, query_class=query_class).rows == [(23,)]
+
+
+@pytest.mark.parametrize(("shares", "part"), [(None, 0.25), ("dashboard=30,adhoc=10,long=60", 0.6)])
+def test_a_long_query_keeps_its_share_of_the_cores_under_a_flood_of_short_ones(shares, part, new_cluster, tables):
+    cluster = new_cluster(tables, coordinator={"long_after_ms": 1000}, worker={"cores": 1, "shares": shares})
+    client = cluster.start(1, 1).client()
+    long = client.submit(ENDLESS.format(0))["id"]
+    client.wait_for(long, lambda status: status["lane"] == "long")
+    short = "SELECT sum(levenshtein_distance(o_comment, o_clerk)) FROM orders WHERE o_orderkey % 4 = 0"
+    flood = [client.submit(short, query_class="dashboard")["id"] for _ in range(400)]
+
+    def used() -> tuple[int, float]:
+        return client.status(long)["stats"]["cpu_ms"], 1000 * cluster.workers[0].cpu_seconds()
+
+    before = used()
+    wait_until(lambda: used()[1] > before[1] + 6000, "six seconds of CPU time", 120)
+    after = used()
+    assert client.status(flood[-1])["state"] != "complete", "the flood ended too soon"
+    assert part - 0.13 < (after[0] - before[0]) / (after[1] - before[1]) < part + 0.15
+
+
+def test_a_small_dashboard_overtakes_large_ones_on_a_slow_store_and_their_time_is_put_down_to_it(
+    new_cluster, tables, s3, services, proxy
+):
+    places = services | {"env": proxy.env}
+    cluster = new_cluster(s3.upload(tables), **places, coordinator={"long_after_ms": 600_000}, worker=NO_CACHES)
+    client = cluster.start(1, 1).client()
+    client.query(SMALL)
+    proxy.set(bytes_per_s=3e6)
+    large = [client.submit(LARGE.format(number), query_class="dashboard")["id"] for number in range(30)]
+
+    client.query(SMALL, query_class="dashboard")
+    assert sum(client.status(query)["state"] == "complete" for query in large) < 15
+    client.wait_for(large[0], lambda status: status["waiting_for"] == "store" or status["state"] == "complete")
+
+    proxy.set()
+    for query in (large[0], large[-1]):
+        elapsed_ms, waits = client.wait_ended(query)["elapsed_ms"], waits_of(client, query)
+        assert abs(sum(waits.values()) - elapsed_ms) <= 2
+        assert waits["store_ms"] + waits["slots_ms"] > elapsed_ms / 2
+    assert waits_of(client, large[0])["store_ms"] > 0
+
+
+def waits_of(client: Client, query: str) -> dict[str, int]:
+    return client.request("GET", f"/v1/queries/{query}/profile").json()["waits"]
+
+
+def test_a_backlog_on_one_coordinator_is_refused_on_another_until_it_is_done_and_a_burst_is_not(
+    new_cluster, tables, tmp_path
+):
+    security = Security(tmp_path / "security")
+    cluster = new_cluster(tables, coordinator={"longest_wait_seconds": "5,5,5"}, worker={"cores": 1})
+    cluster.start(2, 1, **security.protect(cluster))
+    first, second = (Client([url], **security.client_options("ann")) for url in cluster.urls())
+    work = "SELECT sum(levenshtein_distance(o_comment, o_clerk)) FROM orders WHERE o_orderkey % 4 = 0"
+
+    def offer(client: Client):
+        return client.request("PUT", f"/v1/queries/{uuid.uuid4().hex}", {"sql": work, "class": "dashboard"})
+
+    cpu_ms = min(first.status(first.query(work, query_class="dashboard").id)["stats"]["cpu_ms"] for _ in range(3))
+    with ThreadPoolExecutor(8) as pool:
+        burst = list(pool.map(offer, [first] * min(90_000 // cpu_ms, 2000)))
+    assert burst[len(burst) // 4].status == 201
+
+    refusal = wait_until(lambda: (answer := offer(second)).status == 429 and answer, "a refusal", 60)
+    assert int(refusal.headers["Retry-After"]) > 5
+    assert cluster.client(**security.client_options("bob")).query(COUNT, query_class="dashboard").rows == [(23,)]
+
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(first.cancel, [answer.json()["id"] for answer in burst if answer.status == 201]))
+    wait_until(lambda: offer(second).status == 201, "the fleet to take queries again")
+
+
+def test_a_full_store_costs_insurance_and_only_pages_wait(new_cluster, tpch, services, proxy, history, tpch_oracle):
+    coordinator = DISTRIBUTE | {"durability": "write-through"}
+    cluster = new_cluster(tpch, **services | {"env": proxy.env}, coordinator=coordinator).start(1, 2)
+    client = cluster.client(history=history)
+    proxy.set(full=True)
+    export = client.submit(EXPORT)["id"]
+
+    grouped = "SELECT o_orderstatus, count(DISTINCT o_custkey) FROM orders GROUP BY 1"
+    tpch_oracle.check(grouped, client.query(grouped))
+    assert proxy.count("refused_writes") > 0
+    assert client.wait_for(export, lambda status: status["waiting_for"] == "store")["pages"] == 0
+
+    proxy.set()
+    tpch_oracle.check(EXPORT, client.result(export))
