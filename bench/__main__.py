@@ -2,7 +2,22 @@ import argparse
 import signal
 import sys
 
-from . import control, crowd, first_query, hit, huge_catalog, machines, mix, remote, sick, simulated, suites, targets
+from . import (
+    cold_mix,
+    control,
+    crowd,
+    first_query,
+    hit,
+    huge_catalog,
+    machines,
+    mix,
+    overload,
+    remote,
+    sick,
+    simulated,
+    suites,
+    targets,
+)
 from .cold import many_machines, one_machine
 
 MODULES = (
@@ -10,6 +25,8 @@ MODULES = (
     many_machines,
     suites,
     mix,
+    cold_mix,
+    overload,
     hit,
     sick,
     targets,

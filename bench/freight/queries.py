@@ -32,10 +32,10 @@ def _customer(draw: Draw) -> int:
     return 1 if draw.random() < 0.1 else draw.randrange(2, CUSTOMERS // 10)
 
 
-def status_by_day(draw: Draw) -> str:
+def status_by_day(draw: Draw, days: int = 7) -> str:
     return f"""
         SELECT ship_date, status, count(*) AS shipments, sum(charge) AS revenue
-        FROM shipments WHERE {_days(draw, "ship_date", 7)} AND weight_kg > {draw.randrange(100)}
+        FROM shipments WHERE {_days(draw, "ship_date", days)} AND weight_kg > {draw.randrange(100)}
         GROUP BY ship_date, status ORDER BY ship_date, status"""
 
 
@@ -45,19 +45,20 @@ def customer_month(draw: Draw) -> str:
         FROM shipments WHERE customer_id = {_customer(draw)} AND {_days(draw, "ship_date", 30)} GROUP BY status"""
 
 
-def top_lanes(draw: Draw) -> str:
+def top_lanes(draw: Draw, days: int = 7) -> str:
     return f"""
         SELECT origin, destination, count(*) AS shipments, sum(charge) AS revenue
         FROM shipments s JOIN lanes l ON s.lane_id = l.lane_id
-        WHERE {_days(draw, "ship_date", 7)} AND mode = '{draw.choice(MODES)}'
+        WHERE {_days(draw, "ship_date", days)} AND mode = '{draw.choice(MODES)}'
         GROUP BY origin, destination ORDER BY revenue DESC LIMIT 10"""
 
 
-def late_by_segment(draw: Draw) -> str:
+def late_by_segment(draw: Draw, days: int = 7) -> str:
     return f"""
         SELECT segment, count(*) AS shipments, sum(CASE WHEN delivered_date > promised_date THEN 1 ELSE 0 END) AS late
         FROM shipments s JOIN customers c ON s.customer_id = c.customer_id
-        WHERE {_days(draw, "ship_date", 7)} AND region = '{draw.choice(REGIONS)}' GROUP BY segment ORDER BY segment"""
+        WHERE {_days(draw, "ship_date", days)} AND region = '{draw.choice(REGIONS)}'
+        GROUP BY segment ORDER BY segment"""
 
 
 def unpaid_invoices(draw: Draw) -> str:

@@ -64,7 +64,8 @@ impl Flow {
 
     /// The latest page is not served until it is known whether it is the last.
     fn is_awaited(&self, now: Time) -> bool {
-        self.asked.is_some_and(|(page, at)| page.saturating_add(1) >= self.published_pages && now - at < READER_GONE_AFTER)
+        self.asked
+            .is_some_and(|(page, at)| page.saturating_add(1) >= self.published_pages && now - at < READER_GONE_AFTER)
     }
 
     /// For one that was adopted, it is at least what it has written.
