@@ -84,8 +84,7 @@ pub fn register(registry: &mut Registry) {
 /// Whether no row can make this call fail, so that it may be computed for rows that a join is about to drop.
 pub fn cannot_fail(call: &ScalarFunction) -> bool {
     let Some(binding) = BoundKernel::of(&call.func).map(BoundKernel::binding) else { return false };
-    // Short of 38 digits, the type of a decimal result has room for any operands.
-    let has_room = matches!(binding.returns, Type::Decimal { precision: ..MAX_DECIMAL_PRECISION, .. });
+    let has_room = has_room(&binding.returns);
     match call.name() {
         "$add" | "$subtract" | "$multiply" | "$negate" => has_room,
         "$divide" => {
@@ -94,6 +93,11 @@ pub fn cannot_fail(call: &ScalarFunction) -> bool {
         "$cast" => binding.returns.is_float() && binding.args[0].is_numeric(),
         name => matches!(name, "$key" | "$low_key" | "$nan_first" | "$nan_last" | "$coalesce"),
     }
+}
+
+/// Short of 38 digits, the type of a decimal result has room for any operands.
+fn has_room(result: &Type) -> bool {
+    matches!(result, Type::Decimal { precision: ..MAX_DECIMAL_PRECISION, .. })
 }
 
 fn is_zero(decimal: &datafusion::common::ScalarValue) -> bool {
@@ -156,6 +160,14 @@ fn decimal_subtract(call: &Invocation) -> Result<ArrayRef> {
 }
 
 fn add_decimals(call: &Invocation, symbol: &str, add: impl Fn(i128, i128) -> (i128, bool)) -> Result<ArrayRef> {
+    if has_room(call.returns()) {
+        let add = |a, b| (add(a, b).0, false);
+        return match factors(call) {
+            [1, 1] => zip::<Decimal128Type>(call, symbol, add),
+            [factor, 1] => zip::<Decimal128Type>(call, symbol, move |a, b| add(a.wrapping_mul(factor), b)),
+            [_, factor] => zip::<Decimal128Type>(call, symbol, move |a, b| add(a, b.wrapping_mul(factor))),
+        };
+    }
     let add = |(a, a_failed): (i128, bool), (b, b_failed): (i128, bool)| {
         let (sum, failed) = add(a, b);
         (sum, failed | a_failed | b_failed | (sum.unsigned_abs() > MAX_DECIMAL))
@@ -225,7 +237,11 @@ fn zip<T: ArrowPrimitiveType>(
     let mut any_failed = false;
     let mut noting = |a, b| {
         let (value, failed) = lane(a, b);
-        any_failed |= failed;
+        // A branch that is never taken is cheaper than a store that each row must wait for.
+        if failed {
+            std::hint::cold_path();
+            any_failed = true;
+        }
         value
     };
     let values: Vec<T::Native> = match (&left[..], &right[..]) {

@@ -56,6 +56,7 @@ pub struct Packed<const WORDS: usize> {
     packed: Vec<[u64; WORDS]>,
 }
 
+const SHORT: u32 = 1 << 31;
 const GROUP_BITS: u64 = 0xffff_ffff;
 
 impl<const WORDS: usize> Packed<WORDS> {
@@ -162,8 +163,8 @@ impl<const WORDS: usize> Packed<WORDS> {
 
 impl<const WORDS: usize> Keys for Packed<WORDS> {
     fn intern(&mut self, columns: &[ArrayRef], rows: usize, groups: &mut Vec<usize>) -> Result<()> {
-        if self.groups + rows >= GROUP_BITS as usize {
-            return resources_err!("one task has over four billion groups");
+        if self.groups + rows >= SHORT as usize {
+            return resources_err!("one task has over two billion groups");
         }
         self.pack(columns, rows)?;
         groups.resize(rows, 0);
@@ -211,10 +212,19 @@ fn pack_column<const WORDS: usize>(
     keys.iter_mut().zip(values).for_each(|(key, value)| key[word] |= value << shift);
 }
 
+/// Flags and codes of up to three bytes are their own numbers, from the upper half of the range.
+fn short_number(view: u128) -> Option<u32> {
+    let (length, bytes) = (view as u32, (view >> 32) as u32);
+    (length < 4).then_some(SHORT | length << 24 | bytes & 0xff_ffff)
+}
+
 /// Strings that come from a dictionary or a join repeat as the very same view, so most rows need no look at the text.
 fn number_strings(strings: &mut dyn GroupValues, column: &ArrayRef) -> Result<Vec<u32>> {
     const RECENT: usize = 1024;
     let (views, nulls) = (column.as_string_view().views(), column.nulls());
+    if views.iter().fold(0, |lengths, view| lengths | *view as u32) < 4 {
+        return Ok(views.iter().map(|view| short_number(*view).unwrap_or(0)).collect());
+    }
     // No view has all its bits set: that string would not fit its buffer.
     let mut recent = [(u128::MAX, 0); RECENT];
     let (mut numbers, mut novel) = (vec![0; views.len()], Vec::new());
@@ -232,9 +242,11 @@ fn number_strings(strings: &mut dyn GroupValues, column: &ArrayRef) -> Result<Ve
     }
 
     if !novel.is_empty() {
-        let mut known = Vec::new();
-        strings.intern(&[take(column, &UInt32Array::from(novel), None)?], &mut known)?;
-        numbers.iter_mut().for_each(|number| *number = known[*number as usize] as u32);
+        let (mut known, novel) = (Vec::new(), UInt32Array::from(novel));
+        strings.intern(&[take(column, &novel, None)?], &mut known)?;
+        let number = |(row, known): (&u32, usize)| short_number(views[*row as usize]).unwrap_or(known as u32);
+        let known: Vec<u32> = novel.values().iter().zip(known).map(number).collect();
+        numbers.iter_mut().for_each(|number| *number = known[*number as usize]);
     }
     Ok(numbers)
 }
