@@ -22,9 +22,6 @@ pub struct PlannerSettings {
     /// A query, or a part of one, that reads no more table data than this runs as one task.
     #[arg(long, value_name = "BYTES", value_parser = parse_bytes, default_value_t = Self::default().single_task_bytes)]
     pub single_task_bytes: u64,
-    /// A shuffle into at least this many partitions takes two hops.
-    #[arg(long, value_name = "N", default_value_t = Self::default().two_hop_partitions)]
-    pub two_hop_partitions: u32,
 }
 
 impl Default for PlannerSettings {
@@ -35,7 +32,6 @@ impl Default for PlannerSettings {
             broadcast_bytes: 64 * MIB,
             filter_bytes: 128 * MIB,
             single_task_bytes: 8 * MIB,
-            two_hop_partitions: u32::MAX,
         }
     }
 }

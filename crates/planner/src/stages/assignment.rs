@@ -66,16 +66,6 @@ impl<'a> Walk<'a> {
             }
             Partitioning::Skewed { divided, repeated } => self.assign_skewed(*divided, *repeated),
             Partitioning::Producers(port) => self.assign_producers(*port),
-            Partitioning::SecondHop(port) => {
-                let Materialized { tasks, partitions, .. } = *self.stage_at(*port);
-                let runs = even_runs(&vec![1; tasks as usize], tasks.div_ceil(partitions).into());
-                let read = |group, run: &Range<usize>| Read {
-                    producers: run.start as u32..run.end as u32,
-                    partitions: group..group + 1,
-                };
-                let reads = (0..partitions).flat_map(|group| runs.iter().map(move |run| read(group, run)));
-                reads.map(|read| Share::reading([(*port, read)])).collect()
-            }
             Partitioning::Hashed { reads, .. } => self.assign_hashes(reads),
             Partitioning::Ranges(port) => {
                 let materialized = self.stage_at(*port);
@@ -227,11 +217,9 @@ impl<'a> Hashes<'a> {
     }
 
     fn share(&self, run: Range<usize>) -> Share {
-        let read = |materialized: &Materialized| {
-            let partitions = self.partitions(materialized, &run);
-            let (wide, each) =
-                (materialized.partitions / materialized.groups, materialized.tasks / materialized.groups);
-            Read { producers: partitions.start / wide * each..partitions.end.div_ceil(wide) * each, partitions }
+        let read = |materialized| Read {
+            partitions: self.partitions(materialized, &run),
+            ..Materialized::everything(materialized)
         };
         Share::reading(self.inputs.iter().map(|(port, materialized)| (*port, read(materialized))))
     }
@@ -258,8 +246,7 @@ impl Materialized {
 
     pub(super) fn bytes_in(&self, partitions: Range<u32>) -> u64 {
         let range = partitions.start as usize..partitions.end as usize;
-        // The tasks whose sizes were sampled say nothing of other groups.
-        match self.sizes.as_ref().filter(|_| self.groups == 1).and_then(|sizes| sizes.partition_bytes.get(range)) {
+        match self.sizes.as_ref().and_then(|sizes| sizes.partition_bytes.get(range)) {
             Some(measured) => measured.iter().sum(),
             None => self.bytes() / u64::from(self.partitions) * partitions.len() as u64,
         }

@@ -107,14 +107,6 @@ impl Walk<'_> {
 
     /// Ends the fragment as a stage that makes the rows of node `index`.
     pub(super) fn cut(&mut self, index: NodeIndex, fragment: Fragment, keys: &[usize], partitions: u32) -> StageId {
-        if let Some(groups) = self.sizing.groups(partitions) {
-            let by = |partitions| Routing::Hash { keys: keys.to_vec(), partitions };
-            let first = self.cut_as(index, fragment, (by(groups), Layout::Aside, groups));
-            let rows = self.read_partitioned(first, Partitioning::SecondHop);
-            let second = self.cut_as(index, rows, (by(partitions), Layout::Hashed(keys.to_vec()), partitions));
-            self.progress.materialized.last_mut().expect("it was just defined").groups = groups;
-            return second;
-        }
         let routing = if partitions == 1 { Routing::Single } else { Routing::Hash { keys: keys.to_vec(), partitions } };
         let layout = if keys.is_empty() { Layout::Plain } else { Layout::Hashed(keys.to_vec()) };
         self.cut_as(index, fragment, (routing, layout, partitions))
@@ -142,7 +134,6 @@ impl Walk<'_> {
             layout,
             tasks,
             partitions,
-            groups: 1,
             guessed_rows,
             sizes: None,
         });

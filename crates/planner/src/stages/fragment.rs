@@ -40,8 +40,6 @@ pub enum Partitioning {
     },
     /// Each task gets all that some of a stage's tasks made.
     Producers(Port),
-    /// Each task gets one partition from some of a stage's tasks. Those of one partition are neighbours.
-    SecondHop(Port),
     /// Each task gets one range of hashes from all of `reads`.
     Hashed {
         reads: Vec<Port>,

@@ -28,8 +28,6 @@ pub(super) struct Materialized {
     pub layout: Layout,
     pub tasks: u32,
     pub partitions: u32,
-    /// Its tasks and its partitions fall into so many equal runs, and each run of tasks fills only its run of partitions.
-    pub groups: u32,
     pub guessed_rows: f64,
     pub sizes: Option<StageSizes>,
 }

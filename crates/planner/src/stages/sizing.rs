@@ -25,7 +25,6 @@ pub struct Sizing {
     broadcast_bytes: u64,
     filter_bytes: u64,
     single_task_bytes: u64,
-    two_hop_partitions: u32,
     slots: u64,
     workers: u64,
 }
@@ -40,7 +39,6 @@ impl Sizing {
             broadcast_bytes: settings.broadcast_bytes.min(fits),
             filter_bytes: settings.filter_bytes.min(fits),
             single_task_bytes: settings.single_task_bytes,
-            two_hop_partitions: settings.two_hop_partitions,
             slots: u64::from(if fleet.slots == 0 { ASSUMED_SLOTS } else { fleet.slots }),
             workers: fleet.workers.max(1).into(),
         }
@@ -48,11 +46,6 @@ impl Sizing {
 
     pub fn slots(self) -> f64 {
         self.slots as f64
-    }
-
-    /// The partitions of a shuffle's first hop, if it is to take two.
-    pub fn groups(self, partitions: u32) -> Option<u32> {
-        (partitions >= self.two_hop_partitions.max(4)).then(|| 1 << (partitions.ilog2() / 2))
     }
 
     pub fn scans_little(self, read_bytes: u64) -> bool {
