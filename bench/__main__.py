@@ -17,6 +17,7 @@ from . import (
     simulated,
     suites,
     targets,
+    wide_shuffle,
 )
 from .cold import many_machines, one_machine
 
@@ -24,6 +25,7 @@ MODULES = (
     one_machine,
     many_machines,
     suites,
+    wide_shuffle,
     mix,
     cold_mix,
     overload,

@@ -93,7 +93,7 @@ impl Directory {
 
     /// The output's index, which is never stored in memory.
     pub fn entries(&self, partitions: Range<u32>) -> impl Iterator<Item = Entry> {
-        let mut next = self.placed.partition_point(|block| block.partition < partitions.start);
+        let mut next = self.first_of(partitions.start);
         partitions.map(move |partition| {
             let (start, rows_before) = self.before(next);
             next += self.placed[next..].iter().take_while(|block| block.partition == partition).count();
@@ -102,10 +102,10 @@ impl Directory {
         })
     }
 
-    /// The blocks that hold these bytes of the output.
-    pub fn locate(&self, bytes: Range<u64>, segments: &Segments) -> Vec<Stored> {
+    /// The blocks that hold these bytes of the output, which begin in `partition`.
+    pub fn locate(&self, partition: u32, bytes: Range<u64>, segments: &Segments) -> Vec<Stored> {
         let (start, end) = (bytes.start - self.index_bytes(), bytes.end - self.index_bytes());
-        let first = self.placed.partition_point(|block| block.end <= start);
+        let first = search_near(&self.placed, self.first_of(partition), |block| block.end <= start);
         let blocks =
             self.placed[first..].iter().take_while(|block| start < end && block.end - u64::from(block.bytes) < end);
         let mut runs: Vec<(u32, Range<usize>)> = Vec::new();
@@ -119,6 +119,12 @@ impl Directory {
         runs.into_iter().map(|(segment, bytes)| segments.slice(segment as usize, bytes)).collect()
     }
 
+    /// Or where it would be. Hashed rows are spread evenly, so that is nearly known.
+    fn first_of(&self, partition: u32) -> usize {
+        let guess = self.placed.len() as u64 * u64::from(partition) / u64::from(self.partitions.max(1));
+        search_near(&self.placed, guess as usize, |block| block.partition < partition)
+    }
+
     fn index_bytes(&self) -> u64 {
         u64::from(self.partitions) * ENTRY_BYTES as u64
     }
@@ -126,5 +132,30 @@ impl Directory {
     /// The bytes and the rows before a block.
     fn before(&self, block: usize) -> (u64, u64) {
         self.placed[..block].last().map_or((0, 0), |last| (last.end, last.rows))
+    }
+}
+
+/// `partition_point`, by steps that double from `guess`. A holder looks into thousands of lists for one request, none of
+/// them in the processor's cache, and each step of a binary search would miss it.
+fn search_near<T>(items: &[T], guess: usize, is_before: impl Fn(&T) -> bool) -> usize {
+    let (mut low, mut high, mut step) = (guess.min(items.len()), guess.min(items.len()), 1);
+    while low > 0 && !is_before(&items[low - 1]) {
+        (low, high, step) = (low.saturating_sub(step), low - 1, 2 * step);
+    }
+    while high < items.len() && is_before(&items[high]) {
+        (low, high, step) = (high + 1, items.len().min(high + step), 2 * step);
+    }
+    low + items[low..high].partition_point(is_before)
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_search_ends_at_the_same_place_from_any_guess() {
+        let items: Vec<usize> = (0..40).map(|item| item * item / 90).collect();
+        for (wanted, guess) in (0..19).flat_map(|wanted| (0..43).map(move |guess| (wanted, guess))) {
+            let is_before = |item: &usize| *item < wanted;
+            assert_eq!(super::search_near(&items, guess, is_before), items.partition_point(is_before));
+        }
     }
 }

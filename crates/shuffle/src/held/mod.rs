@@ -132,11 +132,15 @@ impl Outputs {
                 located.push(None);
                 continue;
             };
-            if total_bytes >= enough_bytes || (total_bytes > 0 && total_bytes + output.next_bytes(want) > most_bytes) {
+            if total_bytes >= enough_bytes {
                 break;
             }
             let piece = output.locate(want, Limits { enough_bytes: enough_bytes - total_bytes, most_bytes });
-            total_bytes += piece.as_ref().map_or(0, Located::bytes);
+            let bytes = piece.as_ref().map_or(0, Located::bytes);
+            if total_bytes > 0 && total_bytes + bytes > most_bytes {
+                break;
+            }
+            total_bytes += bytes;
             located.push(Some(piece));
         }
         located

@@ -80,18 +80,13 @@ impl HeldOutput {
         Ok(upload.finish().await?)
     }
 
-    /// What is left of the partition that `want` has got to.
-    pub(super) fn next_bytes(&self, want: &Want) -> u64 {
-        self.directory.entries(want.partitions.clone()).next().map_or(0, |it| it.bytes.saturating_sub(want.offset))
-    }
-
     pub(super) fn locate(&self, want: &Want, limits: Limits) -> io::Result<Located> {
         if want.is_met() || want.partitions.end > self.directory.partitions() {
             return Err(io::ErrorKind::InvalidInput.into());
         }
         let (entries, bytes) = limits.extent(self.directory.entries(want.partitions.clone()), want.offset);
         let (start, segments) = (entries[0].start + want.offset.min(entries[0].bytes), self.segments.lock().clone());
-        let parts = self.directory.locate(start..start + bytes, &segments);
+        let parts = self.directory.locate(want.partitions.start, start..start + bytes, &segments);
         Ok(Located { index: index::encode(self.name, want.partitions.start, &entries), parts })
     }
 

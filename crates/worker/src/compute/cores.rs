@@ -155,7 +155,7 @@ impl Cores {
 
     fn start_thread(self: &Arc<Self>) -> io::Result<Arc<Thread>> {
         let cores = self.clone();
-        Thread::start(move |thread| {
+        Thread::start(self.count, move |thread| {
             let _context = cores.runtime.enter();
             while cores.run_step(thread, &thread.take()) {}
         })

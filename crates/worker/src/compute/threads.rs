@@ -30,10 +30,11 @@ pub(super) struct Thread {
 }
 
 impl Thread {
-    pub fn start(body: impl FnOnce(&Arc<Self>) + Send + 'static) -> io::Result<Arc<Self>> {
+    pub fn start(cores: usize, body: impl FnOnce(&Arc<Self>) + Send + 'static) -> io::Result<Arc<Self>> {
         let (tell, told) = mpsc::channel();
         std::thread::Builder::new().name("compute".into()).stack_size(STACK_BYTES).spawn(move || {
             lower_own_priority();
+            crate::memory::choose_arena(cores);
             let thread = Arc::new(Self::current());
             if tell.send(thread.clone()).is_ok() {
                 body(&thread);

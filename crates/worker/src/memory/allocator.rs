@@ -2,30 +2,52 @@
 
 #![allow(unsafe_code, reason = "jemalloc is configured through a C symbol and a C function")]
 
-use std::ffi::{CStr, CString};
+use std::ffi::CStr;
 use std::ptr::null_mut;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-const ARENAS: usize = 4;
+use parking_lot::Mutex;
 
-/// Read by jemalloc as the process starts. Huge pages are many times cheaper to fault in. Few arenas, because what is
-/// freed in one is of no use to another; `oversize_threshold` would add one that gives everything back at once.
+/// What is freed in one arena is of no use to another, so each keeps its own peak resident. But its large blocks are
+/// behind one lock.
+const CORES_PER_ARENA: usize = 8;
+
+/// Read by jemalloc as the process starts. Huge pages are many times cheaper to fault in. There is one arena to begin
+/// with; `oversize_threshold` would add one that gives everything back at once.
 #[unsafe(export_name = "_rjem_malloc_conf")]
-static OPTIONS: &u8 = &b"thp:always,narenas:4,oversize_threshold:0\0"[0];
+static OPTIONS: &u8 = &b"thp:always,narenas:1,bin_shards:1-4096:4,oversize_threshold:0\0"[0];
 
 /// Keeps freed memory until [`release`]. By default it seeps back within seconds, and the next task faults it in again.
 pub fn keep_freed_memory() -> bool {
-    let never = |name: &CStr| control(name, Some(-1));
-    // The first setting is for arenas that do not exist yet, and the others fail for those.
-    let done = never(c"arenas.dirty_decay_ms");
-    for arena in 0..ARENAS {
-        never(&CString::new(format!("arena.{arena}.dirty_decay_ms")).expect("no NUL"));
+    // The first setting is for arenas that do not exist yet.
+    control(c"arenas.dirty_decay_ms", Some(-1_isize)) && control(c"arena.0.dirty_decay_ms", Some(-1_isize))
+}
+
+/// Spreads the threads that call it over as many arenas as a worker of so many cores needs.
+pub fn choose_arena(cores: usize) -> bool {
+    static THREADS: AtomicUsize = AtomicUsize::new(0);
+    static ARENAS: Mutex<Vec<u32>> = Mutex::new(Vec::new());
+    let Some(further) = (THREADS.fetch_add(1, Relaxed) % cores.div_ceil(CORES_PER_ARENA)).checked_sub(1) else {
+        return true;
+    };
+    let mut arenas = ARENAS.lock();
+    while arenas.len() <= further {
+        let Some(arena) = keep_freed_memory().then(create_arena).flatten() else { return false };
+        arenas.push(arena);
     }
-    done
+    control(c"thread.arena", Some(arenas[further]))
+}
+
+fn create_arena() -> Option<u32> {
+    let (mut arena, mut length, name) = (0_u32, size_of::<u32>(), c"arenas.create".as_ptr());
+    // SAFETY: `name` ends in NUL, and jemalloc writes no more than `length` bytes to `arena`.
+    let failure = unsafe { tikv_jemalloc_sys::mallctl(name, (&raw mut arena).cast(), &raw mut length, null_mut(), 0) };
+    (failure == 0).then_some(arena)
 }
 
 pub fn release() -> bool {
     // 4096 stands for all arenas.
-    control(c"arena.4096.purge", None)
+    control(c"arena.4096.purge", None::<()>)
 }
 
 /// One byte in use keeps a whole huge page resident.
@@ -35,8 +57,8 @@ pub fn use_huge_pages(on: bool) {
     }
 }
 
-fn control(name: &CStr, mut value: Option<isize>) -> bool {
-    let (value, length) = value.as_mut().map_or((null_mut(), 0), |value| (&raw mut *value, size_of::<isize>()));
+fn control<T>(name: &CStr, mut value: Option<T>) -> bool {
+    let (value, length) = value.as_mut().map_or((null_mut(), 0), |value| (&raw mut *value, size_of::<T>()));
     // SAFETY: `name` ends in NUL, nothing is read back, and jemalloc checks `length` against the setting's type.
     unsafe { tikv_jemalloc_sys::mallctl(name.as_ptr(), null_mut(), null_mut(), value.cast(), length) == 0 }
 }
@@ -46,5 +68,6 @@ mod tests {
     #[test]
     fn jemalloc_knows_the_controls() {
         assert!(super::keep_freed_memory() && super::release());
+        assert!((0..4).all(|_| super::choose_arena(24)));
     }
 }

@@ -5,7 +5,7 @@ mod ceiling;
 mod guard;
 mod pool;
 
-pub use allocator::use_huge_pages;
+pub use allocator::{choose_arena, use_huge_pages};
 pub use ceiling::Ceiling;
 pub use guard::{Guard, resident_bytes};
 pub use pool::{TaskMemory, TaskPool};

@@ -1,5 +1,6 @@
 //! The exact totals of many groups: the hot loop of `GROUP BY`.
 
+use std::hint::black_box;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Decimal128Array, Int64Array};
@@ -16,6 +17,8 @@ const EMPTY: i128 = i128::MIN;
 
 /// Up to this many groups, a batch is summed up by itself first.
 const FEW_GROUPS: usize = 64;
+/// The totals of this many fit the core's own cache.
+const CACHED_GROUPS: usize = 1 << 15;
 
 pub struct GroupTotals {
     totaling: Totaling,
@@ -68,6 +71,10 @@ fn add_terms<T: Copy + Into<i128>>(
     let is_plain = wanted.is_none() && totals.len() <= FEW_GROUPS && !totals.iter().any(|total| is_marked(*total));
     let subtotals = is_plain.then(|| subtotals(groups, terms)).flatten();
     let (mut any_overflowed, len) = (false, totals.len());
+    if len > CACHED_GROUPS {
+        // These loads do not depend on one another, or on any store, so their cache misses overlap.
+        black_box(groups.iter().fold(0, |any, group| any | totals[*group] as i64));
+    }
     let mut add = |group: usize, term: i128| {
         let before = totals[group];
         let (after, overflowed) = (if is_marked(before) { 0 } else { before }).overflowing_add(term);
