@@ -59,6 +59,10 @@ fn pack<'a>(digits: &mut Peekable<impl Iterator<Item = Digit<'a>>>, rows: &[u32]
         packed.iter_mut().zip(words).for_each(|(key, word)| *key = *key << bits | u128::from(word - least));
         used += bits;
         digits.next();
+        // Another of its kind would not fit, and would have been worked out in vain.
+        if 2 * bits + u32::BITS > u128::BITS {
+            break;
+        }
     }
     (packed, used)
 }
