@@ -18,6 +18,7 @@ class MetadataService:
 
     def __init__(self, cloud: str):
         self.polls = 0
+        self.recommends_rebalance = False
         self.headers_seen: set[str] = set()
         self._answer = getattr(self, f"_{cloud}")
         self._deadline: datetime | None = None
@@ -63,6 +64,8 @@ class MetadataService:
         if headers.get("X-aws-ec2-metadata-token") != self._token or not self._token_uses:
             return 401, ""
         self._token_uses -= 1
+        if request == "GET /latest/meta-data/events/recommendations/rebalance" and self.recommends_rebalance:
+            return 200, json.dumps({"noticeTime": datetime.now(UTC).strftime("%Y-%m-%dT%H:%M:%SZ")})
         if request != "GET /latest/meta-data/spot/instance-action":
             return 404, ""
         self.polls += 1

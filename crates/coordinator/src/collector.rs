@@ -1,7 +1,7 @@
 //! Deletes what the ledger says is garbage.
 //!
 //! Every sweep lists the store first and asks the ledger afterwards, and deletes only on facts that can never be
-//! undone: a query has ended, was retired, has expired. So any coordinator may sweep at any time, even a zombie. What
+//! undone: a stage was released; a query has ended, was retired, has expired. So any coordinator may sweep at any time, even a zombie. What
 //! a zombie writes later is found by a later sweep.
 //!
 //! It deletes only objects with names of the engine's own making, and judges no age by this machine's wall clock: a
@@ -14,10 +14,11 @@ use std::time::{Duration, SystemTime};
 use futures::{StreamExt, TryStreamExt, stream};
 use holdfast_ledger::{Found, LedgerError, RECORDS, Reading, names_a_record};
 use holdfast_protocol::keys::{self, CLOCK, FOOTERS, OUTPUTS, PAGES, names_a_table, names_an_attempt};
-use holdfast_protocol::{QueryId, QueryState};
+use holdfast_protocol::{Attempt, QueryId, QueryLog, QueryState};
 use holdfast_scheduler::owner::NodeState;
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::service::QueryService;
@@ -40,6 +41,8 @@ pub struct Collector {
     /// Until one gains an object or is due to expire, the ledger is not asked about it again.
     clean: HashMap<Path, (usize, i64)>,
     emptied: Emptied,
+    /// For the folders of live queries, the latest release that has been swept.
+    released: Mutex<HashMap<Path, Attempt>>,
     /// The time by the store's own clock, when that was last asked.
     store_time: SystemTime,
 }
@@ -69,7 +72,8 @@ impl Emptied {
 
 impl Collector {
     pub fn new(service: Arc<QueryService>, store: Arc<dyn ObjectStore>) -> Self {
-        Self { service, store, clean: HashMap::new(), emptied: Emptied::default(), store_time: SystemTime::UNIX_EPOCH }
+        let (clean, emptied, released) = Default::default();
+        Self { service, store, clean, emptied, released, store_time: SystemTime::UNIX_EPOCH }
     }
 
     pub async fn run(mut self) {
@@ -120,6 +124,7 @@ impl Collector {
     async fn sweep_quickly(&mut self) -> Result<(), LedgerError> {
         self.service.ledger.expire(self.service.ledger.clock().us_before(self.retention())).await?;
         let folders = self.store.list_with_delimiter(Some(&OUTPUTS.into())).await?.common_prefixes;
+        self.released.get_mut().retain(|folder, _| folders.contains(folder));
         let sweeps = stream::iter(self.emptied.due(folders)).map(|folder| self.sweep_outputs(folder));
         let mut swept = Vec::new();
         let note = |folder| {
@@ -135,11 +140,28 @@ impl Collector {
     async fn sweep_outputs(&self, folder: Path) -> Result<Option<Path>, LedgerError> {
         let Some(query) = folder.filename().and_then(|name| name.parse().ok()) else { return Ok(Some(folder)) };
         // A live query can have a great many outputs, so here the ledger is asked before the listing too.
-        if matches!(self.service.logs.read(&query).await?, Found::Query(reading) if reading.log.ending.is_none()) {
+        if let Found::Query(reading) = self.service.logs.read(&query).await?
+            && reading.log.ending.is_none()
+        {
+            self.sweep_released(&folder, &reading.log).await?;
             return Ok(None);
         }
         self.sweep_folder(OUTPUTS, &query, self.store.list(Some(&folder)).try_collect().await?).await?;
         Ok(Some(folder))
+    }
+
+    /// Once for each release. What is saved after it goes with the next, or when the query ends.
+    async fn sweep_released(&self, folder: &Path, log: &QueryLog) -> Result<(), LedgerError> {
+        let latest = log.released.values().max().copied();
+        if self.released.lock().get(folder).copied() != latest {
+            let is_released = |object: &ObjectMeta| {
+                let output = object.location.filename().and_then(|name| name.parse().ok());
+                std::future::ready(is_ours(&object.location) && output.is_some_and(|it| log.has_released(it)))
+            };
+            self.delete(self.store.list(Some(folder)).try_filter(is_released).try_collect().await?).await?;
+            self.released.lock().extend(latest.map(|latest| (folder.clone(), latest)));
+        }
+        Ok(())
     }
 
     async fn sweep_fully(&mut self) -> Result<(), LedgerError> {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use holdfast_protocol::{Class, QueryError, QueryLog, QueryState};
+use holdfast_protocol::{Class, QueryError, QueryLog, QueryState, Risk};
 use holdfast_scheduler::Counters;
 use holdfast_scheduler::owner::{AppendOutcome, NodeState, Scheduler, WorkerView};
 use holdfast_shuffle::Page;
@@ -115,6 +115,7 @@ pub struct Snapshot {
     workers: Vec<WorkerView>,
     queries: Vec<QueryState>,
     slots: u32,
+    risk: Risk,
     admits: [(Class, bool); 2],
 }
 
@@ -125,6 +126,7 @@ impl Snapshot {
             workers: scheduler.workers(),
             queries: scheduler.owned().filter_map(|query| Some(scheduler.query(query)?.state)).collect(),
             slots: scheduler.total_slots(),
+            risk: scheduler.risk(),
             admits: [Class::Dashboard, Class::Adhoc].map(|class| (class, scheduler.admits(class))),
         }
     }
@@ -151,6 +153,12 @@ impl Snapshot {
         let occupancy = f64::from(attempts) / f64::from(self.slots.max(1));
         registry.register("slots", "Slots of the workers that take tasks", ConstGauge::new(i64::from(self.slots)));
         registry.register("fleet_occupancy", "Queued and running attempts for each slot", ConstGauge::new(occupancy));
+        for (name, help, seconds) in [
+            ("seconds_to_loss", "A worker's expected time to a loss without a drain", self.risk.loss_every_s),
+            ("seconds_to_notice", "A worker's expected time to a notice", self.risk.notice_every_s),
+        ] {
+            registry.register(name, help, ConstGauge::new(i64::from(seconds)));
+        }
         registry.register("unsaved_bytes", "Outputs held by a worker alone", ConstGauge::new(unsaved_bytes as i64));
     }
 }

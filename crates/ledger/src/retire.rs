@@ -130,6 +130,7 @@ pub fn shrink(log: &QueryLog) -> QueryLog {
         steps: Vec::new(),
         choices: BTreeMap::new(),
         saved: Vec::new(),
+        released: BTreeMap::new(),
         segments,
         ending: log.ending.clone(),
         ..*log

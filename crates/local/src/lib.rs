@@ -148,6 +148,7 @@ impl Runner {
             rebuild: false,
             spill_level: 0,
             expected_ms: None,
+            breadth: 1,
             depth: 0,
             standing: Default::default(),
             waits_for_store: false,

@@ -3,7 +3,8 @@
 
 use crate::{AttemptId, QueryId};
 
-/// Holds one folder for each query, of saved shuffle outputs. A folder is garbage once its query has ended.
+/// Holds one folder for each query, of saved shuffle outputs. A folder is garbage once its query has ended,
+/// and a stage's outputs are once the log has released them.
 pub const OUTPUTS: &str = "outputs";
 /// Holds one folder for each query, of page objects. A folder is garbage once its query has expired.
 pub const PAGES: &str = "pages";

@@ -24,9 +24,11 @@ pub use health::{Examination, Findings, Sickness, Symptom};
 pub use heartbeat::Heartbeat;
 pub use ids::{Attempt, AttemptId, Epoch, InvalidId, NodeId, QueryId, Role, StageId, TaskId};
 pub use limits::{Concurrency, Limits};
-pub use log::{Acceptance, Choice, Ending, Entry, Outcome, PageAddress, PageLookup, QueryLog, Record, Segment};
+pub use log::{
+    Acceptance, Choice, Ending, Entry, Outcome, PageAddress, PageLookup, QueryLog, Record, Release, Segment,
+};
 pub use message::{
-    Envelope, Failure, Hold, Holding, Launch, Load, Miss, MissReason, OutputLocation, Saving, ShuffleLocations,
+    Envelope, Failure, Hold, Holding, Launch, Load, Miss, MissReason, OutputLocation, Risk, Saving, ShuffleLocations,
     ToCoordinator, ToWorker, WorkerInfo,
 };
 pub use output::{Generation, Output, Pages, TaskMetrics};

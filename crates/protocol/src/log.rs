@@ -38,6 +38,7 @@ pub enum Entry {
     Chosen(Choice),
     /// Saved winners that have no holder to tell a successor of them, and pages that are not published yet.
     Saved(Vec<Output>),
+    Released(Vec<Release>),
     Published(Vec<Segment>),
     Progress(QueryStats),
     Ended(Ending),
@@ -63,6 +64,14 @@ pub struct Choice {
     pub generation: Generation,
     /// By task index.
     pub winners: Vec<Attempt>,
+}
+
+/// No recovery needs the outputs that this stage has had so far. No owner uses them again, and anybody may delete them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Release {
+    pub stage: StageId,
+    /// The first attempt that it does not cover, should the stage ever have to run again.
+    pub before: Attempt,
 }
 
 /// The pages of one task of the result stage. They take the next free page numbers.
@@ -102,6 +111,8 @@ pub struct QueryLog {
     /// The latest for each stage. One whose basis is out of date no longer counts.
     pub choices: BTreeMap<StageId, Choice>,
     pub saved: Vec<Output>,
+    /// For each stage, the `before` of its latest [`Release`].
+    pub released: BTreeMap<StageId, Attempt>,
     /// Each with the number of its first page.
     pub segments: Vec<(u64, Segment)>,
     pub stats: QueryStats,
@@ -143,6 +154,7 @@ impl QueryLog {
             steps: Vec::new(),
             choices: BTreeMap::new(),
             saved: Vec::new(),
+            released: BTreeMap::new(),
             segments: Vec::new(),
             stats: QueryStats::default(),
             ending: None,
@@ -177,6 +189,11 @@ impl QueryLog {
                 self.choices.insert(choice.stage, choice.clone());
             }
             Entry::Saved(outputs) => self.saved.extend_from_slice(outputs),
+            Entry::Released(releases) => {
+                self.released.extend(releases.iter().map(|release| (release.stage, release.before)));
+                let saved = std::mem::take(&mut self.saved);
+                self.saved = saved.into_iter().filter(|output| !self.has_released(output.id)).collect();
+            }
             Entry::Published(segments) => {
                 for segment in segments {
                     self.segments.push((self.recorded_pages(), segment.clone()));
@@ -188,6 +205,11 @@ impl QueryLog {
                 self.ending = Some(ending.clone());
             }
         }
+    }
+
+    /// Whether this saved output is garbage, although its query may still run.
+    pub fn has_released(&self, output: AttemptId) -> bool {
+        self.released.get(&output.task.stage).is_some_and(|before| output.attempt < *before)
     }
 
     /// The state as the ledger knows it. Only the owner knows whether a query that has not ended is still queued.

@@ -45,6 +45,8 @@ pub struct Load {
     pub store_is_limit: bool,
     /// The worker is new, and still filling its cache.
     pub warming: bool,
+    /// Its cloud has said that it is likely to be reclaimed soon.
+    pub warned: bool,
     pub unsaved_bytes: u64,
     /// Bytes uploaded by drains and write-behind since the worker started.
     pub saved_bytes: u64,
@@ -112,6 +114,17 @@ pub enum ToCoordinator {
     },
 }
 
+/// How likely a worker is to be taken, going by what one coordinator has seen of the fleet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Risk {
+    /// The mean time until it is lost without a drain that finishes.
+    pub loss_every_s: u32,
+    /// The mean time until it gets a notice.
+    pub notice_every_s: u32,
+    /// How long it should expect a notice to be.
+    pub notice_ms: u32,
+}
+
 /// All that one worker has of one query.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Holding {
@@ -169,6 +182,7 @@ pub enum ToWorker {
     /// `upload_bytes_per_s` is this worker's share of the fleet's budget for saving outputs.
     Heartbeat {
         upload_bytes_per_s: u64,
+        risk: Risk,
     },
     Examine(Examination),
     /// The coordinator owns these queries, and asks for an `Inventory`.
@@ -259,6 +273,8 @@ pub struct Launch {
     pub expected_ms: Option<u32>,
     /// The number of shuffles upstream: the deeper an output, the more its loss may cost.
     pub depth: u32,
+    /// How many workers the stage keeps busy, all of which may have to wait for one lost output.
+    pub breadth: u32,
     pub standing: Standing,
     /// The stage's tasks mostly wait for the store, so more of them may run than there are cores.
     pub waits_for_store: bool,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use holdfast_protocol::Lane;
+use holdfast_protocol::{Lane, Risk};
 
 /// An attempt is never taken for a straggler before this age. A worker with a notice counts on one that is older
 /// having a speculative attempt elsewhere.
@@ -10,6 +10,22 @@ pub(crate) const STRAGGLER_SLACK: Duration = Duration::from_secs(5);
 
 /// What an upload is taken to cost, to set against the work that it insures: about a gigabit a second for each task.
 pub(crate) const UPLOAD_BYTES_PER_US: u64 = 100;
+
+/// A saved output goes to the store in requests of this size. The store charges for each as much as for a second of a
+/// spot core, so they are as large as the worker's memory allows.
+pub fn upload_part_bytes(memory_bytes: u64) -> u64 {
+    (memory_bytes / 64).clamp(8 << 20, 64 << 20)
+}
+
+/// Until a fleet has been watched for a while: a tenth of it goes every ten minutes without a word, and as much again with
+/// the shortest notice that any cloud gives.
+pub(crate) const UNKNOWN_RISK: Risk = Risk { loss_every_s: 6000, notice_every_s: 6000, notice_ms: 30_000 };
+
+/// For a worker whose pool is drying up, or that has had an early warning. Its notice may well be cut short, and the store
+/// will be busiest just then, so it saves nearly everything now.
+pub(crate) fn endangered(risk: Risk) -> Risk {
+    Risk { loss_every_s: risk.loss_every_s.min(20), ..risk }
+}
 
 /// How many of a lane's attempts are under way for each core. There must be enough to keep the store and the cores
 /// busy at once, though most of them wait for the one or the other. More would only hold memory, and be bound to a

@@ -16,6 +16,8 @@ pub enum Sabotage {
     Search,
     /// A choice is not saved for the work that rests on it, and is given up as soon as one of its holders is suspect.
     Waiting,
+    /// Saved outputs are deleted as soon as they have been read.
+    Release,
 }
 
 impl Sabotage {
@@ -36,7 +38,8 @@ impl FromStr for Sabotage {
             "orphans" => Ok(Self::Orphans),
             "search" => Ok(Self::Search),
             "waiting" => Ok(Self::Waiting),
-            _ => Err("expected fencing, winner, volatile, orphans, search or waiting"),
+            "release" => Ok(Self::Release),
+            _ => Err("expected fencing, winner, volatile, orphans, search, waiting or release"),
         }
     }
 }

@@ -17,5 +17,11 @@ pub fn attempt(task: u32, number: u32) -> AttemptId {
 }
 
 pub fn memory_store() -> StoreAccess {
-    StoreAccess { store: Arc::new(InMemory::new()), io: Handle::current(), sending: Throttle::default(), turn: None }
+    StoreAccess {
+        store: Arc::new(InMemory::new()),
+        io: Handle::current(),
+        sending: Throttle::default(),
+        turn: None,
+        part_bytes: 8 << 20,
+    }
 }

@@ -13,8 +13,10 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::{Throttle, UploadWindow};
 
-const PART_BYTES: usize = 8 << 20;
-const PARTS_IN_FLIGHT: usize = 3;
+/// For pages, which are sent as they are made. Whatever has not been sent takes their task's memory.
+const SMALL_PART_BYTES: usize = 8 << 20;
+const SMALL_PARTS_IN_FLIGHT: usize = 3;
+const LARGE_PARTS_IN_FLIGHT: usize = 2;
 
 /// The store, and the means of reaching it.
 #[derive(Clone, Debug)]
@@ -25,6 +27,8 @@ pub struct StoreAccess {
     pub sending: Throttle,
     /// For an attempt's own uploads. Those that come after its report are paced by the scheduler.
     pub turn: Option<(UploadWindow, Ticket)>,
+    /// The size of the requests that save an output.
+    pub part_bytes: usize,
 }
 
 impl StoreAccess {
@@ -47,6 +51,8 @@ type Request<T> = futures::future::BoxFuture<'static, Result<T>>;
 pub(crate) struct Upload {
     access: StoreAccess,
     path: Path,
+    part_bytes: usize,
+    parts_in_flight: usize,
     pending: Vec<Bytes>,
     pending_bytes: usize,
     multipart: Option<Box<dyn MultipartUpload>>,
@@ -55,14 +61,20 @@ pub(crate) struct Upload {
 
 impl Upload {
     pub fn new(access: StoreAccess, key: String) -> Self {
-        let parts = FuturesUnordered::new();
-        Self { access, path: key.into(), pending: Vec::new(), pending_bytes: 0, multipart: None, parts }
+        let (pending, pending_bytes, multipart, parts) = Default::default();
+        let (part_bytes, parts_in_flight) = (SMALL_PART_BYTES, SMALL_PARTS_IN_FLIGHT);
+        Self { access, path: key.into(), part_bytes, parts_in_flight, pending, pending_bytes, multipart, parts }
+    }
+
+    pub fn in_large_parts(mut self) -> Self {
+        (self.part_bytes, self.parts_in_flight) = (self.access.part_bytes, LARGE_PARTS_IN_FLIGHT);
+        self
     }
 
     pub async fn write(&mut self, mut bytes: Bytes) -> Result<()> {
         // Some services insist that all parts but the last are of one size.
-        while self.pending_bytes + bytes.len() > PART_BYTES {
-            self.pending.push(bytes.split_to(PART_BYTES - self.pending_bytes));
+        while self.pending_bytes + bytes.len() > self.part_bytes {
+            self.pending.push(bytes.split_to(self.part_bytes - self.pending_bytes));
             self.send_part().await?;
         }
         self.pending_bytes += bytes.len();
@@ -92,7 +104,7 @@ impl Upload {
     }
 
     async fn send_part(&mut self) -> Result<()> {
-        if self.parts.len() >= PARTS_IN_FLIGHT {
+        if self.parts.len() >= self.parts_in_flight {
             self.parts.try_next().await?;
         }
         let payload = self.take_pending().await;

@@ -64,7 +64,7 @@ impl Moment {
         match entry {
             Entry::Claimed { .. } => Some(Self::Claimed),
             Entry::Chosen(_) => Some(Self::WinnersChosen),
-            Entry::Saved(_) => Some(Self::SaveRecorded),
+            Entry::Saved(_) | Entry::Released(_) => Some(Self::SaveRecorded),
             _ => None,
         }
     }

@@ -47,6 +47,13 @@ pub struct Settings {
     pub check_invariants: bool,
 }
 
+impl Settings {
+    /// Of each worker.
+    pub fn memory_bytes(&self) -> u64 {
+        u64::from(self.slots) << 32
+    }
+}
+
 /// Small cloud machines, etcd in the same region, and the limits that S3 documents for one prefix.
 impl Default for Settings {
     fn default() -> Self {

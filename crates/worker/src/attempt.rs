@@ -91,8 +91,14 @@ impl Runner {
     ) -> Result<Self, StartError> {
         let budget = Budget::new(settings);
         let outputs = Outputs::new(data_dir.outputs(), budget.output_bytes);
-        let store =
-            StoreAccess { store: holdfast_store::open(&settings.store)?, io: Handle::current(), sending, turn: None };
+        let part_bytes = holdfast_scheduler::upload_part_bytes(settings.memory) as usize;
+        let store = StoreAccess {
+            store: holdfast_store::open(&settings.store)?,
+            io: Handle::current(),
+            sending,
+            turn: None,
+            part_bytes,
+        };
         let link = Arc::new(LinkSpeed::default());
         let (http, receiving) = (
             peers::Http::new(listener.client(), link.clone(), budget.lasting_peers),

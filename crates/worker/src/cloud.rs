@@ -1,18 +1,21 @@
-//! Notices from the metadata services of AWS, GCP and Azure.
+//! Notices from the metadata services of AWS, GCP and Azure, and AWS's early warning.
 
 use std::time::Duration;
 
 use chrono::{DateTime, FixedOffset, Utc};
-use reqwest::{Client, RequestBuilder, StatusCode, Url};
+use reqwest::{Client, RequestBuilder, Response, StatusCode, Url};
 use serde::Deserialize;
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
 /// Of a notice of 30 s, every second counts.
 const ASK_EVERY: Duration = Duration::from_millis(500);
+/// An early warning usually comes minutes ahead, so only one round in so many asks for it.
+const ROUNDS_PER_WARNING: u32 = 4;
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 /// Azure switches its service on at the first request, and says that this may take two minutes.
 const AZURE_ANSWER_WITHIN: Duration = Duration::from_secs(130);
+const REBALANCE: &str = "events/recommendations/rebalance";
 /// GCP says only that the machine is preempted, and documents how long that leaves.
 const GCP_NOTICE: Duration = Duration::from_secs(30);
 
@@ -23,23 +26,29 @@ pub enum Cloud {
     Azure,
 }
 
+pub enum News {
+    /// The machine is more likely than usual to be reclaimed. No notice need follow.
+    EarlyWarning,
+    /// How long the machine has left.
+    Notice(Duration),
+}
+
 pub struct Watch {
-    notices: mpsc::Receiver<Duration>,
+    news: mpsc::Receiver<News>,
     _asking: Option<AbortOnDropHandle<()>>,
 }
 
 impl Watch {
     pub fn start(cloud: Option<Cloud>, url: &Url) -> reqwest::Result<Self> {
-        let (sender, notices) = mpsc::channel(1);
+        let (sender, news) = mpsc::channel(2);
         let service = cloud.map(|cloud| Service::new(cloud, url)).transpose()?;
-        let ask = |service: Service| async move { sender.send(service.await_notice().await).await.unwrap_or(()) };
-        Ok(Self { notices, _asking: service.map(|service| AbortOnDropHandle::new(tokio::spawn(ask(service)))) })
+        Ok(Self { news, _asking: service.map(|service| AbortOnDropHandle::new(tokio::spawn(service.watch(sender)))) })
     }
 
-    /// How long the machine has left, once. Cancelling it loses nothing.
-    pub async fn next(&mut self) -> Duration {
-        match self.notices.recv().await {
-            Some(remaining) => remaining,
+    /// Each kind comes once at most. Cancelling it loses nothing.
+    pub async fn next(&mut self) -> News {
+        match self.news.recv().await {
+            Some(news) => news,
             None => std::future::pending().await,
         }
     }
@@ -81,11 +90,11 @@ impl Service {
         Ok(Self { cloud, client, origin: url.origin().ascii_serialization(), identity: None })
     }
 
-    async fn await_notice(mut self) -> Duration {
-        let mut failing = false;
-        loop {
+    async fn watch(mut self, news: mpsc::Sender<News>) {
+        let (mut failing, mut may_warn) = (false, self.cloud == Cloud::Aws);
+        for round in (0..ROUNDS_PER_WARNING).cycle() {
             match self.ask().await {
-                Ok(Some(remaining)) => return remaining,
+                Ok(Some(remaining)) => return news.send(News::Notice(remaining)).await.unwrap_or(()),
                 Ok(None) => failing = false,
                 Err(error) => {
                     self.identity = None;
@@ -93,6 +102,10 @@ impl Service {
                         tracing::warn!(%error, "cannot ask the metadata service for notices");
                     }
                 }
+            }
+            if may_warn && round == 0 && !failing && matches!(self.get_aws(REBALANCE).await, Ok(Some(_))) {
+                may_warn = false;
+                news.send(News::EarlyWarning).await.unwrap_or(());
             }
             tokio::time::sleep(ASK_EVERY).await;
         }
@@ -107,18 +120,24 @@ impl Service {
     }
 
     async fn ask_aws(&mut self) -> reqwest::Result<Option<Duration>> {
+        let Some(action) = self.get_aws("spot/instance-action").await? else { return Ok(None) };
+        Ok(Some(until(action.json::<InstanceAction>().await?.time)))
+    }
+
+    /// `None` if there is no such item yet.
+    async fn get_aws(&mut self, item: &str) -> reqwest::Result<Option<Response>> {
         let session = self.client.put(format!("{}/latest/api/token", self.origin));
         let session = session.header("X-aws-ec2-metadata-token-ttl-seconds", 21_600);
         let mut refreshed = self.identity.is_none();
         loop {
             let token = self.identify(session.try_clone().expect("the request has no body")).await?;
-            let action = self.get("/latest/meta-data/spot/instance-action").header("X-aws-ec2-metadata-token", token);
-            let response = action.send().await?;
+            let request = self.get(&format!("/latest/meta-data/{item}")).header("X-aws-ec2-metadata-token", token);
+            let response = request.send().await?;
             match response.status() {
                 StatusCode::NOT_FOUND => return Ok(None),
                 // The token has expired, as it does every six hours.
                 StatusCode::UNAUTHORIZED if !refreshed => (self.identity, refreshed) = (None, true),
-                _ => return Ok(Some(until(response.error_for_status()?.json::<InstanceAction>().await?.time))),
+                _ => return response.error_for_status().map(Some),
             }
         }
     }

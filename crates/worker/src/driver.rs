@@ -81,7 +81,13 @@ impl Driver {
                 Some(event) = links.recv() => self.on_link(event),
                 Some(event) = self.events.recv() => self.on_event(event),
                 remaining = notices.next() => self.on_notice(remaining),
-                remaining = cloud.next() => self.on_notice(remaining),
+                news = cloud.next() => match news {
+                    cloud::News::Notice(remaining) => self.on_notice(remaining),
+                    cloud::News::EarlyWarning => {
+                        tracing::info!("the cloud has given an early warning");
+                        self.machine.handle_early_warning();
+                    }
+                },
                 Some(resident_bytes) = self.guard.overrun() => self.on_overrun(resident_bytes),
                 Some(report) = self.health.next() => self.on_health(report),
                 () = sleep_until(ticked + pause) => {
@@ -204,6 +210,7 @@ impl Driver {
         let running = self.queries.running();
         self.guard.set_busy(running > 0);
         self.metrics.running.set(running as i64);
+        self.metrics.catch_up(self.machine.counters());
         self.metrics.unsaved_bytes.set(self.machine.unsaved_bytes() as i64);
         self.metrics.links.set(self.links.len() as i64);
     }

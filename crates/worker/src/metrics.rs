@@ -6,6 +6,7 @@ use std::sync::atomic::AtomicU64;
 use axum::response::Response;
 use holdfast_protocol::{Failure, Output};
 use holdfast_scan::Pressure;
+use holdfast_scheduler::Counters;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
@@ -25,6 +26,7 @@ pub struct Metrics {
     pub restores: Counter,
     pub misses: Counter,
     attempts: Family<[(&'static str, &'static str); 1], Counter>,
+    events: Family<[(&'static str, &'static str); 1], Counter>,
     cpu_seconds: Counter<f64, AtomicU64>,
     output_bytes: Counter,
     stored_bytes: Counter,
@@ -56,12 +58,20 @@ impl Metrics {
             ),
             misses: add(into, "misses", "Reports of an input that was in none of its places"),
             attempts: add(into, "attempts", "Attempts that ended, by how"),
+            events: add(into, "events", "What the worker has decided and met"),
             cpu_seconds: add(into, "task_cpu_seconds", "Processor time of finished attempts"),
             output_bytes: add(into, "output_bytes", "Bytes of outputs and pages made, as Arrow"),
             stored_bytes: add(into, "stored_bytes", "Bytes of outputs and pages made, as they are held and sent"),
             fetched_bytes: add(into, "fetched_bytes", "Bytes that finished attempts read from peers and the store"),
             spilled_bytes: add(into, "spilled_bytes", "Bytes that finished attempts wrote to the data folder"),
             registry,
+        }
+    }
+
+    pub fn catch_up(&self, counters: &Counters) {
+        for (event, count) in counters.iter().filter(|(_, count)| *count > 0) {
+            let counter = self.events.get_or_create(&[("event", event.name())]);
+            counter.inc_by(count - counter.get());
         }
     }
 

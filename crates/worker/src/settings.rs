@@ -92,9 +92,9 @@ pub struct Settings {
     #[arg(long, value_name = "MS", default_value_t = defaults().write_behind_after.as_millis() as u64)]
     pub write_behind_after_ms: u64,
 
-    /// The most that may be needed and unsaved: about what the worker can upload in half its shortest notice.
-    #[arg(long, value_name = "BYTES", value_parser = parse_bytes, default_value_t = defaults().unsaved_cap_bytes)]
-    pub unsaved_cap_bytes: u64,
+    /// The most that may be needed and unsaved, whatever the risk. Beyond it, tasks wait for uploads.
+    #[arg(long, value_name = "BYTES", value_parser = parse_bytes)]
+    pub unsaved_cap_bytes: Option<u64>,
 
     /// How long the outputs of a query without an owner are kept for the next one.
     #[arg(long, value_name = "SECONDS", default_value_t = defaults().orphan_timeout.as_secs())]
@@ -122,7 +122,7 @@ impl Settings {
     pub(crate) fn machine(&self) -> worker::Settings {
         worker::Settings {
             write_behind_after: Duration::from_millis(self.write_behind_after_ms),
-            unsaved_cap_bytes: self.unsaved_cap_bytes,
+            unsaved_cap_bytes: self.unsaved_cap_bytes.unwrap_or(defaults().unsaved_cap_bytes),
             orphan_timeout: Duration::from_secs(self.orphan_seconds),
             #[cfg(feature = "sabotage")]
             sabotage: self.sabotage,

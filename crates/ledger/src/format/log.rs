@@ -6,7 +6,7 @@ use bytes::Bytes;
 use holdfast_protocol::{self as live, ErrorCode, QueryError};
 use prost::{Message, Oneof};
 
-use super::ids::{AttemptId, Error};
+use super::ids::{Attempt, AttemptId, Error};
 use super::plan::{Choice, Output, PlanStep};
 use super::profile::QueryStats;
 use super::{Field, Format};
@@ -39,7 +39,7 @@ impl Field<Record> for live::Record {
 
 #[derive(Clone, PartialEq, Message)]
 struct Entry {
-    #[prost(oneof = "Kind", tags = "1, 2, 3, 4, 5, 6, 7, 8")]
+    #[prost(oneof = "Kind", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9")]
     kind: Option<Kind>,
 }
 
@@ -62,6 +62,8 @@ enum Kind {
     Progress(QueryStats),
     #[prost(message, tag = "8")]
     Ended(Ending),
+    #[prost(message, tag = "9")]
+    Released(Releases),
 }
 
 impl Field<Kind> for live::Entry {
@@ -72,6 +74,7 @@ impl Field<Kind> for live::Entry {
             Self::Claimed { epoch, serial } => Kind::Claimed(Claim { epoch: epoch.store(), serial: *serial }),
             Self::Chosen(choice) => Kind::Chosen(choice.store()),
             Self::Saved(outputs) => Kind::Saved(Outputs { outputs: outputs.store() }),
+            Self::Released(releases) => Kind::Released(Releases { releases: releases.store() }),
             Self::Published(segments) => Kind::Published(Segments { segments: segments.store() }),
             Self::Progress(stats) => Kind::Progress(stats.store()),
             Self::Ended(ending) => Kind::Ended(ending.store()),
@@ -85,6 +88,7 @@ impl Field<Kind> for live::Entry {
             Kind::Claimed(Claim { epoch, serial }) => Self::Claimed { epoch: Field::load(epoch)?, serial },
             Kind::Chosen(choice) => Self::Chosen(Field::load(choice)?),
             Kind::Saved(Outputs { outputs }) => Self::Saved(Field::load(outputs)?),
+            Kind::Released(Releases { releases }) => Self::Released(Field::load(releases)?),
             Kind::Published(Segments { segments }) => Self::Published(Field::load(segments)?),
             Kind::Progress(stats) => Self::Progress(Field::load(stats)?),
             Kind::Ended(ending) => Self::Ended(Field::load(ending)?),
@@ -157,6 +161,17 @@ struct Outputs {
     #[prost(message, repeated, tag = "1")]
     outputs: Vec<Output>,
 }
+
+#[derive(Clone, PartialEq, Message)]
+struct Releases {
+    #[prost(message, repeated, tag = "1")]
+    releases: Vec<Release>,
+}
+
+message!(Release for live::Release {
+    stage: u32 = (uint32, tag = "1"),
+    before: Attempt = (message, required, tag = "2"),
+});
 
 #[derive(Clone, PartialEq, Message)]
 struct Segments {
@@ -269,6 +284,7 @@ impl Field<RetiredLog> for live::QueryLog {
             steps: Vec::new(),
             choices: BTreeMap::new(),
             saved: Vec::new(),
+            released: BTreeMap::new(),
             segments: numbered.collect(),
             stats: ending.as_ref().map(|ending| ending.stats).unwrap_or_default(),
             ending,

@@ -138,6 +138,7 @@ fn records_read_as_they_were_written() {
     check("claimed", record(Entry::Claimed { epoch: Epoch(2), serial: 3 }));
     check("chosen", record(Entry::Chosen(choice)));
     check("saved", record(Entry::Saved(vec![output])));
+    check("released", record(Entry::Released(vec![Release { stage: StageId(1), before: attempt().attempt }])));
     check("published", published());
     check("progress", record(Entry::Progress(stats())));
     check("complete", ended(Outcome::Complete));

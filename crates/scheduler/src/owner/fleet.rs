@@ -7,12 +7,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use holdfast_protocol::{Envelope, Lane, Load, NodeId, Sickness, ToCoordinator, ToWorker, WorkerInfo};
+use holdfast_protocol::{Envelope, Lane, Load, NodeId, Risk, Sickness, ToCoordinator, ToWorker, WorkerInfo};
 
 use super::placement::{Occupancy, Placement};
 use super::{Action, NodeState, Settings, WorkerView};
 use crate::Time;
 use crate::budget::Shares;
+use crate::policy::endangered;
 use crate::session::{Received, Session};
 
 /// How long a worker that has gone is remembered, so that it is known for a zombie if it comes back.
@@ -270,13 +271,14 @@ impl Fleet {
         Shares::of(settings.recovery_bytes_per_s, draining, writing)
     }
 
-    pub fn send_heartbeats(&mut self, now: Time, settings: &Settings, shares: Shares) {
+    pub fn send_heartbeats(&mut self, now: Time, settings: &Settings, shares: Shares, risk: Risk) {
         for (&worker, member) in &mut self.members {
             let due = now - member.last_beat_sent >= settings.heartbeat * HEARTBEATS_PER_REPLY;
             if let Some(session) = member.session.as_mut().filter(|_| due) {
                 member.last_beat_sent = now;
                 let upload_bytes_per_s = if member.draining { shares.each_drain } else { shares.each_write_behind };
-                let envelope = session.wrap(ToWorker::Heartbeat { upload_bytes_per_s });
+                let risk = if member.occupancy.at_risk { endangered(risk) } else { risk };
+                let envelope = session.wrap(ToWorker::Heartbeat { upload_bytes_per_s, risk });
                 self.outbox.push(Action::Send { worker, envelope });
             }
         }
@@ -296,8 +298,10 @@ impl Fleet {
         let is_drying = |&(leaving, all): &(usize, usize)| {
             pools.len() > 1 && leaving >= DRYING_LOSSES && leaving * DRYING_PARTS >= all
         };
+        let is_at_risk =
+            |member: &Member| member.occupancy.reported.warned || pools.get(&*member.info.pool).is_some_and(is_drying);
         let changed: Vec<_> = (self.members.iter())
-            .filter(|(_, member)| member.occupancy.at_risk != pools.get(&*member.info.pool).is_some_and(is_drying))
+            .filter(|(_, member)| member.occupancy.at_risk != is_at_risk(member))
             .map(|(&id, _)| id)
             .collect();
         for id in changed {

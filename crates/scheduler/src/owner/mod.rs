@@ -9,6 +9,7 @@ mod dispatch;
 mod fleet;
 mod history;
 mod intake;
+mod losses;
 mod placement;
 mod pressure;
 mod query;
@@ -21,7 +22,9 @@ mod unowned;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use holdfast_protocol::{AttemptId, Lane, NodeId, Output, PlanStep, Profile, QueryError, QueryId, QueryLog, Sickness};
+use holdfast_protocol::{
+    AttemptId, Lane, NodeId, Output, PlanStep, Profile, QueryError, QueryId, QueryLog, Risk, Sickness,
+};
 
 pub use self::action::{Action, AppendOutcome, NodeState, QueryView, WorkerView};
 use self::admission::{Accounts, Admission};
@@ -30,6 +33,7 @@ use self::fleet::Fleet;
 use self::history::History;
 pub use self::history::Shape;
 pub use self::intake::Refusal;
+use self::losses::Losses;
 use self::pressure::Pressure;
 use self::query::{Query, Standing};
 pub use self::settings::Settings;
@@ -59,6 +63,7 @@ struct Shared {
     history: History,
     triage: Triage,
     pressure: Pressure,
+    losses: Losses,
     rebuilds: Pacer,
     shares: Shares,
     counters: Counters,
@@ -100,6 +105,7 @@ impl Scheduler {
             history: History::default(),
             triage: Triage::new(),
             pressure: Pressure::default(),
+            losses: Losses::new(now),
             rebuilds: Pacer::default(),
             shares: Shares::of(settings.recovery_bytes_per_s, 0, 0),
             settings,
@@ -219,10 +225,11 @@ impl Scheduler {
             self.shared.fleet.review_pools(now);
             self.shared.store_rate.observe(self.shared.fleet.store_use());
             self.review_pressure();
+            self.shared.losses.advance(now, self.shared.fleet.placement.workers());
             self.inquiries.forget_old(now);
             self.queries.values_mut().for_each(|query| query.review(&mut self.shared));
         }
-        self.shared.fleet.send_heartbeats(now, &self.shared.settings, self.shared.shares);
+        self.shared.fleet.send_heartbeats(now, &self.shared.settings, self.shared.shares, self.shared.losses.risk());
         self.shared.rebuilds.advance(now, self.shared.shares.rebuilds);
         for query in self.queries.values_mut() {
             query.handle_tick(&mut self.shared);
@@ -283,6 +290,11 @@ impl Scheduler {
     /// The slots of the workers that take tasks.
     pub fn total_slots(&self) -> u32 {
         self.shared.fleet.placement.slots()
+    }
+
+    /// What workers are being told of their chances.
+    pub fn risk(&self) -> Risk {
+        self.shared.losses.risk()
     }
 
     pub fn counters(&self) -> &Counters {

@@ -25,7 +25,7 @@ pub(super) struct Occupancy {
     /// This coordinator's attempts, by lane.
     pub mine: [u32; 3],
     pub reported: Load,
-    /// Its pool is drying up.
+    /// Its pool is drying up, or it has had an early warning.
     pub at_risk: bool,
 }
 

@@ -38,8 +38,9 @@ impl Scheduler {
         match message {
             ToCoordinator::Hello(_) => {}
             ToCoordinator::Heartbeat(load) => self.shared.fleet.set_load(worker, load),
-            ToCoordinator::Draining { .. } => {
+            ToCoordinator::Draining { remaining_ms } => {
                 if self.shared.fleet.set_draining(worker) {
+                    self.shared.losses.note_notice(remaining_ms);
                     // Its share of the budget cannot wait for the next review.
                     self.reviewed = Time::default();
                     self.tell_queries(worker, Churn::Notice);
@@ -139,6 +140,7 @@ impl Scheduler {
     pub(super) fn check_liveness(&mut self) {
         for (worker, silence) in self.shared.fleet.silent(self.shared.now, self.shared.settings.suspect_after) {
             if silence >= self.shared.settings.dead_after {
+                self.shared.losses.note_loss();
                 self.bury(worker, Churn::Dead);
             } else {
                 self.suspect(worker);

@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use holdfast_protocol::{Envelope, Load, NodeId, ToCoordinator, ToWorker};
+use holdfast_protocol::{Envelope, Load, NodeId, Risk, ToCoordinator, ToWorker};
 
 use super::{Action, Worker};
 use crate::Time;
+use crate::policy::{UNKNOWN_RISK, endangered};
 use crate::session::{Received, Session};
 
 #[derive(Debug)]
@@ -15,6 +16,7 @@ pub(super) struct Link {
     last_heard: Time,
     last_beat: Time,
     told: Load,
+    risk: Risk,
 }
 
 impl Worker {
@@ -23,8 +25,13 @@ impl Worker {
         self.set_time(now);
         self.close_link(coordinator);
         self.sessions += 1;
-        let link =
-            Link { session: Session::new(self.sessions), last_heard: now, last_beat: now, told: Load::default() };
+        let link = Link {
+            session: Session::new(self.sessions),
+            last_heard: now,
+            last_beat: now,
+            told: Load::default(),
+            risk: UNKNOWN_RISK,
+        };
         self.links.insert(coordinator, link);
         self.send(coordinator, ToCoordinator::Hello(self.info.clone()));
         self.announce_drain(coordinator);
@@ -66,6 +73,16 @@ impl Worker {
         self.links.get(&coordinator).map(|link| self.now - link.last_heard)
     }
 
+    pub(super) fn note_risk(&mut self, coordinator: NodeId, risk: Risk) {
+        self.links.entry(coordinator).and_modify(|link| link.risk = risk);
+    }
+
+    /// What each coordinator thinks. To be cut off from them all is a bad sign in itself.
+    pub(super) fn risks(&self) -> impl Iterator<Item = Risk> {
+        let own = (self.warned || self.links.is_empty()).then(|| endangered(UNKNOWN_RISK));
+        self.links.values().map(|link| link.risk).chain(own)
+    }
+
     fn close_link(&mut self, coordinator: NodeId) {
         let Some(link) = self.links.remove(&coordinator) else { return };
         self.actions.push(Action::Disconnect { coordinator, session: link.session.id });
@@ -99,6 +116,7 @@ impl Worker {
                 store_bytes_per_s: self.store_use.0,
                 store_is_limit: self.store_use.1,
                 warming: self.warming,
+                warned: self.warned,
                 unsaved_bytes: self.saver.unsaved_bytes(),
                 saved_bytes: self.saver.saved_bytes(),
             };

@@ -19,6 +19,7 @@ pub(super) struct Job {
     pub priority: Priority,
     pub durability: Durability,
     pub depth: u32,
+    pub breadth: u32,
     pub expected_ms: Option<u32>,
     pub spilling: bool,
     pub arrived: Time,
@@ -49,6 +50,7 @@ pub(super) struct Held {
     pub since: Time,
     pub durability: Durability,
     pub depth: u32,
+    pub breadth: u32,
     /// The owner asked for it to be saved.
     pub requested: bool,
     pub not_before: Time,

@@ -5,6 +5,7 @@
 mod action;
 mod drain;
 mod health;
+mod insurance;
 mod links;
 mod local_query;
 mod orders;
@@ -50,6 +51,7 @@ pub struct Worker {
     saver: Saver,
     drain: Option<Drain>,
     warming: bool,
+    warned: bool,
     swept: Time,
     actions: Vec<Action>,
     counters: Counters,
@@ -72,6 +74,7 @@ impl Worker {
             saver: Saver::new(now),
             drain: None,
             warming: false,
+            warned: false,
             swept: now,
             actions: Vec::new(),
             counters: Counters::default(),
@@ -99,6 +102,12 @@ impl Worker {
     /// `is_limit` says that requests have had to wait their turn for the store.
     pub fn set_store_use(&mut self, bytes_per_s: u64, is_limit: bool) {
         self.store_use = (bytes_per_s, is_limit);
+    }
+
+    /// Its cloud says that it may well be reclaimed soon. It saves sooner, and goes on taking tasks.
+    pub fn handle_early_warning(&mut self) {
+        self.warned = true;
+        self.saver.review();
     }
 
     /// Call every 50 ms.

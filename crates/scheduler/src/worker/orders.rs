@@ -11,7 +11,10 @@ impl Worker {
         match message {
             ToWorker::Welcome { expelled: false } => {}
             ToWorker::Welcome { expelled: true } => self.drop_queries_of(from),
-            ToWorker::Heartbeat { upload_bytes_per_s } => self.saver.set_rate(upload_bytes_per_s),
+            ToWorker::Heartbeat { upload_bytes_per_s, risk } => {
+                self.saver.set_rate(upload_bytes_per_s);
+                self.note_risk(from, risk);
+            }
             ToWorker::Examine(examination) => self.examine(from, examination),
             ToWorker::AskInventory { round, queries } => self.send_inventory(from, round, queries),
             ToWorker::End { query } => {

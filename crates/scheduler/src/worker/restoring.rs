@@ -29,6 +29,7 @@ impl Worker {
             since: now,
             durability: Durability::default(),
             depth: 0,
+            breadth: 0,
             requested: false,
             not_before: now,
         };

@@ -1,8 +1,8 @@
 //! Which outputs are saved to the store, and when.
 //!
 //! Most outputs are read within a second and never saved. One that is still needed after a few seconds belongs to a
-//! query with something to lose, and is saved in the background. That keeps what a drain has to upload small, and a
-//! cap makes sure of it.
+//! query with something to lose, and is saved in the background if `insurance` finds that worth its price. An operator
+//! can also set a cap on what is unsaved, at which tasks wait for uploads.
 //!
 //! Pages are durable from the start, and their owner records them. A worker that drains without an owner saves their
 //! reports too, or nobody would ever hear of them.
@@ -13,25 +13,25 @@ use std::time::Duration;
 
 use holdfast_protocol::{AttemptId, Durability, QueryId, ToCoordinator};
 
+use super::insurance::Insurance;
 use super::local_query::Held;
 use super::{Action, Settings, Worker};
 use crate::budget::Pacer;
-use crate::policy::UPLOAD_BYTES_PER_US;
+use crate::policy::upload_part_bytes;
 use crate::{Event, Time};
 
 const UPLOADS_AT_ONCE: usize = 4;
 const UPLOADS_AT_ONCE_IN_A_HURRY: usize = 32;
+/// Uploads from the disk pass through memory. Together they begin no more than this many parts' worth,
+const PARTS_AT_ONCE: u64 = 8;
+/// of which one upload has this many in hand at most.
+const PARTS_PER_UPLOAD: u64 = 3;
 const REVIEW_EVERY: Duration = Duration::from_millis(200);
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 /// With no upload finishing for this long, the store is in trouble, and tasks no longer wait for it.
 const STORE_PATIENCE: Duration = Duration::from_secs(5);
 /// An owner is heard from every second, so after this long it may well be gone.
 const OWNER_SILENCE: Duration = Duration::from_secs(2);
-/// An output that costs as much to upload as to make again is saved once it has been needed for this long. That is
-/// much shorter than a worker's life, because a loss also holds up every reader.
-const LOSS_HORIZON: Duration = Duration::from_secs(100);
-/// However cheap to make again, a needed output is saved at this multiple of the least age: its readers would wait.
-const LATEST_WRITE_BEHIND: u32 = 15;
 
 /// From three quarters of the cap on, all that is needed is saved, so that tasks are seldom held back by the cap itself.
 fn near_cap_bytes(settings: &Settings) -> u64 {
@@ -46,14 +46,18 @@ enum Reason {
     /// Nobody needs it now, but without it the next loss could cascade.
     DrainSpare,
     WriteBehind,
+    /// Only as far as the premium goes.
+    Bargain,
 }
 
 #[derive(Debug)]
 pub(super) struct Saver {
-    uploading: BTreeMap<(QueryId, AttemptId), Reason>,
+    /// Each with the memory that it may take.
+    uploading: BTreeMap<(QueryId, AttemptId), (Reason, u64)>,
     /// The most pressing last.
     backlog: Vec<(Reason, QueryId, AttemptId)>,
     review_at: Time,
+    insurance: Insurance,
     pacer: Pacer,
     bytes_per_s: u64,
     /// Needed, unsaved, and of queries that use write-behind.
@@ -72,6 +76,7 @@ impl Saver {
             uploading: BTreeMap::new(),
             backlog: Vec::new(),
             review_at: now,
+            insurance: Insurance::new(now),
             pacer: Pacer::default(),
             bytes_per_s: u64::MAX,
             unsaved_bytes: 0,
@@ -103,8 +108,9 @@ impl Saver {
         self.review_at = Time::default();
     }
 
-    pub fn note_output(&mut self, bytes: u64, draining: bool, settings: &Settings) {
-        self.unsaved_bytes += bytes;
+    pub fn note_output(&mut self, held: &Held, draining: bool, settings: &Settings) {
+        self.insurance.note_work(held);
+        self.unsaved_bytes += held.output.stored_bytes;
         if draining || self.unsaved_bytes > near_cap_bytes(settings) {
             self.review();
         }
@@ -120,31 +126,6 @@ impl Saver {
 }
 
 impl Held {
-    /// Microseconds to make a mebibyte of it again, guessing that each stage upstream would cost as much once more.
-    fn worth(&self) -> u64 {
-        (self.cost_us() << 20) / self.upload_bytes().max(1)
-    }
-
-    fn upload_bytes(&self) -> u64 {
-        if self.output.pages.is_some() { 0 } else { self.output.stored_bytes }
-    }
-
-    fn cost_us(&self) -> u64 {
-        let metrics = &self.output.metrics;
-        // Not the time that it ran: that grows on a congested fleet, which has least room for more uploads.
-        let own = metrics.cpu_us + (metrics.scanned_bytes + metrics.fetched_bytes) / UPLOAD_BYTES_PER_US;
-        (own * u64::from(1 + self.depth)).clamp(1, 1 << 40)
-    }
-
-    /// The longer an output has been kept, the longer it probably will be, and so the likelier it is to be lost.
-    /// One that is only kept in case its readers' outputs are lost is saved too, but only if that is cheap.
-    fn is_ripe(&self, now: Time, needed: bool, settings: &Settings) -> bool {
-        let upload_us = self.output.stored_bytes / UPLOAD_BYTES_PER_US;
-        let break_even = LOSS_HORIZON.mul_f64(upload_us as f64 / self.cost_us() as f64);
-        let latest = if needed { settings.write_behind_after * LATEST_WRITE_BEHIND } else { Duration::MAX };
-        now - self.since >= break_even.clamp(settings.write_behind_after, latest)
-    }
-
     pub fn is_saved_by_drain(&self) -> bool {
         !matches!(self.durability, Durability::Restart | Durability::Lineage)
     }
@@ -167,10 +148,15 @@ impl Worker {
             self.review_backlog();
         }
         let saver = &mut self.saver;
+        saver.insurance.advance(self.now, !saver.uploading.is_empty());
         saver.pacer.advance(self.now, saver.bytes_per_s);
+        let part_bytes = upload_part_bytes(self.info.memory_bytes);
         while let Some(&(reason, ..)) = saver.backlog.last() {
-            let at_once = if reason == Reason::WriteBehind { UPLOADS_AT_ONCE } else { UPLOADS_AT_ONCE_IN_A_HURRY };
-            if saver.uploading.len() >= at_once || !saver.pacer.allows(saver.bytes_per_s) {
+            let at_once = if reason >= Reason::WriteBehind { UPLOADS_AT_ONCE } else { UPLOADS_AT_ONCE_IN_A_HURRY };
+            let is_covered = reason != Reason::Bargain || saver.insurance.has_credit();
+            let in_hand_bytes: u64 = saver.uploading.values().map(|(_, bytes)| bytes).sum();
+            let has_room = saver.uploading.len() < at_once && in_hand_bytes < PARTS_AT_ONCE * part_bytes;
+            if !has_room || !is_covered || !saver.pacer.allows(saver.bytes_per_s) {
                 break;
             }
             let Some((_, query, output)) = saver.backlog.pop() else { break };
@@ -179,7 +165,10 @@ impl Worker {
                 saver.last_success = self.now;
             }
             saver.pacer.spend(held.upload_bytes());
-            saver.uploading.insert((query.clone(), output), reason);
+            saver.insurance.spend(held.upload_bytes());
+            saver
+                .uploading
+                .insert((query.clone(), output), (reason, held.upload_bytes().min(PARTS_PER_UPLOAD * part_bytes)));
             self.actions.push(Action::Save { query, output: Box::new(held.output.clone()) });
         }
     }
@@ -197,17 +186,22 @@ impl Worker {
         }
         let unsaved_bytes = by_query.values().sum();
         let near_cap = unsaved_bytes > near_cap_bytes(&self.settings);
+        let (insurance, least_age) = (&self.saver.insurance, self.settings.write_behind_after);
+        let life = self.risks().map(|risk| insurance.life(risk, unsaved_bytes)).min().unwrap_or_default();
 
         let mut backlog = Vec::new();
         for (query, local, held) in unsaved.filter(|(.., held)| held.not_before <= self.now) {
-            let (id, needed) = (held.output.id, local.is_needed(held.output.id));
+            let (id, needed, age) = (held.output.id, local.is_needed(held.output.id), self.now - held.since);
             let reason = match held {
                 _ if held.output.saved && (self.drain.is_none() || self.unowned_for(local) < OWNER_SILENCE) => continue,
                 _ if held.requested => Reason::Requested,
                 _ if self.drain.is_some() && held.is_saved_by_drain() && needed => Reason::Drain,
                 _ if self.drain.is_some() && held.is_saved_by_drain() => Reason::DrainSpare,
                 _ if held.durability != Durability::Adaptive => continue,
-                _ if (needed && near_cap) || held.is_ripe(self.now, needed, &self.settings) => Reason::WriteBehind,
+                _ if needed && near_cap => Reason::WriteBehind,
+                _ if age < least_age => continue,
+                _ if insurance.pays(held, age, life) => Reason::WriteBehind,
+                _ if insurance.is_bargain(held, age, needed, least_age) => Reason::Bargain,
                 _ => continue,
             };
             if !self.saver.uploading.contains_key(&(query.clone(), id)) {
@@ -233,14 +227,17 @@ impl Worker {
 
     pub fn handle_saved(&mut self, now: Time, query: &QueryId, output: AttemptId) {
         self.set_time(now);
-        let Some(reason) = self.saver.uploading.remove(&(query.clone(), output)) else { return };
+        self.saver.insurance.advance(self.now, !self.saver.uploading.is_empty());
+        let Some((reason, _)) = self.saver.uploading.remove(&(query.clone(), output)) else { return };
         let Some(held) = self.queries.get_mut(query).and_then(|local| local.outputs.get_mut(&output)) else { return };
         (held.output.saved, held.findable) = (true, true);
         self.counters.count(match reason {
             Reason::Requested => Event::SavedOnRequest,
             Reason::Drain | Reason::DrainSpare => Event::SavedByDrain,
             Reason::WriteBehind => Event::SavedBehind,
+            Reason::Bargain => Event::SavedForPremium,
         });
+        self.saver.insurance.note_uploaded(held.upload_bytes());
         self.saver.saved_bytes += held.upload_bytes();
         (self.saver.last_success, self.saver.failing) = (now, false);
         if !self.saver.held_back.is_empty() {

@@ -13,7 +13,7 @@ pub struct Settings {
     pub orphan_timeout: Duration,
     /// The least age, from the start of its attempt, at which an output is worth saving in the background.
     pub write_behind_after: Duration,
-    /// The most that may be needed and unsaved: about what the worker can upload in half its shortest notice.
+    /// The most that may be needed and unsaved. Beyond it, tasks wait for uploads.
     pub unsaved_cap_bytes: u64,
     pub sabotage: Option<Sabotage>,
 }
@@ -25,7 +25,7 @@ impl Default for Settings {
             link_timeout: Duration::from_secs(10),
             orphan_timeout: Duration::from_secs(300),
             write_behind_after: Duration::from_secs(3),
-            unsaved_cap_bytes: 2 << 30,
+            unsaved_cap_bytes: u64::MAX,
             sabotage: None,
         }
     }

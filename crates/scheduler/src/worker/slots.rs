@@ -35,6 +35,7 @@ impl Worker {
             priority,
             durability: context.durability,
             depth: launch.depth,
+            breadth: launch.breadth,
             expected_ms: launch.expected_ms,
             spilling: launch.spill_level > 0,
             arrived: self.now,
@@ -86,12 +87,20 @@ impl Worker {
             return self.actions.push(Action::Discard { query: query.clone(), attempt: output.id });
         };
         output.metrics.queued_us = job.queued_us(now);
-        let (since, Job { durability, depth, .. }) = (job.started.unwrap_or(now), job);
+        let (since, Job { durability, depth, breadth, .. }) = (job.started.unwrap_or(now), job);
         let findable = output.saved && output.pages.is_none();
-        let held =
-            Held { output: output.clone(), findable, since, durability, depth, requested: false, not_before: now };
+        let held = Held {
+            output: output.clone(),
+            findable,
+            since,
+            durability,
+            depth,
+            breadth,
+            requested: false,
+            not_before: now,
+        };
+        self.saver.note_output(&held, self.drain.is_some(), &self.settings);
         self.queries.get_mut(query).expect("it had a job").outputs.insert(output.id, held);
-        self.saver.note_output(output.stored_bytes, self.drain.is_some(), &self.settings);
         self.report(query, |query| ToCoordinator::Finished { query, output });
     }
 

@@ -61,7 +61,7 @@ impl HeldOutput {
     /// a bad disk cannot turn into a saved output that is no use.
     pub async fn save(&self, store: StoreAccess, query: &QueryId, report: &Output) -> Result<(), ShuffleError> {
         let id = report.id;
-        let mut upload = Upload::new(store, keys::output(query, id));
+        let mut upload = Upload::new(store, keys::output(query, id)).in_large_parts();
         let mut want = Want::new(id, 0..self.directory.partitions());
         upload
             .write(index::encode(self.name, 0, &Vec::from_iter(self.directory.entries(want.partitions.clone()))))

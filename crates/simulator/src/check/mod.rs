@@ -3,6 +3,7 @@
 
 pub(crate) mod answer;
 pub(crate) mod blame;
+pub(crate) mod deletion;
 pub(crate) mod errors;
 pub(crate) mod fence;
 pub(crate) mod leaks;
@@ -23,6 +24,7 @@ pub enum Promise {
     NoLeaks,
     NoNeedlessRebuilds,
     BoundedRework,
+    SafeDeletion,
     SlotsComeFree,
     NoPanics,
 }

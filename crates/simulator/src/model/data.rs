@@ -87,6 +87,8 @@ pub struct Execution {
     pub copies: Vec<usize>,
     /// Since when the store has the output.
     pub stored: Option<Time>,
+    /// The store had it, and it was deleted on the log's word.
+    pub deleted: bool,
     /// Once it has finished.
     pub report: Option<Box<Output>>,
     /// It was saved after it had finished. Pages, unlike other outputs, are at first stored without their report.
@@ -123,6 +125,7 @@ impl Execution {
             held,
             copies,
             stored,
+            deleted: false,
             report,
             report_stored,
             read,

@@ -107,6 +107,7 @@ impl World {
                 if record.entries.iter().any(|entry| matches!(entry, Entry::Claimed { .. })) {
                     self.queries[query].note_claim(self.now);
                 }
+                self.collect_released(query, record);
                 self.log_grew(query);
                 self.spring_ambush(append);
                 self.reach(record.entries.iter().find_map(Moment::of_entry), Endpoint::Coordinator(append.from));
@@ -115,6 +116,18 @@ impl World {
         };
         if let Some(delay) = answer_after {
             self.answer_append(append, outcome, delay);
+        }
+    }
+
+    /// A real collector comes later, if at all. At once is what a mistake would suffer most from.
+    fn collect_released(&mut self, query: QueryIndex, record: &Record) {
+        let releases = record.entries.iter().any(|entry| matches!(entry, Entry::Released(_)));
+        let Some(log) = self.ledger.log(query).filter(|_| releases) else { return };
+        for (_, execution) in self.queries[query].executions.all_mut() {
+            if execution.find().is_some_and(|report| log.has_released(report.id)) {
+                (execution.stored, execution.deleted) = (None, true);
+                self.store.usage.deleted_bytes += execution.bytes;
+            }
         }
     }
 

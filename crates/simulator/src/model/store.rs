@@ -8,7 +8,6 @@ use super::pipe::Pipe;
 use crate::Settings;
 use crate::random::Random;
 
-const PART_BYTES: u64 = 8 << 20;
 const SCAN_REQUEST_BYTES: u64 = 8 << 20;
 /// Makes the 99th percentile of the delay eight times its median.
 const DELAY_SPREAD: f64 = 0.89;
@@ -21,6 +20,8 @@ pub struct Usage {
     pub puts: u64,
     pub got_bytes: u64,
     pub put_bytes: u64,
+    /// While their queries ran.
+    pub deleted_bytes: u64,
 }
 
 impl Usage {
@@ -91,9 +92,9 @@ impl Store {
         in_turn.max(prefix.gets.pass(now, gets.requests)).max(self.bytes.pass(now, gets.bytes))
     }
 
-    pub fn put(&mut self, now: Time, random: &mut Random, prefix: &mut Prefix, bytes: u64) -> Time {
+    pub fn put(&mut self, now: Time, random: &mut Random, prefix: &mut Prefix, bytes: u64, part_bytes: u64) -> Time {
         // An upload in parts has to be opened and closed.
-        let (requests, rounds) = if bytes > PART_BYTES { (bytes.div_ceil(PART_BYTES) + 2, 3) } else { (1, 1) };
+        let (requests, rounds) = if bytes > part_bytes { (bytes.div_ceil(part_bytes) + 2, 3) } else { (1, 1) };
         self.usage.puts += requests;
         self.usage.put_bytes += bytes;
         let through = prefix.puts.pass(now, requests).max(self.bytes.pass(now, bytes));

@@ -368,6 +368,7 @@ impl World {
             return self.fail_run(worker, id, store_unavailable());
         }
         self.note(check::rebuilds::finish(self, id.0, id.1));
+        self.note(check::deletion::finish(self, id.0, id.1));
         self.note(check::rework::finish(self, id.0, id.1));
         let Some(run) = self.end_run(worker, id) else { return };
         let query = &mut self.queries[id.0];

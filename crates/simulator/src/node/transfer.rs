@@ -19,7 +19,8 @@ impl World {
         let has_rows = |it: &&Execution| it.report.as_ref().is_none_or(|report| report.pages.is_none());
         let bytes = state.executions.get(output).filter(has_rows).map_or(0, |execution| execution.bytes);
         let sent = self.workers[index].host.sending.pass(self.now, bytes);
-        let stored = self.store.put(self.now, &mut self.random, &mut state.prefix, bytes).max(sent);
+        let part_bytes = holdfast_scheduler::upload_part_bytes(self.settings.memory_bytes());
+        let stored = self.store.put(self.now, &mut self.random, &mut state.prefix, bytes, part_bytes).max(sent);
         let succeeded = self.reaches_store(index);
         let at = if succeeded { stored } else { self.now + self.random.seconds(0.01..20.0) };
         self.tell_worker(index, at, Event::Uploaded { query, output, succeeded });

@@ -123,7 +123,7 @@ impl World {
 
     pub(crate) fn add_worker(&mut self, pool: u32) {
         let (index, host, slots) = (self.workers.len(), self.new_host(), self.settings.slots);
-        let (url, memory_bytes) = (Arc::default(), u64::from(slots) << 32);
+        let (url, memory_bytes) = (Arc::default(), self.settings.memory_bytes());
         let info = WorkerInfo { id: id(index), url, pool: format!("p{pool}").into(), slots, memory_bytes };
         let machine = machine::Worker::new(info, self.settings.worker.clone(), self.now + host.skew);
         self.workers.push(Worker {

@@ -138,6 +138,11 @@ impl Attempts {
         reliable
     }
 
+    /// Above every attempt that any owner has had so far.
+    pub fn next(&self, epoch: Epoch) -> Attempt {
+        Attempt { epoch, number: self.next_number }
+    }
+
     /// Names a new attempt of this owner.
     pub fn name(&mut self, task: TaskId, epoch: Epoch) -> AttemptId {
         self.next_number += 1;

@@ -47,7 +47,7 @@ impl Checkpoints {
 
 impl Query {
     /// Adds to the next record what a successor could not find out by itself.
-    pub(super) fn checkpoint(&mut self, shared: &Shared) {
+    pub(super) fn checkpoint(&mut self, shared: &mut Shared) {
         let Checkpoints { last, mut last_written, has_news, reruns_recorded, attempts_recorded } = self.checkpoints;
         let (since, reruns, attempts) = (shared.now - last, self.tasks_rerun(), self.attempts.total());
         // A count that only waited its turn could read 0 after a takeover. This costs a logarithmic number of records.
@@ -65,6 +65,7 @@ impl Query {
             });
         if idle_too_long || recorded_any || reruns > reruns_recorded || attempts > attempts_recorded {
             self.writer.push(Entry::Progress(self.stats()));
+            self.record_releases(shared);
             last_written = shared.now;
         }
         self.checkpoints = Checkpoints {

@@ -132,6 +132,7 @@ impl Query {
             spill_level: stage.retries(id.task.index).spill_level(),
             expected_ms: stage.tally().mean_run_us().map(|us| u32::try_from(us / 1000).unwrap_or(u32::MAX)),
             depth: stage.depth(),
+            breadth: stage.tasks().len().min(shared.fleet.placement.workers()) as u32,
             standing: self.workload.standing(shared, stage),
             waits_for_store: self.workload.waits_for_store(stage.id()),
             time_left_ms: self.time_limit(shared).saturating_sub(self.recorder.age(shared.now)).as_millis() as u64,

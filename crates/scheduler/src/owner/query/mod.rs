@@ -29,6 +29,7 @@
 //! | `outcomes` | What happens when an attempt ends? |
 //! | `limits` | Has it used more than it may? |
 //! | `loss` | What is lost when a worker or an output goes? |
+//! | `releases` | Which saved outputs may be deleted already? |
 //! | `volatile` | How do stages that cannot be repeated keep to one history? |
 //! | `takeover` | How does a new owner carry on? |
 //! | `view`, `invariants` | What does it show, and what must always hold? |
@@ -49,6 +50,7 @@ mod placing;
 mod planning;
 mod poison;
 mod recorder;
+mod releases;
 mod restores;
 mod search;
 mod stall;
@@ -237,7 +239,7 @@ impl Query {
     pub fn handle_tick(&mut self, shared: &mut Shared) {
         if self.phase == Phase::Running {
             self.graph.handle_tick(shared.now);
-            self.search.handle_tick(shared.now, self.recorder.age(shared.now));
+            self.search.handle_tick(shared.now, self.adoption.time_at_stake(self.recorder.age(shared.now)));
             self.grant_allowances(shared);
             self.check_progress(shared);
         }

@@ -2,8 +2,8 @@
 //!
 //! A reader pays the store two requests for each output, however little of it it wants. With thousands of readers and
 //! of outputs that is tens of millions of requests. So when a saved output with many readers loses its holder, one
-//! worker downloads it whole and serves it, and the readers wait for that as they would for a rebuild. If it fails
-//! they go to the store after all.
+//! worker downloads it whole and serves it, and the readers wait for that as they would for a rebuild. They go to the
+//! store meanwhile if few of them are running, and afterwards if the restore fails.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use holdfast_protocol::{Attempt, AttemptId, Epoch, Output, QueryId, TaskId};
+use holdfast_protocol::{Attempt, AttemptId, Epoch, Output, QueryId, StageId, TaskId};
 
 use super::Query;
 use super::graph::Graph;
@@ -72,6 +72,14 @@ impl Search {
     pub fn rule_out(&mut self, id: AttemptId) {
         self.stale |= self.leads.remove(&id);
         self.ruled_out.insert(id);
+    }
+
+    pub fn has_leads_of(&self, stage: StageId) -> bool {
+        self.leads.iter().any(|lead| lead.task.stage == stage)
+    }
+
+    pub fn forget_leads_of(&mut self, stage: StageId) {
+        self.leads.retain(|lead| lead.task.stage != stage);
     }
 
     /// Whether the store may yet show something that is missing.
@@ -143,7 +151,10 @@ impl Query {
         self.search.note_answer();
         for id in outputs {
             self.note_earlier_attempt(id);
-            if self.graph.task(id.task).is_none() || self.search.ruled_out.contains(&id) {
+            if self.graph.task(id.task).is_none()
+                || self.graph[id.task.stage].has_released(id)
+                || self.search.ruled_out.contains(&id)
+            {
                 continue;
             }
             if self.graph.winner(id).is_some() {

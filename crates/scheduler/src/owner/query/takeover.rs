@@ -28,6 +28,11 @@ const ARRIVAL_GAP: Duration = Duration::from_millis(350);
 /// but not for ever, since on a large fleet some worker is always new.
 const LONGEST_DISCOVERY: Duration = Duration::from_millis(4500);
 
+/// The ledger's clock stands still while no coordinator runs, and starts again from a heartbeat of about this age.
+const CLOCK_LAG: Duration = Duration::from_secs(1);
+/// So a query that is older than its coordinator may be of any age, and is taken to be this old at least.
+const UNKNOWN_AGE: Duration = Duration::from_secs(30);
+
 /// What is still to be learned from the log and the workers, and to be told to them.
 #[derive(Debug, Default)]
 pub(super) struct Adoption {
@@ -49,6 +54,11 @@ impl Adoption {
     /// Whether the store may have the output of a task of whose launch there is no trace.
     pub fn may_lack_launches(&self) -> bool {
         self.has_untraced_launches || self.came_late
+    }
+
+    /// For how long workers may have been making and saving outputs.
+    pub fn time_at_stake(&self, age: Duration) -> Duration {
+        if self.came_late { age.max(UNKNOWN_AGE) } else { age }
     }
 
     /// Whether a worker that is not dead may have something that this owner has never heard of. One that is paused has
@@ -79,8 +89,9 @@ impl Query {
                 query.flow.note_published(segment.pages, 0);
                 query.graph.note_published(segment.output.task);
             }
+            log.released.into_iter().for_each(|(stage, before)| query.graph[stage].give_up_saves(before));
             query.adoption.inherited = log.saved;
-            query.adoption.came_late = query.recorder.age(shared.now) > shared.now - shared.started;
+            query.adoption.came_late = query.recorder.age(shared.now) + CLOCK_LAG > shared.now - shared.started;
         }
         query
     }

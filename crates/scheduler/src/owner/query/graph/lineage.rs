@@ -71,7 +71,11 @@ impl Need {
         &self.pending
     }
 
-    /// Whether readers are so many that they wait for a saved output to be restored, rather than each go to the store.
+    pub(super) fn readers_per_output(&self) -> u32 {
+        self.readers_per_output
+    }
+
+    /// Whether readers are so many that a saved output is restored, rather than have each of them go to the store.
     pub fn restores(&self) -> bool {
         self.restores
     }

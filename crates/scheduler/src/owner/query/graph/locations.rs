@@ -15,6 +15,9 @@ use crate::owner::fleet::Fleet;
 const PATCH_DELAY_PER_READER: Duration = Duration::from_micros(200);
 /// Up to this many readers, the messages cost less than the wait would.
 const FEW_READERS: usize = 64;
+/// While an output is restored, its readers go to the store if it has this much for each that runs. Their requests then
+/// take less of the store than the restore itself does. Otherwise they wait.
+const BYTES_PER_STORE_READER: u64 = 512 << 10;
 
 /// The workers that have a stage's shuffle locations, and what they have yet to be told.
 #[derive(Debug, Default)]
@@ -80,11 +83,14 @@ impl StageState {
     fn list(&self, fleet: &Fleet, tasks: impl Iterator<Item = u32>) -> Option<Arc<ShuffleLocations>> {
         let history = self.history()?;
         let (mut holders, mut numbers) = (Vec::new(), BTreeMap::new());
+        let readers_at_once = u64::from(self.need.readers_per_output().min(fleet.placement.slots()));
         let mut locate = |index: u32| {
             let winner = self.task(index).winner().filter(|winner| winner.is_available(fleet))?;
             // Readers do better to wait for a rebuild, or go to the store, than to hang on a silent holder.
             let holder = winner.holder().filter(|&holder| !fleet.is_suspect(holder)).and_then(|it| fleet.info(it));
-            if holder.is_none() && self.need.restores() && winner.restore_failed.is_none() {
+            let is_restored = self.need.restores() && winner.restore_failed.is_none();
+            if holder.is_none() && is_restored && winner.output.stored_bytes < readers_at_once * BYTES_PER_STORE_READER
+            {
                 return None;
             }
             let holder = holder.map(|info| {

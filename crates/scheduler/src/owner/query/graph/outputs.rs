@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use holdfast_protocol::{AttemptId, Hold, NodeId, Output, Repeatability};
+use holdfast_protocol::{Attempt, AttemptId, Hold, NodeId, Output, Repeatability};
 
 use super::stage::StageState;
 use super::task::{TaskState, Winner};
@@ -141,6 +141,14 @@ impl StageState {
                 _ => drop(task.lose()),
             }
         }
+    }
+
+    /// No output of an attempt below `before` counts any more, wherever it is.
+    pub fn give_up_saves(&mut self, before: Attempt) {
+        self.released_before = Some(before);
+        self.tasks.iter_mut().for_each(|task| drop(task.lose()));
+        self.close();
+        self.stale = true;
     }
 
     /// Its readers start afresh, if there are ever any again.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use holdfast_protocol::{
-    AttemptId, Choice, Failure, Generation, Hold, NodeId, QueryError, Sink, Stage, StageId, StageSizes, TaskId,
+    Attempt, AttemptId, Choice, Failure, Generation, Hold, NodeId, QueryError, Sink, Stage, StageId, StageSizes, TaskId,
 };
 
 use super::lineage::Need;
@@ -28,6 +28,8 @@ pub struct StageState {
     pub(super) on_trial: Option<u32>,
     pub(super) need: Need,
     pub(super) hold: Hold,
+    /// The outputs of earlier attempts may have been deleted.
+    pub(super) released_before: Option<Attempt>,
     /// Its consumers have been let go. From then on they start even while some of it is being rebuilt.
     pub(super) opened: bool,
     /// Readers could not reach a live holder, so new outputs go through the store.
@@ -53,6 +55,7 @@ impl StageState {
             choice: None,
             basis: None,
             hold: Hold::Needed,
+            released_before: None,
             opened: false,
             save_first: false,
             readers: Readers::default(),
@@ -112,7 +115,15 @@ impl StageState {
     /// Whether an attempt on this basis belongs to the stage's present history.
     pub fn accepts(&self, id: AttemptId, basis: Generation) -> bool {
         let chosen = |(choice, _): &(Choice, u32)| choice.winners.get(id.task.index as usize) == Some(&id.attempt);
-        self.basis == Some(basis) && self.choice.as_ref().is_none_or(chosen)
+        self.basis == Some(basis) && self.choice.as_ref().is_none_or(chosen) && !self.has_released(id)
+    }
+
+    pub fn has_released(&self, id: AttemptId) -> bool {
+        Some(id.attempt) < self.released_before
+    }
+
+    pub fn hold(&self) -> Hold {
+        self.hold
     }
 
     pub fn task_id(&self, index: u32) -> TaskId {

@@ -37,6 +37,10 @@ impl Winner {
         self.output.saved
     }
 
+    pub fn is_recorded(&self) -> bool {
+        self.recorded
+    }
+
     pub fn holder(&self) -> Option<NodeId> {
         self.holder
     }

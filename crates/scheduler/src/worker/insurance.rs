@@ -1,0 +1,139 @@
+//! What an output is worth saving for, and what saving it costs.
+//!
+//! Both are in microseconds of one slot. An upload costs the time that it takes at the rate which this worker has been
+//! getting, so a store that is short of bandwidth gets fewer. A loss costs the work of making the output again, and
+//! keeps the rest of the stage's workers waiting meanwhile.
+//!
+//! An output is saved in either of two cases:
+//! - It *pays*: the loss that is to be expected, at the rate that the fleet is seeing, is more than the upload.
+//! - It is among the best bargains, and the *premium* covers it. That is a few percent of the work done, which is spent
+//!   even on a calm fleet, since calm says little about the next minute.
+
+use std::time::Duration;
+
+use holdfast_protocol::Risk;
+
+use super::local_query::Held;
+use crate::Time;
+use crate::policy::UPLOAD_BYTES_PER_US;
+
+const PREMIUM_PERCENT: u64 = 4;
+/// Paid by the clock besides, so that what a waiting query holds is saved in the end.
+const PREMIUM_BYTES_PER_US: u64 = 1;
+/// An hour of short queries must not buy a long one a burst of uploads.
+const MOST_CREDIT_BYTES: i64 = 256 << 20;
+/// Nor must the uploads of one storm leave a worker without a premium for long after it.
+const MOST_DEBT_BYTES: i64 = 1 << 30;
+/// The premium is not spent on an output that costs as much to upload as to make, until it is this old.
+const PREMIUM_HORIZON: Duration = Duration::from_secs(100);
+/// But on any that is needed at this multiple of the least age, since its readers would wait for it.
+const LATEST_PREMIUM: u32 = 15;
+/// Waiting for the store's answer costs nothing, so each upload is credited with about what fits in that time.
+const BYTES_PER_REQUEST: f64 = 4e6;
+/// The rate is that of about so much time spent uploading.
+const RATE_MEMORY_US: f64 = 10e6;
+/// A store that is very slow must still get the best bargains.
+const SLOWEST_BYTES_PER_US: f64 = 10.0;
+/// One that is very fast still takes CPU time, and charges for each request.
+const FASTEST_BYTES_PER_US: f64 = UPLOAD_BYTES_PER_US as f64;
+/// A drain shares the store with others, and needs some of its notice for the tasks that it finishes.
+const DRAIN_SHARE: f64 = 0.5;
+
+#[derive(Debug)]
+pub(super) struct Insurance {
+    updated: Time,
+    credit_bytes: i64,
+    /// What has been uploaded lately, and for how long any upload was under way.
+    uploaded_bytes: f64,
+    uploading_us: f64,
+}
+
+impl Insurance {
+    pub fn new(now: Time) -> Self {
+        let uploading_us = RATE_MEMORY_US / 10.0;
+        Self { updated: now, credit_bytes: 0, uploaded_bytes: uploading_us * UPLOAD_BYTES_PER_US as f64, uploading_us }
+    }
+
+    /// `uploading` says whether any upload has been under way since the last call.
+    pub fn advance(&mut self, now: Time, uploading: bool) {
+        let passed_us = (now - std::mem::replace(&mut self.updated, now)).as_micros() as u64;
+        self.earn(passed_us.saturating_mul(PREMIUM_BYTES_PER_US));
+        if uploading {
+            let kept = RATE_MEMORY_US / (RATE_MEMORY_US + passed_us as f64);
+            self.uploaded_bytes *= kept;
+            self.uploading_us = (self.uploading_us + passed_us as f64) * kept;
+        }
+    }
+
+    pub fn note_work(&mut self, held: &Held) {
+        self.earn((held.work_us() as f64 * self.bytes_per_us()) as u64 / 100 * PREMIUM_PERCENT);
+    }
+
+    pub fn note_uploaded(&mut self, bytes: u64) {
+        self.uploaded_bytes += bytes as f64 + BYTES_PER_REQUEST;
+    }
+
+    pub fn has_credit(&self) -> bool {
+        self.credit_bytes > 0
+    }
+
+    /// What pays is charged too, so the premium adds nothing where much is being saved anyway.
+    pub fn spend(&mut self, bytes: u64) {
+        self.credit_bytes = self.credit_bytes.saturating_sub_unsigned(bytes).max(-MOST_DEBT_BYTES);
+    }
+
+    /// The mean time until an output is lost. A notice counts as far as a drain could not save all that is unsaved.
+    pub fn life(&self, risk: Risk, unsaved_bytes: u64) -> Duration {
+        let drained_bytes = f64::from(risk.notice_ms) * 1e3 * self.bytes_per_us() * DRAIN_SHARE;
+        let left_behind = (1.0 - drained_bytes / unsaved_bytes.max(1) as f64).max(0.0);
+        let per_s = 1.0 / f64::from(risk.loss_every_s.max(1)) + left_behind / f64::from(risk.notice_every_s.max(1));
+        Duration::from_secs_f64(1.0 / per_s)
+    }
+
+    /// An output is taken to be kept for as long again as it has been. Its loss would also hold up each other worker of
+    /// its stage for one task, which is like being exposed for that much longer.
+    pub fn pays(&self, held: &Held, age: Duration, life: Duration) -> bool {
+        let waiting = Duration::from_micros(held.work_us()).saturating_mul(held.breadth);
+        age + waiting >= life.mul_f64(self.price(held))
+    }
+
+    /// One that is only kept in case its readers' outputs are lost is a candidate too, but only if it is cheap.
+    pub fn is_bargain(&self, held: &Held, age: Duration, needed: bool, least_age: Duration) -> bool {
+        age >= PREMIUM_HORIZON.mul_f64(self.price(held)) || (needed && age >= least_age * LATEST_PREMIUM)
+    }
+
+    /// The upload, as a part of making the output again.
+    fn price(&self, held: &Held) -> f64 {
+        held.upload_bytes() as f64 / self.bytes_per_us() / held.remake_us() as f64
+    }
+
+    fn bytes_per_us(&self) -> f64 {
+        (self.uploaded_bytes / self.uploading_us).clamp(SLOWEST_BYTES_PER_US, FASTEST_BYTES_PER_US)
+    }
+
+    fn earn(&mut self, bytes: u64) {
+        self.credit_bytes = self.credit_bytes.saturating_add_unsigned(bytes).min(MOST_CREDIT_BYTES);
+    }
+}
+
+impl Held {
+    /// Microseconds to make a mebibyte of it again.
+    pub fn worth(&self) -> u64 {
+        (self.remake_us() << 20) / self.upload_bytes().max(1)
+    }
+
+    pub fn upload_bytes(&self) -> u64 {
+        if self.output.pages.is_some() { 0 } else { self.output.stored_bytes }
+    }
+
+    /// Not the time that it ran: that grows on a congested fleet, which has least room for more uploads.
+    fn work_us(&self) -> u64 {
+        let metrics = &self.output.metrics;
+        metrics.cpu_us + (metrics.scanned_bytes + metrics.fetched_bytes) / UPLOAD_BYTES_PER_US
+    }
+
+    /// It guesses that each stage upstream would cost as much once more.
+    fn remake_us(&self) -> u64 {
+        self.work_us().saturating_mul(u64::from(1 + self.depth)).clamp(1, 1 << 40)
+    }
+}
