@@ -47,12 +47,13 @@ def test_they_are_part_of_what_is_accepted(cluster, other):
         client.submit("SELECT 1", id=query_id, **other)
 
 
-def test_the_zone_outlives_the_owner_and_owes_nothing_to_the_machines(new_cluster, tpch, tpch_oracle):
+def test_the_session_outlives_the_owner_and_owes_nothing_to_the_machines(new_cluster, tpch, tpch_oracle):
     cluster = new_cluster(tpch, coordinator=DISTRIBUTE, env={"TZ": "Asia/Kolkata"}).start(coordinators=2, workers=0)
     client = cluster.client()
-    sql = """SELECT date(from_unixtime(o_orderkey * 60)), to_unixtime(min(CAST(o_orderdate AS timestamp))), count(*)
-             FROM orders GROUP BY 1 ORDER BY 1"""
-    accepted = client.submit(sql, time_zone="America/Chicago")
+    sql = """SELECT date(from_unixtime(o_orderkey * 60)), to_unixtime(min(CAST(o_orderdate AS timestamp))), count(*),
+                    max(catalog_name || '.' || current_schema)
+             FROM holdfast.default.orders JOIN catalogs ON catalog_name = current_catalog GROUP BY 1 ORDER BY 1"""
+    accepted = client.submit(sql, catalog="system", schema="metadata", time_zone="America/Chicago")
     cluster.node(accepted["owner"]).kill()
     for zone in ("Pacific/Kiritimati", "America/Adak"):
         cluster.env["worker"] = {"TZ": zone}
@@ -60,7 +61,7 @@ def test_the_zone_outlives_the_owner_and_owes_nothing_to_the_machines(new_cluste
 
     assert client.result(accepted["id"]).rows == tpch_oracle.rows("""
         SELECT timezone('America/Chicago', to_timestamp(o_orderkey * 60))::date,
-               epoch(timezone('America/Chicago', min(o_orderdate)::timestamp)), count(*)
+               epoch(timezone('America/Chicago', min(o_orderdate)::timestamp)), count(*), 'system.metadata'
         FROM orders GROUP BY 1 ORDER BY 1""")
     assert client.status(accepted["id"])["stats"]["takeovers"] == 1
 

@@ -26,6 +26,8 @@ from .sources import SOURCES, Case, cases
 
 ANSWERS = DATA / f"trino-{VERSION}-answers"
 TIMEOUT_SECONDS = 60
+# What Trino refuses is run only to see our error. Some of it is a huge join here.
+GLANCE_SECONDS = 10
 
 
 def trinos_answer(trino: Endpoint, case: Case) -> Answer:
@@ -48,13 +50,11 @@ def run(
     trino: Endpoint, reordered: list[Endpoint], holdfast: Endpoint, source: str, case: Case
 ) -> report.Outcome | None:
     theirs = trinos_answer(trino, case)
-    if theirs.error and theirs.error not in report.VALUE_ERRORS:
-        return None
     try:
-        ours = holdfast.ask(case.sql, TIMEOUT_SECONDS)
+        ours = holdfast.ask(case.sql, GLANCE_SECONDS if theirs.error else TIMEOUT_SECONDS)
     except OSError as error:
         ours = Answer(error="NO_REPLY", message=type(error).__name__)
-    if theirs.error and ours.error:
+    if theirs.error and not ours.shows_a_defect and (ours.error or theirs.error not in report.VALUE_ERRORS):
         return None
     if theirs.error:
         return report.outcome(source, case, None, ours, theirs)

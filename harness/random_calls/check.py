@@ -24,7 +24,7 @@ def _over_all_rows(call: Call, holdfast: Endpoint, trino: Endpoint) -> Iterator[
         sql = f"WITH t AS (SELECT * FROM {_table(call.rows)}) {statement.replace('@', call.of(_NAMES))}"
         ours, theirs = holdfast.ask(sql), trino.ask(sql)
         if theirs.error:
-            if ours.error == "INTERNAL" or (theirs.error in BAD_VALUE and not ours.error):
+            if ours.shows_a_defect or (theirs.error in BAD_VALUE and not ours.error):
                 yield sql, ours, theirs
         elif judge("", ours, theirs, lambda _, theirs=theirs: theirs) is not Verdict.SAME:
             yield sql, ours, theirs
@@ -36,7 +36,7 @@ def _row_by_row(call: Call, holdfast: Endpoint, trino: Endpoint) -> Iterator[tup
         sql = f"SELECT {call.of(row)} AS v"
         ours = holdfast.ask(sql)
         should_have_failed = theirs.error in BAD_VALUE and not ours.error
-        if ours.error == "INTERNAL" or should_have_failed or (not theirs.error and not _is_same(ours, theirs)):
+        if ours.shows_a_defect or should_have_failed or (not theirs.error and not _is_same(ours, theirs)):
             yield sql, ours, theirs
         elif not theirs.error:
             agreed.append((row, theirs))

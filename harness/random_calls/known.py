@@ -36,16 +36,20 @@ DEFECTS = {
     r'"array_except"\(.*, CAST\(ARRAY\[\] AS': "Trino keeps duplicates if the second array is empty",
     r"(ARRAY\[|ROW\().*NULL.* IN \(SELECT": "Trino's hash table takes a NULL inside for a value, but its = does not",
 }
+# A date plus hours has another type here. Trino takes it only if the date is NULL.
+_NULL_PLUS_HOURS = re.compile(r"CAST\(NULL AS date\) [+-] INTERVAL")
 _REFUSALS = ("outside the years 1678 to 2261", "word_stem in the language")
 # Trino's solver stops at an error of 1e-9 in the value, however small that is.
 _SOLVED, _SOLVER_ERROR = '"inverse_beta_cdf"', 2e-9
 
 
 def is_known(sql: str, ours: Answer, theirs: Answer) -> bool:
-    if ours.error == "INTERNAL":
+    if ours.shows_a_defect:
         return False
     if any(re.search(pattern, sql) for pattern in DEFECTS) or any(words in ours.message for words in _REFUSALS):
         return True
+    if _NULL_PLUS_HOURS.search(sql):
+        return ours.rows == theirs.rows
     if not ours.error and not theirs.error:
         return _SOLVED in sql and abs(ours.rows[0][0] - theirs.rows[0][0]) <= _SOLVER_ERROR
     patterns = EXTENSIONS if theirs.error else FAILURES

@@ -17,6 +17,7 @@ from typing import Any
 import requests
 
 MAX_ROWS = 2_000_000
+_INSIDES = re.compile(r"\b(U?Int|Float|Decimal|Date|Time)\d\d+\b|Utf8|Binary|Some\(|\w \{ \w+:|\w#\d|Exec\b")
 _local = threading.local()
 # Or parent and child would share a connection.
 os.register_at_fork(after_in_child=lambda: _local.__dict__.clear())
@@ -37,6 +38,11 @@ class Answer:
     rows: list[list] = field(default_factory=list)
     error: str | None = None
     message: str = ""
+
+    @property
+    def shows_a_defect(self) -> bool:
+        """Whether it is an internal error, or one that speaks of Rust's or Arrow's values and not of SQL's."""
+        return self.error in ("INTERNAL", "PLANNING_FAILED") or bool(_INSIDES.search(self.message.partition("\n")[0]))
 
     def __str__(self) -> str:
         if self.error:

@@ -58,3 +58,5 @@ SELECT try(date(s)), try(year(CAST(s AS timestamp))), try(CAST(CAST(s AS date) A
 --> date, bigint, boolean | [["2024-02-29", 2024, false], [null, 2024, null], [null, null, null]]
 SELECT date_diff('day', current_date, CAST(CAST(t AS timestamp with time zone) AS date)) FROM (VALUES TIME '00:00 +05:45', TIME '12:00 +05:45', TIME '23:00 -08:00') v(t);
 --> bigint | [[1], [0], [-1]]
+SELECT try(CAST(s AS bigint)), try(CAST(10 / length(s) AS tinyint)), try(CAST(CAST(s AS double) AS integer)), try(CAST(ARRAY[s] AS array(integer))) FROM (VALUES '12', '', 'x', '1e30', NULL) t(s);
+--> bigint, tinyint, integer, array(integer) | [[12, 5, 12, [12]], [null, null, null, null], [null, 10, null, null], [null, 2, null, null], [null, null, null, [null]]]

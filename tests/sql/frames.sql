@@ -79,8 +79,11 @@ SELECT count(*) OVER (ORDER BY 1 RANGE x PRECEDING) FROM (VALUES 1, NULL) t(x); 
 SELECT b, array_agg(c ORDER BY c DESC) OVER (ORDER BY b), array_agg(DISTINCT c ORDER BY c) OVER (), listagg(CAST(c AS varchar), '-') WITHIN GROUP (ORDER BY -c) OVER (ORDER BY b)
 FROM (VALUES (1, 2), (2, 3), (2, 1), (3, 2)) t(b, c);
 --> integer, array(integer), array(integer), varchar | [[1, [2], [1, 2, 3], "2"], [2, [3, 2, 1], [1, 2, 3], "3-2-1"], [2, [3, 2, 1], [1, 2, 3], "3-2-1"], [3, [3, 2, 2, 1], [1, 2, 3], "3-2-2-1"]]
+SELECT x, count(*) OVER (ORDER BY x RANGE INTERVAL '1' HOUR PRECEDING) FROM (VALUES TIME '00:30', TIME '01:00', TIME '23:50') t(x);
+--> extension time(0), bigint | [["00:30:00", 1], ["01:00:00", 2], ["23:50:00", 1]]
+SELECT count(*) OVER (ORDER BY x RANGE nan() PRECEDING) FROM (VALUES 1e0) t(x); --> fails INVALID_QUERY
 
--- EXCLUDE. tests/test_frames.py compares many more with DuckDB.
+-- EXCLUDE. tests/test_frames.py compares many more with their definition.
 SELECT x, sum(x) OVER (w ROWS BETWEEN 1 PRECEDING AND 1 FOLLOWING EXCLUDE CURRENT ROW) FROM (VALUES 1, 2, 4) t(x) WINDOW w AS (ORDER BY x);
 --> extension integer, bigint | [[1, 2], [2, 5], [4, 2]]
 SELECT x, count(*) OVER (ORDER BY x RANGE UNBOUNDED PRECEDING EXCLUDE GROUP), count(*) OVER (ORDER BY x RANGE UNBOUNDED PRECEDING EXCLUDE TIES) FROM (VALUES 1, 2, 2) t(x);

@@ -44,3 +44,8 @@ SELECT array_agg(x ORDER BY x NULLS FIRST) FROM (VALUES 1e0, nan(), NULL) t(x);
 -- Here Trino takes NaN to lie within 1 of every number.
 SELECT x, count(*) OVER (ORDER BY x NULLS FIRST RANGE 1 PRECEDING), count(*) OVER (ORDER BY x NULLS FIRST RANGE BETWEEN CURRENT ROW AND y FOLLOWING) FROM (VALUES (1e0, 1), (nan(), 1), (NULL, 1), (2e0, 0)) t(x, y);
 --> extension double, bigint, bigint | [[null, 1, 1], ["NaN", 1, 1], [1.0, 1, 2], [2.0, 2, 1]]
+
+-- What tools write for an offset without a limit.
+SELECT x FROM (VALUES 1, 3, 2) t(x) ORDER BY x OFFSET 1 LIMIT 9223372036854775807; --> integer | [[2], [3]]
+SELECT x FROM (VALUES 1) t(x) OFFSET 5000000000; --> refused: an OFFSET of over
+SELECT * FROM generate_series('a', 10); --> fails INVALID_QUERY: not (varchar(1), integer)

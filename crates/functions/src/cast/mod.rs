@@ -20,6 +20,7 @@ use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::{Expr, lit};
 
 use crate::error::{invalid_query, not_supported};
+use crate::kernel::BoundKernel;
 use crate::types::{can_coerce, promote};
 use crate::{Context, Invocation, Kernel, Registry, Type, Typed, datetime};
 
@@ -49,6 +50,14 @@ pub fn try_cast(value: Typed, to: &Type, context: &Context) -> Result<Typed> {
 pub fn strict_cast(value: Typed, to: &Type, context: &Context) -> Result<Typed> {
     let kernel = if value.ty.is_text() && datetime::is_temporal(to) { STRICT_CAST } else { CAST };
     convert(value, to, kernel, context)
+}
+
+/// What is converted, if the value is a cast to its own type that may fail.
+pub(crate) fn operand_of_cast(value: &Typed) -> Option<Typed> {
+    let Expr::ScalarFunction(call) = &value.expr else { return None };
+    let binding = BoundKernel::of(&call.func)?.binding();
+    let is_cast = [CAST.name, STRICT_CAST.name].contains(&call.name()) && binding.returns == value.ty;
+    is_cast.then(|| Typed::new(call.args[0].clone(), binding.args[0].clone()))
 }
 
 /// The conversion that SQL makes without being asked. As an extension, a text literal may stand for any flat value.

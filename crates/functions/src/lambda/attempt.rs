@@ -6,16 +6,25 @@ use std::ops::Range;
 
 use arrow::array::{ArrayRef, new_null_array};
 use datafusion::common::{DataFusionError, Result};
+use datafusion::logical_expr::Expr;
 use holdfast_protocol::ErrorCode;
 
 use super::callable::Results;
 use super::{Lambda, call_kernel};
+use crate::cast::{operand_of_cast, try_cast};
 use crate::{Context, Invocation, Kernel, Type, Typed, classify};
 
 pub(super) const TRY: Kernel = Kernel::new("try", run).called_on_null();
 
 pub fn try_(value: Typed, context: &Context) -> Result<Typed> {
     let returns = value.ty.clone();
+    // `TRY_CAST` has a loop of its own, and so costs no more for a column of bad values than for one of good ones.
+    if let Some(operand) = operand_of_cast(&value) {
+        return try_cast(try_(operand, context)?, &returns, context);
+    }
+    if let Expr::Column(_) = value.expr {
+        return Ok(value);
+    }
     call_kernel(TRY, vec![Lambda::bind(&[], |_| Ok(value))?.into()], returns, context)
 }
 

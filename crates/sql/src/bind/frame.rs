@@ -72,6 +72,7 @@ impl Binder<'_> {
         let zero = ScalarValue::new_zero(&value.ty.to_arrow()).map_err(|_| wrong())?;
         match build::constant(&value.expr)? {
             Some(constant) if constant.is_null() || constant < zero => Err(wrong()),
+            Some(ScalarValue::Float64(Some(number))) if number.is_nan() => Err(wrong()),
             Some(constant) => Ok(Typed { expr: lit(constant), ty: value.ty }),
             None => Ok(value),
         }
@@ -133,6 +134,10 @@ impl Binder<'_> {
     ) -> Result<(Vec<Typed>, ComputedFrame)> {
         let mut limits = [None, None];
         if frame.units == FrameUnits::Range && offsets.iter().any(Option::is_some) {
+            // Its sums would wrap around midnight.
+            if let Type::Time(_) | Type::TimeTz(_) = keys[0].ty {
+                return Err(SqlError::not_supported(frame.span, "such a RANGE over a time of day"));
+            }
             let mut compared = vec![keys[0].clone()];
             for (bound, offset) in [&frame.start, &frame.end].into_iter().zip(&offsets) {
                 let Some(offset) = offset else { continue };
@@ -229,6 +234,8 @@ fn temporal_range(key: Typed, offsets: &[Typed], span: Span) -> Result<Option<(T
         DataType::Timestamp(TimeUnit::Millisecond, _) | DataType::Duration(TimeUnit::Millisecond) if !has_months => 1,
         DataType::Timestamp(TimeUnit::Microsecond, _) if !has_months => 1_000,
         DataType::Timestamp(TimeUnit::Nanosecond, _) if !has_months => 1_000_000,
+        // Times of day, without and with an offset. A frame ends at midnight.
+        DataType::Time64(_) | DataType::Int64 if !has_months => 1_000_000,
         _ => return Ok(None),
     };
     let ticks: Expr = raw_cast(raw_cast(key.expr, DataType::Int64), WIDE);

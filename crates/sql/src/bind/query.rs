@@ -12,6 +12,7 @@ use super::select::Outputs;
 use super::window::Windows;
 use super::{Binder, Result, at, invalid};
 use crate::plan::build;
+use crate::syntax::SqlError;
 use crate::syntax::ast::{self, Query, QueryBody};
 
 impl Binder<'_> {
@@ -38,6 +39,13 @@ impl Binder<'_> {
         self.define_ctes(query, outer)?;
         let offset = query.offset.as_ref().map(|rows| self.row_count(rows, "OFFSET")).transpose()?.flatten();
         let mut limit = query.limit.as_ref().map(|rows| self.row_count(rows, "LIMIT")).transpose()?.flatten();
+        if let (Some(rows), Some(written)) = (offset, &query.offset)
+            && u32::try_from(rows).is_err()
+        {
+            return Err(SqlError::not_supported(written.span, format_args!("an OFFSET of over {} rows", u32::MAX)));
+        }
+        // Tools write the greatest bigint for no limit, and a plan cannot hold its sum with an offset.
+        limit = limit.filter(|rows| i64::try_from(rows + u32::MAX as usize).is_ok());
         let is_cut = offset.is_some() || limit.is_some();
         let (Relation { mut plan, fields }, mut keys) = match &query.body {
             QueryBody::Select(select) => self.select(select, &query.order_by, outer)?,

@@ -9,6 +9,7 @@ use datafusion::functions_table::{generate_series, range};
 use datafusion::logical_expr::{Expr, LogicalPlan, lit};
 use holdfast_functions::{Type, call, cast, session};
 use holdfast_protocol::ErrorCode;
+use itertools::Itertools;
 
 use super::scope::{Names, Relation, Scope};
 use super::{Binder, PinnedTable, Result, invalid};
@@ -73,6 +74,12 @@ impl Binder<'_> {
         for value in &values {
             constants.extend(build::constant(&value.expr)?.map(as_argument).transpose()?);
         }
+        let types = values.iter().map(|value| &value.ty).collect_vec();
+        if constants.len() == args.len() && !make_a_series(&types) {
+            let message =
+                format!("{name} takes integers, or two times and an interval, not ({})", types.iter().join(", "));
+            return Err(invalid(name.span, message));
+        }
         match name.name.as_str() {
             "range" if constants.len() == args.len() => self.scan_series(&range(), &constants, name.span),
             _ if constants.len() == args.len() => self.scan_series(&generate_series(), &constants, name.span),
@@ -101,6 +108,17 @@ impl Binder<'_> {
     fn scan_series(&mut self, function: &TableFunction, args: &[Expr], span: Span) -> Result<Relation> {
         let provider = function.create_table_provider_with_args(TableFunctionArgs::new(args, session()))?;
         self.scan(&PinnedTable { path: Arc::new([function.name().to_owned()]), provider }, span)
+    }
+}
+
+fn make_a_series(types: &[&Type]) -> bool {
+    let is_time = |ty: &Type| matches!(ty, Type::Date | Type::Timestamp(_) | Type::TimestampTz { .. } | Type::Unknown);
+    match types {
+        _ if types.iter().all(|ty| ty.is_integer() || **ty == Type::Unknown) => true,
+        [start, stop, Type::IntervalDayTime | Type::IntervalYearMonth | Type::Unknown] => {
+            is_time(start) && is_time(stop)
+        }
+        _ => false,
     }
 }
 

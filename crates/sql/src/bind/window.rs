@@ -19,6 +19,7 @@ use super::{Binder, Result, invalid};
 use crate::plan::ColumnIds;
 use crate::plan::build::{self, Definition};
 use crate::suggest::did_you_mean;
+use crate::syntax::SqlError;
 use crate::syntax::ast::{Call, Ident, Window};
 
 const TAKING_IGNORE_NULLS: [&str; 5] = ["lag", "lead", "first_value", "last_value", "nth_value"];
@@ -100,8 +101,11 @@ impl Windows {
 impl Binder<'_> {
     pub(super) fn name_windows(&mut self, windows: &[(Ident, Window)]) -> Result<()> {
         for (name, window) in windows {
-            if self.block.named_windows.iter().any(|(other, _)| other == name) {
-                return Err(invalid(name.span, format!("WINDOW defines '{name}' twice")));
+            if let Some((other, _)) = self.block.named_windows.iter().find(|(other, _)| other == name) {
+                return Err(match other.quoted || name.quoted {
+                    true => SqlError::not_supported(name.span, "telling windows apart by the capitals of their names"),
+                    false => invalid(name.span, format!("WINDOW defines '{name}' twice")),
+                });
             }
             let window = self.written_out(window)?;
             self.block.named_windows.push((name.clone(), window));
