@@ -83,6 +83,10 @@ Entries keep the words of their day. [ARCHITECTURE.md](../ARCHITECTURE.md#glossa
 - [Why our own searches missed what outsiders found](missed-wrong-answers.md)
 - [One history, for a CTE too](one-history-for-ctes.md)
 - [Any subquery becomes joins](subqueries.md)
+- [Holding the SQL against Trino](conformance.md)
+- [Functions: one table, and kernels that know their types](functions.md)
+- [Time zones: in the type where it can be, and never from the machine](time-zones.md)
+- [Frames that DataFusion does not have](frames.md)
 - [Wrong answers from reading tables](reading-tables.md)
 - [Damaged spills and pages, and folders that were not what they seemed](checksums-and-listings.md)
 - [What counts as a right answer](checking-answers.md)

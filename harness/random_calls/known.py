@@ -13,12 +13,11 @@ EXTENSIONS = {
     r"DATE '.*' [+-] INTERVAL": "a date plus hours is a timestamp, as in PostgreSQL and DuckDB",
     r"SELECT (CAST|.date.)\(CAST\('[\d-]{10}[T ].*(AS date|char[()\d]*)\)+ AS v": "a date is read before a time",
     r'"sum"\(c0\)': "only our final total must fit a bigint, and in Trino each one on the way",
-    r'"strpos"\(.*-\d{19} AS bigint': "Trino cannot negate the least bigint",
+    r'"(strpos|round|truncate)"\(.*, CAST\(-\d{10,} AS': "Trino cannot negate the least integer",
     r'("mod"\(|\) [/%] ).*decimal\((38|30),[1-9]\d\)': "Trino overflows as it brings both to one scale",
 }
 # Trino answers and we fail.
 FAILURES = {
-    r'"from_unixtime"\(.*\d{19} AS bigint': "Trino's count of minutes wraps around",
     r'"from_utf8"\(.* AS bigint': "Trino checks the code point only when it needs it",
     r'"width_bucket"\(.*CAST\(NULL AS double': "Trino reads a NULL bound as 0",
     r"CAST\(true AS decimal\((\d+),\1\)\)": "Trino makes a 1 that the type cannot hold",
@@ -27,14 +26,16 @@ FAILURES = {
     r'decimal\(38,.*"avg"': "our sum of 38 digits overflows, while Trino's has more",
     r'"transform_keys"\(.*NULL AS': "only here does Trino let a key have a NULL inside",
     r"NULL AS.* LIKE .* ESCAPE": "Trino does not look at the pattern of a NULL",
-    r"ROW\(.*decimal\(38,\d\d\)": "the common type overflows, but Trino's optimizer drops the cast beside a constant",
+    r"ROW\(.*decimal\(38,\d+\)": "the common type overflows, but Trino's optimizer drops the cast beside a constant",
 }
 # Trino's answer is wrong by its own documentation, or depends on its plan. We give another, or fail.
 DEFECTS = {
     r"CAST\(CAST\(TIMESTAMP '19[06].*\) AS time\(\d\)\)": "before 1970, Trino takes a second off a fraction",
     r"CAST\(REAL '(-?Infinity|3.4028235e38)' AS bigint": "Trino gives the nearest bigint, but fails for a double",
+    r'"(from_unixtime|slice)"\(.*\), CAST\(-?\d{19} AS bigint': "Trino's count of minutes or elements wraps around",
     r'"array_except"\(.*, CAST\(ARRAY\[\] AS': "Trino keeps duplicates if the second array is empty",
-    r"(ARRAY\[|ROW\().*NULL.* IN \(SELECT": "Trino's hash table takes a NULL inside for a value, but its = does not",
+    r"((ARRAY\[|ROW\().*NULL|'NaN').* IN \(SELECT": "Trino's hash table finds a NaN or a NULL inside, but its = not",
+    r'ARRAY\[.*NULL.*"(max|min)"\(c0, c1\)': "Trino's heap leaves the NULL of one array in the next",
 }
 # A date plus hours has another type here. Trino takes it only if the date is NULL.
 _NULL_PLUS_HOURS = re.compile(r"CAST\(NULL AS date\) [+-] INTERVAL")
