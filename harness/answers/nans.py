@@ -11,6 +11,8 @@ MACROS = [
     "CREATE MACRO finite(x) AS CASE WHEN isinf(x) THEN sign(x) * 1e300 ELSE x END",
     "CREATE MACRO nan_high(x) AS CASE WHEN isnan(x) THEN 'inf'::DOUBLE ELSE finite(x) END",
     "CREATE MACRO nan_low(x) AS CASE WHEN isnan(x) THEN '-inf'::DOUBLE ELSE finite(x) END",
+    """CREATE MACRO nan_place(x, place) AS CASE WHEN x IS NULL THEN 0
+        WHEN typeof(x) IN ('FLOAT', 'DOUBLE') AND x::VARCHAR LIKE '%nan' THEN place ELSE 2 END""",
     "CREATE MACRO ieee_between(x, a, b) AS nan_low(x) >= nan_high(a) AND nan_high(x) <= nan_low(b)",
 ]
 
@@ -47,6 +49,12 @@ class Spelling:
     def maximum(self, value: str) -> str:
         """DuckDB's `min` is Trino's. A FILTER or an OVER may follow."""
         return self._for_duckdb(f"-min(-{value}) --") + f"max({value})\n"
+
+
+def sort_key(key: str, direction: str) -> str:
+    """With NULLS FIRST, Trino takes NaN for the least number. DuckDB gets a key before this one that says so."""
+    place = 3 if "DESC" in direction else 1
+    return (f"/*duckdb nan_place({key}, {place}), */" if "FIRST" in direction else "") + key + direction
 
 
 def literal(value: float) -> str:

@@ -33,6 +33,7 @@ DEFECTS = {
     r"CAST\(CAST\(TIMESTAMP '19[06].*\) AS time\(\d\)\)": "before 1970, Trino takes a second off a fraction",
     r"CAST\(REAL '(-?Infinity|3.4028235e38)' AS bigint": "Trino gives the nearest bigint, but fails for a double",
     r'"(from_unixtime|slice)"\(.*\), CAST\(-?\d{19} AS bigint': "Trino's count of minutes or elements wraps around",
+    r'\d{19} AS bigint.*"avg"': "Trino adds integers as doubles, and we exactly",
     r'"array_except"\(.*, CAST\(ARRAY\[\] AS': "Trino keeps duplicates if the second array is empty",
     r"((ARRAY\[|ROW\().*NULL|'NaN').* IN \(SELECT": "Trino's hash table finds a NaN or a NULL inside, but its = not",
     r'ARRAY\[.*NULL.*"(max|min)"\(c0, c1\)': "Trino's heap leaves the NULL of one array in the next",

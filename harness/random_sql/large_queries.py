@@ -46,7 +46,8 @@ class _Generator:
         return chosen
 
     def sort_keys(self, keys: list[str]) -> str:
-        return ", ".join(key + self.rng.choice(["", " DESC", " NULLS FIRST", " DESC NULLS FIRST"]) for key in keys)
+        directions = ["", " DESC", " NULLS FIRST", " DESC NULLS FIRST"]
+        return ", ".join(nans.sort_key(key, self.rng.choice(directions)) for key in keys)
 
     def statement(self) -> str:
         source, columns = self.joined()

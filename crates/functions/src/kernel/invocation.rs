@@ -3,9 +3,8 @@
 use std::any::Any;
 use std::sync::{Arc, OnceLock};
 
-use arrow::array::{Array, ArrayRef, UInt32Array, new_null_array};
+use arrow::array::{Array, ArrayRef, UInt32Array};
 use arrow::compute::take;
-use arrow::datatypes::DataType;
 use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::logical_expr::ColumnarValue;
 use itertools::Itertools;
@@ -78,13 +77,7 @@ impl<'a> Invocation<'a> {
         binding: &'a Binding,
         prepared: &'a OnceLock<Box<dyn Any + Send + Sync>>,
     ) -> Result<Self> {
-        let args = args.into_iter().enumerate().map(|(position, arg)| match arg {
-            // To learn whether a condition rejects NULL, the optimizer runs it on a column that has no type.
-            ColumnarValue::Array(array)
-                if let (DataType::Null, Some(ty)) = (array.data_type(), binding.args.get(position)) =>
-            {
-                Ok((new_null_array(&ty.to_arrow(), array.len()), false))
-            }
+        let args = args.into_iter().map(|arg| match arg {
             ColumnarValue::Array(array) => Ok((array, false)),
             ColumnarValue::Scalar(value) => value.to_array().map(|array| (array, true)),
         });
