@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
+use holdfast_interrupt::shielded;
 use holdfast_sharing::{FairQueue, Key, Priority, Shares};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -39,10 +40,10 @@ impl Gate {
     /// Joins the queue at once, and not at the first poll. More than the limit is granted when nothing else is out.
     pub fn acquire(self: &Arc<Self>, priority: Priority, bytes: u64) -> impl Future<Output = Permit> + use<> {
         let (grant, granted) = oneshot::channel();
-        let mut state = self.0.lock();
-        let queued = Some(state.waiting.push(priority, (bytes, grant)));
-        state.waiting_bytes += bytes;
-        state.admit();
+        let queued = self.change(|state| {
+            state.waiting_bytes += bytes;
+            Some(state.waiting.push(priority, (bytes, grant)))
+        });
         let mut permit = Permit { gate: self.clone(), bytes: bytes.into(), queued };
         async move {
             granted.await.expect("only its permit takes a waiter out of the queue");
@@ -61,9 +62,17 @@ impl Gate {
     }
 
     pub fn set_limit(&self, limit: u64) {
-        let mut state = self.0.lock();
-        state.limit = limit;
-        state.admit();
+        self.change(|state| state.limit = limit);
+    }
+
+    /// A task that is stopped half way through a change would leave every other's accounts wrong.
+    fn change<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
+        shielded(|| {
+            let mut state = self.0.lock();
+            let outcome = change(&mut state);
+            state.admit();
+            outcome
+        })
     }
 
     pub fn pressure(&self) -> Pressure {
@@ -99,21 +108,18 @@ impl Permit {
     pub fn shrink_to(&self, bytes: u64) {
         let freed = self.bytes.fetch_min(bytes, Relaxed).saturating_sub(bytes);
         if freed > 0 {
-            let mut state = self.gate.0.lock();
-            state.taken -= freed;
-            state.admit();
+            self.gate.change(|state| state.taken -= freed);
         }
     }
 }
 
 impl Drop for Permit {
     fn drop(&mut self) {
-        let (bytes, mut state) = (*self.bytes.get_mut(), self.gate.0.lock());
-        match self.queued.and_then(|key| state.waiting.remove(key)) {
+        let bytes = *self.bytes.get_mut();
+        self.gate.change(|state| match self.queued.and_then(|key| state.waiting.remove(key)) {
             Some(_) => state.waiting_bytes -= bytes,
             None => state.taken -= bytes,
-        }
-        state.admit();
+        });
     }
 }
 
