@@ -44,7 +44,9 @@ def text(name: str, scale: float) -> str:
     if name == "wide":
         return WIDE.format(where="")
     # The specification scales the fraction of query 11.
-    return tpc.queries("tpch")[name].replace("0.0001000000", f"{0.0001 / scale:.10f}")
+    sql = tpc.queries("tpch")[name].replace("0.0001000000", f"{0.0001 / scale:.10f}")
+    # Query 22 compares with a mean, which Trino's dialect would round to cents and DuckDB's would not.
+    return sql.replace("avg(c_acctbal)", "avg(CAST(c_acctbal AS double))")
 
 
 def wide_rows(rows: range) -> str:
