@@ -18,6 +18,9 @@ const SLOTS_THAT_COUNT: u64 = 64;
 /// tasks a stage widens only as the square root of its data, and what one request brings stops shrinking.
 const FREE_WIDTH: u64 = 32;
 
+/// A scan with enough data gives each slot this many tasks, so that a fast worker can take more than a slow one.
+const SCAN_ROUNDS: u64 = 4;
+
 #[derive(Clone, Copy, Debug)]
 pub struct Sizing {
     split_bytes: u64,
@@ -72,7 +75,8 @@ impl Sizing {
     }
 
     pub fn scan_tasks(self, stored_bytes: u64) -> u64 {
-        self.tasks(stored_bytes, self.single_task_bytes / 2, self.split_bytes)
+        let rounds = (stored_bytes / self.slots / (self.split_bytes / 8).max(1)).min(SCAN_ROUNDS);
+        self.tasks(stored_bytes, self.single_task_bytes / 2, self.split_bytes).max(rounds * self.slots)
     }
 
     /// Guesses at what a task holds leave out what shrinks it, so it may seem to hold more than a partition.

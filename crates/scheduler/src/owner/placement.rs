@@ -134,6 +134,11 @@ impl Placement {
         self.sound(id).is_some_and(|it| it.attempts[lane as usize] < it.slots)
     }
 
+    /// Whether it has fewer attempts than slots, of all lanes together.
+    pub fn has_spare_slot(&self, id: NodeId) -> bool {
+        self.sound(id).is_some_and(|it| it.attempts.iter().sum::<u32>() < it.slots)
+    }
+
     /// Whether neither is free, and `id` has at most one attempt more for each core. It is then worth going to for its cache.
     pub fn is_hardly_busier(&self, id: NodeId, than: NodeId, lane: Lane) -> bool {
         let load = |it: &Candidate| it.load(it.attempts[lane as usize]);

@@ -28,6 +28,7 @@
 //! | `launch`, `placing` | Which task starts next, and where? |
 //! | `outcomes` | What happens when an attempt ends? |
 //! | `limits` | Has it used more than it may? |
+//! | `stragglers` | Which attempts get a speculative rival? |
 //! | `loss` | What is lost when a worker or an output goes? |
 //! | `releases` | Which saved outputs may be deleted already? |
 //! | `volatile` | How do stages that cannot be repeated keep to one history? |
@@ -54,6 +55,7 @@ mod releases;
 mod restores;
 mod search;
 mod stall;
+mod stragglers;
 mod takeover;
 mod view;
 mod volatile;
@@ -84,6 +86,7 @@ use self::recorder::ProfileRecorder;
 use self::restores::Restores;
 use self::search::Search;
 use self::stall::{Circumstance, Stall};
+use self::stragglers::Paces;
 use self::takeover::Adoption;
 use self::workload::Workload;
 pub(super) use self::writer::Standing;
@@ -113,6 +116,7 @@ pub(super) struct Query {
     admitted: Option<Time>,
     graph: Graph,
     attempts: Attempts,
+    paces: Paces,
     restores: Restores,
     search: Search,
     planning: Planning,
@@ -144,6 +148,7 @@ impl Query {
             attempts: Attempts::new(log.acceptance.context.class.into(), log.stats.attempts),
             restores: Restores::default(),
             search: Search::default(),
+            paces: Paces::default(),
             planning: Planning::default(),
             publication: Publication::default(),
             flow: Flow::default(),
@@ -248,7 +253,7 @@ impl Query {
     /// Once a second, for what takes a pass over everything that is under way.
     pub fn review(&mut self, shared: &mut Shared) {
         if self.phase == Phase::Running {
-            self.find_stragglers(shared);
+            self.find_stuck_attempts(shared);
             self.repeat_grants(shared);
             self.insure_choices(shared);
             self.restores.give_up_late(shared, &mut self.graph);
@@ -263,6 +268,9 @@ impl Query {
             && let Some(error) = self.passed_limit(shared)
         {
             self.fail(shared, error);
+        }
+        if self.phase == Phase::Running {
+            self.race_backlogs(shared);
         }
         if self.phase == Phase::Running && self.is_stale() {
             self.trace_lineage(shared);

@@ -8,11 +8,7 @@ use super::attempts::Running;
 use super::{Phase, Query};
 use crate::owner::Shared;
 use crate::owner::triage::Concern;
-use crate::policy::STRAGGLER_SLACK;
 use crate::{Event, Sabotage};
-
-/// A straggler has taken this many times its stage's mean, and the slack besides. Skew alone seldom comes to that.
-const STRAGGLER_FACTOR: u32 = 4;
 
 impl Query {
     /// For an attempt whose task needs none any more.
@@ -109,6 +105,7 @@ impl Query {
         if let Some(replaced) = stage.crown(output, holder, self.recorder.age_ms(shared.now)) {
             self.orders.discard_copies(&mut shared.fleet, &replaced);
         }
+        holder.into_iter().for_each(|worker| self.paces.note_winner(stage, worker));
         if stage.is_result() {
             self.publication.note_finished(shared.now);
             self.checkpoints.note_news();
@@ -163,28 +160,6 @@ impl Query {
             for other in self.attempts.select(|other, _| other.task.stage == stage && other != id) {
                 self.cancel(shared, other, AttemptEnd::Discarded);
             }
-        }
-    }
-
-    /// A worker can be alive and still get nowhere, for instance when it alone is cut off from the store. And a long
-    /// attempt on a worker with a notice may or may not make it, so it races a speculative one.
-    pub(super) fn find_stragglers(&mut self, shared: &mut Shared) {
-        let is_straggler = |id: AttemptId, attempt: &Running| {
-            let age = (shared.now - attempt.started).saturating_sub(Duration::from_micros(attempt.metrics.paused_us));
-            if attempt.straggler || attempt.paused || age < STRAGGLER_SLACK {
-                return false;
-            }
-            let stage = &self.graph[id.task.stage];
-            let mean = stage.tally().mean_run_us().map(Duration::from_micros);
-            let is_slow = mean.is_some_and(|mean| age > mean * STRAGGLER_FACTOR + STRAGGLER_SLACK);
-            stage.need().pending().is_empty()
-                && (is_slow || shared.fleet.is_draining(attempt.worker))
-                && self.graph.has_all_inputs(stage.id())
-                && self.attempts.of(id.task).count() == 1
-        };
-        for id in self.attempts.select(is_straggler) {
-            shared.counters.count(Event::StragglerFound);
-            self.attempts.mark_straggler(id);
         }
     }
 }

@@ -1,0 +1,174 @@
+//! Which attempts get a speculative rival, so that a stage does not wait for its slowest worker.
+//!
+//! Once a stage has no task left to launch, fast workers run dry while a slow one still has several waiting their turn.
+//! Those are raced at once. Nothing is moved or cut: the first attempt of a task to finish wins, as always.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use holdfast_protocol::{AttemptId, NodeId, StageId};
+
+use super::Query;
+use super::attempts::Running;
+use super::graph::StageState;
+use crate::owner::Shared;
+use crate::policy::STRAGGLER_SLACK;
+use crate::{Event, Time};
+
+/// An attempt is stuck once it has taken this many times its stage's mean, and the slack besides. Skew alone seldom
+/// comes to that.
+const STUCK_FACTOR: u32 = 4;
+/// A rival must be expected to end this many times sooner, since it starts from nothing and takes its bytes from the
+/// same store.
+const HEAD_START: f64 = 1.5;
+/// Tasks of less work than this are mostly launching and reporting, which a rival would do no faster.
+const LEAST_WORK_US: u64 = 50_000;
+const LEAST_GAIN: Duration = Duration::from_millis(100);
+/// A look passes over the stage's tasks, so a wide stage gets one less often.
+const PAUSE_PER_TASK: Duration = Duration::from_micros(20);
+
+/// How fast each worker has been, in the stages that are under way.
+#[derive(Debug, Default)]
+pub(super) struct Paces {
+    won: BTreeMap<StageId, BTreeMap<NodeId, u32>>,
+    has_news: bool,
+    next_look: Option<Time>,
+}
+
+impl Paces {
+    pub fn note_winner(&mut self, stage: &StageState, worker: NodeId) {
+        if stage.tally().has_finished() {
+            self.won.remove(&stage.id());
+        } else {
+            *self.won.entry(stage.id()).or_default().entry(worker).or_default() += 1;
+            self.has_news = true;
+        }
+    }
+}
+
+/// One worker's part of a stage. Work is counted in mean tasks, and time in what the stage has taken so far.
+#[derive(Debug)]
+struct Backlog {
+    done: f64,
+    /// In the order in which the worker serves them, with the work that is left of each, and whether it may be raced.
+    attempts: Vec<(AttemptId, f64, bool)>,
+    /// How many attempts it works on at once.
+    width: usize,
+}
+
+impl Backlog {
+    fn time_for(&self, work: f64) -> f64 {
+        work / (self.done + 0.5)
+    }
+
+    fn left(&self) -> f64 {
+        self.attempts.iter().map(|(_, left, _)| left).sum()
+    }
+
+    fn end_of_a_rival(&self) -> f64 {
+        self.time_for((self.left() + 1.0).max(self.width as f64))
+    }
+
+    /// The last that may be raced, and when it would end. An attempt that has a core is left alone: its progress is
+    /// unknown, and so is whether its worker is slow or its task large.
+    fn last(&self) -> Option<(usize, f64)> {
+        let place = self.attempts.iter().rposition(|(.., may_race)| *may_race)?;
+        let work: f64 = self.attempts[..=place].iter().map(|(_, left, _)| left).sum();
+        // Reports of progress are late.
+        (self.width == 1 || place >= self.width).then(|| (place, self.time_for(work - 0.5)))
+    }
+}
+
+impl Query {
+    /// A worker can be alive and still get nowhere, for instance when it alone is cut off from the store. And a long
+    /// attempt on a worker with a notice may or may not make it, so it races a speculative one.
+    pub(super) fn find_stuck_attempts(&mut self, shared: &mut Shared) {
+        let is_stuck = |id: AttemptId, attempt: &Running| {
+            let age = (shared.now - attempt.started).saturating_sub(Duration::from_micros(attempt.metrics.paused_us));
+            let stage = &self.graph[id.task.stage];
+            let mean = stage.tally().mean_run_us().map(Duration::from_micros);
+            let is_slow = mean.is_some_and(|mean| age > mean * STUCK_FACTOR + STRAGGLER_SLACK);
+            age >= STRAGGLER_SLACK
+                && !attempt.paused
+                && (is_slow || shared.fleet.is_draining(attempt.worker))
+                && self.is_in_tail(stage)
+                && self.may_race(id, attempt)
+        };
+        for id in self.attempts.select(is_stuck) {
+            shared.counters.count(Event::StragglerFound);
+            self.attempts.mark_straggler(id);
+        }
+        self.paces.has_news = true;
+    }
+
+    pub(super) fn race_backlogs(&mut self, shared: &mut Shared) {
+        if !self.paces.has_news || self.paces.next_look.is_some_and(|next| shared.now < next) {
+            return;
+        }
+        self.paces.has_news = false;
+        for stage in self.paces.won.keys().copied().collect::<Vec<_>>() {
+            let stage = &self.graph[stage];
+            let profile = stage.tally().profile();
+            let is_worth_it = profile.metrics.work_us() >= LEAST_WORK_US * u64::from(profile.tasks_finished);
+            if is_worth_it && !stage.is_result() && self.is_in_tail(stage) {
+                self.paces.next_look = Some(shared.now + PAUSE_PER_TASK * profile.tasks);
+                for id in self.beaten_attempts(shared, stage) {
+                    shared.counters.count(Event::BacklogRaced);
+                    self.attempts.mark_straggler(id);
+                }
+            }
+        }
+    }
+
+    fn is_in_tail(&self, stage: &StageState) -> bool {
+        stage.need().pending().is_empty() && self.graph.has_all_inputs(stage.id())
+    }
+
+    fn may_race(&self, id: AttemptId, attempt: &Running) -> bool {
+        !attempt.straggler && self.attempts.of(id.task).count() == 1
+    }
+
+    /// Pairs the workers that would end last with those that have nothing better to do.
+    fn beaten_attempts(&self, shared: &Shared, stage: &StageState) -> Vec<AttemptId> {
+        let started = Duration::from_millis(stage.tally().profile().started_ms.unwrap_or(0));
+        let least_gain = LEAST_GAIN.div_duration_f64(self.recorder.age(shared.now).saturating_sub(started));
+        let (mut idle, mut busy) = (Vec::new(), Vec::new());
+        for (worker, backlog) in self.backlogs(shared, stage) {
+            let has_room = backlog.attempts.len() <= backlog.width && shared.fleet.placement.has_spare_slot(worker);
+            idle.extend(has_room.then(|| backlog.end_of_a_rival()));
+            busy.push(backlog);
+        }
+        idle.sort_by(f64::total_cmp);
+        let mut late = Vec::new();
+        for backlog in &mut busy {
+            while let Some((place, end)) = backlog.last() {
+                late.push((end, backlog.attempts[place].0));
+                backlog.attempts.truncate(place);
+            }
+        }
+        late.sort_by(|a, b| b.0.total_cmp(&a.0));
+        let is_beaten = |((end, _), rival): &((f64, _), f64)| *end > (rival * HEAD_START).max(rival + least_gain);
+        late.into_iter().zip(idle).take_while(is_beaten).map(|((_, id), _)| id).collect()
+    }
+
+    fn backlogs(&self, shared: &Shared, stage: &StageState) -> BTreeMap<NodeId, Backlog> {
+        let (profile, by_store) = (stage.tally().profile(), self.workload.waits_for_store(stage.id()));
+        let mean_bytes = profile.metrics.store_bytes as f64 / f64::from(profile.tasks_finished);
+        // A worker's link serves one attempt after another, and its cores one each.
+        let new = |worker, done| {
+            let width = if by_store { 1 } else { shared.fleet.placement.slots_of(worker).max(2) as usize };
+            Backlog { done, attempts: Vec::new(), width }
+        };
+        let won = self.paces.won[&stage.id()].iter();
+        let mut backlogs: BTreeMap<_, _> = won.map(|(&worker, &won)| (worker, new(worker, won.into()))).collect();
+        let mut attempts: Vec<_> = self.attempts.iter().filter(|(id, _)| id.task.stage == stage.id()).collect();
+        attempts.sort_by_key(|(id, _)| id.attempt);
+        for (id, attempt) in attempts {
+            let backlog = backlogs.entry(attempt.worker).or_insert_with(|| new(attempt.worker, 0.0));
+            let done = if by_store { (attempt.metrics.store_bytes as f64 / mean_bytes.max(1.0)).min(1.0) } else { 0.0 };
+            backlog.done += done;
+            backlog.attempts.push((id, 1.0 - done, self.may_race(id, attempt)));
+        }
+        backlogs
+    }
+}
