@@ -56,9 +56,15 @@ impl Footers {
     }
 
     /// The same for a file in a bucket, handing over its bytes in order as they come.
-    pub async fn stream(&self, footer: &Footer, range: Range<u64>, take: impl FnMut(&[u8])) -> Result<()> {
+    pub async fn stream(
+        &self,
+        footer: &Footer,
+        range: Range<u64>,
+        is_busy: impl Fn() -> bool,
+        take: impl FnMut(&[u8]),
+    ) -> Result<()> {
         let e_tag = footer.e_tag.as_deref();
-        self.checked(footer, self.storage.stream_range(&footer.address, e_tag, range, take).await).await
+        self.checked(footer, self.storage.stream_range(&footer.address, e_tag, range, is_busy, take).await).await
     }
 
     async fn checked<T>(&self, footer: &Footer, result: Result<T>) -> Result<T> {

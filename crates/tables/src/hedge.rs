@@ -4,6 +4,8 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use tokio::time::{sleep, timeout};
+
 /// The share of reads that are sent twice. A store that is slow for everyone moves the delay, and gets no more load.
 const HEDGED_SHARE: f64 = 0.1;
 /// How far one read moves the delay.
@@ -12,7 +14,7 @@ const FIRST_DELAY: Duration = Duration::from_millis(80);
 /// Below this, a wait says more about our own threads than about the store.
 const LEAST_DELAY: Duration = Duration::from_millis(20);
 const GREATEST_DELAY: Duration = Duration::from_secs(10);
-const LAST_COPY_AFTER: Duration = Duration::from_millis(500);
+const LEAST_HANG: Duration = Duration::from_millis(300);
 
 #[derive(Debug)]
 pub struct Hedge {
@@ -27,21 +29,36 @@ impl Default for Hedge {
 
 impl Hedge {
     pub async fn run<F: Future>(&self, read: impl Fn() -> F) -> F::Output {
+        self.run_unless(|| false, read).await
+    }
+
+    /// While `is_busy`, a second copy would only take from other reads what it gained, so it is kept for one that hangs.
+    pub async fn run_unless<F: Future>(&self, is_busy: impl Fn() -> bool, read: impl Fn() -> F) -> F::Output {
         let mut first = std::pin::pin!(read());
-        let answer = tokio::time::timeout(self.delay(), &mut first).await;
+        let answer = timeout(self.delay(), &mut first).await;
         self.learn(answer.is_err());
-        // With thousands of reads to a query, some second copy hangs too.
-        let third = async {
-            tokio::time::sleep(LAST_COPY_AFTER.max(4 * self.delay())).await;
+        if let Ok(answer) = answer {
+            return answer;
+        }
+        let hang = LEAST_HANG.max(4 * self.delay());
+        let second = async {
+            let wait_for_lull = async {
+                while is_busy() {
+                    sleep(LEAST_DELAY).await;
+                }
+            };
+            let _ = timeout(hang, wait_for_lull).await;
             read().await
         };
-        match answer {
-            Ok(answer) => answer,
-            Err(_) => tokio::select! {
-                answer = first => answer,
-                answer = read() => answer,
-                answer = third => answer,
-            },
+        // With thousands of reads to a query, some second copy hangs too.
+        let third = async {
+            sleep(2 * hang).await;
+            read().await
+        };
+        tokio::select! {
+            answer = first => answer,
+            answer = second => answer,
+            answer = third => answer,
         }
     }
 
@@ -66,6 +83,14 @@ mod tests {
         let sent = AtomicU64::new(0);
         let read = async || if sent.fetch_add(1, Relaxed) < 2 { std::future::pending().await } else { "third" };
         assert_eq!(Hedge::default().run(read).await, "third");
+    }
+
+    #[tokio::test]
+    async fn on_a_busy_link_only_a_read_that_hangs_is_sent_again() {
+        let (sent, started) = (AtomicU64::new(0), std::time::Instant::now());
+        let read =
+            async || if sent.fetch_add(1, Relaxed) == 0 { std::future::pending().await } else { started.elapsed() };
+        assert!(Hedge::default().run_unless(|| true, read).await >= FIRST_DELAY + LEAST_HANG);
     }
 
     #[test]

@@ -89,15 +89,17 @@ impl Storage {
         self.body(file, self.get(file, Some(range.into()), e_tag).await?).await
     }
 
-    /// The same for a file in a bucket, handing over its bytes in order as they come.
+    /// The same for a file in a bucket, handing over its bytes in order as they come. `is_busy` says
+    /// whether other reads are waiting for the link.
     pub async fn stream_range(
         &self,
         file: &Address,
         e_tag: Option<&str>,
         range: Range<u64>,
+        is_busy: impl Fn() -> bool,
         take: impl FnMut(&[u8]),
     ) -> Result<()> {
-        self.stream_body(file, self.get(file, Some(range.into()), e_tag).await?, take).await
+        self.stream_body(file, self.get_amid(file, Some(range.into()), e_tag, is_busy).await?, take).await
     }
 
     async fn body(&self, address: &Address, response: GetResult) -> Result<Bytes> {
@@ -145,10 +147,21 @@ impl Storage {
     }
 
     async fn get(&self, file: &Address, range: Option<GetRange>, e_tag: Option<&str>) -> Result<GetResult> {
+        self.get_amid(file, range, e_tag, || false).await
+    }
+
+    async fn get_amid(
+        &self,
+        file: &Address,
+        range: Option<GetRange>,
+        e_tag: Option<&str>,
+        is_busy: impl Fn() -> bool,
+    ) -> Result<GetResult> {
         let options = GetOptions { range, if_match: e_tag.map(str::to_owned), ..Default::default() };
         let store = self.store(file)?;
         let send = || store.get_opts(&file.path, options.clone());
-        let response = if file.volume == Volume::Disk { send().await } else { self.reads.run(send).await };
+        let response =
+            if file.volume == Volume::Disk { send().await } else { self.reads.run_unless(is_busy, send).await };
         let response = response.map_err(|error| from_store(file, error))?;
         // Not every service that speaks S3 honours If-Match.
         match e_tag {

@@ -27,6 +27,8 @@ use holdfast_store::gate::{Gate, Permit, Pressure};
 
 /// However short, a request takes this much of the window, which bounds the number of connections.
 const LEAST_REQUEST_BYTES: u64 = 128 << 10;
+/// One of this size is worth sending twice even on a full link.
+const CHEAP_REQUEST_BYTES: u64 = 512 << 10;
 /// A request that brings nothing for this long gives up its room: one sick file must not hold up the others.
 const LONGEST_HOLD: Duration = Duration::from_secs(1);
 
@@ -96,7 +98,8 @@ impl Fetcher {
             let first = (before == length).then(|| sent.elapsed());
             self.note_arrival(arrived + first.map_or(0, |_| LEAST_REQUEST_BYTES.saturating_sub(length)), first);
         };
-        let mut read = pin!(self.footers.stream(footer, range, take));
+        let is_busy = || length > CHEAP_REQUEST_BYTES && self.pressure().waiting_bytes > 0;
+        let mut read = pin!(self.footers.stream(footer, range, is_busy, take));
         loop {
             let before = left.load(Relaxed);
             match tokio::time::timeout(LONGEST_HOLD, &mut read).await {
