@@ -22,7 +22,7 @@ events! {
     AttemptFailed = "attempt_failed",
     AttemptLost = "attempt_lost",
     StragglerFound = "straggler_found",
-    BacklogRaced = "backlog_raced",
+    TaskStolen = "task_stolen",
     SpeculationLaunched = "speculation_launched",
     LongLaunched = "long_launched",
     RebuildLaunched = "rebuild_launched",

@@ -4,7 +4,7 @@
 //! ```text
 //! let durability lineage          # a default for $durability, which the command line can change
 //! set durability=$durability      # see `configure` for the settings
-//! workers 8
+//! workers 8                       # also bandwidth=, for these alone
 //! coordinators 2 stable=1
 //! stage tasks=16 partitions=4 cpu=1s scan=64MiB output=1MiB
 //! result tasks=4 reads=0 cpu=2s   # also reads=0,1:broadcast after=2 repeat=volatile ordered=true
@@ -100,7 +100,12 @@ impl Player {
             "set" if world.workers.is_empty() && world.coordinators.is_empty() => {
                 *world = World::new(configure(world.settings.clone(), &mut line)?, self.seed);
             }
-            "workers" => world.add_workers(line.word()?),
+            "workers" => {
+                let (count, usual) = (line.word()?, world.settings.node_bytes_per_s);
+                world.settings.node_bytes_per_s = line.or("bandwidth", usual as u64)? as f64;
+                world.add_workers(count);
+                world.settings.node_bytes_per_s = usual;
+            }
             "coordinators" => {
                 let (count, stable): (u32, u32) = (line.word()?, line.or("stable", 0)?);
                 (0..count).for_each(|index| world.add_coordinator(index < stable));

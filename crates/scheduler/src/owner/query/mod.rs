@@ -28,7 +28,7 @@
 //! | `launch`, `placing` | Which task starts next, and where? |
 //! | `outcomes` | What happens when an attempt ends? |
 //! | `limits` | Has it used more than it may? |
-//! | `stragglers` | Which attempts get a speculative rival? |
+//! | `stragglers` | Which tasks are taken from a slow worker, or run a second time beside it? |
 //! | `loss` | What is lost when a worker or an output goes? |
 //! | `releases` | Which saved outputs may be deleted already? |
 //! | `volatile` | How do stages that cannot be repeated keep to one history? |
@@ -270,7 +270,7 @@ impl Query {
             self.fail(shared, error);
         }
         if self.phase == Phase::Running {
-            self.race_backlogs(shared);
+            self.steal_tasks(shared);
         }
         if self.phase == Phase::Running && self.is_stale() {
             self.trace_lineage(shared);

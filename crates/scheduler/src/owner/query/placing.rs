@@ -44,8 +44,8 @@ impl Placing<'_> {
             let mut others = pending.iter().skip(1).take(OTHERS_TRIED);
             return others.find_map(|&index| Some((index, self.least_busy(index)?)));
         };
-        // A rival is only of use if it starts at once.
-        if self.attempts.of(self.stage.task_id(first)).next().is_some() {
+        // The stage's end may be waiting for it, which matters more than a warm cache.
+        if self.stage.task(first).was_launched() && !self.stage.task(first).has_finished() {
             return Some((first, fallback));
         }
         self.at_home(first, fallback).or_else(|| Some((first, self.familiar(first).unwrap_or(fallback))))

@@ -1,12 +1,13 @@
-//! Which attempts get a speculative rival, so that a stage does not wait for its slowest worker.
+//! Keeps a stage from waiting for its slowest worker.
 //!
 //! Once a stage has no task left to launch, fast workers run dry while a slow one still has several waiting their turn.
-//! Those are raced at once. Nothing is moved or cut: the first attempt of a task to finish wins, as always.
+//! Those are taken back and launched again: work stealing, by whole tasks, so lineage needs no new rule. An attempt that
+//! is under way and gets nowhere is left to run, and races a speculative one.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use holdfast_protocol::{AttemptId, NodeId, StageId};
+use holdfast_protocol::{AttemptEnd, AttemptId, Failure, NodeId, StageId};
 
 use super::Query;
 use super::attempts::Running;
@@ -18,10 +19,9 @@ use crate::{Event, Time};
 /// An attempt is stuck once it has taken this many times its stage's mean, and the slack besides. Skew alone seldom
 /// comes to that.
 const STUCK_FACTOR: u32 = 4;
-/// A rival must be expected to end this many times sooner, since it starts from nothing and takes its bytes from the
-/// same store.
-const HEAD_START: f64 = 1.5;
-/// Tasks of less work than this are mostly launching and reporting, which a rival would do no faster.
+/// A task is stolen only if it should end this many times sooner elsewhere: the estimates are rough.
+const LEAST_SPEED_UP: f64 = 1.5;
+/// Tasks of less work than this are mostly launching and reporting, which another worker would do no faster.
 const LEAST_WORK_US: u64 = 50_000;
 const LEAST_GAIN: Duration = Duration::from_millis(100);
 /// A look passes over the stage's tasks, so a wide stage gets one less often.
@@ -50,7 +50,7 @@ impl Paces {
 #[derive(Debug)]
 struct Backlog {
     done: f64,
-    /// In the order in which the worker serves them, with the work that is left of each, and whether it may be raced.
+    /// In the order in which the worker serves them, with the work that is left of each, and whether it may be stolen.
     attempts: Vec<(AttemptId, f64, bool)>,
     /// How many attempts it works on at once.
     width: usize,
@@ -65,14 +65,14 @@ impl Backlog {
         self.attempts.iter().map(|(_, left, _)| left).sum()
     }
 
-    fn end_of_a_rival(&self) -> f64 {
+    fn end_of_one_more(&self) -> f64 {
         self.time_for((self.left() + 1.0).max(self.width as f64))
     }
 
-    /// The last that may be raced, and when it would end. An attempt that has a core is left alone: its progress is
+    /// The last that may be stolen, and when it would end. An attempt that has a core is left alone: its progress is
     /// unknown, and so is whether its worker is slow or its task large.
     fn last(&self) -> Option<(usize, f64)> {
-        let place = self.attempts.iter().rposition(|(.., may_race)| *may_race)?;
+        let place = self.attempts.iter().rposition(|(.., may_go)| *may_go)?;
         let work: f64 = self.attempts[..=place].iter().map(|(_, left, _)| left).sum();
         // Reports of progress are late.
         (self.width == 1 || place >= self.width).then(|| (place, self.time_for(work - 0.5)))
@@ -92,7 +92,7 @@ impl Query {
                 && !attempt.paused
                 && (is_slow || shared.fleet.is_draining(attempt.worker))
                 && self.is_in_tail(stage)
-                && self.may_race(id, attempt)
+                && self.is_alone(id, attempt)
         };
         for id in self.attempts.select(is_stuck) {
             shared.counters.count(Event::StragglerFound);
@@ -101,7 +101,7 @@ impl Query {
         self.paces.has_news = true;
     }
 
-    pub(super) fn race_backlogs(&mut self, shared: &mut Shared) {
+    pub(super) fn steal_tasks(&mut self, shared: &mut Shared) {
         if !self.paces.has_news || self.paces.next_look.is_some_and(|next| shared.now < next) {
             return;
         }
@@ -112,43 +112,47 @@ impl Query {
             let is_worth_it = profile.metrics.work_us() >= LEAST_WORK_US * u64::from(profile.tasks_finished);
             if is_worth_it && !stage.is_result() && self.is_in_tail(stage) {
                 self.paces.next_look = Some(shared.now + PAUSE_PER_TASK * profile.tasks);
-                for id in self.beaten_attempts(shared, stage) {
-                    shared.counters.count(Event::BacklogRaced);
-                    self.attempts.mark_straggler(id);
+                for (id, worker) in self.worth_stealing(shared, stage) {
+                    shared.counters.count(Event::TaskStolen);
+                    self.orders.discard(&mut shared.fleet, worker, vec![id]);
+                    self.take_back(shared, id, worker);
                 }
             }
         }
+    }
+
+    /// As if the worker had returned it, so that the task goes to another.
+    fn take_back(&mut self, shared: &mut Shared, id: AttemptId, worker: NodeId) {
+        self.write_off(shared, id, AttemptEnd::Returned);
+        let noted = self.graph[id.task.stage].note_failure(shared, id.task.index, worker, &Failure::Returned);
+        noted.expect("a task is always tried again after a return");
     }
 
     fn is_in_tail(&self, stage: &StageState) -> bool {
         stage.need().pending().is_empty() && self.graph.has_all_inputs(stage.id())
     }
 
-    fn may_race(&self, id: AttemptId, attempt: &Running) -> bool {
+    fn is_alone(&self, id: AttemptId, attempt: &Running) -> bool {
         !attempt.straggler && self.attempts.of(id.task).count() == 1
     }
 
     /// Pairs the workers that would end last with those that have nothing better to do.
-    fn beaten_attempts(&self, shared: &Shared, stage: &StageState) -> Vec<AttemptId> {
+    fn worth_stealing(&self, shared: &Shared, stage: &StageState) -> Vec<(AttemptId, NodeId)> {
         let started = Duration::from_millis(stage.tally().profile().started_ms.unwrap_or(0));
         let least_gain = LEAST_GAIN.div_duration_f64(self.recorder.age(shared.now).saturating_sub(started));
-        let (mut idle, mut busy) = (Vec::new(), Vec::new());
-        for (worker, backlog) in self.backlogs(shared, stage) {
+        let (mut idle, mut late) = (Vec::new(), Vec::new());
+        for (worker, mut backlog) in self.backlogs(shared, stage) {
             let has_room = backlog.attempts.len() <= backlog.width && shared.fleet.placement.has_spare_slot(worker);
-            idle.extend(has_room.then(|| backlog.end_of_a_rival()));
-            busy.push(backlog);
-        }
-        idle.sort_by(f64::total_cmp);
-        let mut late = Vec::new();
-        for backlog in &mut busy {
+            idle.extend(has_room.then(|| backlog.end_of_one_more()));
             while let Some((place, end)) = backlog.last() {
-                late.push((end, backlog.attempts[place].0));
+                late.push((end, (backlog.attempts[place].0, worker)));
                 backlog.attempts.truncate(place);
             }
         }
+        idle.sort_by(f64::total_cmp);
         late.sort_by(|a, b| b.0.total_cmp(&a.0));
-        let is_beaten = |((end, _), rival): &((f64, _), f64)| *end > (rival * HEAD_START).max(rival + least_gain);
-        late.into_iter().zip(idle).take_while(is_beaten).map(|((_, id), _)| id).collect()
+        let pays = |((here, _), there): &((f64, _), f64)| *here > (there * LEAST_SPEED_UP).max(there + least_gain);
+        late.into_iter().zip(idle).take_while(pays).map(|((_, attempt), _)| attempt).collect()
     }
 
     fn backlogs(&self, shared: &Shared, stage: &StageState) -> BTreeMap<NodeId, Backlog> {
@@ -167,7 +171,8 @@ impl Query {
             let backlog = backlogs.entry(attempt.worker).or_insert_with(|| new(attempt.worker, 0.0));
             let done = if by_store { (attempt.metrics.store_bytes as f64 / mean_bytes.max(1.0)).min(1.0) } else { 0.0 };
             backlog.done += done;
-            backlog.attempts.push((id, 1.0 - done, self.may_race(id, attempt)));
+            // A task is stolen once at most, so none can go round for ever.
+            backlog.attempts.push((id, 1.0 - done, !attempt.rerun && done < 0.5 && self.is_alone(id, attempt)));
         }
         backlogs
     }
