@@ -1,14 +1,18 @@
-"""All of TPC-H and TPC-DS equal DuckDB's answers, with sizes set so low that every plan spreads over the workers."""
+"""All of TPC-H and TPC-DS have the right answers, with sizes set so low that every plan spreads over the workers."""
 
+import re
 from collections.abc import Iterator
 
 import pytest
 
 from harness import Client, Cluster, Oracle, Up, tpc
 from harness.cluster import DISTRIBUTE
+from harness.trino.oracle import TrinoOracle
 
 # Scale factor 1 is the smallest at which nearly every TPC-DS query returns rows. It takes sizes to match.
 TPCDS_SIZES = DISTRIBUTE | {"split_bytes": "2MiB", "partition_bytes": "2MiB"}
+# DuckDB judges all but these. They compute with a quotient of decimals, which Trino rounds and DuckDB does not.
+JUDGED_BY_TRINO = ["q53", "q58", "q61", "q66", "q78", "q83"]
 
 
 def check_distributed(client: Client, oracle: Oracle, sql: str) -> None:
@@ -35,10 +39,10 @@ def tpch_client_on_services(tmp_path_factory, tpch_on_s3, etcd, s3) -> Iterator[
 
 
 @pytest.fixture(scope="module")
-def tpcds(tmp_path_factory) -> Iterator[tuple[Client, Oracle]]:
+def tpcds(tmp_path_factory) -> Iterator[tuple[Cluster, Oracle]]:
     tables = tpc.scattered_tables("tpcds", 1)
     with Cluster(tmp_path_factory.mktemp("tpcds"), tables, coordinator=TPCDS_SIZES) as cluster:
-        yield cluster.start(workers=3).client(), Oracle(tables)
+        yield cluster.start(workers=3), Oracle(tables)
 
 
 @pytest.mark.xdist_group("tpch")
@@ -58,7 +62,23 @@ def test_tpch_on_etcd_and_s3(name, tpch_client_on_services, tpch_oracle):
     [
         pytest.param(name, marks=pytest.mark.xdist_group(f"tpcds-{n % 2}"))
         for n, name in enumerate(tpc.QUERY_NAMES["tpcds"])
+        if name not in JUDGED_BY_TRINO
     ],
 )
 def test_tpcds(name, tpcds):
-    check_distributed(*tpcds, tpc.queries("tpcds")[name])
+    cluster, oracle = tpcds
+    check_distributed(cluster.client(), oracle, tpc.queries("tpcds")[name])
+
+
+@pytest.fixture(scope="module")
+def tpcds_on_trino(trino_url) -> TrinoOracle:
+    return TrinoOracle(trino_url, tpc.tables("tpcds", 1))
+
+
+@pytest.mark.xdist_group("sql")
+@pytest.mark.parametrize("name", JUDGED_BY_TRINO)
+def test_tpcds_with_rounded_quotients(name, tpcds, tpcds_on_trino):
+    [url] = tpcds[0].urls()
+    sql = re.sub(r"'\d{4}-\d\d-\d\d'", r"DATE \g<0>", tpc.queries("tpcds")[name])
+    answer = tpcds_on_trino.check(sql, url)
+    assert answer.rows, answer

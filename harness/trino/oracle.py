@@ -29,6 +29,8 @@ class TrinoOracle:
         self.trino = Endpoint(trino_url, "hive", f"s{uuid.uuid4().hex}")
         self.trino.rows(f"CREATE SCHEMA {self.trino.schema}")
         for folder in sorted(tables.iterdir()):
+            if folder.name == "dbgen_version":  # It has a time of day, which Hive's tables cannot.
+                continue
             schema = pq.read_schema(next(folder.glob("*.parquet")))
             columns = ", ".join(f'"{field.name}" {_sql_type(field.type)}' for field in schema)
             place = f"format = 'PARQUET', external_location = 'local://{folder}'"
