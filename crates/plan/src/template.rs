@@ -45,7 +45,7 @@ pub struct Encoded {
     pub template: Template,
     /// Every expression that went into the encoding, so that none can escape inspection.
     pub expressions: Vec<Expr>,
-    /// The same for operators that differ only in the names of their columns.
+    /// The same for operators that differ only in the names of their columns, and the numbers of their subqueries.
     pub fingerprint: u128,
 }
 
@@ -54,6 +54,10 @@ impl Template {
         let holes = Holes { inputs: operator.children().into_iter().cloned().collect(), ..Holes::default() };
         let mut node = PhysicalPlanNode::try_from_physical_plan_with_converter(Arc::clone(operator), &Codec, &holes)?;
         let template = Self(node.encode_to_vec().into());
+        if holes.has_subqueries.get() {
+            let holes = Holes { inputs: holes.inputs, hides_subqueries: true, ..Holes::default() };
+            node = PhysicalPlanNode::try_from_physical_plan_with_converter(Arc::clone(operator), &Codec, &holes)?;
+        }
         anonymous::strip_operator(&mut node);
         Ok(Encoded { template, expressions: holes.seen.into_inner(), fingerprint: xxh3_128(&node.encode_to_vec()) })
     }
@@ -71,6 +75,9 @@ struct Holes {
     seen: RefCell<Vec<Expr>>,
     /// Within the expression that is being encoded.
     depth: Cell<usize>,
+    has_subqueries: Cell<bool>,
+    /// Whether to leave out the numbers of scalar subqueries, without which the operator cannot run.
+    hides_subqueries: bool,
 }
 
 impl PhysicalProtoConverterExtension for Holes {
@@ -99,6 +106,10 @@ impl PhysicalProtoConverterExtension for Holes {
         // Each `min`, `max` and top-k numbers its dynamic filter, so two mentions of one CTE would look different.
         let mut node = PhysicalExprNode { expr_id: None, ..serialize_physical_expr_with_converter(expr, codec, self)? };
         anonymous::strip_expression(&mut node);
+        if let Some(ExprType::ScalarSubquery(subquery)) = &mut node.expr_type {
+            self.has_subqueries.set(true);
+            subquery.index *= u32::from(!self.hides_subqueries);
+        }
         self.depth.set(depth);
         if !(depth + 1).is_multiple_of(DEPTH_PER_MESSAGE) {
             return Ok(node);

@@ -130,3 +130,43 @@ async fn explain_guesses_and_explain_analyze_measures() {
     let measured = world.rows(&partitioned(), "explain analyze select g, count(*) from facts group by g").await;
     assert!(measured[0].contains("makes 5 rows"), "{measured:?}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn copies_of_a_subplan_are_one_although_their_scalar_subqueries_have_other_numbers() {
+    let world = World::new().await;
+    let copy = |[low, high]: [&str; 2]| {
+        format!(
+            "(select k, count(*) from facts where id > (select {low}(id) from dims) and id < 9 * (select {high}(id) from dims) group by k)"
+        )
+    };
+    for (other, scans) in [(["min", "max"], 1), (["max", "min"], 2)] {
+        let sql = format!("select * from {} a full join {} b using (k)", copy(["min", "max"]), copy(other));
+        let stages = world.run(&partitioned(), &sql).await.stages;
+        assert_eq!(stages.iter().filter(|stage| stage.label.contains("scan facts")).count(), scans, "{sql}");
+        world.check(&sql).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_materialized_cte_makes_only_the_rows_that_some_reader_wants() {
+    let world = World::new().await;
+    let query = |of_b| {
+        format!(
+            "with t as (select id, g, stddev(amount) s from facts group by id, g)
+            select a.id, b.id from t a join t b on a.id + 1 = b.id where a.g = 1 and a.s is null and {of_b}"
+        )
+    };
+    for (of_b, is_pushed, rows) in [("b.g = 2", true, 600), ("b.id < 9", false, 2), ("6 / (b.g + 1) = 2", false, 600)] {
+        let plan = world.rows(&partitioned(), &format!("explain {}", query(of_b))).await;
+        let scans: Vec<_> = plan.iter().filter(|line| line.contains("table=facts")).collect();
+        assert!(matches!(scans[..], [scan] if scan.contains("filters=") == is_pushed), "{plan:#?}");
+        assert_eq!(world.rows(&partitioned(), &query(of_b)).await.len(), rows, "{of_b}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_in_that_only_a_filter_reads_is_one_join() {
+    let sql = "explain select id from facts where g = 1 or k in (select k from dims)";
+    let plan = World::new().await.rows(&partitioned(), sql).await;
+    assert_eq!(plan.iter().filter(|line| line.contains("JoinExec")).count(), 1, "{plan:#?}");
+}

@@ -24,6 +24,7 @@ use holdfast_plan::graph::{Graph, Kind, Node, NodeIndex, Origin, TopRows};
 use holdfast_plan::template::{Encoded, EncodedSchema, Exec, Expr, Template};
 use holdfast_protocol::{Column, codec};
 use holdfast_sql::{Analyzed, Mode};
+use itertools::Itertools;
 use xxhash_rust::xxh3::Xxh3;
 
 /// Plans are walked by recursion, here and on workers, and an overflowing stack would take the node down.
@@ -103,6 +104,9 @@ impl Draft {
     }
 }
 
+/// A scalar subquery: its number in expressions, and its node.
+type Scalar = (usize, NodeIndex);
+
 /// What tells whether two subplans are one.
 #[derive(Clone, Copy)]
 struct Identity {
@@ -164,12 +168,12 @@ impl Lowering {
     fn add(&mut self, operator: &Exec, draft: Draft) -> Result<NodeIndex> {
         let schema = operator.schema();
         let calls_volatile = draft.expressions.iter().any(is_volatile);
-        let mut origins = draft.origins;
+        let (mut origins, subqueries) = (draft.origins, self.scalars_in(&draft.expressions)?);
         origins.resize(schema.fields().len(), Vec::new());
         let node = Node {
             kind: draft.kind,
             inputs: draft.inputs,
-            scalars: self.scalars_in(&draft.expressions)?,
+            scalars: subqueries.iter().copied().sorted().dedup().collect(),
             schema: EncodedSchema::encode(&schema)?,
             origins,
             volatile: calls_volatile || draft.order_dependent,
@@ -177,7 +181,8 @@ impl Lowering {
             label: draft.label,
             description: if self.explain { describe(operator) } else { String::new() },
         };
-        let identity = self.identity(&node, &schema, draft.fingerprint, calls_volatile);
+        let template = draft.fingerprint.map(|own| (own, &subqueries[..]));
+        let identity = self.identity(&node, &schema, template, calls_volatile);
         let index = self.nodes.len();
         if identity.costly && !identity.unique {
             let first = *self.shareable.entry(identity.fingerprint).or_insert(index);
@@ -190,14 +195,23 @@ impl Lowering {
         Ok(index)
     }
 
-    fn identity(&self, node: &Node, schema: &Schema, template: Option<u128>, calls_volatile: bool) -> Identity {
+    /// A template's fingerprint comes with its scalar subqueries, as often as it uses them and in that order.
+    fn identity(
+        &self,
+        node: &Node,
+        schema: &Schema,
+        template: Option<(u128, &[Scalar])>,
+        calls_volatile: bool,
+    ) -> Identity {
         let children: Vec<Identity> = node.children().map(|child| self.identities[child]).collect();
-        let fingerprints: Vec<u128> = children.iter().map(|child| child.fingerprint).collect();
+        let subqueries = template.into_iter().flat_map(|(_, subqueries)| subqueries).map(|(_, node)| node);
+        let fingerprints =
+            node.inputs.iter().chain(subqueries).map(|it| self.identities[*it].fingerprint).collect_vec();
         let costly = matches!(node.kind, Kind::Join(_) | Kind::Grouped { .. }) && !node.inputs.is_empty();
         let unique = calls_volatile || matches!(node.kind, Kind::WorkTable { .. });
         let mut hasher = Xxh3::new();
         match template {
-            Some(template) => (template, discriminant(&node.kind)).hash(&mut hasher),
+            Some((template, _)) => (template, discriminant(&node.kind)).hash(&mut hasher),
             None => codec::encode(&node.kind).hash(&mut hasher),
         }
         schema.fields().iter().for_each(|field| (field.data_type(), field.is_nullable()).hash(&mut hasher));
@@ -209,7 +223,7 @@ impl Lowering {
         }
     }
 
-    fn scalars_in(&self, expressions: &[Expr]) -> Result<Vec<(usize, NodeIndex)>> {
+    fn scalars_in(&self, expressions: &[Expr]) -> Result<Vec<Scalar>> {
         let mut found = Vec::new();
         for expression in expressions {
             expression.apply(|part| {
@@ -221,8 +235,6 @@ impl Lowering {
                 Ok(TreeNodeRecursion::Continue)
             })?;
         }
-        found.sort_unstable();
-        found.dedup();
         Ok(found)
     }
 }

@@ -164,7 +164,10 @@ impl Estimate {
     fn scan(scan: &TableScan) -> Self {
         let (table, mut all) = (scan.source.schema(), Self::table(scan));
         all.columns.resize(table.fields().len(), Values::unknown(all.rows));
-        if let Ok(schema) = DFSchema::try_from_qualified_schema(scan.table_name.clone(), &table) {
+        // The conditions of a shared subplan's mention are tested above it, and counted there.
+        if SharedTable::of_scan(scan).is_none()
+            && let Ok(schema) = DFSchema::try_from_qualified_schema(scan.table_name.clone(), &table)
+        {
             all = scan.filters.iter().fold(all, |rows, filter| rows.filter(filter, &schema));
         }
         if let Some(projection) = &scan.projection {

@@ -7,10 +7,12 @@ mod cardinality;
 mod count_distinct;
 mod eager_aggregation;
 mod empty_scans;
+mod infallible;
 mod joins;
 mod patches;
 mod selectivity;
 mod single_distinct;
+mod unused_marks;
 
 use std::sync::{Arc, LazyLock};
 
@@ -35,7 +37,9 @@ use datafusion::optimizer::{Optimizer, OptimizerContext, OptimizerRule};
 
 pub use cardinality::Estimate;
 use empty_scans::EliminateEmptyScans;
+pub use infallible::is_infallible;
 use patches::{PushDownFilterSafely, WithoutDependencies, keep_column_of_series};
+use unused_marks::EliminateUnusedMarks;
 
 /// Applied in this order, until the plan no longer changes. A rule that a later DataFusion adds is not used until
 /// somebody has read it and put it here.
@@ -58,6 +62,7 @@ static RULES: LazyLock<Optimizer> = LazyLock::new(|| {
         Arc::new(ExtractLeafExpressions::new()),
         Arc::new(PushDownLeafProjections::new()),
         Arc::new(WithoutDependencies(OptimizeProjections::new())),
+        Arc::new(EliminateUnusedMarks),
     ])
 });
 

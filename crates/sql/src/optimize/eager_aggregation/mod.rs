@@ -4,7 +4,6 @@
 //! grouping by all those strings, then see a row for each customer instead of one for each sale. It is right whether
 //! or not the key is unique: a partial total that joins twice is counted twice, as its rows would have been.
 
-mod infallible;
 mod partials;
 
 use std::sync::Arc;

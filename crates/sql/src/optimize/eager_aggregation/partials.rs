@@ -10,7 +10,7 @@ use holdfast_functions::aggregate::{self, MEAN};
 use holdfast_functions::{Context, Type, Typed};
 use itertools::Itertools;
 
-use super::infallible::is_infallible;
+use crate::optimize::is_infallible;
 
 pub struct Partials {
     pub calls: Vec<AggregateFunction>,

@@ -1,6 +1,6 @@
 //! Decides which shared subplans are copied to their mentions, and optimizes the others one by one.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNodeRecursion};
 use datafusion::common::{Result, internal_datafusion_err};
@@ -8,6 +8,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan, TableScan};
 use holdfast_functions::error::not_supported;
 
 use super::SharedTable;
+use super::demand::Demand;
 use crate::optimize::{Estimate, prune_columns};
 use crate::plan::subquery::expand_marks;
 use crate::plan::{ColumnIds, build};
@@ -105,24 +106,28 @@ impl Plans {
         self.shared.iter().map(|shared| &shared.plan).chain([&self.root])
     }
 
-    /// Optimizes each plan after those that it reads, whose sizes it needs. Then each loses the columns that none of
-    /// its readers wants.
+    /// Optimizes each plan after those that it reads, whose sizes it needs. Then each loses the columns and rows
+    /// that none of its readers wants.
     pub fn optimize(self, optimize: impl Fn(LogicalPlan) -> Result<LogicalPlan>) -> Result<Self> {
         let mut optimized = Vec::new();
         for shared in self.shared {
-            let plan = optimize(shared.plan)?;
+            let plan = optimize(shared.plan.clone())?;
             let table = SharedTable::of(&shared.scan).ok_or_else(|| internal_datafusion_err!("a mention is lost"))?;
             table.estimate.get_or_init(|| Estimate::of(&plan));
-            optimized.push(SharedPlan { plan, ..shared });
+            optimized.push((shared, plan));
         }
         let root = optimize(self.root)?;
         let mut wanted = HashMap::new();
         note_wanted(&root, &mut wanted)?;
         let mut kept = Vec::new();
-        for shared in optimized.into_iter().rev() {
-            let Some(columns) = wanted.remove(&shared.id) else { continue };
-            let all = shared.plan.schema().columns();
-            let plan = build::project(shared.plan, columns.iter().map(|at| all[*at].clone()).collect(), Vec::new())?;
+        for (shared, plan) in optimized.into_iter().rev() {
+            let Some(demand) = wanted.remove(&shared.id) else { continue };
+            let plan = match demand.condition(&shared.plan.schema().columns())? {
+                None => plan,
+                condition => optimize(build::filter(shared.plan, condition)?)?,
+            };
+            let (all, columns) = (plan.schema().columns(), demand.columns);
+            let plan = build::project(plan, columns.iter().map(|at| all[*at].clone()).collect(), Vec::new())?;
             let plan = if columns.len() < all.len() { prune_columns(plan)? } else { plan };
             note_wanted(&plan, &mut wanted)?;
             kept.push(SharedPlan { plan, columns: columns.into_iter().collect(), ..shared });
@@ -132,12 +137,8 @@ impl Plans {
     }
 }
 
-fn note_wanted(plan: &LogicalPlan, wanted: &mut HashMap<u32, BTreeSet<usize>>) -> Result<()> {
-    for_each_mention(plan, |table, scan| {
-        let columns = scan.projection.clone().unwrap_or_else(|| (0..table.schema.fields().len()).collect());
-        wanted.entry(table.id).or_default().extend(columns);
-        Ok(())
-    })
+fn note_wanted(plan: &LogicalPlan, wanted: &mut HashMap<u32, Demand>) -> Result<()> {
+    for_each_mention(plan, |table, scan| wanted.entry(table.id).or_default().add(scan))
 }
 
 fn for_each_mention(plan: &LogicalPlan, mut visit: impl FnMut(&SharedTable, &TableScan) -> Result<()>) -> Result<()> {

@@ -4,6 +4,7 @@
 //! gets its own filters. Any other is materialized: optimized alone and computed once, since two executions might
 //! differ in a sum of doubles, a tie or a `LIMIT`, and a query must see only one.
 
+mod demand;
 mod exec;
 mod materialize;
 mod repeatable;
@@ -17,7 +18,7 @@ use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{Column, Result, TableReference};
 use datafusion::datasource::cte_worktable::CteWorkTable;
 use datafusion::datasource::{DefaultTableSource, TableType, provider_as_source};
-use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, TableScan};
+use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, TableProviderFilterPushDown, TableScan};
 use datafusion::physical_plan::ExecutionPlan;
 pub use exec::SharedScanExec;
 pub use materialize::{Plans, SharedPlan, finish};
@@ -136,6 +137,11 @@ impl TableProvider for SharedTable {
 
     fn table_type(&self) -> TableType {
         TableType::Temporary
+    }
+
+    /// A mention's conditions stay above it. They are noted only to learn which rows nobody wants.
+    fn supports_filters_pushdown(&self, filters: &[&Expr]) -> Result<Vec<TableProviderFilterPushDown>> {
+        Ok(vec![TableProviderFilterPushDown::Inexact; filters.len()])
     }
 
     async fn scan(

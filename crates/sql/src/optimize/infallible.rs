@@ -1,4 +1,4 @@
-//! Expressions that no row can make fail. Only those may be computed for rows that a join is about to drop.
+//! Expressions that no row can make fail. Only those may be computed for rows that the query would have dropped first.
 
 use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{DFSchema, Result};
@@ -14,6 +14,7 @@ fn is_infallible_step(expr: &Expr, schema: &DFSchema) -> Result<bool> {
     Ok(match expr {
         Expr::Column(_) | Expr::Literal(..) | Expr::Alias(_) | Expr::Case(_) | Expr::InList(_) => true,
         Expr::IsNull(_) | Expr::IsNotNull(_) | Expr::Not(_) => true,
+        Expr::Like(like) => like.pattern.as_literal().is_some(),
         Expr::BinaryExpr(binary) => {
             matches!(binary.op, Eq | NotEq | Lt | LtEq | Gt | GtEq | And | Or) || expr.get_type(schema)?.is_floating()
         }

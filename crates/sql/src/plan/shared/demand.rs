@@ -1,0 +1,52 @@
+//! What the readers of a materialized subplan want of it: some of its columns, and some of its rows.
+
+use std::collections::BTreeSet;
+
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::{Column, DFSchema, Result};
+use datafusion::logical_expr::utils::{conjunction, disjunction, split_conjunction};
+use datafusion::logical_expr::{Expr, TableScan};
+use itertools::Itertools;
+
+use crate::optimize::is_infallible;
+
+#[derive(Default)]
+pub struct Demand {
+    pub columns: BTreeSet<usize>,
+    /// For each reader, its conditions on single columns, with the position of that column.
+    readers: Vec<Vec<(usize, Expr)>>,
+}
+
+impl Demand {
+    pub fn add(&mut self, scan: &TableScan) -> Result<()> {
+        let schema = DFSchema::try_from_qualified_schema(scan.table_name.clone(), &scan.source.schema())?;
+        self.columns.extend(scan.projection.clone().unwrap_or_else(|| (0..schema.fields().len()).collect()));
+        let with_column = |condition: &Expr| {
+            let column = condition.column_refs().into_iter().exactly_one().ok()?;
+            // It will meet rows that the reader's other conditions would have kept from it.
+            is_infallible(condition, &schema).then_some((schema.maybe_index_of_column(column)?, condition.clone()))
+        };
+        self.readers.push(scan.filters.iter().flat_map(split_conjunction).filter_map(with_column).collect());
+        Ok(())
+    }
+
+    /// A condition that every wanted row meets, over the subplan's own `columns`.
+    ///
+    /// It has a part for each column that all readers restrict, so that each can sink as far as its column goes.
+    pub fn condition(&self, columns: &[Column]) -> Result<Option<Expr>> {
+        let mut parts = Vec::new();
+        for (position, column) in columns.iter().enumerate() {
+            let of_reader = |conditions: &Vec<(usize, Expr)>| {
+                conjunction(conditions.iter().filter(|(at, _)| *at == position).map(|(_, it)| it.clone()))
+            };
+            let rename = |part| match part {
+                Expr::Column(_) => Ok(Transformed::yes(Expr::Column(column.clone()))),
+                other => Ok(Transformed::no(other)),
+            };
+            if let Some(any) = self.readers.iter().map(of_reader).collect::<Option<Vec<_>>>().and_then(disjunction) {
+                parts.push(any.transform_up(rename).data()?);
+            }
+        }
+        Ok(conjunction(parts))
+    }
+}
