@@ -11,6 +11,7 @@ mod logic;
 mod operands;
 mod order;
 mod range_key;
+mod ranges;
 
 pub use arithmetic::cannot_fail;
 pub use arithmetic::{decimal_modulus, decimal_modulus_type, integer_modulus};
@@ -24,6 +25,7 @@ pub use logic::{and, is_null, not, or};
 pub use operands::{UNPADDED, read_text, unify};
 pub use order::{check_orderable, compare_arrays};
 pub use range_key::range_key;
+pub use ranges::{range_bound, range_of};
 
 use crate::Registry;
 
@@ -35,5 +37,6 @@ pub(crate) fn register(registry: &mut Registry) {
     key::register(registry);
     like::register(registry);
     operands::register(registry);
+    ranges::register(registry);
     order::register(registry);
 }

@@ -71,7 +71,7 @@ pub fn bind(query: &ast::Query, tables: &PinnedTables, context: &Context) -> Res
     };
     let result = binder.ordered_query(query, &Scope::EMPTY, true)?;
     let Relation { plan, fields } = binder.with_own_columns(result)?;
-    let plans = plan::finish(plan, &mut binder.ids)?;
+    let plans = plan::finish(plan, binder.ids)?;
     let columns = fields.into_iter().enumerate().map(|(index, field)| holdfast_protocol::Column {
         name: field.name.map_or_else(|| format!("_col{index}"), |name| name.text),
         sql_type: field.ty.to_string(),

@@ -9,6 +9,7 @@ mod eager_aggregation;
 mod empty_scans;
 mod infallible;
 mod joins;
+mod large_windows;
 mod patches;
 mod selectivity;
 mod single_distinct;
@@ -38,6 +39,7 @@ use datafusion::optimizer::{Optimizer, OptimizerContext, OptimizerRule};
 pub use cardinality::Estimate;
 use empty_scans::EliminateEmptyScans;
 pub use infallible::is_infallible;
+pub use large_windows::spread_large_windows;
 use patches::{PushDownFilterSafely, WithoutDependencies, keep_column_of_series};
 use unused_marks::EliminateUnusedMarks;
 

@@ -6,5 +6,7 @@ mod shared;
 mod subquery;
 
 pub use ids::ColumnIds;
-pub use shared::{Plans, SharedPlan, SharedScanExec, SharedTable, finish, mention, share};
+pub use shared::{
+    Materializer, Plans, SharedPlan, SharedScanExec, SharedTable, finish, mention, reads_work_table, share,
+};
 pub use subquery::{Apply, apply, outer_references};

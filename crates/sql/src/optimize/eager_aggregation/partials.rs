@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Column, DFSchema, Result};
 use datafusion::logical_expr::expr::{AggregateFunction, AggregateFunctionParams};
 use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan, Projection, cast, lit, when};
@@ -84,11 +85,24 @@ impl Partials {
 
     /// The calls that merge partial results, each under the name of the column that it merges.
     pub fn merges(&self) -> Vec<Expr> {
-        let merges = self.calls.iter().enumerate().map(|(index, call)| {
-            let function = if call.func.name() == "count" { "sum" } else { call.func.name() };
-            aggregate(function, Expr::Column(Column::from_name(partial_name(index))), None)
-        });
-        named(merges)
+        let merge =
+            |(index, call)| aggregate(Self::merged_by(call), Column::from_name(partial_name(index)).into(), None);
+        named(self.calls.iter().enumerate().map(merge))
+    }
+
+    pub fn merged_by(call: &AggregateFunction) -> &str {
+        if call.func.name() == "count" { "sum" } else { call.func.name() }
+    }
+
+    /// The original functions' values, given the merged result of each call.
+    pub fn finals_over(&self, merged: &[Expr]) -> Result<Vec<Expr>> {
+        let substitute = |part: Expr| {
+            let is_it = |index: &usize| part.try_as_col().is_some_and(|column| column.name == partial_name(*index));
+            Ok((0..merged.len())
+                .find(is_it)
+                .map_or(Transformed::no(part.clone()), |at| Transformed::yes(merged[at].clone())))
+        };
+        self.finals.iter().map(|value| value.clone().transform_up(substitute).data()).collect()
     }
 
     /// Gives the columns of the original aggregate, or `None` if `merged` does not have as many keys.

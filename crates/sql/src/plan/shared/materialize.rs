@@ -7,8 +7,8 @@ use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::logical_expr::{Expr, LogicalPlan, TableScan};
 use holdfast_functions::error::not_supported;
 
-use super::SharedTable;
 use super::demand::Demand;
+use super::{SharedTable, mention_as, scan};
 use crate::optimize::{Estimate, prune_columns};
 use crate::plan::subquery::expand_marks;
 use crate::plan::{ColumnIds, build};
@@ -22,6 +22,25 @@ pub struct Plans {
     pub root: LogicalPlan,
     /// Each reads only those before it.
     pub shared: Vec<SharedPlan>,
+    ids: ColumnIds,
+}
+
+/// Lets a rewrite of an optimized plan read some of its rows more than once.
+pub struct Materializer<'a> {
+    pub ids: &'a mut ColumnIds,
+    shared: &'a mut Vec<SharedPlan>,
+}
+
+impl Materializer<'_> {
+    /// The same rows and columns, computed once however often the result is used.
+    pub fn materialize(&mut self, plan: LogicalPlan) -> Result<LogicalPlan> {
+        let (names, plan) = (plan.schema().columns(), prune_columns(plan)?);
+        let table = SharedTable::new(plan.clone(), self.ids)?;
+        table.estimate.get_or_init(|| Estimate::of(&plan));
+        let (id, scan) = (table.id, scan(table, self.ids)?);
+        self.shared.push(SharedPlan { id, plan, columns: (0..names.len()).collect(), scan: scan.clone() });
+        mention_as(&scan, names)
+    }
 }
 
 pub struct SharedPlan {
@@ -34,11 +53,11 @@ pub struct SharedPlan {
 }
 
 /// Turns a bound query into plans of DataFusion's own operators.
-pub fn finish(plan: LogicalPlan, ids: &mut ColumnIds) -> Result<Plans> {
+pub fn finish(plan: LogicalPlan, mut ids: ColumnIds) -> Result<Plans> {
     let mut finisher = Finisher::default();
-    let root = finisher.expand(plan, ids)?;
+    let root = finisher.expand(plan, &mut ids)?;
     let root = finisher.resolve(root)?;
-    Ok(Plans { root, shared: finisher.materialized })
+    Ok(Plans { root, shared: finisher.materialized, ids })
 }
 
 #[derive(Default)]
@@ -133,7 +152,18 @@ impl Plans {
             kept.push(SharedPlan { plan, columns: columns.into_iter().collect(), ..shared });
         }
         kept.reverse();
-        Ok(Self { root, shared: kept })
+        Ok(Self { root, shared: kept, ids: self.ids })
+    }
+
+    /// For a rewrite that may materialize parts of the plan that it is given.
+    pub fn rewrite(self, rewrite: impl Fn(LogicalPlan, &mut Materializer) -> Result<LogicalPlan>) -> Result<Self> {
+        let (mut ids, mut shared) = (self.ids, Vec::new());
+        for old in self.shared {
+            let plan = rewrite(old.plan, &mut Materializer { ids: &mut ids, shared: &mut shared })?;
+            shared.push(SharedPlan { plan, ..old });
+        }
+        let root = rewrite(self.root, &mut Materializer { ids: &mut ids, shared: &mut shared })?;
+        Ok(Self { root, shared, ids })
     }
 }
 

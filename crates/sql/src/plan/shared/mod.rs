@@ -21,7 +21,7 @@ use datafusion::datasource::{DefaultTableSource, TableType, provider_as_source};
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, TableProviderFilterPushDown, TableScan};
 use datafusion::physical_plan::ExecutionPlan;
 pub use exec::SharedScanExec;
-pub use materialize::{Plans, SharedPlan, finish};
+pub use materialize::{Materializer, Plans, SharedPlan, finish};
 
 use super::subquery::outer_references;
 use super::{ColumnIds, build};
@@ -74,7 +74,7 @@ pub(super) fn evaluate_once(plan: LogicalPlan, ids: &mut ColumnIds) -> Result<Lo
     if table.is_repeatable { Ok(table.plan) } else { scan(table, ids) }
 }
 
-pub(super) fn reads_work_table(plan: &LogicalPlan) -> bool {
+pub fn reads_work_table(plan: &LogicalPlan) -> bool {
     match plan {
         LogicalPlan::RecursiveQuery(_) => false,
         LogicalPlan::TableScan(scan) => {

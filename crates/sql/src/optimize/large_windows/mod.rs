@@ -1,0 +1,169 @@
+//! Windows whose partitions are too large for one task, as that of a window without `PARTITION BY` is.
+//!
+//! Each becomes operators that can be spread: an aggregate and a join for a total over the partition (`totals`), a window
+//! over small ranges of the order with what precedes each range added in (`running`), and a window over overlapping
+//! blocks of rows for a function that looks at a row's neighbours (`neighbours`). Since those are ordinary operators,
+//! stages, retries and lineage need know nothing of this.
+
+mod call;
+mod neighbours;
+mod running;
+mod totals;
+
+use std::sync::Arc;
+
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{Column, NullEquality, Result};
+use datafusion::logical_expr::utils::split_conjunction;
+use datafusion::logical_expr::{Expr, Filter, Join, JoinConstraint, JoinType, LogicalPlan, Operator, SortExpr, Window};
+use holdfast_functions::Context;
+use itertools::Itertools;
+
+use super::cardinality::{Estimate, column_index, position};
+use super::prune_columns;
+use crate::plan::{Materializer, build, reads_work_table};
+use call::{Call, Needs};
+
+/// One task sorts fewer rows in less time than three more stages take.
+const LARGE_ROWS: f64 = 1e6;
+/// With more partitions than this, plain hashing keeps a small cluster busy. Only a huge partition is then worth the
+/// second pass over its rows.
+const FEW_PARTITIONS: f64 = 4.;
+const HUGE_ROWS: f64 = 2e7;
+/// A total needs no sort at all, so it pays as soon as the totals are few beside the rows.
+const ROWS_PER_TOTAL: f64 = 1e3;
+/// Up to this rank, the planner drops the other rows before they reach the window.
+const TOP_ROWS: f64 = 1e4;
+
+pub fn spread_large_windows(plan: LogicalPlan, materializer: &mut Materializer) -> Result<LogicalPlan> {
+    let mut kept = Vec::new();
+    plan.apply_with_subqueries(|node| {
+        if let LogicalPlan::Filter(filter) = node {
+            kept.extend(top_ranks(filter));
+        }
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    let spread = plan.transform_up_with_subqueries(|node| match &node {
+        LogicalPlan::Window(window)
+            if !kept.contains(&window.window_expr)
+                && let Some(large) = Large::of(window) =>
+        {
+            large.spread(window, materializer).map(Transformed::yes)
+        }
+        _ => Ok(Transformed::no(node)),
+    })?;
+    if spread.transformed { prune_columns(spread.data) } else { Ok(spread.data) }
+}
+
+/// The call of the window beneath the filter, if it is a rank of which the filter keeps only the first few.
+fn top_ranks(filter: &Filter) -> Option<Vec<Expr>> {
+    let (beneath, outputs) = match filter.input.as_ref() {
+        LogicalPlan::Projection(projection) => (&projection.input, Some(&projection.expr)),
+        _ => (&filter.input, None),
+    };
+    let LogicalPlan::Window(window) = beneath.as_ref() else { return None };
+    let [call] = &window.window_expr[..] else { return None };
+    let is_rank = |value: &Expr| {
+        let column = column_index(value, filter.input.schema());
+        let column = outputs.map_or(column, |outputs| column_index(&outputs[column?], &window.schema));
+        column == Some(window.input.schema().fields().len())
+    };
+    let is_limit = |condition: &Expr| {
+        matches!(condition, Expr::BinaryExpr(test) if matches!(test.op, Operator::Eq | Operator::Lt | Operator::LtEq)
+            && is_rank(&test.left)
+            && test.right.as_literal().and_then(position).is_some_and(|rank| rank <= TOP_ROWS))
+    };
+    let is_ranking = matches!(call::function_of(call)?.fun.name(), "rank" | "row_number");
+    (is_ranking && split_conjunction(&filter.predicate).into_iter().any(is_limit)).then(|| window.window_expr.clone())
+}
+
+/// A window that can be spread, and should be.
+struct Large {
+    keys: Vec<Column>,
+    order: Vec<SortExpr>,
+    calls: Vec<Call>,
+    /// An estimate.
+    rows: f64,
+}
+
+impl Large {
+    fn of(window: &Window) -> Option<Self> {
+        let input = window.input.schema();
+        let functions: Vec<_> = window.window_expr.iter().map(call::function_of).collect::<Option<_>>()?;
+        let (keys, order) =
+            functions.iter().map(|it| (&it.params.partition_by, &it.params.order_by)).all_equal_value().ok()?;
+        let estimate = Estimate::of(&window.input);
+        if estimate.rows < LARGE_ROWS || reads_work_table(&window.input) {
+            return None;
+        }
+        let names = window.schema.columns().split_off(input.fields().len());
+        let calls = names.into_iter().zip(functions).map(|(name, function)| Call::of(name, function, input));
+        let calls: Vec<_> = calls.collect::<Option<_>>()?;
+        let partitions: f64 = keys.iter().map(|key| estimate.values(key, input).distinct).product();
+        let least_rows = match calls.iter().all(|call| call.needs == Needs::Partition) {
+            true => ROWS_PER_TOTAL,
+            false if partitions <= FEW_PARTITIONS => LARGE_ROWS,
+            false => HUGE_ROWS,
+        };
+        let has_plain_keys =
+            keys.iter().chain(order.iter().map(|key| &key.expr)).all(|key| running::as_key(key, input).is_some());
+        let keys = keys.iter().map(|key| key.try_as_col().cloned()).collect::<Option<_>>()?;
+        (has_plain_keys && estimate.rows >= least_rows * partitions).then(|| Self {
+            keys,
+            order: order.clone(),
+            calls,
+            rows: estimate.rows,
+        })
+    }
+
+    fn spread(mut self, window: &Window, materializer: &mut Materializer) -> Result<LogicalPlan> {
+        let mut rows = window.input.as_ref().clone();
+        let is_ordered = self.calls.iter().any(|call| call.needs != Needs::Partition);
+        if is_ordered && self.order.is_empty() {
+            // Any order will do for numbering them, and a random one divides evenly.
+            let lot = materializer.ids.fresh("lot");
+            rows = build::extend(rows, vec![(lot.clone(), random()?)])?;
+            self.order.push(Expr::Column(lot).sort(true, false));
+        }
+        let rows = if is_cheap_to_repeat(&rows) { rows } else { materializer.materialize(rows)? };
+        let mut plan = rows.clone();
+        if is_ordered {
+            let number;
+            (plan, number) = self.add_running(plan, materializer)?;
+            plan = self.add_neighbours(plan, number, materializer)?;
+        }
+        plan = self.add_totals(plan, rows, materializer)?;
+        build::project(plan, window.schema.columns(), Vec::new())
+    }
+
+    fn calls(&self, wanted: impl Fn(Needs) -> bool) -> impl Iterator<Item = &Call> {
+        self.calls.iter().filter(move |call| wanted(call.needs))
+    }
+}
+
+/// Whether it only scans, and so gives the same rows each time, with just the columns that each reader wants.
+fn is_cheap_to_repeat(plan: &LogicalPlan) -> bool {
+    let is_fixed = |expr: &Expr| {
+        !expr.is_volatile() && expr.exists(|part| Ok(matches!(part, Expr::ScalarSubquery(_)))).is_ok_and(|has| !has)
+    };
+    plan.expressions().iter().all(is_fixed)
+        && match plan {
+            LogicalPlan::TableScan(scan) => scan.fetch.is_none(),
+            LogicalPlan::Projection(_) | LogicalPlan::Filter(_) => is_cheap_to_repeat(plan.inputs()[0]),
+            _ => false,
+        }
+}
+
+fn random() -> Result<Expr> {
+    Ok(holdfast_functions::call("random", Vec::new(), &Context::default())?.expr)
+}
+
+/// Gives each row the other columns of the one summary that has its `keys`.
+fn attach(summaries: LogicalPlan, rows: LogicalPlan, keys: &[Column], with: &mut Materializer) -> Result<LogicalPlan> {
+    let renamed = keys.iter().map(|key| (with.ids.fresh(&key.name), Expr::Column(key.clone()))).collect_vec();
+    let on = renamed.iter().map(|(name, key)| (Expr::Column(name.clone()), key.clone())).collect();
+    let others = summaries.schema().columns().into_iter().filter(|column| !keys.contains(column)).collect();
+    let (left, right) = (Arc::new(build::project(summaries, others, renamed)?), Arc::new(rows));
+    let nulls = if keys.is_empty() { NullEquality::NullEqualsNothing } else { NullEquality::NullEqualsNull };
+    Join::try_new(left, right, on, None, JoinType::Inner, JoinConstraint::On, nulls, false).map(LogicalPlan::Join)
+}

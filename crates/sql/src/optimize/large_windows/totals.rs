@@ -1,0 +1,27 @@
+//! An aggregate over the whole partition is a `GROUP BY`, joined back to its rows.
+
+use datafusion::common::Result;
+use datafusion::logical_expr::LogicalPlan;
+use itertools::Itertools;
+
+use super::{Large, Needs, attach};
+use crate::optimize::{count_distinct, single_distinct};
+use crate::plan::{Materializer, build};
+
+impl Large {
+    /// `plan` has the same rows as `rows`, and perhaps more columns.
+    pub(super) fn add_totals(
+        &self,
+        plan: LogicalPlan,
+        rows: LogicalPlan,
+        with: &mut Materializer,
+    ) -> Result<LogicalPlan> {
+        let calls = self.calls(|needs| needs == Needs::Partition);
+        let calls = calls.filter_map(|call| Some(build::named(call.as_aggregate()?, call.name.clone()))).collect_vec();
+        if calls.is_empty() {
+            return Ok(plan);
+        }
+        let totals = single_distinct::rewrite(build::aggregate(rows, self.keys.clone(), calls)?)?;
+        attach(count_distinct::rewrite(totals)?, plan, &self.keys, with)
+    }
+}

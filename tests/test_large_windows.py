@@ -1,0 +1,78 @@
+"""A window with huge partitions, or none, is spread over many tasks and still gives DuckDB's answer."""
+
+from collections.abc import Iterator
+
+import duckdb
+import pytest
+
+from harness import Client, Cluster, Oracle
+
+pytestmark = pytest.mark.xdist_group("large-windows")
+
+# Just enough rows for the plan to change. A third have one `hot`, and `half` parts them into two with a NULL among them.
+ROWS = """SELECT n AS id, if(n % 3 = 0, 7, nullif(hash(n) % 5000, 9))::INT AS hot, nullif(n % 2, 0) AS half,
+    nullif(n % 1000, 3)::DECIMAL(9, 2) AS price, (n % 77 / 4)::DOUBLE AS score,
+    repeat('a long prefix ', (n % 100 = 0)::INT * 30) || hash(n) % 100000 AS word
+FROM range(2100000) t(n)"""
+WINDOWS = [
+    "row_number() OVER (ORDER BY hot DESC, id), ntile(1000) OVER (ORDER BY hot DESC, id)",
+    "rank() OVER w, dense_rank() OVER w, percent_rank() OVER w, cume_dist() OVER w -- ORDER BY hot NULLS FIRST",
+    "rank() OVER w, ntile(3000000) OVER w -- PARTITION BY half ORDER BY word DESC, id",
+    "sum(price) OVER w, count(price) OVER w, min(price) OVER w, max(word) OVER w, sum(score) OVER w -- ORDER BY hot",
+    "sum(id) OVER w, avg(hot) OVER w, count(*) FILTER (WHERE hot > 9) OVER w -- ORDER BY score, id ROWS UNBOUNDED PRECEDING",
+    "lag(word) OVER w, lead(price, 700, 0) OVER w, row_number() OVER w -- PARTITION BY half ORDER BY hot, id",
+    "sum(price) OVER w, first_value(id) OVER w, max(id) OVER w -- ORDER BY word, id ROWS BETWEEN 9 PRECEDING AND 2 FOLLOWING",
+    "sum(price) OVER (), count(DISTINCT hot) OVER (), max(word) OVER (PARTITION BY half)",
+]
+SOURCES = {
+    "table": "rows",
+    "join": "(SELECT a.* FROM rows a JOIN (SELECT id FROM rows WHERE id % 1000 > 0) b USING (id))",
+}
+
+
+@pytest.fixture(scope="module")
+def engines(tmp_path_factory) -> Iterator[tuple[Client, Oracle]]:
+    tables = tmp_path_factory.mktemp("tables")
+    (tables / "rows").mkdir()
+    duckdb.connect().sql(ROWS).write_parquet(str(tables / "rows/0.parquet"), row_group_size=100_000)
+    sizes = {"split_bytes": "2MiB", "partition_bytes": "16MiB", "single_task_bytes": "1MiB"}
+    with Cluster(tmp_path_factory.mktemp("windows"), tables, coordinator=sizes) as cluster:
+        yield cluster.start(workers=2).client(), Oracle(tables)
+
+
+def assert_spread(client: Client, query: str) -> None:
+    client.wait_ended(query)
+    stages = {stage["id"]: stage for stage in client.profile(query).stages}
+    for stage in stages.values():
+        assert stage["tasks"] > 1 or sum(stages[read]["rows"] for read in stage["inputs"]) < 100_000, stage
+
+
+@pytest.mark.parametrize("number", range(len(WINDOWS)))
+def test_every_row_gets_its_value(number, engines):
+    client, oracle = engines
+    calls, _, window = WINDOWS[number].partition(" -- ")
+    source = SOURCES["join" if number % 3 == 2 else "table"]
+    sql = f"SELECT id, {calls} FROM {source} t" + (f" WINDOW w AS ({window})" if window else "")
+    result = client.query(sql)
+    oracle.check_exactly(sql, result.table)
+    assert_spread(client, result.id)
+
+
+@pytest.mark.parametrize("order", ["", "ORDER BY half"])
+def test_rows_that_tie_are_numbered_once_each(order, engines):
+    client, _ = engines
+    numbered = f"SELECT row_number() OVER ({order}) AS n FROM rows"
+    result = client.query(f"SELECT count(DISTINCT n), min(n), max(n) FROM ({numbered})")
+    assert result.rows == [(2_100_000, 1, 2_100_000)]
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT id FROM rows QUALIFY rank() OVER (ORDER BY score, id) <= 10",
+        "SELECT sum(count(*)) OVER (ORDER BY hot) FROM rows GROUP BY hot",
+        "SELECT rank() OVER (PARTITION BY hot ORDER BY id) FROM rows",
+    ],
+)
+def test_a_window_over_few_rows_at_a_time_is_left_alone(sql, engines):
+    assert "$range_of" not in str(engines[0].query(f"EXPLAIN {sql}").rows)
