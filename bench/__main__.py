@@ -19,6 +19,7 @@ from . import (
     targets,
     wide_shuffle,
 )
+from .cliffs import hunt
 from .cold import many_machines, one_machine
 
 MODULES = (

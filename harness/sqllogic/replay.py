@@ -5,7 +5,7 @@ import itertools
 import random
 import re
 import shutil
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -15,6 +15,8 @@ import pyarrow.parquet as pq
 
 from ..answers.single_node import SingleNodeError, single_node
 from ..clients.client import Client, QueryFailed
+from ..trino.answers import Endpoint, Verdict, judge
+from ..trino.oracle import TrinoOracle
 from .answers import rows_of, same_answer, without_limit
 from .corpus import Record, records
 from .explained import explanation, fingerprint
@@ -41,9 +43,10 @@ class Outcome:
 
 
 class Replay:
-    def __init__(self, client: Client, folder: Path, scratch: Path):
+    def __init__(self, client: Client, folder: Path, scratch: Path, url: str, trino_url: str):
         """`folder` is the cluster's tables, and nobody else's."""
         self.client, self.folder, self.scratch = client, folder, scratch
+        self.url, self.trino_url = url, trino_url
         self.written: dict[str, pa.Table] = {}
         self.versions = itertools.count()
 
@@ -79,7 +82,16 @@ class Replay:
         if same_answer(sql, result.table, expected):
             is_spread = self.client.status(result.id)["stats"]["tasks"] > 1
             return "same", "in several tasks" if is_spread else "in one task"
+        if self._is_trinos_answer(sql, tables):
+            return "same", "as Trino, which DataFusion is not"
         return _judge_difference(record, tables, result.table, expected)
+
+    def _is_trinos_answer(self, sql: str, tables: Iterable[str]) -> bool:
+        trino, statement = TrinoOracle(self.trino_url, self.folder, only=tables), sql.rstrip().removesuffix(";")
+        ours, theirs = Endpoint(self.url).ask(statement), trino.ask(statement)
+        # Hive's columns cannot have every type that Parquet's can.
+        agreed = (Verdict.SAME, Verdict.OPEN, Verdict.OTHER_TYPE)
+        return theirs.error is None and judge(statement, ours, theirs, trino.ask) in agreed
 
     def _publish(self, name: str, table: pa.Table) -> pa.Table:
         """Makes these rows the cluster's table, and gives them as they read back."""

@@ -4,6 +4,7 @@ import multiprocessing
 import shutil
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 from pathlib import Path
 
 from ..cluster import Cluster
@@ -15,19 +16,19 @@ SIZES = {"split_bytes": 1, "partition_bytes": 256, "broadcast_bytes": 0, "single
 PROCESSES = 4
 
 
-def replay_corpus(folder: Path) -> list[Outcome]:
+def replay_corpus(folder: Path, trino_url: str) -> list[Outcome]:
     files = sorted(corpus_files(), key=lambda path: -path.stat().st_size)
     folders = [folder / f"{number}-{path.stem}" for number, path in enumerate(files)]
     with ProcessPoolExecutor(PROCESSES, multiprocessing.get_context("spawn")) as pool:
-        return [outcome for outcomes in pool.map(replay_file, files, folders) for outcome in outcomes]
+        return [outcome for outcomes in pool.map(partial(replay_file, trino_url), files, folders) for outcome in outcomes]
 
 
-def replay_file(path: Path, folder: Path) -> list[Outcome]:
+def replay_file(trino_url: str, path: Path, folder: Path) -> list[Outcome]:
     tables = folder / "tables"
     tables.mkdir(parents=True)
     with Cluster(folder, tables, coordinator=SIZES) as cluster:
         client = cluster.start(workers=2).client(patience=60)
-        outcomes = list(Replay(client, tables, folder / "scratch").play(path))
+        outcomes = list(Replay(client, tables, folder / "scratch", cluster.urls()[0], trino_url).play(path))
         assert all(node.alive for node in cluster.nodes), f"{path.name} took a node down"
     shutil.rmtree(folder)
     return outcomes
