@@ -291,6 +291,30 @@ def test_equality_deletes_apply_to_older_rows_in_their_scope(lake):
     assert lake.rows(table, "SELECT count(*) FROM {}") == [(9,)]
 
 
+def test_upserts_of_many_commits_leave_the_last_row_of_each_key(lake):
+    def rows(ids):
+        return numbered(ids, part=[id % 2 for id in ids], key=[id % 10 for id in ids])
+
+    table = lake.create(rows([0]).schema)
+    with table.update_spec() as spec:
+        spec.add_identity("part")
+    table.append(rows(range(10)))
+    newest = list(range(10))
+    for id in [13, 24, 33, 40, 57, 64, 73]:
+        delete_equal(table, {"key": [id % 10]}, partition=[id % 2])
+        table.append(rows([id]))
+        newest[id % 10] = id
+        # The newest files first, so that a worker's table of keys must later grow by older deletes.
+        assert lake.ids(table, "id >= 30") == sorted(id for id in newest if id >= 30)
+        assert lake.ids(table) == sorted(newest)
+
+    with table.update_spec() as spec:
+        spec.remove_field("part")
+    delete_equal(table, {"key": [3, 8]})
+    table.append(rows([83]))
+    assert lake.ids(table) == [1, 2, 5, 6, 9, 40, 57, 64, 83]
+
+
 def test_deletion_vectors_are_refused_by_name(lake):
     table = lake.create(numbered([]).schema)
     table.append(numbered([1]))

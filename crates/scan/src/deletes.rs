@@ -1,6 +1,6 @@
 //! Applies Iceberg's delete files: which rows of a row group are still live.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::array::{AsArray, BooleanBufferBuilder, RecordBatch};
@@ -14,23 +14,25 @@ use holdfast_tables::footer::{Footers, RowGroup};
 use holdfast_tables::schema::{TableColumn, schema_of};
 use moka::future::Cache;
 use roaring::RoaringTreemap;
+use tokio::sync::RwLock;
 
 use crate::cache::memory::ColumnCache;
+use crate::deleted_keys::DeletedKeys;
 use crate::parquet::block::Rows as BlockRows;
 use crate::parquet::row_group::{OpenFile, Wanted};
 
 /// Row numbers by the path of their data file.
 type Positions = HashMap<String, RoaringTreemap>;
-/// Values in Arrow's row format, in which NULL equals NULL, as Iceberg requires here.
-type Keys = HashSet<Box<[u8]>>;
+/// A table, and its size when it last grew.
+type Keys = (Arc<RwLock<DeletedKeys>>, usize);
 
 #[derive(Clone, Debug)]
 pub struct DeleteFiles {
     footers: Footers,
     columns: ColumnCache,
     positions: Cache<Arc<PinnedFile>, Arc<Positions>>,
-    /// The same file has other keys once a column's type has been promoted.
-    keys: Cache<(Arc<PinnedFile>, Vec<DataType>), Arc<Keys>>,
+    /// By their newest file, which has other keys once a column's type has been promoted.
+    keys: Cache<(Arc<PinnedFile>, Vec<DataType>), Keys>,
 }
 
 impl DeleteFiles {
@@ -40,7 +42,7 @@ impl DeleteFiles {
             weight(files.iter().map(|(path, rows)| path.len() + rows.serialized_size() + 128).sum())
         });
         let keys = Cache::builder().max_capacity(capacity_bytes / 2);
-        let keys = keys.weigher(move |_, keys: &Arc<Keys>| weight(keys.iter().map(|key| key.len() + 32).sum()));
+        let keys = keys.weigher(move |_, (_, bytes): &Keys| weight(*bytes));
         Self { footers, columns, positions: positions.build(), keys: keys.build() }
     }
 
@@ -55,8 +57,8 @@ impl DeleteFiles {
                 }
                 Delete::Equality { file, columns } => {
                     match by_columns.iter_mut().find(|(known, _)| *known == columns) {
-                        Some((_, files)) => files.push(file),
-                        None => by_columns.push((columns, vec![file])),
+                        Some((_, files)) => files.push(file.clone()),
+                        None => by_columns.push((columns, vec![file.clone()])),
                     }
                 }
             }
@@ -99,27 +101,55 @@ impl DeleteFiles {
 
     async fn spared_by_equality(
         &self,
-        deletes: &[&Arc<PinnedFile>],
+        mut deletes: &[Arc<PinnedFile>],
         columns: &Arc<[TableColumn]>,
         file: &OpenFile,
         row_group: RowGroup,
     ) -> Result<BooleanBuffer> {
-        let keys = try_join_all(deletes.iter().map(|delete| self.keys(delete, columns))).await?;
+        let mut tables = Vec::new();
+        // One table serves for the partition's own delete files, and perhaps another for those of the whole table.
+        while !deletes.is_empty() {
+            let table = self.keys(deletes, columns).await?.read_owned().await;
+            let covered = table.covers(deletes);
+            deletes = &deletes[..deletes.len() - covered];
+            tables.push((table, covered));
+        }
         let file = OpenFile::new(columns.clone(), file.data.clone(), file.footer.clone())?;
         let live = self.fold(&file, row_group, Vec::new(), move |live: &mut Vec<bool>, batch| {
-            live.extend(encode(batch)?.iter().map(|row| !keys.iter().any(|keys| keys.contains(row.data()))));
+            let (rows, first) = (encode(batch)?, live.len());
+            live.resize(first + rows.num_rows(), true);
+            for (table, files) in &tables {
+                live[first..].iter_mut().zip(&rows).for_each(|(live, key)| *live &= !table.deletes(key, *files));
+            }
             Ok(())
         });
         Ok(live.await?.into())
     }
 
-    async fn keys(&self, file: &Arc<PinnedFile>, columns: &Arc<[TableColumn]>) -> Result<Arc<Keys>> {
-        let types = columns.iter().map(|column| column.field.data_type().clone()).collect();
-        let load = self.read_whole(file, columns.clone(), |keys: &mut Keys, batch| {
-            keys.extend(encode(batch)?.iter().map(|row| row.data().into()));
-            Ok(())
-        });
-        self.keys.try_get_with((file.clone(), types), load).await.map_err(Arc::unwrap_or_clone)
+    /// A table that holds at least the last of the files.
+    async fn keys(&self, files: &[Arc<PinnedFile>], columns: &Arc<[TableColumn]>) -> Result<Arc<RwLock<DeletedKeys>>> {
+        let newest = files.last().ok_or_else(|| internal("a list of delete files is empty"))?;
+        let name = (newest.clone(), columns.iter().map(|column| column.field.data_type().clone()).collect());
+        let (table, _) = self.keys.get_with_by_ref(&name, async { Default::default() }).await;
+        if table.read().await.lacks(files).is_empty() {
+            return Ok(table);
+        }
+        let mut growing = Arc::clone(&table).write_owned().await;
+        let read = |file: &Arc<PinnedFile>| {
+            let (file, columns) = (file.clone(), columns.clone());
+            async move {
+                let add = |keys: &mut Vec<Rows>, batch: &RecordBatch| encode(batch).map(|rows| keys.push(rows));
+                self.read_whole(&file, columns, add).await.map(|keys| (file, keys))
+            }
+        };
+        let older = try_join_all(growing.lacks(files).iter().rev().map(read)).await?;
+        let add_all = move || {
+            older.into_iter().for_each(|(file, keys)| growing.add_older(file, &keys));
+            growing.bytes()
+        };
+        let bytes = tokio::task::spawn_blocking(add_all).await.map_err(internal)?;
+        self.keys.insert(name, (Arc::clone(&table), bytes)).await;
+        Ok(table)
     }
 
     async fn read_whole<T: Default + Send + 'static>(

@@ -4,6 +4,7 @@
 //! crate knows nothing of table names, snapshots, stages or SQL text.
 
 mod cache;
+mod deleted_keys;
 mod deletes;
 mod exec;
 mod fetch;

@@ -63,11 +63,17 @@ impl DeleteIndex {
         Ok(())
     }
 
+    /// Each data file's deletes then end with the same files, which lets a worker keep one table of their keys.
+    pub fn sort_by_commit(&mut self) {
+        let path = |delete: &DeleteFile| delete.file.as_ref().ok().map(|file| file.url.clone());
+        self.by_scope.values_mut().for_each(|files| files.sort_by_cached_key(|delete| (delete.sequence, path(delete))));
+    }
+
     pub fn applying_to(&self, spec: &PartitionSpec, data: &Entry) -> Result<Vec<Delete>> {
         if self.by_scope.is_empty() {
             return Ok(Vec::new());
         }
-        let scopes = [Scope::Table, Scope::partition(spec, data), Scope::File(data.path.clone())];
+        let scopes = [Scope::File(data.path.clone()), Scope::partition(spec, data), Scope::Table];
         let mut deletes = Vec::new();
         for candidate in scopes.iter().filter_map(|scope| self.by_scope.get(scope)).flatten() {
             // An upsert adds a row and deletes its key in one commit, so equality spares the commit's own rows.

@@ -127,6 +127,7 @@ impl Snapshot for IcebergSnapshot {
             let spec = table.spec(&table.listed[position])?;
             manifest.entries.iter().try_for_each(|entry| deletes.add(table, spec, entry))?;
         }
+        deletes.sort_by_commit();
 
         let scan = Arc::new(Scan { table: table.clone(), read: read.to_vec(), pruner: pruner.clone(), deletes });
         let mut pruned = Pruned { splits: Vec::new(), clusterings: vec![Some(Clustering::default()); read.len()] };
