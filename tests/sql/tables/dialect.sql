@@ -56,3 +56,11 @@ SELECT k FROM small GROUP BY ROLLUP (2); -- fails no column number 2
 SELECT count(*), sum(i) FROM vacant GROUP BY GROUPING SETS (());
 SELECT 1 FROM small GROUP BY ();
 SELECT max(i) FROM small GROUP BY () HAVING count(*) < 2;
+
+-- Extensions mean what they mean in PostgreSQL or DuckDB, or are refused.
+SELECT array_agg(x ORDER BY n) IGNORE NULLS, first(x ORDER BY n) IGNORE NULLS FROM (VALUES (1, NULL), (2, 7)) t(n, x); -- gives [7], 7
+SELECT array_append(ARRAY[1], NULL), array_prepend(1, CAST(NULL AS array(int))), array_concat(ARRAY[1], NULL, ARRAY[2]); -- gives [1, None], [1], [1, 2]
+SELECT regexp_replace('bar', 'b(..)', '\\1\1', 'g'); -- gives \1ar
+SELECT INTERVAL '5' nanosecond; -- fails not a valid interval
+SELECT to_timestamp('2020-09-08 13:42:29 America/Toronto', '%Y-%m-%d %H:%M:%S %Z'); -- fails NOT_SUPPORTED
+SELECT unnest([1, 2, 3]), unnest(unnest([[1, 2, 3]])); -- fails NOT_SUPPORTED

@@ -15,7 +15,7 @@ use super::literal::current;
 use super::moment::{Moment, NANOS_PER_MILLI};
 use super::pattern::Pattern;
 use super::{TIMES, TIMESTAMPS, format, parse, zoned};
-use crate::error::{invalid_query, invalid_value, quoted};
+use crate::error::{invalid_query, invalid_value, not_supported, quoted};
 use crate::kernel::{Compiled, Run};
 use crate::{Call, Invocation, Registry, Type, Typed, Zone};
 
@@ -241,6 +241,9 @@ fn to_char(call: &Invocation) -> Result<ArrayRef> {
 
 fn by_format(call: &Invocation) -> Result<ArrayRef> {
     // By itself `%f` counts nanoseconds, so that `01.5` would be a second and five of them.
-    let mut formats = Compiled::new(call, 1, |format| Format::compile(&format.replace(".%f", "%.f")));
+    let mut formats = Compiled::new(call, 1, |format| match format.contains("%Z") {
+        true => Err(not_supported("reading the name of a zone by %Z, which would be skipped,")),
+        false => Format::compile(&format.replace(".%f", "%.f")),
+    });
     call.map2(|text, format| formats.get(format)?.read(text).ok_or_else(|| format::mismatch(text, format)))
 }

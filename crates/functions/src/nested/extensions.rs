@@ -2,6 +2,7 @@
 
 use arrow::array::ArrayRef;
 use datafusion::common::Result;
+use datafusion::logical_expr::Expr;
 use itertools::Itertools;
 
 use super::generate::Series;
@@ -9,9 +10,16 @@ use super::lists::Lists;
 use super::search::{Found, find};
 use super::{arrays, generate, row_array, rows};
 use crate::error::invalid_query;
-use crate::{Context, Invocation, Registry, RowField, Type, Typed};
+use crate::{Call, Context, Invocation, Registry, RowField, Type, Typed};
 
 pub fn register(registry: &mut Registry) {
+    for (name, description, signature) in [
+        ("array_append", "The array, and then the element. A NULL array counts as empty.", "array(T), T -> array(T)"),
+        ("array_prepend", "The element, and then the array. A NULL array counts as empty.", "T, array(T) -> array(T)"),
+        ("array_concat", "As concat, but a NULL array counts as empty.", "array(T)... -> array(T)"),
+    ] {
+        registry.scalar(name, description).extension().lower(signature, concat_as_postgres);
+    }
     let mut define = |name, description, signatures: &[&str], run| {
         let definition = registry.scalar(name, description).extension();
         signatures.iter().fold(definition, |definition, signature| definition.kernel(signature, run));
@@ -23,9 +31,6 @@ pub fn register(registry: &mut Registry) {
         &["array(T), T -> boolean"],
         has,
     );
-    define("array_append", "As an array || an element.", &["array(T), T -> array(T)"], arrays::append);
-    define("array_prepend", "As an element || an array.", &["T, array(T) -> array(T)"], arrays::prepend);
-    define("array_concat", "As concat.", &["array(T)... -> array(T)"], arrays::concat);
     define("array_reverse", "As reverse.", &["array(T) -> array(T)"], arrays::reverse);
     define(
         "string_to_array",
@@ -114,4 +119,15 @@ fn named_struct(call: &Invocation) -> Result<ArrayRef> {
         (1..call.arg_count()).step_by(2).map(|position| call.array(position)).try_collect()?,
         None,
     )
+}
+
+/// An argument is either an array of the result's type, or one element.
+fn concat_as_postgres(Call { args, returns, context }: Call) -> Result<Expr> {
+    let empty = crate::cast::cast(crate::call("$array", Vec::new(), context)?, &returns, context)?;
+    let as_array = |arg: Typed| match arg.ty == returns {
+        true => crate::ops::coalesce(vec![arg, empty.clone()], context),
+        false => crate::call("$array", vec![arg], context),
+    };
+    let arrays = args.into_iter().map(as_array).chain([Ok(empty.clone())]).try_collect()?;
+    Ok(crate::call("concat", arrays, context)?.expr)
 }

@@ -244,8 +244,10 @@ fn replace(call: &Invocation) -> Result<ArrayRef> {
             None => Regexp::new(&(flag_prefix(flags)? + pattern))?,
         };
         let (_, regexp) = latest.insert(((pattern, flags), regexp));
-        let in_javas_terms =
-            (0..10).fold(replacement.to_owned(), |text, n| text.replace(&format!("\\{n}"), &format!("${n}")));
+        let with_groups =
+            |part: &str| (0..10).fold(part.to_owned(), |it, n| it.replace(&format!("\\{n}"), &format!("${n}")));
+        // Two backslashes are one, to PostgreSQL as to Java, and start no group.
+        let in_javas_terms = replacement.split(r"\\").map(with_groups).collect::<Vec<_>>().join(r"\\");
         regexp::replace_first(regexp, text, &in_javas_terms, if flags.contains('g') { usize::MAX } else { 1 })
     })
 }

@@ -1,5 +1,7 @@
 //! Calls of scalar functions and aggregates.
 
+use std::borrow::Cow;
+
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::logical_expr::expr::{AggregateFunctionParams, NullTreatment};
 use datafusion::logical_expr::{Expr, SortExpr};
@@ -98,7 +100,7 @@ impl Binder<'_> {
             let advice = if clause == "WHERE" { "; use HAVING" } else { "" };
             return Err(invalid(name.span, format!("the aggregate {name} cannot be used in {clause}{advice}")));
         };
-        let windows = self.block.windows.take();
+        let (windows, call) = (self.block.windows.take(), &with_nulls_filtered(call));
         let bound = self.in_clause("an aggregate", |binder| binder.aggregate(call, &rows));
         self.block.windows = windows;
         let (value, steps) = bound?;
@@ -144,6 +146,15 @@ impl Binder<'_> {
     pub(super) fn sort_keys(&mut self, items: &[SortItem], scope: &Scope) -> Result<Vec<SortExpr>> {
         items.iter().map(|item| sort_key(self.expr(&item.expr, scope)?, item)).collect()
     }
+}
+
+/// An extension: an aggregate's `IGNORE NULLS` is a `FILTER` on its first argument.
+fn with_nulls_filtered(call: &Call) -> Cow<'_, Call> {
+    let (Some(true), Some(value)) = (call.ignore_nulls, call.args.first()) else { return Cow::Borrowed(call) };
+    let node = |kind| ast::Expr { kind, ..value.clone() };
+    let is_given = node(ExprKind::Not(Box::new(node(ExprKind::IsNull(Box::new(value.clone()))))));
+    let filter = node(ExprKind::And(call.filter.iter().map(|it| ast::Expr::clone(it)).chain([is_given]).collect()));
+    Cow::Owned(Call { filter: Some(filter.into()), ignore_nulls: None, ..call.clone() })
 }
 
 /// An argument under which equal values are identical, if the function can take that in its place.

@@ -4,6 +4,7 @@ use datafusion::common::{Column, NullHandling, UnnestOptions};
 use datafusion::functions_nested::expr_fn::range;
 use datafusion::logical_expr::builder::unnest_with_options;
 use datafusion::logical_expr::{Expr, LogicalPlan, lit};
+use holdfast_functions::error::not_supported;
 use holdfast_functions::ops::{self, literal};
 use holdfast_functions::{Type, Typed, call, nested};
 use itertools::Itertools;
@@ -99,10 +100,16 @@ impl Binder<'_> {
     /// Calls of `unnest` go side by side, unless one takes the elements of another.
     pub(super) fn unnest_items(&mut self, mut plan: LogicalPlan) -> Result<LogicalPlan> {
         let mut waiting = std::mem::take(&mut self.block.unnested);
+        let mut levels = Vec::new();
         while !waiting.is_empty() {
             let elements = waiting.iter().map(|(column, _)| column.clone()).collect_vec();
             let is_ready = |(_, list): &Definition| list.column_refs().iter().all(|it| !elements.contains(it));
-            let (ready, kept) = (waiting.extract_if(.., |it| is_ready(it)).collect(), plan.schema().columns());
+            let (ready, kept) = (waiting.extract_if(.., |it| is_ready(it)).collect_vec(), plan.schema().columns());
+            levels.push(ready.len());
+            // Engines disagree on which of them go side by side.
+            if levels.len() > 1 && levels.iter().any(|calls| *calls > 1) {
+                return Err(not_supported("an unnest of an unnest, beside another in the SELECT list,").into());
+            }
             plan = side_by_side(plan, kept, ready, false)?;
         }
         Ok(plan)

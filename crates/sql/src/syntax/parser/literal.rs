@@ -118,7 +118,7 @@ impl Parser<'_> {
     fn is_unit(&self, ahead: usize) -> bool {
         let unit = self.key(ahead).strip_suffix('s').unwrap_or(self.key(ahead));
         INTERVAL_FIELDS.iter().any(|(name, _)| *name == unit)
-            || matches!(unit, "quarter" | "week" | "millisecond" | "microsecond")
+            || matches!(unit, "quarter" | "week" | "millisecond" | "microsecond" | "nanosecond")
     }
 
     fn interval(&mut self) -> Result<Literal> {
