@@ -19,14 +19,14 @@ WINDOWS = [
     "rank() OVER w, dense_rank() OVER w, percent_rank() OVER w, cume_dist() OVER w -- ORDER BY hot NULLS FIRST",
     "rank() OVER w, ntile(3000000) OVER w -- PARTITION BY half ORDER BY word DESC, id",
     "sum(price) OVER w, count(price) OVER w, min(price) OVER w, max(word) OVER w, sum(score) OVER w -- ORDER BY hot",
-    "sum(id) OVER w, avg(hot) OVER w, count(*) FILTER (WHERE hot > 9) OVER w -- ORDER BY score, id ROWS UNBOUNDED PRECEDING",
+    "sum(id) OVER w, floor(avg(hot) OVER w * 1024), count(hot) OVER w -- ORDER BY score, id ROWS UNBOUNDED PRECEDING",
     "lag(word) OVER w, lead(price, 700, 0) OVER w, row_number() OVER w -- PARTITION BY half ORDER BY hot, id",
     "sum(price) OVER w, first_value(id) OVER w, max(id) OVER w -- ORDER BY word, id ROWS BETWEEN 9 PRECEDING AND 2 FOLLOWING",
     "sum(price) OVER (), count(DISTINCT hot) OVER (), max(word) OVER (PARTITION BY half)",
 ]
 SOURCES = {
     "table": "rows",
-    "join": "(SELECT a.* FROM rows a JOIN (SELECT id FROM rows WHERE id % 1000 > 0) b USING (id))",
+    "join": "(SELECT a.* FROM rows a JOIN (SELECT id FROM rows WHERE id % 1000 > 0) b ON a.id = b.id)",
 }
 
 
