@@ -56,8 +56,8 @@ impl MarkJoin {
 
     /// Keeps only the rows whose mark is `wanted`.
     fn as_filter(&self, wanted: bool, ids: &mut ColumnIds) -> Result<LogicalPlan> {
-        let Probes { matches, unknowns } = probes(self, !wanted, ids)?;
-        let mut plan = self.left.clone();
+        let Probes { matches, unknowns, unknown_if } = probes(self, !wanted, ids)?;
+        let mut plan = build::filter(self.left.clone(), unknown_if.map(|unknown| !unknown))?;
         for probe in [matches].into_iter().chain(unknowns) {
             plan = match without_join(&probe, ids)? {
                 Some(found) => build::filter(plan, Some(if wanted { found } else { !found }))?,
@@ -71,9 +71,9 @@ impl MarkJoin {
     }
 
     fn as_column(&self, ids: &mut ColumnIds) -> Result<LogicalPlan> {
-        let Probes { matches, unknowns } = probes(self, true, ids)?;
+        let Probes { matches, unknowns, unknown_if } = probes(self, true, ids)?;
         let (mut plan, mut mark) = marked(self.left.clone(), matches, ids)?;
-        let mut is_unknown = Vec::new();
+        let mut is_unknown = Vec::from_iter(unknown_if);
         for probe in unknowns {
             let found;
             (plan, found) = marked(plan, probe, ids)?;

@@ -7,10 +7,10 @@ use datafusion::logical_expr::utils::{conjunction, disjunction, split_conjunctio
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, binary_expr, lit};
 use holdfast_functions::is_repeatable_aggregate;
 
-use super::MarkJoin;
 use super::pull_up::columns_in;
 use super::single_row::aggregate_call;
-use crate::plan::shared::mention_as;
+use super::{MarkJoin, uncorrelated_scalar};
+use crate::plan::shared::{mention_as, reads_work_table};
 use crate::plan::{ColumnIds, build, share};
 
 /// Asks whether any of the rows meets the condition.
@@ -24,6 +24,8 @@ pub struct Probes {
     pub matches: Probe,
     /// Otherwise it is NULL if any of these does.
     pub unknowns: Vec<Probe>,
+    /// Or if this holds, which is never NULL itself.
+    pub unknown_if: Option<Expr>,
 }
 
 /// A comparison of an expression over the left side with one over the right.
@@ -39,7 +41,7 @@ pub fn probes(join: &MarkJoin, wants_unknowns: bool, ids: &mut ColumnIds) -> Res
         condition: conjunction(join.condition.clone().into_iter().chain(test)),
     };
     let Some(mut test) = join.test.clone() else {
-        return Ok(Probes { matches: probe(join.right.clone(), None), unknowns: Vec::new() });
+        return Ok(Probes { matches: probe(join.right.clone(), None), unknowns: Vec::new(), unknown_if: None });
     };
     let (mut rows, of_right) = (join.right.clone(), join.right.schema().columns());
     let keys: Vec<Column> = columns_in(&join.condition).into_iter().filter(|key| of_right.contains(key)).collect();
@@ -51,10 +53,20 @@ pub fn probes(join: &MarkJoin, wants_unknowns: bool, ids: &mut ColumnIds) -> Res
         (rows, test) = extreme;
     }
     if !wants_unknowns {
-        return Ok(Probes { matches: probe(rows, Some(test)), unknowns: Vec::new() });
+        return Ok(Probes { matches: probe(rows, Some(test)), unknowns: Vec::new(), unknown_if: None });
     }
     let names = rows.schema().columns();
     let rows = mention_as(&share(rows, ids)?, names)?;
+    if let ([Comparison { left, op: Operator::Eq, right }], None) = (&comparisons[..], &join.condition)
+        && !reads_work_table(&rows)
+        && (left.nullable(join.left.schema())? || right.nullable(join.right.schema())?)
+    {
+        // One value serves all left rows, which a join without keys would compare with it one by one.
+        let has_null = build::named(aggregate_call("max", right.clone().is_null())?, ids.fresh("has_null"));
+        let has_null = uncorrelated_scalar(build::aggregate(rows.clone(), Vec::new(), vec![has_null])?, ids)?;
+        let unknown_if = has_null.clone().is_true().or(left.clone().is_null().and(has_null.is_not_null()));
+        return Ok(Probes { matches: probe(rows, Some(test)), unknowns: Vec::new(), unknown_if: Some(unknown_if) });
+    }
     let unknown = test.clone().is_null();
     let unknowns = match &comparisons[..] {
         [Comparison { left, op: Operator::Eq, right }] => {
@@ -81,7 +93,7 @@ pub fn probes(join: &MarkJoin, wants_unknowns: bool, ids: &mut ColumnIds) -> Res
         }
         _ => vec![probe(rows.clone(), Some(unknown))],
     };
-    Ok(Probes { matches: probe(rows, Some(test)), unknowns })
+    Ok(Probes { matches: probe(rows, Some(test)), unknowns, unknown_if: None })
 }
 
 /// A value exceeds any of some others if it exceeds their least. A NULL among them is kept as a row of its own.
