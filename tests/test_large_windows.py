@@ -12,6 +12,7 @@ pytestmark = pytest.mark.xdist_group("large-windows")
 # Just enough rows for the plan to change. A third have one `hot`, and `half` parts them into two with a NULL among them.
 ROWS = """SELECT n AS id, if(n % 3 = 0, 7, nullif(hash(n) % 5000, 9))::INT AS hot, nullif(n % 2, 0) AS half,
     nullif(n % 1000, 3)::DECIMAL(9, 2) AS price, (n % 77 / 4)::DOUBLE AS score,
+    TIMESTAMP '2024-01-01' + to_seconds(n) AS happened,
     repeat('a long prefix ', (n % 100 = 0)::INT * 30) || hash(n) % 100000 AS word
 FROM range(2100000) t(n)"""
 WINDOWS = [
@@ -71,6 +72,7 @@ def test_rows_that_tie_are_numbered_once_each(order, engines):
     [
         "SELECT id FROM rows QUALIFY rank() OVER (ORDER BY score, id) <= 10",
         "SELECT sum(count(*)) OVER (ORDER BY hot) FROM rows GROUP BY hot",
+        "SELECT sum(count(*)) OVER (ORDER BY date_trunc('hour', happened)) FROM rows GROUP BY date_trunc('hour', happened)",
         "SELECT rank() OVER (PARTITION BY hot ORDER BY id) FROM rows",
     ],
 )

@@ -16,7 +16,7 @@ pub fn register(registry: &mut Registry) {
     for (name, description, signature) in [
         ("array_append", "The array, and then the element. A NULL array counts as empty.", "array(T), T -> array(T)"),
         ("array_prepend", "The element, and then the array. A NULL array counts as empty.", "T, array(T) -> array(T)"),
-        ("array_concat", "As concat, but a NULL array counts as empty.", "array(T)... -> array(T)"),
+        ("array_concat", "As concat, but NULL only if all the arrays are.", "array(T)... -> array(T)"),
     ] {
         registry.scalar(name, description).extension().lower(signature, concat_as_postgres);
     }
@@ -128,6 +128,11 @@ fn concat_as_postgres(Call { args, returns, context }: Call) -> Result<Expr> {
         true => crate::ops::coalesce(vec![arg, empty.clone()], context),
         false => crate::call("$array", vec![arg], context),
     };
-    let arrays = args.into_iter().map(as_array).chain([Ok(empty.clone())]).try_collect()?;
-    Ok(crate::call("concat", arrays, context)?.expr)
+    let arrays = args.iter().cloned().map(as_array).chain([Ok(empty.clone())]).try_collect()?;
+    let joined = crate::call("concat", arrays, context)?;
+    if args.iter().any(|arg| arg.ty != returns) {
+        return Ok(joined.expr);
+    }
+    let has_any = crate::ops::not(crate::ops::is_null(crate::ops::coalesce(args, context)?), context)?;
+    Ok(crate::ops::if_then(has_any, joined, None, context)?.expr)
 }

@@ -12,12 +12,13 @@ mod operands;
 mod order;
 mod range_key;
 mod ranges;
+mod select;
 
 pub use arithmetic::cannot_fail;
 pub use arithmetic::{decimal_modulus, decimal_modulus_type, integer_modulus};
 pub use compare::{Comparison, between, compare, in_list, is_distinct_from};
 pub use conditional::{case, coalesce, if_then, nullif};
-pub use constant::fold;
+pub use constant::{fold, is_trivial};
 pub use key::{NAN_FIRST, NAN_LAST};
 pub use key::{has_key, is_key, key, key_array, key_type, sort_key};
 pub use like::like;
@@ -26,6 +27,7 @@ pub use operands::{UNPADDED, read_text, unify};
 pub use order::{check_orderable, compare_arrays};
 pub use range_key::range_key;
 pub use ranges::{range_bound, range_of};
+pub use select::select;
 
 use crate::Registry;
 
@@ -38,5 +40,6 @@ pub(crate) fn register(registry: &mut Registry) {
     like::register(registry);
     operands::register(registry);
     ranges::register(registry);
+    registry.kernels(&[select::SELECT]);
     order::register(registry);
 }

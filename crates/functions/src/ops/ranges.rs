@@ -59,10 +59,15 @@ fn bound(call: &Invocation) -> Result<ArrayRef> {
 
 fn range(call: &Invocation) -> Result<ArrayRef> {
     let (rows, bounds) = (sortable_rows(call)?, call.raw(call.arg_count() - 1).as_list::<i32>().value(0));
-    let bounds = bounds.as_binary_view().iter().flatten().map(|bound| (prefix(bound), bound)).collect_vec();
+    let bounds = bounds.as_binary_view().iter().flatten().collect_vec();
+    let prefixes = bounds.iter().copied().map(prefix).collect_vec();
     let range = |key: &[u8]| {
-        let key = (prefix(key), key);
-        bounds.partition_point(|bound| *bound < key) as i64
+        let start = prefix(key);
+        let before = prefixes.partition_point(|other| *other < start);
+        match prefixes.get(before) == Some(&start) {
+            true => (before + bounds[before..].partition_point(|bound| *bound < key)) as i64,
+            false => before as i64,
+        }
     };
     Ok(Arc::new(Int64Array::from_iter_values(rows.iter().map(|row| range(row.data())))))
 }

@@ -4,7 +4,7 @@ use arrow::datatypes::DataType;
 use datafusion::common::{ColumnStatistics, DFSchema, ScalarValue};
 use datafusion::datasource::source_as_provider;
 use datafusion::logical_expr::utils::grouping_set_to_exprlist;
-use datafusion::logical_expr::{Aggregate, Expr, FetchType, Join, JoinType, LogicalPlan, TableScan};
+use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, FetchType, Join, JoinType, LogicalPlan, TableScan};
 use holdfast_functions::ops::is_key;
 use itertools::Itertools;
 
@@ -141,7 +141,8 @@ impl Estimate {
         }
         let columns = expr.column_refs().into_iter().filter_map(|column| schema.maybe_index_of_column(column));
         let sources = columns.sorted().map(|index| self.columns[index]).collect_vec();
-        let combinations = |count: fn(&Values) -> f64| sources.iter().map(count).product::<f64>();
+        let most = periods(expr, &sources, schema).unwrap_or(f64::MAX);
+        let combinations = |count: fn(&Values) -> f64| sources.iter().map(count).product::<f64>().min(most);
         Values {
             domain: combinations(|values| values.domain).min(self.unfiltered_rows),
             source_rows: sources.iter().map(|values| values.source_rows).all_equal_value().ok().flatten(),
@@ -245,6 +246,26 @@ impl Estimate {
         }
         self
     }
+}
+
+/// How many values a function has that cuts one column of dates or times into periods, such as its days or its months.
+fn periods(expr: &Expr, sources: &[Values], schema: &DFSchema) -> Option<f64> {
+    let (Expr::ScalarFunction(call), [Values { range: Some((first, last)), .. }]) = (expr.clone().unalias(), sources)
+    else {
+        return None;
+    };
+    let is_temporal =
+        |arg: &Expr| arg.get_type(schema).is_ok_and(|it| matches!(it, DataType::Date32 | DataType::Timestamp(..)));
+    let unit = match call.name().trim_start_matches("$extract_") {
+        _ if !call.args.iter().any(is_temporal) => return None,
+        "date_trunc" => call.args[0].as_literal()?.try_as_str()??.to_lowercase(),
+        _ if expr.get_type(schema).ok()? == DataType::Date32 => "day".to_owned(),
+        name => name.to_owned(),
+    };
+    let units =
+        [("minute", 1. / 1440.), ("hour", 1. / 24.), ("day", 1.), ("week", 7.), ("month", 30.), ("quarter", 91.)];
+    let (_, days) = units.into_iter().chain([("year", 365.)]).find(|(name, _)| *name == unit)?;
+    Some((last - first) / days + 1.)
 }
 
 /// The odds against several keys all matching. The columns of a composite key are far from independent: together

@@ -11,6 +11,7 @@ mod infallible;
 mod joins;
 mod large_windows;
 mod patches;
+mod plain_choices;
 mod selectivity;
 mod single_distinct;
 mod unused_marks;
@@ -70,7 +71,7 @@ static RULES: LazyLock<Optimizer> = LazyLock::new(|| {
 
 pub fn optimize(plan: LogicalPlan) -> Result<LogicalPlan> {
     let plan = single_distinct::rewrite(RULES.optimize(plan, &context(), |_, _| {})?)?;
-    keep_column_of_series(count_distinct::rewrite(with_joins_by_cost(plan)?)?)
+    keep_column_of_series(plain_choices::rewrite(count_distinct::rewrite(with_joins_by_cost(plan)?)?)?)
 }
 
 /// It numbers the columns that rules add, so each plan has its own.
