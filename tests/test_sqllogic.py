@@ -9,17 +9,18 @@ from harness.sqllogic import replay_corpus, summary
 from harness.sqllogic.answers import same_answer, without_limit
 
 
-def test_the_corpus_gets_no_wrong_answer(tmp_path):
-    outcomes = replay_corpus(tmp_path)
+def test_the_corpus_gets_no_wrong_answer(tmp_path, trino_url):
+    outcomes = replay_corpus(tmp_path, trino_url)
     print(summary(outcomes))
 
     faults = [one for one in outcomes if one.verdict == "different" or one.reason == "INTERNAL"]
     assert not faults, "\n\n".join(f"{one.record.place}\n{one.record.sql}\n{one.detail}" for one in faults)
     verdicts, reasons = Counter(one.verdict for one in outcomes), Counter(one.reason for one in outcomes)
-    assert verdicts["same"] >= 8_400
-    assert reasons["in several tasks"] >= 4_250
-    assert verdicts["refused"] <= 35
-    assert reasons["its answer depends on the order of a table's rows"] <= 45
+    assert verdicts["same"] >= 5_770
+    assert reasons["in several tasks"] >= 3_550
+    # Mostly DataFusion's own functions and syntax, which are not in our dialect.
+    assert verdicts["refused"] <= 1_390
+    assert reasons["its answer depends on the order of a table's rows"] <= 25
 
 
 @pytest.mark.parametrize(

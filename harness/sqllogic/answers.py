@@ -63,6 +63,12 @@ def _value(cell: pa.Scalar) -> Any:
         return _value(cell.value)
     if isinstance(cell, pa.ListScalar):
         return [_value(item) for item in cell.values]
+    if isinstance(cell, pa.StructScalar) and _is_zoned(cell.type):
+        return _value(cell[0])
+    if pa.types.is_interval(cell.type):
+        span = cell.as_py()
+        nanoseconds = getattr(span, "days", 0) * 86_400 * 10**9 + getattr(span, "nanoseconds", 0)
+        return [span.months, nanoseconds] if span.months else nanoseconds
     if isinstance(cell, pa.StructScalar):
         return [_value(cell[index]) for index in range(len(cell))]
     if unit := getattr(cell.type, "unit", None):
@@ -72,6 +78,11 @@ def _value(cell: pa.Scalar) -> Any:
     if pa.types.is_decimal(cell.type) and cell.type.scale < 0:
         return cell.cast(pa.float64()).as_py()
     return cell.as_py()
+
+
+def _is_zoned(type: pa.StructType) -> bool:
+    """Whether it is our `timestamp with time zone` in which each value has a zone of its own."""
+    return len(type) == 2 and pa.types.is_timestamp(type[0].type) and type[1].name == "zone"
 
 
 def _same(value: Any, expected: Any) -> bool:

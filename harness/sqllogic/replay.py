@@ -62,6 +62,8 @@ class Replay:
         sql = record.sql
         if NOT_ABOUT_DATA.search(sql):
             return "skipped", "asks about the engine, the clock or chance"
+        if re.search(r"\barrow_(try_)?cast\b", sql, re.I):
+            return "skipped", "names Arrow's types, which SQL does not have"
         names = set(re.findall(r"\w+", sql.lower())) & keeper.names()
         try:
             tables = {name: self._publish(name, keeper.rows(name)) for name in sorted(names)}

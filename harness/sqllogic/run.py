@@ -20,7 +20,9 @@ def replay_corpus(folder: Path, trino_url: str) -> list[Outcome]:
     files = sorted(corpus_files(), key=lambda path: -path.stat().st_size)
     folders = [folder / f"{number}-{path.stem}" for number, path in enumerate(files)]
     with ProcessPoolExecutor(PROCESSES, multiprocessing.get_context("spawn")) as pool:
-        return [outcome for outcomes in pool.map(partial(replay_file, trino_url), files, folders) for outcome in outcomes]
+        return [
+            outcome for outcomes in pool.map(partial(replay_file, trino_url), files, folders) for outcome in outcomes
+        ]
 
 
 def replay_file(trino_url: str, path: Path, folder: Path) -> list[Outcome]:
