@@ -52,7 +52,8 @@ SHAPES = {
     "two keys": "(SELECT {total} AS v FROM {events} GROUP BY {many}, {few})",
     "top groups": "SELECT {many1}, count(*) FROM {events} GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 20",
     "distinct": "(SELECT DISTINCT {many} AS v, {few} AS w FROM {events})",
-    "distinct counts": "SELECT {few}, count(DISTINCT {many}), count(DISTINCT {value}), count(*) FROM {events} GROUP BY 1",
+    "distinct counts": "SELECT {few}, count(DISTINCT {many}), count(DISTINCT {value}), count(*) "
+    "FROM {events} GROUP BY 1",
     "all distinct": "SELECT count(DISTINCT {many}), count(DISTINCT {value}), sum(quantity) FROM {events}",
     "rollup": "SELECT kind, country, {total}, {total} FROM {events} GROUP BY ROLLUP (kind, country)",
     "cube": "(SELECT sum({exact}) AS v FROM {events} GROUP BY CUBE (kind, day, item_id))",
@@ -69,15 +70,16 @@ SHAPES = {
     "outer join": "SELECT home, count(*), count(id) FROM {events} {join} users USING (user_id) GROUP BY 1",
     "self join": "SELECT a.kind, b.kind, count(*) FROM {events} a JOIN events b ON a.session = b.session "
     "AND a.happened < b.happened GROUP BY 1, 2",
-    "join on text": "SELECT tier, count(*) FROM {events} JOIN users ON name = 'User Number ' || CAST(item_id AS varchar)"
-    " GROUP BY 1",
+    "join on text": "SELECT tier, count(*) FROM {events} "
+    "JOIN users ON name = 'User Number ' || CAST(item_id AS varchar) GROUP BY 1",
     "join on either": "SELECT count(*) FROM (SELECT * FROM events WHERE id % 1000 = 0) e "
     "JOIN users u ON e.user_id = u.user_id OR e.id = u.referrer",
     "join on nulls": "SELECT count(*), sum(n) FROM {events} "
     "JOIN (SELECT {many1} AS k, count(*) AS n FROM events GROUP BY 1) g ON {many1} IS NOT DISTINCT FROM k",
     "calendar": "SELECT d, count(*) FROM (SELECT DISTINCT day AS d FROM events) days "
     "JOIN users ON joined BETWEEN d - INTERVAL '6' DAY AND d GROUP BY 1",
-    "in": "SELECT kind, count(*) FROM {events} WHERE user_id {not} IN (SELECT user_id FROM users WHERE {users}) GROUP BY 1",
+    "in": "SELECT kind, count(*) FROM {events} WHERE user_id {not} IN "
+    "(SELECT user_id FROM users WHERE {users}) GROUP BY 1",
     "in facts": "SELECT tier, count(*) FROM users WHERE user_id {not} IN "
     "(SELECT user_id FROM {events} WHERE user_id IS NOT NULL) GROUP BY 1",
     "in or": "SELECT count(*) FROM {events} WHERE quantity > 9 OR {many1} {not} IN "
@@ -96,8 +98,8 @@ SHAPES = {
     "JOIN (SELECT {many1} AS k, min(day) AS born FROM events GROUP BY 1) b ON k = {many1} GROUP BY 1, 2",
     "cte twice": "(WITH t AS (SELECT {many} AS k, year(day) AS y, sum({number}) AS s FROM events GROUP BY 1, 2) "
     "SELECT b.s - a.s AS v FROM t a JOIN t b ON a.k = b.k WHERE a.y = 2023 AND b.y = 2024)",
-    "first of each": "(SELECT id AS v FROM (SELECT id, row_number() OVER (PARTITION BY {many} ORDER BY {order}, id) AS n "
-    "FROM {events}) r WHERE n = 1)",
+    "first of each": "(SELECT id AS v FROM "
+    "(SELECT id, row_number() OVER (PARTITION BY {many} ORDER BY {order}, id) AS n FROM {events}) r WHERE n = 1)",
     "rank within": "(SELECT {ranking} OVER (PARTITION BY {many} ORDER BY {order}) AS v FROM {events})",
     "rank within few": "(SELECT {ranking} OVER (PARTITION BY kind ORDER BY {order}) AS v FROM {events})",
     "rank": "(SELECT {ranking} OVER (ORDER BY {order}) AS v FROM {events})",

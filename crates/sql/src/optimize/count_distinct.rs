@@ -12,7 +12,7 @@ use holdfast_functions::aggregate::function;
 use super::cardinality::Estimate;
 
 /// For groups that are neither many nor small, DataFusion's objects are as fast or faster, and take less memory.
-const MANY_GROUPS: f64 = 100.;
+const MANY_GROUPS: f64 = 2000.;
 const SMALL_GROUP_ROWS: f64 = 1000.;
 
 pub fn rewrite(plan: LogicalPlan) -> Result<LogicalPlan> {

@@ -9,10 +9,13 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Metadata};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
-use datafusion::common::{Column, DFSchema, DFSchemaRef, Result, ScalarValue, TableReference, internal_err};
+use datafusion::common::{
+    Column, DFSchema, DFSchemaRef, ExprSchema, Result, ScalarValue, TableReference, internal_err,
+};
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
 use datafusion::logical_expr::{
-    Expr, Extension, JoinType, LogicalPlan, LogicalPlanBuilder, SubqueryAlias, UserDefinedLogicalNodeCore, lit, when,
+    Expr, Extension, JoinType, LogicalPlan, LogicalPlanBuilder, Operator, SubqueryAlias, UserDefinedLogicalNodeCore,
+    lit, when,
 };
 
 use super::pull_up::columns_in;
@@ -103,6 +106,7 @@ fn marked(left: LogicalPlan, probe: Probe, ids: &mut ColumnIds) -> Result<(Logic
     if let Some(found) = without_join(&probe, ids)? {
         return Ok((left, found));
     }
+    let probe = without_copies(probe)?;
     // DataFusion calls every mark `mark`, and qualifies it as the right side's columns are.
     let alias = TableReference::bare(ids.fresh_name("subquery"));
     let old = probe.rows.schema().columns();
@@ -120,6 +124,16 @@ fn marked(left: LogicalPlan, probe: Probe, ids: &mut ColumnIds) -> Result<(Logic
     let joined = build::join(left, LogicalPlan::SubqueryAlias(rows), JoinType::LeftMark, condition)?;
     let mark = Expr::Column(Column::new(Some(alias), "mark"));
     Ok((build::project(joined, kept, vec![(found.clone(), mark)])?, Expr::Column(found)))
+}
+
+/// A mark join visits every pair of rows that match, so a key that is hot on both sides would cost its square.
+fn without_copies(Probe { rows, condition }: Probe) -> Result<Probe> {
+    let is_equality = |conjunct: &Expr| matches!(conjunct, Expr::BinaryExpr(test) if test.op == Operator::Eq);
+    let is_flat = |key: &Column| rows.schema().data_type(key).is_ok_and(|it| !it.is_nested());
+    let keys: Vec<_> = columns_in(&condition).into_iter().filter(|key| rows.schema().has_column(key)).collect();
+    let suits =
+        !keys.is_empty() && keys.iter().all(is_flat) && condition.iter().flat_map(split_conjunction).all(is_equality);
+    Ok(Probe { rows: if suits { build::aggregate(rows, keys, Vec::new())? } else { rows }, condition })
 }
 
 /// Replaces every [`MarkJoin`] by DataFusion's joins.
