@@ -9,7 +9,7 @@ from harness import Client, Cluster, Oracle
 
 pytestmark = pytest.mark.xdist_group("large-windows")
 
-# Just enough rows for the plan to change. A third have one `hot`, and `half` parts them into two with a NULL among them.
+# Just enough rows for the plan to change. A third have one `hot`, and `half` is 1 or NULL.
 ROWS = """SELECT n AS id, if(n % 3 = 0, 7, nullif(hash(n) % 5000, 9))::INT AS hot, nullif(n % 2, 0) AS half,
     nullif(n % 1000, 3)::DECIMAL(9, 2) AS price, (n % 77 / 4)::DOUBLE AS score,
     TIMESTAMP '2024-01-01' + to_seconds(n) AS happened,
@@ -22,7 +22,8 @@ WINDOWS = [
     "sum(price) OVER w, count(price) OVER w, min(price) OVER w, max(word) OVER w, sum(score) OVER w -- ORDER BY hot",
     "sum(id) OVER w, floor(avg(hot) OVER w * 1024), count(hot) OVER w -- ORDER BY score, id ROWS UNBOUNDED PRECEDING",
     "lag(word) OVER w, lead(price, 700, 0) OVER w, row_number() OVER w -- PARTITION BY half ORDER BY hot, id",
-    "sum(price) OVER w, first_value(id) OVER w, max(id) OVER w -- ORDER BY word, id ROWS BETWEEN 9 PRECEDING AND 2 FOLLOWING",
+    "sum(price) OVER w, first_value(id) OVER w, max(id) OVER w"
+    " -- ORDER BY word, id ROWS BETWEEN 9 PRECEDING AND 2 FOLLOWING",
     "sum(price) OVER (), count(DISTINCT hot) OVER (), max(word) OVER (PARTITION BY half)",
 ]
 SOURCES = {
@@ -72,7 +73,7 @@ def test_rows_that_tie_are_numbered_once_each(order, engines):
     [
         "SELECT id FROM rows QUALIFY rank() OVER (ORDER BY score, id) <= 10",
         "SELECT sum(count(*)) OVER (ORDER BY hot) FROM rows GROUP BY hot",
-        "SELECT sum(count(*)) OVER (ORDER BY date_trunc('hour', happened)) FROM rows GROUP BY date_trunc('hour', happened)",
+        "SELECT sum(n) OVER (ORDER BY h) FROM (SELECT date_trunc('day', happened) h, count(*) n FROM rows GROUP BY 1)",
         "SELECT rank() OVER (PARTITION BY hot ORDER BY id) FROM rows",
     ],
 )

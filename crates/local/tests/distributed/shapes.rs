@@ -170,3 +170,10 @@ async fn an_in_that_only_a_filter_reads_is_one_join() {
     let plan = World::new().await.rows(&partitioned(), sql).await;
     assert_eq!(plan.iter().filter(|line| line.contains("JoinExec")).count(), 1, "{plan:#?}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_in_beside_other_conditions_meets_each_key_once_and_no_join_lacks_keys() {
+    let sql = "explain analyze select id from dims where g = 1 or k not in (select k from facts)";
+    let plan = World::new().await.rows(&partitioned(), sql).await;
+    assert!(!plan.iter().any(|line| line.contains("NestedLoop") || line.contains("makes 3000 rows")), "{plan:#?}");
+}

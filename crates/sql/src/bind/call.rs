@@ -153,8 +153,8 @@ fn with_nulls_filtered(call: &Call) -> Cow<'_, Call> {
     let (Some(true), Some(value)) = (call.ignore_nulls, call.args.first()) else { return Cow::Borrowed(call) };
     let node = |kind| ast::Expr { kind, ..value.clone() };
     let is_given = node(ExprKind::Not(Box::new(node(ExprKind::IsNull(Box::new(value.clone()))))));
-    let filter = node(ExprKind::And(call.filter.iter().map(|it| ast::Expr::clone(it)).chain([is_given]).collect()));
-    Cow::Owned(Call { filter: Some(filter.into()), ignore_nulls: None, ..call.clone() })
+    let filter = node(ExprKind::And(call.filter.iter().cloned().chain([is_given]).collect()));
+    Cow::Owned(Call { filter: Some(filter), ignore_nulls: None, ..call.clone() })
 }
 
 /// An argument under which equal values are identical, if the function can take that in its place.
