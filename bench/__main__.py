@@ -26,6 +26,7 @@ MODULES = (
     one_machine,
     many_machines,
     suites,
+    hunt,
     wide_shuffle,
     mix,
     cold_mix,
