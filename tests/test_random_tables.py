@@ -21,6 +21,9 @@ COUNT = int(os.environ.get("RANDOM_TABLES", "8"))
 ROUND = int(os.environ.get("RANDOM_ROUND", "0"))
 QUERIES_PER_TABLE = 40
 SIZES = {"one-task": {"single_task_bytes": "1GiB"}, "distributed": DISTRIBUTE | {"split_bytes": "4KiB"}}
+SIZES["skipping"] = SIZES["distributed"]
+# With nothing cached and requests for free, scans use every index and read in two phases wherever they can.
+WORKERS = {"skipping": {"round_trip_bytes": 0, "cache_memory": "1KiB"}}
 
 
 @pytest.fixture(scope="module")
@@ -38,7 +41,7 @@ def lake(tmp_path_factory) -> tuple[Path, list[str], Oracle]:
 @pytest.mark.parametrize("sizes", SIZES)
 def test_random_tables(sizes, lake, new_cluster):
     folder, names, oracle = lake
-    client = new_cluster(folder, coordinator=SIZES[sizes]).start(workers=2).client()
+    client = new_cluster(folder, coordinator=SIZES[sizes], worker=WORKERS.get(sizes)).start(workers=2).client()
     rng = random.Random(f"{sizes} {ROUND}")
     queries = [f"SELECT {COLUMNS} FROM {name}" for name in names]
     queries += [pruning_query(rng, name, rng.choice(names)) for name in names * QUERIES_PER_TABLE]

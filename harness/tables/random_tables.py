@@ -124,10 +124,21 @@ def write_folder(folder: Path, seed: int) -> pa.Table:
             row_group_size=rng.choice([1, 4, 100]),
             use_deprecated_int96_timestamps=rng.random() < 0.2,
             data_page_version=rng.choice(["1.0", "2.0"]),
+            **_indexes(random.Random(f"{seed} {number}"), fields),
             **{option: rng.random() < 0.75 for option in options},
         )
         everything += rows
     return pa.Table.from_pylist(everything, SCHEMA)
+
+
+def _indexes(rng: random.Random, fields: list[pa.Field]) -> dict:
+    filtered = [field.name for field in fields if field.name in ("id", "n", "s") and rng.random() < 0.7]
+    return {
+        "write_page_index": rng.random() < 0.8,
+        "write_page_checksum": rng.random() < 0.5,
+        "max_rows_per_page": rng.choice([1, 2, 3]),
+        "bloom_filter_options": {name: {"ndv": 4, "fpp": 0.1} for name in filtered},
+    }
 
 
 def _disguised(rng: random.Random, field: pa.Field) -> pa.Field:
@@ -285,6 +296,8 @@ def pruning_query(rng: random.Random, table: str, other: str) -> str:
     order = f"{rng.choice(['ASC', 'DESC'])} NULLS {rng.choice(['FIRST', 'LAST'])}"
     key, equals = rng.choice([a, a, "id"]), rng.choice(["=", "=", "IS NOT DISTINCT FROM"])
     join = rng.choice(["JOIN", "JOIN", "LEFT JOIN", "RIGHT JOIN", "FULL JOIN"])
+    # With NULLS FIRST, Trino takes NaN for the least number.
+    by = nans.Spelling(a == "f" and "FIRST" in order).low(a)
     most, keys = nans.Spelling(b == "f").maximum(b), nans.Spelling(key == "f")
     return rng.choice(
         [
@@ -296,7 +309,7 @@ def pruning_query(rng: random.Random, table: str, other: str) -> str:
             f"SELECT min({a}), max({_comparison(rng)}), min(id) FILTER (WHERE {_comparison(rng)}) FROM {table}",
             f"SELECT min({a}), max(id % 7) FROM {table}",
             f"SELECT id FROM {table} ORDER BY {_comparison(rng)} {order}, id LIMIT 3",
-            f"SELECT id FROM {rng.choice([table, rows])} ORDER BY {a} {order}, id LIMIT {rng.choice([1, 3, 10])}",
+            f"SELECT id FROM {rng.choice([table, rows])} ORDER BY {by} {order}, id LIMIT {rng.choice([1, 3, 10])}",
             f"SELECT count(*), min(id) FROM {rows} GROUP BY {key}",
             f"SELECT x.id, y.id FROM (SELECT * FROM {rows}) x {join} {other} y ON "
             + keys.compare(f"x.{key}", equals, f"y.{key}"),

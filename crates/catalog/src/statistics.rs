@@ -7,6 +7,7 @@ use datafusion::common::{ColumnStatistics, Statistics};
 use datafusion::functions_aggregate::min_max::{MaxAccumulator, MinAccumulator};
 use datafusion::logical_expr::Accumulator;
 use datafusion::scalar::ScalarValue;
+use holdfast_plan::scan::ColumnEstimate;
 use holdfast_plan::split::Split;
 use holdfast_tables::footer::{Footer, is_dictionary_encoded};
 use holdfast_tables::prune::Bounds;
@@ -76,6 +77,17 @@ pub fn after_filters(table: Statistics, filters: usize, splits: &[Split]) -> Sta
         ..column
     };
     of_table(rows as u64, table.column_statistics.into_iter().map(shrink).collect())
+}
+
+pub fn for_workers(column: &ColumnStatistics) -> ColumnEstimate {
+    let ends = column.min_value.get_value().zip(column.max_value.get_value());
+    let bounds = |(min, max): (&ScalarValue, &ScalarValue)| {
+        Bounds::from_scalars(&min.data_type(), vec![(Some(min.clone()), Some(max.clone()), None)])
+    };
+    ColumnEstimate {
+        distinct: column.distinct_count.get_value().map_or(MANY_VALUES, |distinct| *distinct as f64),
+        span: ends.and_then(|ends| bounds(ends).span(0)),
+    }
 }
 
 fn extreme(accumulator: datafusion::error::Result<impl Accumulator>, bounds: &ArrayRef) -> Precision<ScalarValue> {

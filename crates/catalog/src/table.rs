@@ -109,6 +109,7 @@ impl TableProvider for Table {
         let unproven = filters.iter().filter(is_unproven).count();
         let output: Vec<usize> = output.iter().map(|column| read.partition_point(|other| other < column)).collect();
         let unfiltered = self.snapshot.statistics().clone().project(Some(&read));
+        let estimates = unfiltered.column_statistics.iter().map(statistics::for_workers).collect();
         let facts = ScanFacts {
             statistics: Arc::new(
                 statistics::after_filters(unfiltered, unproven, &pruned.splits).project(Some(&output)),
@@ -116,7 +117,7 @@ impl TableProvider for Table {
             clusterings: output.iter().map(|column| clusterings[*column].take()).collect(),
             share_of_columns: read.len() as f32 / self.schema.fields().len().max(1) as f32,
         };
-        let spec = ScanSpec::new(&self.name, columns, output, &filters)?;
+        let spec = ScanSpec::new(&self.name, columns, estimates, output, &filters)?;
         Ok(Arc::new(TableScanExec::new(spec, filters, pruned.splits, facts)))
     }
 }

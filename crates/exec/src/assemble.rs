@@ -31,6 +31,7 @@ use holdfast_scan::ScanExec;
 use super::band_join;
 use super::broadcast::{Broadcast, Charged};
 use super::stand_in::{take_over, with_inputs, yielding};
+use super::subquery_filter::push_into_scan;
 use super::union::ConcatExec;
 use super::{
     DECODING, Input, TaskCounters, TaskEnv, aggregate, join, leaf, range_partition, runtime_filter, sort, top_n, window,
@@ -55,16 +56,24 @@ pub struct Assembler {
 impl Assembler {
     /// Lets scans fetch while the task waits for its other inputs, and builds filters and tables from them.
     pub fn give_head_starts(&mut self, root: &Operator) {
-        let mut started = HashMap::new();
+        let (mut scans, mut awaiting_scalars) = (Vec::new(), Vec::new());
         root.for_each(&mut |operator| {
             if let Action::Scan { port, spec } = &operator.action
                 && self.assignment.head_starts.contains(port)
                 && !self.inputs.is_empty()
             {
-                started.extend(self.scan(*port, spec).map(|scan| (*port, scan.with_head_start())));
+                scans.push((*port, spec));
+            }
+            // A scalar subquery's value may rule out nearly all of the scan beneath it.
+            if let (false, [Operator { action: Action::Scan { port, .. }, .. }]) =
+                (operator.scalars.is_empty(), &operator.inputs[..])
+            {
+                awaiting_scalars.push(*port);
             }
         });
-        self.started = started;
+        scans.retain(|(port, _)| !awaiting_scalars.contains(port));
+        let start = |(port, spec)| Some((port, self.scan(port, spec).ok()?.with_head_start()));
+        self.started = scans.into_iter().filter_map(start).collect();
     }
 
     fn scan(&self, port: Port, spec: &ScanSpec) -> Result<ScanExec> {
@@ -117,7 +126,8 @@ impl Assembler {
                 }
                 Action::Apply(template) => {
                     let inputs = self.operators(&operator.inputs).await?;
-                    with_required_sorts(self.decode(template, operator, inputs).await?)
+                    let decoded = self.decode(template, operator, inputs).await?;
+                    with_required_sorts(if operator.scalars.is_empty() { decoded } else { push_into_scan(decoded)? })
                 }
                 Action::Filter(filter) => self.filter(operator, filter).await,
                 Action::PartialTopN(top) => Ok(top_n::of(self.operator(&operator.inputs[0]).await?, top)),

@@ -17,6 +17,7 @@ mod runtime_filter;
 mod sort;
 mod spill;
 mod stand_in;
+mod subquery_filter;
 mod top_n;
 mod union;
 mod window;

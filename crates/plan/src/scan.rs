@@ -30,16 +30,27 @@ pub struct ScanSpec {
     table: String,
     /// Those that are read, for the output or for a filter.
     pub columns: Arc<[TableColumn]>,
+    /// For each of the columns.
+    pub estimates: Vec<ColumnEstimate>,
     /// Positions in `columns`.
     pub output: Vec<usize>,
     /// Encoded expressions over `columns`. A row must pass them all.
     filters: Vec<Vec<u8>>,
 }
 
+/// Guesses about a column over its whole table, which only choose how to fetch it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ColumnEstimate {
+    pub distinct: f64,
+    /// From its least value to its greatest.
+    pub span: Option<f64>,
+}
+
 impl ScanSpec {
     pub fn new(
         table: &str,
         columns: Vec<TableColumn>,
+        estimates: Vec<ColumnEstimate>,
         output: Vec<usize>,
         filters: &[Arc<dyn PhysicalExpr>],
     ) -> Result<Self> {
@@ -47,6 +58,7 @@ impl ScanSpec {
         Ok(Self {
             table: table.to_owned(),
             columns: columns.into(),
+            estimates,
             output,
             filters: filters.iter().map(encode).collect::<Result<_>>()?,
         })

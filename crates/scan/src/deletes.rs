@@ -160,7 +160,7 @@ impl DeleteFiles {
     ) -> Result<Arc<T>> {
         let data = Arc::new(DataFile { pinned: pinned.clone(), constants: Vec::new(), deletes: Vec::new() });
         let file = OpenFile::new(columns.clone(), data, self.footers.get(pinned).await?)?;
-        if file.fields().any(|field| field.is_none()) {
+        if (0..file.columns.len()).any(|column| file.field(column).is_none()) {
             return Err(corrupt(pinned, "it is a delete file that lacks a column which it deletes by"));
         }
         let mut all = T::default();

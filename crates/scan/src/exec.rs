@@ -33,6 +33,10 @@ pub struct ScanExec {
     pub(crate) filters: Vec<Arc<dyn PhysicalExpr>>,
     /// Over the spec's columns. An operator above will discard the rows that fail one, so the scan may do so first.
     pub(crate) hints: Vec<Arc<dyn PhysicalExpr>>,
+    /// How many of the filters, at the end, are not the spec's own.
+    pub(crate) added_filters: usize,
+    /// A guess at the share of rows that pass those, if there is one for each.
+    pub(crate) known_share: Option<f64>,
     pub(crate) metrics: ExecutionPlanMetricsSet,
     pub(crate) head_start: HeadStart,
     properties: Arc<PlanProperties>,
@@ -47,7 +51,18 @@ impl ScanExec {
     ) -> Self {
         let (properties, metrics) = (spec.properties(), ExecutionPlanMetricsSet::new());
         let (hints, head_start) = Default::default();
-        Self { reader, spec: Arc::new(spec), splits: splits.into(), filters, hints, metrics, head_start, properties }
+        Self {
+            reader,
+            spec: Arc::new(spec),
+            splits: splits.into(),
+            filters,
+            hints,
+            added_filters: 0,
+            known_share: Some(1.),
+            metrics,
+            head_start,
+            properties,
+        }
     }
 
     /// Begins to fetch at once what the scan would read as it stands, though filters may yet be added to it.
@@ -55,10 +70,13 @@ impl ScanExec {
         Self { head_start: HeadStart::of(&self), ..self }
     }
 
-    /// Adds a filter over the scan's output, which is applied to every row.
-    pub fn with_filter(mut self, filter: Arc<dyn PhysicalExpr>) -> Result<Self> {
+    /// Adds a filter over the scan's output, which is applied to every row. `share` is a guess at how many pass.
+    pub fn with_filter(mut self, filter: Arc<dyn PhysicalExpr>, share: Option<f64>) -> Result<Self> {
         let filter = self.over_columns_read(filter)?;
-        self.filters.extend(split_conjunction(&filter).into_iter().cloned());
+        let conjuncts = split_conjunction(&filter);
+        self.added_filters += conjuncts.len();
+        self.filters.extend(conjuncts.into_iter().cloned());
+        self.known_share = self.known_share.zip(share).map(|(known, share)| known * share);
         Ok(self)
     }
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 
-use arrow::array::{ArrayRef, AsArray, NullArray, RecordBatch, RecordBatchOptions};
+use arrow::array::{ArrayRef, AsArray, BooleanBufferBuilder, NullArray, RecordBatch, RecordBatchOptions};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
@@ -50,15 +50,28 @@ impl Selection {
         }
     }
 
-    fn from_flags(keep: &[u8]) -> Self {
-        let words: Vec<u64> = to_bits(keep).collect();
-        let bits = BooleanBuffer::new(words.into(), 0, keep.len());
+    /// The rows of a block whose bits are set.
+    pub fn from_bits(bits: &BooleanBuffer) -> Self {
         let mut rows = match bits.count_set_bits() {
-            kept if kept == keep.len() => return Self::All(kept),
+            kept if kept == bits.len() => return Self::All(kept),
             kept => Vec::with_capacity(kept),
         };
         rows.extend(bits.set_indices_u32());
         Self::Only(rows)
+    }
+
+    /// Appends a bit for each of the block's rows.
+    pub fn append_to(&self, bits: &mut BooleanBufferBuilder, block_rows: usize) {
+        let first = bits.len();
+        bits.append_n(block_rows, matches!(self, Self::All(_)));
+        if let Self::Only(rows) = self {
+            rows.iter().for_each(|row| bits.set_bit(first + *row as usize, true));
+        }
+    }
+
+    fn from_flags(keep: &[u8]) -> Self {
+        let words: Vec<u64> = to_bits(keep).collect();
+        Self::from_bits(&BooleanBuffer::new(words.into(), 0, keep.len()))
     }
 }
 

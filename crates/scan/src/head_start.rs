@@ -15,6 +15,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::ScanExec;
 use crate::parquet::row_group::{OpenFile, RowGroupReader, Wanted};
 use crate::prefetch::Scan;
+use crate::skipping::strategy::Strategy;
 use holdfast_store::gate::Permit;
 
 /// Dropping its last clone stops it. The default one has fetched nothing.
@@ -44,12 +45,16 @@ impl HeadStart {
         let (mut unmetered, early) = (exec.clone(), shared.clone());
         unmetered.metrics = Default::default();
         let drive = async move {
-            let mut all = pin!(Scan::new(unmetered, 1).files_and_row_groups());
+            let scan = Scan::new(unmetered, 1);
+            let mut all = pin!(scan.clone().files_and_row_groups());
             while let Some(Ok((file, row_group))) = all.next().await {
                 let Some(early) = &mut *shared.lock() else { return };
                 early.footers.insert(file.footer.file.clone(), file.footer.clone());
                 let key = (file.footer.fingerprint, row_group.index);
                 let wanted = Wanted::new(file, row_group, &reader.columns);
+                if scan.strategist.choose(&wanted) != Strategy::default() {
+                    continue;
+                }
                 let (_, missing_bytes) = wanted.bytes();
                 let Some(room) = reader.ahead.acquire_spare(missing_bytes).filter(|_| missing_bytes > 0) else {
                     return;

@@ -12,6 +12,7 @@ mod filter;
 mod head_start;
 mod parquet;
 mod prefetch;
+mod skipping;
 
 use std::sync::Arc;
 
@@ -34,6 +35,7 @@ pub use crate::cache::warm_up::HotColumns;
 use crate::deletes::DeleteFiles;
 pub use crate::exec::ScanExec;
 use crate::fetch::Fetcher;
+use crate::skipping::indexes::IndexCache;
 use holdfast_plan::scan::{ScanSpec, TableScanExec};
 use holdfast_plan::split::Split;
 use holdfast_store::gate::Gate;
@@ -49,6 +51,8 @@ pub struct ScanReader {
     footers: Footers,
     deletes: DeleteFiles,
     columns: ColumnCache,
+    indexes: IndexCache,
+    round_trip_bytes: u64,
     /// For what has been asked for and not yet used.
     ahead: Arc<Gate>,
     serving: Arc<Semaphore>,
@@ -61,27 +65,32 @@ pub struct ScanSettings {
     pub cache_bytes: u64,
     /// Table data that all scans together may fetch before they need it.
     pub prefetch_bytes: u64,
+    /// Skipping part of a row group must save this many bytes, to be worth one more request.
+    pub round_trip_bytes: u64,
     pub shares: Shares,
 }
 
 impl ScanSettings {
     /// For a process that shares its store with nobody.
     pub fn with_cache(cache_bytes: u64) -> Self {
-        Self { cache_bytes, prefetch_bytes: cache_bytes / 4, shares: Shares::default() }
+        Self { cache_bytes, prefetch_bytes: cache_bytes / 4, round_trip_bytes: 0, shares: Shares::default() }
     }
 }
 
 impl ScanReader {
     /// Reads will run on the current tokio runtime, so that they proceed while a task's own thread decodes.
-    pub fn new(ScanSettings { cache_bytes, prefetch_bytes, shares }: ScanSettings, disk: Option<DiskCache>) -> Self {
+    pub fn new(settings: ScanSettings, disk: Option<DiskCache>) -> Self {
+        let ScanSettings { cache_bytes, prefetch_bytes, round_trip_bytes, shares } = settings;
         let sixteenth = cache_bytes / 16;
         let footers = Footers::new(Storage::new(holdfast_store::RETRY_FOR), sixteenth);
         let columns = ColumnCache::new(14 * sixteenth, disk, Arc::new(Fetcher::new(footers.clone(), shares)));
-        let deletes = DeleteFiles::new(footers.clone(), columns.clone(), sixteenth);
+        let deletes = DeleteFiles::new(footers.clone(), columns.clone(), sixteenth * 3 / 4);
         Self {
             footers,
             deletes,
             columns,
+            indexes: IndexCache::new(sixteenth / 4),
+            round_trip_bytes,
             ahead: Gate::new(prefetch_bytes, shares),
             serving: Arc::new(Semaphore::new(SERVING_BYTES)),
             io: Handle::current(),

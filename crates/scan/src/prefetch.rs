@@ -24,6 +24,7 @@ use crate::exec::is_dynamic;
 use crate::filter::{Filters, Selection};
 use crate::head_start::Early;
 use crate::parquet::row_group::{OpenFile, RowGroupReader, Wanted};
+use crate::skipping::strategy::{Strategist, Strategy};
 use holdfast_store::gate::{Gate, Permit};
 
 /// A store takes longer to answer than a row group takes to decode, so many requests must be on their way at once.
@@ -33,11 +34,11 @@ const PREFETCH_ROW_GROUPS: usize = 32;
 const OWN_BYTES: u64 = 4 << 20;
 
 pub struct Scan {
-    exec: ScanExec,
+    pub(crate) exec: ScanExec,
     output: SchemaRef,
-    filters: Filters,
+    pub(crate) filters: Filters,
     read: SchemaRef,
-    pruner: Pruner,
+    pub(crate) strategist: Strategist,
     dynamic: Vec<Arc<dyn PhysicalExpr>>,
     own_room: Arc<Gate>,
     /// What a head start has opened and begun to fetch.
@@ -57,7 +58,7 @@ impl Scan {
         Arc::new(Self {
             output: exec.spec.schema(),
             filters: Filters::new(&exec.filters, &dynamic, &read),
-            pruner: Pruner::new(&read, exec.filters.iter().chain(&fixed)),
+            strategist: Strategist::new(&exec, &read, Pruner::new(&read, exec.filters.iter().chain(&fixed))),
             read,
             dynamic,
             own_room: Gate::new(OWN_BYTES, Shares::default()),
@@ -76,7 +77,12 @@ impl Scan {
             *self.early.lock() = self.exec.head_start.take();
             self.clone().files_and_row_groups().map_ok(move |(file, row_group)| self.start_fetch(file, row_group))
         };
-        take_over.flatten_stream().try_buffered(PREFETCH_ROW_GROUPS).map_ok(stream::iter).try_flatten().boxed()
+        take_over
+            .flatten_stream()
+            .try_buffered(PREFETCH_ROW_GROUPS)
+            .map_ok(|batches| stream::iter(batches.into_iter().flatten()))
+            .try_flatten()
+            .boxed()
     }
 
     /// All that has to be read, in order.
@@ -109,8 +115,10 @@ impl Scan {
     /// Those of the split that the filters and hints, as they stand, cannot rule out.
     fn row_groups(&self, split: &Split, file: Arc<OpenFile>) -> Vec<(Arc<OpenFile>, RowGroup)> {
         let keep = |pruner: &Pruner| pruner.keep(&file.footer.row_counts(), |column| file.bounds(column));
-        let keep =
-            keep(&self.pruner).into_iter().zip(keep(&Pruner::new(&self.read, &self.dynamic))).map(|(a, b)| a && b);
+        let keep = keep(&self.strategist.pruner)
+            .into_iter()
+            .zip(keep(&Pruner::new(&self.read, &self.dynamic)))
+            .map(|(a, b)| a && b);
         let in_split =
             file.footer.row_groups.iter().zip(keep).filter(|(group, _)| split.holds_row_group_at(group.offset));
         let (kept, pruned): (Vec<_>, Vec<_>) = in_split.partition(|(_, keep)| *keep);
@@ -119,25 +127,57 @@ impl Scan {
     }
 
     /// The fetch runs by itself, whatever the task is doing, as soon as there is memory for it.
-    fn start_fetch(self: &Arc<Self>, file: Arc<OpenFile>, row_group: RowGroup) -> BoxFuture<'static, Result<Batches>> {
+    fn start_fetch(
+        self: &Arc<Self>,
+        file: Arc<OpenFile>,
+        row_group: RowGroup,
+    ) -> BoxFuture<'static, Result<Option<Batches>>> {
         let reader = self.exec.reader.clone();
         let wanted = Wanted::new(file.clone(), row_group, &reader.columns);
         let (bytes, missing_bytes) = wanted.bytes();
         self.scanned_bytes.add(bytes as usize);
-        self.fetched_bytes.add(missing_bytes as usize);
         let is_cached = missing_bytes == 0 && file.data.deletes.is_empty();
         let early = self.early.lock().take(&file, row_group);
         let room = (early.is_none() && missing_bytes > 0).then(|| self.ask_for_room(missing_bytes));
+        let strategy = if early.is_some() { Strategy::default() } else { self.strategist.choose(&wanted) };
+        if strategy != Strategy::default() {
+            let scan = self.clone();
+            let read = async move {
+                let waiting = reader.columns.ticket().awaits_store();
+                let room = OptionFuture::from(room).await;
+                drop(waiting);
+                let read = scan.read_in_steps(wanted, strategy).await?;
+                reader.columns.ticket().add_scanned(bytes);
+                Ok(read.map(|(reader, rows)| Batches { scan, reader, rows, selected: None, _room: room }))
+            };
+            return read.boxed();
+        }
+        self.fetched_bytes.add(missing_bytes as usize);
         let fetch = async move {
             let ticket = reader.columns.ticket();
             let _waiting = (!is_cached).then(|| ticket.awaits_store());
             let room = OptionFuture::from(room).await;
             let (columns, live) = tokio::try_join!(wanted.fetch(), reader.deletes.live_rows(&file, row_group))?;
             ticket.add_scanned(bytes);
-            Ok((columns, live, room.or(early.map(|early| early.room))))
+            Ok((columns, live.map_or(Candidates::All, Candidates::Only), room.or(early.map(|early| early.room))))
         };
         let (fetch, scan) = (self.exec.reader.start(is_cached, fetch).map_err(external), self.clone());
-        fetch.map_ok(|(reader, live, _room)| Batches { scan, reader, live, selected: None, _room }).boxed()
+        fetch.map_ok(|(reader, rows, _room)| Some(Batches { scan, reader, rows, selected: None, _room })).boxed()
+    }
+
+    fn select(&self, reader: &mut RowGroupReader, candidates: &Candidates) -> Result<Selection> {
+        let block = reader.current();
+        let selection = match candidates {
+            Candidates::Passing(rows) => return Ok(Selection::from_bits(&rows.slice(block.start, block.len()))),
+            Candidates::Only(rows) => self.filters.select(reader, Some(rows))?,
+            Candidates::All => self.filters.select(reader, None)?,
+        };
+        self.strategist.observe(block.len(), selection.len());
+        Ok(selection)
+    }
+
+    pub(crate) fn count_fetched(&self, wanted: &Wanted) {
+        self.fetched_bytes.add(wanted.fetched_bytes as usize);
     }
 
     /// Row groups get the scan's own room in the order in which they will be used, so the next one always gets some.
@@ -155,12 +195,20 @@ impl Scan {
     }
 }
 
+/// Which rows of a row group may be given.
+pub(crate) enum Candidates {
+    All,
+    /// Those that are neither deleted nor ruled out by an index.
+    Only(BooleanBuffer),
+    /// These have passed the filters already.
+    Passing(BooleanBuffer),
+}
+
 /// The rows of one row group that pass the filters.
 struct Batches {
     scan: Arc<Scan>,
     reader: RowGroupReader,
-    /// The rows that are not deleted, if any may be.
-    live: Option<BooleanBuffer>,
+    rows: Candidates,
     /// In the current block, with how many of them have been given.
     selected: Option<(Selection, usize)>,
     _room: Option<Permit>,
@@ -172,7 +220,7 @@ impl Batches {
         while !self.reader.current().is_empty() {
             let (selection, given) = match &mut self.selected {
                 Some(selected) => selected,
-                None => self.selected.insert((scan.filters.select(&mut self.reader, self.live.as_ref())?, 0)),
+                None => self.selected.insert((scan.select(&mut self.reader, &self.rows)?, 0)),
             };
             if *given < selection.len() {
                 let rows = selection.window(*given, scan.batch_rows);

@@ -81,7 +81,7 @@ pub struct Footer {
     pub file: PinnedFile,
     /// Stands for these contents of the file in the keys of a cache.
     pub fingerprint: u128,
-    reader: ArrowReaderMetadata,
+    pub(crate) reader: ArrowReaderMetadata,
     /// The same, but leaving strings in their dictionaries and decimals in 64 bits.
     narrow_reader: OnceLock<ArrowReaderMetadata>,
     /// Those with rows.
@@ -89,7 +89,7 @@ pub struct Footer {
     address: Address,
     e_tag: Option<String>,
     /// For each top-level field, the Parquet columns that store it.
-    leaves: Vec<Range<usize>>,
+    pub(crate) leaves: Vec<Range<usize>>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -207,19 +207,28 @@ impl Footer {
     }
 
     fn stored_bounds(&self, field: usize) -> Option<Bounds> {
+        let leaf = self.leaves[field].start;
+        let groups = || self.row_groups.iter().map(|row_group| self.reader.metadata().row_group(row_group.index));
+        let misordered: BooleanArray = groups().map(|group| Some(has_misordered_bounds(group.column(leaf)))).collect();
+        self.convert_bounds(field, |converter| {
+            let min = nullif(&converter.row_group_mins(groups())?, &misordered)?;
+            let max = nullif(&converter.row_group_maxes(groups())?, &misordered)?;
+            Ok(Bounds { min, max, nulls: converter.row_group_null_counts(groups())? })
+        })
+    }
+
+    /// `None` for a field whose statistics cannot be trusted.
+    pub(crate) fn convert_bounds<'a>(
+        &'a self,
+        field: usize,
+        convert: impl FnOnce(&StatisticsConverter<'a>) -> Result<Bounds, ParquetError>,
+    ) -> Option<Bounds> {
         let (schema, leaf) = (self.reader.parquet_schema(), self.leaves[field].start);
         if self.fields()[field].data_type().is_nested() || schema.column(leaf).physical_type() == Type::INT96 {
             return None;
         }
         let converter = StatisticsConverter::from_column_index(leaf, &self.fields()[field], schema).ok()?;
-        let converter = converter.with_missing_null_counts_as_zero(false);
-        let groups = || self.row_groups.iter().map(|row_group| self.reader.metadata().row_group(row_group.index));
-        let misordered: BooleanArray = groups().map(|group| Some(has_misordered_bounds(group.column(leaf)))).collect();
-        let convert = || {
-            let min = nullif(&converter.row_group_mins(groups())?, &misordered)?;
-            let max = nullif(&converter.row_group_maxes(groups())?, &misordered)?;
-            Ok::<_, ParquetError>(Bounds { min, max, nulls: converter.row_group_null_counts(groups())? })
-        };
+        let convert = || convert(&converter.with_missing_null_counts_as_zero(false));
         let is_gregorian = |bound: &ArrayRef| {
             self.in_gregorian(field, bound).is_ok_and(|same| Arc::ptr_eq(&same, bound) || *same == **bound)
         };
@@ -242,7 +251,7 @@ pub fn is_dictionary_encoded(chunk: &ColumnChunkMetaData) -> bool {
 }
 
 /// Old writers compared everything as signed bytes or numbers, which misorders text, decimals and unsigned integers.
-fn has_misordered_bounds(chunk: &ColumnChunkMetaData) -> bool {
+pub(crate) fn has_misordered_bounds(chunk: &ColumnChunkMetaData) -> bool {
     let order = chunk.column_descr().sort_order();
     let bytes = matches!(chunk.column_type(), Type::BYTE_ARRAY | Type::FIXED_LEN_BYTE_ARRAY);
     let old = chunk.statistics().is_some_and(|statistics| statistics.is_min_max_deprecated());

@@ -10,6 +10,7 @@ pub mod footer;
 pub mod footer_reader;
 mod hedge;
 mod pace;
+pub mod page_index;
 pub mod prune;
 pub mod schema;
 pub mod storage;

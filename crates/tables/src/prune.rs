@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, UInt64Array, new_null_array};
 use arrow::compute::{cast, concat};
-use arrow::datatypes::{DataType, Schema, SchemaRef};
+use arrow::datatypes::{DataType, Float64Type, Schema, SchemaRef};
 use datafusion::common::Column;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::error::Result;
@@ -65,6 +65,25 @@ impl Bounds {
         self.min.get_array_memory_size() + self.max.get_array_memory_size() + self.nulls.get_array_memory_size()
     }
 
+    /// Those of one container.
+    pub fn of(&self, container: usize) -> Self {
+        let (min, max) = (self.min.slice(container, 1), self.max.slice(container, 1));
+        Self { min, max, nulls: self.nulls.slice(container, 1) }
+    }
+
+    /// How far apart a container's least and greatest value are, if they are numbers or times.
+    pub fn span(&self, container: usize) -> Option<f64> {
+        let position = |bounds: &ArrayRef| {
+            let number = match bounds.data_type() {
+                time if time.is_temporal() => cast(&bounds.slice(container, 1), &DataType::Int64).ok()?,
+                number if number.is_numeric() => bounds.slice(container, 1),
+                _ => return None,
+            };
+            cast(&number, &DataType::Float64).ok()?.as_primitive::<Float64Type>().iter().next()?
+        };
+        Some(position(&self.max)? - position(&self.min)?).filter(|span| span.is_finite())
+    }
+
     /// Sound only for casts that keep order, as those from a file's type to its table's do.
     pub fn cast(self, data_type: &DataType) -> Option<Self> {
         Some(Self { min: cast(&self.min, data_type).ok()?, max: cast(&self.max, data_type).ok()?, nulls: self.nulls })
@@ -93,6 +112,17 @@ impl Pruner {
             PruningPredicateBuilder::new().with_file_schema(schema.clone()).build(filter)
         };
         Self { schema: schema.clone(), predicates: filters.into_iter().filter_map(build).collect() }
+    }
+
+    /// Whether bounds can say nothing about any of the filters.
+    pub fn is_empty(&self) -> bool {
+        self.predicates.is_empty()
+    }
+
+    /// Like `keep`, where only one column's bounds are known.
+    pub fn keep_by_column(&self, rows: &UInt64Array, column: usize, bounds: &Bounds) -> Vec<bool> {
+        let unknown = |other: usize| Bounds::unknown(self.schema.field(other).data_type(), rows.len());
+        self.keep(rows, |other| if other == column { bounds.clone() } else { unknown(other) })
     }
 
     /// Sets of values, in every one of which a passing row has its value of this column.

@@ -117,7 +117,12 @@ impl Runner {
         };
         let disk_cache = (settings.cache_disk > 0).then(|| DiskCache::new(data_dir.cache(), settings.cache_disk));
         let Budget { cache_bytes, prefetch_bytes, .. } = budget;
-        let scanning = ScanSettings { cache_bytes, prefetch_bytes, shares: settings.shares };
+        let scanning = ScanSettings {
+            cache_bytes,
+            prefetch_bytes,
+            round_trip_bytes: settings.round_trip_bytes,
+            shares: settings.shares,
+        };
         let runtime = RuntimeEnvBuilder::new().with_disk_manager_builder(spill_to(data_dir.spill()));
         let ceiling = Ceiling::new(settings, &budget);
         Ok(Self {

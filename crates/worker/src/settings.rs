@@ -62,6 +62,11 @@ pub struct Settings {
     #[arg(long, value_name = "BYTES", default_value = "16GiB", value_parser = parse_bytes)]
     pub cache_disk: u64,
 
+    /// What one more request to the store is worth. A scan reads indexes first, or its predicates' columns before the
+    /// others, only where it expects to skip more than this.
+    #[arg(long, value_name = "BYTES", default_value = "256KiB", value_parser = parse_bytes)]
+    pub round_trip_bytes: u64,
+
     /// Whose scans ask other workers for table data that is not in this one's cache, before they ask the store. That is
     /// faster and spares the store, but some clouds charge for traffic between zones.
     #[arg(long, value_name = "FOR", default_value = "all")]

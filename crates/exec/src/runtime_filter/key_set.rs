@@ -17,6 +17,7 @@ use datafusion::physical_plan::PhysicalExpr;
 use holdfast_plan::template::Expr;
 use holdfast_shuffle::hash_rows;
 
+use super::runs::runs;
 use crate::integers::{Integers, pack};
 
 /// With four bits set in one word for each key, about one stranger in 200 passes.
@@ -34,6 +35,7 @@ pub struct KeySet {
     is_bitmap: bool,
     /// Of keys that are whole numbers.
     bounds: Option<(i64, i64)>,
+    runs: Vec<RangeInclusive<i64>>,
     distinct: u64,
 }
 
@@ -42,6 +44,7 @@ impl KeySet {
         let count: usize = keys.iter().map(|keys| keys.len() - keys.logical_null_count()).sum();
         let integers: Vec<Integers> = keys.iter().filter_map(Integers::of).collect();
         let bounds = integers.iter().filter_map(Integers::bounds).reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)));
+        let runs = bounds.map(|bounds| runs(&integers, count, bounds)).unwrap_or_default();
         let worth = (count as u64 * BITMAP_BITS_PER_KEY).clamp(CACHED_BITS, MAX_BITMAP_BITS);
         if let Some((min, max)) = bounds.filter(|(min, max)| max.abs_diff(*min) < worth) {
             // The spare word is where every key out of bounds is looked up.
@@ -49,7 +52,7 @@ impl KeySet {
             for keys in &integers {
                 keys.for_each(|key| words[(key.abs_diff(min) / 64) as usize] |= 1 << (key.abs_diff(min) % 64));
             }
-            return Ok(Self::of_words(words, true, bounds));
+            return Ok(Self::of_words(words, true, bounds, runs));
         }
         let mut words = vec![0; (count * BLOOM_BITS_PER_KEY / 64).next_power_of_two()];
         let last = words.len() - 1;
@@ -63,12 +66,12 @@ impl KeySet {
                 valid.for_each(|row| insert(hashes[row]));
             }
         }
-        Ok(Self::of_words(words, false, bounds))
+        Ok(Self::of_words(words, false, bounds, runs))
     }
 
-    fn of_words(words: Vec<u64>, is_bitmap: bool, bounds: Option<(i64, i64)>) -> Self {
+    fn of_words(words: Vec<u64>, is_bitmap: bool, bounds: Option<(i64, i64)>, runs: Vec<RangeInclusive<i64>>) -> Self {
         let bits: u64 = words.iter().map(|word| u64::from(word.count_ones())).sum();
-        Self { words, is_bitmap, bounds, distinct: if is_bitmap { bits } else { bits.div_ceil(4) } }
+        Self { words, is_bitmap, bounds, runs, distinct: if is_bitmap { bits } else { bits.div_ceil(4) } }
     }
 
     /// Exact for a bitmap, and a little low for a Bloom filter. Zero only if there are no keys.
@@ -76,8 +79,9 @@ impl KeySet {
         self.distinct
     }
 
-    pub fn bounds(&self) -> Option<RangeInclusive<i64>> {
-        self.bounds.map(|(min, max)| min..=max)
+    /// Ranges that hold every key. There are none unless the keys are whole numbers.
+    pub fn runs(&self) -> &[RangeInclusive<i64>] {
+        &self.runs
     }
 
     /// What it says of NULLs means nothing.

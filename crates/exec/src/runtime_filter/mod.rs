@@ -1,12 +1,13 @@
 //! Drops rows before they reach a join that would drop them, within the scan if there is one.
 
 pub mod key_set;
+mod runs;
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use datafusion::common::{Result, internal_datafusion_err};
-use datafusion::logical_expr::Operator::{And, GtEq, LtEq};
+use datafusion::logical_expr::Operator::{And, Eq, GtEq, LtEq, Or};
 use datafusion::physical_expr::expressions::{BinaryExpr, Column, IsNotNullExpr, Literal};
 use datafusion::physical_plan::empty::EmptyExec;
 use datafusion::physical_plan::filter::FilterExec;
@@ -37,7 +38,7 @@ impl Assembler {
         }
         let test =
             between(&scan, column, key_range).ok_or_else(|| internal_datafusion_err!("a key range does not fit"))?;
-        let mut rows = keep(scan, test)?;
+        let mut rows = keep(scan, test, 1.)?;
         // A side that does not fit in memory is not held.
         for (held, key) in joins.iter().filter_map(|(join, key)| Some((self.held.get(join)?, *key))) {
             let set = KeySet::new(std::slice::from_ref(held.value.column(key)))?;
@@ -49,7 +50,7 @@ impl Assembler {
 
 pub fn not_null(input: Exec, column: usize) -> Result<Exec> {
     let test = IsNotNullExpr::new(value(&input, column));
-    keep(input, Arc::new(test))
+    keep(input, Arc::new(test), 1.)
 }
 
 /// `values` is a guess at how many the column has.
@@ -60,18 +61,22 @@ fn matching(input: Exec, column: usize, set: Arc<KeySet>, nulls_match: bool, val
     if set.distinct() as f64 > MAX_SELECTIVITY * values as f64 {
         return Ok(input);
     }
-    // This prunes row groups. The set passes nothing outside it, so it is no matter how far it is applied.
-    let hint = set.bounds().filter(|_| !nulls_match).and_then(|bounds| between(&input, column, &bounds));
+    // This prunes row groups and pages. It passes every key, so it is no matter how far it is applied.
+    let runs: Option<Vec<Expr>> = set.runs().iter().map(|run| between(&input, column, run)).collect();
+    let either = |left, right| Arc::new(BinaryExpr::new(left, Or, right)) as Expr;
+    let hint = runs.filter(|_| !nulls_match).and_then(|runs| runs.into_iter().reduce(either));
+    let share = set.distinct() as f64 / values.max(1) as f64;
     let test = Arc::new(MayMatch { value: value(&input, column), set, nulls_match });
     match (input.downcast_ref::<ScanExec>(), hint) {
-        (Some(scan), Some(hint)) => keep(Arc::new(scan.clone().with_hint(hint)?), test),
-        _ => keep(input, test),
+        (Some(scan), Some(hint)) => keep(Arc::new(scan.clone().with_hint(hint)?), test, share),
+        _ => keep(input, test, share),
     }
 }
 
-fn keep(input: Exec, test: Expr) -> Result<Exec> {
+/// `share` is a guess at how many rows pass.
+fn keep(input: Exec, test: Expr, share: f64) -> Result<Exec> {
     Ok(match input.downcast_ref::<ScanExec>() {
-        Some(scan) => Arc::new(scan.clone().with_filter(test)?),
+        Some(scan) => Arc::new(scan.clone().with_filter(test, Some(share))?),
         None => Arc::new(FilterExec::try_new(test, input)?),
     })
 }
@@ -81,6 +86,9 @@ fn between(input: &Exec, column: usize, bounds: &RangeInclusive<i64>) -> Option<
         let bound = Literal::new(typed(*bound, input.schema().field(column).data_type())?);
         Some(Arc::new(BinaryExpr::new(value(input, column), comparison, Arc::new(bound))))
     };
+    if bounds.start() == bounds.end() {
+        return Some(compare(Eq, bounds.start())?);
+    }
     Some(Arc::new(BinaryExpr::new(compare(GtEq, bounds.start())?, And, compare(LtEq, bounds.end())?)))
 }
 

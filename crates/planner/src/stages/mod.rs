@@ -79,7 +79,7 @@ struct Walk<'a> {
     pushed: Vec<Vec<Pushed>>,
     /// Groupings that are to be partitioned by only some of their keys, to suit the one above.
     narrowed: BTreeMap<NodeIndex, Narrowed>,
-    /// The scans that have a runtime filter on a clustered column.
+    /// The scans of which a runtime filter may skip much: it is on a clustered column, or passes almost nothing.
     thinned: BTreeSet<NodeIndex>,
     defined: Vec<Arc<Stage>>,
     awaited: BTreeSet<StageId>,

@@ -29,6 +29,8 @@ enum Test {
 
 /// Fewer NULLs than this share are not worth a pass over the rows.
 const MIN_NULLS: f32 = 0.05;
+/// A filter that passes less than this share leaves most pages without a row, however they are ordered.
+const SPARSE: f64 = 5e-5;
 
 #[derive(Clone, Copy, Debug)]
 struct BuildKeys {
@@ -152,7 +154,9 @@ impl Walk<'_> {
             }
         }
         if let Kind::Scan(scan) = &self.graph.nodes[index].kind
-            && ready.iter().any(|(column, _)| scan.columns[*column].clustering.is_some())
+            && ready
+                .iter()
+                .any(|(column, keys)| scan.columns[*column].clustering.is_some() || keys.selectivity < SPARSE)
         {
             self.thinned.insert(index);
         }

@@ -27,6 +27,10 @@ pub const BLOCK_ROWS: usize = 1 << 17;
 /// A column that would take more than this part of the cache is only streamed through.
 const LARGEST_SHARE: u64 = 8;
 
+/// A column is fetched whole, and so cached, once parts of it have been fetched this often.
+const PARTIAL_READS_BEFORE_WHOLE: u32 = 2;
+const REMEMBERED_PARTIAL_READS: u64 = 10_000;
+
 #[derive(Clone)]
 pub enum Contents {
     Encoded(Chunks),
@@ -53,6 +57,8 @@ pub struct ColumnCache {
     disk: Option<Arc<DiskCache>>,
     fetcher: Arc<Fetcher>,
     flights: Arc<Flights>,
+    /// How often some pages of a column have been fetched without the rest.
+    partial_reads: Cache<Key, u32>,
     /// These two are the attempt's own.
     cache_peers: CachePeers,
     ticket: Ticket,
@@ -70,7 +76,16 @@ impl ColumnCache {
         let entries = Cache::builder().max_capacity(capacity_bytes).weigher(weigh).build();
         let largest_bytes = (capacity_bytes / LARGEST_SHARE) as usize;
         let (flights, cache_peers, ticket) = Default::default();
-        Self { entries, largest_bytes, disk: disk.map(Arc::new), fetcher, flights, cache_peers, ticket }
+        Self {
+            entries,
+            largest_bytes,
+            disk: disk.map(Arc::new),
+            fetcher,
+            flights,
+            partial_reads: Cache::new(REMEMBERED_PARTIAL_READS),
+            cache_peers,
+            ticket,
+        }
     }
 
     pub fn with_cache_peers(&self, cache_peers: CachePeers) -> Self {
@@ -99,10 +114,28 @@ impl ColumnCache {
         self.entries.get(&key)
     }
 
+    pub fn source(&self) -> Source {
+        Source::new(self.fetcher.clone(), self.ticket.clone())
+    }
+
+    /// Asked before each fetch of only some of a column's pages, which no cache keeps.
+    pub fn prefers_whole(&self, footer: &Footer, row_group: &RowGroup, field: usize, bytes: u64) -> bool {
+        let key = (footer.fingerprint, row_group.index, field);
+        if self.disk.as_ref().is_some_and(|disk| disk.has(&key)) {
+            return true;
+        }
+        let reads = self.partial_reads.remove(&key).unwrap_or(0);
+        let is_hot = reads >= PARTIAL_READS_BEFORE_WHOLE && bytes <= self.largest_bytes as u64;
+        if !is_hot {
+            self.partial_reads.insert(key, reads.saturating_add(1));
+        }
+        is_hot
+    }
+
     /// For columns that are not in memory. Nothing is fetched until a claim is awaited.
     pub fn claim(&self, footer: &Arc<Footer>, row_group: RowGroup, fields: &[usize]) -> Vec<Claim> {
         let keys: Vec<Key> = fields.iter().map(|&field| (footer.fingerprint, row_group.index, field)).collect();
-        self.flights.claim(Source::new(self.fetcher.clone(), self.ticket.clone()), &keys, |keys, source| {
+        self.flights.claim(self.source(), &keys, |keys, source| {
             let (cache, footer, fields) = (self.clone(), footer.clone(), Vec::from_iter(keys.iter().map(|key| key.2)));
             async move { cache.fetch(&source, &footer, &row_group, &fields).await }.boxed()
         })

@@ -82,6 +82,13 @@ impl Block {
         Self::Coded(Codes::One(vec![0; rows].into()), Meaning::Entry(value))
     }
 
+    /// `values` are those of the rows that are `present`, of which there is at least one. Others get the first.
+    pub fn sparse(values: ArrayRef, present: &BooleanBuffer) -> Self {
+        let mut codes = vec![0; present.len()];
+        present.set_indices().zip(0..).for_each(|(row, code)| codes[row] = code);
+        Self::Coded(Codes::Four(codes.into()), Meaning::Entry(values))
+    }
+
     pub fn memory_bytes(&self) -> usize {
         match self {
             Self::Coded(codes, Meaning::Offset { .. }) => with_codes!(codes, codes => size_of_val(&**codes)),

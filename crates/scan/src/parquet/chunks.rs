@@ -52,6 +52,21 @@ impl Chunks {
         Ok(fetched)
     }
 
+    /// Some pages of a field. Each of `ranges` begins at a page. As in `fetch`, damage is given a second chance.
+    pub async fn fetch_pages(source: &Source, footer: &Footer, field: usize, ranges: &[Range<u64>]) -> Result<Self> {
+        let mut offset = 0;
+        for _ in 0..2 {
+            let starts = ranges.iter().map(|range| range.start);
+            let pieces: Arc<[(u64, Bytes)]> = starts.zip(source.read(footer, ranges).await?).collect();
+            match pieces.iter().find_map(|(start, bytes)| Some(start + damaged_page(bytes)? as u64)) {
+                Some(damaged) => offset = damaged,
+                None => return Ok(Self { pieces }),
+            }
+        }
+        let column = footer.fields()[field].name();
+        Err(corrupt(&footer.file, format!("the page of {column} at byte {offset} fails its checksum")))
+    }
+
     fn verify(&self, footer: &Footer, row_group: &RowGroup, field: usize) -> Result<()> {
         for chunk in footer.chunks(row_group, field) {
             let (start, length) = chunk.byte_range();

@@ -1,8 +1,10 @@
 //! From the bytes of a Parquet row group to the columns of its table.
 
 pub mod block;
+pub mod bloom;
 mod checksum;
 pub mod chunks;
 mod conform;
 pub mod interval;
+pub mod pages;
 pub mod row_group;

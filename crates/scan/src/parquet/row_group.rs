@@ -1,13 +1,17 @@
 //! A row group of one file, read as columns of its table.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
+use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::SchemaRef;
+use futures::TryFutureExt;
 use futures::future::try_join_all;
 use holdfast_tables::error::{Result, corrupt, decoding, unsupported};
 use holdfast_tables::file::DataFile;
 use holdfast_tables::footer::{ColumnOrigin, Footer, RowGroup};
+use holdfast_tables::page_index::PageIndex;
 use holdfast_tables::prune::Bounds;
 use holdfast_tables::schema::{TableColumn, field_id};
 
@@ -15,6 +19,7 @@ use crate::cache::memory::{BLOCK_ROWS, Column, ColumnCache, Contents};
 use crate::fetch::flights::Claim;
 use crate::parquet::block::{Block, Rows};
 use crate::parquet::conform::conform;
+use crate::parquet::pages::{PageChoice, SomePages};
 
 pub struct OpenFile {
     pub footer: Arc<Footer>,
@@ -45,66 +50,153 @@ impl OpenFile {
         self.footer.bounds(&self.data, &self.columns[column])
     }
 
-    /// For each column, the field that stores it.
-    pub fn fields(&self) -> impl Iterator<Item = Option<usize>> {
-        self.origins.iter().map(|origin| if let ColumnOrigin::Stored(field) = origin { Some(*field) } else { None })
+    /// The field that stores a column, unless it is a constant.
+    pub fn field(&self, column: usize) -> Option<usize> {
+        if let ColumnOrigin::Stored(field) = self.origins[column] { Some(field) } else { None }
     }
 }
 
-/// A row group that is about to be read, holding on to what the cache had of it.
+/// A row group that is about to be read, holding on to what the cache had of it and what has been fetched.
 pub struct Wanted {
-    file: Arc<OpenFile>,
-    row_group: RowGroup,
+    pub file: Arc<OpenFile>,
+    pub row_group: RowGroup,
     cache: ColumnCache,
-    /// For each column that is stored, its field.
-    stored: Vec<Option<(usize, Option<Contents>)>>,
+    /// For each column.
+    held: Vec<Option<Held>>,
+    claims: Vec<Claim>,
+    pub fetched_bytes: u64,
+}
+
+#[derive(Clone)]
+enum Held {
+    Whole(Contents),
+    Pages(Arc<SomePages>),
 }
 
 impl Wanted {
     pub fn new(file: Arc<OpenFile>, row_group: RowGroup, cache: &ColumnCache) -> Self {
-        let look_up = |field| (field, cache.get(&file.footer, &row_group, field));
-        Self { stored: file.fields().map(|field| field.map(look_up)).collect(), file, row_group, cache: cache.clone() }
+        let look_up = |column| cache.get(&file.footer, &row_group, file.field(column)?).map(Held::Whole);
+        let held = (0..file.columns.len()).map(look_up).collect();
+        Self { held, file, row_group, cache: cache.clone(), claims: Vec::new(), fetched_bytes: 0 }
     }
 
     /// The stored size of its columns, and of those among them that have to be fetched.
     pub fn bytes(&self) -> (u64, u64) {
-        let size = |field: usize| {
-            self.file.footer.chunks(&self.row_group, field).iter().map(|chunk| chunk.byte_range().1).sum::<u64>()
-        };
-        (self.stored.iter().flatten().map(|(field, _)| size(*field)).sum(), self.missing().map(size).sum())
+        let columns = 0..self.held.len();
+        (columns.clone().map(|it| self.stored_bytes(it)).sum(), columns.map(|it| self.missing_bytes(it)).sum())
     }
 
-    fn missing(&self) -> impl Iterator<Item = usize> {
-        self.stored.iter().flatten().filter(|(_, cached)| cached.is_none()).map(|(field, _)| *field)
+    pub fn missing_bytes(&self, column: usize) -> u64 {
+        if self.held[column].is_none() { self.stored_bytes(column) } else { 0 }
     }
 
-    pub async fn fetch(self) -> Result<RowGroupReader> {
-        let (footer, missing) = (&self.file.footer, self.missing().collect::<Vec<_>>());
-        let claims = if missing.is_empty() { Vec::new() } else { self.cache.claim(footer, self.row_group, &missing) };
-        let mut fetched = try_join_all(claims.iter().map(Claim::chunks)).await?.into_iter();
-        let mut column = |(field, cached): (usize, Option<Contents>)| {
-            let contents =
-                cached.or_else(|| fetched.next().map(Contents::Encoded)).expect("what was not cached was fetched");
-            Column::new(footer.clone(), self.row_group, field, self.cache.clone(), contents)
+    pub fn missing_columns(&self) -> Vec<usize> {
+        self.missing_among(&self.all_columns()).map(|(column, _)| column).collect()
+    }
+
+    fn stored_bytes(&self, column: usize) -> u64 {
+        let chunks = self.file.field(column).map_or(&[][..], |field| self.file.footer.chunks(&self.row_group, field));
+        chunks.iter().map(|chunk| chunk.byte_range().1).sum()
+    }
+
+    fn all_columns(&self) -> Vec<usize> {
+        (0..self.held.len()).collect()
+    }
+
+    /// Each with its field.
+    fn missing_among(&self, columns: &[usize]) -> impl Iterator<Item = (usize, usize)> {
+        let missing = (0..self.held.len()).filter(|column| self.held[*column].is_none() && columns.contains(column));
+        missing.filter_map(|column| Some((column, self.file.field(column)?)))
+    }
+
+    /// Every column, whole.
+    pub async fn fetch(mut self) -> Result<RowGroupReader> {
+        let columns = self.all_columns();
+        self.load(&columns).await?;
+        Ok(self.into_reader(&columns))
+    }
+
+    pub async fn load(&mut self, columns: &[usize]) -> Result<()> {
+        let (missing, fields): (Vec<_>, Vec<_>) = self.missing_among(columns).unzip();
+        if missing.is_empty() {
+            return Ok(());
+        }
+        let claims = self.cache.claim(&self.file.footer, self.row_group, &fields);
+        for (column, chunks) in missing.into_iter().zip(try_join_all(claims.iter().map(Claim::chunks)).await?) {
+            self.fetched_bytes += self.stored_bytes(column);
+            self.held[column] = Some(Held::Whole(Contents::Encoded(chunks)));
+        }
+        self.claims.extend(claims);
+        Ok(())
+    }
+
+    /// Enough of the columns to read `rows`: only their pages, where that is at most half.
+    pub async fn load_rows(
+        &mut self,
+        columns: &[usize],
+        rows: &BooleanBuffer,
+        indexes: &HashMap<usize, Arc<PageIndex>>,
+        gap_bytes: u64,
+    ) -> Result<()> {
+        let (footer, row_group, source) = (self.file.footer.clone(), self.row_group, self.cache.source());
+        let (mut whole, mut partial) = (Vec::new(), Vec::new());
+        for (column, field) in self.missing_among(columns) {
+            let bytes = self.stored_bytes(column);
+            let choose = |index| PageChoice::new(&footer, &row_group, field, Arc::clone(index), rows, gap_bytes);
+            match indexes.get(&column).map(choose).filter(|choice| choice.bytes() <= bytes / 2) {
+                Some(choice) if !self.cache.prefers_whole(&footer, &row_group, field, bytes) => {
+                    partial.push((column, field, choice));
+                }
+                _ => whole.push(column),
+            }
+        }
+        self.fetched_bytes += partial.iter().map(|(.., choice)| choice.bytes()).sum::<u64>();
+        let fetch = |(column, field, choice): (usize, usize, PageChoice)| {
+            choice.fetch(&source, footer.clone(), row_group, field).map_ok(move |pages| (column, pages))
         };
-        let columns: Vec<_> = self.stored.into_iter().map(|stored| stored.map(&mut column)).collect();
-        Ok(RowGroupReader {
-            blocks: vec![None; columns.len()],
-            columns,
-            file: self.file,
+        let (fetched, ()) = tokio::try_join!(try_join_all(partial.into_iter().map(fetch)), self.load(&whole))?;
+        for (column, pages) in fetched {
+            self.held[column] = Some(Held::Pages(Arc::new(pages)));
+        }
+        Ok(())
+    }
+
+    /// For columns that have been loaded.
+    pub fn reader(&self, columns: &[usize]) -> RowGroupReader {
+        let open = |(column, held): (usize, &Option<Held>)| match held.clone().filter(|_| columns.contains(&column))? {
+            Held::Pages(pages) => Some(Stored::Pages(pages)),
+            Held::Whole(contents) => {
+                let (footer, field) = (self.file.footer.clone(), self.file.field(column)?);
+                Some(Stored::Whole(Box::new(Column::new(footer, self.row_group, field, self.cache.clone(), contents))))
+            }
+        };
+        RowGroupReader {
+            columns: self.held.iter().enumerate().map(open).collect(),
+            blocks: vec![None; self.held.len()],
+            file: self.file.clone(),
             rows: self.row_group.rows as usize,
             number: 0,
-            _claims: claims,
-        })
+            _claims: Vec::new(),
+        }
     }
+
+    pub fn into_reader(self, columns: &[usize]) -> RowGroupReader {
+        let reader = self.reader(columns);
+        RowGroupReader { _claims: self.claims, ..reader }
+    }
+}
+
+enum Stored {
+    Whole(Box<Column>),
+    Pages(Arc<SomePages>),
 }
 
 /// Stands at one block of rows at a time, beginning with the first.
 pub struct RowGroupReader {
     file: Arc<OpenFile>,
     rows: usize,
-    /// `None` for a constant.
-    columns: Vec<Option<Column>>,
+    /// `None` for a constant, and for a column that will not be asked for.
+    columns: Vec<Option<Stored>>,
     number: usize,
     /// Those of the current rows that have been asked for.
     blocks: Vec<Option<Arc<Block>>>,
@@ -122,7 +214,11 @@ impl RowGroupReader {
         self.number += 1;
         self.blocks.fill(None);
         if self.current().is_empty() {
-            self.columns.drain(..).flatten().for_each(Column::finish);
+            for stored in self.columns.drain(..) {
+                if let Some(Stored::Whole(column)) = stored {
+                    column.finish();
+                }
+            }
         }
     }
 
@@ -130,11 +226,13 @@ impl RowGroupReader {
         if let Some(block) = &self.blocks[column] {
             return Ok(block.clone());
         }
+        let rows = self.current();
         let block = match (&mut self.columns[column], &self.file.origins[column]) {
-            (Some(stored), _) => stored.block(self.number)?,
+            (Some(Stored::Whole(stored)), _) => stored.block(self.number)?,
+            (Some(Stored::Pages(pages)), _) => pages.block(rows)?,
             (None, ColumnOrigin::Constant(value)) => {
                 let value = value.to_array().map_err(|error| corrupt(&self.file.footer.file, error))?;
-                Arc::new(Block::constant(value, self.current().len()))
+                Arc::new(Block::constant(value, rows.len()))
             }
             (None, ColumnOrigin::Stored(_)) => unreachable!("a stored column is fetched"),
         };

@@ -14,6 +14,7 @@ mod patches;
 mod plain_choices;
 mod selectivity;
 mod single_distinct;
+mod top_n_threshold;
 mod unused_marks;
 
 use std::sync::{Arc, LazyLock};
@@ -71,7 +72,8 @@ static RULES: LazyLock<Optimizer> = LazyLock::new(|| {
 
 pub fn optimize(plan: LogicalPlan) -> Result<LogicalPlan> {
     let plan = single_distinct::rewrite(RULES.optimize(plan, &context(), |_, _| {})?)?;
-    keep_column_of_series(plain_choices::rewrite(count_distinct::rewrite(with_joins_by_cost(plan)?)?)?)
+    let plan = top_n_threshold::rewrite(count_distinct::rewrite(with_joins_by_cost(plan)?)?)?;
+    keep_column_of_series(plain_choices::rewrite(plan)?)
 }
 
 /// It numbers the columns that rules add, so each plan has its own.
