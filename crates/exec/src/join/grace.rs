@@ -20,7 +20,7 @@ use crate::assemble::with_required_sorts;
 use crate::batches::Batches;
 use crate::hash_join::{ProbeExec, Table};
 use crate::spill::{self, Buckets, Hoard, Spilled};
-use crate::stand_in::{Run, take_over, with_inputs};
+use crate::stand_in::{Run, take_over};
 use crate::{leaf, sort};
 
 pub fn stand_in(operator: &Exec) -> Option<Run> {
@@ -39,9 +39,10 @@ async fn start(operator: Exec, context: Arc<TaskContext>) -> Result<Batches> {
     let mut hoard = Hoard::new(left.schema(), spill::reservation("join", &context), needs_of_datafusion);
     let mut rest = left.execute(0, Arc::clone(&context))?.boxed();
     if hoard.fill(&mut rest).await?.is_ok() {
-        // The very same join, since the other side's scans may have its dynamic filter.
+        // The very same join, since the other side's scans may have its dynamic filter. But a plain copy would also share
+        // the table of any earlier execution, such as the last round of a recursion.
         let inputs = vec![leaf::from_stream(left.schema(), hoard.into_stream())?, Arc::clone(right)];
-        return Ok(with_inputs(Arc::clone(&operator), inputs)?.execute(0, context)?.boxed());
+        return Ok(join.builder().reset_state().with_new_children(inputs)?.build()?.execute(0, context)?.boxed());
     }
     let bare = HashJoinExec::try_new(
         Arc::clone(left),

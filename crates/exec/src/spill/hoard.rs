@@ -6,7 +6,7 @@ use std::sync::Arc;
 use datafusion::arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions, new_empty_array};
 use datafusion::arrow::compute::concat;
 use datafusion::arrow::datatypes::SchemaRef;
-use datafusion::common::Result;
+use datafusion::common::{Result, resources_err};
 use datafusion::execution::memory_pool::MemoryReservation;
 use futures::{StreamExt, TryStreamExt, stream};
 use holdfast_shuffle::without_slack;
@@ -50,8 +50,10 @@ impl Hoard {
             (self.bytes, self.rows) = (self.bytes + bytes, self.rows + batch.num_rows());
             self.batches.push_back((batch, bytes));
             let all = self.bytes + (self.needs)(self.bytes, self.rows).max(self.rows * COLUMN_BYTES_PER_ROW);
-            let is_too_much = self.bytes > MOST_BYTES && self.reservation.consumer().can_spill();
-            if let Err(refusal) = self.reservation.try_resize(if is_too_much { usize::MAX / 2 } else { all }) {
+            if self.bytes > MOST_BYTES && self.reservation.consumer().can_spill() {
+                return Ok(resources_err!("there are too many rows for one batch"));
+            }
+            if let Err(refusal) = self.reservation.try_resize(all) {
                 return Ok(Err(refusal));
             }
         }

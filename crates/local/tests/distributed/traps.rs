@@ -104,6 +104,20 @@ async fn a_recursive_cte_runs_in_one_task() {
     world.check(&format!("{reach} select f.id from r join facts f on f.k = n")).await;
 }
 
+/// A copy of a hash join shares its table with the original, and a round that used the last one's would be wrong.
+#[tokio::test(flavor = "multi_thread")]
+async fn each_round_of_a_recursion_builds_its_own_table() {
+    let world = World::new().await;
+    let steps = [
+        "select n + 1 from r where n < 5 and n in (select id from facts)",
+        "select id + 1 from dims where id < 5 and id in (select n from r)",
+        "select n + 1 from r where n < 5 and not exists (select 1 from facts where id = n + 2996)",
+    ];
+    for step in steps {
+        world.check(&format!("with recursive r(n) as (select cast(1 as bigint) union {step}) select * from r")).await;
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn both_mentions_of_a_cte_see_one_float_sum() {
     let world = World::new().await;
