@@ -64,6 +64,7 @@ Entries keep the words of their day. [ARCHITECTURE.md](../ARCHITECTURE.md#glossa
 - [Runtime filters](runtime-filters.md)
 - [Hot keys](skew.md)
 - [The scan, and a cache of decoded columns](scan.md)
+- [Large reads, or two phases? Each row group decides](reading-less.md)
 - [Our own GROUP BY](group-by.md)
 - [Our own join table](join-table.md)
 - [Sorting by numbers, and windows over many partitions](sort-and-windows.md)
