@@ -68,8 +68,10 @@ Entries keep the words of their day. [ARCHITECTURE.md](../ARCHITECTURE.md#glossa
 - [Our own GROUP BY](group-by.md)
 - [Our own join table](join-table.md)
 - [Sorting by numbers, and windows over many partitions](sort-and-windows.md)
+- [Four queries that a single process ran faster](few-and-many-groups.md)
 - [Cliffs that no benchmark has](cliffs.md)
 - [The shuffle's format: not Arrow IPC](shuffle-format.md)
+- [A row should cost the same in a shuffle of any width](shuffle-width.md)
 - [When to compress a shuffle](shuffle-network.md)
 - [Staying within `--memory`](memory.md)
 - [Operators spill from within](spilling.md)

@@ -30,6 +30,20 @@ blocks, made no difference that we can see here, where memory was plentiful.
 Huge pages also made an idle worker 45 to 52 MiB, against a target of 50. They now stay off until the first task, and it
 is 35 to 41.
 
+## One arena
+With 2 GiB a worker, a quarter of the wide query's CPU went to faulting pages in and giving them back. Each of the four
+arenas kept its own peak resident, so the process reached 90% again and again, with far less than that in use.
+
+| the wide query at SF10 on two workers of 4 cores and 2 GiB; one run each on a busy machine | page faults | system CPU s |
+|---|---|---|
+| Four arenas | 6,646,000 | 46 |
+| Four, and any free extent may be split (`lg_extent_max_active_fit`) | 6,031,000 | 33 |
+| Four, and a fifth for all blocks over 256 KiB | 5,531,000 | 31 |
+| **One** | 1,828,000 | 17 |
+
+So there is one arena for each 8 cores, and its small sizes have four locks each. What that costs a worker of many cores,
+or a busy coordinator, was not measured.
+
 ## What it does not cure
 A new worker must still touch its memory once. In a first pass, `perf` put 22% of the workers' time in the kernel's clearing
 of pages, on a virtual machine. Touching it in advance would spare a replacement's first tasks, but then an idle worker

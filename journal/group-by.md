@@ -31,4 +31,4 @@ So it pays for many groups and for rollups, and not at all for few groups or for
 DataFusion's table. Looking up long strings was 37% of the CPU of `top_brokers`, and is the next thing to fix.
 
 It cannot spill. A final table that outgrows its memory fails the attempt, and the retry uses DataFusion's operator. That
-wastes one attempt in the rare case, and saves us writing and testing a second way to spill.
+wastes one attempt in the rare case, and saves us writing and testing a second way to spill. (It [spills now](spilling.md).)

@@ -14,7 +14,7 @@ worker. DataFusion's memory pool does not prevent that. It counts only what oper
 | The guard | A thread watches the resident size. At 90% it gives back freed memory, then moves outputs to the disk, then empties the cache. At 108% it fails the largest task. |
 
 The fast operators cannot spill, and are tried first. That wastes an attempt when data is larger than was planned for,
-and costs nothing otherwise.
+and costs nothing otherwise. (They [spill from within](spilling.md) now, and a retry keeps its plan.)
 
 TPC-H SF30, which is 12 GB of Parquet, gives all 22 right answers on 8 workers of 1 GiB, and the largest worker reaches
 0.63 GiB. Before joins of tables in key order did without a shuffle, it reached 0.91 GiB (one run each on a busy 32-core

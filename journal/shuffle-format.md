@@ -48,4 +48,4 @@ Packing is always on: within one machine it costs those 2%, and everywhere it sa
 
 ## What is still slow
 With 1,024 partitions a row costs three to five times as much to write, in either format. A batch of 8,192 rows then gives
-each partition eight. We have not tried gathering several batches before scattering them.
+each partition eight. [shuffle-width.md](shuffle-width.md) tells how that was mended.
