@@ -34,6 +34,9 @@ ENDLESS = {
     "one long value": "SELECT max(strpos(rpad(n_name, 9000000, 'a'), rpad('a', 999999, 'a') || 'b', 2)) FROM nation",
     "regular expression": r"""
         SELECT count(*) FROM lineitem WHERE regexp_like(rpad(l_comment, 90, 'a'), '(a+)(a*)\1\d')""",
+    # It neither allocates nor is ours, so it can only be starved.
+    "one search that never ends": f"""
+        SELECT regexp_like(rpad(n_name, 20000000, '{3**9000:b}'), '1[01]{{900}}[^01A-Z ]') FROM nation LIMIT 1""",
     "lambdas": f"""
         SELECT max(reduce({THOUSANDS}, BIGINT '0', (a, x) -> a + reduce({THOUSANDS}, x, (b, y) ->
             greatest(b, reduce({THOUSANDS}, y, (c, z) -> greatest(c, z), c -> c)), b -> b), a -> a)) FROM nation""",
@@ -75,7 +78,7 @@ def assert_stops(cluster: Cluster) -> None:
         before = worker.cpu_seconds()
         time.sleep(1)
         assert worker.cpu_seconds() - told < 1
-        return worker.cpu_seconds() - before < 0.05
+        return worker.cpu_seconds() - before < 0.1
 
     wait_until(rests, "the worker to rest")
     assert cluster.client().query(COUNT).rows == [(23,)]

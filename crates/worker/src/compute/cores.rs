@@ -10,6 +10,7 @@ use tokio::runtime::Handle;
 
 use super::job::{Job, State};
 use super::pace::Pace;
+use super::starve::{self, Starvation};
 use super::threads::{self, Thread};
 
 /// Most steps are shorter. One that lasts this long is charged as it goes, and may lose its core.
@@ -46,6 +47,8 @@ struct Step {
     cpu_at_start: Duration,
     cpu_counted: Duration,
     holds_core: bool,
+    /// Its attempt has been stopped, and it has yet to end. It has no claim on a core.
+    starvation: Option<Starvation>,
 }
 
 impl Step {
@@ -76,6 +79,7 @@ enum Victims {
 
 impl Cores {
     pub fn start(count: usize, shares: Shares) -> io::Result<Arc<Self>> {
+        starve::prepare()?;
         let ready = FairQueue::new(shares, CORE_CREDIT_US * count as u64);
         let table = Mutex::new(Table { ready, steps: Vec::new(), spare: Vec::new(), unsupervised: false });
         let cores = Arc::new(Self {
@@ -126,7 +130,7 @@ impl Cores {
         let Some(next) = table.ready.peek().map(|job| job.ticket.priority()) else { return false };
         let gives_way = |step: &&Step| {
             let may_lose_core = matches!(victims, Victims::Any) || step.is_long(now) || !step.holds_core;
-            may_lose_core && table.ready.prefers(next, step.priority)
+            step.starvation.is_some() || (may_lose_core && table.ready.prefers(next, step.priority))
         };
         if table.steps.iter().filter(|step| !gives_way(step)).count() >= self.count {
             return false;
@@ -148,6 +152,7 @@ impl Cores {
             cpu_at_start: cpu,
             cpu_counted: cpu,
             holds_core: true,
+            starvation: None,
         });
         table.deal_cores(self.count);
         true
@@ -199,6 +204,10 @@ impl Cores {
                 step.charge(ready, &self.pace, now, step.thread.cpu_time());
                 step.priority = step.job.ticket.priority();
                 step.turn = step.turn.in_lane(step.priority.lane);
+                if step.job.state() == State::Over {
+                    let starvation = step.starvation.get_or_insert_with(|| Starvation::begin(step.cpu_counted));
+                    starvation.enforce(step.thread.id, step.cpu_counted);
+                }
                 if !step.holds_core && step.cpu_counted - step.cpu_at_start >= NICE_AFTER {
                     step.thread.make_nice();
                 }
@@ -232,8 +241,8 @@ impl Table {
 
     /// If there are more steps than cores, the cores count as held by those that should go first.
     fn deal_cores(&mut self, cores: usize) {
-        self.steps.iter_mut().for_each(|step| step.holds_core = true);
-        for _ in cores..self.steps.len() {
+        self.steps.iter_mut().for_each(|step| step.holds_core = step.starvation.is_none());
+        for _ in cores..self.steps.iter().filter(|step| step.holds_core).count() {
             let holders = self.steps.iter_mut().filter(|step| step.holds_core);
             let last = holders.reduce(|a, b| if self.ready.prefers(a.priority, b.priority) { b } else { a });
             last.expect("there are more than the cores").holds_core = false;

@@ -10,6 +10,7 @@
 mod cores;
 mod job;
 mod pace;
+mod starve;
 mod threads;
 
 use std::io;

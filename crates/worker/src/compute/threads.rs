@@ -20,7 +20,7 @@ const COMPUTE_NICE: i32 = 4;
 const OVERRUN_NICE: i32 = 19;
 
 pub(super) struct Thread {
-    id: libc::id_t,
+    pub id: libc::id_t,
     clock: ClockId,
     /// Its clock at the end of its last step.
     cpu_ns: AtomicU64,

@@ -56,6 +56,7 @@ pub(super) struct Focus<'a, 'b> {
 
 impl<'a> Evaluator<'a, '_> {
     pub fn node(&self, node: &'a Node, focus: Focus<'a, '_>) -> Found<'a> {
+        holdfast_interrupt::check();
         Ok(vec![match node {
             Node::Document => self.document.clone(),
             Node::Parameter(position) => return Ok(Vec::from_iter(self.parameters[*position].clone())),
