@@ -2,6 +2,7 @@
 
 import contextlib
 import math
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import asdict, dataclass
@@ -40,10 +41,10 @@ class Trial:
 def add_commands(commands: Commands) -> None:
     parser = add_command(commands, "sick", run_sick)
     add = parser.add_argument
-    add("--illnesses", type=names, default=",".join(ILLNESSES), help="each is a run of its own")
+    add("--illnesses", type=names, default=",".join(ILLNESSES), help="each gets a fleet of its own")
     add("--seconds", type=float, default=120, help="how long the illness lasts")
-    add("--rate", type=float, default=8, help="queries a second, of which a fifth are ad hoc")
-    add_data_options(parser, scale=0.1)
+    add("--rate", type=float, default=5, help="queries a second for each fleet, of which a fifth are ad hoc")
+    add_data_options(parser, scale=0.02)
     add_node_options(parser)
     add_service_options(parser, store="cloud")
 
@@ -53,12 +54,13 @@ def run_sick(options: Options) -> bool:
     folder, duration = tables.tables(options.scale, options.data_seed), options.seconds + 2 * WELL_SECONDS
     counts = {"dashboard": round(0.8 * options.rate * duration), "adhoc": round(0.2 * options.rate * duration)}
     planned = load.arrivals(Templates(1, options.rounds), counts, duration, seed=1)
-    trials, answers, history = {}, [], History()
-    with open_site(options, folder, hosts=True) as site:
-        for illness in (ABSENT, *options.illnesses):
-            trials[illness], its_answers = _trial(options, site, illness, planned, history)
-            answers += its_answers
-            print(*_row(illness, trials, options.seconds), sep="  ")
+    states, history = (ABSENT, *options.illnesses), History()
+    ready = threading.Barrier(len(states), timeout=300)
+    # All at once and on the same cores, so that whatever else the machine does slows each fleet alike.
+    with open_site(options, folder, hosts=True) as site, ThreadPoolExecutor(len(states)) as pool:
+        results = list(pool.map(lambda state: _trial(options, site, state, planned, history, ready), states))
+    trials = {state: trial for state, (trial, _) in zip(states, results, strict=True)}
+    answers = [answer for _, its in results for answer in its]
     faults = Checker(folder).faults(answers) + history.violations()
     header = ["one worker is", "errors", "set aside after s", "back after s"]
     header += [f"{kind} {figure}" for kind in KINDS for figure in ("p95 s", "/ absent", "once set aside")]
@@ -75,7 +77,7 @@ def run_sick(options: Options) -> bool:
 
 
 def _trial(
-    options: Options, site: Site, illness: str, planned: list[load.Arrival], history: History
+    options: Options, site: Site, illness: str, planned: list[load.Arrival], history: History, ready: threading.Barrier
 ) -> tuple[Trial, list[Answer]]:
     with (
         engines.open_holdfast(options, site) as fleet,
@@ -89,6 +91,8 @@ def _trial(
         if illness == ABSENT:
             patient.node.kill()
         fleet.wait_ready()
+        # They get the same queries, but not at the same instant.
+        time.sleep(0.37 * ready.wait())
 
         def watch(seconds: float, wanted: bool) -> float:
             """Waits so long, and returns how soon the patient was set aside, or no longer."""

@@ -41,6 +41,7 @@ Entries keep the words of their day. [ARCHITECTURE.md](../ARCHITECTURE.md#glossa
 - [Borrowing a cache miss from another worker](borrowing.md)
 - [A "not found" that was out of date](stale-not-found.md)
 - [A query that kills its workers](poison-tasks.md)
+- [Telling a sick worker from a sick service](sick-workers.md)
 - [Upgrading without losing a query](upgrades.md)
 - [A ledger format that can grow, and a version that cannot be forgotten](ledger-format.md)
 - [Faults that coincide, and why 300,000 seeds missed them](coinciding-faults.md)
@@ -75,6 +76,7 @@ Entries keep the words of their day. [ARCHITECTURE.md](../ARCHITECTURE.md#glossa
 - [When to compress a shuffle](shuffle-network.md)
 - [Staying within `--memory`](memory.md)
 - [Operators spill from within](spilling.md)
+- [Stopping a task in the middle of a step](interrupts.md)
 - [The allocator: keep freed memory, in huge pages](allocator.md)
 - [Dashboards beside long queries](class-isolation.md)
 - [Long queries run in the background](background.md)

@@ -49,4 +49,4 @@ A single group or window partition that is larger than the worker cannot be spil
 looks every 4 ms at best and a task stops only between batches, so one huge allocation can still pass the limit. So can
 rows of many megabytes on their way through a shuffle: a `string_agg` of 800 MB into two groups fails as it should, but
 first takes a worker of 256 MiB to about 350, or to 400 if it sorts. A batch is bounded in rows only, so a join that computes
-a text of 50 KB for each pair reached 1,056 MiB.
+a text of 50 KB for each pair reached 1,056 MiB. That is why the allocator now [refuses such requests](interrupts.md).

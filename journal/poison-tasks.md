@@ -19,6 +19,25 @@ doubling up to 32 s, and the stall limit fails it with a retryable error in the 
 
 In the simulator's `poison` scenario, ten losses in a row take 67 s and the query then completes.
 
+## That was not enough
+An adversary's check killed 108 workers in 125 s with one window function. Its input was rebuilt after each loss, and each
+rebuilt task cleared the strikes. Now only a task's first finish does. But the real gaps were two others.
+
+Nearly every crash was for memory, and [those no longer happen](interrupts.md).
+
+And a crash can be told from a reclaim after all. We first meant to give each worker a parent process that outlives it. But a
+parent knows only that the worker died, and a kill for memory looks like a kill by an operator. The signal of a real crash goes to
+the thread that caused it, and the other threads live until its handler returns. So the handler waits up to 2 s while the worker
+names the attempt in its *last words*. No reclaim sends such a signal, so no storm blames a query.
+
+On the first report the owner stops the stage's other attempts, and runs that task alone until it finishes. The third
+report fails the query with `QUERY_CRASHES_WORKERS`.
+
 ## What it does not do
-The first five waves are free, so a query whose every task is poison can still take down the whole fleet five times
-before it slows. Other queries lose time, and no answers.
+If every task of a wide stage crashes at once, all their workers die before the first report arrives. The query then fails, so
+that is one wave, but it can be more than three workers. Two cures were weighed and not built. Starting each stage on three
+workers costs every query a round trip, and catches only what crashes at once. Parking the crashed thread and carrying on
+means trusting a process whose allocator may be locked or whose memory may be damaged.
+
+The count is the owner's, and starts again after a takeover. A worker that is killed outright, as by the kernel when
+`--memory` is more than the machine has, still says nothing, and then the query is only slowed.

@@ -122,3 +122,15 @@ def test_with_users_it_asks_for_a_token_and_shows_only_that_users_queries(page, 
     expect(page.get_by_role("alert")).to_contain_text("NOT_FOUND")
     page.get_by_role("button", name="Sign out").click()
     expect(page.get_by_label("Token")).to_be_visible()
+
+
+def test_the_fleet_says_why_a_worker_is_set_aside_and_what_all_share(page, new_cluster, tpch_on_s3, services, proxy):
+    cluster = new_cluster(tpch_on_s3, **services, worker_env=proxy.env).start(workers=1)
+    proxy.set(refuse=True)
+    refused = cluster.add_worker()
+    cluster.client().submit("SELECT max(l_comment) FROM lineitem")
+
+    page.goto(cluster.urls()[0] + "/#/fleet")
+
+    page.get_by_role("row").filter(has_text=refused.id).filter(has_text="403").wait_for()
+    page.get_by_text("None is set aside for it").wait_for()

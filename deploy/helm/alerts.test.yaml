@@ -40,11 +40,13 @@ tests:
       - {series: 'holdfast_worker_store_failures_total{pod="w"}', values: 0+40x60}
       - {series: 'holdfast_scheduler_events_total{event="worker_left"}', values: 0x60}
       - {series: 'holdfast_scheduler_events_total{event="worker_declared_dead"}', values: 0+1x60}
+      - {series: 'holdfast_scheduler_events_total{event="worker_set_aside"}', values: 0+1x60}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 30m
         exp_samples:
           - {labels: '{alertname="HoldfastHasNoWorker"}', value: 1}
+          - {labels: '{alertname="HoldfastSetsWorkersAside"}', value: 1}
           - {labels: '{alertname="HoldfastRefusesQueries"}', value: 1}
           - {labels: '{alertname="HoldfastLedgerFails"}', value: 1}
           - {labels: '{alertname="HoldfastLedgerIsSlow"}', value: 1}

@@ -21,6 +21,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Every coordinator refuses {{ $labels.class }} queries. Add workers, or coordinators if those are not busy.
+      - alert: HoldfastSetsWorkersAside
+        expr: sum by (namespace) (increase(holdfast_scheduler_events_total{event="worker_set_aside"}[10m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: A worker is sick, and gets no tasks. The console's fleet says which, and why.
       - alert: HoldfastLedgerFails
         expr: >
           sum by (namespace) (rate(holdfast_ledger_append_seconds_count{outcome="unknown"}[5m]))

@@ -41,12 +41,13 @@ impl Health {
     /// `standstill` is that of the attempt which has gone longest without computing.
     pub fn handle_tick(&mut self, standstill: Duration) {
         let (now, unwell) = (Instant::now(), |_| Report::Unwell { slow: false });
-        if now >= self.disk_due {
+        let has_stalled = now >= self.store_due && standstill >= STALL;
+        if now >= self.disk_due || has_stalled {
             self.disk_due = now + CHECK_EVERY;
             let probes = self.probes.clone();
             self.under_way.spawn(async move { probes.disk().await.map(unwell) });
         }
-        if now >= self.store_due && standstill >= STALL {
+        if has_stalled {
             self.store_due = now + CHECK_EVERY;
             let probes = self.probes.clone();
             self.under_way.spawn(async move { probes.store().await.map(unwell) });
