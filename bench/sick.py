@@ -10,6 +10,7 @@ from dataclasses import asdict, dataclass
 from matplotlib.figure import Figure
 
 from harness import History
+from harness.cluster import DISTRIBUTE
 from harness.cluster.illness import ILLNESSES, Patient
 from harness.services.store_proxy import StoreProxy
 
@@ -43,7 +44,7 @@ def add_commands(commands: Commands) -> None:
     add = parser.add_argument
     add("--illnesses", type=names, default=",".join(ILLNESSES), help="each gets a fleet of its own")
     add("--seconds", type=float, default=120, help="how long the illness lasts")
-    add("--rate", type=float, default=5, help="queries a second for each fleet, of which a fifth are ad hoc")
+    add("--rate", type=float, default=3, help="queries a second for each fleet, of which a fifth are ad hoc")
     add_data_options(parser, scale=0.02)
     add_node_options(parser)
     add_service_options(parser, store="cloud")
@@ -84,6 +85,8 @@ def _trial(
         StoreProxy(site.scratch, site.proxy.endpoint, address=site.network.address) as proxy,
     ):
         fleet.cluster.settings["worker"].update(NO_CACHES)
+        # So that small queries span the fleet and shuffle, as large ones would.
+        fleet.cluster.settings["coordinator"].update(DISTRIBUTE)
         fleet.start_node("coordinator", 0)
         for slot in range(1, options.workers):
             fleet.start_node("worker", slot)

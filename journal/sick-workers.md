@@ -18,7 +18,7 @@ another cure, and no text tells them apart.
 
 ## What was built
 A *concern* is a failed task, a reader that cannot reach a holder, or the worker's own report: its disk fails a probe, the store
-does while a task stands still, or its steps get under a fifth of a core. The coordinator then examines the worker and a
+does while a task stands still, or its steps get under an eighth of a core. The coordinator then examines the worker and a
 panel of seven at the same moment. All probe their disks and the store, and if the concern calls for it, each other and their speed.
 
 A worker is set aside if it fails twice in a row where another passes; three times for speed, and five if most of the panel

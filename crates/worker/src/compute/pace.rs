@@ -6,7 +6,7 @@ use std::time::Duration;
 /// Steps that take less than this in all say too little.
 const ENOUGH: Duration = Duration::from_millis(400);
 /// Steps are slow if they get less than this fraction of a core.
-const SLOW_DIVISOR: u64 = 5;
+const SLOW_DIVISOR: u64 = 8;
 
 #[derive(Debug, Default)]
 pub struct Pace {

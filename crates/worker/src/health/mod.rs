@@ -15,8 +15,10 @@ use crate::compute::Pace;
 const CHECK_EVERY: Duration = Duration::from_secs(2);
 /// Asking the store costs money, so it is asked only while some attempt has stood still for this long.
 const STALL: Duration = Duration::from_millis(500);
-/// To look into a worker's speed takes a moment of several workers' cores.
-const COMPLAIN_OF_SPEED_EVERY: Duration = Duration::from_secs(5);
+/// To measure its speed takes a moment of the worker's cores, and to compare it a moment of several workers'. So it measures
+/// only after slow steps, and complains only if that confirms them.
+const MEASURE_SPEED_EVERY: Duration = Duration::from_secs(5);
+const SLOW_PERCENT: u8 = 25;
 
 pub enum Report {
     Unwell { slow: bool },
@@ -53,8 +55,11 @@ impl Health {
             self.under_way.spawn(async move { probes.store().await.map(unwell) });
         }
         if self.pace.take_is_slow() && now >= self.speed_due {
-            self.speed_due = now + COMPLAIN_OF_SPEED_EVERY;
-            self.under_way.spawn(async { Some(Report::Unwell { slow: true }) });
+            self.speed_due = now + MEASURE_SPEED_EVERY;
+            let probes = self.probes.clone();
+            self.under_way.spawn(async move {
+                (probes.speed_percent().await? < SLOW_PERCENT).then_some(Report::Unwell { slow: true })
+            });
         }
     }
 

@@ -72,7 +72,7 @@ impl Probes {
     }
 
     /// The whole process's time counts, so that a worker does not look slow for being busy.
-    async fn speed_percent(&self) -> Option<u8> {
+    pub async fn speed_percent(&self) -> Option<u8> {
         let cpu = || ClockId::CLOCK_PROCESS_CPUTIME_ID.now().ok().map(Duration::from);
         let (threads, started, before) = (self.cores.min(MOST_SPINNERS), Instant::now(), cpu()?);
         let spin = move || while started.elapsed() < SPIN_FOR {};
