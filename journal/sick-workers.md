@@ -41,7 +41,34 @@ The fuzzer's new mix has refused, hung and slow workers, and tasks that crash th
 | Three lone failures set a worker aside, and its tasks got speculative attempts | Tasks that fail at random everywhere did that to a sound worker, in 2 of 10,000 of the old seeds | Five, and no speculation. |
 
 ## Measured
-MEASURED
+`scripts/bench sick`: seven fleets of eight workers at once on a busy 32-core machine, with the caches off, a cloud's latency,
+3 queries a second each, and one worker sick for 120 s. No query failed, and all 2,940 answers were right. The p95 counts from the
+start of the illness, against a fleet without the worker (0.48 s and 1.16 s). The aim was 1.25.
+
+| one worker is | set aside after | back after | dashboards | ad hoc |
+|---|---|---|---|---|
+| refused by the store | 1.0 s | 3.1 s | 0.91 | 0.91 |
+| cut off from the store | 2.9 s | 1.1 s | 1.10 | 0.96 |
+| with a hung disk | 2.6 s | 0.1 s | 1.00 | 0.97 |
+| with a failing disk | 1.4 s | 0.4 s | 1.07 | 1.01 |
+| at 5% of its speed | 1.8 s | 2.8 s | 1.18 | 1.02 |
+| cut off from three peers | 4.4 s | 1.7 s | 1.17 | **1.27**; 1.03 once set aside |
+
+![Each query's time, while one worker is sick](../docs/plots/sick.png)
+
+That is one run, made before the change to slowness below, and noise is about a tenth. The other runs:
+
+- After that change, on a machine so overloaded that every fleet's p95 was 14 s and 22 s: no failure, set aside after 0.9 to 7.2 s,
+  and ratios of 0.95 to 1.18, which say little.
+- With queries too small to span the fleet: at most 1.07. But the worker then gets few tasks to show its illness on. Slowness took
+  15 s to find, the store's silence 10 s, and the cut between peers was never met.
+- Our first benchmark ran the fleets one after another, and gave up to 1.61. A failing disk that held up no query scored 1.44, so it
+  measured the machine's other work.
+
+**The calm path.** Over 16 passes of TPC-H at scale 1, in turn, two fleets with [interrupts](interrupts.md) and these checks used 50.7
+CPU seconds, and two of a build without them 50.2. The first time it was 13% more, all in a few passes. We took that for false alarms of
+slowness on the loaded machine, each of which has every examined worker spin for 0.2 s. It went when the threshold fell from a fifth of
+a core to an eighth, and the worker had to confirm its slowness by itself first.
 
 ## Limits
 Speed is the CPU time that a worker gets, so a core that runs at a low clock is not seen; speculative attempts cover it. A disk
