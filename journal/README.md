@@ -98,6 +98,7 @@ Entries keep the words of their day. [ARCHITECTURE.md](../ARCHITECTURE.md#glossa
 - [A simulator round the production scheduler, and what it found](simulator.md)
 - [Hitting a query at a known point](fault-tests.md)
 - [The independent check](independent-check.md)
+- [Two loops: `make check` and `make test`](test-loops.md)
 - [A benchmark in which churn is not free](benchmark-design.md)
 - [Measuring the peers fairly](measuring-peers.md)
 

@@ -9,6 +9,7 @@ Maturin is the usual way to put a Rust program in a wheel, and was not tried. It
 wheel would build the engine once more, or test another binary than the other tests do. A hook of 25 lines for Hatchling
 takes the binary that is there, strips it, and reads the glibc version that it needs. The test installs that wheel in an empty
 environment, starts a cluster from it, and reads a result with pandas and Polars.
+It is 63 MB, and the binary in it 185 MB, down from 262. `auditwheel show` agreed with the tag that the hook chose.
 
 ## The client
 Two million rows of five columns (two integers, a decimal, a date and a text), three runs each, on a busy 32-core machine:
