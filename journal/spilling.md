@@ -41,7 +41,7 @@ aggregate that holds its groups.
 The join that can spill runs DataFusion's own when the rows do fit, on a copy with other inputs. A copy shares its hash table
 with the original, so in a recursion every round met the first round's table: a wrong answer, which no test saw, since all
 our recursions happened to build on the side that does not change. I found it by reading the library's source, and it has a test now.
-No generator of queries makes recursions.
+No generator of queries made recursions. One does now, and the defect fails 36 of its 166.
 
 ## Limits
 One group's state must fit a worker: `array_agg` or `string_agg` of everything does not spill. So must a partition under

@@ -10,10 +10,11 @@ import duckdb
 import pyarrow.parquet as pq
 import pytest
 
-from harness import QueryFailed
+from harness import Oracle, QueryFailed
 from harness.answers.compare import Expected, Run, WrongAnswer
 from harness.random_sql import write_tables
 from harness.random_sql.correlated import correlated_query, duckdb_answer, sqlite_answer
+from harness.random_sql.recursive import EDGES, recursive_query
 from harness.random_sql.unrepeatable import FACTS, unrepeatable_query
 
 COUNT = int(os.environ.get("RANDOM_QUERIES", "500"))
@@ -77,3 +78,14 @@ def test_every_mention_of_something_unrepeatable_sees_one_execution(sizes, new_c
         in_any_order([(0,)]).check(client.query(unrepeatable_query(seed)).rows)
 
     assert_all_right(check, seeds(sizes, COUNT // 3), unrepeatable_query)
+
+
+def test_each_round_of_a_recursion_sees_only_the_round_before(new_cluster, tmp_path):
+    (tmp_path / "tables/edges").mkdir(parents=True)
+    pq.write_table(duckdb.sql(EDGES).to_arrow_table(), tmp_path / "tables/edges/0.parquet")
+    client, oracle = new_cluster(tmp_path / "tables").start(workers=1).client(), Oracle(tmp_path / "tables", threads=1)
+
+    def check(seed: int) -> None:
+        oracle.check(recursive_query(seed), client.query(recursive_query(seed)))
+
+    assert_all_right(check, seeds("one-task", COUNT // 3), recursive_query)
