@@ -35,6 +35,9 @@ Entries keep the words of their day. [ARCHITECTURE.md](../ARCHITECTURE.md#glossa
 ## Surviving churn
 - [How much to save: five settings](durability.md)
 - [When an output is worth saving](when-to-save.md)
+- [Pricing insurance](insurance.md)
+- [Not waiting on a coordinator that has gone silent](silent-coordinators.md)
+- [How many workers to ask for, and what a query costs](wanted-workers.md)
 - [A drain sends its data to the store, not to peers](drain-target.md)
 - [Saving an output is cheap. Reading it back in slices is not](restoring.md)
 - [A replacement should not be slow](cold-workers.md)

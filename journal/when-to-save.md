@@ -53,3 +53,5 @@ A query of under three seconds still uploads nothing.
 The horizon is a constant. It should come from the loss rate that the fleet really sees: at 10% in ten minutes, most of
 these uploads never pay for themselves in CPU, and buy only a shorter tail. And a task that is lost *while it runs* still
 costs its whole length, because a rebuild cannot be split.
+
+The horizon has since been replaced: [insurance.md](insurance.md).

@@ -76,6 +76,9 @@ def test_the_chart_fits_the_schemas_of_kubernetes(values):
     for resource in resources:
         if resource["kind"] == "PrometheusRule":
             assert resource["spec"] == yaml.safe_load((CHART / "alerts.yaml").read_text())
+        elif resource["kind"] == "ScaledObject":
+            assert resource["spec"]["scaleTargetRef"]["name"] in {other["metadata"]["name"] for other in resources}
+            assert "holdfast_wanted_workers{" in resource["spec"]["triggers"][0]["metadata"]["query"]
         elif resource["kind"] != "PodMonitor":
             kubernetes_validate.validate(resource, "1.35", strict=True)
 

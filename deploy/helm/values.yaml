@@ -69,9 +69,10 @@ workers:
     memoryGiB: 31
     diskGiB: 200
     replicas: 4
-    # Above `replicas`, an autoscaler moves between the two. It needs an adapter that serves the coordinators' average
-    # holdfast_fleet_occupancy as an external metric.
+    # Above `replicas`, KEDA moves between the two, following holdfast_wanted_workers in `monitoring.prometheus`.
     maxReplicas: 0
+    # This pool's part of the wanted workers, if there are several pools.
+    share: 1
     settings: {}
 
 etcd:
@@ -92,6 +93,8 @@ service:
 monitoring:
   # Its pods may reach the nodes.
   namespace: monitoring
+  # Where KEDA asks for metrics.
+  prometheus: http://prometheus-operated.monitoring:9090
   # Makes a PodMonitor and a PrometheusRule, for the Prometheus operator.
   operator: false
   # By which your Prometheus selects them.

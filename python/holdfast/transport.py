@@ -5,14 +5,16 @@ send the same request to the next address.
 """
 
 import contextlib
+import functools
 import json
+import queue
 import random
 import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import urllib3
-from urllib3.exceptions import HTTPError, ReadTimeoutError, SSLError
+from urllib3.exceptions import HTTPError, NewConnectionError, ReadTimeoutError, SSLError
 
 from . import errors
 
@@ -20,6 +22,9 @@ CONNECT_SECONDS = 3
 # A coordinator answers a request for a page within 5 seconds, so one that is silent for longer is likely frozen.
 # It doubles on every miss, for the request that really is slow.
 FIRST_TIMEOUT_SECONDS = 8
+# With another coordinator to go to, a request that has taken this long makes the client ask whether this one is there
+# at all, and allow as long for that. It doubles too, in case they are all slow.
+FIRST_PROBE_SECONDS = 0.5
 # An address that has never answered is more likely mistyped than failing over.
 FIRST_ANSWER_SECONDS = 10
 # Coordinators on spot machines come and go.
@@ -45,14 +50,16 @@ class Transport:
     ) -> urllib3.BaseHTTPResponse:
         """Tries the coordinators in turn until one says yes or no, the time is up, or `stop` is set."""
         stop = stop or threading.Event()
-        started, timeout = time.monotonic(), FIRST_TIMEOUT_SECONDS
+        started, timeout, probe = time.monotonic(), FIRST_TIMEOUT_SECONDS, FIRST_PROBE_SECONDS
         while True:
             pause = random.uniform(0.15, 0.5)
             refusal, silence = None, None
             for url in self._in_turn():
                 try:
-                    response = self._send(url, method, path, body, accept, timeout)
+                    send = functools.partial(self._send, url, method, path, body, accept, timeout)
+                    response = self._unless_silent(url, probe, send) if len(self._in_turn()) > 1 else send()
                 except HTTPError as error:
+                    probe *= 2 if isinstance(error, ReadTimeoutError) else 1
                     if isinstance(error, SSLError) and not self._has_answered:
                         raise errors.OperationalError(f"no trusted connection to {url}: {error}") from None
                     timeout *= 2 if isinstance(error, ReadTimeoutError) else 1
@@ -86,6 +93,34 @@ class Transport:
             scheme = self._current.partition("://")[0] + "://"
             found = [peer["url"] for peer in answer["coordinators"] if peer["url"].startswith(scheme)]
             self._urls = list(dict.fromkeys([*self._given, *found]))
+
+    def _unless_silent(
+        self, url: str, patience: float, send: Callable[[], urllib3.BaseHTTPResponse]
+    ) -> urllib3.BaseHTTPResponse:
+        """A request that is given up runs on to its timeout, in a thread that does not keep the program alive."""
+        outcomes: queue.SimpleQueue = queue.SimpleQueue()
+
+        def run() -> None:
+            try:
+                outcomes.put(send())
+            except Exception as error:
+                outcomes.put(error)
+
+        threading.Thread(target=run, daemon=True).start()
+        while True:
+            try:
+                outcome = outcomes.get(timeout=patience)
+            except queue.Empty:
+                try:
+                    self._send(url, "GET", "health", None, "", patience)
+                except HTTPError as error:
+                    # A coordinator that has closed its port may still be answering the request.
+                    if outcomes.empty() and not isinstance(error, NewConnectionError):
+                        raise
+                continue
+            if isinstance(outcome, Exception):
+                raise outcome
+            return outcome
 
     def _in_turn(self) -> list[str]:
         return list(dict.fromkeys([self._current, *self._urls]))

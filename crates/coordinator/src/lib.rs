@@ -10,6 +10,7 @@
 //! - `ledger_watch` sees to it that the ledger is the store's own, and has not gone back in time.
 //! - `collector` deletes what the ledger says is garbage.
 
+mod bill;
 mod collector;
 mod confirmed;
 mod console;

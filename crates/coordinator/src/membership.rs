@@ -29,6 +29,7 @@ pub mod calls {
 /// How long a client waits for a coordinator that may be frozen.
 pub const BRIEFLY: Duration = Duration::from_millis(400);
 const AVOID_SILENT_FOR: Duration = Duration::from_secs(5);
+const PROBE_EVERY: Duration = Duration::from_millis(150);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(100);
 
 pub fn path(call: &str) -> String {
@@ -111,6 +112,17 @@ impl Membership {
             Err(error) => successors(error.source(), |&cause| cause.source())
                 .filter_map(|cause| cause.downcast_ref::<io::Error>())
                 .any(|cause| cause.kind() == io::ErrorKind::ConnectionRefused),
+        }
+    }
+
+    /// Returns once the node has failed to answer even the simplest request. One that is only busy answers those.
+    pub async fn falls_silent(&self, node: NodeId) {
+        let Some(url) = answering(&self.members.borrow(), node) else { return };
+        loop {
+            tokio::time::sleep(PROBE_EVERY).await;
+            if self.client.get(format!("{url}/v1/health")).timeout(BRIEFLY).send().await.is_err() {
+                return;
+            }
         }
     }
 

@@ -116,6 +116,7 @@ pub struct Snapshot {
     queries: Vec<QueryState>,
     slots: u32,
     risk: Risk,
+    wanted_workers: u32,
     admits: [(Class, bool); 2],
 }
 
@@ -127,6 +128,7 @@ impl Snapshot {
             queries: scheduler.owned().filter_map(|query| Some(scheduler.query(query)?.state)).collect(),
             slots: scheduler.total_slots(),
             risk: scheduler.risk(),
+            wanted_workers: scheduler.wanted_workers(),
             admits: [Class::Dashboard, Class::Adhoc].map(|class| (class, scheduler.admits(class))),
         }
     }
@@ -159,6 +161,8 @@ impl Snapshot {
         ] {
             registry.register(name, help, ConstGauge::new(i64::from(seconds)));
         }
+        let wanted = ConstGauge::new(i64::from(self.wanted_workers));
+        registry.register("wanted_workers", "The workers that the present and queued work call for", wanted);
         registry.register("unsaved_bytes", "Outputs held by a worker alone", ConstGauge::new(unsaved_bytes as i64));
     }
 }

@@ -136,6 +136,9 @@ pub struct Settings {
     #[cfg(feature = "sabotage")]
     #[arg(long, value_name = "RULE")]
     pub sabotage: Option<holdfast_scheduler::Sabotage>,
+
+    #[command(flatten)]
+    pub prices: crate::bill::Prices,
 }
 
 impl Settings {

@@ -68,6 +68,9 @@ pub fn effort(sizes: &StageSizes) -> Option<String> {
             line += &format!(", {what} {}", human_readable_size(bytes as usize));
         }
     }
+    if metrics.store_gets + metrics.store_puts > 0 {
+        line += &format!(", {} reads and {} writes of the store", metrics.store_gets, metrics.store_puts);
+    }
     Some(line + "]")
 }
 

@@ -40,6 +40,9 @@ pub struct TaskMetrics {
     pub spilled_bytes: u64,
     /// Read from the store or written to it.
     pub store_bytes: u64,
+    /// Requests for table data, and for its own uploads.
+    pub store_gets: u64,
+    pub store_puts: u64,
     /// Of pages.
     pub result_bytes: u64,
 }
@@ -72,6 +75,8 @@ impl TaskMetrics {
             fetched_bytes: combine(self.fetched_bytes, other.fetched_bytes),
             spilled_bytes: combine(self.spilled_bytes, other.spilled_bytes),
             store_bytes: combine(self.store_bytes, other.store_bytes),
+            store_gets: combine(self.store_gets, other.store_gets),
+            store_puts: combine(self.store_puts, other.store_puts),
             result_bytes: combine(self.result_bytes, other.result_bytes),
         }
     }

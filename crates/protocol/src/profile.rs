@@ -18,6 +18,10 @@ pub struct QueryStats {
     pub cpu_ms: u64,
     pub scanned_bytes: u64,
     pub shuffled_bytes: u64,
+    /// What it is billed for. Unlike `cpu_ms`, these count every attempt of every owner, whatever came of it.
+    pub billed_cpu_us: u64,
+    pub store_gets: u64,
+    pub store_puts: u64,
 }
 
 /// Times are milliseconds since the query was accepted.

@@ -20,6 +20,8 @@ struct Account {
     cpu_us: AtomicU64,
     scanned_bytes: AtomicU64,
     store_bytes: AtomicU64,
+    store_gets: AtomicU64,
+    store_puts: AtomicU64,
     store_waits: AtomicU64,
 }
 
@@ -55,6 +57,22 @@ impl Ticket {
     /// Read from the store, or written to it.
     pub fn add_store_bytes(&self, bytes: u64) {
         self.0.store_bytes.fetch_add(bytes, Relaxed);
+    }
+
+    pub fn add_store_get(&self) {
+        self.0.store_gets.fetch_add(1, Relaxed);
+    }
+
+    pub fn add_store_put(&self) {
+        self.0.store_puts.fetch_add(1, Relaxed);
+    }
+
+    pub fn store_gets(&self) -> u64 {
+        self.0.store_gets.load(Relaxed)
+    }
+
+    pub fn store_puts(&self) -> u64 {
+        self.0.store_puts.load(Relaxed)
     }
 
     pub fn cpu_us(&self) -> u64 {

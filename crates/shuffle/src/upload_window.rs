@@ -39,6 +39,7 @@ impl UploadWindow {
             }
         };
         ticket.add_store_bytes(bytes);
+        ticket.add_store_put();
         outcome
     }
 

@@ -30,25 +30,29 @@ spec:
       {{- include "holdfast.node" (dict "root" $ "role" "worker" "machines" $machines "size" $pool "settings" $settings) | nindent 6 }}
 {{- if $autoscales }}
 ---
-apiVersion: autoscaling/v2
-kind: HorizontalPodAutoscaler
+apiVersion: keda.sh/v1alpha1
+kind: ScaledObject
 metadata:
   name: {{ $.Release.Name }}-workers-{{ $name }}
 spec:
-  scaleTargetRef: {apiVersion: apps/v1, kind: Deployment, name: {{ $.Release.Name }}-workers-{{ $name }}}
-  minReplicas: {{ $pool.replicas }}
-  maxReplicas: {{ $pool.maxReplicas }}
-  metrics:
-    - type: External
-      external:
-        metric: {name: holdfast_fleet_occupancy}
-        target: {type: Value, value: 600m}
-  behavior:
-    # Every removal is a drain, so shrink gently.
-    scaleDown:
-      stabilizationWindowSeconds: 600
-      policies:
-        - {type: Percent, value: 5, periodSeconds: 60}
+  scaleTargetRef: {name: {{ $.Release.Name }}-workers-{{ $name }}}
+  minReplicaCount: {{ $pool.replicas }}
+  maxReplicaCount: {{ $pool.maxReplicas }}
+  triggers:
+    - type: prometheus
+      metricType: AverageValue
+      metadata:
+        serverAddress: {{ $.Values.monitoring.prometheus | quote }}
+        query: max(max_over_time(holdfast_wanted_workers{namespace={{ quote $.Release.Namespace }}}[1m])) * {{ $pool.share }}
+        threshold: "1"
+  advanced:
+    horizontalPodAutoscalerConfig:
+      behavior:
+        # Every removal is a drain, so shrink gently.
+        scaleDown:
+          stabilizationWindowSeconds: 600
+          policies:
+            - {type: Percent, value: 5, periodSeconds: 60}
 {{- end }}
 {{- end }}
 {{- end }}

@@ -38,8 +38,9 @@ pub async fn health(State(service): Service) -> Result<Json<Value>, ApiError> {
 }
 
 pub async fn nodes(State(service): Service, _: UserOrPeer) -> Json<Value> {
-    let shared_faults = service.driver.inspect(|scheduler, _| scheduler.shared_faults()).await;
-    Json(json!({ "nodes": service.nodes().await, "shared_faults": shared_faults }))
+    let (shared_faults, wanted) =
+        service.driver.inspect(|scheduler, _| (scheduler.shared_faults(), scheduler.wanted_workers())).await;
+    Json(json!({ "nodes": service.nodes().await, "shared_faults": shared_faults, "wanted_workers": wanted }))
 }
 
 pub async fn turned_away(State(service): Service, _: Peer, JsonBody((worker, why)): JsonBody<(WorkerInfo, Sickness)>) {

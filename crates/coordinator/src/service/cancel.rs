@@ -43,7 +43,7 @@ impl QueryService {
             }
             reading = self.read(user, query).await?;
         }
-        Ok(Status::new(&reading.log, reading.acknowledged, None))
+        Ok(Status::new(&reading.log, reading.acknowledged, None, &self.settings.prices))
     }
 
     /// Tells the scheduler now what it would otherwise learn at its next append or round of failure detection.

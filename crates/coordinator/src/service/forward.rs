@@ -29,6 +29,12 @@ impl QueryService {
     pub(super) async fn forward(&self, request: &Request) -> Forwarded {
         let Some(peer) = self.choose_peer() else { return Forwarded::No };
         let call = self.membership.call::<Result<Submitted, QueryError>>(peer, calls::SUBMIT, request);
+        let call = async {
+            tokio::select! {
+                answer = call => answer,
+                () = self.membership.falls_silent(peer) => None,
+            }
+        };
         match tokio::time::timeout(GIVE_UP_AFTER, call).await {
             Ok(Some(Err(error))) if error.code == ErrorCode::Overloaded => Forwarded::No,
             Ok(Some(Err(error))) if error.code.retryable() => Forwarded::InDoubt,

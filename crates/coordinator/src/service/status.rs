@@ -10,6 +10,7 @@ use holdfast_protocol::{
 use serde::{Deserialize, Serialize};
 
 use super::QueryService;
+use crate::bill::{Bill, Prices};
 use crate::membership::calls;
 
 /// Its owner retires a query, with its profile, right after the end.
@@ -26,6 +27,7 @@ pub struct Status {
     pub acknowledged: Option<u64>,
     pub error: Option<ErrorBody>,
     pub stats: Stats,
+    pub bill: Bill,
     pub user: String,
     pub class: Class,
     /// These three are present until it ends, as long as its owner answers.
@@ -69,7 +71,7 @@ pub struct LiveView {
 }
 
 impl Status {
-    pub(super) fn new(log: &QueryLog, acknowledged: Option<u64>, live: Option<LiveView>) -> Self {
+    pub(super) fn new(log: &QueryLog, acknowledged: Option<u64>, live: Option<LiveView>, prices: &Prices) -> Self {
         let LiveView { state, stats, workers, pace } = live.unwrap_or(LiveView {
             state: log.state(),
             stats: log.stats,
@@ -98,6 +100,7 @@ impl Status {
                 scanned_bytes,
                 shuffled_bytes,
             },
+            bill: prices.bill(&stats),
             user: context.user.clone(),
             class: context.class,
             lane: pace.lane,
@@ -125,7 +128,7 @@ impl QueryService {
         {
             log = later.log;
         }
-        Status::new(&log, acknowledged, live)
+        Status::new(&log, acknowledged, live, &self.settings.prices)
     }
 
     pub(super) async fn view(&self, log: &QueryLog) -> Option<LiveView> {

@@ -173,7 +173,7 @@ impl QueryService {
         tracing::info!(%query, user = request.user.name, class = ?log.acceptance.context.class, "accepted");
         self.logs.remember(log.clone());
         self.driver.accepted(log.clone()).await;
-        Ok(Some(Status::new(&log, None, self.view_here(query).await)))
+        Ok(Some(Status::new(&log, None, self.view_here(query).await, &self.settings.prices)))
     }
 
     async fn plan(self: &Arc<Self>, request: &Request) -> Result<Record, QueryError> {

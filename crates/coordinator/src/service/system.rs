@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringArray, TimestampMicrosecondArray};
+use arrow::array::{ArrayRef, Float64Array, Int64Array, RecordBatch, StringArray, TimestampMicrosecondArray};
 use arrow::error::ArrowError;
 use async_trait::async_trait;
 use datafusion::catalog::TableProvider;
@@ -14,6 +14,7 @@ use serde::Serialize;
 
 use super::QueryService;
 use super::list::Node;
+use crate::bill::{Bill, Prices};
 
 const QUERIES_LISTED: usize = 10_000;
 
@@ -39,7 +40,7 @@ impl Tables for VisibleTables<'_> {
 
     async fn runtime_table(&self, name: &str) -> Result<Option<RecordBatch>, QueryError> {
         let rows = match name {
-            "queries" => queries(&self.service.list(self.user, QUERIES_LISTED).await?),
+            "queries" => queries(&self.service.list(self.user, QUERIES_LISTED).await?, &self.service.settings.prices),
             "nodes" => nodes(&self.service.nodes().await),
             _ => return Ok(None),
         };
@@ -47,8 +48,11 @@ impl Tables for VisibleTables<'_> {
     }
 }
 
-fn queries(rows: &[Digest]) -> Result<RecordBatch, ArrowError> {
+fn queries(rows: &[Digest], prices: &Prices) -> Result<RecordBatch, ArrowError> {
     let accepted_at = TimestampMicrosecondArray::from_iter_values(rows.iter().map(|row| row.accepted_at_us));
+    let billed = |item: fn(Bill) -> f64| -> ArrayRef {
+        Arc::new(Float64Array::from_iter_values(rows.iter().map(|row| item(prices.bill(&row.stats)))))
+    };
     table([
         ("id", texts(rows, |row| &row.id)),
         ("user", texts(rows, |row| &row.user)),
@@ -67,6 +71,10 @@ fn queries(rows: &[Digest]) -> Result<RecordBatch, ArrowError> {
         ("wasted_ms", counts(rows, |row| row.stats.wasted_ms)),
         ("scanned_bytes", counts(rows, |row| row.stats.scanned_bytes)),
         ("shuffled_bytes", counts(rows, |row| row.stats.shuffled_bytes)),
+        ("core_seconds", billed(|bill| bill.core_seconds)),
+        ("store_gets", counts(rows, |row| row.stats.store_gets)),
+        ("store_puts", counts(rows, |row| row.stats.store_puts)),
+        ("price", billed(|bill| bill.price)),
         ("sql", texts(rows, |row| &row.sql)),
     ])
 }

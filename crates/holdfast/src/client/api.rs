@@ -20,6 +20,9 @@ use serde_json::{Value, json};
 /// A coordinator answers a request for a page within 5 seconds, so one that is silent for longer is likely frozen.
 /// It doubles on every miss, for the request that really is slow.
 const FIRST_TIMEOUT: Duration = Duration::from_secs(8);
+/// With another coordinator to go to, a request that has taken this long makes the client ask whether this one is there
+/// at all, and allow as long for that. It doubles too, in case they are all slow.
+const FIRST_PROBE: Duration = Duration::from_millis(500);
 /// An address that has never taken a connection is more likely mistyped than failing over.
 const FIRST_CONNECTION_WITHIN: Duration = Duration::from_secs(15);
 /// Between rounds in which every coordinator has failed.
@@ -144,14 +147,32 @@ impl Api {
         self.call(Method::POST, "notice".into(), Some(json!({ "seconds": seconds }))).await.map(drop)
     }
 
+    /// A coordinator that has closed its port may still be answering the request, so only silence counts.
+    async fn falls_silent(&self, index: usize, patience: Duration) -> reqwest::Error {
+        loop {
+            tokio::time::sleep(patience).await;
+            match self.http.get(format!("{}/v1/health", self.urls[index])).timeout(patience).send().await {
+                Err(error) if error.is_timeout() => return error,
+                Ok(_) | Err(_) => {}
+            }
+        }
+    }
+
     async fn call(&self, method: Method, path: String, body: Option<Value>) -> Result<Reply, Error> {
         let (started, mut timeout, mut failures) = (Instant::now(), FIRST_TIMEOUT, 0);
-        let mut pauses = BACKOFF.pauses();
+        let (mut pauses, mut probe) = (BACKOFF.pauses(), FIRST_PROBE);
         loop {
             let index = self.current.get();
             let request = self.http.request(method.clone(), format!("{}/v1/{path}", self.urls[index]));
             let request = body.iter().fold(request, |request, body| request.json(body));
-            let outcome = exchange(request.timeout(timeout)).await;
+            let outcome = tokio::select! {
+                outcome = exchange(request.timeout(timeout)) => outcome,
+                silence = self.falls_silent(index, probe), if self.urls.len() > 1 => {
+                    self.has_sent.set(true);
+                    probe *= 2;
+                    Err(silence)
+                }
+            };
             self.has_sent.update(|has_sent| has_sent || !outcome.as_ref().is_err_and(reqwest::Error::is_connect));
             let (error, pause) = match outcome {
                 Ok(reply) => {

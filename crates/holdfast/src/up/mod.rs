@@ -5,6 +5,7 @@
 mod folder;
 mod forward;
 mod ready;
+mod scaling;
 mod supervisor;
 
 use std::collections::BTreeMap;
@@ -26,6 +27,7 @@ use tokio::sync::{mpsc, watch};
 use self::folder::Folder;
 pub use self::folder::Node;
 pub use self::forward::{NodeArguments, with_node_settings};
+use self::scaling::{Quota, Scaler};
 use self::supervisor::{Event, Supervisor};
 
 #[derive(clap::Args)]
@@ -49,6 +51,14 @@ pub struct Settings {
     /// How many workers to run.
     #[arg(long, value_name = "N", default_value_t = 4)]
     workers: usize,
+
+    /// Add workers while the coordinators want more, up to this many. [default: --workers]
+    #[arg(long, value_name = "N")]
+    max_workers: Option<usize>,
+
+    /// Workers beyond --workers are drained once they have not been wanted for this long.
+    #[arg(long, value_name = "SECONDS", default_value_t = 60)]
+    shrink_after_seconds: u64,
 
     /// How many coordinators to run.
     #[arg(long, value_name = "N", default_value = "2")]
@@ -79,6 +89,12 @@ pub struct Settings {
     port: u16,
 }
 
+impl Settings {
+    fn most_workers(&self) -> usize {
+        self.max_workers.unwrap_or_default().max(self.workers)
+    }
+}
+
 #[derive(Clone, Copy)]
 struct ReplaceAfter(Option<Duration>);
 
@@ -101,13 +117,23 @@ pub async fn run(settings: Settings, arguments: NodeArguments) -> anyhow::Result
     let tables = settings.tables.clone().map_or_else(|| folder.tables(), Ok)?;
     let supervisors = supervisors(&settings, &arguments, &folder, &tables, &addresses)?;
 
+    let quota = Quota::new(settings.workers);
+    let scaler = Scaler {
+        quota: &quota,
+        bounds: settings.workers..=settings.most_workers(),
+        shrink_after: Duration::from_secs(settings.shrink_after_seconds),
+        coordinators: addresses.iter().map(|address| format!("{}://{address}", arguments.scheme())).collect(),
+        client: arguments.client()?,
+    };
+
     let (events, mut inbox) = mpsc::channel(supervisors.len());
     let (stop, stopped) = watch::channel(());
     let supervising =
-        supervisors.iter().map(|supervisor| supervisor.keep_running(&folder, events.clone(), stopped.clone()));
+        supervisors.iter().map(|supervisor| supervisor.keep_running(&folder, &quota, events.clone(), stopped.clone()));
     let supervise = async {
         let outcome = tokio::select! {
-            outcome = publish(&mut inbox, supervisors.len(), &folder, &tables, &arguments) => outcome,
+            outcome = publish(&mut inbox, addresses.len() + settings.workers, &folder, &tables, &arguments) => outcome,
+            () = scaler.run() => Ok(()),
             _ = interrupt.recv() => Ok(()),
             _ = terminate.recv() => Ok(()),
         };
@@ -148,7 +174,8 @@ fn supervisors(
         (Role::Coordinator, own)
     });
 
-    let share = || (std::thread::available_parallelism().map_or(1, NonZero::get) / settings.workers.max(1)).max(1);
+    let share =
+        || (std::thread::available_parallelism().map_or(1, NonZero::get) / settings.most_workers().max(1)).max(1);
     let worker = vec![
         format!("--listen={}", SocketAddr::new(settings.host, 0)),
         format!("--join={}", addresses.iter().map(|address| format!("{}://{address}", arguments.scheme())).join(",")),
@@ -156,7 +183,7 @@ fn supervisors(
         format!("--cores={}", settings.worker_cores.map_or_else(share, NonZero::get)),
         format!("--memory={}", settings.worker_memory),
     ];
-    let workers = std::iter::repeat_n((Role::Worker, worker), settings.workers);
+    let workers = std::iter::repeat_n((Role::Worker, worker), settings.most_workers());
 
     let supervisor = |(number, (role, own)): (usize, (Role, Vec<String>))| Supervisor {
         number,

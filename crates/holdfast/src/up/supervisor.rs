@@ -16,6 +16,7 @@ use tokio::process::{Child, Command};
 use tokio::sync::{mpsc, watch};
 
 use super::folder::{Folder, Node};
+use super::scaling::Quota;
 
 /// Keeps a node that cannot start from being started in a tight loop.
 const BACKOFF: Backoff = Backoff::steady(1300);
@@ -46,12 +47,17 @@ impl Supervisor {
     pub async fn keep_running(
         &self,
         folder: &Folder,
+        quota: &Quota,
         events: mpsc::Sender<(usize, Event)>,
         mut stop: watch::Receiver<()>,
     ) {
         let (mut process, mut pauses) = (None, BACKOFF.pauses());
         let report = async |event| drop(events.send((self.number, event)).await);
         let run = async {
+            let is_worker = self.role == Role::Worker;
+            if is_worker {
+                quota.take().await;
+            }
             loop {
                 let data_dir = folder.worker_data().join(format!("{:016x}", rand::random::<u64>()));
                 match self.run_node(folder, &data_dir, &mut process, &report).await {
@@ -63,6 +69,10 @@ impl Supervisor {
                 }
                 // A reclaimed machine's disk goes with it.
                 let _ = tokio::fs::remove_dir_all(data_dir).await;
+                if is_worker && quota.give_back_excess() {
+                    quota.take().await;
+                    continue;
+                }
                 let Some(delay) = self.replace_after else { return };
                 tokio::time::sleep(delay).await;
             }

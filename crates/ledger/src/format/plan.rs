@@ -106,4 +106,6 @@ message!(TaskMetrics for live::TaskMetrics {
     store_bytes: u64 = (uint64, tag = "10"),
     result_bytes: u64 = (uint64, tag = "11"),
     paused_us: u64 = (uint64, tag = "12"),
+    store_gets: u64 = (uint64, tag = "20"),
+    store_puts: u64 = (uint64, tag = "21"),
 });

@@ -28,6 +28,9 @@ message!(QueryStats for live::QueryStats {
     scanned_bytes: u64 = (uint64, tag = "7"),
     shuffled_bytes: u64 = (uint64, tag = "8"),
     attempts: u64 = (uint64, tag = "9"),
+    billed_cpu_us: u64 = (uint64, tag = "10"),
+    store_gets: u64 = (uint64, tag = "11"),
+    store_puts: u64 = (uint64, tag = "12"),
 });
 
 message!(Waits for live::Waits {

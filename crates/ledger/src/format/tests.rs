@@ -53,7 +53,7 @@ fn stats() -> QueryStats {
         cpu_ms: 6,
         scanned_bytes: 7,
         shuffled_bytes: 8,
-        attempts: 0,
+        ..QueryStats::default()
     }
 }
 

@@ -88,6 +88,7 @@ impl Fetcher {
         let range = request.range();
         let length = range.end - range.start;
         let (room, ticket) = self.wait_for_room(length.max(LEAST_REQUEST_BYTES), sponsor).await;
+        ticket.add_store_get();
         let (sent, left) = (Instant::now(), AtomicU64::new(length));
         let take = |bytes: &[u8]| {
             request.take(bytes);

@@ -14,6 +14,7 @@ mod placement;
 mod pressure;
 mod query;
 mod reports;
+mod scaling;
 mod settings;
 mod store_rate;
 mod triage;

@@ -101,6 +101,12 @@ impl Pressure {
         }
     }
 
+    /// Of all lanes and coordinators: the work done in the last second, and the work that is left.
+    pub fn totals(&self) -> (u64, u64) {
+        let all = Lane::ALL.into_iter().flat_map(|lane| self.all(lane));
+        all.fold((0, 0), |(served, left), it| (served + it.served_us_per_s, left + it.backlog_us()))
+    }
+
     /// How long the lane's accepted work will take.
     pub fn backlog(&self, lane: Lane) -> Duration {
         self.time_for(lane, self.all(lane).map(LaneDemand::backlog_us).sum())

@@ -122,6 +122,8 @@ impl Computation {
             store_wait_us: timeline.store_wait.as_micros() as u64,
             scanned_bytes: ticket.scanned_bytes(),
             store_bytes: ticket.store_bytes(),
+            store_gets: ticket.store_gets(),
+            store_puts: ticket.store_puts(),
             ..TaskMetrics::default()
         }
     }

@@ -8,6 +8,7 @@ use super::attempts::Running;
 use super::{Phase, Query};
 use crate::owner::Shared;
 use crate::owner::triage::Concern;
+use crate::policy::upload_part_bytes;
 use crate::{Event, Sabotage};
 
 impl Query {
@@ -37,6 +38,7 @@ impl Query {
     pub fn handle_progress(&mut self, worker: NodeId, id: AttemptId, metrics: TaskMetrics) {
         if let Some(before) = self.attempts.note_metrics(id, worker, metrics) {
             self.workload.note(id.task.stage, before.metrics, metrics);
+            self.recorder.bill(metrics.minus(before.metrics));
             self.latency.note(metrics.minus(before.metrics), before.rerun);
         }
     }
@@ -120,6 +122,12 @@ impl Query {
 
     pub fn handle_saved(&mut self, shared: &Shared, id: AttemptId) {
         let Some(winner) = self.graph.winner(id) else { return };
+        if let Some(holder) = winner.holder().and_then(|it| shared.fleet.info(it)).filter(|_| !winner.is_saved()) {
+            // An upload in parts has to be opened and closed.
+            let parts = winner.output().stored_bytes.div_ceil(upload_part_bytes(holder.memory_bytes));
+            self.recorder
+                .bill(TaskMetrics { store_puts: if parts > 1 { parts + 2 } else { 1 }, ..TaskMetrics::default() });
+        }
         if winner.holder().is_some_and(|holder| shared.fleet.is_draining(holder)) {
             self.checkpoints.note_news();
         }

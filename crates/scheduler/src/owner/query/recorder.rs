@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use holdfast_protocol::{
-    AttemptEnd, AttemptId, AttemptSpan, Mark, MarkKind, NodeId, Profile, QueryLog, QueryStats, StageProfile, Waits,
+    AttemptEnd, AttemptId, AttemptSpan, Mark, MarkKind, NodeId, Profile, QueryLog, QueryStats, StageProfile,
+    TaskMetrics, Waits,
 };
 
 use super::attempts::{Attempts, Running};
@@ -60,6 +61,12 @@ impl ProfileRecorder {
     /// For those that cannot be put down to any stage.
     pub fn count_reruns(&mut self, reruns: u64) {
         self.base.tasks_rerun += reruns;
+    }
+
+    pub fn bill(&mut self, used: TaskMetrics) {
+        self.base.billed_cpu_us += used.cpu_us;
+        self.base.store_gets += used.store_gets;
+        self.base.store_puts += used.store_puts;
     }
 
     pub fn wasted(&mut self, time: Duration) {

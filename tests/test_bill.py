@@ -1,0 +1,48 @@
+"""What a query costs, and how many workers the fleet asks for."""
+
+import pytest
+
+from harness import Up, wait_until
+from harness.cluster import DISTRIBUTE
+from harness.workloads.stalled import WIDE_SHUFFLE
+
+ENDLESS = "SELECT count(*) FROM generate_series(1, 1000000000000) WHERE value % 7 = 9"
+
+
+def test_a_bill_agrees_with_what_the_workers_did(new_cluster, tpch_on_s3, services):
+    prices = {"price_per_core_hour": 3600, "price_per_million_gets": 1e6, "price_per_million_puts": 2e6}
+    coordinator = DISTRIBUTE | prices | {"durability": "write-through"}
+    cluster = new_cluster(tpch_on_s3, **services, coordinator=coordinator).start(1, 1)
+    client, worker = cluster.client(), cluster.workers[0]
+
+    bill = client.wait_ended(client.query(WIDE_SHUFFLE).id)["bill"]
+
+    assert bill["core_seconds"] == pytest.approx(worker.metric("task_cpu_seconds_total"), rel=0.01)
+    assert bill["store_puts"] == worker.metric("store_puts_total") > 0
+    # The worker also reads footers, which all queries share.
+    assert worker.metric("store_gets_total") / 2 < bill["store_gets"] <= worker.metric("store_gets_total")
+    assert bill["price"] == pytest.approx(bill["core_seconds"] + bill["store_gets"] + 2 * bill["store_puts"])
+    by_user = "SELECT sum(price) FROM system.runtime.queries WHERE state = 'complete' GROUP BY \"user\""
+    assert client.query(by_user).rows == [(pytest.approx(bill["price"]),)]
+
+
+def test_saves_in_the_background_are_billed_too(stalled_scan):
+    scan = stalled_scan("drain")
+    scan.holder.notice(600)
+
+    wait_until(lambda: scan.client.status(scan.query)["bill"]["store_puts"] >= len(scan.won), "the saves to be billed")
+
+
+def test_up_grows_with_the_work_and_drains_what_is_no_longer_wanted(tmp_path, tpch):
+    with Up(tmp_path, tpch, workers=1, max_workers=2, worker_cores=1, shrink_after_seconds=3) as up:
+        client = up.client()
+        assert len(up.nodes("worker")) == 1
+        queries = [client.submit(ENDLESS)["id"] for _ in range(3)]
+
+        wait_until(lambda: len(up.nodes("worker")) == 2, "another worker")
+        for query in queries:
+            client.cancel(query)
+        wait_until(lambda: len(up.nodes("worker")) == 1, "a worker to be drained")
+
+        assert "has gone (exit status: 0)" in up.process.log.read_text()
+        assert client.query("SELECT count(*) FROM nation").rows == [(25,)]
