@@ -46,3 +46,5 @@ No generator of queries made recursions. One does now, and the defect fails 36 o
 ## Limits
 One group's state must fit a worker: `array_agg` or `string_agg` of everything does not spill. So must a partition under
 a frame from the current row to its end, the smaller side of a cross join, and the rows of a small top-N.
+DataFusion still runs unusual partial aggregates, and those over sorted rows. They fail if they are refused the groups of
+one batch: with `--spill-bytes 600`, 72 of 800 random queries did, and the others were right.
