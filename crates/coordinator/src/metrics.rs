@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use holdfast_protocol::{Class, QueryError, QueryLog, QueryState, Risk};
+use holdfast_protocol::{Class, Lane, QueryError, QueryLog, QueryState, Risk};
 use holdfast_scheduler::Counters;
 use holdfast_scheduler::owner::{AppendOutcome, NodeState, Scheduler, WorkerView};
 use holdfast_shuffle::Page;
@@ -118,6 +118,7 @@ pub struct Snapshot {
     risk: Risk,
     wanted_workers: u32,
     admits: [(Class, bool); 2],
+    backlogs: [(Lane, usize); 3],
 }
 
 impl Snapshot {
@@ -129,7 +130,9 @@ impl Snapshot {
             slots: scheduler.total_slots(),
             risk: scheduler.risk(),
             wanted_workers: scheduler.wanted_workers(),
-            admits: [Class::Dashboard, Class::Adhoc].map(|class| (class, scheduler.admits(class))),
+            admits: [Class::Dashboard, Class::Adhoc]
+                .map(|class| (class, scheduler.admits(class) && !scheduler.is_overloaded(class.into()))),
+            backlogs: Lane::ALL.map(|lane| (lane, scheduler.backlog(lane).as_secs() as usize)),
         }
     }
 
@@ -148,6 +151,11 @@ impl Snapshot {
         registry.register("queries", "Queries owned here", gauges("state", owned));
         let admits = self.admits.map(|(class, admits)| (class, usize::from(admits)));
         registry.register("admitting", "1 unless new queries are refused for load", gauges("class", admits));
+        registry.register(
+            "backlog_seconds",
+            "How long the accepted work of all coordinators will take",
+            gauges("lane", self.backlogs),
+        );
 
         let present = || self.workers.iter().filter(|worker| worker.state != NodeState::Gone);
         let attempts: u32 = present().map(|worker| worker.attempts).sum();

@@ -47,6 +47,10 @@ impl Scheduler {
         self.shared.pressure.backlog(lane)
     }
 
+    pub fn is_overloaded(&self, lane: Lane) -> bool {
+        self.backlog(lane) > self.shared.settings.longest_wait[lane as usize]
+    }
+
     /// For this coordinator's heartbeat.
     pub fn demand(&self) -> Bytes {
         let (lanes, running) = (self.shared.pressure.own().clone(), self.accounts.summary(&self.admissions));
