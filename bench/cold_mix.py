@@ -37,7 +37,7 @@ def add_commands(commands: Commands) -> None:
     add("--profiles", type=names, default="calm,reclaims", help="reclaims are six times as dense as brief's")
     add("--seeds", type=names, default="1,2,3", help="of the arrivals, the parameters and the faults")
     add("--store-rate", type=float, default=200, help="MB/s, for all workers together")
-    add("--duration", type=float, default=60, help="seconds in which queries arrive")
+    add("--duration", type=float, default=80, help="seconds in which queries arrive")
     add("--dashboards", type=int, default=120, help="in the burst")
     add("--adhoc", type=int, default=8, help="how many")
     add("--long", type=int, default=2, help="how many")
@@ -84,11 +84,15 @@ def _dashboard(draw: random.Random, rank: float) -> Query:
 
 
 def _long(draw: random.Random) -> Query:
+    """It reads nearly every byte of the two largest tables."""
     sql = f"""
-        SELECT kind, count(shipment_id) AS events, max(shipment_id) AS last, max(event_time) > min(event_time) AS ok,
-            sum(delay_minutes) AS delay, max(depot_id) AS depot, count(temperature) AS readings
-        FROM tracking_events WHERE depot_id <> {draw.randrange(tables.DEPOTS)} GROUP BY kind ORDER BY kind"""
-    return Query("long", "all_events", " ".join(sql.split()))
+        SELECT kind AS name, count(*) AS n, max(shipment_id) + sum(delay_minutes) + count(temperature) AS total
+        FROM tracking_events
+        WHERE depot_id <> {draw.randrange(tables.DEPOTS)} AND event_time > TIMESTAMP '2026-01-01 12:00:00' GROUP BY kind
+        UNION ALL
+        SELECT status, count(*), max(shipment_id + customer_id + lane_id + broker_id) + sum(weight_kg)
+        FROM shipments WHERE reference <> 'LF-{draw.randrange(1000)}' AND charge > 21 GROUP BY status"""
+    return Query("long", "everything", " ".join(sql.split()))
 
 
 def _arrivals(options: Options, seed: int) -> list[load.Arrival]:
@@ -99,7 +103,7 @@ def _arrivals(options: Options, seed: int) -> list[load.Arrival]:
     for kind, count in (("adhoc", options.adhoc), ("long", options.long)):
         for number in range(count):
             query = _long(draw) if kind == "long" else templates.query(kind, number)
-            planned.append(load.Arrival((number + draw.uniform(0.6, 0.7)) * options.duration / count, query))
+            planned.append(load.Arrival((number + draw.uniform(0.45, 0.55)) * options.duration / count, query))
     return sorted(planned, key=lambda arrival: arrival.at)
 
 

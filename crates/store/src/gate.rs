@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 /// A lane or a user that has been idle goes first for this much: a small dashboard's worth.
-const CREDIT_BYTES: u64 = 32 << 20;
+const CREDIT_BYTES: u64 = 8 << 20;
 
 #[derive(Debug)]
 pub struct Gate(Mutex<State>);

@@ -77,7 +77,7 @@ impl Source {
 impl Fetcher {
     pub fn new(footers: Footers, shares: Shares) -> Self {
         let window = Mutex::new(Window::new(Instant::now()));
-        Self { footers, in_flight: Gate::new(window::LEAST_BYTES, shares), window }
+        Self { footers, in_flight: Gate::new(window::FIRST_BYTES, shares), window }
     }
 
     pub fn pressure(&self) -> Pressure {

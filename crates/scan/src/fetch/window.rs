@@ -8,13 +8,14 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-/// What a worker starts with, and keeps however slow the store.
-pub const LEAST_BYTES: u64 = 24 << 20;
+pub const FIRST_BYTES: u64 = 24 << 20;
+/// However slow the store. A small query waits behind this much on every worker, at each of its round trips.
+const LEAST_BYTES: u64 = 2 << 20;
 /// How long a request takes on a full link, beside what the store's distance adds.
-const HORIZON: Duration = Duration::from_millis(250);
+const HORIZON: Duration = Duration::from_millis(150);
 const SAMPLE: Duration = Duration::from_millis(100);
 /// What is left of the best rate after each sample that falls short of it, while requests are waiting.
-const FADE: f64 = 0.95;
+const FADE: f64 = 0.9;
 
 #[derive(Debug)]
 pub struct Window {
@@ -27,7 +28,7 @@ pub struct Window {
 
 impl Window {
     pub fn new(now: Instant) -> Self {
-        Self { since: now, arrived: 0, bytes_per_s: 0.0, distance: None }
+        Self { since: now, arrived: 0, bytes_per_s: FIRST_BYTES as f64 / HORIZON.as_secs_f64(), distance: None }
     }
 
     pub fn note_first_byte(&mut self, waited: Duration) {
@@ -56,7 +57,7 @@ mod tests {
     #[test]
     fn it_fills_a_fast_distant_link_and_shrinks_with_a_slow_one() {
         let (mut now, latency) = (Instant::now(), Duration::from_millis(120));
-        let (mut window, mut size) = (Window::new(now), LEAST_BYTES);
+        let (mut window, mut size) = (Window::new(now), FIRST_BYTES);
         window.note_first_byte(Duration::from_millis(10));
         let mut rate_after = |samples, link: f64| {
             let rate = |size| link.min(size as f64 / latency.as_secs_f64());

@@ -38,7 +38,7 @@ pub(super) struct Need {
 }
 
 impl Need {
-    /// For a query whose stages so far read this much. It may be a larger one of the shape, or have more stages to come.
+    /// For a query whose stages so far read this much. It may be a larger or a smaller one of the shape.
     pub fn scaled_to(self, scan_bytes: u64) -> Self {
         let ratio = if self.scan_bytes == 0 { 1.0 } else { scan_bytes as f64 / self.scan_bytes as f64 };
         let scale = |us: u64| (us as f64 * ratio) as u64;

@@ -19,8 +19,6 @@ pub(super) struct Workload {
     class: Class,
     /// By stage.
     stages: Vec<Seen>,
-    /// What the first step's stages read, which is all that can be compared with another query's before it runs.
-    first_scan_bytes: Option<u64>,
     measured: Need,
     expected: Need,
     lane: Lane,
@@ -48,7 +46,6 @@ impl Workload {
             shape: Shape::of(acceptance),
             class: acceptance.context.class,
             stages: Vec::new(),
-            first_scan_bytes: None,
             measured: Need::default(),
             expected: Need::default(),
             lane: acceptance.context.class.into(),
@@ -90,8 +87,7 @@ impl Workload {
         for estimate in graph.stages().iter().map(|stage| self.estimate(shared, stage)) {
             (all, computing_us) = (all.plus(estimate.all), estimate.computing_us.saturating_add(computing_us));
         }
-        let scanned = || graph.stages().iter().map(|stage| stage.definition().scan_bytes).sum();
-        let scan_bytes = *self.first_scan_bytes.get_or_insert_with(scanned);
+        let scan_bytes = graph.stages().iter().map(|stage| stage.definition().scan_bytes).sum();
         let alone_us = computing_us.max(shared.store_rate.time_us(all.store_bytes));
         self.measured = Need { work_us: all.work_us(), alone_us, scan_bytes };
         let usual = shared.history.of(self.shape).unwrap_or_default().scaled_to(scan_bytes);
