@@ -48,7 +48,7 @@ def add_commands(commands: Commands) -> None:
     add("--cases", type=names, default="endless-adhoc,endless-dashboard,cpu,store", help="each is a run of its own")
     add("--store-rate", type=float, default=4, help="MB/s, in the case where the store is the limit")
     add("--flood-seconds", type=float, default=60, help="at five times the capacity")
-    add("--after-seconds", type=float, default=150, help="at half of it")
+    add("--after-seconds", type=float, default=180, help="at half of it")
     add("--query-class", default="dashboard", help="of the flood")
     add_node_options(parser, workers=2, coordinators=2)
     add_service_options(parser, store="s3")
