@@ -7,9 +7,6 @@ use holdfast_protocol::{AttemptId, Lane, QueryContext, Standing, work_us};
 /// Queries with less work than this are all alike: their time goes to planning and to the ledger.
 const SMALLEST_WORK_US: u64 = 16_000;
 
-/// All queries count as equal, so each user's go in the order of their arrival.
-const LARGEST_SIZE: u8 = 0;
-
 /// A hash of a user's name. Two users whose hashes collide merely have one share between them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct User(u64);
@@ -61,5 +58,5 @@ impl Priority {
 }
 
 fn size_of(work_us: u64) -> u8 {
-    (work_us / SMALLEST_WORK_US).checked_ilog2().map_or(0, |doublings| doublings as u8 + 1).min(LARGEST_SIZE)
+    (work_us / SMALLEST_WORK_US).checked_ilog2().map_or(0, |doublings| doublings as u8 + 1)
 }

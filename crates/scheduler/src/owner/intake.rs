@@ -65,15 +65,12 @@ impl Scheduler {
 
     pub(super) fn review_pressure(&mut self) {
         let mut backlogs: [BTreeMap<&str, u64>; 3] = Default::default();
-        let mut waits_ms = [0; 3];
         for query in self.queries.values_mut() {
-            let longest = &mut waits_ms[query.lane() as usize];
-            *longest = query.unlaunched_ms(&self.shared).max(*longest);
             let ((left_us, served_us), lane) = (query.take_work_us(&self.shared), query.lane());
             self.shared.pressure.note_served(lane, served_us);
             *backlogs[lane as usize].entry(&query.context().user).or_default() += left_us;
         }
-        self.shared.pressure.review(self.shared.now, &self.shared.settings, backlogs, waits_ms);
+        self.shared.pressure.review(self.shared.now, &self.shared.settings, backlogs);
     }
 
     pub(super) fn admit_waiting(&mut self) {

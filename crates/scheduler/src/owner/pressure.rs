@@ -15,6 +15,8 @@ use super::Settings;
 use super::admission::Running;
 use crate::Time;
 
+/// Longer than the hourly burst of dashboards takes to arrive.
+const LONGEST_BURST: Duration = Duration::from_secs(15);
 /// A queue stands while it would take over this part of the lane's limit.
 const STANDING_PARTS: u32 = 10;
 /// What each second's rate counts for in the mean.
@@ -37,8 +39,6 @@ pub(super) struct LaneDemand {
     named_us: Vec<(String, u64)>,
     other_users: u64,
     others_us: u64,
-    /// How long the oldest query has waited that has yet to launch a task.
-    pub longest_wait_ms: u64,
     /// In the last second.
     served_us_per_s: u64,
 }
@@ -76,7 +76,7 @@ impl Pressure {
     }
 
     /// Call once a second, with the work that each lane's users have left.
-    pub fn review(&mut self, now: Time, settings: &Settings, backlogs: [BTreeMap<&str, u64>; 3], waits_ms: [u64; 3]) {
+    pub fn review(&mut self, now: Time, settings: &Settings, backlogs: [BTreeMap<&str, u64>; 3]) {
         let passed_us = ((now - std::mem::replace(&mut self.reviewed, now)).as_micros() as u64).max(1);
         for (lane, backlog) in Lane::ALL.into_iter().zip(backlogs) {
             let mut users = Vec::from_iter(backlog);
@@ -85,7 +85,6 @@ impl Pressure {
             self.own[lane as usize] = LaneDemand {
                 named_us: users.into_iter().map(|(user, us)| (user.to_owned(), us)).collect(),
                 other_users: others.len() as u64,
-                longest_wait_ms: waits_ms[lane as usize],
                 others_us: others.iter().map(|(_, us)| us).sum(),
                 served_us_per_s: std::mem::take(&mut self.lanes[lane as usize].served_us) * 1_000_000 / passed_us,
             };
@@ -114,9 +113,18 @@ impl Pressure {
     }
 
     /// If a query of this user could not start within its lane's limit: how long it will be until one can.
-    pub fn refusal(&self, _: Time, settings: &Settings, lane: Lane, _: &str, _: u64) -> Option<Duration> {
-        let waited = Duration::from_millis(self.all(lane).map(|it| it.longest_wait_ms).max()?);
-        Some(waited.checked_sub(settings.longest_wait[lane as usize])?.min(LONGEST_RETRY_AFTER))
+    pub fn refusal(&self, now: Time, settings: &Settings, lane: Lane, user: &str, work_us: u64) -> Option<Duration> {
+        let state = self.lanes[lane as usize];
+        state.standing_since.filter(|&since| now - since >= LONGEST_BURST)?;
+        let mut users = BTreeMap::<&str, u64>::new();
+        self.all(lane).flat_map(|it| &it.named_us).for_each(|(name, us)| *users.entry(name).or_default() += us);
+        // Users get equal parts, so none delays this one by more than its own backlog takes, or a short query would.
+        let short_us = (state.mean_us_per_s as f64 * settings.long_after.as_secs_f64()) as u64;
+        let own_us = users.get(user).copied().unwrap_or(0).max(work_us.min(short_us));
+        let named_us: u64 = users.values().map(|&us| us.min(own_us)).sum();
+        let others_us: u64 = self.all(lane).map(|it| it.others_us.min(it.other_users.saturating_mul(own_us))).sum();
+        let excess = self.time_for(lane, named_us + others_us).checked_sub(settings.longest_wait[lane as usize])?;
+        Some(excess.min(LONGEST_RETRY_AFTER))
     }
 
     fn all(&self, lane: Lane) -> impl Iterator<Item = &LaneDemand> {

@@ -204,10 +204,6 @@ impl Query {
         (left_us, self.workload.take_served_us())
     }
 
-    pub fn unlaunched_ms(&self, shared: &Shared) -> u64 {
-        if self.attempts.total() == 0 { self.recorder.age_ms(shared.now) } else { 0 }
-    }
-
     pub fn has_used(&self, worker: NodeId) -> bool {
         self.orders.workers().contains(&worker)
     }
