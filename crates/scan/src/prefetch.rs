@@ -153,9 +153,9 @@ impl Scan {
             return read.boxed();
         }
         self.fetched_bytes.add(missing_bytes as usize);
+        let waiting = (!is_cached).then(|| reader.columns.ticket().awaits_store());
         let fetch = async move {
-            let ticket = reader.columns.ticket();
-            let _waiting = (!is_cached).then(|| ticket.awaits_store());
+            let (ticket, _waiting) = (reader.columns.ticket(), waiting);
             let room = OptionFuture::from(room).await;
             let (columns, live) = tokio::try_join!(wanted.fetch(), reader.deletes.live_rows(&file, row_group))?;
             ticket.add_scanned(bytes);

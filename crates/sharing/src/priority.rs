@@ -23,7 +23,7 @@ impl User {
 pub struct Priority {
     pub lane: Lane,
     pub user: User,
-    /// The query's work, in doublings. Queries of about one size go in the order of their arrival, so that they end one
+    /// The query's work, in steps of √2. Queries of about one size go in the order of their arrival, so that they end one
     /// after another and not all at the last.
     pub size: u8,
     /// On the ledger's clock. It also tells one query from another.
@@ -58,5 +58,6 @@ impl Priority {
 }
 
 fn size_of(work_us: u64) -> u8 {
-    (work_us / SMALLEST_WORK_US).checked_ilog2().map_or(0, |doublings| doublings as u8 + 1)
+    let squared = u128::from(work_us).pow(2) / u128::from(SMALLEST_WORK_US).pow(2);
+    squared.checked_ilog2().map_or(0, |steps| steps as u8 + 1)
 }

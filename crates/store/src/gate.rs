@@ -37,7 +37,8 @@ impl Gate {
         Arc::new(Self(Mutex::new(State { limit, taken: 0, waiting_bytes: 0, waiting })))
     }
 
-    /// Joins the queue at once, and not at the first poll. More than the limit is granted when nothing else is out.
+    /// Joins the queue at once, and not at the first poll. More than half of the limit is granted once half is
+    /// free, so that one large request can follow another without a gap.
     pub fn acquire(self: &Arc<Self>, priority: Priority, bytes: u64) -> impl Future<Output = Permit> + use<> {
         let (grant, granted) = oneshot::channel();
         let queued = self.change(|state| {
@@ -85,7 +86,7 @@ impl State {
     /// Nobody overtakes the first, or small requests would starve a large one. So a large one that waits leaves some
     /// room, in which a small one of a better priority starts at once.
     fn admit(&mut self) {
-        while self.waiting.peek().is_some_and(|(bytes, _)| self.taken == 0 || self.taken + bytes <= self.limit) {
+        while self.waiting.peek().is_some_and(|(bytes, _)| self.taken + (*bytes).min(self.limit / 2) <= self.limit) {
             let Some((turn, (bytes, grant))) = self.waiting.pop() else { break };
             self.waiting.charge(turn, bytes);
             (self.taken, self.waiting_bytes) = (self.taken + bytes, self.waiting_bytes - bytes);
@@ -141,7 +142,7 @@ mod tests {
         let small = gate.acquire(of_size(1), 2).now_or_never().unwrap();
         assert_eq!(gate.pressure(), Pressure { limit_bytes: 10, taken_bytes: 10, waiting_bytes: 9 });
 
-        first.shrink_to(1);
+        first.shrink_to(4);
         assert!((&mut second).now_or_never().is_none());
         drop(small);
         let second = second.now_or_never().unwrap();

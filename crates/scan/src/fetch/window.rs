@@ -12,10 +12,10 @@ pub const FIRST_BYTES: u64 = 24 << 20;
 /// However slow the store. A small query waits behind this much on every worker, at each of its round trips.
 const LEAST_BYTES: u64 = 2 << 20;
 /// How long a request takes on a full link, beside what the store's distance adds.
-const HORIZON: Duration = Duration::from_millis(150);
+const HORIZON: Duration = Duration::from_millis(200);
 const SAMPLE: Duration = Duration::from_millis(100);
 /// What is left of the best rate after each sample that falls short of it, while requests are waiting.
-const FADE: f64 = 0.9;
+const FADE: f64 = 0.75;
 
 #[derive(Debug)]
 pub struct Window {

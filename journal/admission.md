@@ -1,0 +1,42 @@
+# Admission: predicted work over a measured rate
+
+## The problem
+A coordinator refused a query only when 4,096 were queued, whatever they cost and whatever its peers had. On a store that
+was short of bandwidth it was worse than a queue: all uploads shared the link, each passed its timeout, and each started
+again from nothing. An independent check served 0 of 47 exports that way, and saw no recovery.
+
+## Two designs
+Both send their facts in the coordinators' heartbeats, so there is still no shared queue.
+
+- **Measured pressure**, after CoDel: refuse while the oldest query that has yet to launch a task has waited longer than the
+  lane's limit. It needs no estimate. It is the commit "Try refusing queries by how long the queue's head has waited".
+- **Predicted work**: add up the work that accepted queries have left, divide by the rate at which the lane has lately
+  been served, and refuse if that is over the limit. Only the work is predicted. The rate is measured, so nothing has to know
+  which resource is short.
+
+`scripts/bench overload --cases store`: exports as dashboards, whose limit is 60 s, on a store of 4 MB/s. Five times the
+capacity for 60 s, then half for 180 s. One run each, side by side on a very busy 32-core machine; the link was the limit.
+
+| | sent | refused | failed or unfinished | finished in the flood | with a backlog | slowest | backlog done at |
+|---|---|---|---|---|---|---|---|
+| `81ccc44` | 172 | 0 | 32 | 68% of capacity | 88% | never | never |
+| Measured pressure (a debug build) | 169 | 31 | 0 | 88% | 97% | 253 s | 320 s |
+| **Predicted work** | 172 | 81 | 0 | 91% | 98% | 84 s | 174 s |
+
+Both keep the store busy, which is the upload window's doing and not admission's. But the head of a queue tells of the
+arrivals of a minute ago. By the time that it has waited 60 s, the whole flood has been accepted, and those who are refused
+are the innocent ones after it. So we chose predicted work. Its p95 after the backlog was 2.6 s, about one export's time on the link.
+
+## What it gets wrong
+- **The limit is passed by what arrives in the first 15 s.** The hourly burst must never be refused, and in its first seconds
+  it looks like any flood. So the slowest took 84 s and not 60.
+- With the cores as the limit (one run) the slowest took 118 s, 131 of 317 were refused and none failed. That run's share of
+  capacity came out at 111%, which only shows that the machine's other load changed after the capacity was measured.
+- A text that no query has completed with is judged by its bytes alone. A flood of such queries that are heavy on CPU
+  is taken in until the first has ended.
+- `Retry-After` is when the backlog will be within the limit if nobody else comes. It reserves nothing.
+
+## Uploads
+An attempt's uploads wait in a window of bytes, in the order of their priorities. It grows while they take under 2 s, and
+shrinks to two uploads when they do not. And a write's timeout is now four times what recent writes took, if that is more
+than the fixed allowance. We built both at once and did not measure them apart.
