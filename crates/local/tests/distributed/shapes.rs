@@ -177,3 +177,17 @@ async fn an_in_beside_other_conditions_meets_each_key_once_and_no_join_lacks_key
     let plan = World::new().await.rows(&partitioned(), sql).await;
     assert!(!plan.iter().any(|line| line.contains("NestedLoop") || line.contains("makes 3000 rows")), "{plan:#?}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_slight_table_is_scanned_beside_a_large_one_unless_its_keys_could_prune_it() {
+    let world = World::new().await;
+    for (key, waits) in [("g", false), ("id", true)] {
+        let sql =
+            format!("select n, d.k from (select g, count(*) n from lines group by g) l join dims d on l.g = d.{key}");
+        let stages = world.run(&partitioned(), &sql).await.stages;
+        let scan = stages.iter().find(|stage| stage.label.contains("scan dims")).unwrap();
+        assert_eq!(!scan.inputs.is_empty(), waits, "{sql}");
+        world.check(&sql).await;
+        world.check(&sql.replace(" join ", " left join ")).await;
+    }
+}

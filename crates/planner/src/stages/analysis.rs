@@ -1,12 +1,15 @@
 //! What can be said of each node before any stage runs.
 
 use holdfast_plan::graph::{Graph, Kind, NodeIndex};
+use holdfast_plan::split::Split;
 
 use super::Sizing;
+use super::exchange::Size;
 
 pub struct Analysis {
     mentions: Vec<u32>,
     local: Vec<bool>,
+    scanned: Vec<Size>,
     volatile: Vec<bool>,
     /// Whether it reads the latest rows of a recursion around it.
     in_each_round: Vec<bool>,
@@ -38,11 +41,18 @@ impl Analysis {
             in_each_round.push(is_recursive);
         }
 
-        let mut read_bytes: Vec<u64> = Vec::with_capacity(graph.nodes.len());
+        let mut scanned: Vec<Size> = Vec::with_capacity(graph.nodes.len());
         let mut shares: Vec<bool> = Vec::with_capacity(graph.nodes.len());
         for node in &graph.nodes {
-            let own = if let Kind::Scan(scan) = &node.kind { scan.read_bytes() } else { 0 };
-            read_bytes.push(node.children().fold(own, |sum, child| sum.saturating_add(read_bytes[child])));
+            let own = if let Kind::Scan(scan) = &node.kind {
+                Size { rows: scan.splits.iter().map(Split::rows).sum(), bytes: scan.read_bytes() }
+            } else {
+                Size { rows: 0, bytes: 0 }
+            };
+            scanned.push(node.children().map(|child| scanned[child]).fold(own, |a, b| Size {
+                rows: a.rows.saturating_add(b.rows),
+                bytes: a.bytes.saturating_add(b.bytes),
+            }));
             shares.push(node.children().any(|child| mentions[child] > 1 || shares[child]));
         }
         // One task computes a shared subplan once for each mention. Two float sums of it might then differ.
@@ -53,9 +63,9 @@ impl Analysis {
         }
         let is_local = |index: NodeIndex| {
             let self_contained = !shares[index] || (index == graph.root && !repeats_volatile[index]);
-            self_contained && sizing.scans_little(read_bytes[index])
+            self_contained && sizing.scans_little(scanned[index].bytes)
         };
-        Self { local: (0..graph.nodes.len()).map(is_local).collect(), mentions, volatile, in_each_round }
+        Self { local: (0..graph.nodes.len()).map(is_local).collect(), scanned, mentions, volatile, in_each_round }
     }
 
     /// Whether several operators read the node. It then gets a stage, so that all see one execution of it.
@@ -71,6 +81,11 @@ impl Analysis {
     /// Whether the node or any beneath it is.
     pub fn is_volatile(&self, index: NodeIndex) -> bool {
         self.volatile[index]
+    }
+
+    /// What the node and all beneath it read of their tables, before any filter.
+    pub(super) fn scanned(&self, index: NodeIndex) -> Size {
+        self.scanned[index]
     }
 
     /// Whether the node and all beneath it should run in one task.

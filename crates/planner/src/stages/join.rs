@@ -1,16 +1,16 @@
 //! Chooses how the two sides of a join meet, from their real sizes.
 //!
-//! The left side, which is expected to be the smaller, always runs first. If it is small enough it is broadcast, and
+//! The left side, which is expected to be the smaller, runs first. If it is small enough it is broadcast, and
 //! the right side is joined where it is made, without ever being shuffled. So it is if the left can be
 //! range-partitioned to match it. Otherwise both are partitioned.
 
 use holdfast_plan::body::{Action, JoinDistribution};
-use holdfast_plan::graph::{Join, NodeIndex};
+use holdfast_plan::graph::{Join, Kind, NodeIndex};
 use holdfast_protocol::StageId;
 
 use super::exchange::Size;
 use super::fragment::{Fragment, HashKeys, Partitioning};
-use super::{Decided, Walk};
+use super::{Decided, Waiting, Walk};
 
 pub(super) const LEFT: usize = 0;
 pub(super) const RIGHT: usize = 1;
@@ -22,6 +22,10 @@ impl<'a> Walk<'a> {
         }
         let inputs = &self.graph.nodes[index].inputs;
         let left = self.run_left(index, join);
+        if left.is_err() && self.goes_ahead(index, join) {
+            self.keep(inputs[RIGHT], &join.keys_of(RIGHT))?;
+            return Err(Waiting);
+        }
         self.offer_filters(index, join, left);
         let right = self.distribute(inputs[RIGHT], &join.keys_of(RIGHT));
         let ((left, size), right) = (left?, right?);
@@ -43,6 +47,20 @@ impl<'a> Walk<'a> {
             }
         }
         self.partition_both(index, join, left, right)
+    }
+
+    /// Whether the right side should be scanned and shuffled beside the left, and not wait for its keys and its size.
+    /// Those would save little of a table that is slight beside the left's, unless they could prune it.
+    fn goes_ahead(&self, index: NodeIndex, join: &Join) -> bool {
+        let [left, mut right] = self.graph.nodes[index].inputs[..] else { return false };
+        while let Kind::RowWise(_) = self.graph.nodes[right].kind {
+            right = self.graph.nodes[right].inputs[0];
+        }
+        let Kind::Scan(scan) = &self.graph.nodes[right].kind else { return false };
+        !join.keys.is_empty()
+            && !self.analysis.is_local(right)
+            && scan.columns.iter().all(|column| column.clustering.is_none())
+            && self.sizing.is_slight_beside(self.analysis.scanned(right), self.analysis.scanned(left))
     }
 
     pub(super) fn run_left(&mut self, index: NodeIndex, join: &'a Join) -> Decided<(StageId, Size)> {

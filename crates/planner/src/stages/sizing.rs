@@ -131,6 +131,13 @@ impl Sizing {
         u64::from(partitions) * 4 > self.read_tasks(bytes)
     }
 
+    /// Whether the `other` scans keep the fleet waiting, and shuffling all of this one adds little to them.
+    pub(super) fn is_slight_beside(self, scan: Size, other: Size) -> bool {
+        other.bytes / self.slots >= self.split_bytes / 8
+            && scan.rows <= other.rows / 16
+            && scan.bytes <= other.bytes / 4
+    }
+
     /// Whether a runtime filter from a side of this size saves more than it costs every worker to fetch and build.
     /// One from a small side is always tried, because its tasks can count the keys and so know better.
     pub(super) fn filters(self, keys: Size, selectivity: f64, filtered_rows: u64) -> bool {
