@@ -71,6 +71,9 @@ Entries keep the words of their day. [ARCHITECTURE.md](../ARCHITECTURE.md#glossa
 - [Hot keys](skew.md)
 - [The scan, and a cache of decoded columns](scan.md)
 - [Large reads, or two phases? Each row group decides](reading-less.md)
+- [Fetching is the worker's job](fetching.md)
+- [No stage waits for its slowest worker](stragglers.md)
+- [Stages that need not take turns](stage-overlap.md)
 - [Our own GROUP BY](group-by.md)
 - [Our own join table](join-table.md)
 - [Sorting by numbers, and windows over many partitions](sort-and-windows.md)

@@ -7,9 +7,12 @@ import sys
 import time
 
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from bench import churn, load
+from bench.cold import queries as cold_queries
+from bench.cold.tables import LAYOUTS, Tables
 from bench.figures import percentile
 from bench.freight import tables
 from bench.freight.answers import Answer, Checker
@@ -71,3 +74,18 @@ def test_the_checker_wants_the_right_snapshot_and_every_row_in_order():
 def test_a_small_run_checks_every_answer(command, tmp_path):
     subprocess.run([sys.executable, "-m", "bench", *command.split(), "--out", tmp_path], cwd=paths.ROOT, check=True)
     assert "inf" not in (tmp_path / "report.md").read_text()
+
+
+@pytest.mark.parametrize("layout", LAYOUTS)
+def test_the_cold_layouts_have_tpch_s_rows_out_of_key_order_and_the_floor_counts_only_named_columns(
+    layout, tpch_oracle
+):
+    folder = Tables(0.1, layout).on_this_machine()
+    oracle, sql = Oracle(folder), cold_queries.text("wide", 0.1)
+    tpch_oracle.check(sql, oracle.rows(sql))
+    lines = pq.read_table(folder / "lineitem", columns=["l_orderkey", "l_shipdate"])
+    in_order = [column.to_pylist() == sorted(column.to_pylist()) for column in lines.columns]
+    assert in_order == [False, layout == "lake"]
+    files = list(folder.rglob("*.parquet"))
+    needed = cold_queries.needed_bytes("q06", map(pq.read_metadata, files))
+    assert 0.05 < needed / sum(file.stat().st_size for file in files) < 0.2
