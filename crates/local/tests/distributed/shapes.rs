@@ -183,7 +183,7 @@ async fn a_slight_table_is_scanned_beside_a_large_one_unless_its_keys_could_prun
     let world = World::new().await;
     for (key, waits) in [("g", false), ("id", true)] {
         let sql =
-            format!("select n, d.k from (select g, count(*) n from lines group by g) l join dims d on l.g = d.{key}");
+            format!("select n, d.g from (select g, count(*) n from lines group by g) l join dims d on l.g = d.{key}");
         let stages = world.run(&partitioned(), &sql).await.stages;
         let scan = stages.iter().find(|stage| stage.label.contains("scan dims")).unwrap();
         assert_eq!(!scan.inputs.is_empty(), waits, "{sql}");

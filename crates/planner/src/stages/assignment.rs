@@ -113,7 +113,7 @@ impl<'a> Walk<'a> {
         let PortKind::Scan(index) = self.ports[port] else { unreachable!("port {port} is not a scan") };
         let pieces: Vec<Split> = self.scan(index).splits[splits].iter().flat_map(Split::extents).collect();
         let weights: Vec<u64> = pieces.iter().map(Split::bytes).collect();
-        let tasks = self.sizing.scan_tasks(weights.iter().sum());
+        let tasks = self.sizing.scan_tasks(weights.iter().sum(), weights.len() as u64);
         let may_be_uneven = self.thinned.contains(&index) && self.sizing.is_one_round(tasks);
         let range_tasks: Vec<Vec<usize>> = if may_be_uneven && pieces.len() as u64 > tasks {
             // The filter may leave only one region of the table. Every task should have a part of that region.

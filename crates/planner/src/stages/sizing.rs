@@ -74,9 +74,12 @@ impl Sizing {
         (self.slots / 2..=self.slots).contains(&tasks)
     }
 
-    pub fn scan_tasks(self, stored_bytes: u64) -> u64 {
+    /// The extra rounds stop at two extents a task, as key ranges do, so that a table is cut alike for a plain scan and
+    /// for a co-located join, and both meet the same caches.
+    pub fn scan_tasks(self, stored_bytes: u64, extents: u64) -> u64 {
         let rounds = (stored_bytes / self.slots / (self.split_bytes / 8).max(1)).min(SCAN_ROUNDS);
-        self.tasks(stored_bytes, self.single_task_bytes / 2, self.split_bytes).max(rounds * self.slots)
+        self.tasks(stored_bytes, self.single_task_bytes / 2, self.split_bytes)
+            .max((rounds * self.slots).min(extents / 2))
     }
 
     /// Guesses at what a task holds leave out what shrinks it, so it may seem to hold more than a partition.
@@ -88,7 +91,7 @@ impl Sizing {
     pub fn key_range_tasks(self, stored_bytes: u64, held_bytes: u64, most: u64) -> Option<u64> {
         let needed = stored_bytes.div_ceil(self.split_bytes).max(self.tasks_to_hold(held_bytes)).max(1);
         let in_rounds = if needed > self.slots { needed.next_multiple_of(self.slots) } else { needed };
-        (needed <= most).then(|| self.scan_tasks(stored_bytes).max(in_rounds).min(most))
+        (needed <= most).then(|| self.scan_tasks(stored_bytes, 2 * most).max(in_rounds).min(most))
     }
 
     /// Whether hashing so many values gives tasks of about equal size.
@@ -174,7 +177,7 @@ mod tests {
     fn on_a_large_fleet_a_small_query_stays_narrow_and_a_huge_one_has_short_tasks() {
         let fleet = Fleet { workers: 2500, slots: 10_000, slot_memory_bytes: 4 << 30 };
         let sizing = Sizing::new(&PlannerSettings::default(), fleet);
-        assert_eq!([30 << 20, 20_000_000_000_000].map(|bytes| sizing.scan_tasks(bytes)), [7, 80_000]);
+        assert_eq!([30 << 20, 20_000_000_000_000].map(|bytes| sizing.scan_tasks(bytes, bytes >> 20)), [7, 80_000]);
         assert_eq!(
             [1 << 20, 200 << 30, 5 << 40, 80 << 40].map(|bytes| sizing.partitions(bytes)),
             [4, 4096, 16_384, 65_536]
