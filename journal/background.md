@@ -1,5 +1,7 @@
 # Long queries run in the background
 
+[One rule for cores and bytes](least-work-first.md) has since replaced this.
+
 ## The problem
 Under `harsh`, ad hoc p95 missed 1.5x in two seeds of five. One of them met only notices, so lost work could not be the
 reason. We ran it again and kept the profiles of the slow queries (one run, a busy machine):

@@ -9,8 +9,9 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 pub const FIRST_BYTES: u64 = 24 << 20;
-/// However slow the store. A small query waits behind this much on every worker, at each of its round trips.
-const LEAST_BYTES: u64 = 2 << 20;
+/// However slow the store. A small query waits behind this much on every worker, at each of its round trips. But when
+/// first bytes come later than the horizon the window falls to this, and it is then all that keeps the link busy.
+const LEAST_BYTES: u64 = 8 << 20;
 /// How long a request takes on a full link, beside what the store's distance adds.
 const HORIZON: Duration = Duration::from_millis(200);
 const SAMPLE: Duration = Duration::from_millis(100);
