@@ -14,12 +14,17 @@ RETENTION_SECONDS = 600
 SETTLE_SECONDS = 240
 
 # Offsets from the base port. SeaweedFS also listens 10,000 above each of its own.
-PORTS = {"coordinator": 0, "worker": 1, "proxy": 9, "etcd": 10, "peer": 11}
+PORTS = {"coordinator": 0, "worker": 1, "route": 5, "proxy": 9, "etcd": 10, "peer": 11}
 PORTS |= {"master": 12, "filer": 13, "s3": 14, "volume": 15}
 
 
 def token(user: str) -> str:
     return f"token-of-{user}"
+
+
+def spills(engine: str) -> bool:
+    """Whether this machine's workers have so little memory for a task that most joins and groupings spill."""
+    return int(engine.removeprefix("engine")) % 2 == 1
 
 
 @dataclass(frozen=True)

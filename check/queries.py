@@ -1,6 +1,6 @@
 """The workload's SQL. `{a}` is a small number, so that the oracle has few distinct queries to answer."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 VARIANTS = 12
 BUCKETS = 16
@@ -18,6 +18,9 @@ class Template:
     oracle: str | None = None
     # About how many rows it gives, to choose a page size by.
     rows: int = 40
+    # What is accepted with the query besides its SQL.
+    time_zone: str | None = None
+    limits: dict[str, str] = field(default_factory=dict)
 
 
 def _counted(source: str) -> str:
@@ -32,8 +35,112 @@ _SOME = "FROM shipments WHERE id % 60 = {a}"
 _TIED = f"SELECT id AS k, port, state, row_number() OVER (PARTITION BY port ORDER BY state) AS rn {_SOME}"
 _NOW = "CAST(date_part('microsecond', now()) AS BIGINT)"
 _TONNES = "FROM shipments WHERE customer % 5 = {a} % 5 GROUP BY customer"
+_RANDOM = f"SELECT id, customer, port, state, price, random() AS r {_SOME}"
+_SUMS = f"SELECT customer AS k, sum(tonnes) AS v, count(*) AS n, max(port) AS port {_TONNES}"
+_EXTREMES = (
+    "SELECT k, n FROM sums WHERE v = (SELECT max(v) FROM sums) OR v = (SELECT max(v) FROM sums WHERE k % 2 = 1)"
+    " OR v IN (SELECT max(v) FROM sums WHERE n > 10 GROUP BY port)"
+)
+_TWELFTH = "FROM shipments WHERE id % 12 = {a}"
+_BY_PORT = "FROM shipments s JOIN legs l ON s.id = l.shipment WHERE l.vessel % 12 = {a} GROUP BY 1"
+_ENDLESS = (
+    "SELECT sum((x.miles * y.miles + z.hours) % (1009 + {a})) FROM legs x CROSS JOIN legs y CROSS JOIN stops z"
+    " WHERE z.leg < 3000"
+)
+ZONE = "America/Chicago"
+
+# Each names something unrepeatable more than once, with other columns and filters each time. What it gives does not
+# depend on which execution that was, as long as every mention saw the same one.
+NAMED_TWICE = (
+    Template(
+        "twice_random",
+        2,
+        "bag",
+        f"WITH t AS ({_RANDOM}) SELECT x.id, x.state, y.price FROM (SELECT id, state, r FROM t WHERE port < 30) x"
+        " JOIN (SELECT r, price, id FROM t WHERE state <> 'held') y ON x.r = y.r AND x.id = y.id",
+        f"SELECT id, state, price {_SOME} AND port < 30 AND state <> 'held'",
+        rows=1200,
+    ),
+    Template(
+        "twice_split",
+        1.5,
+        "tagged",
+        f"WITH t AS ({_RANDOM}) SELECT id, state, port AS either FROM t WHERE r < 0.3"
+        " UNION ALL SELECT id, state, customer FROM t WHERE r >= 0.3",
+        f"SELECT id, state {_SOME}",
+        rows=2000,
+    ),
+    Template(
+        "twice_a_column",
+        1,
+        "bag",
+        f"SELECT t.id, c.tier, t.r - t.r AS nothing FROM ({_RANDOM}) t JOIN customers c ON c.id = t.customer"
+        " WHERE t.r < 0.5 + c.tier OR t.r >= 0.5",
+        "SELECT s.id, tier, 0 FROM shipments s JOIN customers c ON c.id = customer WHERE s.id % 60 = {a}",
+        rows=2000,
+    ),
+    Template(
+        "twice_a_scalar",
+        1.5,
+        "bag",
+        "WITH salt AS (SELECT CAST(floor(sum(random()) * 1000) AS BIGINT) AS x, count(*) AS n FROM shipments)"
+        " SELECT s.port, count(*) AS n FROM (SELECT port, id + (SELECT x FROM salt) AS k FROM shipments) s JOIN"
+        " (SELECT shipment + (SELECT x FROM salt WHERE n > 0) AS k FROM legs WHERE vessel % 12 = {a}) l"
+        " ON s.k = l.k GROUP BY 1",
+        f"SELECT s.port, count(*) {_BY_PORT}",
+    ),
+    Template(
+        "twice_float_sums",
+        2,
+        "bag",
+        f"WITH sums AS ({_SUMS}) SELECT x.k, x.n, y.port FROM (SELECT k, v, n FROM sums WHERE n > 5) x"
+        " JOIN (SELECT port, v, k FROM sums WHERE k % 3 > 0) y ON x.v = y.v AND x.k = y.k",
+        f"SELECT k, n, port FROM ({_SUMS}) WHERE n > 5 AND k % 3 > 0",
+        rows=1000,
+    ),
+    Template(
+        "twice_float_extremes",
+        1.5,
+        "bag",
+        f"WITH sums AS ({_SUMS}) {_EXTREMES}",
+        f"WITH sums AS MATERIALIZED ({_SUMS}) {_EXTREMES}",
+        rows=15,
+    ),
+    Template(
+        "twice_ties",
+        2,
+        "bag",
+        f"WITH t AS (SELECT *, row_number() OVER (PARTITION BY port ORDER BY state) AS rn {_SOME})"
+        " SELECT x.id, x.sailed, y.price FROM (SELECT id, sailed, port, rn FROM t WHERE id % 7 > 0) x"
+        " JOIN (SELECT rn, port, price FROM t WHERE state <> 'held') y ON x.port = y.port AND x.rn = y.rn",
+        f"SELECT id, sailed, price {_SOME} AND id % 7 > 0 AND state <> 'held'",
+        rows=1400,
+    ),
+    # More rows than the limit are in the first state.
+    Template(
+        "twice_tied_limit",
+        1.5,
+        "some",
+        f"WITH t AS (SELECT id, tonnes, port {_TWELFTH} ORDER BY state LIMIT {LIMIT}) SELECT x.id, y.tonnes FROM"
+        " (SELECT id FROM t WHERE port < 20 UNION ALL SELECT id FROM t WHERE port >= 20) x"
+        " FULL JOIN (SELECT id, tonnes FROM t) y ON x.id = y.id",
+        f"SELECT id, tonnes {_TWELFTH} AND state = 'afloat'",
+        rows=LIMIT,
+    ),
+    Template(
+        "twice_any_rows",
+        1.5,
+        "some",
+        f"WITH t AS (SELECT id, tonnes, port, price {_TWELFTH} LIMIT {LIMIT}) SELECT id, tonnes FROM t"
+        " WHERE id IN (SELECT id FROM t WHERE port < 20) OR id IN (SELECT id FROM t WHERE port >= 20)"
+        " AND (SELECT sum(price) FROM t) = (SELECT sum(price) FROM t WHERE tonnes < 1)",
+        f"SELECT id, tonnes {_TWELFTH}",
+        rows=LIMIT,
+    ),
+)
 
 TEMPLATES = (
+    *NAMED_TWICE,
     Template("tiny", 2, "ordered", "SELECT id, name FROM ports WHERE id >= {a} ORDER BY id"),
     Template("empty", 1, "bag", "SELECT customer, count(*) AS n FROM shipments WHERE tonnes > {a} + 1 GROUP BY 1"),
     Template(
@@ -195,6 +302,68 @@ TEMPLATES = (
         f"SELECT customer, sum(tonnes) {_TONNES}",
         rows=1600,
     ),
+    Template(
+        "correlated",
+        1.5,
+        "bag",
+        "SELECT s.id, (SELECT count(*) FROM legs l WHERE l.shipment = s.id AND l.miles > s.port * 200) AS far"
+        " FROM shipments s WHERE s.id % 60 = {a}"
+        " AND s.price >= (SELECT max(o.price) - 5000 FROM shipments o WHERE o.customer = s.customer)",
+        rows=1000,
+    ),
+    # The subquery has a NULL for some ports and not for others, and so has the column.
+    Template(
+        "not_in",
+        1.5,
+        "bag",
+        "SELECT s.id, s.customer NOT IN (SELECT o.customer FROM shipments o WHERE o.port = s.port AND o.id % 100 = {a})"
+        " AS new FROM shipments s WHERE s.id % 60 = {a} AND s.id NOT IN (SELECT shipment FROM legs WHERE miles < 2000)",
+        rows=1100,
+    ),
+    # These four want few rows of `parcels`, whose files have page indexes and Bloom filters.
+    Template(
+        "lookup",
+        1,
+        "bag",
+        "SELECT id, grams, note FROM parcels WHERE barcode IN"
+        " ({a} * 6001 * 7919 % 1000003, ({a} + 70000) * 7919 % 1000003, ({a} + 200000) * 7919 % 1000003)",
+        rows=2,
+    ),
+    Template(
+        "range",
+        1,
+        "bag",
+        "SELECT id, barcode, note FROM parcels WHERE id BETWEEN {a} * 4700 + 499 AND {a} * 4700 + 1500"
+        " AND (grams IS NULL OR grams < 9000)",
+        rows=400,
+    ),
+    Template(
+        "heaviest",
+        1,
+        "ordered",
+        "SELECT id, grams, note FROM parcels WHERE barcode % 12 = {a} ORDER BY grams DESC NULLS LAST, id LIMIT 20",
+        rows=20,
+    ),
+    Template(
+        "few_keys",
+        1,
+        "bag",
+        "SELECT p.id, p.note, s.state FROM parcels p JOIN shipments s ON s.id = p.id WHERE s.customer = 900 + {a}",
+        rows=15,
+    ),
+    # Midnight is another instant in each zone, so a task or an owner that forgot the zone would change the sum.
+    Template(
+        "in_a_zone",
+        2,
+        "bag",
+        "SELECT s.port, sum(CAST(to_unixtime(CAST(CAST(s.sailed AS timestamp) AS timestamp with time zone)) AS BIGINT))"
+        f" AS midnights {_BY_PORT}",
+        f"SELECT s.port, sum(CAST(epoch(timezone('{ZONE}', CAST(s.sailed AS timestamp))) AS BIGINT)) {_BY_PORT}",
+        time_zone=ZONE,
+    ),
+    # Only a limit or a cancel ends these two.
+    Template("out_of_time", 0.4, "must_fail", _ENDLESS, limits={"query_max_run_time": "2s"}),
+    Template("out_of_cpu", 0.4, "must_fail", _ENDLESS, limits={"query_max_cpu_time": "1s"}),
     # `{table}` is one of those that the writer is changing. It is scanned twice, and both must see one version.
     Template(
         "changing",

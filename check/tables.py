@@ -12,10 +12,20 @@ CUSTOMERS = 8_000
 SHIPMENTS = 120_000
 LEGS = 300_000
 STOPS = 200_000
+PARCELS = 80_000
 BATCH_ROWS = 2_000
 # Batches are the unit in which the tables that change do so.
 BATCHES = 64
-FILES = {"ports": 1, "customers": 4, "shipments": 12, "legs": 12, "stops": 8}
+FILES = {"ports": 1, "customers": 4, "shipments": 12, "legs": 12, "stops": 8, "parcels": 4}
+# How a table's files are written, where that is not the default.
+LAYOUTS = {
+    "parcels": {
+        "write_page_index": True,
+        "max_rows_per_page": 250,
+        "use_dictionary": False,
+        "bloom_filter_options": {"barcode": {"ndv": 5_000, "fpp": 0.05}},
+    }
+}
 STATES = ["booked", "afloat", "held", "landed", "délivré"]
 
 
@@ -59,6 +69,15 @@ def fixed(seed: int) -> dict[str, pa.Table]:
         # In the order of legs, with some keys on both sides of the border between two files.
         "stops": pa.table(
             {"leg": np.sort(draw.integers(0, LEGS // 3, STOPS)) * 3, "hours": draw.integers(0, 99, STOPS)}
+        ),
+        # Page indexes can find an id, and only Bloom filters a barcode. A note is wide, so it pays to read it last.
+        "parcels": pa.table(
+            {
+                "id": np.arange(PARCELS),
+                "barcode": np.arange(PARCELS) * 7919 % 1_000_003,
+                "grams": pa.array(draw.integers(1, 30_000, PARCELS), mask=draw.random(PARCELS) < 0.1),
+                "note": [draw.bytes(length).hex() for length in draw.integers(0, 60, PARCELS)],
+            }
         ),
     }
 

@@ -120,7 +120,7 @@ class Load:
         with self._patience(query):
             if draw.random() < TRINO_SHARE:
                 self._record.add(**about, query=query.id, habit="trino")
-                answer = trino.start(client, query, sql)
+                answer = trino.start(client, query, sql, template)
                 if "id" not in answer["body"]:
                     return
                 self._record.add(event="alias", query=query.id, id=answer["body"]["id"])
@@ -130,6 +130,7 @@ class Load:
                 (habit,) = draw.choices(list(HABITS), list(HABITS.values()))
                 page_rows = max(1, template.rows // draw.choice([1, 2, 3, 5, 8, 25]))
                 query.request = {"sql": sql, "class": draw.choice(["adhoc", "dashboard"]), "page_rows": page_rows}
+                query.request |= {name: given for name in ("time_zone", "limits") if (given := getattr(template, name))}
                 self._record.add(**about, query=query.id, habit=habit.__name__, page_rows=page_rows)
                 habit(client, query)
         self._visits.put(Visit(now() + draw.uniform(10, 90), query))

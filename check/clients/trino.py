@@ -4,11 +4,17 @@ from urllib.parse import urlsplit
 
 from check.clients import api
 from check.clients.client import Client, Query
+from check.queries import Template
 
 
-def start(client: Client, query: Query, sql: str) -> dict:
+def start(client: Client, query: Query, sql: str, template: Template) -> dict:
     """A statement has no id until it is answered, so a POST that is repeated makes a new query."""
-    return client.insist(query, "trino start", "POST", "/v1/statement", body=sql, headers=_headers(query))
+    session = {
+        "X-Trino-Time-Zone": template.time_zone,
+        "X-Trino-Session": ",".join(f"{name}={limit}" for name, limit in template.limits.items()),
+    }
+    headers = _headers(query) | {name: value for name, value in session.items() if value}
+    return client.insist(query, "trino start", "POST", "/v1/statement", body=sql, headers=headers)
 
 
 def follow(client: Client, query: Query, answer: dict) -> None:

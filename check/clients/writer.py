@@ -23,7 +23,7 @@ def load_fixed_tables(plan: Plan, bucket: Bucket) -> None:
     for name, table in tables.fixed(plan.seed).items():
         rows = table.num_rows // tables.FILES[name]
         for n in range(tables.FILES[name]):
-            part = tables.parquet(table.slice(n * rows, rows), row_group_size=5_000)
+            part = tables.parquet(table.slice(n * rows, rows), row_group_size=5_000, **tables.LAYOUTS.get(name, {}))
             bucket.put(f"tables/{name}/{n:02}.parquet", part)
 
 

@@ -9,7 +9,7 @@ import requests
 from check.cluster.process import Process
 from check.cluster.schedule import Fault
 from check.journal import now, sleep_until
-from check.plan import ADMIN, BUCKET, RETENTION_SECONDS, USERS, WORKERS_PER_MACHINE, Plan, token
+from check.plan import ADMIN, BUCKET, RETENTION_SECONDS, USERS, WORKERS_PER_MACHINE, Plan, spills, token
 
 SHORT_QUEUE = ("--max-running-adhoc=3", "--max-queued=3")
 # The tables are small, so tasks are made small too. Coordinators differ on purpose: one that takes a query over must
@@ -22,6 +22,9 @@ TUNINGS = (
 )
 # One worker of each machine saves its outputs early. The other keeps them on its disk, and caches little.
 WORKER_TUNINGS = (["--write-behind-after-ms=200"], ["--output-memory=1MiB", "--cache-memory=2MiB"])
+SPILLING = ("--spill-bytes=64KiB",)
+# The files are so small that a worker would otherwise read no page index or Bloom filter.
+SKIPPING = ("--round-trip-bytes=0",)
 # The low bandwidth makes queries last long enough for faults to find them, at no cost in processor time.
 WORKER_SIZE = ("--cores=1", "--memory=1GiB", "--bandwidth=8MiB")
 
@@ -41,7 +44,7 @@ class Node(Process):
             *options,
         ]
         env = {
-            "AWS_ENDPOINT": plan.url("127.0.0.1", "proxy"),
+            "AWS_ENDPOINT": plan.url("127.0.0.1", "proxy" if role == "coordinator" else "route", index),
             "AWS_ALLOW_HTTP": "true",
             "AWS_ACCESS_KEY_ID": "check",
             "AWS_SECRET_ACCESS_KEY": "check",
@@ -74,6 +77,7 @@ class Node(Process):
 
 def processes(plan: Plan, machine: str) -> dict[str, Process]:
     _write_users(plan)
+    number = int(machine.removeprefix("engine"))
     members = ",".join(f"{address}:{plan.port('etcd')}" for address in plan.ledgers)
     coordinator = [
         f"--ledger=etcd://{members}",
@@ -82,13 +86,14 @@ def processes(plan: Plan, machine: str) -> dict[str, Process]:
         "--sweep-seconds=10",
         "--page-rows=250",
         "--single-task-bytes=50000",
-        *TUNINGS[int(machine.removeprefix("engine")) % len(TUNINGS)],
+        *TUNINGS[number % len(TUNINGS)],
     ]
     nodes = {"coordinator": Node(plan, machine, "coordinator", 0, coordinator)}
     join = ",".join(plan.url(address, "coordinator") for address in plan.engines)
+    habits = [*(SPILLING if spills(machine) else ()), *(SKIPPING if number >= 2 else ())]
     for n in range(WORKERS_PER_MACHINE):
         options = [f"--join={join}", f"--data-dir={plan.data}/worker{n}", f"--pool={machine}", *WORKER_TUNINGS[n]]
-        nodes[f"worker{n}"] = Node(plan, machine, "worker", n, [*options, *WORKER_SIZE])
+        nodes[f"worker{n}"] = Node(plan, machine, "worker", n, [*options, *habits, *WORKER_SIZE])
     return nodes
 
 

@@ -7,9 +7,10 @@ import time
 
 from check.bucket import Bucket
 from check.cluster import engine, store
+from check.cluster.disk import Disk
 from check.cluster.ledger import Member
 from check.cluster.process import Process
-from check.cluster.proxy import Proxy
+from check.cluster.proxy import Proxy, Route
 from check.cluster.schedule import FROM_OUTSIDE, Fault, schedule
 from check.cluster.vandal import Vandal
 from check.journal import Journal, now, sleep_until
@@ -27,14 +28,14 @@ class Machine:
         self._journal = Journal(plan.out / faults_file(name))
         self._stopping = threading.Event()
         # What can suffer a fault without being a process.
-        self._others: dict[str, Proxy | Vandal] = {}
+        self._others: dict[str, Route | Disk | Vandal] = {}
         if name == "store":
             self._others["outputs"] = Vandal(plan)
             self._processes = store.processes(plan)
         elif name.startswith("ledger"):
             self._processes = {"etcd": Member(plan, name)}
         else:
-            self._others["proxy"] = Proxy(plan)
+            self._others |= Proxy(plan).routes | {folder: Disk(plan.data, folder) for folder in ("spill", "outputs")}
             self._processes = engine.processes(plan, name)
 
     def run(self) -> None:

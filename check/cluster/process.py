@@ -11,6 +11,9 @@ from pathlib import Path
 from check.cluster.schedule import Fault
 from check.journal import now
 
+# A crawling program stands still and runs by turns, too briefly to miss a heartbeat.
+CRAWL_SECONDS = (0.19, 0.01)
+
 
 class Process:
     def __init__(self, command: list[str], folder: Path, log: Path, env: dict[str, str] | None = None):
@@ -48,6 +51,12 @@ class Process:
             self.signal(signal.SIGSTOP)
             time.sleep(fault.seconds)
             self.signal(signal.SIGCONT)
+            return True
+        if fault.action == "crawl":
+            while now() < fault.at + fault.seconds:
+                for number, seconds in zip((signal.SIGSTOP, signal.SIGCONT), CRAWL_SECONDS, strict=True):
+                    self.signal(number)
+                    time.sleep(seconds)
             return True
         self.kill()
         if fault.action == "empty disk":

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import random
 import re
 import threading
@@ -9,25 +10,24 @@ import time
 
 from check.cluster.schedule import Fault
 from check.journal import now
-from check.plan import Plan
+from check.plan import WORKERS_PER_MACHINE, Plan
 
 REQUEST_LINE = re.compile(rb"(GET|PUT|POST|HEAD|DELETE) /\S* HTTP/1\.1\r\n")
 REFUSAL = b"HTTP/1.1 503 Slow Down\r\nContent-Length: 0\r\nConnection: close\r\n\r\n"
+DENIAL = b"HTTP/1.1 403 Forbidden\r\nContent-Length: 0\r\nConnection: close\r\n\r\n"
 CHUNK_BYTES = 1 << 18
 # Of every request, as in a cloud. It also widens the moments in which a fault can strike a write.
 LATENCY_SECONDS = (0.005, 0.04)
 # The share of requests that a fault strikes.
-SHARES = {"slow": 0.5, "errors": 0.4, "lost answers": 0.4, "torn answers": 0.4, "stall": 1.0}
+SHARES = {"slow": 0.5, "errors": 0.4, "lost answers": 0.4, "torn answers": 0.4, "stall": 1.0, "refused": 1.0}
 
 
-class Proxy:
-    def __init__(self, plan: Plan):
-        self._plan = plan
+class Route:
+    """A way to the store that can suffer a fault: one worker's, or the whole machine's."""
+
+    def __init__(self):
         self._fault: Fault | None = None
         self._struck = 0
-        # The event loop holds its tasks only weakly.
-        self._relays: set[asyncio.Task] = set()
-        threading.Thread(target=lambda: asyncio.run(self._serve()), daemon=True).start()
 
     def suffer(self, fault: Fault) -> bool:
         self._fault, self._struck = fault, 0
@@ -35,31 +35,50 @@ class Proxy:
         self._fault = None
         return self._struck > 0
 
-    async def _serve(self) -> None:
-        server = await asyncio.start_server(self._relay, "127.0.0.1", self._plan.port("proxy"), backlog=1024)
-        await server.serve_forever()
+    def strike(self) -> Fault | None:
+        """The fault that a request meets, if any."""
+        if (fault := self._fault) and random.random() < SHARES[fault.action]:
+            self._struck += 1
+            return fault
+        return None
 
-    async def _relay(self, from_node, to_node) -> None:
+
+class Proxy:
+    def __init__(self, plan: Plan):
+        self._plan = plan
+        self.routes = {"proxy": Route()} | {f"route{n}": Route() for n in range(WORKERS_PER_MACHINE)}
+        # The event loop holds its tasks only weakly.
+        self._relays: set[asyncio.Task] = set()
+        threading.Thread(target=lambda: asyncio.run(self._serve()), daemon=True).start()
+
+    async def _serve(self) -> None:
+        shared = self.routes["proxy"]
+        ports = {self._plan.port("route", n): (self.routes[f"route{n}"], shared) for n in range(WORKERS_PER_MACHINE)}
+        servers = [
+            await asyncio.start_server(functools.partial(self._relay, routes), "127.0.0.1", port, backlog=1024)
+            for port, routes in (ports | {self._plan.port("proxy"): (shared,)}).items()
+        ]
+        await asyncio.gather(*(server.serve_forever() for server in servers))
+
+    async def _relay(self, routes: tuple[Route, ...], from_node, to_node) -> None:
         self._relays.add(asyncio.current_task())
         asyncio.current_task().add_done_callback(self._relays.discard)
         with contextlib.closing(to_node), contextlib.suppress(OSError):
             from_store, to_store = await asyncio.open_connection(self._plan.store, self._plan.port("s3"))
             spoil = []
-            asking = asyncio.create_task(self._pass_requests(from_node, to_store, to_node, spoil))
+            asking = asyncio.create_task(self._pass_requests(routes, from_node, to_store, to_node, spoil))
             with contextlib.closing(to_store):
                 await _pass_answers(from_store, to_node, spoil)
             asking.cancel()
 
-    async def _pass_requests(self, from_node, to_store, to_node, spoil: list[str]) -> None:
+    async def _pass_requests(self, routes: tuple[Route, ...], from_node, to_store, to_node, spoil: list[str]) -> None:
         with contextlib.closing(to_store), contextlib.suppress(OSError):
             while chunk := await from_node.read(CHUNK_BYTES):
                 if begins := REQUEST_LINE.match(chunk):
                     await asyncio.sleep(random.uniform(*LATENCY_SECONDS))
-                fault = self._fault
-                if begins and fault and random.random() < SHARES[fault.action]:
-                    self._struck += 1
-                    if fault.action == "errors":
-                        to_node.write(REFUSAL)
+                if begins and (fault := next(filter(None, map(Route.strike, routes)), None)):
+                    if fault.action in ("errors", "refused"):
+                        to_node.write(REFUSAL if fault.action == "errors" else DENIAL)
                         return
                     if fault.action == "slow":
                         await asyncio.sleep(random.uniform(0.05, 1))

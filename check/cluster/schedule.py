@@ -7,7 +7,7 @@ meets many kinds and a long one meets each kind often.
 import random
 from dataclasses import dataclass
 
-from check.plan import VOLUME_SERVERS, WORKERS_PER_MACHINE, Plan
+from check.plan import VOLUME_SERVERS, WORKERS_PER_MACHINE, Plan, spills
 
 # No machine can do these to itself.
 FROM_OUTSIDE = ("power", "cut", "cut one way")
@@ -85,14 +85,34 @@ NETWORK = (
     Kind("engine from engine", "cut", 3, 14),
     Kind("half of the engines", "cut", 3, 14),
 )
+DISKS = (
+    Kind("spill files", "damaged", 5, 10, cards=3),
+    Kind("outputs on a disk", "damaged", 3, 8),
+)
+SICKNESS = (
+    Kind("store for one worker", "refused", 5, 15),
+    Kind("store for one worker", "stall", 5, 15),
+    Kind("worker", "crawl", 5, 15),
+)
+COINCIDENCES = (
+    Kind("coordinator and workers", "kill", 0, 3, cards=2),
+    Kind("coordinator and workers", "notice", 1, 4),
+    Kind("coordinator and workers", "freeze", 2, 7),
+    Kind("all coordinators and some workers", "kill", 0, 2),
+)
 # Each lane's deck, and the range of its pause after a fault.
-LANES = {
+BASIC_LANES = {
     "workers-a": (WORKERS, 1, 6),
     "workers-b": (WORKERS, 1, 6),
     "coordinators": (COORDINATORS, 3, 9),
     "ledger": (LEDGER, 10, 18),
     "store": (STORE, 8, 16),
     "network": (NETWORK, 6, 14),
+}
+LANES = BASIC_LANES | {
+    "disks": (DISKS, 2, 8),
+    "sickness": (SICKNESS, 8, 16),
+    "coincidences": (COINCIDENCES, 25, 45),
 }
 
 
@@ -124,15 +144,19 @@ def _aim(plan: Plan, who: str, draw: random.Random) -> tuple[list[str], list[str
     ledgers = draw.sample([f"ledger{n}" for n in range(len(plan.ledgers))], len(plan.ledgers))
     half = len(engines) // 2
     worker = [f"{engines[0]}/worker{draw.randrange(WORKERS_PER_MACHINE)}"]
+    pool = [f"{engine}/worker{n}" for engine in engines[:half] for n in range(WORKERS_PER_MACHINE)]
+    coordinators = [f"{engine}/coordinator" for engine in engines]
     return {
         "worker": (worker, []),
         "zombie worker": (worker, []),
-        "pool of workers": (
-            [f"{engine}/worker{n}" for engine in engines[:half] for n in range(WORKERS_PER_MACHINE)],
-            [],
-        ),
-        "coordinator": ([f"{engines[0]}/coordinator"], []),
-        "all coordinators": ([f"{engine}/coordinator" for engine in engines], []),
+        "pool of workers": (pool, []),
+        "coordinator": (coordinators[:1], []),
+        "all coordinators": (coordinators, []),
+        "coordinator and workers": (coordinators[:1] + pool, []),
+        "all coordinators and some workers": (coordinators + pool, []),
+        "spill files": ([f"{next(filter(spills, engines))}/spill"], []),
+        "outputs on a disk": ([f"{engines[0]}/outputs"], []),
+        "store for one worker": ([worker[0].replace("worker", "route")], []),
         "etcd member": ([f"{ledgers[0]}/etcd"], ledgers[1:] + draw.choice([[], engines])),
         "etcd leader": ([f"{ledger}/leader" for ledger in ledgers], []),
         "etcd quorum": ([f"{ledger}/etcd" for ledger in ledgers[:2]], []),

@@ -5,6 +5,7 @@ import dataclasses
 from collections.abc import Callable, Iterator
 
 from check.judge.history import History, Story
+from check.queries import NAMED_TWICE
 
 
 def _repeat(story: Story, request: dict, **changes) -> None:
@@ -66,6 +67,10 @@ def _follows(*rules: str) -> Callable[[Story], bool]:
     return lambda story: _is_read(story) and story.template.rule in rules
 
 
+def _is_of(name: str) -> Callable[[Story], bool]:
+    return lambda story: _is_read(story) and story.template.name == name
+
+
 def _is_trino(story: Story) -> bool:
     return story.about["habit"] == "trino" and story.outcome == "complete" and story.pages[0]["count"] > 0
 
@@ -98,6 +103,8 @@ def _forgeries(history: History) -> Iterator[tuple[str, str, Callable, Callable]
         ("errors_are_explicit", "a bare failure", lambda _, s: _status_again(s, state="failed")),
         ("errors_are_explicit", "a 500", lambda _, s: _repeat(s, s.ending, code=500, body=_refusal("INTERNAL", True))),
         ("errors_are_deserved", "blaming the data", lambda _, s: _status_again(s, **_refusal("CORRUPT_FILE", False))),
+        ("errors_are_deserved", "blaming a disk", lambda _, s: _status_again(s, **_refusal("DISK_FAILED", True))),
+        ("errors_are_deserved", "a limit", lambda _, s: _status_again(s, **_refusal("EXCEEDED_CPU_LIMIT", False))),
     ):
         yield checker, name, _is_paged, spoil
     for rule in ("bag", "ordered", "some", "tagged", "totals", "counted", "some_counted", "numbered", "snapshot"):
@@ -107,6 +114,8 @@ def _forgeries(history: History) -> Iterator[tuple[str, str, Callable, Callable]
     other_run = _edit_first_page(lambda rows: [(*row[:-1], row[-1] + 1) for row in rows])
     for rule in ("counted", "numbered", "totals"):
         yield "right_rows", f"{rule}: a page of another execution", _follows(rule), other_run
+    for template in NAMED_TWICE:
+        yield "right_rows", f"{template.name}: a lost row", _is_of(template.name), _edit_first_page(lambda r: r[1:])
     yield "right_rows", "a stale snapshot", lambda s: _saw_an_early_version(history, s), _submit_after_all_commits
     yield "right_trino_rows", "a lost row", _is_trino, _drop_a_trino_row
 
@@ -115,8 +124,10 @@ def _forged_runs(history: History) -> Iterator[tuple[str, str, History]]:
     calm = [story for story in history.stories if not story.most("tasks_rerun") and not story.most("takeovers")]
     refused = [story if n % 5 == 0 else Story(story.id, story.about) for n, story in enumerate(history.stories)]
     crash = {"event": "exit", "target": "engine0/worker0", "code": -11}
+    sound_disks = [event for event in history.incidents if event.get("kind") != "spill files: damaged"]
     for checker, name, changes in (
         ("hard_enough", "no faults", {"incidents": []}),
+        ("hard_enough", "no damaged spill file", {"incidents": sound_disks}),
         ("hard_enough", "faults that hit no query", {"stories": calm}),
         ("mostly_answered", "most queries refused", {"stories": refused}),
         ("recovers", "a node that never came back", {"recoveries": [{"coordinator": 0, "active": 1, "nodes": 2}]}),

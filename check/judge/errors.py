@@ -15,7 +15,8 @@ CODES = {
     "trino next": (200,),
     "trino cancel": (200, 204),
 }
-# Without INTERNAL, which is a bug by its own account.
+# Retryable, but never deserved: one is a bug by its own account, and a run always has workers with sound disks.
+UNDESERVED = {"INTERNAL", "DISK_FAILED"}
 RETRYABLE = {
     "OVERLOADED",
     "LEDGER_UNAVAILABLE",
@@ -30,7 +31,12 @@ RETRYABLE = {
     "VERSION_GONE",
 }
 OF_REQUESTS = {"NOT_FOUND", "EXPIRED", "ID_CONFLICT", "PAGE_OUT_OF_RANGE", "CANCELLED"}
-OWN_FAULTS = {"division_by_zero": "DIVISION_BY_ZERO", "bad_sql": "COLUMN_NOT_FOUND"}
+OWN_FAULTS = {
+    "division_by_zero": "DIVISION_BY_ZERO",
+    "bad_sql": "COLUMN_NOT_FOUND",
+    "out_of_time": "EXCEEDED_TIME_LIMIT",
+    "out_of_cpu": "EXCEEDED_CPU_LIMIT",
+}
 
 
 def errors_are_explicit(story: Story) -> Iterator[str]:
@@ -45,9 +51,7 @@ def errors_are_explicit(story: Story) -> Iterator[str]:
             yield "a 429 came without Retry-After"
         elif not op.startswith("trino") and (code >= 400 or body.get("state") in ("failed", "cancelled")):
             error = body.get("error") or {}
-            if not error.get("message") or error.get("retryable") is not (
-                error.get("code") in RETRYABLE | {"INTERNAL"}
-            ):
+            if not error.get("message") or error.get("retryable") is not (error.get("code") in RETRYABLE | UNDESERVED):
                 yield f"{op} got {code} with the error {error}"
             elif code in (429, 503) and not error["retryable"]:
                 yield f"{op} got {code}, but may not be tried again: {error}"

@@ -3,18 +3,21 @@
 from collections import Counter
 from collections.abc import Iterator
 
-from check.cluster.schedule import LANES
-from check.judge.history import History
+from check.cluster.schedule import BASIC_LANES, LANES
+from check.judge.history import History, Story
+from check.queries import NAMED_TWICE
 
 # The least that a run must show for each of its minutes.
 LEAST_A_MINUTE = {
-    "faults": 10,
+    "faults of the basic lanes": 10,
+    "faults that damaged spill files": 1,
     "complete": 100,
     "complete on several workers": 10,
     "complete in several pages": 40,
     "complete through Trino's protocol": 10,
     "complete on a changing table": 8,
     "complete and not repeatable": 20,
+    "complete and naming something unrepeatable twice": 15,
     "complete after tasks were run again": 10,
     "complete after a takeover": 2,
     "cancelled": 2,
@@ -22,6 +25,15 @@ LEAST_A_MINUTE = {
 }
 # Of the queries that have an answer and that their user wanted to see.
 LEAST_SHARE_COMPLETE = 0.9
+
+
+def _lane(fault: dict) -> str:
+    return fault["id"].rpartition("-")[0]
+
+
+def _has_many_answers(story: Story) -> bool:
+    template = story.template
+    return bool(template.oracle) and template not in NAMED_TWICE and not template.time_zone
 
 
 def counts(history: History) -> dict[str, int]:
@@ -39,6 +51,8 @@ def counts(history: History) -> dict[str, int]:
         "submissions refused with 429": sum(r["code"] == 429 for r in requests),
         "reads of damaged pages that were refused": sum(r["code"] >= 400 for r in requests if r.get("spoilt")),
         "faults": len(history.faults),
+        "faults of the basic lanes": sum(_lane(fault) in BASIC_LANES for fault in history.faults),
+        "faults that damaged spill files": sum(fault["kind"] == "spill files: damaged" for fault in history.faults),
         "boots after a power loss": len(boots) - len(set(boots)),
         "commits": sum(map(len, history.commits.values())),
         "complete": len(complete),
@@ -48,9 +62,14 @@ def counts(history: History) -> dict[str, int]:
         "complete in several pages": sum(len(story.pages) > 1 for story in complete),
         "complete through Trino's protocol": sum(story.about["habit"] == "trino" for story in complete),
         "complete on a changing table": sum(story.template.rule == "snapshot" for story in complete),
-        "complete and not repeatable": sum(bool(story.template.oracle) for story in complete),
+        "complete and not repeatable": sum(map(_has_many_answers, complete)),
+        "complete and naming something unrepeatable twice": sum(story.template in NAMED_TWICE for story in complete),
         "complete after tasks were run again": len(rerun),
-        "complete and not repeatable, after tasks were run again": sum(bool(story.template.oracle) for story in rerun),
+        "complete and not repeatable, after tasks were run again": sum(map(_has_many_answers, rerun)),
+        "complete and naming it twice, after tasks were run again": sum(s.template in NAMED_TWICE for s in rerun),
+        "complete in a time zone, after a takeover": sum(
+            bool(story.template.time_zone and story.most("takeovers")) for story in complete
+        ),
         "complete after a takeover": sum(story.most("takeovers") > 0 for story in complete),
         "cancelled": sum(story.outcome == "cancelled" for story in stories),
         "failed": sum(story.outcome == "failed" for story in stories),
@@ -67,7 +86,7 @@ def hard_enough(history: History) -> Iterator[str]:
     for name, least in LEAST_A_MINUTE.items():
         if found[name] < least * minutes:
             yield f"{name}: only {found[name]}, and {least * minutes:.0f} are needed"
-    for lane in set(LANES) - {fault["id"].rpartition("-")[0] for fault in history.faults}:
+    for lane in set(LANES) - set(map(_lane, history.faults)):
         # On real machines, whoever runs the check cuts the network and the power.
         if lane != "network":
             yield f"no fault of the lane {lane} struck"
