@@ -122,11 +122,26 @@ The same person checked each change to an existing test, after workers began to 
 
 A test that stops a query by holding the store should assert that the query stopped.
 
+## Widening it
+The check had passed engines that computed a `WITH` query once for each mention and read spill files without a checksum: its
+workload had no such query and never spilled. A second person, who had not read the engine either, added both. Runs from
+before and after cannot be compared query for query.
+
+- **Named twice.** Each of nine queries has one right answer provided that all mentions see one execution, so DuckDB can
+  still judge it. On `81ccc44`, without any fault, eight gave wrong rows: seven in three tries of three, and one in two.
+  The ninth uses one subquery's column twice, and was right there. The first form of the query with ties was right there too,
+  until its two mentions were given different columns.
+- **Spill files** live for moments, so the fault looks every 10 ms and flips one bit in three of ten. It counts if the file was
+  still there afterwards. That does not prove that the bit was read, but in the first 90 s, three such faults made the
+  workers log 581 failed checksums. The judge does not rely on those logs: an engine that noticed nothing would write none.
+- **Nothing was loosened.** The new faults have lanes of their own, so a seed's earlier faults are unchanged, and neither they nor
+  the new queries count towards the old floors on faults and unrepeatable queries. `DISK_FAILED` is retryable, yet fails the run,
+  since only one machine's spill files are damaged at a time.
+
 ## What it does not reach
 Eight workers are not a fleet: storms and cascades at scale are left to the simulator and to docs/scale.md. No query
-lasts more than some seconds of work or spills much. None on `f3f4dbb` or `024e603` reported a second of CPU time, so the
-load does not reach the background for long queries. The SQL is 25 shapes, so wrong answers of the SQL itself are other
-tests' business. By `EXPLAIN`, none of them makes a sent join, which `tests/faults/test_shapes_in_flight.py`
-puts under faults. None has a band join, a window frame with an offset, `string_agg` or `array_agg`, which changed between
-those two commits. The workload was left as it was, so that its runs can be compared.
+that completes has more than some seconds of work, or spills more than megabytes. The SQL is 43 shapes, so wrong answers of the
+SQL itself are other tests' business. When `EXPLAIN` was last asked, of the first 25, none made a range-partitioned join, which
+`tests/faults/test_shapes_in_flight.py` puts under faults. None has a band join, a window frame with an offset, `string_agg` or
+`array_agg`.
 [check/README.md](../check/README.md) lists each promise that is not checked.
