@@ -1,6 +1,7 @@
 """A window with huge partitions, or none, is spread over many tasks and still gives DuckDB's answer."""
 
 from collections.abc import Iterator
+from pathlib import Path
 
 import duckdb
 import pytest
@@ -26,6 +27,7 @@ WINDOWS = [
     " -- ORDER BY word, id ROWS BETWEEN 9 PRECEDING AND 2 FOLLOWING",
     "sum(price) OVER (), count(DISTINCT hot) OVER (), max(word) OVER (PARTITION BY half)",
 ]
+SIZES = {"split_bytes": "2MiB", "partition_bytes": "16MiB", "single_task_bytes": "1MiB"}
 SOURCES = {
     "table": "rows",
     "join": "(SELECT a.* FROM rows a JOIN (SELECT id FROM rows WHERE id % 1000 > 0) b ON a.id = b.id)",
@@ -33,12 +35,16 @@ SOURCES = {
 
 
 @pytest.fixture(scope="module")
-def engines(tmp_path_factory) -> Iterator[tuple[Client, Oracle]]:
+def tables(tmp_path_factory) -> Path:
     tables = tmp_path_factory.mktemp("tables")
     (tables / "rows").mkdir()
     duckdb.connect().sql(ROWS).write_parquet(str(tables / "rows/0.parquet"), row_group_size=100_000)
-    sizes = {"split_bytes": "2MiB", "partition_bytes": "16MiB", "single_task_bytes": "1MiB"}
-    with Cluster(tmp_path_factory.mktemp("windows"), tables, coordinator=sizes) as cluster:
+    return tables
+
+
+@pytest.fixture(scope="module")
+def engines(tmp_path_factory, tables) -> Iterator[tuple[Client, Oracle]]:
+    with Cluster(tmp_path_factory.mktemp("windows"), tables, coordinator=SIZES) as cluster:
         yield cluster.start(workers=2).client(), Oracle(tables)
 
 
@@ -66,6 +72,28 @@ def test_rows_that_tie_are_numbered_once_each(order, engines):
     numbered = f"SELECT row_number() OVER ({order}) AS n FROM rows"
     result = client.query(f"SELECT count(DISTINCT n), min(n), max(n) FROM ({numbered})")
     assert result.rows == [(2_100_000, 1, 2_100_000)]
+
+
+def test_ties_fall_one_way_however_many_workers_are_lost(new_cluster, tables):
+    """The sample and the order of ties are chance. Were two draws mixed, numbers would repeat or neighbours differ."""
+    numbered = "SELECT id, row_number() OVER w AS n, lag(id) OVER w AS before FROM rows WINDOW w AS (ORDER BY hot)"
+    sql = (
+        f"WITH t AS ({numbered}) SELECT count(*), count(DISTINCT a.n), max(a.n), count_if(a.before = b.id) "
+        "FROM t a LEFT JOIN t b ON a.n = b.n + 1"
+    )
+    cluster = new_cluster(tables, coordinator=SIZES).start(workers=3)
+    client = cluster.client()
+    query = client.submit(sql)["id"]
+    for stages in (2, 4, 6):
+        client.wait_for(query, lambda _, least=stages: finished_stages(client, query) >= least, "a worker was lost")
+        cluster.workers[0].kill()
+        cluster.add_worker()
+    assert client.result(query).rows == [(2_100_000, 2_100_000, 2_100_000, 2_099_999)]
+    assert client.status(query)["stats"]["tasks_rerun"] > 0
+
+
+def finished_stages(client: Client, query: str) -> int:
+    return sum(stage["finished_ms"] is not None for stage in client.profile(query).stages)
 
 
 @pytest.mark.parametrize(

@@ -3,7 +3,7 @@
 //! It comes last, since no other rule could look into the function that takes its place.
 
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
-use datafusion::common::{DFSchema, Result};
+use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{Case, Expr, ExprSchemable, LogicalPlan};
 use holdfast_functions::Type;
@@ -27,6 +27,8 @@ fn as_select(expr: &Expr, input: &DFSchema) -> Option<Expr> {
     let [(condition, then)] = &when_then_expr[..] else { return None };
     let data_type = then.get_type(input).ok().filter(|it| it.is_primitive())?;
     let ty = Type::from_arrow(&data_type).filter(|ty| ty.to_arrow() == data_type)?;
-    let suits = is_trivial(then) && is_trivial(otherwise) && otherwise.get_type(input).ok()? == data_type;
+    // With a NULL on one side, DataFusion only masks the other.
+    let has_null = [then, otherwise].iter().any(|side| side.as_literal().is_some_and(ScalarValue::is_null));
+    let suits = !has_null && is_trivial(then) && is_trivial(otherwise) && otherwise.get_type(input).ok()? == data_type;
     suits.then(|| select(*condition.clone(), [*then.clone(), *otherwise.clone()], ty))
 }
