@@ -5,7 +5,7 @@ use holdfast_functions::{Context, Zone};
 use holdfast_protocol::{Column, ErrorCode, QueryContext, QueryError};
 
 use crate::bind::{Bound, PinnedTables, bind};
-use crate::optimize::{optimize, spread_large_windows};
+use crate::optimize::{avoid_cliffs, optimize};
 use crate::pin::pin;
 use crate::plan::{Plans, SharedPlan};
 use crate::statement::{self, Mode, Request};
@@ -65,6 +65,6 @@ fn plan(request: &Request, tables: &PinnedTables, context: &Context) -> Result<A
 
 fn optimized(Bound { plans, columns }: Bound, mode: Mode) -> Result<Analyzed, SqlError> {
     plans.iter().try_for_each(limits::check_plan)?;
-    let Plans { root, shared, .. } = plans.optimize(optimize)?.rewrite(spread_large_windows)?;
+    let Plans { root, shared, .. } = plans.optimize(optimize)?.rewrite(avoid_cliffs)?;
     Ok(Analyzed { plan: root, shared, columns, mode })
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, Int64Array};
 use arrow::compute::SortOptions;
 use arrow::datatypes::Int64Type;
-use arrow::row::{RowConverter, Rows, SortField};
+use arrow::row::{Row, RowConverter, Rows, SortField};
 use datafusion::common::Result;
 use itertools::Itertools;
 
@@ -61,15 +61,22 @@ fn range(call: &Invocation) -> Result<ArrayRef> {
     let (rows, bounds) = (sortable_rows(call)?, call.raw(call.arg_count() - 1).as_list::<i32>().value(0));
     let bounds = bounds.as_binary_view().iter().flatten().collect_vec();
     let prefixes = bounds.iter().copied().map(prefix).collect_vec();
-    let range = |key: &[u8]| {
-        let start = prefix(key);
-        let before = prefixes.partition_point(|other| *other < start);
-        match prefixes.get(before) == Some(&start) {
-            true => (before + bounds[before..].partition_point(|bound| *bound < key)) as i64,
-            false => before as i64,
-        }
+    let starts = rows.iter().map(|row| prefix(row.data())).collect_vec();
+    // A binary search that takes each step for all rows, so that no step waits for the one before.
+    let (mut lows, mut length) = (vec![0; starts.len()], prefixes.len());
+    while length > 1 {
+        let half = length / 2;
+        lows.iter_mut()
+            .zip(&starts)
+            .for_each(|(low, start)| *low += half * usize::from(prefixes[*low + half] < *start));
+        length -= half;
+    }
+    let range = |((row, low), start): ((Row, usize), u128)| {
+        let (before, key) = (low + usize::from(prefixes.get(low).is_some_and(|other| *other < start)), row.data());
+        let is_open = key.len() > size_of::<u128>() && prefixes.get(before) == Some(&start);
+        (before + if is_open { bounds[before..].partition_point(|bound| *bound < key) } else { 0 }) as i64
     };
-    Ok(Arc::new(Int64Array::from_iter_values(rows.iter().map(|row| range(row.data())))))
+    Ok(Arc::new(Int64Array::from_iter_values(rows.iter().zip(lows).zip(starts).map(range))))
 }
 
 /// It decides most comparisons, in two instructions.

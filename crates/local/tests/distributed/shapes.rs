@@ -191,3 +191,18 @@ async fn a_slight_table_is_scanned_beside_a_large_one_unless_its_keys_could_prun
         world.check(&sql.replace(" join ", " left join ")).await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_join_on_either_of_two_keys_hashes_both_and_has_each_pair_once() {
+    let world = World::new().await;
+    for right in ["facts", "(select * from facts order by id limit 2900)"] {
+        let query =
+            |on: &str| format!("select count(*), sum(a.id * b.g) from facts a join {right} b on {on} and a.id <> 9");
+        let either = "(a.k = b.id or (b.k = a.id % 90 and a.g < b.g) or a.id = b.id)";
+        let plan = world.rows(&partitioned(), &format!("explain {}", query(either))).await;
+        assert!(!plan.iter().any(|line| line.contains("NestedLoop")), "{plan:#?}");
+        let by_pairs = query(&format!("if({either}, a.g, -1) >= 0"));
+        assert!(world.rows(&single(), &format!("explain {by_pairs}")).await.concat().contains("NestedLoop"));
+        assert_eq!(world.rows(&partitioned(), &query(either)).await, world.rows(&single(), &by_pairs).await);
+    }
+}

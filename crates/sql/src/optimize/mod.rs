@@ -3,6 +3,7 @@
 //! DataFusion's rules simplify and push down. They leave joins in the order of the `FROM` clause, so
 //! ours follow, with estimates from the catalog's statistics.
 
+mod alternative_keys;
 mod cardinality;
 mod count_distinct;
 mod eager_aggregation;
@@ -41,9 +42,10 @@ use datafusion::optimizer::{Optimizer, OptimizerContext, OptimizerRule};
 pub use cardinality::Estimate;
 use empty_scans::EliminateEmptyScans;
 pub use infallible::is_infallible;
-pub use large_windows::spread_large_windows;
 use patches::{PushDownFilterSafely, WithoutDependencies, keep_column_of_series};
 use unused_marks::EliminateUnusedMarks;
+
+use crate::plan::Materializer;
 
 /// Applied in this order, until the plan no longer changes. A rule that a later DataFusion adds is not used until
 /// somebody has read it and put it here.
@@ -74,6 +76,12 @@ pub fn optimize(plan: LogicalPlan) -> Result<LogicalPlan> {
     let plan = single_distinct::rewrite(RULES.optimize(plan, &context(), |_, _| {})?)?;
     let plan = top_n_threshold::rewrite(count_distinct::rewrite(with_joins_by_cost(plan)?)?)?;
     keep_column_of_series(plain_choices::rewrite(plan)?)
+}
+
+/// The rewrites that read some rows twice. They come last, when the sizes are best known and no rule can part the readers.
+pub fn avoid_cliffs(plan: LogicalPlan, materializer: &mut Materializer) -> Result<LogicalPlan> {
+    let plan = alternative_keys::join_by_each_alternative(plan, materializer)?;
+    large_windows::spread_large_windows(plan, materializer)
 }
 
 /// It numbers the columns that rules add, so each plan has its own.

@@ -66,3 +66,18 @@ fn grouped_twice(aggregate: &Aggregate) -> Result<Option<LogicalPlan>> {
     }
     build::project(build::aggregate(finer, names.clone(), functions)?, names, outputs).map(Some)
 }
+
+#[cfg(test)]
+#[tokio::test]
+async fn datafusion_still_passes_over_a_distinct_aggregate_that_has_a_name() {
+    use datafusion::functions_aggregate::count::count_distinct;
+    use datafusion::optimizer::single_distinct_to_groupby::SingleDistinctToGroupBy;
+    use datafusion::optimizer::{OptimizerContext, OptimizerRule};
+    let rows = super::patches::unpatched("SELECT 'a' AS x").await.into_unoptimized_plan();
+    let is_rewritten = |call: Expr| {
+        let plan = build::aggregate(rows.clone(), Vec::new(), vec![call]).unwrap();
+        SingleDistinctToGroupBy::new().rewrite(plan, &OptimizerContext::new()).unwrap().transformed
+    };
+    let call = count_distinct(Column::from_name("x").into());
+    assert!(is_rewritten(call.clone()) && !is_rewritten(call.alias("n")));
+}

@@ -12,6 +12,8 @@ use datafusion::logical_expr::{
 };
 use datafusion::physical_expr::create_physical_expr;
 
+use super::ColumnIds;
+
 /// A column, and what it is computed from.
 pub type Definition = (Column, Expr);
 
@@ -62,6 +64,17 @@ pub fn union(mut inputs: Vec<LogicalPlan>) -> Result<LogicalPlan> {
         1 => Ok(inputs.remove(0)),
         _ => Union::try_new(inputs.into_iter().map(Arc::new).collect()).map(LogicalPlan::Union),
     }
+}
+
+/// For plans that have the same columns, as the result has. A union alone would drop their qualifiers.
+pub fn union_of_alike(inputs: Vec<LogicalPlan>, ids: &mut ColumnIds) -> Result<LogicalPlan> {
+    let columns = inputs[0].schema().columns();
+    let names: Vec<_> = columns.iter().map(|column| ids.fresh(&column.name)).collect();
+    let rename = |plan, from: &[Column], to: &[Column]| {
+        project(plan, Vec::new(), to.iter().cloned().zip(from.iter().cloned().map(Expr::Column)).collect())
+    };
+    let inputs = inputs.into_iter().map(|input| rename(input, &columns, &names)).collect::<Result<_>>()?;
+    rename(union(inputs)?, &names, &columns)
 }
 
 /// `None` if the value depends on a row or on chance.

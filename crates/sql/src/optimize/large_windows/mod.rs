@@ -12,7 +12,7 @@ mod totals;
 
 use std::sync::Arc;
 
-use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
 use datafusion::common::{Column, NullEquality, Result};
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{Expr, Filter, Join, JoinConstraint, JoinType, LogicalPlan, Operator, SortExpr, Window};
@@ -125,7 +125,7 @@ impl Large {
             rows = build::extend(rows, vec![(lot.clone(), random()?)])?;
             self.order.push(Expr::Column(lot).sort(true, false));
         }
-        let rows = if is_cheap_to_repeat(&rows) { rows } else { materializer.materialize(rows)? };
+        let rows = materializer.for_rereading(rows)?;
         let mut plan = rows.clone();
         if is_ordered {
             let number;
@@ -139,19 +139,6 @@ impl Large {
     fn calls(&self, wanted: impl Fn(Needs) -> bool) -> impl Iterator<Item = &Call> {
         self.calls.iter().filter(move |call| wanted(call.needs))
     }
-}
-
-/// Whether it only scans, and so gives the same rows each time, with just the columns that each reader wants.
-fn is_cheap_to_repeat(plan: &LogicalPlan) -> bool {
-    let is_fixed = |expr: &Expr| {
-        !expr.is_volatile() && expr.exists(|part| Ok(matches!(part, Expr::ScalarSubquery(_)))).is_ok_and(|has| !has)
-    };
-    plan.expressions().iter().all(is_fixed)
-        && match plan {
-            LogicalPlan::TableScan(scan) => scan.fetch.is_none(),
-            LogicalPlan::Projection(_) | LogicalPlan::Filter(_) => is_cheap_to_repeat(plan.inputs()[0]),
-            _ => false,
-        }
 }
 
 fn random() -> Result<Expr> {

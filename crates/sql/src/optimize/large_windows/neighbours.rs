@@ -3,7 +3,6 @@
 
 use datafusion::common::{Column, Result};
 use datafusion::logical_expr::{Expr, LogicalPlan, lit};
-use itertools::Itertools;
 
 use super::call::window;
 use super::{Large, Needs};
@@ -37,17 +36,15 @@ impl Large {
         }
         let size = MIN_BLOCK_ROWS.max(BLOCK_PER_REACH * behind.max(ahead));
         // The rows get their numbers by how ties fall, which all three readers must see alike.
-        let (columns, rows) = (plan.schema().columns(), with.materialize(plan)?);
+        let rows = with.materialize(plan)?;
         let (block, is_own) = (with.ids.fresh("block"), with.ids.fresh("is_own"));
-        let names = columns.iter().map(|column| with.ids.fresh(&column.name)).collect_vec();
         let place = Expr::Column(number.clone()) % lit(size);
         let lent = |condition: Option<Expr>, to: u64| {
             let placed = [
                 (block.clone(), Expr::Column(number.clone()) / lit(size) + lit(to)),
                 (is_own.clone(), lit(condition.is_none())),
             ];
-            let copied = names.iter().cloned().zip(columns.iter().cloned().map(Expr::Column));
-            build::project(build::filter(rows.clone(), condition)?, Vec::new(), copied.chain(placed).collect())
+            build::extend(build::filter(rows.clone(), condition)?, placed.into())
         };
         let mut parts = vec![lent(None, 1)?];
         if behind > 0 {
@@ -56,8 +53,7 @@ impl Large {
         if ahead > 0 {
             parts.push(lent(Some(place.lt(lit(ahead))), 0)?);
         }
-        let restored = columns.into_iter().zip(names.into_iter().map(Expr::Column)).collect();
-        let blocks = build::project(build::union(parts)?, vec![block.clone(), is_own.clone()], restored)?;
+        let blocks = build::union_of_alike(parts, with.ids)?;
         let (keys, order) = ([&self.keys[..], &[block]].concat(), [Expr::Column(number).sort(true, false)]);
         build::filter(window(blocks, &keys, &order, functions)?, Some(Expr::Column(is_own)))
     }

@@ -12,7 +12,7 @@ pub use functional_dependencies::WithoutDependencies;
 
 /// What DataFusion alone makes of a query.
 #[cfg(test)]
-async fn unpatched(sql: &str) -> datafusion::dataframe::DataFrame {
+pub async fn unpatched(sql: &str) -> datafusion::dataframe::DataFrame {
     let config = datafusion::prelude::SessionConfig::new().with_target_partitions(1);
     datafusion::prelude::SessionContext::new_with_config(config).sql(sql).await.unwrap()
 }

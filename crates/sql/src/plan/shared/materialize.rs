@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::logical_expr::{Expr, LogicalPlan, TableScan};
 use holdfast_functions::error::not_supported;
@@ -41,6 +41,24 @@ impl Materializer<'_> {
         self.shared.push(SharedPlan { id, plan, columns: (0..names.len()).collect(), scan: scan.clone() });
         mention_as(&scan, names)
     }
+
+    /// The same rows for every reader.
+    pub fn for_rereading(&mut self, plan: LogicalPlan) -> Result<LogicalPlan> {
+        if is_cheap_to_repeat(&plan) { Ok(plan) } else { self.materialize(plan) }
+    }
+}
+
+/// Whether it only scans, and so gives the same rows each time, with just the columns that each reader wants.
+fn is_cheap_to_repeat(plan: &LogicalPlan) -> bool {
+    let is_fixed = |expr: &Expr| {
+        !expr.is_volatile() && expr.exists(|part| Ok(matches!(part, Expr::ScalarSubquery(_)))).is_ok_and(|has| !has)
+    };
+    plan.expressions().iter().all(is_fixed)
+        && match plan {
+            LogicalPlan::TableScan(scan) => scan.fetch.is_none(),
+            LogicalPlan::Projection(_) | LogicalPlan::Filter(_) => is_cheap_to_repeat(plan.inputs()[0]),
+            _ => false,
+        }
 }
 
 pub struct SharedPlan {
