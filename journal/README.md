@@ -79,7 +79,9 @@ Entries keep the words of their day. [ARCHITECTURE.md](../ARCHITECTURE.md#glossa
 - [Our own join table](join-table.md)
 - [Sorting by numbers, and windows over many partitions](sort-and-windows.md)
 - [Four queries that a single process ran faster](few-and-many-groups.md)
+- [Windows without PARTITION BY, as ordinary operators](large-windows.md)
 - [Cliffs that no benchmark has](cliffs.md)
+- [A second hunt for cliffs, with a generator](cliff-hunt.md)
 - [The shuffle's format: not Arrow IPC](shuffle-format.md)
 - [A row should cost the same in a shuffle of any width](shuffle-width.md)
 - [When to compress a shuffle](shuffle-network.md)
@@ -95,6 +97,7 @@ Entries keep the words of their day. [ARCHITECTURE.md](../ARCHITECTURE.md#glossa
 - [Arithmetic that is exact or fails](exact-arithmetic.md)
 - [Finding wrong answers](finding-wrong-answers.md)
 - [Why our own searches missed what outsiders found](missed-wrong-answers.md)
+- [A binder of our own, and what became of the repairs](binder.md)
 - [One history, for a CTE too](one-history-for-ctes.md)
 - [Any subquery becomes joins](subqueries.md)
 - [Holding the SQL against Trino](conformance.md)
