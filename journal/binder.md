@@ -51,7 +51,16 @@ scanned, all 22 plans of TPC-H were the same as before. What had broken was else
 | q39 took six times the CPU | Its CTE has a `stddev`, so it is materialized, and lost both readers' filters | Each column that all readers restrict gets the `OR` of their conditions (`shared/demand.rs`) |
 | q45 had a needless nested loop | It told a NULL from a false `IN`, for a filter to which they are the same | A rule that drops a mark join whose mark nobody reads |
 
-FIGURES
+| CPU seconds, warm, on 2 workers of a busy 32-core machine | workers, before | after | coordinator, before | after |
+|---|---:|---:|---:|---:|
+| TPC-H SF1, the least of 3 runs of each query | 1.34 | 1.30 | 0.26 | 0.21 |
+| TPC-DS SF1, before the last three repairs, the least of 2 | 7.77 | 8.35 | 2.08 | 1.70 |
+| TPC-DS SF5, after them, the least of 2 | 28.5 | 28.1 | 2.20 | 1.80 |
+| The small query, in milliseconds, the median of 200 | 11.3 | 11.2 | 7.2 | 5.8 |
+
+Single queries with the same plan differ by up to 40% on such a machine, so only the totals say anything. The last two rows also have
+other changes of the same days in them, to the scan and the shuffle. In Trino's own texts, over its tiny tables, 119 queries have
+Trino's answer, and two divide by zero in both engines.
 
 Four queries of TPC-DS have lost a runtime filter on the rows of a shared stage. They had it by luck, since a projection
 that only renamed columns stood between. q59 has another join order, since a subquery's alias is no longer a barrier.
@@ -73,7 +82,7 @@ freely. What remains to be done:
 | | how we would notice |
 |---|---|
 | Follow the structs of logical plans, which the binder fills directly, and the messages of `datafusion-proto` | The compiler |
-| Read the changes to the 15 rules that we use, and any new ones | Nothing forces it. The random queries, against DuckDB and Trino, are the net. |
+| Read the changes to the 16 rules that we use, and any new ones | Nothing forces it. The random queries, against DuckDB and Trino, are the net. |
 | Delete the patches that have become needless | Their tests fail |
 | Look for new places where an encoded operator holds a column's name | `shapes::a_cte_is_computed_once` and its neighbours, for the common operators. Elsewhere a subplan would only be computed twice. |
 | Check that its window and aggregate functions keep their names, by which we recognize them | The tests of plans' shapes fail. An unknown name is slow or volatile, and never wrong. |

@@ -3,9 +3,32 @@
 [The first](cliffs.md) used 74 queries, written by hand, over TPC-H. Its keys are even and it has no NULLs. `scripts/bench cliffs`
 fills 44 shapes at random, over a shop's events with hot keys and NULLs, at two sizes, and checks each answer against DuckDB.
 It compares CPU seconds, and the *span*: how long the stages must take when each has all cores. Both can be had on a busy
-machine. All figures here are single runs on one, with 2 workers of 2 cores and 4 million events.
+machine. All figures here are from one or two runs on one, with 2 workers of 2 cores and 4 million events, unless said otherwise.
 
-FIGURES
+We ran 220 queries over one million events: all answers were right, in 42 CPU seconds against DuckDB's 53. Over four
+million, a first run of 131 and a second of 62 were cut short, the first by a mistake in a query and the second by the
+machine's load. **So the whole hunt has not been run at the larger size.**
+
+| found | cause | cure | CPU seconds, before | after |
+|---|---|---|---:|---:|
+| `x > 9 OR url NOT IN (SELECT url ...)` | A mark join visits every matching pair, and the key was hot on both sides | The subquery's keys are made distinct first | 4.31 | 0.49 |
+| A join on `a = b OR c = d`: 13 times the time for 4 times the rows | No key, so every pair was tried. DuckDB does the same. | A hash join for each alternative | 2.28 | 0.02 |
+| `sum(CASE WHEN ... THEN amount ELSE 0 END)` | DataFusion splices the branches run by run | A function that picks row by row | 0.21 | 0.07 |
+| Windows without `PARTITION BY` | One task | [Their own entry](large-windows.md) | | |
+
+The figures are from 4 workers of 2 cores, side by side. A plain `NOT IN` over a column with NULLs was already spread, and takes
+0.11.
+
+**Two wrong guesses.** For the first row I blamed the nested loop that tells a NULL from a false `IN`. It is now a scalar
+subquery, which changed little: 3.4 against 2.9, within the noise. And `count(DISTINCT url)` in 730 groups spends half its time
+in page faults for DataFusion's sets, so I gave it to [our own count](cliffs.md). That took 3.3 against 2.4, and with 200 groups
+2.3 against 1.2. It was undone in "Give a mark join each key once, and keep DataFusion's distinct count for hundreds of groups".
+
+| left | times DuckDB's CPU |
+|---|---:|
+| `count(DISTINCT text)` beside other aggregates, in some hundreds of groups | 4 |
+| A grouping by a long text and a number, into millions of groups | 2.5 to 3.9 |
+| An outer join, or an `EXISTS`, on either of two keys | not timed; still every pair |
 
 ## Equality deletes
 Each row was looked up in each delete file. With 100,000 deleted keys, 300 files took 190 times as long as one.

@@ -21,12 +21,26 @@ Rows that tie lie in one range, so ranks need no repair at the borders. The samp
 materialized, so the rows and their summaries are cut by the same one. A plain scan is read again for each pass, with only the
 columns that the pass needs. Anything else is materialized first.
 
-FIGURES
+4 million rows on 8 slots of a busy 32-core machine, the better of two runs, side by side. The *span* is the CPU time of each
+stage divided among its tasks: what the query would take on idle cores.
+
+| seconds | CPU, before | after | span, before | after |
+|---|---:|---:|---:|---:|
+| a share of `sum(x) OVER ()` | 0.14 | 0.05 | 0.05 | 0.01 |
+| a running `sum` | 0.80 | 2.23 | 0.71 | 0.29 |
+| `rank` | 0.31 | 1.74 | 0.29 | 0.23 |
+| `lag` | 0.28 | 2.23 | 0.25 | 0.29 |
+
+We have not timed it on a large cluster, where the gain should be.
 
 ## The price
 It takes more CPU in all: a pass for the sample, one for the summaries, a binary search for each row in both the last two,
-and for neighbours a second shuffle and sort. It also takes four more stages. So it is done only for a million rows or
-more in at most four partitions, or twenty million in each of many, and never where a filter keeps only the top ranks.
+and for neighbours a second shuffle and sort. It also takes four more stages.
+
+**My wrong guess** was that it would pay from a million rows on, on any cluster. But one task sorts and ranks a row in 75 ns,
+and at three to eight times the CPU, eight slots only break even. A third of it is the binary search, and a fifth the sample's
+top-N. So an ordered window is spread only if each partition would keep eight slots busy with `--partition-bytes` each, which is
+512 MiB by default. For that the optimizer is told the fleet's size. A total is spread from a million rows on.
 
 That choice rests on an **estimate**, since the plan is rewritten before anything runs. One too low leaves the window in one task.
 One too high would slow down a dashboard's running total by month, because `date_trunc` of a timestamp was taken to have

@@ -27,7 +27,9 @@ WINDOWS = [
     " -- ORDER BY word, id ROWS BETWEEN 9 PRECEDING AND 2 FOLLOWING",
     "sum(price) OVER (), count(DISTINCT hot) OVER (), max(word) OVER (PARTITION BY half)",
 ]
-SIZES = {"split_bytes": "2MiB", "partition_bytes": "16MiB", "single_task_bytes": "1MiB"}
+SIZES = {"split_bytes": "2MiB", "partition_bytes": "1MiB", "single_task_bytes": "1MiB"}
+# Eight slots for each of two partitions.
+WORKER = {"cores": 8, "memory": "4GiB"}
 SOURCES = {
     "table": "rows",
     "join": "(SELECT a.* FROM rows a JOIN (SELECT id FROM rows WHERE id % 1000 > 0) b ON a.id = b.id)",
@@ -44,7 +46,7 @@ def tables(tmp_path_factory) -> Path:
 
 @pytest.fixture(scope="module")
 def engines(tmp_path_factory, tables) -> Iterator[tuple[Client, Oracle]]:
-    with Cluster(tmp_path_factory.mktemp("windows"), tables, coordinator=SIZES) as cluster:
+    with Cluster(tmp_path_factory.mktemp("windows"), tables, coordinator=SIZES, worker=WORKER) as cluster:
         yield cluster.start(workers=2).client(), Oracle(tables)
 
 
@@ -74,6 +76,11 @@ def test_rows_that_tie_are_numbered_once_each(order, engines):
     assert result.rows == [(2_100_000, 1, 2_100_000)]
 
 
+def test_a_small_cluster_keeps_an_ordered_window_in_one_task(new_cluster, tables):
+    client = new_cluster(tables, coordinator=SIZES).start(workers=2).client()
+    assert "$range_of" not in str(client.query("EXPLAIN SELECT rank() OVER (ORDER BY id) FROM rows").rows)
+
+
 def test_ties_fall_one_way_however_many_workers_are_lost(new_cluster, tables):
     """The sample and the order of ties are chance. Were two draws mixed, numbers would repeat or neighbours differ."""
     numbered = "SELECT id, row_number() OVER w AS n, lag(id) OVER w AS before FROM rows WINDOW w AS (ORDER BY hot)"
@@ -81,7 +88,7 @@ def test_ties_fall_one_way_however_many_workers_are_lost(new_cluster, tables):
         f"WITH t AS ({numbered}) SELECT count(*), count(DISTINCT a.n), max(a.n), count_if(a.before = b.id) "
         "FROM t a LEFT JOIN t b ON a.n = b.n + 1"
     )
-    cluster = new_cluster(tables, coordinator=SIZES).start(workers=3)
+    cluster = new_cluster(tables, coordinator=SIZES, worker=WORKER).start(workers=3)
     client = cluster.client()
     query = client.submit(sql)["id"]
     for stages in (2, 4, 6):

@@ -11,12 +11,14 @@ mod lower;
 mod settings;
 mod stages;
 
+use std::num::NonZero;
+
 use bytes::Bytes;
 use datafusion::arrow::datatypes::SchemaRef;
 use holdfast_plan::body::text_schema;
 use holdfast_plan::graph::Graph;
 use holdfast_protocol::{Column, ErrorCode, PlanStep, QueryContext, QueryError, StageSizes, codec};
-use holdfast_sql::{Mode, Tables};
+use holdfast_sql::{Capacity, Mode, Tables};
 
 pub use lower::row_bytes;
 pub use settings::{Fleet, PlannerSettings};
@@ -43,7 +45,8 @@ pub async fn plan(
     settings: &PlannerSettings,
     fleet: Fleet,
 ) -> Result<Planned, QueryError> {
-    let analyzed = holdfast_sql::analyze(sql, tables, context).await?;
+    let capacity = Capacity { slots: NonZero::new(fleet.slots), task_bytes: settings.partition_bytes };
+    let analyzed = holdfast_sql::analyze(sql, tables, context, capacity).await?;
     let (graph, schema) = lower::lower(&analyzed).await.map_err(|error| holdfast_functions::classify(&error))?;
     let sizing = Sizing::new(settings, fleet);
     let (schema, columns) = match analyzed.mode {

@@ -5,7 +5,7 @@ use holdfast_functions::{Context, Zone};
 use holdfast_protocol::{Column, ErrorCode, QueryContext, QueryError};
 
 use crate::bind::{Bound, PinnedTables, bind};
-use crate::optimize::{avoid_cliffs, optimize};
+use crate::optimize::{Capacity, avoid_cliffs, optimize};
 use crate::pin::pin;
 use crate::plan::{Plans, SharedPlan};
 use crate::statement::{self, Mode, Request};
@@ -24,7 +24,12 @@ pub struct Analyzed {
 }
 
 /// Plans one read-only statement, against the snapshots that its tables have at this moment.
-pub async fn analyze(sql: &str, tables: &dyn Tables, query: &QueryContext) -> Result<Analyzed, QueryError> {
+pub async fn analyze(
+    sql: &str,
+    tables: &dyn Tables,
+    query: &QueryContext,
+    capacity: Capacity,
+) -> Result<Analyzed, QueryError> {
     let (sql, context) = (sql.to_owned(), context_of(query)?);
     let (request, names, context) = on_planning_thread(move || {
         let request = statement::resolve(&sql, &context)?;
@@ -37,7 +42,7 @@ pub async fn analyze(sql: &str, tables: &dyn Tables, query: &QueryContext) -> Re
     }
     let pinned = pin(names, tables, &context, &request.sql).await;
     // Even dropping the tree is recursive, so it goes back to a planning thread whatever became of the tables.
-    on_planning_thread(move || plan(&request, &pinned?, &context)).await
+    on_planning_thread(move || plan(&request, &pinned?, &context, capacity)).await
 }
 
 fn context_of(query: &QueryContext) -> Result<Context, QueryError> {
@@ -51,20 +56,26 @@ fn context_of(query: &QueryContext) -> Result<Context, QueryError> {
     })
 }
 
-fn plan(request: &Request, tables: &PinnedTables, context: &Context) -> Result<Analyzed, QueryError> {
+fn plan(
+    request: &Request,
+    tables: &PinnedTables,
+    context: &Context,
+    capacity: Capacity,
+) -> Result<Analyzed, QueryError> {
     let render = |error: SqlError| error.render(&request.sql);
     let bound = bind(&request.query, tables, context).map_err(render)?;
     match &request.description {
         Some(description) => {
             let answer = statement::resolve(&description.query(&bound.columns), context)?;
-            plan(&Request { mode: request.mode, ..answer }, tables, context)
+            plan(&Request { mode: request.mode, ..answer }, tables, context, capacity)
         }
-        None => optimized(bound, request.mode).map_err(render),
+        None => optimized(bound, request.mode, capacity).map_err(render),
     }
 }
 
-fn optimized(Bound { plans, columns }: Bound, mode: Mode) -> Result<Analyzed, SqlError> {
+fn optimized(Bound { plans, columns }: Bound, mode: Mode, capacity: Capacity) -> Result<Analyzed, SqlError> {
     plans.iter().try_for_each(limits::check_plan)?;
-    let Plans { root, shared, .. } = plans.optimize(optimize)?.rewrite(avoid_cliffs)?;
+    let Plans { root, shared, .. } =
+        plans.optimize(optimize)?.rewrite(|plan, materializer| avoid_cliffs(plan, materializer, capacity))?;
     Ok(Analyzed { plan: root, shared, columns, mode })
 }

@@ -2,7 +2,7 @@
 //!
 //! The text is parsed (`syntax`), its tables are pinned, its names and types are bound (`bind`), its subqueries become
 //! joins (`plan`), and the plan is optimized. What a function or an operator means is for `holdfast_functions` to say.
-//! The crate knows nothing of stages, tasks or workers.
+//! The crate knows nothing of stages or workers, and of tasks only how many there may be.
 
 mod analyze;
 mod bind;
@@ -21,7 +21,7 @@ pub use analyze::{Analyzed, analyze};
 use holdfast_functions::classify;
 pub use holdfast_functions::{CATALOG, SCHEMA};
 pub use metadata::{check_schema, function_reference};
-pub use optimize::estimate_rows;
+pub use optimize::{Capacity, estimate_rows};
 pub use plan::{SharedPlan, SharedScanExec};
 pub use statement::Mode;
 pub use tables::{MemoryTables, Tables};

@@ -18,7 +18,7 @@ use datafusion::prelude::SessionContext;
 use holdfast_catalog::Catalog;
 use holdfast_local::{Answer, Runner};
 use holdfast_planner::PlannerSettings;
-use holdfast_sql::{SharedPlan, SharedScanExec};
+use holdfast_sql::{Capacity, SharedPlan, SharedScanExec};
 use tempfile::TempDir;
 
 use crate::spilling::with_little_memory;
@@ -147,7 +147,8 @@ impl World {
     }
 
     async fn single_node(&self, sql: &str) -> Vec<String> {
-        let analyzed = holdfast_sql::analyze(sql, &self.catalog, &single().context).await;
+        let one_task = Capacity { slots: None, task_bytes: u64::MAX };
+        let analyzed = holdfast_sql::analyze(sql, &self.catalog, &single().context, one_task).await;
         let analyzed = analyzed.unwrap_or_else(|error| panic!("{sql}: {error}"));
         let config = holdfast_functions::session().config().clone().with_target_partitions(1);
         let config = config.set_bool("datafusion.optimizer.enable_dynamic_filter_pushdown", false);

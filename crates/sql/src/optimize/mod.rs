@@ -18,6 +18,7 @@ mod single_distinct;
 mod top_n_threshold;
 mod unused_marks;
 
+use std::num::NonZero;
 use std::sync::{Arc, LazyLock};
 
 use datafusion::common::Result;
@@ -78,10 +79,25 @@ pub fn optimize(plan: LogicalPlan) -> Result<LogicalPlan> {
     keep_column_of_series(plain_choices::rewrite(plan)?)
 }
 
+/// How widely work can be divided, for the rewrites that pay only if it is.
+#[derive(Clone, Copy, Debug)]
+pub struct Capacity {
+    /// Tasks that can run at once. `None` if that is not known yet.
+    pub slots: Option<NonZero<u32>>,
+    /// Of rows, that are worth a task.
+    pub task_bytes: u64,
+}
+
+impl Capacity {
+    fn tasks(self, bytes: f64) -> f64 {
+        (bytes / self.task_bytes as f64).min(self.slots.map_or(f64::MAX, |slots| slots.get().into()))
+    }
+}
+
 /// The rewrites that read some rows twice. They come last, when the sizes are best known and no rule can part the readers.
-pub fn avoid_cliffs(plan: LogicalPlan, materializer: &mut Materializer) -> Result<LogicalPlan> {
+pub fn avoid_cliffs(plan: LogicalPlan, materializer: &mut Materializer, capacity: Capacity) -> Result<LogicalPlan> {
     let plan = alternative_keys::join_by_each_alternative(plan, materializer)?;
-    large_windows::spread_large_windows(plan, materializer)
+    large_windows::spread_large_windows(plan, materializer, capacity)
 }
 
 /// It numbers the columns that rules add, so each plan has its own.

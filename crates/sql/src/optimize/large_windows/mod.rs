@@ -20,22 +20,24 @@ use holdfast_functions::Context;
 use itertools::Itertools;
 
 use super::cardinality::{Estimate, column_index, position};
-use super::prune_columns;
+use super::{Capacity, prune_columns};
 use crate::plan::{Materializer, build, reads_work_table};
 use call::{Call, Needs};
 
-/// One task sorts fewer rows in less time than three more stages take.
+/// One task gets through fewer rows in less time than more stages take.
 const LARGE_ROWS: f64 = 1e6;
-/// With more partitions than this, plain hashing keeps a small cluster busy. Only a huge partition is then worth the
-/// second pass over its rows.
-const FEW_PARTITIONS: f64 = 4.;
-const HUGE_ROWS: f64 = 2e7;
+/// An ordered window takes several times the CPU when it is spread, so each partition must keep this many tasks busy.
+const LEAST_TASKS: f64 = 8.;
 /// A total needs no sort at all, so it pays as soon as the totals are few beside the rows.
 const ROWS_PER_TOTAL: f64 = 1e3;
 /// Up to this rank, the planner drops the other rows before they reach the window.
 const TOP_ROWS: f64 = 1e4;
 
-pub fn spread_large_windows(plan: LogicalPlan, materializer: &mut Materializer) -> Result<LogicalPlan> {
+pub fn spread_large_windows(
+    plan: LogicalPlan,
+    materializer: &mut Materializer,
+    capacity: Capacity,
+) -> Result<LogicalPlan> {
     let mut kept = Vec::new();
     plan.apply_with_subqueries(|node| {
         if let LogicalPlan::Filter(filter) = node {
@@ -46,7 +48,7 @@ pub fn spread_large_windows(plan: LogicalPlan, materializer: &mut Materializer) 
     let spread = plan.transform_up_with_subqueries(|node| match &node {
         LogicalPlan::Window(window)
             if !kept.contains(&window.window_expr)
-                && let Some(large) = Large::of(window) =>
+                && let Some(large) = Large::of(window, capacity) =>
         {
             large.spread(window, materializer).map(Transformed::yes)
         }
@@ -87,7 +89,7 @@ struct Large {
 }
 
 impl Large {
-    fn of(window: &Window) -> Option<Self> {
+    fn of(window: &Window, capacity: Capacity) -> Option<Self> {
         let input = window.input.schema();
         let functions: Vec<_> = window.window_expr.iter().map(call::function_of).collect::<Option<_>>()?;
         let (keys, order) =
@@ -100,20 +102,14 @@ impl Large {
         let calls = names.into_iter().zip(functions).map(|(name, function)| Call::of(name, function, input));
         let calls: Vec<_> = calls.collect::<Option<_>>()?;
         let partitions: f64 = keys.iter().map(|key| estimate.values(key, input).distinct).product();
-        let least_rows = match calls.iter().all(|call| call.needs == Needs::Partition) {
-            true => ROWS_PER_TOTAL,
-            false if partitions <= FEW_PARTITIONS => LARGE_ROWS,
-            false => HUGE_ROWS,
+        let pays = match calls.iter().all(|call| call.needs == Needs::Partition) {
+            true => estimate.rows >= ROWS_PER_TOTAL * partitions,
+            false => capacity.tasks(estimate.rows * estimate.row_bytes()) >= LEAST_TASKS * partitions,
         };
         let has_plain_keys =
             keys.iter().chain(order.iter().map(|key| &key.expr)).all(|key| running::as_key(key, input).is_some());
         let keys = keys.iter().map(|key| key.try_as_col().cloned()).collect::<Option<_>>()?;
-        (has_plain_keys && estimate.rows >= least_rows * partitions).then(|| Self {
-            keys,
-            order: order.clone(),
-            calls,
-            rows: estimate.rows,
-        })
+        (has_plain_keys && pays).then(|| Self { keys, order: order.clone(), calls, rows: estimate.rows })
     }
 
     fn spread(mut self, window: &Window, materializer: &mut Materializer) -> Result<LogicalPlan> {
