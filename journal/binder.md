@@ -66,7 +66,7 @@ Four queries of TPC-DS have lost a runtime filter on the rows of a shared stage.
 that only renamed columns stood between. q59 has another join order, since a subquery's alias is no longer a barrier.
 
 ## What it cost in SQL
-Of DataFusion's own corpus, 8,476 queries had DataFusion's answer before. Now 5,790 have its answer or Trino's. Most of the
+Of DataFusion's own corpus, 8,476 queries had DataFusion's answer before. Now 5,798 have its answer or Trino's. Most of the
 others name Arrow's types (1,318), or DataFusion's own functions such as `array_slice` (526). Intervals of months and of days
 are two types now, and cannot be compared. `UNION BY NAME` and the names `column1`, `column2` of `VALUES` are gone.
 
