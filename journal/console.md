@@ -6,7 +6,7 @@ probably gone by the time that someone asks.
 
 ## Decisions
 **It is a client like any other.** The page is static, and gets all its data from the public API with the user's token.
-So it looks the same on every coordinator, and has no permissions of its own to get wrong. History comes from the ledger,
+So it looks the same on every coordinator, but for [its first page](#the-first-page), and has no permissions of its own to get wrong. History comes from the ledger,
 and a query's profile is stored when it ends. The test reads a timeline from a coordinator that started after both of
 the query's owners had died.
 
@@ -19,6 +19,25 @@ troubled one shows at a glance.
 
 **A profile is bounded.** It keeps 2,000 unusual attempts and an even sample of up to 2,000 ordinary ones. The browser
 draws 40 workers, those that something happened to first.
+
+## The first page
+It used to be the list of queries, on which a saturated fleet looked like an idle one. Now it is twelve charts over time.
+
+Their history had three possible homes. We built only the last, and did not measure the others.
+- *The browser*, polling `/v1/cluster`: it has no past when the page opens, which is when an operator needs one, and each poll
+  grows with the workers.
+- *The ledger*: it would outlive coordinators, but puts steady writes on the one service that every query waits for.
+- *Each coordinator's memory.* Workers already tell every coordinator their load, and heartbeats carry the backlog, so no message
+  changed. A sample a second is added to the present step of three periods of 120 steps, and so is each query as it ends.
+  Latencies are kept as histograms, because percentiles of steps cannot be added up to that of a day.
+
+Four workers ran 251 queries on a busy 32-core machine, through a notice and a kill. The page's p95 was 236 ms for dashboards and
+12.3 s for ad hoc queries; their statuses gave 226 ms and 11.9 s. With all 360 steps filled with made-up figures the answer is about 230 kB,
+whatever the size of the fleet. The first screenshots had waiting tasks on the chart of slots, and both classes on one chart of
+latency. The larger line flattened the smaller each time, so each now has its own.
+
+The price is that the history dies with its coordinator, and that latencies cover only the queries that it owned. Each chart says
+which it covers. Money is cores times time, not the sum of queries' bills: idle cores are paid for too.
 
 ## What it gives up
 Events of single tasks stay out of the ledger, which is why a query costs only a handful of writes. So a timeline dies

@@ -1,11 +1,12 @@
 """The console, in a real browser."""
 
 import csv
+import json
 import re
 from collections.abc import Iterator
 
 import pytest
-from playwright.sync_api import Page, expect, sync_playwright
+from playwright.sync_api import Locator, Page, expect, sync_playwright
 
 from harness import paths
 from harness.cluster import DISTRIBUTE
@@ -14,6 +15,7 @@ from harness.cluster.security import Security
 SLOW = """
     SELECT l_partkey % 7, max(md5(rpad(l_comment, CAST(300 * length(l_comment) AS integer), l_comment)))
     FROM lineitem GROUP BY 1"""
+ENDLESS = "SELECT max(md5(to_utf8(a.l_comment || b.l_comment))) FROM lineitem a, lineitem b"
 expect.set_options(timeout=120_000)
 
 
@@ -35,6 +37,45 @@ def page() -> Iterator[Page]:
 def run(page: Page, sql: str) -> None:
     page.get_by_label("SQL").fill(sql)
     page.get_by_role("button", name="Run").click()
+
+
+def figure(page: Page, label: str) -> Locator:
+    return page.locator(".figure", has_text=re.compile(f"^{label}"))
+
+
+def test_the_first_page_tells_a_saturated_fleet_from_an_idle_one_and_keeps_its_reclaims(page, new_cluster, tpch):
+    prices = {"price_per_core_hour": 3600, "price_per_core_hour_on_demand": 4 * 3600}
+    cluster = new_cluster(tpch, coordinator=DISTRIBUTE | prices, worker={"cores": 1}).start(coordinators=2, workers=3)
+    client, (owner, other) = cluster.client(), cluster.coordinators
+    page.goto(other.url)
+    busy = figure(page, "Busy slots")
+    expect(busy).to_contain_text("0 of 3;")
+
+    # The fleet's load shows on a coordinator that owns none of it.
+    for number in range(6):
+        assert client.request("PUT", f"/v1/queries/q{number}", {"sql": ENDLESS}, url=owner.url).status == 201
+    expect(busy).to_contain_text("saturated: 3 of 3")
+    expect(figure(page, "Queue")).to_contain_text(re.compile(r"[1-9]\d* tasks? waiting"))
+    drained, killed, _ = cluster.workers
+    drained.notice(2)
+    killed.kill()
+    expect(figure(page, "Reclaims")).to_contain_text(re.compile(r"1 notice[12] loss"))
+    for number in range(6):
+        client.request("DELETE", f"/v1/queries/q{number}")
+    expect(busy).to_contain_text("0 of 1;")
+
+    body = {"sql": "SELECT count(*) FROM lineitem", "class": "dashboard"}
+    assert client.request("PUT", "/v1/queries/tile", body, url=other.url).status == 201
+    elapsed_ms = client.wait_for("tile", lambda status: status["state"] == "complete")["elapsed_ms"]
+    page.get_by_role("link", name="Day").click()
+    expect(page.get_by_role("img", name="Slots")).to_contain_text("24 h ago")
+    expect(figure(page, "Dashboards' p95")).to_contain_text(re.compile(r"\d m?sad hoc –; this coordinator's only"))
+    expect(page.locator("[data-series=Notices] .bars")).to_be_visible()
+
+    total = json.loads(client.request("GET", "/v1/cluster/trends", url=other.url).body)["periods"][2]["total"]
+    assert elapsed_ms <= total["dashboard"]["p95_ms"] <= max(1, 1.05 * elapsed_ms)
+    assert total["observed_seconds"] / 2 < total["cost"] < 3 * total["observed_seconds"]
+    assert total["cost_on_demand"] == pytest.approx(4 * total["cost"])
 
 
 def test_the_editor_pages_through_a_result_and_downloads_all_of_it(page, new_cluster, tpch, tpch_oracle):
@@ -80,7 +121,7 @@ def test_a_query_shows_its_churn_on_a_coordinator_that_never_saw_it(page, new_cl
     [last_witness], newcomer = cluster.coordinators, cluster.add_coordinator()
     last_witness.kill()
 
-    page.goto(newcomer.url)
+    page.goto(newcomer.url + "/#/queries")
     expect(page.locator("td.churn")).to_have_text(re.compile(r"\d+ re-runs?, 1 takeover"))
     page.get_by_role("link", name="SELECT l_partkey").click()
     expect(page.locator(".graph .stage")).to_have_count(len(stages))
@@ -91,6 +132,7 @@ def test_a_query_shows_its_churn_on_a_coordinator_that_never_saw_it(page, new_cl
     expect(timeline.locator(".worker", has_text=killed.id).locator(".suspected, .lost").first).to_be_visible()
     expect(timeline.locator(".attempt.rerun").first).to_be_visible()
     expect(page.locator(".figure.churn", has_text="Churn cost")).to_be_visible()
+    expect(figure(page, "Cost").first.locator("b")).to_have_text(re.compile(r"0\.0*[1-9]"))
     expect(page.get_by_text("Before its present owner took over")).to_be_visible()
 
 
@@ -117,6 +159,10 @@ def test_with_users_it_asks_for_a_token_and_shows_only_that_users_queries(page, 
     expect(page.get_by_text("belongs to no user")).to_be_visible()
     page.get_by_label("Token").fill(security.tokens["ann"])
     page.keyboard.press("Enter")
+    expect(figure(page, "Busy slots")).to_be_visible()
+    trends = cluster.client(**security.client_options("ann")).request("GET", "/v1/cluster/trends")
+    assert trends.status == 200 and b"bob" not in trends.body
+    page.get_by_role("link", name="Queries").click()
     expect(page.locator("td.sql")).to_have_text(["SELECT 'ann'"])
     page.goto(cluster.urls()[0] + "/#/queries/bob")
     expect(page.get_by_role("alert")).to_contain_text("NOT_FOUND")
@@ -134,3 +180,5 @@ def test_the_fleet_says_why_a_worker_is_set_aside_and_what_all_share(page, new_c
 
     page.get_by_role("row").filter(has_text=refused.id).filter(has_text="403").wait_for()
     page.get_by_text("None is set aside for it").wait_for()
+    page.get_by_role("link", name="Overview").click()
+    expect(figure(page, "Store")).to_contain_text("Failing")

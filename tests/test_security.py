@@ -22,6 +22,7 @@ FOR_USERS = [
     "GET /v1/queries/q/pages/0",
     "POST /v1/queries/q/ack",
     "GET /v1/cluster",
+    "GET /v1/cluster/trends",
     "GET /v1/coordinators",
     "GET /metrics",
     "POST /v1/notice",
@@ -146,7 +147,13 @@ def test_no_secret_reaches_a_log_a_status_or_a_command_line(tmp_path, tpch, tpch
         assert b"ann" in seen[0]
         seen += [subprocess.check_output([paths.BINARY, name, "--help"], env=env) for name in ("up", "worker", "sql")]
         seen += [up.client(token=wrong, ca_file=security.ca_file).request("GET", "/v1/cluster").body]
-        for path in ("/v1/cluster", "/v1/queries", "/metrics", f"/v1/queries/{result.id}/profile"):
+        for path in (
+            "/v1/cluster",
+            "/v1/cluster/trends",
+            "/v1/queries",
+            "/metrics",
+            f"/v1/queries/{result.id}/profile",
+        ):
             seen.append(client.request("GET", path).body)
         seen += [Path(f"/proc/{node['pid']}/cmdline").read_bytes() for node in up.nodes()]
         seen += [file.read_bytes() for file in tmp_path.rglob("*") if file.suffix in (".log", ".json")]

@@ -10,7 +10,11 @@ pub struct Prices {
     #[arg(long, value_name = "PRICE", default_value_t = 0.015)]
     pub price_per_core_hour: f64,
 
-    /// Likewise, of a million reads from the store.
+    /// What that core would cost on demand. The console compares the two.
+    #[arg(long, value_name = "PRICE", default_value_t = 0.048)]
+    pub price_per_core_hour_on_demand: f64,
+
+    /// For queries' bills: the price of a million reads from the store.
     #[arg(long, value_name = "PRICE", default_value_t = 0.4)]
     pub price_per_million_gets: f64,
 

@@ -8,6 +8,7 @@
 //! - `driver` feeds the scheduler and carries out its actions.
 //! - `heartbeat` shows that this node lives, and `failure_detector` watches the other coordinators, and finds orphans.
 //! - `ledger_watch` sees to it that the ledger is the store's own, and has not gone back in time.
+//! - `trends` keeps a day's figures of the fleet, for the console's first page.
 //! - `collector` deletes what the ledger says is garbage.
 
 mod bill;
@@ -32,6 +33,7 @@ mod planning;
 mod query_locks;
 mod service;
 mod settings;
+mod trends;
 mod trino;
 
 pub use node::{StartError, run};

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use holdfast_protocol::{Class, Lane, QueryError, QueryLog, QueryState, Risk};
+use holdfast_protocol::{Class, ErrorCode, Lane, QueryError, QueryLog, QueryState, Risk};
 use holdfast_scheduler::Counters;
 use holdfast_scheduler::owner::{AppendOutcome, NodeState, Scheduler, WorkerView};
 use holdfast_shuffle::Page;
@@ -12,10 +12,13 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
+use crate::trends::Trends;
+
 type Labels<const N: usize> = [(&'static str, String); N];
 type Histograms<const N: usize> = Family<Labels<N>, Histogram, fn() -> Histogram>;
 
 pub struct Metrics {
+    pub trends: Trends,
     submissions: Histograms<1>,
     queries: Histograms<2>,
     appends: Histograms<1>,
@@ -37,6 +40,7 @@ fn label(value: impl std::fmt::Debug) -> String {
 impl Default for Metrics {
     fn default() -> Self {
         Self {
+            trends: Trends::default(),
             submissions: Family::new_with_constructor(seconds),
             queries: Family::new_with_constructor(seconds),
             appends: Family::new_with_constructor(seconds),
@@ -50,6 +54,9 @@ impl Default for Metrics {
 
 impl Metrics {
     pub fn submitted(&self, created: Result<bool, &QueryError>, took: Duration) {
+        if created.is_err_and(|error| error.code == ErrorCode::Overloaded) {
+            self.trends.refused();
+        }
         let outcome = match created {
             Ok(true) => "accepted".into(),
             Ok(false) => "repeated".into(),
@@ -62,6 +69,7 @@ impl Metrics {
         let labels = [("class", label(log.acceptance.context.class)), ("state", label(log.state()))];
         let elapsed_ms = log.ending.as_ref().map_or(0, |ending| ending.elapsed_ms);
         self.queries.get_or_create(&labels).observe(elapsed_ms as f64 / 1000.0);
+        self.trends.ended(log.acceptance.context.class, log.state(), elapsed_ms);
     }
 
     pub fn appended(&self, outcome: AppendOutcome, took: Duration) {

@@ -26,7 +26,7 @@ use crate::membership::{Member, Membership};
 use crate::metrics::Metrics;
 use crate::planning::Planning;
 use crate::service::{PageReader, QueryService};
-use crate::{Settings, fleet_log, http, ledger_watch};
+use crate::{Settings, fleet_log, http, ledger_watch, trends};
 
 /// Time for peers and workers to learn of the notice, and so to stop sending work here.
 const LINGER: Duration = Duration::from_millis(700);
@@ -95,6 +95,7 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
     parts.spawn(detector.run());
     parts.spawn(Collector::new(service.clone(), store).run());
     parts.spawn(fleet_log::run(service.driver.clone()));
+    parts.spawn(trends::sample(service.driver.clone(), service.metrics.clone()));
 
     parts.spawn(become_ready(service.clone(), listener.url().into()));
     let router = http::router(service.clone()).merge(notice_routes);

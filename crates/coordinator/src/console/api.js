@@ -44,10 +44,10 @@ function keepDigits(_key, value, context) {
   return isRounded && context ? JSON.rawJSON(context.source) : value;
 }
 
-/** Calls `refresh` every second, for as long as it returns true. */
-export async function poll(signal, refresh) {
+/** Calls `refresh` again and again, for as long as it returns true. */
+export async function poll(signal, refresh, everyMs = 1000) {
   while (await refresh()) {
-    do await pause(1000);
+    do await pause(everyMs);
     while (document.hidden && !signal.aborted);
   }
 }

@@ -47,7 +47,7 @@ function summary(workers, coordinators) {
   );
 }
 
-function sharedFault({ message }) {
+export function sharedFault({ message }) {
   return card("A fault that the workers share", badge("failed"), note(`${message}. None is set aside for it.`));
 }
 

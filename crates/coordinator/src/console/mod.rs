@@ -1,7 +1,7 @@
 //! The web console: static files, compiled in.
 //!
 //! They hold no data, so they need no token. The page gets everything from the public HTTP interface, with the token
-//! that the user gives it, and so looks the same on every coordinator.
+//! that the user gives it, and so looks the same on every coordinator, but for the trends, which each keeps for itself.
 
 use axum::Router;
 use axum::http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
@@ -22,6 +22,8 @@ pub fn router<S: Clone + Send + Sync + 'static>() -> Router<S> {
         "api.js",
         "dom.js",
         "units.js",
+        "overview.js",
+        "chart.js",
         "queries.js",
         "query.js",
         "stages.js",

@@ -5,7 +5,7 @@ import { badge, card, failure, figures, fill, html, meter, note, refill, table }
 import { showResults } from "./results.js";
 import { stageGraph, stageName } from "./stages.js";
 import { legend, timeline } from "./timeline.js";
-import { bytes, count, duration, elapsed, isLive, moment, number, sum } from "./units.js";
+import { bytes, count, duration, elapsed, isLive, moment, money, number, sum } from "./units.js";
 
 const WAITS = {
   computing_ms: "Computing",
@@ -63,7 +63,7 @@ function title(status, cancel) {
 }
 
 function summary(status, { marks }) {
-  const { stats } = status;
+  const { stats, bill } = status;
   const nodes = (...kinds) => new Set(marks.filter((mark) => kinds.includes(mark.kind)).map((mark) => mark.node)).size;
   const events = [[nodes("notice"), "notice"], [nodes("suspected", "lost"), "silent worker"], [stats.takeovers, "takeover"]];
   const happened = events.filter(([times]) => times).map((event) => count(...event)).join(", ");
@@ -72,6 +72,7 @@ function summary(status, { marks }) {
     ["Time", duration(elapsed(status)), `${duration(stats.cpu_ms)} of CPU`],
     ["Tasks", `${number(stats.tasks_finished)} / ${number(stats.tasks)}`, `${count(status.pages, "page")} published`],
     ["Scanned", bytes(stats.scanned_bytes), `${bytes(stats.shuffled_bytes)} shuffled`],
+    ["Cost", money(bill.price), `${duration(1000 * bill.core_seconds)} of a core, ${count(bill.store_gets + bill.store_puts, "store request")}`],
     ["Re-run", count(stats.tasks_rerun, "task"), happened || "no churn", kind],
     ["Churn cost", duration(stats.wasted_ms), "of task time, lost or spent again", kind],
   );

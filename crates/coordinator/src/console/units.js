@@ -8,6 +8,12 @@ export const sum = (items, value) => items.reduce((total, item) => total + value
 
 export const brief = (value) => value.toLocaleString("en-US", { notation: "compact", maximumSignificantDigits: 3 });
 
+/** In whatever currency the prices were given. Small sums keep two digits that are not zero. */
+export const money = (value) =>
+  value.toLocaleString("en-US", value > 0 && value < 0.1 ? { maximumSignificantDigits: 2 } : { minimumFractionDigits: 2, maximumFractionDigits: 2 });
+
+export const percent = (share) => `${Math.round(100 * share)}%`;
+
 export function bytes(value) {
   const power = Math.min(5, Math.floor(Math.log2(Math.max(1, value)) / 10));
   const scaled = value / 1024 ** power;
@@ -21,6 +27,9 @@ export function duration(ms) {
   if (seconds < 3600) return `${Math.floor(seconds / 60)} min ${seconds % 60} s`;
   return `${Math.floor(seconds / 3600)} h ${Math.floor(seconds / 60) % 60} min`;
 }
+
+/** Leaves out a last part that is zero. */
+export const roundDuration = (ms) => duration(ms).replace(/ 0 \w+$/, "");
 
 export const moment = (us) =>
   new Date(us / 1000).toLocaleString([], { month: "short", day: "numeric", hour: "2-digit", minute: "2-digit", second: "2-digit", hour12: false });

@@ -43,6 +43,18 @@ pub async fn nodes(State(service): Service, _: UserOrPeer) -> Json<Value> {
     Json(json!({ "nodes": service.nodes().await, "shared_faults": shared_faults, "wanted_workers": wanted }))
 }
 
+/// Any user may see them: like the metrics, they name no user and no query.
+pub async fn trends(State(service): Service, _: User) -> Json<Value> {
+    let periods = service.metrics.trends.periods(&service.settings.prices);
+    let shared_faults = service.driver.inspect(|scheduler, _| scheduler.shared_faults()).await;
+    Json(json!({
+        "coordinator": service.id,
+        "peers": service.membership.active_peers().len(),
+        "shared_faults": shared_faults,
+        "periods": periods,
+    }))
+}
+
 pub async fn turned_away(State(service): Service, _: Peer, JsonBody((worker, why)): JsonBody<(WorkerInfo, Sickness)>) {
     service.turned_away.note(worker, why);
 }

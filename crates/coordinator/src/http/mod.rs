@@ -27,6 +27,7 @@ pub fn router(service: Arc<QueryService>) -> Router {
         .route("/v1/queries/{id}/ack", post(pages::acknowledge))
         .route("/v1/health", get(cluster::health))
         .route("/v1/cluster", get(cluster::nodes))
+        .route("/v1/cluster/trends", get(cluster::trends))
         .route("/v1/coordinators", get(cluster::coordinators))
         .route("/internal/some-workers", get(cluster::some_workers))
         .route("/internal/turned-away", post(cluster::turned_away))

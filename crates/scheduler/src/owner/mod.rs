@@ -298,6 +298,11 @@ impl Scheduler {
         self.shared.losses.risk()
     }
 
+    /// The whole fleet's bytes a second lately, and whether most workers are waiting for the store to give more.
+    pub fn store_use(&self) -> (u64, bool) {
+        self.shared.fleet.store_use()
+    }
+
     pub fn counters(&self) -> &Counters {
         &self.shared.counters
     }
