@@ -53,11 +53,15 @@ And one in the simulator: 50 endless "dashboards" each had to prove long by itse
 and another user's long query did not end. Now the first to prove long teaches its shape, and the owner demotes the attempts that
 are already out. That query then took 43 s, against 24 alone.
 
-An eighth for the oldest let a large dashboard pass its bound in `scenarios/no-starvation.txt` (15.4 s for 15), so it is a sixth.
+An eighth for the oldest, and then a sixth, let a large dashboard pass its bound of 15 s in `scenarios/no-starvation.txt` (up to
+16.9 s), so it is a quarter again. The simulated table above is with a sixth; a quarter gives 0.22, 2.22, 21.9, 18.5 and 115.
+
+A step without a core was at first reniced after 50 ms, and ran for free until then. With steps of about that length, on a
+machine with other load, a long query with a share of 60% got 40%. Now it is charged for its CPU time, and reniced after 300 ms.
 
 ## What is missed
 - **Small dashboards take ten times their idle time, not three.** In this burst the smaller half alone asks for about 52 MB/s, of
-  the 100 that the lane has left beside the other lanes and the oldest query. So its largest members, of 20 MB, queue behind the
+  the 90 to 105 that the lane has left beside the other lanes and the oldest query. So its largest members, of 20 MB, queue behind the
   rest. In the profiles those of a few MB took 0.3 to 1.5 s once the window had fallen, and up to 3 s before.
 - **Dashboards' p95 fell by only a sixth.** It is set by the bytes of the whole burst over the lane's share, which no order changes.
 - **The slowest ad hoc query took twice as long**, 36 s for 17. It meets the burst with a guarantee of 15%. A run with

@@ -8,7 +8,7 @@ use crate::split::Split;
 use crate::{Priority, Shares, User};
 
 /// A user's oldest query gets one in so many of that user's turns, however many smaller ones wait.
-pub const OLDEST_PARTS: usize = 6;
+pub const OLDEST_PARTS: usize = 4;
 
 /// When its query was accepted, its position in the query, and when it was queued.
 type Age = (i64, (u32, u32), u64);
@@ -217,10 +217,10 @@ mod tests {
     }
 
     #[test]
-    fn users_get_equal_parts_and_a_users_smallest_query_gets_all_but_the_oldest_ones_sixth() {
+    fn users_get_equal_parts_and_a_users_smallest_query_gets_all_but_the_oldest_ones_quarter() {
         let of = |user, size, accepted_us| (query(Lane::Adhoc, user, size, accepted_us), 2);
         let queries = [of("ann", 9, 1), of("ann", 5, 2), of("ann", 3, 3), of("ann", 3, 4)];
-        assert_eq!(parts(Shares::default(), &queries), [17, 0, 83, 0]);
+        assert_eq!(parts(Shares::default(), &queries), [25, 0, 75, 0]);
         assert_eq!(parts(Shares::default(), &[of("ann", 1, 1), of("ann", 1, 2), of("bob", 9, 3)]), [50, 0, 50]);
     }
 

@@ -15,8 +15,9 @@ use super::threads::{self, Thread};
 
 /// Most steps are shorter. One that lasts this long is charged as it goes, and may lose its core.
 const LONG_STEP: Duration = Duration::from_millis(20);
-/// A step that has computed this long and has no core is unlikely to end soon.
-const NICE_AFTER: Duration = Duration::from_millis(50);
+/// A step that has computed this long and has no core is unlikely to end soon. Making a shorter one nice would cost its
+/// lane its share whenever other programs want the cores too.
+const NICE_AFTER: Duration = Duration::from_millis(300);
 
 pub(super) struct Cores {
     count: usize,
@@ -56,14 +57,18 @@ impl Step {
         now.saturating_duration_since(self.started) >= LONG_STEP
     }
 
-    /// By the clock and not by CPU time, since nobody else can have a core that is held by a step which is asleep.
+    /// A core is paid for by the clock, since nobody else can have it while its step is asleep. What a nice thread gets
+    /// without one was left over, and is free.
     fn charge(&mut self, ready: &mut FairQueue<Arc<Job>>, pace: &Pace, now: Instant, cpu: Duration) {
         let held = now.saturating_duration_since(std::mem::replace(&mut self.charged_until, now));
+        let used = cpu.saturating_sub(self.cpu_counted);
         if self.holds_core {
             ready.charge(self.turn, held.as_micros() as u64);
-            pace.note(held, cpu.saturating_sub(self.cpu_counted));
+            pace.note(held, used);
+        } else if !self.thread.is_nice() {
+            ready.charge(self.turn, used.as_micros() as u64);
         }
-        self.job.ticket.add_cpu(cpu.saturating_sub(self.cpu_counted).as_micros() as u64);
+        self.job.ticket.add_cpu(used.as_micros() as u64);
         self.cpu_counted = self.cpu_counted.max(cpu);
     }
 }
