@@ -20,7 +20,8 @@ The figures are from 4 workers of 2 cores, side by side. A plain `NOT IN` over a
 0.11.
 
 **Two wrong guesses.** For the first row I blamed the nested loop that tells a NULL from a false `IN`. It is now a scalar
-subquery, which changed little: 3.4 against 2.9, within the noise. And `count(DISTINCT url)` in 730 groups spends half its time
+subquery, which changed little: 3.4 against 2.9, within the noise. For a plain `NOT IN` that cost the co-located join, so that
+keeps its nested loop. And `count(DISTINCT url)` in 730 groups spends half its time
 in page faults for DataFusion's sets, so I gave it to [our own count](cliffs.md). That took 3.3 against 2.4, and with 200 groups
 2.3 against 1.2. It was undone in "Give a mark join each key once, and keep DataFusion's distinct count for hundreds of groups".
 

@@ -20,7 +20,7 @@ use datafusion::logical_expr::{
 
 use super::pull_up::columns_in;
 use super::single_row::aggregate_call;
-use super::three_valued::{Probe, Probes, probes};
+use super::three_valued::{Probe, Probes, Unknowns, probes};
 use super::uncorrelated_scalar;
 use crate::plan::shared::reads_work_table;
 use crate::plan::{ColumnIds, build};
@@ -59,8 +59,9 @@ impl MarkJoin {
 
     /// Keeps only the rows whose mark is `wanted`.
     fn as_filter(&self, wanted: bool, ids: &mut ColumnIds) -> Result<LogicalPlan> {
-        let Probes { matches, unknowns, unknown_if } = probes(self, !wanted, ids)?;
-        let mut plan = build::filter(self.left.clone(), unknown_if.map(|unknown| !unknown))?;
+        let unknowns = if wanted { Unknowns::Ignored } else { Unknowns::ForAntiJoin };
+        let Probes { matches, unknowns, .. } = probes(self, unknowns, ids)?;
+        let mut plan = self.left.clone();
         for probe in [matches].into_iter().chain(unknowns) {
             plan = match without_join(&probe, ids)? {
                 Some(found) => build::filter(plan, Some(if wanted { found } else { !found }))?,
@@ -74,7 +75,7 @@ impl MarkJoin {
     }
 
     fn as_column(&self, ids: &mut ColumnIds) -> Result<LogicalPlan> {
-        let Probes { matches, unknowns, unknown_if } = probes(self, true, ids)?;
+        let Probes { matches, unknowns, unknown_if } = probes(self, Unknowns::ForColumn, ids)?;
         let (mut plan, mut mark) = marked(self.left.clone(), matches, ids)?;
         let mut is_unknown = Vec::from_iter(unknown_if);
         for probe in unknowns {

@@ -24,8 +24,17 @@ pub struct Probes {
     pub matches: Probe,
     /// Otherwise it is NULL if any of these does.
     pub unknowns: Vec<Probe>,
-    /// Or if this holds, which is never NULL itself.
+    /// Or if this holds, which is never NULL itself. Only for a column.
     pub unknown_if: Option<Expr>,
+}
+
+/// What a mark that is NULL is wanted for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Unknowns {
+    Ignored,
+    /// To drop the row. A condition would sink beneath the join, where its subquery keeps that from being co-located.
+    ForAntiJoin,
+    ForColumn,
 }
 
 /// A comparison of an expression over the left side with one over the right.
@@ -35,7 +44,7 @@ struct Comparison {
     right: Expr,
 }
 
-pub fn probes(join: &MarkJoin, wants_unknowns: bool, ids: &mut ColumnIds) -> Result<Probes> {
+pub fn probes(join: &MarkJoin, wanted: Unknowns, ids: &mut ColumnIds) -> Result<Probes> {
     let probe = |rows: LogicalPlan, test: Option<Expr>| Probe {
         rows,
         condition: conjunction(join.condition.clone().into_iter().chain(test)),
@@ -52,12 +61,13 @@ pub fn probes(join: &MarkJoin, wants_unknowns: bool, ids: &mut ColumnIds) -> Res
     {
         (rows, test) = extreme;
     }
-    if !wants_unknowns {
+    if wanted == Unknowns::Ignored {
         return Ok(Probes { matches: probe(rows, Some(test)), unknowns: Vec::new(), unknown_if: None });
     }
     let names = rows.schema().columns();
     let rows = mention_as(&share(rows, ids)?, names)?;
     if let ([Comparison { left, op: Operator::Eq, right }], None) = (&comparisons[..], &join.condition)
+        && wanted == Unknowns::ForColumn
         && !reads_work_table(&rows)
         && (left.nullable(join.left.schema())? || right.nullable(join.right.schema())?)
     {
