@@ -33,6 +33,17 @@ def test_an_early_warning_makes_saving_pay_and_drains_nothing(stalled_scan, tpch
         assert scan.client.nodes()[scan.holder.id]["state"] == "active"
 
 
+def test_a_warned_worker_saves_whatever_a_slow_store_makes_it_cost(stalled_scan, proxy):
+    with MetadataService("aws") as metadata:
+        metadata.recommends_rebalance = True
+        scan = stalled_scan("adaptive", notice_source="aws", metadata_url=metadata.url)
+        proxy.set(median_ms=2000, p99_ms=2000)
+
+        scan.wait_until_saved()
+
+        assert saved_for(scan.holder, "for_premium") == 0
+
+
 def test_the_risk_follows_the_losses_and_the_notices(new_cluster, tpch):
     cluster = new_cluster(tpch, coordinator={"dead_after_seconds": 3}).start(1, 2)
     lost, noticed = cluster.workers

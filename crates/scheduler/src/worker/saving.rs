@@ -200,6 +200,8 @@ impl Worker {
                 _ if held.durability != Durability::Adaptive => continue,
                 _ if needed && near_cap => Reason::WriteBehind,
                 _ if age < least_age => continue,
+                // A slow store raises the price, but is also why a drain might not finish.
+                _ if needed && self.warned => Reason::WriteBehind,
                 _ if insurance.pays(held, age, life) => Reason::WriteBehind,
                 _ if insurance.is_bargain(held, age, needed, least_age) => Reason::Bargain,
                 _ => continue,
