@@ -45,6 +45,11 @@ pub fn hull<'a>(key_ranges: impl IntoIterator<Item = &'a KeyRange>) -> KeyRange 
 
 /// `None` if the tasks would be too large or too uneven. They hold about `held_bytes` in memory between them.
 pub fn assign(members: &[Member], held_bytes: u64, sizing: Sizing) -> Option<Vec<RangeTask>> {
+    // Short tasks even out the workers, but are not worth a shuffle where the order is too rough for them.
+    [true, false].into_iter().find_map(|in_extra_rounds| divide(members, held_bytes, sizing, in_extra_rounds))
+}
+
+fn divide(members: &[Member], held_bytes: u64, sizing: Sizing, in_extra_rounds: bool) -> Option<Vec<RangeTask>> {
     let extents: Vec<_> = members.iter().map(Member::extents).collect();
     let bytes = |extents: &[(KeyRange, Split)]| extents.iter().map(|(_, extent)| extent.bytes()).sum::<u64>();
     let total: u64 = extents.iter().map(|extents| bytes(extents)).sum();
@@ -53,7 +58,12 @@ pub fn assign(members: &[Member], held_bytes: u64, sizing: Sizing) -> Option<Vec
 
     // A table that is joined to itself counts once. It is then cut as for other queries, and meets the same caches.
     let distinct = extents.iter().flatten().map(|(_, extent)| extent).unique_by(|extent| extent.affinity());
-    let tasks = sizing.key_range_tasks(distinct.map(Split::bytes).sum(), held_bytes, largest.len() as u64 / 2)?;
+    let tasks = sizing.key_range_tasks(
+        distinct.map(Split::bytes).sum(),
+        held_bytes,
+        largest.len() as u64 / 2,
+        in_extra_rounds,
+    )?;
     let weights: Vec<u64> = largest.iter().map(|(_, extent)| extent.bytes()).collect();
     let mut firsts: Vec<_> = even_runs(&weights, tasks).into_iter().map(|run| largest[run.start]).collect();
     firsts.dedup_by_key(|(span, _)| *span.start());

@@ -88,10 +88,11 @@ impl Sizing {
     }
 
     /// `None` if `most` are too few.
-    pub fn key_range_tasks(self, stored_bytes: u64, held_bytes: u64, most: u64) -> Option<u64> {
+    pub fn key_range_tasks(self, stored_bytes: u64, held_bytes: u64, most: u64, in_extra_rounds: bool) -> Option<u64> {
         let needed = stored_bytes.div_ceil(self.split_bytes).max(self.tasks_to_hold(held_bytes)).max(1);
         let in_rounds = if needed > self.slots { needed.next_multiple_of(self.slots) } else { needed };
-        (needed <= most).then(|| self.scan_tasks(stored_bytes, 2 * most).max(in_rounds).min(most))
+        let extents = if in_extra_rounds { 2 * most } else { 0 };
+        (needed <= most).then(|| self.scan_tasks(stored_bytes, extents).max(in_rounds).min(most))
     }
 
     /// Whether hashing so many values gives tasks of about equal size.
