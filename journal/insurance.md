@@ -26,7 +26,7 @@ Calm says little about the next minute, so a premium of 4% of the work is spent 
 | 32 workers, `harsh`, median of 9 | | 88 (54 to 108) | 76 (62 to 112) |
 
 After a calm hour, on 16 workers, with a draft whose premium was larger (27 GB): a `storm` took 89 s against 97 before, a
-`dry-pool` 128 against 139, and one vanished worker 83 against 95.
+`dry-pool` 128 against 139, and one vanished worker 83 against 95. With the final rule and the later policy for slots, the storm took 86 s and the dry pool 112.
 
 **Under `harsh` that is 1.3 times calm, and the target of 1.1 is missed.** It was 1.2 before only because calm was slower. What is left is
 rebuilds: a notice of 2 to 6 s saves little of several gigabytes, and each lost layer costs every worker a task's length.
@@ -62,3 +62,7 @@ An owner that deleted by itself could be a zombie, deleting what its successor h
 stage and the first attempt that is not covered. Successors refuse what it covers, and any collector deletes it. Nothing is released while
 a choice is unsaved or a page unrecorded. The simulator deletes the moment that the entry is written. Its checker `deletion`
 objects in 8 of 2,000 seeds if stages are released as soon as they have been read, and in none of 40,000 otherwise.
+
+## The early warning
+At first it only shortened the worker's expected life, to 20 s. On an overloaded machine its test then failed: the saves took 39 s to
+come, as the rule allows when uploads are dear. A warned worker now saves all that is needed without asking the price.

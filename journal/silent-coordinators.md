@@ -13,3 +13,7 @@ elsewhere, so a wrong guess costs little.
 | The shell, when the first of its two coordinators has vanished | over 8 s | not timed; it gives up on it after 1 s |
 
 The queries that the vanished coordinator owned still wait `--takeover-after-ms`.
+
+We meant also to give short queries an earlier timeout for a silent *worker*. But a worker that stops answering soon looks the busiest, and gets no
+more tasks. In a **simulated** burst of 1,200 dashboards on 16 workers (`experiments/burst.txt`, medians of five seeds), a worker and an
+owner that vanish at its peak take p95 from 0.237 s to 0.247 s, so it was not built. The few that are hit do wait: the slowest took 2.7 s.

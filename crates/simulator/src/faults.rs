@@ -272,6 +272,14 @@ impl World {
         }
     }
 
+    pub(crate) fn warn_early(&mut self, victims: Victims) {
+        for node in self.resolve(victims) {
+            if let Endpoint::Worker(index) = node {
+                self.workers[index].machine.iter_mut().for_each(|machine| machine.handle_early_warning());
+            }
+        }
+    }
+
     fn give_notice(&mut self, node: Endpoint, warning: Duration) {
         match node {
             Endpoint::Worker(index) => {

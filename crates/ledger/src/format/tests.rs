@@ -141,6 +141,8 @@ fn records_read_as_they_were_written() {
     check("released", record(Entry::Released(vec![Release { stage: StageId(1), before: attempt().attempt }])));
     check("published", published());
     check("progress", record(Entry::Progress(stats())));
+    let billed = QueryStats { attempts: 9, billed_cpu_us: 10, store_gets: 11, store_puts: 12, ..stats() };
+    check("billed", record(Entry::Progress(billed)));
     check("complete", ended(Outcome::Complete));
     check("failed", failed(ErrorCode::SnapshotGone));
     check("cancelled", ended(Outcome::Cancelled));

@@ -118,6 +118,7 @@ impl Player {
                 profiles::churn(world, &profile, line.word()?, line.or("times", 1.0)?)
                     .ok_or(Error::Unexpected(profile))?;
             }
+            "warn" => world.warn_early(line.word()?),
             "wait" => world.run_for(line.word()?)?,
             "until" => self.until(&mut line)?,
             "expect" => self.expect(&mut line)?,
