@@ -28,6 +28,7 @@ The binder unnests each subquery as it meets it, innermost first (`sql/plan/subq
 | We took a hanging test for a slow oracle, and wrote a bound on SQLite's steps | SQLite needed 20 ms a query. The coordinator was panicking, called that retryable, and the client retried for ever. |
 | That panic | To see whether a predicate rejects NULLs, the optimizer evaluates it on a column without a type. Our kernels trusted the binder's types. They check them now. |
 | The deep plans overflowed the coordinator's stack | The first step of planning had a large stack, and the later steps had not. |
+| The domain, and the summaries for `IN`, `ANY` and `EXISTS`, made one value of 0.0 and -0.0 | An independent check found `1 / x` wrong for one of them: DataFusion groups and joins the two as equal. Values that hold floats are now grouped and joined there by their bits. |
 | SQLite and we disagreed on an outer column beneath a full join | DuckDB agreed with us, and so does working it by hand. The test asks DuckDB when SQLite disagrees. |
 
 ## The check

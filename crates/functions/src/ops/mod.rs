@@ -1,6 +1,7 @@
 //! SQL's operators and conditional expressions. Each converts its own arguments.
 
 mod arithmetic;
+mod bits;
 mod compare;
 mod conditional;
 mod constant;
@@ -16,6 +17,7 @@ mod select;
 
 pub use arithmetic::cannot_fail;
 pub use arithmetic::{decimal_modulus, decimal_modulus_type, integer_modulus};
+pub use bits::{from_bits, to_bits};
 pub use compare::{Comparison, between, compare, in_list, is_distinct_from};
 pub use conditional::{case, coalesce, if_then, nullif};
 pub use constant::{fold, is_trivial};
@@ -40,6 +42,7 @@ pub(crate) fn register(registry: &mut Registry) {
     like::register(registry);
     operands::register(registry);
     ranges::register(registry);
+    bits::register(registry);
     registry.kernels(&[select::SELECT]);
     order::register(registry);
 }

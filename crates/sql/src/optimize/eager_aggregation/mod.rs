@@ -11,6 +11,7 @@ use std::sync::Arc;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Column, DFSchema, ExprSchema, Result};
 use datafusion::logical_expr::{Aggregate, Expr, Join, JoinType, LogicalPlan};
+use holdfast_functions::Type;
 use itertools::Itertools;
 
 use crate::optimize::cardinality::{Estimate, column_index};
@@ -89,8 +90,11 @@ fn aggregate_right(join: Join, keys: &[Expr], partials: &Partials) -> Result<Opt
     let used = join.on.iter().map(|(_, right)| right).chain(&join.filter).chain(keys);
     let columns = columns_of(used, join.right.schema());
     // Grouping would make one value of 0.0 and -0.0, which an expression above may tell apart.
-    let is_float = |column| join.schema.field_from_column(column).is_ok_and(|field| field.data_type().is_floating());
-    if columns.is_empty() || columns.iter().any(is_float) {
+    let has_floats = |column| {
+        let ty = join.schema.data_type(column).ok().and_then(Type::from_arrow);
+        ty.is_some_and(|ty| ty.contains(&Type::is_float))
+    };
+    if columns.is_empty() || columns.iter().any(has_floats) {
         return Ok(None);
     }
     let partial = partials.begin(Arc::clone(&join.right), columns.into_iter().map_into().collect())?;

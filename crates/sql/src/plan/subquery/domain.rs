@@ -15,6 +15,7 @@ use holdfast_functions::error::not_supported;
 use holdfast_functions::session;
 use itertools::Itertools;
 
+use super::exact::{ExactKey, group_by_keys};
 use super::outer::Correlation;
 use super::{Decorrelated, MarkJoin, single_row};
 use crate::plan::shared::{mention_as, share_summary};
@@ -46,9 +47,11 @@ fn with_domain(
     push: impl FnOnce(&mut Pusher) -> Result<Bound>,
 ) -> Result<Decorrelated> {
     let (left, source) = share_source(left, &correlation.columns, ids)?;
-    let domain = share_summary(build::aggregate(source, correlation.columns.clone(), Vec::new())?, ids)?;
-    let right = push(&mut Pusher { correlation, domain, shared: HashMap::new(), ids })?;
-    Ok(Decorrelated { left, conditions: same_values(&correlation.columns, &right.bindings), right: right.plan })
+    let keys = ExactKey::of_each(&correlation.columns, source.schema())?;
+    let domain = share_summary(group_by_keys(source, &keys, Vec::new(), ids)?, ids)?;
+    let right = push(&mut Pusher { correlation, keys: &keys, domain, shared: HashMap::new(), ids })?;
+    let conditions = keys.iter().zip(&right.bindings).map(|(key, binding)| same_value(key.key(), binding)).collect();
+    Ok(Decorrelated { left, conditions, right: right.plan })
 }
 
 /// Gives the plan, and a second mention of the part of it that has the values of `columns`. That lies beneath the
@@ -77,11 +80,12 @@ fn share_source(plan: LogicalPlan, columns: &[Column], ids: &mut ColumnIds) -> R
 }
 
 /// A NULL is a value of the domain like any other.
+fn same_value(left: Expr, right: &Column) -> Expr {
+    binary_expr(left, Operator::IsNotDistinctFrom, Expr::Column(right.clone()))
+}
+
 fn same_values(left: &[Column], right: &[Column]) -> Vec<Expr> {
-    let same = |(left, right): (&Column, &Column)| {
-        binary_expr(Expr::Column(left.clone()), Operator::IsNotDistinctFrom, Expr::Column(right.clone()))
-    };
-    left.iter().zip(right).map(same).collect()
+    left.iter().zip(right).map(|(left, right)| same_value(Expr::Column(left.clone()), right)).collect()
 }
 
 /// A subplan's rows for every value of the domain.
@@ -93,6 +97,8 @@ struct Bound {
 
 struct Pusher<'a> {
     correlation: &'a Correlation,
+    /// For each of its columns. The domain and all bindings hold these keys.
+    keys: &'a [ExactKey],
     domain: LogicalPlan,
     /// What became of each correlated shared subplan, so that its mentions still share one.
     shared: HashMap<u32, LogicalPlan>,
@@ -108,7 +114,7 @@ impl Pusher<'_> {
         match plan {
             LogicalPlan::Filter(filter) => {
                 let input = self.push(&filter.input)?;
-                let predicate = self.correlation.substitute(filter.predicate.clone(), &input.bindings)?;
+                let predicate = self.substitute(filter.predicate.clone(), &input.bindings)?;
                 Ok(Bound { plan: build::filter(input.plan, Some(predicate))?, ..input })
             }
             LogicalPlan::Projection(projection) => {
@@ -159,8 +165,12 @@ impl Pusher<'_> {
         self.correlation.columns.iter().map(|column| self.ids.fresh(&column.name)).collect()
     }
 
+    fn substitute(&self, expr: Expr, bindings: &[Column]) -> Result<Expr> {
+        self.correlation.substitute(expr, |position| self.keys[position].value(&bindings[position]))
+    }
+
     fn substitute_all(&self, exprs: &[Expr], bindings: &[Column]) -> Result<Vec<Expr>> {
-        exprs.iter().map(|expr| self.correlation.substitute(expr.clone(), bindings)).collect()
+        exprs.iter().map(|expr| self.substitute(expr.clone(), bindings)).collect()
     }
 
     fn project(&self, projection: &Projection, input: Bound) -> Result<Bound> {
@@ -226,7 +236,7 @@ impl Pusher<'_> {
         let mut call = WindowFunction::new(Arc::clone(row_number), Vec::new());
         call.params.partition_by = input.bindings.iter().cloned().map(Expr::Column).collect();
         for key in order {
-            call.params.order_by.push(key.with_expr(self.correlation.substitute(key.expr.clone(), &input.bindings)?));
+            call.params.order_by.push(key.with_expr(self.substitute(key.expr.clone(), &input.bindings)?));
         }
         let (kept, number) = (input.plan.schema().columns(), self.ids.fresh("row_number"));
         let function = build::named(Expr::from(call), number.clone());

@@ -18,6 +18,7 @@ use datafusion::logical_expr::{
     lit, when,
 };
 
+use super::exact::group_exactly;
 use super::pull_up::columns_in;
 use super::single_row::aggregate_call;
 use super::three_valued::{Probe, Probes, Unknowns, probes};
@@ -107,7 +108,7 @@ fn marked(left: LogicalPlan, probe: Probe, ids: &mut ColumnIds) -> Result<(Logic
     if let Some(found) = without_join(&probe, ids)? {
         return Ok((left, found));
     }
-    let probe = without_copies(probe)?;
+    let probe = without_copies(probe, ids)?;
     // DataFusion calls every mark `mark`, and qualifies it as the right side's columns are.
     let alias = TableReference::bare(ids.fresh_name("subquery"));
     let old = probe.rows.schema().columns();
@@ -128,13 +129,13 @@ fn marked(left: LogicalPlan, probe: Probe, ids: &mut ColumnIds) -> Result<(Logic
 }
 
 /// A mark join visits every pair of rows that match, so a key that is hot on both sides would cost its square.
-fn without_copies(Probe { rows, condition }: Probe) -> Result<Probe> {
+fn without_copies(Probe { rows, condition }: Probe, ids: &mut ColumnIds) -> Result<Probe> {
     let is_equality = |conjunct: &Expr| matches!(conjunct, Expr::BinaryExpr(test) if test.op == Operator::Eq);
     let is_flat = |key: &Column| rows.schema().data_type(key).is_ok_and(|it| !it.is_nested());
     let keys: Vec<_> = columns_in(&condition).into_iter().filter(|key| rows.schema().has_column(key)).collect();
     let suits =
         !keys.is_empty() && keys.iter().all(is_flat) && condition.iter().flat_map(split_conjunction).all(is_equality);
-    Ok(Probe { rows: if suits { build::aggregate(rows, keys, Vec::new())? } else { rows }, condition })
+    Ok(Probe { rows: if suits { group_exactly(rows, keys, Vec::new(), ids)? } else { rows }, condition })
 }
 
 /// Replaces every [`MarkJoin`] by DataFusion's joins.

@@ -5,6 +5,7 @@
 //! lifted out, as it mostly is, those become the join's, and the outer side is read only once (`pull_up`).
 
 mod domain;
+mod exact;
 mod mark;
 mod outer;
 mod pull_up;

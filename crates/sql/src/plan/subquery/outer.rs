@@ -47,15 +47,15 @@ impl Correlation {
 
     /// For an operator that has the outer side's own columns.
     pub fn as_columns(&self, expr: Expr) -> Result<Expr> {
-        self.substitute(expr, &self.columns)
+        self.substitute(expr, |position| Expr::Column(self.columns[position].clone()))
     }
 
-    /// `bindings` has a column in place of each of ours.
-    pub fn substitute(&self, expr: Expr, bindings: &[Column]) -> Result<Expr> {
+    /// `value` gives what stands for each of our columns, by its position.
+    pub fn substitute(&self, expr: Expr, value: impl Fn(usize) -> Expr) -> Result<Expr> {
         let substitute = |part: Expr| {
             let Expr::OuterReferenceColumn(_, column) = &part else { return Ok(Transformed::no(part)) };
             Ok(match self.columns.iter().position(|ours| ours == column) {
-                Some(position) => Transformed::yes(Expr::Column(bindings[position].clone())),
+                Some(position) => Transformed::yes(value(position)),
                 None => Transformed::no(part),
             })
         };

@@ -7,6 +7,7 @@ use datafusion::logical_expr::utils::{conjunction, disjunction, split_conjunctio
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, binary_expr, lit};
 use holdfast_functions::is_repeatable_aggregate;
 
+use super::exact::group_exactly;
 use super::pull_up::columns_in;
 use super::single_row::aggregate_call;
 use super::{MarkJoin, uncorrelated_scalar};
@@ -82,7 +83,7 @@ pub fn probes(join: &MarkJoin, wanted: Unknowns, ids: &mut ColumnIds) -> Result<
         [Comparison { left, op: Operator::Eq, right }] => {
             let is_null = ids.fresh("is_null");
             let flagged = build::extend(rows.clone(), vec![(is_null.clone(), right.clone().is_null())])?;
-            let summary = build::aggregate(flagged, [keys, vec![is_null.clone()]].concat(), Vec::new())?;
+            let summary = group_exactly(flagged, [keys, vec![is_null.clone()]].concat(), Vec::new(), ids)?;
             vec![probe(summary, Some(left.clone().is_null().or(Expr::Column(is_null))))]
         }
         [_, _, ..] => {
@@ -124,7 +125,7 @@ fn against_extreme(
     let (is_null, extreme) = (ids.fresh("is_null"), ids.fresh(function));
     let flagged = build::extend(rows.clone(), vec![(is_null.clone(), right.clone().is_null())])?;
     let functions = vec![build::named(aggregate_call(function, right.clone())?, extreme.clone())];
-    let extremes = build::aggregate(flagged, [keys, &[is_null]].concat(), functions)?;
+    let extremes = group_exactly(flagged, [keys, &[is_null]].concat(), functions, ids)?;
     Ok(Some((extremes, binary_expr(left.clone(), *op, Expr::Column(extreme)))))
 }
 
