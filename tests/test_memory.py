@@ -95,6 +95,17 @@ def test_a_damaged_spill_costs_an_attempt_and_nothing_else(name, cluster):
     assert all(worker.alive for worker in workers)
 
 
+@pytest.mark.parametrize(("key", "condition"), [("'all'", "true"), ("l_linestatus", "l_linestatus = (SELECT 'O')")])
+def test_groups_with_a_constant_key_are_spilled_too(key, condition, new_cluster):
+    tables = tpc.tables("tpch", 1)
+    cluster = new_cluster(tables, coordinator={"single_task_bytes": "1GiB"}, worker={"spill_bytes": "1MiB"})
+    sql = f"""SELECT count(*), max(n), max(kind) FROM (
+        SELECT {key} AS kind, l_comment, count(*) AS n FROM lineitem
+        WHERE l_orderkey < 200000 AND {condition} GROUP BY 1, 2
+    )"""
+    Oracle(tables).check(sql, cluster.start(workers=1).client().query(sql))
+
+
 def test_texts_made_of_one_long_string_over_and_over_are_charged_in_full(cluster):
     sql = f"""SELECT sum(length(text)) FROM (
         SELECT string_agg(long, ',' ORDER BY c_custkey) AS text

@@ -126,7 +126,7 @@ impl Assembler {
                 }
                 Action::Apply(template) => {
                     let inputs = self.operators(&operator.inputs).await?;
-                    let decoded = self.decode(template, operator, inputs).await?;
+                    let decoded = without_constant_keys(self.decode(template, operator, inputs).await?)?;
                     with_required_sorts(if operator.scalars.is_empty() { decoded } else { push_into_scan(decoded)? })
                 }
                 Action::Filter(filter) => self.filter(operator, filter).await,
@@ -210,6 +210,18 @@ impl Assembler {
         self.scalars.insert(subquery.node, value.clone());
         Ok(value)
     }
+}
+
+/// An aggregate takes a key that it knows to be constant for the order of its input, and asks for that order. All rows
+/// would be sorted for nothing, and then be grouped by an operator that cannot spill.
+fn without_constant_keys(operator: Exec) -> Result<Exec> {
+    let Some(aggregate) = operator.downcast_ref::<AggregateExec>() else { return Ok(operator) };
+    let input = Arc::clone(aggregate.input());
+    let known = input.properties().equivalence_properties();
+    if aggregate.group_expr().expr().iter().all(|(key, _)| known.is_expr_constant(key).is_none()) {
+        return Ok(operator);
+    }
+    with_inputs(operator, vec![Arc::new(ConcatExec::new(input.schema(), vec![input]))])
 }
 
 /// Sorts each input that does not come in the order that the operator needs, as a window's does not.
