@@ -68,8 +68,17 @@ def test_the_file_limits_a_user_and_queues_a_group_across_coordinators(cluster, 
     assert error_of(bob, ENDLESS, query_max_cpu_time="1d") == ("EXCEEDED_CPU_LIMIT", False)
 
     anns = [ann.submit(ENDLESS)["id"] for _ in range(2)]
+
+    def is_held_back() -> dict | None:
+        status = bob.submit(COUNT)
+        if status["waiting_for"] == "admission":
+            return status
+        # Or his next would wait for this one, and not for Ann's.
+        bob.wait_ended(status["id"])
+        return None
+
     # Bob's coordinator learns of them from a heartbeat. Until it has, his queries pass.
-    waiting = wait_until(lambda: (status := bob.submit(COUNT))["waiting_for"] == "admission" and status, "the limit")
+    waiting = wait_until(is_held_back, "the limit")
     assert root.query(COUNT).rows == [(23,)]
     assert bob.status(waiting["id"])["state"] == "queued"
     ann.cancel(anns[0])
