@@ -19,6 +19,8 @@ LEAST_A_MINUTE = {
     "complete and not repeatable": 20,
     "complete and naming something unrepeatable twice": 15,
     "complete after tasks were run again": 10,
+    # A task that an idle worker takes over from a busy one also counts as run again, though no fault has struck it.
+    "complete after work was wasted": 10,
     "complete after a takeover": 2,
     "cancelled": 2,
     "requests that met a fault": 10,
@@ -65,6 +67,7 @@ def counts(history: History) -> dict[str, int]:
         "complete and not repeatable": sum(map(_has_many_answers, complete)),
         "complete and naming something unrepeatable twice": sum(story.template in NAMED_TWICE for story in complete),
         "complete after tasks were run again": len(rerun),
+        "complete after work was wasted": sum(story.most("wasted_ms") > 0 for story in rerun),
         "complete and not repeatable, after tasks were run again": sum(map(_has_many_answers, rerun)),
         "complete and naming it twice, after tasks were run again": sum(s.template in NAMED_TWICE for s in rerun),
         "complete in a time zone, after a takeover": sum(
