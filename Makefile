@@ -7,7 +7,7 @@ CARGO_DENY := .cache/cargo-deny-0.22.3/bin/cargo-deny
 SABOTAGE := --release --workspace --features holdfast/sabotage,holdfast-simulator/sabotage
 SWEEPS := ten_thousand_seeds the_promises_hold_when manifest::tests::damage joins_of_every_type windows::frames_of
 
-.PHONY: build check demo docs wheel install prepare lint test programs sabotage test-rust test-python test-check
+.PHONY: build check demo docs engine-version wheel install prepare lint test programs sabotage test-rust test-python test-check
 
 build:
 	$(CARGO) build --release
@@ -33,6 +33,10 @@ wheel: build
 test:
 	$(MAKE) --jobs --output-sync=target prepare lint programs
 	$(MAKE) test-rust test-python test-check
+
+# After a change to what nodes must agree on. A test says when.
+engine-version:
+	$(CARGO) run --package holdfast-protocol --example engine_version
 
 install:
 	scripts/install

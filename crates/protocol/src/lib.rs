@@ -38,8 +38,18 @@ pub use size::{InvalidSize, parse_bytes};
 pub use stage::{Effort, PlanStep, Read, Repeatability, Sink, Stage, StageSizes, Task};
 pub use standing::{Lane, Standing, work_us};
 
-/// Nodes of different versions never work on one query. Raise it whenever a message, the plan
-/// encoding, the partition hash or the output format changes.
+/// Nodes of different versions never work on one query. A test fails when messages, plans, functions or the format of
+/// outputs change, until `make engine-version` has raised it.
 ///
 /// A build that can be sabotaged counts as another version, so that it can never join a real cluster.
-pub const ENGINE_VERSION: u32 = 10 + if cfg!(feature = "sabotage") { 1_000_000 } else { 0 };
+pub const ENGINE_VERSION: u32 =
+    leading_number(include_bytes!("../engine-version.txt")) + if cfg!(feature = "sabotage") { 1_000_000 } else { 0 };
+
+const fn leading_number(mut text: &[u8]) -> u32 {
+    let mut number = 0;
+    while let [digit @ b'0'..=b'9', rest @ ..] = text {
+        (number, text) = (number * 10 + (*digit - b'0') as u32, rest);
+    }
+    assert!(number > 0, "engine-version.txt must start with the version");
+    number
+}
