@@ -68,7 +68,7 @@ def start_burning(cluster: Cluster, sql: str) -> str:
     return query
 
 
-def assert_stops(cluster: Cluster) -> None:
+def assert_stops(cluster: Cluster, idle_cores: float = 0.05) -> None:
     """By CPU time, which a loaded machine does not stretch."""
     worker = cluster.workers[0]
     wait_until(lambda: worker.metric("running_attempts") == 0, "the worker to be told")
@@ -78,7 +78,7 @@ def assert_stops(cluster: Cluster) -> None:
         before = worker.cpu_seconds()
         time.sleep(1)
         assert worker.cpu_seconds() - told < 1
-        return worker.cpu_seconds() - before < 0.1
+        return worker.cpu_seconds() - before < idle_cores
 
     wait_until(rests, "the worker to rest")
     assert cluster.client().query(COUNT).rows == [(23,)]
@@ -89,7 +89,8 @@ def test_a_cancel_frees_the_cores(sql, cluster):
     query = start_burning(cluster.start(workers=1), sql)
 
     assert cluster.client().cancel(query)["state"] == "cancelled"
-    assert_stops(cluster)
+    # A search that is starved still gets a few percent of a core.
+    assert_stops(cluster, 0.1 if sql == ENDLESS["one search that never ends"] else 0.05)
 
 
 def test_so_does_the_time_limit(cluster):

@@ -47,14 +47,14 @@ def test_a_long_query_keeps_its_share_of_the_cores_under_a_flood_of_short_ones(s
     client = cluster.start(1, 1).client()
     long = client.submit(ENDLESS.format(0))["id"]
     client.wait_for(long, lambda status: status["lane"] == "long")
-    short = "SELECT sum(levenshtein_distance(o_comment, o_clerk)) FROM orders"
-    flood = [client.submit(short, query_class="dashboard")["id"] for _ in range(300)]
+    short = "SELECT sum(levenshtein_distance(o_comment, o_clerk)) FROM orders WHERE o_orderkey % 4 = 0"
+    flood = [client.submit(short, query_class="dashboard")["id"] for _ in range(400)]
 
     def used() -> tuple[int, float]:
         return client.status(long)["stats"]["cpu_ms"], 1000 * cluster.workers[0].cpu_seconds()
 
     before = used()
-    wait_until(lambda: used()[1] > before[1] + 12_000, "twelve seconds of CPU time", 120)
+    wait_until(lambda: used()[1] > before[1] + 6000, "six seconds of CPU time", 120)
     after = used()
     assert client.status(flood[-1])["state"] != "complete", "the flood ended too soon"
     assert part - 0.13 < (after[0] - before[0]) / (after[1] - before[1]) < part + 0.15

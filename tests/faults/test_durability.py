@@ -39,6 +39,7 @@ def lose_nodes_under_load(cluster, new_load) -> None:
         cluster.wait_ready()
 
     assert load.total("tasks_rerun") > 0
+    assert load.total("wasted_ms") > 0, "the reruns were only of stolen tasks"
     assert load.total("takeovers") > 0
 
 

@@ -26,7 +26,7 @@ pub struct Mischief {
     /// When the last fault ends, or the last replacement comes.
     pub disturbed_until: Time,
     /// For how long in all there has been a fault or its aftermath.
-    pub disturbed_for: Duration,
+    disturbed_for: Duration,
 }
 
 impl Mischief {
@@ -49,6 +49,11 @@ impl Mischief {
     pub fn disturb(&mut self, now: Time, lasts: Duration) {
         self.disturbed_for += (now + lasts + AFTERMATH) - now.max(self.disturbed_until + AFTERMATH);
         self.disturbed_until = self.disturbed_until.max(now + lasts);
+    }
+
+    /// For how long there has been a fault or its aftermath, up to now.
+    pub fn disturbed_so_far(&self, now: Time) -> Duration {
+        self.disturbed_for.saturating_sub((self.disturbed_until + AFTERMATH).max(now) - now)
     }
 
     pub fn confuse(&mut self, now: Time, until: Time) {

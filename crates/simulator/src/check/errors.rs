@@ -30,8 +30,15 @@ impl History {
     }
 }
 
-/// `long_outage` says whether faults have lasted for as long as a query may stall.
-pub fn ending(log: &QueryLog, shape: &Shape, history: &History, long_outage: bool) -> Result<(), Violation> {
+/// Of the faults during a query's life.
+#[derive(Clone, Copy)]
+pub struct Outage {
+    /// Whether they have lasted for as long as a query may stall.
+    pub is_long: bool,
+    pub struck_store: bool,
+}
+
+pub fn ending(log: &QueryLog, shape: &Shape, history: &History, outage: Outage) -> Result<(), Violation> {
     let Some(error) = log.error() else { return Ok(()) };
     let has_flaw = |flaw| shape.stages.iter().any(|stage| stage.work.flaw == Some(flaw));
     let justified = match error.code {
@@ -44,7 +51,8 @@ pub fn ending(log: &QueryLog, shape: &Shape, history: &History, long_outage: boo
         ErrorCode::OutputLost => history.store_lost_output && !log.segments.is_empty(),
         ErrorCode::Internal => history.crashes.values().any(|&crashes| crashes >= 3),
         ErrorCode::OutOfMemory => history.out_of_memory.values().any(|&times| times >= 4),
-        ErrorCode::NoProgress | ErrorCode::StoreUnavailable => long_outage,
+        ErrorCode::NoProgress => outage.is_long,
+        ErrorCode::StoreUnavailable => outage.is_long && outage.struck_store,
         _ => false,
     };
     JustifiedErrors.requires(justified, || format!("{} failed with {error}", log.id))

@@ -15,6 +15,8 @@ pub(super) struct Running {
     pub started: Time,
     pub rerun: bool,
     pub straggler: bool,
+    /// Whether it is being taken back for an idle worker.
+    pub stolen: bool,
     /// It was waiting for its reader when it last reported.
     pub paused: bool,
     /// As last reported.
@@ -159,6 +161,7 @@ impl Attempts {
                 started,
                 rerun,
                 straggler: false,
+                stolen: false,
                 paused: false,
                 metrics: TaskMetrics::default(),
                 unconfirmed: false,
@@ -187,6 +190,10 @@ impl Attempts {
     }
 
     /// It runs on, but is no longer relied on, so its task gets a speculative attempt.
+    pub fn mark_stolen(&mut self, id: AttemptId) {
+        self.running.entry(id).and_modify(|attempt| attempt.stolen = true);
+    }
+
     pub fn mark_straggler(&mut self, id: AttemptId) {
         self.running.entry(id).and_modify(|attempt| attempt.straggler = true);
         self.stale = true;

@@ -81,7 +81,8 @@ impl ProfileRecorder {
 
     pub fn attempt_ended(&mut self, now: Time, id: AttemptId, attempt: &Running, end: AttemptEnd) {
         let span = self.span(now, id, attempt, end);
-        if end != AttemptEnd::Won {
+        // A stolen attempt has spent its time waiting for its turn.
+        if end != AttemptEnd::Won && !attempt.stolen {
             self.wasted(now - attempt.started);
         }
         if end != AttemptEnd::Won || attempt.rerun {

@@ -123,6 +123,7 @@ impl Query {
 
     /// As if the worker had returned it, so that the task goes to another.
     fn take_back(&mut self, shared: &mut Shared, id: AttemptId, worker: NodeId) {
+        self.attempts.mark_stolen(id);
         self.write_off(shared, id, AttemptEnd::Returned);
         let noted = self.graph[id.task.stage].note_failure(shared, id.task.index, worker, &Failure::Returned);
         noted.expect("a task is always tried again after a return");
