@@ -15,8 +15,8 @@ use parquet::errors::ParquetError;
 
 use crate::cache::disk::DiskCache;
 use crate::cache::peer::{CachePeers, ColumnRequest, read_from_peers};
-use crate::fetch::flights::{Claim, Flights};
-use crate::fetch::{Fetcher, Source};
+use crate::fetch::flights::{Flights, Subscription};
+use crate::fetch::{Fetcher, Requester};
 use crate::parquet::block::Block;
 use crate::parquet::chunks::{Chunks, Key};
 use crate::parquet::interval::refuse_months;
@@ -114,8 +114,8 @@ impl ColumnCache {
         self.entries.get(&key)
     }
 
-    pub fn source(&self) -> Source {
-        Source::new(self.fetcher.clone(), self.ticket.clone())
+    pub fn requester(&self) -> Requester {
+        Requester::new(self.fetcher.clone(), self.ticket.clone())
     }
 
     /// Asked before each fetch of only some of a column's pages, which no cache keeps.
@@ -132,32 +132,32 @@ impl ColumnCache {
         is_hot
     }
 
-    /// For columns that are not in memory. Nothing is fetched until a claim is awaited.
-    pub fn claim(&self, footer: &Arc<Footer>, row_group: RowGroup, fields: &[usize]) -> Vec<Claim> {
+    /// For columns that are not in memory. Nothing is fetched until a subscription is awaited.
+    pub fn subscribe(&self, footer: &Arc<Footer>, row_group: RowGroup, fields: &[usize]) -> Vec<Subscription> {
         let keys: Vec<Key> = fields.iter().map(|&field| (footer.fingerprint, row_group.index, field)).collect();
-        self.flights.claim(self.source(), &keys, |keys, source| {
+        self.flights.subscribe(self.requester(), &keys, |keys, requester| {
             let (cache, footer, fields) = (self.clone(), footer.clone(), Vec::from_iter(keys.iter().map(|key| key.2)));
-            async move { cache.fetch(&source, &footer, &row_group, &fields).await }.boxed()
+            async move { cache.fetch(&requester, &footer, &row_group, &fields).await }.boxed()
         })
     }
 
     /// From the worker's disk, or else from another's, or else from the table.
     async fn fetch(
         &self,
-        source: &Source,
+        requester: &Requester,
         footer: &Footer,
         row_group: &RowGroup,
         fields: &[usize],
     ) -> Result<Vec<Chunks>> {
         let Some(disk) = self.disk().filter(|_| !footer.is_on_disk()) else {
-            return Chunks::fetch(source, footer, row_group, fields).await;
+            return Chunks::fetch(requester, footer, row_group, fields).await;
         };
         let key = |field| (footer.fingerprint, row_group.index, field);
         let kept = join_all(fields.iter().map(|&field| disk.read(key(field)))).await;
         let missing = still_missing(fields, &kept);
         let request = |&field| ColumnRequest { key: key(field), layout: Chunks::layout(footer, row_group, field) };
         let from_peers = read_from_peers(&self.cache_peers, &missing.iter().map(request).collect::<Vec<_>>()).await;
-        let fetched = Chunks::fetch(source, footer, row_group, &still_missing(&missing, &from_peers)).await?;
+        let fetched = Chunks::fetch(requester, footer, row_group, &still_missing(&missing, &from_peers)).await?;
         let arrived = fill_gaps(from_peers, fetched);
         for (&field, chunks) in missing.iter().zip(&arrived) {
             disk.offer(key(field), &footer.file, chunks);

@@ -13,7 +13,7 @@ use holdfast_tables::file::PinnedFile;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use crate::fetch::flights::Claim;
+use crate::fetch::flights::Subscription;
 use crate::{CachePeers, ScanReader};
 
 const MOST_COLUMNS: usize = 8192;
@@ -76,7 +76,7 @@ impl ScanReader {
         let Some(disk) = self.columns.disk() else { return Ok(()) };
         let Some(group) = footer.row_groups.iter().find(|group| group.index == row_group) else { return Ok(()) };
         fields.retain(|&field| field < footer.fields().len() && !disk.has(&(footer.fingerprint, row_group, field)));
-        try_join_all(self.columns.claim(&footer, *group, &fields).iter().map(Claim::chunks)).await.map(drop)
+        try_join_all(self.columns.subscribe(&footer, *group, &fields).iter().map(Subscription::chunks)).await.map(drop)
     }
 }
 

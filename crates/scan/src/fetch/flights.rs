@@ -8,7 +8,7 @@ use futures::future::{BoxFuture, Shared};
 use holdfast_tables::error::Result;
 use parking_lot::Mutex;
 
-use super::Source;
+use super::Requester;
 use crate::parquet::chunks::{Chunks, Key};
 
 type Table = Mutex<HashMap<Key, (Weak<Flight>, usize)>>;
@@ -16,48 +16,48 @@ type Table = Mutex<HashMap<Key, (Weak<Flight>, usize)>>;
 #[derive(Debug, Default)]
 pub struct Flights(Arc<Table>);
 
-/// One fetch of several columns. It goes on for as long as any scan has a claim on it, whichever scan began it.
+/// One fetch of several columns. It goes on for as long as any scan is subscribed to it, whichever scan began it.
 struct Flight {
     table: Arc<Table>,
     keys: Vec<Key>,
-    source: Source,
+    requester: Requester,
     columns: Shared<BoxFuture<'static, Result<Arc<[Chunks]>>>>,
 }
 
 /// On one column of a flight.
 #[derive(Clone)]
-pub struct Claim(Arc<Flight>, usize);
+pub struct Subscription(Arc<Flight>, usize);
 
 impl Flights {
-    /// A claim for each key. `fetch` is given those that nobody is fetching yet, and must not do any work until polled.
-    pub fn claim(
+    /// One for each key. `fetch` is given those that nobody is fetching yet, and must not do any work until polled.
+    pub fn subscribe(
         &self,
-        source: Source,
+        requester: Requester,
         keys: &[Key],
-        fetch: impl FnOnce(Vec<Key>, Source) -> BoxFuture<'static, Result<Vec<Chunks>>>,
-    ) -> Vec<Claim> {
-        let ticket = source.sponsor.borrow().clone();
+        fetch: impl FnOnce(Vec<Key>, Requester) -> BoxFuture<'static, Result<Vec<Chunks>>>,
+    ) -> Vec<Subscription> {
+        let ticket = requester.sponsor.borrow().clone();
         let mut table = self.0.lock();
-        let find = |key| table.get(key).and_then(|(flight, place)| Some(Claim(flight.upgrade()?, *place)));
-        // It outlives the lock: dropping the last claim on a flight takes the lock too.
+        let find = |key| table.get(key).and_then(|(flight, place)| Some(Subscription(flight.upgrade()?, *place)));
+        // It outlives the lock: dropping the last subscription to a flight takes the lock too.
         let found: Vec<_> = keys.iter().map(find).collect();
-        let is_sound = |claim: &&Claim| !matches!(claim.0.columns.peek(), Some(Err(_)));
-        let joined: Vec<_> = found.iter().map(|claim| claim.as_ref().filter(is_sound).cloned()).collect();
+        let is_sound = |subscription: &&Subscription| !matches!(subscription.0.columns.peek(), Some(Err(_)));
+        let joined: Vec<_> = found.iter().map(|subscription| subscription.as_ref().filter(is_sound).cloned()).collect();
         let new: Vec<Key> = keys.iter().zip(&joined).filter(|(_, it)| it.is_none()).map(|(key, _)| *key).collect();
         let flight = (!new.is_empty()).then(|| {
-            let columns = fetch(new.clone(), source.clone()).map(|fetched| fetched.map(Arc::from)).boxed().shared();
-            let flight = Arc::new(Flight { table: self.0.clone(), keys: new, source, columns });
+            let columns = fetch(new.clone(), requester.clone()).map(|fetched| fetched.map(Arc::from)).boxed().shared();
+            let flight = Arc::new(Flight { table: self.0.clone(), keys: new, requester, columns });
             table.extend(flight.keys.iter().zip(0..).map(|(key, place)| (*key, (Arc::downgrade(&flight), place))));
             flight
         });
         drop(table);
-        joined.iter().flatten().for_each(|claim| claim.0.source.share_with(&ticket));
-        let mut started = (0..).map_while(|place| Some(Claim(flight.clone()?, place)));
-        joined.into_iter().filter_map(|claim| claim.or_else(|| started.next())).collect()
+        joined.iter().flatten().for_each(|subscription| subscription.0.requester.share_with(&ticket));
+        let mut started = (0..).map_while(|place| Some(Subscription(flight.clone()?, place)));
+        joined.into_iter().filter_map(|subscription| subscription.or_else(|| started.next())).collect()
     }
 }
 
-impl Claim {
+impl Subscription {
     pub async fn chunks(&self) -> Result<Chunks> {
         Ok(self.0.columns.clone().await?[self.1].clone())
     }
@@ -88,9 +88,9 @@ mod tests {
         let (flights, fetched) = (Flights::default(), Mutex::new(Vec::new()));
         let footers = Footers::new(Storage::new(Default::default()), 0);
         let fetcher = Arc::new(Fetcher::new(footers, Default::default()));
-        let claim = |fields: &[usize]| {
+        let subscription = |fields: &[usize]| {
             let keys: Vec<Key> = fields.iter().map(|&field| (1, 0, field)).collect();
-            flights.claim(Source::new(fetcher.clone(), Default::default()), &keys, |keys, _| {
+            flights.subscribe(Requester::new(fetcher.clone(), Default::default()), &keys, |keys, _| {
                 fetched.lock().extend(keys.iter().map(|key| key.2));
                 let column = |key: &Key| match key.2 {
                     9 => Err(internal("the store is down")),
@@ -99,15 +99,15 @@ mod tests {
                 std::future::ready(keys.iter().map(column).collect()).boxed()
             })
         };
-        let (first, second) = (claim(&[1, 2]), claim(&[3, 2, 4]));
+        let (first, second) = (subscription(&[1, 2]), subscription(&[3, 2, 4]));
         drop(first);
-        for (claim, bytes) in second.iter().zip([3, 2, 4]) {
-            assert_eq!(claim.chunks().await.unwrap().bytes(), bytes);
+        for (subscription, bytes) in second.iter().zip([3, 2, 4]) {
+            assert_eq!(subscription.chunks().await.unwrap().bytes(), bytes);
         }
         drop(second);
-        let failed = claim(&[9]);
+        let failed = subscription(&[9]);
         assert!(failed[0].chunks().await.is_err());
-        drop((claim(&[2, 9]), failed));
+        drop((subscription(&[2, 9]), failed));
         assert_eq!(*fetched.lock(), [1, 2, 3, 4, 9, 2, 9]);
         assert!(flights.0.lock().is_empty());
     }

@@ -41,13 +41,13 @@ pub struct Fetcher {
 
 /// The store, as one fetch sees it.
 #[derive(Clone, Debug)]
-pub struct Source {
+pub struct Requester {
     fetcher: Arc<Fetcher>,
     /// On whose account it is. If several attempts wait for the same bytes, this is the most urgent of them.
     sponsor: watch::Sender<Ticket>,
 }
 
-impl Source {
+impl Requester {
     pub fn new(fetcher: Arc<Fetcher>, ticket: Ticket) -> Self {
         Self { fetcher, sponsor: watch::Sender::new(ticket) }
     }

@@ -10,7 +10,7 @@ use parquet::errors::ParquetError;
 use parquet::file::reader::{ChunkReader, Length};
 
 use super::checksum::damaged_page;
-use crate::fetch::Source;
+use crate::fetch::Requester;
 
 /// What the caches know a column's chunks by: the version of a file, a row group and a field.
 pub type Key = (u128, usize, usize);
@@ -41,11 +41,16 @@ impl Chunks {
 
     /// One for each of `fields`. A page that fails its checksum may have been damaged on the way, and is read once
     /// more.
-    pub async fn fetch(source: &Source, footer: &Footer, row_group: &RowGroup, fields: &[usize]) -> Result<Vec<Self>> {
-        let mut fetched = Self::read(source, footer, row_group, fields).await?;
+    pub async fn fetch(
+        requester: &Requester,
+        footer: &Footer,
+        row_group: &RowGroup,
+        fields: &[usize],
+    ) -> Result<Vec<Self>> {
+        let mut fetched = Self::read(requester, footer, row_group, fields).await?;
         for (chunks, &field) in fetched.iter_mut().zip(fields) {
             if chunks.verify(footer, row_group, field).is_err() {
-                *chunks = Self::read(source, footer, row_group, &[field]).await?.remove(0);
+                *chunks = Self::read(requester, footer, row_group, &[field]).await?.remove(0);
                 chunks.verify(footer, row_group, field)?;
             }
         }
@@ -53,11 +58,16 @@ impl Chunks {
     }
 
     /// Some pages of a field. Each of `ranges` begins at a page. As in `fetch`, damage is given a second chance.
-    pub async fn fetch_pages(source: &Source, footer: &Footer, field: usize, ranges: &[Range<u64>]) -> Result<Self> {
+    pub async fn fetch_pages(
+        requester: &Requester,
+        footer: &Footer,
+        field: usize,
+        ranges: &[Range<u64>],
+    ) -> Result<Self> {
         let mut offset = 0;
         for _ in 0..2 {
             let starts = ranges.iter().map(|range| range.start);
-            let pieces: Arc<[(u64, Bytes)]> = starts.zip(source.read(footer, ranges).await?).collect();
+            let pieces: Arc<[(u64, Bytes)]> = starts.zip(requester.read(footer, ranges).await?).collect();
             match pieces.iter().find_map(|(start, bytes)| Some(start + damaged_page(bytes)? as u64)) {
                 Some(damaged) => offset = damaged,
                 None => return Ok(Self { pieces }),
@@ -78,12 +88,12 @@ impl Chunks {
         Ok(())
     }
 
-    async fn read(source: &Source, footer: &Footer, row_group: &RowGroup, fields: &[usize]) -> Result<Vec<Self>> {
+    async fn read(requester: &Requester, footer: &Footer, row_group: &RowGroup, fields: &[usize]) -> Result<Vec<Self>> {
         let wanted: Vec<_> = fields.iter().map(|&field| ranges_of(footer, row_group, field)).collect();
         // Only a malformed file has chunks that overlap. Those that touch stay apart, so that each column has a buffer
         // of its own and the cache can let go of it alone.
         let distinct = merge(wanted.concat(), |end, start| start < end);
-        let answers = source.read(footer, &distinct).await?;
+        let answers = requester.read(footer, &distinct).await?;
         let piece = |range: Range<u64>| {
             let place = distinct.partition_point(|other| other.start <= range.start) - 1;
             let start = distinct[place].start;

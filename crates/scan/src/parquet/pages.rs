@@ -16,7 +16,7 @@ use parquet::errors::ParquetError;
 
 use super::block::Block;
 use super::chunks::Chunks;
-use crate::fetch::Source;
+use crate::fetch::Requester;
 
 pub struct SomePages {
     footer: Arc<Footer>,
@@ -66,12 +66,12 @@ impl PageChoice {
 
     pub async fn fetch(
         self,
-        source: &Source,
+        requester: &Requester,
         footer: Arc<Footer>,
         row_group: RowGroup,
         field: usize,
     ) -> Result<SomePages> {
-        let chunks = Chunks::fetch_pages(source, &footer, field, &self.ranges).await?;
+        let chunks = Chunks::fetch_pages(requester, &footer, field, &self.ranges).await?;
         let reader = decoding(&footer.file, || self.index.reader(&footer))?;
         Ok(SomePages { footer, row_group, field, reader, chunks, rows: self.rows })
     }

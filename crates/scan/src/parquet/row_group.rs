@@ -16,7 +16,7 @@ use holdfast_tables::prune::Bounds;
 use holdfast_tables::schema::{TableColumn, field_id};
 
 use crate::cache::memory::{BLOCK_ROWS, Column, ColumnCache, Contents};
-use crate::fetch::flights::Claim;
+use crate::fetch::flights::Subscription;
 use crate::parquet::block::{Block, Rows};
 use crate::parquet::conform::conform;
 use crate::parquet::pages::{PageChoice, SomePages};
@@ -63,7 +63,7 @@ pub struct Wanted {
     cache: ColumnCache,
     /// For each column.
     held: Vec<Option<Held>>,
-    claims: Vec<Claim>,
+    subscriptions: Vec<Subscription>,
     pub fetched_bytes: u64,
 }
 
@@ -77,7 +77,7 @@ impl Wanted {
     pub fn new(file: Arc<OpenFile>, row_group: RowGroup, cache: &ColumnCache) -> Self {
         let look_up = |column| cache.get(&file.footer, &row_group, file.field(column)?).map(Held::Whole);
         let held = (0..file.columns.len()).map(look_up).collect();
-        Self { held, file, row_group, cache: cache.clone(), claims: Vec::new(), fetched_bytes: 0 }
+        Self { held, file, row_group, cache: cache.clone(), subscriptions: Vec::new(), fetched_bytes: 0 }
     }
 
     /// The stored size of its columns, and of those among them that have to be fetched.
@@ -121,12 +121,14 @@ impl Wanted {
         if missing.is_empty() {
             return Ok(());
         }
-        let claims = self.cache.claim(&self.file.footer, self.row_group, &fields);
-        for (column, chunks) in missing.into_iter().zip(try_join_all(claims.iter().map(Claim::chunks)).await?) {
+        let subscriptions = self.cache.subscribe(&self.file.footer, self.row_group, &fields);
+        for (column, chunks) in
+            missing.into_iter().zip(try_join_all(subscriptions.iter().map(Subscription::chunks)).await?)
+        {
             self.fetched_bytes += self.stored_bytes(column);
             self.held[column] = Some(Held::Whole(Contents::Encoded(chunks)));
         }
-        self.claims.extend(claims);
+        self.subscriptions.extend(subscriptions);
         Ok(())
     }
 
@@ -138,7 +140,7 @@ impl Wanted {
         indexes: &HashMap<usize, Arc<PageIndex>>,
         gap_bytes: u64,
     ) -> Result<()> {
-        let (footer, row_group, source) = (self.file.footer.clone(), self.row_group, self.cache.source());
+        let (footer, row_group, requester) = (self.file.footer.clone(), self.row_group, self.cache.requester());
         let (mut whole, mut partial) = (Vec::new(), Vec::new());
         for (column, field) in self.missing_among(columns) {
             let bytes = self.stored_bytes(column);
@@ -152,7 +154,7 @@ impl Wanted {
         }
         self.fetched_bytes += partial.iter().map(|(.., choice)| choice.bytes()).sum::<u64>();
         let fetch = |(column, field, choice): (usize, usize, PageChoice)| {
-            choice.fetch(&source, footer.clone(), row_group, field).map_ok(move |pages| (column, pages))
+            choice.fetch(&requester, footer.clone(), row_group, field).map_ok(move |pages| (column, pages))
         };
         let (fetched, ()) = tokio::try_join!(try_join_all(partial.into_iter().map(fetch)), self.load(&whole))?;
         for (column, pages) in fetched {
@@ -176,13 +178,13 @@ impl Wanted {
             file: self.file.clone(),
             rows: self.row_group.rows as usize,
             number: 0,
-            _claims: Vec::new(),
+            _subscriptions: Vec::new(),
         }
     }
 
     pub fn into_reader(self, columns: &[usize]) -> RowGroupReader {
         let reader = self.reader(columns);
-        RowGroupReader { _claims: self.claims, ..reader }
+        RowGroupReader { _subscriptions: self.subscriptions, ..reader }
     }
 }
 
@@ -201,7 +203,7 @@ pub struct RowGroupReader {
     /// Those of the current rows that have been asked for.
     blocks: Vec<Option<Arc<Block>>>,
     /// While these last, other scans find the columns without fetching them.
-    _claims: Vec<Claim>,
+    _subscriptions: Vec<Subscription>,
 }
 
 impl RowGroupReader {

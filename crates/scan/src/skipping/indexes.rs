@@ -16,7 +16,7 @@ use itertools::Itertools;
 use moka::sync::Cache;
 
 use super::strategy::Strategy;
-use crate::fetch::Source;
+use crate::fetch::Requester;
 use crate::parquet::bloom;
 use crate::parquet::row_group::OpenFile;
 
@@ -48,7 +48,7 @@ impl IndexCache {
     /// Leaves out the ranges of a malformed file that are outside it, or overlap.
     async fn read(
         &self,
-        source: &Source,
+        requester: &Requester,
         footer: &Footer,
         ranges: Vec<Range<u64>>,
     ) -> Result<HashMap<Range<u64>, Bytes>> {
@@ -63,7 +63,7 @@ impl IndexCache {
                 missing.push(range);
             }
         }
-        for (bytes, range) in source.read(footer, &missing).await?.into_iter().zip(missing) {
+        for (bytes, range) in requester.read(footer, &missing).await?.into_iter().zip(missing) {
             self.0.insert((footer.fingerprint, range.clone()), bytes.clone());
             found.insert(range, bytes);
         }
@@ -82,7 +82,7 @@ impl Indexes {
     /// Those that the strategy names, and where the pages of the columns in `missing` lie.
     pub async fn read(
         cache: &IndexCache,
-        source: &Source,
+        requester: &Requester,
         file: &OpenFile,
         row_group: RowGroup,
         strategy: &Strategy,
@@ -101,7 +101,7 @@ impl Indexes {
         let (blooms, paged) = (blooms.collect_vec(), paged.collect_vec());
         let ranges = paged.iter().flat_map(|(_, _, offsets, bounds)| bounds.iter().chain([offsets]));
         let ranges = ranges.chain(blooms.iter().map(|(_, at)| at)).cloned().collect();
-        let found = cache.read(source, footer, ranges).await?;
+        let found = cache.read(requester, footer, ranges).await?;
 
         let decode = |(column, field, offsets, bounds): (usize, usize, Range<u64>, Option<Range<u64>>)| {
             let bounds = bounds.and_then(|at| found.get(&at)).map(|bytes| &bytes[..]);

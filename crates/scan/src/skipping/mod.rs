@@ -30,8 +30,9 @@ impl Scan {
         let waits_for_indexes = !strategy.bloom_filters.is_empty() || !strategy.page_bounds.is_empty();
         let at_once = if waits_for_indexes { Vec::new() } else { early.clone() };
         let first_step = async move {
-            let (file, source, missing) = (wanted.file.clone(), reader.columns.source(), wanted.missing_columns());
-            let indexes = Indexes::read(&reader.indexes, &source, &file, row_group, &strategy, &missing);
+            let (file, requester, missing) =
+                (wanted.file.clone(), reader.columns.requester(), wanted.missing_columns());
+            let indexes = Indexes::read(&reader.indexes, &requester, &file, row_group, &strategy, &missing);
             let live = reader.deletes.live_rows(&file, row_group);
             let (indexes, live, ()) = tokio::try_join!(indexes, live, wanted.load(&at_once))?;
             Ok((wanted, indexes, live))

@@ -15,7 +15,7 @@ use crate::policy::window_per_slot;
 
 /// The queries that compete for workers.
 #[derive(Debug, Default)]
-pub(super) struct Roster {
+pub(super) struct RunQueue {
     lanes: [BTreeMap<User, Queries>; 3],
     listed: BTreeMap<QueryId, Priority>,
 }
@@ -26,8 +26,8 @@ struct Queries {
     by_age: BTreeSet<(i64, QueryId)>,
 }
 
-impl Roster {
-    /// `None` takes the query off the roster.
+impl RunQueue {
+    /// `None` takes the query out of the queue.
     pub fn set(&mut self, id: &QueryId, priority: Option<Priority>) {
         if self.listed.get(id) == priority.as_ref() {
             return;
@@ -52,8 +52,8 @@ impl Roster {
 
 impl Scheduler {
     pub(super) fn dispatch(&mut self, lane: Lane) {
-        let Self { roster, queries, shared, .. } = self;
-        let users = &roster.lanes[lane as usize];
+        let Self { run_queue, queries, shared, .. } = self;
+        let users = &run_queue.lanes[lane as usize];
         let window = shared.fleet.placement.slots() as usize * window_per_slot(lane);
         let part = window.div_ceil(users.len().max(1));
         for user in users.values() {

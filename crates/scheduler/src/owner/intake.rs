@@ -79,7 +79,7 @@ impl Scheduler {
             while let Some(id) = admission.admit_next(limit, &mut self.accounts, &self.shared.pressure.peers) {
                 if let Some(query) = self.queries.get_mut(&id) {
                     query.admit(&self.shared);
-                    self.roster.set(&id, query.priority(&self.shared));
+                    self.run_queue.set(&id, query.priority(&self.shared));
                 }
             }
         }

@@ -29,7 +29,7 @@ use holdfast_protocol::{
 
 pub use self::action::{Action, AppendOutcome, NodeState, QueryView, WorkerView};
 use self::admission::{Accounts, Admission};
-use self::dispatch::Roster;
+use self::dispatch::RunQueue;
 use self::fleet::Fleet;
 use self::history::History;
 pub use self::history::Shape;
@@ -83,7 +83,7 @@ pub struct Scheduler {
     /// By class.
     admissions: [Admission; 2],
     accounts: Accounts,
-    roster: Roster,
+    run_queue: RunQueue,
     /// Queries that something has happened to since the last poll.
     stirred: BTreeSet<QueryId>,
     just_claimed: Vec<QueryId>,
@@ -117,7 +117,7 @@ impl Scheduler {
             queries: BTreeMap::new(),
             admissions: Default::default(),
             accounts: Accounts::default(),
-            roster: Roster::default(),
+            run_queue: RunQueue::default(),
             stirred: BTreeSet::new(),
             just_claimed: Vec::new(),
             inquiries: Inquiries::default(),
@@ -235,7 +235,7 @@ impl Scheduler {
         for query in self.queries.values_mut() {
             query.handle_tick(&mut self.shared);
             query.settle(&mut self.shared);
-            self.roster.set(query.id(), query.priority(&self.shared));
+            self.run_queue.set(query.id(), query.priority(&self.shared));
         }
     }
 
@@ -250,7 +250,7 @@ impl Scheduler {
                 query.admit(&self.shared);
             }
             query.settle(&mut self.shared);
-            self.roster.set(query.id(), query.priority(&self.shared));
+            self.run_queue.set(query.id(), query.priority(&self.shared));
         }
         self.admit_waiting();
         Lane::ALL.into_iter().for_each(|lane| self.dispatch(lane));
@@ -349,7 +349,7 @@ impl Scheduler {
 
     fn remove(&mut self, id: &QueryId) -> Option<Query> {
         let query = self.queries.remove(id)?;
-        self.roster.set(id, None);
+        self.run_queue.set(id, None);
         self.admissions[query.context().class as usize].remove(id, query.context(), &mut self.accounts);
         Some(query)
     }

@@ -11,7 +11,7 @@ use holdfast_protocol::{
 use holdfast_scheduler::Time;
 use holdfast_scheduler::owner::{self, Action, AppendOutcome, Scheduler};
 
-use super::survey::{Findings, Survey};
+use super::failure_detector::{FailureDetector, Findings};
 use super::{TICK, worker};
 use crate::measure::{self, Stopwatch};
 use crate::model::ledger::{Append, Purpose};
@@ -49,10 +49,10 @@ pub enum Event {
     SearchFailed(QueryIndex),
     Beat,
     /// One that is not `regular` was asked for by a peer with a notice.
-    Survey {
+    ReadPeers {
         regular: bool,
     },
-    Surveyed(Findings),
+    PeersRead(Findings),
     Notice,
 }
 
@@ -63,8 +63,8 @@ impl Event {
             Self::Tick
                 | Self::Poll
                 | Self::Beat
-                | Self::Survey { .. }
-                | Self::Surveyed(_)
+                | Self::ReadPeers { .. }
+                | Self::PeersRead(_)
                 | Self::Message(_, Envelope { message: ToCoordinator::Heartbeat(_), .. })
         )
     }
@@ -78,7 +78,7 @@ pub struct Coordinator {
     pub draining: bool,
     /// Until it dies.
     pub scheduler: Option<Box<Scheduler>>,
-    pub(super) survey: Survey,
+    pub(super) detector: FailureDetector,
     pub stopwatch: Stopwatch,
     poll_due: bool,
 }
@@ -88,10 +88,10 @@ impl World {
         let (index, host) = (self.coordinators.len(), self.new_host());
         let id = NodeId::new(Role::Coordinator, index as u64);
         let scheduler = Some(Box::new(Scheduler::new(id, self.settings.owner.clone(), self.now + host.skew)));
-        let survey = Survey::new(id, self.settings.takeover_after);
+        let detector = FailureDetector::new(id, self.settings.takeover_after);
         let (draining, stopwatch, poll_due) = Default::default();
-        self.coordinators.push(Coordinator { id, host, stable, draining, scheduler, survey, stopwatch, poll_due });
-        for event in [Event::Tick, Event::Beat, Event::Survey { regular: true }] {
+        self.coordinators.push(Coordinator { id, host, stable, draining, scheduler, detector, stopwatch, poll_due });
+        for event in [Event::Tick, Event::Beat, Event::ReadPeers { regular: true }] {
             let phase = self.random.between(Duration::ZERO..TICK);
             self.tell_coordinator(index, phase, event);
         }
@@ -135,8 +135,8 @@ impl World {
             Event::Read(query, reports) => scheduler.handle_read(now, &query.id(), reports),
             Event::SearchFailed(query) => scheduler.handle_search_failed(now, &query.id()),
             Event::Beat => self.beat(index),
-            Event::Survey { regular } => self.start_survey(index, regular),
-            Event::Surveyed(findings) => self.finish_survey(index, now, findings),
+            Event::ReadPeers { regular } => self.start_reading_peers(index, regular),
+            Event::PeersRead(findings) => self.finish_reading_peers(index, now, findings),
             Event::Notice => {
                 scheduler.handle_notice(now);
                 node.draining = true;

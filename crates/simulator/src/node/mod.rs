@@ -1,12 +1,12 @@
 //! The shells around the production state machines, doing in simulated time what the servers do in real time.
 
 pub mod coordinator;
+mod failure_detector;
 mod fetch;
 pub mod illness;
 mod reader;
 mod run;
 mod search;
-mod survey;
 mod transfer;
 pub mod worker;
 

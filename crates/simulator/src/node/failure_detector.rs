@@ -14,12 +14,12 @@ const INTERVAL: Duration = Duration::from_millis(500);
 /// How long the beat of a coordinator that has gone stays in the ledger.
 const REMEMBERED_FOR: Duration = Duration::from_secs(60);
 
-pub(super) struct Survey {
+pub(super) struct FailureDetector {
     peers: Peers,
     beats: u64,
 }
 
-impl Survey {
+impl FailureDetector {
     pub fn new(me: NodeId, silence: Duration) -> Self {
         Self { peers: Peers::new(me, silence), beats: 0 }
     }
@@ -51,13 +51,13 @@ impl World {
     pub(super) fn write_beat(&mut self, index: usize) {
         let Some(delay) = self.ledger_round_trip(index) else { return };
         let node = &mut self.coordinators[index];
-        node.survey.beats += 1;
+        node.detector.beats += 1;
         let beat = Heartbeat {
             ledger_time_us: 0,
             id: node.id,
             demand: node.scheduler.as_ref().map(|scheduler| scheduler.demand()).unwrap_or_default(),
             url: String::new(),
-            count: node.survey.beats,
+            count: node.detector.beats,
             engine_version: ENGINE_VERSION,
             stable: node.stable,
             draining: node.draining,
@@ -66,43 +66,43 @@ impl World {
         self.ledger.beats.insert(index, beat);
         if node.draining && self.random.chance(self.settings.hint_chance) {
             for peer in self.live_coordinators().filter(|&peer| peer != index).collect::<Vec<_>>() {
-                self.tell_coordinator(peer, delay, Event::Survey { regular: false });
+                self.tell_coordinator(peer, delay, Event::ReadPeers { regular: false });
             }
         }
     }
 
-    pub(super) fn start_survey(&mut self, index: usize, regular: bool) {
+    pub(super) fn start_reading_peers(&mut self, index: usize, regular: bool) {
         let delay = self.ledger_round_trip(index);
         if let Some(delay) = delay {
             let findings =
                 Findings { beats: self.ledger.beats.values().cloned().collect(), live: self.ledger.live().collect() };
-            self.tell_coordinator(index, delay, Event::Surveyed(findings));
+            self.tell_coordinator(index, delay, Event::PeersRead(findings));
         }
         if regular {
-            self.tell_coordinator(index, INTERVAL.max(delay.unwrap_or_default()), Event::Survey { regular });
+            self.tell_coordinator(index, INTERVAL.max(delay.unwrap_or_default()), Event::ReadPeers { regular });
         }
     }
 
-    pub(super) fn finish_survey(&mut self, index: usize, now: Time, Findings { beats, live }: Findings) {
-        self.coordinators[index].survey.peers.handle_heartbeats(now, beats);
+    pub(super) fn finish_reading_peers(&mut self, index: usize, now: Time, Findings { beats, live }: Findings) {
+        self.coordinators[index].detector.peers.handle_heartbeats(now, beats);
         self.probe_late_peers(index);
         let node = &mut self.coordinators[index];
         let Some(scheduler) = node.scheduler.as_ref() else { return };
         let with_ids = live.iter().map(|&(query, owner)| (self.queries[query].id.clone(), owner));
-        let orphans = node.survey.peers.orphans(now, with_ids.filter(|(id, _)| !scheduler.owns(id)));
+        let orphans = node.detector.peers.orphans(now, with_ids.filter(|(id, _)| !scheduler.owns(id)));
         let owned: Vec<_> = scheduler.owned().map(QueryIndex::of).collect();
         if node.draining && owned.is_empty() {
             return self.stop(Endpoint::Coordinator(index), Life::Killed);
         }
         let me = node.id;
-        node.scheduler.iter_mut().for_each(|scheduler| scheduler.handle_peers(node.survey.peers.alive()));
+        node.scheduler.iter_mut().for_each(|scheduler| scheduler.handle_peers(node.detector.peers.alive()));
         for query in owned.into_iter().filter(|&query| live.binary_search(&(query, me)).is_err()) {
             if self.random.chance(self.settings.hint_chance) {
                 self.read_log(index, query, Event::Log);
             }
         }
         for query in orphans.iter().map(QueryIndex::of) {
-            // If another has taken it since the survey, it is no orphan any more.
+            // If another has taken it since the peers were read, it is no orphan any more.
             if self.ledger.log(query).is_some_and(|log| live.binary_search(&(query, log.owner)).is_ok()) {
                 self.read_log(index, query, Event::Orphan);
             }
@@ -110,13 +110,13 @@ impl World {
     }
 
     fn probe_late_peers(&mut self, index: usize) {
-        let peers = self.coordinators[index].survey.peers.all();
+        let peers = self.coordinators[index].detector.peers.all();
         let late: Vec<_> = peers.filter(|(_, still)| !still.is_zero()).map(|(beat, still)| (beat.id, still)).collect();
         for (id, still) in late {
             let peer = id.number() as usize;
             let connects = self.network.connects(self.now, Endpoint::Coordinator(index), Endpoint::Coordinator(peer));
             if connects && self.coordinators[peer].host.life == Life::Killed {
-                self.coordinators[index].survey.peers.handle_refused(id);
+                self.coordinators[index].detector.peers.handle_refused(id);
             }
             if still > REMEMBERED_FOR {
                 self.ledger.beats.remove(&peer);
