@@ -52,6 +52,8 @@ QUERIES = [
     "SELECT id, rank() OVER (PARTITION BY place.path ORDER BY numbers), lag(tags) OVER (ORDER BY id) FROM events",
     "SELECT a.id, count(*) FROM events a JOIN events b ON a.tags = b.tags AND a.id / 50 = b.id / 50 GROUP BY 1",
     "SELECT a.id, b.place, b.counts FROM events a LEFT JOIN events b ON a.id = b.id * 2 AND a.counts = b.counts",
+    "SELECT count(*), count(b.id) FROM events a LEFT JOIN events b ON a.place = b.place AND b.id < 40",
+    "SELECT count(*) FROM events a JOIN (SELECT ARRAY[id, 1] v FROM events) b ON ARRAY[a.id, a.id % 2] = b.v",
     "SELECT count(*) FROM events WHERE numbers IN (SELECT array_sort(numbers) FROM events WHERE id < 100)",
     "SELECT id FROM events WHERE any_match(numbers, x -> x = id % 100) AND element_at(counts, 'x') = 1",
     "SELECT id, transform(numbers, x -> filter(numbers, y -> y < x + id % 2)),"
@@ -97,3 +99,9 @@ def test_answers_equal_trinos(sql, trino, holdfast):
     ours, theirs = holdfast.ask(sql), ask_trino(sql)
     assert theirs.error is None and theirs.rows, theirs
     assert judge(sql, ours, theirs, ask_trino) == Verdict.SAME, f"{ours}\n{theirs}"
+
+
+@pytest.mark.parametrize("column", ["place", "tags", "counts"])
+def test_a_join_on_a_nested_value_is_hashed(column, holdfast):
+    plan = holdfast.rows(f"EXPLAIN SELECT count(*) FROM events a JOIN events b ON a.{column} = b.{column}")
+    assert "HashJoin" in str(plan) and "NestedLoop" not in str(plan)

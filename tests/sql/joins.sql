@@ -108,3 +108,21 @@ SELECT * FROM (VALUES 1, NULL) t(a) RIGHT JOIN LATERAL (VALUES 2) u(b) ON a < b;
 SELECT a, b FROM (VALUES 1, 2, 4) t(a) LEFT JOIN (VALUES 2, 3) u(b) ON a = b WHERE a % 2 = 0 AND (b % 2 = 0 OR b IS NULL);
 --> integer, integer | [[2, 2], [4, null]]
 SELECT a FROM (VALUES 1, 2, 4 INTERSECT VALUES 2, 1) t(a) WHERE a % 2 = 0; --> integer | [[2]]
+
+-- Nested values are hashed, but a NULL or a NaN within them still matches nothing.
+SELECT count(*), count(x.v), count(y.v)
+FROM (VALUES ROW(ROW(1,'a')), ROW(ROW(1,'a')), ROW(ROW(1,NULL)), ROW(NULL), ROW(ROW(2,'b'))) x(v)
+LEFT JOIN (VALUES ROW(ROW(1,'a')), ROW(ROW(1,'a')), ROW(ROW(1,NULL)), ROW(NULL), ROW(ROW(2,'b'))) y(v) ON x.v = y.v;
+--> bigint, bigint, bigint | [[7, 6, 5]]
+SELECT count(*), count(x.v), count(y.v)
+FROM (VALUES ARRAY[1], ARRAY[1], ARRAY[1,NULL], ARRAY[], NULL, ARRAY[2,3]) x(v)
+LEFT JOIN (VALUES ARRAY[1], ARRAY[1], ARRAY[1,NULL], ARRAY[], NULL, ARRAY[2,3]) y(v) ON x.v = y.v;
+--> bigint, bigint, bigint | [[8, 7, 6]]
+SELECT count(*), count(x.v), count(y.v)
+FROM (VALUES ARRAY[0e0], ARRAY[-0e0], ARRAY[nan()], ARRAY[NULL], ARRAY[1e0]) x(v)
+LEFT JOIN (VALUES ARRAY[0e0], ARRAY[-0e0], ARRAY[nan()], ARRAY[NULL], ARRAY[1e0]) y(v) ON x.v = y.v;
+--> bigint, bigint, bigint | [[7, 7, 5]]
+SELECT count(*), count(x.v), count(y.v)
+FROM (VALUES MAP(ARRAY[1,2],ARRAY['a','b']), MAP(ARRAY[2,1],ARRAY['b','a']), MAP(ARRAY[1],ARRAY[NULL]), MAP(ARRAY[3],ARRAY['c'])) x(v)
+LEFT JOIN (VALUES MAP(ARRAY[1,2],ARRAY['a','b']), MAP(ARRAY[2,1],ARRAY['b','a']), MAP(ARRAY[1],ARRAY[NULL]), MAP(ARRAY[3],ARRAY['c'])) y(v) ON x.v = y.v;
+--> bigint, bigint, bigint | [[6, 6, 5]]

@@ -18,6 +18,7 @@ use super::logic::{and, boolean, not};
 use super::operands::{comparands, is_unpadded, read_text};
 use super::order::{check_orderable, compare_arrays};
 use crate::cast::cast_scalar;
+use crate::kernel::BoundKernel;
 use crate::types::{MAX_DECIMAL_PRECISION, common_supertype};
 use crate::{Context, Invocation, Kernel, Registry, Type, Typed, Zone};
 
@@ -116,6 +117,16 @@ pub fn compare(comparison: Comparison, left: Typed, right: Typed, context: &Cont
         ty if ty.is_float() => comparison.of(key(left), low_key(right)),
         _ => comparison.of(key(left), key(right)),
     })
+}
+
+/// For an `=` between the nested values of two columns: a comparison that holds wherever it does, and can be hashed.
+pub fn implied_equality(condition: &Expr) -> Option<Expr> {
+    let Expr::ScalarFunction(call) = condition else { return None };
+    let bound = BoundKernel::of(&call.func).filter(|it| it.kernel().name == KERNELS[Comparison::Eq as usize].name)?;
+    let ([left, right], [ty, other]) = (&call.args[..], &bound.binding().args[..]) else { return None };
+    let is_key = |side: &Expr| side.any_column_refs() && !side.is_volatile();
+    let key_of = |side: &Expr| key(Typed::new(side.clone(), ty.clone()));
+    (ty == other && is_key(left) && is_key(right)).then(|| key_of(left).eq(key_of(right)))
 }
 
 pub fn is_distinct_from(left: Typed, right: Typed, context: &Context) -> Result<Typed> {

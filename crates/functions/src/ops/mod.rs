@@ -18,7 +18,7 @@ mod select;
 pub use arithmetic::cannot_fail;
 pub use arithmetic::{decimal_modulus, decimal_modulus_type, integer_modulus};
 pub use bits::{from_bits, to_bits};
-pub use compare::{Comparison, between, compare, in_list, is_distinct_from};
+pub use compare::{Comparison, between, compare, implied_equality, in_list, is_distinct_from};
 pub use conditional::{case, coalesce, if_then, nullif};
 pub use constant::{fold, is_trivial};
 pub use key::{NAN_FIRST, NAN_LAST};

@@ -11,6 +11,7 @@ mod empty_scans;
 mod infallible;
 mod joins;
 mod large_windows;
+mod nested_keys;
 mod patches;
 mod plain_choices;
 mod selectivity;
@@ -74,7 +75,7 @@ static RULES: LazyLock<Optimizer> = LazyLock::new(|| {
 });
 
 pub fn optimize(plan: LogicalPlan) -> Result<LogicalPlan> {
-    let plan = single_distinct::rewrite(RULES.optimize(plan, &context(), |_, _| {})?)?;
+    let plan = single_distinct::rewrite(RULES.optimize(nested_keys::rewrite(plan)?, &context(), |_, _| {})?)?;
     let plan = top_n_threshold::rewrite(count_distinct::rewrite(with_joins_by_cost(plan)?)?)?;
     keep_column_of_series(plain_choices::rewrite(plan)?)
 }
