@@ -138,6 +138,18 @@ before and after cannot be compared query for query.
   the new queries count towards the old floors on faults and unrepeatable queries. `DISK_FAILED` is retryable, yet fails the run,
   since only one machine's spill files are damaged at a time.
 
+## An id is not an acceptance
+Ten minutes on `c8f229e` gave ten violations, `never_lost` and `ends` for each of five queries. They were all of the statements with an
+unknown column that went by Trino's protocol. The answer to a `POST` used to carry such an error. Now, as in Trino, it carries an id and
+a link, and the link has the error. The judge took any `POST` without an error for an acceptance, while promise 1 speaks of an id
+*and columns*. Three short runs had passed before, so they cannot have met the case.
+
+The first repair followed the promise's words: no columns, and an error at the first link, is a refusal. A new forgery, an accepted query
+that is lost just after its `POST`, showed that to be weaker, because no `POST` has columns. So the judge excuses only the one
+statement that cannot be planned, and only with its own error. The same record then passed; the run was not repeated.
+
+A client of Trino's protocol still gets an id for a refused statement that the API does not know.
+
 ## What it does not reach
 Eight workers are not a fleet: storms and cascades at scale are left to the simulator and to docs/scale.md. No query
 that completes has more than some seconds of work, or spills more than megabytes. The SQL is 43 shapes, so wrong answers of the

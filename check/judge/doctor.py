@@ -40,6 +40,13 @@ def _drop_a_trino_row(history: History, story: Story) -> None:
     _edit_rows(history, [a["body"] for a in answers if a["step"] == answers[0]["step"]], lambda rows: rows[1:])
 
 
+def _lose_after_the_post(_: History, story: Story) -> None:
+    start = story.answered("trino start")[0]
+    story.requests = [start]
+    _repeat(story, start, op="trino next", step=1, body=_refusal("NOT_FOUND", False))
+    _repeat(story, start, op="status", code=404)
+
+
 def _submit_after_all_commits(history: History, story: Story) -> None:
     for request in story.requests:
         request["t0"] += history.run["seconds"] * 2
@@ -118,6 +125,7 @@ def _forgeries(history: History) -> Iterator[tuple[str, str, Callable, Callable]
         yield "right_rows", f"{template.name}: a lost row", _is_of(template.name), _edit_first_page(lambda r: r[1:])
     yield "right_rows", "a stale snapshot", lambda s: _saw_an_early_version(history, s), _submit_after_all_commits
     yield "right_trino_rows", "a lost row", _is_trino, _drop_a_trino_row
+    yield "never_lost", "an error at Trino's first link, and a 404", _is_trino, _lose_after_the_post
 
 
 def _forged_runs(history: History) -> Iterator[tuple[str, str, History]]:

@@ -43,8 +43,14 @@ class Story:
     @property
     def accepted_at(self) -> float:
         """The query had been admitted by this."""
-        started = [request for request in self.answered("trino start") if "error" not in request["body"]]
+        started = [request for request in self.answered("trino start") if not self._refused(request["body"])]
         return min((request["t1"] for request in self.statuses + self.answered("page") + started), default=NEVER)
+
+    def _refused(self, start: dict) -> bool:
+        """Trino's protocol gives an id even to SQL that cannot be planned, and its error only at the first link."""
+        first = [request["body"] for request in self.answered("trino next") if request["step"] == 1]
+        errors = {body.get("error", {}).get("errorName") for body in first}
+        return "error" in start or (self.template.name == "bad_sql" and errors == {"COLUMN_NOT_FOUND"})
 
     @property
     def ending(self) -> dict | None:

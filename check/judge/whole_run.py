@@ -19,7 +19,7 @@ LEAST_A_MINUTE = {
     "complete and not repeatable": 20,
     "complete and naming something unrepeatable twice": 15,
     "complete after tasks were run again": 10,
-    # A task that an idle worker takes over from a busy one also counts as run again, though no fault has struck it.
+    # Neither this nor the last tells a task that a fault struck from one that an idle worker took from a busy one.
     "complete after work was wasted": 10,
     "complete after a takeover": 2,
     "cancelled": 2,
