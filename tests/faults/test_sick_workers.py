@@ -25,7 +25,7 @@ def symptoms(cluster: Cluster) -> list[dict[str, str]]:
 
 
 def shared_faults(cluster: Cluster) -> list[dict]:
-    """On a machine with four times as much to run as it has cores, it is true that all are slow, and no doing of the test's."""
+    """On a machine with four times more to run than it has cores, all really are slow, by no doing of the test."""
     faults = cluster.client().request("GET", "/v1/cluster").json()["shared_faults"]
     is_overloaded = os.getloadavg()[0] > 4 * len(os.sched_getaffinity(0))
     return [fault for fault in faults if not (is_overloaded and fault["symptom"] == "slow")]
