@@ -40,7 +40,11 @@ without waste. Larger requests gained nothing that we could tell from noise, and
 A tenth of all reads used to be sent twice, by design. On a store that is the limit, that is a tenth more load, so a large read
 is now sent again only when no other is waiting, or when it hangs. We did not measure that change alone.
 
+With one read in 100 stopping half way, q6, q14 and q19 took 12.9 s against 11.5 without. 81ccc44 took 57.1.
+The window was later made shorter, for the sake of small queries in a burst ([least work first](least-work-first.md)), and the suite was no slower for it.
+
 ## What is left
+The suite takes 115 s with all of this round's changes, against a floor of 51.
 From q6, q7, q8, q14 and q17, the median worker ends a scan of `lineitem` after about 0.8 s plus its bytes at 3.1 GB/s, which is the store's best rate.
 The 0.8 s does not grow with the number of tasks: eight a slot were no slower than four. It fits a cost for each request. A query wants
 two to four separate ranges of a few MB from each row group, and this store gives 2.4 GB/s for ranges of 2 MiB, with no engine at all.

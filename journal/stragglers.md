@@ -35,4 +35,12 @@ finished, and when an idle worker would end one more. It steals if that is 1.5 t
   So a stage that reads a shuffle in one round still waits for its slowest worker.
 - Tasks of under 50 ms of work are left alone, which covers small queries. So is any stage while no worker has a spare slot, which covers the burst.
 
+With every link capped alike, and then two of the 16 at half of that, q6 and q14 went from 13.9 s to 14.9, where the missing capacity alone gives 14.8.
+81ccc44 went from 15.0 to 23.8.
+
+Our first rule for smaller tasks went down to one row group each. A co-located join stops at two, so the same table was cut in two ways and missed its caches; a test caught that.
+Smaller tasks also made range-partitioned joins rarer: 16 of a test's 60, where there were 26.
+
+A stolen task counts as run again, so `tasks_rerun` and `wasted_ms` no longer show by themselves that a fault cost work.
+
 It costs 4 to 17 stolen tasks in a large scan, which count in `tasks_rerun`. The requests that they had in flight are lost: up to 5% of a query's bytes.
