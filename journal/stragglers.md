@@ -41,6 +41,6 @@ With every link capped alike, and then two of the 16 at half of that, q6 and q14
 Our first rule for smaller tasks went down to one row group each. A co-located join stops at two, so the same table was cut in two ways and missed its caches; a test caught that.
 Smaller tasks also made range-partitioned joins rarer: 16 of a test's 60, where there were 26.
 
-A stolen task counts as run again, so `tasks_rerun` and `wasted_ms` no longer show by themselves that a fault cost work.
+A stolen task counts as run again, so `tasks_rerun` no longer shows by itself that a fault cost work. An independent review found that this had weakened a check, and steals are now left out of `wasted_ms`.
 
 It costs 4 to 17 stolen tasks in a large scan, which count in `tasks_rerun`. The requests that they had in flight are lost: up to 5% of a query's bytes.
