@@ -42,6 +42,17 @@ pub fn from_store(address: impl Display, error: object_store::Error) -> QueryErr
     }
 }
 
+/// A listing comes before there is a snapshot. A prefix without objects lists as empty, so more than that is missing.
+pub fn from_listing(folder: impl Display, error: object_store::Error) -> QueryError {
+    match error {
+        object_store::Error::NotFound { .. } => {
+            let message = format!("cannot list {folder}: its bucket or folder does not exist");
+            QueryError::new(ErrorCode::SnapshotGone, message)
+        }
+        error => from_store(folder, error),
+    }
+}
+
 /// Carries an error through DataFusion, to be found again by its type.
 pub fn external(error: QueryError) -> DataFusionError {
     DataFusionError::External(Box::new(error))

@@ -18,7 +18,7 @@ use object_store::{GetOptions, GetRange, GetResult, GetResultPayload, ListResult
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::error::{Result, from_store, internal, overwritten, unsupported};
+use crate::error::{Result, from_listing, from_store, internal, overwritten, unsupported};
 use crate::hedge::Hedge;
 use crate::pace::{PERIOD, Pace};
 
@@ -64,12 +64,12 @@ impl Storage {
         let store = self.store(folder)?;
         let list = || store.list_with_delimiter(Some(&folder.path));
         let listing = if folder.volume == Volume::Disk { list().await } else { self.listings.run(list).await };
-        listing.map_err(|error| from_store(folder, error))
+        listing.map_err(|error| from_listing(folder, error))
     }
 
     /// Every file below `folder`.
     pub async fn descendants(&self, folder: &Address) -> Result<Vec<ObjectMeta>> {
-        self.store(folder)?.list(Some(&folder.path)).try_collect().await.map_err(|error| from_store(folder, error))
+        self.store(folder)?.list(Some(&folder.path)).try_collect().await.map_err(|error| from_listing(folder, error))
     }
 
     /// All of a file that is never changed once it is written.
@@ -215,5 +215,12 @@ mod tests {
         std::fs::write(&path, "after!").unwrap();
 
         assert_eq!(storage.body(&address, opened).await.unwrap_err().code, ErrorCode::SnapshotGone);
+    }
+
+    #[test]
+    fn a_listing_that_is_not_found_names_the_bucket() {
+        let missing = object_store::Error::NotFound { path: "tables".into(), source: "404".into() };
+        let message = from_listing("s3://lake/tables", missing).message;
+        assert_eq!(message, "cannot list s3://lake/tables: its bucket or folder does not exist");
     }
 }
