@@ -45,3 +45,11 @@ SELECT (SELECT t.* FROM (VALUES 0)) FROM (VALUES 1, 2) t(x); --> integer | [[1],
 SELECT max(r).* FROM (VALUES ROW(ROW(1, 2)), ROW(ROW(3, 4))) t(r); --> integer, integer | [[3, 4]]
 SELECT a = b FROM (SELECT transform(ARRAY[random()], x -> ROW(x, x))[1].* AS (a, b) FROM (VALUES 1, 2)); --> extension boolean | [[true], [true]]
 SELECT count(b.*) FROM (VALUES 1, 2) a(id) LEFT JOIN (VALUES 1) b(id) ON a.id = b.id; --> fails NOT_SUPPORTED
+SELECT column2, t.column1 FROM (VALUES (1, 'a'), (2, 'b')) t WHERE column1 > 1; --> extension named column2 varchar(1), column1 integer | [["b", 2]]
+WITH t AS (SELECT * FROM (VALUES 1, 1 UNION ALL VALUES 2)) SELECT column1, count(*) FROM t GROUP BY column1; --> extension integer, bigint | [[1, 2], [2, 1]]
+SELECT column1 FROM (VALUES 1) t(a); --> fails COLUMN_NOT_FOUND
+SELECT column1 FROM (VALUES 1) a, (VALUES 2) b; --> fails INVALID_QUERY: ambiguous
+SELECT * FROM (VALUES (1, 2)); --> named _col0 integer, _col1 integer | [[1, 2]]
+SELECT column1 FROM (VALUES 1) a, (VALUES 2) b(column1); --> integer | [[2]]
+SELECT (SELECT column1 FROM (VALUES 1)) FROM (VALUES 2) t(column1); --> integer | [[2]]
+SELECT count(*) column1 FROM (VALUES 7, 8) ORDER BY column1; --> bigint | [[2]]

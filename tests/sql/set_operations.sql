@@ -48,3 +48,9 @@ WITH RECURSIVE t(s) AS (VALUES 'a' UNION ALL SELECT s || 'b' FROM t WHERE length
 WITH RECURSIVE t(d) AS (VALUES 8.0 UNION ALL SELECT d / 2 FROM t WHERE d > 2) SELECT CAST(sum(d) AS int) FROM t; --> extension integer | [[14]]
 WITH RECURSIVE t(n) AS (SELECT n FROM t) TABLE t; --> fails INVALID_QUERY
 WITH RECURSIVE t(n) AS (VALUES 1 UNION ALL SELECT a.n FROM t a, t b WHERE false) TABLE t; --> fails INVALID_QUERY: only once
+SELECT 1 a, 'x' b UNION ALL BY NAME SELECT 'y' b, 2 a; --> extension named a integer, b varchar(1) | [[1, "x"], [2, "y"]]
+SELECT 1 b, 2 a UNION ALL BY NAME SELECT 3 c, 4.5 a; --> extension named b integer, a decimal(11, 1), c integer | [[1, "2.0", null], [null, "4.5", 3]]
+SELECT 1 a UNION BY NAME SELECT NULL b, 1 a; --> extension integer, unknown | [[1, null]]
+SELECT x a, x b FROM (VALUES 1) t(x) UNION ALL BY NAME SELECT 2 b UNION ALL SELECT 3, 4 ORDER BY b DESC; --> extension integer, integer | [[3, 4], [null, 2], [1, 1]]
+SELECT 1 a, 2 a UNION BY NAME SELECT 1 a; --> fails INVALID_QUERY: a name of its own
+SELECT 1 a INTERSECT BY NAME SELECT 1 a; --> fails NOT_SUPPORTED: BY NAME

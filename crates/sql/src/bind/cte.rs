@@ -18,7 +18,7 @@ use super::{Binder, Result, at, invalid};
 use crate::plan::build;
 use crate::plan::{mention, share};
 use crate::syntax::SqlError;
-use crate::syntax::ast::{self, Ident, Query, QueryBody, SetOp, SetOperation, Span};
+use crate::syntax::ast::{self, Ident, Matching, Query, QueryBody, SetOp, SetOperation, Span};
 
 pub struct Cte {
     name: Ident,
@@ -144,7 +144,9 @@ fn recursive_union(query: &Query, span: Span) -> Result<&SetOperation> {
         return Err(SqlError::not_supported(span, "ORDER BY, OFFSET or LIMIT of a recursive query"));
     }
     match &query.body {
-        QueryBody::SetOperation(union) if union.op == SetOp::Union && !union.corresponding => Ok(union),
+        QueryBody::SetOperation(union) if union.op == SetOp::Union && union.matching == Matching::ByPosition => {
+            Ok(union)
+        }
         QueryBody::Nested(inner) if inner.ctes.is_empty() => recursive_union(inner, span),
         _ => Err(invalid(span, "a recursive query must be a UNION of its first rows and a query for the next ones")),
     }

@@ -25,6 +25,8 @@ pub struct Relation {
 pub struct Field {
     /// `None` for a computed column without an alias.
     pub name: Option<Ident>,
+    /// `column1` and so on, for a column of `VALUES`. It counts only while there is no `name`.
+    pub implicit_name: Option<String>,
     /// The alias of its relation, or the catalog, schema and name of its table.
     pub table: Arc<[String]>,
     pub column: Column,
@@ -35,7 +37,7 @@ pub struct Field {
 
 impl Field {
     pub fn new(name: Option<Ident>, column: Column, ty: Type) -> Self {
-        Self { name, table: Arc::default(), column, ty, hidden: false }
+        Self { name, implicit_name: None, table: Arc::default(), column, ty, hidden: false }
     }
 
     pub fn value(&self) -> Typed {
@@ -44,6 +46,10 @@ impl Field {
 
     pub fn is_named(&self, name: &Ident) -> bool {
         self.name.as_ref() == Some(name)
+    }
+
+    fn is_implicitly_named(&self, name: &Ident) -> bool {
+        self.name.is_none() && self.implicit_name.as_ref() == Some(&name.name)
     }
 
     /// What to call a column that is computed from this one, for the readers of `EXPLAIN`.
@@ -86,6 +92,8 @@ pub enum Target<'a> {
     Column(&'a Field, Option<&'a Groups<'a>>),
     Parameter(&'a Typed),
 }
+
+type NameTest = fn(&Field, &Ident) -> bool;
 
 impl<'a> Scope<'a> {
     pub const EMPTY: Scope<'static> = Scope { names: Names::Columns(&[]), next: None, ends_query: true };
@@ -147,8 +155,16 @@ impl<'a> Scope<'a> {
         self.lookup(name)?.ok_or_else(|| self.not_found(name))
     }
 
-    /// In `a.b`, `a` is a table if any scope has such a column, and only otherwise a row.
+    /// Trino has no implicit names, so they come after all that it would find, even in an enclosing query.
     pub fn lookup<'n>(&self, name: &'n Name) -> Result<Option<Reference<'a, 'n>>> {
+        match self.lookup_by(name, Field::is_named)? {
+            None => self.lookup_by(name, Field::is_implicitly_named),
+            found => Ok(found),
+        }
+    }
+
+    /// In `a.b`, `a` is a table if any scope has such a column, and only otherwise a row.
+    fn lookup_by<'n>(&self, name: &'n Name, is_named: NameTest) -> Result<Option<Reference<'a, 'n>>> {
         for length in (1..=name.0.len()).rev() {
             let (column, path) = name.0.split_at(length);
             for (scope, is_outer) in self.layers() {
@@ -161,11 +177,11 @@ impl<'a> Scope<'a> {
                         is_outer,
                     }));
                 }
-                if let Some(field) = scope.find(column)? {
+                if let Some(field) = scope.find(column, is_named)? {
                     return Ok(Some(Reference { target: scope.target(field), path, is_outer }));
                 }
                 // A nearer row hides a table of its name that is further out.
-                if length > 1 && scope.fields().iter().any(|field| field.is_named(&column[0]) && is_row(field)) {
+                if length > 1 && scope.fields().iter().any(|field| is_named(field, &column[0]) && is_row(field)) {
                     break;
                 }
             }
@@ -173,10 +189,10 @@ impl<'a> Scope<'a> {
         Ok(None)
     }
 
-    fn find(&self, name: &[Ident]) -> Result<Option<&'a Field>> {
+    fn find(&self, name: &[Ident], is_named: NameTest) -> Result<Option<&'a Field>> {
         let Some((column, table)) = name.split_last() else { return Ok(None) };
         let is_reached = |field: &Field| if table.is_empty() { !field.hidden } else { field.is_in(table) };
-        let found = self.fields().iter().filter(|field| field.is_named(column) && is_reached(field)).collect_vec();
+        let found = self.fields().iter().filter(|field| is_named(field, column) && is_reached(field)).collect_vec();
         match found[..] {
             [] => return Ok(None),
             [field] => return Ok(Some(field)),

@@ -108,7 +108,9 @@ impl Binder<'_> {
                         column
                     }
                 };
-                outputs.fields.push(Field::new(name, column, ty));
+                let implicit_name =
+                    if let Source::Field(field) = item.source { field.implicit_name.clone() } else { None };
+                outputs.fields.push(Field { implicit_name, ..Field::new(name, column, ty) });
                 outputs.written.push(if let Source::Expr(expr) = item.source { Some(expr) } else { None });
             }
         }

@@ -11,13 +11,15 @@ use itertools::Itertools;
 use super::scope::{Field, Relation, Scope};
 use super::{Binder, Result, invalid};
 use crate::plan::build;
-use crate::syntax::ast::{QueryBody, SetOp, SetOperation};
+use crate::syntax::ast::{Matching, QueryBody, SetOp, SetOperation};
 
 impl Binder<'_> {
     pub(super) fn set_operation(&mut self, operation: &SetOperation, outer: &Scope) -> Result<Relation> {
         let mut inputs: Vec<_> = operands(operation).into_iter().map(|body| self.body(body, outer)).try_collect()?;
-        if let (true, [left, right]) = (operation.corresponding, &mut inputs[..]) {
-            keep_corresponding(left, right, operation)?;
+        match (operation.matching, &mut inputs[..]) {
+            (Matching::Corresponding, [left, right]) => keep_corresponding(left, right, operation)?,
+            (Matching::ByName, [left, right]) => self.align_by_name(left, right, operation)?,
+            _ => {}
         }
         let types = common_types(&inputs, operation, self.context.zone)?;
         if operation.op == SetOp::Union {
@@ -40,9 +42,30 @@ impl Binder<'_> {
         Ok(Relation { plan: LogicalPlan::Join(join), fields: left.fields })
     }
 
+    /// Gives both sides the columns of the left, and then those that only the right has.
+    fn align_by_name(&mut self, left: &mut Relation, right: &mut Relation, operation: &SetOperation) -> Result<()> {
+        check_names([left, right], "BY NAME", operation)?;
+        let all = left.fields.iter().chain(&right.fields).unique_by(|field| &field.name).cloned().collect_vec();
+        for side in [left, right] {
+            let (mut fields, mut columns) = (Vec::new(), Vec::new());
+            for model in &all {
+                let own = side.fields.iter().find(|field| field.name == model.name);
+                let value = own.map_or_else(ops::literal::null, Field::value);
+                let column = self.ids.fresh(model.label());
+                columns.push((column.clone(), value.expr));
+                fields.push(Field::new(model.name.clone(), column, value.ty));
+            }
+            *side = Relation { plan: build::project(side.plan.clone(), Vec::new(), columns)?, fields };
+        }
+        Ok(())
+    }
+
     fn new_fields(&mut self, model: &Relation, types: &[Type]) -> Vec<Field> {
-        let fields = model.fields.iter().zip(types);
-        fields.map(|(field, ty)| Field::new(field.name.clone(), self.ids.fresh(field.label()), ty.clone())).collect()
+        let renewed = |(field, ty): (&Field, &Type)| Field {
+            implicit_name: field.implicit_name.clone(),
+            ..Field::new(field.name.clone(), self.ids.fresh(field.label()), ty.clone())
+        };
+        model.fields.iter().zip(types).map(renewed).collect()
     }
 
     /// A plan whose columns are exactly `fields`.
@@ -77,7 +100,8 @@ impl Binder<'_> {
 /// A chain of unions of one kind is a single operation, so that each operand is converted once.
 fn operands(operation: &SetOperation) -> Vec<&QueryBody> {
     let continues = |left: &SetOperation| {
-        [left, operation].iter().all(|it| it.op == SetOp::Union && !it.corresponding) && (left.all || !operation.all)
+        [left, operation].iter().all(|it| it.op == SetOp::Union && it.matching == Matching::ByPosition)
+            && (left.all || !operation.all)
     };
     let (mut operands, mut first) = (vec![&operation.right], &operation.left);
     while let QueryBody::SetOperation(left) = first
@@ -123,12 +147,17 @@ fn common_types(inputs: &[Relation], operation: &SetOperation, zone: Zone) -> Re
     Ok(types)
 }
 
-fn keep_corresponding(left: &mut Relation, right: &mut Relation, operation: &SetOperation) -> Result<()> {
-    for side in [&left, &right] {
+fn check_names(sides: [&Relation; 2], clause: &str, operation: &SetOperation) -> Result<()> {
+    for side in sides {
         if side.fields.iter().any(|field| field.name.is_none()) || !side.fields.iter().map(|it| &it.name).all_unique() {
-            return Err(invalid(operation.span, "with CORRESPONDING, each column needs a name of its own"));
+            return Err(invalid(operation.span, format!("with {clause}, each column needs a name of its own")));
         }
     }
+    Ok(())
+}
+
+fn keep_corresponding(left: &mut Relation, right: &mut Relation, operation: &SetOperation) -> Result<()> {
+    check_names([left, right], "CORRESPONDING", operation)?;
     let partner = |field: &Field| right.fields.iter().find(|other| other.name == field.name).cloned();
     (left.fields, right.fields) = left.fields.iter().filter_map(|field| Some((field.clone(), partner(field)?))).unzip();
     match left.fields.is_empty() {

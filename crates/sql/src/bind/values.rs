@@ -33,7 +33,8 @@ impl Binder<'_> {
         for column in columns {
             let (values, ty) = ops::unify(column, "VALUES", self.context)?;
             cells.iter_mut().zip(values).for_each(|(row, value)| row.push(value));
-            fields.push(Field::new(None, self.ids.fresh("value"), ty));
+            let implicit_name = Some(format!("column{}", fields.len() + 1));
+            fields.push(Field { implicit_name, ..Field::new(None, self.ids.fresh("value"), ty) });
         }
         let needs_no_row = |cell: &Expr| !cell.contains_outer();
         if steps.iter().all(Vec::is_empty) && cells.iter().flatten().all(needs_no_row) {

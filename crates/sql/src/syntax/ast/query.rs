@@ -53,12 +53,21 @@ pub enum QueryBody {
     Nested(Box<Query>),
 }
 
+/// How the columns of a set operation's two sides are paired.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Matching {
+    ByPosition,
+    /// The names that both sides have.
+    Corresponding,
+    /// The names that either side has. The side that lacks one gives NULL.
+    ByName,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct SetOperation {
     pub op: SetOp,
     pub all: bool,
-    /// `CORRESPONDING`: the columns that both sides have, matched by name.
-    pub corresponding: bool,
+    pub matching: Matching,
     pub left: QueryBody,
     pub right: QueryBody,
     /// The operator's.

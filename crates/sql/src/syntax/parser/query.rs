@@ -76,10 +76,15 @@ impl Parser<'_> {
             let span = self.span();
             let Some(op) = self.choose(ops) else { return Ok(left) };
             let all = self.choose(&[("all", true), ("distinct", false)]).unwrap_or(false);
-            self.refuse(&[("by name", "BY NAME in a set operation"), ("corresponding by", "CORRESPONDING BY")])?;
-            let corresponding = self.eat("corresponding");
+            self.refuse(&[("corresponding by", "CORRESPONDING BY")])?;
+            if op != SetOp::Union {
+                self.refuse(&[("by name", "BY NAME with INTERSECT or EXCEPT")])?;
+            }
+            let matching = self
+                .choose(&[("corresponding", Matching::Corresponding), ("by name", Matching::ByName)])
+                .unwrap_or(Matching::ByPosition);
             let right = operand(self)?;
-            left = QueryBody::SetOperation(Box::new(SetOperation { op, all, corresponding, left, right, span }));
+            left = QueryBody::SetOperation(Box::new(SetOperation { op, all, matching, left, right, span }));
         }
         Err(too_many_relations())
     }
