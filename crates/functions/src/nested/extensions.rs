@@ -54,6 +54,7 @@ pub fn register(registry: &mut Registry) {
     for signature in ["array(T), varchar -> varchar", "array(T), varchar, varchar -> varchar"] {
         joining = joining.kernel(signature, arrays::join).returns(arrays::joined_type).expansive();
     }
+    register_aliases(registry);
     for parameters in ["bigint", "bigint, bigint", "bigint, bigint, bigint"] {
         let signature = format!("{parameters} -> array(bigint)");
         let range = registry.scalar("range", "The integers from 0 or a start up to before a stop, by a step.");
@@ -77,6 +78,24 @@ pub fn register(registry: &mut Registry) {
         .kernel("varchar, any... -> any", named_struct)
         .called_on_null()
         .returns(named_type);
+}
+
+fn register_aliases(registry: &mut Registry) {
+    for (name, alias) in [
+        ("array_append", "list_append"),
+        ("array_prepend", "list_prepend"),
+        ("array_concat", "array_cat"),
+        ("array_concat", "list_concat"),
+        ("array_has", "array_contains"),
+        ("array_has", "list_contains"),
+        ("array_has", "list_has"),
+        ("array_length", "list_length"),
+        ("array_reverse", "list_reverse"),
+        ("array_to_string", "list_to_string"),
+        ("make_array", "make_list"),
+    ] {
+        registry.scalar(name, "").alias(alias);
+    }
 }
 
 fn has(call: &Invocation) -> Result<ArrayRef> {

@@ -13,6 +13,7 @@ mod keys;
 pub mod lists;
 mod maps;
 mod order;
+mod picking;
 mod rows;
 mod search;
 mod sets;
@@ -38,4 +39,5 @@ pub fn register(registry: &mut Registry) {
     higher_order::register(registry);
     vectors::register(registry);
     extensions::register(registry);
+    picking::register(registry);
 }

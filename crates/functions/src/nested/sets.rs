@@ -18,6 +18,16 @@ pub fn register(registry: &mut Registry) {
     registry
         .scalar("arrays_overlap", "Whether two arrays share an element. NULL if they do not, but one has a NULL.")
         .kernel("array(T), array(T) -> boolean", overlap);
+    registry
+        .scalar("array_has_any", "Whether two arrays share an element, be it NULL.")
+        .alias("list_has_any")
+        .extension()
+        .kernel("array(T), array(T) -> boolean", |call| has(call, |seen, mut wanted| wanted.any(|at| seen.has(at))));
+    registry
+        .scalar("array_has_all", "Whether the first array has each element of the second, be it NULL.")
+        .alias("list_has_all")
+        .extension()
+        .kernel("array(T), array(T) -> boolean", |call| has(call, |seen, mut wanted| wanted.all(|at| seen.has(at))));
 }
 
 /// The elements of one row that have been seen.
@@ -34,6 +44,10 @@ impl<'a> Seen<'a> {
     fn restart_with(&mut self, range: Range<u32>) {
         reset(&mut self.table);
         self.table.extend(range.map(|index| (self.keys.get(index), ())));
+    }
+
+    fn has(&self, index: u32) -> bool {
+        self.table.contains_key(self.keys.get(index))
     }
 
     /// Whether it is new.
@@ -80,6 +94,19 @@ fn except(call: &Invocation) -> Result<ArrayRef> {
     combine(call, |seen, left, right, indices| {
         seen.restart_with(right);
         indices.extend(left.filter(|&index| seen.insert(index)));
+    })
+}
+
+/// `test` gets the elements of a row's first array, and the places of those of its second.
+fn has(call: &Invocation, test: fn(&Seen, Range<u32>) -> bool) -> Result<ArrayRef> {
+    let both = Lists::merged(call, 2)?;
+    let keys = Keys::new(&both[0].values, element_type(call.arg_type(0)))?;
+    let mut seen = Seen::new(&keys);
+    call.collect(|row| {
+        Ok(both[0].get(row).zip(both[1].get(row)).map(|(present, wanted)| {
+            seen.restart_with(present);
+            test(&seen, wanted)
+        }))
     })
 }
 
