@@ -70,6 +70,10 @@ Of DataFusion's own corpus, 8,476 queries had DataFusion's answer before. Now 5,
 others name Arrow's types (1,318), or DataFusion's own functions such as `array_slice` (526). Intervals of months and of days
 are two types now, and cannot be compared. `UNION BY NAME` and the names `column1`, `column2` of `VALUES` are gone.
 
+Later, `UNION BY NAME`, the names `column1`... of `VALUES` and ten array functions were restored, which made that 6,037,
+with 1,141 refusals. Simply naming the columns of `VALUES` would have changed Trino's `_col0`, and hidden an outer query's
+`column1`. So those names are tried only after all others.
+
 That corpus still paid for its upkeep. Trino cannot judge an extension, and five had silently changed their meaning: an
 aggregate's `IGNORE NULLS` was ignored, `array_append` of a NULL lost the array, `INTERVAL '5' nanosecond` was five seconds with
 an alias, `%Z` skipped its zone, and an `unnest` of an `unnest` lost the rows of one beside it. Our old cases found two more:
