@@ -8,7 +8,7 @@ use std::time::Duration;
 use holdfast_protocol::{AttemptId, Epoch, QueryId};
 use holdfast_scheduler::Time;
 
-use crate::check::errors::{History, Outage};
+use crate::check::errors::History;
 use crate::check::{self, pages::Page};
 use crate::model::data::Executions;
 use crate::model::planner::Shape;
@@ -55,8 +55,6 @@ pub struct Query {
     pub takeovers: Vec<Takeover>,
     /// When an owner was waiting for the store to say what it has.
     pub searches: Vec<Range<Time>>,
-    /// How long faults had lasted when it was first submitted.
-    disturbed_before: Option<Duration>,
     read_due: bool,
 }
 
@@ -94,7 +92,6 @@ impl World {
             owner_troubled: None,
             takeovers: Vec::new(),
             searches: Vec::new(),
-            disturbed_before: None,
             read_due: false,
         });
         self.open_queries += 1;
@@ -105,7 +102,6 @@ impl World {
     pub(crate) fn at_client(&mut self, query: QueryIndex, event: Event) {
         match event {
             Event::Submit if !self.queries[query].acknowledged => {
-                self.queries[query].disturbed_before.get_or_insert(self.mischief.disturbed_so_far(self.now));
                 if let Some(coordinator) = self.any_coordinator() {
                     let delay = self.settings.planning.mul_f64(self.random.factor(0.3));
                     self.tell_coordinator(coordinator, delay, coordinator::Event::Submit(query));
@@ -142,6 +138,7 @@ impl World {
             return self.after(RETRY_AFTER / 5, world::Event::Client(query, Event::Read));
         }
         self.queries[query].read_due = false;
+        self.note_gap_in_fleet();
         let Some(log) = self.ledger.log(query) else { return };
         let state = &mut self.queries[query];
         let mut checked = check::pages::read(log, &state.executions, &mut state.pages);
@@ -150,14 +147,9 @@ impl World {
             let last_page = if from_store { self.store.delay(self.now, &mut self.random) } else { Duration::ZERO };
             state.ended = Some(self.now + last_page);
             self.open_queries -= 1;
-            let disturbed = self.mischief.disturbed_so_far(self.now) - state.disturbed_before.unwrap_or_default();
-            let outage = Outage {
-                is_long: disturbed >= self.settings.owner.stall_timeout,
-                struck_store: !self.store.is_well_since(state.planned_for),
-            };
             checked = checked
                 .and_then(|()| check::answer::published(log, &state.executions))
-                .and_then(|()| check::errors::ending(log, &state.shape, &state.history, outage));
+                .and_then(|()| check::errors::ending(log, &state.shape, &state.history));
         }
         self.note(checked);
     }

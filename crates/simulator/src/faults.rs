@@ -145,6 +145,24 @@ impl World {
     }
 
     pub(crate) fn inflict(&mut self, fault: Fault) {
+        self.note_gap_in_fleet();
+        self.strike(fault);
+        self.note_gap_in_fleet();
+    }
+
+    pub(crate) fn note_gap_in_fleet(&mut self) {
+        // An owner counts a gap from its last tick, and until the new worker has linked to it.
+        const SLACK: Duration = Duration::from_secs(1);
+        let (now, since) = (self.now, &mut self.mischief.no_workers_since);
+        if since.is_some_and(|since| now - since + SLACK >= self.settings.owner.stall_timeout) {
+            let submitted = self.queries.iter_mut().filter(|query| query.planned_for <= now);
+            submitted.for_each(|query| query.history.long_without_workers = true);
+        }
+        let has_worker = self.workers.iter().any(|worker| worker.host.is_up() && !worker.noticed);
+        *since = (!has_worker).then(|| since.unwrap_or(now));
+    }
+
+    fn strike(&mut self, fault: Fault) {
         let now = self.now;
         let extend = |until: &mut Time, by: Duration| *until = (*until).max(now + by);
         fault.lasts().into_iter().for_each(|lasts| self.mischief.disturb(now, lasts));
@@ -175,7 +193,12 @@ impl World {
             }
             Fault::LedgerDown(lasts) => extend(&mut self.ledger.down_until, lasts),
             Fault::LedgerShaky(lasts) => extend(&mut self.ledger.shaky_until, lasts),
-            Fault::StoreDown(lasts) => extend(&mut self.store.down_until, lasts),
+            Fault::StoreDown(lasts) => {
+                extend(&mut self.store.down_until, lasts);
+                if lasts >= self.settings.owner.stall_timeout {
+                    self.queries.iter_mut().for_each(|query| query.history.long_outage = true);
+                }
+            }
             Fault::StoreSlow(lasts) => extend(&mut self.store.slow_until, lasts),
             Fault::StoreLosesOutput(stage) => self.lose_stored_output(stage),
             Fault::WorkerLosesOutput { noticed } => self.lose_held_output(noticed),

@@ -25,14 +25,14 @@ pub struct Mischief {
     confusing_since: Time,
     /// When the last fault ends, or the last replacement comes.
     pub disturbed_until: Time,
-    /// For how long in all there has been a fault or its aftermath.
-    disturbed_for: Duration,
+    /// Since when every worker is gone or has a notice.
+    pub no_workers_since: Option<Time>,
 }
 
 impl Mischief {
     pub fn new(random: Random) -> Self {
         let (flaky_until, ambush_until, lying_in_wait) = Default::default();
-        let (confusing_until, confusing_since, disturbed_until, disturbed_for) = Default::default();
+        let (confusing_until, confusing_since, disturbed_until, no_workers_since) = Default::default();
         Self {
             random,
             is_single_kind: false,
@@ -42,18 +42,12 @@ impl Mischief {
             confusing_until,
             confusing_since,
             disturbed_until,
-            disturbed_for,
+            no_workers_since,
         }
     }
 
     pub fn disturb(&mut self, now: Time, lasts: Duration) {
-        self.disturbed_for += (now + lasts + AFTERMATH) - now.max(self.disturbed_until + AFTERMATH);
         self.disturbed_until = self.disturbed_until.max(now + lasts);
-    }
-
-    /// For how long there has been a fault or its aftermath, up to now.
-    pub fn disturbed_so_far(&self, now: Time) -> Duration {
-        self.disturbed_for.saturating_sub((self.disturbed_until + AFTERMATH).max(now) - now)
     }
 
     pub fn confuse(&mut self, now: Time, until: Time) {

@@ -13,6 +13,9 @@ use crate::model::planner::{Flaw, Shape};
 #[derive(Debug, Default)]
 pub struct History {
     pub cancelled: bool,
+    /// The store was down, or the fleet had no worker, for as long as a query may stall.
+    pub long_outage: bool,
+    pub long_without_workers: bool,
     pub store_lost_output: bool,
     pub workers_killed: u32,
     crashes: BTreeMap<TaskId, u32>,
@@ -30,15 +33,7 @@ impl History {
     }
 }
 
-/// Of the faults during a query's life.
-#[derive(Clone, Copy)]
-pub struct Outage {
-    /// Whether they have lasted for as long as a query may stall.
-    pub is_long: bool,
-    pub struck_store: bool,
-}
-
-pub fn ending(log: &QueryLog, shape: &Shape, history: &History, outage: Outage) -> Result<(), Violation> {
+pub fn ending(log: &QueryLog, shape: &Shape, history: &History) -> Result<(), Violation> {
     let Some(error) = log.error() else { return Ok(()) };
     let has_flaw = |flaw| shape.stages.iter().any(|stage| stage.work.flaw == Some(flaw));
     let justified = match error.code {
@@ -51,8 +46,8 @@ pub fn ending(log: &QueryLog, shape: &Shape, history: &History, outage: Outage) 
         ErrorCode::OutputLost => history.store_lost_output && !log.segments.is_empty(),
         ErrorCode::Internal => history.crashes.values().any(|&crashes| crashes >= 3),
         ErrorCode::OutOfMemory => history.out_of_memory.values().any(|&times| times >= 4),
-        ErrorCode::NoProgress => outage.is_long,
-        ErrorCode::StoreUnavailable => outage.is_long && outage.struck_store,
+        ErrorCode::NoProgress => history.long_outage || history.long_without_workers,
+        ErrorCode::StoreUnavailable => history.long_outage,
         _ => false,
     };
     JustifiedErrors.requires(justified, || format!("{} failed with {error}", log.id))

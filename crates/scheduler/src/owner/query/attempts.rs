@@ -189,11 +189,11 @@ impl Attempts {
         self.dismiss(fleet, id).inspect(|_| self.stale = true)
     }
 
-    /// It runs on, but is no longer relied on, so its task gets a speculative attempt.
     pub fn mark_stolen(&mut self, id: AttemptId) {
         self.running.entry(id).and_modify(|attempt| attempt.stolen = true);
     }
 
+    /// It runs on, but is no longer relied on, so its task gets a speculative attempt.
     pub fn mark_straggler(&mut self, id: AttemptId) {
         self.running.entry(id).and_modify(|attempt| attempt.straggler = true);
         self.stale = true;

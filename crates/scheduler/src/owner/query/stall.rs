@@ -27,11 +27,19 @@ pub(super) struct Stall {
     trouble: Option<QueryError>,
     /// From the first trouble on, so that a long task is not blamed for a loss near its end.
     tried_for: Duration,
+    /// Whether that trouble has come since the query was last judged.
+    is_news: bool,
 }
 
 impl Stall {
     pub fn new(now: Time) -> Self {
-        Self { last_tick: now, without_workers: Duration::ZERO, trouble: None, tried_for: Duration::ZERO }
+        Self {
+            last_tick: now,
+            without_workers: Duration::ZERO,
+            trouble: None,
+            tried_for: Duration::ZERO,
+            is_news: false,
+        }
     }
 
     pub fn note_progress(&mut self, now: Time) {
@@ -43,7 +51,7 @@ impl Stall {
     }
 
     pub fn note_trouble(&mut self, error: QueryError) {
-        self.trouble = Some(error);
+        (self.trouble, self.is_news) = (Some(error), true);
     }
 
     /// Returns the error to fail with, once the stall has lasted for `limit`.
@@ -55,11 +63,33 @@ impl Stall {
             (Circumstance::NoWorkers, _) => (self.without_workers, ErrorCode::NoProgress, "no worker was available"),
             (Circumstance::BeingTried, Some(trouble)) => {
                 self.tried_for += passed;
+                // A long task that was lost near its start may be doing well since. It takes another loss to give up.
+                if !std::mem::take(&mut self.is_news) && trouble.code == ErrorCode::NoProgress {
+                    return None;
+                }
                 (self.tried_for, trouble.code, trouble.message.as_str())
             }
             (Circumstance::BeingTried | Circumstance::Waiting, _) => return None,
         };
         (stalled >= limit)
             .then(|| QueryError::new(code, format!("no task finished for {} s: {why}", stalled.as_secs())))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_early_loss_does_not_fail_a_long_task_but_a_late_one_after_it_does() {
+        let (limit, lost) = (Duration::from_secs(30), || QueryError::new(ErrorCode::NoProgress, "lost"));
+        let mut stall = Stall::new(Time::default());
+        let tick = |stall: &mut Stall, second| {
+            stall.handle_tick(Time::default() + Duration::from_secs(second), Circumstance::BeingTried, limit)
+        };
+        stall.note_trouble(lost());
+        assert!((1..100).all(|second| tick(&mut stall, second).is_none()));
+        stall.note_trouble(lost());
+        assert!(tick(&mut stall, 100).is_some());
     }
 }
