@@ -48,7 +48,7 @@ pub async fn plan(
     let capacity = Capacity { slots: NonZero::new(fleet.slots), task_bytes: settings.partition_bytes };
     let analyzed = holdfast_sql::analyze(sql, tables, context, capacity).await?;
     let (graph, schema) = lower::lower(&analyzed).await.map_err(|error| holdfast_functions::classify(&error))?;
-    let sizing = Sizing::new(settings, fleet);
+    let sizing = Sizing::new(settings, fleet).for_tables_of(&graph);
     let (schema, columns) = match analyzed.mode {
         Mode::Run => (schema, analyzed.columns),
         Mode::Explain { .. } | Mode::ExplainAnalyze => {
@@ -75,5 +75,5 @@ pub fn advance(
     let mut progress: Progress =
         if progress.is_empty() { Progress::default() } else { codec::decode(progress).map_err(unreadable)? };
     progress.learn(finished);
-    Ok(stages::step(&graph, progress, Sizing::new(settings, fleet)))
+    Ok(stages::step(&graph, progress, Sizing::new(settings, fleet).for_tables_of(&graph)))
 }

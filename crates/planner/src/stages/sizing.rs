@@ -1,5 +1,7 @@
 //! How many tasks and partitions a given amount of data deserves.
 
+use holdfast_plan::graph::{Graph, Kind, Node};
+
 use super::exchange::Size;
 use crate::{Fleet, PlannerSettings};
 
@@ -30,6 +32,7 @@ pub struct Sizing {
     single_task_bytes: u64,
     slots: u64,
     workers: u64,
+    scan_rounds: u64,
 }
 
 impl Sizing {
@@ -44,7 +47,18 @@ impl Sizing {
             single_task_bytes: settings.single_task_bytes,
             slots: u64::from(if fleet.slots == 0 { ASSUMED_SLOTS } else { fleet.slots }),
             workers: fleet.workers.max(1).into(),
+            scan_rounds: SCAN_ROUNDS,
         }
+    }
+
+    /// Extra rounds even out links of unequal speed. The price is that the last tasks run away from their caches, which
+    /// is all that is left where no table comes over a link.
+    pub fn for_tables_of(self, graph: &Graph) -> Self {
+        let is_remote = |node: &Node| match &node.kind {
+            Kind::Scan(scan) => scan.splits.first().is_some_and(|split| !split.file.pinned.url.starts_with("file:")),
+            _ => false,
+        };
+        if graph.nodes.iter().any(is_remote) { self } else { Self { scan_rounds: 0, ..self } }
     }
 
     pub fn slots(self) -> f64 {
@@ -77,7 +91,7 @@ impl Sizing {
     /// The extra rounds stop at two extents a task, as key ranges do, so that a table is cut alike for a plain scan and
     /// for a co-located join, and both meet the same caches.
     pub fn scan_tasks(self, stored_bytes: u64, extents: u64) -> u64 {
-        let rounds = (stored_bytes / self.slots / (self.split_bytes / 8).max(1)).min(SCAN_ROUNDS);
+        let rounds = (stored_bytes / self.slots / (self.split_bytes / 8).max(1)).min(self.scan_rounds);
         self.tasks(stored_bytes, self.single_task_bytes / 2, self.split_bytes)
             .max((rounds * self.slots).min(extents / 2))
     }
