@@ -62,3 +62,12 @@ random times seldom come late enough in a query. The mix now aims a pause at the
 ## The real reader
 The simulator used to have an imitation of the shuffle's reader. It now runs the reader's own decisions, and reads some
 partitions in halves, which only add up if both come from one attempt. That found no defect.
+
+## A checker that had gone soft
+The new mix has a stall timeout of 30 s, so some of its queries rightly fail with `NO_PROGRESS`. We let the checker excuse that
+whenever the run's faults added up to 30 s, and an independent review saw that two kills would then excuse anything. It now wants
+what it wanted before, one long outage of the store, or else a fleet that really had no worker for that long.
+
+One seed in 40,000 then failed. A long task was lost near its start, its next attempt was doing well, and the query was given up because
+no task had finished since the loss. With the defaults, one early reclaim could so fail any task of over five minutes. It now takes a
+further loss, after the timeout, to give up.
