@@ -44,3 +44,12 @@ Smaller tasks also made range-partitioned joins rarer: 16 of a test's 60, where 
 A stolen task counts as run again, so `tasks_rerun` no longer shows by itself that a fault cost work. An independent review found that this had weakened a check, and steals are now left out of `wasted_ms`.
 
 It costs 4 to 17 stolen tasks in a large scan, which count in `tasks_rerun`. The requests that they had in flight are lost: up to 5% of a query's bytes.
+
+## What it cost warm
+A timing of the whole engine against 81ccc44 found warm TPC-H SF10 on one machine 27% slower (3.07 s against 2.42, three runs each). We
+suspected the scans that skip, and turning them off changed nothing. Larger tasks did: 1.5 to 1.6 s against 2.2 to 2.3 on another machine. Probably the
+last tasks of a stage go to any free worker, which lacks their columns; the largest worker also held more.
+
+Tables on the workers' own disks now get no extra rounds, since there is no link to even out. The warm pass then took 1.53 and 1.56 s, against
+81ccc44's 2.13 and 2.07, and the first pass 4.08 and 3.56 against 3.78 and 3.57, for a tenth more CPU. **A cached table in a store still gets the extra rounds**,
+and presumably still pays. The cure would be to cut by what the caches hold, which the planner does not know.
