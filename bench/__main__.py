@@ -20,11 +20,12 @@ from . import (
     wide_shuffle,
 )
 from .cliffs import hunt
-from .cold import many_machines, one_machine
+from .cold import many_machines, one_machine, reclaimed
 
 MODULES = (
     one_machine,
     many_machines,
+    reclaimed,
     suites,
     hunt,
     wide_shuffle,

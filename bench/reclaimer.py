@@ -21,8 +21,10 @@ Slot = tuple[str, int]
 class Reclaimer:
     """`start_node` gets a role and a slot number. `played` lists what was done, at seconds since `start`."""
 
-    def __init__(self, start_node: Callable[[str, int], Node], slots: Iterable[Slot]):
-        self._start_node = start_node
+    def __init__(
+        self, start_node: Callable[[str, int], Node], slots: Iterable[Slot], burial_seconds: float = BURIAL_SECONDS
+    ):
+        self._start_node, self._burial_seconds = start_node, burial_seconds
         self.nodes = {slot: start_node(*slot) for slot in slots}
         self.played: list[dict] = []
         self.start = time.time()
@@ -74,7 +76,7 @@ class Reclaimer:
             self._take(node, fault)
             self.pause(fault.refill)
             self.nodes[slot] = self._start_node(*slot)
-        self.pause(BURIAL_SECONDS)
+        self.pause(self._burial_seconds)
         node.kill()
 
     def _take(self, node: Node, fault: Fault) -> None:

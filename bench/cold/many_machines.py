@@ -156,16 +156,11 @@ def run_queries(options: Options) -> bool:
     """Times the queries on a running cluster, checks every answer, and sets the times beside the floor."""
     tables, store = Tables(options.scale, options.layout), _store(options)
 
-    def answer(name: str) -> Expected:
-        parts = sorted(store.sizes(f"answers/sf{tables.scale:g}/{name}"))
-        assert parts, f"there is no answer to {name}: run cold-prepare"
-        return Expected([run for key in parts for run in pickle.loads(store.get(key)).runs])
-
     if options.trino:
         query = functools.partial(trino.query, socket.gethostbyname(options.trino), TRINO_PORT)
         trino.declare_tables(query, _oracle(tables), f"s3://{BUCKET}/{tables.name}")
     ask = measure.ask_peer(query) if options.trino else measure.ask_holdfast(Client(options.join, patience=3600))
-    answers, passes = {name: answer(name) for name in options.queries}, []
+    answers, passes = {name: stored_answer(options, name) for name in options.queries}, []
     for _ in range(options.runs):
         passes.append(measure.one_pass(options.label, ask, options.scale, answers))
     read = functools.partial(pq.read_metadata, filesystem=S3Files().fs)
@@ -177,6 +172,13 @@ def run_queries(options: Options) -> bool:
     return measure.report(
         options.out, measure.load_passes(options.earlier) + passes, needed, rate, options.cores, where
     )
+
+
+def stored_answer(options: Options, name: str) -> Expected:
+    store = _store(options)
+    parts = sorted(store.sizes(f"answers/sf{options.scale:g}/{name}"))
+    assert parts, f"there is no answer to {name}: run cold-prepare"
+    return Expected([run for key in parts for run in pickle.loads(store.get(key)).runs])
 
 
 def _store(options: Options) -> Store:
