@@ -1,4 +1,4 @@
-"""The instance metadata services of three clouds, as far as reclaim notices go, from their documentation."""
+"""The instance metadata services of three clouds, as far as reclaim notices and zones go, from their documentation."""
 
 import json
 import threading
@@ -11,6 +11,7 @@ from typing import Self
 from urllib.parse import parse_qs, urlsplit
 
 Answer = tuple[int, str]
+ZONES = {"aws": "us-east-1b", "gcp": "us-central1-a", "azure": "2"}
 
 
 class MetadataService:
@@ -66,6 +67,8 @@ class MetadataService:
         self._token_uses -= 1
         if request == "GET /latest/meta-data/events/recommendations/rebalance" and self.recommends_rebalance:
             return 200, json.dumps({"noticeTime": datetime.now(UTC).strftime("%Y-%m-%dT%H:%M:%SZ")})
+        if request == "GET /latest/meta-data/placement/availability-zone":
+            return 200, ZONES["aws"]
         if request != "GET /latest/meta-data/spot/instance-action":
             return 404, ""
         self.polls += 1
@@ -76,6 +79,8 @@ class MetadataService:
     def _gcp(self, request: str, _: dict, headers: Message) -> Answer:
         if headers.get("Metadata-Flavor") != "Google":
             return 403, ""
+        if request == "GET /computeMetadata/v1/instance/zone":
+            return 200, f"projects/123456789012/zones/{ZONES['gcp']}"
         if request != "GET /computeMetadata/v1/instance/preempted":
             return 404, ""
         self.polls += 1
@@ -87,6 +92,8 @@ class MetadataService:
             return 400, ""
         if request == "GET /metadata/instance/compute/name" and query.get("format") == ["text"]:
             return 200, "workers_1"
+        if request == "GET /metadata/instance/compute/zone" and query.get("format") == ["text"]:
+            return 200, ZONES["azure"]
         if request != "GET /metadata/scheduledevents":
             return 404, ""
         self.polls += 1

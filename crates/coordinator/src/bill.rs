@@ -1,6 +1,6 @@
 //! What a query has cost, at the operator's prices.
 
-use holdfast_protocol::QueryStats;
+use holdfast_protocol::{QueryStats, TaskMetrics};
 use serde::{Deserialize, Serialize};
 
 /// The defaults are about those of spot machines and S3 Standard in a large AWS region, in dollars.
@@ -21,6 +21,10 @@ pub struct Prices {
     /// Likewise, of a million writes to the store.
     #[arg(long, value_name = "PRICE", default_value_t = 5.0)]
     pub price_per_million_puts: f64,
+
+    /// Likewise, of a gigabyte between two zones, for the sender and the receiver together.
+    #[arg(long, value_name = "PRICE", default_value_t = 0.02)]
+    pub price_per_cross_zone_gb: f64,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -28,19 +32,22 @@ pub struct Bill {
     pub core_seconds: f64,
     pub store_gets: u64,
     pub store_puts: u64,
+    #[serde(default)]
+    pub cross_zone_bytes: u64,
     pub price: f64,
 }
 
 impl Prices {
     pub fn bill(&self, stats: &QueryStats) -> Bill {
-        let (core_seconds, QueryStats { store_gets, store_puts, .. }) = (stats.billed_cpu_us as f64 / 1e6, *stats);
-        let requests =
-            store_gets as f64 * self.price_per_million_gets + store_puts as f64 * self.price_per_million_puts;
-        Bill {
-            core_seconds,
-            store_gets,
-            store_puts,
-            price: core_seconds / 3600.0 * self.price_per_core_hour + requests / 1e6,
-        }
+        let QueryStats { billed_cpu_us: cpu_us, store_gets, store_puts, cross_zone_bytes, .. } = *stats;
+        let price = self.of(TaskMetrics { cpu_us, store_gets, store_puts, cross_zone_bytes, ..TaskMetrics::default() });
+        Bill { core_seconds: cpu_us as f64 / 1e6, store_gets, store_puts, cross_zone_bytes, price }
+    }
+
+    pub fn of(&self, used: TaskMetrics) -> f64 {
+        used.cpu_us as f64 / 3600e6 * self.price_per_core_hour
+            + used.store_gets as f64 / 1e6 * self.price_per_million_gets
+            + used.store_puts as f64 / 1e6 * self.price_per_million_puts
+            + used.cross_zone_bytes as f64 / 1e9 * self.price_per_cross_zone_gb
     }
 }

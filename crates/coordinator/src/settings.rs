@@ -109,6 +109,10 @@ pub struct Settings {
     #[arg(long, value_name = "BYTES", value_parser = parse_bytes, default_value_t = defaults().recovery_bytes_per_s)]
     pub recovery_bytes_per_s: u64,
 
+    /// A query keeps its shuffles within one zone, unless it is more work than that zone does in this time. With 0 none does.
+    #[arg(long, value_name = "SECONDS", default_value_t = defaults().span_zones_after.as_secs())]
+    pub span_zones_after_seconds: u64,
+
     /// A saved output whose worker has gone is downloaded and served by another, if this many tasks have yet to read it.
     #[arg(long, value_name = "N", default_value_t = defaults().restore_for_readers, value_parser = value_parser!(u32).range(1..))]
     pub restore_for_readers: u32,
@@ -153,6 +157,7 @@ impl Settings {
             longest_wait: self.longest_wait_seconds.map(Duration::from_secs),
             max_queued: self.max_queued,
             recovery_bytes_per_s: self.recovery_bytes_per_s,
+            span_zones_after: Duration::from_secs(self.span_zones_after_seconds),
             restore_for_readers: self.restore_for_readers,
             inline_result_bytes: self.inline_result_bytes.try_into().unwrap_or(u32::MAX),
             #[cfg(feature = "sabotage")]

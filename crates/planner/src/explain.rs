@@ -59,11 +59,15 @@ impl Account {
 
 /// `None` for a stage that has not really run.
 pub fn effort(sizes: &StageSizes) -> Option<String> {
-    let Effort { elapsed_ms, metrics, slowest_task_us, tasks_rerun } = sizes.effort;
+    let Effort { elapsed_ms, metrics, slowest_task_us, tasks_rerun, price_billionths } = sizes.effort;
     let skew = (slowest_task_us * u64::from(sizes.tasks)) as f64 / NonZero::new(metrics.run_us)?.get() as f64;
     let mut line =
         format!("  [{elapsed_ms} ms, {} ms of CPU, skew {skew:.1}x, {tasks_rerun} re-run", metrics.cpu_us / 1000);
-    for (what, bytes) in [("scanned", metrics.scanned_bytes), ("spilled", metrics.spilled_bytes)] {
+    for (what, bytes) in [
+        ("scanned", metrics.scanned_bytes),
+        ("spilled", metrics.spilled_bytes),
+        ("from other zones", metrics.cross_zone_bytes),
+    ] {
         if bytes > 0 {
             line += &format!(", {what} {}", human_readable_size(bytes as usize));
         }
@@ -71,7 +75,7 @@ pub fn effort(sizes: &StageSizes) -> Option<String> {
     if metrics.store_gets + metrics.store_puts > 0 {
         line += &format!(", {} reads and {} writes of the store", metrics.store_gets, metrics.store_puts);
     }
-    Some(line + "]")
+    Some(format!("{line}, price {:.6}]", price_billionths as f64 / 1e9))
 }
 
 /// The last stage first, as the root of a plan comes first.

@@ -28,8 +28,8 @@ pub use log::{
     Acceptance, Choice, Ending, Entry, Outcome, PageAddress, PageLookup, QueryLog, Record, Release, Segment,
 };
 pub use message::{
-    Envelope, Failure, Hold, Holding, Launch, Load, Miss, MissReason, OutputLocation, Risk, Saving, ShuffleLocations,
-    ToCoordinator, ToWorker, WorkerInfo,
+    Envelope, Failure, Hold, Holder, Holding, Launch, Load, Miss, MissReason, OutputLocation, Risk, Saving,
+    ShuffleLocations, ToCoordinator, ToWorker, WorkerInfo,
 };
 pub use output::{Generation, Output, Pages, TaskMetrics};
 pub use profile::{AttemptEnd, AttemptSpan, Mark, MarkKind, Profile, QueryStats, StageProfile, Wait, Waits};

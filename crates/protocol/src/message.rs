@@ -29,6 +29,8 @@ pub struct WorkerInfo {
     /// Where its peers fetch outputs.
     pub url: Arc<str>,
     pub pool: Arc<str>,
+    /// Empty if it does not know.
+    pub zone: Arc<str>,
     /// How many tasks it runs at once.
     pub slots: u32,
     pub memory_bytes: u64,
@@ -307,9 +309,16 @@ pub enum Hold {
 pub struct ShuffleLocations {
     pub stage: StageId,
     pub history: Generation,
-    pub holders: Vec<(NodeId, Arc<str>)>,
+    pub holders: Vec<Holder>,
     /// By task index. `None`, like a task that is not listed, is being rebuilt or restored: wait for a patch.
     pub outputs: Vec<(u32, Option<OutputLocation>)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holder {
+    pub id: NodeId,
+    pub url: Arc<str>,
+    pub zone: Arc<str>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -37,6 +37,8 @@ pub struct TaskMetrics {
     pub paused_us: u64,
     pub scanned_bytes: u64,
     pub fetched_bytes: u64,
+    /// Those of `fetched_bytes` that came from workers in other zones.
+    pub cross_zone_bytes: u64,
     pub spilled_bytes: u64,
     /// Read from the store or written to it.
     pub store_bytes: u64,
@@ -73,6 +75,7 @@ impl TaskMetrics {
             paused_us: combine(self.paused_us, other.paused_us),
             scanned_bytes: combine(self.scanned_bytes, other.scanned_bytes),
             fetched_bytes: combine(self.fetched_bytes, other.fetched_bytes),
+            cross_zone_bytes: combine(self.cross_zone_bytes, other.cross_zone_bytes),
             spilled_bytes: combine(self.spilled_bytes, other.spilled_bytes),
             store_bytes: combine(self.store_bytes, other.store_bytes),
             store_gets: combine(self.store_gets, other.store_gets),

@@ -22,6 +22,7 @@ pub struct QueryStats {
     pub billed_cpu_us: u64,
     pub store_gets: u64,
     pub store_puts: u64,
+    pub cross_zone_bytes: u64,
 }
 
 /// Times are milliseconds since the query was accepted.

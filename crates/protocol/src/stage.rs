@@ -95,4 +95,6 @@ pub struct Effort {
     pub metrics: TaskMetrics,
     pub slowest_task_us: u64,
     pub tasks_rerun: u32,
+    /// In billionths of the operator's currency. The coordinator fills it in, since the scheduler knows no prices.
+    pub price_billionths: u64,
 }

@@ -57,6 +57,7 @@ events! {
     OwnPauseNoticed = "own_pause_noticed",
     AppendUnknown = "append_unknown",
     AppendConflict = "append_conflict",
+    ZoneLeft = "zone_left",
     Takeover = "takeover",
     OutputAdopted = "output_adopted",
     SavedOutputAdopted = "saved_output_adopted",

@@ -56,7 +56,14 @@ fn a_claim_from_a_stale_read_cannot_pass_for_an_earlier_claim() {
 #[test]
 fn a_worker_whose_inventory_comes_after_the_end_is_told_that_nobody_owns_the_query() {
     let (mut scheduler, id) = (scheduler(), NodeId::new(Role::Worker, 1));
-    let hello = ToCoordinator::Hello(WorkerInfo { id, url: "".into(), pool: "".into(), slots: 1, memory_bytes: 0 });
+    let hello = ToCoordinator::Hello(WorkerInfo {
+        id,
+        url: "".into(),
+        pool: "".into(),
+        zone: "".into(),
+        slots: 1,
+        memory_bytes: 0,
+    });
     let holdings = vec![Holding { query: query(), running: Vec::new(), outputs: Vec::new() }];
     for (sequence, message) in (0..).zip([hello, ToCoordinator::Inventory { round: 1, holdings }]) {
         scheduler.handle_message(NOW, id, Envelope { session: 1, sequence, message });

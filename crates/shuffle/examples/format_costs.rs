@@ -106,7 +106,7 @@ async fn ours(input: &[Routed], partitions: u32, lz4: bool, digest: bool) -> Res
 
     let mut known = Locations::default();
     let source = OutputLocation { attempt: id.attempt, holder: Some(0), saved: false };
-    let (holders, history) = (vec![(me, "".into())], Generation(0));
+    let (holders, history) = (vec![Holder { id: me, url: "".into(), zone: "".into() }], Generation(0));
     known.apply(&Arc::new(ShuffleLocations { stage, history, holders, outputs: vec![(0, Some(source))] }));
     let fetcher = Arc::new(Fetcher {
         me,
@@ -135,7 +135,7 @@ impl Transport for Alone {
 }
 
 impl Observer for Alone {
-    fn fetched(&self, _: u64) {}
+    fn fetched(&self, _: u64, _: Option<&Holder>) {}
     fn missing(&self, _: Vec<Miss>) {}
     fn blocked(&self, _: bool) {}
 }

@@ -28,6 +28,9 @@ enum Command {
         /// In place of the coordinator's default.
         #[arg(long, value_name = "MS", value_parser = milliseconds)]
         long_after_ms: Option<Duration>,
+        /// Makes each pool a zone.
+        #[arg(long)]
+        zones: bool,
     },
     /// Runs one seed again, and prints all that happens.
     Replay {
@@ -38,6 +41,9 @@ enum Command {
         /// As it was given to `fuzz`.
         #[arg(long, value_name = "MS", value_parser = milliseconds)]
         long_after_ms: Option<Duration>,
+        /// As it was given to `fuzz`.
+        #[arg(long)]
+        zones: bool,
     },
     /// Plays a script once, and prints every figure that is not zero.
     Play {
@@ -87,14 +93,14 @@ fn main() -> ExitCode {
 
 fn run(command: Command) -> Result<ExitCode, Box<dyn Error>> {
     match command {
-        Command::Fuzz { from, seeds, mix, sabotage, long_after_ms: long_after } => {
-            let options = fuzz::Options { mix, sabotage, long_after, ..Default::default() };
+        Command::Fuzz { from, seeds, mix, sabotage, long_after_ms: long_after, zones } => {
+            let options = fuzz::Options { mix, sabotage, long_after, zones, ..Default::default() };
             return Ok(verdict(&fuzz::run_seeds(from..from + seeds, options)));
         }
-        Command::Replay { seed, mix, long_after_ms: long_after } => {
+        Command::Replay { seed, mix, long_after_ms: long_after, zones } => {
             return Ok(verdict(&fuzz::run_seed(
                 seed,
-                fuzz::Options { mix, long_after, trace: true, ..Default::default() },
+                fuzz::Options { mix, long_after, zones, trace: true, ..Default::default() },
             )));
         }
         Command::Play { script, variables, seed, timeline } => {

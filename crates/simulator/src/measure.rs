@@ -62,6 +62,7 @@ pub struct Measures {
     pub cpu: Duration,
     /// Between workers.
     pub shuffled_bytes: u64,
+    pub cross_zone_bytes: u64,
     /// From coordinators to workers.
     pub order_bytes: u64,
     pub samples: Vec<Sample>,

@@ -20,6 +20,8 @@ pub struct Settings {
     pub slots: u32,
     /// Workers are dealt out over this many capacity pools.
     pub pools: u32,
+    /// And the pools over this many zones.
+    pub zones: u32,
     /// For each node, each way.
     pub node_bytes_per_s: f64,
     /// One way, between any two nodes.
@@ -66,6 +68,7 @@ impl Default for Settings {
             takeover_after: Duration::from_millis(2500),
             slots: 4,
             pools: 5,
+            zones: 1,
             node_bytes_per_s: 3.125e9 / 8.0,
             network_delay: Duration::from_micros(250),
             ledger_delay: Duration::from_millis(4),

@@ -15,8 +15,8 @@ fn ten_thousand_seeds_keep_every_promise_and_reach_every_rare_path() {
     assert_eq!(summary.violations, []);
     // Only coinciding faults keep a query without an owner for long enough, and the next test requires it of them.
     // Only a crowd of queries fills a lane, and `endless-beside-others.txt` requires that.
-    // Likewise only the mix with sick workers has poison tasks.
-    let elsewhere = [Event::AbandonedAttemptStopped, Event::Evicted, Event::WorkerCrashed];
+    // Likewise only the mix with sick workers has poison tasks, and only the test of zones has more than one.
+    let elsewhere = [Event::AbandonedAttemptStopped, Event::Evicted, Event::WorkerCrashed, Event::ZoneLeft];
     let expected = summary.counters.iter().filter(|(event, _)| !elsewhere.contains(event));
     let unreached: Vec<_> = expected.filter(|(_, count)| *count == 0).collect();
     assert_eq!(unreached, []);
@@ -61,6 +61,15 @@ fn the_promises_hold_when_results_pause_for_their_readers() {
         let summary = fuzz::run_seeds(0..1500, Options { mix, unread_bytes: Some(2 << 20), ..Options::default() });
         assert_eq!(summary.violations, []);
         assert_ne!(summary.fingerprint, fuzz::run_seeds(0..1500, Options { mix, ..Options::default() }).fingerprint);
+    }
+}
+
+#[test]
+fn the_promises_hold_when_queries_keep_to_zones() {
+    for mix in [Mix::Scattered, Mix::Coinciding, Mix::Sick] {
+        let summary = fuzz::run_seeds(0..1000, Options { mix, zones: true, ..Options::default() });
+        assert_eq!(summary.violations, []);
+        assert!(summary.counters.get(Event::ZoneLeft) > 0);
     }
 }
 

@@ -1,4 +1,4 @@
-//! Notices from the metadata services of AWS, GCP and Azure, and AWS's early warning.
+//! Notices from the metadata services of AWS, GCP and Azure, AWS's early warning, and the machine's zone.
 
 use std::time::Duration;
 
@@ -15,6 +15,7 @@ const ROUNDS_PER_WARNING: u32 = 4;
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 /// Azure switches its service on at the first request, and says that this may take two minutes.
 const AZURE_ANSWER_WITHIN: Duration = Duration::from_secs(130);
+const ZONE_TRIES: u32 = 2;
 const REBALANCE: &str = "events/recommendations/rebalance";
 /// GCP says only that the machine is preempted, and documents how long that leaves.
 const GCP_NOTICE: Duration = Duration::from_secs(30);
@@ -52,6 +53,18 @@ impl Watch {
             None => std::future::pending().await,
         }
     }
+}
+
+/// `None` if the service does not say, after a few tries.
+pub async fn zone(cloud: Cloud, url: &Url) -> reqwest::Result<Option<String>> {
+    let mut service = Service::new(cloud, url)?;
+    for _ in 0..ZONE_TRIES {
+        match service.zone().await {
+            Ok(zone) => return Ok(zone),
+            Err(error) => tracing::warn!(%error, "cannot ask the metadata service for the zone; give --zone"),
+        }
+    }
+    Ok(None)
 }
 
 struct Service {
@@ -117,6 +130,21 @@ impl Service {
             Cloud::Gcp => self.ask_gcp().await,
             Cloud::Azure => self.ask_azure().await,
         }
+    }
+
+    async fn zone(&mut self) -> reqwest::Result<Option<String>> {
+        let request = match self.cloud {
+            Cloud::Aws => match self.get_aws("placement/availability-zone").await? {
+                Some(zone) => return Ok(Some(zone.text().await?)),
+                None => return Ok(None),
+            },
+            Cloud::Gcp => self.get("/computeMetadata/v1/instance/zone").header("Metadata-Flavor", "Google"),
+            Cloud::Azure => self
+                .get("/metadata/instance/compute/zone?api-version=2021-02-01&format=text")
+                .header("Metadata", "true"),
+        };
+        // GCP's comes after the path of its project.
+        Ok(text(request).await?.rsplit('/').next().map(str::to_owned))
     }
 
     async fn ask_aws(&mut self) -> reqwest::Result<Option<Duration>> {

@@ -53,7 +53,7 @@ impl Driver {
         metrics: Arc<Metrics>,
         warming: JoinHandle<()>,
     ) -> Self {
-        let (clock, (queries, events)) = (Clock::start(), Queries::new(runner));
+        let (clock, (queries, events)) = (Clock::start(), Queries::new(runner, info.zone.clone()));
         let machine = Worker::new(info, settings.machine(), clock.now());
         Self {
             machine,

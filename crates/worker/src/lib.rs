@@ -81,6 +81,7 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
         id,
         url: listener.url().into(),
         pool: settings.pool.as_str().into(),
+        zone: zone(&settings).await?.into(),
         slots: settings.cores.get(),
         memory_bytes: settings.memory,
     };
@@ -110,6 +111,15 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
     };
     listener.serve(router, until_drained).await;
     Ok(())
+}
+
+/// A worker that cannot find out works all the same.
+async fn zone(settings: &Settings) -> reqwest::Result<String> {
+    Ok(match (&settings.zone, settings.notice_source) {
+        (Some(zone), _) => zone.clone(),
+        (None, Some(cloud)) => cloud::zone(cloud, &settings.metadata_url).await?.unwrap_or_default(),
+        (None, None) => String::new(),
+    })
 }
 
 fn routes(id: NodeId, metrics: Arc<Metrics>) -> Router {

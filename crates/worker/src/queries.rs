@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use holdfast_exec::SharedBuilds;
 use holdfast_protocol::{
-    AttemptId, Failure, Generation, Launch, Miss, Output, QueryId, Read, ShuffleLocations, StageId, TaskMetrics,
+    AttemptId, Failure, Generation, Holder, Launch, Miss, Output, QueryId, Read, ShuffleLocations, StageId, TaskMetrics,
 };
 use holdfast_sharing::{Priority, Ticket};
 use holdfast_shuffle::{HeldOutput, Input, Locations, Observer, ShuffleError, save_report};
@@ -40,6 +40,7 @@ type Wait = ((StageId, Generation), Read);
 
 pub struct Queries {
     runner: Arc<Runner>,
+    zone: Arc<str>,
     events: mpsc::UnboundedSender<Event>,
     queries: HashMap<QueryId, Query>,
     visits: u64,
@@ -66,9 +67,16 @@ struct Running {
     /// Its CPU time when that was last seen to have grown.
     progress: (u64, Instant),
     reads: Vec<Wait>,
-    fetched_bytes: Arc<AtomicU64>,
+    fetched: Arc<Fetched>,
     blocked_since: Option<Instant>,
     blocked_for: Duration,
+}
+
+/// By all of an attempt's readers.
+#[derive(Default)]
+struct Fetched {
+    bytes: AtomicU64,
+    cross_zone_bytes: AtomicU64,
 }
 
 impl Drop for Running {
@@ -81,24 +89,32 @@ impl Drop for Running {
 impl Running {
     fn metrics(&self) -> TaskMetrics {
         let blocked = self.blocked_for + self.blocked_since.map_or(Duration::ZERO, |since| since.elapsed());
-        let (blocked_us, fetched_bytes) = (blocked.as_micros() as u64, self.fetched_bytes.load(Relaxed));
+        let (blocked_us, fetched_bytes) = (blocked.as_micros() as u64, self.fetched.bytes.load(Relaxed));
+        let cross_zone_bytes = self.fetched.cross_zone_bytes.load(Relaxed);
         let (paused_us, result_bytes) =
             (self.allowance.paused_for().as_micros() as u64, self.allowance.written_bytes());
-        TaskMetrics { blocked_us, paused_us, result_bytes, fetched_bytes, ..self.computation.metrics() }
+        TaskMetrics {
+            blocked_us,
+            paused_us,
+            result_bytes,
+            fetched_bytes,
+            cross_zone_bytes,
+            ..self.computation.metrics()
+        }
     }
 }
 
 impl Queries {
-    pub fn new(runner: Arc<Runner>) -> (Self, mpsc::UnboundedReceiver<Event>) {
+    pub fn new(runner: Arc<Runner>, zone: Arc<str>) -> (Self, mpsc::UnboundedReceiver<Event>) {
         let (events, received) = mpsc::unbounded_channel();
-        (Self { runner, events, queries: HashMap::new(), visits: 0, counted: Vec::new() }, received)
+        (Self { runner, zone, events, queries: HashMap::new(), visits: 0, counted: Vec::new() }, received)
     }
 
     pub fn start(&mut self, id: QueryId, launch: Launch) {
-        let (runner, reporter) = (self.runner.clone(), self.reporter(&id));
+        let (runner, zone, reporter) = (self.runner.clone(), self.zone.clone(), self.reporter(&id));
         let (query, attempt) = (self.query(&id), launch.id);
         let reads: Vec<Wait> = launch.inputs.iter().copied().zip(launch.task.reads.iter().cloned()).collect();
-        let fetched_bytes = Arc::new(AtomicU64::new(0));
+        let fetched = Arc::new(Fetched::default());
         let input = |wait: &Wait| Input {
             fetcher: runner.fetcher.clone(),
             query: id.clone(),
@@ -108,7 +124,8 @@ impl Queries {
             observer: Arc::new(Watcher {
                 reporter: reporter.clone(),
                 wait: wait.clone(),
-                bytes: fetched_bytes.clone(),
+                zone: zone.clone(),
+                fetched: fetched.clone(),
             }),
         };
         let (inputs, pool) = (reads.iter().map(input).collect(), runner.memory.pool(launch.spill_level));
@@ -132,7 +149,7 @@ impl Queries {
             pool,
             progress: (0, Instant::now()),
             reads,
-            fetched_bytes,
+            fetched,
             blocked_since: None,
             blocked_for: Duration::ZERO,
         };
@@ -367,12 +384,16 @@ impl Reporter {
 struct Watcher {
     reporter: Reporter,
     wait: Wait,
-    bytes: Arc<AtomicU64>,
+    zone: Arc<str>,
+    fetched: Arc<Fetched>,
 }
 
 impl Observer for Watcher {
-    fn fetched(&self, bytes: u64) {
-        self.bytes.fetch_add(bytes, Relaxed);
+    fn fetched(&self, bytes: u64, from: Option<&Holder>) {
+        self.fetched.bytes.fetch_add(bytes, Relaxed);
+        if from.is_some_and(|holder| holder.zone != self.zone) {
+            self.fetched.cross_zone_bytes.fetch_add(bytes, Relaxed);
+        }
     }
 
     fn missing(&self, misses: Vec<Miss>) {

@@ -76,6 +76,10 @@ pub struct Settings {
     #[arg(long, value_name = "NAME", default_value = "default")]
     pub pool: String,
 
+    /// This machine's availability zone. With --notice-source, the cloud is asked if it is not given.
+    #[arg(long, value_name = "NAME")]
+    pub zone: Option<String>,
+
     /// The cloud whose metadata service to ask for notices, besides SIGTERM and POST /v1/notice.
     #[arg(long, value_name = "CLOUD")]
     pub notice_source: Option<Cloud>,

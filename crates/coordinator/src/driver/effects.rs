@@ -61,10 +61,13 @@ impl Effects {
         step: u32,
         plan: Bytes,
         progress: Bytes,
-        finished: Vec<StageSizes>,
+        mut finished: Vec<StageSizes>,
         fleet: Fleet,
     ) {
         let settings = self.settings.clone();
+        for StageSizes { effort, .. } in &mut finished {
+            effort.price_billionths = (settings.prices.of(effort.metrics) * 1e9) as u64;
+        }
         let advance = move || holdfast_planner::advance(&plan, &progress, &finished, &settings.planner, fleet);
         let result = self.steps.run_accepted(advance).await;
         self.driver.post(Event::Planned { query, step, result }).await;

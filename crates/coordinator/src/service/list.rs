@@ -35,6 +35,7 @@ pub enum NodeDetails {
 #[derive(Clone, Debug, Serialize)]
 pub struct WorkerDetails {
     pub pool: Arc<str>,
+    pub zone: Option<Arc<str>>,
     pub slots: u32,
     pub memory_bytes: u64,
     pub attempts: u32,
@@ -100,6 +101,7 @@ fn worker_node(view: WorkerView) -> Node {
     let (slots, memory_bytes) = (info.slots, info.memory_bytes);
     let details = NodeDetails::Worker(WorkerDetails {
         pool: info.pool,
+        zone: Some(info.zone).filter(|zone| !zone.is_empty()),
         slots,
         memory_bytes,
         attempts,

@@ -74,6 +74,7 @@ fn queries(rows: &[Digest], prices: &Prices) -> Result<RecordBatch, ArrowError> 
         ("core_seconds", billed(|bill| bill.core_seconds)),
         ("store_gets", counts(rows, |row| row.stats.store_gets)),
         ("store_puts", counts(rows, |row| row.stats.store_puts)),
+        ("cross_zone_bytes", counts(rows, |row| row.stats.cross_zone_bytes)),
         ("price", billed(|bill| bill.price)),
         ("sql", texts(rows, |row| &row.sql)),
     ])
@@ -86,6 +87,7 @@ fn nodes(rows: &[Node]) -> Result<RecordBatch, ArrowError> {
         ("state", texts(rows, |row| row.state)),
         ("url", texts(rows, |row| &row.url)),
         ("pool", texts(rows, |row| row.worker().map(|worker| &worker.pool))),
+        ("zone", texts(rows, |row| row.worker().and_then(|worker| worker.zone.as_ref()))),
         ("slots", counts(rows, |row| row.worker().map(|worker| u64::from(worker.slots)))),
         ("memory_bytes", counts(rows, |row| row.worker().map(|worker| worker.memory_bytes))),
         ("attempts", counts(rows, |row| row.worker().map(|worker| u64::from(worker.attempts)))),

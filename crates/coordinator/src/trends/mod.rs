@@ -124,6 +124,7 @@ mod tests {
         price_per_core_hour_on_demand: 1.0,
         price_per_million_gets: 0.0,
         price_per_million_puts: 0.0,
+        price_per_cross_zone_gb: 0.0,
     };
 
     #[test]

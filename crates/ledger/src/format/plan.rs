@@ -108,4 +108,5 @@ message!(TaskMetrics for live::TaskMetrics {
     paused_us: u64 = (uint64, tag = "12"),
     store_gets: u64 = (uint64, tag = "20"),
     store_puts: u64 = (uint64, tag = "21"),
+    cross_zone_bytes: u64 = (uint64, tag = "30"),
 });

@@ -31,6 +31,7 @@ message!(QueryStats for live::QueryStats {
     billed_cpu_us: u64 = (uint64, tag = "10"),
     store_gets: u64 = (uint64, tag = "11"),
     store_puts: u64 = (uint64, tag = "12"),
+    cross_zone_bytes: u64 = (uint64, tag = "30"),
 });
 
 message!(Waits for live::Waits {

@@ -349,7 +349,7 @@ impl Fleet {
 
     fn reindex(&mut self, id: NodeId) {
         match self.members.get(&id).filter(|member| self.state(member) == NodeState::Active) {
-            Some(member) => self.placement.set(id, member.info.slots.max(1), member.occupancy),
+            Some(member) => self.placement.set(&member.info, member.occupancy),
             None => self.placement.remove(id),
         }
     }

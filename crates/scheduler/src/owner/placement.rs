@@ -4,8 +4,9 @@
 //! of spreading each lane evenly, and of finding the caches that have a task's data.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use holdfast_protocol::{Lane, Load, NodeId};
+use holdfast_protocol::{Lane, Load, NodeId, WorkerInfo};
 
 use crate::hash;
 
@@ -37,6 +38,7 @@ impl Occupancy {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Candidate {
+    zone: ZoneId,
     slots: u32,
     /// The attempts of all coordinators, by lane.
     attempts: [u32; 3],
@@ -59,40 +61,48 @@ impl Candidate {
     }
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct ZoneId(usize);
+
+/// Its workers that take tasks. Those that do not know their zones make up one without a name.
+#[derive(Debug, Default)]
+struct Zone {
+    name: Arc<str>,
+    /// By lane.
+    ranked: [BTreeSet<Rank>; 3],
+    slots: u32,
+    attempts: u32,
+    safe_workers: usize,
+}
+
 /// The workers that take tasks.
 #[derive(Debug)]
 pub(super) struct Placement {
     salt: u64,
     candidates: BTreeMap<NodeId, Candidate>,
-    /// By lane.
-    ranked: [BTreeSet<Rank>; 3],
+    zones: Vec<Zone>,
     ring: BTreeMap<u64, NodeId>,
-    slots: u32,
-    safe_workers: usize,
 }
 
 impl Placement {
     pub fn new(me: NodeId) -> Self {
-        Self {
-            salt: me.number(),
-            candidates: BTreeMap::new(),
-            ranked: Default::default(),
-            ring: BTreeMap::new(),
-            slots: 0,
-            safe_workers: 0,
-        }
+        Self { salt: me.number(), candidates: BTreeMap::new(), zones: Vec::new(), ring: BTreeMap::new() }
     }
 
-    pub fn set(&mut self, id: NodeId, slots: u32, occupancy: Occupancy) {
+    pub fn set(&mut self, info: &WorkerInfo, occupancy: Occupancy) {
+        let (id, slots, zone) = (info.id, info.slots.max(1), self.zone_named(&info.zone));
         let attempts = std::array::from_fn(|lane| occupancy.mine[lane] + occupancy.reported.others[lane]);
-        let candidate = Candidate { slots, attempts, warming: occupancy.reported.warming, at_risk: occupancy.at_risk };
+        let candidate =
+            Candidate { zone, slots, attempts, warming: occupancy.reported.warming, at_risk: occupancy.at_risk };
         match self.candidates.insert(id, candidate) {
             Some(before) if before == candidate => return,
             Some(before) => self.unlist(id, before),
             None => self.ring.extend(ring_points(id).map(|point| (point, id))),
         }
-        self.slots += slots;
-        self.safe_workers += usize::from(!occupancy.at_risk);
+        let zone = &mut self.zones[zone.0];
+        zone.slots += slots;
+        zone.attempts += attempts.iter().sum::<u32>();
+        zone.safe_workers += usize::from(!occupancy.at_risk);
         self.each_list(id, candidate, |list, rank| list.insert(rank));
     }
 
@@ -106,19 +116,50 @@ impl Placement {
     }
 
     fn unlist(&mut self, id: NodeId, candidate: Candidate) {
-        self.slots -= candidate.slots;
-        self.safe_workers -= usize::from(!candidate.at_risk);
+        let zone = &mut self.zones[candidate.zone.0];
+        zone.slots -= candidate.slots;
+        zone.attempts -= candidate.attempts.iter().sum::<u32>();
+        zone.safe_workers -= usize::from(!candidate.at_risk);
         self.each_list(id, candidate, |list, rank| list.remove(&rank));
     }
 
     fn each_list(&mut self, id: NodeId, candidate: Candidate, change: fn(&mut BTreeSet<Rank>, Rank) -> bool) {
         for lane in Lane::ALL {
-            change(&mut self.ranked[lane as usize], candidate.rank(lane, id, self.salt));
+            change(&mut self.zones[candidate.zone.0].ranked[lane as usize], candidate.rank(lane, id, self.salt));
         }
     }
 
+    fn zone_named(&mut self, name: &Arc<str>) -> ZoneId {
+        ZoneId(self.zones.iter().position(|zone| zone.name == *name).unwrap_or_else(|| {
+            self.zones.push(Zone { name: name.clone(), ..Zone::default() });
+            self.zones.len() - 1
+        }))
+    }
+
+    /// All that have ever had a worker.
+    pub fn zones(&self) -> impl Iterator<Item = ZoneId> + use<> {
+        (0..self.zones.len()).map(ZoneId)
+    }
+
+    pub fn zone_of(&self, id: NodeId) -> Option<ZoneId> {
+        self.candidates.get(&id).map(|candidate| candidate.zone)
+    }
+
+    pub fn is_in(&self, id: NodeId, zone: Option<ZoneId>) -> bool {
+        zone.is_none() || self.zones.len() == 1 || self.zone_of(id) == zone
+    }
+
+    pub fn slots_in(&self, zone: ZoneId) -> u32 {
+        self.zones[zone.0].slots
+    }
+
+    /// Attempts for each slot.
+    pub fn load_in(&self, zone: ZoneId) -> f64 {
+        f64::from(self.zones[zone.0].attempts) / f64::from(self.slots_in(zone).max(1))
+    }
+
     pub fn slots(&self) -> u32 {
-        self.slots
+        self.zones.iter().map(|zone| zone.slots).sum()
     }
 
     pub fn workers(&self) -> usize {
@@ -151,21 +192,22 @@ impl Placement {
     }
 
     /// The workers whose caches should hold the data with this key, best first. A join or a leave moves few keys.
-    pub fn homes(&self, affinity: u64) -> impl Iterator<Item = NodeId> {
+    pub fn homes(&self, affinity: u64, zone: Option<ZoneId>) -> impl Iterator<Item = NodeId> {
         let point = hash::mix(affinity, 0);
-        self.ring.range(point..).chain(self.ring.range(..point)).map(|(_, &id)| id)
+        let homes = self.ring.range(point..).chain(self.ring.range(..point)).map(|(_, &id)| id);
+        homes.filter(move |&id| self.is_in(id, zone))
     }
 
     /// The first of the `homes` whose pool is not drying up, if one is near.
-    pub fn safe_home(&self, affinity: u64) -> Option<NodeId> {
-        let safe = self.homes(affinity).take(SEARCH_LIMIT).find(|id| !self.candidates[id].at_risk);
-        safe.or_else(|| self.homes(affinity).next())
+    pub fn safe_home(&self, affinity: u64, zone: Option<ZoneId>) -> Option<NodeId> {
+        let safe = self.homes(affinity, zone).take(SEARCH_LIMIT).find(|id| !self.candidates[id].at_risk);
+        safe.or_else(|| self.homes(affinity, zone).next()).or_else(|| self.homes(affinity, None).next())
     }
 
-    /// The first few `homes` but for `worker`. If that one is new, the first of them was the home before it came.
+    /// The first few `homes` in the zone of `worker`, but for itself. If that one is new, the first of them was the home before it came.
     pub fn other_homes(&self, affinity: u64, worker: NodeId) -> Vec<NodeId> {
         let mut others = Vec::new();
-        for id in self.homes(affinity).take(SEARCH_LIMIT) {
+        for id in self.homes(affinity, self.zone_of(worker)).take(SEARCH_LIMIT) {
             if id != worker && !others.contains(&id) && !self.candidates[&id].warming {
                 others.push(id);
             }
@@ -176,11 +218,19 @@ impl Placement {
         others
     }
 
-    pub fn least_busy(&self, lane: Lane, shuns_risk: bool, allowed: impl Fn(NodeId) -> bool) -> Option<NodeId> {
-        let shuns_risk = shuns_risk && self.safe_workers > 0;
-        (self.ranked[lane as usize].iter().take(SEARCH_LIMIT))
-            .find(|&&(at_risk, .., id)| !(at_risk && shuns_risk) && allowed(id))
-            .map(|&(.., id)| id)
+    /// Of that zone, or else of all.
+    pub fn least_busy(
+        &self,
+        zone: Option<ZoneId>,
+        lane: Lane,
+        shuns_risk: bool,
+        allowed: impl Fn(NodeId) -> bool,
+    ) -> Option<NodeId> {
+        let zones = zone.map_or(&self.zones[..], |zone| &self.zones[zone.0..=zone.0]);
+        let shuns_risk = shuns_risk && zones.iter().any(|zone| zone.safe_workers > 0);
+        let will_do = |&&(at_risk, .., id): &&Rank| !(at_risk && shuns_risk) && allowed(id);
+        let best = zones.iter().filter_map(|zone| zone.ranked[lane as usize].iter().take(SEARCH_LIMIT).find(will_do));
+        best.min().map(|&(.., id)| id)
     }
 }
 

@@ -3,13 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use holdfast_protocol::{Attempt, NodeId, OutputLocation, ShuffleLocations};
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Holder {
-    pub id: NodeId,
-    pub url: Arc<str>,
-}
+use holdfast_protocol::{Attempt, Holder, OutputLocation, ShuffleLocations};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct Location {
@@ -50,5 +44,5 @@ impl Locations {
 fn resolve(locations: &ShuffleLocations, location: Option<OutputLocation>) -> Option<Location> {
     let OutputLocation { attempt, holder, saved } = location?;
     let holder = holder.and_then(|index| locations.holders.get(index as usize));
-    Some(Location { attempt, holder: holder.map(|(id, url)| Holder { id: *id, url: url.clone() }), saved })
+    Some(Location { attempt, holder: holder.cloned(), saved })
 }

@@ -10,7 +10,7 @@ use std::ops::Range;
 use holdfast_protocol::AttemptId;
 use serde::{Deserialize, Serialize};
 
-pub use self::locations::{Holder, Locations};
+pub use self::locations::Locations;
 pub use self::progress::{Fetch, Progress, Vanished};
 
 /// What is left to read of one output.

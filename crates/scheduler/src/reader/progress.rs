@@ -7,10 +7,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
-use holdfast_protocol::{AttemptId, Miss, MissReason, NodeId, Read, StageId, TaskId};
+use holdfast_protocol::{AttemptId, Holder, Miss, MissReason, NodeId, Read, StageId, TaskId};
 
 use super::Want;
-use super::locations::{Holder, Location, Locations};
+use super::locations::{Location, Locations};
 use crate::Time;
 
 const WANTS_PER_REQUEST: usize = 256;

@@ -14,7 +14,7 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 pub use fetch::{Fetcher, Reply, Transport};
 use futures::{FutureExt, Stream};
-use holdfast_protocol::{Miss, QueryId, Read, StageId};
+use holdfast_protocol::{Holder, Miss, QueryId, Read, StageId};
 use holdfast_scheduler::Time;
 pub use holdfast_scheduler::reader::Locations;
 use holdfast_scheduler::reader::{Fetch, Progress, Vanished};
@@ -37,8 +37,8 @@ const REPORT_EVERY: Duration = Duration::from_secs(1);
 
 /// Hears how the readers of one attempt are doing.
 pub trait Observer: Send + Sync {
-    /// Bytes that came from a peer or the store.
-    fn fetched(&self, bytes: u64);
+    /// Bytes that came from a peer, or else from the store.
+    fn fetched(&self, bytes: u64, from: Option<&Holder>);
     /// Repeated about once a second while it lasts.
     fn missing(&self, misses: Vec<Miss>);
     /// A reader has nothing left but what is lost. Each `true` is followed by one `false`.
@@ -219,14 +219,16 @@ impl Reader {
     }
 
     fn land(&mut self, fetch: Fetch, outcome: Outcome) -> Result<(), Vanished> {
-        let holder = fetch.holder.map(|holder| holder.id);
+        let holder = fetch.holder.as_ref().map(|holder| holder.id);
         let mut wants = fetch.wants.into_iter();
         match (outcome, holder) {
             (Ok(answers), _) => {
                 self.pace.note_reply(answers.iter().map(Answer::bytes).sum());
                 for (answer, mut want) in answers.into_iter().zip(wants.by_ref()) {
-                    let remote = holder != Some(self.input.fetcher.me);
-                    match (self.accept(answer, &mut want, remote), holder) {
+                    if holder != Some(self.input.fetcher.me) {
+                        self.input.observer.fetched(answer.bytes(), fetch.holder.as_ref());
+                    }
+                    match (self.accept(answer, &mut want), holder) {
                         (true, _) => self.progress.advanced(want, holder.is_none(), &self.input.locations.borrow()),
                         (false, Some(_)) => self.progress.holder_lost(task(&want)),
                         (false, None) => self.progress.store_failed(task(&want), true, self.now())?,
@@ -243,11 +245,8 @@ impl Reader {
     }
 
     /// Takes all of a piece or none of it.
-    fn accept(&mut self, answer: Answer, want: &mut Want, remote: bool) -> bool {
+    fn accept(&mut self, answer: Answer, want: &mut Want) -> bool {
         let Answer::Piece(piece) = answer else { return false };
-        if remote {
-            self.input.observer.fetched(piece.bytes());
-        }
         match piece.verify(Name::new(&self.input.query, want.output), want) {
             Ok(blocks) => {
                 self.ready_size = blocks.iter().fold(self.ready_size, Size::with);

@@ -9,7 +9,7 @@ use arrow::array::{ArrayRef, AsArray, Int64Array};
 use arrow::datatypes::Int64Type;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
-use holdfast_protocol::{Generation, MissReason, NodeId, Output, OutputLocation, Role, ShuffleLocations, keys};
+use holdfast_protocol::{Generation, Holder, MissReason, NodeId, Output, OutputLocation, Role, ShuffleLocations, keys};
 use object_store::ObjectStoreExt;
 use parking_lot::Mutex;
 use tempfile::TempDir;
@@ -72,7 +72,7 @@ impl Transport for Network {
 }
 
 impl Observer for Network {
-    fn fetched(&self, _: u64) {}
+    fn fetched(&self, _: u64, _: Option<&Holder>) {}
 
     fn missing(&self, misses: Vec<Miss>) {
         self.record.lock().misses = misses;
@@ -124,7 +124,8 @@ impl Fleet {
     }
 
     fn name(&self, task: u32, number: u32, holder: Option<usize>, saved: bool) {
-        let holders = (0..3).map(|holder| (node(holder), holder.to_string().into())).collect();
+        let holders =
+            (0..3).map(|holder| Holder { id: node(holder), url: holder.to_string().into(), zone: "".into() }).collect();
         let source =
             OutputLocation { attempt: attempt(task, number).attempt, holder: holder.map(|at| at as u32), saved };
         let patch = ShuffleLocations {

@@ -48,6 +48,8 @@ pub struct Options {
     pub long_after: Option<Duration>,
     /// In place of the default limit on how far a result gets ahead of its reader.
     pub unread_bytes: Option<u64>,
+    /// Makes each of the pools a zone.
+    pub zones: bool,
     pub trace: bool,
 }
 
@@ -91,7 +93,7 @@ pub fn run_seeds(seeds: Range<u64>, options: Options) -> Summary {
 }
 
 /// Timeouts and limits are often set low, to reach in seconds what would otherwise take hours or terabytes.
-fn settings(random: &mut Random, Options { mix, sabotage, long_after, unread_bytes, .. }: Options) -> Settings {
+fn settings(random: &mut Random, Options { mix, sabotage, long_after, unread_bytes, zones, .. }: Options) -> Settings {
     use Durability::{Adaptive, Drain, Lineage, Restart, WriteThrough};
     let mut settings = Settings {
         durability: random.one_of([Restart, Lineage, Drain, WriteThrough, Adaptive, Adaptive]),
@@ -104,6 +106,7 @@ fn settings(random: &mut Random, Options { mix, sabotage, long_after, unread_byt
         hint_chance: random.one_of([0.0, 0.5, 1.0]),
         ..Settings::default()
     };
+    settings.zones = if zones { settings.pools } else { 1 };
     settings.owner.max_running_adhoc = random.one_of([1, 2, 64]);
     settings.owner.max_queued = random.one_of([1, 4096]);
     settings.owner.recovery_bytes_per_s = random.one_of([64 << 20, 32 << 30]);

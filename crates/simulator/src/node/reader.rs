@@ -26,6 +26,7 @@ pub(super) struct Haul {
     pub has_half: bool,
     pub peer_pieces: u64,
     pub peer_bytes: u64,
+    pub cross_zone_bytes: u64,
     /// When the last holder has sent its part.
     pub sent: Time,
     pub store_requests: u64,
@@ -186,6 +187,8 @@ impl World {
                 if holder != turn.worker {
                     (turn.haul.peer_pieces, turn.haul.peer_bytes) =
                         (turn.haul.peer_pieces + 1, turn.haul.peer_bytes + bytes);
+                    let zone = |index: usize| self.workers[index].pool % self.settings.zones;
+                    turn.haul.cross_zone_bytes += if zone(holder) == zone(turn.worker) { 0 } else { bytes };
                     turn.haul.sent = turn.haul.sent.max(self.workers[holder].host.sending.pass(now, bytes));
                 }
                 window.progress.advanced(want, false, turn.locations);

@@ -271,6 +271,7 @@ impl World {
             let Ok(haul) = haul else { return Step::Fail(Failure::Returned) };
             let input_arrives = self.carry_haul(worker, query, reader.pieces, &haul);
             run.metrics.fetched_bytes += haul.peer_bytes + haul.store_bytes;
+            run.metrics.cross_zone_bytes += haul.cross_zone_bytes;
             return match haul.pieces {
                 0 if haul.has_half => Step::Compute { cpu: Duration::ZERO, input_arrives },
                 0 => {
@@ -311,6 +312,7 @@ impl World {
     /// Returns when all of it has arrived.
     fn carry_haul(&mut self, worker: usize, query: QueryIndex, pieces: u32, haul: &Haul) -> Time {
         self.measures.shuffled_bytes += haul.peer_bytes;
+        self.measures.cross_zone_bytes += haul.cross_zone_bytes;
         // One request takes all that a holder has for the reader.
         let holders = haul.peer_pieces * u64::from(pieces).min(self.measures.workers()) / u64::from(pieces);
         let requests = holders.max(haul.peer_bytes.div_ceil(REQUEST_BYTES));

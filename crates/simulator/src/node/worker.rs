@@ -124,7 +124,8 @@ impl World {
     pub(crate) fn add_worker(&mut self, pool: u32) {
         let (index, host, slots) = (self.workers.len(), self.new_host(), self.settings.slots);
         let (url, memory_bytes) = (Arc::default(), self.settings.memory_bytes());
-        let info = WorkerInfo { id: id(index), url, pool: format!("p{pool}").into(), slots, memory_bytes };
+        let zone = format!("z{}", pool % self.settings.zones).into();
+        let info = WorkerInfo { id: id(index), url, pool: format!("p{pool}").into(), zone, slots, memory_bytes };
         let machine = machine::Worker::new(info, self.settings.worker.clone(), self.now + host.skew);
         self.workers.push(Worker {
             host,

@@ -218,6 +218,8 @@ fn configure(mut settings: Settings, line: &mut Line) -> Result<Settings, Error>
     line.update("durability", &mut settings.durability)?;
     line.update("slots", &mut settings.slots)?;
     line.update("pools", &mut settings.pools)?;
+    line.update("zones", &mut settings.zones)?;
+    line.update("span-zones-after", &mut settings.owner.span_zones_after)?;
     line.update("network-delay", &mut settings.network_delay)?;
     line.update("ledger-delay", &mut settings.ledger_delay)?;
     line.update("store-delay", &mut settings.store_delay)?;

@@ -35,6 +35,9 @@ impl Query {
     /// Returns whether there was a task to start and a worker to take it.
     pub fn launch_one(&mut self, shared: &mut Shared) -> bool {
         let Some(stage) = self.next_stage().filter(|_| self.poison.allows_launch(shared.now)) else { return false };
+        let stage = stage.id();
+        self.settle_in_zone(shared, stage);
+        let stage = &self.graph[stage];
         let rebuild = self.is_rebuild(stage);
         let first = stage.task(stage.need().pending()[0]);
         if self.search.awaits_listing() && (first.was_launched() || self.adoption.may_lack_launches()) {
@@ -48,6 +51,7 @@ impl Query {
             stage,
             attempts: &self.attempts,
             used: self.orders.workers(),
+            zone: self.zone_for(shared, stage),
             lane: self.lane(),
             rebuild,
             waits_for_store: self.workload.waits_for_store(stage.id()),

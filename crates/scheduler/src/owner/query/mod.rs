@@ -26,6 +26,7 @@
 //! | file | question |
 //! |---|---|
 //! | `launch`, `placing` | Which task starts next, and where? |
+//! | `zone` | In which zone do its shuffles stay? |
 //! | `outcomes` | What happens when an attempt ends? |
 //! | `limits` | Has it used more than it may? |
 //! | `stragglers` | Which tasks are taken from a slow worker, or run a second time beside it? |
@@ -61,6 +62,7 @@ mod view;
 mod volatile;
 mod workload;
 mod writer;
+mod zone;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -91,6 +93,7 @@ use self::takeover::Adoption;
 use self::workload::Workload;
 pub(super) use self::writer::Standing;
 use self::writer::Writer;
+use super::placement::ZoneId;
 use super::{Action, AppendOutcome, Shared};
 use crate::{Event, Time};
 
@@ -129,6 +132,7 @@ pub(super) struct Query {
     stall: Stall,
     poison: PoisonBackoff,
     workload: Workload,
+    zone: Option<ZoneId>,
     latency: Latency,
     recorder: ProfileRecorder,
 }
@@ -159,6 +163,7 @@ impl Query {
             stall: Stall::new(shared.now),
             poison: PoisonBackoff::default(),
             workload: Workload::new(&log.acceptance),
+            zone: None,
             latency: Latency::new(
                 recorder.accepted(),
                 if epoch == Epoch::FIRST { Wait::Planning } else { Wait::Takeover },
@@ -278,7 +283,7 @@ impl Query {
         if self.phase == Phase::Running {
             self.search.advance(shared, self.orders.query(), &self.graph);
             self.inform_adopted(shared);
-            self.restores.start_queued(shared, &mut self.graph, &mut self.orders);
+            self.restores.start_queued(shared, &mut self.graph, &mut self.orders, self.zone);
             self.send_patches(shared);
             self.planning.ask(shared, self.orders.query(), &self.acceptance.plan, &self.graph);
             self.review_standing(shared);

@@ -6,7 +6,7 @@ use holdfast_protocol::{Lane, NodeId};
 
 use super::attempts::Attempts;
 use super::graph::StageState;
-use crate::owner::placement::Placement;
+use crate::owner::placement::{Placement, ZoneId};
 use crate::policy::WAITING_TASKS_PER_SLOT;
 
 /// How far past the first pending task to look for one whose data is cached on a free worker.
@@ -26,6 +26,8 @@ pub(super) struct Placing<'a> {
     pub attempts: &'a Attempts,
     /// The workers that the query has used.
     pub used: &'a BTreeSet<NodeId>,
+    /// The zone that the stage keeps to, if any.
+    pub zone: Option<ZoneId>,
     pub lane: Lane,
     /// Readers may be waiting for it.
     pub rebuild: bool,
@@ -52,7 +54,12 @@ impl Placing<'_> {
     }
 
     fn least_busy(&self, index: u32) -> Option<NodeId> {
-        self.placement.least_busy(self.lane, self.rebuild, |worker| self.suits(index, worker))
+        let within =
+            |zone| self.placement.least_busy(zone, self.lane, self.rebuild, |worker| self.suits(index, worker));
+        // A task that shuns a worker may leave the zone, which may have no other.
+        let rivals = self.attempts.of(self.stage.task_id(index)).map(|(_, attempt)| attempt.worker);
+        let mut shunned = rivals.chain(self.stage.retries(index).failed_on());
+        within(self.zone).or_else(|| shunned.any(|worker| self.placement.slots_of(worker) > 0).then(|| within(None))?)
     }
 
     /// A task near the front whose first home is free, or hardly busier than the worker that would get it otherwise.
@@ -73,11 +80,16 @@ impl Placing<'_> {
     }
 
     fn homes(&self, index: u32) -> impl Iterator<Item = NodeId> {
-        self.stage.definition().tasks[index as usize].affinity.into_iter().flat_map(|key| self.placement.homes(key))
+        self.stage.definition().tasks[index as usize]
+            .affinity
+            .into_iter()
+            .flat_map(|key| self.placement.homes(key, self.zone))
     }
 
     fn is_ideal(&self, index: u32, worker: NodeId) -> bool {
-        self.placement.is_free(worker, self.lane) && self.suits(index, worker)
+        self.placement.is_in(worker, self.zone)
+            && self.placement.is_free(worker, self.lane)
+            && self.suits(index, worker)
     }
 
     fn has_room(&self, worker: NodeId) -> bool {
@@ -93,6 +105,6 @@ impl Placing<'_> {
     fn suits(&self, index: u32, worker: NodeId) -> bool {
         self.has_room(worker)
             && self.attempts.of(self.stage.task_id(index)).all(|(_, attempt)| attempt.worker != worker)
-            && (!self.stage.retries(index).avoids(worker) || self.placement.workers() == 1)
+            && (self.stage.retries(index).failed_on() != Some(worker) || self.placement.workers() == 1)
     }
 }

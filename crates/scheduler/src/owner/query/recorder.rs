@@ -67,6 +67,7 @@ impl ProfileRecorder {
         self.base.billed_cpu_us += used.cpu_us;
         self.base.store_gets += used.store_gets;
         self.base.store_puts += used.store_puts;
+        self.base.cross_zone_bytes += used.cross_zone_bytes;
     }
 
     pub fn wasted(&mut self, time: Duration) {

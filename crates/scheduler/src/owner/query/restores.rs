@@ -14,6 +14,7 @@ use super::Query;
 use super::graph::Graph;
 use super::orders::Orders;
 use crate::owner::Shared;
+use crate::owner::placement::ZoneId;
 use crate::{Event, Time, hash};
 
 /// As long as a worker waits for a silent store.
@@ -36,7 +37,7 @@ pub(super) struct Restores {
 }
 
 impl Restores {
-    pub fn start_queued(&mut self, shared: &mut Shared, graph: &mut Graph, orders: &mut Orders) {
+    pub fn start_queued(&mut self, shared: &mut Shared, graph: &mut Graph, orders: &mut Orders, zone: Option<ZoneId>) {
         for stage in graph.ids() {
             while self.under_way.len() < AT_ONCE_PER_WORKER * shared.fleet.placement.workers()
                 && shared.rebuilds.allows(shared.shares.rebuilds)
@@ -45,7 +46,7 @@ impl Restores {
                 let key = hash::mix(shared.now.as_micros(), id.task.index.into());
                 if let Some(winner) = graph.winner(id).filter(|winner| winner.is_left_to_store(&shared.fleet))
                     && !self.under_way.contains_key(&id)
-                    && let Some(worker) = shared.fleet.placement.safe_home(key)
+                    && let Some(worker) = shared.fleet.placement.safe_home(key, zone)
                 {
                     shared.rebuilds.spend(winner.output().stored_bytes);
                     self.under_way.insert(id, Restore { worker, since: shared.now });

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use holdfast_protocol::{NodeId, OutputLocation, ShuffleLocations};
+use holdfast_protocol::{Holder, NodeId, OutputLocation, ShuffleLocations};
 
 use super::{Graph, StageState};
 use crate::Time;
@@ -95,7 +95,7 @@ impl StageState {
             }
             let holder = holder.map(|info| {
                 *numbers.entry(info.id).or_insert_with(|| {
-                    holders.push((info.id, info.url.clone()));
+                    holders.push(Holder { id: info.id, url: info.url.clone(), zone: info.zone.clone() });
                     holders.len() as u32 - 1
                 })
             });

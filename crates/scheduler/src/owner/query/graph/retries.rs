@@ -48,8 +48,8 @@ impl Retries {
         self.not_before
     }
 
-    pub fn avoids(&self, worker: NodeId) -> bool {
-        self.failed_on == Some(worker)
+    pub fn failed_on(&self) -> Option<NodeId> {
+        self.failed_on
     }
 
     pub(super) fn take_mishaps(&mut self) -> Vec<Mishap> {
