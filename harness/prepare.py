@@ -3,6 +3,7 @@
 from concurrent.futures import ThreadPoolExecutor
 
 from . import go
+from .services import iceberg_rest
 from .sqllogic.corpus import corpus_files
 from .tables import tpc
 from .trino import server, tools
@@ -10,6 +11,7 @@ from .trino import server, tools
 STEPS = [
     server.home,
     tools.install,
+    iceberg_rest.jars,
     lambda: [go.program(name) for name in go.MODULES],
     corpus_files,
     lambda: tpc.queries("tpch"),

@@ -9,6 +9,7 @@ import pytest
 
 from harness import Cluster, History, Oracle, tpc
 from harness.services.etcd import Etcd
+from harness.services.iceberg_rest import IcebergRest
 from harness.services.s3 import S3
 from harness.services.store_proxy import StoreProxy
 from harness.trino.server import small_trino
@@ -44,6 +45,13 @@ def trino_url(tmp_path_factory: pytest.TempPathFactory) -> Iterator[str]:
 def s3(tmp_path_factory: pytest.TempPathFactory) -> Iterator[S3]:
     with S3(tmp_path_factory.mktemp("s3")) as s3:
         yield s3
+
+
+@pytest.fixture(scope="session")
+def iceberg_rest(tmp_path_factory: pytest.TempPathFactory) -> Iterator[IcebergRest]:
+    """Apache's reference catalog. Give your namespaces names of their own."""
+    with IcebergRest(tmp_path_factory.mktemp("iceberg-rest")) as server:
+        yield server
 
 
 @pytest.fixture(scope="session")

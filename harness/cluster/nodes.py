@@ -22,11 +22,13 @@ DISTRIBUTE = {"split_bytes": "256KiB", "partition_bytes": "256KiB", "broadcast_b
 
 
 def flags(settings: Mapping[str, Any]) -> list[str]:
-    """`{"split_bytes": 9, "stable": True}` becomes `--split-bytes 9 --stable`. None and False are left out."""
+    """`{"split_bytes": 9, "stable": True}` becomes `--split-bytes 9 --stable`. A list repeats its flag, and
+    None and False are left out."""
     words = []
-    for name, value in settings.items():
-        if value is not None and value is not False:
-            words += [f"--{name.replace('_', '-')}"] + ([] if value is True else [str(value)])
+    for name, values in settings.items():
+        for value in values if isinstance(values, list) else [values]:
+            if value is not None and value is not False:
+                words += [f"--{name.replace('_', '-')}"] + ([] if value is True else [str(value)])
     return words
 
 

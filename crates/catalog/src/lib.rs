@@ -1,18 +1,28 @@
 //! Table names, and their snapshots.
 //!
-//! [`Catalog::pin`] fixes a table's snapshot, and scanning it gives a `TableScanExec`: a `ScanSpec` that says what to
+//! A cluster has several [`Catalogs`]. In each, a `Metastore` says which tables there are and where, and
+//! [`Catalog::pin`] fixes a table's snapshot. Scanning that gives a `TableScanExec`: a `ScanSpec` that says what to
 //! read and the `Split`s that say where. Both are plain data, which a worker's scan turns into rows.
 //!
 //! The crate knows nothing of stages, tasks or SQL text.
 
 mod catalog;
+mod catalogs;
 mod folder;
 mod iceberg;
+mod metastore;
+mod name;
 mod snapshot;
 mod statistics;
 mod table;
 
 pub use catalog::Catalog;
+pub use catalogs::{CatalogUrl, Catalogs};
+pub use name::{AsOf, MetadataTable, Selection, TableName};
 
+/// The catalog of `--tables`. A bare name is looked for there, unless its query names another.
+pub const DEFAULT_CATALOG: &str = "holdfast";
+/// The engine's own tables. No metastore may take its name.
+pub const SYSTEM_CATALOG: &str = "system";
 /// Where a bare name is looked for, unless its query names another schema.
 pub const DEFAULT_SCHEMA: &str = "default";

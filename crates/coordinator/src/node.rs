@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use holdfast_catalog::Catalog;
+use holdfast_catalog::Catalogs;
 use holdfast_ledger::{Ledger, LedgerError};
 use holdfast_net::{Listener, Notices, SetupError};
 use holdfast_protocol::{ENGINE_VERSION, NodeId, QueryError, Role};
@@ -42,8 +42,8 @@ pub enum StartError {
     Store(#[from] holdfast_store::OpenError),
     #[error("--ledger: {0}")]
     Ledger(#[from] LedgerError),
-    #[error("--tables: {}", .0.message)]
-    Tables(QueryError),
+    #[error("{}", .0.message)]
+    Catalogs(QueryError),
     #[error("--limits: {0}")]
     Limits(String),
     #[error("cannot start the planning threads: {0}")]
@@ -58,10 +58,9 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
     let (notice_routes, notices) = holdfast_net::notices(&settings.node)?;
     let address = Address::parse(&settings.store)?;
     // Before the store is opened, which would make its folder among the tables.
-    let catalog = Catalog::open(&settings.tables).and_then(|catalog| catalog.apart_from(address.clone()));
-    let catalog = catalog.map_err(StartError::Tables)?;
+    let catalogs = Catalogs::open(&settings.catalog_urls(), Some(&address)).map_err(StartError::Catalogs)?;
     let store = holdfast_store::open(&settings.store)?;
-    let catalog = catalog.packing_footers_in(store.clone());
+    let catalogs = catalogs.packing_footers_in(&store);
     let ledger = Ledger::open(&settings.ledger, store.clone())?;
 
     // If the ledger or the store is down the node starts anyway, and answers 503 until it has checked them.
@@ -72,7 +71,7 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
         _ = timeout(LONGEST_WAIT_FOR_PAIRING, tried.cancelled()) => {}
     }
 
-    let (service, engine) = assemble(Arc::new(settings), &listener, ledger, catalog, store.clone())?;
+    let (service, engine) = assemble(Arc::new(settings), &listener, ledger, catalogs, store.clone())?;
     let effects = Effects {
         settings: service.settings.clone(),
         steps: Planning::new(service.settings.planning_threads.into(), 0)?,
@@ -115,7 +114,7 @@ fn assemble(
     settings: Arc<Settings>,
     listener: &Listener,
     ledger: Ledger,
-    catalog: Catalog,
+    catalogs: Catalogs,
     store: Arc<dyn ObjectStore>,
 ) -> Result<(Arc<QueryService>, Engine), StartError> {
     let id = NodeId::new(Role::Coordinator, rand::random());
@@ -135,7 +134,7 @@ fn assemble(
         logs: Arc::new(Logs::new(ledger.clone(), settings.log_cache_bytes)),
         quota: Arc::new(LedgerQuota::new(ledger.clone(), settings.user_ledger_bytes)),
         ledger,
-        catalog,
+        catalogs,
         rules: crate::limits::watch(settings.limits.clone()).map_err(StartError::Limits)?,
         planning: [planning()?, planning()?],
         locks: Default::default(),

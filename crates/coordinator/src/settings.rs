@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use clap::value_parser;
+use holdfast_catalog::CatalogUrl;
 use holdfast_net::NodeSettings;
 use holdfast_planner::PlannerSettings;
 use holdfast_protocol::{Durability, parse_bytes};
@@ -27,9 +28,13 @@ pub struct Settings {
     #[arg(long, value_name = "URL")]
     pub store: String,
 
-    /// A folder or S3 prefix with one folder for each table, or the URL of an Iceberg REST catalog.
-    #[arg(long, value_name = "PATH|URL")]
-    pub tables: String,
+    /// The catalog holdfast: a folder or S3 prefix with one folder for each table, or the URL of an Iceberg REST catalog.
+    #[arg(long, value_name = "PATH|URL", required_unless_present = "catalog")]
+    pub tables: Option<String>,
+
+    /// One more catalog, with any URL that --tables takes. Repeat it, or put ; between several.
+    #[arg(long, value_name = "NAME=URL", value_delimiter = ';')]
+    pub catalog: Vec<CatalogUrl>,
 
     /// This machine is not reclaimable. It is a front door, and gives new queries to the other coordinators.
     #[arg(long)]
@@ -146,6 +151,10 @@ pub struct Settings {
 }
 
 impl Settings {
+    pub fn catalog_urls(&self) -> Vec<CatalogUrl> {
+        self.tables.iter().map(|url| CatalogUrl::of_tables(url)).chain(self.catalog.iter().cloned()).collect()
+    }
+
     pub(crate) fn scheduler(&self) -> owner::Settings {
         owner::Settings {
             suspect_after: Duration::from_millis(self.suspect_after_ms),

@@ -4,12 +4,12 @@ use datafusion::logical_expr::LogicalPlan;
 use holdfast_functions::{Context, Zone};
 use holdfast_protocol::{Column, ErrorCode, QueryContext, QueryError};
 
-use crate::bind::{Bound, PinnedTables, bind};
+use crate::bind::{Bound, PinnedTables, bind, mentions};
 use crate::optimize::{Capacity, avoid_cliffs, optimize};
 use crate::pin::pin;
 use crate::plan::{Plans, SharedPlan};
 use crate::statement::{self, Mode, Request};
-use crate::syntax::{self, SqlError};
+use crate::syntax::SqlError;
 use crate::threads::on_planning_thread;
 use crate::{Tables, limits, metadata};
 
@@ -33,7 +33,7 @@ pub async fn analyze(
     let (sql, context) = (sql.to_owned(), context_of(query)?);
     let (request, names, context) = on_planning_thread(move || {
         let request = statement::resolve(&sql, &context)?;
-        let names = syntax::tables(&request.query).into_iter().cloned().collect();
+        let names = mentions(&request.query, &context).map_err(|error| error.render(&request.sql))?;
         Ok((request, names, context))
     })
     .await?;

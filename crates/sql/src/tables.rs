@@ -1,4 +1,4 @@
-//! Where a query's tables come from.
+//! Where a query's tables come from. Every lookup and every listing goes through [`Tables`].
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -6,19 +6,29 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use async_trait::async_trait;
 use datafusion::catalog::TableProvider;
-use holdfast_catalog::Catalog;
+use holdfast_catalog::{Catalogs, Selection, TableName};
 use holdfast_protocol::QueryError;
 
-use crate::SCHEMA;
+use crate::{CATALOG, SCHEMA};
 
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CatalogEntry {
+    pub name: String,
+    /// What Trino calls its connector.
+    pub kind: &'static str,
+}
+
+/// A catalog or schema that does not exist has nothing in it. Neither `system` nor `information_schema` is asked for.
 #[async_trait]
 pub trait Tables: Send + Sync {
-    async fn schemas(&self) -> Result<Vec<String>, QueryError>;
+    fn catalogs(&self) -> Vec<CatalogEntry>;
 
-    async fn table_names(&self, schema: &str) -> Result<Vec<String>, QueryError>;
+    async fn schemas(&self, catalog: &str) -> Result<Vec<String>, QueryError>;
 
-    /// The table's current snapshot. A query asks once per table, however often it names it.
-    async fn pin(&self, schema: &str, name: &str) -> Result<Option<Arc<dyn TableProvider>>, QueryError>;
+    async fn table_names(&self, catalog: &str, schema: &str) -> Result<Vec<String>, QueryError>;
+
+    /// A snapshot of the table. A query asks once for each selection, however often it names it.
+    async fn pin(&self, name: &TableName, selection: &Selection) -> Result<Option<Arc<dyn TableProvider>>, QueryError>;
 
     /// The rows of `system.runtime.<name>`, which only a coordinator knows.
     async fn runtime_table(&self, _name: &str) -> Result<Option<RecordBatch>, QueryError> {
@@ -27,35 +37,47 @@ pub trait Tables: Send + Sync {
 }
 
 #[async_trait]
-impl Tables for Catalog {
-    async fn schemas(&self) -> Result<Vec<String>, QueryError> {
-        Catalog::schemas(self).await
+impl Tables for Catalogs {
+    fn catalogs(&self) -> Vec<CatalogEntry> {
+        self.iter().map(|(name, catalog)| CatalogEntry { name: name.to_owned(), kind: catalog.kind() }).collect()
     }
 
-    async fn table_names(&self, schema: &str) -> Result<Vec<String>, QueryError> {
-        Catalog::table_names(self, schema).await
+    async fn schemas(&self, catalog: &str) -> Result<Vec<String>, QueryError> {
+        let Some(catalog) = self.get(catalog) else { return Ok(Vec::new()) };
+        catalog.schemas().await
     }
 
-    async fn pin(&self, schema: &str, name: &str) -> Result<Option<Arc<dyn TableProvider>>, QueryError> {
-        Catalog::pin(self, schema, name).await
+    async fn table_names(&self, catalog: &str, schema: &str) -> Result<Vec<String>, QueryError> {
+        let Some(catalog) = self.get(catalog) else { return Ok(Vec::new()) };
+        catalog.table_names(schema).await
+    }
+
+    async fn pin(&self, name: &TableName, selection: &Selection) -> Result<Option<Arc<dyn TableProvider>>, QueryError> {
+        let Some(catalog) = self.get(&name.catalog) else { return Ok(None) };
+        catalog.pin(&name.schema, &name.table, selection).await
     }
 }
 
-/// Tables that are already pinned, all in the default schema.
+/// Tables that are already pinned, all in the default catalog and schema.
 #[derive(Clone, Debug, Default)]
 pub struct MemoryTables(pub BTreeMap<String, Arc<dyn TableProvider>>);
 
 #[async_trait]
 impl Tables for MemoryTables {
-    async fn schemas(&self) -> Result<Vec<String>, QueryError> {
-        Ok(vec![SCHEMA.to_owned()])
+    fn catalogs(&self) -> Vec<CatalogEntry> {
+        vec![CatalogEntry { name: CATALOG.to_owned(), kind: "memory" }]
     }
 
-    async fn table_names(&self, schema: &str) -> Result<Vec<String>, QueryError> {
-        Ok(self.0.keys().filter(|_| schema == SCHEMA).cloned().collect())
+    async fn schemas(&self, catalog: &str) -> Result<Vec<String>, QueryError> {
+        Ok((catalog == CATALOG).then(|| SCHEMA.to_owned()).into_iter().collect())
     }
 
-    async fn pin(&self, schema: &str, name: &str) -> Result<Option<Arc<dyn TableProvider>>, QueryError> {
-        Ok(self.0.get(name).filter(|_| schema == SCHEMA).cloned())
+    async fn table_names(&self, catalog: &str, schema: &str) -> Result<Vec<String>, QueryError> {
+        Ok(self.0.keys().filter(|_| (catalog, schema) == (CATALOG, SCHEMA)).cloned().collect())
+    }
+
+    async fn pin(&self, name: &TableName, selection: &Selection) -> Result<Option<Arc<dyn TableProvider>>, QueryError> {
+        let is_here = name.catalog == CATALOG && name.schema == SCHEMA && *selection == Selection::Current;
+        Ok(self.0.get(&name.table).filter(|_| is_here).cloned())
     }
 }

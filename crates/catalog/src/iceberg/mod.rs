@@ -8,7 +8,6 @@ mod deletes;
 mod location;
 mod manifest;
 mod partitions;
-mod rest;
 mod snapshot;
 mod statistics;
 mod types;
@@ -18,17 +17,31 @@ use std::sync::Arc;
 use holdfast_store::Address;
 use moka::future::Cache;
 use object_store::ListResult;
+use serde_json::value::RawValue;
 
 use self::location::Locator;
 use self::manifest::Manifests;
-use self::rest::LoadedTable;
-pub use self::rest::RestCatalog;
 use self::snapshot::IcebergSnapshot;
 use holdfast_tables::error::{Result, decoding, internal};
 use holdfast_tables::footer::Footers;
-use holdfast_tables::storage::Storage;
+use holdfast_tables::storage::{Storage, parse_address};
 
 const SNAPSHOT_CACHE_BYTES: u64 = 128 << 20;
+
+/// A table's current metadata, as its metastore names it.
+pub struct IcebergTable {
+    pub metadata_location: String,
+    /// That file's contents, if the metastore sent them along. They may be megabytes, and are parsed only when new.
+    pub metadata: Option<Box<RawValue>>,
+}
+
+impl IcebergTable {
+    /// The table's folder, going by the usual `FOLDER/metadata/FILE`, or else the folder of its metadata file.
+    pub fn location(&self) -> Option<Address> {
+        let (folder, _) = self.metadata_location.rsplit_once('/')?;
+        Address::parse(folder.strip_suffix("/metadata").unwrap_or(folder)).ok()
+    }
+}
 
 #[derive(Clone, Debug)]
 pub struct Iceberg {
@@ -57,12 +70,16 @@ impl Iceberg {
         self.cached((file.to_string(), current.e_tag), load).await.map(Some)
     }
 
-    pub async fn pin_loaded(&self, table: LoadedTable) -> Result<Arc<IcebergSnapshot>> {
+    pub async fn pin_catalogued(&self, table: IcebergTable) -> Result<Arc<IcebergSnapshot>> {
         let key = (table.metadata_location.clone(), None);
         let load = async {
             let locator = Locator::catalogued_at(&table.metadata_location)?;
-            let parse = move || decoding(&table.metadata_location, || serde_json::from_str(table.metadata.get()));
-            IcebergSnapshot::load(self, locator, off_thread(parse).await?).await
+            let IcebergTable { metadata_location: file, metadata } = table;
+            let metadata = match metadata {
+                Some(json) => off_thread(move || decoding(&file, || serde_json::from_str(json.get()))).await?,
+                None => location::read_metadata(&self.storage, &parse_address(&file)?).await?,
+            };
+            IcebergSnapshot::load(self, locator, metadata).await
         };
         self.cached(key, load).await
     }

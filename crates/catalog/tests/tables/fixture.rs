@@ -8,7 +8,7 @@ use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::error::DataFusionError;
 use datafusion::physical_plan::{ExecutionPlan, collect};
 use datafusion::prelude::{SessionConfig, SessionContext};
-use holdfast_catalog::Catalog;
+use holdfast_catalog::{Catalog, CatalogUrl, Catalogs, DEFAULT_CATALOG, Selection};
 use holdfast_plan::scan::TableScanExec;
 use holdfast_plan::split::Split;
 use holdfast_protocol::{QueryError, codec};
@@ -26,7 +26,8 @@ pub struct Fixture {
 impl Fixture {
     pub fn new() -> Self {
         let root = tempfile::tempdir().unwrap();
-        let catalog = Catalog::open(root.path().join("tables").to_str().unwrap()).unwrap();
+        let url = CatalogUrl::of_tables(root.path().join("tables").to_str().unwrap());
+        let catalog = Catalogs::open(&[url], None).unwrap().get(DEFAULT_CATALOG).unwrap().clone();
         let context = SessionContext::new_with_config(SessionConfig::new().with_target_partitions(1));
         Self {
             root,
@@ -59,7 +60,9 @@ impl Fixture {
     /// Pins the table `t` and plans a query over it.
     pub async fn plan(&self, query: &str) -> Result<Arc<dyn ExecutionPlan>, QueryError> {
         self.context.deregister_table("t").unwrap();
-        self.context.register_table("t", self.catalog.pin("default", "t").await?.unwrap()).unwrap();
+        self.context
+            .register_table("t", self.catalog.pin("default", "t", &Selection::Current).await?.unwrap())
+            .unwrap();
         self.context.sql(query).await.unwrap().create_physical_plan().await.map_err(typed)
     }
 

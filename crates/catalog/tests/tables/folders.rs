@@ -1,6 +1,7 @@
 //! What a folder of Parquet files means as a table.
 
 use datafusion::common::stats::Precision;
+use holdfast_catalog::Selection;
 use holdfast_protocol::ErrorCode;
 
 use crate::fixture::{Fixture, row_groups};
@@ -79,15 +80,15 @@ async fn no_name_leads_out_of_the_tables() {
     let absolute = tables.path("../secret").display().to_string();
     let long = "x".repeat(5000);
     for name in ["", ".", "..", "../secret", "%2E%2E/secret", "..%2Fsecret", "Inside/sub", "a\0", &absolute, &long] {
-        assert!(tables.catalog.pin("default", name).await.unwrap().is_none(), "{name}");
+        assert!(tables.catalog.pin("default", name, &Selection::Current).await.unwrap().is_none(), "{name}");
     }
     tables.write("other.t/a.parquet", "SELECT 1 AS n").await;
     for (schema, name) in [("other", "t"), ("other", "Inside"), ("Inside", "sub")] {
-        assert!(tables.catalog.pin(schema, name).await.unwrap().is_none(), "{schema}.{name}");
+        assert!(tables.catalog.pin(schema, name, &Selection::Current).await.unwrap().is_none(), "{schema}.{name}");
     }
     std::fs::remove_dir_all(tables.path("other.t")).unwrap();
     assert_eq!(tables.catalog.table_names("default").await.unwrap(), ["Inside"]);
-    assert!(tables.catalog.pin("default", "inside").await.unwrap().is_some());
+    assert!(tables.catalog.pin("default", "inside", &Selection::Current).await.unwrap().is_some());
 }
 
 #[tokio::test]
@@ -95,7 +96,8 @@ async fn statistics_are_close_and_never_called_exact() {
     let tables = Fixture::new();
     let rows = "SELECT value AS id, (value % 50) * 1000 AS few, 'kind' || (value % 7) AS kind FROM range(20000)";
     tables.write_groups("t/a.parquet", rows, 5000).await;
-    let statistics = tables.catalog.pin("default", "t").await.unwrap().unwrap().statistics().unwrap();
+    let statistics =
+        tables.catalog.pin("default", "t", &Selection::Current).await.unwrap().unwrap().statistics().unwrap();
     assert_eq!(statistics.num_rows, Precision::Inexact(20_000));
     for (column, truth) in statistics.column_statistics.iter().zip([20_000, 50, 7]) {
         let Precision::Inexact(distinct) = column.distinct_count else { panic!("{column:?}") };

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
-use holdfast_catalog::Catalog;
+use holdfast_catalog::Catalogs;
 use holdfast_ledger::{Found, Ledger, Reading};
 use holdfast_net::User;
 use holdfast_protocol::{ErrorCode, NodeId, QueryError, QueryId, QueryLog};
@@ -45,7 +45,7 @@ pub struct QueryService {
     pub ledger: Ledger,
     pub quota: Arc<LedgerQuota>,
     pub logs: Arc<Logs>,
-    pub catalog: Catalog,
+    pub catalogs: Catalogs,
     /// By class, so that no dashboard waits behind the planning of large queries.
     pub planning: [Planning; 2],
     pub locks: QueryLocks,

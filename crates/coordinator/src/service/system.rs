@@ -6,10 +6,11 @@ use arrow::array::{ArrayRef, Float64Array, Int64Array, RecordBatch, StringArray,
 use arrow::error::ArrowError;
 use async_trait::async_trait;
 use datafusion::catalog::TableProvider;
+use holdfast_catalog::{Selection, TableName};
 use holdfast_ledger::Digest;
 use holdfast_net::User;
 use holdfast_protocol::{ErrorCode, QueryError};
-use holdfast_sql::Tables;
+use holdfast_sql::{CatalogEntry, Tables};
 use serde::Serialize;
 
 use super::QueryService;
@@ -18,7 +19,7 @@ use crate::bill::{Bill, Prices};
 
 const QUERIES_LISTED: usize = 10_000;
 
-/// The catalog's tables, and the system tables as one user may see them.
+/// The catalogs' tables, and the system tables as one user may see them.
 pub struct VisibleTables<'a> {
     pub service: &'a QueryService,
     pub user: &'a User,
@@ -26,16 +27,20 @@ pub struct VisibleTables<'a> {
 
 #[async_trait]
 impl Tables for VisibleTables<'_> {
-    async fn schemas(&self) -> Result<Vec<String>, QueryError> {
-        self.service.catalog.schemas().await
+    fn catalogs(&self) -> Vec<CatalogEntry> {
+        self.service.catalogs.catalogs()
     }
 
-    async fn table_names(&self, schema: &str) -> Result<Vec<String>, QueryError> {
-        self.service.catalog.table_names(schema).await
+    async fn schemas(&self, catalog: &str) -> Result<Vec<String>, QueryError> {
+        self.service.catalogs.schemas(catalog).await
     }
 
-    async fn pin(&self, schema: &str, name: &str) -> Result<Option<Arc<dyn TableProvider>>, QueryError> {
-        self.service.catalog.pin(schema, name).await
+    async fn table_names(&self, catalog: &str, schema: &str) -> Result<Vec<String>, QueryError> {
+        self.service.catalogs.table_names(catalog, schema).await
+    }
+
+    async fn pin(&self, name: &TableName, selection: &Selection) -> Result<Option<Arc<dyn TableProvider>>, QueryError> {
+        self.service.catalogs.pin(name, selection).await
     }
 
     async fn runtime_table(&self, name: &str) -> Result<Option<RecordBatch>, QueryError> {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use holdfast_catalog::{Catalog, DEFAULT_SCHEMA};
+use holdfast_catalog::{CatalogUrl, Catalogs, DEFAULT_SCHEMA};
 use holdfast_net::ErrorBody;
 use holdfast_protocol::QueryError;
 use holdfast_protocol::Role;
@@ -57,10 +57,12 @@ async fn describe_tables(tables: &str) -> String {
 
 /// Each as a query would name it.
 async fn table_names(tables: &str) -> Result<Vec<String>, QueryError> {
-    let (catalog, mut names) = (Catalog::open(tables)?, Vec::new());
-    for schema in catalog.schemas().await? {
-        let qualified = |name| if schema == DEFAULT_SCHEMA { name } else { format!("{schema}.{name}") };
-        names.extend(catalog.table_names(&schema).await?.into_iter().map(qualified));
+    let mut names = Vec::new();
+    for (_, catalog) in Catalogs::open(&[CatalogUrl::of_tables(tables)], None)?.iter() {
+        for schema in catalog.schemas().await? {
+            let qualified = |name| if schema == DEFAULT_SCHEMA { name } else { format!("{schema}.{name}") };
+            names.extend(catalog.table_names(&schema).await?.into_iter().map(qualified));
+        }
     }
     Ok(names)
 }

@@ -15,7 +15,7 @@ use datafusion::parquet::file::properties::WriterProperties;
 use datafusion::physical_plan::{ExecutionPlan, collect};
 use datafusion::physical_planner::{DefaultPhysicalPlanner, PhysicalPlanner};
 use datafusion::prelude::SessionContext;
-use holdfast_catalog::Catalog;
+use holdfast_catalog::{CatalogUrl, Catalogs};
 use holdfast_local::{Answer, Runner};
 use holdfast_planner::PlannerSettings;
 use holdfast_sql::{Capacity, SharedPlan, SharedScanExec};
@@ -57,7 +57,7 @@ const TABLES: [(&str, usize, &str); 4] = [
 ];
 
 pub struct World {
-    pub catalog: Catalog,
+    pub catalog: Catalogs,
     _folder: TempDir,
 }
 
@@ -112,7 +112,10 @@ impl World {
         for (name, files, sql) in TABLES {
             write_table(&folder.path().join(name), files, sql).await;
         }
-        Self { catalog: Catalog::open(folder.path().to_str().unwrap()).unwrap(), _folder: folder }
+        Self {
+            catalog: Catalogs::open(&[CatalogUrl::of_tables(folder.path().to_str().unwrap())], None).unwrap(),
+            _folder: folder,
+        }
     }
 
     pub async fn run(&self, runner: &Runner, sql: &str) -> Answer {

@@ -41,7 +41,7 @@ impl Binder<'_> {
             return Err(invalid(name.span, format!("WITH defines '{name}' twice")));
         }
         for cte in &query.ctes {
-            let is_own_name = |name: &&ast::Name| name.0 == [cte.alias.name.clone()];
+            let is_own_name = |table: &&ast::TableRef| table.name.0 == [cte.alias.name.clone()];
             let relation = match query.recursive && crate::syntax::tables(&cte.query).iter().any(is_own_name) {
                 true => self.recursive(cte, outer)?,
                 false => with_alias(self.query(&cte.query, outer)?, &cte.alias)?,

@@ -18,6 +18,7 @@ mod items;
 mod join;
 mod json;
 mod json_table;
+mod period;
 mod query;
 mod relation;
 mod scope;
@@ -40,13 +41,14 @@ use holdfast_protocol::{ErrorCode, QueryError};
 use crate::plan::build::{self, Definition};
 use crate::plan::{self, ColumnIds, Plans};
 use crate::syntax::SqlError;
-use crate::syntax::ast::{self, Ident, Name, Span};
+use crate::syntax::ast::{self, Ident, Span};
+pub use period::{Mention, mentions};
 use scope::{Relation, Scope};
 
 type Result<T> = std::result::Result<T, SqlError>;
 
 /// The tables that a query names, by those names.
-pub type PinnedTables = HashMap<Name, PinnedTable>;
+pub type PinnedTables = HashMap<Mention, PinnedTable>;
 
 pub struct PinnedTable {
     /// Its catalog, schema and name.
@@ -61,14 +63,7 @@ pub struct Bound {
 }
 
 pub fn bind(query: &ast::Query, tables: &PinnedTables, context: &Context) -> Result<Bound> {
-    let mut binder = Binder {
-        context,
-        tables,
-        ids: ColumnIds::default(),
-        ctes: Vec::new(),
-        block: Block::default(),
-        lambda_bytes: 0,
-    };
+    let mut binder = Binder::new(tables, context);
     let result = binder.ordered_query(query, &Scope::EMPTY, true)?;
     let Relation { plan, fields } = binder.with_own_columns(result)?;
     let plans = plan::finish(plan, binder.ids)?;
@@ -109,7 +104,11 @@ struct Block {
     aliases: Vec<(Ident, ast::Expr)>,
 }
 
-impl Binder<'_> {
+impl<'a> Binder<'a> {
+    fn new(tables: &'a PinnedTables, context: &'a Context) -> Self {
+        Self { context, tables, ids: ColumnIds::default(), ctes: Vec::new(), block: Block::default(), lambda_bytes: 0 }
+    }
+
     /// Binds a clause, and gives the steps that must come before it.
     fn in_clause<T>(
         &mut self,

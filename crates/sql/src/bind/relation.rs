@@ -14,13 +14,13 @@ use super::scope::{Field, Relation, Scope};
 use super::{Binder, PinnedTable, Result, at, invalid};
 use crate::plan::build;
 use crate::syntax::SqlError;
-use crate::syntax::ast::{self, Alias, Ident, Name, RelationKind, Span};
+use crate::syntax::ast::{self, Alias, Ident, RelationKind, Span, TableRef};
 
 impl Binder<'_> {
     /// `lateral` is `outer`, and the relations to the left of this one.
     pub(super) fn relation(&mut self, relation: &ast::Relation, outer: &Scope, lateral: &Scope) -> Result<Relation> {
         let bound = match &relation.kind {
-            RelationKind::Table(name) => self.table(name),
+            RelationKind::Table(table) => self.table(table),
             RelationKind::Subquery(query) => self.derived_table(query, outer),
             RelationKind::Lateral(query) => self.derived_table(query, lateral),
             kind @ (RelationKind::Unnest { .. } | RelationKind::JsonTable(_)) => {
@@ -44,14 +44,19 @@ impl Binder<'_> {
         self.with_own_columns(relation)
     }
 
-    fn table(&mut self, name: &Name) -> Result<Relation> {
+    fn table(&mut self, table: &TableRef) -> Result<Relation> {
+        let name = &table.name;
         if let [name] = &name.0[..]
             && let Some(relation) = self.mention_cte(name)?
         {
-            return Ok(relation);
+            return match table.period {
+                None => Ok(relation),
+                Some(_) => Err(invalid(name.span, format!("'{name}' is a WITH query, which has no versions"))),
+            };
         }
         let missing = || SqlError::new(ErrorCode::TableNotFound, name.span(), format!("table '{name}' does not exist"));
-        self.scan(self.tables.get(name).ok_or_else(missing)?, name.span())
+        let mention = self.mention(table)?;
+        self.scan(self.tables.get(&mention).ok_or_else(missing)?, name.span())
     }
 
     pub(super) fn scan(&mut self, table: &PinnedTable, span: Span) -> Result<Relation> {

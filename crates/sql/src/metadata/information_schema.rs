@@ -10,13 +10,13 @@ const OWN_TABLES: [&str; 4] = ["columns", "schemata", "tables", "views"];
 
 pub async fn rows(catalog: &str, table: &str, tables: &dyn Tables) -> Result<Option<RecordBatch>, QueryError> {
     Ok(Some(match table {
-        "schemata" => Rows::of(&all_schemas(tables).await?)
+        "schemata" => Rows::of(&all_schemas(&[catalog], tables).await?)
             .text("catalog_name", |_| catalog)
-            .text("schema_name", |name| name)
+            .text("schema_name", |(_, name)| name)
             .finish(),
         "tables" => {
-            let names = all_tables(tables).await?;
-            let stored = names.iter().map(|(schema, name)| (schema.as_str(), name.as_str(), "BASE TABLE"));
+            let names = all_tables(&[catalog], tables).await?;
+            let stored = names.iter().map(|name| (name.schema.as_str(), name.table.as_str(), "BASE TABLE"));
             let all: Vec<_> = stored.chain(OWN_TABLES.map(|name| (INFORMATION_SCHEMA, name, "BASE TABLE"))).collect();
             Rows::of(&all)
                 .text("table_catalog", |_| catalog)
@@ -25,10 +25,10 @@ pub async fn rows(catalog: &str, table: &str, tables: &dyn Tables) -> Result<Opt
                 .text("table_type", |(_, _, kind)| kind)
                 .finish()
         }
-        "columns" => Rows::of(&all_columns(tables).await?)
+        "columns" => Rows::of(&all_columns(&[catalog], tables).await?)
             .text("table_catalog", |_| catalog)
-            .text("table_schema", |column| &column.schema)
-            .text("table_name", |column| &column.table)
+            .text("table_schema", |column| &column.table.schema)
+            .text("table_name", |column| &column.table.table)
             .text("column_name", |column| &column.name)
             .number("ordinal_position", |column| Some(column.position))
             .blank(&["column_default"])

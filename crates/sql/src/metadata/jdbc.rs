@@ -4,8 +4,8 @@ use arrow::array::RecordBatch;
 use holdfast_functions::Type;
 use holdfast_protocol::QueryError;
 
-use super::{CATALOGS, Rows, TableColumn, all_columns, all_schemas, all_tables, yes_or_no};
-use crate::{CATALOG, Tables};
+use super::{Rows, TableColumn, all_catalogs, all_columns, all_schemas, all_tables, yes_or_no};
+use crate::Tables;
 
 /// Each type's name, and its number in `java.sql.Types`.
 const TYPES: [(&str, i64); 14] = [
@@ -52,21 +52,23 @@ const TIMESTAMP_WITH_TIMEZONE: i64 = 2014;
 const JAVA_OBJECT: i64 = 2000;
 
 pub async fn rows(table: &str, tables: &dyn Tables) -> Result<Option<RecordBatch>, QueryError> {
+    let stored = tables.catalogs();
+    let catalogs: Vec<_> = stored.iter().map(|catalog| catalog.name.as_str()).collect();
     Ok(Some(match table {
-        "catalogs" => Rows::of(&CATALOGS).text("table_cat", |name| name).finish(),
-        "schemas" => Rows::of(&all_schemas(tables).await?)
-            .text("table_schem", |name| name)
-            .text("table_catalog", |_| CATALOG)
+        "catalogs" => Rows::of(&all_catalogs(tables)).text("table_cat", |catalog| &catalog.name).finish(),
+        "schemas" => Rows::of(&all_schemas(&catalogs, tables).await?)
+            .text("table_schem", |(_, name)| name)
+            .text("table_catalog", |(catalog, _)| catalog)
             .finish(),
         "table_types" => Rows::of(&["TABLE"]).text("table_type", |name| name).finish(),
-        "tables" => Rows::of(&all_tables(tables).await?)
-            .text("table_cat", |_| CATALOG)
-            .text("table_schem", |(schema, _)| schema)
-            .text("table_name", |(_, name)| name)
+        "tables" => Rows::of(&all_tables(&catalogs, tables).await?)
+            .text("table_cat", |name| &name.catalog)
+            .text("table_schem", |name| &name.schema)
+            .text("table_name", |name| &name.table)
             .text("table_type", |_| "TABLE")
             .blank(&["remarks", "type_cat", "type_schem", "type_name", "self_referencing_col_name", "ref_generation"])
             .finish(),
-        "columns" => columns(&all_columns(tables).await?),
+        "columns" => columns(&all_columns(&catalogs, tables).await?),
         "types" => types(),
         _ => match ALWAYS_EMPTY.iter().find(|(name, _)| *name == table) {
             Some((_, columns)) => Rows::<()>::of(&[]).blank(&columns.split_whitespace().collect::<Vec<_>>()).finish(),
@@ -77,9 +79,9 @@ pub async fn rows(table: &str, tables: &dyn Tables) -> Result<Option<RecordBatch
 
 fn columns(columns: &[TableColumn]) -> RecordBatch {
     Rows::of(columns)
-        .text("table_cat", |_| CATALOG)
-        .text("table_schem", |column| &column.schema)
-        .text("table_name", |column| &column.table)
+        .text("table_cat", |column| &column.table.catalog)
+        .text("table_schem", |column| &column.table.schema)
+        .text("table_name", |column| &column.table.table)
         .text("column_name", |column| &column.name)
         .number("data_type", |column| Some(type_number(&column.ty)))
         .text("type_name", |column| column.ty.to_string())

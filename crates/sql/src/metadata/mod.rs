@@ -8,18 +8,18 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringViewArray};
 use datafusion::catalog::{MemTable, TableProvider};
-use datafusion::common::{DataFusionError, ResolvedTableReference, Result};
+use datafusion::common::{DataFusionError, Result};
 pub use functions::function_reference;
 use futures::{StreamExt, stream};
+use holdfast_catalog::{SYSTEM_CATALOG, Selection, TableName};
 use holdfast_functions::Type;
 use holdfast_protocol::{ErrorCode, QueryError};
+use itertools::Itertools;
 
 use crate::suggest::did_you_mean;
-use crate::{CATALOG, Tables, classify};
+use crate::{CatalogEntry, Tables, classify};
 
 pub const INFORMATION_SCHEMA: &str = "information_schema";
-const SYSTEM_CATALOG: &str = "system";
-const CATALOGS: [&str; 2] = [CATALOG, SYSTEM_CATALOG];
 /// The schemas of the catalog `system`, each with its tables.
 const SYSTEM_TABLES: [(&str, &str); 3] = [
     (
@@ -31,30 +31,29 @@ const SYSTEM_TABLES: [(&str, &str); 3] = [
 ];
 const CONCURRENT_PINS: usize = 16;
 
-pub async fn table(
-    name: &ResolvedTableReference,
-    tables: &dyn Tables,
-) -> Result<Option<Arc<dyn TableProvider>>, QueryError> {
+pub async fn table(name: &TableName, tables: &dyn Tables) -> Result<Option<Arc<dyn TableProvider>>, QueryError> {
     let rows = match (&*name.catalog, &*name.schema) {
-        (CATALOG, INFORMATION_SCHEMA) => information_schema::rows(CATALOG, &name.table, tables).await?,
         (SYSTEM_CATALOG, INFORMATION_SCHEMA) => {
             information_schema::rows(SYSTEM_CATALOG, &name.table, &SystemTables(tables)).await?
         }
         (SYSTEM_CATALOG, "jdbc") => jdbc::rows(&name.table, tables).await?,
-        (SYSTEM_CATALOG, "metadata") => system_metadata(&name.table),
+        (SYSTEM_CATALOG, "metadata") => system_metadata(&name.table, tables),
         (SYSTEM_CATALOG, "runtime") => tables.runtime_table(&name.table).await?,
+        (catalog, INFORMATION_SCHEMA) if check_catalog(catalog, tables).is_ok() => {
+            information_schema::rows(catalog, &name.table, tables).await?
+        }
         _ => None,
     };
     rows.map(|rows| provider(rows).map_err(|error| classify(&error))).transpose()
 }
 
-fn system_metadata(table: &str) -> Option<RecordBatch> {
+fn system_metadata(table: &str, tables: &dyn Tables) -> Option<RecordBatch> {
     let empty = |columns: &'static str| Rows::<()>::of(&[]).blank(&columns.split(' ').collect::<Vec<_>>()).finish();
     Some(match table {
-        "catalogs" => Rows::of(&CATALOGS)
-            .text("catalog_name", |name| name)
-            .text("connector_id", |name| name)
-            .text("connector_name", |name| name)
+        "catalogs" => Rows::of(&all_catalogs(tables))
+            .text("catalog_name", |catalog| &catalog.name)
+            .text("connector_id", |catalog| &catalog.name)
+            .text("connector_name", |catalog| catalog.kind)
             .finish(),
         "functions" => functions::rows(),
         // SQLAlchemy and dbt cannot look at a table without these.
@@ -71,37 +70,51 @@ struct SystemTables<'a>(&'a dyn Tables);
 
 #[async_trait::async_trait]
 impl Tables for SystemTables<'_> {
-    async fn schemas(&self) -> Result<Vec<String>, QueryError> {
+    fn catalogs(&self) -> Vec<CatalogEntry> {
+        vec![CatalogEntry { name: SYSTEM_CATALOG.to_owned(), kind: SYSTEM_CATALOG }]
+    }
+
+    async fn schemas(&self, _: &str) -> Result<Vec<String>, QueryError> {
         Ok(SYSTEM_TABLES.map(|(schema, _)| schema.to_owned()).into())
     }
 
-    async fn table_names(&self, schema: &str) -> Result<Vec<String>, QueryError> {
+    async fn table_names(&self, _: &str, schema: &str) -> Result<Vec<String>, QueryError> {
         let names = SYSTEM_TABLES.iter().filter(|(other, _)| *other == schema).flat_map(|(_, names)| names.split(' '));
         Ok(names.map(str::to_owned).collect())
     }
 
-    async fn pin(&self, schema: &str, name: &str) -> Result<Option<Arc<dyn TableProvider>>, QueryError> {
-        let name = ResolvedTableReference { catalog: SYSTEM_CATALOG.into(), schema: schema.into(), table: name.into() };
-        table(&name, self.0).await
+    async fn pin(&self, name: &TableName, _: &Selection) -> Result<Option<Arc<dyn TableProvider>>, QueryError> {
+        table(name, self.0).await
     }
+}
+
+/// With `system`, in order.
+fn all_catalogs(tables: &dyn Tables) -> Vec<CatalogEntry> {
+    let all = tables.catalogs().into_iter().chain(SystemTables(tables).catalogs());
+    all.sorted_by(|a, b| a.name.cmp(&b.name)).collect()
+}
+
+pub fn check_catalog(catalog: &str, tables: &dyn Tables) -> Result<(), QueryError> {
+    check_name("catalog", catalog, &all_catalogs(tables).into_iter().map(|known| known.name).collect_vec())
 }
 
 /// Fails unless the catalog has the schema.
 pub async fn check_schema(catalog: &str, schema: &str, tables: &dyn Tables) -> Result<(), QueryError> {
-    let missing = |kind: &str, name: &str, known: Vec<&str>| {
-        let message = format!("{kind} '{name:.100}' does not exist{}", did_you_mean(name, known.into_iter()));
-        Err(QueryError::new(ErrorCode::SchemaNotFound, message))
-    };
-    let schemas = match catalog {
-        CATALOG | SYSTEM_CATALOG if schema == INFORMATION_SCHEMA => return Ok(()),
-        CATALOG => tables.schemas().await?,
-        SYSTEM_CATALOG => SystemTables(tables).schemas().await?,
-        _ => return missing("catalog", catalog, CATALOGS.into()),
-    };
-    if schemas.iter().any(|known| known.to_lowercase() == schema) {
+    check_catalog(catalog, tables)?;
+    match catalog {
+        _ if schema == INFORMATION_SCHEMA => Ok(()),
+        SYSTEM_CATALOG => check_name("schema", schema, &SystemTables(tables).schemas(catalog).await?),
+        _ => check_name("schema", schema, &tables.schemas(catalog).await?),
+    }
+}
+
+fn check_name(kind: &str, name: &str, known: &[String]) -> Result<(), QueryError> {
+    if known.iter().any(|known| known.to_lowercase() == name) {
         return Ok(());
     }
-    missing("schema", schema, schemas.iter().map(String::as_str).collect())
+    let message =
+        format!("{kind} '{name:.100}' does not exist{}", did_you_mean(name, known.iter().map(String::as_str)));
+    Err(QueryError::new(ErrorCode::SchemaNotFound, message))
 }
 
 fn provider(rows: RecordBatch) -> Result<Arc<dyn TableProvider>, DataFusionError> {
@@ -112,23 +125,29 @@ fn yes_or_no(answer: bool) -> &'static str {
     if answer { "YES" } else { "NO" }
 }
 
-/// With the one that describes the others.
-async fn all_schemas(tables: &dyn Tables) -> Result<Vec<String>, QueryError> {
-    Ok(tables.schemas().await?.into_iter().chain([INFORMATION_SCHEMA.to_owned()]).collect())
+/// Each with its catalog first, and with the one that describes the others.
+async fn all_schemas(catalogs: &[&str], tables: &dyn Tables) -> Result<Vec<(String, String)>, QueryError> {
+    let mut all = Vec::new();
+    for catalog in catalogs {
+        let schemas = tables.schemas(catalog).await?.into_iter().chain([INFORMATION_SCHEMA.to_owned()]);
+        all.extend(schemas.map(|schema| ((*catalog).to_owned(), schema)));
+    }
+    Ok(all)
 }
 
-/// Each with its schema first.
-async fn all_tables(tables: &dyn Tables) -> Result<Vec<(String, String)>, QueryError> {
+async fn all_tables(catalogs: &[&str], tables: &dyn Tables) -> Result<Vec<TableName>, QueryError> {
     let mut all = Vec::new();
-    for schema in tables.schemas().await? {
-        all.extend(tables.table_names(&schema).await?.into_iter().map(|name| (schema.clone(), name)));
+    for (catalog, schema) in all_schemas(catalogs, tables).await? {
+        if schema != INFORMATION_SCHEMA {
+            let names = tables.table_names(&catalog, &schema).await?;
+            all.extend(names.iter().map(|name| TableName::new(&catalog, &schema, name)));
+        }
     }
     Ok(all)
 }
 
 struct TableColumn {
-    schema: String,
-    table: String,
+    table: TableName,
     /// Counts from 1.
     position: i64,
     name: String,
@@ -137,22 +156,22 @@ struct TableColumn {
 }
 
 /// Leaves out tables that can never be read, so that one corrupt table does not hide the others.
-async fn all_columns(tables: &dyn Tables) -> Result<Vec<TableColumn>, QueryError> {
-    let pins = all_tables(tables)
+async fn all_columns(catalogs: &[&str], tables: &dyn Tables) -> Result<Vec<TableColumn>, QueryError> {
+    let pins = all_tables(catalogs, tables)
         .await?
         .into_iter()
-        .map(|(schema, name)| async move { (tables.pin(&schema, &name).await, schema, name) });
+        .map(|name| async move { (tables.pin(&name, &Selection::Current).await, name) });
     let mut columns = Vec::new();
-    for (pinned, schema, table) in stream::iter(pins).buffered(CONCURRENT_PINS).collect::<Vec<_>>().await {
+    for (pinned, table) in stream::iter(pins).buffered(CONCURRENT_PINS).collect::<Vec<_>>().await {
         let stored = match pinned {
             Ok(Some(provider)) => provider.schema(),
             Err(error) if error.code.retryable() => return Err(error),
             Ok(None) | Err(_) => continue,
         };
         for (field, position) in stored.fields().iter().zip(1..) {
-            let (schema, table, name) = (schema.clone(), table.clone(), field.name().to_lowercase());
+            let (table, name) = (table.clone(), field.name().to_lowercase());
             let ty = Type::from_arrow(field.data_type()).unwrap_or(Type::Unknown);
-            columns.push(TableColumn { schema, table, position, name, ty, is_nullable: field.is_nullable() });
+            columns.push(TableColumn { table, position, name, ty, is_nullable: field.is_nullable() });
         }
     }
     Ok(columns)

@@ -73,7 +73,7 @@ impl<'a> Measure<'a> {
                 at_most(grouping_sets(select), MAX_GROUPING_SETS, "more than {} grouping sets")?;
                 self.add_relations(1)?;
             }
-            Node::Relation(Relation { kind: RelationKind::Table(name), .. }) => {
+            Node::Relation(Relation { kind: RelationKind::Table(TableRef { name, .. }), .. }) => {
                 self.add_relations(self.cte_relations.get(name.last()).copied().unwrap_or(1))?;
             }
             Node::Body(_) | Node::Relation(_) => {}

@@ -148,7 +148,6 @@ fn what_we_do_not_do_is_refused_by_name() {
         ("WITH d AS (DELETE FROM t) SELECT 1", "DELETE"),
         ("SELECT * FROM t MATCH_RECOGNIZE (PATTERN (a+) DEFINE a AS true)", "MATCH_RECOGNIZE"),
         ("WITH FUNCTION f() RETURNS int RETURN 1 SELECT f()", "WITH FUNCTION"),
-        ("SELECT * FROM t FOR VERSION AS OF 1", "FOR VERSION AS OF"),
         ("SHOW STATS FOR t", "SHOW STATS"),
     ] {
         let (code, message) = failure(sql);
@@ -161,7 +160,7 @@ fn a_cte_hides_a_table_only_within_its_scope() {
     let sql = "WITH a AS (SELECT * FROM a), b AS (TABLE a) \
         SELECT (WITH RECURSIVE c AS (TABLE c) TABLE c) FROM b, s.b, c ORDER BY (SELECT 1 FROM d)";
     let Statement::Query(query) = tree(sql) else { unreachable!() };
-    assert_eq!(tables(&query).iter().map(ToString::to_string).collect::<Vec<_>>(), ["a", "s.b", "c", "d"]);
+    assert_eq!(tables(&query).iter().map(|it| it.name.to_string()).collect::<Vec<_>>(), ["a", "s.b", "c", "d"]);
 }
 
 #[test]

@@ -56,7 +56,10 @@ fn select_exprs(select: &Select) -> Vec<&Expr> {
 
 fn relation_children(kind: &RelationKind) -> Vec<Node<'_>> {
     match kind {
-        RelationKind::Table(_) => Vec::new(),
+        RelationKind::Table(table) => match table.period.as_deref() {
+            Some(Period::Version(value) | Period::Timestamp(value)) => vec![Node::Expr(value)],
+            None => Vec::new(),
+        },
         RelationKind::Subquery(query) | RelationKind::Lateral(query) => vec![Node::Query(query)],
         RelationKind::Unnest { values, .. } => values.iter().map(Node::Expr).collect(),
         RelationKind::Function { args, .. } => args.iter().map(|(_, arg)| Node::Expr(arg)).collect(),
@@ -77,13 +80,13 @@ fn relation_children(kind: &RelationKind) -> Vec<Node<'_>> {
 }
 
 /// Each mention of a table that is not a CTE, in the order of the text but for `FROM` coming first.
-pub fn tables(query: &Query) -> Vec<&Name> {
+pub fn tables(query: &Query) -> Vec<&TableRef> {
     let mut found = Vec::new();
     collect_tables(Node::Query(query), &mut Vec::new(), &mut found);
     found
 }
 
-fn collect_tables<'a>(node: Node<'a>, ctes: &mut Vec<&'a Ident>, found: &mut Vec<&'a Name>) {
+fn collect_tables<'a>(node: Node<'a>, ctes: &mut Vec<&'a Ident>, found: &mut Vec<&'a TableRef>) {
     let outer = ctes.len();
     match node {
         Node::Query(query) => {
@@ -93,10 +96,10 @@ fn collect_tables<'a>(node: Node<'a>, ctes: &mut Vec<&'a Ident>, found: &mut Vec
                 ctes.extend((!query.recursive).then_some(&cte.alias.name));
             }
         }
-        Node::Relation(Relation { kind: RelationKind::Table(name), .. })
+        Node::Relation(Relation { kind: RelationKind::Table(table @ TableRef { name, .. }), .. })
             if name.0.len() > 1 || !ctes.contains(&name.last()) =>
         {
-            found.push(name);
+            found.push(table);
         }
         _ => {}
     }

@@ -23,7 +23,7 @@ impl Query {
     pub fn of_table(table: Name) -> Query {
         let span = table.span();
         let items = vec![SelectItem::Wildcard(Wildcard { span, ..Wildcard::default() })];
-        let from = Some(Relation { kind: RelationKind::Table(table), span });
+        let from = Some(Relation { kind: RelationKind::Table(TableRef { name: table, period: None }), span });
         let body = QueryBody::Select(Box::new(Select { items, from, span, ..Select::default() }));
         let (ctes, order_by) = (Vec::new(), Vec::new());
         Query { recursive: false, ctes, body, order_by, offset: None, limit: None, with_ties: false, span }
@@ -151,9 +151,22 @@ pub struct Relation {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct TableRef {
+    pub name: Name,
+    pub period: Option<Box<Period>>,
+}
+
+/// `FOR VERSION AS OF` or `FOR TIMESTAMP AS OF`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Period {
+    Version(Expr),
+    Timestamp(Expr),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum RelationKind {
     /// A table or a CTE.
-    Table(Name),
+    Table(TableRef),
     Subquery(Box<Query>),
     Lateral(Box<Query>),
     Unnest {

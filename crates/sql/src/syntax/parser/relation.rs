@@ -125,11 +125,22 @@ impl Parser<'_> {
             return Err(self.expected("a table or a subquery"));
         } else {
             let name = self.name()?;
-            self.refuse(&[("for version", "FOR VERSION AS OF"), ("for timestamp", "FOR TIMESTAMP AS OF")])?;
-            if self.at("(") { self.table_function(&name)? } else { RelationKind::Table(name) }
+            if self.at("(") {
+                self.table_function(&name)?
+            } else {
+                RelationKind::Table(TableRef { name, period: self.period()? })
+            }
         };
         self.refuse(&[("with ordinality", "WITH ORDINALITY after anything but UNNEST")])?;
         Ok(Relation { kind, span: self.since(start) })
+    }
+
+    fn period(&mut self) -> Result<Option<Box<Period>>> {
+        let version = self.after("for version as of", Self::expr)?.map(Period::Version);
+        Ok(match version {
+            None => self.after("for timestamp as of", Self::expr)?.map(Period::Timestamp).map(Box::new),
+            Some(version) => Some(Box::new(version)),
+        })
     }
 
     fn table_function(&mut self, name: &Name) -> Result<RelationKind> {

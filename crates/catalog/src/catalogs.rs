@@ -1,0 +1,101 @@
+//! All the catalogs of a cluster, by name.
+
+use std::collections::BTreeMap;
+use std::str::FromStr;
+use std::sync::Arc;
+
+use holdfast_protocol::QueryError;
+use holdfast_store::Address;
+use holdfast_tables::error::{Result, unsupported};
+use object_store::ObjectStore;
+
+use crate::catalog::{Catalog, Readers};
+use crate::{DEFAULT_CATALOG, SYSTEM_CATALOG, metastore};
+
+/// The value of `--catalog`: `NAME=URL`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CatalogUrl {
+    pub name: String,
+    pub url: String,
+}
+
+impl CatalogUrl {
+    /// What `--tables` stands for.
+    pub fn of_tables(url: &str) -> Self {
+        Self { name: DEFAULT_CATALOG.to_owned(), url: url.to_owned() }
+    }
+
+    /// The option that gave it, for an error. The URL is left out, as it may hold a password.
+    fn blame(&self, error: QueryError) -> QueryError {
+        let option = if self.name == DEFAULT_CATALOG { "--tables".into() } else { format!("--catalog {}", self.name) };
+        QueryError { message: format!("{option}: {}", error.message), ..error }
+    }
+}
+
+impl FromStr for CatalogUrl {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let is_name = |name: &str| {
+            name.starts_with(|first: char| first.is_ascii_alphabetic())
+                && name.chars().all(|it| it.is_ascii_alphanumeric() || it == '_' || it == '-')
+        };
+        match text.split_once('=').filter(|(name, url)| is_name(name) && !url.is_empty()) {
+            None => Err("write NAME=URL, with a name of letters, digits, _ and -".to_owned()),
+            Some((name, _)) if name.eq_ignore_ascii_case(SYSTEM_CATALOG) => {
+                Err(format!("the catalog {SYSTEM_CATALOG} is the engine's own"))
+            }
+            Some((name, url)) => Ok(Self { name: name.to_lowercase(), url: url.to_owned() }),
+        }
+    }
+}
+
+/// Clones share their caches, and so do the catalogs.
+#[derive(Clone, Debug)]
+pub struct Catalogs(BTreeMap<String, Catalog>);
+
+impl Catalogs {
+    /// Nothing is read until it is needed, so a catalog that is down keeps no node from starting.
+    ///
+    /// `store` is where the engine writes and deletes, and so where no table may be. A folder of tables that overlaps it
+    /// is refused now, and any other table when it is pinned.
+    pub fn open(urls: &[CatalogUrl], store: Option<&Address>) -> Result<Self> {
+        let (readers, mut catalogs) = (Readers::new(store.cloned()), BTreeMap::new());
+        for given in urls {
+            let metastore = metastore::open(given, &readers.storage, store).map_err(|error| given.blame(error))?;
+            if catalogs.insert(given.name.clone(), Catalog::new(metastore, readers.clone())).is_some() {
+                return Err(unsupported(format!("two catalogs are called {}", given.name)));
+            }
+        }
+        Ok(Self(catalogs))
+    }
+
+    /// Shares the footers of large tables with other coordinators, and with later ones.
+    pub fn packing_footers_in(self, store: &Arc<dyn ObjectStore>) -> Self {
+        Self(self.0.into_iter().map(|(name, catalog)| (name, catalog.packing_footers_in(store.clone()))).collect())
+    }
+
+    pub fn get(&self, name: &str) -> Option<&Catalog> {
+        self.0.get(name)
+    }
+
+    /// In the order of their names.
+    pub fn iter(&self) -> impl Iterator<Item = (&str, &Catalog)> {
+        self.0.iter().map(|(name, catalog)| (name.as_str(), catalog))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_catalog_has_one_plain_name_of_its_own() {
+        let lake: CatalogUrl = "Lake=http://host?warehouse=w".parse().unwrap();
+        assert_eq!((&*lake.name, &*lake.url), ("lake", "http://host?warehouse=w"));
+        for text in ["lake", "lake=", "=/x", "a.b=/x", "SYSTEM=/x", "http://host?warehouse=w"] {
+            assert!(text.parse::<CatalogUrl>().is_err(), "{text}");
+        }
+        assert!(Catalogs::open(&[lake.clone(), lake], None).is_err());
+    }
+}

@@ -1,0 +1,60 @@
+//! A folder, on disk or in a bucket, with a folder in it for each table. It has one schema.
+
+use async_trait::async_trait;
+use holdfast_store::Address;
+use holdfast_tables::error::Result;
+use holdfast_tables::storage::{Storage, parse_address};
+use object_store::path::{Path, PathPart};
+
+use super::{Definition, Metastore, refuse_overlap};
+use crate::DEFAULT_SCHEMA;
+
+#[derive(Debug)]
+pub struct FolderOfTables {
+    root: Address,
+    storage: Storage,
+}
+
+impl FolderOfTables {
+    /// A hidden folder among the tables is no table, so the engine's store may be in one.
+    pub fn new(url: &str, storage: Storage, store: Option<&Address>) -> Result<Self> {
+        let root = parse_address(url)?;
+        let is_hidden = |way: Path| way.parts().next().is_some_and(|name| folder_name(name.as_ref()).is_none());
+        if let Some(store) = store.filter(|store| !store.below(&root).is_some_and(is_hidden)) {
+            refuse_overlap(&root, store)?;
+        }
+        Ok(Self { root, storage })
+    }
+}
+
+#[async_trait]
+impl Metastore for FolderOfTables {
+    fn kind(&self) -> &'static str {
+        "folder"
+    }
+
+    async fn schemas(&self) -> Result<Vec<String>> {
+        Ok(vec![DEFAULT_SCHEMA.to_owned()])
+    }
+
+    async fn table_names(&self, schema: &str) -> Result<Vec<String>> {
+        if schema != DEFAULT_SCHEMA {
+            return Ok(Vec::new());
+        }
+        let folders = self.storage.children(&self.root).await?.common_prefixes;
+        let names = folders.iter().filter_map(|folder| folder.filename());
+        Ok(names.filter(|name| folder_name(name).is_some()).map(str::to_owned).collect())
+    }
+
+    async fn load(&self, schema: &str, name: &str) -> Result<Option<Definition>> {
+        let name = folder_name(name).filter(|_| schema == DEFAULT_SCHEMA);
+        Ok(name.map(|name| Definition::Folder(self.root.at(self.root.path.clone().join(name)))))
+    }
+}
+
+/// A name is one path segment, and no hidden one, so it cannot lead out of the root.
+fn folder_name(name: &str) -> Option<PathPart<'_>> {
+    const LONGEST_FILE_NAME: usize = 255;
+    let plausible = (1..=LONGEST_FILE_NAME).contains(&name.len()) && !name.starts_with('.') && !name.contains('\\');
+    PathPart::parse(name).ok().filter(|_| plausible)
+}

@@ -1,0 +1,52 @@
+//! Who knows a catalog's tables, and where each is. There is a module for each kind.
+//!
+//! A metastore deals in names and pointers, in its own spelling. It never reads a table's files.
+
+mod folder;
+mod rest;
+
+use std::fmt::Debug;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use holdfast_store::Address;
+use holdfast_tables::error::{Result, unsupported};
+use holdfast_tables::storage::Storage;
+
+use crate::CatalogUrl;
+use crate::iceberg::IcebergTable;
+
+#[async_trait]
+pub trait Metastore: Debug + Send + Sync {
+    /// As `system.metadata.catalogs` gives it.
+    fn kind(&self) -> &'static str;
+
+    async fn schemas(&self) -> Result<Vec<String>>;
+
+    /// A schema that does not exist has none.
+    async fn table_names(&self, schema: &str) -> Result<Vec<String>>;
+
+    /// What has exactly this name now. It is asked for each table of each query, and so should take one request.
+    async fn load(&self, schema: &str, name: &str) -> Result<Option<Definition>>;
+}
+
+pub enum Definition {
+    /// Whatever is in this folder: Parquet files, an Iceberg table, or nothing at all.
+    Folder(Address),
+    Iceberg(IcebergTable),
+}
+
+/// The URL's scheme says which kind it is.
+pub fn open(given: &CatalogUrl, storage: &Storage, store: Option<&Address>) -> Result<Arc<dyn Metastore>> {
+    Ok(match given.url.split_once("://").map(|(scheme, _)| scheme) {
+        Some("http" | "https") => Arc::new(rest::RestCatalog::new(given)?),
+        _ => Arc::new(folder::FolderOfTables::new(&given.url, storage.clone(), store)?),
+    })
+}
+
+pub fn refuse_overlap(tables: &Address, store: &Address) -> Result<()> {
+    match tables.below(store).or_else(|| store.below(tables)) {
+        Some(_) => Err(unsupported(format!("{tables} overlaps the store, {store}; give --store a place of its own"))),
+        None => Ok(()),
+    }
+}

@@ -1,0 +1,60 @@
+//! What a query asks a catalog for: a table, and which state or aspect of it.
+
+use std::fmt;
+
+/// As in Trino, SQL's names are in lower case whatever their metastore calls them.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub struct TableName {
+    pub catalog: String,
+    pub schema: String,
+    pub table: String,
+}
+
+impl TableName {
+    pub fn new(catalog: &str, schema: &str, table: &str) -> Self {
+        Self { catalog: catalog.to_owned(), schema: schema.to_owned(), table: table.to_owned() }
+    }
+}
+
+impl fmt::Display for TableName {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}.{}.{}", self.catalog, self.schema, self.table)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Selection {
+    /// Its rows as they are now.
+    Current,
+    /// Its rows, and its columns, as they were.
+    AsOf(AsOf),
+    /// Rows about the table, as in `"orders$snapshots"`. Those about its files show some of its values.
+    Metadata(MetadataTable),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum AsOf {
+    Snapshot(i64),
+    /// A branch or a tag.
+    Reference(String),
+    /// In milliseconds since 1970.
+    Time(i64),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum MetadataTable {
+    Files,
+    MetadataLogEntries,
+    Snapshots,
+}
+
+impl MetadataTable {
+    const SUFFIXES: [(&str, Self); 3] =
+        [("files", Self::Files), ("metadata_log_entries", Self::MetadataLogEntries), ("snapshots", Self::Snapshots)];
+
+    /// `orders$files` is about `orders`.
+    pub fn split(name: &str) -> Option<(&str, Self)> {
+        let (table, suffix) = name.rsplit_once('$')?;
+        Self::SUFFIXES.iter().find(|(known, _)| *known == suffix).map(|(_, kind)| (table, *kind))
+    }
+}

@@ -1,0 +1,60 @@
+"""Apache Iceberg's own REST catalog server, the reference for the protocol. It asks nobody to sign in."""
+
+import contextlib
+import urllib.request
+from pathlib import Path
+from typing import Self
+
+from pyiceberg.catalog.rest import RestCatalog
+
+from .. import maven
+from ..system.process import Process, free_port
+
+ICEBERG = "1.10.1"
+HADOOP = ["org.apache.hadoop:hadoop-client-api:3.4.1", "org.apache.hadoop:hadoop-client-runtime:3.4.1"]
+# Starts soon, and leaves the cores to the tests.
+SMALL_JVM = ["-Xmx1G", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-XX:ActiveProcessorCount=4"]
+
+
+def jars() -> Path:
+    libraries = ["org.eclipse.jetty:jetty-servlet:11.0.26", "org.xerial:sqlite-jdbc:3.50.3.0", *HADOOP]
+    fixtures = [f"iceberg-open-api:{ICEBERG}:test-fixtures", f"iceberg-core:{ICEBERG}:tests"]
+    alone = [f"org.apache.iceberg:{artifact}" for artifact in fixtures]
+    return maven.jars("iceberg-rest", [f"org.apache.iceberg:iceberg-core:{ICEBERG}", *libraries], alone=alone)
+
+
+class IcebergRest:
+    """Its tables are in the folder `warehouse`. `url` is for --catalog. It keeps its port and its tables over a restart."""
+
+    def __init__(self, folder: Path):
+        self._folder, self._port = folder, free_port()
+        self.warehouse = folder / "warehouse"
+        self.url = f"http://127.0.0.1:{self._port}"
+
+    def __enter__(self) -> Self:
+        self.start()
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.process.kill()
+
+    def start(self) -> None:
+        self.warehouse.mkdir(parents=True, exist_ok=True)
+        env = {
+            "CATALOG_WAREHOUSE": f"file://{self.warehouse}",
+            "CATALOG_REST_PORT": str(self._port),
+            "CATALOG_URI": f"jdbc:sqlite:{self._folder}/catalog.db?journal_mode=WAL&busy_timeout=30000",
+            # The one with views.
+            "CATALOG_JDBC_SCHEMA__VERSION": "V1",
+        }
+        command = ["java", *SMALL_JVM, "-cp", f"{jars()}/*", "org.apache.iceberg.rest.RESTCatalogServer"]
+        self.process = Process(command, self._folder / "rest.log", env=env)
+        self.process.wait_for(self._answers, "the REST catalog answered")
+
+    def pyiceberg(self) -> RestCatalog:
+        return RestCatalog("writer", uri=self.url)
+
+    def _answers(self) -> bool:
+        with contextlib.suppress(OSError), urllib.request.urlopen(f"{self.url}/v1/config", timeout=5):
+            return True
+        return False

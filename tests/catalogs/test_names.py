@@ -1,0 +1,100 @@
+"""Several catalogs in one cluster: two folders, Apache's reference REST server, and one that is down."""
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+import trino
+
+from harness import Cluster, QueryFailed
+from harness.cluster.up import Up
+from harness.services.iceberg_rest import IcebergRest
+from harness.system.process import free_port
+
+
+def write_folder(folder, **columns) -> None:
+    folder.mkdir(parents=True)
+    pq.write_table(pa.table(columns), folder / "a.parquet")
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("names")
+    write_folder(folder / "tables/customers", id=[1, 2, 3], origin=["tables"] * 3)
+    write_folder(folder / "archive/customers", id=[2, 3], origin=["archive"] * 2)
+    with IcebergRest(folder / "rest") as server:
+        writer = server.pyiceberg()
+        for namespace, name in [("prod", "customers"), ("staging", "customers"), ("Sales", "Orders")]:
+            writer.create_namespace(namespace)
+            rows = pa.table({"id": [3], "origin": [namespace]})
+            writer.create_table((namespace, name), rows.schema).append(rows)
+        catalogs = [f"Archive={folder}/archive", f"lake={server.url}", f"down=http://127.0.0.1:{free_port()}"]
+        with Cluster(folder / "cluster", folder / "tables", coordinator={"catalog": catalogs}) as cluster:
+            yield cluster.start(workers=1)
+
+
+def failure(cluster, sql: str, **session: str) -> QueryFailed:
+    with pytest.raises(QueryFailed) as raised:
+        cluster.client().query(sql, **session)
+    return raised.value
+
+
+@pytest.mark.parametrize(
+    ("name", "session", "origin"),
+    [
+        ("customers", {}, "tables"),
+        ("holdfast.default.customers", {"catalog": "lake", "schema": "prod"}, "tables"),
+        ("customers", {"catalog": "archive"}, "archive"),
+        ("customers", {"catalog": "LAKE", "schema": "staging"}, "staging"),
+        ("prod.customers", {"catalog": "lake", "schema": "staging"}, "prod"),
+        ('"LAKE".sales."ORDERS"', {}, "Sales"),
+    ],
+)
+def test_a_name_is_completed_from_the_session(cluster, name, session, origin):
+    assert cluster.client().query(f"SELECT DISTINCT origin FROM {name}", **session).rows == [(origin,)]
+
+
+def test_no_other_catalog_or_schema_is_tried(cluster):
+    assert failure(cluster, "SELECT * FROM prod.customers").code == "TABLE_NOT_FOUND"
+    assert failure(cluster, "SELECT * FROM orders", catalog="lake", schema="prod").code == "TABLE_NOT_FOUND"
+    assert "did you mean 'lake'" in failure(cluster, "SELECT * FROM lak.prod.customers").message
+    assert failure(cluster, "SELECT * FROM lak.information_schema.tables").code == "TABLE_NOT_FOUND"
+
+
+def test_one_query_joins_tables_of_one_name_from_three_catalogs(cluster):
+    sql = """SELECT holdfast.default.customers.origin, archive.default.customers.origin, prod.customers.origin
+             FROM holdfast.default.customers
+             JOIN archive.default.customers ON archive.default.customers.id = holdfast.default.customers.id
+             JOIN lake.prod.customers ON lake.prod.customers.id = holdfast.default.customers.id"""
+    assert cluster.client().query(sql).rows == [("tables", "archive", "prod")]
+
+
+def test_a_catalog_that_is_down_fails_only_its_own_queries(cluster):
+    response = cluster.client().request("PUT", "/v1/queries/down", {"sql": "SELECT * FROM down.a.b"})
+    assert (response.status, response.json()["error"]["code"]) == (503, "CATALOG_UNAVAILABLE")
+
+
+def test_trinos_client_browses_and_uses_them(cluster):
+    cursor = trino.dbapi.connect(cluster.urls()[0], user="ann").cursor()
+
+    def column(sql: str) -> list:
+        return [row[0] for row in cursor.execute(sql).fetchall()]
+
+    assert column("SHOW CATALOGS") == ["archive", "down", "holdfast", "lake", "system"]
+    assert column("SELECT connector_name FROM system.metadata.catalogs WHERE catalog_name = 'lake'") == ["iceberg"]
+    column("USE lake.staging")
+    assert column("SHOW TABLES") == ["customers"]
+    assert column("SELECT origin FROM customers") == ["staging"]
+    column("USE prod")
+    assert column("SELECT current_catalog || '.' || current_schema || '.' || origin FROM customers") == [
+        "lake.prod.prod"
+    ]
+    assert column("SELECT DISTINCT table_catalog FROM information_schema.columns") == ["lake"]
+    with pytest.raises(trino.exceptions.TrinoUserError, match="schema 'prod' does not exist"):
+        column("USE archive.prod")
+
+
+def test_up_takes_catalogs(tmp_path):
+    for name in "ab":
+        write_folder(tmp_path / name / "t", n=[ord(name)])
+    with Up(tmp_path / "up", workers=1, coordinators=1, catalog=[f"{name}={tmp_path / name}" for name in "ab"]) as up:
+        assert up.client().query("SELECT * FROM a.default.t, b.default.t").rows == [(97, 98)]
