@@ -24,7 +24,7 @@ def jars() -> Path:
 
 
 class IcebergRest:
-    """Its tables are in the folder `warehouse`. `url` is for --catalog. It keeps its port and its tables over a restart."""
+    """Its tables are in the folder `warehouse`. `url` is for --catalog. It keeps both over a restart."""
 
     def __init__(self, folder: Path):
         self._folder, self._port = folder, free_port()
