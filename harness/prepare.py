@@ -3,7 +3,7 @@
 from concurrent.futures import ThreadPoolExecutor
 
 from . import go
-from .services import iceberg_rest
+from .services import iceberg_rest, oidc
 from .sqllogic.corpus import corpus_files
 from .tables import tpc
 from .trino import server, tools
@@ -12,6 +12,7 @@ STEPS = [
     server.home,
     tools.install,
     iceberg_rest.jars,
+    oidc.install,
     lambda: [go.program(name) for name in go.MODULES],
     corpus_files,
     lambda: tpc.queries("tpch"),

@@ -21,6 +21,7 @@ FOR_USERS = [
     "GET /v1/queries/q/profile",
     "GET /v1/queries/q/pages/0",
     "POST /v1/queries/q/ack",
+    "GET /v1/audit/2020-01-01",
     "GET /v1/cluster",
     "GET /v1/cluster/trends",
     "GET /v1/coordinators",

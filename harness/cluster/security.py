@@ -27,6 +27,10 @@ class Security:
         node = f"-CA ca.pem -CAkey ca.key -addext subjectAltName={name} -addext basicConstraints=CA:false"
         _certificate(folder, "node", node)
 
+    def add_to_users_file(self, text: str) -> None:
+        with open(self.settings["users"], "a") as file:
+            print(text, file=file)
+
     def cluster_options(self, **coordinator: object) -> dict:
         return {"env": self.env, "coordinator": self.settings | coordinator, "worker": self.settings}
 

@@ -21,6 +21,7 @@ use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::audit::transfer_ended_queries;
 use crate::service::QueryService;
 
 /// Outputs are large and only live queries should have any, so they are swept often.
@@ -88,7 +89,7 @@ impl Collector {
             let mut outcome = self.sweep_quickly().await;
             if swept_at.elapsed() >= interval {
                 swept_at = Instant::now();
-                outcome = outcome.and(self.sweep_fully().await);
+                outcome = outcome.and(self.sweep_fully().await).and(self.keep_audit_log().await);
             }
             if let Err(error) = outcome {
                 tracing::warn!(%error, "a sweep was cut short");
@@ -185,6 +186,13 @@ impl Collector {
         let cutoff = self.store_time_before(STRAY_LIFETIME.min(self.retention().max(Duration::from_secs(30))));
         holdfast_store::collect_unfinished_uploads(&self.service.settings.store, cutoff, is_ours).await?;
         Ok(())
+    }
+
+    async fn keep_audit_log(&self) -> Result<(), LedgerError> {
+        let QueryService { ledger, audit, settings, .. } = &*self.service;
+        transfer_ended_queries(ledger, &audit.files, &settings.prices).await?;
+        let cutoff = self.store_time_before(Duration::from_secs(u64::from(settings.audit_days) * 86_400));
+        self.delete(audit.files.older_than(cutoff).await?).await
     }
 
     async fn sweep_footers(&self) -> Result<(), LedgerError> {

@@ -9,8 +9,10 @@
 //! - `heartbeat` shows that this node lives, and `failure_detector` watches the other coordinators, and finds orphans.
 //! - `ledger_watch` sees to it that the ledger is the store's own, and has not gone back in time.
 //! - `trends` keeps a day's figures of the fleet, for the console's first page.
+//! - `access` says who may read and write what, and `audit` records who did.
 //! - `collector` deletes what the ledger says is garbage.
 
+mod audit;
 mod bill;
 mod collector;
 mod confirmed;

@@ -1,14 +1,13 @@
 //! The limits file, and the session properties that lower what it says.
 
 use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::path::Path;
 
+use holdfast_net::{SetupError, User, watch_file};
 use holdfast_protocol::{Concurrency, ErrorCode, Limits, QueryError, parse_bytes};
 use serde::Deserialize;
 use tokio::sync::watch;
 
-const REREAD_EVERY: Duration = Duration::from_secs(2);
 const DEFAULT_RESULT_BYTES: u64 = 64 << 30;
 const DEFAULT_UNREAD_BYTES: u64 = 1 << 30;
 /// It is a convenience and no protection, so a session may raise it too.
@@ -52,30 +51,12 @@ pub struct Rules {
     users: Vec<Rule>,
 }
 
-/// The rules in force, from now on. A file that has become wrong leaves them as they were.
-pub fn watch(path: Option<PathBuf>) -> Result<watch::Receiver<Rules>, String> {
-    let (rules, watched) = watch::channel(path.as_deref().map(Rules::load).transpose()?.unwrap_or_default());
-    if let Some(path) = path {
-        tokio::spawn(async move {
-            let mut complaint = None;
-            while !rules.is_closed() {
-                tokio::time::sleep(REREAD_EVERY).await;
-                let error = Rules::load(&path).map(|now| drop(rules.send_replace(now))).err();
-                if let Some(error) = error.as_ref().filter(|_| error != complaint) {
-                    tracing::warn!(%error, "--limits is ignored until it is mended");
-                }
-                complaint = error;
-            }
-        });
-    }
-    Ok(watched)
+/// The rules in force, from now on.
+pub fn watch(path: Option<&Path>) -> Result<watch::Receiver<Rules>, SetupError> {
+    path.map_or_else(|| Ok(watch::channel(Rules::default()).1), |path| watch_file("--limits", path, Rules::parse))
 }
 
 impl Rules {
-    fn load(path: &Path) -> Result<Self, String> {
-        Self::parse(&std::fs::read_to_string(path).map_err(|error| format!("{}: {error}", path.display()))?)
-    }
-
     fn parse(text: &str) -> Result<Self, String> {
         let file: File = toml::from_str(text).map_err(|error| error.to_string())?;
         let named = |tables: Vec<toml::Table>| {
@@ -88,9 +69,10 @@ impl Rules {
         Ok(Self { default: Rule::parse(file.default)?, groups: named(file.group)?, users: named(file.user)? })
     }
 
-    pub fn limits(&self, user: &str, session: &BTreeMap<String, String>) -> Result<Limits, QueryError> {
-        let own = self.users.iter().find(|rule| rule.name == user);
-        let groups = self.groups.iter().filter(|rule| rule.members.iter().any(|member| member == user));
+    pub fn limits(&self, user: &User, session: &BTreeMap<String, String>) -> Result<Limits, QueryError> {
+        let own = self.users.iter().find(|rule| rule.name == user.name);
+        let groups =
+            self.groups.iter().filter(|rule| rule.members.contains(&user.name) || user.groups.contains(&rule.name));
         let mut limits = Limits {
             result_bytes: Some(DEFAULT_RESULT_BYTES),
             unread_bytes: Some(DEFAULT_UNREAD_BYTES),
@@ -107,7 +89,7 @@ impl Rules {
             let limit = field(&mut limits);
             *limit = Some(limit.filter(|_| name != UNREAD).map_or(asked, |limit| limit.min(asked)));
         }
-        let of_user = (format!("user {user}"), own.and_then(|rule| rule.at_once).or(self.default.at_once));
+        let of_user = (format!("user {}", user.name), own.and_then(|rule| rule.at_once).or(self.default.at_once));
         let accounts = groups.map(|rule| (format!("group {}", rule.name), rule.at_once)).chain([of_user]);
         limits.concurrency =
             accounts.filter_map(|(account, at_once)| Some(Concurrency { account, queries: at_once? })).collect();
@@ -174,7 +156,9 @@ mod tests {
     "#;
 
     fn limits(user: &str, session: &[(&str, &str)]) -> Result<Limits, QueryError> {
-        Rules::parse(FILE).unwrap().limits(user, &session.iter().map(|&(name, it)| (name.into(), it.into())).collect())
+        Rules::parse(FILE)
+            .unwrap()
+            .limits(&User::named(user), &session.iter().map(|&(name, it)| (name.into(), it.into())).collect())
     }
 
     #[test]

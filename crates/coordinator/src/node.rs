@@ -16,6 +16,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::audit::AuditLog;
 use crate::collector::Collector;
 use crate::driver::{Driver, Effects, Engine, StoreSearch};
 use crate::failure_detector::FailureDetector;
@@ -44,8 +45,6 @@ pub enum StartError {
     Ledger(#[from] LedgerError),
     #[error("{}", .0.message)]
     Catalogs(QueryError),
-    #[error("--limits: {0}")]
-    Limits(String),
     #[error("cannot start the planning threads: {0}")]
     Threads(#[from] std::io::Error),
     #[error("a part of the coordinator stopped: {0}")]
@@ -93,6 +92,7 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
     parts.spawn(heartbeats.run());
     parts.spawn(detector.run());
     parts.spawn(Collector::new(service.clone(), store).run());
+    parts.spawn(service.audit.clone().run());
     parts.spawn(fleet_log::run(service.driver.clone()));
     parts.spawn(trends::sample(service.driver.clone(), service.metrics.clone()));
 
@@ -104,6 +104,7 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
         crash = first_crash(&mut parts) => return Err(crash.into()),
         refusal = refusal => return Err(refusal?.into()),
     }
+    service.audit.flush().await;
     parts.shutdown().await;
     let _ = timeout(LINGER, service.ledger.remove_heartbeat(service.id)).await;
     tracing::info!("drained");
@@ -135,7 +136,8 @@ fn assemble(
         quota: Arc::new(LedgerQuota::new(ledger.clone(), settings.user_ledger_bytes)),
         ledger,
         catalogs,
-        rules: crate::limits::watch(settings.limits.clone()).map_err(StartError::Limits)?,
+        rules: crate::limits::watch(settings.limits.as_deref())?,
+        audit: Arc::new(AuditLog::new(store.clone())),
         planning: [planning()?, planning()?],
         locks: Default::default(),
         driver,

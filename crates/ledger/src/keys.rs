@@ -11,6 +11,7 @@ pub const LIVE: &str = "live/";
 pub const LOG: &str = "log/";
 pub const OWNER: &str = "owner/";
 pub const HISTORY: &str = "history/";
+pub const AUDIT: &str = "audit/";
 pub const GRAVES: &str = "graves/";
 pub const HEARTBEAT: &str = "heartbeat/";
 pub const ID: &str = "cluster/id";
@@ -53,6 +54,11 @@ pub fn user_history(user: &str) -> String {
 /// A retired query is listed in the history of all and in its user's.
 pub fn digests(query: &QueryId, user: &str, ended_at_us: i64) -> [String; 2] {
     [&user_history(user), HISTORY].map(|prefix| format!("{}{query}", history_at(prefix, ended_at_us)))
+}
+
+/// An id can be used again once it is forgotten.
+pub fn audit(query: &QueryId, accepted_at_us: i64) -> String {
+    format!("{AUDIT}{accepted_at_us:016x}.{query}")
 }
 
 pub fn graves_at(expired_at_us: i64) -> String {

@@ -11,6 +11,7 @@
 //! | `ack/<query>` | The acknowledged page. | until expired |
 //! | `history/<age>.<query>` | A digest for listings, newest first. Read from the far end, the queue for expiry. | until expired |
 //! | `user-history/<user>.<age>.<query>` | The same digest, so that listing one user's queries reads no others. | until expired |
+//! | `audit/<time>.<query>` | What the audit log is to say of a retired query. | until that is in the store |
 //! | `graves/<time>.<query>` | The queries that expired together. The queue for forgetting. | until forgotten |
 //! | `heartbeat/<node>` | A coordinator's sign of life. | until a peer removes it |
 //! | `cluster/id`, `cluster/pairing` | The ledger's name, and the marker of its store. | for ever |
@@ -20,6 +21,7 @@
 //!
 //! The crate decides nothing: it does not know who should own a query, or when one should expire.
 
+mod audit;
 mod clock;
 mod error;
 mod expiry;
@@ -37,12 +39,13 @@ mod witness;
 
 use std::sync::Arc;
 
+pub use audit::Unaudited;
 pub use clock::Clock;
 pub use error::LedgerError;
 pub use heartbeats::Census;
 pub use log::{Appended, Found, INLINE_RECORD_BYTES, LiveQuery, Reading};
 use object_store::ObjectStore;
-pub use outline::abridge;
+pub use outline::{abridge, abridge_to};
 pub use retire::{Digest, ENDED_QUERY_BYTES, shrink};
 pub use stored::{RECORDS, names_a_record};
 pub use witness::Witness;

@@ -18,19 +18,23 @@ pub(crate) trait Outline {
     fn outline(&self) -> Self;
 }
 
-/// The SQL as an outline has it: its start, and enough to tell it from any other text.
+/// The SQL as an outline has it.
 pub fn abridge(sql: &str) -> String {
-    if sql.len() <= KEPT_SQL_BYTES {
+    abridge_to(sql, KEPT_SQL_BYTES)
+}
+
+/// All of a short text. Of a longer one, its start and enough to tell it from any other.
+pub fn abridge_to(sql: &str, bytes: usize) -> String {
+    if sql.len() <= bytes {
         return sql.into();
     }
-    let start = &sql[..sql.floor_char_boundary(KEPT_SQL_BYTES)];
-    format!("{start}... -- SHA-256 {}", hex::encode(Sha256::digest(sql)))
+    format!("{}... -- SHA-256 {}", &sql[..sql.floor_char_boundary(bytes)], hex::encode(Sha256::digest(sql)))
 }
 
 impl Outline for Acceptance {
     fn outline(&self) -> Self {
-        let (sql, context) = (abridge(&self.sql), self.context.clone());
-        Self { sql, context, columns: Vec::new(), schema: Bytes::new(), plan: Bytes::new(), ..*self }
+        let (sql, context, origin) = (abridge(&self.sql), self.context.clone(), self.origin.clone());
+        Self { sql, context, origin, columns: Vec::new(), schema: Bytes::new(), plan: Bytes::new(), ..*self }
     }
 }
 

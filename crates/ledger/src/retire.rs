@@ -9,6 +9,7 @@ use holdfast_protocol::{
 };
 use serde::Serialize;
 
+use crate::audit::Unaudited;
 use crate::kv::{Create, Created, Read, Write};
 use crate::stored::{Stored, Unpacked};
 use crate::{Ledger, LedgerError, format, keys};
@@ -80,6 +81,7 @@ impl Ledger {
         let then = vec![
             Write::Hint(of_user, digest.clone()),
             Write::Put(of_all, digest),
+            Unaudited::of(log).put(),
             Write::DeletePrefix(keys::log(query)),
             Write::Delete(keys::owner(query)),
             Write::Delete(keys::record(query, 0)),

@@ -16,10 +16,10 @@ mod secret;
 mod settings;
 mod strangers;
 mod tls;
-mod users;
+mod watched_file;
 
 pub use api_error::{ApiError, ErrorBody};
-pub use auth::{Admin, Peer, User};
+pub use auth::{Admin, Directory, Peer, Sender, User, matches_pattern};
 pub use body::{JsonBody, MAX_BODY_BYTES, TextBody};
 pub use client::{KEEP_IDLE_FOR, node_client, user_client};
 pub use link::{LINK_PATH, Link, LinkError, LinkReceiver, LinkRequest, LinkSender};
@@ -28,3 +28,4 @@ pub use metrics::metrics_response;
 pub use notice::{Notices, notices};
 pub use secret::Secret;
 pub use settings::{NodeSettings, SetupError};
+pub use watched_file::watch_file;

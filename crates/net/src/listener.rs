@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
-use axum::extract::{Request, State};
+use axum::extract::{ConnectInfo, Request, State};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use futures::FutureExt;
@@ -25,7 +25,7 @@ use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
-use crate::auth::Gate;
+use crate::auth::{Directory, Gate};
 use crate::strangers::{Caller, Strangers};
 use crate::{ApiError, NodeSettings, SetupError, api_error, client, tls};
 
@@ -80,6 +80,10 @@ impl Listener {
         self.client.clone()
     }
 
+    pub fn directory(&self) -> Directory {
+        self.gate.directory()
+    }
+
     /// Serves until `shutdown`, then gives the requests in progress a moment to finish.
     pub async fn serve(self, router: Router, shutdown: impl Future<Output = ()>) {
         let router = router.layer(middleware::from_fn_with_state(self.gate, guard));
@@ -88,8 +92,8 @@ impl Listener {
         let strangers = Strangers::default();
         let accept = async {
             loop {
-                let stream = accept(&self.socket, &strangers).await;
-                let (permit, caller) = (make_room(&permits, &strangers).await, strangers.admit());
+                let (stream, address) = accept(&self.socket, &strangers).await;
+                let (permit, caller) = (make_room(&permits, &strangers).await, strangers.admit(address));
                 let evicted = caller.evicted.clone();
                 let connection = serve_stream(stream, self.tls.clone(), router.clone(), caller, closing.clone());
                 tokio::spawn(evicted.run_until_cancelled_owned(connection).map(|_| drop(permit)));
@@ -153,11 +157,11 @@ async fn make_room(permits: &Arc<Semaphore>, strangers: &Strangers) -> OwnedSema
     }
 }
 
-async fn accept(socket: &TcpListener, strangers: &Strangers) -> TcpStream {
+async fn accept(socket: &TcpListener, strangers: &Strangers) -> (TcpStream, SocketAddr) {
     let mut pauses = ACCEPT_BACKOFF.pauses();
     loop {
         match socket.accept().await {
-            Ok((stream, _)) => return stream,
+            Ok(accepted) => return accepted,
             // Most likely out of file descriptors, which an eviction or time can cure.
             Err(_) if strangers.evict_one() => tokio::task::yield_now().await,
             Err(error) => {
@@ -212,6 +216,7 @@ async fn guard(State(gate): State<Arc<Gate>>, mut request: Request, next: Next) 
     }
     if let Some(caller) = request.extensions_mut().remove::<Arc<Caller>>() {
         caller.vouch_if(|| gate.recognises(request.headers()));
+        request.extensions_mut().insert(ConnectInfo(caller.address));
     }
     request.extensions_mut().insert(gate);
     match AssertUnwindSafe(next.run(request)).catch_unwind().await {

@@ -19,7 +19,8 @@ pub struct NodeSettings {
     #[arg(long, value_name = "URL")]
     pub advertise: Option<reqwest::Url>,
 
-    /// A TOML file of users and the hashes of their tokens. With it, every request must be authenticated.
+    /// A TOML file of users and the hashes of their tokens, or an OIDC provider. With it, every request must be
+    /// authenticated. It is read again when it changes.
     #[arg(long, value_name = "FILE")]
     pub users: Option<PathBuf>,
 

@@ -4,6 +4,7 @@
 //! makes way, and they can never keep a user or another node out.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -29,16 +30,17 @@ pub(crate) struct Caller {
     strangers: Strangers,
     number: u64,
     is_known: AtomicBool,
+    pub address: SocketAddr,
     pub evicted: CancellationToken,
 }
 
 impl Strangers {
-    pub fn admit(&self) -> Arc<Caller> {
+    pub fn admit(&self, address: SocketAddr) -> Arc<Caller> {
         let (mut arrivals, evicted) = (self.0.lock(), CancellationToken::new());
         arrivals.count += 1;
         let number = arrivals.count;
         arrivals.waiting.insert(number, (Instant::now(), evicted.clone()));
-        Arc::new(Caller { strangers: self.clone(), number, is_known: false.into(), evicted })
+        Arc::new(Caller { strangers: self.clone(), number, is_known: false.into(), address, evicted })
     }
 
     /// Closes the oldest, if it has had its time to speak. Says whether it did.

@@ -10,6 +10,8 @@ pub const OUTPUTS: &str = "outputs";
 pub const PAGES: &str = "pages";
 /// Holds a copy of each large table's Parquet footers. It is only a cache.
 pub const FOOTERS: &str = "footers";
+/// Holds one folder for each day, of the statements that ended or were refused then.
+pub const AUDIT: &str = "audit";
 /// Names the ledger that the store belongs to.
 pub const PAIRING: &str = "cluster/pairing";
 /// How far that ledger is known to have got.

@@ -54,6 +54,17 @@ pub struct Acceptance {
     pub schema: Bytes,
     /// The whole plan with its pinned snapshots, in the planner's encoding.
     pub plan: Bytes,
+    pub origin: Option<Origin>,
+}
+
+/// Who really sent a statement, and with what. It is kept for the audit log, and decides nothing.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Origin {
+    /// Whose token it was. That is another than the query's user when a service acts for somebody.
+    pub principal: String,
+    /// What the client calls itself.
+    pub source: String,
+    pub address: String,
 }
 
 /// The winners of a volatile stage, fixed before anything reads them.

@@ -1,5 +1,6 @@
 //! The routes on a coordinator's port. docs/api.md describes those for clients.
 
+mod audit;
 mod cluster;
 mod internal;
 mod pages;
@@ -25,6 +26,7 @@ pub fn router(service: Arc<QueryService>) -> Router {
         .route("/v1/queries/{id}/profile", get(queries::profile))
         .route("/v1/queries/{id}/pages/{page}", get(pages::page))
         .route("/v1/queries/{id}/ack", post(pages::acknowledge))
+        .route("/v1/audit/{day}", get(audit::day))
         .route("/v1/health", get(cluster::health))
         .route("/v1/cluster", get(cluster::nodes))
         .route("/v1/cluster/trends", get(cluster::trends))

@@ -3,13 +3,14 @@
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
-use holdfast_net::{ApiError, JsonBody, User};
-use holdfast_protocol::{ErrorCode, InvalidId};
+use holdfast_net::{ApiError, JsonBody, Sender, User};
+use holdfast_protocol::{ErrorCode, InvalidId, QueryError};
 use holdfast_scheduler::owner::Shape;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::{Id, Service};
+use crate::audit::Statement;
 use crate::service::{Status, Submission};
 
 const DEFAULT_LISTED: usize = 100;
@@ -17,19 +18,26 @@ const MOST_LISTED: usize = 10_000;
 
 pub async fn submit(
     State(service): Service,
-    user: User,
+    sender: Sender,
     Path(id): Path<String>,
     JsonBody(submission): JsonBody<Submission>,
 ) -> Result<(StatusCode, Json<Status>), ApiError> {
-    let query = id.parse().map_err(|error: InvalidId| ApiError::new(ErrorCode::BadRequest, error.to_string()))?;
-    let (class, shape) = (submission.class.unwrap_or_default(), Shape::new(&user.name, &submission.sql));
-    let submitted = match service.submit(&user, query, submission).await {
-        Err(error) if error.code == ErrorCode::Overloaded => {
-            return Err(ApiError { retry_after: service.retry_after(&user, class, shape).await, ..error.into() });
-        }
-        submitted => submitted?,
+    let submitting = async {
+        let query = id.parse().map_err(|error: InvalidId| QueryError::new(ErrorCode::BadRequest, error.to_string()))?;
+        service.submit(&sender, query, submission.clone()).await
     };
-    Ok((if submitted.created { StatusCode::CREATED } else { StatusCode::OK }, Json(submitted.status)))
+    let error = match submitting.await {
+        Ok(it) => return Ok((if it.created { StatusCode::CREATED } else { StatusCode::OK }, Json(it.status))),
+        Err(error) => error,
+    };
+    let (sql, catalog, schema) = (&submission.sql, submission.catalog.as_deref(), submission.schema.as_deref());
+    service.audit.refused(Statement { sender: &sender, id: &id, sql, catalog, schema }, &error).await;
+    if error.code != ErrorCode::Overloaded {
+        return Err(error.into());
+    }
+    let user = sender.permitted()?;
+    let (class, shape) = (submission.class.unwrap_or_default(), Shape::new(&user.name, sql));
+    Err(ApiError { retry_after: service.retry_after(user, class, shape).await, ..error.into() })
 }
 
 pub async fn status(State(service): Service, user: User, Id(query): Id) -> Result<Json<Status>, ApiError> {

@@ -29,6 +29,7 @@ use tokio_util::sync::CancellationToken;
 use turned_away::TurnedAway;
 
 use crate::Settings;
+use crate::audit::AuditLog;
 use crate::confirmed::Confirmed;
 use crate::driver::Driver;
 use crate::ledger_quota::LedgerQuota;
@@ -42,6 +43,7 @@ pub struct QueryService {
     pub id: NodeId,
     pub settings: Arc<Settings>,
     pub rules: tokio::sync::watch::Receiver<crate::limits::Rules>,
+    pub audit: Arc<AuditLog>,
     pub ledger: Ledger,
     pub quota: Arc<LedgerQuota>,
     pub logs: Arc<Logs>,

@@ -6,10 +6,10 @@ use std::time::{Duration, Instant};
 
 use holdfast_functions::{CATALOG, SCHEMA, Zone};
 use holdfast_ledger::{Appended, Found, abridge};
-use holdfast_net::User;
 use holdfast_net::clock::wall_us;
+use holdfast_net::{Sender, User};
 use holdfast_protocol::{
-    Acceptance, Class, ENGINE_VERSION, Entry, ErrorCode, QueryContext, QueryError, QueryId, QueryLog, Record,
+    Acceptance, Class, ENGINE_VERSION, Entry, ErrorCode, Origin, QueryContext, QueryError, QueryId, QueryLog, Record,
 };
 use holdfast_scheduler::owner::{Refusal, Shape};
 use holdfast_shuffle::Page;
@@ -69,6 +69,7 @@ pub struct Submitted {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Request {
     user: User,
+    origin: Origin,
     query: QueryId,
     submission: Submission,
 }
@@ -87,15 +88,16 @@ impl QueryService {
     /// Returns once the query is durable. It may be repeated, and after a retryable error it should be.
     pub async fn submit(
         self: &Arc<Self>,
-        user: &User,
+        sender: &Sender,
         query: QueryId,
         submission: Submission,
     ) -> Result<Submitted, QueryError> {
+        let user = sender.permitted()?;
         if submission.page_rows == Some(0) {
             return Err(QueryError::new(ErrorCode::BadRequest, "page_rows must be at least 1"));
         }
         let started = Instant::now();
-        let request = Request { user: user.clone(), query, submission };
+        let request = Request { user: user.clone(), origin: sender.origin.clone(), query, submission };
         let submitted = match self.forward(&request).await {
             Forwarded::Answered(answer) => *answer,
             Forwarded::No => self.submit_here(request).await,
@@ -186,7 +188,7 @@ impl QueryService {
         let [catalog, schema, time_zone] = request.submission.session()?;
         let Submission { sql, class, page_rows, .. } = request.submission.clone();
         let class = class.unwrap_or_default();
-        let limits = self.rules.borrow().limits(&request.user.name, &request.submission.limits)?;
+        let limits = self.rules.borrow().limits(&request.user, &request.submission.limits)?;
         let (user, shape) = (request.user.name.clone(), Shape::new(&request.user.name, &sql));
         let admitted =
             self.driver.inspect(move |it, _| it.refusal(class, &user, shape).map_or_else(|| Ok(fleet(it)), Err));
@@ -203,7 +205,7 @@ impl QueryService {
             time_zone,
             limits,
         });
-        let (service, user) = (self.clone(), request.user.clone());
+        let (service, user, origin) = (self.clone(), request.user.clone(), Some(request.origin.clone()));
         let planning = async move {
             let (tables, settings) = (VisibleTables { service: &service, user: &user }, &service.settings.planner);
             let planned = holdfast_planner::plan(&sql, &tables, &context, settings, fleet).await?;
@@ -216,6 +218,7 @@ impl QueryService {
                 columns: planned.columns,
                 schema: Page::empty(&planned.schema).map_err(no_schema)?.ipc,
                 plan: planned.plan,
+                origin,
             };
             let entries = vec![Entry::Accepted(acceptance.into()), Entry::Planned(planned.first.into())];
             Ok(Record { writer: service.id, entries })

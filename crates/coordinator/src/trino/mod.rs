@@ -85,10 +85,10 @@ async fn outcome(session: Session, Path((id, encoded)): Path<(QueryId, String)>)
 
 /// The document after the last page.
 async fn end(State(service): State<Service>, session: Session, Path(id): Path<QueryId>) -> Result<Document, ApiError> {
-    let document = Document::new(&session, &id);
-    match timeout(GIVE_UP_AFTER, service.log(&session.user, &id)).await {
+    let (user, document) = (session.sender.permitted()?, Document::new(&session, &id));
+    match timeout(GIVE_UP_AFTER, service.log(user, &id)).await {
         Ok(Ok(log)) => {
-            acknowledge_before(&service, &session.user, &log, log.published_pages());
+            acknowledge_before(&service, user, &log, log.published_pages());
             Ok(with_log(document, &log).rows(&log.acceptance.columns, &[])?)
         }
         Ok(Err(error)) if !will_pass(&error) => Err(error.into()),
@@ -104,7 +104,7 @@ async fn query_info(
     session: Session,
     Path(id): Path<QueryId>,
 ) -> Result<Json<Value>, ApiError> {
-    let log = service.log(&session.user, &id).await?;
+    let log = service.log(session.sender.permitted()?, &id).await?;
     let mut document = with_log(Document::new(&session, &id), &log);
     if let Some(error) = log.error() {
         document = document.failed(&error);
@@ -117,14 +117,15 @@ async fn next(
     session: Session,
     Path((id, number)): Path<(QueryId, u64)>,
 ) -> Result<Response, ApiError> {
+    let user = session.sender.permitted()?;
     let document = || Document::new(&session, &id);
     let try_again = || document().continued_at(number);
-    let Ok(reply) = timeout(GIVE_UP_AFTER, service.page(&session.user, &id, number, WAIT)).await else {
+    let Ok(reply) = timeout(GIVE_UP_AFTER, service.page(user, &id, number, WAIT)).await else {
         return Ok(try_again().into_response());
     };
     let without_rows = match reply {
         Ok(PageReply::Ready(page)) => {
-            acknowledge_before(&service, &session.user, &page.log, page.number);
+            acknowledge_before(&service, user, &page.log, page.number);
             let blank = document();
             let encode = move || bounded(|| with_page(blank, &page).map(Document::into_json));
             match tokio::task::spawn_blocking(encode).await.unwrap_or_else(|panic| Err(crashed(&panic))) {
@@ -136,7 +137,7 @@ async fn next(
                 Err(error) => document().failed(&error),
             }
         }
-        Ok(PageReply::NotYet) => match timeout(WAIT, service.status(&session.user, &id)).await {
+        Ok(PageReply::NotYet) => match timeout(WAIT, service.status(user, &id)).await {
             Ok(Ok(status)) => with_status(document(), &status).continued_at(number),
             _ => try_again(),
         },

@@ -4,7 +4,7 @@ use axum::extract::FromRequestParts;
 use axum::http::header::HOST;
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, Method};
-use holdfast_net::{ApiError, User};
+use holdfast_net::{ApiError, Sender};
 use holdfast_protocol::{Class, ErrorCode, QueryError};
 use holdfast_sql::statement;
 use holdfast_sql::statement::session::TIME_ZONE;
@@ -19,7 +19,7 @@ pub const IN_MILLISECONDS: &str = "times=ms";
 
 #[derive(Clone)]
 pub struct Session {
-    pub user: User,
+    pub sender: Sender,
     /// This coordinator as the client reached it, perhaps through a load balancer.
     pub base_url: String,
     /// Whether the client can take times with other than three digits after the seconds.
@@ -31,9 +31,7 @@ impl FromRequestParts<Service> for Session {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, service: &Service) -> Result<Self, ApiError> {
-        let user = User::from_request_parts(parts, service).await?;
-        let claimed = parts.headers.get("x-trino-user").and_then(|name| str::from_utf8(name.as_bytes()).ok());
-        let user = user.or_as_claimed(parts, claimed);
+        let sender = Sender::from_request_parts(parts, service).await?;
         let first = |name: &str| parts.headers.get(name)?.to_str().ok()?.split(',').next();
         let host = first("x-forwarded-host").or(first(HOST.as_str()));
         let host = host.ok_or_else(|| ApiError::new(ErrorCode::BadRequest, "the request names no host"))?;
@@ -45,7 +43,7 @@ impl FromRequestParts<Service> for Session {
             Method::POST => capabilities.is_some_and(|names| names.contains("PARAMETRIC_DATETIME")),
             _ => parts.uri.query() != Some(IN_MILLISECONDS),
         };
-        Ok(Self { user, base_url, knows_precisions, headers: parts.headers.clone() })
+        Ok(Self { sender, base_url, knows_precisions, headers: parts.headers.clone() })
     }
 }
 

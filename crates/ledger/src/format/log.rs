@@ -103,6 +103,13 @@ message!(Acceptance for live::Acceptance {
     columns: Vec<Column> = (message, repeated, tag = "4"),
     schema: Bytes = (bytes = "bytes", tag = "5"),
     plan: Bytes = (bytes = "bytes", tag = "6"),
+    origin: Option<Origin> = (message, optional, tag = "15"),
+});
+
+message!(Origin for live::Origin {
+    principal: String = (string, tag = "1"),
+    source: String = (string, tag = "2"),
+    address: String = (string, tag = "3"),
 });
 
 message!(QueryContext for live::QueryContext {

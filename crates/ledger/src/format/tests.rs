@@ -89,6 +89,7 @@ fn accepted() -> Record {
         columns: vec![Column { name: "n".into(), sql_type: "bigint".into() }],
         schema: "schema".into(),
         plan: "plan".into(),
+        origin: None,
     })))
 }
 

@@ -5,10 +5,11 @@ use holdfast_protocol::{self as live, NodeId, QueryId};
 use prost::Message;
 
 use super::ids::Code;
+use super::log::Origin;
 use super::mapping::missing;
 use super::profile::QueryStats;
 use super::{Field, Format};
-use crate::{LedgerError, retire, stored};
+use crate::{LedgerError, audit, retire, stored};
 
 impl Format for stored::Stored {
     type Message = Stored;
@@ -91,6 +92,17 @@ message!(Digest for retire::Digest {
     elapsed_ms: Option<u64> = (uint64, optional, tag = "9"),
     rows: u64 = (uint64, tag = "10"),
     stats: QueryStats = (message, required, tag = "11"),
+});
+
+impl Format for audit::Unaudited {
+    type Message = Unaudited;
+}
+
+message!(Unaudited for audit::Unaudited {
+    digest: Digest = (message, required, tag = "1"),
+    catalog: String = (string, tag = "2"),
+    schema: String = (string, tag = "3"),
+    origin: Option<Origin> = (message, optional, tag = "4"),
 });
 
 enumeration!(live::QueryState { Queued = 1, Running = 2, Complete = 3, Failed = 4, Cancelled = 5, } unknown: Failed);

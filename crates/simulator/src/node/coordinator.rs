@@ -230,7 +230,8 @@ impl World {
             ..QueryContext::default()
         });
         let (sql, (columns, schema, plan)) = (shape.label.clone(), Default::default());
-        let acceptance = Acceptance { sql, context, engine_version: ENGINE_VERSION, columns, schema, plan };
+        let acceptance =
+            Acceptance { sql, context, engine_version: ENGINE_VERSION, columns, schema, plan, origin: None };
         let first = shape.next_step(&Bytes::new(), &[], &mut self.random);
         let entries = vec![Entry::Accepted(Arc::new(acceptance)), Entry::Planned(Arc::new(first))];
         let record = Arc::new(Record { writer: node.id, entries });

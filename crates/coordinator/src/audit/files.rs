@@ -1,0 +1,86 @@
+//! The audit log's objects in the store: `audit/<day>/<time>-<random>.jsonl`.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use bytes::Bytes;
+use chrono::{DateTime, NaiveDate, Utc};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use holdfast_net::clock::wall_us;
+use holdfast_protocol::keys::AUDIT;
+use itertools::Itertools;
+use object_store::path::Path;
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, Result};
+use serde::Deserialize;
+
+use super::line::Line;
+
+const EXTENSION: &str = "jsonl";
+const READS_AT_ONCE: usize = 8;
+
+pub struct Files(Arc<dyn ObjectStore>);
+
+/// Two lines that agree in this are about one statement.
+#[derive(Deserialize, PartialEq, Eq, Hash)]
+struct Identity {
+    id: Option<String>,
+    at: String,
+}
+
+impl Files {
+    pub(super) fn new(store: Arc<dyn ObjectStore>) -> Self {
+        Self(store)
+    }
+
+    pub(super) async fn write(&self, lines: &[Line]) -> Result<()> {
+        for (day, lines) in lines.iter().into_group_map_by(|line| line.day) {
+            let name = format!("{:016x}-{:016x}.{EXTENSION}", wall_us(), rand::random::<u64>());
+            let text: String = lines.iter().map(|line| line.json.as_str()).collect();
+            self.0.put(&folder(day).join(name), text.into()).await?;
+        }
+        Ok(())
+    }
+
+    /// The lines of one day, each once, about in the order in which they were written.
+    pub async fn read(&self, day: NaiveDate) -> Result<impl Stream<Item = Result<Bytes>> + use<>> {
+        let keys = self.list(day).await?.into_iter().map(|object| object.location).sorted();
+        let store = self.0.clone();
+        let texts = stream::iter(keys).map(move |key| {
+            let store = store.clone();
+            async move { store.get(&key).await?.bytes().await }
+        });
+        let mut seen = HashSet::<Identity>::new();
+        Ok(texts.buffered(READS_AT_ONCE).map_ok(move |text| {
+            let lines = text.split_inclusive(|&byte| byte == b'\n');
+            let new = lines.filter(|line| serde_json::from_slice(line).map_or(true, |it| seen.insert(it)));
+            new.flatten().copied().collect::<Vec<_>>().into()
+        }))
+    }
+
+    /// The objects that were written before `cutoff`, by the store's clock.
+    pub async fn older_than(&self, cutoff: SystemTime) -> Result<Vec<ObjectMeta>> {
+        let folders = self.0.list_with_delimiter(Some(&AUDIT.into())).await?.common_prefixes;
+        let days = folders.iter().filter_map(|folder| folder.filename()?.parse::<NaiveDate>().ok());
+        let mut old = Vec::new();
+        for day in days.filter(|day| *day < DateTime::<Utc>::from(cutoff).date_naive()).collect_vec() {
+            old.extend(self.list(day).await?.into_iter().filter(|it| SystemTime::from(it.last_modified) < cutoff));
+        }
+        Ok(old)
+    }
+
+    async fn list(&self, day: NaiveDate) -> Result<Vec<ObjectMeta>> {
+        let objects = self.0.list(Some(&folder(day)));
+        objects.try_filter(|object| std::future::ready(is_ours(&object.location))).try_collect().await
+    }
+}
+
+fn folder(day: NaiveDate) -> Path {
+    Path::from_iter([AUDIT, &day.to_string()])
+}
+
+fn is_ours(key: &Path) -> bool {
+    let stem = key.filename().and_then(|name| name.strip_suffix(EXTENSION)?.strip_suffix('.'));
+    let is_number = |part: &str| part.len() == 16 && u64::from_str_radix(part, 16).is_ok();
+    stem.and_then(|stem| stem.split_once('-')).is_some_and(|(time, random)| is_number(time) && is_number(random))
+}

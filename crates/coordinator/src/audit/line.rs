@@ -1,0 +1,81 @@
+//! What the audit log says of one statement. docs/security.md lists the fields.
+
+use chrono::{DateTime, NaiveDate, SecondsFormat};
+use holdfast_ledger::{Unaudited, abridge_to};
+use holdfast_net::Sender;
+use holdfast_net::clock::wall_us;
+use holdfast_protocol::{Origin, QueryError};
+use serde_json::{Value, json};
+
+use crate::bill::Prices;
+
+const MAX_SQL_BYTES: usize = 64 << 10;
+/// These have not been checked yet.
+const MAX_NAME_BYTES: usize = 256;
+
+/// One that has not become a query.
+pub struct Statement<'a> {
+    pub sender: &'a Sender,
+    pub id: &'a str,
+    pub sql: &'a str,
+    pub catalog: Option<&'a str>,
+    pub schema: Option<&'a str>,
+}
+
+pub(super) struct Line {
+    /// When the statement was sent.
+    pub day: NaiveDate,
+    pub json: String,
+}
+
+impl Line {
+    pub fn of_query(query: &Unaudited, prices: &Prices) -> Self {
+        let Unaudited { digest, catalog, schema, origin } = query;
+        let fields = json!({
+            "id": digest.id,
+            "user": digest.user,
+            "catalog": catalog,
+            "schema": schema,
+            "sql": abridge_to(&digest.sql, MAX_SQL_BYTES),
+            "state": digest.state,
+            "error_code": digest.error,
+            "elapsed_ms": digest.elapsed_ms,
+            "rows": digest.rows,
+            "scanned_bytes": digest.stats.scanned_bytes,
+            "bill": prices.bill(&digest.stats),
+        });
+        Self::new(digest.accepted_at_us, origin.as_ref(), fields)
+    }
+
+    pub fn without_query(statement: Statement, refusal: Option<&QueryError>) -> Self {
+        let Statement { sender, id, sql, catalog, schema } = statement;
+        let name = |name| abridge_to(name, MAX_NAME_BYTES);
+        let fields = json!({
+            "id": name(id),
+            "user": sender.acts_as(),
+            "catalog": catalog.map(name),
+            "schema": schema.map(name),
+            "sql": abridge_to(sql, MAX_SQL_BYTES),
+            "state": if refusal.is_some() { "refused" } else { "complete" },
+            "error_code": refusal.map(|error| error.code),
+            "error": refusal.map(|error| &error.message),
+        });
+        Self::new(wall_us(), Some(&sender.origin), fields)
+    }
+
+    /// Stands for the lines that there was no room for while the store took none.
+    pub fn gap(lines: u64) -> Self {
+        Self::new(wall_us(), None, json!({ "state": "gap", "lines_lost": lines }))
+    }
+
+    fn new(at_us: i64, origin: Option<&Origin>, mut fields: Value) -> Self {
+        let at = DateTime::from_timestamp_micros(at_us).unwrap_or_default();
+        fields["at"] = at.to_rfc3339_opts(SecondsFormat::Micros, true).into();
+        if let Some(Origin { principal, source, address }) = origin {
+            for (name, value) in [("principal", principal), ("source", source), ("address", address)] {
+                fields[name] = value.as_str().into();
+            }
+        }
+        Self { day: at.date_naive(), json: format!("{fields}\n") }
+    }
+}

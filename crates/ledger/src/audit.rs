@@ -1,0 +1,62 @@
+//! The queue of retired queries that the audit log does not have yet.
+//!
+//! A query joins it in the same step that retires it, so none can end unrecorded, whichever coordinator is lost. It
+//! stays, past its own expiry if need be, until somebody says that the record is in the store.
+
+use holdfast_protocol::{Origin, QueryLog};
+
+use crate::kv::{MAX_WRITES, Read, Write};
+use crate::{Digest, Ledger, LedgerError, abridge_to, format, keys};
+
+/// While the store takes no writes, the queue has this much for each query that ends.
+const KEPT_SQL_BYTES: usize = 2 << 10;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Unaudited {
+    /// With more of the SQL than a listing has.
+    pub digest: Digest,
+    pub catalog: String,
+    pub schema: String,
+    pub origin: Option<Origin>,
+}
+
+impl Unaudited {
+    pub(crate) fn of(log: &QueryLog) -> Self {
+        let acceptance = &log.acceptance;
+        Self {
+            digest: Digest { sql: abridge_to(&acceptance.sql, KEPT_SQL_BYTES), ..Digest::of(log) },
+            catalog: acceptance.context.catalog.clone(),
+            schema: acceptance.context.schema.clone(),
+            origin: acceptance.origin.clone(),
+        }
+    }
+
+    /// If so, the query's log has the rest until it expires.
+    pub fn is_abridged(&self) -> bool {
+        self.digest.sql.len() > KEPT_SQL_BYTES
+    }
+
+    pub(crate) fn put(&self) -> Write {
+        Write::Put(self.key(), format::encode(self))
+    }
+
+    fn key(&self) -> String {
+        keys::audit(&self.digest.id, self.digest.accepted_at_us)
+    }
+}
+
+impl Ledger {
+    /// Up to `limit` of the queue, the first to be accepted first.
+    pub async fn unaudited(&self, limit: usize) -> Result<Vec<Unaudited>, LedgerError> {
+        let oldest = Read::Range { prefix: keys::AUDIT.into(), from: keys::AUDIT.into(), limit };
+        let [pairs] = self.kv.read_each([oldest]).await?;
+        pairs.iter().map(|pair| format::decode(&pair.value)).collect()
+    }
+
+    pub async fn mark_audited(&self, queries: &[Unaudited]) -> Result<(), LedgerError> {
+        for some in queries.chunks(MAX_WRITES) {
+            self.kv.write(some.iter().map(|query| Write::Delete(query.key())).collect()).await?;
+        }
+        Ok(())
+    }
+}

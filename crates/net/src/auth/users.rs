@@ -1,0 +1,123 @@
+//! The users file.
+
+use serde::Deserialize;
+use tokio::sync::watch;
+
+use super::oidc::Provider;
+use super::{User, matches_pattern};
+use crate::secret::Digest;
+
+#[derive(Default, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+struct File {
+    user: Vec<Entry>,
+    oidc: Option<Provider>,
+    impersonation: Vec<Impersonation>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Entry {
+    name: String,
+    token_sha256: String,
+    #[serde(default)]
+    admin: bool,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Impersonation {
+    service: String,
+    /// Patterns.
+    users: Vec<String>,
+}
+
+pub(super) struct Users {
+    tokens: Vec<(Digest, User)>,
+    pub provider: Option<Provider>,
+    impersonations: Vec<Impersonation>,
+}
+
+impl Users {
+    pub fn parse(text: &str) -> Result<Self, String> {
+        // The error's own rendering quotes the line, and someone may have pasted a token there.
+        let file: File = toml::from_str(text).map_err(|error| {
+            let line = error.span().map_or(1, |span| text[..span.start].matches('\n').count() + 1);
+            format!("line {line}: {}", error.message())
+        })?;
+        file.oidc.iter().try_for_each(Provider::check)?;
+        let mut users = Self { tokens: Vec::new(), provider: file.oidc, impersonations: file.impersonation };
+        for Entry { name, token_sha256, admin } in file.user {
+            let digest = Digest::from_hex(&token_sha256)
+                .ok_or_else(|| format!("the token_sha256 of {name} must be 64 hexadecimal digits"))?;
+            if let Some(other) = users.find(&digest) {
+                return Err(format!("{} and {name} have the same token", other.name));
+            }
+            users.tokens.push((digest, User { admin, ..User::named(name) }));
+        }
+        if users.tokens.is_empty() && users.provider.is_none() {
+            return Err("it needs at least one [[user]] with a name and a token_sha256, or an [oidc] provider".into());
+        }
+        Ok(users)
+    }
+
+    pub fn find(&self, token: &Digest) -> Option<&User> {
+        self.tokens.iter().find(|(digest, _)| digest.matches(token)).map(|(_, user)| user)
+    }
+
+    pub fn is_admin(&self, name: &str) -> bool {
+        self.tokens.iter().any(|(_, user)| user.admin && user.name == name)
+    }
+
+    pub fn is_service(&self, name: &str) -> bool {
+        self.impersonations.iter().any(|rule| rule.service == name)
+    }
+
+    /// Never an admin, whose name alone opens their results and stands behind their views.
+    pub fn may_impersonate(&self, service: &str, user: &str) -> bool {
+        let mut patterns = self.impersonations.iter().filter(|rule| rule.service == service).flat_map(|it| &it.users);
+        !self.is_admin(user) && patterns.any(|pattern| matches_pattern(pattern, user))
+    }
+}
+
+/// What is known of users who are not there to show a token, such as the owner of a view.
+#[derive(Clone)]
+pub struct Directory(pub(super) Option<watch::Receiver<Users>>);
+
+impl Directory {
+    /// A provider tells of a user's groups only in that user's token, so they are missing here.
+    pub fn user(&self, name: &str) -> User {
+        User { admin: self.0.as_ref().is_none_or(|users| users.borrow().is_admin(name)), ..User::named(name) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn refusal(text: &str) -> String {
+        Users::parse(text).err().expect("the file should be refused")
+    }
+
+    #[test]
+    fn a_token_pasted_into_the_file_is_not_quoted_back() {
+        for text in ["[[user]]\nname = 'ann'\ntoken = 'hunter2'", "[[user]]\nname = 'ann'\ntoken_sha256 = 'hunter2'"] {
+            assert!(!refusal(text).contains("hunter2"));
+        }
+    }
+
+    #[test]
+    fn two_users_cannot_share_a_token() {
+        let entry = |name| format!("[[user]]\nname = '{name}'\ntoken_sha256 = '{}'\n", "ab".repeat(32));
+        assert_eq!(refusal(&(entry("ann") + &entry("bob"))), "ann and bob have the same token");
+    }
+
+    #[test]
+    fn a_provider_beyond_this_machine_needs_tls() {
+        let file = |issuer| format!("oidc = {{ issuer = '{issuer}', audience = 'holdfast' }}");
+        assert!(refusal(&file("http://login.example")).contains("https"));
+        assert!(
+            Users::parse(&file("https://login.example")).is_ok() && Users::parse(&file("http://127.0.0.1:9")).is_ok()
+        );
+    }
+}

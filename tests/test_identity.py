@@ -1,0 +1,134 @@
+"""Who a request is from: tokens of the users file and of a real OIDC provider, and services that act for others."""
+
+import base64
+import hashlib
+import hmac
+import json
+from collections.abc import Iterator
+
+import pytest
+import requests
+import trino
+
+from harness import Client, Cluster, wait_until
+from harness.cluster.security import Security
+from harness.services.oidc import AUDIENCE, OidcProvider
+
+pytestmark = pytest.mark.xdist_group("identity")
+
+GROUPS = {"cat": ["finance"], "dan": ["ops"], "root": [], "superset": []}
+
+
+@pytest.fixture(scope="module")
+def provider(tmp_path_factory) -> Iterator[OidcProvider]:
+    with OidcProvider(tmp_path_factory.mktemp("oidc"), GROUPS) as provider:
+        yield provider
+
+
+@pytest.fixture(scope="module")
+def security(tmp_path_factory, provider) -> Security:
+    security = Security(tmp_path_factory.mktemp("identity"))
+    security.add_to_users_file(f"""
+        [oidc]
+        issuer = "{provider.issuer}"
+        audience = "{AUDIENCE}"
+        admin_group = "ops"
+
+        [[impersonation]]
+        service = "superset"
+        users = ["a*", "r*"]
+    """)
+    return security
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory, tpch, security) -> Iterator[Cluster]:
+    with Cluster(tmp_path_factory.mktemp("cluster"), tpch, **security.cluster_options()) as cluster:
+        yield cluster.start(workers=1, **security.client_options())
+
+
+@pytest.fixture
+def bearing(cluster, security):
+    return lambda token: cluster.client(token=token, ca_file=security.ca_file)
+
+
+def status(client: Client, path: str = "/v1/queries", **headers: str) -> int:
+    return client.request("GET", path, headers=headers).status
+
+
+def current_user(cluster: Cluster, security: Security, **options) -> str:
+    connection = trino.dbapi.connect(cluster.urls()[0], verify=security.ca_file, **options)
+    return connection.cursor().execute("SELECT current_user").fetchall()[0][0]
+
+
+def encode(data: bytes) -> str:
+    return base64.urlsafe_b64encode(data).rstrip(b"=").decode()
+
+
+def test_a_providers_token_names_its_user_and_its_groups_make_an_admin(cluster, security, provider, bearing):
+    cat, dan = bearing(provider.token("cat")), bearing(provider.token("dan"))
+    assert cat.query("SELECT current_user").rows == [("cat",)]
+    assert current_user(cluster, security, auth=trino.auth.JWTAuthentication(provider.token("cat"))) == "cat"
+    assert [status(client, "/v1/audit/2020-01-01") for client in (cat, dan)] == [403, 200]
+
+
+def test_no_other_token_gets_in(provider, bearing, tmp_path):
+    header, claims, signature = provider.token("cat").split(".")
+    raised = encode(json.dumps(json.loads(base64.urlsafe_b64decode(claims + "==")) | {"groups": ["ops"]}).encode())
+    [key] = requests.get(f"{provider.issuer}/jwks", timeout=60).json()["keys"]
+    symmetric = encode(json.dumps({"alg": "HS256", "kid": key["kid"]}).encode()) + "." + raised
+    with OidcProvider(tmp_path, GROUPS) as other:
+        of_another_provider = other.token("cat")
+    forged = [
+        f"{header}.{raised}.{signature}",
+        f"{header}.{claims}.",
+        encode(b'{"alg": "none"}') + f".{raised}.",
+        f"{symmetric}.{encode(hmac.digest(key['n'].encode(), symmetric.encode(), 'sha256'))}",
+        of_another_provider,
+        provider.token("cat", audience="https://mail.example"),
+        # The name of an admin of the users file.
+        provider.token("root"),
+    ]
+    assert [status(bearing(token)) for token in forged] == [401] * len(forged)
+
+
+@pytest.mark.parametrize("algorithm", ["ES256", "ES384", "PS256", "RS512", "RS256"])
+def test_tokens_outlive_the_provider_but_not_their_key(provider, bearing, algorithm):
+    old = bearing(provider.token("cat"))
+    assert status(old) == 200
+    provider.stop()
+    assert status(old) == 200
+    provider.start(algorithm)
+    new = bearing(provider.token("cat"))
+    wait_until(lambda: status(new) == 200, "the new key", interval=0.3)
+    assert status(old) == 401
+
+
+def test_a_service_acts_for_those_whom_its_rule_names_and_never_for_an_admin(cluster, security, provider, bearing):
+    token = provider.token("superset")
+    superset, login = bearing(token), trino.auth.BasicAuthentication("superset", token)
+    assert current_user(cluster, security, user="ann", auth=login) == "ann"
+    for name in ("bob", "root"):
+        with pytest.raises(trino.exceptions.HttpError, match=f"superset may not act as {name}"):
+            current_user(cluster, security, user=name, auth=login)
+    anns = bearing(security.tokens["ann"]).submit("SELECT 1")["id"]
+    asked = [status(superset, f"/v1/queries/{anns}", **{"Holdfast-User": name}) for name in ("ann", "amy", "bob")]
+    assert (asked, status(superset, f"/v1/queries/{anns}")) == ([200, 404, 403], 404)
+
+
+def test_a_tool_without_a_rule_is_refused_and_not_served_with_its_own_rights(cluster, security, bearing):
+    with pytest.raises(trino.exceptions.HttpError, match="bob may not act as ann"):
+        current_user(cluster, security, user="ann", auth=trino.auth.BasicAuthentication("bob", security.tokens["bob"]))
+    assert status(bearing(security.tokens["root"]), **{"Holdfast-User": "ann"}) == 403
+
+
+def test_tokens_are_added_and_revoked_without_a_restart(cluster, security, bearing):
+    file, eve = security.settings["users"], bearing("e-token")
+    before, log = file.read_text(), cluster.coordinators[0].process.log
+    security.add_to_users_file(f"[[user]]\nname = 'eve'\ntoken_sha256 = '{hashlib.sha256(b'e-token').hexdigest()}'")
+    wait_until(lambda: status(eve) == 200, "the new user")
+    file.write_text("[[user]")
+    wait_until(lambda: "--users is ignored" in log.read_text(), "a complaint")
+    assert status(eve) == 200
+    file.write_text(before)
+    wait_until(lambda: status(eve) == 401, "the revocation")
