@@ -118,6 +118,7 @@ Entries keep the words of their day. [ARCHITECTURE.md](../ARCHITECTURE.md#glossa
 - [Trino's protocol over durable pages](trino-protocol.md)
 - [The console](console.md)
 - [One port, one secret, one certificate](security.md)
+- [Who may read what, and the record of who did](access.md)
 - [A parser of our own](parser.md)
 - [SQL that ends a node](hostile-sql.md)
 - [Trying it as a newcomer](first-use.md)

@@ -26,13 +26,13 @@ def test_every_statement_is_recorded_with_its_real_user_and_outlives_its_query(n
 
     def through_bob(user: str, sql: str) -> None:
         login = trino.auth.BasicAuthentication("bob", security.tokens["bob"])
-        connection = trino.dbapi.connect(cluster.urls()[0], user=user, auth=login, source="bi", verify=security.ca_file)
+        connection = security.trino_connection(cluster.urls()[0], user=user, auth=login, source="bi")
         connection.cursor().execute(sql).fetchall()
 
     long_sql = f"SELECT sum(l_tax) FROM lineitem -- {'x' * 10_000}"
     through_bob("ann", long_sql)
     through_bob("ann", "USE holdfast.default")
-    with pytest.raises(trino.exceptions.HttpError):
+    with pytest.raises(trino.exceptions.TrinoUserError):
         through_bob("cat", "SELECT 1")
     for sql in ("SELECT nothing", "SELECT 1 / (n_regionkey - 1) FROM nation"):
         with pytest.raises(QueryFailed):

@@ -57,7 +57,7 @@ def status(client: Client, path: str = "/v1/queries", **headers: str) -> int:
 
 
 def current_user(cluster: Cluster, security: Security, **options) -> str:
-    connection = trino.dbapi.connect(cluster.urls()[0], verify=security.ca_file, **options)
+    connection = security.trino_connection(cluster.urls()[0], **options)
     return connection.cursor().execute("SELECT current_user").fetchall()[0][0]
 
 
@@ -109,7 +109,7 @@ def test_a_service_acts_for_those_whom_its_rule_names_and_never_for_an_admin(clu
     superset, login = bearing(token), trino.auth.BasicAuthentication("superset", token)
     assert current_user(cluster, security, user="ann", auth=login) == "ann"
     for name in ("bob", "root"):
-        with pytest.raises(trino.exceptions.HttpError, match=f"superset may not act as {name}"):
+        with pytest.raises(trino.exceptions.TrinoUserError, match=f"superset may not act as {name}"):
             current_user(cluster, security, user=name, auth=login)
     anns = bearing(security.tokens["ann"]).submit("SELECT 1")["id"]
     asked = [status(superset, f"/v1/queries/{anns}", **{"Holdfast-User": name}) for name in ("ann", "amy", "bob")]
@@ -117,7 +117,7 @@ def test_a_service_acts_for_those_whom_its_rule_names_and_never_for_an_admin(clu
 
 
 def test_a_tool_without_a_rule_is_refused_and_not_served_with_its_own_rights(cluster, security, bearing):
-    with pytest.raises(trino.exceptions.HttpError, match="bob may not act as ann"):
+    with pytest.raises(trino.exceptions.TrinoUserError, match="bob may not act as ann"):
         current_user(cluster, security, user="ann", auth=trino.auth.BasicAuthentication("bob", security.tokens["bob"]))
     assert status(bearing(security.tokens["root"]), **{"Holdfast-User": "ann"}) == 403
 

@@ -4,6 +4,10 @@ import hashlib
 import secrets
 import subprocess
 from pathlib import Path
+from typing import Any
+
+import requests
+import trino
 
 from .nodes import Cluster
 
@@ -40,6 +44,12 @@ class Security:
             settings.update(self.settings)
             cluster.env[role] = {**(cluster.env[role] or {}), **self.env}
         return self.client_options()
+
+    def trino_connection(self, url: str, **options: Any) -> trino.dbapi.Connection:
+        session = requests.Session()
+        # A bundle of certificates that the environment names would go before ours.
+        session.trust_env, session.verify = False, self.ca_file
+        return trino.dbapi.connect(url, http_session=session, **options)
 
     def client_options(self, user: str = "root") -> dict:
         return {"token": self.tokens[user], "ca_file": self.ca_file}

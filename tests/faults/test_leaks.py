@@ -1,5 +1,6 @@
 """What a query leaves in the store and the ledger is collected, but never while it is needed."""
 
+import json
 import os
 import secrets
 from collections import Counter
@@ -90,7 +91,7 @@ def test_an_owner_that_wakes_from_a_freeze_deletes_nothing(new_cluster, tpch_on_
     tpch_oracle.check(JOIN, others.result(query))
 
 
-def test_only_tombstones_outlast_the_retention(new_cluster, tpch, history):
+def test_only_tombstones_and_the_audit_log_outlast_the_retention(new_cluster, tpch, history):
     cluster = new_cluster(tpch, coordinator=SAVE_EVERYTHING | {"retention_seconds": 10}).start(2, 2)
     client = cluster.client(history=history)
     large_record = f"SELECT length('{secrets.token_hex(200_000)}')"
@@ -102,9 +103,11 @@ def test_only_tombstones_outlast_the_retention(new_cluster, tpch, history):
 
     def only_tombstones() -> bool:
         ledger, store = files(cluster.folder / "ledger"), files(cluster.folder / "store")
-        return ledger.keys() <= {"cluster", "heartbeat", "ended", "graves"} and store.keys() <= {"cluster"}
+        return ledger.keys() <= {"cluster", "heartbeat", "ended", "graves"} and store.keys() <= {"cluster", "audit"}
 
     wait_until(only_tombstones, "everything to be collected", interval=0.2)
+    audited = [line for file in (cluster.folder / "store/audit").glob("*/*") for line in file.read_text().splitlines()]
+    assert {json.loads(line)["id"] for line in audited} == queries.keys()
     for query, sql in queries.items():
         for request in (
             client.status,

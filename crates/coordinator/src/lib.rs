@@ -12,6 +12,7 @@
 //! - `access` says who may read and write what, and `audit` records who did.
 //! - `collector` deletes what the ledger says is garbage.
 
+mod access;
 mod audit;
 mod bill;
 mod collector;

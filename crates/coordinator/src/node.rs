@@ -137,6 +137,8 @@ fn assemble(
         ledger,
         catalogs,
         rules: crate::limits::watch(settings.limits.as_deref())?,
+        access: crate::access::watch(settings.access.as_deref())?,
+        directory: listener.directory(),
         audit: Arc::new(AuditLog::new(store.clone())),
         planning: [planning()?, planning()?],
         locks: Default::default(),

@@ -100,6 +100,11 @@ pub struct Settings {
     #[arg(long, value_name = "D,A,L", default_value = "60,120,3600", value_parser = three_numbers)]
     pub longest_wait_seconds: [u64; 3],
 
+    /// A TOML file of rules on who may read and write what. It is read again when it changes. Without it, every user
+    /// reads and only admins write.
+    #[arg(long, value_name = "FILE", requires = "users")]
+    pub access: Option<PathBuf>,
+
     /// A TOML file of limits for queries, by user and group. It is read again when it changes.
     #[arg(long, value_name = "FILE")]
     pub limits: Option<PathBuf>,

@@ -24,4 +24,4 @@ pub use metadata::{check_schema, function_reference};
 pub use optimize::{Capacity, estimate_rows};
 pub use plan::{SharedPlan, SharedScanExec};
 pub use statement::Mode;
-pub use tables::{CatalogEntry, MemoryTables, Tables};
+pub use tables::{CatalogEntry, MemoryTables, Tables, WriteTarget};

@@ -37,7 +37,9 @@ pub async fn pin(
             return Err(SqlError::new(ErrorCode::TableNotFound, mention.name.span(), message).render(sql));
         };
         let path = [&name.catalog, &name.schema, &mention.name.last().name].map(String::clone).into();
-        pinned.insert(mention, PinnedTable { path, provider });
+        let columns = provider.schema().fields().iter().map(|field| field.name().to_lowercase()).collect_vec();
+        let denied = columns.into_iter().filter(|it| !is_own(name) && !tables.shows_column(name, it)).collect();
+        pinned.insert(mention, PinnedTable { path, provider, denied });
     }
     Ok(pinned)
 }

@@ -18,6 +18,17 @@ pub struct CatalogEntry {
     pub kind: &'static str,
 }
 
+/// What a statement changes.
+#[derive(Clone, Copy, Debug)]
+pub enum WriteTarget<'a> {
+    /// It is made or dropped.
+    Schema { catalog: &'a str, schema: &'a str },
+    /// A table or view that is made, replaced, dropped or renamed, or the name that it gets.
+    Table(&'a TableName),
+    /// An `INSERT`, with the columns that it names.
+    Rows { table: &'a TableName, columns: Option<&'a [String]> },
+}
+
 /// A catalog or schema that does not exist has nothing in it. Neither `system` nor `information_schema` is asked for.
 #[async_trait]
 pub trait Tables: Send + Sync {
@@ -29,6 +40,21 @@ pub trait Tables: Send + Sync {
 
     /// A snapshot of the table. A query asks once for each selection, however often it names it.
     async fn pin(&self, name: &TableName, selection: &Selection) -> Result<Option<Arc<dyn TableProvider>>, QueryError>;
+
+    /// A column that is not shown is in no listing and no `*`, and naming it is an error.
+    fn shows_column(&self, _table: &TableName, _column: &str) -> bool {
+        true
+    }
+
+    /// Asked before the catalog is, so that a refusal does not tell what exists.
+    fn check_write(&self, _target: WriteTarget) -> Result<(), QueryError> {
+        Ok(())
+    }
+
+    /// The tables as the owner of a view sees them. `None` if that is no different.
+    fn as_owner(&self, _owner: &str) -> Option<Box<dyn Tables + '_>> {
+        None
+    }
 
     /// The rows of `system.runtime.<name>`, which only a coordinator knows.
     async fn runtime_table(&self, _name: &str) -> Result<Option<RecordBatch>, QueryError> {

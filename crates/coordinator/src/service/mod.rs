@@ -17,14 +17,13 @@ use std::time::Duration;
 
 use holdfast_catalog::Catalogs;
 use holdfast_ledger::{Found, Ledger, Reading};
-use holdfast_net::User;
+use holdfast_net::{Directory, User};
 use holdfast_protocol::{ErrorCode, NodeId, QueryError, QueryId, QueryLog};
 pub use in_doubt::InDoubt;
 pub use page_reader::PageReader;
 pub use pages::{NumberedPage, PageReply};
 pub use status::Status;
 pub use submit::{Request, Submission, parse_zone};
-pub use system::VisibleTables;
 use tokio_util::sync::CancellationToken;
 use turned_away::TurnedAway;
 
@@ -43,6 +42,8 @@ pub struct QueryService {
     pub id: NodeId,
     pub settings: Arc<Settings>,
     pub rules: tokio::sync::watch::Receiver<crate::limits::Rules>,
+    pub access: tokio::sync::watch::Receiver<Arc<crate::access::Rules>>,
+    pub directory: Directory,
     pub audit: Arc<AuditLog>,
     pub ledger: Ledger,
     pub quota: Arc<LedgerQuota>,

@@ -16,8 +16,8 @@ use holdfast_shuffle::Page;
 use serde::{Deserialize, Serialize};
 
 use super::forward::Forwarded;
-use super::system::VisibleTables;
 use super::{QueryService, Status, expired};
+use crate::access::VisibleTables;
 use crate::driver::fleet;
 use crate::planning::crashed;
 
@@ -207,7 +207,7 @@ impl QueryService {
         });
         let (service, user, origin) = (self.clone(), request.user.clone(), Some(request.origin.clone()));
         let planning = async move {
-            let (tables, settings) = (VisibleTables { service: &service, user: &user }, &service.settings.planner);
+            let (tables, settings) = (VisibleTables::new(&service, &user), &service.settings.planner);
             let planned = holdfast_planner::plan(&sql, &tables, &context, settings, fleet).await?;
             let no_schema =
                 |error| QueryError::new(ErrorCode::NotSupported, format!("the result has no Arrow form: {error}"));

@@ -4,13 +4,9 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Float64Array, Int64Array, RecordBatch, StringArray, TimestampMicrosecondArray};
 use arrow::error::ArrowError;
-use async_trait::async_trait;
-use datafusion::catalog::TableProvider;
-use holdfast_catalog::{Selection, TableName};
 use holdfast_ledger::Digest;
 use holdfast_net::User;
 use holdfast_protocol::{ErrorCode, QueryError};
-use holdfast_sql::{CatalogEntry, Tables};
 use serde::Serialize;
 
 use super::QueryService;
@@ -19,34 +15,12 @@ use crate::bill::{Bill, Prices};
 
 const QUERIES_LISTED: usize = 10_000;
 
-/// The catalogs' tables, and the system tables as one user may see them.
-pub struct VisibleTables<'a> {
-    pub service: &'a QueryService,
-    pub user: &'a User,
-}
-
-#[async_trait]
-impl Tables for VisibleTables<'_> {
-    fn catalogs(&self) -> Vec<CatalogEntry> {
-        self.service.catalogs.catalogs()
-    }
-
-    async fn schemas(&self, catalog: &str) -> Result<Vec<String>, QueryError> {
-        self.service.catalogs.schemas(catalog).await
-    }
-
-    async fn table_names(&self, catalog: &str, schema: &str) -> Result<Vec<String>, QueryError> {
-        self.service.catalogs.table_names(catalog, schema).await
-    }
-
-    async fn pin(&self, name: &TableName, selection: &Selection) -> Result<Option<Arc<dyn TableProvider>>, QueryError> {
-        self.service.catalogs.pin(name, selection).await
-    }
-
-    async fn runtime_table(&self, name: &str) -> Result<Option<RecordBatch>, QueryError> {
+impl QueryService {
+    /// As one user may see it.
+    pub async fn runtime_table(&self, user: &User, name: &str) -> Result<Option<RecordBatch>, QueryError> {
         let rows = match name {
-            "queries" => queries(&self.service.list(self.user, QUERIES_LISTED).await?, &self.service.settings.prices),
-            "nodes" => nodes(&self.service.nodes().await),
+            "queries" => queries(&self.list(user, QUERIES_LISTED).await?, &self.settings.prices),
+            "nodes" => nodes(&self.nodes().await),
             _ => return Ok(None),
         };
         rows.map(Some).map_err(|error| QueryError::new(ErrorCode::Internal, error.to_string()))

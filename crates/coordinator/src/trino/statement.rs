@@ -7,8 +7,9 @@ use tokio::time::{Instant, sleep};
 
 use super::session::{Session, check_property, encode};
 use super::{BACKOFF, GIVE_UP_AFTER, Service, will_pass};
+use crate::access::VisibleTables;
 use crate::audit::Statement;
-use crate::service::{Status, VisibleTables};
+use crate::service::Status;
 
 pub enum Started {
     Query(Box<Status>),
@@ -57,7 +58,7 @@ async fn try_to_start(service: &Service, session: &Session, id: &QueryId, text: 
         Command::SetTimeZone(None) => ("SET TIME ZONE", clear(TIME_ZONE)),
         Command::Use { catalog, schema } => {
             let catalog = catalog.or_else(|| session.header("x-trino-catalog")).unwrap_or_else(|| CATALOG.to_owned());
-            check_schema(&catalog, &schema, &VisibleTables { service, user }).await?;
+            check_schema(&catalog, &schema, &VisibleTables::new(service, user)).await?;
             if !schema.is_ascii() || schema.contains(char::is_control) {
                 let message = "USE of a schema whose name cannot be a header is not supported; name it in each query";
                 return Err(QueryError::new(ErrorCode::NotSupported, message));

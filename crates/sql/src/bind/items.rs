@@ -98,7 +98,7 @@ fn expand_wildcard<'q>(wildcard: &'q Wildcard, from: &'q [Field], scope: &Scope<
             return Err(SqlError::new(ErrorCode::ColumnNotFound, name.span, format!("column '{name}' does not exist")));
         }
     }
-    fields.retain(|field| !exclude.iter().any(|name| field.is_named(name)));
+    fields.retain(|field| !field.denied && !exclude.iter().any(|name| field.is_named(name)));
     if fields.is_empty() {
         return Err(invalid(*span, "* stands for no column here"));
     }

@@ -197,7 +197,7 @@ fn shared_columns(condition: &JoinCondition, left: &[Field], right: &[Field]) ->
         return Err(invalid(name.span, format!("USING names '{name}' twice")));
     }
     let only = |fields: &[Field], side: &str, name: &Ident| match &named(fields, name)[..] {
-        [field] => Ok(field.clone()),
+        [field] => field.named_by(name).cloned(),
         [] => Err(SqlError::new(
             ErrorCode::ColumnNotFound,
             name.span,

@@ -54,6 +54,8 @@ pub struct PinnedTable {
     /// Its catalog, schema and name.
     pub path: Arc<[String]>,
     pub provider: Arc<dyn TableProvider>,
+    /// The columns that the user may not read.
+    pub denied: Vec<String>,
 }
 
 pub struct Bound {

@@ -56,7 +56,20 @@ impl Binder<'_> {
         }
         let missing = || SqlError::new(ErrorCode::TableNotFound, name.span(), format!("table '{name}' does not exist"));
         let mention = self.mention(table)?;
-        self.scan(self.tables.get(&mention).ok_or_else(missing)?, name.span())
+        let pinned = self.tables.get(&mention).ok_or_else(missing)?;
+        let relation = self.scan(pinned, name.span())?;
+        Ok(self.deny(relation, &pinned.denied))
+    }
+
+    /// A denied column keeps its name, which could otherwise come to mean a column of an enclosing query. But it is cut
+    /// off from the plan, so that a use of it that nothing checks is an error and not a leak.
+    fn deny(&mut self, mut relation: Relation, denied: &[String]) -> Relation {
+        for field in &mut relation.fields {
+            if field.name.as_ref().is_some_and(|name| denied.contains(&name.name)) {
+                (field.denied, field.column) = (true, self.ids.fresh("denied"));
+            }
+        }
+        relation
     }
 
     pub(super) fn scan(&mut self, table: &PinnedTable, span: Span) -> Result<Relation> {

@@ -33,11 +33,20 @@ pub struct Field {
     pub ty: Type,
     /// One side's key of a join with `USING`. Only its table's name still reaches it.
     pub hidden: bool,
+    /// The user may not read it.
+    pub denied: bool,
 }
 
 impl Field {
     pub fn new(name: Option<Ident>, column: Column, ty: Type) -> Self {
-        Self { name, implicit_name: None, table: Arc::default(), column, ty, hidden: false }
+        Self { name, implicit_name: None, table: Arc::default(), column, ty, hidden: false, denied: false }
+    }
+
+    /// Fails if it is denied.
+    pub fn named_by(&self, name: &Ident) -> Result<&Self> {
+        let refusal =
+            || SqlError::new(ErrorCode::PermissionDenied, name.span, format!("you may not read the column '{name}'"));
+        (!self.denied).then_some(self).ok_or_else(refusal)
     }
 
     pub fn value(&self) -> Typed {
@@ -195,7 +204,7 @@ impl<'a> Scope<'a> {
         let found = self.fields().iter().filter(|field| is_named(field, column) && is_reached(field)).collect_vec();
         match found[..] {
             [] => return Ok(None),
-            [field] => return Ok(Some(field)),
+            [field] => return field.named_by(column).map(Some),
             _ => {}
         }
         if matches!(self.names, Names::Outputs(_)) && found.iter().map(|field| &field.column).all_equal() {
@@ -210,7 +219,7 @@ impl<'a> Scope<'a> {
     }
 
     fn not_found(&self, name: &Name) -> SqlError {
-        let fields = self.layers().flat_map(|(scope, _)| scope.fields()).collect_vec();
+        let fields = self.layers().flat_map(|(scope, _)| scope.fields()).filter(|it| !it.denied).collect_vec();
         let namesake = fields.iter().find(|field| field.is_named(name.last()));
         let advice = match namesake {
             Some(field) => {

@@ -168,7 +168,8 @@ async fn all_columns(catalogs: &[&str], tables: &dyn Tables) -> Result<Vec<Table
             Err(error) if error.code.retryable() => return Err(error),
             Ok(None) | Err(_) => continue,
         };
-        for (field, position) in stored.fields().iter().zip(1..) {
+        let is_shown = |name: &str| table.catalog == SYSTEM_CATALOG || tables.shows_column(&table, name);
+        for (field, position) in stored.fields().iter().filter(|field| is_shown(field.name())).zip(1..) {
             let (table, name) = (table.clone(), field.name().to_lowercase());
             let ty = Type::from_arrow(field.data_type()).unwrap_or(Type::Unknown);
             columns.push(TableColumn { table, position, name, ty, is_nullable: field.is_nullable() });

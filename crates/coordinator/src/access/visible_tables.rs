@@ -1,0 +1,141 @@
+//! The catalogs as one user may see them.
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use async_trait::async_trait;
+use datafusion::catalog::TableProvider;
+use holdfast_catalog::{Selection, TableName};
+use holdfast_net::User;
+use holdfast_protocol::{ErrorCode, QueryError};
+use holdfast_sql::{CatalogEntry, Tables, WriteTarget};
+
+use super::rules::{Right, Rights, Rules};
+use crate::service::QueryService;
+
+pub struct VisibleTables<'a> {
+    service: &'a QueryService,
+    /// Whose queries `system.runtime` shows, even through another user's view.
+    reader: &'a User,
+    /// One statement goes by one version of the file.
+    rules: Arc<Rules>,
+    name: String,
+    rights: Rights,
+}
+
+impl<'a> VisibleTables<'a> {
+    pub fn new(service: &'a QueryService, user: &'a User) -> Self {
+        let rules = service.access.borrow().clone();
+        Self { service, reader: user, name: user.name.clone(), rights: rules.of(user), rules }
+    }
+
+    /// It is the same whether or not there is such a thing.
+    fn denied(&self, what: std::fmt::Arguments) -> QueryError {
+        QueryError::new(ErrorCode::PermissionDenied, format!("{} may not {what}", self.name))
+    }
+
+    /// A metastore may take an odd name for another, say by dropping a space or an accent, and a rule against that
+    /// other would miss it. So an odd name counts only as the metastore itself lists it.
+    async fn is_spelled_as_listed(&self, name: &TableName) -> Result<bool, QueryError> {
+        let TableName { catalog, schema, table } = name;
+        if self.rights.are_the_same_throughout(catalog) || is_plain(schema) && is_plain(table) {
+            return Ok(true);
+        }
+        let lists = |names: Vec<String>, name: &str| names.iter().any(|listed| listed.to_lowercase() == name);
+        Ok((is_plain(schema) || lists(self.schemas(catalog).await?, schema))
+            && lists(self.table_names(catalog, schema).await?, table))
+    }
+}
+
+fn is_plain(name: &str) -> bool {
+    name.split('.').all(|part| !part.is_empty() && part.bytes().all(|it| it.is_ascii_alphanumeric() || it == b'_'))
+}
+
+#[async_trait]
+impl Tables for VisibleTables<'_> {
+    fn catalogs(&self) -> Vec<CatalogEntry> {
+        self.service.catalogs.catalogs().into_iter().filter(|entry| self.rights.shows_catalog(&entry.name)).collect()
+    }
+
+    async fn schemas(&self, catalog: &str) -> Result<Vec<String>, QueryError> {
+        if !self.rights.shows_catalog(catalog) {
+            return Ok(Vec::new());
+        }
+        let mut names = self.service.catalogs.schemas(catalog).await?;
+        names.retain(|schema| self.rights.shows_schema(catalog, schema));
+        Ok(names)
+    }
+
+    async fn table_names(&self, catalog: &str, schema: &str) -> Result<Vec<String>, QueryError> {
+        if !self.rights.shows_schema(catalog, schema) {
+            return Ok(Vec::new());
+        }
+        let mut names = self.service.catalogs.table_names(catalog, schema).await?;
+        names.retain(|table| self.rights.shows_table(&TableName::new(catalog, schema, table)));
+        Ok(names)
+    }
+
+    async fn pin(&self, name: &TableName, selection: &Selection) -> Result<Option<Arc<dyn TableProvider>>, QueryError> {
+        let rule = self.rights.on_table(Right::Read, name).ok_or_else(|| self.denied(format_args!("read {name}")))?;
+        // The files' bounds tell of every column, and an old snapshot may have a hidden one under another name.
+        if *selection != Selection::Current && !rule.shows_all_columns() {
+            return Err(self.denied(format_args!("read the metadata or the past of {name}, which has hidden columns")));
+        }
+        match self.is_spelled_as_listed(name).await? {
+            true => self.service.catalogs.pin(name, selection).await,
+            false => Ok(None),
+        }
+    }
+
+    fn shows_column(&self, table: &TableName, column: &str) -> bool {
+        self.rights.on_table(Right::Read, table).is_some_and(|rule| rule.shows_column(column))
+    }
+
+    fn check_write(&self, target: WriteTarget) -> Result<(), QueryError> {
+        let (catalog, names) = match target {
+            WriteTarget::Schema { catalog, schema } => (catalog, [schema, schema]),
+            WriteTarget::Table(name) | WriteTarget::Rows { table: name, .. } => {
+                (&*name.catalog, [&*name.schema, &*name.table])
+            }
+        };
+        if !self.rights.are_the_same_throughout(catalog) && !names.into_iter().all(is_plain) {
+            return Err(self.denied(format_args!("write under a name with other than letters, digits and underscores")));
+        }
+        let writable =
+            |name| self.rights.on_table(Right::Write, name).ok_or_else(|| self.denied(format_args!("write {name}")));
+        match target {
+            WriteTarget::Schema { catalog, schema } if !self.rights.may_write_schema(catalog, schema) => {
+                Err(self.denied(format_args!("write the schema {catalog}.{schema}")))
+            }
+            WriteTarget::Schema { .. } => Ok(()),
+            // Under another name the table would be under other rules.
+            WriteTarget::Table(name) => {
+                let is_all_theirs =
+                    writable(name)?.lets_write_all_columns() && self.rights.on_table(Right::Read, name).is_some();
+                is_all_theirs.then_some(()).ok_or_else(|| self.denied(format_args!("do more than insert into {name}")))
+            }
+            WriteTarget::Rows { table, columns } => {
+                let rule = writable(table)?;
+                match columns {
+                    None if !rule.lets_write_all_columns() => {
+                        Err(self.denied(format_args!("write every column of {table}; name those that you insert")))
+                    }
+                    _ => match columns.into_iter().flatten().find(|column| !rule.lets_write_column(column)) {
+                        Some(column) => Err(self.denied(format_args!("write the column {column} of {table}"))),
+                        None => Ok(()),
+                    },
+                }
+            }
+        }
+    }
+
+    fn as_owner(&self, owner: &str) -> Option<Box<dyn Tables + '_>> {
+        // Only a user's own token tells of the groups that a provider gives.
+        let user = if owner == self.reader.name { self.reader.clone() } else { self.service.directory.user(owner) };
+        Some(Box::new(Self { rights: self.rules.of(&user), name: user.name, rules: self.rules.clone(), ..*self }))
+    }
+
+    async fn runtime_table(&self, name: &str) -> Result<Option<RecordBatch>, QueryError> {
+        self.service.runtime_table(self.reader, name).await
+    }
+}
