@@ -34,8 +34,8 @@ use datafusion::execution::runtime_env::RuntimeEnv;
 use datafusion::physical_plan::metrics::MetricsSet;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use holdfast_protocol::{Launch, codec};
-use holdfast_scan::ScanReader;
+use holdfast_protocol::{ExpectedTask, Forecast, Launch, codec};
+use holdfast_scan::{CachePeers, ExpectedScan, ReadAhead, ScanReader};
 use holdfast_shuffle::{Route, Routed};
 use parking_lot::Mutex;
 
@@ -45,6 +45,7 @@ pub use spill::spill_to;
 
 use assemble::Assembler;
 use holdfast_plan::body::{Assignment, Body, Routing};
+use holdfast_plan::split::Split;
 use holdfast_plan::template::Exec;
 use range_partition::Ranges;
 
@@ -126,6 +127,25 @@ pub fn build_task(launch: &Launch, inputs: Vec<Arc<dyn Input>>, env: &TaskEnv) -
     let (schema, metrics) = (body.schema.decode()?, assembler.counters.clone());
     let batches = stream::once(start(body, Arc::clone(&schema), assembler)).try_flatten().boxed();
     Ok(TaskPlan { schema, batches, metrics })
+}
+
+/// Starts to fetch for the tasks of `forecasts`. `scans` has the query's stash.
+pub fn read_ahead(
+    scans: &ScanReader,
+    forecasts: &[Forecast],
+    cache_peers: impl Fn(&ExpectedTask) -> CachePeers,
+) -> Result<ReadAhead> {
+    let malformed = |error| internal_datafusion_err!("a forecast is malformed: {error}");
+    let expected = |forecast: &Forecast| {
+        let (mut splits, mut tasks) = (Vec::new(), Vec::new());
+        for task in &forecast.tasks {
+            splits.extend(codec::decode::<Vec<Split>>(&task.splits).map_err(malformed)?);
+            tasks.resize(splits.len(), (task.affinity, cache_peers(task)));
+        }
+        let exec = scans.scan(&codec::decode(&forecast.spec).map_err(malformed)?, splits, &DECODING)?;
+        Ok(ExpectedScan { exec, tasks })
+    };
+    Ok(ReadAhead::start(scans, forecasts.iter().map(expected).collect::<Result<_>>()?))
 }
 
 async fn start(body: Body, schema: SchemaRef, mut assembler: Assembler) -> Result<BoxStream<'static, Result<Routed>>> {

@@ -178,6 +178,11 @@ impl Node {
 }
 
 impl Scan {
+    /// Whether its files come over a link.
+    pub fn is_remote(&self) -> bool {
+        self.splits.first().is_some_and(|split| !split.file.pinned.url.starts_with("file:"))
+    }
+
     pub fn stored_bytes(&self) -> u64 {
         self.splits.iter().map(Split::bytes).sum()
     }

@@ -32,6 +32,8 @@ pub struct ScanSpec {
     pub columns: Arc<[TableColumn]>,
     /// For each of the columns.
     pub estimates: Vec<ColumnEstimate>,
+    /// For each of the columns: how many scans of the query read it, this one included.
+    pub readers: Vec<u8>,
     /// Positions in `columns`.
     pub output: Vec<usize>,
     /// Encoded expressions over `columns`. A row must pass them all.
@@ -57,6 +59,7 @@ impl ScanSpec {
         let encode = |filter| Ok(serialize_physical_expr(filter, &Codec)?.encode_to_vec());
         Ok(Self {
             table: table.to_owned(),
+            readers: vec![1; columns.len()],
             columns: columns.into(),
             estimates,
             output,

@@ -17,7 +17,7 @@ use bytes::Bytes;
 use datafusion::arrow::datatypes::SchemaRef;
 use holdfast_plan::body::text_schema;
 use holdfast_plan::graph::Graph;
-use holdfast_protocol::{Column, ErrorCode, PlanStep, QueryContext, QueryError, StageSizes, codec};
+use holdfast_protocol::{Column, ErrorCode, Forecast, PlanStep, QueryContext, QueryError, StageSizes, codec};
 use holdfast_sql::{Capacity, Mode, Tables};
 
 pub use lower::row_bytes;
@@ -35,6 +35,8 @@ pub struct Planned {
     /// What [`advance`] needs, pinned snapshots included.
     pub plan: Bytes,
     pub first: PlanStep,
+    /// The scans that `first` leaves for later, in the order in which they will be wanted.
+    pub forecasts: Vec<Forecast>,
 }
 
 /// Pins the tables that `sql` reads, plans it and defines its first stages.
@@ -55,11 +57,11 @@ pub async fn plan(
             (text_schema(), vec![Column { name: "Query Plan".to_owned(), sql_type: "varchar".to_owned() }])
         }
     };
-    let (plan, first) = match analyzed.mode {
-        Mode::Explain { .. } => (Bytes::new(), stages::rehearse(&graph, sizing)),
-        Mode::Run | Mode::ExplainAnalyze => (codec::encode(&graph), stages::step(&graph, Progress::default(), sizing)),
+    let (plan, (first, forecasts)) = match analyzed.mode {
+        Mode::Explain { .. } => (Bytes::new(), (stages::rehearse(&graph, sizing), Vec::new())),
+        Mode::Run | Mode::ExplainAnalyze => (codec::encode(&graph), stages::first_step(&graph, sizing)),
     };
-    Ok(Planned { schema, columns, plan, first })
+    Ok(Planned { schema, columns, plan, first, forecasts })
 }
 
 /// Defines the stages that have become decidable now that those in `finished` have their sizes.

@@ -35,7 +35,7 @@ pub use output::{Generation, Output, Pages, TaskMetrics};
 pub use profile::{AttemptEnd, AttemptSpan, Mark, MarkKind, Profile, QueryStats, StageProfile, Wait, Waits};
 pub use query::{Class, Column, Durability, QueryContext, QueryState};
 pub use size::{InvalidSize, parse_bytes};
-pub use stage::{Effort, PlanStep, Read, Repeatability, Sink, Stage, StageSizes, Task};
+pub use stage::{Effort, ExpectedTask, Forecast, PlanStep, Read, Repeatability, Sink, Stage, StageSizes, Task};
 pub use standing::{Lane, Standing, work_us};
 
 /// Nodes of different versions never work on one query. A test fails when messages, plans, functions or the format of

@@ -10,8 +10,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attempt, AttemptId, Epoch, Examination, Findings, Generation, NodeId, Output, QueryContext, QueryError, QueryId,
-    Repeatability, Sink, StageId, Standing, Task, TaskMetrics,
+    Attempt, AttemptId, Epoch, Examination, Findings, Forecast, Generation, NodeId, Output, QueryContext, QueryError,
+    QueryId, Repeatability, Sink, StageId, Standing, Task, TaskMetrics,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -196,6 +196,19 @@ pub enum ToWorker {
         query: QueryId,
         epoch: Epoch,
         launch: Launch,
+    },
+    /// These tasks will probably come here. The worker may fetch their data, in order, whenever its link is idle.
+    ReadAhead {
+        query: QueryId,
+        epoch: Epoch,
+        context: Arc<QueryContext>,
+        scans: Vec<Forecast>,
+    },
+    /// The tasks with this affinity go to another worker after all.
+    Moved {
+        query: QueryId,
+        epoch: Epoch,
+        affinity: u64,
     },
     /// The query has proved long, so the attempts that were launched before move to that lane too.
     Demote {

@@ -62,6 +62,32 @@ pub struct Stage {
     pub sink: Sink,
 }
 
+/// A scan whose stage has to wait for others, as the planner expects to cut it. It only says what is worth fetching early,
+/// so it is not logged, and nothing depends on its coming true.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Forecast {
+    /// What is read of each split, in the planner's encoding.
+    pub spec: Bytes,
+    pub tasks: Vec<ExpectedTask>,
+    /// A guess at the stored bytes that one of them reads.
+    pub task_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExpectedTask {
+    pub affinity: u64,
+    /// In the planner's encoding.
+    pub splits: Bytes,
+    /// As in a launch. The owner fills them in.
+    pub cache_peers: Vec<Arc<str>>,
+}
+
+impl ExpectedTask {
+    pub fn new(affinity: u64, splits: Bytes) -> Self {
+        Self { affinity, splits, cache_peers: Vec::new() }
+    }
+}
+
 /// The stages that the planner could define from what it knew. The last step of a plan ends with the result stage.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PlanStep {

@@ -12,6 +12,7 @@ mod filter;
 mod head_start;
 mod parquet;
 mod prefetch;
+mod read_ahead;
 mod skipping;
 
 use std::sync::Arc;
@@ -31,10 +32,13 @@ pub use crate::cache::disk::DiskCache;
 use crate::cache::memory::ColumnCache;
 use crate::cache::peer::SERVING_BYTES;
 pub use crate::cache::peer::{CachePeer, CachePeers};
+pub use crate::cache::stash::Stash;
+use crate::cache::stash::StashMemory;
 pub use crate::cache::warm_up::HotColumns;
 use crate::deletes::DeleteFiles;
 pub use crate::exec::ScanExec;
 use crate::fetch::Fetcher;
+pub use crate::read_ahead::{ExpectedScan, ReadAhead};
 use crate::skipping::indexes::IndexCache;
 use holdfast_plan::scan::{ScanSpec, TableScanExec};
 use holdfast_plan::split::Split;
@@ -55,6 +59,7 @@ pub struct ScanReader {
     round_trip_bytes: u64,
     /// For what has been asked for and not yet used.
     ahead: Arc<Gate>,
+    stashes: Arc<StashMemory>,
     serving: Arc<Semaphore>,
     io: Handle,
 }
@@ -65,6 +70,8 @@ pub struct ScanSettings {
     pub cache_bytes: u64,
     /// Table data that all scans together may fetch before they need it.
     pub prefetch_bytes: u64,
+    /// Table data that all queries together may keep for their later tasks.
+    pub stash_bytes: u64,
     /// Skipping part of a row group must save this many bytes, to be worth one more request.
     pub round_trip_bytes: u64,
     pub shares: Shares,
@@ -73,14 +80,20 @@ pub struct ScanSettings {
 impl ScanSettings {
     /// For a process that shares its store with nobody.
     pub fn with_cache(cache_bytes: u64) -> Self {
-        Self { cache_bytes, prefetch_bytes: cache_bytes / 4, round_trip_bytes: 0, shares: Shares::default() }
+        Self {
+            cache_bytes,
+            prefetch_bytes: cache_bytes / 4,
+            stash_bytes: 0,
+            round_trip_bytes: 0,
+            shares: Shares::default(),
+        }
     }
 }
 
 impl ScanReader {
     /// Reads will run on the current tokio runtime, so that they proceed while a task's own thread decodes.
     pub fn new(settings: ScanSettings, disk: Option<DiskCache>) -> Self {
-        let ScanSettings { cache_bytes, prefetch_bytes, round_trip_bytes, shares } = settings;
+        let ScanSettings { cache_bytes, prefetch_bytes, stash_bytes, round_trip_bytes, shares } = settings;
         let sixteenth = cache_bytes / 16;
         let footers = Footers::new(Storage::new(holdfast_store::RETRY_FOR), sixteenth);
         let columns = ColumnCache::new(14 * sixteenth, disk, Arc::new(Fetcher::new(footers.clone(), shares)));
@@ -92,6 +105,7 @@ impl ScanReader {
             indexes: IndexCache::new(sixteenth / 4),
             round_trip_bytes,
             ahead: Gate::new(prefetch_bytes, shares),
+            stashes: StashMemory::new(stash_bytes),
             serving: Arc::new(Semaphore::new(SERVING_BYTES)),
             io: Handle::current(),
         }
@@ -100,6 +114,25 @@ impl ScanReader {
     /// The same reader, which takes its turns at the store by this attempt's priority, and notes there what it has read.
     pub fn with_ticket(&self, ticket: Ticket) -> Self {
         Self { columns: self.columns.with_ticket(ticket), ..self.clone() }
+    }
+
+    /// For one query, for as long as that has anything on this worker.
+    pub fn new_stash(&self) -> Arc<Stash> {
+        self.stashes.new_stash()
+    }
+
+    /// The same reader, for the query that has this stash.
+    pub fn with_stash(&self, stash: Arc<Stash>) -> Self {
+        Self { columns: self.columns.with_stash(stash), ..self.clone() }
+    }
+
+    pub fn stashed_bytes(&self) -> u64 {
+        self.stashes.bytes()
+    }
+
+    /// Whether the process is short of memory. Stashes are the first to go.
+    pub fn set_squeezed(&self, is_squeezed: bool) {
+        self.stashes.set_squeezed(is_squeezed);
     }
 
     /// Of the window of bytes on their way from the store. Whenever some are waiting, the link or the store is full.

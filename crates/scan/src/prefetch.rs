@@ -28,8 +28,8 @@ use crate::skipping::strategy::{Strategist, Strategy};
 use holdfast_store::gate::{Gate, Permit};
 
 /// A store takes longer to answer than a row group takes to decode, so many requests must be on their way at once.
-const PREFETCH_FOOTERS: usize = 16;
-const PREFETCH_ROW_GROUPS: usize = 32;
+pub(crate) const PREFETCH_FOOTERS: usize = 16;
+pub(crate) const PREFETCH_ROW_GROUPS: usize = 32;
 /// A scan may have this much, or else one row group, whatever other scans have taken of the worker's memory.
 const OWN_BYTES: u64 = 4 << 20;
 
@@ -95,10 +95,11 @@ impl Scan {
             .try_flatten()
     }
 
-    fn open(&self, split: usize) -> impl Future<Output = Result<Arc<OpenFile>>> + use<> {
+    pub(crate) fn open(&self, split: usize) -> impl Future<Output = Result<Arc<OpenFile>>> + use<> {
         let (footers, columns) = (self.exec.reader.footers.clone(), self.exec.spec.columns.clone());
         let data = self.exec.splits[split].file.clone();
-        let known = self.early.lock().footer(&data.pinned);
+        let stashed = || self.exec.reader.columns.stash().footer(&data.pinned);
+        let known = self.early.lock().footer(&data.pinned).or_else(stashed);
         let is_cached = known.is_some() || footers.has(&data.pinned);
         let waiting = (!is_cached).then(|| self.exec.reader.columns.ticket().awaits_store());
         let open = async move {
@@ -113,7 +114,7 @@ impl Scan {
     }
 
     /// Those of the split that the filters and hints, as they stand, cannot rule out.
-    fn row_groups(&self, split: &Split, file: Arc<OpenFile>) -> Vec<(Arc<OpenFile>, RowGroup)> {
+    pub(crate) fn row_groups(&self, split: &Split, file: Arc<OpenFile>) -> Vec<(Arc<OpenFile>, RowGroup)> {
         let keep = |pruner: &Pruner| pruner.keep(&file.footer.row_counts(), |column| file.bounds(column));
         let keep = keep(&self.strategist.pruner)
             .into_iter()
@@ -134,6 +135,7 @@ impl Scan {
     ) -> BoxFuture<'static, Result<Option<Batches>>> {
         let reader = self.exec.reader.clone();
         let wanted = Wanted::new(file.clone(), row_group, &reader.columns);
+        wanted.note_read(&self.exec.spec.readers);
         let (bytes, missing_bytes) = wanted.bytes();
         self.scanned_bytes.add(bytes as usize);
         let is_cached = missing_bytes == 0 && file.data.deletes.is_empty();

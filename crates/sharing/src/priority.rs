@@ -43,6 +43,11 @@ impl Priority {
         Self { position, ..Self::of_query(context, standing.lane, standing.work_us) }
     }
 
+    /// Behind every attempt of its lane.
+    pub fn of_read_ahead(context: &QueryContext) -> Self {
+        Self { size: u8::MAX, position: (u32::MAX, 0), ..Self::of_query(context, context.class.into(), 0) }
+    }
+
     /// What it has become now that the attempt has used this much.
     #[must_use]
     pub fn after(self, standing: Standing, cpu_us: u64, store_bytes: u64) -> Self {

@@ -20,6 +20,7 @@ struct Account {
     cpu_us: AtomicU64,
     scanned_bytes: AtomicU64,
     store_bytes: AtomicU64,
+    read_ahead_bytes: AtomicU64,
     store_gets: AtomicU64,
     store_puts: AtomicU64,
     store_waits: AtomicU64,
@@ -59,6 +60,12 @@ impl Ticket {
         self.0.store_bytes.fetch_add(bytes, Relaxed);
     }
 
+    /// What was fetched for the attempt before it began.
+    pub fn add_read_ahead(&self, bytes: u64, gets: u64) {
+        self.0.read_ahead_bytes.fetch_add(bytes, Relaxed);
+        self.0.store_gets.fetch_add(gets, Relaxed);
+    }
+
     pub fn add_store_get(&self) {
         self.0.store_gets.fetch_add(1, Relaxed);
     }
@@ -84,6 +91,11 @@ impl Ticket {
     }
 
     pub fn store_bytes(&self) -> u64 {
+        self.own_store_bytes() + self.0.read_ahead_bytes.load(Relaxed)
+    }
+
+    /// Without what was read ahead, which was counted on another ticket when it came.
+    pub fn own_store_bytes(&self) -> u64 {
         self.0.store_bytes.load(Relaxed)
     }
 

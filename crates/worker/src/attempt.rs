@@ -19,7 +19,7 @@ use holdfast_protocol::{
     ErrorCode, Failure, Launch, NodeId, Output, QueryId, Repeatability, Saving, Sink, TaskMetrics,
 };
 use holdfast_retry::SilentPeers;
-use holdfast_scan::{DiskCache, ScanReader, ScanSettings};
+use holdfast_scan::{DiskCache, ScanReader, ScanSettings, Stash};
 use holdfast_sharing::Ticket;
 use holdfast_shuffle::{
     Fetcher, HeldOutput, Input, OutputWriter, Outputs, PageLimits, PageWriter, StoreAccess, Throttle, UploadWindow,
@@ -73,6 +73,7 @@ pub struct Job {
     pub inputs: Vec<Input>,
     pub pool: Arc<TaskPool>,
     pub shared: Arc<SharedBuilds>,
+    pub stash: Arc<Stash>,
 }
 
 pub struct Finished {
@@ -116,10 +117,11 @@ impl Runner {
             piece_bytes: budget.piece_bytes,
         };
         let disk_cache = (settings.cache_disk > 0).then(|| DiskCache::new(data_dir.cache(), settings.cache_disk));
-        let Budget { cache_bytes, prefetch_bytes, .. } = budget;
+        let Budget { cache_bytes, prefetch_bytes, stash_bytes, .. } = budget;
         let scanning = ScanSettings {
             cache_bytes,
             prefetch_bytes,
+            stash_bytes,
             round_trip_bytes: settings.round_trip_bytes,
             shares: settings.shares,
         };
@@ -151,6 +153,7 @@ impl Runner {
 
     /// See `memory::Guard`.
     pub fn set_squeezed(&self, squeezed: bool) {
+        self.scans.set_squeezed(squeezed);
         self.memory.set_squeezed(squeezed);
         self.outputs.set_squeezed(squeezed);
         if squeezed && let Ok(alone) = self.giving_way.clone().try_acquire_owned() {
@@ -193,7 +196,8 @@ impl Runner {
         StoreAccess { turn: Some((self.uploads.clone(), ticket.clone())), ..self.store.clone() }
     }
 
-    async fn execute(&self, Job { query, launch, allowance, inputs, pool, shared, ticket }: Job) -> Result<Finished> {
+    async fn execute(&self, job: Job) -> Result<Finished> {
+        let Job { query, launch, allowance, inputs, pool, shared, stash, ticket } = job;
         // Every panic that SQL is known to cause gets mended, so a test of what one does needs this.
         #[cfg(feature = "sabotage")]
         assert_ne!(query.as_str(), "panic", "asked to");
@@ -206,7 +210,7 @@ impl Runner {
         let store = self.store_for(&ticket);
         let inputs = inputs.into_iter().map(|input| Arc::new(PlanInput(input)) as _).collect();
         let cache_peers = self.peer_cache.cache_peers(launch.context.class, &launch.cache_peers);
-        let scans = Arc::new(self.scans.with_cache_peers(cache_peers).with_ticket(ticket));
+        let scans = Arc::new(self.scans.with_cache_peers(cache_peers).with_stash(stash).with_ticket(ticket));
         let mut plan = build_task(&launch, inputs, &TaskEnv { scans, runtime, shared })?;
         let mut finished = match launch.sink {
             Sink::Shuffle { partitions } => self.write_output(&query, &launch, partitions, &mut plan, staged).await?,

@@ -286,6 +286,8 @@ impl Driver {
                 self.queries.start(query.clone(), *launch);
                 self.report_blocking(&query);
             }
+            Action::ReadAhead { query, context, scans } => self.queries.read_ahead(&query, &context, &scans),
+            Action::Moved { query, affinity } => self.queries.skip_read_ahead(&query, affinity),
             Action::Demote { query } => self.queries.demote(&query),
             Action::Allow { query, attempt, result_bytes } => self.queries.allow(&query, attempt, result_bytes),
             Action::Discard { query, attempt } => self.queries.discard(&query, attempt),

@@ -124,6 +124,11 @@ impl Collector for Readings {
         let link_speed = runner.link.bytes_per_s().unwrap_or(0.0) as u64;
         put("link_bytes_per_second", "The fastest recent read from a peer, or 0", &gauge(link_speed))?;
         put("cached_disk_bytes", "Table data in the data folder", &gauge(runner.scans.disk_cache_bytes()))?;
+        put(
+            "stashed_bytes",
+            "Table data that running queries keep for their later tasks",
+            &gauge(runner.scans.stashed_bytes()),
+        )?;
         let from_peers = ConstCounter::new(runner.peer_cache.read_bytes());
         put("peer_cache_bytes", "Table data read from the caches of other workers", &from_peers)?;
         let Pressure { limit_bytes, waiting_bytes, .. } = runner.scans.fetch_pressure();

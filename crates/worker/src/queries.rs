@@ -5,10 +5,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use holdfast_exec::SharedBuilds;
+use holdfast_exec::{SharedBuilds, read_ahead};
 use holdfast_protocol::{
-    AttemptId, Failure, Generation, Holder, Launch, Miss, Output, QueryId, Read, ShuffleLocations, StageId, TaskMetrics,
+    AttemptId, ExpectedTask, Failure, Forecast, Generation, Holder, Launch, Miss, Output, QueryContext, QueryId, Read,
+    ShuffleLocations, StageId, TaskMetrics,
 };
+use holdfast_scan::{ReadAhead, Stash};
 use holdfast_sharing::{Priority, Ticket};
 use holdfast_shuffle::{HeldOutput, Input, Locations, Observer, ShuffleError, save_report};
 use tokio::sync::{mpsc, watch};
@@ -53,6 +55,8 @@ struct Query {
     locations: HashMap<(StageId, Generation), watch::Sender<Locations>>,
     shared: Arc<SharedBuilds>,
     shared_pool: Arc<TaskPool>,
+    stash: Arc<Stash>,
+    read_ahead: Option<ReadAhead>,
     running: HashMap<AttemptId, Running>,
     /// Saves and restores.
     transfers: HashMap<AttemptId, AbortOnDropHandle<()>>,
@@ -139,6 +143,7 @@ impl Queries {
             inputs,
             pool: pool.clone(),
             shared: query.shared.clone(),
+            stash: query.stash.clone(),
         };
         let work = async move { reporter.report(EventKind::Ended(attempt, runner.run(job).await.map(Box::new))) };
         self.counted.push((ticket.clone(), 0));
@@ -154,6 +159,25 @@ impl Queries {
             blocked_for: Duration::ZERO,
         };
         self.query(&id).running.insert(attempt, running);
+    }
+
+    pub fn read_ahead(&mut self, id: &QueryId, context: &QueryContext, forecasts: &[Forecast]) {
+        let stash = self.query(id).stash.clone();
+        if stash.is_usable() {
+            let ticket = Ticket::new(Priority::of_read_ahead(context), Default::default());
+            let scans = self.runner.scans.with_stash(stash).with_ticket(ticket.clone());
+            self.counted.push((ticket, 0));
+            let peer_cache = self.runner.peer_cache.clone();
+            let cache_peers = |task: &ExpectedTask| peer_cache.cache_peers(context.class, &task.cache_peers);
+            // What is wrong with a forecast is wrong with its tasks too, and they will say so.
+            self.query(id).read_ahead = read_ahead(&scans, forecasts, cache_peers).ok();
+        }
+    }
+
+    pub fn skip_read_ahead(&self, id: &QueryId, affinity: u64) {
+        if let Some(read_ahead) = self.queries.get(id).and_then(|query| query.read_ahead.as_ref()) {
+            read_ahead.skip(affinity);
+        }
     }
 
     /// Holds the output of an attempt that is still wanted, and returns its report.
@@ -181,8 +205,8 @@ impl Queries {
     }
 
     pub fn forget(&mut self, id: &QueryId) {
-        if let Some(Query { shared, .. }) = self.queries.remove(id) {
-            dispose((shared, self.runner.outputs.remove_query(id)));
+        if let Some(Query { shared, stash, .. }) = self.queries.remove(id) {
+            dispose((shared, stash, self.runner.outputs.remove_query(id)));
         }
     }
 
@@ -285,7 +309,7 @@ impl Queries {
     pub fn take_store_bytes(&mut self) -> u64 {
         let mut more = 0;
         self.counted.retain_mut(|(ticket, counted)| {
-            let (is_in_use, bytes) = (ticket.is_shared(), ticket.store_bytes());
+            let (is_in_use, bytes) = (ticket.is_shared(), ticket.own_store_bytes());
             more += bytes - std::mem::replace(counted, bytes);
             is_in_use
         });
@@ -350,6 +374,8 @@ impl Queries {
                 locations: HashMap::new(),
                 shared: Arc::new(SharedBuilds::new(shared_pool.clone())),
                 shared_pool,
+                stash: self.runner.scans.new_stash(),
+                read_ahead: None,
                 running: HashMap::new(),
                 transfers: HashMap::new(),
                 waits: Vec::new(),

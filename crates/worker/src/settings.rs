@@ -57,6 +57,11 @@ pub struct Settings {
     #[arg(long, value_name = "BYTES", value_parser = parse_bytes)]
     pub cache_memory: Option<u64>,
 
+    /// The part of --memory for table data that queries read ahead for their later stages, or keep for another scan of
+    /// the same table. One query gets half at most. [default: a quarter of what is beyond 512MiB a core]
+    #[arg(long, value_name = "BYTES", value_parser = parse_bytes)]
+    pub stash_memory: Option<u64>,
+
     /// The most table data from the store that is cached in --data-dir, up to a quarter of its free space. A new
     /// worker fills this cache with what its peers read most. 0 turns both off.
     #[arg(long, value_name = "BYTES", default_value = "16GiB", value_parser = parse_bytes)]

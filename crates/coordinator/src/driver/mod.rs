@@ -16,7 +16,7 @@ pub use effects::Effects;
 use holdfast_ledger::{Clock, Found};
 use holdfast_planner::Fleet;
 use holdfast_protocol::{
-    AttemptId, Envelope, Heartbeat, NodeId, Output, PlanStep, QueryError, QueryId, QueryLog, ToCoordinator,
+    AttemptId, Envelope, Forecast, Heartbeat, NodeId, Output, PlanStep, QueryError, QueryId, QueryLog, ToCoordinator,
 };
 use holdfast_scheduler::Time;
 use holdfast_scheduler::owner::{Action, AppendOutcome, NodeState, Scheduler};
@@ -36,7 +36,7 @@ enum Event {
     Connected { worker: NodeId, session: u64, outbox: Outbox },
     Message { worker: NodeId, envelope: Envelope<ToCoordinator> },
     Disconnected { worker: NodeId, session: u64 },
-    Accepted(Arc<QueryLog>),
+    Accepted(Arc<QueryLog>, Vec<Forecast>),
     Orphan(Arc<QueryLog>),
     LogRead(Arc<QueryLog>),
     Expired(QueryId),
@@ -78,8 +78,8 @@ impl Driver {
     }
 
     /// This node has just written the query's acceptance.
-    pub async fn accepted(&self, log: Arc<QueryLog>) {
-        self.post(Event::Accepted(log)).await;
+    pub async fn accepted(&self, log: Arc<QueryLog>, forecasts: Vec<Forecast>) {
+        self.post(Event::Accepted(log, forecasts)).await;
     }
 
     pub async fn take_over(&self, log: Arc<QueryLog>) {
@@ -157,7 +157,7 @@ impl Engine {
                 self.links.close(worker, session);
                 scheduler.handle_disconnected(now, worker, session);
             }
-            Event::Accepted(log) => scheduler.handle_accepted(now, Arc::unwrap_or_clone(log)),
+            Event::Accepted(log, forecasts) => scheduler.handle_accepted(now, Arc::unwrap_or_clone(log), forecasts),
             Event::Orphan(log) => scheduler.handle_orphan(now, Arc::unwrap_or_clone(log)),
             Event::LogRead(log) => scheduler.handle_log(now, &log),
             Event::Expired(query) => scheduler.handle_expired(now, &query),

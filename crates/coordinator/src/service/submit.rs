@@ -9,7 +9,8 @@ use holdfast_ledger::{Appended, Found, abridge};
 use holdfast_net::clock::wall_us;
 use holdfast_net::{Sender, User};
 use holdfast_protocol::{
-    Acceptance, Class, ENGINE_VERSION, Entry, ErrorCode, Origin, QueryContext, QueryError, QueryId, QueryLog, Record,
+    Acceptance, Class, ENGINE_VERSION, Entry, ErrorCode, Forecast, Origin, QueryContext, QueryError, QueryId, QueryLog,
+    Record,
 };
 use holdfast_scheduler::owner::{Refusal, Shape};
 use holdfast_shuffle::Page;
@@ -164,7 +165,7 @@ impl QueryService {
     /// `None` if the id is taken.
     async fn accept(self: &Arc<Self>, request: &Request) -> Result<Option<Status>, QueryError> {
         let query = &request.query;
-        let record = self.plan(request).await?;
+        let (record, forecasts) = self.plan(request).await?;
         let user = &request.user.name;
         let appended = self.ledger.append_within(query, 0, &record, self.quota.inline_limit_bytes(user)).await;
         match appended.inspect_err(|_| self.in_doubt.note(query))? {
@@ -174,11 +175,11 @@ impl QueryService {
         let log = Arc::new(QueryLog::new(query.clone(), &record).expect("the record starts with an acceptance"));
         tracing::info!(%query, user = request.user.name, class = ?log.acceptance.context.class, "accepted");
         self.logs.remember(log.clone());
-        self.driver.accepted(log.clone()).await;
+        self.driver.accepted(log.clone(), forecasts).await;
         Ok(Some(Status::new(&log, None, self.view_here(query).await, &self.settings.prices)))
     }
 
-    async fn plan(self: &Arc<Self>, request: &Request) -> Result<Record, QueryError> {
+    async fn plan(self: &Arc<Self>, request: &Request) -> Result<(Record, Vec<Forecast>), QueryError> {
         // Until then the ledger's clock has not been read.
         self.ledger.pairing()?;
         if !self.quota.has_room(&request.user.name) {
@@ -221,7 +222,7 @@ impl QueryService {
                 origin,
             };
             let entries = vec![Entry::Accepted(acceptance.into()), Entry::Planned(planned.first.into())];
-            Ok(Record { writer: service.id, entries })
+            Ok((Record { writer: service.id, entries }, planned.forecasts))
         };
         self.planning[class as usize].run(request.submission.sql.len(), planning).await
     }

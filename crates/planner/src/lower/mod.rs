@@ -4,6 +4,7 @@ mod columns;
 mod initial;
 mod join;
 mod operators;
+mod readers;
 mod repeatable;
 mod shared;
 mod top_rows;
@@ -39,6 +40,7 @@ pub async fn lower(analyzed: &Analyzed) -> Result<(Graph, SchemaRef)> {
     }
     let plan = initial::plan(&analyzed.plan).await?;
     let root = lowering.lower(&plan, Position::Result)?;
+    readers::count(&mut lowering.nodes, root);
     let schema = result_schema(&plan.schema(), &analyzed.columns);
     Ok((Graph { nodes: lowering.nodes, root, result_schema: EncodedSchema::encode(&schema)?, explain }, schema))
 }

@@ -1,6 +1,6 @@
 //! What can be said of each node before any stage runs.
 
-use holdfast_plan::graph::{Graph, Kind, NodeIndex};
+use holdfast_plan::graph::{Graph, Kind, NodeIndex, Shrink};
 use holdfast_plan::split::Split;
 
 use super::Sizing;
@@ -10,6 +10,7 @@ pub struct Analysis {
     mentions: Vec<u32>,
     local: Vec<bool>,
     scanned: Vec<Size>,
+    shares_of_keys: Vec<f64>,
     volatile: Vec<bool>,
     /// Whether it reads the latest rows of a recursion around it.
     in_each_round: Vec<bool>,
@@ -55,6 +56,16 @@ impl Analysis {
             }));
             shares.push(node.children().any(|child| mentions[child] > 1 || shares[child]));
         }
+        let mut shares_of_keys: Vec<f64> = Vec::with_capacity(graph.nodes.len());
+        for (node, scanned) in graph.nodes.iter().zip(&scanned) {
+            let inputs = node.inputs.iter().map(|input| shares_of_keys[*input]);
+            shares_of_keys.push(match &node.kind {
+                Kind::Scan(scan) => scan.rows as f64 / scanned.rows.max(1) as f64,
+                Kind::Partial(_, Shrink::Totals | Shrink::Any(_) | Shrink::First(_)) => 0.0,
+                Kind::Union => inputs.fold(0.0, f64::max),
+                _ => inputs.reduce(|a, b| a * b).unwrap_or(0.0),
+            });
+        }
         // One task computes a shared subplan once for each mention. Two float sums of it might then differ.
         let mut repeats_volatile: Vec<bool> = Vec::with_capacity(graph.nodes.len());
         for node in &graph.nodes {
@@ -65,7 +76,8 @@ impl Analysis {
             let self_contained = !shares[index] || (index == graph.root && !repeats_volatile[index]);
             self_contained && sizing.scans_little(scanned[index].bytes)
         };
-        Self { local: (0..graph.nodes.len()).map(is_local).collect(), scanned, mentions, volatile, in_each_round }
+        let local = (0..graph.nodes.len()).map(is_local).collect();
+        Self { local, scanned, shares_of_keys, mentions, volatile, in_each_round }
     }
 
     /// Whether several operators read the node. It then gets a stage, so that all see one execution of it.
@@ -86,6 +98,11 @@ impl Analysis {
     /// What the node and all beneath it read of their tables, before any filter.
     pub(super) fn scanned(&self, index: NodeIndex) -> Size {
         self.scanned[index]
+    }
+
+    /// A guess at the share of another table's rows that would match one of the node's.
+    pub(super) fn share_of_keys(&self, index: NodeIndex) -> f64 {
+        self.shares_of_keys[index]
     }
 
     /// Whether the node and all beneath it should run in one task.

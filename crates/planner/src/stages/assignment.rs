@@ -111,23 +111,32 @@ impl<'a> Walk<'a> {
 
     fn assign_splits(&self, port: Port, splits: Range<usize>) -> Vec<Share> {
         let PortKind::Scan(index) = self.ports[port] else { unreachable!("port {port} is not a scan") };
+        let share = |splits: Vec<Split>| {
+            let mut share = Share::default();
+            share.assignment.head_starts.extend((!self.thinned.contains(&index)).then_some(port));
+            share.add_splits(port, splits);
+            share
+        };
+        self.cut_splits(index, splits).into_iter().map(share).collect()
+    }
+
+    /// The splits of each task. There is always one.
+    pub(super) fn cut_splits(&self, index: NodeIndex, splits: Range<usize>) -> Vec<Vec<Split>> {
         let pieces: Vec<Split> = self.scan(index).splits[splits].iter().flat_map(Split::extents).collect();
         let weights: Vec<u64> = pieces.iter().map(Split::bytes).collect();
         let tasks = self.sizing.scan_tasks(weights.iter().sum(), weights.len() as u64);
-        let may_be_uneven = self.thinned.contains(&index) && self.sizing.is_one_round(tasks);
-        let range_tasks: Vec<Vec<usize>> = if may_be_uneven && pieces.len() as u64 > tasks {
+        // Workers have been fetching for the tasks that were forecast, and a few that came or went since are no reason to waste that.
+        let forecast = self.progress.forecast_tasks.get(&index).copied();
+        let forecast = forecast.filter(|forecast| (tasks / 2..=tasks * 2).contains(forecast));
+        let tasks = forecast.unwrap_or(tasks);
+        let may_be_uneven = self.thinned.contains(&index) && forecast.is_none() && self.sizing.is_one_round(tasks);
+        let runs: Vec<Vec<usize>> = if may_be_uneven && pieces.len() as u64 > tasks {
             // The filter may leave only one region of the table. Every task should have a part of that region.
             in_turn(&weights, tasks)
         } else {
             even_runs(&weights, tasks).into_iter().map(Vec::from_iter).collect()
         };
-        let share = |range_task: Vec<usize>| {
-            let mut share = Share::default();
-            share.assignment.head_starts.extend((!self.thinned.contains(&index)).then_some(port));
-            share.add_splits(port, Split::joined(range_task.into_iter().map(|piece| &pieces[piece])));
-            share
-        };
-        range_tasks.into_iter().map(share).collect()
+        runs.into_iter().map(|run| Split::joined(run.into_iter().map(|piece| &pieces[piece]))).collect()
     }
 
     fn assign_key_range(&self, scans: &[Port], range_inputs: &[Port], range_task: &RangeTask) -> Share {

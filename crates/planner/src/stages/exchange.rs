@@ -151,6 +151,7 @@ impl Walk<'_> {
         let mut body = Body { root: fragment.root, schema, inputs: Vec::new(), routing };
         let mut ports = Vec::new();
         let mut labels = Vec::new();
+        body.for_each(&mut |operator| self.undefined.retain(|scan| *scan != operator.node));
         body.for_each(&mut |operator| match &operator.action {
             Action::Read { port, .. } => ports.push(*port),
             Action::Filter(_) | Action::NotNull(_) | Action::KeyRange { .. } => {}

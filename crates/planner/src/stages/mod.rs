@@ -11,6 +11,7 @@ mod analysis;
 mod assignment;
 mod colocated;
 mod exchange;
+mod forecast;
 mod fragment;
 mod group;
 mod join;
@@ -26,7 +27,7 @@ mod weights;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use holdfast_protocol::{PlanStep, Repeatability, Sink, Stage, StageId, codec};
+use holdfast_protocol::{Forecast, PlanStep, Repeatability, Sink, Stage, StageId, codec};
 
 pub use progress::Progress;
 pub use sizing::Sizing;
@@ -45,24 +46,32 @@ struct Waiting;
 
 type Decided<T> = Result<T, Waiting>;
 
+pub fn first_step(graph: &Graph, sizing: Sizing) -> (PlanStep, Vec<Forecast>) {
+    let mut walk = Walk::new(graph, Progress::default(), sizing, Figures::Measured);
+    let (step, forecasts) = (walk.run(), walk.forecasts());
+    (with_progress(step, &walk.progress), forecasts)
+}
+
 pub fn step(graph: &Graph, progress: Progress, sizing: Sizing) -> PlanStep {
-    let (mut step, progress) = Walk::new(graph, progress, sizing, Figures::Measured).run();
-    if !step.awaited.is_empty() {
-        step.progress = codec::encode(&progress);
-    }
-    step
+    let mut walk = Walk::new(graph, progress, sizing, Figures::Measured);
+    with_progress(walk.run(), &walk.progress)
+}
+
+fn with_progress(step: PlanStep, progress: &Progress) -> PlanStep {
+    if step.awaited.is_empty() { step } else { PlanStep { progress: codec::encode(progress), ..step } }
 }
 
 /// Takes every step with guessed sizes, and gives one stage that tells of them.
 pub fn rehearse(graph: &Graph, sizing: Sizing) -> PlanStep {
     let mut progress = Progress::default();
     loop {
-        let (mut step, next) = Walk::new(graph, progress, sizing, Figures::Guessed).run();
+        let mut walk = Walk::new(graph, progress, sizing, Figures::Guessed);
+        let mut step = walk.run();
         if let (true, Some(account)) = (step.awaited.is_empty(), step.stages.pop()) {
             step.stages = vec![Arc::new(Stage { id: StageId(0), ..Arc::unwrap_or_clone(account) })];
             return step;
         }
-        progress = next;
+        progress = walk.progress;
         progress.take_guesses_for_sizes(graph);
     }
 }
@@ -81,6 +90,8 @@ struct Walk<'a> {
     narrowed: BTreeMap<NodeIndex, Narrowed>,
     /// The scans of which a runtime filter may skip much: it is on a clustered column, or passes almost nothing.
     thinned: BTreeSet<NodeIndex>,
+    /// The scans that the walk has come to and that are in no stage yet, in that order.
+    undefined: Vec<NodeIndex>,
     defined: Vec<Arc<Stage>>,
     awaited: BTreeSet<StageId>,
 }
@@ -98,23 +109,24 @@ impl<'a> Walk<'a> {
             pushed,
             thinned: BTreeSet::new(),
             narrowed: BTreeMap::new(),
+            undefined: vec![],
             defined: vec![],
             awaited: BTreeSet::new(),
         }
     }
 
-    fn run(mut self) -> (PlanStep, Progress) {
+    fn run(&mut self) -> PlanStep {
         let result = if self.graph.explain { self.account() } else { self.distribute(self.graph.root, &[]) };
         let mut step = PlanStep { stages: vec![], open: vec![], awaited: vec![], progress: Default::default() };
         match result {
             Ok(fragment) => self.define_result(fragment),
             Err(Waiting) => {
                 step.open = self.progress.close_unreachable(self.graph);
-                step.awaited = self.awaited.into_iter().collect();
+                step.awaited = self.awaited.iter().copied().collect();
             }
         }
-        step.stages = self.defined;
-        (step, self.progress)
+        step.stages = std::mem::take(&mut self.defined);
+        step
     }
 
     fn define_result(&mut self, fragment: Fragment) {
@@ -167,6 +179,7 @@ impl<'a> Walk<'a> {
         let node = &self.graph.nodes[index];
         match &node.kind {
             Kind::Scan(scan) => {
+                self.undefined.push(index);
                 let port = self.port(PortKind::Scan(index));
                 let root = Operator::new(index, Action::Scan { port, spec: scan.spec.clone() }, Vec::new());
                 Ok(Fragment {

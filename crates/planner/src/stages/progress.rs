@@ -16,6 +16,8 @@ pub struct Progress {
     pub(super) materialized: Vec<Materialized>,
     /// The rows that nodes turned out to have, which outlast their stages as a bound on what is made from them.
     pub(super) rows: BTreeMap<NodeIndex, u64>,
+    /// Into how many tasks each scan that was forecast is to be cut.
+    pub(super) forecast_tasks: BTreeMap<NodeIndex, u64>,
     /// Of every stage, if the query is being explained.
     pub(super) accounts: Vec<Account>,
 }

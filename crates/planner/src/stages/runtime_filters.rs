@@ -9,7 +9,7 @@ use holdfast_protocol::StageId;
 
 use super::exchange::Size;
 use super::fragment::Fragment;
-use super::{Decided, Walk};
+use super::{Decided, Waiting, Walk};
 
 /// A filter on its way down the graph.
 #[derive(Clone, Copy, Debug)]
@@ -21,10 +21,23 @@ pub(super) struct Pushed {
 
 #[derive(Clone, Copy, Debug)]
 enum Test {
-    /// What it reaches must wait with it, or the rows that it would drop get shuffled.
-    Keys(Decided<BuildKeys>),
+    Keys(BuildKeys),
+    /// Keys that are not known yet, with a guess at the share of rows that will pass. What it reaches must wait with it,
+    /// or the rows that it would drop get shuffled.
+    Awaited(f64),
     /// With a guess at the share of rows that pass.
     NotNull(f64),
+}
+
+impl Pushed {
+    fn thins(self, column: &ScanColumn) -> bool {
+        match self.test {
+            Test::Keys(BuildKeys { selectivity, .. }) | Test::Awaited(selectivity) => {
+                column.clustering.is_some() || selectivity < SPARSE
+            }
+            Test::NotNull(_) => false,
+        }
+    }
 }
 
 /// Fewer NULLs than this share are not worth a pass over the rows.
@@ -83,9 +96,11 @@ impl Walk<'_> {
                 (BuildKeys { stage, key, nulls_match: join.nulls_match, reach, selectivity }, size)
             });
             let pays = |(keys, size): (BuildKeys, Size)| self.sizing.filters(size, keys.selectivity, reach.rows);
-            if keys.map_or(true, pays) {
-                self.pushed[right].push(Pushed { column, test: Test::Keys(keys.map(|(keys, _)| keys)) });
-            }
+            let test = match keys {
+                Ok(keys) => pays(keys).then_some(Test::Keys(keys.0)),
+                Err(Waiting) => Some(Test::Awaited(self.analysis.share_of_keys(left_input))),
+            };
+            self.pushed[right].extend(test.map(|test| Pushed { column, test }));
         }
     }
 
@@ -144,21 +159,20 @@ impl Walk<'_> {
     /// The most selective comes first.
     pub(super) fn apply_filters(&mut self, mut fragment: Fragment, filters: &[Pushed]) -> Decided<Fragment> {
         let (index, mut ready) = (fragment.root.node, Vec::new());
+        if let Kind::Scan(scan) = &self.graph.nodes[index].kind
+            && filters.iter().any(|filter| filter.thins(&scan.columns[filter.column]))
+        {
+            self.thinned.insert(index);
+        }
         for &Pushed { column, test } in filters {
             match test {
-                Test::Keys(keys) => ready.push((column, keys?)),
+                Test::Keys(keys) => ready.push((column, keys)),
+                Test::Awaited(_) => return Err(Waiting),
                 Test::NotNull(selectivity) => {
                     fragment.root = Operator::new(index, Action::NotNull(column), vec![fragment.root]);
                     fragment.rows *= selectivity;
                 }
             }
-        }
-        if let Kind::Scan(scan) = &self.graph.nodes[index].kind
-            && ready
-                .iter()
-                .any(|(column, keys)| scan.columns[*column].clustering.is_some() || keys.selectivity < SPARSE)
-        {
-            self.thinned.insert(index);
         }
         ready.sort_by(|a, b| a.1.selectivity.total_cmp(&b.1.selectivity));
         let mut seen = Vec::new();

@@ -54,10 +54,7 @@ impl Sizing {
     /// Extra rounds even out links of unequal speed. The price is that the last tasks run away from their caches, which
     /// is all that is left where no table comes over a link.
     pub fn for_tables_of(self, graph: &Graph) -> Self {
-        let is_remote = |node: &Node| match &node.kind {
-            Kind::Scan(scan) => scan.splits.first().is_some_and(|split| !split.file.pinned.url.starts_with("file:")),
-            _ => false,
-        };
+        let is_remote = |node: &Node| matches!(&node.kind, Kind::Scan(scan) if scan.is_remote());
         if graph.nodes.iter().any(is_remote) { self } else { Self { scan_rounds: 0, ..self } }
     }
 
@@ -67,6 +64,12 @@ impl Sizing {
 
     pub fn scans_little(self, read_bytes: u64) -> bool {
         read_bytes <= self.single_task_bytes
+    }
+
+    /// Whether the workers could hold a fair part of what a scan reads of so much.
+    pub fn scans_briefly(self, stored_bytes: u64) -> bool {
+        const ROUNDS: u64 = 32;
+        stored_bytes / self.slots / ROUNDS <= self.split_bytes
     }
 
     /// Whether one task gets through these rows in about the time that one more stage would cost.

@@ -15,6 +15,7 @@ use parquet::errors::ParquetError;
 
 use crate::cache::disk::DiskCache;
 use crate::cache::peer::{CachePeers, ColumnRequest, read_from_peers};
+use crate::cache::stash::Stash;
 use crate::fetch::flights::{Flights, Subscription};
 use crate::fetch::{Fetcher, Requester};
 use crate::parquet::block::Block;
@@ -59,6 +60,8 @@ pub struct ColumnCache {
     flights: Arc<Flights>,
     /// How often some pages of a column have been fetched without the rest.
     partial_reads: Cache<Key, u32>,
+    /// The query's own.
+    stash: Arc<Stash>,
     /// These two are the attempt's own.
     cache_peers: CachePeers,
     ticket: Ticket,
@@ -75,7 +78,7 @@ impl ColumnCache {
         let weigh = |_: &Key, contents: &Contents| contents.memory_bytes().try_into().unwrap_or(u32::MAX);
         let entries = Cache::builder().max_capacity(capacity_bytes).weigher(weigh).build();
         let largest_bytes = (capacity_bytes / LARGEST_SHARE) as usize;
-        let (flights, cache_peers, ticket) = Default::default();
+        let (flights, stash, cache_peers, ticket) = Default::default();
         Self {
             entries,
             largest_bytes,
@@ -83,6 +86,7 @@ impl ColumnCache {
             fetcher,
             flights,
             partial_reads: Cache::new(REMEMBERED_PARTIAL_READS),
+            stash,
             cache_peers,
             ticket,
         }
@@ -94,6 +98,14 @@ impl ColumnCache {
 
     pub fn with_ticket(&self, ticket: Ticket) -> Self {
         Self { ticket, ..self.clone() }
+    }
+
+    pub fn with_stash(&self, stash: Arc<Stash>) -> Self {
+        Self { stash, ..self.clone() }
+    }
+
+    pub fn stash(&self) -> &Stash {
+        &self.stash
     }
 
     pub fn ticket(&self) -> &Ticket {
@@ -111,7 +123,7 @@ impl ColumnCache {
     pub fn get(&self, footer: &Footer, row_group: &RowGroup, field: usize) -> Option<Contents> {
         let key = (footer.fingerprint, row_group.index, field);
         self.disk.iter().for_each(|disk| disk.note_use(&key));
-        self.entries.get(&key)
+        self.entries.get(&key).or_else(|| self.stash.get(&key).map(Contents::Encoded))
     }
 
     pub fn requester(&self) -> Requester {

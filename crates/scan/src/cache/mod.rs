@@ -3,4 +3,5 @@
 pub mod disk;
 pub mod memory;
 pub mod peer;
+pub mod stash;
 pub mod warm_up;

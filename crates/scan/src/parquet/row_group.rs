@@ -16,6 +16,7 @@ use holdfast_tables::prune::Bounds;
 use holdfast_tables::schema::{TableColumn, field_id};
 
 use crate::cache::memory::{BLOCK_ROWS, Column, ColumnCache, Contents};
+use crate::cache::stash::Use;
 use crate::fetch::flights::Subscription;
 use crate::parquet::block::{Block, Rows};
 use crate::parquet::conform::conform;
@@ -94,6 +95,20 @@ impl Wanted {
         self.missing_among(&self.all_columns()).map(|(column, _)| column).collect()
     }
 
+    /// `readers` says for each column how many scans read it. `None` for a constant.
+    pub fn use_of(&self, column: usize, readers: &[u8]) -> Option<Use> {
+        let key = (self.file.footer.fingerprint, self.row_group.index, self.file.field(column)?);
+        Some(Use { key, readers: readers[column], bytes: self.stored_bytes(column) })
+    }
+
+    /// Tells the query's stash that a scan has come to the row group.
+    pub fn note_read(&self, readers: &[u8]) {
+        if self.cache.stash().is_usable() && !self.file.footer.is_on_disk() {
+            let uses = (0..self.held.len()).filter_map(|column| self.use_of(column, readers));
+            self.cache.stash().note_read(uses, self.cache.ticket());
+        }
+    }
+
     fn stored_bytes(&self, column: usize) -> u64 {
         let chunks = self.file.field(column).map_or(&[][..], |field| self.file.footer.chunks(&self.row_group, field));
         chunks.iter().map(|chunk| chunk.byte_range().1).sum()
@@ -122,9 +137,9 @@ impl Wanted {
             return Ok(());
         }
         let subscriptions = self.cache.subscribe(&self.file.footer, self.row_group, &fields);
-        for (column, chunks) in
-            missing.into_iter().zip(try_join_all(subscriptions.iter().map(Subscription::chunks)).await?)
-        {
+        let fetched = try_join_all(subscriptions.iter().map(Subscription::chunks)).await?;
+        for ((column, field), chunks) in missing.into_iter().zip(fields).zip(fetched) {
+            self.cache.stash().offer((self.file.footer.fingerprint, self.row_group.index, field), &chunks);
             self.fetched_bytes += self.stored_bytes(column);
             self.held[column] = Some(Held::Whole(Contents::Encoded(chunks)));
         }

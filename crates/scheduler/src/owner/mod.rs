@@ -24,7 +24,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use holdfast_protocol::{
-    AttemptId, Lane, NodeId, Output, PlanStep, Profile, QueryError, QueryId, QueryLog, Risk, Sickness,
+    AttemptId, Forecast, Lane, NodeId, Output, PlanStep, Profile, QueryError, QueryId, QueryLog, Risk, Sickness,
 };
 
 pub use self::action::{Action, AppendOutcome, NodeState, QueryView, WorkerView};
@@ -128,10 +128,10 @@ impl Scheduler {
 
     /// Starts a query whose acceptance this node has just written. Call it once at most for a query: attempts are
     /// numbered from memory, so running an epoch a second time would use their names again.
-    pub fn handle_accepted(&mut self, now: Time, log: QueryLog) {
+    pub fn handle_accepted(&mut self, now: Time, log: QueryLog, forecasts: Vec<Forecast>) {
         self.set_time(now);
         if log.owner == self.shared.me && log.ending.is_none() && !self.owns(&log.id) {
-            self.insert(Query::accepted(&self.shared, log));
+            self.insert(Query::accepted(&self.shared, log, forecasts));
         }
     }
 

@@ -187,6 +187,11 @@ impl Placement {
         both.is_some_and(|(own, other)| other >= FULL_LOAD && own <= other + FULL_LOAD)
     }
 
+    /// How many times over its slots would be filled by its attempts and so many more, before the last of them starts.
+    pub fn rounds_ahead_of(&self, id: NodeId, more: u32) -> Option<u64> {
+        self.sound(id).map(|it| ((it.attempts.iter().sum::<u32>() + more).saturating_sub(1) / it.slots).into())
+    }
+
     fn sound(&self, id: NodeId) -> Option<&Candidate> {
         self.candidates.get(&id).filter(|it| !it.at_risk && !it.warming)
     }

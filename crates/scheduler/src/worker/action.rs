@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use holdfast_protocol::{
-    AttemptId, Envelope, Examination, Launch, NodeId, Output, QueryId, ShuffleLocations, StageId, ToCoordinator,
+    AttemptId, Envelope, Examination, Forecast, Launch, NodeId, Output, QueryContext, QueryId, ShuffleLocations,
+    StageId, ToCoordinator,
 };
 
 #[derive(Clone, Debug)]
@@ -16,6 +17,10 @@ pub enum Action {
     /// Run the attempt, and answer with `handle_finished` or `handle_failed`. Pages, and outputs that are to be saved
     /// before they are reported, must be durable by then.
     Start { query: QueryId, launch: Box<Launch> },
+    /// Fetch the data of these tasks whenever the link is idle, until the query is forgotten.
+    ReadAhead { query: QueryId, context: Arc<QueryContext>, scans: Vec<Forecast> },
+    /// Fetch no more for the tasks with this affinity.
+    Moved { query: QueryId, affinity: u64 },
     /// Move the tickets of the query's running attempts to the long lane.
     Demote { query: QueryId },
     /// Let the running attempt's pages come to this much, if that is more than before.

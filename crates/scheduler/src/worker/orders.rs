@@ -30,6 +30,12 @@ impl Worker {
             ToWorker::Launch { query, epoch, launch } => {
                 self.if_owner(from, query, epoch, |worker, query| worker.enqueue(query, launch));
             }
+            ToWorker::ReadAhead { query, epoch, context, scans } => self.if_owner(from, query, epoch, |it, query| {
+                it.actions.extend(it.drain.is_none().then_some(Action::ReadAhead { query, context, scans }));
+            }),
+            ToWorker::Moved { query, epoch, affinity } => {
+                self.if_owner(from, query, epoch, |it, query| it.actions.push(Action::Moved { query, affinity }));
+            }
             ToWorker::Demote { query, epoch } => self.if_owner(from, query, epoch, Self::demote),
             ToWorker::Allow { query, epoch, attempt, result_bytes } => {
                 self.if_owner(from, query, epoch, |it, query| {

@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use holdfast_protocol::{Class, PlanStep, Read, Repeatability, Sink, Stage, StageId, StageSizes, Task, codec};
+use holdfast_protocol::{
+    Class, ExpectedTask, Forecast, PlanStep, Read, Repeatability, Sink, Stage, StageId, StageSizes, Task, codec,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::random::{Random, mix};
@@ -103,6 +105,21 @@ impl Shape {
         }
     }
 
+    /// Of the scans that the first step leaves undefined, but for very wide ones.
+    pub fn forecasts(&self) -> Vec<Forecast> {
+        let later = self.stages.iter().enumerate().skip_while(|(_, stage)| stage.awaits.is_empty());
+        let forecast = |(index, stage): (usize, &StageShape)| Forecast {
+            spec: Bytes::new(),
+            tasks: (0..stage.tasks).map(|task| ExpectedTask::new(self.affinity(index, task), Bytes::new())).collect(),
+            task_bytes: stage.work.scan_bytes,
+        };
+        later.filter(|(_, stage)| stage.work.scan_bytes > 0 && stage.tasks <= 1024).map(forecast).collect()
+    }
+
+    fn affinity(&self, stage: usize, task: u32) -> u64 {
+        mix(u64::from(self.user) << 8 | stage as u64, task.into())
+    }
+
     fn define(&self, index: usize, random: &mut Random) -> Stage {
         let shape = &self.stages[index];
         let scans = shape.work.scan_bytes > 0;
@@ -110,7 +127,7 @@ impl Shape {
         let mut task = |task: u32| Task {
             splits: if scans { Bytes::from_static(SPLITS) } else { Bytes::new() },
             reads: shape.inputs.iter().map(|&input| self.read(input, task, shape.tasks, random)).collect(),
-            affinity: scans.then(|| mix(u64::from(self.user) << 8 | index as u64, task.into())),
+            affinity: scans.then(|| self.affinity(index, task)),
         };
         Stage {
             id: StageId(index as u32),

@@ -253,7 +253,7 @@ impl World {
             (Purpose::Own, _) => scheduler.handle_appended(now, &id, append.position, outcome),
             (Purpose::Accept, AppendOutcome::Written | AppendOutcome::Conflict) => {
                 if let Some(log) = QueryLog::new(id, &append.record).filter(|_| outcome == AppendOutcome::Written) {
-                    scheduler.handle_accepted(now, log);
+                    scheduler.handle_accepted(now, log, self.queries[append.query].shape.forecasts());
                 }
                 self.after(self.settings.network_delay, world::Event::Client(append.query, client::Event::Accepted));
             }

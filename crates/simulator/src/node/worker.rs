@@ -256,7 +256,8 @@ impl World {
             Action::Allow { query, attempt, result_bytes } => {
                 self.allow(index, (QueryIndex::of(&query), attempt), result_bytes)
             }
-            Action::Cool { .. } => {}
+            // Workers have no caches here, so it makes no difference where data has been.
+            Action::Cool { .. } | Action::ReadAhead { .. } | Action::Moved { .. } => {}
             Action::Forget { query } => self.forget(index, |of| of == QueryIndex::of(&query)),
             Action::Examine { coordinator, examination } => {
                 self.examine(index, coordinator.number() as usize, &examination)

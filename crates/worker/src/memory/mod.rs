@@ -31,6 +31,9 @@ pub struct Budget {
     pub cache_bytes: u64,
     /// Table data that has been asked for and not yet used, of all scans together.
     pub prefetch_bytes: u64,
+    /// Table data that queries keep for their later tasks. It is lent from the other parts, which are seldom all full,
+    /// and is the first to go when they are.
+    pub stash_bytes: u64,
     /// What each task that writes an output may stage, whatever its operators hold.
     pub staging_bytes: u64,
     /// For each request of a reader.
@@ -52,6 +55,7 @@ impl Budget {
             output_bytes,
             cache_bytes,
             prefetch_bytes: usable / 16,
+            stash_bytes: settings.stash_memory.unwrap_or((usable - needed) / 4),
             staging_bytes: (per_slot / 32).clamp(MIB, 64 * MIB),
             piece_bytes: (per_slot / 64).clamp(MIB, 16 * MIB),
             lasting_peers: (settings.memory / 32 / CONNECTION_BYTES).clamp(64, MOST_LASTING_PEERS) as usize,

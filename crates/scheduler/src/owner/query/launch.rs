@@ -46,14 +46,20 @@ impl Query {
         if first.has_finished() && !shared.rebuilds.allows_first(shared.shares.rebuilds) {
             return false;
         }
+        let (zone, lane) = (self.zone_for(shared, stage), self.lane());
+        for (worker, scans) in self.homes.take_forecasts(&shared.fleet.placement, zone) {
+            self.orders.read_ahead(&mut shared.fleet, worker, self.acceptance.context.clone(), scans);
+        }
         let placing = Placing {
             placement: &shared.fleet.placement,
             stage,
+            homes: self.homes.of(&shared.fleet.placement, zone, stage),
             attempts: &self.attempts,
             used: self.orders.workers(),
-            zone: self.zone_for(shared, stage),
-            lane: self.lane(),
+            zone,
+            lane,
             rebuild,
+            miss_us: self.workload.miss_us(stage),
             waits_for_store: self.workload.waits_for_store(stage.id()),
             has_backlog: stage.need().pending().len() > BACKLOG_PER_SLOT * shared.fleet.placement.slots() as usize,
         };
@@ -86,6 +92,10 @@ impl Query {
             shared.counters.count(Event::LongLaunched);
         }
         self.orders.launch(&mut shared.fleet, worker, launch);
+
+        if let Some((affinity, other)) = self.homes.note_launch(&self.graph[task.stage], task.index, worker) {
+            self.orders.moved(&mut shared.fleet, other, affinity);
+        }
 
         shared.counters.count(Event::AttemptLaunched);
         if self.attempts.of(task).next().is_some() {

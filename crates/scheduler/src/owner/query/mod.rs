@@ -10,6 +10,7 @@
 //! |---|---|
 //! | `graph` | The stages, their tasks and outputs; by lineage, which must run and which must be kept |
 //! | `attempts` | What is running, and where |
+//! | `homes` | Which worker has the data of each scan's task, or is fetching it |
 //! | `restores` | Who is about to serve a saved output whose holder has gone |
 //! | `search` | What the store has that nobody has told of |
 //! | `planning` | When more stages are defined |
@@ -40,6 +41,7 @@ mod attempts;
 mod checkpoints;
 mod flow;
 mod graph;
+mod homes;
 mod invariants;
 mod latency;
 mod launch;
@@ -68,8 +70,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use holdfast_protocol::{
-    Acceptance, AttemptEnd, Durability, Ending, Entry, Epoch, Hold, Lane, NodeId, Outcome, PlanStep, QueryContext,
-    QueryError, QueryId, QueryLog, Wait,
+    Acceptance, AttemptEnd, Durability, Ending, Entry, Epoch, Forecast, Hold, Lane, NodeId, Outcome, PlanStep,
+    QueryContext, QueryError, QueryId, QueryLog, Wait,
 };
 use holdfast_sharing::Priority;
 
@@ -78,6 +80,7 @@ use self::checkpoints::Checkpoints;
 use self::flow::Flow;
 use self::graph::Graph;
 pub(super) use self::graph::Mishap;
+use self::homes::Homes;
 use self::latency::{Activity, Latency};
 pub(super) use self::loss::Churn;
 use self::orders::Orders;
@@ -119,6 +122,7 @@ pub(super) struct Query {
     admitted: Option<Time>,
     graph: Graph,
     attempts: Attempts,
+    homes: Homes,
     paces: Paces,
     restores: Restores,
     search: Search,
@@ -138,8 +142,10 @@ pub(super) struct Query {
 }
 
 impl Query {
-    pub fn accepted(shared: &Shared, log: QueryLog) -> Self {
-        Self::from_log(shared, &log, log.epoch)
+    pub fn accepted(shared: &Shared, log: QueryLog, forecasts: Vec<Forecast>) -> Self {
+        let mut query = Self::from_log(shared, &log, log.epoch);
+        query.homes.expect(forecasts);
+        query
     }
 
     fn from_log(shared: &Shared, log: &QueryLog, epoch: Epoch) -> Self {
@@ -152,6 +158,7 @@ impl Query {
             attempts: Attempts::new(log.acceptance.context.class.into(), log.stats.attempts),
             restores: Restores::default(),
             search: Search::default(),
+            homes: Homes::default(),
             paces: Paces::default(),
             planning: Planning::default(),
             publication: Publication::default(),

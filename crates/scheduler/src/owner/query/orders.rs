@@ -3,7 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use holdfast_protocol::{AttemptId, Epoch, Hold, Launch, NodeId, Output, QueryId, ShuffleLocations, StageId, ToWorker};
+use holdfast_protocol::{
+    AttemptId, Epoch, Forecast, Hold, Launch, NodeId, Output, QueryContext, QueryId, ShuffleLocations, StageId,
+    ToWorker,
+};
 
 use super::graph::Winner;
 use crate::owner::fleet::Fleet;
@@ -45,6 +48,26 @@ impl Orders {
     pub fn launch(&mut self, fleet: &mut Fleet, worker: NodeId, launch: Launch) {
         self.workers.insert(worker);
         fleet.send(worker, ToWorker::Launch { query: self.query.clone(), epoch: self.epoch, launch });
+    }
+
+    pub fn read_ahead(
+        &mut self,
+        fleet: &mut Fleet,
+        worker: NodeId,
+        context: Arc<QueryContext>,
+        mut scans: Vec<Forecast>,
+    ) {
+        for task in scans.iter_mut().flat_map(|scan| &mut scan.tasks) {
+            task.cache_peers = fleet.cache_peers(task.affinity, worker);
+        }
+        self.workers.insert(worker);
+        fleet.send(worker, ToWorker::ReadAhead { query: self.query.clone(), epoch: self.epoch, context, scans });
+    }
+
+    pub fn moved(&self, fleet: &mut Fleet, worker: NodeId, affinity: u64) {
+        if self.workers.contains(&worker) {
+            fleet.send(worker, ToWorker::Moved { query: self.query.clone(), epoch: self.epoch, affinity });
+        }
     }
 
     pub fn restore(&mut self, fleet: &mut Fleet, worker: NodeId, output: Output, partitions: u32) {

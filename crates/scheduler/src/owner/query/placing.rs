@@ -6,11 +6,12 @@ use holdfast_protocol::{Lane, NodeId};
 
 use super::attempts::Attempts;
 use super::graph::StageState;
+use super::homes::{self, StageHomes};
 use crate::owner::placement::{Placement, ZoneId};
 use crate::policy::WAITING_TASKS_PER_SLOT;
 
 /// How far past the first pending task to look for one whose data is cached on a free worker.
-pub(super) const AFFINITY_WINDOW: u32 = 64;
+const AFFINITY_WINDOW: u32 = 64;
 /// A scan's data is likely to be in the caches of so many of its homes, since it spills over to them when one is busy.
 const WARM_HOMES: usize = 3;
 /// A query that has used no more workers than this stays on them where it can: the fewer it touches, the less likely
@@ -23,6 +24,7 @@ pub(super) struct Placing<'a> {
     pub placement: &'a Placement,
     /// It has a pending task.
     pub stage: &'a StageState,
+    pub homes: &'a StageHomes,
     pub attempts: &'a Attempts,
     /// The workers that the query has used.
     pub used: &'a BTreeSet<NodeId>,
@@ -32,6 +34,8 @@ pub(super) struct Placing<'a> {
     /// Readers may be waiting for it.
     pub rebuild: bool,
     pub waits_for_store: bool,
+    /// What a task would lose by running away from its home, if the stage has been finding its data in the caches.
+    pub miss_us: u64,
     /// Many more follow, so one may wait on each worker to start the moment that another ends.
     pub has_backlog: bool,
 }
@@ -50,7 +54,33 @@ impl Placing<'_> {
         if self.stage.task(first).was_launched() && !self.stage.task(first).has_finished() {
             return Some((first, fallback));
         }
-        self.at_home(first, fallback).or_else(|| Some((first, self.familiar(first).unwrap_or(fallback))))
+        let own = self.homes.next_of(fallback).filter(|&index| self.is_due(index) && self.suits(index, fallback));
+        let at_home = own.map(|index| (index, fallback)).or_else(|| self.at_home(first, fallback));
+        at_home.or_else(|| self.behind_others_at_home()).or_else(|| {
+            let index = self.least_missed().filter(|&index| self.suits(index, fallback)).unwrap_or(first);
+            Some((index, self.familiar(index).unwrap_or(fallback)))
+        })
+    }
+
+    fn is_due(&self, index: u32) -> bool {
+        let pending = self.stage.need().pending();
+        pending.binary_search(&index).is_ok() && index - pending[0] < homes::window(self.placement)
+    }
+
+    /// The next task of the worker that has most left, if even the last of them is better off waiting for its cache.
+    fn behind_others_at_home(&self) -> Option<(u32, NodeId)> {
+        let mean_us = self.stage.tally().mean_run_us().filter(|_| self.miss_us > 0)?;
+        let (home, queue) = self.homes.longest_queue().filter(|&(home, _)| self.placement.is_in(home, self.zone))?;
+        let wait_us = self.placement.rounds_ahead_of(home, queue.len() as u32)?.saturating_mul(mean_us);
+        let next = queue[0];
+        (wait_us < self.miss_us && self.is_due(next) && self.is_allowed(next, home)).then_some((next, home))
+    }
+
+    /// The task that its home would come to last, and so is least likely to have fetched anything for.
+    fn least_missed(&self) -> Option<u32> {
+        // Until the stage's end is in sight, the first task is the one that holds up the others.
+        self.stage.need().pending().back().filter(|&&last| self.is_due(last))?;
+        self.homes.longest_queue()?.1.back().copied().filter(|&index| self.is_due(index))
     }
 
     fn least_busy(&self, index: u32) -> Option<NodeId> {
@@ -62,24 +92,24 @@ impl Placing<'_> {
         within(self.zone).or_else(|| shunned.any(|worker| self.placement.slots_of(worker) > 0).then(|| within(None))?)
     }
 
-    /// A task near the front whose first home is free, or hardly busier than the worker that would get it otherwise.
+    /// A task near the front whose home is free, or hardly busier than the worker that would get it otherwise.
     fn at_home(&self, first: u32, fallback: NodeId) -> Option<(u32, NodeId)> {
         let window = self.stage.need().pending().iter().take_while(|index| index.abs_diff(first) < AFFINITY_WINDOW);
-        window.map_while(|&index| Some((index, self.homes(index).next()?))).find(|&(index, home)| {
+        window.map_while(|&index| Some((index, self.homes.of(index)?))).find(|&(index, home)| {
             let will_do = home == fallback
                 || self.placement.is_free(home, self.lane)
                 || self.placement.is_hardly_busier(home, fallback, self.lane);
-            will_do && self.suits(index, home)
+            will_do && self.placement.is_in(home, self.zone) && self.suits(index, home)
         })
     }
 
     /// A free worker that may have the task's data, or that the query is on already.
     fn familiar(&self, index: u32) -> Option<NodeId> {
         let used = (self.used.len() <= FEW_WORKERS).then_some(self.used).into_iter().flatten().copied();
-        self.homes(index).take(WARM_HOMES).chain(used).find(|&worker| self.is_ideal(index, worker))
+        self.ring(index).take(WARM_HOMES).chain(used).find(|&worker| self.is_ideal(index, worker))
     }
 
-    fn homes(&self, index: u32) -> impl Iterator<Item = NodeId> {
+    fn ring(&self, index: u32) -> impl Iterator<Item = NodeId> {
         self.stage.definition().tasks[index as usize]
             .affinity
             .into_iter()
@@ -101,10 +131,13 @@ impl Placing<'_> {
         count < room || (self.rebuild && self.stage.is_result() && count - paused() < room)
     }
 
-    /// Not beside another attempt of the same task, nor where it failed last if there is a choice.
     fn suits(&self, index: u32, worker: NodeId) -> bool {
-        self.has_room(worker)
-            && self.attempts.of(self.stage.task_id(index)).all(|(_, attempt)| attempt.worker != worker)
+        self.has_room(worker) && self.is_allowed(index, worker)
+    }
+
+    /// Not beside another attempt of the same task, nor where it failed last if there is a choice.
+    fn is_allowed(&self, index: u32, worker: NodeId) -> bool {
+        self.attempts.of(self.stage.task_id(index)).all(|(_, attempt)| attempt.worker != worker)
             && (self.stage.retries(index).failed_on() != Some(worker) || self.placement.workers() == 1)
     }
 }

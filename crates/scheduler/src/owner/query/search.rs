@@ -163,7 +163,7 @@ impl Query {
                 self.search.leads.insert(id);
             }
         }
-        self.infer_launches();
+        self.infer_launches(shared);
     }
 
     /// Each output comes with its report, unless the store has none that is intact.

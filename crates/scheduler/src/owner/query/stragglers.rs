@@ -140,7 +140,8 @@ impl Query {
     /// Pairs the workers that would end last with those that have nothing better to do.
     fn worth_stealing(&self, shared: &Shared, stage: &StageState) -> Vec<(AttemptId, NodeId)> {
         let started = Duration::from_millis(stage.tally().profile().started_ms.unwrap_or(0));
-        let least_gain = LEAST_GAIN.div_duration_f64(self.recorder.age(shared.now).saturating_sub(started));
+        let least_gain = LEAST_GAIN + Duration::from_micros(self.workload.miss_us(stage));
+        let least_gain = least_gain.div_duration_f64(self.recorder.age(shared.now).saturating_sub(started));
         let (mut idle, mut late) = (Vec::new(), Vec::new());
         for (worker, mut backlog) in self.backlogs(shared, stage) {
             let has_room = backlog.attempts.len() <= backlog.width && shared.fleet.placement.has_spare_slot(worker);

@@ -12,7 +12,7 @@ use holdfast_protocol::{
     AttemptId, Entry, Epoch, Generation, Hold, Holding, NodeId, Output, QueryLog, StageId, ToWorker,
 };
 
-use super::placing::AFFINITY_WINDOW;
+use super::homes;
 use super::{Phase, Query};
 use crate::Event;
 use crate::owner::Shared;
@@ -127,7 +127,7 @@ impl Query {
         let all_answered = || shared.fleet.all_answered(round, shared.now, ADOPTION_LIMIT);
         if fleet_is_known && (shared.now - since >= SLOW_ADOPTION_LIMIT || all_answered()) {
             self.phase = Phase::Running;
-            self.infer_launches();
+            self.infer_launches(shared);
             self.search.list(shared);
         }
     }
@@ -140,12 +140,16 @@ impl Query {
     }
 
     /// Only the number of launches is recorded, but tasks start roughly in order and after their inputs.
-    pub(super) fn infer_launches(&mut self) {
+    pub(super) fn infer_launches(&mut self, shared: &Shared) {
         let mut wholly_run = BTreeSet::<StageId>::new();
         for id in self.graph.ids().rev() {
             let stage = &self.graph[id];
             let latest = stage.tasks().iter().rposition(|task| task.was_launched());
-            let window = if stage.definition().tasks[0].affinity.is_some() { AFFINITY_WINDOW as usize } else { 0 };
+            let window = if stage.definition().tasks[0].affinity.is_some() {
+                homes::window(&shared.fleet.placement) as usize
+            } else {
+                0
+            };
             let surely_launched = match wholly_run.contains(&id) {
                 true => stage.tasks().len(),
                 false => latest.map_or(0, |latest| latest.saturating_sub(window)),

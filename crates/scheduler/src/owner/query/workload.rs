@@ -4,7 +4,7 @@
 //! shape have needed, and what its own attempts use. Only CPU time and bytes count, never time spent waiting, which
 //! would count against a query just when the fleet is busy.
 
-use holdfast_protocol::{Acceptance, Class, Lane, StageId, Standing, TaskMetrics};
+use holdfast_protocol::{Acceptance, Class, Lane, StageId, Standing, TaskMetrics, work_us};
 
 use super::graph::{Graph, StageState};
 use crate::owner::Shared;
@@ -80,6 +80,14 @@ impl Workload {
     pub fn waits_for_store(&self, stage: StageId) -> bool {
         let TaskMetrics { store_wait_us, cpu_us, .. } = self.seen(stage).sum;
         store_wait_us > cpu_us / 4
+    }
+
+    /// What one of the stage's tasks would need to fetch and decode its data, if they have been finding it on their workers.
+    pub fn miss_us(&self, stage: &StageState) -> u64 {
+        let profile = stage.tally().profile();
+        let TaskMetrics { scanned_bytes, store_bytes, .. } = profile.metrics;
+        let is_cached = store_bytes < scanned_bytes / 2 && !self.waits_for_store(stage.id());
+        if is_cached { work_us(0, scanned_bytes) / u64::from(profile.tasks_finished.max(1)) } else { 0 }
     }
 
     pub fn review(&mut self, shared: &mut Shared, graph: &Graph) {
