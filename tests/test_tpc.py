@@ -11,8 +11,7 @@ from harness.trino.oracle import TrinoOracle
 
 # Scale factor 1 is the smallest at which nearly every TPC-DS query returns rows. It takes sizes to match.
 TPCDS_SIZES = DISTRIBUTE | {"split_bytes": "2MiB", "partition_bytes": "2MiB"}
-# DuckDB judges all but these. They compute with a quotient of decimals, which Trino rounds and DuckDB does not.
-JUDGED_BY_TRINO = ["q53", "q58", "q61", "q66", "q78", "q83"]
+JUDGED_BY_TRINO = tpc.ROUNDING_QUERIES["tpcds"]
 
 
 def check_distributed(client: Client, oracle: Oracle, sql: str) -> None:

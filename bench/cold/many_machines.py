@@ -18,7 +18,7 @@ from pathlib import Path
 
 import pyarrow.parquet as pq
 
-from harness import Client, Oracle
+from harness import Client, Oracle, tpc
 from harness.answers.compare import Expected
 from harness.services.s3 import BUCKET, S3Part
 from harness.system.process import Process
@@ -27,10 +27,10 @@ from harness.trino import server as trino_server
 from ..engines import trino
 from ..options import Commands, Options, absolute, add_command, names
 from . import ceiling, measure, queries
-from .one_machine import add_query_options, add_table_options
+from .one_machine import add_query_options, add_table_options, query_names, tables_of
 from .s3_files import S3Files
 from .store import Store
-from .tables import KEYS, Tables
+from .tables import Tables
 
 SCRATCH = "scratch"
 TRINO_PORT = 8090
@@ -47,7 +47,7 @@ def add_commands(commands: Commands) -> None:
     parser = command("cold-prepare", run_prepare)
     add_table_options(parser, scale=100)
     add = parser.add_argument
-    add("step", choices=STEPS, help="in this order, each on all workers' machines at once")
+    add("step", choices=STEPS, help="in this order, each on all workers' machines at once; answer on any two or more")
     add("--index", type=int, required=True, help="this machine's number")
     add("--count", type=int, required=True, help="of machines")
     add("--start-at", type=float, help="the Unix time at which all begin to measure the ceiling")
@@ -78,7 +78,7 @@ def run_bucket(options: Options) -> bool:
 def run_prepare(options: Options) -> bool:
     """This machine's part in making the tables and DuckDB's answers, and in measuring the store's best rate."""
     with tempfile.TemporaryDirectory() as folder:
-        STEPS[options.step](options, Tables(options.scale, options.layout), _store(options), Path(folder))
+        STEPS[options.step](options, tables_of(options), _store(options), Path(folder))
     return True
 
 
@@ -88,7 +88,7 @@ def _deal(options: Options, tables: Tables, store: Store, folder: Path) -> None:
         dealt = folder / f"{table}-{part}"
         tables.deal(table, part, options.count, dealt)
         for n, file in enumerate(dealt.rglob("*.parquet")):
-            store.put(f"{table}/{file.parent.name}/{part}-{n}.parquet", file.read_bytes(), SCRATCH)
+            store.put(f"{tables.name}/{table}/{file.parent.name}/{part}-{n}.parquet", file.read_bytes(), SCRATCH)
         shutil.rmtree(dealt)
 
     with ThreadPoolExecutor(3) as pool:
@@ -104,10 +104,10 @@ def _gather(options: Options, tables: Tables, store: Store, folder: Path) -> Non
         store.put_table_file(file, f"{tables.name}/{table}/{file.name}")
         file.unlink()
 
-    for table in KEYS:
+    for table in tables.all:
         (folder / "dealt").mkdir()
         with ThreadPoolExecutor(8) as pool:
-            list(pool.map(download, store.sizes(f"{table}/bucket={options.index}/", SCRATCH)))
+            list(pool.map(download, store.sizes(f"{tables.name}/{table}/bucket={options.index}/", SCRATCH)))
         with ThreadPoolExecutor(2) as pool:
             list(pool.map(functools.partial(gather, table), range(options.index, tables.files(table), options.count)))
         shutil.rmtree(folder / "dealt")
@@ -116,11 +116,19 @@ def _gather(options: Options, tables: Tables, store: Store, folder: Path) -> Non
 def _answer(options: Options, tables: Tables, store: Store, folder: Path) -> None:
     oracle = _oracle(tables)
     oracle.db.execute(f"SET temp_directory = '{folder}'")
-    sqls = {name: queries.text(name, tables.scale) for name in queries.TPCH[options.index :: options.count]}
-    first, stop = (queries.WIDE_ROWS * n // options.count for n in (options.index, options.index + 1))
-    sqls[f"wide/{first:02}"] = queries.wide_rows(range(first, stop))
-    for name, sql in sqls.items():
-        store.put(f"answers/sf{tables.scale:g}/{name}", pickle.dumps(oracle.expected(sql)))
+    # The machine may be one of the store's.
+    oracle.db.execute(f"SET memory_limit = '{os.sysconf('SC_PHYS_PAGES') * os.sysconf('SC_PAGE_SIZE') * 6 // 10}B'")
+    sqls = {name: queries.text(name, tables.scale, tables.suite) for name in tpc.QUERY_NAMES[tables.suite]}
+    # Each part of the wide query reads nearly all of two tables, so only a quarter of the machines take one.
+    wide = max(options.count // 4, 1) if tables.suite == "tpch" else 0
+    if options.index < wide:
+        first, stop = (queries.WIDE_ROWS * n // wide for n in (options.index, options.index + 1))
+        own = {f"wide/{first:02}": queries.wide_rows(range(first, stop))}
+    else:
+        longest_first = sorted(sqls, key=lambda name: -sqls[name].count("lineitem"))
+        own = {name: sqls[name] for name in longest_first[options.index - wide :: options.count - wide]}
+    for name, sql in own.items():
+        store.put(f"answers/{tables.suite}-sf{tables.scale:g}/{name}", pickle.dumps(oracle.expected(sql)))
 
 
 def _ceiling(options: Options, tables: Tables, store: Store, _: Path) -> None:
@@ -154,29 +162,29 @@ def run_trino(options: Options) -> bool:
 
 def run_queries(options: Options) -> bool:
     """Times the queries on a running cluster, checks every answer, and sets the times beside the floor."""
-    tables, store = Tables(options.scale, options.layout), _store(options)
+    tables, store = tables_of(options), _store(options)
 
     if options.trino:
         query = functools.partial(trino.query, socket.gethostbyname(options.trino), TRINO_PORT)
         trino.declare_tables(query, _oracle(tables), f"s3://{BUCKET}/{tables.name}")
     ask = measure.ask_peer(query) if options.trino else measure.ask_holdfast(Client(options.join, patience=3600))
-    answers, passes = {name: stored_answer(options, name) for name in options.queries}, []
+    answers, passes = {name: stored_answer(options, name) for name in query_names(options)}, []
     for _ in range(options.runs):
-        passes.append(measure.one_pass(options.label, ask, options.scale, answers))
+        passes.append(measure.one_pass(options.label, ask, options.scale, answers, options.suite))
     read = functools.partial(pq.read_metadata, filesystem=S3Files().fs)
     with ThreadPoolExecutor(16) as pool:
         footers = list(pool.map(read, (f"{BUCKET}/{key}" for key in store.sizes(f"{tables.name}/"))))
-    needed = {name: queries.needed_bytes(name, footers) for name in [*queries.TPCH, "wide"]}
+    passes = measure.load_passes(options.earlier) + passes
+    asked = {timing.query for one in passes for timing in one}
+    needed = {name: queries.needed_bytes(name, footers, tables.suite) for name in asked}
     rate = ceiling.best([json.loads(store.get(key)) for key in store.sizes("ceiling/")])
-    where = f"SF{tables.scale:g} {tables.layout}, on real machines with {options.cores} cores, {time.strftime('%F')}"
-    return measure.report(
-        options.out, measure.load_passes(options.earlier) + passes, needed, rate, options.cores, where
-    )
+    where = f"{tables.name}, on real machines with {options.cores} cores, {time.strftime('%F')}"
+    return measure.report(options.out, passes, needed, rate, options.cores, where)
 
 
 def stored_answer(options: Options, name: str) -> Expected:
     store = _store(options)
-    parts = sorted(store.sizes(f"answers/sf{options.scale:g}/{name}"))
+    parts = sorted(store.sizes(f"answers/{options.suite}-sf{options.scale:g}/{name}"))
     assert parts, f"there is no answer to {name}: run cold-prepare"
     return Expected([run for key in parts for run in pickle.loads(store.get(key)).runs])
 
@@ -188,7 +196,7 @@ def _store(options: Options) -> Store:
 def _oracle(tables: Tables) -> Oracle:
     oracle = Oracle(threads=2 * len(os.sched_getaffinity(0)))
     oracle.db.register_filesystem(S3Files())
-    for table in KEYS:
+    for table in tables.all:
         files = (f"s3://{BUCKET}/{tables.name}/{table}/{n:04}.parquet" for n in range(tables.files(table)))
         oracle.register(table, files)
     return oracle

@@ -72,11 +72,11 @@ def ask_peer(query: Callable[[str], pa.Table]) -> Ask:
     return ask
 
 
-def one_pass(engine: str, ask: Ask, scale: float, answers: dict[str, Expected]) -> list[Timing]:
+def one_pass(engine: str, ask: Ask, scale: float, answers: dict[str, Expected], suite: str = "tpch") -> list[Timing]:
     timings = [Timing(engine, name) for name in answers]
     for timing in timings:
         try:
-            rows = rows_of(ask(queries.text(timing.query, scale), timing))
+            rows = rows_of(ask(queries.text(timing.query, scale, suite), timing))
             # Trino's dialect rounds the means and quotients of decimals, where DuckDB's makes floats of them.
             rounded = [tuple(Rounded(it) if isinstance(it, Decimal) else it for it in row) for row in rows]
             answers[timing.query].check(rounded)

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pyarrow.parquet as pq
 
-from harness import Oracle
+from harness import Oracle, tpc
 from harness.answers.compare import Expected
 from harness.paths import DATA, build_once
 
@@ -21,7 +21,7 @@ from ..options import Commands, Options, absolute, add_calm_fleet_options, add_c
 from ..site import Site, open_site
 from . import ceiling, measure, queries
 from .store import Store
-from .tables import LAYOUTS, Tables
+from .tables import LAYOUTS, SUITES, Tables
 
 
 def add_commands(commands: Commands) -> None:
@@ -38,22 +38,34 @@ def add_commands(commands: Commands) -> None:
 
 
 def add_table_options(parser, *, scale: float) -> None:
-    parser.add_argument("--scale", type=float, default=scale, help="TPC-H's scale factor")
+    parser.add_argument("--suite", choices=SUITES, default="tpch")
+    parser.add_argument("--scale", type=float, default=scale, help="the scale factor")
     parser.add_argument("--layout", choices=LAYOUTS, default="random", help="lake has its facts by date")
 
 
 def add_query_options(parser, *, scale: float) -> None:
     add_table_options(parser, scale=scale)
-    parser.add_argument("--queries", type=names, default=",".join(queries.TPCH), help="of these, and wide")
+    parser.add_argument("--queries", type=names, help="only these, such as q01,q09,wide")
     parser.add_argument("--runs", type=int, default=3, help="passes over the queries, for each engine")
 
 
+def tables_of(options: Options) -> Tables:
+    return Tables(options.scale, options.layout, options.suite)
+
+
+def query_names(options: Options) -> list[str]:
+    """Unless they are named, those whose answers DuckDB can judge."""
+    every, unjudged = tpc.QUERY_NAMES[options.suite], tpc.ROUNDING_QUERIES[options.suite]
+    return options.queries or [name for name in every if name not in unjudged]
+
+
 def run_cold(options: Options) -> bool:
-    """TPC-H or the wide query with the caches off, from a store behind capped links, beside the floor. Needs root."""
-    folder = Tables(options.scale, options.layout).on_this_machine()
-    answers = {name: _answer(folder, queries.text(name, options.scale), options.scale) for name in options.queries}
+    """A suite or the wide query with the caches off, from a store behind capped links, beside the floor. Needs root."""
+    tables = tables_of(options)
+    folder = tables.on_this_machine()
+    answers = {name: _answer(tables, name) for name in query_names(options)}
     footers = [pq.read_metadata(file) for file in folder.rglob("*.parquet")]
-    needed = {name: queries.needed_bytes(name, footers) for name in answers}
+    needed = {name: queries.needed_bytes(name, footers, options.suite) for name in answers}
     engines.install(options.peers)
     options = changed(options, worker_set=[*({} if options.warm else measure.NO_CACHES).items(), *options.worker_set])
     contestants = {"holdfast": ("holdfast", options)} | {peer: (peer, options) for peer in options.peers}
@@ -65,9 +77,7 @@ def run_cold(options: Options) -> bool:
             for label, (kind, its_options) in contestants.items():
                 with engines.start(kind, its_options, site) as engine:
                     passes.append(_timed_pass(label, engine, options, answers))
-    where = (
-        f"SF{options.scale:g} {options.layout}, {options.workers} workers on one machine, {options.mbit} Mbit/s each"
-    )
+    where = f"{tables.name}, {options.workers} workers on one machine, {options.mbit} Mbit/s each"
     return measure.report(options.out, passes, needed, rate, options.workers * options.worker_cores, where)
 
 
@@ -79,21 +89,24 @@ def _timed_pass(label: str, engine: engines.Engine, options: Options, answers: d
     ]:
         node.host.cap_bandwidth(options.mbit // 2)
     if options.warm or not is_ours:
-        measure.one_pass(f"{label}, warming up", ask, options.scale, answers)
-    return measure.one_pass(label, ask, options.scale, answers)
+        measure.one_pass(f"{label}, warming up", ask, options.scale, answers, options.suite)
+    return measure.one_pass(label, ask, options.scale, answers, options.suite)
 
 
 def _upload(site: Site) -> str:
     return Store(site.s3.env, site.s3.filer_url).put_tables(site.folder)
 
 
-def _answer(folder: Path, sql: str, scale: float) -> Expected:
+def _answer(tables: Tables, name: str) -> Expected:
     """Kept for later runs: it is the same for both layouts."""
+    sql, folder = queries.text(name, tables.scale, tables.suite), tables.on_this_machine()
 
     def build(kept: Path) -> None:
         (kept / "answer").write_bytes(pickle.dumps(Oracle(folder, threads=8).expected(sql)))
 
-    kept = build_once(DATA / f"tpch-sf{scale:g}-answers" / hashlib.sha1(sql.encode()).hexdigest()[:12], build)
+    kept = build_once(
+        DATA / f"{tables.suite}-sf{tables.scale:g}-answers" / hashlib.sha1(sql.encode()).hexdigest()[:12], build
+    )
     return pickle.loads((kept / "answer").read_bytes())
 
 

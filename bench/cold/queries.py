@@ -8,7 +8,6 @@ from pyarrow.parquet import FileMetaData, RowGroupMetaData
 
 from harness import tpc
 
-TPCH = tpc.QUERY_NAMES["tpch"]
 # Every line with its order, then each customer's lines in time order: two shuffles of wide rows that nothing reduces.
 WIDE = """
 SELECT o_custkey % 64 AS bucket, count(*) AS lines, sum(n * l_linenumber) AS places,
@@ -40,7 +39,9 @@ DATE_RANGES = {
 }
 
 
-def text(name: str, scale: float) -> str:
+def text(name: str, scale: float, suite: str = "tpch") -> str:
+    if suite == "tpcds":
+        return tpc.queries(suite)[name]
     if name == "wide":
         return WIDE.format(where="")
     # The specification scales the fraction of query 11.
@@ -54,9 +55,13 @@ def wide_rows(rows: range) -> str:
     return WIDE.format(where=f"WHERE o_custkey % {WIDE_ROWS} BETWEEN {rows.start} AND {rows.stop - 1}")
 
 
-def needed_bytes(name: str, footers: Iterable[FileMetaData]) -> int:
-    """The stored size of the columns that it names, once each, in the row groups that its dates do not rule out."""
-    named, dates = set(re.findall(r"\w+", text(name, 1))), DATE_RANGES.get(name, {})
+def needed_bytes(name: str, footers: Iterable[FileMetaData], suite: str = "tpch") -> int:
+    """The stored size of the columns that it names, once each, in the row groups that its dates do not rule out.
+
+    TPC-DS has its dates in another table, so for it this is what a reader that skips nothing would need.
+    """
+    named = set(re.findall(r"\w+", text(name, 1, suite).lower()))
+    dates = DATE_RANGES.get(name, {}) if suite == "tpch" else {}
 
     def of_row_group(group: RowGroupMetaData) -> int:
         chunks = {chunk.path_in_schema: chunk for chunk in map(group.column, range(group.num_columns))}

@@ -11,6 +11,8 @@ import pyarrow.parquet as pq
 from ..paths import DATA, build_once, tool
 
 QUERY_NAMES = {suite: [f"q{n:02}" for n in range(1, count + 1)] for suite, count in (("tpch", 22), ("tpcds", 99))}
+# These compute with a quotient of decimals, which Trino rounds and DuckDB does not, so DuckDB cannot judge them.
+ROUNDING_QUERIES = {"tpch": [], "tpcds": ["q53", "q58", "q61", "q66", "q78", "q83"]}
 
 # DuckDB's extensions carry the query texts. Each loads only into its own release, which is older than our oracle.
 _QUERY_PACKAGES = [f"{name}==1.5.5" for name in ("duckdb", "duckdb-extension-tpch", "duckdb-extension-tpcds")]
