@@ -9,6 +9,8 @@ use itertools::Itertools;
 pub const GAP_BYTES: u64 = 256 << 10;
 /// One connection is slower than several, and a request is the unit in which priorities are served.
 pub const REQUEST_BYTES: u64 = 8 << 20;
+/// Stores keep objects in blocks of some multiple of this, and read a block twice if two requests each want part of it.
+const ALIGNMENT_BYTES: u64 = 1 << 20;
 
 /// Some or all of one wanted range. Its buffer is part of that range's, so that nothing is copied twice.
 struct Part {
@@ -30,9 +32,10 @@ impl Request {
         let is_near = |(a, b): (&Range<u64>, &Range<u64>)| b.start - a.end <= GAP_BYTES;
         let mut numbers = 0..;
         for run in wanted.chunk_by(|a, b| is_near((a, b))) {
-            // Requests of equal length end together.
-            let (start, length) = (run[0].start, run[run.len() - 1].end - run[0].start);
-            let each = length.div_ceil(length.div_ceil(REQUEST_BYTES));
+            // Requests of about equal length end together.
+            let start = run[0].start / ALIGNMENT_BYTES * ALIGNMENT_BYTES;
+            let (length, span) = (run[run.len() - 1].end - run[0].start, run[run.len() - 1].end - start);
+            let each = span.div_ceil(length.div_ceil(REQUEST_BYTES)).next_multiple_of(ALIGNMENT_BYTES);
             let parts = run.iter().zip(&mut numbers).flat_map(|(range, wanted)| {
                 let (mut at, mut buffer) = (range.start, BytesMut::with_capacity((range.end - range.start) as usize));
                 std::iter::from_fn(move || {
