@@ -12,7 +12,7 @@ from harness import Cluster, Oracle, wait_until
 
 FILES, FILE_ROWS, KEYS = 24, 40_000, 10_000
 SIZES = {"split_bytes": "1MiB", "single_task_bytes": "256KiB"}
-COLD = {"cores": 2, "cache_memory": "1MiB", "cache_disk": 0}
+COLD = {"cores": 2, "cache_memory": 0, "cache_disk": 0}
 JOIN = "SELECT kind, sum(amount), count(*) FROM lines JOIN parts USING (part) WHERE kind < 3 GROUP BY 1"
 TWO_SCANS = """SELECT count(*) FROM lines JOIN (SELECT part, max(amount) AS most FROM lines GROUP BY 1) t USING (part)
 WHERE amount > most / 2"""
