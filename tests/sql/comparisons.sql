@@ -70,3 +70,8 @@ SELECT s LIKE 'a\%%' ESCAPE '\', s LIKE 'a\_' ESCAPE '\', s LIKE '%\%' ESCAPE '\
 --> boolean, boolean, boolean, boolean, boolean | [[true, false, false, false, null], [false, true, false, false, null], [false, false, false, false, null], [true, false, true, false, null], [false, false, false, true, null]]
 SELECT 'a' LIKE '#a' ESCAPE '#'; --> fails INVALID_VALUE: must be followed by
 SELECT 'École' ILIKE 'éC%'; --> extension boolean | [[true]]
+
+SELECT n IN ((SELECT 2), NULL), n NOT IN (NULL, (SELECT max(m) FROM (VALUES 1) u(m))), n IN ((SELECT 2), 3) FROM (VALUES 1, 2, NULL) t(n);
+--> boolean, boolean, boolean | [[null, false, false], [true, null, true], [null, null, null]]
+SELECT n FROM (VALUES 1, 2, 3, 4, NULL) t(n) WHERE n IN ((SELECT max(m) FROM (VALUES 1, 2) u(m)), NULL, 4, 5, 6);
+--> integer | [[2], [4]]

@@ -5,7 +5,7 @@ use holdfast_functions::{Context, Zone};
 use holdfast_protocol::{Column, ErrorCode, QueryContext, QueryError};
 
 use crate::bind::{Bound, PinnedTables, bind, mentions};
-use crate::optimize::{Capacity, avoid_cliffs, optimize};
+use crate::optimize::{Capacity, avoid_cliffs, guard_risky_conditions, optimize};
 use crate::pin::pin;
 use crate::plan::{Plans, SharedPlan};
 use crate::statement::{self, Mode, Request};
@@ -75,7 +75,7 @@ fn plan(
 
 fn optimized(Bound { plans, columns }: Bound, mode: Mode, capacity: Capacity) -> Result<Analyzed, SqlError> {
     plans.iter().try_for_each(limits::check_plan)?;
-    let Plans { root, shared, .. } =
-        plans.optimize(optimize)?.rewrite(|plan, materializer| avoid_cliffs(plan, materializer, capacity))?;
+    let plans = plans.optimize(optimize)?.rewrite(|plan, materializer| avoid_cliffs(plan, materializer, capacity))?;
+    let Plans { root, shared, .. } = plans.rewrite(|plan, _| guard_risky_conditions(plan))?;
     Ok(Analyzed { plan: root, shared, columns, mode })
 }

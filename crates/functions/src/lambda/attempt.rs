@@ -32,7 +32,7 @@ fn run(call: &Invocation) -> Result<ArrayRef> {
     let body = call.lambda(0)?;
     // To draw again after a failure would favour the draws that succeed.
     let most_rows = if body.is_volatile() { 1 } else { call.rows() };
-    narrow(call.rows(), most_rows, call.returns(), |rows| body.apply_to_rows(rows))
+    narrow(call.rows(), most_rows, new_null_array(&call.returns().to_arrow(), 1), |rows| body.apply_to_rows(rows))
 }
 
 /// What `evaluate` gives for the rows up to `rows`, with NULL for each one on which it fails.
@@ -41,7 +41,16 @@ pub fn null_on_failure(
     ty: &Type,
     evaluate: impl Fn(Range<usize>) -> Result<ArrayRef>,
 ) -> Result<ArrayRef> {
-    if rows == 0 { evaluate(0..0) } else { narrow(rows, rows, ty, evaluate) }
+    on_failure(rows, new_null_array(&ty.to_arrow(), 1), evaluate)
+}
+
+/// The same, with the one row of `substitute` in the place of NULL.
+pub(super) fn on_failure(
+    rows: usize,
+    substitute: ArrayRef,
+    evaluate: impl Fn(Range<usize>) -> Result<ArrayRef>,
+) -> Result<ArrayRef> {
+    if rows == 0 { evaluate(0..0) } else { narrow(rows, rows, substitute, evaluate) }
 }
 
 /// Takes a quarter as many rows after a failure, and twice as many after a success. A few bad rows then cost a few
@@ -49,11 +58,10 @@ pub fn null_on_failure(
 fn narrow(
     rows: usize,
     most_rows: usize,
-    ty: &Type,
+    substitute: ArrayRef,
     evaluate: impl Fn(Range<usize>) -> Result<ArrayRef>,
 ) -> Result<ArrayRef> {
     let (mut results, mut start, mut step) = (Results::default(), 0, most_rows);
-    let mut null = None;
     while start < rows {
         let end = rows.min(start + step);
         match evaluate(start..end) {
@@ -64,7 +72,7 @@ fn narrow(
             Err(error) if !is_caught(&error) => return Err(error),
             Err(_) if end - start > 1 => step = (end - start).div_ceil(4),
             Err(_) => {
-                results.push(null.get_or_insert_with(|| new_null_array(&ty.to_arrow(), 1)).clone())?;
+                results.push(substitute.clone())?;
                 start = end;
             }
         }

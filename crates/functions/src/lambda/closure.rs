@@ -41,7 +41,7 @@ impl Closure {
             let own = match &expr {
                 Expr::LambdaVariable(variable) => parameters.iter().position(|name| *name == variable.name),
                 Expr::Column(_) | Expr::OuterReferenceColumn(..) => None,
-                Expr::AggregateFunction(_) | Expr::WindowFunction(_) => None,
+                Expr::AggregateFunction(_) | Expr::WindowFunction(_) | Expr::ScalarSubquery(_) => None,
                 _ => return Ok(Transformed::no(expr)),
             };
             let position = own.unwrap_or_else(|| {
@@ -96,7 +96,7 @@ impl Closure {
         let body = self.body.decode()?;
         let simplifier = ExprSimplifier::new(SimplifyContext::builder().with_schema(Arc::clone(&schema)).build());
         // A constant that cannot be folded must fail only when a row meets it.
-        let body = simplifier.simplify(body.clone()).unwrap_or(body);
+        let body = super::short_circuit(simplifier.simplify(body.clone()).unwrap_or(body))?.data;
         let planning = PhysicalPlanningContext::default();
         Ok((Arc::clone(schema.inner()), create_physical_expr(&body, &schema, session().execution_props(), &planning)?))
     }

@@ -8,6 +8,7 @@ mod attempt;
 mod callable;
 mod closure;
 mod encoding;
+mod guard;
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -17,6 +18,7 @@ pub use closure::Closure;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::expr::{Lambda as LambdaExpr, LambdaVariable};
 use datafusion::logical_expr::{Expr, lit};
+pub use guard::{short_circuit, true_on_failure};
 
 use crate::kernel::Binding;
 pub use crate::registry::{Argument, call_with_lambdas as call};
@@ -24,6 +26,7 @@ use crate::{Context, Kernel, Registry, Type, Typed};
 
 pub fn register(registry: &mut Registry) {
     registry.kernels(&[attempt::TRY]);
+    registry.kernels(&guard::KERNELS);
     registry
         .scalar("try", "The value, or NULL if it divides by zero, is out of range, or a cast or function refuses it.")
         .lower("T -> T", |mut call| {

@@ -13,6 +13,7 @@ mod operands;
 mod order;
 mod range_key;
 mod ranges;
+mod risk;
 mod select;
 
 pub use arithmetic::cannot_fail;
@@ -29,6 +30,7 @@ pub use operands::{UNPADDED, read_text, unify};
 pub use order::{check_orderable, compare_arrays};
 pub use range_key::range_key;
 pub use ranges::{range_bound, range_of};
+pub use risk::is_risky;
 pub use select::select;
 
 use crate::Registry;

@@ -14,6 +14,7 @@ mod large_windows;
 mod nested_keys;
 mod patches;
 mod plain_choices;
+mod risky_conditions;
 mod selectivity;
 mod single_distinct;
 mod top_n_threshold;
@@ -45,6 +46,7 @@ pub use cardinality::Estimate;
 use empty_scans::EliminateEmptyScans;
 pub use infallible::is_infallible;
 use patches::{PushDownFilterSafely, WithoutDependencies, keep_column_of_series};
+pub use risky_conditions::finish as guard_risky_conditions;
 use unused_marks::EliminateUnusedMarks;
 
 use crate::plan::Materializer;

@@ -5,6 +5,7 @@ use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
 
 use super::cardinality::{Estimate, Values, column_index, position};
+use super::risky_conditions::Check;
 
 const UNKNOWN_SHARE: f64 = 0.3;
 const PATTERN_SHARE: f64 = 0.1;
@@ -32,6 +33,10 @@ impl Estimate {
     fn narrow_by(&mut self, conjunct: &Expr, schema: &DFSchema) -> f64 {
         let negated_if = |negated: bool, share: f64| if negated { 1. - share } else { share };
         match conjunct {
+            _ if let Some((check, condition)) = Check::of(conjunct) => match check {
+                Check::Early => self.narrow(condition, schema),
+                Check::Late => 1.,
+            },
             Expr::BinaryExpr(BinaryExpr { left, op: Operator::Or, right }) => {
                 let (left_share, right_share) = (self.share(left, schema), self.share(right, schema));
                 let share = left_share + right_share - left_share * right_share;

@@ -6,29 +6,32 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::buffer::NullBuffer;
-use arrow::datatypes::Int64Type;
+use arrow::datatypes::{Decimal256Type, Int64Type, i256};
 use datafusion::common::utils::SingleRowListArrayBuilder;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::Accumulator;
 
-use super::{Kind, Terms, Totaling, totals_array};
+use super::{Kind, Terms, Totaling, totals_array, wide};
 
 #[derive(Debug)]
 pub struct Total {
     totaling: Totaling,
-    total: i128,
+    /// No number of 38-digit terms that a count can hold makes it overflow.
+    total: i256,
     count: i64,
 }
 
 impl Total {
     pub(super) fn new(totaling: Totaling) -> Self {
-        Self { totaling, total: 0, count: 0 }
+        Self { totaling, total: i256::ZERO, count: 0 }
     }
 
-    fn add(&mut self, (term, term_overflowed): (i128, bool), count: i64) -> Result<()> {
-        let (total, overflowed) = self.total.overflowing_add(term);
-        (self.total, self.count) = (total, self.count + count);
-        self.totaling.check(overflowed | term_overflowed)
+    fn add(&mut self, term: i256, count: i64) {
+        (self.total, self.count) = (self.total.wrapping_add(term), self.count + count);
+    }
+
+    fn narrow_total(&self) -> Result<i128> {
+        self.totaling.check(self.total.to_i128().is_none()).map(|()| self.total.as_i128())
     }
 }
 
@@ -36,17 +39,26 @@ fn valid_count(array: &ArrayRef) -> i64 {
     (array.len() - array.null_count()) as i64
 }
 
-/// The total of the valid values, and whether it overflowed.
-fn add_up(array: &ArrayRef) -> Result<(i128, bool)> {
-    fn of<T: Copy + Into<i128>>(values: &[T], nulls: Option<&NullBuffer>) -> (i128, bool) {
+/// The total of the valid values.
+fn add_up(array: &ArrayRef) -> Result<i256> {
+    fn fold<T: Copy, S>(values: &[T], nulls: Option<&NullBuffer>, zero: S, add: impl Fn(S, T) -> S) -> S {
+        match nulls {
+            None => values.iter().copied().fold(zero, add),
+            Some(nulls) => nulls.valid_indices().map(|row| values[row]).fold(zero, add),
+        }
+    }
+    fn of<T: Copy + Into<i128>>(values: &[T], nulls: Option<&NullBuffer>) -> i256 {
         let add = |(total, before): (i128, bool), value: T| {
             let (total, now) = total.overflowing_add(value.into());
             (total, before | now)
         };
-        match nulls {
-            None => values.iter().copied().fold((0, false), add),
-            Some(nulls) => nulls.valid_indices().map(|row| values[row]).fold((0, false), add),
+        match fold(values, nulls, (0, false), add) {
+            (total, false) => i256::from_i128(total),
+            _ => fold(values, nulls, i256::ZERO, |total, value| total.wrapping_add(i256::from_i128(value.into()))),
         }
+    }
+    if let Some(totals) = array.as_primitive_opt::<Decimal256Type>() {
+        return Ok(fold(totals.values(), array.nulls(), i256::ZERO, i256::wrapping_add));
     }
     Ok(match Terms::of(array)? {
         Terms::Narrow(values) => of(&values, array.nulls()),
@@ -56,12 +68,11 @@ fn add_up(array: &ArrayRef) -> Result<(i128, bool)> {
 
 impl Accumulator for Total {
     fn update_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
-        self.add(add_up(&values[0])?, valid_count(&values[0]))
+        add_up(&values[0]).map(|total| self.add(total, valid_count(&values[0])))
     }
 
     fn retract_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
-        let (term, overflowed) = add_up(&values[0])?;
-        self.add((term.wrapping_neg(), overflowed), -valid_count(&values[0]))
+        add_up(&values[0]).map(|total| self.add(total.wrapping_neg(), -valid_count(&values[0])))
     }
 
     fn supports_retract_batch(&self) -> bool {
@@ -71,11 +82,14 @@ impl Accumulator for Total {
     fn merge_batch(&mut self, states: &[ArrayRef]) -> Result<()> {
         // A sum has no count in its state: it only needs to know whether there was any value.
         let counts = states.get(1).map(|counts| counts.as_primitive::<Int64Type>().iter().flatten().sum());
-        self.add(add_up(&states[0])?, counts.unwrap_or_else(|| valid_count(&states[0])))
+        add_up(&states[0]).map(|total| self.add(total, counts.unwrap_or_else(|| valid_count(&states[0]))))
     }
 
     fn state(&mut self) -> Result<Vec<ScalarValue>> {
-        let total = ScalarValue::Decimal128((self.count > 0).then_some(self.total), 38, 0);
+        let total = match self.totaling.is_wide() {
+            true => ScalarValue::Decimal256((self.count > 0).then_some(self.total), 76, 0),
+            false => ScalarValue::Decimal128((self.count > 0).then_some(self.narrow_total()?), 38, 0),
+        };
         Ok(match self.totaling.kind {
             Kind::Sum => vec![total],
             Kind::Avg => vec![total, self.count.into()],
@@ -83,7 +97,10 @@ impl Accumulator for Total {
     }
 
     fn evaluate(&mut self) -> Result<ScalarValue> {
-        let totals = totals_array(vec![self.total].into(), (self.count == 0).then(|| NullBuffer::new_null(1)));
+        if self.totaling.is_wide() {
+            return ScalarValue::try_from_array(&wide::means(&[self.total], &[self.count], &self.totaling.result), 0);
+        }
+        let totals = totals_array(vec![self.narrow_total()?].into(), (self.count == 0).then(|| NullBuffer::new_null(1)));
         ScalarValue::try_from_array(&self.totaling.finish(totals, &[self.count])?, 0)
     }
 
@@ -116,7 +133,7 @@ impl Accumulator for DistinctTotal {
             let copies = self.copies.entry(term).or_default();
             *copies += 1;
             if *copies == 1 {
-                self.total.add((term, false), 1)?;
+                self.total.add(i256::from_i128(term), 1);
             }
         }
         Ok(())
@@ -128,7 +145,7 @@ impl Accumulator for DistinctTotal {
                 *copies.get_mut() -= 1;
                 if *copies.get() == 0 {
                     copies.remove();
-                    self.total.add(term.overflowing_neg(), -1)?;
+                    self.total.add(-i256::from_i128(term), -1);
                 }
             }
         }

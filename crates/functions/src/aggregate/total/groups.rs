@@ -114,7 +114,7 @@ fn subtotals<T: Copy + Into<i128>>(groups: &[usize], terms: &[T]) -> Option<[i64
 }
 
 /// The same lanes, for counting.
-fn count_rows(counts: &mut [i64], groups: &[usize], wanted: Option<&NullBuffer>) {
+pub(super) fn count_rows(counts: &mut [i64], groups: &[usize], wanted: Option<&NullBuffer>) {
     let is_plain = wanted.is_none() && counts.len() <= FEW_GROUPS;
     match is_plain.then(|| subtotals(groups, &vec![1_u8; groups.len()])).flatten() {
         Some(rows) => counts.iter_mut().zip(rows).for_each(|(count, rows)| *count += rows),
@@ -129,7 +129,7 @@ fn is_marked(total: i128) -> bool {
 }
 
 #[inline(always)]
-fn for_each_row<T: Copy>(groups: &[usize], values: &[T], wanted: Option<&NullBuffer>, mut visit: impl FnMut(usize, T)) {
+pub(super) fn for_each_row<T: Copy>(groups: &[usize], values: &[T], wanted: Option<&NullBuffer>, mut visit: impl FnMut(usize, T)) {
     match wanted {
         None => groups.iter().zip(values).for_each(|(&group, &value)| visit(group, value)),
         Some(wanted) => wanted.valid_indices().for_each(|row| visit(groups[row], values[row])),
@@ -137,7 +137,7 @@ fn for_each_row<T: Copy>(groups: &[usize], values: &[T], wanted: Option<&NullBuf
 }
 
 /// The rows that are not NULL and pass the aggregate's `FILTER`; `None` for all.
-fn wanted_rows(values: &ArrayRef, filter: Option<&BooleanArray>) -> Option<NullBuffer> {
+pub(super) fn wanted_rows(values: &ArrayRef, filter: Option<&BooleanArray>) -> Option<NullBuffer> {
     let passing = filter.and_then(|filter| NullBuffer::union(Some(&filter.values().clone().into()), filter.nulls()));
     NullBuffer::union(values.nulls(), passing.as_ref()).filter(|wanted| wanted.null_count() > 0)
 }

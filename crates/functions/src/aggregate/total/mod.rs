@@ -5,6 +5,7 @@
 
 mod accumulator;
 mod groups;
+mod wide;
 
 use std::sync::Arc;
 
@@ -21,6 +22,7 @@ use datafusion::logical_expr::{
     Accumulator, AggregateUDF, AggregateUDFImpl, GroupsAccumulator, ReversedUDAF, Signature,
 };
 use groups::GroupTotals;
+use wide::{WIDE_TOTAL, WideMeans, needs_wide_total};
 
 use super::function::ANY_ARGUMENTS;
 use super::moments::total_of_doubles;
@@ -93,6 +95,9 @@ impl AggregateUDFImpl for Exact {
         Ok(match self.kind {
             _ if args.is_distinct => vec![field("values", DataType::new_list(TOTAL, true))],
             Kind::Sum => vec![field("total", TOTAL)],
+            Kind::Avg if needs_wide_total(args.return_type()) => {
+                vec![field("total", WIDE_TOTAL), field("count", DataType::Int64)]
+            }
             Kind::Avg => vec![field("total", TOTAL), field("count", DataType::Int64)],
         })
     }
@@ -118,6 +123,7 @@ impl AggregateUDFImpl for Exact {
 
     fn create_groups_accumulator(&self, args: AccumulatorArgs) -> Result<Box<dyn GroupsAccumulator>> {
         match self.totaling(&args) {
+            Some(totaling) if totaling.is_wide() => Ok(Box::new(WideMeans::new(totaling.result))),
             Some(totaling) => Ok(Box::new(GroupTotals::new(totaling))),
             None => self.of_doubles.create_groups_accumulator(args),
         }
@@ -171,6 +177,10 @@ fn totals_array(totals: ScalarBuffer<i128>, nulls: Option<NullBuffer>) -> Decima
 }
 
 impl Totaling {
+    fn is_wide(&self) -> bool {
+        self.kind == Kind::Avg && needs_wide_total(&self.result)
+    }
+
     fn check(&self, overflowed: bool) -> Result<()> {
         match (overflowed, self.kind) {
             (false, _) => Ok(()),

@@ -14,6 +14,7 @@ use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Join, JoinType, 
 
 use super::{Set, members};
 use crate::optimize::cardinality::{Estimate, Values, column_index};
+use crate::optimize::risky_conditions::Check;
 use crate::optimize::{Estimated, by_cost, unshare, with_subqueries_by_cost};
 
 pub struct Graph {
@@ -219,6 +220,7 @@ impl Graph {
             self.classes.push(class);
         } else {
             let (relations, share) = (row.relations(&expr), row.all.share(&expr, &row.schema));
+            let relations = if Check::is_late(&expr) { Set::MAX >> (Set::BITS as usize - self.relations.len()) } else { relations };
             // A condition without columns may go anywhere, and the first relation is never attached.
             self.predicates.push(Predicate { expr, relations: relations.max(1), share });
         }

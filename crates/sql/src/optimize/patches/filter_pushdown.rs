@@ -2,7 +2,8 @@
 //!
 //! It moves a condition without columns beneath any aggregate, although an aggregate without keys has a row even when
 //! its input has none. Such conditions are common: `WHERE channel = 'web'` becomes one in each branch of a union that
-//! labels its totals. And it moves a random condition beneath aggregates and joins, where it draws for other rows.
+//! labels its totals. And it moves a random condition beneath aggregates and joins, where it draws for other rows, and
+//! one that may fail beneath joins, where it meets other rows.
 
 use datafusion::common::Result;
 use datafusion::common::tree_node::Transformed;
@@ -11,6 +12,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion::optimizer::push_down_filter::PushDownFilter;
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 
+use crate::optimize::risky_conditions::{Check, check_twice};
 use crate::plan::build;
 
 #[derive(Debug, Default)]
@@ -29,20 +31,26 @@ impl OptimizerRule for PushDownFilterSafely {
         // The rule takes filters that lie on each other as one.
         let (mut beneath, mut conditions) = (&plan, Vec::new());
         while let LogicalPlan::Filter(filter) = beneath {
-            conditions.extend(split_conjunction(&filter.predicate));
+            conditions.splice(..0, split_conjunction(&filter.predicate));
             beneath = &filter.input;
         }
+        if let LogicalPlan::Join(join) = beneath
+            && let Some(checked) = check_twice(&conditions, join)?
+        {
+            return Ok(Transformed::yes(checked));
+        }
+        let stays = |condition: &Expr| condition.is_volatile() || Check::is_late(condition);
         match beneath {
             LogicalPlan::Aggregate(aggregate) if matches!(aggregate.group_expr[..], [] | [Expr::GroupingSet(_)]) => {
                 Ok(Transformed::no(plan))
             }
             LogicalPlan::Join(join) if join.filter.as_ref().is_some_and(Expr::is_volatile) => Ok(Transformed::no(plan)),
             LogicalPlan::Aggregate(_) | LogicalPlan::Join(_) | LogicalPlan::AsOfJoin(_) | LogicalPlan::Unnest(_)
-                if conditions.iter().any(|condition| condition.is_volatile()) =>
+                if conditions.iter().any(|condition| stays(condition)) =>
             {
                 // The other conditions get a filter of their own, which the rule meets next.
-                let (random, others): (Vec<_>, Vec<_>) = conditions.into_iter().cloned().partition(Expr::is_volatile);
-                let parted = build::filter(build::filter(beneath.clone(), conjunction(others))?, conjunction(random))?;
+                let (kept, others): (Vec<_>, Vec<_>) = conditions.into_iter().cloned().partition(stays);
+                let parted = build::filter(build::filter(beneath.clone(), conjunction(others))?, conjunction(kept))?;
                 Ok(if parted == plan { Transformed::no(plan) } else { Transformed::yes(parted) })
             }
             _ => self.0.rewrite(plan, config),

@@ -1,0 +1,70 @@
+//! Expressions that fail for some values, which people therefore put behind a condition or a join.
+//!
+//! An overflow does not count. Nobody guards against one, and every sum and date range would be suspect.
+
+use datafusion::common::tree_node::TreeNode;
+use datafusion::logical_expr::Expr;
+use datafusion::logical_expr::expr::ScalarFunction;
+
+use super::cannot_fail;
+use crate::Type;
+use crate::kernel::BoundKernel;
+
+/// They take any values. A function that is missing here only costs time.
+#[rustfmt::skip]
+const TOTAL: &[&str] = &[
+    "$add", "$subtract", "$multiply", "$negate", "$try_cast", "$import", "$nullif", "$unpadded", "$row", "$array",
+    "$between", "$in", "$equal", "$not_equal", "try", "abs", "ceiling", "floor", "round", "truncate", "sqrt", "ln", "exp",
+    "power", "greatest", "least", "concat", "length", "lower", "upper", "substring", "trim", "ltrim", "rtrim", "replace",
+    "reverse", "strpos", "starts_with", "ends_with", "left", "right", "contains", "cardinality", "year", "quarter", "month",
+    "week", "day", "day_of_week", "day_of_year", "hour", "minute", "second", "to_unixtime", "is_nan", "is_finite",
+];
+
+/// They refuse only a unit, a pattern or a path, and so all rows or none if the argument at this position is constant.
+const TOTAL_BUT_FOR: &[(&str, usize)] = &[
+    ("date_trunc", 0),
+    ("date_add", 0),
+    ("date_diff", 0),
+    ("date_format", 1),
+    ("format_datetime", 1),
+    ("regexp_like", 1),
+    ("json_extract_scalar", 1),
+];
+
+pub fn is_risky(expr: &Expr) -> bool {
+    let is_risky_call = |part: &Expr| Ok(matches!(part, Expr::ScalarFunction(call) if refuses_some_values(call)));
+    expr.exists(is_risky_call).unwrap_or(true)
+}
+
+fn refuses_some_values(call: &ScalarFunction) -> bool {
+    let Some(binding) = BoundKernel::of(&call.func).map(BoundKernel::binding) else { return false };
+    let is_constant = |position: usize| call.args[position].as_literal().is_some();
+    let is_total = match call.name() {
+        "$divide" | "$modulus" | "mod" => call.args[1].as_literal().is_some_and(|divisor| !is_zero(divisor)),
+        "$cast" => {
+            let (from, to) = (&binding.args[0], &binding.returns);
+            !from.is_nested() && *from != Type::Json && (*to == Type::VARCHAR || (!from.is_text() && !from.is_float()))
+        }
+        name => {
+            TOTAL.contains(&name)
+                || name.starts_with("$extract_")
+                || TOTAL_BUT_FOR.iter().any(|(known, position)| *known == name && is_constant(*position))
+        }
+    };
+    !is_total && !cannot_fail(call)
+}
+
+fn is_zero(number: &datafusion::common::ScalarValue) -> bool {
+    datafusion::common::ScalarValue::new_zero(&number.data_type()).is_ok_and(|zero| zero == *number)
+}
+
+#[cfg(test)]
+#[test]
+fn the_tables_name_kernels() {
+    let registry = crate::registry();
+    let names = TOTAL.iter().chain(TOTAL_BUT_FOR.iter().map(|(name, _)| name));
+    let exists = |name: &str| {
+        registry.get(name).is_some_and(|function| function.name == name) || registry.find_kernel(name, None).is_some()
+    };
+    assert_eq!(names.filter(|name| !exists(name)).collect::<Vec<_>>(), [&""; 0]);
+}

@@ -1,0 +1,193 @@
+//! A condition that fails for some values, such as `CAST(text AS integer) > 0`, must not fail for a row that a join or
+//! another condition drops.
+//!
+//! To leave it above the joins would join all the rows that it drops. So it is applied twice: at its table, where a
+//! row on which it fails passes, and after the joins, where such a row fails the query.
+
+use std::collections::HashSet;
+use std::sync::{Arc, LazyLock};
+
+use arrow::datatypes::DataType;
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::{Column, Result};
+use datafusion::logical_expr::expr_rewriter::NamePreserver;
+use datafusion::logical_expr::utils::{conjunction, split_conjunction};
+use datafusion::logical_expr::{
+    BinaryExpr, ColumnarValue, Expr, Filter, Join, JoinType, LogicalPlan, Operator, ScalarFunctionArgs, ScalarUDF,
+    ScalarUDFImpl, Signature, Volatility,
+};
+use holdfast_functions::lambda::{short_circuit, true_on_failure};
+use holdfast_functions::ops::is_risky;
+
+use crate::plan::build;
+
+/// Marks a copy of a condition while the plan is optimized. Unlike the closure that replaces it, rules can look inside.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Check {
+    /// Moves down like any condition, and lets a row pass on which it fails.
+    Early,
+    /// Stays above the joins.
+    Late,
+}
+
+impl Check {
+    pub fn of(expr: &Expr) -> Option<(Self, &Expr)> {
+        let Expr::ScalarFunction(call) = expr else { return None };
+        Some((*call.func.inner().downcast_ref::<Self>()?, &call.args[0]))
+    }
+
+    pub fn is_late(expr: &Expr) -> bool {
+        matches!(Self::of(expr), Some((Self::Late, _)))
+    }
+
+    fn mark(self, condition: &Expr) -> Expr {
+        ScalarUDF::from(self).call(vec![condition.clone()])
+    }
+}
+
+impl ScalarUDFImpl for Check {
+    fn name(&self) -> &str {
+        if *self == Self::Early { "early_check" } else { "late_check" }
+    }
+
+    fn signature(&self) -> &Signature {
+        static ONE: LazyLock<Signature> = LazyLock::new(|| Signature::any(1, Volatility::Immutable));
+        &ONE
+    }
+
+    fn return_type(&self, _: &[DataType]) -> Result<DataType> {
+        Ok(DataType::Boolean)
+    }
+
+    fn is_strict(&self) -> bool {
+        true
+    }
+
+    /// So that no part of the condition is computed beforehand, as a common subexpression.
+    fn short_circuits(&self) -> bool {
+        true
+    }
+
+    fn invoke_with_args(&self, mut call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        Ok(call.args.remove(0))
+    }
+}
+
+/// Gives a join and the `conditions` above it with two checks for each risky one. `None` if there is none.
+pub fn check_twice(conditions: &[&Expr], join: &Join) -> Result<Option<LogicalPlan>> {
+    let on = join.filter.iter().filter(|_| join.join_type == JoinType::Inner).flat_map(split_conjunction);
+    let is_exposed = |condition: &Expr| is_exposed(condition, join);
+    let late = conjunction(on.chain(conditions.iter().copied()).filter(|it| is_exposed(it)).map(|it| Check::Late.mark(it)));
+    if late.is_none() {
+        return Ok(None);
+    }
+    let early = |conditions: &[&Expr]| {
+        conjunction(conditions.iter().map(|&it| if is_exposed(it) { Check::Early.mark(it) } else { it.clone() }))
+    };
+    let mut join = join.clone();
+    if join.join_type == JoinType::Inner {
+        join.filter = join.filter.as_ref().and_then(|on| early(&split_conjunction(on)));
+    }
+    build::filter(build::filter(LogicalPlan::Join(join), early(conditions))?, late).map(Some)
+}
+
+/// Whether the condition would move to one table, and there meet rows that this join drops. A condition on two tables
+/// stays as it is, since it may be the key or the band of their join.
+fn is_exposed(condition: &Expr, join: &Join) -> bool {
+    let drops_rows = !join.join_type.is_outer() && !matches!(join.join_type, JoinType::LeftMark | JoinType::RightMark);
+    drops_rows && Check::of(condition).is_none() && is_risky(condition) && !condition.is_volatile() && {
+        let columns = condition.column_refs();
+        side_with(&columns, join).is_some_and(|side| is_one_relation(columns, side))
+    }
+}
+
+fn side_with<'a>(columns: &HashSet<&Column>, join: &'a Join) -> Option<&'a LogicalPlan> {
+    let has_all = |side: &&Arc<LogicalPlan>| columns.iter().all(|column| side.schema().has_column(column));
+    [&join.left, &join.right].into_iter().find(has_all).map(AsRef::as_ref)
+}
+
+fn is_one_relation<'a>(columns: HashSet<&'a Column>, plan: &'a LogicalPlan) -> bool {
+    match plan {
+        LogicalPlan::Join(join) => side_with(&columns, join).is_some_and(|side| is_one_relation(columns, side)),
+        LogicalPlan::Filter(filter) => is_one_relation(columns, &filter.input),
+        LogicalPlan::Projection(projection) => {
+            let positions = columns.into_iter().filter_map(|column| projection.schema.maybe_index_of_column(column));
+            is_one_relation(positions.flat_map(|at| projection.expr[at].column_refs()).collect(), &projection.input)
+        }
+        _ => true,
+    }
+}
+
+/// Replaces the marks, and lets each risky operand see only the rows that need it. It is the last of all rewrites.
+pub fn finish(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let finish = |mut plan: LogicalPlan| {
+        match &mut plan {
+            // A scan applies its filters one after the other.
+            LogicalPlan::TableScan(scan) => scan.filters = safe_and_risky(&scan.filters).concat(),
+            LogicalPlan::Filter(Filter { predicate, .. }) | LogicalPlan::Join(Join { filter: Some(predicate), .. }) => {
+                *predicate = guarded(std::mem::take(predicate))?;
+                return Ok(Transformed::yes(plan));
+            }
+            _ => {}
+        }
+        let names = NamePreserver::new(&plan);
+        let rewritten = plan.map_expressions(|expr| {
+            let name = names.save(&expr);
+            Ok(resolve(expr)?.update_data(|expr| name.restore(expr)))
+        });
+        rewritten.map(|it| Transformed::yes(it.data))
+    };
+    plan.transform_up_with_subqueries(finish).data()
+}
+
+fn resolve(expr: Expr) -> Result<Transformed<Expr>> {
+    expr.transform_up(unmarked)?.transform_data(short_circuit)
+}
+
+fn unmarked(expr: Expr) -> Result<Transformed<Expr>> {
+    Ok(match Check::of(&expr) {
+        Some((Check::Early, condition)) => Transformed::yes(true_on_failure(condition.clone())?),
+        Some((Check::Late, condition)) => Transformed::yes(condition.clone()),
+        None => Transformed::no(expr),
+    })
+}
+
+/// The safe conjuncts also stay outside the closures, where they may prune files or bound a band join.
+fn guarded(predicate: Expr) -> Result<Expr> {
+    let [safe, mut risky] = safe_and_risky(split_conjunction(&predicate));
+    let Some(last) = risky.pop() else { return resolve(predicate).data() };
+    let (random, safe): (Vec<_>, Vec<_>) = safe.into_iter().partition(Expr::is_volatile);
+    let safe = conjunction(safe);
+    // To a filter, NULL decides as false does.
+    let before = safe.iter().cloned().chain(random).chain(risky).map(Expr::is_true);
+    let all = resolve(conjunction(before).into_iter().fold(last, |last, before| before.and(last)))?.data;
+    Ok(match safe {
+        Some(safe) => resolve(safe)?.data.and(all),
+        None => all,
+    })
+}
+
+/// Among the safe ones is what each risky one implies, since a closure will hide that.
+fn safe_and_risky<'a>(conjuncts: impl IntoIterator<Item = &'a Expr>) -> [Vec<Expr>; 2] {
+    let (mut safe, mut risky) = (Vec::new(), Vec::new());
+    for conjunct in conjuncts {
+        if is_risky(conjunct) {
+            safe.extend(implied(conjunct));
+            risky.push(conjunct.clone());
+        } else {
+            safe.push(conjunct.clone());
+        }
+    }
+    [safe, risky]
+}
+
+/// A safe condition that holds wherever this one does.
+fn implied(condition: &Expr) -> Option<Expr> {
+    match condition {
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::And, right }) => {
+            conjunction([left, right].into_iter().filter_map(|side| implied(side)))
+        }
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Or, right }) => Some(implied(left)?.or(implied(right)?)),
+        _ => (!is_risky(condition) && !condition.is_volatile()).then(|| condition.clone()),
+    }
+}
