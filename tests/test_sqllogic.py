@@ -16,10 +16,10 @@ def test_the_corpus_gets_no_wrong_answer(tmp_path, trino_url):
     faults = [one for one in outcomes if one.verdict == "different" or one.reason == "INTERNAL"]
     assert not faults, "\n\n".join(f"{one.record.place}\n{one.record.sql}\n{one.detail}" for one in faults)
     verdicts, reasons = Counter(one.verdict for one in outcomes), Counter(one.reason for one in outcomes)
-    assert verdicts["same"] >= 6_000
-    assert reasons["in several tasks"] >= 3_550
-    # Mostly DataFusion's own functions and syntax, which are not in our dialect.
-    assert verdicts["refused"] <= 1_150
+    assert verdicts["same"] >= 6_700
+    assert reasons["in several tasks"] >= 3_780
+    # docs/sql.md says what they are.
+    assert verdicts["refused"] <= 390
     assert reasons["its answer depends on the order of a table's rows"] <= 25
 
 

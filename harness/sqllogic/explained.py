@@ -20,6 +20,12 @@ EXPLAINED = {
         "aggregate_skip_partial.slt:519": "456eff",
         "aggregate_skip_partial.slt:703": "a279e9",
         "aggregate_skip_partial.slt:716": "458d7a",
+        "aggregate.slt:2669": "bdf7c8",
+        "aggregate.slt:2679": "bdf7c8",
+        "aggregate.slt:2688": "590ade",
+        "aggregate.slt:2698": "bdf7c8",
+        "aggregate.slt:2707": "bdf7c8",
+        "aggregate.slt:9120": "f4a131",
     },
     "floats are computed as doubles, and the average of reals is a real, as in Trino": {
         "aggregate.slt:1500": "2e3535",
@@ -69,6 +75,15 @@ EXPLAINED = {
         "timestamps.slt:4233": "2add3b",
         "timestamps.slt:4250": "65d1db",
         "timestamps.slt:4342": "5d66f2",
+        "timestamps.slt:3616": "2203cc",
+        "timestamps.slt:3665": "40213b",
+        "timestamps.slt:4005": "e0a7a4",
+        "timestamps.slt:4010": "7b61b4",
+        "timestamps.slt:4295": "8bc638",
+        "timestamps.slt:4312": "4f53cd",
+        "timestamps.slt:4347": "3921e7",
+        "timestamps.slt:4355": "3921e7",
+        "array_range.slt:230": "dbf20c",
     },
     "date_format has MySQL's letters, as in Trino": {
         "timestamps.slt:3711": "3dab81",
@@ -107,6 +122,10 @@ EXPLAINED = {
         "regexp_replace.slt:21": "dae9e5",
         "regexp_replace.slt:42": "dae9e5",
         "string_to_array.slt:51": "a76677",
+        "map.slt:652": "081a79",
+        "regexp_like.slt:21": "dd44f7",
+        "regexp_match.slt:21": "b3b501",
+        "regexp_match.slt:42": "b3b501",
     },
     "the function has Trino's meaning": {
         "array_agg.slt:465": "645f1b",
@@ -122,6 +141,18 @@ EXPLAINED = {
         "binary.slt:302": "ab9d04",
         "cardinality.slt:39": "47bf52",
         "cardinality.slt:86": "4c461d",
+        "array_remove.slt:584": "84c88c",
+        "array_remove.slt:599": "118366",
+        "array_sort.slt:21": "c8a944",
+        "array_sort.slt:151": "2da70b",
+        "array_sort.slt:219": "2b49b2",
+        "array_sort.slt:226": "e83b76",
+        "array_sort.slt:233": "1c0a1b",
+        "array_sort.slt:252": "c8a944",
+        "regexp_count.slt:122": "61c1c3",
+        "regexp_count.slt:242": "61c1c3",
+        "array_position.slt:168": "8ad4f9",
+        "array_position.slt:185": "3b6238",
     },
     "LIKE has no escape unless it names one, as in DuckDB": {
         "string_query.slt.part:292": "b8f751",
@@ -154,6 +185,8 @@ EXPLAINED = {
         "strings.slt:173": "38d215",
         "pg_compat_types.slt:30": "ca57be",
         "arith_date_date.slt:7": "70645e",
+        "cast_to_type.slt:89": "f19bf6",
+        "cast_to_type.slt:273": "f19bf6",
     },
     "two backslashes in a replacement are one, as in PostgreSQL": {
         "regexp_replace.slt:81": "aa9b27",
@@ -171,6 +204,20 @@ EXPLAINED = {
     "a date keeps the hours that are added to it, as in DuckDB": {
         "arith_date_interval.slt:13": "003ce7",
         "arith_date_interval.slt:29": "18e87c",
+    },
+    "a row in VALUES gives a column for each field, as in Trino": {
+        "aggregate.slt:8736": "dba010",
+    },
+    "the fields of rows are paired by position, as in Trino": {
+        "struct.slt:1120": "fa6613",
+        "struct.slt:1136": "a27421",
+        "struct.slt:1159": "9fa1fb",
+    },
+    "a range of dates has every one before its stop, as in DuckDB": {
+        "arrays_zip.slt:552": "42b392",
+    },
+    "base64 is padded, as in PostgreSQL": {
+        "encoding.slt:177": "cf9837",
     },
 }
 

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, Decimal128Array, Int64Array, UInt64Array};
 use datafusion::arrow::buffer::NullBuffer;
+use datafusion::arrow::compute::cast;
 use datafusion::arrow::compute::take;
 use datafusion::arrow::datatypes::{DataType, Decimal128Type, Int64Type};
 use datafusion::common::{Result, ScalarValue, internal_err};
@@ -163,8 +164,8 @@ impl Total {
         let rows = Vec::from_iter(0..totals.len());
         let nulls: NullBuffer = counts.iter().map(|count| *count > 0).collect();
         let fields = self.function.state_fields()?;
-        let totals = Decimal128Array::new(totals.into(), Some(nulls)).with_data_type(fields[0].data_type().clone());
-        let states: [ArrayRef; 2] = [Arc::new(totals), Arc::new(Int64Array::from(counts))];
+        let totals = Decimal128Array::new(totals.into(), Some(nulls)).with_data_type(DataType::Decimal128(38, 0));
+        let states: [ArrayRef; 2] = [cast(&totals, fields[0].data_type())?, Arc::new(Int64Array::from(counts))];
         let mut accumulator = self.function.create_groups_accumulator()?;
         accumulator.merge_batch(&states[..fields.len()], &rows, rows.len())?;
         accumulator.evaluate(EmitTo::All)
@@ -230,6 +231,10 @@ fn total_and_count(accumulator: &mut dyn Accumulator) -> Result<(i128, i64)> {
     match accumulator.state()?[..] {
         [ScalarValue::Decimal128(total, ..)] => Ok((total.unwrap_or(0), total.is_some().into())),
         [ScalarValue::Decimal128(total, ..), ScalarValue::Int64(Some(count))] => Ok((total.unwrap_or(0), count)),
+        // One beyond 128 bits is only found to be too large for prefix sums.
+        [ScalarValue::Decimal256(total, ..), ScalarValue::Int64(Some(count))] => {
+            Ok((total.unwrap_or_default().to_i128().unwrap_or(i128::MAX), count))
+        }
         _ => internal_err!("an exact sum has an unknown state"),
     }
 }

@@ -6,6 +6,7 @@ use itertools::Itertools;
 
 use super::function;
 use crate::cast::cast;
+use crate::error::invalid_query;
 use crate::lambda::{Lambda, call_kernel};
 use crate::ops::{NAN_FIRST, NAN_LAST, UNPADDED, check_orderable, has_key};
 use crate::{Call, Registry, Type, Typed, registry};
@@ -44,7 +45,14 @@ fn totals(registry: &mut Registry) {
     registry
         .aggregate("count", "The number of rows, or of values that are not NULL.")
         .lower("-> bigint", |_| Ok(function("count").call(vec![lit(1_i64)])))
-        .lower("T -> bigint", to("count"));
+        .lower("T -> bigint", to("count"))
+        .extension()
+        // The rows without a NULL. As a row, they also have their `DISTINCT`.
+        .lower("any, any... -> bigint", |Call { args, context, .. }| {
+            let has_null = args.iter().map(|arg| arg.expr.clone().is_null()).reduce(Expr::or).unwrap_or_default();
+            let row = crate::ops::key(crate::call("$row", args, context)?);
+            Ok(function("count").call(vec![when(!has_null, row).end()?]))
+        });
     registry.aggregate("count_if", "The number of values that are true.").lower("boolean -> bigint", |mut call| {
         let [test] = call.take()?;
         Ok(function("count").call(vec![when(test.expr, lit(true)).end()?]))
@@ -103,6 +111,14 @@ fn extremes(registry: &mut Registry) {
     registry.aggregate("arbitrary", "Any value that is not NULL.").alias("any_value").lower("T -> T", to("arbitrary"));
     registry.aggregate("first", "The first value in the call's order.").extension().lower("T -> T", to("first"));
     registry.aggregate("last", "The last value in the call's order.").extension().lower("T -> T", to("last"));
+    registry.aggregate("$nth", "").lower("T, bigint -> T", |mut call| {
+        let [value, position] = call.take()?;
+        if position.as_literal().is_none() {
+            return Err(invalid_query("without OVER, nth_value takes a constant position"));
+        }
+        let values = Typed::new(function("array_agg").call(vec![value.expr]), Type::array(value.ty));
+        Ok(crate::call("array_element", vec![values, position], call.context)?.expr)
+    });
 }
 
 fn collections(registry: &mut Registry) {
@@ -285,7 +301,20 @@ fn percentiles(registry: &mut Registry) {
     registry
         .aggregate("approx_percentile_cont", "About the value at a fraction of the way through the sorted values.")
         .extension()
-        .lower("double, double -> double", estimate);
+        .lower("double, double -> double", estimate)
+        .lower("double, double, double -> double", move |mut call| {
+            // A number of centroids.
+            call.args.pop();
+            estimate(call)
+        });
+    registry
+        .aggregate(
+            "approx_percentile_cont_with_weight",
+            "As approx_percentile_cont, with a weight before the fraction.",
+        )
+        .extension()
+        .lower("double, double, double -> double", estimate)
+        .lower("double, double, double, double -> double", estimate);
     registry.aggregate("approx_median", "About the middle value.").extension().lower("double -> double", |call| {
         Ok(function("approx_percentile").call([call.exprs(), vec![lit(1.), lit(0.5)]].concat()))
     });

@@ -36,6 +36,15 @@ const IMPORT: Kernel = Kernel::new("$import", in_canonical_layout).taking_any_la
 
 pub(crate) fn register(registry: &mut Registry) {
     registry.kernels(&[CAST, TRY_CAST, STRICT_CAST, IMPORT]);
+    for (name, description, kernel) in [
+        ("cast_to_type", "Casts the first argument to the type of the second.", CAST),
+        ("try_cast_to_type", "As cast_to_type, but NULL where that fails.", TRY_CAST),
+    ] {
+        registry.scalar(name, description).extension().lower("T, U -> U", move |mut call| {
+            let [value, _] = call.take()?;
+            Ok(convert(value, &call.returns, kernel, call.context)?.expr)
+        });
+    }
 }
 
 pub fn cast(value: Typed, to: &Type, context: &Context) -> Result<Typed> {

@@ -5,8 +5,9 @@ use std::fmt::Write;
 use arrow::array::ArrayRef;
 use chrono::format::{Item, Parsed, StrftimeItems};
 use chrono::{DateTime, FixedOffset};
-use datafusion::common::Result;
+use datafusion::common::{DataFusionError, Result};
 use datafusion::logical_expr::Expr;
+use itertools::Itertools;
 
 use super::calendar::{Civil, DAY, HOUR, MINUTE, SECOND};
 use super::column::out_of_range;
@@ -14,9 +15,9 @@ use super::field::Field;
 use super::literal::current;
 use super::moment::{Moment, NANOS_PER_MILLI};
 use super::pattern::Pattern;
-use super::{TIMES, TIMESTAMPS, format, parse, zoned};
+use super::{TIMES, TIMESTAMPS, Unit, format, parse, zoned};
 use crate::error::{invalid_query, invalid_value, not_supported, quoted};
-use crate::kernel::{Compiled, Run};
+use crate::kernel::{Compiled, Run, check_size};
 use crate::{Call, Invocation, Registry, Type, Typed, Zone};
 
 pub fn register(registry: &mut Registry) {
@@ -53,6 +54,56 @@ pub fn register(registry: &mut Registry) {
             .kernel(&format!("{step}, {ty} -> {ty}"), date_bin)
             .kernel(&format!("{step}, {ty}, {ty} -> {ty}"), date_bin);
         }
+    }
+    (registry.scalar("date_bin", "").extension())
+        .kernel("interval day to second, time(p) -> time(p)", date_bin)
+        .kernel("interval day to second, time(p), time(p) -> time(p)", date_bin);
+    for ty in ["date"].iter().chain(&TIMESTAMPS) {
+        for step in ["interval day to second", "interval year to month"] {
+            let signature = format!("{ty}, {ty}, {step} -> array({ty})");
+            registry.scalar("range", "").extension().kernel(&signature, |call| series(call, false)).expansive();
+            let inclusive = registry.scalar("generate_series", "").extension();
+            inclusive.kernel(&signature, |call| series(call, true)).expansive();
+        }
+    }
+    registry.scalar("$months_as_days", "").kernel("interval year to month -> interval day to second", |call| {
+        call.map1(|months: i32| Ok(i64::from(months) * 30 * DAY))
+    });
+    for (name, signature, run) in [
+        ("$add", "date, time(p)", (|call| call.map2(|date, time| on_date(date, time, 1))) as Run),
+        ("$add", "time(p), date", |call| call.map2(|time, date| on_date(date, time, 1))),
+        ("$subtract", "date, time(p)", |call| call.map2(|date, time| on_date(date, time, -1))),
+    ] {
+        registry.scalar(name, "").extension().kernel(&format!("{signature} -> timestamp(p)"), run);
+    }
+}
+
+fn on_date(date: Moment, time: Moment, sign: i128) -> Result<Moment> {
+    Moment::from_nanos(date.total_nanos() + sign * time.total_nanos(), Zone::UTC)
+        .ok_or_else(|| out_of_range(&Type::Date))
+}
+
+/// Unlike `sequence`, it is empty if the step leads away from the stop, and takes each step from the one before.
+fn series(call: &Invocation, includes_stop: bool) -> Result<ArrayRef> {
+    let steps = |start: Moment, stop: Moment, unit: Unit, step: i64| {
+        if step == 0 {
+            return Err(invalid_value("the step of a series must not be zero"));
+        }
+        let is_within = |at: &Moment| match (stop.total_nanos() - at.total_nanos()).signum() as i64 {
+            0 => includes_stop,
+            ahead => ahead == step.signum(),
+        };
+        let all = std::iter::successors(Some(start), |at| unit.add(*at, step)).take_while(is_within);
+        all.enumerate().map(|(n, at)| check_size(n * call.rows() * size_of::<Moment>()).map(|()| at)).collect()
+    };
+    let is_date = *call.arg_type(0) == Type::Date;
+    match call.arg_type(2) {
+        Type::IntervalYearMonth => call.map3(|start, stop, months: i32| steps(start, stop, Unit::Month, months.into())),
+        _ => call.map3::<_, _, _, Vec<Moment>>(|start, stop, millis: i64| match millis % DAY {
+            0 => steps(start, stop, Unit::Day, millis / DAY),
+            _ if is_date => Err(invalid_value("a series of dates must step by whole days")),
+            _ => steps(start, stop, Unit::Millisecond, millis),
+        }),
     }
 }
 
@@ -125,7 +176,7 @@ fn date_bin(call: &Invocation) -> Result<ArrayRef> {
         }
         let start = if in_months {
             let bins = super::calendar::months_between(origin.millis, at.millis).div_euclid(step);
-            let starts = [bins, bins - 1].map(|bins| super::Unit::Month.add(origin, bins * step));
+            let starts = [bins, bins - 1].map(|bins| Unit::Month.add(origin, bins * step));
             starts.into_iter().flatten().find(|start| start.total_nanos() <= at.total_nanos())
         } else {
             let into_bin = (at.total_nanos() - origin.total_nanos()).rem_euclid(i128::from(step) * 1_000_000);
@@ -141,11 +192,16 @@ fn register_conversions(registry: &mut Registry) {
             .extension()
             .kernel(&format!("{ty}, varchar -> varchar"), to_char);
     }
-    (registry.scalar("to_date", "Reads a date, perhaps by a format like to_char's.").extension())
-        .kernel("varchar -> date", in_utc)
-        .kernel("varchar, varchar -> date", by_format)
-        .kernel("timestamp(p) -> date", |call| call.map1(|at: Moment| Ok(at)))
-        .kernel("timestamp(p) with time zone -> date", |call| call.map1(|at: Moment| Ok(at)));
+    (registry
+        .scalar("to_date", "Reads a date, perhaps by the first format like to_char's that fits; or days since 1970.")
+        .extension())
+    .kernel("varchar -> date", in_utc)
+    .kernel("varchar, varchar... -> date", by_format)
+    .called_on_null()
+    .kernel("bigint -> date", ticks::<{ DAY * NANOS_PER_MILLI }>)
+    .kernel("double -> date", |call| call.map1(|days: f64| at_day(days).ok_or_else(|| out_of_range(&Type::Date))))
+    .kernel("timestamp(p) -> date", |call| call.map1(|at: Moment| Ok(at)))
+    .kernel("timestamp(p) with time zone -> date", |call| call.map1(|at: Moment| Ok(at)));
     let units: [(&str, &str, u8, Run); 5] = [
         ("to_timestamp", "A timestamp in UTC, from seconds since 1970 or from text.", 6, ticks::<1_000_000_000>),
         ("to_timestamp_seconds", "Like to_timestamp, from seconds.", 0, ticks::<1_000_000_000>),
@@ -159,9 +215,26 @@ fn register_conversions(registry: &mut Registry) {
             .kernel(&signature("bigint"), run)
             .kernel(&signature("double"), run)
             .kernel(&signature("varchar"), in_utc)
-            .kernel(&signature("varchar, varchar"), by_format)
-            .kernel(&signature("timestamp(p)"), |call| call.map1(|at: Moment| Ok(at)));
+            .kernel(&signature("varchar, varchar..."), by_format)
+            .called_on_null()
+            .kernel(&signature("timestamp(p)"), |call| call.map1(|at: Moment| Ok(at)))
+            .kernel(&signature("timestamp(p) with time zone"), |call| {
+                call.map1(|at: Moment| Ok(Moment { zone: Zone::UTC, ..at }))
+            });
     }
+    (registry.scalar("to_time", "Reads a time, perhaps by the first format that fits; or that of a timestamp."))
+        .extension()
+        .kernel("varchar -> time(9)", |call| {
+            call.map1(|text: &str| parse::time(text, 9).map(|written| written.local).ok_or_else(|| no_time(text)))
+        })
+        .kernel("varchar, varchar... -> time(9)", by_format)
+        .called_on_null()
+        .kernel("timestamp(p) -> time(p)", |call| call.map1(|at: Moment| Ok(at)))
+        .kernel("timestamp(p) with time zone -> time(p)", |call| call.map1(|at: Moment| Ok(at)));
+    registry.scalar("to_unixtime", "").extension().lower("varchar... -> double", |Call { args, context, .. }| {
+        let in_utc = vec![crate::call("to_timestamp", args, context)?, Typed::text("UTC")];
+        Ok(crate::call("to_unixtime", vec![crate::call("with_timezone", in_utc, context)?], context)?.expr)
+    });
 }
 
 fn ticks<const NANOS: i64>(call: &Invocation) -> Result<ArrayRef> {
@@ -178,11 +251,19 @@ fn ticks<const NANOS: i64>(call: &Invocation) -> Result<ArrayRef> {
     }
 }
 
+fn at_day(days: f64) -> Option<Moment> {
+    Moment::default().plus_millis((days as i64).checked_mul(DAY).filter(|_| days.is_finite())?)
+}
+
 fn in_utc(call: &Invocation) -> Result<ArrayRef> {
     call.map1(|text: &str| match parse::timestamp(text, 9) {
         Some(written) => Ok(Moment { zone: Zone::UTC, ..written.instant(Zone::UTC) }),
-        None => Err(invalid_value(format!("{} is no date or time", quoted(text)))),
+        None => Err(no_time(text)),
     })
+}
+
+fn no_time(text: &str) -> DataFusionError {
+    invalid_value(format!("{} is no date or time", quoted(text)))
 }
 
 enum Format {
@@ -199,7 +280,7 @@ impl Format {
         items.map(Self::Strftime).map_err(|_| invalid_value(format!("{} is not a format of strftime", quoted(text))))
     }
 
-    fn read(&self, text: &str) -> Option<Moment> {
+    fn read(&self, text: &str, is_time: bool) -> Option<Moment> {
         let items = match self {
             Self::Teradata(pattern) => return pattern.read(text, Zone::UTC),
             Self::Strftime(items) => items,
@@ -214,7 +295,10 @@ impl Format {
             parsed.set_minute(parsed.minute().unwrap_or(0).into()).ok()?;
         }
         let offset = parsed.offset().unwrap_or(0);
-        let local = parsed.to_naive_datetime_with_offset(offset).ok()?.and_utc();
+        let local = match is_time {
+            true => DateTime::UNIX_EPOCH.date_naive().and_time(parsed.to_naive_time().ok()?).and_utc(),
+            false => parsed.to_naive_datetime_with_offset(offset).ok()?.and_utc(),
+        };
         let nanos = local.timestamp_subsec_nanos() as i32 % NANOS_PER_MILLI as i32;
         Some(Moment::utc(local.timestamp_millis() - i64::from(offset) * SECOND).with_nanos(nanos))
     }
@@ -239,11 +323,24 @@ fn to_char(call: &Invocation) -> Result<ArrayRef> {
     call.write2(|out, at, format| formats.get(format)?.write(out, at))
 }
 
+/// By the first format that fits. One that is NULL is passed over.
 fn by_format(call: &Invocation) -> Result<ArrayRef> {
     // By itself `%f` counts nanoseconds, so that `01.5` would be a second and five of them.
-    let mut formats = Compiled::new(call, 1, |format| match format.contains("%Z") {
+    let mut compiled = Compiled::of_several(call, |format| match format.contains("%Z") {
         true => Err(not_supported("reading the name of a zone by %Z, which would be skipped,")),
         false => Format::compile(&format.replace(".%f", "%.f")),
     });
-    call.map2(|text, format| formats.get(format)?.read(text).ok_or_else(|| format::mismatch(text, format)))
+    let (texts, is_time) = (call.column::<&str>(0)?, matches!(call.returns(), Type::Time(_)));
+    let formats: Vec<_> = (1..call.arg_count()).map(|position| call.column::<&str>(position)).try_collect()?;
+    call.collect(|row| {
+        let (Some(text), mut last) = (texts.get(row), None) else { return Ok(None) };
+        for format in formats.iter().filter_map(|formats| formats.get(row)) {
+            match compiled.get(format) {
+                Ok(compiled) if let Some(moment) = compiled.read(text, is_time) => return Ok(Some(moment)),
+                Err(error) if formats.len() == 1 => return Err(error),
+                _ => last = Some(format),
+            }
+        }
+        last.map_or(Ok(None), |format| Err(format::mismatch(text, format)))
+    })
 }

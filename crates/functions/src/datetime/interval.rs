@@ -91,13 +91,23 @@ fn unit_word(cursor: &mut Cursor) -> Option<Unit> {
     })
 }
 
+/// An interval in words that has both months and less, as one of each.
+pub fn mixed_interval(text: &str, negative: bool) -> Option<[Typed; 2]> {
+    let Span { months: Some(months), millis: Some(millis) } = Span::of_words(text)? else { return None };
+    let part = |amount: i64, unit| interval(&amount.to_string(), negative, Some(unit), None).ok();
+    Some([part(months, Unit::Month)?, part(millis, Unit::Millisecond)?])
+}
+
 /// `INTERVAL [-] 'text' from TO to`. Without `from`, the text names its own units.
 pub fn interval(text: &str, negative: bool, from: Option<Unit>, to: Option<Unit>) -> Result<Typed> {
     let span = from.map_or_else(|| Span::of_words(text), |from| Span::of_fields(text, from, to.unwrap_or(from)));
     let sign = if negative { -1 } else { 1 };
     let typed = match span.unwrap_or_default() {
         Span { months: Some(_), millis: Some(_) } => {
-            return Err(not_supported(format!("an interval of both months and days or less, as {} is,", quoted(text))));
+            return Err(not_supported(format!(
+                "but to move a time, an interval of both months and days or less, as {} is,",
+                quoted(text)
+            )));
         }
         Span { months: Some(months), .. } => (months.checked_mul(sign).and_then(|months| months.try_into().ok()))
             .map(|months| Typed::new(lit(ScalarValue::IntervalYearMonth(Some(months))), Type::IntervalYearMonth)),

@@ -23,7 +23,7 @@ mod zoned;
 
 pub use cast::{can_cast, cast, cast_type, display, is_temporal, read_strictly, try_read};
 pub use column::key;
-pub use interval::interval;
+pub use interval::{interval, mixed_interval};
 pub use literal::literal;
 pub use moment::Moment;
 pub(crate) use preimage::preimage;

@@ -7,7 +7,17 @@ use super::moment::{Moment, NANOS_PER_MILLI};
 use crate::types::offset_text;
 
 /// Appends a number with at least `width` digits.
+#[inline]
 pub fn number(out: &mut String, value: i64, width: usize) {
+    let mut two_digits = |n: i64| out.extend([n / 10, n % 10].map(|digit| char::from(b'0' + (digit as u8 & 15))));
+    match (value, width) {
+        (0..100, 2) => two_digits(value),
+        (0..10_000, 4) => [value / 100, value % 100].into_iter().for_each(two_digits),
+        _ => any_number(out, value, width),
+    }
+}
+
+fn any_number(out: &mut String, value: i64, width: usize) {
     let mut buffer = itoa::Buffer::new();
     let digits = buffer.format(value.unsigned_abs());
     if value < 0 {

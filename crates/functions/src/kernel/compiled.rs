@@ -25,6 +25,11 @@ impl<'a, T: Any + Send + Sync, F: Fn(&str) -> Result<T>> Compiled<'a, T, F> {
         Self { call, is_constant: call.is_constant(position), compile, constant: None, kept: HashMap::new() }
     }
 
+    /// For the texts of any arguments.
+    pub fn of_several(call: &'a Invocation<'a>, compile: F) -> Self {
+        Self { call, is_constant: false, compile, constant: None, kept: HashMap::new() }
+    }
+
     #[inline]
     pub fn get(&mut self, text: &'a str) -> Result<&T> {
         if !self.is_constant {

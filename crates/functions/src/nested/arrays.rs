@@ -191,12 +191,19 @@ pub(super) fn side_by_side(call: &Invocation, count: usize) -> Result<(Shape, Ve
     let all: Vec<Lists> = (0..count).map(|position| Lists::arg(call, position)).try_collect()?;
     let longest = |row| all.iter().try_fold(0, |longest, lists| Some(lists.get(row)?.len().max(longest)));
     let shape = Shape::new((0..call.rows()).map(longest))?;
-    let padded = |lists: &Lists| {
-        let row = |row| Some(lists.get(row)?.chain(std::iter::repeat(NO_ELEMENT)).take(shape.get(row)?.len()));
-        gather(&lists.values, &(0..call.rows()).filter_map(row).flatten().collect_vec())
-    };
-    let columns = all.iter().map(padded).try_collect()?;
+    let columns = padded(&all, &shape)?;
     Ok((shape, columns))
+}
+
+/// The elements of each, with NULLs up to the lengths of `shape`.
+pub(super) fn padded(all: &[Lists], shape: &Shape) -> Result<Vec<ArrayRef>> {
+    let column = |lists: &Lists| {
+        let row = |(row, range): (usize, Option<Range<usize>>)| {
+            Some(lists.get(row).unwrap_or(0..0).chain(std::iter::repeat(NO_ELEMENT)).take(range?.len()))
+        };
+        gather(&lists.values, &shape.ranges().enumerate().filter_map(row).flatten().collect_vec())
+    };
+    all.iter().map(column).collect()
 }
 
 pub(super) fn joined_type(args: &[Typed], _: &Context) -> Result<Type> {

@@ -1,16 +1,16 @@
 //! PostgreSQL's and DataFusion's names for functions of arrays and rows. Trino has none of them.
 
-use arrow::array::ArrayRef;
+use arrow::array::{ArrayRef, new_null_array};
 use datafusion::common::Result;
 use datafusion::logical_expr::Expr;
 use itertools::Itertools;
 
 use super::generate::Series;
-use super::lists::Lists;
+use super::lists::{Lists, Shape, element_type};
 use super::search::{Found, find};
 use super::{arrays, generate, row_array, rows};
 use crate::error::invalid_query;
-use crate::{Call, Context, Invocation, Registry, RowField, Type, Typed};
+use crate::{Call, Context, Invocation, Registry, RowField, Type, Typed, ops};
 
 pub fn register(registry: &mut Registry) {
     for (name, description, signature) in [
@@ -38,6 +38,9 @@ pub fn register(registry: &mut Registry) {
         &["varchar, varchar -> array(varchar)"],
         split,
     );
+    (registry.scalar("string_to_array", "").extension())
+        .kernel("varchar, varchar, varchar -> array(varchar)", split_with_nulls)
+        .called_on_null();
     registry
         .scalar("make_array", "As ARRAY[...].")
         .extension()
@@ -54,24 +57,17 @@ pub fn register(registry: &mut Registry) {
     for signature in ["array(T), varchar -> varchar", "array(T), varchar, varchar -> varchar"] {
         joining = joining.kernel(signature, arrays::join).returns(arrays::joined_type).expansive();
     }
-    register_aliases(registry);
+    register_maps_and_rows(registry);
+    for (name, aliases) in ALIASES {
+        aliases.iter().fold(registry.scalar(name, ""), |function, alias| function.alias(alias));
+    }
     for parameters in ["bigint", "bigint, bigint", "bigint, bigint, bigint"] {
         let signature = format!("{parameters} -> array(bigint)");
-        let range = registry.scalar("range", "The integers from 0 or a start up to before a stop, by a step.");
+        let range = registry.scalar("range", "The integers or times from 0 or a start up to before a stop, by a step.");
         range.extension().kernel(&signature, |call| series(call, false)).expansive();
         let inclusive = registry.scalar("generate_series", "As range, but with the stop.");
         inclusive.extension().kernel(&signature, |call| series(call, true)).expansive();
     }
-    registry
-        .scalar("struct", "A row whose fields are named c0, c1 and so on.")
-        .extension()
-        .kernel("any... -> any", rows::make_row)
-        .called_on_null()
-        .returns(|args, _| {
-            let field =
-                |(position, arg): (usize, &Typed)| RowField { name: Some(format!("c{position}")), ty: arg.ty.clone() };
-            Ok(Type::Row(args.iter().enumerate().map(field).collect()))
-        });
     registry
         .scalar("named_struct", "A row, from a constant name and a value for each field.")
         .extension()
@@ -80,22 +76,107 @@ pub fn register(registry: &mut Registry) {
         .returns(named_type);
 }
 
-fn register_aliases(registry: &mut Registry) {
-    for (name, alias) in [
-        ("array_append", "list_append"),
-        ("array_prepend", "list_prepend"),
-        ("array_concat", "array_cat"),
-        ("array_concat", "list_concat"),
-        ("array_has", "array_contains"),
-        ("array_has", "list_contains"),
-        ("array_has", "list_has"),
-        ("array_length", "list_length"),
-        ("array_reverse", "list_reverse"),
-        ("array_to_string", "list_to_string"),
-        ("make_array", "make_list"),
-    ] {
-        registry.scalar(name, "").alias(alias);
+/// The other names of each function.
+const ALIASES: [(&str, &[&str]); 35] = [
+    ("array_add", &["list_add"]),
+    ("array_append", &["list_append", "array_push_back", "list_push_back"]),
+    ("array_avg", &["list_avg"]),
+    ("array_concat", &["array_cat", "list_cat", "list_concat"]),
+    ("array_dims", &["list_dims"]),
+    ("array_distance", &["list_distance"]),
+    ("array_distinct", &["list_distinct"]),
+    ("array_element", &["array_extract", "list_extract"]),
+    ("array_except", &["list_except"]),
+    ("array_has", &["array_contains", "list_contains", "list_has"]),
+    ("array_indexof", &["list_indexof", "list_position"]),
+    ("array_intersect", &["list_intersect"]),
+    ("array_length", &["list_length"]),
+    ("array_max", &["list_max"]),
+    ("array_ndims", &["list_ndims"]),
+    ("array_normalize", &["list_normalize"]),
+    ("array_positions", &["list_positions"]),
+    ("array_prepend", &["list_prepend", "array_push_front", "list_push_front"]),
+    ("array_product", &["list_product"]),
+    ("array_remove_all", &["list_remove_all"]),
+    ("array_remove_n", &["list_remove_n"]),
+    ("array_repeat", &["list_repeat"]),
+    ("array_replace", &["list_replace"]),
+    ("array_replace_all", &["list_replace_all"]),
+    ("array_replace_n", &["list_replace_n"]),
+    ("array_reverse", &["list_reverse"]),
+    ("array_scale", &["list_scale"]),
+    ("array_sort", &["list_sort"]),
+    ("array_subtract", &["list_subtract"]),
+    ("array_sum", &["list_sum"]),
+    ("array_to_string", &["list_to_string", "list_join"]),
+    ("array_union", &["list_union"]),
+    ("arrays_zip", &["list_zip"]),
+    ("make_array", &["make_list"]),
+    ("string_to_array", &["string_to_list"]),
+];
+
+fn register_maps_and_rows(registry: &mut Registry) {
+    let of_pairs = |Call { args, context, .. }: Call| Ok(map_of_pairs(&args, context)?.expr);
+    for name in ["make_map", "map"] {
+        (registry.scalar(name, "A map from a key, its value, the next key and so on.").extension())
+            .lower("any, any... -> any", of_pairs)
+            .returns(|args, context| Ok(map_of_pairs(args, context)?.ty));
     }
+    registry.scalar("make_map", "").extension().lower("-> map(unknown, unknown)", of_pairs);
+    (registry.scalar("map_extract", "An array of the value of a key, which is NULL if the key is missing."))
+        .extension()
+        .lower("map(K, V), K -> array(V)", |Call { args, context, .. }| {
+            let is_given = ops::not(ops::is_null(args[0].clone()), context)?;
+            let value = crate::call("$array", vec![crate::call("element_at", args, context)?], context)?;
+            Ok(ops::if_then(is_given, value, None, context)?.expr)
+        });
+    (registry.scalar("get_field", "The field of a row that a constant names.").extension())
+        .lower("any, varchar... -> any", |call| Ok(named_field(&call.args)?.expr))
+        .returns(|args, _| Ok(named_field(args)?.ty));
+    (registry.scalar("arrays_zip", "As zip, with fields named 1, 2 and so on. A NULL array counts as empty."))
+        .extension()
+        .kernel("any... -> any", zip)
+        .called_on_null()
+        .returns(|args, _| {
+            let field = |(arg, number): (&Typed, usize)| match &arg.ty {
+                Type::Array(_) | Type::Unknown => {
+                    Ok(RowField { name: Some(number.to_string()), ty: element_type(&arg.ty).clone() })
+                }
+                other => Err(invalid_query(format!("arrays_zip takes arrays, not {other}"))),
+            };
+            Ok(Type::array(Type::Row(args.iter().zip(1..).map(field).try_collect()?)))
+        });
+}
+
+fn map_of_pairs(args: &[Typed], context: &Context) -> Result<Typed> {
+    if args.len() % 2 == 1 {
+        return Err(invalid_query("a map takes two arrays, or a value after each key"));
+    }
+    let array = |first| crate::call("$array", args.iter().skip(first).step_by(2).cloned().collect(), context);
+    crate::call("map", vec![array(0)?, array(1)?], context)
+}
+
+fn named_field(args: &[Typed]) -> Result<Typed> {
+    args[1..].iter().try_fold(args[0].clone(), |row, name| {
+        let name = name.as_literal().and_then(|name| name.try_as_str().flatten());
+        let is_it = |field: &RowField| field.name.as_deref().zip(name).is_some_and(|(a, b)| a.eq_ignore_ascii_case(b));
+        match if let Type::Row(fields) = &row.ty { fields.iter().position(is_it) } else { None } {
+            Some(index) => rows::field(row, index),
+            None => Err(invalid_query(format!("get_field takes the constant name of a field of {}", row.ty))),
+        }
+    })
+}
+
+fn zip(call: &Invocation) -> Result<ArrayRef> {
+    let lists = |position| match call.arg_type(position) {
+        Type::Unknown => Lists::new(&new_null_array(&Type::array(Type::Unknown).to_arrow(), 1)),
+        _ => Lists::arg(call, position),
+    };
+    let all: Vec<Lists> = (0..call.arg_count()).map(lists).try_collect()?;
+    let longest = |row| all.iter().filter_map(|lists| Some(lists.get(row)?.len())).max();
+    let shape = Shape::new((0..call.rows()).map(longest))?;
+    let fields = arrays::padded(&all, &shape)?;
+    shape.list(row_array(element_type(call.returns()), fields, None)?)
 }
 
 fn has(call: &Invocation) -> Result<ArrayRef> {
@@ -104,13 +185,22 @@ fn has(call: &Invocation) -> Result<ArrayRef> {
 }
 
 fn split(call: &Invocation) -> Result<ArrayRef> {
-    call.map2(|text: &str, delimiter: &str| {
-        Ok(match (text, delimiter) {
-            ("", _) => vec![],
-            (_, "") => vec![text],
-            _ => text.split(delimiter).collect(),
-        })
+    call.map2(|text, delimiter| Ok(parts(text, delimiter)))
+}
+
+/// The third argument is the text that stands for NULL.
+fn split_with_nulls(call: &Invocation) -> Result<ArrayRef> {
+    call.map3(|text, delimiter, null: Option<&str>| {
+        Ok(parts(text, delimiter).into_iter().map(|part| Some(part).filter(|_| Some(part) != null)).collect_vec())
     })
+}
+
+fn parts<'a>(text: &'a str, delimiter: &str) -> Vec<&'a str> {
+    match (text, delimiter) {
+        ("", _) => vec![],
+        (_, "") => vec![text],
+        _ => text.split(delimiter).collect(),
+    }
 }
 
 fn series(call: &Invocation, includes_stop: bool) -> Result<ArrayRef> {
@@ -144,7 +234,7 @@ fn named_struct(call: &Invocation) -> Result<ArrayRef> {
 fn concat_as_postgres(Call { args, returns, context }: Call) -> Result<Expr> {
     let empty = crate::cast::cast(crate::call("$array", Vec::new(), context)?, &returns, context)?;
     let as_array = |arg: Typed| match arg.ty == returns {
-        true => crate::ops::coalesce(vec![arg, empty.clone()], context),
+        true => ops::coalesce(vec![arg, empty.clone()], context),
         false => crate::call("$array", vec![arg], context),
     };
     let arrays = args.iter().cloned().map(as_array).chain([Ok(empty.clone())]).try_collect()?;
@@ -152,6 +242,6 @@ fn concat_as_postgres(Call { args, returns, context }: Call) -> Result<Expr> {
     if args.iter().any(|arg| arg.ty != returns) {
         return Ok(joined.expr);
     }
-    let has_any = crate::ops::not(crate::ops::is_null(crate::ops::coalesce(args, context)?), context)?;
-    Ok(crate::ops::if_then(has_any, joined, None, context)?.expr)
+    let has_any = ops::not(ops::is_null(ops::coalesce(args, context)?), context)?;
+    Ok(ops::if_then(has_any, joined, None, context)?.expr)
 }

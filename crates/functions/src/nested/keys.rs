@@ -42,7 +42,10 @@ impl Keys {
 
     /// Of values that are keys already.
     pub fn encode(keys: &ArrayRef) -> Result<Self> {
-        let order = SortOptions { descending: false, nulls_first: false };
+        Self::in_order(keys, SortOptions { descending: false, nulls_first: false })
+    }
+
+    pub fn in_order(keys: &ArrayRef, order: SortOptions) -> Result<Self> {
         let converter = RowConverter::new(vec![SortField::new_with_options(keys.data_type().clone(), order)])?;
         Ok(Self(converter.convert_columns(std::slice::from_ref(keys))?))
     }

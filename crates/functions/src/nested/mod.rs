@@ -3,15 +3,18 @@
 //! Nearly every function here first works out from offsets which elements make up each result, and then copies them
 //! all with one `take`. So it is written once for every type of element.
 
+mod arithmetic;
 mod arrays;
 mod cast;
 mod compare;
+mod dimensions;
 mod extensions;
 mod generate;
 mod higher_order;
 mod keys;
 pub mod lists;
 mod maps;
+mod matching;
 mod order;
 mod picking;
 mod rows;
@@ -40,4 +43,7 @@ pub fn register(registry: &mut Registry) {
     vectors::register(registry);
     extensions::register(registry);
     picking::register(registry);
+    matching::register(registry);
+    arithmetic::register(registry);
+    dimensions::register(registry);
 }

@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::ops::Range;
 
 use arrow::array::{Array, ArrayData, ArrayRef, AsArray, Float32Array, Float64Array, make_array};
+use arrow::compute::SortOptions;
 use arrow::datatypes::{DataType, Int32Type};
 use datafusion::common::Result;
 use itertools::Itertools;
@@ -21,6 +22,10 @@ pub fn register(registry: &mut Registry) {
         .kernel("array(T) -> array(T)", sort)
         .returns(|args, _| orderable(&args[0].ty))
         .kernel("array(T), function(T, T, integer) -> array(T)", sort_by_comparator);
+    for signature in ["array(T), varchar -> array(T)", "array(T), varchar, varchar -> array(T)"] {
+        (registry.scalar("array_sort", "").extension().kernel(signature, sort_as_told))
+            .returns(|args, _| orderable(&args[0].ty));
+    }
     registry.scalar("array_min", "The least element, or NULL if any is.").kernel("array(T) -> T", min).returns(element);
     registry
         .scalar("array_max", "The greatest element, or NULL if any is.")
@@ -35,6 +40,23 @@ fn orderable(ty: &Type) -> Result<Type> {
 fn sort(call: &Invocation) -> Result<ArrayRef> {
     let lists = Lists::arg(call, 0)?;
     Keys::new(&lists.values, element_type(call.returns()))?.sort(&lists, call.rows())?.list(&lists.values)
+}
+
+/// By 'ASC' or 'DESC', and 'NULLS FIRST' or 'NULLS LAST'.
+fn sort_as_told(call: &Invocation) -> Result<ArrayRef> {
+    let says = |position: usize, [no, yes]: [&str; 2]| match if position < call.arg_count() {
+        call.constant::<&str>(position)?
+    } else {
+        Some(no)
+    } {
+        Some(word) if word.eq_ignore_ascii_case(yes) => Ok(true),
+        Some(word) if word.eq_ignore_ascii_case(no) => Ok(false),
+        _ => Err(invalid_value(format!("array_sort takes the constant '{no}' or '{yes}'"))),
+    };
+    let order = SortOptions::new(says(1, ["ASC", "DESC"])?, says(2, ["NULLS LAST", "NULLS FIRST"])?);
+    let lists = Lists::arg(call, 0)?;
+    let keys = Keys::in_order(&key_array(&lists.values, element_type(call.returns()))?, order)?;
+    keys.sort(&lists, call.rows())?.list(&lists.values)
 }
 
 fn min(call: &Invocation) -> Result<ArrayRef> {

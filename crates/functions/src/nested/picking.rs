@@ -7,8 +7,9 @@ use std::ops::Range;
 use arrow::array::{Array, ArrayRef};
 use datafusion::common::Result;
 
-use super::keys::Keys;
 use super::lists::{Lists, NO_ELEMENT, Picks, concatenate, gather, null_test};
+use crate::error::invalid_value;
+use crate::kernel::check_size;
 use crate::{Invocation, Registry};
 
 pub fn register(registry: &mut Registry) {
@@ -29,13 +30,12 @@ pub fn register(registry: &mut Registry) {
     define("array_pop_front", "list_pop_front", "Without the first element.", of_one, pop_front);
     define("array_pop_back", "list_pop_back", "Without the last element.", of_one, pop_back);
     define("array_compact", "list_compact", "Without the NULLs.", of_one, compact);
-    define(
-        "array_remove_all",
-        "list_remove_all",
-        "Without the elements that are not distinct from the value. NULL if the value is.",
-        "array(T), T -> array(T)",
-        remove_all,
-    );
+    define("array_slice", "list_slice", "", "array(T), bigint, bigint, bigint -> array(T)", slice_by_steps);
+    let resizing = "Cut off at a length, or filled up to it with NULL or a value.";
+    for signature in ["array(T), bigint -> array(T)", "array(T), bigint, T -> array(T)"] {
+        let definition = registry.scalar("array_resize", resizing).alias("list_resize").extension();
+        definition.kernel(signature, resize).called_on_null().expansive();
+    }
     registry.scalar("array_empty", "").alias("empty");
 }
 
@@ -53,6 +53,38 @@ fn slice(call: &Invocation) -> Result<ArrayRef> {
         Some(clamped(first)..clamped(last.saturating_add(1)))
     })?
     .list(&lists.values)
+}
+
+/// With a negative step, from the first position down to the second.
+fn slice_by_steps(call: &Invocation) -> Result<ArrayRef> {
+    let (lists, [firsts, lasts, steps]) = (Lists::arg(call, 0)?, [1, 2, 3].map(|at| call.column::<i64>(at)));
+    let (firsts, lasts, steps) = (firsts?, lasts?, steps?);
+    let input = |row| Some((lists.get(row)?, firsts.get(row)?, lasts.get(row)?, steps.get(row)?));
+    let picks = Picks::collect(call.rows(), input, |(range, first, last, step), indices| {
+        let clamped = |index: i64| index.clamp(range.start.into(), range.end.into()) as u32;
+        let (first, last, stride) = (index_of(&range, first), index_of(&range, last), step.unsigned_abs() as usize);
+        match step {
+            0 => return Err(invalid_value("the step of a slice must not be zero")),
+            1.. => indices.extend((clamped(first)..clamped(last.saturating_add(1))).step_by(stride)),
+            _ => indices.extend((clamped(last)..clamped(first.saturating_add(1))).rev().step_by(stride)),
+        }
+        Ok(())
+    })?;
+    picks.list(&lists.values)
+}
+
+fn resize(call: &Invocation) -> Result<ArrayRef> {
+    let (lists, lengths) = (Lists::arg(call, 0)?, call.column::<i64>(1)?);
+    let fillers = (call.arg_count() > 2).then(|| call.raw(2));
+    let filler = |row: usize| fillers.map_or(NO_ELEMENT, |all| (lists.values.len() + row.min(all.len() - 1)) as u32);
+    let input = |row| Some((lists.get(row)?, lengths.get(row)?, filler(row)));
+    let picks = Picks::collect(call.rows(), input, |(range, length, filler), indices| {
+        let length = usize::try_from(length).map_err(|_| invalid_value("a length must not be negative"))?;
+        check_size((indices.len() + length).saturating_mul(size_of::<u64>()))?;
+        indices.extend(range.chain(std::iter::repeat(filler)).take(length));
+        Ok(())
+    })?;
+    picks.list(&concatenate(&[&lists.values].into_iter().chain(fillers).collect::<Vec<_>>())?)
 }
 
 fn element(call: &Invocation) -> Result<ArrayRef> {
@@ -93,15 +125,4 @@ fn compact(call: &Invocation) -> Result<ArrayRef> {
     let lists = Lists::arg(call, 0)?;
     let is_null = null_test(&lists.values);
     Picks::of(call.rows(), |row| Some(lists.get(row)?.filter(|&index| !is_null(index as usize))))?.list(&lists.values)
-}
-
-fn remove_all(call: &Invocation) -> Result<ArrayRef> {
-    let (lists, values) = (Lists::arg(call, 0)?, call.raw(1));
-    let (keys, is_null) = (&Keys::new(&concatenate(&[&lists.values, values])?, call.arg_type(1))?, null_test(values));
-    Picks::of(call.rows(), |row| {
-        let at = Some(row.min(values.len() - 1)).filter(|&at| !is_null(at))?;
-        let unwanted = keys.get((lists.values.len() + at) as u32);
-        Some(lists.get(row)?.filter(move |&index| keys.get(index) != unwanted))
-    })?
-    .list(&lists.values)
 }

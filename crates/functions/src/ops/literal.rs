@@ -7,7 +7,7 @@ use crate::cast::cast_scalar;
 use crate::cast::text::parse_decimal;
 use crate::error::{invalid_query, quoted};
 use crate::types::MAX_DECIMAL_PRECISION;
-use crate::{Context, Type, Typed};
+use crate::{Context, Type, Typed, datetime};
 
 pub fn null() -> Typed {
     Typed::new(lit(ScalarValue::Null), Type::Unknown)
@@ -49,6 +49,12 @@ pub fn number(token: &str) -> Result<Typed> {
         None => text.parse().ok().map(integer).or_else(|| exact(&text)),
     };
     number.ok_or_else(|| invalid_query(format!("{} is not a number, or has more than 38 digits", quoted(token))))
+}
+
+/// The number, date, time or interval that a text spells.
+pub fn spelled(text: &str) -> Option<Typed> {
+    let time = || ["date", "timestamp", "time"].into_iter().find_map(|kind| datetime::literal(kind, text).ok());
+    number(text).ok().or_else(time).or_else(|| datetime::interval(text, false, None, None).ok())
 }
 
 /// `DECIMAL '1.50'`, which has as many digits as are written.

@@ -31,7 +31,7 @@ pub fn unify(values: Vec<Typed>, what: &str, context: &Context) -> Result<(Vec<E
 
 /// Values of one type that compare as the given ones do, but need not look like them.
 pub fn comparands(values: Vec<Typed>, context: &Context) -> Result<Vec<Typed>> {
-    let values = read_text(values, |_| true, context)?;
+    let values = with_one_kind_of_interval(read_text(values, |_| true, context)?, context)?;
     let ty = supertype(&values, context).map_err(|(a, b)| invalid_query(format!("cannot compare {a} with {b}")))?;
     let convert = |value: Typed, to: &Type| cast(value, to, context);
     match ty {
@@ -53,6 +53,16 @@ pub fn comparands(values: Vec<Typed>, context: &Context) -> Result<Vec<Typed>> {
         }
         _ => values.into_iter().map(|value| convert(value, &ty)).collect(),
     }
+}
+
+/// An extension: beside an interval of days, a month has 30, as in PostgreSQL and DuckDB.
+fn with_one_kind_of_interval(values: Vec<Typed>, context: &Context) -> Result<Vec<Typed>> {
+    let has_days = values.iter().any(|value| value.ty == Type::IntervalDayTime);
+    let in_days = |value: Typed| match value.ty {
+        Type::IntervalYearMonth if has_days => crate::call("$months_as_days", vec![value], context),
+        _ => Ok(value),
+    };
+    values.into_iter().map(in_days).collect()
 }
 
 pub fn is_unpadded(ty: &Type) -> bool {

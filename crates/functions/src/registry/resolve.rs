@@ -9,9 +9,11 @@ use super::{Body, Call, Function, Overload, registry};
 use crate::cast::coerce;
 use crate::error::{error, invalid_query};
 use crate::lambda::{Lambda, call_kernel};
+use crate::ops::literal;
 use crate::types::can_coerce;
 use crate::{Context, Type, Typed};
 
+#[derive(Clone)]
 pub enum Argument {
     Value(Typed),
     /// Its body can be bound only once the other arguments have given its parameters their types.
@@ -33,8 +35,10 @@ pub fn call(name: &str, args: Vec<Typed>, context: &Context) -> Result<Typed> {
 pub fn call_with_lambdas(name: &str, args: Vec<Argument>, context: &Context, bind_lambda: BindLambda) -> Result<Typed> {
     let function = registry().get(name).ok_or_else(|| not_found(name))?;
     let mut lambdas = Lambdas { bind: bind_lambda, bound: Vec::new() };
-    let (overload, fit) =
-        choose(function, &args, &mut lambdas, context)?.ok_or_else(|| no_fit(name, function, &args))?;
+    let (overload, fit, args) = match choose(function, &args, &mut lambdas, context)? {
+        Some((overload, fit)) => (overload, fit, args),
+        None => with_text_read(function, &args, &mut lambdas, context)?.ok_or_else(|| no_fit(name, function, &args))?,
+    };
     let convert = |(position, (arg, ty)): (usize, (Argument, Type))| match (arg, &ty) {
         (Argument::Value(value), _) => coerce(value, &ty, context),
         (Argument::Lambda { .. }, Type::Function(parameters, result)) => {
@@ -100,6 +104,30 @@ fn choose<'a>(
         }
         if best.is_some() {
             return Ok(best);
+        }
+    }
+    Ok(None)
+}
+
+/// An extension: where no overload takes them as text, as few literals as possible stand for the values that they spell.
+fn with_text_read<'a>(
+    function: &'a Function,
+    args: &[Argument],
+    lambdas: &mut Lambdas,
+    context: &Context,
+) -> Result<Option<(&'a Overload, Fit, Vec<Argument>)>> {
+    const MAX_READ: usize = 4;
+    let spelled = args.iter().enumerate().filter_map(|(position, arg)| match arg {
+        Argument::Value(value @ Typed { ty: Type::Varchar(_), .. }) => {
+            Some((position, literal::spelled(value.as_literal()?.try_as_str()??)?))
+        }
+        _ => None,
+    });
+    for read in spelled.take(MAX_READ).powerset().skip(1) {
+        let mut args = args.to_vec();
+        read.into_iter().for_each(|(position, value)| args[position] = Argument::Value(value));
+        if let Some((overload, fit)) = choose(function, &args, lambdas, context)? {
+            return Ok(Some((overload, fit, args)));
         }
     }
     Ok(None)

@@ -111,6 +111,12 @@ pub fn pad<const LEFT: bool>(out: &mut String, text: &str, target: i64, filling:
 }
 
 fn replace(call: &Invocation) -> Result<ArrayRef> {
+    if call.arg_count() == 3
+        && let (Some(&[old]), Some(&[new])) =
+            (call.constant(1)?.map(str::as_bytes), call.constant(2)?.map(str::as_bytes))
+    {
+        return replace_byte(call, old, new);
+    }
     let constant = call.constant::<&str>(1)?.map(Finder::new);
     let replace = |out: &mut String, mut text: &str, old: &str, new: &str| {
         if old.is_empty() {
@@ -125,4 +131,14 @@ fn replace(call: &Invocation) -> Result<ArrayRef> {
         append(out, text)
     };
     if call.arg_count() == 2 { call.write2(|out, text, old| replace(out, text, old, "")) } else { call.write3(replace) }
+}
+
+/// One ASCII character for another needs no search.
+fn replace_byte(call: &Invocation, old: u8, new: u8) -> Result<ArrayRef> {
+    let mut bytes = Vec::new();
+    call.write1(|out, text: &str| {
+        bytes.clear();
+        bytes.extend(text.bytes().map(|byte| if byte == old { new } else { byte }));
+        out.push_str(std::str::from_utf8(&bytes).expect("only ASCII has changed"));
+    })
 }

@@ -1,6 +1,5 @@
 //! String functions that Trino does not have, or not with these arguments, as PostgreSQL and DataFusion spell them.
 
-use arrow::array::ArrayRef;
 use data_encoding::{BASE64, HEXLOWER};
 use datafusion::common::Result;
 use datafusion::logical_expr::Expr;
@@ -8,13 +7,12 @@ use itertools::Itertools;
 use sha2::{Digest, Sha224, Sha384};
 
 use super::encoding::Base;
-use super::regexp::{self, Regexp};
 use super::slice::{after, first};
 use super::{char_count, compose, hash, require, search, size, transform};
 use crate::cast::cast;
 use crate::error::{invalid_value, quoted};
 use crate::kernel::{Run, check_size};
-use crate::{Call, Invocation, Registry, Type, Typed};
+use crate::{Call, Registry, Type, Typed};
 
 pub fn register(registry: &mut Registry) {
     for (name, description, signature, run) in PARTS.iter().chain(&MEASURES).chain(&BYTES) {
@@ -48,7 +46,7 @@ pub fn register(registry: &mut Registry) {
         .scalar("concat_ws", "")
         .extension()
         .lower("varchar, any... -> varchar", |call| of_texts("concat_ws", call));
-    register_regular_expressions(registry);
+    registry.scalar("substring_index", "").alias("substr_index");
 }
 
 type Definition = (&'static str, &'static str, &'static str, Run);
@@ -181,7 +179,7 @@ fn digest(bytes: &[u8], name: &str) -> Result<Vec<u8>> {
 fn base(name: &str) -> Result<Base> {
     match name {
         "hex" => Ok(Base::Hex),
-        "base64" => Ok(Base::SixtyFour),
+        "base64" | "base64pad" => Ok(Base::SixtyFour),
         _ => Err(invalid_value(format!("the encoding {} is neither 'hex' nor 'base64'", quoted(name)))),
     }
 }
@@ -197,57 +195,4 @@ fn of_texts(name: &str, call: Call) -> Result<Expr> {
         texts.push(Typed { ty: Type::VARCHAR, ..Typed::text("") });
     }
     Ok(crate::call(name, texts, call.context)?.expr)
-}
-
-fn register_regular_expressions(registry: &mut Registry) {
-    (registry
-        .scalar("regexp_match", "The groups of the first match, or the match itself if there are none.")
-        .extension())
-    .kernel("varchar, varchar -> array(varchar)", first_groups)
-    .lower("varchar, varchar, varchar -> array(varchar)", |call| with_flags("regexp_match", call));
-    (registry.scalar("regexp_like", "").extension())
-        .lower("varchar, varchar, varchar -> boolean", |call| with_flags("regexp_like", call));
-    registry.scalar("regexp_replace", "").extension().kernel("varchar, varchar, varchar, varchar -> varchar", replace);
-}
-
-/// PostgreSQL's flags, in the last argument, as a prefix of the pattern.
-fn flag_prefix(flags: &str) -> Result<String> {
-    require(flags.chars().all(|flag| "gimsx".contains(flag)), "the flags of a pattern are g, i, m, s and x")?;
-    let flags = flags.replace('g', "");
-    Ok(if flags.is_empty() { flags } else { format!("(?{flags})") })
-}
-
-fn with_flags(name: &str, mut call: Call) -> Result<Expr> {
-    let [text, pattern, flags] = call.take()?;
-    let flags = flags.as_literal().and_then(|flags| flags.try_as_str().flatten());
-    let prefix =
-        flag_prefix(flags.ok_or_else(|| crate::error::not_supported("a pattern whose flags are not constant"))?)?;
-    let pattern = crate::call("concat", vec![Typed::text(&prefix), pattern], call.context)?;
-    Ok(crate::call(name, vec![text, pattern], call.context)?.expr)
-}
-
-fn first_groups(call: &Invocation) -> Result<ArrayRef> {
-    regexp::each(call, |regexp, text, _| {
-        let found = regexp.captures_of_all(text).next().transpose()?;
-        Ok(found.map(|all| {
-            all.iter().skip(usize::from(all.len() > 1)).map(|group| group.map(|it| &text[it.range()])).collect_vec()
-        }))
-    })
-}
-
-/// As in PostgreSQL, `\1` names a group, and only the first match is replaced unless a flag is `g`.
-fn replace(call: &Invocation) -> Result<ArrayRef> {
-    let mut latest: Option<((&str, &str), Regexp)> = None;
-    call.map4(|text: &str, pattern: &str, replacement: &str, flags: &str| {
-        let regexp = match latest.take().filter(|(source, _)| *source == (pattern, flags)) {
-            Some((_, regexp)) => regexp,
-            None => Regexp::new(&(flag_prefix(flags)? + pattern))?,
-        };
-        let (_, regexp) = latest.insert(((pattern, flags), regexp));
-        let with_groups =
-            |part: &str| (0..10).fold(part.to_owned(), |it, n| it.replace(&format!("\\{n}"), &format!("${n}")));
-        // Two backslashes are one, to PostgreSQL as to Java, and start no group.
-        let in_javas_terms = replacement.split(r"\\").map(with_groups).collect::<Vec<_>>().join(r"\\");
-        regexp::replace_first(regexp, text, &in_javas_terms, if flags.contains('g') { usize::MAX } else { 1 })
-    })
 }

@@ -18,6 +18,8 @@ use crate::syntax::ast::{self, Call, ExprKind, Ident, SortItem};
 const REUSING: [&str; 2] = ["nullif", "coalesce"];
 /// They give one of their arguments. As in `CASE`, a text literal among those may stand for a value of the others' type.
 const CHOOSING: [&str; 5] = ["coalesce", "ifnull", "nvl", "greatest", "least"];
+/// An extension: without `OVER`, these window functions stand for aggregates.
+const WITHOUT_OVER: [(&str, &str); 3] = [("first_value", "first"), ("last_value", "last"), ("nth_value", "$nth")];
 
 impl Binder<'_> {
     pub(super) fn call(&mut self, call: &Call, scope: &Scope) -> Result<Typed> {
@@ -25,9 +27,8 @@ impl Binder<'_> {
         match (kind_of(name), &call.over) {
             (Some(Kind::Aggregate | Kind::Window), Some(window)) => self.window_call(call, window, scope),
             (Some(Kind::Aggregate), None) => self.aggregate_call(call, scope),
-            (Some(Kind::Window), None) if let "first_value" | "last_value" = name.name.as_str() => {
-                let name = Ident::new(name.name.trim_end_matches("_value"), span);
-                self.aggregate_call(&Call { name, ..call.clone() }, scope)
+            (Some(Kind::Window), None) if let Some(aggregate) = without_over(name) => {
+                self.aggregate_call(&Call { name: Ident::new(aggregate, span), ..call.clone() }, scope)
             }
             (Some(Kind::Window), None) => Err(invalid(span, format!("{name} is a window function, so it needs OVER"))),
             (Some(Kind::Scalar), _) if let Some(clause) = aggregate_clause(call) => {
@@ -189,6 +190,10 @@ fn aggregate_clause(call: &Call) -> Option<&'static str> {
     clauses.into_iter().find_map(|(is_present, clause)| is_present.then_some(clause))
 }
 
+fn without_over(name: &Ident) -> Option<&'static str> {
+    WITHOUT_OVER.into_iter().find_map(|(window, aggregate)| (window == name.name).then_some(aggregate))
+}
+
 /// `None` if there is no such function.
 pub fn kind_of(name: &Ident) -> Option<Kind> {
     registry().get(&name.name).map(|function| function.kind)
@@ -196,7 +201,7 @@ pub fn kind_of(name: &Ident) -> Option<Kind> {
 
 /// Whether the expression has an aggregate of its own query.
 pub fn has_aggregate(expr: &ast::Expr) -> bool {
-    let is_aggregate = |call: &Call| kind_of(&call.name) == Some(Kind::Aggregate);
+    let is_aggregate = |call: &Call| kind_of(&call.name) == Some(Kind::Aggregate) || without_over(&call.name).is_some();
     matches!(&expr.kind, ExprKind::Call(call) if call.over.is_none() && is_aggregate(call))
         || expr.children().into_iter().any(has_aggregate)
 }

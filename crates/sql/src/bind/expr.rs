@@ -75,6 +75,14 @@ impl Binder<'_> {
                 call("$negate", vec![value.clone()], context)?;
                 value
             }
+            ExprKind::Binary(op @ (BinaryOp::Add | BinaryOp::Subtract), time, span)
+            | ExprKind::Binary(op @ BinaryOp::Add, span, time)
+                if let ExprKind::Literal(Literal::Interval { negative, text, from: None, .. }) = &span.kind
+                    && let Some(parts) = datetime::mixed_interval(text, *negative) =>
+            {
+                let moved = |time, part| call(operator_name(*op), vec![time, part], context);
+                parts.into_iter().try_fold(self.expr(time, scope)?, moved)?
+            }
             ExprKind::Binary(op, left, right) => self.operator(operator_name(*op), [left, right], scope)?,
             ExprKind::Compare(op, left, right) => {
                 ops::compare(comparison(*op), self.expr(left, scope)?, self.expr(right, scope)?, context)?

@@ -72,6 +72,14 @@ impl Binder<'_> {
         })?;
         let mut constants = Vec::new();
         for value in &values {
+            // A series has one zone.
+            let value = match value.ty {
+                Type::TimestampTz { precision, zone: None } => {
+                    let zoned = Type::TimestampTz { precision, zone: Some(self.context.zone) };
+                    &cast::cast(value.clone(), &zoned, self.context)?
+                }
+                _ => value,
+            };
             constants.extend(build::constant(&value.expr)?.map(as_argument).transpose()?);
         }
         let types = values.iter().map(|value| &value.ty).collect_vec();

@@ -77,7 +77,8 @@ impl ScalarUDFImpl for Check {
 pub fn check_twice(conditions: &[&Expr], join: &Join) -> Result<Option<LogicalPlan>> {
     let on = join.filter.iter().filter(|_| join.join_type == JoinType::Inner).flat_map(split_conjunction);
     let is_exposed = |condition: &Expr| is_exposed(condition, join);
-    let late = conjunction(on.chain(conditions.iter().copied()).filter(|it| is_exposed(it)).map(|it| Check::Late.mark(it)));
+    let late =
+        conjunction(on.chain(conditions.iter().copied()).filter(|it| is_exposed(it)).map(|it| Check::Late.mark(it)));
     if late.is_none() {
         return Ok(None);
     }

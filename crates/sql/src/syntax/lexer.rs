@@ -27,7 +27,11 @@ pub struct Token {
 }
 
 /// Longest first. There is no `>>`, which would swallow the end of `ARRAY<ARRAY<INT>>`.
-const LONG_SYMBOLS: [&str; 14] = ["<=>", "!~*", "<>", "!=", "<=", ">=", "==", "||", "->", "=>", "::", "<<", "!~", "~*"];
+#[rustfmt::skip]
+const LONG_SYMBOLS: [&str; 21] = [
+    "!~~*", "!~~", "~~*", "<=>", "!~*", "<>", "!=", "<=", ">=", "==", "||", "->", "=>", "::", "<<", "!~", "~*", "~~", "@>",
+    "<@", "|>",
+];
 
 /// The last token is always `Kind::End`.
 pub fn tokenize(sql: &str) -> Result<Vec<Token>> {

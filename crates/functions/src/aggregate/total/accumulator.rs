@@ -100,7 +100,8 @@ impl Accumulator for Total {
         if self.totaling.is_wide() {
             return ScalarValue::try_from_array(&wide::means(&[self.total], &[self.count], &self.totaling.result), 0);
         }
-        let totals = totals_array(vec![self.narrow_total()?].into(), (self.count == 0).then(|| NullBuffer::new_null(1)));
+        let totals =
+            totals_array(vec![self.narrow_total()?].into(), (self.count == 0).then(|| NullBuffer::new_null(1)));
         ScalarValue::try_from_array(&self.totaling.finish(totals, &[self.count])?, 0)
     }
 

@@ -129,7 +129,12 @@ fn is_marked(total: i128) -> bool {
 }
 
 #[inline(always)]
-pub(super) fn for_each_row<T: Copy>(groups: &[usize], values: &[T], wanted: Option<&NullBuffer>, mut visit: impl FnMut(usize, T)) {
+pub(super) fn for_each_row<T: Copy>(
+    groups: &[usize],
+    values: &[T],
+    wanted: Option<&NullBuffer>,
+    mut visit: impl FnMut(usize, T),
+) {
     match wanted {
         None => groups.iter().zip(values).for_each(|(&group, &value)| visit(group, value)),
         Some(wanted) => wanted.valid_indices().for_each(|row| visit(groups[row], values[row])),

@@ -2,7 +2,8 @@
 
 use datafusion::common::Result;
 
-use super::super::calendar::MINUTE;
+use super::super::calendar::{Civil, MINUTE};
+use super::super::field::Field;
 use super::super::moment::Moment;
 use super::super::render::number;
 use super::{Item, Pattern, names, shortened};
@@ -24,8 +25,13 @@ const ZONE_NAMES: [(&str, i64, &str); 8] = [
 impl Pattern {
     pub fn write(&self, out: &mut String, moment: Moment) -> Result<()> {
         let local = moment.local();
+        let date = Civil::from_millis(local);
         for item in &self.0 {
             match item {
+                Item::Literal(text) if let [byte] = text.as_bytes() => out.push(char::from(byte & 0x7f)),
+                Item::Number { field: Field::Year, least, .. } => number(out, date.year, *least),
+                Item::Number { field: Field::Month, least, .. } => number(out, date.month, *least),
+                Item::Number { field: Field::Day, least, .. } => number(out, date.day, *least),
                 Item::Literal(text) => out.push_str(text),
                 Item::Number { field, least, .. } => number(out, field.of(local), *least),
                 Item::TwoDigitYear { field, .. } => number(out, field.of(local).abs() % 100, 2),

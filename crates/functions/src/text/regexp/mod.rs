@@ -1,13 +1,14 @@
 //! The functions of regular expressions, with Java's syntax and rules of replacement.
 
 mod engine;
+mod extension;
 mod syntax;
 
 use std::ops::Range;
 
 use arrow::array::{Array, ArrayRef, AsArray};
 use datafusion::common::Result;
-pub(super) use engine::Regexp;
+use engine::Regexp;
 
 use super::compose::append;
 use super::{char_count, declared_length, offset_of, require, size, varchar_of};
@@ -45,6 +46,7 @@ pub fn register(registry: &mut Registry) {
         Ok(varchar_of(text + (text * replacement / 2).max(replacement) * (text + 1)))
     })
     .kernel("varchar, varchar, function(array(varchar), varchar) -> varchar", replace_by_lambda);
+    extension::register(registry);
 }
 
 fn is_match(call: &Invocation) -> Result<ArrayRef> {
@@ -52,7 +54,7 @@ fn is_match(call: &Invocation) -> Result<ArrayRef> {
 }
 
 /// Applies `f` to the compiled pattern, the text and the number of each row without a NULL.
-pub(super) fn each<'a, R: Output>(
+fn each<'a, R: Output>(
     call: &'a Invocation,
     mut f: impl FnMut(&Regexp, &'a str, usize) -> Result<Option<R>>,
 ) -> Result<ArrayRef> {
@@ -123,7 +125,7 @@ fn replace(call: &Invocation) -> Result<ArrayRef> {
 }
 
 /// Replaces at most `most` matches.
-pub(super) fn replace_first(regexp: &Regexp, text: &str, replacement: &str, most: usize) -> Result<String> {
+fn replace_first(regexp: &Regexp, text: &str, replacement: &str, most: usize) -> Result<String> {
     let (mut out, mut start) = (String::with_capacity(text.len()), 0);
     if replacement.contains(['$', '\\']) {
         for groups in regexp.captures_of_all(text).take(most) {

@@ -220,7 +220,8 @@ impl Graph {
             self.classes.push(class);
         } else {
             let (relations, share) = (row.relations(&expr), row.all.share(&expr, &row.schema));
-            let relations = if Check::is_late(&expr) { Set::MAX >> (Set::BITS as usize - self.relations.len()) } else { relations };
+            let relations =
+                if Check::is_late(&expr) { Set::MAX >> (Set::BITS as usize - self.relations.len()) } else { relations };
             // A condition without columns may go anywhere, and the first relation is never attached.
             self.predicates.push(Predicate { expr, relations: relations.max(1), share });
         }

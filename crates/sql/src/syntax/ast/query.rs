@@ -24,7 +24,10 @@ impl Query {
         let span = table.span();
         let items = vec![SelectItem::Wildcard(Wildcard { span, ..Wildcard::default() })];
         let from = Some(Relation { kind: RelationKind::Table(TableRef { name: table, period: None }), span });
-        let body = QueryBody::Select(Box::new(Select { items, from, span, ..Select::default() }));
+        Query::of(QueryBody::Select(Box::new(Select { items, from, span, ..Select::default() })), span)
+    }
+
+    pub fn of(body: QueryBody, span: Span) -> Query {
         let (ctes, order_by) = (Vec::new(), Vec::new());
         Query { recursive: false, ctes, body, order_by, offset: None, limit: None, with_ties: false, span }
     }

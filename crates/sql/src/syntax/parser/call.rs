@@ -5,6 +5,8 @@ use super::expr::{call, literal};
 use crate::syntax::ast::*;
 use crate::syntax::{Result, SqlError};
 
+const PERCENTILES: [&str; 2] = ["percentile_cont", "quantile_cont"];
+
 impl Parser<'_> {
     /// The functions that are called without brackets.
     pub(super) fn niladic(&mut self) -> Result<Option<ExprKind>> {
@@ -29,13 +31,23 @@ impl Parser<'_> {
             "trim" => self.trim(&mut call)?,
             "normalize" => self.normalize(&mut call)?,
             "listagg" => self.listagg(&mut call)?,
+            "struct" => self.fields(&mut call)?,
             _ => self.arguments(&mut call)?,
         }
         if !self.eat(")") {
             return Err(self.expected("',' or ')'"));
         }
         if self.eat("within group") {
-            self.within_group(&mut call)?;
+            let span = self.span();
+            within_group(&mut call, self.bracketed(Self::order_by)?, span)?;
+        } else if let (true, [key]) = (PERCENTILES.contains(&special.as_str()), &call.order_by[..]) {
+            // DuckDB's way to write it. If the call names a value, its order only gives the direction.
+            let (mut keys, span) = (vec![key.clone()], key.expr.span);
+            if call.args.len() == 2 {
+                keys[0].expr = call.args.remove(0);
+            }
+            call.order_by.clear();
+            within_group(&mut call, keys, span)?;
         }
         if self.eat("filter (") {
             self.expect("where")?;
@@ -64,6 +76,9 @@ impl Parser<'_> {
             _ => &[],
         };
         if call.args.len() == 1 {
+            if words.first() == Some(&"from") && self.eat("for") {
+                call.args.extend([literal(Literal::Integer(1), call.name.span), self.expr()?]);
+            }
             for word in words {
                 let Some(argument) = self.after(word, Self::expr)? else { break };
                 call.args.push(argument);
@@ -73,6 +88,23 @@ impl Parser<'_> {
         call.ignore_nulls = self.null_treatment();
         call.order_by = self.order_by()?;
         Ok(())
+    }
+
+    /// The extension `struct(1 AS a, 2)`.
+    fn fields(&mut self, call: &mut Call) -> Result<()> {
+        let fields = self.list(|p| Ok((p.expr()?, p.after("as", Self::field_name)?)))?;
+        call.name = Ident::new("named_struct", call.name.span);
+        for (position, (value, name)) in fields.into_iter().enumerate() {
+            call.args.push(name.unwrap_or_else(|| literal(Literal::String(format!("c{position}")), value.span)));
+            call.args.push(value);
+        }
+        Ok(())
+    }
+
+    /// A name or a string, as a string.
+    pub(super) fn field_name(&mut self) -> Result<Expr> {
+        let span = self.span();
+        Ok(literal(Literal::String(if self.is_string(0) { self.string()? } else { self.label()?.name }), span))
     }
 
     /// Whether it is `DISTINCT`.
@@ -87,38 +119,13 @@ impl Parser<'_> {
         self.choose(&[("ignore nulls", true), ("respect nulls", false)])
     }
 
-    fn within_group(&mut self, call: &mut Call) -> Result<()> {
-        let span = self.span();
-        let mut keys = self.bracketed(Self::order_by)?;
-        match (call.name.name.as_str(), keys.len(), call.args.len()) {
-            ("listagg" | "string_agg" | "array_agg", 1.., _) if call.order_by.is_empty() => call.order_by = keys,
-            ("percentile_cont" | "quantile_cont" | "approx_percentile_cont", 1, 1..) => {
-                let key = keys.remove(0);
-                if key.descending {
-                    let (one, fraction) = (Box::new(literal(Literal::Integer(1), span)), Box::new(call.args.remove(0)));
-                    call.args.insert(
-                        0,
-                        Expr { span: fraction.span, kind: ExprKind::Binary(BinaryOp::Subtract, one, fraction) },
-                    );
-                }
-                call.args.insert(0, key.expr);
-            }
-            ("percentile_disc" | "quantile_disc", 1, 1) | ("mode", 1, 0) => {
-                call.args.insert(0, keys[0].expr.clone());
-                call.order_by = keys;
-            }
-            (name, ..) => return Err(SqlError::not_supported(span, format!("this WITHIN GROUP for {name}"))),
-        }
-        Ok(())
-    }
-
     fn extract(&mut self, call: &mut Call) -> Result<()> {
         let span = self.span();
         let field = if self.is_string(0) { self.string()?.to_lowercase() } else { self.label()?.name };
         if !self.eat(",") {
             self.expect("from")?;
         }
-        call.name = Ident::new(format!("$extract_{field}"), span);
+        call.name = Ident::new(format!("$extract_{}", field.strip_suffix('s').unwrap_or(&field)), span);
         call.args = vec![self.expr()?];
         Ok(())
     }
@@ -177,4 +184,28 @@ impl Parser<'_> {
         call.order_by = self.order_by()?;
         Ok(())
     }
+}
+
+fn within_group(call: &mut Call, mut keys: Vec<SortItem>, span: Span) -> Result<()> {
+    match (call.name.name.as_str(), keys.len(), call.args.len()) {
+        ("listagg" | "string_agg" | "array_agg", 1.., _) if call.order_by.is_empty() => call.order_by = keys,
+        (name @ ("percentile_cont" | "quantile_cont" | "approx_percentile_cont"), 1, 1..)
+        | (name @ "approx_percentile_cont_with_weight", 1, 2..) => {
+            let (key, at) = (keys.remove(0), usize::from(name.ends_with("weight")));
+            if key.descending {
+                let (one, fraction) = (Box::new(literal(Literal::Integer(1), span)), Box::new(call.args.remove(at)));
+                call.args.insert(
+                    at,
+                    Expr { span: fraction.span, kind: ExprKind::Binary(BinaryOp::Subtract, one, fraction) },
+                );
+            }
+            call.args.insert(0, key.expr);
+        }
+        ("percentile_disc" | "quantile_disc", 1, 1) | ("mode", 1, 0) => {
+            call.args.insert(0, keys[0].expr.clone());
+            call.order_by = keys;
+        }
+        (name, ..) => return Err(SqlError::not_supported(span, format!("this WITHIN GROUP for {name}"))),
+    }
+    Ok(())
 }

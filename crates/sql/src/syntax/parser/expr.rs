@@ -32,7 +32,7 @@ impl Parser<'_> {
 
     pub(super) fn starts_expr(&self, ahead: usize) -> bool {
         match self.key(ahead) {
-            "(" | "[" | "-" | "+" | "?" | "not" | "case" | "null" | "true" | "false" => true,
+            "(" | "[" | "{" | "-" | "+" | "?" | "not" | "case" | "null" | "true" | "false" => true,
             "left" | "right" => self.key(ahead + 1) == "(",
             "" => self.kind(ahead) != Kind::End,
             _ => self.is_ident(ahead),
@@ -84,7 +84,7 @@ impl Parser<'_> {
             "between" | "in" | "like" => true,
             "ilike" => self.starts_expr(word + 1),
             "similar" => self.key(word + 1) == "to",
-            "is" | "<=>" | "~" | "!~" | "~*" | "!~*" => word == 0,
+            "is" | "<=>" | "~" | "!~" | "~*" | "!~*" | "~~" | "!~~" | "~~*" | "!~~*" | "@>" | "<@" => word == 0,
             _ => self.comparison().is_some(),
         }
     }
@@ -129,6 +129,13 @@ impl Parser<'_> {
                 let kind = if key == "like" { LikeKind::Like } else { LikeKind::ILike };
                 ExprKind::Like { kind, value, pattern: self.operand()?, escape: self.after("escape", Self::operand)? }
             }
+            "~~" | "!~~" | "~~*" | "!~~*" => {
+                let kind = if key.ends_with('*') { LikeKind::ILike } else { LikeKind::Like };
+                let like = ExprKind::Like { kind, value, pattern: self.operand()?, escape: None };
+                return Ok((like, key.starts_with('!')));
+            }
+            "@>" => call("array_has_all", span, vec![*value, self.value()?]),
+            "<@" => call("array_has_all", span, vec![self.value()?, *value]),
             "similar" => call("regexp_like", span, vec![*value, self.similar_pattern()?]),
             _ => {
                 let mut pattern = self.operand()?;
@@ -273,22 +280,20 @@ impl Parser<'_> {
         let mut value = self.primary()?;
         for _ in 0..MAX_EXPRESSION_DEPTH {
             let kind = match self.key(0) {
-                "[" => {
-                    self.advance();
-                    let index = if self.at(":") { None } else { Some(self.expr()?) };
-                    let index = index.filter(|_| !self.at(":"));
-                    let index = index
-                        .ok_or_else(|| SqlError::not_supported(self.span(), "[from:to], in the place of slice(),"))?;
-                    self.expect("]")?;
-                    ExprKind::Subscript(Box::new(value), Box::new(index))
-                }
+                "[" => self.subscript(value)?,
                 "." if self.key(1) != "*" => {
                     self.advance();
                     ExprKind::Field(Box::new(value), self.label()?)
                 }
                 "::" => {
                     self.advance();
-                    ExprKind::Cast { value: Box::new(value), to: self.type_name()?, or_null: false }
+                    match value.kind {
+                        // Only its words say which type of interval it is.
+                        ExprKind::Literal(Literal::String(text)) if self.key(2) != "to" && self.eat("interval") => {
+                            ExprKind::Literal(Literal::Interval { negative: false, text, from: None, to: None })
+                        }
+                        _ => ExprKind::Cast { value: Box::new(value), to: self.type_name()?, or_null: false },
+                    }
                 }
                 "collate" if self.is_ident(1) => return Err(SqlError::not_supported(self.span(), "COLLATE")),
                 _ => return Ok(value),
@@ -296,5 +301,22 @@ impl Parser<'_> {
             value = self.node(start, kind);
         }
         Err(expression_too_deep())
+    }
+
+    /// `[index]`, or the extension `[from:to:step]`, each of whose parts may be left out.
+    fn subscript(&mut self, value: Expr) -> Result<ExprKind> {
+        let span = self.advance().span;
+        let bound = |p: &mut Self, default| match p.key(0) {
+            ":" | "]" => Ok(literal(Literal::Integer(default), span)),
+            _ => p.expr(),
+        };
+        let first = if self.at(":") { bound(self, 1)? } else { self.expr()? };
+        let kind = if self.eat(":") {
+            let (last, step) = (bound(self, -1)?, self.after(":", Self::expr)?);
+            call("array_slice", span, [value, first, last].into_iter().chain(step).collect())
+        } else {
+            ExprKind::Subscript(Box::new(value), Box::new(first))
+        };
+        self.expect("]").map(|()| kind)
     }
 }

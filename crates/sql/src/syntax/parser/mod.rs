@@ -8,6 +8,7 @@ mod expr;
 mod json;
 mod json_table;
 mod literal;
+mod pipe;
 mod primary;
 mod query;
 mod relation;

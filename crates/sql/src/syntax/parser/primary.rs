@@ -33,7 +33,7 @@ impl Parser<'_> {
                 self.advance();
                 ExprKind::Array(self.list_until("]", Self::expr)?)
             }
-            ("{", _) => return Err(SqlError::not_supported(start, "a row in braces, in the place of ROW,")),
+            ("{", _) => self.row_in_braces()?,
             ("map", "{") => self.map_in_braces()?,
             ("case", _) => self.case()?,
             (_, "->") if self.is_ident(0) => {
@@ -96,6 +96,17 @@ impl Parser<'_> {
                 Err(SqlError::new(code, name.span(), format!("function '{name}' does not exist")))
             }
         }
+    }
+
+    /// The extension `{name: 1}`.
+    fn row_in_braces(&mut self) -> Result<ExprKind> {
+        let span = self.advance().span;
+        let fields = self.list_until("}", |p| {
+            let name = p.field_name()?;
+            p.expect(":")?;
+            Ok([name, p.expr()?])
+        })?;
+        Ok(call("named_struct", span, fields.into_flattened()))
     }
 
     /// The extension `MAP {'k': 1}`.

@@ -17,12 +17,11 @@ impl Parser<'_> {
             p.set_operations(&[("intersect", SetOp::Intersect)], Self::query_primary)
         })?;
         let order_by = self.order_by()?;
-        let mut query =
-            Query { recursive, ctes, body, order_by, offset: None, limit: None, with_ties: false, span: start };
+        let mut query = Query { order_by, ..Query::of(body, start) };
         self.row_counts(&mut query)?;
         self.refuse(&[("for update", "FOR UPDATE"), ("for share", "FOR SHARE"), ("settings", "SETTINGS")])?;
         query.span = self.since(start);
-        Ok(Box::new(query))
+        Ok(Box::new(Query { recursive, ctes, ..self.pipes(query)? }))
     }
 
     pub(super) fn subquery(&mut self) -> Result<Box<Query>> {
@@ -37,7 +36,7 @@ impl Parser<'_> {
                 "table" => self.key(ahead + 2) != "(",
                 "(" => {
                     let next = self.past_bracket(ahead + 1);
-                    let goes_on = matches!(self.key(next), "union" | "intersect" | "except" | "order" | ")");
+                    let goes_on = matches!(self.key(next), "union" | "intersect" | "except" | "order" | "|>" | ")");
                     (goes_on || self.starts_row_count(next)) && self.opens_query(ahead + 1)
                 }
                 _ => false,
@@ -89,7 +88,7 @@ impl Parser<'_> {
         Err(too_many_relations())
     }
 
-    fn query_primary(&mut self) -> Result<QueryBody> {
+    pub(super) fn query_primary(&mut self) -> Result<QueryBody> {
         self.refuse_writing()?;
         Ok(match self.key(0) {
             "select" | "from" => QueryBody::Select(self.select()?),
@@ -115,7 +114,7 @@ impl Parser<'_> {
     }
 
     /// Trino wants `OFFSET` before `LIMIT`, and most others after it.
-    fn row_counts(&mut self, query: &mut Query) -> Result<()> {
+    pub(super) fn row_counts(&mut self, query: &mut Query) -> Result<()> {
         query.offset = self.offset()?;
         if self.eat("limit") {
             query.limit = if self.eat("all") || self.eat("null") { None } else { Some(self.expr()?) };

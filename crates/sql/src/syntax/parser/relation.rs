@@ -41,7 +41,12 @@ impl Parser<'_> {
     }
 
     fn relation(&mut self) -> Result<Relation> {
-        let mut left = self.sampled()?;
+        let left = self.sampled()?;
+        self.joins(left)
+    }
+
+    /// A relation with the joins that follow it.
+    pub(super) fn joins(&mut self, mut left: Relation) -> Result<Relation> {
         for _ in 0..MAX_RELATIONS {
             self.refuse(&[
                 ("cross apply", "CROSS APPLY"),
@@ -108,6 +113,8 @@ impl Parser<'_> {
         }
         let kind = if self.opens_query(0) {
             RelationKind::Subquery(self.subquery()?)
+        } else if self.key(1) == "(" && self.eat("values") {
+            RelationKind::Subquery(Box::new(Query::of(QueryBody::Values(self.list(Self::expr)?), self.since(start))))
         } else if self.at("(") {
             return self.bracketed(Self::relation);
         } else if self.key(1) == "(" && self.eat("lateral") {

@@ -30,7 +30,7 @@ impl Parser<'_> {
         Ok(select)
     }
 
-    fn select_list(&mut self, select: &mut Select) -> Result<()> {
+    pub(super) fn select_list(&mut self, select: &mut Select) -> Result<()> {
         if self.eat("distinct on") {
             select.distinct_on = self.bracketed(|p| p.list(Self::expr))?;
         } else if self.at("all") && (self.starts_expr(1) || self.key(1) == "*") {
@@ -48,7 +48,7 @@ impl Parser<'_> {
         Ok(())
     }
 
-    fn select_item(&mut self) -> Result<SelectItem> {
+    pub(super) fn select_item(&mut self) -> Result<SelectItem> {
         let start = self.span();
         if self.eat("*") {
             return self.wildcard(None, start);

@@ -29,6 +29,10 @@ fn usual_name(name: &str) -> &str {
     }
 }
 
+/// An unsigned type stands for the one that a column of it has.
+const UNSIGNED: [(&str, &str); 4] =
+    [("tinyint", "smallint"), ("smallint", "integer"), ("integer", "bigint"), ("bigint", "decimal(20, 0)")];
+
 fn too_deep() -> SqlError {
     SqlError::too_complex(format!("a type more than {MAX_TYPE_DEPTH} levels deep"))
 }
@@ -69,6 +73,9 @@ impl Parser<'_> {
             None => self.ident()?.name,
         };
         let name = usual_name(&written);
+        if let Some((_, signed)) = UNSIGNED.iter().find(|(integer, _)| *integer == name && self.eat("unsigned")) {
+            return Ok((*signed).to_owned());
+        }
         let parameter = |p: &mut Self| match p.kind(0) {
             Kind::Integer => Ok(p.advance().span.text(p.sql).replace('_', "")),
             _ if name == "row" => p.row_field(depth + 1),

@@ -1,0 +1,25 @@
+-- What is left of DataFusion's dialect. Its own corpus has many more cases: see tests/test_sqllogic.py.
+
+-- A text literal stands for the value that it spells, but only where no overload takes text.
+SELECT date_bin('15 minutes', TIMESTAMP '2024-01-01 10:20:00'), year('2024-03-01'), substr('12345', '2'), length('12');
+--> extension timestamp(0), bigint, varchar(5), bigint | [["2024-01-01 10:15:00", 2024, "2345", 2]]
+SELECT year(t) FROM (VALUES '2024-03-01') v(t); --> fails INVALID_QUERY: year does not take
+
+SELECT DATE '2024-01-31' + INTERVAL '1 month 1 day', TIMESTAMP '2024-03-31 12:00:00' - INTERVAL '1 month 2 hours', INTERVAL '1' MONTH > INTERVAL '29' DAY, INTERVAL '1' MONTH = '30 days'::interval;
+--> extension date, timestamp(3), boolean, boolean | [["2024-03-01", "2024-02-29 10:00:00.000", true, true]]
+SELECT range(DATE '2024-01-01', DATE '2024-03-02', INTERVAL '1' MONTH), generate_series(DATE '2024-01-02', DATE '2024-01-01', INTERVAL '1' DAY), DATE '2024-01-01' + TIME '03:00:00';
+--> extension array(date), array(date), timestamp(0) | [[["2024-01-01", "2024-02-01", "2024-03-01"], [], "2024-01-01 03:00:00"]]
+SELECT to_date('01/02/2024', '%Y-%m-%d', NULL, '%d/%m/%Y'), CAST(to_time('02:30 PM', '%I:%M %p') AS time(0));
+--> extension date, time(0) | [["2024-02-01", "14:30:00"]]
+
+SELECT a[2:3], a[:-2], a[3:], a[-1:1:-2], array_remove_n(a, 2, 1), array_replace_all(a, 2, 0), array_positions(a, 2), array_position(a, 1, 2), a @> [2, 1] FROM (VALUES ARRAY[1, 2, 2, 4]) t(a);
+--> extension array(integer), array(integer), array(integer), array(integer), array(integer), array(integer), array(bigint), bigint, boolean | [[[2, 2], [1, 2, 2], [2, 4], [4, 2], [1, 2, 4], [1, 0, 0, 4], [2, 3], null, true]]
+SELECT {a: 1, 'b': 'x'}.b, struct(1 AS a, 2).c1, make_map('k', 1)['k'], cardinality(arrays_zip([1], NULL, ['a', 'b']));
+--> extension varchar(1), integer, integer, bigint | [["x", 2, 1, 2]]
+SELECT regexp_instr('äbcäbc', 'B(c)', 3, 1, 'i', 1), regexp_count('abab', 'A', 2, 'i'), 'abc' ~~ 'a%', 'abc' !~~* 'A%';
+--> extension bigint, bigint, boolean, boolean | [[6, 1, true, false]]
+
+SELECT count(a, b), count(DISTINCT a, b), first_value(a ORDER BY a DESC), nth_value(a, -1 ORDER BY a), quantile_cont(a, 0.25 ORDER BY a DESC) FROM VALUES (1, 1), (1, 1), (2, 1), (3, 1), (4, NULL) t(a, b);
+--> extension bigint, bigint, integer, integer, double | [[4, 3, 4, 4, 3.0]]
+FROM (VALUES (1, 5), (1, 6), (2, 7), (3, 0)) t(k, n) |> WHERE n > 0 |> AGGREGATE sum(n) AS total GROUP BY k |> EXTEND total * 2 AS twice |> ORDER BY total DESC |> LIMIT 1;
+--> extension integer, bigint, bigint | [[1, 11, 22]]
