@@ -20,6 +20,7 @@ use crate::iceberg::Iceberg;
 use crate::metastore::{Definition, Metastore, refuse_overlap};
 use crate::snapshot::{Origin, Snapshot};
 use crate::table::Table;
+use crate::write::Turns;
 
 const FOOTER_CACHE_BYTES: u64 = 256 << 20;
 
@@ -37,7 +38,7 @@ pub struct Readers {
     folders: Folders,
     iceberg: Iceberg,
     /// Where the engine writes and deletes, and so where no table may be.
-    store: Option<Address>,
+    pub store: Option<Address>,
 }
 
 impl Readers {
@@ -50,13 +51,14 @@ impl Readers {
 
 #[derive(Clone, Debug)]
 pub struct Catalog {
-    metastore: Arc<dyn Metastore>,
-    readers: Readers,
+    pub(crate) metastore: Arc<dyn Metastore>,
+    pub(crate) readers: Readers,
+    pub(crate) turns: Turns,
 }
 
 impl Catalog {
     pub(crate) fn new(metastore: Arc<dyn Metastore>, readers: Readers) -> Self {
-        Self { metastore, readers }
+        Self { metastore, readers, turns: Turns::default() }
     }
 
     pub(crate) fn packing_footers_in(mut self, store: Arc<dyn ObjectStore>) -> Self {
@@ -78,6 +80,11 @@ impl Catalog {
         Ok(self.list(schema).await?.1)
     }
 
+    /// In order.
+    pub async fn view_names(&self, schema: &str) -> Result<Vec<String>> {
+        Ok(self.metastore.view_names(schema).await?.into_iter().sorted().collect())
+    }
+
     /// The table as it is now: every file and commit that was there before this call is in it. If no schema or table
     /// has exactly this name, but just one differs from it only in case, that one is meant. No other schema is tried.
     pub async fn pin(&self, schema: &str, name: &str, selection: &Selection) -> Result<Option<Arc<dyn TableProvider>>> {
@@ -89,6 +96,9 @@ impl Catalog {
             match (self.find(schema, name).await, pauses.next()) {
                 (Err(error), Some(pause)) if matches!(error.code, ErrorCode::SnapshotGone | ErrorCode::CorruptFile) => {
                     tokio::time::sleep(pause).await;
+                }
+                (Ok(None), _) if *selection == Selection::Current => {
+                    return Ok(self.metastore.load_view(schema, name).await?.map(|view| Arc::new(view) as _));
                 }
                 (found, _) => {
                     let origin =

@@ -15,10 +15,17 @@ mod name;
 mod snapshot;
 mod statistics;
 mod table;
+mod view;
+mod write;
 
 pub use catalog::Catalog;
 pub use catalogs::{CatalogUrl, Catalogs};
 pub use name::{AsOf, MetadataTable, Selection, TableName};
+pub use view::View;
+pub use write::{
+    ColumnDefinition, Commit, Fence, IfExists, Intent, Kind, Layout, Plan, Property, Request, Settled, StoredColumn,
+    TableDefinition, Unsettled, Verdict,
+};
 
 /// The catalog of `--tables`. A bare name is looked for there, unless its query names another.
 pub const DEFAULT_CATALOG: &str = "holdfast";

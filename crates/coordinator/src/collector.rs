@@ -183,6 +183,7 @@ impl Collector {
         }
         self.clean = clean;
         self.sweep_footers().await?;
+        self.service.leftovers.sweep(&self.service, self.store_time_before(STRAY_LIFETIME)).await?;
         let cutoff = self.store_time_before(STRAY_LIFETIME.min(self.retention().max(Duration::from_secs(30))));
         holdfast_store::collect_unfinished_uploads(&self.service.settings.store, cutoff, is_ours).await?;
         Ok(())

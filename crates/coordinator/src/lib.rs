@@ -26,6 +26,7 @@ mod http;
 mod json;
 mod ledger_quota;
 mod ledger_watch;
+mod leftovers;
 mod limits;
 mod logs;
 mod membership;

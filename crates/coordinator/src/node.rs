@@ -18,10 +18,11 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::audit::AuditLog;
 use crate::collector::Collector;
-use crate::driver::{Driver, Effects, Engine, StoreSearch};
+use crate::driver::{Commits, Driver, Effects, Engine, StoreSearch};
 use crate::failure_detector::FailureDetector;
 use crate::heartbeat::HeartbeatWriter;
 use crate::ledger_quota::LedgerQuota;
+use crate::leftovers::Leftovers;
 use crate::logs::Logs;
 use crate::membership::{Member, Membership};
 use crate::metrics::Metrics;
@@ -80,6 +81,7 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
         driver: service.driver.clone(),
         locks: service.locks.clone(),
         search: StoreSearch::new(store.clone()),
+        commits: Commits { catalogs: service.catalogs.clone(), store: store.clone() },
     };
 
     let mut parts = JoinSet::new();
@@ -144,7 +146,8 @@ fn assemble(
         locks: Default::default(),
         driver,
         membership: Arc::new(Membership::new(me, listener.client())),
-        pages: Arc::new(PageReader::new(store)),
+        pages: Arc::new(PageReader::new(store.clone())),
+        leftovers: Leftovers::new(store),
         metrics: Arc::new(Metrics::default()),
         in_doubt: Default::default(),
         turned_away: Default::default(),

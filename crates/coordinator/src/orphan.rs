@@ -41,6 +41,16 @@ pub async fn settle(
 
 /// If the log has grown since it was read, nothing is written, and the next round of failure detection looks again.
 async fn fail(service: &QueryService, log: &QueryLog, error: QueryError) -> Result<(), LedgerError> {
+    let error = match log.is_committing() {
+        true => QueryError::new(
+            ErrorCode::CommitUnknown,
+            format!(
+                "the write was committing and cannot be taken over ({}); only its table can tell whether it took effect",
+                error.code.name()
+            ),
+        ),
+        false => error,
+    };
     tracing::warn!(query = %log.id, %error, "an orphan cannot be taken over");
     let record =
         Record { writer: service.id, entries: vec![Entry::Ended(service.ending(log, Outcome::Failed(error)))] };

@@ -47,6 +47,7 @@ use assemble::Assembler;
 use holdfast_plan::body::{Assignment, Body, Routing};
 use holdfast_plan::split::Split;
 use holdfast_plan::template::Exec;
+use holdfast_plan::write::WriteSpec;
 use range_partition::Ranges;
 
 /// The rows of one of a task's reads.
@@ -68,6 +69,7 @@ pub struct TaskPlan {
     pub schema: SchemaRef,
     pub batches: BoxStream<'static, Result<Routed>>,
     pub metrics: TaskCounters,
+    pub write: Option<WriteSpec>,
 }
 
 /// What a task's operators have counted so far.
@@ -110,7 +112,7 @@ fn metrics_of(plan: &Exec) -> Vec<MetricsSet> {
 /// Nothing is read until the batches are polled. `inputs` has one for each of the task's reads.
 pub fn build_task(launch: &Launch, inputs: Vec<Arc<dyn Input>>, env: &TaskEnv) -> Result<TaskPlan> {
     let malformed = |error| internal_datafusion_err!("task {} is malformed: {error}", launch.id);
-    let body: Body = codec::decode(&launch.body).map_err(malformed)?;
+    let mut body: Body = codec::decode(&launch.body).map_err(malformed)?;
     let assignment: Assignment = codec::decode(&launch.task.splits).map_err(malformed)?;
     let counters = TaskCounters::default();
     let assembler = Assembler {
@@ -124,9 +126,9 @@ pub fn build_task(launch: &Launch, inputs: Vec<Arc<dyn Input>>, env: &TaskEnv) -
         started: HashMap::new(),
         counters,
     };
-    let (schema, metrics) = (body.schema.decode()?, assembler.counters.clone());
+    let (schema, metrics, write) = (body.schema.decode()?, assembler.counters.clone(), body.write.take());
     let batches = stream::once(start(body, Arc::clone(&schema), assembler)).try_flatten().boxed();
-    Ok(TaskPlan { schema, batches, metrics })
+    Ok(TaskPlan { schema, batches, metrics, write })
 }
 
 /// Starts to fetch for the tasks of `forecasts`. `scans` has the query's stash.

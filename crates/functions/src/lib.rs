@@ -17,6 +17,7 @@ mod math;
 pub mod nested;
 mod only_row;
 pub mod ops;
+pub mod partition;
 pub mod registry;
 mod session;
 mod sketch;
@@ -52,4 +53,5 @@ fn register(registry: &mut Registry) {
     lambda::register(registry);
     json::register(registry);
     only_row::register(registry);
+    partition::register(registry);
 }

@@ -5,7 +5,7 @@ use std::fs;
 use std::path::Path;
 
 const COORDINATOR_SIDE: [&str; 4] = ["coordinator", "planner", "sql", "catalog"];
-const WORKER_SIDE: [&str; 3] = ["worker", "exec", "scan"];
+const WORKER_SIDE: [&str; 4] = ["worker", "exec", "scan", "write"];
 
 fn root() -> &'static Path {
     Path::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../.."))

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use holdfast_protocol::{Acceptance, Entry, Profile, QueryLog, Record, Segment};
+use holdfast_protocol::{Acceptance, Change, Entry, Profile, QueryLog, Record, Segment};
 use sha2::{Digest, Sha256};
 
 use crate::shrink;
@@ -33,8 +33,9 @@ pub fn abridge_to(sql: &str, bytes: usize) -> String {
 
 impl Outline for Acceptance {
     fn outline(&self) -> Self {
+        let change = self.change.clone().map(|change| Change { intent: Bytes::new(), ..change });
         let (sql, context, origin) = (abridge(&self.sql), self.context.clone(), self.origin.clone());
-        Self { sql, context, origin, columns: Vec::new(), schema: Bytes::new(), plan: Bytes::new(), ..*self }
+        Self { sql, context, origin, change, columns: Vec::new(), schema: Bytes::new(), plan: Bytes::new(), ..*self }
     }
 }
 
@@ -43,7 +44,8 @@ impl Outline for Record {
         let entries = self.entries.iter().filter_map(|entry| match entry {
             Entry::Accepted(acceptance) => Some(Entry::Accepted(Arc::new(acceptance.outline()))),
             Entry::Published(segments) => Some(Entry::Published(total(segments).into_iter().collect())),
-            Entry::Claimed { .. } | Entry::Progress(_) | Entry::Ended(_) => Some(entry.clone()),
+            Entry::Prepared(_) => Some(Entry::Prepared(Vec::new())),
+            Entry::Claimed { .. } | Entry::Withdrawn | Entry::Progress(_) | Entry::Ended(_) => Some(entry.clone()),
             _ => None,
         });
         Self { writer: self.writer, entries: entries.collect() }
@@ -55,6 +57,7 @@ impl Outline for QueryLog {
         Self {
             acceptance: Arc::new(self.acceptance.outline()),
             segments: total(self.segments.iter().map(|(_, segment)| segment)).map(|all| (0, all)).into_iter().collect(),
+            prepared: self.prepared.as_ref().map(|_| Vec::new()),
             has_gap: true,
             ..shrink(self)
         }

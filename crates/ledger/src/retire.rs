@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use holdfast_protocol::{
-    Acceptance, Class, ErrorCode, NodeId, Outcome, Profile, QueryId, QueryLog, QueryState, QueryStats,
+    Acceptance, Change, Class, ErrorCode, NodeId, Outcome, Profile, QueryId, QueryLog, QueryState, QueryStats, Segment,
 };
 use serde::Serialize;
 
@@ -126,9 +126,12 @@ pub fn shrink(log: &QueryLog) -> QueryLog {
     if log.ending.as_ref().is_some_and(|ending| ending.outcome != Outcome::Complete) {
         segments.iter_mut().for_each(|(_, segment)| segment.inline = None);
     }
+    let change = log.acceptance.change.clone().map(|change| Change { intent: Bytes::new(), ..change });
+    let names = |prepared: &Vec<Segment>| prepared.iter().map(|segment| Segment { inline: None, ..*segment }).collect();
     QueryLog {
         id: log.id.clone(),
-        acceptance: Arc::new(Acceptance { plan: Bytes::new(), ..Acceptance::clone(&log.acceptance) }),
+        prepared: log.prepared.as_ref().map(names),
+        acceptance: Arc::new(Acceptance { plan: Bytes::new(), change, ..Acceptance::clone(&log.acceptance) }),
         steps: Vec::new(),
         choices: BTreeMap::new(),
         saved: Vec::new(),

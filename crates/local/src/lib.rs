@@ -68,7 +68,8 @@ impl Runner {
             Answer { schema: planned.schema, columns: planned.columns, batches: Vec::new(), stages: Vec::new() };
         let mut outputs: HashMap<StageId, Arc<[Output]>> = HashMap::new();
         let mut reported = Vec::new();
-        let mut step = planned.first;
+        let no_commits = || QueryError::new(ErrorCode::NotSupported, "a write needs a coordinator to commit it");
+        let mut step = planned.first.filter(|_| planned.change.is_none()).ok_or_else(no_commits)?;
         loop {
             for stage in &step.stages {
                 let made = self.run_stage(stage, &outputs, &env).await?;

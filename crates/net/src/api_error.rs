@@ -49,7 +49,7 @@ impl From<QueryError> for ApiError {
             ErrorCode::Unauthenticated => StatusCode::UNAUTHORIZED,
             ErrorCode::PermissionDenied => StatusCode::FORBIDDEN,
             ErrorCode::NotFound => StatusCode::NOT_FOUND,
-            ErrorCode::IdConflict | ErrorCode::Cancelled => StatusCode::CONFLICT,
+            ErrorCode::IdConflict | ErrorCode::Cancelled | ErrorCode::TooLateToCancel => StatusCode::CONFLICT,
             ErrorCode::Expired => StatusCode::GONE,
             ErrorCode::BodyTooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             ErrorCode::PageOutOfRange => StatusCode::RANGE_NOT_SATISFIABLE,

@@ -10,6 +10,7 @@ use crate::graph::{Kind, NodeIndex, SortKey, TopRows};
 use crate::scan::ScanSpec;
 use crate::split::Split;
 use crate::template::{EncodedSchema, Template};
+use crate::write::WriteSpec;
 
 /// Names a scan, a read or a union within a stage, so that each task can be told its share of it.
 pub type Port = usize;
@@ -24,6 +25,8 @@ pub struct Body {
     /// The port of each of the stage's inputs.
     pub inputs: Vec<Port>,
     pub routing: Routing,
+    /// If present, the rows go into a table's files, and the pages describe those.
+    pub write: Option<WriteSpec>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::scan::ScanSpec;
 use crate::split::Split;
 use crate::template::{EncodedSchema, Template};
+use crate::write::WriteSpec;
 
 /// An index into [`Graph::nodes`]. A node's inputs come before it.
 pub type NodeIndex = usize;
@@ -19,6 +20,8 @@ pub struct Graph {
     pub result_schema: EncodedSchema,
     /// Whether the result is an account of the stages instead of their rows.
     pub explain: bool,
+    /// Where the root's rows go, if not to the client.
+    pub write: Option<WriteSpec>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -33,6 +36,8 @@ pub struct Node {
     pub origins: Vec<Vec<Origin>>,
     /// Whether the same input rows, in another order or at another time, might give other rows.
     pub volatile: bool,
+    /// Whether it makes exactly one row of each.
+    pub is_projection: bool,
     /// A guess at the size of a row in memory.
     pub row_bytes: u32,
     /// A word or two for a stage's label. Empty if the operator is not worth naming.

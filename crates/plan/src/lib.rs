@@ -11,3 +11,4 @@ pub mod inspect;
 pub mod scan;
 pub mod split;
 pub mod template;
+pub mod write;

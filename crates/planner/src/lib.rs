@@ -17,7 +17,8 @@ use bytes::Bytes;
 use datafusion::arrow::datatypes::SchemaRef;
 use holdfast_plan::body::text_schema;
 use holdfast_plan::graph::Graph;
-use holdfast_protocol::{Column, ErrorCode, Forecast, PlanStep, QueryContext, QueryError, StageSizes, codec};
+use holdfast_plan::write::count_schema;
+use holdfast_protocol::{Change, Column, ErrorCode, Forecast, PlanStep, QueryContext, QueryError, StageSizes, codec};
 use holdfast_sql::{Capacity, Mode, Tables};
 
 pub use lower::row_bytes;
@@ -34,7 +35,9 @@ pub struct Planned {
     pub columns: Vec<Column>,
     /// What [`advance`] needs, pinned snapshots included.
     pub plan: Bytes,
-    pub first: PlanStep,
+    /// Absent for a change that has no rows to write, and so can be committed at once.
+    pub first: Option<PlanStep>,
+    pub change: Option<Change>,
     /// The scans that `first` leaves for later, in the order in which they will be wanted.
     pub forecasts: Vec<Forecast>,
 }
@@ -52,16 +55,29 @@ pub async fn plan(
     let (graph, schema) = lower::lower(&analyzed).await.map_err(|error| holdfast_functions::classify(&error))?;
     let sizing = Sizing::new(settings, fleet).for_tables_of(&graph);
     let (schema, columns) = match analyzed.mode {
+        Mode::Run if analyzed.change.is_some() => {
+            (count_schema(), vec![Column { name: "rows".to_owned(), sql_type: "bigint".to_owned() }])
+        }
         Mode::Run => (schema, analyzed.columns),
         Mode::Explain { .. } | Mode::ExplainAnalyze => {
             (text_schema(), vec![Column { name: "Query Plan".to_owned(), sql_type: "varchar".to_owned() }])
         }
     };
+    if analyzed.change.is_some() && analyzed.write.is_none() {
+        return Ok(Planned {
+            schema,
+            columns,
+            plan: Bytes::new(),
+            first: None,
+            forecasts: Vec::new(),
+            change: analyzed.change,
+        });
+    }
     let (plan, (first, forecasts)) = match analyzed.mode {
         Mode::Explain { .. } => (Bytes::new(), (stages::rehearse(&graph, sizing), Vec::new())),
         Mode::Run | Mode::ExplainAnalyze => (codec::encode(&graph), stages::first_step(&graph, sizing)),
     };
-    Ok(Planned { schema, columns, plan, first, forecasts })
+    Ok(Planned { schema, columns, plan, first: Some(first), forecasts, change: analyzed.change })
 }
 
 /// Defines the stages that have become decidable now that those in `finished` have their sizes.

@@ -84,6 +84,16 @@ error_codes! {
     ExceededCpuLimit = "EXCEEDED_CPU_LIMIT", retryable: false;
     ExceededScanLimit = "EXCEEDED_SCAN_LIMIT", retryable: false;
     ExceededResultLimit = "EXCEEDED_RESULT_LIMIT", retryable: false;
+    /// A table, view or schema of that name is there already.
+    AlreadyExists = "ALREADY_EXISTS", retryable: false;
+    SchemaNotEmpty = "SCHEMA_NOT_EMPTY", retryable: false;
+    /// A NULL for a column that takes none.
+    ConstraintViolation = "CONSTRAINT_VIOLATION", retryable: false;
+    /// Another writer replaced the table, or changed its columns, while the statement ran. Nothing was written.
+    CommitConflict = "COMMIT_CONFLICT", retryable: true;
+    /// A write was committing when its record, or every coordinator of its version, was lost. Only the table can tell.
+    CommitUnknown = "COMMIT_UNKNOWN", retryable: false;
+    TooLateToCancel = "TOO_LATE_TO_CANCEL", retryable: false;
 }
 
 /// Why a request or a query failed. It crosses DataFusion as an external error and is found again by type.

@@ -8,6 +8,8 @@ use crate::{AttemptId, QueryId};
 pub const OUTPUTS: &str = "outputs";
 /// Holds one folder for each query, of page objects. A folder is garbage once its query has expired.
 pub const PAGES: &str = "pages";
+/// Holds a note for each write of where it may leave files behind, from before it is accepted until they are collected.
+pub const WRITES: &str = "writes";
 /// Holds a copy of each large table's Parquet footers. It is only a cache.
 pub const FOOTERS: &str = "footers";
 /// Holds one folder for each day, of the statements that ended or were refused then.
@@ -25,6 +27,21 @@ pub fn output(query: &QueryId, id: AttemptId) -> String {
 
 pub fn pages(query: &QueryId, id: AttemptId) -> String {
     format!("{PAGES}/{query}/{id}")
+}
+
+pub fn write(query: &QueryId, token: &str) -> String {
+    format!("{WRITES}/{query}/{token}")
+}
+
+/// The name of a table's file within its write's own folder.
+pub fn data_file(id: AttemptId, number: u32) -> String {
+    format!("{id}_{number}.parquet")
+}
+
+/// The attempt for which [`data_file`] made this name, if it did.
+pub fn writer_of(name: &str) -> Option<AttemptId> {
+    let (attempt, number) = name.strip_suffix(".parquet")?.split_once('_')?;
+    number.parse::<u32>().ok().and(attempt.parse().ok())
 }
 
 pub fn footers(table_hash: u128) -> String {

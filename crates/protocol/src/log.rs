@@ -40,6 +40,11 @@ pub enum Entry {
     Saved(Vec<Output>),
     Released(Vec<Release>),
     Published(Vec<Segment>),
+    /// A write's point of no return. These pages describe its files. From here on the table may have them at any moment,
+    /// so only the outcome of the commit ends the query: no cancel does, and no limit.
+    Prepared(Vec<Segment>),
+    /// No commit has named the prepared files, and none ever will.
+    Withdrawn,
     Progress(QueryStats),
     Ended(Ending),
 }
@@ -55,6 +60,21 @@ pub struct Acceptance {
     /// The whole plan with its pinned snapshots, in the planner's encoding.
     pub plan: Bytes,
     pub origin: Option<Origin>,
+    /// Present if the statement writes.
+    pub change: Option<Change>,
+}
+
+/// What a statement does to a catalog.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Change {
+    /// Such as `INSERT` or `DROP VIEW`.
+    pub kind: String,
+    /// Names this change in the catalog and in its files' paths. Unlike a query's id, it is never used again.
+    pub token: String,
+    /// Whether it writes rows, so that its count means something.
+    pub has_rows: bool,
+    /// All that its commit needs besides the files, in the catalog's encoding.
+    pub intent: Bytes,
 }
 
 /// Who really sent a statement, and with what. It is kept for the audit log, and decides nothing.
@@ -126,6 +146,9 @@ pub struct QueryLog {
     pub released: BTreeMap<StageId, Attempt>,
     /// Each with the number of its first page.
     pub segments: Vec<(u64, Segment)>,
+    /// See [`Entry::Prepared`] and [`Entry::Withdrawn`].
+    pub prepared: Option<Vec<Segment>>,
+    pub withdrawn: bool,
     pub stats: QueryStats,
     pub ending: Option<Ending>,
     /// The store has lost a large record, of which only an outline is known. The query's user, owner, state and
@@ -167,6 +190,8 @@ impl QueryLog {
             saved: Vec::new(),
             released: BTreeMap::new(),
             segments: Vec::new(),
+            prepared: None,
+            withdrawn: false,
             stats: QueryStats::default(),
             ending: None,
             has_gap: false,
@@ -210,6 +235,8 @@ impl QueryLog {
                     self.segments.push((self.recorded_pages(), segment.clone()));
                 }
             }
+            Entry::Prepared(segments) => self.prepared = Some(segments.clone()),
+            Entry::Withdrawn => self.withdrawn = true,
             Entry::Progress(stats) => self.stats = QueryStats { tasks: self.stats.tasks, ..*stats },
             Entry::Ended(ending) => {
                 self.stats = ending.stats;
@@ -221,6 +248,22 @@ impl QueryLog {
     /// Whether this saved output is garbage, although its query may still run.
     pub fn has_released(&self, output: AttemptId) -> bool {
         self.released.get(&output.task.stage).is_some_and(|before| output.attempt < *before)
+    }
+
+    /// Whether it is a write that is past its point of no return, and has not ended.
+    pub fn is_committing(&self) -> bool {
+        self.prepared.is_some() && self.ending.is_none()
+    }
+
+    /// Whether anybody but its owner may still end it.
+    pub fn can_be_cancelled(&self) -> bool {
+        self.prepared.is_none() && self.ending.is_none()
+    }
+
+    /// Whether the table files that this attempt wrote are garbage. Until the query has ended, none is.
+    pub fn has_given_up_files_of(&self, attempt: AttemptId) -> bool {
+        let may_be_committed = self.prepared.iter().flatten().any(|segment| segment.output == attempt);
+        self.ending.is_some() && !self.has_gap && (self.withdrawn || !may_be_committed)
     }
 
     /// The state as the ledger knows it. Only the owner knows whether a query that has not ended is still queued.

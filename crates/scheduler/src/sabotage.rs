@@ -18,6 +18,10 @@ pub enum Sabotage {
     Waiting,
     /// Saved outputs are deleted as soon as they have been read.
     Release,
+    /// A commit that got no answer counts as failed.
+    Doubt,
+    /// A write that is committing still fails for its time limit.
+    Limit,
 }
 
 impl Sabotage {
@@ -39,7 +43,9 @@ impl FromStr for Sabotage {
             "search" => Ok(Self::Search),
             "waiting" => Ok(Self::Waiting),
             "release" => Ok(Self::Release),
-            _ => Err("expected fencing, winner, volatile, orphans, search, waiting or release"),
+            "doubt" => Ok(Self::Doubt),
+            "limit" => Ok(Self::Limit),
+            _ => Err("expected fencing, winner, volatile, orphans, search, waiting, release, doubt or limit"),
         }
     }
 }

@@ -33,7 +33,7 @@ pub use read::{Fetcher, Input, Locations, Observer, Reply, Transport};
 pub use route::{Route, Routed};
 pub use saved::{list_saved, read_report, save_report};
 pub use throttle::Throttle;
-pub use upload::StoreAccess;
+pub use upload::{StoreAccess, Upload};
 pub use upload_window::UploadWindow;
 pub use wire::serve;
 pub use writer::{Compression, OutputWriter, WriterSettings, WrittenOutput};

@@ -48,7 +48,7 @@ impl StoreAccess {
 type Request<T> = futures::future::BoxFuture<'static, Result<T>>;
 
 /// The object appears only when `finish` succeeds. Dropping the upload before that abandons it cleanly.
-pub(crate) struct Upload {
+pub struct Upload {
     access: StoreAccess,
     path: Path,
     part_bytes: usize,
@@ -60,7 +60,7 @@ pub(crate) struct Upload {
 }
 
 impl Upload {
-    pub fn new(access: StoreAccess, key: String) -> Self {
+    pub fn new(access: StoreAccess, key: impl Into<Path>) -> Self {
         let (pending, pending_bytes, multipart, parts) = Default::default();
         let (part_bytes, parts_in_flight) = (SMALL_PART_BYTES, SMALL_PARTS_IN_FLIGHT);
         Self { access, path: key.into(), part_bytes, parts_in_flight, pending, pending_bytes, multipart, parts }
@@ -69,6 +69,11 @@ impl Upload {
     pub fn in_large_parts(mut self) -> Self {
         (self.part_bytes, self.parts_in_flight) = (self.access.part_bytes, LARGE_PARTS_IN_FLIGHT);
         self
+    }
+
+    /// The most that it may be holding.
+    pub fn memory_bytes(&self) -> usize {
+        self.pending_bytes + self.parts.len() * self.part_bytes
     }
 
     pub async fn write(&mut self, mut bytes: Bytes) -> Result<()> {

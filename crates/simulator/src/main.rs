@@ -31,6 +31,9 @@ enum Command {
         /// Makes each pool a zone.
         #[arg(long)]
         zones: bool,
+        /// Makes each query a write.
+        #[arg(long)]
+        writes: bool,
     },
     /// Runs one seed again, and prints all that happens.
     Replay {
@@ -44,6 +47,9 @@ enum Command {
         /// As it was given to `fuzz`.
         #[arg(long)]
         zones: bool,
+        /// Likewise.
+        #[arg(long)]
+        writes: bool,
     },
     /// Plays a script once, and prints every figure that is not zero.
     Play {
@@ -93,14 +99,14 @@ fn main() -> ExitCode {
 
 fn run(command: Command) -> Result<ExitCode, Box<dyn Error>> {
     match command {
-        Command::Fuzz { from, seeds, mix, sabotage, long_after_ms: long_after, zones } => {
-            let options = fuzz::Options { mix, sabotage, long_after, zones, ..Default::default() };
+        Command::Fuzz { from, seeds, mix, sabotage, long_after_ms: long_after, zones, writes } => {
+            let options = fuzz::Options { mix, sabotage, long_after, zones, writes, ..Default::default() };
             return Ok(verdict(&fuzz::run_seeds(from..from + seeds, options)));
         }
-        Command::Replay { seed, mix, long_after_ms: long_after, zones } => {
+        Command::Replay { seed, mix, long_after_ms: long_after, zones, writes } => {
             return Ok(verdict(&fuzz::run_seed(
                 seed,
-                fuzz::Options { mix, long_after, zones, trace: true, ..Default::default() },
+                fuzz::Options { mix, long_after, zones, writes, trace: true, ..Default::default() },
             )));
         }
         Command::Play { script, variables, seed, timeline } => {

@@ -26,6 +26,10 @@ pub enum Moment {
     SaveRecorded,
     InputsReleased,
     WinnersChosen,
+    Prepared,
+    /// A coordinator has found that the table lacks its write.
+    TableRead,
+    Committed,
 }
 
 impl Moment {
@@ -41,6 +45,8 @@ impl Moment {
         &[Self::DrainAnnounced, Self::HandedBack, Self::UploadStarted, Self::Uploaded, Self::Goodbye];
     pub const OF_SAVE: &[Self] =
         &[Self::WinnersChosen, Self::UploadStarted, Self::Uploaded, Self::SaveRecorded, Self::InputsReleased];
+
+    pub const OF_COMMIT: &[Self] = &[Self::Prepared, Self::TableRead, Self::Committed];
 
     pub fn of_order(order: &ToWorker) -> Option<Self> {
         match order {
@@ -63,6 +69,7 @@ impl Moment {
     pub fn of_entry(entry: &Entry) -> Option<Self> {
         match entry {
             Entry::Claimed { .. } => Some(Self::Claimed),
+            Entry::Prepared(_) => Some(Self::Prepared),
             Entry::Chosen(_) => Some(Self::WinnersChosen),
             Entry::Saved(_) | Entry::Released(_) => Some(Self::SaveRecorded),
             _ => None,

@@ -12,6 +12,8 @@ pub struct Settings {
     pub owner: owner::Settings,
     pub worker: worker::Settings,
     pub shares: Shares,
+    /// Whether every query is a write.
+    pub writes: bool,
     /// How far a result may get ahead of its reader.
     pub unread_bytes: Option<u64>,
     /// How long a coordinator's beat may stand still before it loses its queries.
@@ -63,6 +65,7 @@ impl Default for Settings {
             durability: Durability::default(),
             owner: owner::Settings::default(),
             worker: worker::Settings::default(),
+            writes: false,
             unread_bytes: Some(1 << 30),
             shares: Shares::default(),
             takeover_after: Duration::from_millis(2500),

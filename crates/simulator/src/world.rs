@@ -13,6 +13,7 @@ use crate::client::{self, Query};
 use crate::faults::Fault;
 use crate::measure::Measures;
 use crate::mischief::Mischief;
+use crate::model::catalog;
 use crate::model::ledger::{Append, Ledger};
 use crate::model::network::{Endpoint, Host, Network};
 use crate::model::store::Store;
@@ -31,6 +32,12 @@ pub(crate) enum Event {
     Append {
         append: Append,
         answer_after: Option<Duration>,
+    },
+    /// A commit reaches the catalog.
+    Commit {
+        at: catalog::Try,
+        request: catalog::Request,
+        is_awaited: bool,
     },
     Client(QueryIndex, client::Event),
     Fault(Fault),
@@ -155,6 +162,7 @@ impl World {
             Event::Worker(index, event) => self.at_worker(index, event),
             Event::Coordinator(index, event) => self.at_coordinator(index, event),
             Event::Append { append, answer_after } => self.land_append(&append, answer_after),
+            Event::Commit { at, request, is_awaited } => self.land_commit(at, request, is_awaited),
             Event::Client(query, event) => self.at_client(query, event),
             Event::Fault(fault) => self.inflict(fault),
             Event::Sample => {
@@ -225,7 +233,7 @@ impl Event {
         match self {
             Self::Worker(_, event) => event.is_routine(),
             Self::Coordinator(_, event) => event.is_routine(),
-            Self::Append { .. } | Self::Client(..) | Self::Fault(_) => false,
+            Self::Append { .. } | Self::Commit { .. } | Self::Client(..) | Self::Fault(_) => false,
             Self::Sample => true,
         }
     }

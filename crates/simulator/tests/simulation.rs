@@ -17,7 +17,10 @@ fn ten_thousand_seeds_keep_every_promise_and_reach_every_rare_path() {
     // Only a crowd of queries fills a lane, and `endless-beside-others.txt` requires that.
     // Likewise only the mix with sick workers has poison tasks, and only the test of zones has more than one.
     let elsewhere = [Event::AbandonedAttemptStopped, Event::Evicted, Event::WorkerCrashed, Event::ZoneLeft];
-    let expected = summary.counters.iter().filter(|(event, _)| !elsewhere.contains(event));
+    // The test of writes requires these.
+    let of_writes = [Event::WritePrepared, Event::CommitRepeated, Event::CommitTakenOver];
+    let expected =
+        summary.counters.iter().filter(|(event, _)| !elsewhere.contains(event) && !of_writes.contains(event));
     let unreached: Vec<_> = expected.filter(|(_, count)| *count == 0).collect();
     assert_eq!(unreached, []);
 }
@@ -70,6 +73,33 @@ fn the_promises_hold_when_queries_keep_to_zones() {
         let summary = fuzz::run_seeds(0..1000, Options { mix, zones: true, ..Options::default() });
         assert_eq!(summary.violations, []);
         assert!(summary.counters.get(Event::ZoneLeft) > 0);
+    }
+}
+
+#[test]
+fn a_write_is_in_its_table_once_and_whole_exactly_if_it_is_complete() {
+    for (mix, seeds) in [(Mix::Scattered, 3000), (Mix::Coinciding, 1000), (Mix::Sick, 500)] {
+        let summary = fuzz::run_seeds(0..seeds, Options { mix, writes: true, ..Options::default() });
+        println!("{summary}");
+        assert_eq!(summary.violations, []);
+        for event in [Event::WritePrepared, Event::CommitRepeated, Event::CommitTakenOver] {
+            assert!(summary.counters.get(event) > 0, "{event:?}");
+        }
+    }
+}
+
+#[cfg(feature = "sabotage")]
+#[test]
+fn each_rule_for_writes_is_missed_when_it_is_switched_off() {
+    use holdfast_scheduler::Sabotage::{Doubt, Limit, Volatile};
+    use holdfast_simulator::check::Promise::ExactlyOnce;
+
+    for sabotage in [Doubt, Limit, Volatile] {
+        let summary =
+            fuzz::run_seeds(0..1000, Options { writes: true, sabotage: Some(sabotage), ..Options::default() });
+        let caught = summary.violations.iter().filter(|(_, violation)| violation.promise == ExactlyOnce).count();
+        println!("{sabotage:?}: {caught} of {} seeds break ExactlyOnce", summary.seeds);
+        assert!(caught > 0);
     }
 }
 

@@ -1,14 +1,16 @@
 //! The path from text to plan: parse, pin, bind, optimize.
 
 use datafusion::logical_expr::LogicalPlan;
+use holdfast_catalog::Plan;
 use holdfast_functions::{Context, Zone};
-use holdfast_protocol::{Column, ErrorCode, QueryContext, QueryError};
+use holdfast_plan::write::WriteSpec;
+use holdfast_protocol::{Change, Column, ErrorCode, QueryContext, QueryError};
 
-use crate::bind::{Bound, PinnedTables, bind, mentions};
+use crate::bind::{Bound, PinnedTables, bind, bind_write, mentions, output_columns};
 use crate::optimize::{Capacity, avoid_cliffs, guard_risky_conditions, optimize};
 use crate::pin::pin;
 use crate::plan::{Plans, SharedPlan};
-use crate::statement::{self, Mode, Request};
+use crate::statement::{self, Description, Mode, Request};
 use crate::syntax::SqlError;
 use crate::threads::on_planning_thread;
 use crate::{Tables, limits, metadata};
@@ -21,9 +23,13 @@ pub struct Analyzed {
     /// What SQL calls the plan's columns and their types, which Arrow's names and types do not say.
     pub columns: Vec<Column>,
     pub mode: Mode,
+    /// Present if the statement writes.
+    pub change: Option<Change>,
+    /// Where the plan's rows go. A change without this needs no worker, and its plan is a stand-in.
+    pub write: Option<WriteSpec>,
 }
 
-/// Plans one read-only statement, against the snapshots that its tables have at this moment.
+/// Plans one statement, against the snapshots that its tables have at this moment. It changes nothing.
 pub async fn analyze(
     sql: &str,
     tables: &dyn Tables,
@@ -40,9 +46,62 @@ pub async fn analyze(
     if let Some([catalog, schema]) = &request.schema {
         metadata::check_schema(catalog, schema, tables).await?;
     }
-    let pinned = pin(names, tables, &context, &request.sql).await;
+    let pinned = match request.write.as_ref().map(|write| write.check_access(tables, &context, &request.sql)) {
+        Some(Err(denied)) => Err(denied),
+        _ => pin(names, tables, &context, &request.sql).await,
+    };
+    if request.write.is_some() {
+        return analyze_write(request, pinned, tables, context, capacity).await;
+    }
     // Even dropping the tree is recursive, so it goes back to a planning thread whatever became of the tables.
     on_planning_thread(move || plan(&request, &pinned?, &context, capacity)).await
+}
+
+/// A new table's columns come from its query, and the query's last steps from the table, so that is bound twice.
+async fn analyze_write(
+    request: Request,
+    pinned: Result<PinnedTables, QueryError>,
+    tables: &dyn Tables,
+    context: Context,
+    capacity: Capacity,
+) -> Result<Analyzed, QueryError> {
+    let (request, pinned, context, target, asked) = on_planning_thread(move || {
+        let (write, pinned) = (request.write.as_ref().expect("the caller has checked"), pinned?);
+        let render = |error: SqlError| error.render(&request.sql);
+        if request.mode == Mode::ExplainAnalyze {
+            return Err(render(SqlError::not_supported(
+                write.name.span(),
+                "EXPLAIN ANALYZE of a statement that writes",
+            )));
+        }
+        let columns = write.takes_columns().then(|| output_columns(&request.query, &pinned, &context));
+        let asked =
+            write.request(&columns.transpose().map_err(render)?.unwrap_or_default(), &context).map_err(render)?;
+        let target = write.target(&context).map_err(render)?;
+        Ok((request, pinned, context, target, asked))
+    })
+    .await?;
+    let planned = match metadata::check_catalog(&target.catalog, tables) {
+        Ok(()) => tables.plan_write(&target, asked).await,
+        Err(missing) => Err(missing),
+    };
+    on_planning_thread(move || {
+        let (Plan { intent, layout }, write) = (planned?, request.write.as_ref().expect("the caller has checked"));
+        let render = |error: SqlError| error.render(&request.sql);
+        let layout = layout.filter(|_| write.runs_its_query());
+        let bound = match &layout {
+            Some(layout) => bind_write(write, &request.query, layout, &pinned, &context),
+            None => bind(&statement::resolve(statement::write::COUNT, &context)?.query, &pinned, &context),
+        };
+        let analyzed = answer(&request, bound.map_err(render)?, &pinned, &context, capacity)?;
+        if request.mode != Mode::Run || request.description.is_some() {
+            return Ok(analyzed);
+        }
+        let (kind, token) = (write.kind().to_owned(), intent.token.clone());
+        let change = Change { kind, token, has_rows: write.has_rows(), intent: intent.encode()? };
+        Ok(Analyzed { change: Some(change), write: layout.map(|layout| layout.spec), ..analyzed })
+    })
+    .await
 }
 
 fn context_of(query: &QueryContext) -> Result<Context, QueryError> {
@@ -62,11 +121,26 @@ fn plan(
     context: &Context,
     capacity: Capacity,
 ) -> Result<Analyzed, QueryError> {
+    let bound = bind(&request.query, tables, context).map_err(|error| error.render(&request.sql))?;
+    answer(request, bound, tables, context, capacity)
+}
+
+fn answer(
+    request: &Request,
+    bound: Bound,
+    tables: &PinnedTables,
+    context: &Context,
+    capacity: Capacity,
+) -> Result<Analyzed, QueryError> {
     let render = |error: SqlError| error.render(&request.sql);
-    let bound = bind(&request.query, tables, context).map_err(render)?;
     match &request.description {
         Some(description) => {
-            let answer = statement::resolve(&description.query(&bound.columns), context)?;
+            let table = tables.values().next();
+            if matches!(description, Description::View(_)) && table.is_some_and(|table| !table.denied.is_empty()) {
+                return Err(QueryError::new(ErrorCode::PermissionDenied, "you may not read all of the view's columns"));
+            }
+            let view = table.and_then(|table| table.expansion.as_ref()).map(|it| &it.view);
+            let answer = statement::resolve(&description.query(&bound.columns, view)?, context)?;
             plan(&Request { mode: request.mode, ..answer }, tables, context, capacity)
         }
         None => optimized(bound, request.mode, capacity).map_err(render),
@@ -77,5 +151,5 @@ fn optimized(Bound { plans, columns }: Bound, mode: Mode, capacity: Capacity) ->
     plans.iter().try_for_each(limits::check_plan)?;
     let plans = plans.optimize(optimize)?.rewrite(|plan, materializer| avoid_cliffs(plan, materializer, capacity))?;
     let Plans { root, shared, .. } = plans.rewrite(|plan, _| guard_risky_conditions(plan))?;
-    Ok(Analyzed { plan: root, shared, columns, mode })
+    Ok(Analyzed { plan: root, shared, columns, mode, change: None, write: None })
 }

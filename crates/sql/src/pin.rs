@@ -4,44 +4,137 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use datafusion::catalog::TableProvider;
-use futures::future::try_join_all;
-use holdfast_catalog::{MetadataTable, SYSTEM_CATALOG, Selection, TableName};
+use futures::future::{BoxFuture, try_join_all};
+use holdfast_catalog::{MetadataTable, SYSTEM_CATALOG, Selection, TableName, View};
 use holdfast_functions::Context;
 use holdfast_protocol::{ErrorCode, QueryError};
 use itertools::Itertools;
 
-use crate::bind::{Mention, PinnedTable, PinnedTables};
+use crate::bind::{Expansion, Mention, PinnedTable, PinnedTables, mentions};
 use crate::metadata::{self, INFORMATION_SCHEMA};
 use crate::suggest::did_you_mean;
-use crate::syntax::SqlError;
-use crate::syntax::ast::Name;
+use crate::syntax::ast::{Name, Query, Statement};
+use crate::syntax::{SqlError, parse};
+use crate::threads::on_planning_thread;
 use crate::{CATALOG, Tables};
 
 const SCHEMAS_SUGGESTED: usize = 5;
+const MOST_VIEWS: usize = 1000;
+const DEEPEST_VIEW: usize = 32;
 
-/// Each table is pinned once, however often and in whichever way it is named.
+/// Each table is pinned once, however often and in whichever way it is named, within views too.
 pub async fn pin(
     mentions: Vec<Mention>,
     tables: &dyn Tables,
     context: &Context,
     sql: &str,
 ) -> Result<PinnedTables, QueryError> {
-    let wanted: Vec<_> = mentions.iter().map(|it| wanted(it, context).map_err(|it| it.render(sql))).try_collect()?;
-    let distinct = wanted.iter().unique().collect_vec();
-    let found = try_join_all(distinct.iter().map(|(name, selection)| find(name, selection, tables)).collect_vec());
-    let found: HashMap<_, _> = distinct.iter().copied().zip(found.await?).collect();
-    let mut pinned = PinnedTables::new();
-    for (mention, wanted @ (name, _)) in mentions.into_iter().zip(&wanted) {
-        let Some(provider) = found[wanted].clone() else {
-            let message = not_found(name, tables).await?;
-            return Err(SqlError::new(ErrorCode::TableNotFound, mention.name.span(), message).render(sql));
-        };
-        let path = [&name.catalog, &name.schema, &mention.name.last().name].map(String::clone).into();
-        let columns = provider.schema().fields().iter().map(|field| field.name().to_lowercase()).collect_vec();
-        let denied = columns.into_iter().filter(|it| !is_own(name) && !tables.shows_column(name, it)).collect();
-        pinned.insert(mention, PinnedTable { path, provider, denied });
+    Pins::default().all(mentions, Reader { tables, owner: None }, context, sql).await
+}
+
+/// With whose permissions tables are looked up: the user's, or those of a view's owner.
+#[derive(Clone, Copy)]
+struct Reader<'a> {
+    tables: &'a dyn Tables,
+    owner: Option<&'a str>,
+}
+
+type Wanted = (TableName, Selection);
+type Provider = Arc<dyn TableProvider>;
+
+#[derive(Default)]
+struct Pins {
+    /// Each reader asks for itself, since asking is what checks its permission.
+    found: HashMap<(Option<String>, Wanted), Option<Provider>>,
+    /// All readers of a stored table get the first that was found. The rows of a listing depend on who asks.
+    snapshots: HashMap<Wanted, Provider>,
+    expanded: HashMap<(Option<String>, TableName), Arc<Expansion>>,
+    /// The views that are being expanded, the outermost first.
+    within: Vec<TableName>,
+}
+
+impl Pins {
+    async fn all(
+        &mut self,
+        mentions: Vec<Mention>,
+        reader: Reader<'_>,
+        context: &Context,
+        sql: &str,
+    ) -> Result<PinnedTables, QueryError> {
+        let wanted: Vec<_> =
+            mentions.iter().map(|it| wanted(it, context).map_err(|it| it.render(sql))).try_collect()?;
+        let (tables, key) = (reader.tables, |wanted: &Wanted| (reader.owner.map(str::to_owned), wanted.clone()));
+        let new = wanted.iter().unique().filter(|wanted| !self.found.contains_key(&key(wanted))).collect_vec();
+        let found =
+            try_join_all(new.iter().map(|(name, selection)| find(name, selection, tables)).collect_vec()).await?;
+        for (wanted, provider) in new.into_iter().zip(found) {
+            let first =
+                |own| if is_own(&wanted.0) { own } else { self.snapshots.entry(wanted.clone()).or_insert(own).clone() };
+            self.found.insert(key(wanted), provider.map(first));
+        }
+        let mut pinned = PinnedTables::new();
+        for (mention, wanted @ (name, _)) in mentions.into_iter().zip(&wanted) {
+            let Some(provider) = self.found[&key(wanted)].clone() else {
+                let message = not_found(name, tables).await?;
+                return Err(SqlError::new(ErrorCode::TableNotFound, mention.name.span(), message).render(sql));
+            };
+            let expansion = match provider.downcast_ref::<View>() {
+                Some(view) => Some(self.expand(name, view.clone(), reader, context).await?),
+                None => None,
+            };
+            let path = [&name.catalog, &name.schema, &mention.name.last().name].map(String::clone).into();
+            let columns = provider.schema().fields().iter().map(|field| field.name().to_lowercase()).collect_vec();
+            let denied = columns.into_iter().filter(|it| !is_own(name) && !tables.shows_column(name, it)).collect();
+            pinned.insert(mention, PinnedTable { path, provider, denied, expansion });
+        }
+        Ok(pinned)
     }
-    Ok(pinned)
+
+    fn expand<'s>(
+        &'s mut self,
+        name: &'s TableName,
+        view: View,
+        invoker: Reader<'s>,
+        outer: &'s Context,
+    ) -> BoxFuture<'s, Result<Arc<Expansion>, QueryError>> {
+        Box::pin(async move {
+            let owner = view.owner.as_deref();
+            let as_owner = owner.and_then(|owner| invoker.tables.as_owner(owner));
+            let reader = as_owner.as_deref().map_or(invoker, |tables| Reader { tables, owner });
+            let key = (reader.owner.map(str::to_owned), name.clone());
+            if let Some(expansion) = self.expanded.get(&key) {
+                return Ok(expansion.clone());
+            }
+            if self.within.contains(name) {
+                return Err(QueryError::new(ErrorCode::InvalidQuery, format!("the view {name} is defined by itself")));
+            }
+            if self.expanded.len() + self.within.len() >= MOST_VIEWS || self.within.len() >= DEEPEST_VIEW {
+                let message = format!("the query has over {MOST_VIEWS} views, or nests more than {DEEPEST_VIEW}");
+                return Err(QueryError::new(ErrorCode::QueryTooComplex, message));
+            }
+            let place = |given: &Option<String>, own: &String| given.as_ref().unwrap_or(own).to_lowercase();
+            let (catalog, schema) = (place(&view.catalog, &name.catalog), place(&view.schema, &name.schema));
+            let (context, sql) = (Context { catalog, schema, ..outer.clone() }, view.sql.clone());
+            let blame =
+                |error: QueryError| QueryError::new(error.code, format!("in the view {name}: {}", error.message));
+            let (query, mentions, context) =
+                on_planning_thread(move || parse_view(&sql, context)).await.map_err(blame)?;
+            self.within.push(name.clone());
+            let tables = self.all(mentions, reader, &context, &view.sql).await.map_err(blame)?;
+            self.within.pop();
+            let expansion = Arc::new(Expansion { view, query, context, tables });
+            self.expanded.insert(key, expansion.clone());
+            Ok(expansion)
+        })
+    }
+}
+
+fn parse_view(sql: &str, context: Context) -> Result<(Box<Query>, Vec<Mention>, Context), QueryError> {
+    let Statement::Query(query) = parse(sql).map_err(|error| error.render(sql))? else {
+        return Err(QueryError::new(ErrorCode::InvalidQuery, "its text is not a query"));
+    };
+    let mentions = mentions(&query, &context).map_err(|error| error.render(sql))?;
+    Ok((query, mentions, context))
 }
 
 fn wanted(mention: &Mention, context: &Context) -> Result<(TableName, Selection), SqlError> {

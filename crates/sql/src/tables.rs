@@ -6,8 +6,8 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use async_trait::async_trait;
 use datafusion::catalog::TableProvider;
-use holdfast_catalog::{Catalogs, Selection, TableName};
-use holdfast_protocol::QueryError;
+use holdfast_catalog::{Catalogs, Plan, Request, Selection, TableName};
+use holdfast_protocol::{ErrorCode, QueryError};
 
 use crate::{CATALOG, SCHEMA};
 
@@ -38,7 +38,16 @@ pub trait Tables: Send + Sync {
 
     async fn table_names(&self, catalog: &str, schema: &str) -> Result<Vec<String>, QueryError>;
 
-    /// A snapshot of the table. A query asks once for each selection, however often it names it.
+    async fn view_names(&self, _catalog: &str, _schema: &str) -> Result<Vec<String>, QueryError> {
+        Ok(Vec::new())
+    }
+
+    /// Asked once by each statement that writes, after `check_write`. For a schema, `name.table` is empty.
+    async fn plan_write(&self, name: &TableName, _request: Request) -> Result<Plan, QueryError> {
+        Err(read_only(name))
+    }
+
+    /// A snapshot of the table, or a [`holdfast_catalog::View`]. A query asks once for each selection, however often it names it.
     async fn pin(&self, name: &TableName, selection: &Selection) -> Result<Option<Arc<dyn TableProvider>>, QueryError>;
 
     /// A column that is not shown is in no listing and no `*`, and naming it is an error.
@@ -78,10 +87,23 @@ impl Tables for Catalogs {
         catalog.table_names(schema).await
     }
 
+    async fn view_names(&self, catalog: &str, schema: &str) -> Result<Vec<String>, QueryError> {
+        let Some(catalog) = self.get(catalog) else { return Ok(Vec::new()) };
+        catalog.view_names(schema).await
+    }
+
+    async fn plan_write(&self, name: &TableName, request: Request) -> Result<Plan, QueryError> {
+        self.get(&name.catalog).ok_or_else(|| read_only(name))?.plan_write(name, request).await
+    }
+
     async fn pin(&self, name: &TableName, selection: &Selection) -> Result<Option<Arc<dyn TableProvider>>, QueryError> {
         let Some(catalog) = self.get(&name.catalog) else { return Ok(None) };
         catalog.pin(&name.schema, &name.table, selection).await
     }
+}
+
+fn read_only(name: &TableName) -> QueryError {
+    QueryError::new(ErrorCode::NotSupported, format!("the catalog {} is read-only", name.catalog))
 }
 
 /// Tables that are already pinned, all in the default catalog and schema.

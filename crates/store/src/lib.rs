@@ -50,11 +50,11 @@ pub fn open(url: &str) -> Result<Arc<dyn ObjectStore>, OpenError> {
     }
 }
 
-/// Opens a whole bucket or the whole file system, for readers of tables, whose files are named by full addresses.
+/// Opens a whole bucket or the whole file system, for tables, whose files are named by full addresses.
 pub fn open_volume(volume: &Volume, retry_for: Duration) -> Result<Arc<dyn ObjectStore>, OpenError> {
     Ok(match volume {
         Volume::Bucket(name) => Arc::new(Counted(s3::connect(name, retry_for)?)),
-        Volume::Disk => Arc::new(Counted(LocalFileSystem::new())),
+        Volume::Disk => Arc::new(Counted(LocalFileSystem::new().with_fsync(true).with_automatic_cleanup(true))),
     })
 }
 

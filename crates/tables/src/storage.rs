@@ -49,7 +49,8 @@ impl Storage {
         Self { volumes, retry_for, reads, listings, pace }
     }
 
-    fn store(&self, address: &Address) -> Result<Arc<dyn ObjectStore>> {
+    /// Of the whole volume that the address is on.
+    pub fn store(&self, address: &Address) -> Result<Arc<dyn ObjectStore>> {
         let mut volumes = self.volumes.lock();
         if let Some(store) = volumes.get(&address.volume) {
             return Ok(store.clone());

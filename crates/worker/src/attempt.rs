@@ -15,6 +15,7 @@ use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use holdfast_exec::{SharedBuilds, TaskEnv, TaskPlan, build_task, spill_to};
 use holdfast_net::Listener;
+use holdfast_plan::write::{WriteSpec, WrittenFile};
 use holdfast_protocol::{
     ErrorCode, Failure, Launch, NodeId, Output, QueryId, Repeatability, Saving, Sink, TaskMetrics,
 };
@@ -22,9 +23,12 @@ use holdfast_retry::SilentPeers;
 use holdfast_scan::{DiskCache, ScanReader, ScanSettings, Stash};
 use holdfast_sharing::Ticket;
 use holdfast_shuffle::{
-    Fetcher, HeldOutput, Input, OutputWriter, Outputs, PageLimits, PageWriter, StoreAccess, Throttle, UploadWindow,
-    WriterSettings,
+    Fetcher, HeldOutput, Input, OutputWriter, Outputs, PageLimits, PageWriter, Route, Routed, StoreAccess, Throttle,
+    UploadWindow, WriterSettings,
 };
+use holdfast_tables::error::external;
+use holdfast_tables::storage::{Storage, parse_address};
+use holdfast_write::Destination;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
@@ -58,6 +62,8 @@ pub struct Runner {
     pub link: Arc<LinkSpeed>,
     pub scans: Arc<ScanReader>,
     pub peer_cache: Arc<PeerCacheClient>,
+    /// For the files that a write makes.
+    tables: Storage,
     runtime: RuntimeEnv,
     budget: Budget,
     save_failed_at: Mutex<Option<Instant>>,
@@ -144,6 +150,7 @@ impl Runner {
             scans: Arc::new(ScanReader::new(scanning, disk_cache)),
             runtime: runtime.build().map_err(|error| StartError::DataDir(error.into()))?,
             peer_cache,
+            tables: Storage::new(holdfast_store::RETRY_FOR),
             budget,
             giving_way: Arc::new(Semaphore::new(1)),
             compression: Policy::new(settings, listener.is_on_loopback()),
@@ -214,6 +221,10 @@ impl Runner {
         let mut plan = build_task(&launch, inputs, &TaskEnv { scans, runtime, shared })?;
         let mut finished = match launch.sink {
             Sink::Shuffle { partitions } => self.write_output(&query, &launch, partitions, &mut plan, staged).await?,
+            Sink::Result { .. } if let Some(spec) = plan.write.take() => {
+                self.write_files(store.clone(), &launch, spec, &mut plan, staged).await?;
+                self.write_pages(store, &query, &launch, &allowance, &mut plan).await?
+            }
             Sink::Result { .. } => self.write_pages(store, &query, &launch, &allowance, &mut plan).await?,
         };
         finished.report.metrics.scanned_bytes = plan.metrics.scanned_bytes();
@@ -255,6 +266,25 @@ impl Runner {
             ..report(launch, written.rows)
         };
         Ok(Finished { report, held: Some(written.output) })
+    }
+
+    /// Puts the plan's rows into a table's files, and leaves it with rows that describe those.
+    async fn write_files(
+        &self,
+        access: StoreAccess,
+        launch: &Launch,
+        spec: WriteSpec,
+        plan: &mut TaskPlan,
+        memory: MemoryReservation,
+    ) -> Result<()> {
+        let folder = parse_address(&spec.folder).map_err(external)?;
+        let store = StoreAccess { store: self.tables.store(&folder).map_err(external)?, ..access };
+        let rows = plan.batches.by_ref().map_ok(|routed| routed.batch);
+        let files =
+            holdfast_write::write(rows, Destination { spec, folder, store, attempt: launch.id }, memory).await?;
+        let described = WrittenFile::encode(&files).map(|batch| Routed { batch, route: Route::Partition(0) });
+        (plan.schema, plan.batches) = (WrittenFile::schema(), futures::stream::iter([described]).boxed());
+        Ok(())
     }
 
     async fn write_pages(

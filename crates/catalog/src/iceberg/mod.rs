@@ -20,8 +20,10 @@ use object_store::ListResult;
 use serde_json::value::RawValue;
 
 use self::location::Locator;
+pub(crate) use self::location::read_metadata;
 use self::manifest::Manifests;
 use self::snapshot::IcebergSnapshot;
+pub(crate) use self::types::data_type;
 use holdfast_tables::error::{Result, decoding, internal};
 use holdfast_tables::footer::Footers;
 use holdfast_tables::storage::{Storage, parse_address};

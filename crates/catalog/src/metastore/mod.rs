@@ -4,6 +4,7 @@
 
 mod folder;
 mod rest;
+mod warehouse;
 
 use std::fmt::Debug;
 use std::sync::Arc;
@@ -13,8 +14,9 @@ use holdfast_store::Address;
 use holdfast_tables::error::{Result, unsupported};
 use holdfast_tables::storage::Storage;
 
-use crate::CatalogUrl;
 use crate::iceberg::IcebergTable;
+use crate::write::Writable;
+use crate::{CatalogUrl, View};
 
 #[async_trait]
 pub trait Metastore: Debug + Send + Sync {
@@ -28,6 +30,19 @@ pub trait Metastore: Debug + Send + Sync {
 
     /// What has exactly this name now. It is asked for each table of each query, and so should take one request.
     async fn load(&self, schema: &str, name: &str) -> Result<Option<Definition>>;
+
+    async fn view_names(&self, _schema: &str) -> Result<Vec<String>> {
+        Ok(Vec::new())
+    }
+
+    /// It is asked only if there is no such table.
+    async fn load_view(&self, _schema: &str, _name: &str) -> Result<Option<View>> {
+        Ok(None)
+    }
+
+    fn writable(&self) -> Option<&dyn Writable> {
+        None
+    }
 }
 
 pub enum Definition {
@@ -38,8 +53,11 @@ pub enum Definition {
 
 /// The URL's scheme says which kind it is.
 pub fn open(given: &CatalogUrl, storage: &Storage, store: Option<&Address>) -> Result<Arc<dyn Metastore>> {
+    if let Some(root) = given.url.strip_prefix(warehouse::SCHEME) {
+        return Ok(Arc::new(warehouse::Warehouse::new(root, storage.clone(), store)?));
+    }
     Ok(match given.url.split_once("://").map(|(scheme, _)| scheme) {
-        Some("http" | "https") => Arc::new(rest::RestCatalog::new(given)?),
+        Some("http" | "https") => Arc::new(rest::RestCatalog::new(given, storage.clone())?),
         _ => Arc::new(folder::FolderOfTables::new(&given.url, storage.clone(), store)?),
     })
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use async_trait::async_trait;
 use datafusion::catalog::TableProvider;
-use holdfast_catalog::{Selection, TableName};
+use holdfast_catalog::{Plan, Request, Selection, TableName};
 use holdfast_net::User;
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_sql::{CatalogEntry, Tables, WriteTarget};
@@ -43,7 +43,8 @@ impl<'a> VisibleTables<'a> {
         }
         let lists = |names: Vec<String>, name: &str| names.iter().any(|listed| listed.to_lowercase() == name);
         Ok((is_plain(schema) || lists(self.schemas(catalog).await?, schema))
-            && lists(self.table_names(catalog, schema).await?, table))
+            && (lists(self.table_names(catalog, schema).await?, table)
+                || lists(self.view_names(catalog, schema).await?, table)))
     }
 }
 
@@ -73,6 +74,19 @@ impl Tables for VisibleTables<'_> {
         let mut names = self.service.catalogs.table_names(catalog, schema).await?;
         names.retain(|table| self.rights.shows_table(&TableName::new(catalog, schema, table)));
         Ok(names)
+    }
+
+    async fn view_names(&self, catalog: &str, schema: &str) -> Result<Vec<String>, QueryError> {
+        if !self.rights.shows_schema(catalog, schema) {
+            return Ok(Vec::new());
+        }
+        let mut names = self.service.catalogs.view_names(catalog, schema).await?;
+        names.retain(|view| self.rights.shows_table(&TableName::new(catalog, schema, view)));
+        Ok(names)
+    }
+
+    async fn plan_write(&self, name: &TableName, request: Request) -> Result<Plan, QueryError> {
+        self.service.catalogs.plan_write(name, request).await
     }
 
     async fn pin(&self, name: &TableName, selection: &Selection) -> Result<Option<Arc<dyn TableProvider>>, QueryError> {

@@ -9,7 +9,7 @@ use holdfast_planner::Fleet;
 use holdfast_protocol::{Profile, QueryId, Record, StageSizes};
 use holdfast_scheduler::owner::AppendOutcome;
 
-use super::{Driver, Event, StoreSearch};
+use super::{Commits, Driver, Event, StoreSearch};
 use crate::Settings;
 use crate::logs::Logs;
 use crate::metrics::Metrics;
@@ -26,6 +26,7 @@ pub struct Effects {
     /// A step is short, so it does not queue behind the planning of new queries.
     pub steps: Planning,
     pub search: StoreSearch,
+    pub commits: Commits,
 }
 
 impl Effects {

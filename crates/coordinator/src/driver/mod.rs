@@ -4,6 +4,7 @@
 //! to do, so that under load one round of decisions serves many events. It never waits: whatever an action needs of
 //! the ledger or the planner is done by another task, which posts the answer to the inbox.
 
+mod commit;
 mod effects;
 mod encoding;
 mod links;
@@ -12,14 +13,16 @@ mod search;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use commit::Commits;
 pub use effects::Effects;
 use holdfast_ledger::{Clock, Found};
 use holdfast_planner::Fleet;
 use holdfast_protocol::{
-    AttemptId, Envelope, Forecast, Heartbeat, NodeId, Output, PlanStep, QueryError, QueryId, QueryLog, ToCoordinator,
+    AttemptId, Envelope, Epoch, Forecast, Heartbeat, NodeId, Output, PlanStep, QueryError, QueryId, QueryLog,
+    ToCoordinator,
 };
 use holdfast_scheduler::Time;
-use holdfast_scheduler::owner::{Action, AppendOutcome, NodeState, Scheduler};
+use holdfast_scheduler::owner::{Action, AppendOutcome, CommitOutcome, NodeState, Scheduler};
 use links::{Links, Outbox};
 pub use search::StoreSearch;
 use tokio::sync::{mpsc, oneshot};
@@ -46,6 +49,7 @@ enum Event {
     SearchFailed(QueryId),
     Appended { query: QueryId, position: u32, outcome: AppendOutcome },
     Planned { query: QueryId, step: u32, result: Result<PlanStep, QueryError> },
+    Committed { query: QueryId, epoch: Epoch, outcome: CommitOutcome },
     Reader { query: QueryId, page: u64 },
     Peers(Vec<Heartbeat>),
     Notice,
@@ -167,6 +171,7 @@ impl Engine {
             Event::SearchFailed(query) => scheduler.handle_search_failed(now, &query),
             Event::Appended { query, position, outcome } => scheduler.handle_appended(now, &query, position, outcome),
             Event::Planned { query, step, result } => scheduler.handle_planned(now, &query, step, result),
+            Event::Committed { query, epoch, outcome } => scheduler.handle_committed(now, &query, epoch, outcome),
             Event::Reader { query, page } => scheduler.handle_reader(now, &query, page),
             Event::Peers(alive) => scheduler.handle_peers(alive.iter()),
             Event::Notice => scheduler.handle_notice(now),
@@ -188,6 +193,7 @@ impl Engine {
                 let fleet = fleet(&self.scheduler);
                 tokio::spawn(effects().plan(query, step, plan, progress, finished, fleet));
             }
+            Action::Commit { query, epoch, in_doubt } => drop(tokio::spawn(effects().commit(query, epoch, in_doubt))),
             Action::Ended { query, profile } => drop(tokio::spawn(effects().retire(query, profile))),
         }
     }

@@ -11,14 +11,16 @@ use crate::membership::calls;
 
 /// How long to race an owner that keeps taking the next position first.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
+/// A commit is usually a moment away, and its outcome is the better answer.
+const WAIT_FOR_COMMIT: Duration = Duration::from_secs(2);
 
 impl QueryService {
-    /// Cancels the query, unless it has ended.
+    /// Cancels the query, unless it has ended or is committing.
     pub async fn cancel(&self, user: &User, query: &QueryId) -> Result<Status, QueryError> {
         let started = Instant::now();
         let mut reading = self.read(user, query).await?;
         let stats = self.view(&reading.log).await.map(|view| view.stats);
-        while reading.log.ending.is_none() {
+        while reading.log.can_be_cancelled() {
             if started.elapsed() > GIVE_UP_AFTER {
                 return Err(QueryError::new(ErrorCode::LedgerUnavailable, "the query is not cancelled yet; ask again"));
             }
@@ -41,6 +43,11 @@ impl QueryService {
                     self.driver.stop_everywhere(query).await;
                 }
             }
+            reading = self.read(user, query).await?;
+        }
+        let too_late_at = Instant::now();
+        while reading.log.is_committing() && too_late_at.elapsed() < WAIT_FOR_COMMIT {
+            tokio::time::sleep(WAIT_FOR_COMMIT / 40).await;
             reading = self.read(user, query).await?;
         }
         Ok(Status::new(&reading.log, reading.acknowledged, None, &self.settings.prices))

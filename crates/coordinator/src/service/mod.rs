@@ -32,6 +32,7 @@ use crate::audit::AuditLog;
 use crate::confirmed::Confirmed;
 use crate::driver::Driver;
 use crate::ledger_quota::LedgerQuota;
+use crate::leftovers::Leftovers;
 use crate::logs::Logs;
 use crate::membership::Membership;
 use crate::metrics::Metrics;
@@ -57,6 +58,7 @@ pub struct QueryService {
     pub confirmed: Confirmed,
     pub driver: Driver,
     pub membership: Arc<Membership>,
+    pub leftovers: Leftovers,
     pub pages: Arc<PageReader>,
     pub metrics: Arc<Metrics>,
     /// Starts the next round of failure detection without waiting for its time.

@@ -26,6 +26,9 @@ pub struct Status {
     pub pages: u64,
     pub acknowledged: Option<u64>,
     pub error: Option<ErrorBody>,
+    /// A write is past its point of no return: it is too late to cancel it.
+    #[serde(default)]
+    pub committing: bool,
     pub stats: Stats,
     pub bill: Bill,
     pub user: String,
@@ -89,6 +92,7 @@ impl Status {
             pages: log.published_pages(),
             acknowledged,
             error: log.error().as_ref().map(ErrorBody::from),
+            committing: log.is_committing(),
             stats: Stats {
                 tasks,
                 tasks_finished,

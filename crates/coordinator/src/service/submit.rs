@@ -9,8 +9,8 @@ use holdfast_ledger::{Appended, Found, abridge};
 use holdfast_net::clock::wall_us;
 use holdfast_net::{Sender, User};
 use holdfast_protocol::{
-    Acceptance, Class, ENGINE_VERSION, Entry, ErrorCode, Forecast, Origin, QueryContext, QueryError, QueryId, QueryLog,
-    Record,
+    Acceptance, Class, ENGINE_VERSION, Entry, ErrorCode, Forecast, Limits, Origin, QueryContext, QueryError, QueryId,
+    QueryLog, Record,
 };
 use holdfast_scheduler::owner::{Refusal, Shape};
 use holdfast_shuffle::Page;
@@ -166,6 +166,11 @@ impl QueryService {
     async fn accept(self: &Arc<Self>, request: &Request) -> Result<Option<Status>, QueryError> {
         let query = &request.query;
         let (record, forecasts) = self.plan(request).await?;
+        if let Some(Entry::Accepted(acceptance)) = record.entries.first()
+            && let Some(change) = &acceptance.change
+        {
+            self.leftovers.expect(query, change).await?;
+        }
         let user = &request.user.name;
         let appended = self.ledger.append_within(query, 0, &record, self.quota.inline_limit_bytes(user)).await;
         match appended.inspect_err(|_| self.in_doubt.note(query))? {
@@ -214,18 +219,26 @@ impl QueryService {
                 |error| QueryError::new(ErrorCode::NotSupported, format!("the result has no Arrow form: {error}"));
             let acceptance = Acceptance {
                 sql,
-                context,
+                context: if planned.change.is_some() { without_reader(&context) } else { context },
+                change: planned.change,
                 engine_version: ENGINE_VERSION,
                 columns: planned.columns,
                 schema: Page::empty(&planned.schema).map_err(no_schema)?.ipc,
                 plan: planned.plan,
                 origin,
             };
-            let entries = vec![Entry::Accepted(acceptance.into()), Entry::Planned(planned.first.into())];
+            let next = planned.first.map_or(Entry::Prepared(Vec::new()), |step| Entry::Planned(step.into()));
+            let entries = vec![Entry::Accepted(acceptance.into()), next];
             Ok((Record { writer: service.id, entries }, planned.forecasts))
         };
         self.planning[class as usize].run(request.submission.sql.len(), planning).await
     }
+}
+
+/// No client reads the pages that a write's tasks make, so they must not wait for one.
+fn without_reader(context: &QueryContext) -> Arc<QueryContext> {
+    let limits = Limits { unread_bytes: None, result_bytes: None, ..context.limits.clone() };
+    Arc::new(QueryContext { limits, page_rows: QueryContext::default().page_rows, ..context.clone() })
 }
 
 fn refused(refusal: Refusal) -> QueryError {

@@ -1,10 +1,11 @@
 //! The one kind of document that answers every request of a statement.
 
-use arrow::array::RecordBatch;
+use arrow::array::{AsArray, RecordBatch};
+use arrow::datatypes::Int64Type;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use holdfast_protocol::{Column, ErrorCode, QueryError, QueryId, QueryState, QueryStats};
+use holdfast_protocol::{Change, Column, ErrorCode, QueryError, QueryId, QueryState, QueryStats};
 use serde_json::{Value, json};
 
 use super::outcome::Outcome;
@@ -100,6 +101,17 @@ impl Document {
         self
     }
 
+    /// For a statement that writes. Only one that writes rows has a result.
+    pub fn written(mut self, change: &Change, count: &[RecordBatch]) -> Self {
+        if !change.has_rows {
+            self.data = None;
+            return self.update(&change.kind);
+        }
+        self.fields["updateType"] = change.kind.as_str().into();
+        self.fields["updateCount"] = count.first().map(|row| row.column(0).as_primitive::<Int64Type>().value(0)).into();
+        self
+    }
+
     pub fn failed(mut self, error: &QueryError) -> Self {
         let (number, name, kind) = trino_error(error.code);
         let message =
@@ -144,6 +156,9 @@ fn trino_error(code: ErrorCode) -> (u32, &'static str, &'static str) {
         ErrorCode::NotFound => (5, code.name(), USER),
         ErrorCode::FunctionNotFound => (6, code.name(), USER),
         ErrorCode::DivisionByZero => (8, code.name(), USER),
+        ErrorCode::AlreadyExists => (12, code.name(), USER),
+        ErrorCode::ConstraintViolation => (16, code.name(), USER),
+        ErrorCode::SchemaNotEmpty => (30, code.name(), USER),
         ErrorCode::NotSupported => (13, code.name(), USER),
         ErrorCode::NumericOverflow => (19, "NUMERIC_VALUE_OUT_OF_RANGE", USER),
         ErrorCode::SchemaNotFound => (45, code.name(), USER),

@@ -20,7 +20,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use holdfast_net::clock::wall_us;
 use holdfast_net::{ApiError, TextBody, User};
-use holdfast_protocol::{ErrorCode, QueryError, QueryId, QueryLog, QueryStats};
+use holdfast_protocol::{ErrorCode, QueryError, QueryId, QueryLog, QueryState, QueryStats};
 use holdfast_retry::Backoff;
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
@@ -89,7 +89,10 @@ async fn end(State(service): State<Service>, session: Session, Path(id): Path<Qu
     match timeout(GIVE_UP_AFTER, service.log(user, &id)).await {
         Ok(Ok(log)) => {
             acknowledge_before(&service, user, &log, log.published_pages());
-            Ok(with_log(document, &log).rows(&log.acceptance.columns, &[])?)
+            let document = with_log(document, &log).rows(&log.acceptance.columns, &[])?;
+            let Some(change) = &log.acceptance.change else { return Ok(document) };
+            // JDBC takes the count from the last document.
+            Ok(document.written(change, &service.pages.read(&log, 0).await?.batches().unwrap_or_default()))
         }
         Ok(Err(error)) if !will_pass(&error) => Err(error.into()),
         _ => {
@@ -171,7 +174,11 @@ fn with_page(
     NumberedPage { number, last, page, log }: &NumberedPage,
 ) -> Result<Document, QueryError> {
     let unreadable = |error| QueryError::new(ErrorCode::Internal, format!("page {number} cannot be read: {error}"));
-    let document = with_log(document, log).rows(&log.acceptance.columns, &page.batches().map_err(unreadable)?)?;
+    let batches = page.batches().map_err(unreadable)?;
+    let mut document = with_log(document, log).rows(&log.acceptance.columns, &batches)?;
+    if let Some(change) = &log.acceptance.change {
+        document = document.written(change, &batches);
+    }
     Ok(if *last { document.followed_by_end() } else { document.continued_at(number + 1) })
 }
 
@@ -207,6 +214,14 @@ async fn cancel(
     user: User,
     Path(Named { id }): Path<Named>,
 ) -> Result<StatusCode, ApiError> {
-    service.cancel(&user, &id).await?;
+    let was_writing =
+        service.log(&user, &id).await.is_ok_and(|it| it.acceptance.change.is_some() && it.ending.is_none());
+    let status = service.cancel(&user, &id).await?;
+    if was_writing && (status.committing || status.state == QueryState::Complete) {
+        return Err(ApiError::new(
+            ErrorCode::TooLateToCancel,
+            "it is too late to cancel: the write's commit had begun",
+        ));
+    }
     Ok(StatusCode::NO_CONTENT)
 }

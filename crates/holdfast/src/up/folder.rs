@@ -51,6 +51,11 @@ impl Folder {
         url.map(String::from).map_err(|()| anyhow!("--dir cannot be written as a file:// URL"))
     }
 
+    /// The URL of the catalog `local`.
+    pub fn warehouse(&self) -> String {
+        format!("warehouse:{}", self.path.join("warehouse").display())
+    }
+
     pub fn tables(&self) -> anyhow::Result<String> {
         fs::create_dir_all(self.path.join("tables"))?;
         self.url("tables")

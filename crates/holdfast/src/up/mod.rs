@@ -32,7 +32,7 @@ use self::supervisor::{Event, Supervisor};
 
 #[derive(clap::Args)]
 pub struct Settings {
-    /// Where the cluster keeps cluster.json, logs and workers' data; by default also its ledger, store and tables.
+    /// Where the cluster keeps cluster.json, logs, workers' data and the catalog local; by default also its ledger, store and tables.
     #[arg(long)]
     dir: PathBuf,
 
@@ -170,6 +170,7 @@ fn supervisors(
         let own = [("listen", &*address.to_string()), ("ledger", &ledger), ("store", &store), ("tables", tables)]
             .map(|(name, value)| format!("--{name}={value}"));
         let mut own = own.to_vec();
+        own.push(format!("--catalog=local={}", folder.warehouse()));
         own.extend((index < settings.stable_coordinators).then(|| "--stable".into()));
         (Role::Coordinator, own)
     });

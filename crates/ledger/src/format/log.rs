@@ -39,7 +39,7 @@ impl Field<Record> for live::Record {
 
 #[derive(Clone, PartialEq, Message)]
 struct Entry {
-    #[prost(oneof = "Kind", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9")]
+    #[prost(oneof = "Kind", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11")]
     kind: Option<Kind>,
 }
 
@@ -64,6 +64,10 @@ enum Kind {
     Ended(Ending),
     #[prost(message, tag = "9")]
     Released(Releases),
+    #[prost(message, tag = "10")]
+    Prepared(Segments),
+    #[prost(message, tag = "11")]
+    Withdrawn(()),
 }
 
 impl Field<Kind> for live::Entry {
@@ -76,6 +80,8 @@ impl Field<Kind> for live::Entry {
             Self::Saved(outputs) => Kind::Saved(Outputs { outputs: outputs.store() }),
             Self::Released(releases) => Kind::Released(Releases { releases: releases.store() }),
             Self::Published(segments) => Kind::Published(Segments { segments: segments.store() }),
+            Self::Prepared(segments) => Kind::Prepared(Segments { segments: segments.store() }),
+            Self::Withdrawn => Kind::Withdrawn(()),
             Self::Progress(stats) => Kind::Progress(stats.store()),
             Self::Ended(ending) => Kind::Ended(ending.store()),
         }
@@ -90,6 +96,8 @@ impl Field<Kind> for live::Entry {
             Kind::Saved(Outputs { outputs }) => Self::Saved(Field::load(outputs)?),
             Kind::Released(Releases { releases }) => Self::Released(Field::load(releases)?),
             Kind::Published(Segments { segments }) => Self::Published(Field::load(segments)?),
+            Kind::Prepared(Segments { segments }) => Self::Prepared(Field::load(segments)?),
+            Kind::Withdrawn(()) => Self::Withdrawn,
             Kind::Progress(stats) => Self::Progress(Field::load(stats)?),
             Kind::Ended(ending) => Self::Ended(Field::load(ending)?),
         })
@@ -103,6 +111,7 @@ message!(Acceptance for live::Acceptance {
     columns: Vec<Column> = (message, repeated, tag = "4"),
     schema: Bytes = (bytes = "bytes", tag = "5"),
     plan: Bytes = (bytes = "bytes", tag = "6"),
+    change: Option<Change> = (message, optional, tag = "7"),
     origin: Option<Origin> = (message, optional, tag = "15"),
 });
 
@@ -110,6 +119,13 @@ message!(Origin for live::Origin {
     principal: String = (string, tag = "1"),
     source: String = (string, tag = "2"),
     address: String = (string, tag = "3"),
+});
+
+message!(Change for live::Change {
+    kind: String = (string, tag = "1"),
+    token: String = (string, tag = "2"),
+    has_rows: bool = (bool, tag = "3"),
+    intent: Bytes = (bytes = "bytes", tag = "4"),
 });
 
 message!(QueryContext for live::QueryContext {
@@ -258,6 +274,10 @@ pub(crate) struct RetiredLog {
     ending: Option<Ending>,
     #[prost(bool, tag = "8")]
     has_gap: bool,
+    #[prost(message, optional, tag = "9")]
+    prepared: Option<Segments>,
+    #[prost(bool, tag = "10")]
+    withdrawn: bool,
 }
 
 impl Field<RetiredLog> for live::QueryLog {
@@ -271,6 +291,8 @@ impl Field<RetiredLog> for live::QueryLog {
             segments: self.segments.iter().map(|(_, segment)| segment.store()).collect(),
             ending: self.ending.store(),
             has_gap: self.has_gap,
+            prepared: self.prepared.as_ref().map(|segments| Segments { segments: segments.store() }),
+            withdrawn: self.withdrawn,
         }
     }
 
@@ -293,6 +315,8 @@ impl Field<RetiredLog> for live::QueryLog {
             saved: Vec::new(),
             released: BTreeMap::new(),
             segments: numbered.collect(),
+            prepared: Field::load(stored.prepared.map(|prepared| prepared.segments))?,
+            withdrawn: stored.withdrawn,
             stats: ending.as_ref().map(|ending| ending.stats).unwrap_or_default(),
             ending,
             has_gap: stored.has_gap,

@@ -90,6 +90,7 @@ fn accepted() -> Record {
         schema: "schema".into(),
         plan: "plan".into(),
         origin: None,
+        change: None,
     })))
 }
 
@@ -162,6 +163,22 @@ fn what_is_left_of_an_ended_query_reads_as_it_was_written() {
     check("retired", Remains::Retired { log: inline, profile: Some(object) });
     check("tombstone", Remains::Tombstone { user: String::new() });
     check("grave", vec![log.id, "r".parse().unwrap()]);
+}
+
+#[test]
+fn a_write_reads_as_it_was_written() {
+    let ([Entry::Accepted(reading)], [Entry::Published(segments)]) =
+        (&accepted().entries[..], &published().entries[..])
+    else {
+        unreachable!()
+    };
+    let change = Change { kind: "INSERT".into(), token: "t".into(), has_rows: true, intent: "intent".into() };
+    let writing = Entry::Accepted(Arc::new(Acceptance { change: Some(change), ..Acceptance::clone(reading) }));
+    let first = Record { writer: node(), entries: vec![writing, Entry::Prepared(segments.clone()), Entry::Withdrawn] };
+    check("write", first.clone());
+    let mut log = QueryLog::new("q".parse().unwrap(), &first).unwrap();
+    log.apply(&failed(ErrorCode::CommitConflict));
+    check("retired-write", shrink(&log));
 }
 
 #[test]

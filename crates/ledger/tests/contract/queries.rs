@@ -26,6 +26,7 @@ fn acceptance(plan_bytes: usize) -> Record {
         columns: Vec::new(),
         schema: Bytes::new(),
         plan: (0..plan_bytes).map(|_| rand::random::<u8>()).collect(),
+        change: None,
     };
     Record { writer: node(1), entries: vec![Entry::Accepted(acceptance.into())] }
 }

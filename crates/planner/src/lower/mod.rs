@@ -20,6 +20,7 @@ use datafusion::common::{Result, internal_datafusion_err, not_impl_datafusion_er
 use datafusion::physical_expr::scalar_subquery::ScalarSubqueryExpr;
 use datafusion::physical_expr_common::physical_expr::is_volatile;
 use datafusion::physical_plan::DisplayFormatType;
+use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::scalar_subquery::ScalarSubqueryExec;
 use holdfast_plan::graph::{Graph, Kind, Node, NodeIndex, Origin, TopRows};
 use holdfast_plan::template::{Encoded, EncodedSchema, Exec, Expr, Template};
@@ -42,7 +43,8 @@ pub async fn lower(analyzed: &Analyzed) -> Result<(Graph, SchemaRef)> {
     let root = lowering.lower(&plan, Position::Result)?;
     readers::count(&mut lowering.nodes, root);
     let schema = result_schema(&plan.schema(), &analyzed.columns);
-    Ok((Graph { nodes: lowering.nodes, root, result_schema: EncodedSchema::encode(&schema)?, explain }, schema))
+    let (result_schema, write) = (EncodedSchema::encode(&schema)?, analyzed.write.clone());
+    Ok((Graph { nodes: lowering.nodes, root, result_schema, explain, write }, schema))
 }
 
 fn result_schema(physical: &Schema, columns: &[Column]) -> SchemaRef {
@@ -179,6 +181,7 @@ impl Lowering {
             schema: EncodedSchema::encode(&schema)?,
             origins,
             volatile: calls_volatile || draft.order_dependent,
+            is_projection: operator.is::<ProjectionExec>(),
             row_bytes: row_bytes(&schema),
             label: draft.label,
             description: if self.explain { describe(operator) } else { String::new() },

@@ -66,6 +66,9 @@ impl<'a> Walk<'a> {
             }
             Partitioning::Skewed { divided, repeated } => self.assign_skewed(*divided, *repeated),
             Partitioning::Producers(port) => self.assign_producers(*port),
+            Partitioning::Files(port) => {
+                self.reads_for_files(*port).into_iter().map(|read| Share::reading([(*port, read)])).collect()
+            }
             Partitioning::Hashed { reads, .. } => self.assign_hashes(reads),
             Partitioning::Ranges(port) => {
                 let materialized = self.stage_at(*port);

@@ -148,7 +148,8 @@ impl Walk<'_> {
         sink: Sink,
         at_best: Repeatability,
     ) -> Arc<Stage> {
-        let mut body = Body { root: fragment.root, schema, inputs: Vec::new(), routing };
+        let write = self.graph.write.clone().filter(|_| matches!(sink, Sink::Result { .. }));
+        let mut body = Body { root: fragment.root, schema, inputs: Vec::new(), routing, write };
         let mut ports = Vec::new();
         let mut labels = Vec::new();
         body.for_each(&mut |operator| self.undefined.retain(|scan| *scan != operator.node));
@@ -161,6 +162,7 @@ impl Walk<'_> {
             _ => labels.push(self.graph.nodes[operator.node].label.as_str()),
         });
         labels.extend(matches!(fragment.partitioning, Partitioning::Skewed { .. }).then_some("hot keys divided"));
+        labels.extend(body.write.is_some().then_some("write"));
         let label = labels.into_iter().filter(|label| !label.is_empty()).unique().join(", ");
         body.inputs = ports;
         let (tasks, scan_bytes) = self.tasks(&fragment.partitioning, &fragment.whole, &body.inputs);

@@ -23,6 +23,7 @@ mod runtime_filters;
 mod sizing;
 mod waves;
 mod weights;
+mod write;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -116,7 +117,11 @@ impl<'a> Walk<'a> {
     }
 
     fn run(&mut self) -> PlanStep {
-        let result = if self.graph.explain { self.account() } else { self.distribute(self.graph.root, &[]) };
+        let result = match &self.graph.write {
+            Some(spec) => self.spread_for_writing(spec),
+            None if self.graph.explain => self.account(),
+            None => self.distribute(self.graph.root, &[]),
+        };
         let mut step = PlanStep { stages: vec![], open: vec![], awaited: vec![], progress: Default::default() };
         match result {
             Ok(fragment) => self.define_result(fragment),

@@ -122,6 +122,16 @@ impl Sizing {
         tasks.min(tasks.saturating_mul(WIDE).isqrt())
     }
 
+    /// Whether so many bytes of rows in memory make a file that is worth having.
+    pub fn fills_a_file(self, bytes: u64) -> bool {
+        bytes >= self.partition_bytes
+    }
+
+    /// A writer holds only one row group, and Parquet takes about a fifth of the rows' size in memory.
+    pub fn write_tasks(self, bytes: u64) -> u64 {
+        self.tasks(bytes, self.partition_bytes.saturating_mul(2), self.partition_bytes.saturating_mul(16))
+    }
+
     /// One task for each slot if none is then under `least` bytes, and more, in whole rounds, if one is over `most`.
     fn tasks(self, bytes: u64, least: u64, most: u64) -> u64 {
         match bytes.div_ceil(most) {

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use holdfast_protocol::{
-    AttemptId, Envelope, Lane, NodeId, Profile, QueryId, QueryState, QueryStats, Record, Sickness, StageSizes,
-    ToWorker, Wait, Waits, WorkerInfo,
+    AttemptId, Envelope, Epoch, Lane, NodeId, Profile, QueryError, QueryId, QueryState, QueryStats, Record, Segment,
+    Sickness, StageSizes, ToWorker, Wait, Waits, WorkerInfo,
 };
 use serde::Serialize;
 
@@ -27,6 +27,9 @@ pub enum Action {
     /// Ask the planner for the next step, and answer with `handle_planned`, passing `step` back.
     /// `finished` covers every open stage that has finished.
     Plan { query: QueryId, step: u32, plan: Bytes, progress: Bytes, finished: Vec<StageSizes> },
+    /// Offer the prepared write to its catalog, and answer with `handle_committed`, passing `epoch` back. If `in_doubt`,
+    /// an earlier try may have succeeded, or may yet.
+    Commit { query: QueryId, epoch: Epoch, in_doubt: bool },
     /// The query's end is in the ledger, and the scheduler has forgotten it.
     Ended { query: QueryId, profile: Box<Profile> },
 }
@@ -38,6 +41,17 @@ pub enum AppendOutcome {
     /// Another record is at the position.
     Conflict,
     /// No answer. The scheduler will ask for the same append again.
+    Unknown,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum CommitOutcome {
+    /// The catalog has the change, and this is the page with its count; or it has refused. If `withdrawn`, it is certain
+    /// that no snapshot names the write's files.
+    Settled { result: Result<Segment, QueryError>, withdrawn: bool },
+    /// This try changed nothing.
+    NotSent(QueryError),
+    /// It may have been committed. The scheduler will ask again.
     Unknown,
 }
 

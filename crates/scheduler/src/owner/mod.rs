@@ -24,10 +24,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use holdfast_protocol::{
-    AttemptId, Forecast, Lane, NodeId, Output, PlanStep, Profile, QueryError, QueryId, QueryLog, Risk, Sickness,
+    AttemptId, Epoch, Forecast, Lane, NodeId, Output, PlanStep, Profile, QueryError, QueryId, QueryLog, Risk, Sickness,
 };
 
-pub use self::action::{Action, AppendOutcome, NodeState, QueryView, WorkerView};
+pub use self::action::{Action, AppendOutcome, CommitOutcome, NodeState, QueryView, WorkerView};
 use self::admission::{Accounts, Admission};
 use self::dispatch::RunQueue;
 use self::fleet::Fleet;
@@ -182,6 +182,13 @@ impl Scheduler {
     pub fn handle_planned(&mut self, now: Time, id: &QueryId, step: u32, result: Result<PlanStep, QueryError>) {
         self.set_time(now);
         self.with_query(id, |query, shared| query.handle_planned(shared, step, result));
+    }
+
+    pub fn handle_committed(&mut self, now: Time, id: &QueryId, epoch: Epoch, outcome: CommitOutcome) {
+        self.set_time(now);
+        if self.queries.get(id).is_some_and(|query| query.epoch() == epoch) {
+            self.with_query(id, |query, shared| query.handle_committed(shared, outcome));
+        }
     }
 
     pub fn handle_listed(&mut self, now: Time, id: &QueryId, outputs: Vec<AttemptId>) {

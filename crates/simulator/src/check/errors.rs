@@ -18,6 +18,7 @@ pub struct History {
     pub long_without_workers: bool,
     pub store_lost_output: bool,
     pub workers_killed: u32,
+    pub table_was_dropped: bool,
     crashes: BTreeMap<TaskId, u32>,
     out_of_memory: BTreeMap<TaskId, u32>,
 }
@@ -41,6 +42,11 @@ pub fn ending(log: &QueryLog, shape: &Shape, history: &History) -> Result<(), Vi
         ErrorCode::DivisionByZero => has_flaw(Flaw::DividesByZero),
         ErrorCode::QueryCrashesWorkers => history.workers_killed >= 3,
         ErrorCode::PermissionDenied => has_flaw(Flaw::Forbidden),
+        ErrorCode::CommitConflict => history.table_was_dropped,
+        ErrorCode::ExceededTimeLimit => {
+            let (limit, ending) = (log.acceptance.context.limits.run_ms, log.ending.as_ref());
+            limit.zip(ending).is_some_and(|(limit_ms, ending)| ending.elapsed_ms >= limit_ms)
+        }
         code if !code.retryable() => false,
         ErrorCode::NotRepeatable => has_flaw(Flaw::SecretlyVolatile),
         ErrorCode::OutputLost => history.store_lost_output && !log.segments.is_empty(),

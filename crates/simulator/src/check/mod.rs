@@ -12,11 +12,13 @@ pub(crate) mod progress;
 pub(crate) mod rebuilds;
 pub(crate) mod rework;
 pub(crate) mod slots;
+pub(crate) mod writes;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Promise {
     NeverLost,
     RightAnswer,
+    ExactlyOnce,
     StablePages,
     JustifiedErrors,
     RightBlame,

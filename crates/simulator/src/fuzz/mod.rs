@@ -2,6 +2,7 @@
 //! and everything must end, rightly, and leave nothing behind.
 
 mod coinciding;
+mod commits;
 mod queries;
 mod scattered;
 mod sick;
@@ -50,6 +51,8 @@ pub struct Options {
     pub unread_bytes: Option<u64>,
     /// Makes each of the pools a zone.
     pub zones: bool,
+    /// Makes every query a write, and lays faults in wait for the steps of its commit.
+    pub writes: bool,
     pub trace: bool,
 }
 
@@ -93,7 +96,10 @@ pub fn run_seeds(seeds: Range<u64>, options: Options) -> Summary {
 }
 
 /// Timeouts and limits are often set low, to reach in seconds what would otherwise take hours or terabytes.
-fn settings(random: &mut Random, Options { mix, sabotage, long_after, unread_bytes, zones, .. }: Options) -> Settings {
+fn settings(
+    random: &mut Random,
+    Options { mix, sabotage, long_after, unread_bytes, zones, writes, .. }: Options,
+) -> Settings {
     use Durability::{Adaptive, Drain, Lineage, Restart, WriteThrough};
     let mut settings = Settings {
         durability: random.one_of([Restart, Lineage, Drain, WriteThrough, Adaptive, Adaptive]),
@@ -107,6 +113,7 @@ fn settings(random: &mut Random, Options { mix, sabotage, long_after, unread_byt
         ..Settings::default()
     };
     settings.zones = if zones { settings.pools } else { 1 };
+    settings.writes = writes;
     settings.owner.max_running_adhoc = random.one_of([1, 2, 64]);
     settings.owner.max_queued = random.one_of([1, 4096]);
     settings.owner.recovery_bytes_per_s = random.one_of([64 << 20, 32 << 30]);
@@ -139,6 +146,9 @@ fn play(world: &mut World, random: &mut Random, mix: Mix) -> Result<(), Violatio
             (span, work)
         }
     };
+    if world.settings.writes {
+        commits::plan(world, random);
+    }
     if world.trace {
         println!("{:#?}", world.settings);
     }

@@ -107,6 +107,7 @@ impl World {
                 if record.entries.iter().any(|entry| matches!(entry, Entry::Claimed { .. })) {
                     self.queries[query].note_claim(self.now);
                 }
+                self.note(check::writes::agree(self, query));
                 self.collect_released(query, record);
                 self.log_grew(query);
                 self.spring_ambush(append);

@@ -1,5 +1,6 @@
 //! Stand-ins for all that surrounds the scheduler.
 
+pub(crate) mod catalog;
 pub mod cpu;
 pub mod data;
 pub mod ledger;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use holdfast_protocol::{
-    Acceptance, AttemptId, ENGINE_VERSION, Ending, Entry, Envelope, Limits, NodeId, Outcome, Output, PlanStep,
+    Acceptance, AttemptId, Change, ENGINE_VERSION, Ending, Entry, Envelope, Limits, NodeId, Outcome, Output, PlanStep,
     QueryContext, QueryLog, Record, Role, ToCoordinator, ToWorker,
 };
 use holdfast_scheduler::Time;
@@ -14,6 +14,7 @@ use holdfast_scheduler::owner::{self, Action, AppendOutcome, Scheduler};
 use super::failure_detector::{FailureDetector, Findings};
 use super::{TICK, worker};
 use crate::measure::{self, Stopwatch};
+use crate::model::catalog::{Step, Try};
 use crate::model::ledger::{Append, Purpose};
 use crate::model::network::{Endpoint, Host};
 use crate::moments::Moment;
@@ -47,6 +48,7 @@ pub enum Event {
     Listed(QueryIndex, Vec<AttemptId>),
     Read(QueryIndex, Vec<(AttemptId, Option<Output>)>),
     SearchFailed(QueryIndex),
+    Commit(Try, Step),
     Beat,
     /// One that is not `regular` was asked for by a peer with a notice.
     ReadPeers {
@@ -134,6 +136,7 @@ impl World {
             Event::Listed(query, outputs) => scheduler.handle_listed(now, &query.id(), outputs),
             Event::Read(query, reports) => scheduler.handle_read(now, &query.id(), reports),
             Event::SearchFailed(query) => scheduler.handle_search_failed(now, &query.id()),
+            Event::Commit(at, step) => self.take_commit_step(at, step),
             Event::Beat => self.beat(index),
             Event::ReadPeers { regular } => self.start_reading_peers(index, regular),
             Event::PeersRead(findings) => self.finish_reading_peers(index, now, findings),
@@ -190,6 +193,9 @@ impl World {
                 let delay = self.settings.planning.mul_f64(self.random.factor(0.5) / 10.0);
                 self.tell_coordinator(index, delay, Event::Planned { query, step, result });
             }
+            Action::Commit { query, epoch, in_doubt } => {
+                self.take_commit_step(Try { from: index, query: QueryIndex::of(&query), epoch, in_doubt }, Step::Look);
+            }
             Action::Ended { .. } => {}
         }
     }
@@ -203,7 +209,7 @@ impl World {
     }
 
     /// The answer is as old as the request, which is the stalest that a strictly serializable read can be.
-    pub(super) fn read_log(&mut self, index: usize, query: QueryIndex, answer: fn(Box<QueryLog>) -> Event) {
+    pub(crate) fn read_log(&mut self, index: usize, query: QueryIndex, answer: fn(Box<QueryLog>) -> Event) {
         if let Some((delay, log)) = self.ledger_round_trip(index).zip(self.ledger.log(query)) {
             self.tell_coordinator(index, delay, answer(Box::new(log.clone())));
         }
@@ -220,9 +226,17 @@ impl World {
         {
             return;
         }
+        let change = self.settings.writes.then(Change::default);
+        // So short that it often passes while the write is committing.
+        let has_limit = change.is_some() && self.random.chance(0.25);
+        let run_ms = has_limit.then(|| self.random.seconds(0.5..15.0).as_millis() as u64);
         let context = Arc::new(QueryContext {
             user,
-            limits: Limits { unread_bytes: self.settings.unread_bytes, ..Limits::default() },
+            limits: Limits {
+                unread_bytes: self.settings.unread_bytes.filter(|_| change.is_none()),
+                run_ms,
+                ..Limits::default()
+            },
             class: shape.class,
             durability: self.settings.durability,
             page_rows: client::PAGE_ROWS,
@@ -231,7 +245,7 @@ impl World {
         });
         let (sql, (columns, schema, plan)) = (shape.label.clone(), Default::default());
         let acceptance =
-            Acceptance { sql, context, engine_version: ENGINE_VERSION, columns, schema, plan, origin: None };
+            Acceptance { sql, context, engine_version: ENGINE_VERSION, columns, schema, plan, origin: None, change };
         let first = shape.next_step(&Bytes::new(), &[], &mut self.random);
         let entries = vec![Entry::Accepted(Arc::new(acceptance)), Entry::Planned(Arc::new(first))];
         let record = Arc::new(Record { writer: node.id, entries });
@@ -240,7 +254,7 @@ impl World {
 
     /// Any coordinator can cancel any query, by taking the next position of its log.
     fn cancel(&mut self, index: usize, query: QueryIndex) {
-        let Some(log) = self.ledger.log(query).filter(|log| log.ending.is_none()) else { return };
+        let Some(log) = self.ledger.log(query).filter(|log| log.can_be_cancelled()) else { return };
         let ending = Ending { outcome: Outcome::Cancelled, stats: log.stats, elapsed_ms: 0 };
         let record = Arc::new(Record { writer: self.coordinators[index].id, entries: vec![Entry::Ended(ending)] });
         self.append(Append { from: index, purpose: Purpose::Cancel, query, position: log.next_position, record });

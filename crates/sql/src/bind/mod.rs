@@ -28,7 +28,9 @@ mod set_operation;
 mod subquery;
 mod unnest;
 mod values;
+mod view;
 mod window;
+mod write;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -42,8 +44,11 @@ use crate::plan::build::{self, Definition};
 use crate::plan::{self, ColumnIds, Plans};
 use crate::syntax::SqlError;
 use crate::syntax::ast::{self, Ident, Span};
+pub use expr::type_of;
 pub use period::{Mention, mentions};
 use scope::{Relation, Scope};
+pub use view::Expansion;
+pub use write::{OutputColumn, bind_write, output_columns};
 
 type Result<T> = std::result::Result<T, SqlError>;
 
@@ -56,6 +61,8 @@ pub struct PinnedTable {
     pub provider: Arc<dyn TableProvider>,
     /// The columns that the user may not read.
     pub denied: Vec<String>,
+    /// Present if it is a view.
+    pub expansion: Option<Arc<Expansion>>,
 }
 
 pub struct Bound {
@@ -67,13 +74,7 @@ pub struct Bound {
 pub fn bind(query: &ast::Query, tables: &PinnedTables, context: &Context) -> Result<Bound> {
     let mut binder = Binder::new(tables, context);
     let result = binder.ordered_query(query, &Scope::EMPTY, true)?;
-    let Relation { plan, fields } = binder.with_own_columns(result)?;
-    let plans = plan::finish(plan, binder.ids)?;
-    let columns = fields.into_iter().enumerate().map(|(index, field)| holdfast_protocol::Column {
-        name: field.name.map_or_else(|| format!("_col{index}"), |name| name.text),
-        sql_type: field.ty.to_string(),
-    });
-    Ok(Bound { plans, columns: columns.collect() })
+    binder.into_bound(result)
 }
 
 struct Binder<'a> {
@@ -109,6 +110,16 @@ struct Block {
 impl<'a> Binder<'a> {
     fn new(tables: &'a PinnedTables, context: &'a Context) -> Self {
         Self { context, tables, ids: ColumnIds::default(), ctes: Vec::new(), block: Block::default(), lambda_bytes: 0 }
+    }
+
+    fn into_bound(mut self, result: Relation) -> Result<Bound> {
+        let Relation { plan, fields } = self.with_own_columns(result)?;
+        let plans = plan::finish(plan, self.ids)?;
+        let columns = fields.into_iter().enumerate().map(|(index, field)| holdfast_protocol::Column {
+            name: field.name.map_or_else(|| format!("_col{index}"), |name| name.text),
+            sql_type: field.ty.to_string(),
+        });
+        Ok(Bound { plans, columns: columns.collect() })
     }
 
     /// Binds a clause, and gives the steps that must come before it.

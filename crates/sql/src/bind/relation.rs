@@ -57,7 +57,10 @@ impl Binder<'_> {
         let missing = || SqlError::new(ErrorCode::TableNotFound, name.span(), format!("table '{name}' does not exist"));
         let mention = self.mention(table)?;
         let pinned = self.tables.get(&mention).ok_or_else(missing)?;
-        let relation = self.scan(pinned, name.span())?;
+        let relation = match &pinned.expansion {
+            Some(expansion) => self.expand(pinned, expansion, name.span())?,
+            None => self.scan(pinned, name.span())?,
+        };
         Ok(self.deny(relation, &pinned.denied))
     }
 

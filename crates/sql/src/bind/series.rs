@@ -115,7 +115,15 @@ impl Binder<'_> {
 
     fn scan_series(&mut self, function: &TableFunction, args: &[Expr], span: Span) -> Result<Relation> {
         let provider = function.create_table_provider_with_args(TableFunctionArgs::new(args, session()))?;
-        self.scan(&PinnedTable { path: Arc::new([function.name().to_owned()]), provider, denied: Vec::new() }, span)
+        self.scan(
+            &PinnedTable {
+                expansion: None,
+                path: Arc::new([function.name().to_owned()]),
+                provider,
+                denied: Vec::new(),
+            },
+            span,
+        )
     }
 }
 

@@ -1,9 +1,10 @@
 //! The standard's `information_schema`.
 
 use arrow::array::RecordBatch;
+use holdfast_catalog::Kind;
 use holdfast_protocol::QueryError;
 
-use super::{INFORMATION_SCHEMA, Rows, all_columns, all_schemas, all_tables, yes_or_no};
+use super::{INFORMATION_SCHEMA, Rows, all_columns, all_schemas, all_tables, all_views, yes_or_no};
 use crate::Tables;
 
 const OWN_TABLES: [&str; 4] = ["columns", "schemata", "tables", "views"];
@@ -16,7 +17,9 @@ pub async fn rows(catalog: &str, table: &str, tables: &dyn Tables) -> Result<Opt
             .finish(),
         "tables" => {
             let names = all_tables(&[catalog], tables).await?;
-            let stored = names.iter().map(|name| (name.schema.as_str(), name.table.as_str(), "BASE TABLE"));
+            let stored = names.iter().map(|(name, kind)| {
+                (name.schema.as_str(), name.table.as_str(), if *kind == Kind::View { "VIEW" } else { "BASE TABLE" })
+            });
             let all: Vec<_> = stored.chain(OWN_TABLES.map(|name| (INFORMATION_SCHEMA, name, "BASE TABLE"))).collect();
             Rows::of(&all)
                 .text("table_catalog", |_| catalog)
@@ -36,9 +39,12 @@ pub async fn rows(catalog: &str, table: &str, tables: &dyn Tables) -> Result<Opt
             .text("data_type", |column| column.ty.to_string())
             .blank(&["comment"])
             .finish(),
-        "views" => {
-            Rows::<()>::of(&[]).blank(&["table_catalog", "table_schema", "table_name", "view_definition"]).finish()
-        }
+        "views" => Rows::of(&all_views(catalog, tables).await?)
+            .text("table_catalog", |_| catalog)
+            .text("table_schema", |(name, _)| &name.schema)
+            .text("table_name", |(name, _)| &name.table)
+            .text("view_definition", |(_, view)| &view.sql)
+            .finish(),
         _ => return Ok(None),
     }))
 }

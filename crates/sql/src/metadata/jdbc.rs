@@ -60,12 +60,12 @@ pub async fn rows(table: &str, tables: &dyn Tables) -> Result<Option<RecordBatch
             .text("table_schem", |(_, name)| name)
             .text("table_catalog", |(catalog, _)| catalog)
             .finish(),
-        "table_types" => Rows::of(&["TABLE"]).text("table_type", |name| name).finish(),
+        "table_types" => Rows::of(&["TABLE", "VIEW"]).text("table_type", |name| name).finish(),
         "tables" => Rows::of(&all_tables(&catalogs, tables).await?)
-            .text("table_cat", |name| &name.catalog)
-            .text("table_schem", |name| &name.schema)
-            .text("table_name", |name| &name.table)
-            .text("table_type", |_| "TABLE")
+            .text("table_cat", |(name, _)| &name.catalog)
+            .text("table_schem", |(name, _)| &name.schema)
+            .text("table_name", |(name, _)| &name.table)
+            .text("table_type", |(_, kind)| kind.to_string().to_uppercase())
             .blank(&["remarks", "type_cat", "type_schem", "type_name", "self_referencing_col_name", "ref_generation"])
             .finish(),
         "columns" => columns(&all_columns(&catalogs, tables).await?),

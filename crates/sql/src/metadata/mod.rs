@@ -10,7 +10,9 @@ use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringViewArray};
 use datafusion::catalog::{MemTable, TableProvider};
 use datafusion::common::{DataFusionError, Result};
 pub use functions::function_reference;
+use futures::future::try_join;
 use futures::{StreamExt, stream};
+use holdfast_catalog::{Kind, View};
 use holdfast_catalog::{SYSTEM_CATALOG, Selection, TableName};
 use holdfast_functions::Type;
 use holdfast_protocol::{ErrorCode, QueryError};
@@ -135,15 +137,37 @@ async fn all_schemas(catalogs: &[&str], tables: &dyn Tables) -> Result<Vec<(Stri
     Ok(all)
 }
 
-async fn all_tables(catalogs: &[&str], tables: &dyn Tables) -> Result<Vec<TableName>, QueryError> {
+/// With the views.
+async fn all_tables(catalogs: &[&str], tables: &dyn Tables) -> Result<Vec<(TableName, Kind)>, QueryError> {
     let mut all = Vec::new();
     for (catalog, schema) in all_schemas(catalogs, tables).await? {
         if schema != INFORMATION_SCHEMA {
-            let names = tables.table_names(&catalog, &schema).await?;
-            all.extend(names.iter().map(|name| TableName::new(&catalog, &schema, name)));
+            let (stored, views) =
+                try_join(tables.table_names(&catalog, &schema), tables.view_names(&catalog, &schema)).await?;
+            // Some metastores count their views among their tables.
+            let stored =
+                stored.iter().filter(|name| views.binary_search(name).is_err()).map(|name| (name, Kind::Table));
+            let names = stored.chain(views.iter().map(|name| (name, Kind::View)));
+            all.extend(names.map(|(name, kind)| (TableName::new(&catalog, &schema, name), kind)));
         }
     }
     Ok(all)
+}
+
+/// Leaves out those that the user cannot read whole.
+async fn all_views(catalog: &str, tables: &dyn Tables) -> Result<Vec<(TableName, View)>, QueryError> {
+    let names = all_tables(&[catalog], tables).await?.into_iter().filter(|(_, kind)| *kind == Kind::View);
+    let pins = names.map(|(name, _)| async move { (tables.pin(&name, &Selection::Current).await, name) }).collect_vec();
+    let mut views = Vec::new();
+    for (pinned, name) in stream::iter(pins).buffered(CONCURRENT_PINS).collect::<Vec<_>>().await {
+        match pinned {
+            Ok(Some(provider)) => views.extend(provider.downcast_ref::<View>().map(|view| (name, view.clone()))),
+            Err(error) if error.code.retryable() => return Err(error),
+            Ok(None) | Err(_) => {}
+        }
+    }
+    views.retain(|(name, view)| view.columns.iter().all(|(column, _)| tables.shows_column(name, column)));
+    Ok(views)
 }
 
 struct TableColumn {
@@ -160,7 +184,7 @@ async fn all_columns(catalogs: &[&str], tables: &dyn Tables) -> Result<Vec<Table
     let pins = all_tables(catalogs, tables)
         .await?
         .into_iter()
-        .map(|name| async move { (tables.pin(&name, &Selection::Current).await, name) });
+        .map(|(name, _)| async move { (tables.pin(&name, &Selection::Current).await, name) });
     let mut columns = Vec::new();
     for (pinned, table) in stream::iter(pins).buffered(CONCURRENT_PINS).collect::<Vec<_>>().await {
         let stored = match pinned {

@@ -4,12 +4,13 @@
 mod describe;
 pub mod session;
 mod show;
+pub(crate) mod write;
 
-use describe::Description;
+pub(crate) use describe::Description;
 use holdfast_functions::Context;
 use holdfast_protocol::{ErrorCode, QueryError};
 
-use crate::syntax::ast::{ExplainKind, Query, Show, Statement};
+use crate::syntax::ast::{ExplainKind, Query, Show, Statement, Write};
 use crate::syntax::{SqlError, bind_parameters, parse};
 
 /// What to do with the plan.
@@ -29,6 +30,8 @@ pub(crate) struct Request {
     pub description: Option<Description>,
     /// A catalog and a schema that must exist.
     pub schema: Option<[String; 2]>,
+    /// What is done with the query, if it is not to be answered. A statement without one has a stand-in.
+    pub write: Option<Box<Write>>,
 }
 
 /// It parses, so it needs a planning thread's stack.
@@ -44,8 +47,12 @@ pub(crate) fn resolve(sql: &str, context: &Context) -> Result<Request, QueryErro
 }
 
 fn request(statement: Statement, sql: &str, context: &Context) -> Result<Request, QueryError> {
-    let run = |query| Request { query, sql: sql.to_owned(), mode: Mode::Run, description: None, schema: None };
+    let run =
+        |query| Request { query, sql: sql.to_owned(), mode: Mode::Run, description: None, schema: None, write: None };
     let describe = |statement: Statement, description| match request(statement, sql, context)? {
+        Request { write: Some(_), .. } if matches!(description, Description::Output) => {
+            Ok(Request { description: Some(description), ..resolve(write::COUNT, context)? })
+        }
         request @ Request { mode: Mode::Run, description: None, .. } => {
             Ok(Request { description: Some(description), ..request })
         }
@@ -53,6 +60,10 @@ fn request(statement: Statement, sql: &str, context: &Context) -> Result<Request
     };
     match statement {
         Statement::Query(query) => Ok(run(query)),
+        Statement::Write(write, Some(query)) => Ok(Request { write: Some(write), ..run(query) }),
+        Statement::Write(write, None) => {
+            Ok(Request { write: Some(write), ..run(resolve(write::COUNT, context)?.query) })
+        }
         Statement::DescribeQuery(query) => describe(Statement::Query(query), Description::Columns(None)),
         Statement::DescribeResult(statement) => describe(*statement, Description::Output),
         Statement::Explain { kind, statement } => {
@@ -69,6 +80,10 @@ fn request(statement: Statement, sql: &str, context: &Context) -> Result<Request
         Statement::Show { what: Show::CreateTable(table), .. } => {
             let description = Description::Definition(show::full_name(&table, context));
             Ok(Request { description: Some(description), ..run(Query::of_table(table).into()) })
+        }
+        Statement::Show { what: Show::CreateView(view), .. } => {
+            let description = Description::View(show::full_name(&view, context));
+            Ok(Request { description: Some(description), ..run(Query::of_table(view).into()) })
         }
         Statement::Show { what, like } => show::request(&what, like.as_ref(), context),
         _ => Err(needs_session()),

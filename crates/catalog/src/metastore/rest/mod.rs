@@ -2,11 +2,14 @@
 
 mod auth;
 mod client;
+mod commit;
+mod write;
 
 use std::collections::HashMap;
 
 use async_trait::async_trait;
 use holdfast_tables::error::{Result, unsupported};
+use holdfast_tables::storage::Storage;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
@@ -16,7 +19,8 @@ use self::auth::Authenticator;
 use self::client::Client;
 use super::{Definition, Metastore};
 use crate::iceberg::IcebergTable;
-use crate::{CatalogUrl, DEFAULT_SCHEMA};
+use crate::write::Writable;
+use crate::{CatalogUrl, DEFAULT_SCHEMA, View};
 
 /// What the query of a catalog's URL may hold.
 const OPTIONS: [&str; 4] = ["warehouse", "namespace", "oauth2-server-uri", "scope"];
@@ -47,6 +51,8 @@ struct Identifier {
 
 pub struct RestCatalog {
     client: Client,
+    /// For the manifests of a commit.
+    storage: Storage,
     /// If set, it is the default schema, and its tables are the only ones.
     namespace: Option<Namespace>,
 }
@@ -58,7 +64,7 @@ impl std::fmt::Debug for RestCatalog {
 }
 
 impl RestCatalog {
-    pub fn new(given: &CatalogUrl) -> Result<Self> {
+    pub fn new(given: &CatalogUrl, storage: Storage) -> Result<Self> {
         let parse = |url: &str| Url::parse(url).map_err(|error| unsupported(format!("a URL is malformed: {error}")));
         let mut base = parse(&given.url)?;
         let mut options: HashMap<String, String> = base.query_pairs().into_owned().collect();
@@ -71,7 +77,7 @@ impl RestCatalog {
         let authenticator =
             Authenticator::new(&given.name, tokens, options.get("scope").map_or("catalog", String::as_str));
         let client = Client::new(&given.name, base, options.remove("warehouse"), authenticator)?;
-        Ok(Self { client, namespace: options.get("namespace").map(|name| levels(name)) })
+        Ok(Self { client, storage, namespace: options.get("namespace").map(|name| levels(name)) })
     }
 
     /// As a segment of a path. It depends on the two names alone, never on which tables exist.
@@ -115,6 +121,18 @@ impl Metastore for RestCatalog {
         let Some(namespace) = self.namespace_of(schema) else { return Ok(Vec::new()) };
         let tables: Vec<Identifier> = self.list(&["namespaces", &namespace, "tables"]).await?;
         Ok(tables.into_iter().map(|table| table.name).collect())
+    }
+
+    async fn view_names(&self, schema: &str) -> Result<Vec<String>> {
+        self.views(schema).await
+    }
+
+    async fn load_view(&self, schema: &str, name: &str) -> Result<Option<View>> {
+        self.view(schema, name).await?.map(|metadata| metadata.view(name)).transpose()
+    }
+
+    fn writable(&self) -> Option<&dyn Writable> {
+        Some(self)
     }
 
     async fn load(&self, schema: &str, name: &str) -> Result<Option<Definition>> {

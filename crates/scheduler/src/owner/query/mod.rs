@@ -15,6 +15,7 @@
 //! | `search` | What the store has that nobody has told of |
 //! | `planning` | When more stages are defined |
 //! | `pages` | When pages are published |
+//! | `commit` | How far a write is from being in its table |
 //! | `flow` | How far the result is ahead of its reader |
 //! | `writer`, `checkpoints` | How anything reaches the ledger, and what goes there for a successor |
 //! | `orders` | Which workers have something, and how to address them |
@@ -39,6 +40,7 @@
 
 mod attempts;
 mod checkpoints;
+mod commit;
 mod flow;
 mod graph;
 mod homes;
@@ -77,6 +79,7 @@ use holdfast_sharing::Priority;
 
 use self::attempts::Attempts;
 use self::checkpoints::Checkpoints;
+use self::commit::Commit;
 use self::flow::Flow;
 use self::graph::Graph;
 pub(super) use self::graph::Mishap;
@@ -110,6 +113,8 @@ enum Phase {
         since: Time,
     },
     Running,
+    /// A write is prepared, and only the catalog's answer can end it.
+    Committing,
     /// The ending is on its way to the ledger.
     Ending,
 }
@@ -128,6 +133,7 @@ pub(super) struct Query {
     search: Search,
     planning: Planning,
     publication: Publication,
+    commit: Option<Commit>,
     flow: Flow,
     writer: Writer,
     checkpoints: Checkpoints,
@@ -152,7 +158,8 @@ impl Query {
         let recorder = ProfileRecorder::new(log, shared.now);
         let mut query = Self {
             acceptance: log.acceptance.clone(),
-            phase: Phase::Running,
+            phase: if log.is_committing() { Phase::Committing } else { Phase::Running },
+            commit: log.is_committing().then(|| Commit::found(shared.now, epoch > Epoch::FIRST)),
             admitted: None,
             graph: Graph::default(),
             attempts: Attempts::new(log.acceptance.context.class.into(), log.stats.attempts),
@@ -296,6 +303,9 @@ impl Query {
             self.review_standing(shared);
             self.publish(shared);
         }
+        if self.phase == Phase::Committing {
+            self.try_to_commit(shared);
+        }
         self.write(shared);
         self.note_wait(shared);
     }
@@ -401,8 +411,11 @@ impl Query {
         self.attempts.iter().any(|(id, attempt)| is_old(attempt.started) && self.graph.has_all_inputs(id.task.stage))
     }
 
+    /// A write that is prepared may be in its table already, so nothing that happens here fails it.
     fn fail(&mut self, shared: &Shared, error: QueryError) {
-        self.conclude(shared, Outcome::Failed(error));
+        if self.commit.is_none() {
+            self.conclude(shared, Outcome::Failed(error));
+        }
     }
 
     fn conclude(&mut self, shared: &Shared, outcome: Outcome) {

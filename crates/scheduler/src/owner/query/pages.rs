@@ -45,15 +45,18 @@ impl Query {
         if result.need().missing() == 0 {
             // With nothing left to do, there is no need to remember the tasks that had no rows.
             let segments: Vec<_> = self.take_segments().into_iter().filter(|segment| segment.pages > 0).collect();
-            self.writer.push(Entry::Published(segments));
             if !self.was_taken_over() {
                 self.workload.teach(shared);
             }
+            if self.writes() {
+                return self.prepare(shared, segments);
+            }
+            self.writer.push(Entry::Published(segments));
             return self.conclude(shared, Outcome::Complete);
         }
         let Some(waited) = self.publication.waiting_since.map(|since| shared.now - since) else { return };
         let gather = (self.recorder.age(shared.now) / GATHER_PARTS_OF_AGE).clamp(GATHER, LONGEST_GATHER);
-        if waited < gather || !self.writer.is_idle() {
+        if waited < gather || self.writes() || !self.writer.is_idle() {
             return;
         }
         if self.publishable().all(|output| output.rows == 0) {

@@ -81,7 +81,9 @@ impl Query {
     pub fn claiming(shared: &Shared, log: QueryLog, serial: u64) -> Self {
         let mut query = Self::from_log(shared, &log, log.epoch.next());
         query.writer.push(Entry::Claimed { epoch: query.epoch(), serial });
-        if query.phase == Phase::Running {
+        if query.phase == Phase::Committing {
+            query.phase = Phase::Claiming;
+        } else if query.phase == Phase::Running {
             query.phase = Phase::Claiming;
             query.graph.inherit_choices(log.choices.into_values());
             for (_, segment) in log.segments {
@@ -104,7 +106,10 @@ impl Query {
     pub fn start_adoption(&mut self, shared: &mut Shared, round: u64) -> Epoch {
         shared.counters.count(Event::Takeover);
         self.recorder.took_over(shared.now, shared.me);
-        if self.phase == Phase::Claiming {
+        if self.phase == Phase::Claiming && self.commit.is_some() {
+            shared.counters.count(Event::CommitTakenOver);
+            self.phase = Phase::Committing;
+        } else if self.phase == Phase::Claiming {
             self.phase = Phase::Adopting { round, since: shared.now };
             self.adoption.round = Some(round);
         }
@@ -165,7 +170,7 @@ impl Query {
 
     /// A query that comes with work under way does not wait for admission again.
     pub fn jumps_the_queue(&self) -> bool {
-        self.admitted.is_none() && !self.orders.workers().is_empty()
+        self.admitted.is_none() && (self.commit.is_some() || !self.orders.workers().is_empty())
     }
 
     /// After a takeover any worker may have something, and every worker must learn the new epoch.

@@ -13,6 +13,7 @@ impl Query {
     pub(super) fn note_wait(&mut self, shared: &Shared) {
         let activity = match self.phase {
             Phase::Ending => Activity::Over,
+            Phase::Committing => Activity::Waiting(Wait::Store),
             Phase::Claiming | Phase::Adopting { .. } => Activity::Waiting(Wait::Takeover),
             Phase::Running if self.is_paused(shared) => Activity::Waiting(Wait::Reader),
             Phase::Running if self.attempts.is_empty() => Activity::Waiting(self.why_idle(shared)),

@@ -8,6 +8,7 @@ mod json;
 mod json_table;
 mod query;
 mod statement;
+mod write;
 
 use std::fmt;
 use std::hash::{Hash, Hasher};
@@ -18,6 +19,7 @@ pub use json::*;
 pub use json_table::*;
 pub use query::*;
 pub use statement::*;
+pub use write::*;
 
 /// A range of bytes in the statement's text. All spans are equal, so that trees compare by structure.
 #[derive(Clone, Copy, Debug, Default, Eq)]

@@ -1,10 +1,11 @@
-//! The statements that read. The parser refuses all others by name.
+//! Statements. The parser refuses by name those that are not here.
 
-use super::{Expr, Ident, Name, Query};
+use super::{Expr, Ident, Name, Query, Write};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Statement {
     Query(Box<Query>),
+    Write(Box<Write>, Option<Box<Query>>),
     Explain {
         kind: ExplainKind,
         statement: Box<Statement>,
@@ -63,6 +64,7 @@ pub enum Show {
     /// Also `DESCRIBE`.
     Columns(Name),
     CreateTable(Name),
+    CreateView(Name),
     Functions,
     Session,
 }

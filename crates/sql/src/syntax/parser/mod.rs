@@ -15,6 +15,7 @@ mod relation;
 mod select;
 mod statement;
 mod types;
+mod write;
 
 use super::ast::{Ident, Name, Span, Statement};
 use super::lexer::{Kind, Token, tokenize};

@@ -1,4 +1,4 @@
-//! Statements. Those that write, or that manage what we do not have, are refused at their first words.
+//! Statements. Those that manage what we do not have are refused at their first words.
 
 use holdfast_protocol::ErrorCode;
 
@@ -10,6 +10,9 @@ use crate::syntax::{Result, SqlError, limits};
 
 impl Parser<'_> {
     pub(super) fn statement(&mut self) -> Result<Statement> {
+        if matches!(self.key(0), "create" | "drop" | "alter" | "insert") {
+            return self.write();
+        }
         self.refuse_writing()?;
         self.refuse(&[
             ("set session authorization", "SET SESSION AUTHORIZATION"),
@@ -47,24 +50,28 @@ impl Parser<'_> {
                 let message = "transactions are not supported: each query has its own snapshot; turn auto-commit on";
                 return Err(SqlError::new(ErrorCode::NotSupported, self.span(), message));
             }
-            _ => return Err(self.expected("SELECT, WITH, VALUES, EXPLAIN, SHOW or DESCRIBE")),
+            _ => return Err(self.expected("SELECT, WITH, VALUES, INSERT, CREATE, EXPLAIN, SHOW or DESCRIBE")),
         })
     }
 
     pub(super) fn refuse_writing(&self) -> Result<()> {
         match self.key(0) {
-            "create" | "drop" | "alter" | "insert" | "delete" | "update" | "merge" | "truncate" | "comment"
-            | "analyze" | "refresh" | "call" | "grant" | "revoke" | "deny" | "copy" | "attach" | "install" | "load"
-            | "unload" | "vacuum" | "lock" | "pragma" => {
-                let what = self.key(0).to_ascii_uppercase();
-                let error = SqlError::not_supported(self.span(), what);
-                Err(SqlError { message: format!("{}: Holdfast only reads", error.message), ..error })
+            what @ ("delete" | "update" | "merge" | "truncate") => {
+                let error = SqlError::not_supported(self.span(), what.to_ascii_uppercase());
+                Err(SqlError { message: format!("{}; use CREATE OR REPLACE TABLE ... AS", error.message), ..error })
+            }
+            what @ ("create" | "drop" | "alter" | "insert") => {
+                Err(SqlError::not_supported(self.span(), format!("{} within a query", what.to_ascii_uppercase())))
+            }
+            what @ ("comment" | "analyze" | "refresh" | "call" | "grant" | "revoke" | "deny" | "copy" | "attach"
+            | "install" | "load" | "unload" | "vacuum" | "lock" | "pragma") => {
+                Err(SqlError::not_supported(self.span(), what.to_ascii_uppercase()))
             }
             _ => Ok(()),
         }
     }
 
-    fn root_query(&mut self) -> Result<Box<Query>> {
+    pub(super) fn root_query(&mut self) -> Result<Box<Query>> {
         let query = self.query()?;
         limits::check(Node::Query(&query))?;
         Ok(query)
@@ -116,6 +123,8 @@ impl Parser<'_> {
             Show::Columns(self.parent(Self::name)?.ok_or_else(|| self.expected("FROM and a table"))?)
         } else if self.eat("create table") {
             Show::CreateTable(self.name()?)
+        } else if self.eat("create view") {
+            Show::CreateView(self.name()?)
         } else if self.eat("functions") {
             self.refuse(&[("from", "SHOW FUNCTIONS FROM"), ("in", "SHOW FUNCTIONS IN")])?;
             Show::Functions

@@ -1,0 +1,167 @@
+//! Committing to a warehouse: look for the intent's receipt, decide on the latest state, offer the next record, and again.
+
+use holdfast_retry::Backoff;
+use holdfast_tables::error::{Result, internal};
+use iceberg::spec::TableMetadata;
+use serde::Serialize;
+
+use super::Warehouse;
+use super::log::{Edit, Pointer, Receipt, State};
+use crate::view::ViewMetadata;
+use crate::write::{
+    Base, Commit, Identity, Intent, Kind, Operation, Relation, TableCommitter, TableWrite, Unsettled, Verdict, put,
+    remove, will_pass,
+};
+
+/// Another writer has won each of these, so the catalog is making progress. The scheduler asks again.
+const MOST_ROUNDS: usize = 50;
+const BACKOFF: Backoff = Backoff::from_millis(2, 100);
+
+pub struct Committer<'a> {
+    warehouse: &'a Warehouse,
+    commit: &'a Commit<'a>,
+    intent: &'a Intent,
+    table: Option<TableCommitter<'a>>,
+    /// The metadata files of this try, each with what its name pointed to then. The last serves until that changes.
+    drafts: Vec<(Option<Pointer>, Pointer)>,
+}
+
+impl<'a> Committer<'a> {
+    pub fn new(warehouse: &'a Warehouse, commit: &'a Commit<'a>) -> Self {
+        Self { warehouse, commit, intent: commit.intent, table: None, drafts: Vec::new() }
+    }
+
+    pub async fn run(mut self) -> Result<Verdict, Unsettled> {
+        let (log, token) = (&self.warehouse.log, &self.intent.token);
+        let (mut searched, mut has_offered, mut pauses) = (self.intent.position, false, BACKOFF.pauses());
+        for round in 0..MOST_ROUNDS {
+            let unsettled = |error| if has_offered { Unsettled::InDoubt(error) } else { Unsettled::NotSent(error) };
+            if round > 2 {
+                tokio::time::sleep(pauses.draw()).await;
+            }
+            let state = log.state().await.map_err(unsettled)?;
+            if let Some(receipt) = log.receipt(token, searched + 1..=state.position).await.map_err(unsettled)? {
+                self.tidy_up(&receipt).await;
+                return Ok(receipt.verdict());
+            }
+            searched = searched.max(state.position);
+            let decision = match self.decide(&state).await {
+                Err(error) if will_pass(&error) => return Err(unsettled(error)),
+                decision => decision,
+            };
+            has_offered = true;
+            let receipt = Receipt::new(token, self.commit.query.to_string(), decision);
+            log.offer(&state, receipt).await.map_err(Unsettled::InDoubt)?;
+        }
+        Err(Unsettled::InDoubt(self.intent.conflict("was committed to by many others")))
+    }
+
+    /// No edits mean that there is nothing to do.
+    async fn decide(&mut self, state: &State) -> Result<Vec<Edit>> {
+        let intent = self.intent;
+        let forestalled = |error| if intent.is_lenient { Ok(Vec::new()) } else { Err(error) };
+        let set = |schema: &str, name: &str, pointer| Edit::Set { schema: schema.into(), name: name.into(), pointer };
+        let (members, found) = (state.schemas.get(&intent.schema), state.get(&intent.schema, &intent.name));
+        let meant = |uuid: &str| found.filter(|found| found.identity.uuid == uuid);
+        let replaced = match &intent.operation {
+            Operation::Nothing => return Ok(Vec::new()),
+            Operation::CreateSchema if members.is_some() => return forestalled(intent.schema_exists()),
+            Operation::CreateSchema => return Ok(vec![Edit::CreateSchema(intent.schema.clone())]),
+            Operation::DropSchema => {
+                return match members {
+                    None => forestalled(intent.missing_schema(&intent.schema)),
+                    Some(members) if members.is_empty() => Ok(vec![Edit::DropSchema(intent.schema.clone())]),
+                    Some(_) => Err(intent.schema_not_empty()),
+                };
+            }
+            Operation::Drop(relation) | Operation::Rename { relation, .. } if meant(&relation.uuid).is_none() => {
+                return forestalled(intent.missing(relation.kind));
+            }
+            Operation::Drop(_) => return Ok(vec![set(&intent.schema, &intent.name, None)]),
+            Operation::Rename { to_schema, to_name, .. } => {
+                let there = state.schemas.get(to_schema).ok_or_else(|| intent.missing_schema(to_schema))?;
+                return match there.get(to_name) {
+                    Some(other) => Err(intent.taken(other.identity.kind, to_schema, to_name)),
+                    None => Ok(vec![set(&intent.schema, &intent.name, None), set(to_schema, to_name, found.cloned())]),
+                };
+            }
+            Operation::Write(write) => (!matches!(write.base, Base::New(_))).then_some(&write.uuid),
+            Operation::PutView { view, replaces } => replaces.then_some(&view.view_uuid),
+        };
+        match (replaced, found) {
+            (None, _) if members.is_none() => return Err(intent.missing_schema(&intent.schema)),
+            (None, Some(other)) => return forestalled(intent.exists(other.identity.kind)),
+            (Some(uuid), _) if meant(uuid).is_none() => return Err(intent.conflict("was dropped or renamed")),
+            _ => {}
+        }
+        Ok(vec![set(&intent.schema, &intent.name, Some(self.draft(found).await?))])
+    }
+
+    async fn draft(&mut self, current: Option<&Pointer>) -> Result<Pointer> {
+        if let Some((_, draft)) = self.drafts.last().filter(|(base, _)| base.as_ref() == current) {
+            return Ok(draft.clone());
+        }
+        let (identity, json) = match &self.intent.operation {
+            Operation::Write(write) => self.next_table(write, current).await?,
+            Operation::PutView { view, .. } => self.next_view(view)?,
+            _ => return Err(internal("only a table or a view has metadata")),
+        };
+        let version = current.and_then(|it| it.metadata.rsplit('/').next()?.split('-').next()?.parse::<u64>().ok());
+        let random = format!("{:032x}", rand::random::<u128>());
+        let uuid = [0..8, 8..12, 12..16, 16..20, 20..32].map(|digits| &random[digits]).join("-");
+        let metadata =
+            format!("{}/metadata/{:05}-{uuid}.metadata.json", identity.location, version.map_or(0, |it| it + 1));
+        put(&self.warehouse.storage, &metadata, json.into()).await?;
+        let draft = Pointer { identity, metadata };
+        self.drafts.push((current.cloned(), draft.clone()));
+        Ok(draft)
+    }
+
+    async fn next_table(&mut self, write: &'a TableWrite, current: Option<&Pointer>) -> Result<(Identity, Vec<u8>)> {
+        let (base, at) = match (&write.base, current) {
+            (Base::New(staged), _) => (staged.clone(), None),
+            (_, pointer) => (self.table_at(pointer).await?, pointer.map(|pointer| pointer.metadata.clone())),
+        };
+        let table = self.table.get_or_insert_with(|| TableCommitter::new(&self.warehouse.storage, self.commit, write));
+        let next = table.next(&base, at).await?.metadata;
+        Ok((Identity { kind: Kind::Table, uuid: write.uuid.clone(), location: next.location().into() }, json(&next)?))
+    }
+
+    fn next_view(&self, view: &ViewMetadata) -> Result<(Identity, Vec<u8>)> {
+        let mut view = view.clone();
+        if view.location.is_empty() {
+            view.location = self.warehouse.new_location(&self.intent.schema, &self.intent.name, &self.intent.token);
+        }
+        Ok((Identity { kind: Kind::View, uuid: view.view_uuid.clone(), location: view.location.clone() }, json(&view)?))
+    }
+
+    async fn table_at(&self, pointer: Option<&Pointer>) -> Result<Box<TableMetadata>> {
+        match self.warehouse.follow(pointer.ok_or_else(|| self.intent.missing(Kind::Table))?).await? {
+            Relation::Table(metadata) => Ok(metadata),
+            Relation::View(_) => Err(self.intent.missing(Kind::Table)),
+        }
+    }
+
+    /// An intent has one receipt, so whatever that does not lead to is garbage.
+    async fn tidy_up(mut self, receipt: &Receipt) {
+        let winner = receipt.edits.iter().find_map(|edit| match edit {
+            Edit::Set { pointer, .. } => pointer.as_ref(),
+            _ => None,
+        });
+        if self.drafts.iter().all(|(_, draft)| Some(draft) == winner) {
+            return;
+        }
+        for (_, draft) in self.drafts.iter().filter(|(_, draft)| Some(draft) != winner) {
+            remove(&self.warehouse.storage, &draft.metadata).await;
+        }
+        match self.table.take() {
+            Some(table) if winner.is_none() => table.withdraw().await,
+            Some(table) if let Ok(committed) = self.table_at(winner).await => table.tidy_up(&committed).await,
+            _ => {}
+        }
+    }
+}
+
+fn json(metadata: &impl Serialize) -> Result<Vec<u8>> {
+    serde_json::to_vec(metadata).map_err(internal)
+}

@@ -1,0 +1,140 @@
+//! A catalog with no server: Iceberg tables and views in a folder or a bucket, and a log that names them.
+//!
+//! ```text
+//! _catalog/00000000000000000001.json ...
+//! SCHEMA/NAME-TOKEN/metadata/, data/
+//! ```
+//!
+//! A table stays in the folder in which it was created, whatever it is called later.
+
+mod commit;
+mod log;
+#[cfg(test)]
+mod tests;
+
+use async_trait::async_trait;
+use holdfast_store::Address;
+use holdfast_tables::error::{Result, decoding, internal};
+use holdfast_tables::storage::{Storage, parse_address};
+use iceberg::spec::TableMetadata;
+
+use self::log::{Log, Pointer};
+use super::{Definition, Metastore, refuse_overlap};
+use crate::View;
+use crate::iceberg::{IcebergTable, read_metadata};
+use crate::write::{Commit, Identity, Kind, Relation, Settled, Unsettled, Writable};
+
+/// What a URL starts with to be a warehouse's.
+pub const SCHEME: &str = "warehouse:";
+
+#[derive(Debug)]
+pub struct Warehouse {
+    root: Address,
+    storage: Storage,
+    log: Log,
+}
+
+impl Warehouse {
+    pub fn new(url: &str, storage: Storage, store: Option<&Address>) -> Result<Self> {
+        let root = parse_address(url)?;
+        store.map(|store| refuse_overlap(&root, store)).transpose()?;
+        Ok(Self { log: Log::new(storage.clone(), root.at(root.path.clone().join("_catalog"))), root, storage })
+    }
+
+    /// The names are only there for people to find their way by.
+    fn new_location(&self, schema: &str, name: &str, token: &str) -> String {
+        let plain = |name: &str| -> String {
+            name.chars().take(64).map(|it| if it.is_ascii_alphanumeric() { it } else { '_' }).collect()
+        };
+        let folder = self.root.path.clone().join(plain(schema)).join(format!("{}-{token}", plain(name)));
+        self.root.at(folder).to_string()
+    }
+
+    async fn names(&self, schema: &str, kind: Kind) -> Result<Vec<String>> {
+        let state = self.log.state().await?;
+        let all = state.schemas.get(schema).into_iter().flatten();
+        Ok(all.filter(|(_, pointer)| pointer.identity.kind == kind).map(|(name, _)| name.clone()).collect())
+    }
+
+    async fn follow(&self, pointer: &Pointer) -> Result<Relation> {
+        let file = parse_address(&pointer.metadata)?;
+        Ok(match pointer.identity.kind {
+            Kind::Table => Relation::Table(Box::new(read_metadata(&self.storage, &file).await?)),
+            Kind::View => {
+                let bytes = self.storage.read(&file).await?;
+                Relation::View(decoding(&file, || serde_json::from_slice(&bytes))?)
+            }
+        })
+    }
+}
+
+#[async_trait]
+impl Metastore for Warehouse {
+    fn kind(&self) -> &'static str {
+        "iceberg"
+    }
+
+    async fn schemas(&self) -> Result<Vec<String>> {
+        Ok(self.log.state().await?.schemas.keys().cloned().collect())
+    }
+
+    async fn table_names(&self, schema: &str) -> Result<Vec<String>> {
+        self.names(schema, Kind::Table).await
+    }
+
+    async fn load(&self, schema: &str, name: &str) -> Result<Option<Definition>> {
+        let state = self.log.state().await?;
+        let table = state.get(schema, name).filter(|pointer| pointer.identity.kind == Kind::Table);
+        Ok(table.map(|it| Definition::Iceberg(IcebergTable { metadata_location: it.metadata.clone(), metadata: None })))
+    }
+
+    async fn view_names(&self, schema: &str) -> Result<Vec<String>> {
+        self.names(schema, Kind::View).await
+    }
+
+    async fn load_view(&self, schema: &str, name: &str) -> Result<Option<View>> {
+        match self.relation(schema, name).await? {
+            Some(Relation::View(metadata)) => metadata.view(name).map(Some),
+            _ => Ok(None),
+        }
+    }
+
+    fn writable(&self) -> Option<&dyn Writable> {
+        Some(self)
+    }
+}
+
+#[async_trait]
+impl Writable for Warehouse {
+    async fn has_schema(&self, schema: &str) -> Result<bool> {
+        Ok(self.log.state().await?.schemas.contains_key(schema))
+    }
+
+    async fn relation(&self, schema: &str, name: &str) -> Result<Option<Relation>> {
+        match self.log.state().await?.get(schema, name) {
+            Some(pointer) => self.follow(pointer).await.map(Some),
+            None => Ok(None),
+        }
+    }
+
+    async fn stage(&self, schema: &str, name: &str, token: &str, draft: TableMetadata) -> Result<TableMetadata> {
+        let placed = draft.into_builder(None).set_location(self.new_location(schema, name, token)).build();
+        Ok(placed.map_err(internal)?.metadata)
+    }
+
+    async fn position(&self) -> Result<u64> {
+        Ok(self.log.state().await?.position)
+    }
+
+    async fn commit(&self, commit: &Commit<'_>) -> Result<Settled, Unsettled> {
+        commit::Committer::new(self, commit).run().await.map(|verdict| Settled { verdict, is_certain: true })
+    }
+
+    /// What has been dropped never comes back, so this cannot be out of date.
+    async fn abandoned_folder(&self, dropped: &Identity) -> Result<Option<Address>> {
+        let (state, folder) = (self.log.state().await?, parse_address(&dropped.location)?);
+        let is_in_use = state.schemas.values().flatten().any(|(_, it)| it.identity.location == dropped.location);
+        let is_ours = folder.below(&self.root).is_some_and(|way| way.parts().count() == 2);
+        Ok((is_ours && !is_in_use && state.position > 0).then_some(folder))
+    }
+}

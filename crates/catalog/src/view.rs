@@ -1,0 +1,140 @@
+//! Views, stored as Iceberg specifies them and with the properties that Trino adds, so that either engine reads the other's.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use arrow::datatypes::{Field, SchemaRef};
+use async_trait::async_trait;
+use datafusion::catalog::{Session, TableProvider};
+use datafusion::common::internal_err;
+use datafusion::logical_expr::{Expr, TableType};
+use datafusion::physical_plan::ExecutionPlan;
+use holdfast_functions::Type;
+use holdfast_tables::error::{Result, corrupt, unsupported};
+use iceberg::spec::Schema;
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use crate::write::types::to_sql;
+
+const DIALECT: &str = "trino";
+pub const OWNER: &str = "trino.run-as-owner";
+pub const COMMENT: &str = "comment";
+const TOKEN: &str = "holdfast.token";
+
+/// It comes out of a pin like a table. The binder puts its query in its place.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct View {
+    pub sql: String,
+    /// Where the names in `sql` are looked for. Without them, that is where the view is.
+    pub catalog: Option<String>,
+    pub schema: Option<String>,
+    pub columns: Vec<(String, Type)>,
+    /// With whose permissions its tables are read. `None` for `SECURITY INVOKER`.
+    pub owner: Option<String>,
+    pub comment: Option<String>,
+}
+
+#[async_trait]
+impl TableProvider for View {
+    fn schema(&self) -> SchemaRef {
+        let fields = self.columns.iter().map(|(name, ty)| Field::new(name, ty.to_arrow(), true));
+        Arc::new(arrow::datatypes::Schema::new(fields.collect_vec()))
+    }
+
+    fn table_type(&self) -> TableType {
+        TableType::View
+    }
+
+    async fn scan(
+        &self,
+        _: &dyn Session,
+        _: Option<&[usize]>,
+        _: &[Expr],
+        _: Option<usize>,
+    ) -> datafusion::error::Result<Arc<dyn ExecutionPlan>> {
+        internal_err!("a view is expanded, not scanned")
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub(crate) struct ViewMetadata {
+    pub view_uuid: String,
+    format_version: u8,
+    pub location: String,
+    current_version_id: i32,
+    pub versions: Vec<Version>,
+    version_log: Vec<Value>,
+    pub schemas: Vec<Schema>,
+    #[serde(default)]
+    pub properties: HashMap<String, String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub(crate) struct Version {
+    version_id: i32,
+    pub schema_id: i32,
+    timestamp_ms: i64,
+    #[serde(default)]
+    summary: HashMap<String, String>,
+    representations: Vec<Value>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    default_catalog: Option<String>,
+    default_namespace: Vec<String>,
+}
+
+impl ViewMetadata {
+    /// It has one version. A new view's location is for its catalog to fill in.
+    pub fn new(view: &View, schema: Schema, token: &str, replaced: Option<&Self>) -> Self {
+        let version = Version {
+            version_id: replaced.and_then(|old| old.versions.iter().map(|it| it.version_id).max()).unwrap_or(0) + 1,
+            schema_id: schema.schema_id(),
+            timestamp_ms: chrono::Utc::now().timestamp_millis(),
+            summary: [("engine-name".into(), "holdfast".into()), (TOKEN.into(), token.into())].into(),
+            representations: vec![json!({"type": "sql", "sql": view.sql, "dialect": DIALECT})],
+            default_catalog: view.catalog.clone(),
+            default_namespace: view.schema.iter().flat_map(|schema| schema.split('.')).map(str::to_owned).collect(),
+        };
+        let properties = [(OWNER, &view.owner), (COMMENT, &view.comment)].into_iter();
+        let uuid = [0..8, 8..12, 12..16, 16..20, 20..32].map(|digits| &token[digits]).join("-");
+        Self {
+            view_uuid: replaced.map_or(uuid, |old| old.view_uuid.clone()),
+            format_version: 1,
+            location: replaced.map(|old| old.location.clone()).unwrap_or_default(),
+            current_version_id: version.version_id,
+            version_log: vec![json!({"timestamp-ms": version.timestamp_ms, "version-id": version.version_id})],
+            versions: vec![version],
+            schemas: vec![schema],
+            properties: properties.filter_map(|(key, value)| Some((key.to_owned(), value.clone()?))).collect(),
+        }
+    }
+
+    pub fn has_version_by(&self, token: &str) -> bool {
+        self.versions.iter().any(|version| version.summary.get(TOKEN).is_some_and(|it| it == token))
+    }
+
+    /// Another engine's SQL may parse as Trino's and mean something else, so it is never tried.
+    pub fn view(&self, name: &str) -> Result<View> {
+        let damaged = || corrupt(format!("the view {name}"), "its metadata lacks its current version");
+        let version = self.versions.iter().find(|it| it.version_id == self.current_version_id).ok_or_else(damaged)?;
+        let schema = self.schemas.iter().find(|it| it.schema_id() == version.schema_id).ok_or_else(damaged)?;
+        let dialect = |it: &Value| it["dialect"].as_str().unwrap_or("another dialect").to_lowercase();
+        let sql = version.representations.iter().find(|it| dialect(it) == DIALECT).and_then(|it| it["sql"].as_str());
+        let sql = sql.ok_or_else(|| {
+            let dialects = version.representations.iter().map(dialect).join(" and ");
+            unsupported(format!("the view {name} is written for {dialects}; only Trino's SQL is supported"))
+        })?;
+        let columns = schema.as_struct().fields().iter();
+        Ok(View {
+            sql: sql.to_owned(),
+            catalog: version.default_catalog.clone(),
+            schema: Some(version.default_namespace.join(".")).filter(|schema| !schema.is_empty()),
+            columns: columns.map(|it| to_sql(&it.field_type).map(|ty| (it.name.to_lowercase(), ty))).try_collect()?,
+            owner: self.properties.get(OWNER).cloned(),
+            comment: self.properties.get(COMMENT).cloned(),
+        })
+    }
+}

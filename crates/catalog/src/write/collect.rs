@@ -1,0 +1,56 @@
+//! Removing what writes leave behind.
+
+use std::time::SystemTime;
+
+use futures::{StreamExt, stream};
+use holdfast_protocol::{AttemptId, keys};
+use holdfast_store::Address;
+use holdfast_tables::error::{Result, from_store};
+use holdfast_tables::storage::parse_address;
+use object_store::path::Path;
+
+use super::{Intent, Operation};
+use crate::Catalog;
+
+fn writer_of(path: &Path) -> Option<AttemptId> {
+    keys::writer_of(path.filename()?)
+}
+
+impl Catalog {
+    /// For a write that has ended. It looks only in the write's own folder, and only at names that an attempt made.
+    /// Returns how many files it removed.
+    pub async fn collect(&self, intent: &Intent, is_garbage: impl Fn(AttemptId) -> bool) -> Result<usize> {
+        let Operation::Write(write) = &intent.operation else { return Ok(0) };
+        let folder = parse_address(&write.folder)?;
+        let files = self.readers.storage.descendants(&folder).await?.into_iter().map(|file| file.location);
+        let garbage: Vec<_> = files.filter(|path| writer_of(path).is_some_and(&is_garbage)).collect();
+        let removed = self.delete(&folder, garbage).await?;
+        // Not every service lists them, and credentials that were vended for the table are not used for this.
+        let is_ours = |path: &Path| writer_of(path).is_some();
+        if let Err(error) = holdfast_store::collect_unfinished_uploads(&write.folder, SystemTime::now(), is_ours).await
+        {
+            tracing::debug!(%error, folder = write.folder, "unfinished uploads were not collected");
+        }
+        Ok(removed)
+    }
+
+    /// Removes the files of a table or view that the intent has dropped, unless its catalog does that itself.
+    pub async fn purge(&self, intent: &Intent) -> Result<usize> {
+        let Operation::Drop(dropped) = &intent.operation else { return Ok(0) };
+        let Some(folder) = self.writable(&intent.catalog)?.abandoned_folder(dropped).await? else { return Ok(0) };
+        let files = self.readers.storage.descendants(&folder).await?;
+        self.delete(&folder, files.into_iter().map(|file| file.location).collect()).await
+    }
+
+    async fn delete(&self, folder: &Address, files: Vec<Path>) -> Result<usize> {
+        let (store, count) = (self.readers.storage.store(folder)?, files.len());
+        let mut deletions = store.delete_stream(stream::iter(files).map(Ok).boxed());
+        while let Some(deletion) = deletions.next().await {
+            match deletion {
+                Ok(_) | Err(object_store::Error::NotFound { .. }) => {}
+                Err(error) => return Err(from_store(folder, error)),
+            }
+        }
+        Ok(count)
+    }
+}

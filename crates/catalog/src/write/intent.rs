@@ -1,0 +1,147 @@
+//! What a statement is going to do, as it is kept in the query's log.
+
+use std::collections::HashMap;
+use std::fmt;
+
+use bytes::Bytes;
+use holdfast_protocol::{ErrorCode, QueryError};
+use holdfast_tables::error::{Result, internal};
+use iceberg::spec::{PartitionSpec, Schema, TableMetadata};
+use serde::{Deserialize, Serialize};
+
+use crate::view::ViewMetadata;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Intent {
+    /// 128 random bits in hexadecimal. The catalog keeps them with the change, which is how a commit is known again.
+    pub token: String,
+    pub catalog: String,
+    pub(crate) schema: String,
+    /// Empty for an operation on the schema itself.
+    pub(crate) name: String,
+    /// See `Writable::position`.
+    pub(crate) position: u64,
+    pub(crate) operation: Operation,
+    /// With `IF EXISTS` or `IF NOT EXISTS`: it is no error that another writer got there first.
+    pub(crate) is_lenient: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Operation {
+    /// `IF EXISTS` or `IF NOT EXISTS` left nothing to do.
+    Nothing,
+    CreateSchema,
+    DropSchema,
+    Write(Box<TableWrite>),
+    PutView {
+        view: Box<ViewMetadata>,
+        replaces: bool,
+    },
+    Drop(Identity),
+    Rename {
+        relation: Identity,
+        to_schema: String,
+        to_name: String,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Kind {
+    Table,
+    View,
+}
+
+/// A name may be given to another table while a statement runs. The statement still means the one that it found.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Identity {
+    pub kind: Kind,
+    pub uuid: String,
+    pub location: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct TableWrite {
+    pub uuid: String,
+    pub base: Base,
+    /// What the files are written with.
+    pub schema: Schema,
+    pub spec: PartitionSpec,
+    pub folder: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Base {
+    /// The table as it is before its first snapshot.
+    New(Box<TableMetadata>),
+    Append,
+    /// The table keeps its history. The schema's ids above `last_column_id` are new.
+    Replace {
+        properties: HashMap<String, String>,
+        last_column_id: i32,
+    },
+}
+
+impl Intent {
+    pub fn encode(&self) -> Result<Bytes> {
+        serde_json::to_vec(self).map(Bytes::from).map_err(internal)
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self> {
+        serde_json::from_slice(bytes).map_err(internal)
+    }
+
+    /// Whether there may be something for `Catalog::collect` or `Catalog::purge` to do.
+    pub fn leaves_files(&self) -> bool {
+        matches!(self.operation, Operation::Write(_) | Operation::Drop(_))
+    }
+
+    pub fn drops(&self) -> bool {
+        matches!(self.operation, Operation::Drop(_))
+    }
+
+    pub(crate) fn exists(&self, kind: Kind) -> QueryError {
+        self.taken(kind, &self.schema, &self.name)
+    }
+
+    pub(crate) fn taken(&self, kind: Kind, schema: &str, name: &str) -> QueryError {
+        QueryError::new(ErrorCode::AlreadyExists, format!("{kind} '{}.{schema}.{name}' already exists", self.catalog))
+    }
+
+    pub(crate) fn missing(&self, kind: Kind) -> QueryError {
+        QueryError::new(ErrorCode::TableNotFound, format!("{kind} '{self}' does not exist"))
+    }
+
+    pub(crate) fn schema_exists(&self) -> QueryError {
+        QueryError::new(ErrorCode::AlreadyExists, format!("schema '{self}' already exists"))
+    }
+
+    pub(crate) fn missing_schema(&self, schema: &str) -> QueryError {
+        QueryError::new(ErrorCode::SchemaNotFound, format!("schema '{}.{schema}' does not exist", self.catalog))
+    }
+
+    pub(crate) fn schema_not_empty(&self) -> QueryError {
+        QueryError::new(ErrorCode::SchemaNotEmpty, format!("schema '{self}' still has tables or views"))
+    }
+
+    pub(crate) fn conflict(&self, what: &str) -> QueryError {
+        QueryError::new(
+            ErrorCode::CommitConflict,
+            format!("'{self}' {what} while the statement ran; nothing was written"),
+        )
+    }
+}
+
+/// The name of what it changes.
+impl fmt::Display for Intent {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let dot = if self.name.is_empty() { "" } else { "." };
+        write!(f, "{}.{}{dot}{}", self.catalog, self.schema, self.name)
+    }
+}
+
+impl fmt::Display for Kind {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(if *self == Self::Table { "table" } else { "view" })
+    }
+}

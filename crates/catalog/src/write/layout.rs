@@ -1,0 +1,93 @@
+//! What the rows of a write must look like, and how their files are made.
+
+use holdfast_functions::Type;
+use holdfast_functions::partition::Transform;
+use holdfast_plan::template::EncodedSchema;
+use holdfast_plan::write::{Compression, WriteSpec};
+use holdfast_tables::error::{Result, internal, unsupported};
+use iceberg::spec::{self, TableMetadata};
+use itertools::Itertools;
+
+use super::types::{to_file_field, to_sql};
+
+pub(super) const COMPRESSION: &str = "write.parquet.compression-codec";
+/// Each with Iceberg's default.
+const FILE_BYTES: (&str, u64) = ("write.target-file-size-bytes", 512 << 20);
+const ROW_GROUP_BYTES: (&str, u64) = ("write.parquet.row-group-size-bytes", 128 << 20);
+
+#[derive(Clone, Debug)]
+pub struct Layout {
+    pub columns: Vec<StoredColumn>,
+    /// Each with the position of its column.
+    pub partitioning: Vec<(usize, Transform)>,
+    pub spec: WriteSpec,
+}
+
+#[derive(Clone, Debug)]
+pub struct StoredColumn {
+    pub name: String,
+    pub ty: Type,
+    /// Whether a row that leaves it out should get something other than NULL.
+    pub has_default: bool,
+}
+
+pub(super) fn compression(codec: &str) -> Option<Compression> {
+    match codec.to_lowercase().as_str() {
+        "zstd" => Some(Compression::Zstd),
+        "snappy" => Some(Compression::Snappy),
+        "gzip" => Some(Compression::Gzip),
+        "uncompressed" => Some(Compression::None),
+        _ => None,
+    }
+}
+
+impl Layout {
+    pub(super) fn of(table: &TableMetadata, token: &str) -> Result<Self> {
+        let (fields, properties) = (table.current_schema().as_struct().fields(), table.properties());
+        if properties.contains_key("encryption.key-id") {
+            return Err(unsupported("writing to an encrypted table is not supported"));
+        }
+        let column = |field: &spec::NestedFieldRef| {
+            let (name, has_default) = (field.name.to_lowercase(), field.write_default.is_some());
+            to_sql(&field.field_type).map(|ty| StoredColumn { name, ty, has_default })
+        };
+        let partition = |field: &spec::PartitionField| {
+            let refused = || unsupported(format!("writing the partition field {} is not supported", field.name));
+            match (fields.iter().position(|column| column.id == field.source_id), transform(field.transform)) {
+                (_, Some(Transform::Void)) => Ok((0, Transform::Void)),
+                (position, transform) => position.zip(transform).ok_or_else(refused),
+            }
+        };
+        let size =
+            |(name, default): (&str, u64)| properties.get(name).and_then(|it| it.parse().ok()).unwrap_or(default);
+        let data = properties
+            .get("write.data.path")
+            .cloned()
+            .unwrap_or_else(|| format!("{}/data", table.location().trim_end_matches('/')));
+        let stored: Vec<_> = fields.iter().map(|field| to_file_field(field)).try_collect()?;
+        let partitioning: Vec<_> = table.default_partition_spec().fields().iter().map(partition).try_collect()?;
+        let spec = WriteSpec {
+            folder: format!("{}/{token}", data.trim_end_matches('/')),
+            schema: EncodedSchema::encode(&arrow::datatypes::Schema::new(stored)).map_err(internal)?,
+            partition_fields: partitioning.len(),
+            compression: properties.get(COMPRESSION).and_then(|codec| compression(codec)).unwrap_or(Compression::Zstd),
+            file_bytes: size(FILE_BYTES),
+            row_group_bytes: size(ROW_GROUP_BYTES),
+        };
+        Ok(Self { columns: fields.iter().map(column).try_collect()?, partitioning, spec })
+    }
+}
+
+fn transform(transform: spec::Transform) -> Option<Transform> {
+    Some(match transform {
+        spec::Transform::Identity => Transform::Identity,
+        spec::Transform::Year => Transform::Year,
+        spec::Transform::Month => Transform::Month,
+        spec::Transform::Day => Transform::Day,
+        spec::Transform::Hour => Transform::Hour,
+        spec::Transform::Bucket(count) => Transform::Bucket(count),
+        spec::Transform::Truncate(width) => Transform::Truncate(width),
+        spec::Transform::Void => Transform::Void,
+        spec::Transform::Unknown => return None,
+    })
+}

@@ -1,0 +1,82 @@
+//! Changing a catalog, in three steps that may each run on another coordinator.
+//!
+//! 1. [`Catalog::plan_write`] looks at the catalog, changes nothing, and fixes an [`Intent`]: which very table is meant,
+//!    and what its files will look like.
+//! 2. [`Catalog::commit`] carries the intent out. It may be called any number of times, also side by side, and has its
+//!    effect once.
+//! 3. [`Catalog::collect`] removes the files that no snapshot will ever name.
+
+mod collect;
+mod commit;
+mod definition;
+mod intent;
+mod layout;
+mod manifests;
+mod plan;
+mod table;
+pub(crate) mod types;
+
+use async_trait::async_trait;
+use holdfast_store::Address;
+use holdfast_tables::error::{Result, unsupported};
+use iceberg::spec::TableMetadata;
+
+pub use self::commit::{Commit, Fence, Settled, Unsettled, Verdict};
+pub(crate) use self::commit::{Turns, will_pass};
+pub use self::definition::{ColumnDefinition, Property, TableDefinition};
+pub(crate) use self::intent::{Base, Identity, Operation, TableWrite};
+pub use self::intent::{Intent, Kind};
+pub use self::layout::{Layout, StoredColumn};
+pub(crate) use self::manifests::put;
+pub use self::plan::{IfExists, Plan, Request};
+pub(crate) use self::table::{TableCommitter, remove};
+use crate::Catalog;
+use crate::view::ViewMetadata;
+
+/// A metastore that can be changed. Its names are exact.
+#[async_trait]
+pub(crate) trait Writable: Send + Sync {
+    async fn has_schema(&self, schema: &str) -> Result<bool>;
+
+    async fn relation(&self, schema: &str, name: &str) -> Result<Option<Relation>>;
+
+    /// Gives a table that does not exist yet its location and ids. Nobody can see it until it is committed.
+    async fn stage(&self, schema: &str, name: &str, token: &str, draft: TableMetadata) -> Result<TableMetadata>;
+
+    /// How many changes it has had, if it counts them. No commit of an intent that is made now can be among those.
+    async fn position(&self) -> Result<u64> {
+        Ok(0)
+    }
+
+    async fn commit(&self, commit: &Commit<'_>) -> Result<Settled, Unsettled>;
+
+    /// The folder of a table or view that has been dropped for good, if it is for us to remove it.
+    async fn abandoned_folder(&self, _dropped: &Identity) -> Result<Option<Address>> {
+        Ok(None)
+    }
+}
+
+pub(crate) enum Relation {
+    Table(Box<TableMetadata>),
+    View(Box<ViewMetadata>),
+}
+
+impl Relation {
+    pub fn identity(&self) -> Identity {
+        match self {
+            Self::Table(metadata) => {
+                Identity { kind: Kind::Table, uuid: metadata.uuid().to_string(), location: metadata.location().into() }
+            }
+            Self::View(view) => {
+                Identity { kind: Kind::View, uuid: view.view_uuid.clone(), location: view.location.clone() }
+            }
+        }
+    }
+}
+
+impl Catalog {
+    fn writable(&self, name: &str) -> Result<&dyn Writable> {
+        let advice = "only a warehouse, such as local, and an Iceberg REST catalog can be written to";
+        self.metastore.writable().ok_or_else(|| unsupported(format!("the catalog {name} is read-only: {advice}")))
+    }
+}

@@ -1,0 +1,207 @@
+//! From what a statement asks for, and the catalog as it is now, to an intent.
+
+use holdfast_protocol::{ErrorCode, QueryError};
+use holdfast_tables::error::{Result, unsupported};
+use holdfast_tables::storage::parse_address;
+use iceberg::spec::{SortOrder, TableMetadata, TableMetadataBuilder};
+
+use super::definition::{Shape, invalid, schema};
+use super::table::reshape;
+use super::{Base, ColumnDefinition, Intent, Kind, Layout, Operation, Relation, TableDefinition, TableWrite, Writable};
+use crate::metastore::refuse_overlap;
+use crate::view::ViewMetadata;
+use crate::{Catalog, TableName, View};
+
+const LONGEST_NAME_BYTES: usize = 255;
+
+#[derive(Clone, Debug)]
+pub enum Request {
+    CreateSchema {
+        if_not_exists: bool,
+    },
+    DropSchema {
+        if_exists: bool,
+    },
+    CreateTable {
+        definition: TableDefinition,
+        if_exists: IfExists,
+    },
+    Insert,
+    CreateView {
+        view: View,
+        if_exists: IfExists,
+    },
+    Drop {
+        kind: Kind,
+        if_exists: bool,
+    },
+    /// Within the catalog.
+    Rename {
+        kind: Kind,
+        if_exists: bool,
+        to_schema: String,
+        to_name: String,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum IfExists {
+    Fail,
+    Keep,
+    Replace,
+}
+
+#[derive(Clone, Debug)]
+pub struct Plan {
+    pub intent: Intent,
+    /// Present if the commit takes files.
+    pub layout: Option<Layout>,
+}
+
+impl Request {
+    fn is_lenient(&self) -> bool {
+        match *self {
+            Self::CreateSchema { if_not_exists: lenient }
+            | Self::DropSchema { if_exists: lenient }
+            | Self::Drop { if_exists: lenient, .. }
+            | Self::Rename { if_exists: lenient, .. } => lenient,
+            Self::CreateTable { if_exists, .. } | Self::CreateView { if_exists, .. } => if_exists == IfExists::Keep,
+            Self::Insert => false,
+        }
+    }
+}
+
+impl Catalog {
+    /// For a request about a schema, the table's name is empty.
+    pub async fn plan_write(&self, name: &TableName, request: Request) -> Result<Plan> {
+        let metastore = self.writable(&name.catalog)?;
+        let intent = Intent {
+            token: format!("{:032x}", rand::random::<u128>()),
+            catalog: name.catalog.clone(),
+            schema: name.schema.clone(),
+            name: name.table.clone(),
+            position: metastore.position().await?,
+            operation: Operation::Nothing,
+            is_lenient: request.is_lenient(),
+        };
+        let mut planner = Planner { metastore, plan: Plan { intent, layout: None } };
+        planner.plan.intent.operation = planner.operation(request).await?;
+        if let Some((layout, store)) = planner.plan.layout.as_ref().zip(self.readers.store.as_ref()) {
+            refuse_overlap(&parse_address(&layout.spec.folder)?, store)?;
+        }
+        Ok(planner.plan)
+    }
+}
+
+struct Planner<'a> {
+    metastore: &'a dyn Writable,
+    plan: Plan,
+}
+
+impl Planner<'_> {
+    async fn operation(&mut self, request: Request) -> Result<Operation> {
+        let intent = self.plan.intent.clone();
+        let forestalled = |error| if intent.is_lenient { Ok(Operation::Nothing) } else { Err(error) };
+        let found = match intent.name.as_str() {
+            "" => None,
+            name => self.metastore.relation(&intent.schema, name).await?,
+        };
+        match (request, found) {
+            (Request::CreateSchema { .. }, _) => match self.metastore.has_schema(&intent.schema).await? {
+                true => forestalled(intent.schema_exists()),
+                false => check_new_name(&intent.schema).map(|()| Operation::CreateSchema),
+            },
+            (Request::DropSchema { .. }, _) => match self.metastore.has_schema(&intent.schema).await? {
+                true => Ok(Operation::DropSchema),
+                false => forestalled(intent.missing_schema(&intent.schema)),
+            },
+            (Request::CreateTable { definition, .. }, None) => self.create_table(&definition).await,
+            (Request::CreateTable { definition, if_exists: IfExists::Replace }, Some(Relation::Table(metadata))) => {
+                let last_column_id = metadata.last_column_id();
+                let Shape { schema, spec, properties, .. } =
+                    definition.shape(Some(metadata.current_schema()), last_column_id)?;
+                let reshaped = reshape(metadata.into_builder(None), schema, spec, properties.clone());
+                let reshaped = reshaped.and_then(TableMetadataBuilder::build).map_err(|it| invalid(it.message()))?;
+                self.write(&reshaped.metadata, Base::Replace { properties, last_column_id })
+            }
+            (Request::CreateView { view, .. }, None) => {
+                self.check_place(&intent.schema, &intent.name).await?;
+                self.view(&view, None)
+            }
+            (Request::CreateView { view, if_exists: IfExists::Replace }, Some(Relation::View(old))) => {
+                self.view(&view, Some(&old))
+            }
+            (Request::CreateTable { .. } | Request::CreateView { .. }, Some(other)) => {
+                forestalled(intent.exists(other.identity().kind))
+            }
+            (Request::Insert, Some(Relation::Table(metadata))) => self.write(&metadata, Base::Append),
+            (Request::Insert, Some(Relation::View(_))) => {
+                Err(unsupported(format!("'{intent}' is a view, and inserting into a view is not supported")))
+            }
+            (Request::Insert, None) => Err(intent.missing(Kind::Table)),
+            (Request::Drop { kind, .. } | Request::Rename { kind, .. }, None) => forestalled(intent.missing(kind)),
+            (Request::Drop { kind, .. } | Request::Rename { kind, .. }, Some(other))
+                if other.identity().kind != kind =>
+            {
+                let message = format!("'{intent}' is a {}, not a {kind}", other.identity().kind);
+                Err(QueryError::new(ErrorCode::TableNotFound, message))
+            }
+            (Request::Drop { .. }, Some(relation)) => Ok(Operation::Drop(relation.identity())),
+            (Request::Rename { to_schema, to_name, .. }, Some(relation)) => {
+                self.check_place(&to_schema, &to_name).await?;
+                match self.metastore.relation(&to_schema, &to_name).await? {
+                    Some(other) => Err(intent.taken(other.identity().kind, &to_schema, &to_name)),
+                    None => Ok(Operation::Rename { relation: relation.identity(), to_schema, to_name }),
+                }
+            }
+        }
+    }
+
+    async fn check_place(&self, schema: &str, name: &str) -> Result<()> {
+        check_new_name(name)?;
+        self.metastore.has_schema(schema).await?.then_some(()).ok_or_else(|| self.plan.intent.missing_schema(schema))
+    }
+
+    async fn create_table(&mut self, definition: &TableDefinition) -> Result<Operation> {
+        let Intent { schema: in_schema, name, token, .. } = &self.plan.intent;
+        self.check_place(in_schema, name).await?;
+        let Shape { schema, spec, properties, format_version } = definition.shape(None, 0)?;
+        let (unsorted, nowhere) = (SortOrder::unsorted_order(), "/".to_owned());
+        let draft = TableMetadataBuilder::new(schema, spec, unsorted, nowhere, format_version, properties);
+        let draft = draft.and_then(TableMetadataBuilder::build).map_err(|error| invalid(error.message()))?;
+        let staged = self.metastore.stage(in_schema, name, token, draft.metadata).await?;
+        self.write(&staged, Base::New(Box::new(staged.clone())))
+    }
+
+    fn write(&mut self, table: &TableMetadata, base: Base) -> Result<Operation> {
+        let layout = self.plan.layout.insert(Layout::of(table, &self.plan.intent.token)?);
+        Ok(Operation::Write(Box::new(TableWrite {
+            uuid: table.uuid().to_string(),
+            base,
+            schema: table.current_schema().as_ref().clone(),
+            spec: table.default_partition_spec().as_ref().clone(),
+            folder: layout.spec.folder.clone(),
+        })))
+    }
+
+    fn view(&self, view: &View, old: Option<&ViewMetadata>) -> Result<Operation> {
+        let column = |(name, ty): &(String, _)| ColumnDefinition {
+            name: name.clone(),
+            ty: Clone::clone(ty),
+            is_required: false,
+            comment: None,
+        };
+        let schema = schema(&Vec::from_iter(view.columns.iter().map(column)), None, 0)?;
+        let metadata = ViewMetadata::new(view, schema, &self.plan.intent.token, old);
+        Ok(Operation::PutView { view: Box::new(metadata), replaces: old.is_some() })
+    }
+}
+
+/// Other engines and servers make paths of names, and `$` leads to a table about a table.
+fn check_new_name(name: &str) -> Result<()> {
+    let is_odd = name.contains(['/', '\\', '%', '$']) || name.contains(char::is_control) || name.starts_with('.');
+    match is_odd || name.len() > LONGEST_NAME_BYTES || name == "information_schema" {
+        true => Err(invalid(format!("'{name:.100}' cannot be the name of a schema, a table or a view"))),
+        false => Ok(()),
+    }
+}

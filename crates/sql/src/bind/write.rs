@@ -1,0 +1,130 @@
+//! A query's rows as a table takes them: its columns in its order and types, and then each row's partition.
+
+use datafusion::logical_expr::LogicalPlan;
+use holdfast_catalog::{Layout, StoredColumn};
+use holdfast_functions::types::common_supertype;
+use holdfast_functions::{Context, Type, Typed, cast};
+use holdfast_protocol::ErrorCode;
+use itertools::Itertools;
+
+use super::scope::{Field, Relation, Scope};
+use super::{Binder, Bound, PinnedTables, Result, at, invalid};
+use crate::plan::build;
+use crate::statement::write::check_unique;
+use crate::suggest::did_you_mean;
+use crate::syntax::SqlError;
+use crate::syntax::ast::{Ident, Query, Write, WriteAction};
+
+pub struct OutputColumn {
+    pub name: Option<Ident>,
+    pub ty: Type,
+}
+
+pub fn output_columns(query: &Query, tables: &PinnedTables, context: &Context) -> Result<Vec<OutputColumn>> {
+    let fields = Binder::new(tables, context).query(query, &Scope::EMPTY)?.fields;
+    Ok(fields.into_iter().map(|field| OutputColumn { name: field.name, ty: field.ty }).collect())
+}
+
+/// As in Trino, a table has no order, so the query's `ORDER BY` only chooses the rows for its `LIMIT`.
+pub fn bind_write(
+    write: &Write,
+    query: &Query,
+    layout: &Layout,
+    tables: &PinnedTables,
+    context: &Context,
+) -> Result<Bound> {
+    let mut binder = Binder::new(tables, context);
+    let rows = binder.query(query, &Scope::EMPTY)?;
+    let stored = binder.as_stored(write, rows, layout).map_err(at(write.name.span()))?;
+    binder.into_bound(stored)
+}
+
+impl Binder<'_> {
+    fn as_stored(&mut self, write: &Write, Relation { plan, fields }: Relation, layout: &Layout) -> Result<Relation> {
+        let (span, sources) = (write.name.span(), sources(write, layout, fields.len())?);
+        let mut values = Vec::new();
+        for (column, source) in layout.columns.iter().zip(sources) {
+            let value = match source.map(|position| fields[position].value()) {
+                None if column.has_default => {
+                    return Err(SqlError::not_supported(
+                        span,
+                        format!("leaving out '{}', which has a default,", column.name),
+                    ));
+                }
+                None => Typed::null(column.ty.clone())?,
+                Some(value) if self.can_store(&value.ty, &column.ty) => cast::cast(value, &column.ty, self.context)?,
+                Some(value) => {
+                    let StoredColumn { name, ty, .. } = column;
+                    return Err(invalid(
+                        span,
+                        format!("column '{name}' is of type {ty}, but the query gives {}", value.ty),
+                    ));
+                }
+            };
+            values.push((column.name.as_str(), value));
+        }
+        let Relation { plan, mut fields } = self.define(plan, Vec::new(), values)?;
+        let partition = layout.partitioning.iter().map(|(column, transform)| {
+            transform.apply(fields[*column].value(), self.context).map(|value| ("partition", value))
+        });
+        let partitioned = self.define(plan, fields.clone(), partition.try_collect()?)?;
+        fields.extend(partitioned.fields);
+        Ok(Relation { plan: partitioned.plan, fields })
+    }
+
+    /// The relation's fields are the new ones alone.
+    pub(super) fn define(
+        &mut self,
+        plan: LogicalPlan,
+        kept: Vec<Field>,
+        values: Vec<(&str, Typed)>,
+    ) -> Result<Relation> {
+        let (mut fields, mut definitions) = (Vec::new(), Vec::new());
+        for (label, Typed { expr, ty }) in values {
+            let column = self.ids.fresh(label);
+            definitions.push((column.clone(), expr));
+            fields.push(Field::new(None, column, ty));
+        }
+        Ok(Relation {
+            plan: build::project(plan, kept.into_iter().map(|field| field.column).collect(), definitions)?,
+            fields,
+        })
+    }
+
+    /// Trino's rule: types that have a common one are converted, which fails for a value that does not fit. A UUID is
+    /// read from a table as bytes, so it may be written as bytes too.
+    pub(super) fn can_store(&self, from: &Type, to: &Type) -> bool {
+        match (from, to) {
+            (Type::Varbinary, Type::Uuid) => true,
+            _ if from.is_text() && to.is_text() => true,
+            _ if from.is_nested() && std::mem::discriminant(from) == std::mem::discriminant(to) => {
+                let (from, to) = (from.children(), to.children());
+                from.len() == to.len() && from.into_iter().zip(to).all(|(from, to)| self.can_store(from, to))
+            }
+            _ => common_supertype(from, to, self.context.zone).is_some(),
+        }
+    }
+}
+
+/// For each of the table's columns, the position of the query's column that fills it.
+fn sources(write: &Write, layout: &Layout, width: usize) -> Result<Vec<Option<usize>>> {
+    let named: &[Ident] = if let WriteAction::Insert { columns } = &write.action { columns } else { &[] };
+    check_unique(named.iter(), "column")?;
+    let known = || layout.columns.iter().map(|column| column.name.as_str());
+    if let Some(name) = named.iter().find(|name| !known().contains(name.name.as_str())) {
+        let message = format!("the table has no column '{name}'{}", did_you_mean(&name.name, known()));
+        return Err(SqlError::new(ErrorCode::ColumnNotFound, name.span, message));
+    }
+    let wanted = if named.is_empty() { layout.columns.len() } else { named.len() };
+    if wanted != width {
+        return Err(invalid(
+            write.name.span(),
+            format!("{wanted} columns are to be filled, but the query has {width}"),
+        ));
+    }
+    let source = |(position, column): (usize, &str)| match named {
+        [] => Some(position),
+        named => named.iter().position(|name| name.name == column),
+    };
+    Ok(known().enumerate().map(source).collect())
+}

@@ -1,0 +1,166 @@
+//! What a statement that writes asks of its catalog.
+
+use holdfast_catalog::{ColumnDefinition, Kind, Request, TableDefinition, TableName, View};
+use holdfast_functions::{Context, Type};
+use holdfast_protocol::{ErrorCode, QueryError};
+use itertools::Itertools;
+
+use crate::bind::{OutputColumn, type_of};
+use crate::pin::resolve;
+use crate::syntax::SqlError;
+use crate::syntax::ast::{CreateTable, Ident, Name, NewColumns, Span, Write, WriteAction};
+use crate::{Tables, WriteTarget};
+
+/// Has the columns of every write's result.
+pub const COUNT: &str = "SELECT BIGINT '0' AS \"rows\"";
+
+type Result<T> = std::result::Result<T, SqlError>;
+
+impl Write {
+    /// As Trino calls it.
+    pub fn kind(&self) -> &'static str {
+        match self.action {
+            WriteAction::CreateSchema { .. } => "CREATE SCHEMA",
+            WriteAction::DropSchema { .. } => "DROP SCHEMA",
+            WriteAction::CreateTable(_) => "CREATE TABLE",
+            WriteAction::Insert { .. } => "INSERT",
+            WriteAction::CreateView { .. } => "CREATE VIEW",
+            WriteAction::Drop { kind: Kind::Table, .. } => "DROP TABLE",
+            WriteAction::Drop { kind: Kind::View, .. } => "DROP VIEW",
+            WriteAction::Rename { kind: Kind::Table, .. } => "RENAME TABLE",
+            WriteAction::Rename { kind: Kind::View, .. } => "RENAME VIEW",
+        }
+    }
+
+    /// Whether it counts rows, though there may be none.
+    pub fn has_rows(&self) -> bool {
+        use WriteAction::{CreateTable as Create, Insert};
+        matches!(self.action, Insert { .. } | Create(CreateTable { columns: NewColumns::OfQuery { .. }, .. }))
+    }
+
+    pub fn runs_its_query(&self) -> bool {
+        match &self.action {
+            WriteAction::CreateTable(create) => matches!(create.columns, NewColumns::OfQuery { with_data: true, .. }),
+            action => matches!(action, WriteAction::Insert { .. }),
+        }
+    }
+
+    /// Whether what it creates has the columns of its query.
+    pub fn takes_columns(&self) -> bool {
+        match &self.action {
+            WriteAction::CreateTable(create) => matches!(create.columns, NewColumns::OfQuery { .. }),
+            action => matches!(action, WriteAction::CreateView { .. }),
+        }
+    }
+
+    /// For a schema, the table's name is empty.
+    pub fn target(&self, context: &Context) -> Result<TableName> {
+        if !matches!(self.action, WriteAction::CreateSchema { .. } | WriteAction::DropSchema { .. }) {
+            return resolve(&self.name, context);
+        }
+        match &self.name.0[..] {
+            [schema] => Ok(TableName::new(&context.catalog, &schema.name, "")),
+            [catalog, schema] => Ok(TableName::new(&catalog.name, &schema.name, "")),
+            _ => Err(SqlError::syntax(self.name.span(), "a schema's name has at most a catalog before it")),
+        }
+    }
+
+    /// The one place where a statement's permission to write is checked. No catalog has been asked anything yet.
+    pub fn check_access(
+        &self,
+        tables: &dyn Tables,
+        context: &Context,
+        sql: &str,
+    ) -> std::result::Result<(), QueryError> {
+        let name = self.target(context).map_err(|error| error.render(sql))?;
+        match &self.action {
+            WriteAction::CreateSchema { .. } | WriteAction::DropSchema { .. } => {
+                tables.check_write(WriteTarget::Schema { catalog: &name.catalog, schema: &name.schema })
+            }
+            WriteAction::Insert { columns } => {
+                let named = columns.iter().map(|column| column.name.clone()).collect_vec();
+                tables.check_write(WriteTarget::Rows { table: &name, columns: (!named.is_empty()).then_some(&named) })
+            }
+            WriteAction::Rename { to, .. } => {
+                tables.check_write(WriteTarget::Table(&name))?;
+                tables.check_write(WriteTarget::Table(&self.new_name(to, context).map_err(|it| it.render(sql))?))
+            }
+            WriteAction::CreateTable(_) | WriteAction::CreateView { .. } | WriteAction::Drop { .. } => {
+                tables.check_write(WriteTarget::Table(&name))
+            }
+        }
+    }
+
+    /// A bare name stays in its schema, whatever the session's is.
+    fn new_name(&self, to: &Name, context: &Context) -> Result<TableName> {
+        let TableName { catalog, schema, .. } = self.target(context)?;
+        let new = resolve(to, &Context { catalog: catalog.clone(), schema, ..context.clone() })?;
+        (new.catalog == catalog)
+            .then_some(new)
+            .ok_or_else(|| SqlError::not_supported(to.span(), "renaming into another catalog"))
+    }
+
+    /// `columns` are its query's, if it takes them.
+    pub fn request(&self, columns: &[OutputColumn], context: &Context) -> Result<Request> {
+        let span = self.name.span();
+        Ok(match self.action.clone() {
+            WriteAction::CreateSchema { if_not_exists } => Request::CreateSchema { if_not_exists },
+            WriteAction::DropSchema { if_exists } => Request::DropSchema { if_exists },
+            WriteAction::Insert { .. } => Request::Insert,
+            WriteAction::Drop { kind, if_exists } => Request::Drop { kind, if_exists },
+            WriteAction::CreateTable(create) => create_table(create, columns, span)?,
+            WriteAction::CreateView { if_exists, comment, runs_as_invoker, sql } => {
+                let (catalog, schema) = (Some(context.catalog.clone()), Some(context.schema.clone()));
+                let owner = (!runs_as_invoker).then(|| context.user.clone());
+                let view = View { sql, catalog, schema, columns: named(columns, &[], span)?, owner, comment };
+                Request::CreateView { view, if_exists }
+            }
+            WriteAction::Rename { kind, if_exists, to } => {
+                let new = self.new_name(&to, context)?;
+                Request::Rename { kind, if_exists, to_schema: new.schema, to_name: new.table }
+            }
+        })
+    }
+}
+
+fn create_table(create: CreateTable, of_query: &[OutputColumn], span: Span) -> Result<Request> {
+    let CreateTable { if_exists, columns, comment, properties } = create;
+    let columns: Vec<_> = match columns {
+        NewColumns::OfQuery { aliases, .. } => {
+            let column = |(name, ty)| ColumnDefinition { name, ty, is_required: false, comment: None };
+            named(of_query, &aliases, span)?.into_iter().map(column).collect()
+        }
+        NewColumns::Declared(declared) => {
+            check_unique(declared.iter().map(|column| &column.name), "column")?;
+            let columns = declared.into_iter().map(|it| {
+                let (ty, is_required) = (type_of(&it.ty)?, it.is_required);
+                Ok(ColumnDefinition { name: it.name.name, ty, is_required, comment: it.comment })
+            });
+            columns.collect::<Result<_>>()?
+        }
+    };
+    check_unique(properties.iter().map(|(name, _)| name), "property")?;
+    let properties = properties.into_iter().map(|(name, value)| (name.name, value)).collect();
+    Ok(Request::CreateTable { definition: TableDefinition { columns, comment, properties }, if_exists })
+}
+
+fn named(columns: &[OutputColumn], aliases: &[Ident], span: Span) -> Result<Vec<(String, Type)>> {
+    let invalid = |message: String| SqlError::new(ErrorCode::InvalidQuery, span, message);
+    if !aliases.is_empty() && aliases.len() != columns.len() {
+        return Err(invalid(format!("{} columns are named, but the query has {}", aliases.len(), columns.len())));
+    }
+    let names = columns.iter().enumerate().map(|(position, column)| {
+        let name = aliases.get(position).or(column.name.as_ref());
+        name.ok_or_else(|| invalid(format!("column {} of the query has no name; give it one with AS", position + 1)))
+    });
+    let names: Vec<&Ident> = names.try_collect()?;
+    check_unique(names.iter().copied(), "column")?;
+    Ok(names.into_iter().zip(columns).map(|(name, column)| (name.name.clone(), column.ty.clone())).collect())
+}
+
+pub fn check_unique<'a>(names: impl Iterator<Item = &'a Ident>, what: &str) -> Result<()> {
+    match names.duplicates().next() {
+        Some(name) => Err(SqlError::new(ErrorCode::InvalidQuery, name.span, format!("{what} '{name}' is given twice"))),
+        None => Ok(()),
+    }
+}

@@ -1,0 +1,69 @@
+//! The statements that change a catalog.
+
+use holdfast_catalog::{IfExists, Kind, Property};
+
+use super::{Ident, Name, TypeName};
+
+/// The query that it has, if any, is kept beside it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Write {
+    /// Of a schema, a table or a view.
+    pub name: Name,
+    pub action: WriteAction,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum WriteAction {
+    CreateSchema {
+        if_not_exists: bool,
+    },
+    DropSchema {
+        if_exists: bool,
+    },
+    CreateTable(CreateTable),
+    Insert {
+        columns: Vec<Ident>,
+    },
+    /// `sql` is the text of its query.
+    CreateView {
+        if_exists: IfExists,
+        comment: Option<String>,
+        runs_as_invoker: bool,
+        sql: String,
+    },
+    Drop {
+        kind: Kind,
+        if_exists: bool,
+    },
+    Rename {
+        kind: Kind,
+        if_exists: bool,
+        to: Name,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct CreateTable {
+    pub if_exists: IfExists,
+    pub columns: NewColumns,
+    pub comment: Option<String>,
+    pub properties: Vec<(Ident, Property)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum NewColumns {
+    Declared(Vec<DeclaredColumn>),
+    /// Without aliases they keep the query's names.
+    OfQuery {
+        aliases: Vec<Ident>,
+        with_data: bool,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct DeclaredColumn {
+    pub name: Ident,
+    pub ty: TypeName,
+    pub is_required: bool,
+    pub comment: Option<String>,
+}

@@ -1,0 +1,187 @@
+//! The files that an attempt has open, at most one for each partition, and those that it has finished.
+
+use std::collections::BTreeMap;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
+use bytes::Bytes;
+use datafusion::common::Result;
+use datafusion::error::DataFusionError;
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, TryStreamExt};
+use holdfast_plan::write::{Compression, WriteSpec, WrittenFile};
+use holdfast_protocol::{ErrorCode, QueryError, keys};
+use holdfast_shuffle::Upload;
+use holdfast_store::Address;
+use holdfast_tables::error::{external, from_store};
+use parquet::arrow::ArrowWriter;
+use parquet::arrow::arrow_writer::ArrowWriterOptions;
+use parquet::basic::Compression as Codec;
+use parquet::file::properties::WriterProperties;
+
+use crate::{Destination, statistics};
+
+/// Small files are uploaded side by side, or the store's latency would set the pace.
+const UPLOADS_AT_ONCE: usize = 8;
+/// A column with more distinct values than fit in this gains little from a dictionary, and pays a lookup for each row.
+const DICTIONARY_BYTES: usize = 128 << 10;
+
+pub type Partition = [Option<Bytes>];
+
+pub struct Files {
+    destination: Destination,
+    schema: SchemaRef,
+    open: BTreeMap<Vec<Option<Bytes>>, File>,
+    /// Each gives back the bytes that it held.
+    uploading: FuturesUnordered<BoxFuture<'static, Result<usize>>>,
+    uploading_bytes: usize,
+    written: Vec<WrittenFile>,
+    begun: u32,
+}
+
+struct File {
+    name: String,
+    address: Address,
+    /// Its buffer holds what has not been handed to the upload.
+    parquet: ArrowWriter<Vec<u8>>,
+    upload: Upload,
+}
+
+impl Files {
+    pub fn new(destination: Destination, schema: SchemaRef) -> Self {
+        let (open, uploading, uploading_bytes, written, begun) = Default::default();
+        Self { destination, schema, open, uploading, uploading_bytes, written, begun }
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.uploading_bytes + self.open.values().map(File::memory_bytes).sum::<usize>()
+    }
+
+    pub async fn append(&mut self, partition: &Partition, rows: &RecordBatch) -> Result<()> {
+        if rows.num_rows() == 0 {
+            return Ok(());
+        }
+        if !self.open.contains_key(partition) {
+            let file = self.begin()?;
+            self.open.insert(partition.to_vec(), file);
+        }
+        let file = self.open.get_mut(partition).expect("it has just been opened");
+        file.parquet.write(rows)?;
+        file.send().await?;
+        if (file.parquet.bytes_written() + file.parquet.in_progress_size()) as u64 >= self.destination.spec.file_bytes {
+            self.close(partition).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn end_row_group(&mut self, partition: &Partition) -> Result<()> {
+        match self.open.get_mut(partition) {
+            Some(file) => file.end_row_group().await,
+            None => Ok(()),
+        }
+    }
+
+    /// Ends the row groups. If several files still hold too much, the largest are closed.
+    pub async fn shrink_to(&mut self, bytes: usize) -> Result<()> {
+        for file in self.open.values_mut().filter(|file| file.parquet.memory_size() > bytes) {
+            file.end_row_group().await?;
+        }
+        while self.open.len() > 1 && self.memory_bytes() - self.uploading_bytes > bytes {
+            let largest = self.open.iter().max_by_key(|(_, file)| file.memory_bytes()).map(|(key, _)| key.clone());
+            self.close(&largest.expect("several are open")).await?;
+        }
+        self.await_uploads(0).await
+    }
+
+    pub async fn close(&mut self, partition: &Partition) -> Result<()> {
+        let Some((partition, mut file)) = self.open.remove_entry(partition) else { return Ok(()) };
+        let footer = file.parquet.finish()?;
+        file.send().await?;
+        let File { name, address, parquet, upload } = file;
+        self.written.push(statistics::describe(name, parquet.bytes_written() as u64, partition, &footer));
+        self.await_uploads(UPLOADS_AT_ONCE - 1).await?;
+        let bytes = upload.memory_bytes();
+        let mut finishing = async move { upload.finish().await.map(|()| bytes).map_err(unwritable(&address)) }.boxed();
+        // One poll hands the request to the runtime that does the I/O.
+        match futures::poll!(&mut finishing) {
+            std::task::Poll::Ready(outcome) => drop(outcome?),
+            std::task::Poll::Pending => {
+                self.uploading_bytes += bytes;
+                self.uploading.push(finishing);
+            }
+        }
+        Ok(())
+    }
+
+    pub async fn finish(mut self) -> Result<Vec<WrittenFile>> {
+        for partition in Vec::from_iter(self.open.keys().cloned()) {
+            self.close(&partition).await?;
+        }
+        self.await_uploads(0).await?;
+        Ok(self.written)
+    }
+
+    async fn await_uploads(&mut self, left: usize) -> Result<()> {
+        while self.uploading.len() > left {
+            self.uploading_bytes -= self.uploading.try_next().await?.unwrap_or(0);
+        }
+        Ok(())
+    }
+
+    fn begin(&mut self) -> Result<File> {
+        let Destination { spec, folder, store, attempt } = &self.destination;
+        let name = keys::data_file(*attempt, self.begun);
+        self.begun += 1;
+        let address = folder.at(folder.path.clone().join(name.as_str()));
+        let options = ArrowWriterOptions::new().with_properties(properties(spec)).with_skip_arrow_metadata(true);
+        let parquet = ArrowWriter::try_new_with_options(Vec::new(), self.schema.clone(), options)?;
+        Ok(File { name, upload: Upload::new(store.clone(), address.path.clone()), address, parquet })
+    }
+}
+
+impl File {
+    fn memory_bytes(&self) -> usize {
+        self.parquet.memory_size() + self.upload.memory_bytes()
+    }
+
+    async fn end_row_group(&mut self) -> Result<()> {
+        self.parquet.flush()?;
+        self.send().await
+    }
+
+    async fn send(&mut self) -> Result<()> {
+        let mut bytes = std::mem::take(self.parquet.inner_mut());
+        if bytes.is_empty() {
+            return Ok(());
+        }
+        bytes.shrink_to_fit();
+        self.upload.write(bytes.into()).await.map_err(unwritable(&self.address))
+    }
+}
+
+fn properties(spec: &WriteSpec) -> WriterProperties {
+    let codec = match spec.compression {
+        Compression::None => Codec::UNCOMPRESSED,
+        Compression::Snappy => Codec::SNAPPY,
+        Compression::Gzip => Codec::GZIP(Default::default()),
+        Compression::Zstd => Codec::ZSTD(Default::default()),
+    };
+    WriterProperties::builder()
+        .set_created_by(concat!("holdfast version ", env!("CARGO_PKG_VERSION"), " (build parquet-rs)").to_owned())
+        .set_compression(codec)
+        .set_dictionary_page_size_limit(DICTIONARY_BYTES)
+        .set_max_row_group_bytes(Some(spec.row_group_bytes.max(1) as usize))
+        .build()
+}
+
+/// An upload that is not found was collected as abandoned, which says nothing of a snapshot.
+fn unwritable(file: &Address) -> impl Fn(datafusion::object_store::Error) -> DataFusionError {
+    move |error| {
+        let reason = error.to_string();
+        external(match from_store(file, error) {
+            refused if refused.code == ErrorCode::PermissionDenied => refused,
+            _ => QueryError::new(ErrorCode::StoreUnavailable, format!("cannot write {file}: {reason}")),
+        })
+    }
+}

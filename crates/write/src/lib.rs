@@ -1,0 +1,83 @@
+//! Rows to a table's Parquet files, each described as an Iceberg manifest needs it.
+//!
+//! A file carries the name of the attempt that wrote it, and means nothing until a commit names it. The crate knows no
+//! catalog, and not whether its attempt will win.
+
+mod file;
+mod partitions;
+mod statistics;
+mod values;
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::compute::{CastOptions, cast_with_options};
+use arrow::datatypes::SchemaRef;
+use datafusion::common::Result;
+use datafusion::execution::memory_pool::MemoryReservation;
+use futures::{Stream, TryStreamExt};
+use holdfast_plan::write::{WriteSpec, WrittenFile};
+use holdfast_protocol::{AttemptId, ErrorCode, QueryError};
+use holdfast_shuffle::StoreAccess;
+use holdfast_store::Address;
+use holdfast_tables::error::external;
+
+use self::file::Files;
+use self::partitions::Partitions;
+
+/// Rows wait, up to this much, so that each partition gets many at a time.
+const MOST_WAITING_BYTES: usize = 1 << 30;
+/// A task may hold this much whatever the others do, since less would make row groups too small to be worth reading.
+const LEAST_BYTES: usize = 16 << 20;
+
+pub struct Destination {
+    pub spec: WriteSpec,
+    pub folder: Address,
+    /// Of the folder's whole volume.
+    pub store: StoreAccess,
+    pub attempt: AttemptId,
+}
+
+/// Every file is durable by the time this returns.
+pub async fn write(
+    mut rows: impl Stream<Item = Result<RecordBatch>> + Unpin,
+    destination: Destination,
+    memory: MemoryReservation,
+) -> Result<Vec<WrittenFile>> {
+    let schema = destination.spec.schema.decode()?;
+    let (mut files, mut waiting) = (Files::new(destination, schema.clone()), Partitions::default());
+    while let Some(batch) = rows.try_next().await? {
+        let (stored, keys) = (as_stored(&batch, &schema)?, &batch.columns()[schema.fields().len()..]);
+        if keys.is_empty() {
+            files.append(&[], &stored).await?;
+        } else {
+            waiting.add(stored, keys)?;
+        }
+        let bytes = waiting.bytes() + files.memory_bytes();
+        if waiting.bytes() > MOST_WAITING_BYTES || memory.try_resize(bytes.saturating_sub(LEAST_BYTES)).is_err() {
+            std::mem::take(&mut waiting).write_row_groups(&mut files).await?;
+            files.shrink_to(LEAST_BYTES).await?;
+            memory.free();
+        }
+        tokio::task::coop::consume_budget().await;
+    }
+    waiting.write_to_the_end(&mut files).await?;
+    files.finish().await
+}
+
+/// The columns have their SQL types already. This gives them the files' units, names and ids.
+fn as_stored(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
+    let strictly = CastOptions { safe: false, ..CastOptions::default() };
+    let mut columns = Vec::new();
+    for (column, field) in batch.columns().iter().zip(schema.fields()) {
+        let violation = |what: String| {
+            external(QueryError::new(ErrorCode::ConstraintViolation, format!("column '{}' {what}", field.name())))
+        };
+        if !field.is_nullable() && column.logical_null_count() > 0 {
+            return Err(violation("is NOT NULL, but a row has NULL for it".into()));
+        }
+        let stored = cast_with_options(column, field.data_type(), &strictly);
+        columns.push(stored.map_err(|error| violation(format!("cannot hold a value: {error}")))?);
+    }
+    Ok(RecordBatch::try_new(Arc::clone(schema), columns)?)
+}

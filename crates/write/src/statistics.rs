@@ -1,0 +1,110 @@
+//! What a manifest says of a file, from the file's own footer.
+
+use bytes::Bytes;
+use holdfast_plan::write::{WrittenColumn, WrittenFile};
+use parquet::basic::ConvertedType;
+use parquet::file::metadata::ParquetMetaData;
+use parquet::file::statistics::{Statistics, ValueStatistics};
+
+use crate::values::decimal;
+
+pub fn describe(name: String, bytes: u64, partition: Vec<Option<Bytes>>, footer: &ParquetMetaData) -> WrittenFile {
+    let leaves = footer.file_metadata().schema_descr().num_columns();
+    WrittenFile {
+        name,
+        bytes,
+        rows: footer.file_metadata().num_rows() as u64,
+        partition,
+        row_group_offsets: footer.row_groups().iter().map(|group| group.column(0).byte_range().0 as i64).collect(),
+        columns: (0..leaves).map(|leaf| column(footer, leaf)).collect(),
+    }
+}
+
+fn column(footer: &ParquetMetaData, leaf: usize) -> WrittenColumn {
+    let descriptor = footer.file_metadata().schema_descr().column(leaf);
+    let chunks = || footer.row_groups().iter().map(|group| group.column(leaf));
+    let sized = WrittenColumn {
+        id: descriptor.self_type().get_basic_info().id(),
+        bytes: chunks().map(|chunk| chunk.compressed_size() as u64).sum(),
+        ..WrittenColumn::default()
+    };
+    if descriptor.max_rep_level() > 0 {
+        return sized;
+    }
+    let is_decimal = descriptor.converted_type() == ConvertedType::DECIMAL;
+    let has_values = |chunk: &&parquet::file::metadata::ColumnChunkMetaData| {
+        chunk.statistics().and_then(Statistics::null_count_opt) != Some(chunk.num_values() as u64)
+    };
+    let ranges: Option<Vec<[Value; 2]>> =
+        chunks().filter(has_values).map(|chunk| range(chunk.statistics()?, is_decimal)).collect();
+    let widest = ranges.into_iter().flatten().reduce(|[low, high], [other_low, other_high]| {
+        [if other_low < low { other_low } else { low }, if other_high > high { other_high } else { high }]
+    });
+    WrittenColumn {
+        nulls: chunks().map(|chunk| chunk.statistics()?.null_count_opt()).sum(),
+        nans: chunks().map(|chunk| chunk.statistics()?.nan_count_opt()).sum(),
+        bounds: widest.map(|range| range.map(Value::into_bytes)),
+        ..sized
+    }
+}
+
+/// Those of one column compare as Iceberg compares them.
+#[derive(PartialEq, PartialOrd)]
+enum Value {
+    Boolean(bool),
+    Int(i32),
+    Long(i64),
+    Float(f32),
+    Double(f64),
+    Decimal(i128),
+    Bytes(Vec<u8>),
+}
+
+/// Long texts come cut short, in such a way that they are still bounds. A zero stands for both zeros.
+fn range(statistics: &Statistics, is_decimal: bool) -> Option<[Value; 2]> {
+    fn both<T>(of: &ValueStatistics<T>, value: impl Fn(&T) -> Value) -> Option<[Value; 2]> {
+        Some([value(of.min_opt()?), value(of.max_opt()?)])
+    }
+    let range = match statistics {
+        Statistics::Boolean(of) => both(of, |it| Value::Boolean(*it)),
+        Statistics::Int32(of) if is_decimal => both(of, |it| Value::Decimal((*it).into())),
+        Statistics::Int64(of) if is_decimal => both(of, |it| Value::Decimal((*it).into())),
+        Statistics::Int32(of) => both(of, |it| Value::Int(*it)),
+        Statistics::Int64(of) => both(of, |it| Value::Long(*it)),
+        Statistics::Float(of) => both(of, |it| Value::Float(*it)),
+        Statistics::Double(of) => both(of, |it| Value::Double(*it)),
+        Statistics::ByteArray(of) => both(of, |it| Value::Bytes(it.data().to_vec())),
+        Statistics::FixedLenByteArray(of) if is_decimal => both(of, |it| Value::Decimal(signed(it.data()))),
+        // Iceberg's libraries disagree about the order of UUIDs.
+        Statistics::FixedLenByteArray(_) | Statistics::Int96(_) => None,
+    };
+    let [low, high] = range.filter(|[low, high]| low <= high)?;
+    Some([low.with_zero_as(-0.0), high.with_zero_as(0.0)])
+}
+
+fn signed(big_endian: &[u8]) -> i128 {
+    let sign = if big_endian.first().is_some_and(|byte| *byte >= 0x80) { -1 } else { 0 };
+    big_endian.iter().fold(sign, |number, byte| (number << 8) | i128::from(*byte))
+}
+
+impl Value {
+    fn with_zero_as(self, zero: f32) -> Self {
+        match self {
+            Self::Float(0.0) => Self::Float(zero),
+            Self::Double(0.0) => Self::Double(zero.into()),
+            other => other,
+        }
+    }
+
+    fn into_bytes(self) -> Bytes {
+        Bytes::from(match self {
+            Self::Boolean(truth) => vec![u8::from(truth)],
+            Self::Int(number) => number.to_le_bytes().into(),
+            Self::Long(number) => number.to_le_bytes().into(),
+            Self::Float(number) => number.to_le_bytes().into(),
+            Self::Double(number) => number.to_le_bytes().into(),
+            Self::Decimal(unscaled) => decimal(unscaled),
+            Self::Bytes(bytes) => bytes,
+        })
+    }
+}

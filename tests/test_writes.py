@@ -1,0 +1,261 @@
+"""CREATE, INSERT, DROP, RENAME, schemas and views, in a warehouse and through Apache's REST catalog.
+
+What is written is read back by Holdfast, and by PyIceberg with the pruning that its statistics and partitions allow.
+"""
+
+import datetime
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+from decimal import Decimal
+
+import pyarrow as pa
+import pytest
+import trino
+
+from harness import Cluster, QueryFailed, wait_until
+from harness.cluster import DISTRIBUTE
+from harness.workloads.writes import EVERY_TYPE, Place, data_files, named_files
+
+pytestmark = pytest.mark.xdist_group("writes")
+ORDERS = "holdfast.default.orders"
+
+
+@pytest.fixture(scope="module")
+def urls(tmp_path_factory, iceberg_rest) -> dict[str, str]:
+    return {"local": f"warehouse:{tmp_path_factory.mktemp('warehouse')}", "lake": iceberg_rest.url}
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory, tpch, urls):
+    settings = {**DISTRIBUTE, "catalog": [f"{name}={url}" for name, url in urls.items()], "sweep_seconds": 1}
+    with Cluster(tmp_path_factory.mktemp("writes"), tpch, coordinator=settings) as cluster:
+        yield cluster.start(2, 2)
+
+
+@pytest.fixture(params=["local", "lake"])
+def place(request, cluster, urls) -> Place:
+    return Place(cluster.client(), request.param, urls[request.param])
+
+
+def refusal(place: Place, sql: str) -> QueryFailed:
+    with pytest.raises(QueryFailed) as caught:
+        place.run(sql)
+    return caught.value
+
+
+def test_a_table_is_created_added_to_renamed_replaced_and_dropped(place):
+    assert place.run(f"CREATE TABLE a AS SELECT * FROM {ORDERS} WHERE o_orderkey % 2 = 0") == [(75_000,)]
+    assert place.run(f"INSERT INTO a SELECT * FROM {ORDERS} WHERE o_orderkey % 2 = 1") == [(75_000,)]
+    assert place.run("INSERT INTO a SELECT * FROM a WHERE false") == [(0,)]
+    assert place.run("ALTER TABLE a RENAME TO b") == [(0,)]
+    assert place.run("SHOW TABLES") == [("b",)]
+    digest = "SELECT count(*), checksum(ROW(o_orderkey, o_totalprice, o_orderdate, o_comment)) FROM "
+    assert place.run(digest + "b") == place.run(digest + ORDERS)
+    assert place.iceberg("b").scan().to_arrow().num_rows == 150_000
+
+    assert place.run("CREATE OR REPLACE TABLE b (n, o_comment) AS SELECT count(*), 7 FROM b") == [(1,)]
+    assert place.run("SELECT * FROM b") == [(150_000, 7)]
+    assert place.iceberg("b").scan().to_arrow().to_pylist() == [{"n": 150_000, "o_comment": 7}]
+    assert len(place.iceberg("b").snapshots()) == 4
+    assert place.run("CREATE TABLE IF NOT EXISTS b AS SELECT 1 AS x") == [(0,)]
+
+    assert refusal(place, f"DROP SCHEMA {place.schema}").code == "SCHEMA_NOT_EMPTY"
+    for sql in ["DROP TABLE b", "DROP TABLE IF EXISTS b", f"DROP SCHEMA {place.schema}"]:
+        place.run(sql)
+    assert (place.schema,) not in place.run("SHOW SCHEMAS")
+
+
+def test_every_type_comes_back_as_it_went_in(place):
+    place.run(f"CREATE TABLE t AS {EVERY_TYPE}")
+    place.run("INSERT INTO t SELECT * FROM t")
+    place.run("INSERT INTO t (id) VALUES 9")
+    types = {name: type for name, type, *_ in place.run("DESCRIBE t")}
+    widened = {"tiny": "integer", "short": "varchar", "moment": "timestamp(6)", "clock": "time(6)"}
+    assert {name: types[name] for name in widened} == widened
+    # Iceberg keeps the instant, and not its zone.
+    cast = ", ".join(
+        f"CAST({name} AS {type})" + " AT TIME ZONE 'UTC'" * (name == "instant") for name, type in types.items()
+    )
+    expected = place.run(f"SELECT {cast} FROM ({EVERY_TYPE}) ORDER BY id")
+    assert repr(place.run("SELECT * FROM t WHERE id < 9 ORDER BY id")[::2]) == repr(expected)
+    assert place.run("SELECT * FROM t WHERE id = 9") == [(9, *[None] * (len(types) - 1))]
+
+    first = place.iceberg("t").scan(row_filter="id = 1").to_arrow().to_pylist()[0]
+    assert first["huge"] == Decimal("-12345678901234567890.123456789")
+    assert first["instant"] == datetime.datetime(2024, 3, 5, 13, 7, 9, 123000, datetime.UTC)
+    assert first["nested"] == {"a": 1, "b": [{"c": "x"}]}
+
+
+# Each with a condition that selects some rows.
+PARTITIONINGS = {
+    "flag": "flag = true",
+    "day(moment)": "moment < '1970-01-01T00:00:00'",
+    "hour(instant)": "instant >= '1970-01-01T05:00:00+00:00'",
+    "month(day)": "day = '1969-12-02'",
+    "year(day)": "day >= '1971-01-01'",
+    "bucket(n, 7)": "n = -13",
+    "bucket(text, 5)": "text = 'é-3'",
+    "bucket(amount, 4)": "amount = -3.25",
+    "bucket(day, 4)": "day = '1969-12-02'",
+    "truncate(n, 10)": "n <= -11",
+    "truncate(text, 3)": "text = 'é-13'",
+    "truncate(amount, 500)": "amount < -1.00",
+    "amount": "amount = -3.25",
+    "day', 'text": "text IS NULL",
+    "instant": "instant = '1970-01-01T05:00:00+00:00'",
+}
+SPREAD = """
+    SELECT n, n % 2 = 0 AS flag, CAST(n * 0.25 AS decimal(12, 2)) AS amount,
+        'é' || CAST(nullif(n, 0) AS varchar) AS text,
+        date_add('day', n * 30, DATE '1970-01-01') AS day,
+        date_add('hour', n * 7, TIMESTAMP '1970-01-01 00:00:00') AS moment,
+        date_add('hour', n, TIMESTAMP '1970-01-01 00:00:00 UTC') AS instant
+    FROM UNNEST(sequence(-20, 20)) AS t(n)
+"""
+
+
+def test_another_reader_finds_every_row_in_its_partition_and_within_its_bounds(place):
+    def check(number: int, partitioning: str) -> None:
+        place.run(f"CREATE TABLE p{number} WITH (partitioning = ARRAY['{partitioning}']) AS {SPREAD}")
+        table, condition = place.iceberg(f"p{number}"), PARTITIONINGS[partitioning]
+        pruned = table.scan(row_filter=condition)
+        expected = sorted(plain.scan(row_filter=condition).to_arrow()["n"].to_pylist())
+        assert expected and sorted(pruned.to_arrow()["n"].to_pylist()) == expected, partitioning
+        assert len(list(pruned.plan_files())) < len(list(table.scan().plan_files())), partitioning
+        assert place.run(f"SELECT * FROM p{number} ORDER BY n") == everything, partitioning
+
+    place.run(f"CREATE TABLE plain AS {SPREAD}")
+    plain, everything = place.iceberg("plain"), place.run("SELECT * FROM plain ORDER BY n")
+    assert not list(plain.scan(row_filter="n > 20 OR amount < -5.00 OR text > 'éa' OR day IS NULL").plan_files())
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(check, range(len(PARTITIONINGS)), PARTITIONINGS))
+
+
+def test_files_are_as_large_as_the_rows_allow(place):
+    place.run(f"CREATE TABLE few AS SELECT * FROM {ORDERS} WHERE o_comment LIKE '%zzle%special%'")
+    assert len(named_files(place.iceberg("few"))) == 1
+    place.run(
+        f"CREATE TABLE months WITH (partitioning = ARRAY['month(o_orderdate)']) AS SELECT o_orderdate FROM {ORDERS}"
+    )
+    assert len(named_files(place.iceberg("months"))) == 80
+    size = "extra_properties = MAP(ARRAY['write.target-file-size-bytes'], ARRAY['1'])"
+    place.run(f"CREATE TABLE rolled WITH ({size}) AS SELECT * FROM generate_series(1, 20000) t(n)")
+    assert len(named_files(place.iceberg("rolled"))) > 1
+    assert place.run("SELECT count(DISTINCT n) FROM rolled") == [(20_000,)]
+
+
+def test_a_write_that_fails_leaves_no_row_and_no_file(place):
+    place.run("CREATE TABLE t (k bigint NOT NULL, v varchar) WITH (partitioning = ARRAY['bucket(k, 8)'])")
+    place.run("INSERT INTO t VALUES (1, 'kept')")
+    sql = f"INSERT INTO t SELECT nullif(o_orderkey, 600000), o_comment FROM {ORDERS}"
+    assert refusal(place, sql).code == "CONSTRAINT_VIOLATION"
+    assert (
+        refusal(place, f"CREATE TABLE u AS SELECT 1 / (o_orderkey - 600000) AS x FROM {ORDERS}").code
+        == "DIVISION_BY_ZERO"
+    )
+    assert place.run("SELECT * FROM t") == [(1, "kept")] and place.run("SHOW TABLES") == [("t",)]
+    table = place.iceberg("t")
+    wait_until(lambda: data_files(table) == named_files(table), "the failed write's files to go")
+
+
+def test_writers_side_by_side_all_get_their_rows_in_once(place):
+    place.run("CREATE TABLE t (n bigint)")
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(lambda n: place.run(f"INSERT INTO t VALUES {n}"), range(80)))
+        creators = [pool.submit(place.run, f"CREATE TABLE once AS SELECT {n} AS n") for n in range(8)]
+    assert place.run("SELECT n FROM t ORDER BY n") == [(n,) for n in range(80)]
+    (winner,) = [n for n, creator in enumerate(creators) if not creator.exception()]
+    assert {creator.exception().code for creator in creators if creator.exception()} == {"ALREADY_EXISTS"}
+    assert place.run("SELECT n FROM once") == [(winner,)]
+
+
+def test_a_statement_that_is_sent_again_under_its_id_has_its_effect_once(place):
+    for sql in ["CREATE TABLE t AS SELECT 1 AS n", "INSERT INTO t VALUES 2", "ALTER TABLE t RENAME TO u"]:
+        query = uuid.uuid4().hex
+        assert place.run(sql, id=query) == place.run(sql, id=query)
+    assert place.run("SELECT sum(n) FROM u") == [(3,)]
+
+
+def test_a_view_is_its_query_as_the_tables_are_now(place):
+    place.run("CREATE TABLE t AS SELECT 1 AS n")
+    place.run("CREATE VIEW v COMMENT 'twice' SECURITY INVOKER AS SELECT n * 2 AS m, 'a' AS s FROM t")
+    place.run("CREATE VIEW w AS WITH t AS (SELECT 0 AS n) SELECT sum(m) AS total FROM v, t")
+    place.run("INSERT INTO t VALUES 2")
+    elsewhere = f"WITH t AS (SELECT 9 AS n), v AS (SELECT 9 AS m) SELECT w.total FROM {place.catalog}.{place.schema}.w"
+    assert place.client.query(elsewhere).rows == [(6,)]
+    kinds = f"SELECT table_name, table_type FROM information_schema.tables WHERE table_schema = '{place.schema}'"
+    assert sorted(place.run(kinds)) == [("t", "BASE TABLE"), ("v", "VIEW"), ("w", "VIEW")]
+    assert "COMMENT 'twice' SECURITY INVOKER AS\nSELECT n * 2" in place.run("SHOW CREATE VIEW v")[0][0]
+
+    place.run("CREATE OR REPLACE VIEW v AS SELECT n * 3 AS m FROM t")
+    place.run("ALTER VIEW w RENAME TO x")
+    assert place.run("SELECT * FROM x") == [(9,)]
+    place.run("CREATE OR REPLACE VIEW v AS SELECT total AS m FROM x")
+    assert "defined by itself" in refusal(place, "SELECT * FROM x").message
+    place.run("CREATE VIEW everything AS SELECT * FROM t")
+    place.run("CREATE OR REPLACE TABLE t AS SELECT 1 AS other")
+    assert "stale" in refusal(place, "SELECT * FROM everything").message
+    place.run("DROP VIEW x")
+    assert refusal(place, "SELECT * FROM v").code == "TABLE_NOT_FOUND"
+
+
+def test_what_cannot_be_done_is_refused_by_name(place):
+    place.run("CREATE TABLE t (n bigint)")
+    place.run("CREATE VIEW v AS SELECT 1 AS n")
+    for sql, code, words in [
+        ("UPDATE t SET n = 1", "NOT_SUPPORTED", "UPDATE"),
+        ("DELETE FROM t", "NOT_SUPPORTED", "DELETE"),
+        ("MERGE INTO t USING v ON true WHEN MATCHED THEN DELETE", "NOT_SUPPORTED", "MERGE"),
+        ("ALTER TABLE t ADD COLUMN m bigint", "NOT_SUPPORTED", "ADD COLUMN"),
+        ("CREATE MATERIALIZED VIEW m AS SELECT 1", "NOT_SUPPORTED", "MATERIALIZED VIEW"),
+        ("CREATE TABLE holdfast.default.x (n bigint)", "NOT_SUPPORTED", "read-only"),
+        ("CREATE TABLE x (n bigint) WITH (location = '/tmp')", "NOT_SUPPORTED", "location"),
+        (
+            "CREATE TABLE x (n int) WITH (extra_properties = MAP(ARRAY['write.data.path'], ARRAY['/']))",
+            "NOT_SUPPORTED",
+            "path",
+        ),
+        ("CREATE TABLE x AS SELECT NULL AS n", "NOT_SUPPORTED", "unknown"),
+        ("CREATE TABLE x AS SELECT 1", "INVALID_QUERY", "no name"),
+        ('CREATE TABLE "../x" (n bigint)', "INVALID_QUERY", "cannot be the name"),
+        ("CREATE TABLE x (n bigint) WITH (partitioning = ARRAY['day(n)'])", "INVALID_QUERY", "bigint"),
+        ("CREATE TABLE nowhere.x (n bigint)", "SCHEMA_NOT_FOUND", "nowhere"),
+        ("CREATE TABLE v (n bigint)", "ALREADY_EXISTS", "view"),
+        ("ALTER TABLE t RENAME TO v", "ALREADY_EXISTS", "view"),
+        ("DROP TABLE v", "TABLE_NOT_FOUND", "is a view"),
+        ("INSERT INTO v VALUES 1", "NOT_SUPPORTED", "view"),
+        ("INSERT INTO t VALUES 'a'", "INVALID_QUERY", "of type bigint"),
+        ("INSERT INTO t (m) VALUES 1", "COLUMN_NOT_FOUND", "'m'"),
+        ("EXPLAIN ANALYZE INSERT INTO t VALUES 1", "NOT_SUPPORTED", "EXPLAIN ANALYZE"),
+    ]:
+        error = refusal(place, sql)
+        assert (error.code, words in error.message) == (code, True), (sql, error.message)
+    place.run("EXPLAIN INSERT INTO t VALUES 1")
+    place.run("EXPLAIN DROP TABLE t")
+    assert place.run("SELECT count(*) FROM t") == [(0,)]
+
+
+@pytest.mark.parametrize("version", [1, 2])
+@pytest.mark.parametrize("place", ["lake"], indirect=True)
+def test_a_table_that_another_engine_made_is_added_to(version, place, iceberg_rest):
+    rows = pa.table({"old": [1], "Mixed": ["a"]})
+    table = iceberg_rest.pyiceberg().create_table(
+        f"{place.schema}.t", rows.schema, properties={"format-version": version}
+    )
+    table.append(rows)
+    table.update_schema().rename_column("old", "n").commit()
+    table.update_spec().add_identity("n").commit()
+    place.run("INSERT INTO t (mixed, n) VALUES ('b', 2)")
+    table.refresh().append(pa.table({"n": [3], "Mixed": ["c"]}))
+    assert sorted(table.scan().to_arrow()["Mixed"].to_pylist()) == ["a", "b", "c"]
+    assert place.run("SELECT mixed FROM t WHERE n = 2") == [("b",)]
+
+
+@pytest.mark.parametrize("place", ["local"], indirect=True)
+def test_trinos_client_is_told_the_kind_of_statement_and_its_count(place, cluster):
+    host, port = cluster.urls()[0].removeprefix("http://").split(":")
+    cursor = trino.dbapi.connect(host, int(port), "ann", catalog="local", schema=place.schema).cursor()
+    assert cursor.execute("CREATE TABLE t (n bigint, s varchar)").fetchall() == []
+    assert cursor.update_type == "CREATE TABLE"
+    assert cursor.execute("INSERT INTO t VALUES (?, ?), (?, ?)", [1, "a", 2, None]).fetchall() == [[2]]
+    assert (cursor.update_type, cursor.rowcount) == ("INSERT", 2)
