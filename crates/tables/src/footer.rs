@@ -82,7 +82,7 @@ pub struct Footer {
     /// Stands for these contents of the file in the keys of a cache.
     pub fingerprint: u128,
     pub(crate) reader: ArrowReaderMetadata,
-    /// The same, but leaving strings in their dictionaries and decimals in 64 bits.
+    /// The same, but leaving decimals in 64 bits.
     narrow_reader: OnceLock<ArrowReaderMetadata>,
     /// Those with rows.
     pub row_groups: Vec<RowGroup>,
@@ -144,18 +144,18 @@ impl Footer {
         self.address.volume == Volume::Disk
     }
 
-    /// What decodes a field of a row group into the fewest bytes.
-    pub fn reader_for(&self, row_group: &RowGroup, field: usize) -> &ArrowReaderMetadata {
-        let [chunk] = self.chunks(row_group, field) else { return &self.reader };
-        if chunk.column_type() == Type::BYTE_ARRAY && !is_dictionary_encoded(chunk) {
-            return &self.reader;
-        }
+    /// The number of the first Parquet column that stores a top-level field.
+    pub fn first_leaf(&self, field: usize) -> usize {
+        self.leaves[field].start
+    }
+
+    /// What decodes the fields into the fewest bytes.
+    pub fn narrow_reader(&self) -> &ArrowReaderMetadata {
         self.narrow_reader.get_or_init(|| {
             let narrow = |(field, leaves): (&Arc<Field>, &Range<usize>)| {
                 let stored = self.reader.parquet_schema().column(leaves.start);
                 let is_short = stored.physical_type() != Type::BYTE_ARRAY && stored.type_length() <= 8;
                 field.as_ref().clone().with_data_type(match field.data_type() {
-                    DataType::Utf8View => DataType::Dictionary(DataType::Int32.into(), DataType::Utf8.into()),
                     DataType::Decimal128(precision @ ..=18, scale) if is_short => {
                         DataType::Decimal64(*precision, *scale)
                     }

@@ -2,16 +2,12 @@
 
 use std::sync::Arc;
 
-use arrow::array::ArrayRef;
 use futures::FutureExt;
 use futures::future::join_all;
 use holdfast_sharing::Ticket;
-use holdfast_tables::error::{Result, decoding};
+use holdfast_tables::error::Result;
 use holdfast_tables::footer::{Footer, RowGroup};
 use moka::sync::Cache;
-use parquet::arrow::ProjectionMask;
-use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder};
-use parquet::errors::ParquetError;
 
 use crate::cache::disk::DiskCache;
 use crate::cache::peer::{CachePeers, ColumnRequest, read_from_peers};
@@ -20,7 +16,7 @@ use crate::fetch::flights::{Flights, Subscription};
 use crate::fetch::{Fetcher, Requester};
 use crate::parquet::block::Block;
 use crate::parquet::chunks::{Chunks, Key};
-use crate::parquet::interval::refuse_months;
+use crate::parquet::decoder::Decoder;
 
 /// Makes one block of most writers' row groups, and bounds what is decoded at once from a huge one.
 pub const BLOCK_ROWS: usize = 1 << 17;
@@ -206,8 +202,7 @@ pub struct Column {
     field: usize,
     cache: ColumnCache,
     contents: Contents,
-    /// With the number of the block that it gives next.
-    decoder: Option<(ParquetRecordBatchReader, usize)>,
+    decoder: Option<Decoder>,
     /// The blocks so far, for the cache. `None` once one was skipped or they grew too large.
     decoded: Option<Vec<Arc<Block>>>,
 }
@@ -219,43 +214,21 @@ impl Column {
 
     /// Each may be asked for once, in order.
     pub fn block(&mut self, number: usize) -> Result<Arc<Block>> {
-        let chunks = match &self.contents {
-            Contents::Decoded(blocks) => return Ok(blocks[number].clone()),
-            Contents::Encoded(chunks) => chunks.clone(),
+        let decoder = match (&self.contents, &mut self.decoder) {
+            (Contents::Decoded(blocks), _) => return Ok(blocks[number].clone()),
+            (_, Some(decoder)) => decoder,
+            (Contents::Encoded(chunks), none) => {
+                none.insert(Decoder::new(self.footer.clone(), &self.row_group, self.field, chunks.clone())?)
+            }
         };
-        let footer = self.footer.clone();
-        if self.decoder.is_none() {
-            refuse_months(&footer, &self.row_group, self.field, &chunks)?;
-        }
-        let values = footer.in_gregorian(self.field, &decoding(&footer.file, || self.decode(chunks, number))?)?;
-        let block = Arc::new(decoding(&footer.file, || Block::new(values))?);
+        let rows = number * BLOCK_ROWS..((number + 1) * BLOCK_ROWS).min(self.row_group.rows as usize);
+        let block = Arc::new(decoder.block(rows)?);
         let fits = |blocks: &Vec<Arc<Block>>| {
             blocks.iter().map(|block| block.memory_bytes()).sum::<usize>() < self.cache.largest_bytes
         };
         self.decoded = self.decoded.take().filter(|blocks| blocks.len() == number && fits(blocks));
         self.decoded.iter_mut().for_each(|blocks| blocks.push(block.clone()));
         Ok(block)
-    }
-
-    fn decode(&mut self, chunks: Chunks, number: usize) -> Result<ArrayRef, ParquetError> {
-        let mut decoder = match self.decoder.take() {
-            Some((decoder, next)) if next == number => decoder,
-            // The pages before the block are stepped over without being decompressed.
-            _ => {
-                let reader = self.footer.reader_for(&self.row_group, self.field);
-                let builder = ParquetRecordBatchReaderBuilder::new_with_metadata(chunks, reader.clone())
-                    .with_row_groups(vec![self.row_group.index])
-                    .with_projection(ProjectionMask::roots(reader.parquet_schema(), [self.field]))
-                    .with_batch_size(BLOCK_ROWS.min(self.row_group.rows as usize));
-                if number > 0 { builder.with_offset(number * BLOCK_ROWS) } else { builder }.build()?
-            }
-        };
-        let rows = (self.row_group.rows as usize - number * BLOCK_ROWS).min(BLOCK_ROWS);
-        let batch = decoder.next().transpose()?.filter(|batch| batch.num_rows() == rows);
-        let batch =
-            batch.ok_or_else(|| ParquetError::General("a column has not as many rows as the footer says".into()))?;
-        self.decoder = Some((decoder, number + 1));
-        Ok(batch.column(0).clone())
     }
 
     /// Leaves the column in the cache: decoded if all of it was wanted, or else as it was fetched.

@@ -3,13 +3,14 @@
 //! Most columns take one, two or four bytes a value here, where Arrow would take up to sixteen. A value is widened only
 //! once its row has passed the filters.
 
+use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayData, ArrayRef, AsArray, UInt32Array, make_array, new_null_array};
+use arrow::array::{Array, ArrayData, ArrayRef, AsArray, UInt32Array, make_array};
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
-use arrow::compute::{cast, concat, take};
-use arrow::datatypes::{ArrowNativeType, DataType, Int32Type};
+use arrow::compute::take;
+use arrow::datatypes::{ArrowNativeType, DataType};
 use arrow::error::ArrowError;
 use holdfast_tables::schema::canonical;
 
@@ -63,7 +64,7 @@ pub enum Meaning {
 }
 
 impl Block {
-    pub fn new(array: ArrayRef) -> Result<Self, ArrowError> {
+    pub fn new(array: ArrayRef) -> Self {
         use DataType::*;
         let (data, data_type) = (array.to_data(), canonical(array.data_type()));
         let packed = match array.data_type() {
@@ -71,10 +72,9 @@ impl Block {
             Int64 | Decimal64(..) | Timestamp(..) | Time64(_) => {
                 pack(&data.buffer::<i64>(0)[..data.len()], data.nulls(), data_type)
             }
-            Dictionary(key, _) if **key == Int32 => Some(pack_dictionary(&array, &data_type)?),
             _ => None,
         };
-        Ok(packed.unwrap_or(Self::Plain(array)))
+        packed.unwrap_or(Self::Plain(array))
     }
 
     /// `value` is an array of one.
@@ -142,7 +142,7 @@ impl Block {
         }
     }
 
-    /// The least and the greatest value, if those are at hand and no row is NULL.
+    /// Two values that all others lie between, if those are at hand and no row is NULL.
     pub fn extremes(&self) -> Option<ArrayRef> {
         let Self::Coded(_, meaning @ Meaning::Offset { greatest, has_nulls: false, .. }) = self else { return None };
         meaning.of([0, *greatest].into_iter()).ok()
@@ -204,12 +204,20 @@ pub fn to_bits(flags: &[u8]) -> impl Iterator<Item = u64> {
 }
 
 impl Codes {
+    pub fn to_vec(&self) -> Vec<u32> {
+        with_codes!(self, codes => codes.iter().map(widen).collect())
+    }
+
     /// The narrowest that holds `greatest`. Rows that are NULL get that code.
-    fn new(codes: impl Iterator<Item = u32>, nulls: Option<&NullBuffer>, greatest: u32) -> Self {
+    fn new(mut distances: Vec<u32>, least: i32, nulls: Option<&NullBuffer>, greatest: u32) -> Self {
+        let code = move |distance: &u32| distance.wrapping_sub(least as u32);
         let mut codes = match greatest {
-            0..=0xff => Self::One(codes.map(|code| code as u8).collect()),
-            0x100..=0xffff => Self::Two(codes.map(|code| code as u16).collect()),
-            _ => Self::Four(codes.collect()),
+            0..=0xff => Self::One(distances.iter().map(|it| code(it) as u8).collect()),
+            0x100..=0xffff => Self::Two(distances.iter().map(|it| code(it) as u16).collect()),
+            _ => {
+                distances.iter_mut().for_each(|it| *it = code(it));
+                Self::Four(distances.into())
+            }
         };
         if let Some(nulls) = nulls {
             with_codes!(&mut codes, codes => (!nulls.inner()).set_indices().for_each(|row| codes[row] = greatest as _));
@@ -219,39 +227,43 @@ impl Codes {
 }
 
 /// `None` if the values are too far apart to gain from it.
-fn pack<T: ArrowNativeType + Ord + Into<i64>>(
+///
+/// They are narrowed before their least and greatest are looked for, since not every x86 processor can compare several
+/// numbers of 64 bits at once.
+fn pack<T: ArrowNativeType + Into<i64>>(
     values: &[T],
     nulls: Option<&NullBuffer>,
     data_type: DataType,
 ) -> Option<Block> {
+    const REACH: i64 = 1 << 31;
     let nulls = nulls.filter(|nulls| nulls.null_count() > 0);
     let first = *values.get(nulls.map_or(Some(0), |nulls| nulls.valid_indices().next())?)?;
-    let extend = |(least, greatest): (T, T), value: T| (least.min(value), greatest.max(value));
-    let (least, greatest) = match nulls {
-        Some(nulls) => nulls.valid_indices().map(|row| values[row]).fold((first, first), extend),
-        None => values.iter().copied().fold((first, first), extend),
-    };
-    let (least, has_nulls): (i64, _) = (least.into(), nulls.is_some());
-    let greatest = u32::try_from(greatest.into().abs_diff(least)).ok().filter(|greatest| *greatest < u32::MAX - 1)?;
-    let offsets = values.iter().map(|value| (*value).into().wrapping_sub(least) as u32);
-    let codes = Codes::new(offsets, nulls, greatest + u32::from(has_nulls));
-    Some(Block::Coded(codes, Meaning::Offset { data_type, least, greatest, has_nulls }))
-}
-
-fn pack_dictionary(array: &ArrayRef, data_type: &DataType) -> Result<Block, ArrowError> {
-    let dictionary = array.as_dictionary::<Int32Type>();
-    let nulls = dictionary.keys().nulls().filter(|nulls| nulls.null_count() > 0);
-    let mut values = cast(dictionary.values(), data_type)?;
-    if nulls.is_some() {
-        values = concat(&[&values, &new_null_array(data_type, 1)])?;
+    let mut values = Cow::Borrowed(values);
+    if let Some(nulls) = nulls {
+        let values = values.to_mut();
+        (!nulls.inner()).set_indices().for_each(|row| values[row] = first);
     }
-    let keys = dictionary.keys().values().iter().map(|key| *key as u32);
-    Ok(Block::Coded(Codes::new(keys, nulls, values.len().saturating_sub(1) as u32), Meaning::Entry(values)))
+    let first: i64 = first.into();
+    let lowest = first.checked_sub(REACH).filter(|_| first.checked_add(REACH).is_some())?;
+    let mut distances = Vec::with_capacity(values.len());
+    for values in values.chunks(1024) {
+        if values.iter().fold(0, |any, value| any | (*value).into().wrapping_sub(lowest)) >> 32 != 0 {
+            return None;
+        }
+        distances.extend(values.iter().map(|value| (*value).into().wrapping_sub(first) as u32));
+    }
+    let (least, greatest) =
+        distances.iter().fold((0, 0), |(least, greatest), it| (least.min(*it as i32), greatest.max(*it as i32)));
+    let (greatest, has_nulls) =
+        (Some(i32::abs_diff(greatest, least)).filter(|it| *it < u32::MAX - 1)?, nulls.is_some());
+    let codes = Codes::new(distances, least, nulls, greatest + u32::from(has_nulls));
+    Some(Block::Coded(codes, Meaning::Offset { data_type, least: first + i64::from(least), greatest, has_nulls }))
 }
 
 #[cfg(test)]
 mod tests {
-    use arrow::array::{Decimal64Array, DictionaryArray, Int32Array, Int64Array};
+    use arrow::array::{Decimal64Array, Int32Array, Int64Array};
+    use arrow::compute::cast;
 
     use super::*;
 
@@ -263,7 +275,6 @@ mod tests {
             Arc::new(Int64Array::from(vec![i64::MIN, i64::MAX, 0])),
             Arc::new(Int64Array::new_null(3)),
             Arc::new(Decimal64Array::from(vec![Some(-5), Some(7), None])),
-            Arc::new(DictionaryArray::<Int32Type>::from_iter([Some("a"), None, Some("a long string, not inlined")])),
         ];
         for (span, null) in [254, 255, 256, 65_534, 65_535, 65_536].into_iter().flat_map(|span| [(span, 7), (span, -1)])
         {
@@ -276,7 +287,7 @@ mod tests {
     fn a_block_gives_back_what_it_was_made_from() {
         for array in samples() {
             let wide = |array: &ArrayRef| cast(array, &canonical(array.data_type())).unwrap();
-            let (block, rows) = (Block::new(array.clone()).unwrap(), array.len());
+            let (block, rows) = (Block::new(array.clone()), array.len());
             assert_eq!(&wide(&block.take_owned(&Rows::Run(1..rows)).unwrap()), &wide(&array.slice(1, rows - 1)));
             let picked = [0, rows as u32 - 1];
             let expected = take(&array, &UInt32Array::from(picked.to_vec()), None).unwrap();
@@ -287,7 +298,7 @@ mod tests {
     #[test]
     fn wanting_values_of_the_domain_keeps_the_rows_that_have_them() {
         for array in samples() {
-            let block = Block::new(array.clone()).unwrap();
+            let block = Block::new(array.clone());
             let Some(domain) = block.domain(1 << 17) else { continue };
             let values = block.take(&Rows::Run(0..array.len())).unwrap();
             let code = |row| (0..domain.len()).rfind(|code| *domain.slice(*code, 1) == *values.slice(row, 1)).unwrap();

@@ -5,6 +5,7 @@ pub mod bloom;
 mod checksum;
 pub mod chunks;
 mod conform;
-pub mod interval;
+pub mod decoder;
+mod interval;
 pub mod pages;
 pub mod row_group;

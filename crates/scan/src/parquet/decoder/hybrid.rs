@@ -1,0 +1,111 @@
+//! Parquet's mixture of repeated values and bit-packed ones, in which dictionary indices and NULLs are stored.
+
+use bytes::Bytes;
+
+/// Values are unpacked this many at a time, so that they are still in the nearest cache when they are used.
+const STEP: usize = 1024;
+
+pub struct Hybrid {
+    bits: usize,
+    bytes: Bytes,
+    /// Where in those the next run starts.
+    next: usize,
+    run: Run,
+    /// Of the current run.
+    values_left: usize,
+}
+
+enum Run {
+    Repeated(u32),
+    /// Where its next eight values start, and how many of those have been read.
+    Packed(usize, usize),
+}
+
+pub enum Values<'a> {
+    /// A value, and how often.
+    Repeated(u32, usize),
+    Each(&'a [u32]),
+}
+
+impl Hybrid {
+    pub fn new(bits: usize, bytes: Bytes) -> Option<Self> {
+        (bits <= 32).then_some(Self { bits, bytes, next: 0, run: Run::Repeated(0), values_left: 0 })
+    }
+
+    /// Hands over the next `count` values. `None` if there are not so many.
+    pub fn read(&mut self, mut count: usize, mut take: impl FnMut(Values)) -> Option<()> {
+        let mut unpacked = [[0; 8]; STEP / 8];
+        while count > 0 {
+            while self.values_left == 0 {
+                self.begin_run()?;
+            }
+            let mut step = count.min(self.values_left);
+            match &mut self.run {
+                Run::Repeated(value) => take(Values::Repeated(*value, step)),
+                Run::Packed(start, skipped) => {
+                    step = step.min(STEP - *skipped);
+                    let end = *skipped + step;
+                    unpack(self.bits, &self.bytes[*start..], &mut unpacked[..end.div_ceil(8)]);
+                    take(Values::Each(&unpacked.as_flattened()[*skipped..end]));
+                    *start += end / 8 * self.bits;
+                    *skipped = end % 8;
+                }
+            }
+            (count, self.values_left) = (count - step, self.values_left - step);
+        }
+        Some(())
+    }
+
+    fn begin_run(&mut self) -> Option<()> {
+        let mut after = &self.bytes[self.next..];
+        let header = super::varint(&mut after)?;
+        let start = self.bytes.len() - after.len();
+        let length = if header % 2 == 0 {
+            let value = after.get(..self.bits.div_ceil(8))?;
+            let value = value.iter().rfold(0, |value, byte| value << 8 | u32::from(*byte));
+            (self.run, self.values_left) = (Run::Repeated(value), header / 2);
+            self.bits.div_ceil(8)
+        } else {
+            // Some writers leave out the padding of their last run. The bytes of later runs serve as slack.
+            let stored = (after.len() * 8).checked_div(self.bits).unwrap_or(usize::MAX);
+            (self.run, self.values_left) = (Run::Packed(start, 0), (header / 2 * 8).min(stored));
+            (header / 2 * self.bits).min(after.len())
+        };
+        self.next = start + length;
+        Some(())
+    }
+}
+
+fn unpack(bits: usize, bytes: &[u8], groups: &mut [[u32; 8]]) {
+    macro_rules! by_width {
+        ($($bits:literal)*) => {
+            match bits {
+                $($bits => unpack_groups::<$bits>(bytes, groups),)*
+                _ => groups.fill([0; 8]),
+            }
+        };
+    }
+    by_width!(1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19 20 21 22 23 24 25 26 27 28 29 30 31 32)
+}
+
+/// Eight values take `BITS` bytes, so where each lies in those is known when this is compiled.
+fn unpack_groups<const BITS: usize>(bytes: &[u8], groups: &mut [[u32; 8]]) {
+    const WITH_SLACK: usize = 40;
+    let values = |bytes: &[u8; WITH_SLACK]| {
+        std::array::from_fn(|n| {
+            let word = bytes[n * BITS / 8..].first_chunk().expect("the slack follows");
+            (u64::from_le_bytes(*word) >> (n * BITS % 8) & ((1 << BITS) - 1)) as u32
+        })
+    };
+    for (number, group) in groups.iter_mut().enumerate() {
+        let rest = &bytes[number * BITS..];
+        *group = match rest.first_chunk() {
+            Some(bytes) => values(bytes),
+            None => {
+                let mut padded = [0; WITH_SLACK];
+                padded[..rest.len()].copy_from_slice(rest);
+                values(&padded)
+            }
+        };
+    }
+}

@@ -1,0 +1,103 @@
+//! From the pages of one field of a row group to blocks.
+//!
+//! Most columns have a dictionary, and are decoded here. Arrow's decoder takes the others, and every dictionary itself.
+
+mod codebook;
+mod dictionary;
+mod hybrid;
+mod snappy;
+mod source;
+#[cfg(test)]
+mod tests;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::ArrayRef;
+use holdfast_tables::error::{Result, decoding};
+use holdfast_tables::footer::{Footer, RowGroup, is_dictionary_encoded};
+use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, RowSelector};
+use parquet::errors::ParquetError;
+
+use super::block::Block;
+use super::chunks::Chunks;
+use super::interval::refuse_months;
+use codebook::Codebook;
+use dictionary::DictionaryPages;
+use source::Source;
+
+pub struct Decoder {
+    footer: Arc<Footer>,
+    source: Source,
+    /// Until a page turns out not to use it.
+    dictionary: Option<(DictionaryPages, Codebook)>,
+    /// With the row that it gives next.
+    general: Option<(ParquetRecordBatchReader, usize)>,
+}
+
+impl Decoder {
+    pub fn new(footer: Arc<Footer>, row_group: &RowGroup, field: usize, chunks: Chunks) -> Result<Self> {
+        refuse_months(&footer, row_group, field, &chunks)?;
+        let source = Source { reader: footer.narrow_reader().clone(), row_group: row_group.index, field, chunks };
+        let is_flat = !footer.fields()[field].data_type().is_nested();
+        let mut dictionary = None;
+        if is_flat
+            && footer.chunks(row_group, field).iter().all(is_dictionary_encoded)
+            && let Some((pages, values)) =
+                decoding(&footer.file, || DictionaryPages::open(&source, footer.first_leaf(field)))?
+        {
+            let values = footer.in_gregorian(field, &values)?;
+            dictionary = Some((pages, decoding(&footer.file, || Codebook::new(values))?));
+        }
+        Ok(Self { footer, source, dictionary, general: None })
+    }
+
+    /// Each run of rows must lie after the one before, and be as long as that unless it is the last. The pages between
+    /// two are stepped over without being decompressed.
+    pub fn block(&mut self, rows: Range<usize>) -> Result<Block> {
+        let footer = Arc::clone(&self.footer);
+        if let Some((mut pages, codebook)) = self.dictionary.take()
+            && let Some(block) = decoding(&footer.file, || Ok::<_, ParquetError>(pages.block(rows.clone(), &codebook)))?
+        {
+            self.dictionary = Some((pages, codebook));
+            return Ok(block);
+        }
+        let values = decoding(&footer.file, || self.values(rows))?;
+        let values = footer.in_gregorian(self.source.field, &values)?;
+        Ok(Block::new(values))
+    }
+
+    fn values(&mut self, rows: Range<usize>) -> Result<ArrayRef, ParquetError> {
+        let mut decoder = match self.general.take() {
+            Some((decoder, next)) if next == rows.start => decoder,
+            _ => {
+                let rest = [RowSelector::skip(rows.start), RowSelector::select(self.source.rows() - rows.start)];
+                let selection = (rows.start > 0).then(|| rest.to_vec().into());
+                self.source.decoder(&|leaf| self.source.pages(leaf), rows.len(), selection)?
+            }
+        };
+        let values = next_array(&mut decoder, rows.len())?;
+        self.general = Some((decoder, rows.end));
+        Ok(values)
+    }
+}
+
+fn next_array(decoder: &mut ParquetRecordBatchReader, rows: usize) -> Result<ArrayRef, ParquetError> {
+    let batch = decoder.next().transpose()?.filter(|batch| batch.num_rows() == rows);
+    let batch =
+        batch.ok_or_else(|| ParquetError::General("a column has not as many rows as the footer says".into()))?;
+    Ok(batch.column(0).clone())
+}
+
+/// Of up to 35 bits: seven a byte, the lowest first.
+fn varint(bytes: &mut &[u8]) -> Option<usize> {
+    let mut value = 0;
+    for shift in (0..35).step_by(7) {
+        let byte = *bytes.split_off_first()?;
+        value |= usize::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return Some(value);
+        }
+    }
+    None
+}

@@ -1,0 +1,151 @@
+//! The pages of one field of a row group, decompressed, and Arrow's decoder over pages of our choosing.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ParquetRecordBatchReader, RowGroups, RowSelection};
+use parquet::arrow::{ProjectionMask, parquet_to_arrow_field_levels};
+use parquet::basic::Compression;
+use parquet::column::page::{Page, PageIterator, PageMetadata, PageReader};
+use parquet::errors::{ParquetError, Result};
+use parquet::file::metadata::{ParquetMetaData, RowGroupMetaData};
+use parquet::file::serialized_reader::SerializedPageReader;
+
+use super::snappy;
+use crate::parquet::chunks::Chunks;
+
+pub type Pages = Box<dyn PageReader>;
+
+#[derive(Clone)]
+pub struct Source {
+    pub reader: ArrowReaderMetadata,
+    pub row_group: usize,
+    pub field: usize,
+    pub chunks: Chunks,
+}
+
+impl Source {
+    fn metadata(&self) -> &RowGroupMetaData {
+        self.reader.metadata().row_group(self.row_group)
+    }
+
+    pub fn rows(&self) -> usize {
+        self.metadata().num_rows() as usize
+    }
+
+    pub fn pages(&self, leaf: usize) -> Result<Pages> {
+        let (chunk, bytes) = (self.metadata().column(leaf), Arc::new(self.chunks.clone()));
+        if chunk.compression() != Compression::SNAPPY {
+            return Ok(Box::new(SerializedPageReader::new(bytes, chunk, self.rows(), None)?));
+        }
+        let as_stored = chunk.clone().into_builder().set_compression(Compression::UNCOMPRESSED).build()?;
+        Ok(Box::new(SnappyPages(SerializedPageReader::new(bytes, &as_stored, self.rows(), None)?)))
+    }
+
+    /// `pages` gives those of each of the field's Parquet columns.
+    pub fn decoder(
+        &self,
+        pages: &dyn Fn(usize) -> Result<Pages>,
+        batch_rows: usize,
+        selection: Option<RowSelection>,
+    ) -> Result<ParquetRecordBatchReader> {
+        let (stored, wanted) = (self.reader.parquet_schema(), self.reader.schema().fields());
+        let levels = parquet_to_arrow_field_levels(stored, ProjectionMask::roots(stored, [self.field]), Some(wanted))?;
+        ParquetRecordBatchReader::try_new_with_row_groups(&levels, &OneGroup(self, pages), batch_rows, selection)
+    }
+}
+
+struct OneGroup<'a>(&'a Source, &'a dyn Fn(usize) -> Result<Pages>);
+
+impl RowGroups for OneGroup<'_> {
+    fn num_rows(&self) -> usize {
+        self.0.rows()
+    }
+
+    fn column_chunks(&self, leaf: usize) -> Result<Box<dyn PageIterator>> {
+        Ok(Box::new(Once(Some(self.1(leaf)?))))
+    }
+
+    fn row_groups(&self) -> Box<dyn Iterator<Item = &RowGroupMetaData> + '_> {
+        Box::new(std::iter::once(self.0.metadata()))
+    }
+
+    fn metadata(&self) -> &ParquetMetaData {
+        self.0.reader.metadata()
+    }
+}
+
+/// The only column chunk, or the only page.
+pub struct Once<T>(pub Option<T>);
+
+impl<T> Iterator for Once<T> {
+    type Item = Result<T>;
+
+    fn next(&mut self) -> Option<Result<T>> {
+        self.0.take().map(Ok)
+    }
+}
+
+impl PageIterator for Once<Pages> {}
+
+impl PageReader for Once<Page> {
+    fn get_next_page(&mut self) -> Result<Option<Page>> {
+        Ok(self.0.take())
+    }
+
+    fn peek_next_page(&mut self) -> Result<Option<PageMetadata>> {
+        let rows = self.0.as_ref().map(|page| page.num_values() as usize);
+        Ok(rows.map(|rows| PageMetadata { num_rows: Some(rows), num_levels: Some(rows), is_dict: false }))
+    }
+
+    fn skip_next_page(&mut self) -> Result<()> {
+        self.0 = None;
+        Ok(())
+    }
+}
+
+/// The inner reader has been told that its pages are not compressed.
+struct SnappyPages(SerializedPageReader<Chunks>);
+
+fn decompressed(mut page: Page) -> Result<Page> {
+    let (bytes, plain) = match &mut page {
+        Page::DataPageV2 { is_compressed: false, .. } => return Ok(page),
+        Page::DataPageV2 { buf, def_levels_byte_len, rep_levels_byte_len, .. } => {
+            (buf, *def_levels_byte_len as usize + *rep_levels_byte_len as usize)
+        }
+        Page::DataPage { buf, .. } | Page::DictionaryPage { buf, .. } => (buf, 0),
+    };
+    let damaged = || ParquetError::General("a page is not valid Snappy".into());
+    let (levels, values) = bytes.split_at_checked(plain).ok_or_else(damaged)?;
+    // A page of nothing but NULLs may have no values at all.
+    if !values.is_empty() {
+        *bytes = Bytes::from(snappy::decompress(levels, values).ok_or_else(damaged)?);
+    }
+    Ok(page)
+}
+
+impl Iterator for SnappyPages {
+    type Item = Result<Page>;
+
+    fn next(&mut self) -> Option<Result<Page>> {
+        self.get_next_page().transpose()
+    }
+}
+
+impl PageReader for SnappyPages {
+    fn get_next_page(&mut self) -> Result<Option<Page>> {
+        self.0.get_next_page()?.map(decompressed).transpose()
+    }
+
+    fn peek_next_page(&mut self) -> Result<Option<PageMetadata>> {
+        self.0.peek_next_page()
+    }
+
+    fn skip_next_page(&mut self) -> Result<()> {
+        self.0.skip_next_page()
+    }
+
+    fn at_record_boundary(&mut self) -> Result<bool> {
+        self.0.at_record_boundary()
+    }
+}

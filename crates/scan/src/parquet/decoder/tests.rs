@@ -1,0 +1,124 @@
+//! Random columns, written in random ways, must come back as they were.
+
+use std::time::Duration;
+
+use arrow::array::{Array, Int64Array, ListArray, RecordBatch};
+use arrow::buffer::OffsetBuffer;
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, Field, TimeUnit};
+use bytes::Bytes;
+use holdfast_tables::file::{PinnedFile, Version};
+use holdfast_tables::footer::Footers;
+use holdfast_tables::schema::canonical;
+use holdfast_tables::storage::Storage;
+use parquet::arrow::ArrowWriter;
+use parquet::basic::Compression;
+use parquet::file::properties::{WriterProperties, WriterVersion};
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::*;
+use crate::parquet::block::Rows;
+
+fn column(random: &mut ChaCha8Rng) -> ArrayRef {
+    let rows = *[1, 9, 300, 5000, 90_000].choose(random).unwrap();
+    let values = *[1, 2, 7, 255, 256, 257, 3000, 65_536, 200_000].choose(random).unwrap();
+    let spacing = *[1, 1, 3, 1 << 40].choose(random).unwrap();
+    let (nulls, repeats) =
+        (*[0., 0., 0.01, 0.5, 1.].choose(random).unwrap(), *[0., 0.9, 0.999].choose(random).unwrap());
+    let mut last = None;
+    let next = |row| {
+        if row == 0 || !random.random_bool(repeats) {
+            last = (!random.random_bool(nulls)).then(|| (random.random_range(0..values) - 5) * spacing);
+        }
+        last
+    };
+    let numbers: ArrayRef = Arc::new((0..rows).map(next).collect::<Int64Array>());
+    let item = Arc::new(Field::new_list_field(DataType::Int64, true));
+    let types = [
+        DataType::Int8,
+        DataType::Int32,
+        DataType::UInt32,
+        DataType::Int64,
+        DataType::UInt64,
+        DataType::Date32,
+        DataType::Float64,
+        DataType::Decimal128(9, 2),
+        DataType::Decimal128(18, 0),
+        DataType::Decimal128(38, 4),
+        DataType::Timestamp(TimeUnit::Microsecond, Some("+01:00".into())),
+        DataType::Utf8,
+        DataType::Dictionary(DataType::Int32.into(), DataType::Utf8.into()),
+        DataType::Boolean,
+        DataType::List(Arc::clone(&item)),
+    ];
+    match types.choose(random).unwrap() {
+        DataType::List(_) => Arc::new(ListArray::new(item, OffsetBuffer::from_repeated_length(1, rows), numbers, None)),
+        DataType::Date32 => cast(&cast(&numbers, &DataType::Int32).unwrap(), &DataType::Date32).unwrap(),
+        other => cast(&numbers, other).unwrap(),
+    }
+}
+
+fn file(column: &ArrayRef, random: &mut ChaCha8Rng) -> Bytes {
+    let page_rows = *[13, 1000, 1 << 20].choose(random).unwrap();
+    let properties = WriterProperties::builder()
+        .set_writer_version(*[WriterVersion::PARQUET_1_0, WriterVersion::PARQUET_2_0].choose(random).unwrap())
+        .set_compression(*[Compression::SNAPPY, Compression::UNCOMPRESSED].choose(random).unwrap())
+        .set_dictionary_page_size_limit(*[2000, 1 << 30, 1 << 30].choose(random).unwrap())
+        .set_data_page_row_count_limit(page_rows)
+        .set_write_batch_size(page_rows.min(1024));
+    let is_optional = column.logical_null_count() > 0 || random.random();
+    let rows = RecordBatch::try_from_iter_with_nullable([("x", Arc::clone(column), is_optional)]).unwrap();
+    let mut writer = ArrowWriter::try_new(Vec::new(), rows.schema(), Some(properties.build())).unwrap();
+    writer.write(&rows).unwrap();
+    writer.into_inner().unwrap().into()
+}
+
+async fn decoder(bytes: Bytes) -> Decoder {
+    let stored = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(stored.path(), &bytes).unwrap();
+    let (url, size) = (stored.path().display().to_string(), bytes.len());
+    let file = PinnedFile { url, size: size as u64, version: Version::Commit(0) };
+    let footer = Footers::new(Storage::new(Duration::ZERO), 1 << 20).get(&file).await.unwrap();
+    Decoder::new(Arc::clone(&footer), &footer.row_groups[0], 0, Chunks::cut(bytes, &[(0, size)]).unwrap()).unwrap()
+}
+
+#[tokio::test]
+async fn any_blocks_of_any_column_come_back() {
+    let mut by_dictionary = 0;
+    for seed in 0..400 {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let column = column(&mut random);
+        let mut decoder = decoder(file(&column, &mut random)).await;
+        let had_dictionary = decoder.dictionary.is_some();
+        let plain = |array: &ArrayRef| cast(array, &canonical(column.data_type())).unwrap();
+        let (block_rows, wanted) = (random.random_range(1..=column.len().div_ceil(3)), random.random_range(0.3..1.3));
+        for start in (0..column.len()).step_by(block_rows).filter(|_| random.random::<f64>() < wanted) {
+            let rows = block_rows.min(column.len() - start);
+            let values = decoder.block(start..start + rows).unwrap().take(&Rows::Run(0..rows)).unwrap();
+            assert_eq!(&plain(&values), &plain(&column.slice(start, rows)), "seed {seed}, from row {start}");
+        }
+        // This writer's footers say whether all pages use the dictionary.
+        assert_eq!(decoder.dictionary.is_some(), had_dictionary, "seed {seed}");
+        by_dictionary += usize::from(had_dictionary);
+    }
+    assert!(by_dictionary > 150, "{by_dictionary}");
+}
+
+/// The footers of other writers do not.
+#[tokio::test]
+async fn a_dictionary_that_is_given_up_in_mid_chunk_is_left_there() {
+    let column: ArrayRef = Arc::new(Int64Array::from_iter_values(0..5000));
+    let properties = WriterProperties::builder().set_dictionary_page_size_limit(16_000).set_write_batch_size(100);
+    let rows = RecordBatch::try_from_iter([("x", Arc::clone(&column))]).unwrap();
+    let mut writer = ArrowWriter::try_new(Vec::new(), rows.schema(), Some(properties.build())).unwrap();
+    writer.write(&rows).unwrap();
+    let mut decoder = decoder(writer.into_inner().unwrap().into()).await;
+    let (pages, values) = DictionaryPages::open(&decoder.source, 0).unwrap().unwrap();
+    decoder.dictionary = Some((pages, Codebook::new(values).unwrap()));
+    for start in (0..4900).step_by(700) {
+        let values = decoder.block(start..start + 700).unwrap().take(&Rows::Run(0..700)).unwrap();
+        assert_eq!((&values, decoder.dictionary.is_some()), (&column.slice(start, 700), start < 1400));
+    }
+}
