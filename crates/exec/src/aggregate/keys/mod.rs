@@ -3,6 +3,9 @@
 mod dense;
 mod general;
 mod packed;
+mod strings;
+#[cfg(test)]
+mod tests;
 
 use datafusion::arrow::array::ArrayRef;
 use datafusion::arrow::datatypes::{DataType, FieldRef};
@@ -11,6 +14,10 @@ use datafusion::common::Result;
 use dense::Dense;
 use general::{General, general};
 use packed::{Packed, lanes};
+use strings::Strings;
+
+/// Rows are looked up this many at a time, and a table has room for that many more at the start of each.
+const BLOCK: usize = 256;
 
 pub trait Keys: Send {
     /// Sets `groups` to the group of each row. New groups take the next numbers.
@@ -28,7 +35,8 @@ pub fn is_supported(data_type: &DataType) -> bool {
 pub fn new(fields: &[FieldRef]) -> Result<Box<dyn Keys>> {
     let is_one_string = matches!(fields, [only] if only.data_type() == &DataType::Utf8View);
     let is_one_integer = matches!(fields, [only] if matches!(only.data_type(), DataType::Int32 | DataType::Int64));
-    Ok(match lanes(fields)?.filter(|_| !is_one_string) {
+    Ok(match lanes(fields) {
+        _ if is_one_string => Box::new(Strings::default()),
         Some((lanes, _)) if is_one_integer => Box::new(Dense::new(Box::new(Packed::<2>::new(lanes)))),
         Some((lanes, ..=1)) => Box::new(Packed::<2>::new(lanes)),
         Some((lanes, 2)) => Box::new(Packed::<3>::new(lanes)),

@@ -7,29 +7,28 @@ use std::sync::Arc;
 
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, UInt32Array};
 use datafusion::arrow::compute::{concat, take};
-use datafusion::arrow::datatypes::{DataType, Field, FieldRef};
+use datafusion::arrow::datatypes::{DataType, FieldRef, UInt32Type};
 use datafusion::common::{Result, resources_err};
-use datafusion::physical_plan::aggregates::group_values::GroupValues;
 
-use super::Keys;
-use super::general::general;
+use super::strings::{MOST_STRINGS, Strings};
+use super::{BLOCK, Keys};
 
 /// Where one column goes in a packed key.
 pub struct Lane {
     word: usize,
     shift: u32,
-    strings: Option<Box<dyn GroupValues>>,
+    strings: Option<Strings>,
 }
 
 /// Also gives the number of words that they take. None if a column cannot be packed, as floats cannot: their bits
 /// differ where their values are equal.
-pub fn lanes(fields: &[FieldRef]) -> Result<Option<(Vec<Lane>, usize)>> {
+pub fn lanes(fields: &[FieldRef]) -> Option<(Vec<Lane>, usize)> {
     let (mut lanes, mut words, mut half_full) = (Vec::new(), 0, None);
     for field in fields {
         let is_string = field.data_type() == &DataType::Utf8View;
         let width = if is_string { Some(4) } else { field.data_type().primitive_width() };
         let by_bits = !field.data_type().is_floating() && !matches!(field.data_type(), DataType::Interval(_));
-        let Some(width) = width.filter(|width| *width <= 16 && by_bits) else { return Ok(None) };
+        let width = width.filter(|width| *width <= 16 && by_bits)?;
         let (word, shift) = match half_full.take_if(|_| width <= 4) {
             Some(word) => (word, 32),
             None => {
@@ -38,10 +37,9 @@ pub fn lanes(fields: &[FieldRef]) -> Result<Option<(Vec<Lane>, usize)>> {
                 (words - width.div_ceil(8), 0)
             }
         };
-        let strings = is_string.then(|| general(vec![Arc::new(Field::new("", DataType::Utf8View, true))]));
-        lanes.push(Lane { word, shift, strings: strings.transpose()? });
+        lanes.push(Lane { word, shift, strings: is_string.then(Strings::default) });
     }
-    Ok(Some((lanes, words)))
+    Some((lanes, words))
 }
 
 /// A key's last word has a bit in its high half for each column that is NULL. In a slot, the low half is the group's
@@ -50,43 +48,34 @@ pub struct Packed<const WORDS: usize> {
     lanes: Vec<Lane>,
     slots: Vec<[u64; WORDS]>,
     groups: usize,
-    /// By column, the keys of the groups that each batch added.
+    /// By column, the keys of the groups that each batch added. Strings are there as their numbers.
     firsts: Vec<Vec<ArrayRef>>,
     firsts_bytes: usize,
     packed: Vec<[u64; WORDS]>,
 }
 
-const SHORT: u32 = 1 << 31;
+const SHORT: u32 = MOST_STRINGS;
 const GROUP_BITS: u64 = 0xffff_ffff;
 
 impl<const WORDS: usize> Packed<WORDS> {
-    /// Rows are looked up this many at a time, and the table has room for that many more at the start of each.
-    const BLOCK: usize = 256;
     const CACHED_BYTES: usize = 1 << 20;
 
     pub fn new(lanes: Vec<Lane>) -> Self {
         let firsts = vec![Vec::new(); lanes.len()];
-        Self { lanes, slots: vec![[0; WORDS]; 4 * Self::BLOCK], groups: 0, firsts, firsts_bytes: 0, packed: Vec::new() }
+        Self { lanes, slots: vec![[0; WORDS]; 4 * BLOCK], groups: 0, firsts, firsts_bytes: 0, packed: Vec::new() }
     }
 
-    fn pack(&mut self, columns: &[ArrayRef], rows: usize) -> Result<()> {
+    fn pack(&mut self, columns: &[ArrayRef], rows: usize) {
         self.packed.clear();
         self.packed.resize(rows, [0; WORDS]);
-        for (index, (lane, column)) in self.lanes.iter_mut().zip(columns).enumerate() {
+        for (index, (lane, column)) in self.lanes.iter().zip(columns).enumerate() {
             let (data, keys, word, shift) = (column.to_data(), &mut self.packed[..], lane.word, lane.shift);
-            let width = column.data_type().primitive_width().unwrap_or(4);
-            match (&mut lane.strings, width) {
-                (Some(strings), _) => pack_column(
-                    keys,
-                    word,
-                    shift,
-                    number_strings(strings.as_mut(), column)?.iter().map(|n| u64::from(*n)),
-                ),
-                (_, 1) => pack_column(keys, word, shift, data.buffer::<u8>(0).iter().map(|value| u64::from(*value))),
-                (_, 2) => pack_column(keys, word, shift, data.buffer::<u16>(0).iter().map(|value| u64::from(*value))),
-                (_, 4) => pack_column(keys, word, shift, data.buffer::<u32>(0).iter().map(|value| u64::from(*value))),
-
-                (_, 8) => pack_column(keys, word, 0, data.buffer::<u64>(0).iter().copied()),
+            let width = column.data_type().primitive_width().expect("strings are numbers by now");
+            match width {
+                1 => pack_column(keys, word, shift, data.buffer::<u8>(0).iter().map(|value| u64::from(*value))),
+                2 => pack_column(keys, word, shift, data.buffer::<u16>(0).iter().map(|value| u64::from(*value))),
+                4 => pack_column(keys, word, shift, data.buffer::<u32>(0).iter().map(|value| u64::from(*value))),
+                8 => pack_column(keys, word, 0, data.buffer::<u64>(0).iter().copied()),
                 _ => {
                     let halves = &data.buffers()[0].typed_data::<u64>()[2 * data.offset()..];
                     pack_column(keys, word, 0, halves.iter().copied().step_by(2));
@@ -99,7 +88,6 @@ impl<const WORDS: usize> Packed<WORDS> {
                 keys[row][WORDS - 1] |= 1 << (32 + index);
             }
         }
-        Ok(())
     }
 
     fn hash(key: &[u64; WORDS]) -> usize {
@@ -166,21 +154,24 @@ impl<const WORDS: usize> Keys for Packed<WORDS> {
         if self.groups + rows >= SHORT as usize {
             return resources_err!("one task has over two billion groups");
         }
-        self.pack(columns, rows)?;
+        let numbers = |(lane, column): (&mut Lane, &ArrayRef)| match &mut lane.strings {
+            Some(strings) => as_numbers(strings, column),
+            None => Ok(Arc::clone(column)),
+        };
+        let columns = self.lanes.iter_mut().zip(columns).map(numbers).collect::<Result<Vec<_>>>()?;
+        self.pack(&columns, rows);
         groups.resize(rows, 0);
         let mut firsts = Vec::new();
-        for (block, groups) in groups.chunks_mut(Self::BLOCK).enumerate() {
-            if 2 * (self.groups + Self::BLOCK) > self.slots.len() {
+        for (block, groups) in groups.chunks_mut(BLOCK).enumerate() {
+            if 2 * (self.groups + BLOCK) > self.slots.len() {
                 self.grow();
             }
-            self.find(block * Self::BLOCK, groups, &mut firsts);
+            self.find(block * BLOCK, groups, &mut firsts);
         }
         if !firsts.is_empty() {
             let firsts = UInt32Array::from(firsts);
             for (column, kept) in columns.iter().zip(&mut self.firsts) {
                 let keys = take(column, &firsts, None)?;
-                // A few views would hold on to all of their batch's text.
-                let keys = keys.as_string_view_opt().map_or(Arc::clone(&keys), |views| Arc::new(views.gc()));
                 self.firsts_bytes += keys.get_buffer_memory_size();
                 kept.push(keys);
             }
@@ -193,13 +184,18 @@ impl<const WORDS: usize> Keys for Packed<WORDS> {
     }
 
     fn bytes(&self) -> usize {
-        let strings: usize = self.lanes.iter().flat_map(|lane| &lane.strings).map(|strings| strings.size()).sum();
+        let strings: usize = self.lanes.iter().flat_map(|lane| &lane.strings).map(Strings::bytes).sum();
         size_of_val(&self.slots[..]) + self.firsts_bytes + strings
     }
 
     fn finish(self: Box<Self>) -> Result<Vec<ArrayRef>> {
-        let whole = |parts: &Vec<ArrayRef>| concat(&parts.iter().map(AsRef::as_ref).collect::<Vec<_>>());
-        Ok(self.firsts.iter().map(whole).collect::<Result<_, _>>()?)
+        let Self { lanes, firsts, slots, .. } = *self;
+        drop(slots);
+        let whole = |(lane, parts): (Lane, Vec<ArrayRef>)| {
+            let keys = concat(&parts.iter().map(AsRef::as_ref).collect::<Vec<_>>())?;
+            lane.strings.map_or(Ok(Arc::clone(&keys)), |strings| as_strings(strings, &keys))
+        };
+        lanes.into_iter().zip(firsts).map(whole).collect()
     }
 }
 
@@ -218,35 +214,23 @@ fn short_number(view: u128) -> Option<u32> {
     (length < 4).then_some(SHORT | length << 24 | bytes & 0xff_ffff)
 }
 
-/// Strings that come from a dictionary or a join repeat as the very same view, so most rows need no look at the text.
-fn number_strings(strings: &mut dyn GroupValues, column: &ArrayRef) -> Result<Vec<u32>> {
-    const RECENT: usize = 1024;
-    let (views, nulls) = (column.as_string_view().views(), column.nulls());
-    if views.iter().fold(0, |lengths, view| lengths | *view as u32) < 4 {
-        return Ok(views.iter().map(|view| short_number(*view).unwrap_or(0)).collect());
-    }
-    // No view has all its bits set: that string would not fit its buffer.
-    let mut recent = [(u128::MAX, 0); RECENT];
-    let (mut numbers, mut novel) = (vec![0; views.len()], Vec::new());
-    for (row, (&view, number)) in views.iter().zip(&mut numbers).enumerate() {
-        if nulls.is_some_and(|nulls| nulls.is_null(row)) {
-            continue;
-        }
-        let hash = (view as u64 ^ ((view >> 64) as u64).rotate_left(7)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        let entry = &mut recent[(hash >> (u64::BITS - RECENT.trailing_zeros())) as usize];
-        if entry.0 != view {
-            *entry = (view, novel.len() as u32);
-            novel.push(row as u32);
-        }
-        *number = entry.1;
-    }
+fn as_numbers(strings: &mut Strings, column: &ArrayRef) -> Result<ArrayRef> {
+    let column = column.as_string_view();
+    let views = column.views();
+    let numbers: Vec<u32> = if views.iter().fold(0, |lengths, view| lengths | *view as u32) < 4 {
+        views.iter().map(|view| short_number(*view).unwrap_or(0)).collect()
+    } else {
+        let numbers = strings.numbers(column)?.into_iter().zip(views);
+        numbers.map(|(number, view)| short_number(*view).unwrap_or(number)).collect()
+    };
+    Ok(Arc::new(UInt32Array::new(numbers.into(), column.nulls().cloned())))
+}
 
-    if !novel.is_empty() {
-        let (mut known, novel) = (Vec::new(), UInt32Array::from(novel));
-        strings.intern(&[take(column, &novel, None)?], &mut known)?;
-        let number = |(row, known): (&u32, usize)| short_number(views[*row as usize]).unwrap_or(known as u32);
-        let known: Vec<u32> = novel.values().iter().zip(known).map(number).collect();
-        numbers.iter_mut().for_each(|number| *number = known[*number as usize]);
-    }
-    Ok(numbers)
+fn as_strings(mut strings: Strings, numbers: &ArrayRef) -> Result<ArrayRef> {
+    let place = |number: Option<u32>| match number? {
+        number @ ..SHORT => Some(number),
+        short => Some(strings.add_inlined(u128::from(short & 0xff_ffff) << 32 | u128::from(short >> 24 & 3))),
+    };
+    let places: UInt32Array = numbers.as_primitive::<UInt32Type>().iter().map(place).collect();
+    Ok(take(&strings.into_array()?, &places, None)?)
 }

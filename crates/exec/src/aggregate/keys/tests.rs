@@ -1,0 +1,60 @@
+//! Our tables against a plain map, on random keys.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use datafusion::arrow::array::{Int32Array, Int64Array, StringViewArray, UInt32Array};
+use datafusion::arrow::compute::take;
+use datafusion::arrow::datatypes::Field;
+use datafusion::common::ScalarValue;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::*;
+
+/// The values that a column draws from. Texts have every length around 3 and 12, and share their beginnings.
+fn domain(random: &mut ChaCha8Rng) -> ArrayRef {
+    let (count, longest) = (*[2, 40, 30_000].choose(random).unwrap(), *[3, 14, 60].choose(random).unwrap());
+    let numbers = (0..count).map(|number| (number != 1).then_some(number));
+    match random.random_range(0..5) {
+        0 => Arc::new(Int32Array::from_iter(numbers)),
+        1 => Arc::new(Int64Array::from_iter(numbers.map(|number| Some(i64::from(number?) << 40)))),
+        _ => {
+            let text = |number: Option<i32>| {
+                let (digits, length) = (format!("{:0>60}", number?), random.random_range(0..=longest));
+                Some(digits[60 - length..].replace('7', if longest > 3 { "é" } else { "\0" }))
+            };
+            Arc::new(StringViewArray::from_iter(numbers.map(text)))
+        }
+    }
+}
+
+#[test]
+fn equal_keys_get_one_group_and_come_back() {
+    for seed in 0..60 {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let domains: Vec<_> = (0..random.random_range(1..4)).map(|_| domain(&mut random)).collect();
+        let field = |domain: &ArrayRef| Arc::new(Field::new("", domain.data_type().clone(), true));
+        let mut table = new(&domains.iter().map(field).collect::<Vec<_>>()).unwrap();
+        let key = |columns: &[ArrayRef], row| -> Vec<_> {
+            columns.iter().map(|column| ScalarValue::try_from_array(column, row).unwrap()).collect()
+        };
+        let (mut expected, mut groups) = (HashMap::new(), Vec::new());
+        for rows in [1, 8192, 3, 8192, 8192] {
+            let draw = |domain: &ArrayRef| {
+                let places = (0..rows + 2).map(|_| random.random_range(0..domain.len() as u32));
+                take(domain, &UInt32Array::from_iter_values(places), None).unwrap().slice(2, rows)
+            };
+            let columns: Vec<_> = domains.iter().map(draw).collect();
+            table.intern(&columns, rows, &mut groups).unwrap();
+            for (row, group) in groups.iter().enumerate() {
+                let next = expected.len();
+                assert_eq!(*expected.entry(key(&columns, row)).or_insert(next), *group, "seed {seed}");
+            }
+            assert_eq!((groups.len(), table.len()), (rows, expected.len()));
+        }
+        let keys = table.finish().unwrap();
+        assert!(expected.iter().all(|(wanted, group)| key(&keys, *group) == *wanted), "seed {seed}");
+    }
+}
