@@ -10,6 +10,7 @@ mod eager_aggregation;
 mod empty_scans;
 mod infallible;
 mod joins;
+mod large_distinct;
 mod large_windows;
 mod nested_keys;
 mod patches;
@@ -100,6 +101,7 @@ impl Capacity {
 /// The rewrites that read some rows twice. They come last, when the sizes are best known and no rule can part the readers.
 pub fn avoid_cliffs(plan: LogicalPlan, materializer: &mut Materializer, capacity: Capacity) -> Result<LogicalPlan> {
     let plan = alternative_keys::join_by_each_alternative(plan, materializer)?;
+    let plan = large_distinct::group_by_each_value(plan, materializer)?;
     large_windows::spread_large_windows(plan, materializer, capacity)
 }
 

@@ -142,7 +142,12 @@ fn random() -> Result<Expr> {
 }
 
 /// Gives each row the other columns of the one summary that has its `keys`.
-fn attach(summaries: LogicalPlan, rows: LogicalPlan, keys: &[Column], with: &mut Materializer) -> Result<LogicalPlan> {
+pub(super) fn attach(
+    summaries: LogicalPlan,
+    rows: LogicalPlan,
+    keys: &[Column],
+    with: &mut Materializer,
+) -> Result<LogicalPlan> {
     let renamed = keys.iter().map(|key| (with.ids.fresh(&key.name), Expr::Column(key.clone()))).collect_vec();
     let on = renamed.iter().map(|(name, key)| (Expr::Column(name.clone()), key.clone())).collect();
     let others = summaries.schema().columns().into_iter().filter(|column| !keys.contains(column)).collect();

@@ -1,0 +1,103 @@
+//! `DISTINCT` aggregates with many values in each group, beside other aggregates.
+//!
+//! All of a group's values would meet in one task. So each such value gets two groupings of its own, as it does in
+//! `single_distinct` when it is alone, and their results are joined by their keys.
+
+use datafusion::common::tree_node::Transformed;
+use datafusion::common::{Column, Result};
+use datafusion::logical_expr::expr::AggregateFunction;
+use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan, when};
+use holdfast_functions::aggregate::function;
+use itertools::Itertools;
+
+use super::large_windows::attach;
+use super::{Estimate, prune_columns};
+use crate::plan::{Materializer, build, reads_work_table};
+
+/// One task gets through fewer distinct values in less time than more stages take.
+const MANY_VALUES: f64 = 2e5;
+/// Groups with fewer are spread well enough by their keys, and would be many to join.
+const VALUES_PER_GROUP: f64 = 100.;
+
+pub fn group_by_each_value(plan: LogicalPlan, materializer: &mut Materializer) -> Result<LogicalPlan> {
+    let split = plan.transform_up_with_subqueries(|node| match &node {
+        LogicalPlan::Aggregate(aggregate)
+            if let Some(values) = large_values(aggregate)
+                && !reads_work_table(&node) =>
+        {
+            join_of_groupings(aggregate, &values, materializer).map(Transformed::yes)
+        }
+        _ => Ok(Transformed::no(node)),
+    })?;
+    if split.transformed { prune_columns(split.data) } else { Ok(split.data) }
+}
+
+/// The name of the function without `DISTINCT`, and a value that is NULL where the `FILTER` fails.
+fn distinct_call(expr: &Expr) -> Option<(&str, Expr)> {
+    let AggregateFunction { func, params } = match expr {
+        Expr::Alias(alias) => return distinct_call(&alias.expr),
+        Expr::AggregateFunction(call) if call.params.distinct => call,
+        _ => return None,
+    };
+    let name = match func.name() {
+        "count_distinct" => "count",
+        name @ ("count" | "sum" | "avg") => name,
+        _ => return None,
+    };
+    match (&params.args[..], &params.filter) {
+        ([value], None) => Some((name, value.clone())),
+        ([value], Some(filter)) => Some((name, when(filter.as_ref().clone(), value.clone()).end().ok()?)),
+        _ => None,
+    }
+}
+
+/// `None` if there are none.
+fn large_values(aggregate: &Aggregate) -> Option<Vec<Expr>> {
+    let values = aggregate.aggr_expr.iter().filter_map(distinct_call).map(|(_, value)| value).unique().collect_vec();
+    let input = aggregate.input.schema();
+    let is_plain = |expr: &Expr| {
+        !matches!(expr, Expr::GroupingSet(_))
+            && expr.get_type(input).is_ok_and(|it| !it.is_nested() && !it.is_floating() && !it.is_null())
+    };
+    if values.is_empty() || !aggregate.group_expr.iter().all(is_plain) {
+        return None;
+    }
+    let (rows, groups) =
+        (Estimate::of(&aggregate.input), Estimate::of(&LogicalPlan::Aggregate(aggregate.clone())).rows);
+    let is_large = |value: &Expr| {
+        let distinct = rows.values(value, input).distinct;
+        distinct.min(rows.rows / groups) >= VALUES_PER_GROUP && (distinct * groups).min(rows.rows) >= MANY_VALUES
+    };
+    Some(values.into_iter().filter(|value| is_plain(value) && is_large(value)).collect_vec())
+        .filter(|it| !it.is_empty())
+}
+
+fn join_of_groupings(aggregate: &Aggregate, values: &[Expr], with: &mut Materializer) -> Result<LogicalPlan> {
+    let mut define = |name, expr: &Expr| (with.ids.fresh(name), expr.clone().unalias());
+    let keys = aggregate.group_expr.iter().map(|key| define("key", key)).collect_vec();
+    let values = values.iter().map(|value| (define("value", value).0, value.clone())).collect_vec();
+    let rows = build::extend(aggregate.input.as_ref().clone(), [&keys[..], &values].concat())?;
+    let (rows, keys) = (with.for_rereading(rows)?, keys.into_iter().map(|(name, _)| name).collect_vec());
+
+    let mut key_names = aggregate.schema.columns();
+    let mut calls = aggregate.aggr_expr.iter().zip(key_names.split_off(keys.len())).collect_vec();
+    let mut groupings = Vec::new();
+    for (column, value) in values {
+        let own = calls.extract_if(.., |(call, _)| distinct_call(call).is_some_and(|(_, its)| its == value));
+        let plain = |(call, name): (&Expr, Column)| {
+            Some(build::named(function(distinct_call(call)?.0).call(vec![column.clone().into()]), name))
+        };
+        let once_each =
+            build::aggregate(rows.clone(), [&keys[..], std::slice::from_ref(&column)].concat(), Vec::new())?;
+        groupings.push(build::aggregate(once_each, keys.clone(), own.filter_map(plain).collect())?);
+    }
+    if !calls.is_empty() {
+        let others = calls.into_iter().map(|(call, name)| build::named(call.clone().unalias(), name));
+        groupings.push(build::aggregate(rows, keys.clone(), others.collect())?);
+    }
+    // All have the same groups.
+    let first = groupings.remove(0);
+    let joined = groupings.into_iter().try_fold(first, |all, next| attach(next, all, &keys, with))?;
+    let renamed = build::extend(joined, key_names.into_iter().zip(keys.into_iter().map(Expr::Column)).collect())?;
+    build::project(renamed, aggregate.schema.columns(), Vec::new())
+}
