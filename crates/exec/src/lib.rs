@@ -23,6 +23,7 @@ mod union;
 mod window;
 
 use std::collections::HashMap;
+use std::path::PathBuf;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, LazyLock, OnceLock};
 
@@ -60,8 +61,9 @@ pub trait Input: Send + Sync {
 #[derive(Clone)]
 pub struct TaskEnv {
     pub scans: Arc<ScanReader>,
-    /// Holds the task's memory pool and its folder for spills.
+    /// Holds the task's memory pool, and spills to `spill_folder`.
     pub runtime: Arc<RuntimeEnv>,
+    pub spill_folder: PathBuf,
     pub shared: Arc<SharedBuilds>,
 }
 
@@ -116,7 +118,7 @@ pub fn build_task(launch: &Launch, inputs: Vec<Arc<dyn Input>>, env: &TaskEnv) -
     let assignment: Assignment = codec::decode(&launch.task.splits).map_err(malformed)?;
     let counters = TaskCounters::default();
     let assembler = Assembler {
-        context: task_context(&env.runtime, &counters),
+        context: task_context(env, &counters),
         env: env.clone(),
         producers: body.inputs.iter().copied().zip(launch.inputs.iter().copied()).collect(),
         inputs: body.inputs.iter().copied().zip(inputs).collect(),
@@ -203,8 +205,10 @@ static DECODING: LazyLock<TaskContext> = LazyLock::new(|| {
 });
 
 /// For running plans, which looks up no function.
-fn task_context(runtime: &Arc<RuntimeEnv>, counters: &TaskCounters) -> Arc<TaskContext> {
+fn task_context(env: &TaskEnv, counters: &TaskCounters) -> Arc<TaskContext> {
     let (session, scalar, higher_order, aggregate, window) = Default::default();
     let config = DECODING.session_config().clone().with_extension(Arc::clone(&counters.0.spilled));
-    Arc::new(TaskContext::new(None, session, config, scalar, higher_order, aggregate, window, Arc::clone(runtime)))
+    let config = config.with_extension(Arc::new(spill::Folder(env.spill_folder.clone())));
+    let runtime = Arc::clone(&env.runtime);
+    Arc::new(TaskContext::new(None, session, config, scalar, higher_order, aggregate, window, runtime))
 }

@@ -63,7 +63,8 @@ impl Runner {
     pub async fn run(&self, sql: &str, tables: &dyn Tables) -> Result<Answer, QueryError> {
         let planned = plan(sql, tables, &self.context, &self.settings, self.fleet).await?;
         let shared = Arc::new(SharedBuilds::new(Arc::clone(&self.runtime.memory_pool)));
-        let env = TaskEnv { scans: Arc::clone(&self.scans), runtime: Arc::clone(&self.runtime), shared };
+        let (scans, runtime) = (Arc::clone(&self.scans), Arc::clone(&self.runtime));
+        let env = TaskEnv { scans, runtime, spill_folder: std::env::temp_dir(), shared };
         let mut answer =
             Answer { schema: planned.schema, columns: planned.columns, batches: Vec::new(), stages: Vec::new() };
         let mut outputs: HashMap<StageId, Arc<[Output]>> = HashMap::new();

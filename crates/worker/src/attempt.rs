@@ -65,6 +65,7 @@ pub struct Runner {
     /// For the files that a write makes.
     tables: Storage,
     runtime: RuntimeEnv,
+    spill_folder: std::path::PathBuf,
     budget: Budget,
     save_failed_at: Mutex<Option<Instant>>,
     giving_way: Arc<Semaphore>,
@@ -135,6 +136,7 @@ impl Runner {
         let ceiling = Ceiling::new(settings, &budget);
         Ok(Self {
             outputs,
+            spill_folder: data_dir.spill(),
             fetcher: Arc::new(fetcher),
             store,
             uploads: UploadWindow::new(settings.shares),
@@ -218,7 +220,8 @@ impl Runner {
         let inputs = inputs.into_iter().map(|input| Arc::new(PlanInput(input)) as _).collect();
         let cache_peers = self.peer_cache.cache_peers(launch.context.class, &launch.cache_peers);
         let scans = Arc::new(self.scans.with_cache_peers(cache_peers).with_stash(stash).with_ticket(ticket));
-        let mut plan = build_task(&launch, inputs, &TaskEnv { scans, runtime, shared })?;
+        let spill_folder = self.spill_folder.clone();
+        let mut plan = build_task(&launch, inputs, &TaskEnv { scans, runtime, spill_folder, shared })?;
         let mut finished = match launch.sink {
             Sink::Shuffle { partitions } => self.write_output(&query, &launch, partitions, &mut plan, staged).await?,
             Sink::Result { .. } if let Some(spec) = plan.write.take() => {

@@ -31,13 +31,19 @@ pub fn spill_to(folder: PathBuf) -> DiskManagerBuilder {
     DiskManagerBuilder::default().with_temp_file_factory(files).with_max_spill_merge_fan_in(MERGE_FAN_IN)
 }
 
-struct Folder(PathBuf);
+/// It also travels in a task's configuration, for the files that are not read from front to back.
+pub struct Folder(pub PathBuf);
+
+impl Folder {
+    pub(super) fn create(&self) -> io::Result<Contents> {
+        std::fs::create_dir_all(&self.0)?;
+        Ok(Contents { file: NamedTempFile::new_in(&self.0)?, written: Mutex::default() })
+    }
+}
 
 impl TempFileFactory for Folder {
     fn create_temp_file(&self, _description: &str) -> Result<Arc<dyn SpillFile>> {
-        std::fs::create_dir_all(&self.0)?;
-        let contents = Contents { file: NamedTempFile::new_in(&self.0)?, written: Mutex::default() };
-        Ok(Arc::new(CheckedFile(Arc::new(contents))))
+        Ok(Arc::new(CheckedFile(Arc::new(self.create()?))))
     }
 }
 
@@ -45,7 +51,7 @@ impl TempFileFactory for Folder {
 #[derive(Clone)]
 struct CheckedFile(Arc<Contents>);
 
-struct Contents {
+pub(super) struct Contents {
     file: NamedTempFile,
     written: Mutex<Written>,
 }
@@ -58,23 +64,23 @@ struct Written {
 }
 
 #[derive(Clone, Copy)]
-struct Frame {
+pub(super) struct Frame {
     offset: u64,
     bytes: usize,
     checksum: u64,
 }
 
 impl Contents {
-    fn append(&self, bytes: &[u8]) -> io::Result<()> {
+    pub(super) fn append(&self, bytes: &[u8]) -> io::Result<Frame> {
         let mut written = self.written.lock();
         let frame = Frame { offset: written.bytes, bytes: bytes.len(), checksum: xxh3_64(bytes) };
         self.file.as_file().write_all_at(bytes, frame.offset)?;
         written.frames.push(frame);
         written.bytes += bytes.len() as u64;
-        Ok(())
+        Ok(frame)
     }
 
-    fn read(&self, frame: Frame) -> Result<Bytes> {
+    pub(super) fn read(&self, frame: Frame) -> Result<Bytes> {
         let mut bytes = vec![0; frame.bytes];
         let fault = match self.file.as_file().read_exact_at(&mut bytes, frame.offset) {
             Ok(()) if xxh3_64(&bytes) == frame.checksum => return Ok(bytes.into()),

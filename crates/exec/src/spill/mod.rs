@@ -2,12 +2,14 @@
 
 mod files;
 mod hoard;
+mod pages;
 mod rows;
 
 use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryLimit, MemoryReservation};
-pub use files::spill_to;
+pub use files::{Folder, spill_to};
 pub use hoard::{Hoard, joined};
+pub use pages::PageFile;
 pub use rows::{Buckets, Spilled, SpilledBytes, Spiller};
 
 /// For an operator that spills when it is refused.

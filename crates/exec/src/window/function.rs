@@ -1,24 +1,29 @@
 //! Recognizes the calls that we can compute.
 
 use std::cmp::Ordering;
+use std::sync::Arc;
 
+use super::framed::AnyFrame;
 use datafusion::arrow::array::ArrayRef;
 use datafusion::arrow::datatypes::{DataType, Schema};
 use datafusion::common::{Result, ScalarValue};
+use datafusion::execution::TaskContext;
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
-use datafusion::physical_expr::expressions::Literal;
+use datafusion::physical_expr::expressions::{CaseExpr, Literal};
 use datafusion::physical_expr::window::{AggregateWindowExpr, PlainAggregateWindowExpr, SlidingAggregateWindowExpr};
 use datafusion::physical_plan::WindowExpr;
 use datafusion::physical_plan::windows::WindowUDFExpr;
-use holdfast_plan::inspect::{is_plain, window_function};
+use holdfast_functions::aggregate::moving_frames;
+use holdfast_functions::window::Framed;
+use holdfast_plan::inspect::window_function;
 use holdfast_plan::template::Expr;
 
 use super::chunk::Chunk;
-use super::cutter::Needs;
+use super::cutter::{Needs, Together};
 use super::frame::Frame;
 use super::picks::{Choice, Pick, Shift};
 use super::ranks::{Rank, Ranking, Tiles};
-use super::totals::{Count, OfPartition, Total};
+use super::totals::{Arguments, Count, Moving, OfPartition, Total};
 
 pub trait Function: Send {
     fn needs(&self) -> Needs;
@@ -31,15 +36,18 @@ pub trait Function: Send {
         None
     }
 
-    /// For [`Summary::OneValue`]. It is given those rows part by part, and gives their value after the last.
+    /// It is given those rows part by part, unless their count will do. For [`Summary::OneValue`] it gives that after
+    /// the last.
     fn sum_up(&mut self, part: &Chunk, is_last: bool) -> Result<Option<ArrayRef>> {
         let values = self.evaluate(part)?;
         Ok(is_last.then(|| values.slice(values.len() - 1, 1)))
     }
 
-    /// For [`Summary::Count`]: the rows of the partition that comes next, or `None` once that is over. In between it
-    /// needs less.
-    fn expect_rows(&mut self, _: Option<usize>) {}
+    /// Unless they all get one value: the rows of the partition that comes next, or `None` once that is over. In
+    /// between it needs less.
+    fn expect_rows(&mut self, _: Option<usize>, _: &TaskContext) -> Result<()> {
+        Ok(())
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -48,12 +56,24 @@ pub enum Summary {
     OneValue,
     /// How many they are.
     Count,
+    /// A copy of its own, on the disk.
+    Pages,
 }
 
 pub fn of(call: &dyn WindowExpr, input: &Schema) -> Option<Box<dyn Function>> {
     let frame = Frame::of(call, input);
-    if let Some(call) = window_function(call) {
-        return of_window_function(call, frame, input);
+    if let Some(function) = window_function(call) {
+        if let Some(framed) = Framed::of(function.fun()) {
+            return Some(Box::new(AnyFrame::new(framed.clone(), function.args().to_vec())));
+        }
+        let pick = |frame, order: &_| {
+            Framed::of_pick(function.fun().name(), function.ignore_nulls(), frame, order)
+                .filter(|_| !function.is_reversed())
+        };
+        return either(
+            of_window_function(function, frame, input),
+            AnyFrame::of_constant_frame(call, pick, None, input),
+        );
     }
     let (function, filter) = match call.as_any().downcast_ref::<PlainAggregateWindowExpr>() {
         Some(plain) => (plain.get_aggregate_expr(), plain.filter_expr()),
@@ -62,10 +82,23 @@ pub fn of(call: &dyn WindowExpr, input: &Schema) -> Option<Box<dyn Function>> {
             (sliding.get_aggregate_expr(), sliding.filter_expr())
         }
     };
-    if function.is_distinct() || filter.is_some() {
+    if function.is_distinct() {
         return None;
     }
-    of_aggregate(function, frame?, input)
+    let aggregate = |frame, order: &_| Some(Framed::of_aggregate(function.fun().name(), frame, order));
+    let special = frame.and_then(|frame| of_aggregate(function, filter.cloned(), frame, input));
+    either(special, AnyFrame::of_constant_frame(call, aggregate, filter.cloned(), input))
+}
+
+/// The general way is slower, and takes only what the special one has no memory for.
+fn either(special: Option<Box<dyn Function>>, general: Option<AnyFrame>) -> Option<Box<dyn Function>> {
+    match (special, general) {
+        (Some(special), _) if special.needs().together != Together::Partitions || special.summary().is_some() => {
+            Some(special)
+        }
+        (special, Some(general)) => Some(Box::new(general.unless_it_fits(special))),
+        (special, None) => special,
+    }
 }
 
 fn of_window_function(call: &WindowUDFExpr, frame: Option<Frame>, input: &Schema) -> Option<Box<dyn Function>> {
@@ -88,17 +121,31 @@ fn of_window_function(call: &WindowUDFExpr, frame: Option<Frame>, input: &Schema
     })
 }
 
-fn of_aggregate(function: &AggregateFunctionExpr, frame: Frame, input: &Schema) -> Option<Box<dyn Function>> {
-    let [value] = <[Expr; 1]>::try_from(function.expressions()).ok()?;
+fn of_aggregate(
+    function: &AggregateFunctionExpr,
+    filter: Option<Expr>,
+    frame: Frame,
+    input: &Schema,
+) -> Option<Box<dyn Function>> {
+    let arguments = Arguments { values: function.expressions(), filter };
+    if frame.is_whole_partition() && function.groups_accumulator_supported() {
+        return Some(Box::new(OfPartition::new(function.clone(), arguments)));
+    }
+    let types = arguments.values.iter().map(|value| value.data_type(input).ok()).collect::<Option<_>>()?;
+    if let Some(moving) = moving_frames(function, types) {
+        return Some(Box::new(Moving::new(moving, arguments, frame)));
+    }
+    let [mut value] = <[Expr; 1]>::try_from(arguments.values).ok()?;
+    if let Some(filter) = arguments.filter {
+        // The others pass over NULLs.
+        value = Arc::new(CaseExpr::try_new(None, vec![(filter, value)], None).ok()?);
+    }
     Some(match (function.fun().name(), value.data_type(input).ok()?) {
-        _ if frame.is_whole_partition() && function.groups_accumulator_supported() => {
-            Box::new(OfPartition::new(function.clone(), value))
-        }
         ("count", _) => Box::new(Count::new(value, frame)),
-        ("sum" | "avg", DataType::Int64 | DataType::Decimal128(..) | DataType::Float64) => {
+        ("sum" | "avg", DataType::Int64 | DataType::Decimal128(..)) => {
             Box::new(Total::new(function.clone(), value, frame))
         }
-        ("min" | "max", values) if !is_plain(&values) || !is_flat(&values) => return None,
+        ("min" | "max", values) if !is_flat(&values) => return None,
         ("min", _) => Box::new(Pick::new(value, frame, Choice::Extreme(Ordering::Less))),
         ("max", _) => Box::new(Pick::new(value, frame, Choice::Extreme(Ordering::Greater))),
         _ => return None,

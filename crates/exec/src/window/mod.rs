@@ -1,12 +1,13 @@
 //! The common window functions, for many rows and many partitions at a time.
 //!
 //! DataFusion keeps a state for each partition and steps through its rows one by one, which costs a microsecond or more
-//! for each. It still runs the other functions.
+//! for each. It still runs the few other functions, such as aggregates with `DISTINCT`.
 
 mod chunk;
 mod cutter;
 mod days;
 mod frame;
+mod framed;
 mod function;
 mod picks;
 mod ranks;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use datafusion::arrow::array::{ArrayRef, Float64Array, UInt64Array};
 use datafusion::common::Result;
+use datafusion::execution::TaskContext;
 
 use super::chunk::{Chunk, Piece};
 use super::cutter::{Needs, Together};
@@ -100,8 +101,9 @@ impl Function for Ranking {
         Some(if self.expected_rows.is_none() { Summary::Count } else { Summary::OneValue })
     }
 
-    fn expect_rows(&mut self, rows: Option<usize>) {
+    fn expect_rows(&mut self, rows: Option<usize>, _: &TaskContext) -> Result<()> {
         self.expected_rows = rows;
+        Ok(())
     }
 }
 
@@ -163,7 +165,8 @@ impl Function for Tiles {
         Some(Summary::Count)
     }
 
-    fn expect_rows(&mut self, rows: Option<usize>) {
+    fn expect_rows(&mut self, rows: Option<usize>, _: &TaskContext) -> Result<()> {
         self.expected = rows.map(|rows| 0..rows);
+        Ok(())
     }
 }

@@ -1,7 +1,8 @@
 //! One execution of a window operator, and what it does with a partition, or a run of peers, that does not fit in memory.
 //!
 //! Such rows go to the disk, and are read twice. The first pass tells each function that needs them all at once what it
-//! needs of them: the one value that they all get, or just their number. In the second they can be cut anywhere.
+//! needs of them: the one value that they all get, just their number, or pages to look things up in. In the second they
+//! can be cut anywhere.
 
 use std::sync::Arc;
 
@@ -89,7 +90,7 @@ impl Run {
         while let Some(ended) = self.summed_up.pop_if(|rows| rows.rows_left == 0) {
             for at in ended.functions {
                 if self.values[at].take().is_none() {
-                    self.window.functions[at].expect_rows(None);
+                    self.window.functions[at].expect_rows(None, &self.context)?;
                 }
             }
         }
@@ -98,9 +99,12 @@ impl Run {
 
     async fn sum_up(&mut self, together: Together, functions: Vec<usize>) -> Result<()> {
         let (before, rows) = self.cutter.spill_first_run(together).await?;
-        let is_one_value = |at: &usize| self.window.functions[*at].summary() == Some(Summary::OneValue);
-        let (with_values, with_counts): (Vec<_>, Vec<_>) = functions.iter().copied().partition(is_one_value);
-        with_counts.into_iter().for_each(|at| self.window.functions[at].expect_rows(Some(rows.rows)));
+        let [with_values, with_counts] = [Summary::Count, Summary::OneValue].map(|but| {
+            Vec::from_iter(functions.iter().copied().filter(|at| self.window.functions[*at].summary() != Some(but)))
+        });
+        for at in with_counts {
+            self.window.functions[at].expect_rows(Some(rows.rows), &self.context)?;
+        }
         if !with_values.is_empty() {
             self.find_values(before, &rows, &with_values).await?;
         }
@@ -129,7 +133,7 @@ impl Run {
         Ok(())
     }
 
-    /// DataFusion's operator is slow, but holds only the rows of a sliding frame. It takes all partitions from here on.
+    /// DataFusion's operator is slow, but holds only the rows between one and its far neighbour. It takes all partitions from here on.
     fn hand_over(self) -> Result<Batches> {
         let input = self.operator.children()[0];
         let rest = posing_as(input, leaf::from_stream(input.schema(), self.cutter.into_rest())?);

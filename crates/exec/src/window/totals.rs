@@ -1,10 +1,10 @@
-//! Counts, sums and means of frames, and any aggregate of a whole partition.
+//! Aggregates of frames that move along with their rows, and of a whole partition.
 
 use std::iter::{once, repeat_n};
 use std::ops::{AddAssign, Range, Sub};
 use std::sync::Arc;
 
-use datafusion::arrow::array::{Array, ArrayRef, AsArray, Decimal128Array, Int64Array, UInt64Array};
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Decimal128Array, Int64Array, UInt64Array};
 use datafusion::arrow::buffer::NullBuffer;
 use datafusion::arrow::compute::cast;
 use datafusion::arrow::compute::take;
@@ -12,6 +12,7 @@ use datafusion::arrow::datatypes::{DataType, Decimal128Type, Int64Type};
 use datafusion::common::{Result, ScalarValue, internal_err};
 use datafusion::logical_expr::{Accumulator, EmitTo, GroupsAccumulator};
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
+use holdfast_functions::aggregate::MovingFrames;
 use holdfast_plan::template::Expr;
 
 use super::chunk::{Chunk, Piece};
@@ -22,16 +23,30 @@ use super::function::{Function, Summary};
 /// Terms whose magnitudes add up to less cannot overflow 128 bits, in whatever order they come and go.
 const SAFE_MAGNITUDE: u128 = 10_u128.pow(37);
 
+pub struct Arguments {
+    pub values: Vec<Expr>,
+    pub filter: Option<Expr>,
+}
+
+impl Arguments {
+    /// Their values in some of the chunk's rows, and which of those are wanted.
+    fn of(&self, chunk: &Chunk, rows: Range<usize>) -> Result<(Vec<ArrayRef>, Option<BooleanArray>)> {
+        let values = |value: &Expr| Ok(chunk.values(value)?.slice(rows.start, rows.len()));
+        let wanted = self.filter.as_ref().map(values).transpose()?.map(|wanted| wanted.as_boolean().clone());
+        Ok((self.values.iter().map(values).collect::<Result<_>>()?, wanted))
+    }
+}
+
 pub struct OfPartition {
     function: AggregateFunctionExpr,
-    value: Expr,
+    arguments: Arguments,
     /// Of a partition that is being summed up.
     so_far: Option<Box<dyn GroupsAccumulator>>,
 }
 
 impl OfPartition {
-    pub fn new(function: AggregateFunctionExpr, value: Expr) -> Self {
-        Self { function, value, so_far: None }
+    pub fn new(function: AggregateFunctionExpr, arguments: Arguments) -> Self {
+        Self { function, arguments, so_far: None }
     }
 }
 
@@ -46,8 +61,8 @@ impl Function for OfPartition {
 
     fn sum_up(&mut self, part: &Chunk, is_last: bool) -> Result<Option<ArrayRef>> {
         let mut accumulator = self.so_far.take().map_or_else(|| self.function.create_groups_accumulator(), Ok)?;
-        let values = part.values(&self.value)?.slice(part.own.start, part.own.len());
-        accumulator.update_batch(&[values], &vec![0; part.own.len()], None, 1)?;
+        let (values, wanted) = self.arguments.of(part, part.own.clone())?;
+        accumulator.update_batch(&values, &vec![0; part.own.len()], wanted.as_ref(), 1)?;
         if is_last {
             return accumulator.evaluate(EmitTo::All).map(Some);
         }
@@ -56,13 +71,42 @@ impl Function for OfPartition {
     }
 
     fn evaluate(&mut self, chunk: &Chunk) -> Result<ArrayRef> {
-        let values = chunk.values(&self.value)?.slice(chunk.own.start, chunk.own.len());
-        let mut groups = Vec::with_capacity(values.len());
+        let (values, wanted) = self.arguments.of(chunk, chunk.own.clone())?;
+        let mut groups = Vec::with_capacity(chunk.own.len());
         (0..).zip(&chunk.pieces).for_each(|(group, piece)| groups.extend(repeat_n(group, piece.own.len())));
         let mut accumulator = self.function.create_groups_accumulator()?;
-        accumulator.update_batch(&[values], &groups, None, chunk.pieces.len())?;
+        accumulator.update_batch(&values, &groups, wanted.as_ref(), chunk.pieces.len())?;
         let groups = UInt64Array::from_iter_values(groups.into_iter().map(|group| group as u64));
         Ok(take(&accumulator.evaluate(EmitTo::All)?, &groups, None)?)
+    }
+}
+
+/// Any aggregate of our own, and the totals of doubles.
+pub struct Moving {
+    function: Box<dyn MovingFrames>,
+    arguments: Arguments,
+    frame: Frame,
+}
+
+impl Moving {
+    pub fn new(function: Box<dyn MovingFrames>, arguments: Arguments, frame: Frame) -> Self {
+        Self { function, arguments, frame }
+    }
+}
+
+impl Function for Moving {
+    fn needs(&self) -> Needs {
+        self.frame.needs()
+    }
+
+    fn summary(&self) -> Option<Summary> {
+        self.frame.summary()
+    }
+
+    fn evaluate(&mut self, chunk: &Chunk) -> Result<ArrayRef> {
+        let frames = self.frame.ranges(chunk)?;
+        let (values, wanted) = self.arguments.of(chunk, 0..frames[frames.len() - 1].end)?;
+        self.function.results(&values, wanted.as_ref(), &frames, carried_rows(&self.frame, chunk))
     }
 }
 
@@ -96,7 +140,7 @@ impl Function for Count {
     }
 }
 
-/// `sum` or `avg`.
+/// An exact `sum` or `avg`.
 pub struct Total {
     function: AggregateFunctionExpr,
     value: Expr,
@@ -135,7 +179,7 @@ impl Total {
         Self { function, value, frame, last: None }
     }
 
-    /// A frame's total is the difference of two running ones. `None` for doubles, and if one comes near overflowing.
+    /// A frame's total is the difference of two running ones. `None` if one comes near overflowing.
     fn by_differences(
         &mut self,
         values: &ArrayRef,
@@ -171,7 +215,7 @@ impl Total {
         accumulator.evaluate(EmitTo::All)
     }
 
-    /// The very steps that DataFusion's operator takes, so that it is rounded alike, and overflows alike.
+    /// The very steps that DataFusion's operator takes, so that it overflows alike.
     fn one_by_one(&mut self, values: &ArrayRef, frames: &[Range<usize>], chunk: &Chunk) -> Result<ArrayRef> {
         let mut results: Vec<ScalarValue> = Vec::with_capacity(frames.len());
         for (piece, frames) in chunk.pieces_with(frames) {

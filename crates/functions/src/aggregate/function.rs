@@ -15,6 +15,7 @@ use datafusion::logical_expr::{Accumulator, AggregateUDFImpl, GroupsAccumulator,
 
 use super::accumulators::{ManyGroups, OneGroup};
 use super::bag::{self, Bag};
+use super::moving::MovingFrames;
 use super::sliding::Recomputed;
 use super::state::{Finish, Groups, Method, State};
 use super::values::type_of;
@@ -66,6 +67,17 @@ impl Aggregate {
 
     pub fn repeatable(self, repeatable: Repeatable) -> Self {
         Self { repeatable, ..self }
+    }
+
+    pub fn has_small_state(&self) -> bool {
+        self.method.is_small()
+    }
+
+    /// For a call without `DISTINCT` or `ORDER BY`.
+    pub fn moving(&self, arguments: Vec<DataType>, result: DataType) -> Box<dyn MovingFrames> {
+        let (method, keeps_rows) = (Arc::clone(&self.method), self.keeps_rows);
+        let setup = Setup { method, arguments, result, order: Vec::new(), is_distinct: false, keeps_rows };
+        self.method.moving(&Arc::new(setup))
     }
 
     fn setup(&self, args: &AccumulatorArgs) -> Result<Arc<Setup>> {

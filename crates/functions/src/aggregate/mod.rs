@@ -13,6 +13,7 @@ mod function;
 mod hash;
 mod lists;
 mod moments;
+mod moving;
 mod percentile;
 mod sketches;
 mod sliding;
@@ -27,7 +28,9 @@ use std::sync::{Arc, LazyLock};
 use arrow::datatypes::DataType;
 use datafusion::functions_aggregate::{count::count_udaf, min_max};
 use datafusion::logical_expr::AggregateUDF;
+use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 use function::{Aggregate, Repeatable};
+pub use moving::MovingFrames;
 pub(crate) use percentile::checked_fraction;
 pub use total::MEAN;
 pub(crate) use values::maps;
@@ -60,6 +63,21 @@ pub(crate) fn register(registry: &mut Registry) {
 /// Panics unless plans have a function of that name.
 pub fn function(name: &str) -> Arc<AggregateUDF> {
     Arc::clone(&FUNCTIONS[name])
+}
+
+/// Whether a partial state takes about the same room however many rows it stands for.
+pub(crate) fn has_small_state(function: &AggregateUDF, is_distinct: bool) -> bool {
+    !is_distinct && function.inner().downcast_ref().is_none_or(Aggregate::has_small_state)
+}
+
+/// `None` for `count`, `min`, `max` and exact totals, and for a call with `DISTINCT` or `ORDER BY`.
+pub fn moving_frames(call: &AggregateFunctionExpr, arguments: Vec<DataType>) -> Option<Box<dyn MovingFrames>> {
+    let function = match call.fun().name() {
+        _ if call.is_distinct() || !call.order_bys().is_empty() => return None,
+        name @ ("sum" | "avg") if arguments == [DataType::Float64] => &moments::total_of_doubles(name == "avg"),
+        _ => call.fun().inner().downcast_ref::<Aggregate>()?,
+    };
+    Some(function.moving(arguments, call.field().data_type().clone()))
 }
 
 /// Whether its result does not depend on the order of its rows, by the name and argument types that it has in a plan.

@@ -13,6 +13,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::function::Setup;
+use super::moving::{Moving, MovingFrames};
 use super::sliding::{Recomputed, TwoStacks};
 
 /// The default is the state of no rows.
@@ -43,12 +44,24 @@ pub type Finish<S> = fn(&[S], &Setup) -> Result<ArrayRef>;
 pub trait Method: Debug + Send + Sync {
     fn groups(&self, setup: &Arc<Setup>) -> Box<dyn Groups>;
 
+    fn is_small(&self) -> bool;
+
+    fn moving(&self, setup: &Arc<Setup>) -> Box<dyn MovingFrames>;
+
     fn sliding(&self, setup: &Arc<Setup>) -> Box<dyn Accumulator>;
 }
 
 impl<S: State> Method for Finish<S> {
     fn groups(&self, setup: &Arc<Setup>) -> Box<dyn Groups> {
         Box::new(States { setup: Arc::clone(setup), finish: *self, states: Vec::new(), heap_bytes: 0 })
+    }
+
+    fn is_small(&self) -> bool {
+        S::IS_SMALL
+    }
+
+    fn moving(&self, setup: &Arc<Setup>) -> Box<dyn MovingFrames> {
+        Box::new(Moving::new(setup, *self))
     }
 
     fn sliding(&self, setup: &Arc<Setup>) -> Box<dyn Accumulator> {

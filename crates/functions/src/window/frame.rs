@@ -3,13 +3,15 @@
 use std::cmp::Ordering;
 use std::ops::Range;
 
-use arrow::array::{Array, ArrayRef, AsArray, make_comparator};
+use arrow::array::{Array, ArrayRef, AsArray, Int64Array};
 use arrow::compute::SortOptions;
 use arrow::compute::kernels::cmp;
 use arrow::datatypes::Int64Type;
 use datafusion::common::{Result, ScalarValue};
 use serde::{Deserialize, Serialize};
 
+use super::pages::Pages;
+use super::partitions::{GROUP, KEY};
 use crate::error::invalid_value;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -43,10 +45,13 @@ pub enum Exclusion {
     Ties,
 }
 
-/// What a frame is computed from, for all the rows of one partition.
-pub struct Columns<'a> {
-    /// Those of the window's `ORDER BY`.
-    pub keys: Vec<(&'a ArrayRef, SortOptions)>,
+/// The consecutive rows whose frames are wanted.
+pub struct Current<'a> {
+    pub first_row: usize,
+    /// The rows of each one's partition.
+    pub partitions: &'a [Range<usize>],
+    /// Of the first key of the window's `ORDER BY`.
+    pub order: SortOptions,
     /// Of the start and of the end.
     pub offsets: [&'a ArrayRef; 2],
     /// For a `RANGE`, the key with each offset applied.
@@ -56,19 +61,39 @@ pub struct Columns<'a> {
 /// The rows before what is excluded, the current row if only its ties are, and the rows after. Each may be empty.
 pub type Pieces = [Range<usize>; 3];
 
+impl Bound {
+    fn has_offset(self) -> bool {
+        matches!(self, Self::Preceding | Self::Following)
+    }
+}
+
 impl Frame {
-    /// One for each row.
-    pub fn pieces(self, columns: &Columns, rows: usize) -> Result<Vec<Pieces>> {
-        let peers = Peers::of(&columns.keys, rows)?;
-        let (starts, ends) = (self.edges(0, columns, &peers)?, self.edges(1, columns, &peers)?);
-        let pieces = (0..rows).map(|row| {
-            let (start, end) = (starts[row], ends[row].max(starts[row]));
+    pub(super) fn needs_peers(self) -> bool {
+        matches!(self.exclusion, Exclusion::Group | Exclusion::Ties)
+            || self.units == Units::Groups
+            || (self.units == Units::Range && [self.start, self.end].contains(&Bound::CurrentRow))
+    }
+
+    pub(super) fn needs_key(self) -> bool {
+        self.units == Units::Range && (self.start.has_offset() || self.end.has_offset())
+    }
+
+    /// One for each current row.
+    pub(super) fn pieces(self, current: &Current, pages: &mut Pages) -> Result<Vec<Pieces>> {
+        let (starts, ends) = (self.edges(0, current, pages)?, self.edges(1, current, pages)?);
+        let mut peers = [Vec::new(), Vec::new()];
+        if matches!(self.exclusion, Exclusion::Group | Exclusion::Ties) {
+            let own_group = Self { units: Units::Groups, start: Bound::CurrentRow, end: Bound::CurrentRow, ..self };
+            peers = [own_group.edges(0, current, pages)?, own_group.edges(1, current, pages)?];
+        }
+        let pieces = (0..starts.len()).map(|at| {
+            let (row, start, end) = (current.first_row + at, starts[at], ends[at].max(starts[at]));
             let within = |rows: Range<usize>| rows.start.clamp(start, end)..rows.end.clamp(start, end);
             let (excluded, kept) = match self.exclusion {
                 Exclusion::NoOthers => (end..end, end..end),
                 Exclusion::CurrentRow => (within(row..row + 1), end..end),
-                Exclusion::Group => (within(peers.around(row)), end..end),
-                Exclusion::Ties => (within(peers.around(row)), within(row..row + 1)),
+                Exclusion::Group => (within(peers[0][at]..peers[1][at]), end..end),
+                Exclusion::Ties => (within(peers[0][at]..peers[1][at]), within(row..row + 1)),
             };
             [start..excluded.start, kept, excluded.end..end]
         });
@@ -76,33 +101,35 @@ impl Frame {
     }
 
     /// For each row, its frame's first row if `side` is 0, and the one after its last if `side` is 1.
-    fn edges(self, side: usize, columns: &Columns, peers: &Peers) -> Result<Vec<usize>> {
-        let (bound, rows) = ([self.start, self.end][side], peers.groups.len());
-        if matches!(bound, Bound::Preceding | Bound::Following) {
-            check_offsets(columns.offsets[side])?;
+    fn edges(self, side: usize, current: &Current, pages: &mut Pages) -> Result<Vec<usize>> {
+        let (bound, partitions) = ([self.start, self.end][side], current.partitions);
+        if bound.has_offset() {
+            check_offsets(current.offsets[side])?;
         }
-        let moved = |position: usize, row: usize| {
-            let offset = || columns.offsets[side].as_primitive::<Int64Type>().value(row) as usize;
-            match bound {
-                Bound::Preceding => (position + side).saturating_sub(offset()),
-                Bound::Following => (position + side).saturating_add(offset()),
-                _ => position + side,
-            }
+        let offsets = current.offsets[side].as_primitive_opt::<Int64Type>().map_or(&[][..], |it| it.values());
+        let moved = |position: i64, at: usize| match bound {
+            Bound::Preceding => (position + side as i64).saturating_sub(offsets[at]),
+            Bound::Following => (position + side as i64).saturating_add(offsets[at]),
+            _ => position + side as i64,
         };
-        Ok(match (bound, self.units) {
-            (Bound::Unbounded, _) => vec![side * rows; rows],
-            (_, Units::Rows) => (0..rows).map(|row| moved(row, row).min(rows)).collect(),
+        let rows = (current.first_row..).take(partitions.len());
+        match (bound, self.units) {
+            (Bound::Unbounded, _) => Ok(partitions.iter().map(|rows| [rows.start, rows.end][side]).collect()),
+            (_, Units::Rows) => {
+                let edge = |(at, row)| (moved(row as i64, at).max(0) as usize).max(partitions[at].start);
+                Ok(rows.enumerate().map(edge).zip(partitions).map(|(edge, rows)| edge.min(rows.end)).collect())
+            }
             (Bound::CurrentRow, _) | (_, Units::Groups) => {
-                (0..rows).map(|row| peers.start_of(moved(peers.groups[row], row))).collect()
+                let own = pages.take(GROUP, rows.map(Some))?;
+                let own = own.as_primitive::<Int64Type>().values().iter().enumerate();
+                let groups = Int64Array::from_iter_values(own.map(|(at, group)| moved(*group, at)));
+                pages.search((GROUP, SortOptions::default()), &groups, Ordering::Equal, partitions)
             }
             (_, Units::Range) => {
-                let (keys, options) = columns.keys[0];
-                let compare = make_comparator(keys, columns.limits[side], options)?;
                 let beyond = [Ordering::Equal, Ordering::Greater][side];
-                let edge = |row| peers.start_of(peers.starts.partition_point(|first| compare(*first, row) < beyond));
-                (0..rows).map(edge).collect()
+                pages.search((KEY, current.order), current.limits[side], beyond, partitions)
             }
-        })
+        }
     }
 }
 
@@ -112,36 +139,4 @@ fn check_offsets(offsets: &ArrayRef) -> Result<()> {
         return Err(invalid_value("the offset of a frame must be neither NULL nor negative"));
     }
     Ok(())
-}
-
-/// The runs of rows whose keys are equal.
-struct Peers {
-    /// The first row of each group.
-    starts: Vec<usize>,
-    /// The group of each row.
-    groups: Vec<usize>,
-}
-
-impl Peers {
-    fn of(keys: &[(&ArrayRef, SortOptions)], rows: usize) -> Result<Self> {
-        let orders = keys.iter().map(|(keys, options)| make_comparator(keys, keys, *options));
-        let orders = orders.collect::<Result<Vec<_>, _>>()?;
-        let (mut starts, mut groups) = (Vec::new(), Vec::with_capacity(rows));
-        for row in 0..rows {
-            if row == 0 || orders.iter().any(|order| order(row - 1, row).is_ne()) {
-                starts.push(row);
-            }
-            groups.push(starts.len() - 1);
-        }
-        Ok(Self { starts, groups })
-    }
-
-    /// Past the last group, the end of the partition.
-    fn start_of(&self, group: usize) -> usize {
-        self.starts.get(group).copied().unwrap_or(self.groups.len())
-    }
-
-    fn around(&self, row: usize) -> Range<usize> {
-        self.start_of(self.groups[row])..self.start_of(self.groups[row] + 1)
-    }
 }

@@ -2,12 +2,13 @@
 //! that cross, or with an `ORDER BY` among an aggregate's arguments.
 //!
 //! To DataFusion such a call is a function of the whole partition, and all that it needs is among its arguments.
+//! Tasks also compute DataFusion's own frames this way, where they have no quicker one.
 
 use std::sync::{Arc, LazyLock};
 
-use arrow::array::{Array, ArrayRef, AsArray, UInt64Array};
-use arrow::compute::{SortOptions, take};
-use arrow::datatypes::{Field, FieldRef, Int64Type, Schema};
+use arrow::array::ArrayRef;
+use arrow::compute::SortOptions;
+use arrow::datatypes::{Field, FieldRef, Schema};
 use datafusion::common::Result;
 use datafusion::logical_expr::expr::{NullTreatment, WindowFunction};
 use datafusion::logical_expr::function::{PartitionEvaluatorArgs, WindowUDFFieldArgs};
@@ -20,12 +21,12 @@ use datafusion::physical_expr::{PhysicalExpr, PhysicalSortExpr};
 use itertools::{Itertools, chain};
 use serde::{Deserialize, Serialize};
 
-use super::frame::{Columns, Frame, Pieces};
-use super::segment_tree::SegmentTree;
-use super::{candidates, positive};
-use crate::aggregate;
+use super::frame::Frame;
+use super::partitions::Partitions;
+use super::segment_tree;
+use crate::aggregate::{self, has_small_state};
 
-/// A frame, and the expressions for its `Columns`. Those that it has no use for are NULL.
+/// A frame, and the expressions for its offsets and limits. Those that it has no use for are NULL.
 #[derive(Clone)]
 pub struct ComputedFrame {
     pub frame: Frame,
@@ -36,16 +37,16 @@ pub struct ComputedFrame {
 /// Its arguments are two offsets, two limits, the `FILTER`, the window's keys, and the call's arguments and keys.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Framed {
-    function: Function,
-    frame: Frame,
+    pub(super) function: Function,
+    pub(super) frame: Frame,
     window_order: Vec<Direction>,
     call_order: Vec<Direction>,
 }
 
-const FILTER: usize = 4;
+pub(super) const FILTER: usize = 4;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-enum Function {
+pub(super) enum Function {
     Aggregate {
         name: String,
         is_distinct: bool,
@@ -73,15 +74,14 @@ impl ComputedFrame {
     /// The call over this frame, in the order that its window has. `call_order` is the `ORDER BY` of its arguments.
     pub fn apply(self, mut call: WindowFunction, call_order: Vec<SortExpr>) -> WindowFunction {
         let ignores_nulls = call.params.null_treatment == Some(NullTreatment::IgnoreNulls);
-        let function = match (&call.fun, call.fun.name()) {
-            (WindowFunctionDefinition::AggregateUDF(_), name) => {
-                Function::Aggregate { name: name.to_owned(), is_distinct: call.params.distinct }
+        let function = match &call.fun {
+            WindowFunctionDefinition::AggregateUDF(function) => {
+                Some(Function::Aggregate { name: function.name().to_owned(), is_distinct: call.params.distinct })
             }
-            (_, "first_value" | "nth_value" | "nth_value_by_row") => Function::Pick { from_end: false, ignores_nulls },
-            (_, "last_value") => Function::Pick { from_end: true, ignores_nulls },
-            // The others do not look at their frame.
-            _ => return call,
+            other => Function::pick(other.name(), ignores_nulls),
         };
+        // The others do not look at their frame.
+        let Some(function) = function else { return call };
         let directions = |keys: &[SortExpr]| {
             keys.iter().map(|key| Direction { descending: !key.asc, nulls_first: key.nulls_first }).collect()
         };
@@ -102,17 +102,60 @@ impl ComputedFrame {
     }
 }
 
+impl Function {
+    fn pick(name: &str, ignores_nulls: bool) -> Option<Self> {
+        let is_pick = matches!(name, "first_value" | "last_value" | "nth_value" | "nth_value_by_row");
+        is_pick.then_some(Self::Pick { from_end: name == "last_value", ignores_nulls })
+    }
+}
+
 impl Framed {
     pub fn of(function: &WindowUDF) -> Option<&Self> {
         function.inner().downcast_ref()
     }
 
+    /// `name` is the one that the aggregate has in plans.
+    pub fn of_aggregate(name: &str, frame: Frame, order: &[SortOptions]) -> Self {
+        Self::new(Function::Aggregate { name: name.to_owned(), is_distinct: false }, frame, order)
+    }
+
+    /// `None` unless the function gives one value of its frame.
+    pub fn of_pick(name: &str, ignores_nulls: bool, frame: Frame, order: &[SortOptions]) -> Option<Self> {
+        Some(Self::new(Function::pick(name, ignores_nulls)?, frame, order))
+    }
+
+    fn new(function: Function, frame: Frame, order: &[SortOptions]) -> Self {
+        let direction = |&SortOptions { descending, nulls_first }| Direction { descending, nulls_first };
+        Self { function, frame, window_order: order.iter().map(direction).collect(), call_order: Vec::new() }
+    }
+
+    /// About what it takes for each row of a page, while it is evaluated.
+    pub fn bytes_per_row(&self) -> usize {
+        match &self.function {
+            Function::Aggregate { name, is_distinct } if !has_small_state(&aggregate::function(name), *is_distinct) => {
+                1024
+            }
+            Function::Pick { ignores_nulls: true, .. } => 640,
+            _ => 256,
+        }
+    }
+
+    pub(super) fn first_order(&self) -> SortOptions {
+        self.window_order.first().map_or(SortOptions::default(), |way| (*way).into())
+    }
+
+    /// Of all the arguments, the window's keys.
+    pub(super) fn keys<'a, T>(&self, all: &'a [T]) -> &'a [T] {
+        &all[FILTER + 1..][..self.window_order.len()]
+    }
+
     /// Of all the arguments, the call's own, followed by its keys.
-    fn own<'a, T>(&self, all: &'a [T]) -> &'a [T] {
+    pub(super) fn own<'a, T>(&self, all: &'a [T]) -> &'a [T] {
         &all[FILTER + 1 + self.window_order.len()..]
     }
 
-    fn aggregate(&self, name: &str, is_distinct: bool, all: &[ArrayRef], frames: &[Pieces]) -> Result<ArrayRef> {
+    pub(super) fn aggregate(&self, all: &[ArrayRef]) -> Result<segment_tree::Function> {
+        let Function::Aggregate { name, is_distinct } = &self.function else { unreachable!("it picks a value") };
         let own = self.own(all);
         let fields =
             own.iter().enumerate().map(|(n, column)| Field::new(n.to_string(), column.data_type().clone(), true));
@@ -123,26 +166,9 @@ impl Framed {
             .schema(Arc::new(Schema::new(fields.collect_vec())))
             .alias(name)
             .order_by(keys.collect())
-            .with_distinct(is_distinct)
-            .build()?;
-        SegmentTree::new(function, own, all[FILTER].as_boolean())?.aggregate(frames)
+            .with_distinct(*is_distinct);
+        function.build().map(Arc::new)
     }
-}
-
-fn pick(arguments: &[ArrayRef], frames: &[Pieces], from_end: bool, ignores_nulls: bool) -> Result<ArrayRef> {
-    let (rows, positions) = (candidates(&arguments[0], ignores_nulls), arguments.get(1));
-    let before = |row: usize| rows.partition_point(|candidate| *candidate < row);
-    let source = |(row, pieces): (usize, &Pieces)| {
-        let mut frame = pieces.iter().flat_map(|piece| &rows[before(piece.start)..before(piece.end)]);
-        let found = match positions.map(AsArray::as_primitive::<Int64Type>) {
-            _ if from_end => frame.next_back(),
-            None => frame.next(),
-            Some(positions) if positions.is_null(row) || pieces.iter().all(|piece| piece.is_empty()) => None,
-            Some(positions) => frame.nth(positive(positions.value(row), "a position")? - 1),
-        };
-        Ok(found.map(|row| *row as u64))
-    };
-    Ok(take(&arguments[0], &frames.iter().enumerate().map(source).collect::<Result<UInt64Array>>()?, None)?)
 }
 
 impl WindowUDFImpl for Framed {
@@ -173,12 +199,8 @@ impl WindowUDFImpl for Framed {
 
 impl PartitionEvaluator for Framed {
     fn evaluate_all(&mut self, all: &[ArrayRef], rows: usize) -> Result<ArrayRef> {
-        let keys = all[FILTER + 1..].iter().zip(self.window_order.iter().map(|way| (*way).into())).collect();
-        let columns = Columns { keys, offsets: [&all[0], &all[1]], limits: [&all[2], &all[3]] };
-        let frames = self.frame.pieces(&columns, rows)?;
-        match &self.function {
-            Function::Aggregate { name, is_distinct } => self.aggregate(name, *is_distinct, all, &frames),
-            Function::Pick { from_end, ignores_nulls } => pick(self.own(all), &frames, *from_end, *ignores_nulls),
-        }
+        let mut partition = Partitions::new(self, None);
+        partition.push(all)?;
+        partition.evaluate(all, 0, &vec![0..rows; rows])
     }
 }

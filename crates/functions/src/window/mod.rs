@@ -3,8 +3,11 @@
 //! With constant counts they are DataFusion's, which tasks recognize and compute in a stream. Ours take a count from
 //! each row, and see a whole partition at once.
 
+mod forest;
 mod frame;
 mod framed;
+mod pages;
+mod partitions;
 mod segment_tree;
 
 use std::ops::Range;
@@ -18,8 +21,9 @@ use datafusion::functions_window::{cume_dist, lead_lag, nth_value, ntile, rank, 
 use datafusion::logical_expr::function::{PartitionEvaluatorArgs, WindowUDFFieldArgs};
 use datafusion::logical_expr::{Expr, PartitionEvaluator, Signature, Volatility, WindowUDF, WindowUDFImpl, cast};
 pub use frame::{Bound, Exclusion, Frame, Units};
-pub use framed::ComputedFrame;
-pub(crate) use framed::Framed;
+pub use framed::{ComputedFrame, Framed};
+pub use pages::PageStore;
+pub use partitions::Partitions;
 
 use crate::error::invalid_value;
 use crate::{Call, Registry, Typed};

@@ -1,87 +1,89 @@
-//! Any aggregate over any ranges of a partition's rows, from the partial states of blocks that double in size.
+//! Any aggregate over any ranges of some rows, from the partial states of blocks that double in size.
 //!
 //! A frame is the merge of a few blocks, so it costs the logarithm of its length wherever its ends lie.
 
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, BooleanArray};
-use arrow::compute::{concat, interleave};
+use arrow::array::{Array, ArrayRef, BooleanArray};
+use arrow::compute::interleave;
 use datafusion::common::Result;
 use datafusion::logical_expr::{EmitTo, GroupsAccumulator};
 use datafusion::physical_expr::GroupsAccumulatorAdapter;
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 use itertools::Itertools;
 
-use super::frame::Pieces;
-use crate::kernel::{check_size, total_bytes};
-
-/// How many frames are merged together. A state may hold all the rows of its frame.
-const FRAMES_AT_ONCE: usize = 64;
+pub type Function = Arc<AggregateFunctionExpr>;
 
 pub struct SegmentTree {
-    function: Arc<AggregateFunctionExpr>,
-    /// At level n, the columns of the state of each block of 2^n rows.
+    function: Function,
+    /// At level n, the columns of the state of each block of 2^n rows. A level is added when a range is that long.
     levels: Vec<Vec<ArrayRef>>,
+    /// A block of the next level has overflowed. That is no error, since it need not lie within any frame.
+    is_capped: bool,
+}
+
+pub fn accumulator(function: &Function) -> Result<Box<dyn GroupsAccumulator>> {
+    if function.groups_accumulator_supported() {
+        return function.create_groups_accumulator();
+    }
+    let function = Arc::clone(function);
+    Ok(Box::new(GroupsAccumulatorAdapter::new(move || function.create_accumulator())))
 }
 
 impl SegmentTree {
-    pub fn new(function: AggregateFunctionExpr, arguments: &[ArrayRef], wanted: &BooleanArray) -> Result<Self> {
-        let (mut tree, mut blocks) = (Self { function: Arc::new(function), levels: Vec::new() }, wanted.len());
-        let mut states = tree.accumulator()?;
-        states.update_batch(arguments, &Vec::from_iter(0..blocks), Some(wanted), blocks)?;
-        loop {
-            let level = states.state(EmitTo::All)?;
-            if blocks > 1 {
-                states = tree.accumulator()?;
-                states.merge_batch(&level, &(0..blocks).map(|block| block / 2).collect_vec(), blocks.div_ceil(2))?;
-            }
-            tree.levels.push(level);
-            if blocks == 1 {
-                return Ok(tree);
-            }
-            blocks = blocks.div_ceil(2);
-        }
+    pub fn of_rows(function: &Function, arguments: &[ArrayRef], wanted: &BooleanArray) -> Result<Self> {
+        let mut states = accumulator(function)?;
+        states.update_batch(arguments, &Vec::from_iter(0..wanted.len()), Some(wanted), wanted.len())?;
+        Ok(Self::of_states(function, states.state(EmitTo::All)?))
     }
 
-    fn accumulator(&self) -> Result<Box<dyn GroupsAccumulator>> {
-        if self.function.groups_accumulator_supported() {
-            return self.function.create_groups_accumulator();
-        }
-        let function = Arc::clone(&self.function);
-        Ok(Box::new(GroupsAccumulatorAdapter::new(move || function.create_accumulator())))
+    pub fn of_states(function: &Function, states: Vec<ArrayRef>) -> Self {
+        Self { function: Arc::clone(function), levels: vec![states], is_capped: false }
     }
 
-    /// A result for each frame.
-    pub fn aggregate(&self, frames: &[Pieces]) -> Result<ArrayRef> {
-        let (mut results, mut bytes) = (Vec::new(), 0);
-        for frames in frames.chunks(FRAMES_AT_ONCE) {
-            let (mut blocks, mut groups) = (Vec::new(), Vec::new());
-            for (group, pieces) in frames.iter().enumerate() {
-                blocks.extend(pieces.iter().cloned().flat_map(blocks_of));
-                groups.resize(blocks.len(), group);
+    pub fn bytes(&self) -> usize {
+        self.levels.iter().flatten().map(Array::get_array_memory_size).sum()
+    }
+
+    /// Merges each range into its group. Those of one group must come in their order.
+    pub fn merge(
+        &mut self,
+        ranges: impl Iterator<Item = (usize, Range<usize>)>,
+        group_count: usize,
+    ) -> Result<Box<dyn GroupsAccumulator>> {
+        let (mut blocks, mut groups) = (Vec::new(), Vec::new());
+        for (group, mut rows) in ranges {
+            while let Some(fits) = rows.len().checked_ilog2() {
+                let level = self.level_up_to(fits.min(rows.start.trailing_zeros()) as usize);
+                blocks.push((level, rows.start >> level));
+                rows.start += 1 << level;
             }
-            let column = |index: usize| {
-                interleave(&self.levels.iter().map(|level| level[index].as_ref()).collect_vec(), &blocks)
-            };
-            let mut merged = self.accumulator()?;
-            let states: Vec<_> = (0..self.levels[0].len()).map(column).try_collect()?;
-            merged.merge_batch(&states, &groups, frames.len())?;
-            let result = merged.evaluate(EmitTo::All)?;
-            bytes += total_bytes(&result);
-            check_size(bytes)?;
-            results.push(result);
+            groups.resize(blocks.len(), group);
         }
-        Ok(concat(&results.iter().map(AsRef::as_ref).collect_vec())?)
+        let column =
+            |index: usize| interleave(&self.levels.iter().map(|level| level[index].as_ref()).collect_vec(), &blocks);
+        let states: Vec<_> = (0..self.levels[0].len()).map(column).try_collect()?;
+        let mut merged = accumulator(&self.function)?;
+        merged.merge_batch(&states, &groups, group_count)?;
+        Ok(merged)
     }
-}
 
-/// The fewest blocks that make up the rows, in their order, each as its level and its number there.
-fn blocks_of(mut rows: Range<usize>) -> impl Iterator<Item = (usize, usize)> {
-    std::iter::from_fn(move || {
-        let level = rows.len().checked_ilog2()?.min(rows.start.trailing_zeros()) as usize;
-        let block = rows.start >> level;
-        rows.start += 1 << level;
-        Some((level, block))
-    })
+    fn level_up_to(&mut self, wanted: usize) -> usize {
+        while self.levels.len() <= wanted && !self.is_capped {
+            holdfast_interrupt::check();
+            match self.next_level() {
+                Ok(level) => self.levels.push(level),
+                Err(_) => self.is_capped = true,
+            }
+        }
+        wanted.min(self.levels.len() - 1)
+    }
+
+    fn next_level(&self) -> Result<Vec<ArrayRef>> {
+        let (below, mut pairs) = (&self.levels[self.levels.len() - 1], accumulator(&self.function)?);
+        let blocks = below[0].len();
+        pairs.merge_batch(below, &(0..blocks).map(|block| block / 2).collect_vec(), blocks.div_ceil(2))?;
+        pairs.state(EmitTo::All)
+    }
 }

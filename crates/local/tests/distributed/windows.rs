@@ -5,10 +5,10 @@ use holdfast_protocol::ErrorCode;
 use crate::harness::{World, single};
 use crate::spilling::with_little_memory;
 
-/// 30,000 rows. `late` is NULL for more than a batch. `x` rounds differently in each order of adding.
+/// 30,000 rows. `late` is NULL for more than a batch. Sums of `x` are exact in any order.
 const ROWS: &str = "(
     select id * 10 + n as i, k, g, s, f, amount - 12 as amount, case when id >= 1000 then k - 70 end as late,
-        1 / cast(id + n + 1 as double) as x
+        cast(nullif((id * 37 + n) % 101, 3) as double) / 8 as x
     from (select *, unnest(range(10)) n from facts))";
 
 /// One partition, some that span batches and end with one, many with NULL keys, and ones of one to three rows.
@@ -93,6 +93,60 @@ async fn frames_of_days() {
     let error =
         single().run(&format!("select count(*) over ({window}) from {ROWS}"), &World::new().await.catalog).await;
     assert_eq!(error.err().map(|error| error.code), Some(ErrorCode::NumericOverflow));
+}
+
+/// Aggregates that keep a state of their own, and those with a `FILTER`.
+const STATEFUL: &str = "sum(x) over w, round(var_pop(x) over w + 1e-7, 3), bool_or(k > 140) over w,
+    max_by(s, i * 7 % 30011) over w, bitwise_xor_agg(late) over w, min(x) over w, max(nullif(f, 0)) over w,
+    count(*) filter (where k > 70) over w, sum(amount) filter (where late > 0) over w,
+    avg(x) filter (where g = 1) over w, min(s) filter (where g > 2) over w";
+
+#[tokio::test(flavor = "multi_thread")]
+async fn frames_of_any_aggregate() {
+    let windows = [
+        "",
+        "order by late",
+        "order by i rows unbounded preceding",
+        "order by i rows between 6 preceding and 2 following",
+        "order by i rows between 2 preceding and unbounded following",
+        "order by k range between current row and current row",
+    ];
+    check(STATEFUL, &windows).await;
+    let growing = "array_agg(k) over w, approx_distinct(s) over w, listagg(s, ',') filter (where g > 0) over w";
+    check(growing, &["order by i rows 3 preceding", "order by i rows between 1 following and 3 following"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn frames_of_any_kind() {
+    let windows = [
+        "order by i rows between 9000 following and 26000 following",
+        "order by i rows between unbounded preceding and 1 preceding",
+        "order by k groups between 2 preceding and 1 following",
+        "order by late desc, g groups between 3 following and unbounded following",
+        "order by i range between 20000 preceding and 7 preceding",
+        "order by late desc nulls last range between 2 preceding and 40 following",
+        "order by amount nulls first range between 0.25 following and 3 following",
+        "order by f range between 1 preceding and current row",
+    ];
+    let picks = "first_value(late) over w, last_value(s) over w, nth_value(i, 3) over w,
+        first_value(late) ignore nulls over w, last_value(k) ignore nulls over w, nth_value(s, 9000) ignore nulls over w";
+    check(&format!("{AGGREGATES}, sum(x) over w, bool_and(k < 149) over w"), &windows).await;
+    check(picks, &[windows[0], windows[1], windows[4]]).await;
+}
+
+/// DataFusion computes these from a whole partition in memory.
+#[tokio::test(flavor = "multi_thread")]
+async fn frames_of_computed_offsets_and_exclusions() {
+    let windows = [
+        "order by i rows between unbounded preceding and unbounded following exclude current row",
+        "order by i rows between i * 7919 % 20000 preceding and g following",
+        "order by k range between g preceding and g * 9 following exclude ties",
+        "order by late, s groups between g preceding and 1 following exclude group",
+    ];
+    check(&format!("{AGGREGATES}, sum(x) over w, max_by(s, i) over w, rank() over w"), &windows).await;
+    let picks = "first_value(late) ignore nulls over w, last_value(s) over w, nth_value(k, g + 1) ignore nulls over w";
+    check(picks, &windows[..2]).await;
+    check("array_agg(i order by k, i) over w", &["order by i rows between 2 preceding and 1 following"]).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
