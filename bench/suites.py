@@ -10,6 +10,7 @@ from harness.answers.compare import Expected
 from harness.system.process import memory_bytes
 
 from . import engines
+from .cold.tables import LAYOUTS, Tables
 from .cores import Cores
 from .engines.holdfast import Holdfast
 from .figures import publish, spread, table
@@ -45,12 +46,19 @@ def add_commands(commands: Commands) -> None:
         parser.add_argument("--passes", type=int, default=2, help="passes over the queries after each start")
         parser.add_argument("--peers", type=names, default="duckdb", help=f"any of {','.join(engines.PEERS)}")
         parser.add_argument("--baseline", type=absolute, help="another build of Holdfast to compare with")
+        parser.set_defaults(layout=None)
+        if suite == "tpch":
+            parser.add_argument("--layout", choices=LAYOUTS, help="rows as a lake has them, and the caches off")
         add_calm_fleet_options(parser, ledger="folder", store="folder")
 
 
 def run_suite(options: Options) -> bool:
     """The suite's queries one at a time, beside DuckDB on the same cores."""
-    tables = tpc.tables(options.suite, options.scale)
+    if options.layout:
+        tables = Tables(options.scale, options.layout).on_this_machine()
+        options = changed(options, worker_set=[("cache_memory", "1MiB"), ("cache_disk", "0"), *options.worker_set])
+    else:
+        tables = tpc.tables(options.suite, options.scale)
     queries = {name: sql for name, sql in tpc.queries(options.suite).items() if name in (options.queries or [name])}
     oracle = Oracle(tables, threads=len(Cores(options.workers, options.worker_cores).fleet))
     expected = {name: oracle.expected(sql) for name, sql in queries.items()}
@@ -133,7 +141,8 @@ def _report(options: Options, runs: dict[str, list[list[Pass]]]) -> list[str]:
     )
     return [
         table(["seconds", *runs], ([name, *its.values()] for name, its in medians.items())),
-        f"{options.suite} SF{options.scale:g}, {Cores(options.workers, options.worker_cores).describe()}; "
+        f"{options.suite} SF{options.scale:g}{f', {options.layout}, caches off' if options.layout else ''}, "
+        f"{Cores(options.workers, options.worker_cores).describe()}; "
         f"ledger: {options.ledger}, store: {options.store}{', secure' * options.secure}; "
         f"median (range) of {options.runs} runs",
         table(["engine", "first pass, s", "last pass, s", "CPU, s", "failed or wrong"], totals),
