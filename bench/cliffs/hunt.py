@@ -39,7 +39,7 @@ class Timing:
 
 def add_commands(commands: Commands) -> None:
     parser = add_command(commands, "cliffs", run)
-    parser.add_argument("--count", type=int, default=264, help="of queries")
+    parser.add_argument("--count", type=int, default=288, help="of queries")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--match", default="", help="a regular expression for the names of the queries to run")
     parser.add_argument("--events", type=int, nargs=2, default=[2_000_000, 8_000_000], help="rows, at the two sizes")

@@ -40,6 +40,8 @@ FILLINGS = {
     "set": ["UNION", "INTERSECT", "EXCEPT", "EXCEPT ALL"],
     "partition": ["", "", "PARTITION BY {many}", "PARTITION BY {few}"],
     "sliding": ["sum({exact})", "avg(quantity)", "max({exact})", "count(amount)"],
+    "measure": ["avg(score)", "var_pop(score)", "max(score)", "sum({exact}) FILTER (WHERE kind = 'buy')"],
+    "frame": ["30 PRECEDING", "BETWEEN 30 PRECEDING AND 1 PRECEDING", "BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING"],
     "not": ["", "NOT"],
     "users": ["tier = 'team'", "joined < DATE '2021-01-01'", "home = 'country 7'", "name LIKE '%77%'", "true"],
 }
@@ -106,6 +108,11 @@ SHAPES = {
     "share": "(SELECT score / (1 + sum(score) OVER ({partition})) AS v FROM {events})",
     "running": "(SELECT {sliding} OVER ({partition} ORDER BY {order}, id) AS v FROM {events})",
     "moving": "(SELECT {sliding} OVER ({partition} ORDER BY happened, id ROWS 6 PRECEDING) AS v FROM {events})",
+    "trend": "(SELECT {measure} OVER ({partition} ORDER BY happened, id ROWS {frame}) AS v FROM {events})",
+    "recent": "(SELECT {sliding} OVER ({partition} ORDER BY happened RANGE INTERVAL '1' HOUR PRECEDING) AS v "
+    "FROM {events})",
+    "the others": "(SELECT {sliding} OVER (PARTITION BY {many} "
+    "ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING EXCLUDE CURRENT ROW) AS v FROM {events})",
     "gaps": "(SELECT id - lag(id) OVER ({partition} ORDER BY happened, id) AS v FROM {events})",
 }
 
