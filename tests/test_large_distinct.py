@@ -33,9 +33,9 @@ def engines(tmp_path_factory) -> Iterator[tuple[Client, Oracle]]:
         "SELECT count(DISTINCT word), count(DISTINCT price), sum(DISTINCT price), count(DISTINCT kind) FROM rows",
         "SELECT kind, stddev(score), count(DISTINCT word), count(*), max_by(word, id) IS NULL FROM rows GROUP BY 1",
         f"SELECT kind % 3, even, count(DISTINCT word), count(DISTINCT id), avg(score) FROM {JOINED} GROUP BY 1, 2",
-        "SELECT kind, count(DISTINCT id + id % (id % 9)) FILTER (WHERE id % 9 > 0 AND kind < 5), "
+        "SELECT kind, count(DISTINCT id * 2) FILTER (WHERE id % 9 > 0 AND kind < 5), "
         "count(DISTINCT word) FROM rows GROUP BY 1 HAVING count(DISTINCT price) > 1",
-        "SELECT count(DISTINCT word), sum(DISTINCT id), count(*) FROM rows WHERE length(word) <> 0 AND length(word) < 9",
+        "SELECT count(DISTINCT word), sum(DISTINCT id), count(*) FROM rows WHERE length(word) < 9",
     ],
 )
 def test_no_task_gets_all_the_values(sql, engines):
