@@ -10,6 +10,7 @@ from .trino import tools
 MODULES = {
     "helm": "helm.sh/helm/v4/cmd/helm@v4.3.2",
     "actionlint": "github.com/rhysd/actionlint/cmd/actionlint@v1.7.12",
+    "fake-gcs-server": "github.com/fsouza/fake-gcs-server@v1.56.1",
 }
 
 

@@ -6,6 +6,7 @@ The variables start with HARNESS_ because the engine reads every HOLDFAST_ varia
 import fcntl
 import os
 import shutil
+import subprocess
 import sys
 from collections.abc import Callable
 from pathlib import Path
@@ -39,3 +40,14 @@ def build_once(folder: Path, build: Callable[[Path], None]) -> Path:
             build(partial)
             partial.rename(folder)
     return folder
+
+
+def python_package(requirement: str) -> Path:
+    """A folder for PYTHONPATH, with a package whose dependencies must not meet ours. Give it as NAME==VERSION."""
+
+    def build(folder: Path) -> None:
+        pip = [sys.executable, "-m", "pip", "install", "--quiet", "--disable-pip-version-check"]
+        subprocess.run([*pip, "--root-user-action=ignore", "--target", folder, requirement], check=True)
+
+    name, version = requirement.split("==")
+    return build_once(CACHE / f"{name.partition('[')[0]}-{version}", build)

@@ -3,15 +3,18 @@
 from concurrent.futures import ThreadPoolExecutor
 
 from . import go
-from .services import iceberg_rest, oidc
+from .services import emulators, hive_metastore, iceberg_rest, oidc
 from .sqllogic.corpus import corpus_files
-from .tables import tpc
+from .tables import spark, tpc
 from .trino import server, tools
 
 STEPS = [
     server.home,
     tools.install,
-    iceberg_rest.jars,
+    # One after another, since Maven has one folder for all that it fetches.
+    lambda: (iceberg_rest.jars(), hive_metastore.jars(), spark.install()),
+    emulators.install_azurite,
+    emulators.install_moto,
     oidc.install,
     lambda: [go.program(name) for name in go.MODULES],
     corpus_files,

@@ -1,5 +1,8 @@
 """A real S3 service: SeaweedFS, with every object on two of its volume servers."""
 
+import base64
+import json
+import os
 import shutil
 import uuid
 from collections.abc import Mapping
@@ -76,9 +79,10 @@ class _Seaweed:
         room = ["-dir=.", "-max=64", "-minFreeSpace=64MiB"]
         return self._start("volume", (free_port(), free_port()), self._find("master"), *room)
 
-    def _start_gateway(self) -> None:
+    def _start_gateway(self, *more: str) -> None:
         options = [self._find("filer"), f"-port.iceberg={self._catalog_port}", "-port.lance=0", "-localSocket=s3.sock"]
-        self._start("s3", (self._port, free_port()), *options).wait_for(self._takes_writes, "S3 took a write")
+        self._gateway = self._start("s3", (self._port, free_port()), *options, *more)
+        self._gateway.wait_for(self._takes_writes, "S3 took a write")
 
     def _find(self, role: str) -> str:
         http, grpc = self._master if role == "master" else self._filer
@@ -116,6 +120,25 @@ class S3(_Seaweed):
     def new_url(self) -> str:
         """A prefix that nobody else uses, for --store or --tables."""
         return f"s3://{BUCKET}/{uuid.uuid4().hex[:12]}"
+
+    def vend_credentials(self, endpoint: str) -> None:
+        """From now on its catalog vends credentials, to be used at `endpoint`. Any earlier ones are void."""
+        role = "arn:aws:iam::role/Tables"
+
+        def allow(**statement: object) -> dict:
+            return {"Version": "2012-10-17", "Statement": [{"Effect": "Allow", **statement}]}
+
+        key = base64.b64encode(os.urandom(32)).decode()
+        trust = allow(Principal={"Federated": "iceberg-catalog"}, Action=["sts:AssumeRoleWithCredentials"])
+        iam = {
+            "sts": {"tokenDuration": "1h", "maxSessionLength": "12h", "issuer": "seaweedfs-sts", "signingKey": key},
+            "policy": {"defaultEffect": "Deny", "storeType": "memory"},
+            "policies": [{"name": "All", "document": allow(Action=["s3:*", "s3tables:*"], Resource=["*"])}],
+            "roles": [{"roleName": "Tables", "roleArn": role, "attachedPolicies": ["All"], "trustPolicy": trust}],
+        }
+        (file := self._folder / "iam.json").write_text(json.dumps(iam))
+        self._gateway.kill()
+        self._start_gateway(f"-iam.config={file}", f"-iceberg.credentialRole={role}", f"-externalUrl={endpoint}")
 
     def upload(self, folder: Path, url: str | None = None) -> str:
         """Copies a folder of tables, and returns its URL."""

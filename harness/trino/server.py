@@ -64,9 +64,12 @@ def configure(folder: Path, files: Mapping[str, Mapping[str, object]]) -> None:
 
 
 @contextlib.contextmanager
-def small_trino(folder: Path) -> Iterator[str]:
-    """The URL of one node with the catalogs memory, tpch, tpcds and hive. HARNESS_TRINO_URL names one that runs."""
-    if url := os.environ.get("HARNESS_TRINO_URL"):
+def small_trino(folder: Path, more: Mapping[str, Mapping[str, object]] | None = None) -> Iterator[str]:
+    """The URL of one node with the catalogs memory, tpch, tpcds and hive, and any `more`.
+
+    If there are no more, HARNESS_TRINO_URL may name one that runs.
+    """
+    if not more and (url := os.environ.get("HARNESS_TRINO_URL")):
         yield url
         return
     port = free_port()
@@ -92,6 +95,7 @@ def small_trino(folder: Path) -> Iterator[str]:
         "fs.native-local.enabled": True,
         "local.location": "/",
     }
+    catalogs |= {f"catalog/{name}": properties for name, properties in (more or {}).items()}
     configure(folder, {"config": config, **catalogs})
     process = Process(command("-Xmx4G", "-XX:ActiveProcessorCount=4", "-Duser.timezone=UTC"), folder / "log")
 

@@ -1,14 +1,13 @@
 //! From a table's name to a snapshot of it.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use async_trait::async_trait;
-use datafusion::catalog::TableProvider;
+use datafusion::catalog::{MemTable, TableProvider};
 use holdfast_protocol::ErrorCode;
 use holdfast_retry::Backoff;
 use holdfast_store::Address;
-use holdfast_tables::error::{Result, unsupported};
+use holdfast_tables::error::{Result, internal, unsupported};
 use holdfast_tables::footer::Footers;
 use holdfast_tables::storage::Storage;
 use itertools::Itertools;
@@ -16,16 +15,14 @@ use object_store::ObjectStore;
 
 use crate::Selection;
 use crate::folder::Folders;
-use crate::iceberg::Iceberg;
+use crate::hive::Hive;
+use crate::iceberg::{Iceberg, metadata_tables};
 use crate::metastore::{Definition, Metastore, refuse_overlap};
 use crate::snapshot::{Origin, Snapshot};
 use crate::table::Table;
 use crate::write::Turns;
 
 const FOOTER_CACHE_BYTES: u64 = 256 << 20;
-
-/// A client is waiting for the pin. It is better told soon that the store is down, and to send its query again.
-const RETRY_FOR: Duration = Duration::from_secs(4);
 
 /// A pin that meets a writer sees a file vanish or half written. It looks again a few times.
 const PIN_BACKOFF: Backoff = Backoff::from_millis(90, 360);
@@ -36,16 +33,23 @@ const PIN_RETRIES: usize = 3;
 pub struct Readers {
     pub storage: Storage,
     folders: Folders,
+    hive: Hive,
     iceberg: Iceberg,
     /// Where the engine writes and deletes, and so where no table may be.
     pub store: Option<Address>,
 }
 
 impl Readers {
-    pub fn new(store: Option<Address>) -> Self {
-        let storage = Storage::new(RETRY_FOR);
+    pub fn new(storage: Storage, store: Option<Address>) -> Self {
         let footers = Footers::new(storage.clone(), FOOTER_CACHE_BYTES);
-        Self { folders: Folders::new(storage.clone()), iceberg: Iceberg::new(storage.clone(), footers), storage, store }
+        let hive = Hive::new(footers.clone(), store.clone());
+        Self {
+            folders: Folders::new(storage.clone()),
+            hive,
+            iceberg: Iceberg::new(storage.clone(), footers),
+            storage,
+            store,
+        }
     }
 }
 
@@ -88,11 +92,8 @@ impl Catalog {
     /// The table as it is now: every file and commit that was there before this call is in it. If no schema or table
     /// has exactly this name, but just one differs from it only in case, that one is meant. No other schema is tried.
     pub async fn pin(&self, schema: &str, name: &str, selection: &Selection) -> Result<Option<Arc<dyn TableProvider>>> {
-        if *selection != Selection::Current {
-            return Err(unsupported("time travel and tables about tables are not supported"));
-        }
         let mut pauses = PIN_BACKOFF.pauses().take(PIN_RETRIES);
-        loop {
+        let current = loop {
             match (self.find(schema, name).await, pauses.next()) {
                 (Err(error), Some(pause)) if matches!(error.code, ErrorCode::SnapshotGone | ErrorCode::CorruptFile) => {
                     tokio::time::sleep(pause).await;
@@ -100,13 +101,21 @@ impl Catalog {
                 (Ok(None), _) if *selection == Selection::Current => {
                     return Ok(self.metastore.load_view(schema, name).await?.map(|view| Arc::new(view) as _));
                 }
-                (found, _) => {
-                    let origin =
-                        Box::new(Entry { catalog: self.clone(), schema: schema.to_owned(), name: name.to_owned() });
-                    return Ok(found?.map(|snapshot| Arc::new(Table::new(origin, name, snapshot)) as _));
-                }
+                (found, _) => break found?,
             }
-        }
+        };
+        let Some(current) = current else { return Ok(None) };
+        let snapshot = match (selection, current.as_iceberg()) {
+            (Selection::Current, _) => current,
+            (Selection::AsOf(as_of), Some(table)) => self.readers.iceberg.as_of(table, name, as_of).await?,
+            (Selection::Metadata(kind), Some(table)) => {
+                let rows = metadata_tables::rows(table, *kind).await?;
+                return Ok(Some(Arc::new(MemTable::try_new(rows.schema(), vec![vec![rows]]).map_err(internal)?)));
+            }
+            (_, None) => return Err(unsupported(format!("{name} is no Iceberg table, and so has no snapshots"))),
+        };
+        let origin = Box::new(Entry { catalog: self.clone(), schema: schema.to_owned(), name: name.to_owned() });
+        Ok(Some(Arc::new(Table::new(origin, name, snapshot))))
     }
 
     async fn find(&self, schema: &str, name: &str) -> Result<Option<Arc<dyn Snapshot>>> {
@@ -136,7 +145,7 @@ impl Catalog {
 
     /// An empty listing is an empty table only if its folder is known to exist.
     async fn snapshot(&self, schema: &str, name: &str, exists: bool) -> Result<Option<Arc<dyn Snapshot>>> {
-        let Readers { storage, folders, iceberg, store } = &self.readers;
+        let Readers { storage, folders, hive, iceberg, store } = &self.readers;
         Ok(match self.metastore.load(schema, name).await? {
             None => None,
             Some(Definition::Iceberg(table)) => {
@@ -145,6 +154,7 @@ impl Catalog {
                 }
                 Some(iceberg.pin_catalogued(table).await?)
             }
+            Some(Definition::Hive(table)) => Some(hive.pin(*table).await?),
             Some(Definition::Folder(location)) => {
                 let children = storage.children(&location).await?;
                 if children.objects.is_empty() && children.common_prefixes.is_empty() && !exists {

@@ -3,14 +3,22 @@
 use std::collections::BTreeMap;
 use std::str::FromStr;
 use std::sync::Arc;
+use std::time::Duration;
 
-use holdfast_protocol::QueryError;
+use futures::future::BoxFuture;
+use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_store::Address;
 use holdfast_tables::error::{Result, unsupported};
+use holdfast_tables::storage::Storage;
+use holdfast_tables::vended::{Vended, Vendor, Wanted};
 use object_store::ObjectStore;
 
 use crate::catalog::{Catalog, Readers};
-use crate::{DEFAULT_CATALOG, SYSTEM_CATALOG, metastore};
+use crate::metastore::{self, Metastore};
+use crate::{DEFAULT_CATALOG, SYSTEM_CATALOG};
+
+/// A client is waiting for the pin. It is better told soon that the store is down, and to send its query again.
+const RETRY_FOR: Duration = Duration::from_secs(4);
 
 /// The value of `--catalog`: `NAME=URL`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -52,7 +60,24 @@ impl FromStr for CatalogUrl {
 
 /// Clones share their caches, and so do the catalogs.
 #[derive(Clone, Debug)]
-pub struct Catalogs(BTreeMap<String, Catalog>);
+pub struct Catalogs {
+    by_name: BTreeMap<String, Catalog>,
+    metastores: Arc<Metastores>,
+}
+
+#[derive(Debug)]
+struct Metastores(BTreeMap<String, Arc<dyn Metastore>>);
+
+/// The name of a grant begins with that of its catalog.
+impl Vendor for Metastores {
+    fn credentials(&self, wanted: Wanted) -> BoxFuture<'_, Result<Vended>> {
+        Box::pin(async move {
+            let name = wanted.grant.split('/').next().unwrap_or_default();
+            let unknown = || QueryError::new(ErrorCode::CatalogUnavailable, format!("there is no catalog {name}"));
+            self.0.get(name).ok_or_else(unknown)?.credentials(&wanted).await
+        })
+    }
+}
 
 impl Catalogs {
     /// Nothing is read until it is needed, so a catalog that is down keeps no node from starting.
@@ -60,28 +85,37 @@ impl Catalogs {
     /// `store` is where the engine writes and deletes, and so where no table may be. A folder of tables that overlaps it
     /// is refused now, and any other table when it is pinned.
     pub fn open(urls: &[CatalogUrl], store: Option<&Address>) -> Result<Self> {
-        let (readers, mut catalogs) = (Readers::new(store.cloned()), BTreeMap::new());
+        let (storage, mut metastores) = (Storage::new(RETRY_FOR), BTreeMap::new());
         for given in urls {
-            let metastore = metastore::open(given, &readers.storage, store).map_err(|error| given.blame(error))?;
-            if catalogs.insert(given.name.clone(), Catalog::new(metastore, readers.clone())).is_some() {
+            let metastore = metastore::open(given, &storage, store).map_err(|error| given.blame(error))?;
+            if metastores.insert(given.name.clone(), metastore).is_some() {
                 return Err(unsupported(format!("two catalogs are called {}", given.name)));
             }
         }
-        Ok(Self(catalogs))
+        let metastores = Arc::new(Metastores(metastores));
+        let readers = Readers::new(storage.vended_by(metastores.clone()), store.cloned());
+        let by_name = metastores.0.iter().map(|(name, it)| (name.clone(), Catalog::new(it.clone(), readers.clone())));
+        Ok(Self { by_name: by_name.collect(), metastores })
     }
 
     /// Shares the footers of large tables with other coordinators, and with later ones.
     pub fn packing_footers_in(self, store: &Arc<dyn ObjectStore>) -> Self {
-        Self(self.0.into_iter().map(|(name, catalog)| (name, catalog.packing_footers_in(store.clone()))).collect())
+        let by_name = self.by_name.into_iter().map(|(name, catalog)| (name, catalog.packing_footers_in(store.clone())));
+        Self { by_name: by_name.collect(), ..self }
+    }
+
+    /// For a worker that has a file to read.
+    pub async fn credentials(&self, wanted: Wanted) -> Result<Vended> {
+        self.metastores.credentials(wanted).await
     }
 
     pub fn get(&self, name: &str) -> Option<&Catalog> {
-        self.0.get(name)
+        self.by_name.get(name)
     }
 
     /// In the order of their names.
     pub fn iter(&self) -> impl Iterator<Item = (&str, &Catalog)> {
-        self.0.iter().map(|(name, catalog)| (name.as_str(), catalog))
+        self.by_name.iter().map(|(name, catalog)| (name.as_str(), catalog))
     }
 }
 

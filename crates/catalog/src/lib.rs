@@ -9,6 +9,7 @@
 mod catalog;
 mod catalogs;
 mod folder;
+mod hive;
 mod iceberg;
 mod metastore;
 mod name;

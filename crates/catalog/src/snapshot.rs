@@ -11,6 +11,8 @@ use holdfast_tables::error::Result;
 use holdfast_tables::prune::Pruner;
 use holdfast_tables::schema::TableColumn;
 
+use crate::iceberg::IcebergSnapshot;
+
 /// One state of a table, which later writes do not change.
 #[async_trait]
 pub trait Snapshot: Debug + Send + Sync {
@@ -21,6 +23,15 @@ pub trait Snapshot: Debug + Send + Sync {
 
     /// The splits that `pruner` cannot rule out. Its schema has the table's columns at the positions in `read`.
     async fn splits(&self, read: &[usize], pruner: &Pruner) -> Result<Pruned>;
+
+    /// Why a query may not read this column, if it may not. Its type is then only a stand-in.
+    fn refusal(&self, _column: usize) -> Option<&str> {
+        None
+    }
+
+    fn as_iceberg(&self) -> Option<&IcebergSnapshot> {
+        None
+    }
 }
 
 pub struct Pruned {

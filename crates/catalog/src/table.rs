@@ -17,7 +17,7 @@ use datafusion::physical_plan::ExecutionPlan;
 use holdfast_plan::scan::{ScanFacts, ScanSpec, TableScanExec};
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_tables::clustering::Clustering;
-use holdfast_tables::error::{Result, external};
+use holdfast_tables::error::{Result, external, unsupported};
 use holdfast_tables::prune::Pruner;
 use holdfast_tables::schema::schema_of;
 
@@ -95,6 +95,11 @@ impl TableProvider for Table {
             read.insert(self.schema.index_of(&column.name)?);
         }
         let read: Vec<usize> = read.into_iter().collect();
+        if let Some((column, reason)) = read.iter().find_map(|column| Some((column, self.snapshot.refusal(*column)?))) {
+            let (column, table) = (self.schema.field(*column).name(), &self.name);
+            let message = format!("the column {column} of {table} has {reason}, which is not supported; leave it out");
+            return Err(external(unsupported(message)));
+        }
         let columns: Vec<_> = read.iter().map(|&column| self.snapshot.columns()[column].clone()).collect();
         let read_schema = schema_of(&columns);
         let input = DFSchema::try_from(read_schema.clone())?;

@@ -32,7 +32,8 @@ pub struct Settings {
     #[arg(long, value_name = "PATH|URL", required_unless_present = "catalog")]
     pub tables: Option<String>,
 
-    /// One more catalog, with any URL that --tables takes, or warehouse:PATH|URL for writable tables with no server. Repeat it, or put ; between several.
+    /// One more catalog: a folder, an Iceberg REST catalog, thrift://HOST:PORT for a Hive Metastore, glue://REGION,
+    /// or warehouse:PATH|URL for writable tables with no server. Repeat it, or put ; between several.
     #[arg(long, value_name = "NAME=URL", value_delimiter = ';')]
     pub catalog: Vec<CatalogUrl>,
 

@@ -24,6 +24,8 @@ use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
 use crate::{ApiError, Peer};
 
 pub const LINK_PATH: &str = "/internal/link";
+/// Where a worker asks a coordinator for the credentials that a catalog vends.
+pub const CREDENTIALS_PATH: &str = "/internal/credentials";
 const NODE_HEADER: &str = "holdfast-node";
 /// The marker in the store of the node that is dialled.
 const PAIRING_HEADER: &str = "holdfast-pairing";

@@ -86,7 +86,7 @@ mod tests {
 
     #[test]
     fn pieces_share_out_every_row_group_once() {
-        let pinned = PinnedFile { url: "file:///t/a".into(), size: 1000, version: Version::Commit(1) };
+        let pinned = PinnedFile { url: "file:///t/a".into(), size: 1000, version: Version::Commit(1), grant: None };
         let starts = [4, 100, 110, 500, 900, 1000];
         let extents = starts.windows(2).map(|pair| Extent { bytes: pair[0]..pair[1], rows: 1 }).collect();
         let split = Split { file: Arc::new(DataFile { pinned, constants: vec![], deletes: vec![] }), extents };

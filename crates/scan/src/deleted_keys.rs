@@ -69,7 +69,7 @@ mod tests {
     fn list(names: &str) -> Vec<Arc<PinnedFile>> {
         names
             .chars()
-            .map(|name| Arc::new(PinnedFile { url: name.into(), size: 1, version: Version::Commit(1) }))
+            .map(|name| Arc::new(PinnedFile { url: name.into(), size: 1, version: Version::Commit(1), grant: None }))
             .collect()
     }
 

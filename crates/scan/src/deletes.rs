@@ -1,6 +1,7 @@
 //! Applies Iceberg's delete files: which rows of a row group are still live.
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{AsArray, BooleanBufferBuilder, RecordBatch};
@@ -8,7 +9,7 @@ use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::{DataType, Field, Int64Type};
 use arrow::row::{RowConverter, Rows, SortField};
 use futures::future::try_join_all;
-use holdfast_tables::error::{Result, corrupt, internal};
+use holdfast_tables::error::{Result, corrupt, decoding, internal};
 use holdfast_tables::file::{DataFile, Delete, PinnedFile};
 use holdfast_tables::footer::{Footers, RowGroup};
 use holdfast_tables::schema::{TableColumn, schema_of};
@@ -18,6 +19,7 @@ use tokio::sync::RwLock;
 
 use crate::cache::memory::ColumnCache;
 use crate::deleted_keys::DeletedKeys;
+use crate::deletion_vector;
 use crate::parquet::block::Rows as BlockRows;
 use crate::parquet::row_group::{OpenFile, Wanted};
 
@@ -31,6 +33,8 @@ pub struct DeleteFiles {
     footers: Footers,
     columns: ColumnCache,
     positions: Cache<Arc<PinnedFile>, Arc<Positions>>,
+    /// By their file, and where they start in it.
+    vectors: Cache<(Arc<PinnedFile>, u64), Arc<RoaringTreemap>>,
     /// By their newest file, which has other keys once a column's type has been promoted.
     keys: Cache<(Arc<PinnedFile>, Vec<DataType>), Keys>,
 }
@@ -38,22 +42,27 @@ pub struct DeleteFiles {
 impl DeleteFiles {
     pub fn new(footers: Footers, columns: ColumnCache, capacity_bytes: u64) -> Self {
         let weight = |bytes: usize| bytes.try_into().unwrap_or(u32::MAX);
-        let positions = Cache::builder().max_capacity(capacity_bytes / 2).weigher(move |_, files: &Arc<Positions>| {
+        let positions = Cache::builder().max_capacity(capacity_bytes / 4).weigher(move |_, files: &Arc<Positions>| {
             weight(files.iter().map(|(path, rows)| path.len() + rows.serialized_size() + 128).sum())
         });
+        let vectors = Cache::builder().max_capacity(capacity_bytes / 4);
+        let vectors = vectors.weigher(move |_, rows: &Arc<RoaringTreemap>| weight(rows.serialized_size() + 256));
         let keys = Cache::builder().max_capacity(capacity_bytes / 2);
         let keys = keys.weigher(move |_, (_, bytes): &Keys| weight(*bytes));
-        Self { footers, columns, positions: positions.build(), keys: keys.build() }
+        Self { footers, columns, positions: positions.build(), vectors: vectors.build(), keys: keys.build() }
     }
 
     /// `None` if no delete file applies.
     pub async fn live_rows(&self, file: &OpenFile, row_group: RowGroup) -> Result<Option<BooleanBuffer>> {
-        let mut deleted_positions = Vec::new();
+        let (mut deleted_positions, mut vectors) = (Vec::new(), Vec::new());
         let mut by_columns: Vec<(&Arc<[TableColumn]>, Vec<_>)> = Vec::new();
         for delete in &file.data.deletes {
             match delete {
                 Delete::Positions { file, path } => {
                     deleted_positions.push(self.spared_by_position(file, path, row_group))
+                }
+                Delete::Vector { file, bytes, rows } => {
+                    vectors.push(self.spared_by_vector(file, bytes, *rows, row_group))
                 }
                 Delete::Equality { file, columns } => {
                     match by_columns.iter_mut().find(|(known, _)| *known == columns) {
@@ -65,8 +74,24 @@ impl DeleteFiles {
         }
         let by_equality =
             by_columns.iter().map(|(columns, files)| self.spared_by_equality(files, columns, file, row_group));
-        let (first, second) = tokio::try_join!(try_join_all(deleted_positions), try_join_all(by_equality))?;
-        Ok(first.into_iter().chain(second).reduce(|a, b| &a & &b))
+        let (first, second, third) =
+            tokio::try_join!(try_join_all(deleted_positions), try_join_all(vectors), try_join_all(by_equality))?;
+        Ok(first.into_iter().chain(second).chain(third).reduce(|a, b| &a & &b))
+    }
+
+    async fn spared_by_vector(
+        &self,
+        file: &Arc<PinnedFile>,
+        bytes: &Range<u64>,
+        rows: u64,
+        row_group: RowGroup,
+    ) -> Result<BooleanBuffer> {
+        let load = async {
+            let blob = self.footers.storage().read_range(&file.address()?, None, bytes.clone()).await?;
+            decoding(file, || deletion_vector::decode(&blob, rows)).map(Arc::new)
+        };
+        let deleted = self.vectors.try_get_with((file.clone(), bytes.start), load).await;
+        Ok(all_but(Some(&*deleted.map_err(Arc::unwrap_or_clone)?), row_group))
     }
 
     async fn spared_by_position(
@@ -88,15 +113,7 @@ impl DeleteFiles {
             Ok(())
         });
         let positions = self.positions.try_get_with_by_ref(file, load).await.map_err(Arc::unwrap_or_clone)?;
-        let mut live = BooleanBufferBuilder::new(row_group.rows as usize);
-        live.append_n(row_group.rows as usize, true);
-        if let Some(rows) = positions.get(path) {
-            let mut rows = rows.iter();
-            rows.advance_to(row_group.first_row);
-            let rows = rows.map(|row| row - row_group.first_row).take_while(|row| *row < row_group.rows);
-            rows.for_each(|row| live.set_bit(row as usize, false));
-        }
-        Ok(live.finish())
+        Ok(all_but(positions.get(path), row_group))
     }
 
     async fn spared_by_equality(
@@ -188,6 +205,19 @@ impl DeleteFiles {
         };
         tokio::task::spawn_blocking(decode).await.map_err(internal)?
     }
+}
+
+/// `deleted` has the numbers of rows in the whole file.
+fn all_but(deleted: Option<&RoaringTreemap>, row_group: RowGroup) -> BooleanBuffer {
+    let mut live = BooleanBufferBuilder::new(row_group.rows as usize);
+    live.append_n(row_group.rows as usize, true);
+    if let Some(rows) = deleted {
+        let mut rows = rows.iter();
+        rows.advance_to(row_group.first_row);
+        let rows = rows.map(|row| row - row_group.first_row).take_while(|row| *row < row_group.rows);
+        rows.for_each(|row| live.set_bit(row as usize, false));
+    }
+    live.finish()
 }
 
 fn encode(batch: &RecordBatch) -> Result<Rows> {

@@ -6,6 +6,7 @@
 mod cache;
 mod deleted_keys;
 mod deletes;
+mod deletion_vector;
 mod exec;
 mod fetch;
 mod filter;
@@ -48,6 +49,7 @@ use holdfast_tables::error::{self, internal};
 use holdfast_tables::footer::Footers;
 use holdfast_tables::storage::Storage;
 pub use holdfast_tables::storage::resumed_reads;
+pub use holdfast_tables::vended::{Vended, Vendor, Wanted};
 
 /// What the scans of one worker share: connections and caches. Clones share them too.
 #[derive(Clone, Debug)]
@@ -93,9 +95,18 @@ impl ScanSettings {
 impl ScanReader {
     /// Reads will run on the current tokio runtime, so that they proceed while a task's own thread decodes.
     pub fn new(settings: ScanSettings, disk: Option<DiskCache>) -> Self {
+        Self::on(Storage::new(holdfast_store::RETRY_FOR), settings, disk)
+    }
+
+    /// One that can also read the tables whose catalogs vend their credentials.
+    pub fn with_vendor(settings: ScanSettings, disk: Option<DiskCache>, vendor: Arc<dyn Vendor>) -> Self {
+        Self::on(Storage::new(holdfast_store::RETRY_FOR).vended_by(vendor), settings, disk)
+    }
+
+    fn on(storage: Storage, settings: ScanSettings, disk: Option<DiskCache>) -> Self {
         let ScanSettings { cache_bytes, prefetch_bytes, stash_bytes, round_trip_bytes, shares } = settings;
         let sixteenth = cache_bytes / 16;
-        let footers = Footers::new(Storage::new(holdfast_store::RETRY_FOR), sixteenth);
+        let footers = Footers::new(storage, sixteenth);
         let columns = ColumnCache::new(14 * sixteenth, disk, Arc::new(Fetcher::new(footers.clone(), shares)));
         let deletes = DeleteFiles::new(footers.clone(), columns.clone(), sixteenth * 3 / 4);
         Self {

@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::path::Component;
+use std::sync::Arc;
 
 use object_store::path::Path;
 
@@ -10,35 +11,38 @@ use crate::OpenError;
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Volume {
     Disk,
-    Bucket(String),
+    S3(String),
+    Gcs(String),
+    Azure { account: String, container: String },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Address {
     pub volume: Volume,
     pub path: Path,
+    /// Whose credentials it is reached with, if not the node's own: those that a catalog vends under this name.
+    pub grant: Option<Arc<str>>,
 }
 
 impl Address {
-    /// Reads `s3://bucket/key`, `file:///path` or a plain path. Percent signs are taken literally, because that is how
+    /// Reads the URL of an object in any cloud, `file:///path` or a plain path. Percent signs are taken literally, because that is how
     /// Hive and Iceberg writers name their files.
     pub fn parse(url: &str) -> Result<Self, OpenError> {
         let bad = |reason: &dyn fmt::Display| OpenError::BadUrl { url: url.to_owned(), reason: reason.to_string() };
         let (volume, path) = match url.split_once("://") {
-            Some(("s3" | "s3a" | "s3n", rest)) => match rest.split_once('/').unwrap_or((rest, "")) {
+            Some((scheme, rest)) if scheme != "file" => match rest.split_once('/').unwrap_or((rest, "")) {
                 ("", _) => return Err(bad(&"it names no bucket")),
-                (bucket, key) => (Volume::Bucket(bucket.to_owned()), key.to_owned()),
+                (bucket, key) => (cloud_volume(scheme, bucket).map_err(|reason| bad(&reason))?, key.to_owned()),
             },
-            Some((scheme, _)) if scheme != "file" => return Err(bad(&format!("{scheme}:// is not supported"))),
             Some((_, path)) if !path.starts_with('/') => return Err(bad(&"a file URL needs three slashes")),
             _ => (Volume::Disk, absolute(url.strip_prefix("file:").unwrap_or(url)).map_err(|error| bad(&error))?),
         };
-        Ok(Self { volume, path: Path::parse(path).map_err(|error| bad(&error))? })
+        Ok(Self { volume, path: Path::parse(path).map_err(|error| bad(&error))?, grant: None })
     }
 
     /// Another address on the same volume.
     pub fn at(&self, path: Path) -> Self {
-        Self { volume: self.volume.clone(), path }
+        Self { volume: self.volume.clone(), path, grant: self.grant.clone() }
     }
 
     /// The way from `folder` down to this address, if it is that folder or lies within it. On a disk, symbolic links
@@ -60,6 +64,28 @@ impl Address {
     }
 }
 
+fn cloud_volume(scheme: &str, authority: &str) -> Result<Volume, String> {
+    let azure = |account: &str, container: &str| Volume::Azure { account: account.into(), container: container.into() };
+    match (scheme, authority.split_once('@')) {
+        ("s3" | "s3a" | "s3n", _) => Ok(Volume::S3(authority.to_owned())),
+        ("gs", _) => Ok(Volume::Gcs(authority.to_owned())),
+        // The account becomes a part of a host's name, to which the node sends its credentials.
+        ("abfs" | "abfss" | "wasb" | "wasbs" | "az", Some((container, host))) => match host.split_once('.') {
+            Some((account, "dfs.core.windows.net" | "blob.core.windows.net"))
+                if account.bytes().all(|byte| byte.is_ascii_alphanumeric()) =>
+            {
+                Ok(azure(account, container))
+            }
+            _ => Err(format!("{host} is no storage account of Azure's public cloud")),
+        },
+        ("abfs" | "abfss" | "az", None) => match std::env::var("AZURE_STORAGE_ACCOUNT_NAME") {
+            Ok(account) => Ok(azure(&account, authority)),
+            Err(_) => Err("it names no account, and neither does AZURE_STORAGE_ACCOUNT_NAME".to_owned()),
+        },
+        _ => Err(format!("{scheme}:// is not supported")),
+    }
+}
+
 fn absolute(path: &str) -> std::io::Result<String> {
     let mut resolved = std::path::PathBuf::new();
     for component in std::path::absolute(path)?.components() {
@@ -75,7 +101,11 @@ impl fmt::Display for Address {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match &self.volume {
             Volume::Disk => write!(f, "file:///{}", self.path),
-            Volume::Bucket(name) => write!(f, "s3://{name}/{}", self.path),
+            Volume::S3(bucket) => write!(f, "s3://{bucket}/{}", self.path),
+            Volume::Gcs(bucket) => write!(f, "gs://{bucket}/{}", self.path),
+            Volume::Azure { account, container } => {
+                write!(f, "abfss://{container}@{account}.dfs.core.windows.net/{}", self.path)
+            }
         }
     }
 }
@@ -90,6 +120,8 @@ mod tests {
             ("s3://bucket", "s3://bucket/"),
             ("s3a://bucket/a/b/", "s3://bucket/a/b"),
             ("file:///a/city=S%C3%A3o", "file:///a/city=S%C3%A3o"),
+            ("gs://bucket/a", "gs://bucket/a"),
+            ("wasbs://c@account.blob.core.windows.net/a", "abfss://c@account.dfs.core.windows.net/a"),
             ("file:/a/b", "file:///a/b"),
             ("/a//c/../b/.", "file:///a/b"),
         ] {
@@ -115,7 +147,8 @@ mod tests {
 
     #[test]
     fn malformed_urls_are_refused() {
-        for url in ["", "s3://", "gs://bucket", "file://relative", "s3://bucket/a/../b"] {
+        for url in ["", "s3://", "hdfs://host/a", "abfss://c@a.example.com/a", "file://relative", "s3://bucket/a/../b"]
+        {
             assert!(matches!(Address::parse(url), Err(OpenError::BadUrl { .. })), "{url}");
         }
     }

@@ -1,13 +1,17 @@
-//! Object storage: an S3 service or a folder, behind [`ObjectStore`].
+//! Object storage: S3, Azure, Google Cloud Storage or a folder, behind [`ObjectStore`].
 //!
-//! Both keep the contract in `tests/contract.rs`: a put is atomic and, once it returns, durable. The crate knows
+//! All keep the contract in `tests/contract.rs`: a put is atomic and, once it returns, durable. The crate knows
 //! nothing of what is stored.
 
 mod address;
+mod azure;
 mod counted;
 pub mod gate;
+mod gcs;
 mod s3;
+mod transport;
 mod unfinished;
+mod vended;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,7 +23,9 @@ use object_store::prefix::PrefixStore;
 pub use address::{Address, Volume};
 use counted::Counted;
 pub use counted::{Requests, requests};
+pub use transport::Transport;
 pub use unfinished::collect_unfinished_uploads;
+pub use vended::Properties;
 
 /// How long a request is retried while S3 is throttling or down. It outlasts a restart of the service.
 pub const RETRY_FOR: Duration = Duration::from_secs(15);
@@ -27,7 +33,10 @@ pub const RETRY_FOR: Duration = Duration::from_secs(15);
 /// A store that cannot be used as it is configured.
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
-    #[error("cannot use '{url}': {reason}; expected s3://bucket/prefix, file:///path or a path")]
+    #[error(
+        "cannot use '{url}': {reason}; expected s3://bucket/prefix, gs://bucket/prefix, \
+        abfss://container@account.dfs.core.windows.net/prefix, file:///path or a path"
+    )]
     BadUrl { url: String, reason: String },
     #[error("cannot create the folder {path}: {source}")]
     Folder { path: String, source: std::io::Error },
@@ -39,7 +48,6 @@ pub enum OpenError {
 pub fn open(url: &str) -> Result<Arc<dyn ObjectStore>, OpenError> {
     let address = Address::parse(url)?;
     match &address.volume {
-        Volume::Bucket(name) => Ok(Arc::new(Counted(PrefixStore::new(s3::connect(name, RETRY_FOR)?, address.path)))),
         Volume::Disk => {
             let path = format!("/{}", address.path);
             create_durably(path.as_ref()).map_err(|source| OpenError::Folder { path: path.clone(), source })?;
@@ -47,13 +55,25 @@ pub fn open(url: &str) -> Result<Arc<dyn ObjectStore>, OpenError> {
             let folder = LocalFileSystem::new_with_prefix(path)?.with_fsync(true).with_automatic_cleanup(true);
             Ok(Arc::new(Counted(folder)))
         }
+        bucket => {
+            let whole = open_volume(bucket, Transport::new(RETRY_FOR), &Properties::default())?;
+            Ok(Arc::new(PrefixStore::new(whole, address.path)))
+        }
     }
 }
 
 /// Opens a whole bucket or the whole file system, for tables, whose files are named by full addresses.
-pub fn open_volume(volume: &Volume, retry_for: Duration) -> Result<Arc<dyn ObjectStore>, OpenError> {
+pub fn open_volume(
+    volume: &Volume,
+    transport: Transport,
+    vended: &Properties,
+) -> Result<Arc<dyn ObjectStore>, OpenError> {
     Ok(match volume {
-        Volume::Bucket(name) => Arc::new(Counted(s3::connect(name, retry_for)?)),
+        Volume::S3(bucket) => Arc::new(Counted(s3::connect(bucket, transport, vended)?)),
+        Volume::Gcs(bucket) => Arc::new(Counted(gcs::connect(bucket, transport, vended)?)),
+        Volume::Azure { account, container } => {
+            Arc::new(Counted(azure::connect(account, container, transport, vended)?))
+        }
         Volume::Disk => Arc::new(Counted(LocalFileSystem::new().with_fsync(true).with_automatic_cleanup(true))),
     })
 }

@@ -1,76 +1,32 @@
-//! The S3 client, and how long it persists with a service that is slow, throttling or down.
+//! Amazon S3, and whatever speaks its protocol.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::sync::Arc;
 
-use async_trait::async_trait;
-use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
-use object_store::client::{
-    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService, ReqwestConnector,
-};
-use object_store::{BackoffConfig, ClientOptions, RetryConfig};
+use object_store::StaticCredentialProvider;
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, AwsCredential};
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
-/// An object may be large, so a request is limited by how long the service says nothing, not by its duration.
-const LONGEST_SILENCE: Duration = Duration::from_secs(7);
-/// The service is silent while a body is being sent, so a write is also given the time that its body takes at this rate.
-const SLOW_UPLOAD_BYTES_PER_SECOND: u64 = 128_000;
-/// If writes have lately been nearly as slow, they get this many times as long as those took. Otherwise, on a store that
-/// is short of bandwidth, all of it would go to writes that are given up.
-const PATIENCE: u64 = 4;
-const SLOWEST_UPLOAD_BYTES_PER_SECOND: u64 = 4000;
-/// The time of a shorter body says nothing of the bandwidth.
-const TELLING_BYTES: u64 = 256 << 10;
+use crate::transport::{Transport, is_plain_http};
+use crate::vended::Properties;
 
-pub fn connect(bucket: &str, retry_for: Duration) -> object_store::Result<AmazonS3> {
-    let backoff =
-        BackoffConfig { init_backoff: Duration::from_millis(25), max_backoff: Duration::from_secs(2), base: 3. };
+pub fn connect(bucket: &str, transport: Transport, vended: &Properties) -> object_store::Result<AmazonS3> {
     let mut builder = AmazonS3Builder::from_env()
         .with_bucket_name(bucket)
-        .with_http_connector(Connector)
-        .with_retry(RetryConfig { backoff, max_retries: 100, retry_timeout: retry_for });
-    // Whoever names an http:// endpoint has already chosen to do without TLS.
+        .with_retry(transport.retry())
+        .with_http_connector(transport);
+    if let Some((key_id, secret_key)) = vended.get("s3.access-key-id").zip(vended.get("s3.secret-access-key")) {
+        let token = vended.get("s3.session-token").map(str::to_owned);
+        let credential = AwsCredential { key_id: key_id.to_owned(), secret_key: secret_key.to_owned(), token };
+        builder = builder.with_credentials(Arc::new(StaticCredentialProvider::new(credential)));
+    }
+    if let Some(endpoint) = vended.get("s3.endpoint") {
+        builder = builder.with_config(AmazonS3ConfigKey::S3Endpoint, endpoint);
+    }
+    if let Some(region) = vended.get("client.region").or(vended.get("s3.region")) {
+        builder = builder.with_region(region);
+    }
     let endpoints = [AmazonS3ConfigKey::Endpoint, AmazonS3ConfigKey::S3Endpoint];
-    if endpoints.iter().filter_map(|key| builder.get_config_value(key)).any(|url| url.starts_with("http://")) {
+    if endpoints.iter().any(|key| is_plain_http(builder.get_config_value(key))) {
         builder = builder.with_allow_http(true);
     }
     builder.build()
-}
-
-#[derive(Debug)]
-struct Connector;
-
-impl HttpConnector for Connector {
-    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let options = options.clone().with_connect_timeout(CONNECT_TIMEOUT).with_timeout_disabled();
-        let reads = ReqwestConnector::default().connect(&options.clone().with_read_timeout(LONGEST_SILENCE))?;
-        let writes = ReqwestConnector::default().connect(&options.with_read_timeout_disabled())?;
-        Ok(HttpClient::new(Clients { reads, writes, upload_bytes_per_s: SLOW_UPLOAD_BYTES_PER_SECOND.into() }))
-    }
-}
-
-#[derive(Debug)]
-struct Clients {
-    reads: HttpClient,
-    writes: HttpClient,
-    /// A write that is slower is given up.
-    upload_bytes_per_s: AtomicU64,
-}
-
-#[async_trait]
-impl HttpService for Clients {
-    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        if request.method().is_safe() {
-            return self.reads.execute(request).await;
-        }
-        let (bytes, started) = (request.body().content_length() as u64, Instant::now());
-        let sending = Duration::from_millis(bytes * 1000 / self.upload_bytes_per_s.load(Relaxed));
-        let answer = tokio::time::timeout(LONGEST_SILENCE + sending, self.writes.execute(request)).await;
-        if bytes >= TELLING_BYTES {
-            let rate = bytes * 1000 / (started.elapsed().as_millis() as u64 + 1) / PATIENCE;
-            self.upload_bytes_per_s
-                .store(rate.clamp(SLOWEST_UPLOAD_BYTES_PER_SECOND, SLOW_UPLOAD_BYTES_PER_SECOND), Relaxed);
-        }
-        answer.map_err(|elapsed| HttpError::new(HttpErrorKind::Timeout, elapsed))?
-    }
 }

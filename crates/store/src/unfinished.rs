@@ -14,7 +14,7 @@ use object_store::signer::{SignedUrlOptions, Signer};
 use object_store::{ClientOptions, Error, Result};
 use serde::Deserialize;
 
-use crate::{Address, RETRY_FOR, Volume, s3};
+use crate::{Address, Properties, RETRY_FOR, Transport, Volume, s3};
 
 /// Is asked of an upload's key, relative to the store.
 type Filter = fn(&Path) -> bool;
@@ -26,7 +26,12 @@ type Filter = fn(&Path) -> bool;
 pub async fn collect_unfinished_uploads(url: &str, cutoff: SystemTime, ours: Filter) -> Result<usize> {
     let address = Address::parse(url).map_err(failed)?;
     match &address.volume {
-        Volume::Bucket(name) => abort_uploads(&s3::connect(name, RETRY_FOR)?, &address.path, cutoff.into(), ours).await,
+        Volume::S3(name) => {
+            let bucket = s3::connect(name, Transport::new(RETRY_FOR), &Properties::default())?;
+            abort_uploads(&bucket, &address.path, cutoff.into(), ours).await
+        }
+        // Azure drops them itself after a week. On Google's cloud a lifecycle rule must.
+        Volume::Azure { .. } | Volume::Gcs(_) => Ok(0),
         Volume::Disk => {
             let staged = StagedFiles { root: format!("/{}", address.path).into(), cutoff, ours };
             tokio::task::spawn_blocking(move || staged.remove_in(&staged.root)).await?.map_err(failed)

@@ -1,12 +1,16 @@
 //! One version of one file of a table, and what its table says about it.
 
 use std::fmt;
+use std::ops::Range;
 use std::sync::Arc;
 
 use datafusion::scalar::ScalarValue;
+use holdfast_store::Address;
 use serde::{Deserialize, Serialize};
 
+use crate::error::Result;
 use crate::schema::TableColumn;
+use crate::storage::parse_address;
 
 /// What tells the pinned contents of a file from any others under the same name.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -21,6 +25,14 @@ pub struct PinnedFile {
     pub url: String,
     pub size: u64,
     pub version: Version,
+    /// As in its [`Address`].
+    pub grant: Option<Arc<str>>,
+}
+
+impl PinnedFile {
+    pub fn address(&self) -> Result<Address> {
+        Ok(Address { grant: self.grant.clone(), ..parse_address(&self.url)? })
+    }
 }
 
 impl fmt::Display for PinnedFile {
@@ -56,6 +68,8 @@ impl DataFile {
 pub enum Delete {
     /// Lists row numbers by data file. `path` is how it spells this one.
     Positions { file: Arc<PinnedFile>, path: Arc<str> },
+    /// These bytes of a Puffin file are a bitmap of so many row numbers.
+    Vector { file: Arc<PinnedFile>, bytes: Range<u64>, rows: u64 },
     /// Lists values of `columns`. Every row that has them is deleted.
     Equality { file: Arc<PinnedFile>, columns: Arc<[TableColumn]> },
 }

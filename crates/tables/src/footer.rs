@@ -25,7 +25,7 @@ use crate::file::{DataFile, PinnedFile, Version};
 use crate::footer_reader::{EncodedFooter, FooterReader};
 use crate::prune::Bounds;
 use crate::schema::{TableColumn, canonical};
-use crate::storage::{Storage, parse_address};
+use crate::storage::Storage;
 
 #[derive(Clone, Debug)]
 pub struct Footers {
@@ -39,6 +39,10 @@ impl Footers {
         let weigh = |_: &PinnedFile, footer: &Arc<Footer>| footer.memory_bytes().try_into().unwrap_or(u32::MAX);
         let cache = Cache::builder().max_capacity(capacity_bytes).weigher(weigh).build();
         Self { reader: FooterReader::new(storage.clone()), storage, cache }
+    }
+
+    pub fn storage(&self) -> &Storage {
+        &self.storage
     }
 
     pub fn has(&self, file: &PinnedFile) -> bool {
@@ -111,7 +115,7 @@ pub enum ColumnOrigin {
 impl Footer {
     pub fn decode(encoded: &EncodedFooter) -> Result<Self> {
         let EncodedFooter { file, e_tag, bytes } = encoded.clone();
-        let address = parse_address(&file.url)?;
+        let address = file.address()?;
         let data_bytes = file.size.saturating_sub((bytes.len() + FOOTER_SIZE) as u64);
         decoding(&encoded.file, || {
             let metadata = ParquetMetaDataReader::decode_metadata(&bytes)?;

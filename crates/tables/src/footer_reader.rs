@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::{Result, corrupt, decoding, overwritten, unsupported};
 use crate::file::{PinnedFile, Version};
-use crate::storage::{Storage, parse_address, same_e_tag};
+use crate::storage::{Storage, same_e_tag};
 
 /// Fewer bytes would not make a request any quicker.
 const LEAST_GUESS_BYTES: u64 = 32 << 10;
@@ -42,7 +42,7 @@ impl FooterReader {
         if file.size < FOOTER_SIZE as u64 {
             return Err(corrupt(file, format!("{} bytes are too few for a Parquet file", file.size)));
         }
-        let address = parse_address(&file.url)?;
+        let address = file.address()?;
         let (tail, found) = self.storage.read_tail(&address, self.guess_bytes.load(Relaxed).min(file.size)).await?;
         let (Some(last), true) = (tail.last_chunk(), found.size == file.size) else { return Err(overwritten(file)) };
         if matches!(&file.version, Version::ETag(pinned) if !same_e_tag(pinned, &found)) {

@@ -14,4 +14,5 @@ pub mod page_index;
 pub mod prune;
 pub mod schema;
 pub mod storage;
+pub mod vended;
 mod wire;

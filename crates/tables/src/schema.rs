@@ -14,6 +14,8 @@ pub struct Identity {
     pub id: Option<i32>,
     /// What it is called in files without ids. `None` if such files cannot be read at all.
     pub names: Option<Vec<String>>,
+    /// Whether those names, which are then in lower case, match in any capitals, as in Hive.
+    pub any_case: bool,
     /// One for each field of a struct, the item of a list, or the entries of a map.
     pub children: Vec<Identity>,
 }
@@ -21,7 +23,7 @@ pub struct Identity {
 impl Identity {
     pub fn by_name(field: &Field) -> Self {
         let children = children(field.data_type()).iter().map(|child| Self::by_name(child)).collect();
-        Self { id: None, names: Some(vec![field.name().clone()]), children }
+        Self { id: None, names: Some(vec![field.name().clone()]), any_case: false, children }
     }
 
     pub fn find(&self, fields: &Fields) -> Option<usize> {
@@ -38,6 +40,7 @@ impl Identity {
     fn fits(&self, field: &Field) -> bool {
         match self.id.and_then(|id| Some((id, field_id(field)?))) {
             Some((wanted, found)) => wanted == found,
+            None if self.any_case => self.names.iter().flatten().any(|name| *name == field.name().to_lowercase()),
             None => self.names.iter().flatten().any(|name| name == field.name()),
         }
     }

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use chrono::{DateTime, Utc};
 use futures::TryStreamExt;
 use holdfast_protocol::{ErrorCode, QueryError};
-use holdfast_store::{Address, Volume};
+use holdfast_store::{Address, Properties, Transport, Volume};
 use object_store::{GetOptions, GetRange, GetResult, GetResultPayload, ListResult, ObjectMeta, ObjectStore};
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -21,6 +21,7 @@ use tokio::time::Instant;
 use crate::error::{Result, from_listing, from_store, internal, overwritten, unsupported};
 use crate::hedge::Hedge;
 use crate::pace::{PERIOD, Pace};
+use crate::vended::{Leases, Vendor};
 
 static RESUMED: AtomicU64 = AtomicU64::new(0);
 
@@ -37,6 +38,7 @@ pub fn parse_address(url: &str) -> Result<Address> {
 #[derive(Clone, Debug)]
 pub struct Storage {
     volumes: Arc<Mutex<HashMap<Volume, Arc<dyn ObjectStore>>>>,
+    leases: Option<Leases>,
     retry_for: Duration,
     reads: Arc<Hedge>,
     listings: Arc<Hedge>,
@@ -46,23 +48,44 @@ pub struct Storage {
 impl Storage {
     pub fn new(retry_for: Duration) -> Self {
         let (volumes, reads, listings, pace) = Default::default();
-        Self { volumes, retry_for, reads, listings, pace }
+        Self { volumes, leases: None, retry_for, reads, listings, pace }
     }
 
-    /// Of the whole volume that the address is on.
-    pub fn store(&self, address: &Address) -> Result<Arc<dyn ObjectStore>> {
+    /// The same, but able to reach addresses that have a grant.
+    pub fn vended_by(self, vendor: Arc<dyn Vendor>) -> Self {
+        Self { leases: Some(Leases::new(vendor, self.retry_for)), ..self }
+    }
+
+    /// Of the whole volume that the address is on. If that has a grant, the client is good only for the next few requests.
+    pub async fn store(&self, address: &Address) -> Result<Arc<dyn ObjectStore>> {
+        match self.grant_of(address)? {
+            Some((leases, grant)) => leases.store(&*leases.current(grant).await?, address),
+            None => self.own_store(address),
+        }
+    }
+
+    fn grant_of<'a>(&'a self, address: &'a Address) -> Result<Option<(&'a Leases, &'a Arc<str>)>> {
+        match (&self.leases, &address.grant) {
+            (None, Some(_)) => Err(internal(format!("nobody can be asked for the credentials of {address}"))),
+            (leases, grant) => Ok(leases.as_ref().zip(grant.as_ref())),
+        }
+    }
+
+    fn own_store(&self, address: &Address) -> Result<Arc<dyn ObjectStore>> {
         let mut volumes = self.volumes.lock();
         if let Some(store) = volumes.get(&address.volume) {
             return Ok(store.clone());
         }
-        let store = holdfast_store::open_volume(&address.volume, self.retry_for).map_err(internal)?;
+        let store =
+            holdfast_store::open_volume(&address.volume, Transport::new(self.retry_for), &Properties::default())
+                .map_err(internal)?;
         volumes.insert(address.volume.clone(), store.clone());
         Ok(store)
     }
 
     /// The files and folders directly in `folder`.
     pub async fn children(&self, folder: &Address) -> Result<ListResult> {
-        let store = self.store(folder)?;
+        let store = self.store(folder).await?;
         let list = || store.list_with_delimiter(Some(&folder.path));
         let listing = if folder.volume == Volume::Disk { list().await } else { self.listings.run(list).await };
         listing.map_err(|error| from_listing(folder, error))
@@ -70,7 +93,12 @@ impl Storage {
 
     /// Every file below `folder`.
     pub async fn descendants(&self, folder: &Address) -> Result<Vec<ObjectMeta>> {
-        self.store(folder)?.list(Some(&folder.path)).try_collect().await.map_err(|error| from_listing(folder, error))
+        self.store(folder)
+            .await?
+            .list(Some(&folder.path))
+            .try_collect()
+            .await
+            .map_err(|error| from_listing(folder, error))
     }
 
     /// All of a file that is never changed once it is written.
@@ -159,10 +187,19 @@ impl Storage {
         is_busy: impl Fn() -> bool,
     ) -> Result<GetResult> {
         let options = GetOptions { range, if_match: e_tag.map(str::to_owned), ..Default::default() };
-        let store = self.store(file)?;
-        let send = || store.get_opts(&file.path, options.clone());
-        let response =
-            if file.volume == Volume::Disk { send().await } else { self.reads.run_unless(is_busy, send).await };
+        let response = match self.grant_of(file)? {
+            None => self.send(&*self.own_store(file)?, file, &options, is_busy).await,
+            Some((leases, grant)) => {
+                let lease = leases.current(grant).await?;
+                match self.send(&*leases.store(&lease, file)?, file, &options, &is_busy).await {
+                    Err(error) if may_have_expired(&error) => {
+                        let lease = leases.replace(grant, Some(&lease), true).await?;
+                        self.send(&*leases.store(&lease, file)?, file, &options, &is_busy).await
+                    }
+                    response => response,
+                }
+            }
+        };
         let response = response.map_err(|error| from_store(file, error))?;
         // Not every service that speaks S3 honours If-Match.
         match e_tag {
@@ -170,6 +207,23 @@ impl Storage {
             _ => Ok(response),
         }
     }
+
+    async fn send(
+        &self,
+        store: &dyn ObjectStore,
+        file: &Address,
+        options: &GetOptions,
+        is_busy: impl Fn() -> bool,
+    ) -> object_store::Result<GetResult> {
+        let send = || store.get_opts(&file.path, options.clone());
+        if file.volume == Volume::Disk { send().await } else { self.reads.run_unless(is_busy, send).await }
+    }
+}
+
+/// S3 answers an expired token with 400, which the library does not tell apart from other failures.
+fn may_have_expired(error: &object_store::Error) -> bool {
+    use object_store::Error::*;
+    matches!(error, PermissionDenied { .. } | Unauthenticated { .. }) || error.to_string().contains("Token")
 }
 
 /// Some services quote an ETag in a listing and not in a header, or the other way round.

@@ -96,6 +96,7 @@ impl Runner {
         data_dir: &DataDir,
         listener: &Listener,
         sending: Throttle,
+        vendor: Arc<dyn holdfast_scan::Vendor>,
     ) -> Result<Self, StartError> {
         let budget = Budget::new(settings);
         let outputs = Outputs::new(data_dir.outputs(), budget.output_bytes);
@@ -149,7 +150,7 @@ impl Runner {
             ),
             ceiling,
             compute: Compute::start(settings.cores.get() as usize, settings.shares).map_err(StartError::Threads)?,
-            scans: Arc::new(ScanReader::new(scanning, disk_cache)),
+            scans: Arc::new(ScanReader::with_vendor(scanning, disk_cache, vendor)),
             runtime: runtime.build().map_err(|error| StartError::DataDir(error.into()))?,
             peer_cache,
             tables: Storage::new(holdfast_store::RETRY_FOR),
@@ -281,7 +282,7 @@ impl Runner {
         memory: MemoryReservation,
     ) -> Result<()> {
         let folder = parse_address(&spec.folder).map_err(external)?;
-        let store = StoreAccess { store: self.tables.store(&folder).map_err(external)?, ..access };
+        let store = StoreAccess { store: self.tables.store(&folder).await.map_err(external)?, ..access };
         let rows = plan.batches.by_ref().map_ok(|routed| routed.batch);
         let files =
             holdfast_write::write(rows, Destination { spec, folder, store, attempt: launch.id }, memory).await?;

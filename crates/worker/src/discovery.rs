@@ -12,6 +12,7 @@ use tokio::sync::{Notify, mpsc};
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
+use crate::credentials::Coordinators;
 use crate::link::{Dialler, LinkEvent};
 use crate::pairing::Pairing;
 
@@ -41,6 +42,8 @@ pub struct Discovery {
     join: Vec<String>,
     /// By address, not by id: whoever answers there says who it is.
     known: BTreeMap<String, Known>,
+    /// For others to read.
+    listed: Coordinators,
     turn: usize,
     failing: bool,
 }
@@ -52,11 +55,12 @@ impl Discovery {
         pairing: Pairing,
         join: &[Url],
         events: mpsc::Sender<LinkEvent>,
+        listed: Coordinators,
     ) -> Self {
         let turn = me.id.number() as usize;
         let dialler = Dialler { me, client, pairing, events, broken: Arc::new(Notify::new()) };
         let join = join.iter().map(|url| url.origin().ascii_serialization()).collect();
-        Self { dialler, join, known: BTreeMap::new(), turn, failing: false }
+        Self { dialler, join, known: BTreeMap::new(), listed, turn, failing: false }
     }
 
     /// Never returns.
@@ -107,5 +111,6 @@ impl Discovery {
                 Known { dialling: tokio::spawn(self.dialler.clone().keep_linked(url.clone(), listed.clone())), listed }
             });
         }
+        *self.listed.lock() = self.known.keys().cloned().collect();
     }
 }

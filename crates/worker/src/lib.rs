@@ -9,6 +9,7 @@ mod cloud;
 mod compression;
 mod compute;
 mod crash;
+mod credentials;
 mod data_dir;
 mod discovery;
 mod driver;
@@ -37,6 +38,7 @@ pub use settings::Settings;
 use tokio::sync::mpsc;
 
 use crate::attempt::Runner;
+use crate::credentials::{CoordinatorVendor, Coordinators};
 use crate::data_dir::DataDir;
 use crate::discovery::Discovery;
 use crate::driver::Driver;
@@ -74,7 +76,9 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
     let cloud = cloud::Watch::start(settings.notice_source, &settings.metadata_url)?;
     let data_dir = DataDir::lock(&settings.data_dir, id).map_err(StartError::DataDir)?;
     let sending = Throttle::new(settings.bandwidth);
-    let runner = Arc::new(Runner::new(id, &settings, &data_dir, &listener, sending.clone())?);
+    let coordinators = Coordinators::default();
+    let vendor = Arc::new(CoordinatorVendor { client: listener.client(), coordinators: coordinators.clone() });
+    let runner = Arc::new(Runner::new(id, &settings, &data_dir, &listener, sending.clone(), vendor)?);
     let metrics = Arc::new(Metrics::new(runner.clone()));
 
     let info = WorkerInfo {
@@ -87,7 +91,7 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
     };
     let (link_sender, link_events) = mpsc::channel(LINK_EVENTS);
     let pairing = Pairing::new(runner.store.store.clone());
-    let discovery = Discovery::new(info.clone(), listener.client(), pairing, &settings.join, link_sender);
+    let discovery = Discovery::new(info.clone(), listener.client(), pairing, &settings.join, link_sender, coordinators);
     let router = notice_routes
         .merge(peers::routes(runner.outputs.clone(), sending.clone()))
         .merge(peers::cache::routes(runner.scans.clone(), sending))

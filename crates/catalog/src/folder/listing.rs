@@ -129,5 +129,5 @@ fn is_hidden(segment: &str) -> bool {
 fn pin(url: String, object: ObjectMeta) -> Result<PinnedFile> {
     let e_tag =
         object.e_tag.ok_or_else(|| unsupported(format!("the store lists {url} without an ETag to pin it by")))?;
-    Ok(PinnedFile { url, size: object.size, version: Version::ETag(e_tag) })
+    Ok(PinnedFile { url, size: object.size, version: Version::ETag(e_tag), grant: None })
 }

@@ -19,12 +19,12 @@ use holdfast_tables::footer::Footer;
 use holdfast_tables::footer_reader::{EncodedFooter, FooterReader};
 use holdfast_tables::storage::Storage;
 use moka::sync::Cache;
-use object_store::{ListResult, ObjectStore};
+use object_store::{ListResult, ObjectMeta, ObjectStore};
 use tokio::sync::{Mutex, Semaphore};
 
 use self::listing::Listing;
 use self::pack::Pack;
-use self::snapshot::FolderSnapshot;
+pub use self::snapshot::FolderSnapshot;
 
 /// Over all tables. Each takes a connection.
 const CONCURRENT_FOOTERS: usize = 256;
@@ -80,10 +80,7 @@ impl Folders {
     pub async fn pin(&self, location: &Address, children: ListResult) -> Result<Arc<FolderSnapshot>> {
         let flat = children.common_prefixes.is_empty();
         let objects = if flat { children.objects } else { self.storage.descendants(location).await? };
-        let Listing { mut files, sink_log } = listing::sort_out(location, objects)?;
-        if !sink_log.is_empty() {
-            files = streaming_sink::committed(&self.storage, location, &sink_log, files).await?;
-        }
+        let files = data_files(&self.storage, location, objects).await?;
         let has_these_files = |snapshot: &Arc<FolderSnapshot>| snapshot.footers().map(|it| &it.file).eq(&files);
         if let Some(latest) = self.latest.get(location).filter(has_these_files) {
             return Ok(latest);
@@ -150,4 +147,10 @@ impl Folders {
         };
         tokio::spawn(read).await.map_err(internal)?
     }
+}
+
+/// Those of the objects below `location` that hold the table's rows.
+pub async fn data_files(storage: &Storage, location: &Address, objects: Vec<ObjectMeta>) -> Result<Vec<PinnedFile>> {
+    let Listing { files, sink_log } = listing::sort_out(location, objects)?;
+    if sink_log.is_empty() { Ok(files) } else { streaming_sink::committed(storage, location, &sink_log, files).await }
 }

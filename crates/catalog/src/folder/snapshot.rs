@@ -66,8 +66,16 @@ impl FolderSnapshot {
         let columns: Vec<_> = (0..).zip(fields).map(column).collect();
         let files =
             footers.into_iter().zip(partitions).map(|(footer, partitions)| File::new(footer, partitions, &columns));
-        let files: Vec<File> = files.collect::<Result<_>>()?;
+        let files = files.collect::<Result<_>>()?;
+        Ok(Self::with_bounds(columns, files))
+    }
 
+    /// Of files whose columns and partitions a metastore has given.
+    pub fn of_files(columns: Vec<TableColumn>, files: Vec<(DataFile, Arc<Footer>)>) -> Self {
+        Self::with_bounds(columns, files.into_iter().map(|(data, footer)| File { footer, data: data.into() }).collect())
+    }
+
+    fn with_bounds(columns: Vec<TableColumn>, files: Vec<File>) -> Self {
         let bound = |column: &TableColumn| {
             let parts: Vec<_> = files.iter().map(|file| file.footer.bounds(&file.data, column)).collect();
             Bounds::concat(column.field.data_type(), &parts)
@@ -78,7 +86,7 @@ impl FolderSnapshot {
         let footers: Vec<&Footer> = files.iter().map(|file| file.footer.as_ref()).collect();
         let estimate = |(column, bounds)| statistics::of_column(column, total, bounds, total, &footers);
         let statistics = statistics::of_table(total, columns.iter().zip(&bounds).map(estimate).collect());
-        Ok(Self { files, columns, rows, bounds, statistics })
+        Self { files, columns, rows, bounds, statistics }
     }
 
     pub fn footers(&self) -> impl Iterator<Item = &Arc<Footer>> {

@@ -71,6 +71,6 @@ impl Spellings {
         let name = self.get(field.name());
         let names = if name.is_exact { vec![field.name().clone()] } else { name.spellings.clone() };
         let children = children(field.data_type()).iter().map(|child| name.within.identity(child)).collect();
-        Identity { id: None, names: Some(names), children }
+        Identity { id: None, names: Some(names), any_case: false, children }
     }
 }

@@ -1,12 +1,13 @@
 //! Which delete files apply to which data files, by partition and by sequence number.
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use holdfast_tables::error::{Result, corrupt, unsupported};
 use holdfast_tables::file::{Delete, PinnedFile};
 use holdfast_tables::schema::TableColumn;
-use iceberg::spec::{DataContentType, PartitionSpec, PrimitiveLiteral};
+use iceberg::spec::{DataContentType, DataFileFormat, PartitionSpec, PrimitiveLiteral};
 
 use super::manifest::{Entry, Partition};
 use super::snapshot::Metadata;
@@ -35,8 +36,13 @@ struct DeleteFile {
     sequence: i64,
     /// An error is raised only for a query that needs the file.
     file: Result<Arc<PinnedFile>>,
-    /// `None` if it deletes by position.
-    columns: Option<Arc<[TableColumn]>>,
+    kind: Kind,
+}
+
+enum Kind {
+    Positions,
+    Vector { bytes: Range<u64>, rows: u64 },
+    Equality(Arc<[TableColumn]>),
 }
 
 #[derive(Default)]
@@ -47,18 +53,23 @@ pub struct DeleteIndex {
 
 impl DeleteIndex {
     pub fn add(&mut self, table: &Metadata, spec: &PartitionSpec, entry: &Entry) -> Result<()> {
-        let (scope, columns) = match (entry.content, &entry.target) {
+        let (scope, kind) = match (entry.content, &entry.target) {
             (DataContentType::Data, _) => {
                 return Err(corrupt(&entry.path, "it is a data file in a manifest of deletes"));
             }
-            (DataContentType::PositionDeletes, Some(path)) => (Scope::File(path.clone()), None),
-            (DataContentType::PositionDeletes, None) => (Scope::partition(spec, entry), None),
+            (DataContentType::PositionDeletes, Some(path)) => match (entry.format, entry.blob.clone()) {
+                (DataFileFormat::Puffin, Some(bytes)) => {
+                    (Scope::File(path.clone()), Kind::Vector { bytes, rows: entry.rows })
+                }
+                _ => (Scope::File(path.clone()), Kind::Positions),
+            },
+            (DataContentType::PositionDeletes, None) => (Scope::partition(spec, entry), Kind::Positions),
             (DataContentType::EqualityDeletes, _) => {
                 let scope = if spec.is_unpartitioned() { Scope::Table } else { Scope::partition(spec, entry) };
-                (scope, Some(self.equality_columns(table, entry)?))
+                (scope, Kind::Equality(self.equality_columns(table, entry)?))
             }
         };
-        let file = DeleteFile { sequence: entry.sequence, file: entry.pin(&table.locator).map(Arc::new), columns };
+        let file = DeleteFile { sequence: entry.sequence, file: entry.pin(&table.locator).map(Arc::new), kind };
         self.by_scope.entry(scope).or_default().push(file);
         Ok(())
     }
@@ -74,18 +85,21 @@ impl DeleteIndex {
             return Ok(Vec::new());
         }
         let scopes = [Scope::File(data.path.clone()), Scope::partition(spec, data), Scope::Table];
+        let candidates = || scopes.iter().filter_map(|scope| self.by_scope.get(scope)).flatten();
+        // A vector has taken in all the position deletes that came before it, and none may follow it.
+        let has_vector = candidates().any(|it| matches!(it.kind, Kind::Vector { .. }) && data.sequence <= it.sequence);
         let mut deletes = Vec::new();
-        for candidate in scopes.iter().filter_map(|scope| self.by_scope.get(scope)).flatten() {
-            // An upsert adds a row and deletes its key in one commit, so equality spares the commit's own rows.
-            match &candidate.columns {
-                Some(columns) if data.sequence < candidate.sequence => {
-                    deletes.push(Delete::Equality { file: candidate.file.clone()?, columns: columns.clone() });
+        for DeleteFile { sequence, file, kind } in candidates().filter(|it| data.sequence <= it.sequence) {
+            deletes.push(match kind {
+                // An upsert adds a row and deletes its key in one commit, so equality spares the commit's own rows.
+                Kind::Equality(_) if data.sequence == *sequence => continue,
+                Kind::Equality(columns) => Delete::Equality { file: file.clone()?, columns: columns.clone() },
+                Kind::Positions if has_vector => continue,
+                Kind::Positions => Delete::Positions { file: file.clone()?, path: data.path.as_str().into() },
+                Kind::Vector { bytes, rows } => {
+                    Delete::Vector { file: file.clone()?, bytes: bytes.clone(), rows: *rows }
                 }
-                None if data.sequence <= candidate.sequence => {
-                    deletes.push(Delete::Positions { file: candidate.file.clone()?, path: data.path.as_str().into() });
-                }
-                _ => {}
-            }
+            });
         }
         Ok(deletes)
     }
@@ -102,7 +116,10 @@ impl DeleteIndex {
         schemas.sort_by_key(|schema| (schema.schema_id() == table.iceberg.current_schema_id(), schema.schema_id()));
         let names = Names::of(&table.iceberg)?;
         let column = |id: &i32| match schemas.iter().rev().find_map(|schema| schema.as_struct().field_by_id(*id)) {
-            Some(field) => types::column(field, &names),
+            Some(field) => match types::column(field, &names) {
+                (column, None) => Ok(column),
+                (_, Some(reason)) => Err(unsupported(format!("{} deletes by a column that has {reason}", entry.path))),
+            },
             None => Err(unsupported(format!(
                 "{} is an equality delete on a nested field, which is not supported",
                 entry.path

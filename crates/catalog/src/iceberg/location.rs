@@ -1,6 +1,7 @@
 //! Finds a table's current metadata without a catalog, and its files from the paths that the metadata gives.
 
 use std::io::Read;
+use std::sync::Arc;
 
 use holdfast_store::{Address, Volume};
 use holdfast_tables::error::{Result, decoding, unsupported};
@@ -8,7 +9,7 @@ use holdfast_tables::storage::{Storage, parse_address};
 use iceberg::spec::TableMetadata;
 use object_store::{ListResult, ObjectMeta};
 
-use super::off_thread;
+use super::{off_thread, parse};
 
 /// The metadata file with the highest version. A `version-hint.text` can only lag behind it, so it is not read.
 pub async fn current_metadata(
@@ -65,7 +66,7 @@ pub async fn read_metadata(storage: &Storage, file: &Address) -> Result<TableMet
             decoding(&file, || flate2::read::GzDecoder::new(bytes.as_ref()).read_to_end(&mut json))?;
             bytes = json.into();
         }
-        decoding(&file, || serde_json::from_slice(&bytes))
+        decoding(&file, || parse::with_any_types(&bytes))
     })
     .await
 }
@@ -76,6 +77,7 @@ pub struct Locator {
     /// Where the table was written and where it is now, if it was moved or copied as a whole.
     moved: Option<(String, String)>,
     on_disk: bool,
+    pub grant: Option<Arc<str>>,
 }
 
 impl Locator {
@@ -84,11 +86,19 @@ impl Locator {
         let own_metadata = format!("{written}metadata/");
         let whole =
             metadata.current_snapshot().is_some_and(|current| current.manifest_list().starts_with(&own_metadata));
-        Self { moved: whole.then(|| (written, format!("{folder}/"))), on_disk: folder.volume == Volume::Disk }
+        Self {
+            moved: whole.then(|| (written, format!("{folder}/"))),
+            on_disk: folder.volume == Volume::Disk,
+            grant: None,
+        }
     }
 
-    pub fn catalogued_at(metadata_location: &str) -> Result<Self> {
-        Ok(Self { moved: None, on_disk: parse_address(metadata_location)?.volume == Volume::Disk })
+    pub fn catalogued_at(metadata_location: &str, grant: Option<Arc<str>>) -> Result<Self> {
+        Ok(Self { moved: None, on_disk: parse_address(metadata_location)?.volume == Volume::Disk, grant })
+    }
+
+    pub fn address(&self, path: &str) -> Result<Address> {
+        Ok(Address { grant: self.grant.clone(), ..parse_address(&self.url(path)?)? })
     }
 
     pub fn url(&self, path: &str) -> Result<String> {
@@ -123,7 +133,7 @@ mod tests {
 
     #[test]
     fn a_table_in_a_bucket_reaches_no_disk() {
-        let locator = Locator::catalogued_at("s3://bucket/t/metadata/v1.metadata.json").unwrap();
+        let locator = Locator::catalogued_at("s3://bucket/t/metadata/v1.metadata.json", None).unwrap();
         assert!(locator.url("s3://other/a.parquet").is_ok());
         assert!(locator.url("/etc/a.parquet").is_err() && locator.url("file:///etc/a.parquet").is_err());
     }

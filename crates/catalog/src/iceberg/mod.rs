@@ -5,8 +5,11 @@
 
 mod avro;
 mod deletes;
+mod history;
 mod location;
 mod manifest;
+pub mod metadata_tables;
+mod parse;
 mod partitions;
 mod snapshot;
 mod statistics;
@@ -22,11 +25,13 @@ use serde_json::value::RawValue;
 use self::location::Locator;
 pub(crate) use self::location::read_metadata;
 use self::manifest::Manifests;
-use self::snapshot::IcebergSnapshot;
+pub use self::snapshot::IcebergSnapshot;
+use self::snapshot::State;
 pub(crate) use self::types::data_type;
+use crate::AsOf;
 use holdfast_tables::error::{Result, decoding, internal};
 use holdfast_tables::footer::Footers;
-use holdfast_tables::storage::{Storage, parse_address};
+use holdfast_tables::storage::Storage;
 
 const SNAPSHOT_CACHE_BYTES: u64 = 128 << 20;
 
@@ -35,6 +40,8 @@ pub struct IcebergTable {
     pub metadata_location: String,
     /// That file's contents, if the metastore sent them along. They may be megabytes, and are parsed only when new.
     pub metadata: Option<Box<RawValue>>,
+    /// Under which name its catalog vends the credentials for its files, if it does.
+    pub grant: Option<Arc<str>>,
 }
 
 impl IcebergTable {
@@ -50,8 +57,17 @@ pub struct Iceberg {
     storage: Storage,
     footers: Footers,
     manifests: Manifests,
-    /// By metadata file and ETag. Which file is current is asked anew for each query.
-    snapshots: Cache<(String, Option<String>), Arc<IcebergSnapshot>>,
+    /// Which metadata file is current is asked anew for each query.
+    snapshots: Cache<Key, Arc<IcebergSnapshot>>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct Key {
+    metadata_file: String,
+    e_tag: Option<String>,
+    grant: Option<Arc<str>>,
+    /// `None` for the current one, which has the table's latest schema and not its own.
+    snapshot: Option<i64>,
 }
 
 impl Iceberg {
@@ -65,30 +81,44 @@ impl Iceberg {
     pub async fn pin_folder(&self, folder: &Address, children: &ListResult) -> Result<Option<Arc<IcebergSnapshot>>> {
         let Some(current) = location::current_metadata(&self.storage, folder, children).await? else { return Ok(None) };
         let file = folder.at(current.location);
+        let key = Key { metadata_file: file.to_string(), e_tag: current.e_tag, ..Key::default() };
         let load = async {
             let metadata = location::read_metadata(&self.storage, &file).await?;
-            IcebergSnapshot::load(self, Locator::found_at(folder, &metadata), metadata).await
+            let locator = Locator::found_at(folder, &metadata);
+            IcebergSnapshot::load(self, key.clone(), locator, State::current(metadata)).await
         };
-        self.cached((file.to_string(), current.e_tag), load).await.map(Some)
+        self.cached(key.clone(), load).await.map(Some)
     }
 
     pub async fn pin_catalogued(&self, table: IcebergTable) -> Result<Arc<IcebergSnapshot>> {
-        let key = (table.metadata_location.clone(), None);
+        let IcebergTable { metadata_location: file, metadata, grant } = table;
+        let key = Key { metadata_file: file.clone(), grant: grant.clone(), ..Key::default() };
         let load = async {
-            let locator = Locator::catalogued_at(&table.metadata_location)?;
-            let IcebergTable { metadata_location: file, metadata } = table;
+            let locator = Locator::catalogued_at(&file, grant)?;
             let metadata = match metadata {
-                Some(json) => off_thread(move || decoding(&file, || serde_json::from_str(json.get()))).await?,
-                None => location::read_metadata(&self.storage, &parse_address(&file)?).await?,
+                Some(json) => {
+                    off_thread(move || decoding(&file, || parse::with_any_types(json.get().as_bytes()))).await?
+                }
+                None => location::read_metadata(&self.storage, &locator.address(&file)?).await?,
             };
-            IcebergSnapshot::load(self, locator, metadata).await
+            IcebergSnapshot::load(self, key.clone(), locator, State::current(metadata)).await
         };
-        self.cached(key, load).await
+        self.cached(key.clone(), load).await
+    }
+
+    /// Another snapshot in the same metadata, with the columns that the table had then.
+    pub async fn as_of(&self, current: &IcebergSnapshot, name: &str, as_of: &AsOf) -> Result<Arc<IcebergSnapshot>> {
+        let table = current.metadata();
+        let snapshot = history::snapshot_as_of(&table.iceberg, name, as_of)?;
+        let schema = decoding(&table.file, || snapshot.schema(&table.iceberg))?;
+        let key = Key { snapshot: Some(snapshot.snapshot_id()), ..current.key().clone() };
+        let state = State { iceberg: table.iceberg.clone(), snapshot: Some(snapshot.clone()), schema };
+        self.cached(key.clone(), IcebergSnapshot::load(self, key, table.locator.clone(), state)).await
     }
 
     async fn cached(
         &self,
-        key: (String, Option<String>),
+        key: Key,
         load: impl Future<Output = Result<IcebergSnapshot>>,
     ) -> Result<Arc<IcebergSnapshot>> {
         self.snapshots.try_get_with(key, async { load.await.map(Arc::new) }).await.map_err(Arc::unwrap_or_clone)

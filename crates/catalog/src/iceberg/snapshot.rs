@@ -13,9 +13,9 @@ use holdfast_tables::error::{Result, corrupt, decoding, unsupported};
 use holdfast_tables::file::{Constant, DataFile};
 use holdfast_tables::prune::{Bounds, Pruner};
 use holdfast_tables::schema::{TableColumn, null};
-use holdfast_tables::storage::parse_address;
 use iceberg::spec::{
-    DataContentType, ManifestContentType, ManifestFile, ManifestList, PartitionSpec, TableMetadata, Transform,
+    DataContentType, ManifestContentType, ManifestFile, ManifestList, PartitionSpec, SchemaRef, SnapshotRef,
+    TableMetadata, Transform,
 };
 use itertools::Itertools;
 use tokio::sync::Semaphore;
@@ -23,8 +23,8 @@ use tokio::sync::Semaphore;
 use super::deletes::DeleteIndex;
 use super::location::Locator;
 use super::manifest::{Entry, Manifest, Manifests, Partition};
-use super::types::{self, Names};
-use super::{Iceberg, off_thread, partitions, statistics};
+use super::types::{self, Names, Refusal};
+use super::{Iceberg, Key, off_thread, partitions, statistics};
 use crate::snapshot::{Pruned, Snapshot};
 
 /// For each scan. Fetches hide the store's latency; parsers are few, so that a huge scan leaves the cores to others.
@@ -36,12 +36,31 @@ const FETCHING_BYTES: i64 = 16 << 20;
 /// Bounds the memory that planning one scan takes. At 256 MiB a file this is 128 TiB.
 const MOST_FILES_IN_A_SCAN: usize = 500_000;
 
+/// One of a table's snapshots, and the schema to read it by.
+pub struct State {
+    pub iceberg: Arc<TableMetadata>,
+    /// `None` for a table that has never had any rows.
+    pub snapshot: Option<SnapshotRef>,
+    pub schema: SchemaRef,
+}
+
+impl State {
+    pub fn current(iceberg: TableMetadata) -> Self {
+        let (snapshot, schema) = (iceberg.current_snapshot().cloned(), iceberg.current_schema().clone());
+        Self { iceberg: Arc::new(iceberg), snapshot, schema }
+    }
+}
+
 /// What is known without reading a manifest.
 #[derive(Debug)]
 pub struct Metadata {
-    pub iceberg: TableMetadata,
+    /// The URL of the file that `iceberg` is from.
+    pub file: String,
+    pub iceberg: Arc<TableMetadata>,
+    pub schema: SchemaRef,
     pub locator: Locator,
     pub columns: Vec<TableColumn>,
+    refusals: Vec<Refusal>,
     pub listed: Vec<ManifestFile>,
     /// For each manifest.
     pub rows: UInt64Array,
@@ -51,27 +70,40 @@ pub struct Metadata {
 
 #[derive(Debug)]
 pub struct IcebergSnapshot {
+    key: Key,
     table: Arc<Metadata>,
     manifests: Manifests,
     statistics: Statistics,
 }
 
 impl IcebergSnapshot {
-    pub async fn load(readers: &Iceberg, locator: Locator, metadata: TableMetadata) -> Result<Self> {
-        let list = match metadata.current_snapshot() {
-            Some(current) => {
-                let url = locator.url(current.manifest_list())?;
-                Some((readers.storage.read(&parse_address(&url)?).await?, url))
+    pub(super) async fn load(readers: &Iceberg, key: Key, locator: Locator, state: State) -> Result<Self> {
+        let list = match &state.snapshot {
+            Some(snapshot) if snapshot.encryption_key_id().is_some() => {
+                return Err(unsupported(format!("{} is encrypted, which is not supported", state.iceberg.location())));
+            }
+            Some(snapshot) => {
+                let address = locator.address(snapshot.manifest_list())?;
+                Some((readers.storage.read(&address).await?, address.to_string()))
             }
             None => None,
         };
+        let file = key.metadata_file.clone();
         let parse = move || {
-            let listed = list.map(|(bytes, url)| parse_list(&bytes, &url, &metadata)).transpose()?.unwrap_or_default();
-            Metadata::new(metadata, locator, listed).map(Arc::new)
+            let listed = list.map(|(bytes, url)| parse_list(&bytes, &url, &state)).transpose()?.unwrap_or_default();
+            Metadata::new(file, state, locator, listed).map(Arc::new)
         };
         let table = off_thread(parse).await?;
         let statistics = statistics::estimate(readers, &table).await;
-        Ok(Self { table, manifests: readers.manifests.clone(), statistics })
+        Ok(Self { key, table, manifests: readers.manifests.clone(), statistics })
+    }
+
+    pub(super) fn key(&self) -> &Key {
+        &self.key
+    }
+
+    pub fn metadata(&self) -> &Metadata {
+        &self.table
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -80,7 +112,7 @@ impl IcebergSnapshot {
     }
 
     /// The manifests at these positions in the list, in order.
-    fn read<'a>(
+    pub(super) fn read<'a>(
         &'a self,
         chosen: Vec<usize>,
         parsers: &'a Semaphore,
@@ -110,6 +142,14 @@ impl Snapshot for IcebergSnapshot {
 
     fn statistics(&self) -> &Statistics {
         &self.statistics
+    }
+
+    fn refusal(&self, column: usize) -> Option<&str> {
+        self.table.refusals[column]
+    }
+
+    fn as_iceberg(&self) -> Option<&IcebergSnapshot> {
+        Some(self)
     }
 
     async fn splits(&self, read: &[usize], pruner: &Pruner) -> Result<Pruned> {
@@ -146,11 +186,11 @@ impl Snapshot for IcebergSnapshot {
     }
 }
 
-fn parse_list(bytes: &[u8], url: &str, metadata: &TableMetadata) -> Result<Vec<ManifestFile>> {
-    let list = decoding(url, || ManifestList::parse_with_version(bytes, metadata.format_version()))?;
+fn parse_list(bytes: &[u8], url: &str, state: &State) -> Result<Vec<ManifestFile>> {
+    let list = decoding(url, || ManifestList::parse_with_version(bytes, state.iceberg.format_version()))?;
     // A list that was cut off after its header would parse as an empty table.
     let files =
-        metadata.current_snapshot().and_then(|current| current.summary().additional_properties.get("total-data-files"));
+        state.snapshot.as_ref().and_then(|snapshot| snapshot.summary().additional_properties.get("total-data-files"));
     match files.filter(|files| list.entries().is_empty() && *files != "0") {
         Some(files) => Err(corrupt(url, format!("it lists no manifests for a snapshot of {files} files"))),
         None => Ok(list.consume_entries().into_iter().collect()),
@@ -158,12 +198,17 @@ fn parse_list(bytes: &[u8], url: &str, metadata: &TableMetadata) -> Result<Vec<M
 }
 
 impl Metadata {
-    fn new(iceberg: TableMetadata, locator: Locator, listed: Vec<ManifestFile>) -> Result<Self> {
-        let (names, fields) = (Names::of(&iceberg)?, iceberg.current_schema().as_struct().fields().to_vec());
-        let columns = fields.iter().map(|field| types::column(field, &names)).collect::<Result<_>>()?;
+    fn new(
+        file: String,
+        State { iceberg, schema, .. }: State,
+        locator: Locator,
+        listed: Vec<ManifestFile>,
+    ) -> Result<Self> {
+        let (names, fields) = (Names::of(&iceberg)?, schema.as_struct().fields().to_vec());
+        let (columns, refusals) = fields.iter().map(|field| types::column(field, &names)).unzip();
         let rows =
             listed.iter().map(|manifest| Some(manifest.added_rows_count? + manifest.existing_rows_count?)).collect();
-        let mut table = Self { iceberg, locator, columns, listed, rows, bounds: Vec::new() };
+        let mut table = Self { file, iceberg, schema, locator, columns, refusals, listed, rows, bounds: Vec::new() };
         for (column, field) in table.columns.iter().zip(fields) {
             let range = |manifest: &ManifestFile| {
                 let summaries = manifest.partitions.as_deref().unwrap_or_default();
@@ -175,7 +220,7 @@ impl Metadata {
         Ok(table)
     }
 
-    fn spec(&self, manifest: &ManifestFile) -> Result<&PartitionSpec> {
+    pub fn spec(&self, manifest: &ManifestFile) -> Result<&PartitionSpec> {
         let spec = self.iceberg.partition_spec_by_id(manifest.partition_spec_id);
         spec.map(Arc::as_ref).ok_or_else(|| corrupt(&manifest.manifest_path, "its partition spec is not in the table"))
     }
@@ -242,7 +287,7 @@ impl Scan {
     }
 
     fn split(&self, spec: &PartitionSpec, entry: &Entry) -> Result<Split> {
-        if entry.content != DataContentType::Data {
+        if entry.content != DataContentType::Data || entry.blob.is_some() {
             return Err(corrupt(&entry.path, "it is a delete file in a manifest of data"));
         }
         let mut constants = Vec::new();

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, TimeUnit};
 use datafusion::scalar::ScalarValue;
-use holdfast_tables::error::{Result, decoding, unsupported};
+use holdfast_tables::error::{Result, decoding};
 use holdfast_tables::schema::{Identity, TableColumn, map_of, null};
 use iceberg::spec::{
     Literal, MappedField, NameMapping, NestedField, PrimitiveLiteral, PrimitiveType, TableMetadata, Type,
@@ -35,47 +35,54 @@ impl Names {
     }
 }
 
-pub fn column(field: &NestedField, names: &Names) -> Result<TableColumn> {
-    let (data_type, identity) = convert(field, names)?;
+/// What a column has that keeps it from being read.
+pub type Refusal = Option<&'static str>;
+
+const NESTED_DEFAULT: &str = "an initial default that is nested, or is for a nested field";
+
+pub fn column(field: &NestedField, names: &Names) -> (TableColumn, Refusal) {
+    let mut refusal = None;
+    let (data_type, identity) = convert(field, names, &mut refusal);
     let default = match &field.initial_default {
         None => Some(null(&data_type)),
         Some(Literal::Primitive(literal)) => scalar(literal, &data_type),
         Some(_) => None,
     };
-    let default = default.ok_or_else(|| unsupported_default(field))?;
-    Ok(TableColumn { field: Field::new(&field.name, data_type, !field.required), identity, key: field.id, default })
+    let refusal = refusal.or(default.is_none().then_some(NESTED_DEFAULT));
+    let default = default.unwrap_or_else(|| null(&data_type));
+    let column = Field::new(&field.name, data_type, !field.required);
+    (TableColumn { field: column, identity, key: field.id, default }, refusal)
 }
 
-fn unsupported_default(field: &NestedField) -> holdfast_protocol::QueryError {
-    unsupported(format!("the Iceberg field {} has a nested initial default, which is not supported", field.name))
-}
-
-fn convert(field: &NestedField, names: &Names) -> Result<(DataType, Identity)> {
-    let nested = |child: &NestedField| match child.initial_default {
-        Some(_) => Err(unsupported_default(child)),
-        None => convert(child, names),
+fn convert(field: &NestedField, names: &Names, refusal: &mut Refusal) -> (DataType, Identity) {
+    let mut nested = |child: &NestedField| {
+        *refusal = refusal.or(child.initial_default.is_some().then_some(NESTED_DEFAULT));
+        convert(child, names, refusal)
     };
     let (data_type, children) = match field.field_type.as_ref() {
         Type::Primitive(primitive) => (data_type(primitive), Vec::new()),
         Type::Struct(record) => {
-            let member =
-                |child: &Arc<NestedField>| nested(child).map(|(kind, id)| (Field::new(&child.name, kind, true), id));
-            let (fields, children): (Vec<_>, _) = record.fields().iter().map(member).collect::<Result<_>>()?;
+            let member = |child: &Arc<NestedField>| {
+                let (kind, identity) = nested(child);
+                (Field::new(&child.name, kind, true), identity)
+            };
+            let (fields, children): (Vec<_>, _) = record.fields().iter().map(member).unzip();
             (DataType::Struct(fields.into()), children)
         }
-        Type::List(list) => nested(&list.element_field).map(|(item, id)| (DataType::new_list(item, true), vec![id]))?,
+        Type::List(list) => {
+            let (item, identity) = nested(&list.element_field);
+            (DataType::new_list(item, true), vec![identity])
+        }
         Type::Map(map) => {
-            let ((key, key_id), (value, value_id)) = (nested(&map.key_field)?, nested(&map.value_field)?);
+            let ((key, key_id), (value, value_id)) = (nested(&map.key_field), nested(&map.value_field));
             (map_of(key, value), vec![Identity { children: vec![key_id, value_id], ..Default::default() }])
         }
         Type::Variant(_) => {
-            return Err(unsupported(format!(
-                "the field {} has Iceberg's variant type, which is not supported",
-                field.name
-            )));
+            *refusal = Some("one of Iceberg's types variant, geometry, geography and unknown");
+            (DataType::BinaryView, Vec::new())
         }
     };
-    Ok((data_type, Identity { id: Some(field.id), names: names.of_field(field.id), children }))
+    (data_type, Identity { id: Some(field.id), names: names.of_field(field.id), any_case: false, children })
 }
 
 pub fn data_type(primitive: &PrimitiveType) -> DataType {

@@ -2,7 +2,11 @@
 //!
 //! A metastore deals in names and pointers, in its own spelling. It never reads a table's files.
 
+mod aws;
 mod folder;
+mod glue;
+mod hive;
+mod options;
 mod rest;
 mod warehouse;
 
@@ -10,10 +14,13 @@ use std::fmt::Debug;
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_store::Address;
 use holdfast_tables::error::{Result, unsupported};
 use holdfast_tables::storage::Storage;
+use holdfast_tables::vended::{Vended, Wanted};
 
+use crate::hive::HiveTable;
 use crate::iceberg::IcebergTable;
 use crate::write::Writable;
 use crate::{CatalogUrl, View};
@@ -43,12 +50,18 @@ pub trait Metastore: Debug + Send + Sync {
     fn writable(&self) -> Option<&dyn Writable> {
         None
     }
+
+    /// For a grant that came with one of its tables, perhaps to another coordinator.
+    async fn credentials(&self, _wanted: &Wanted) -> Result<Vended> {
+        Err(vends_nothing())
+    }
 }
 
 pub enum Definition {
     /// Whatever is in this folder: Parquet files, an Iceberg table, or nothing at all.
     Folder(Address),
     Iceberg(IcebergTable),
+    Hive(Box<HiveTable>),
 }
 
 /// The URL's scheme says which kind it is.
@@ -58,8 +71,15 @@ pub fn open(given: &CatalogUrl, storage: &Storage, store: Option<&Address>) -> R
     }
     Ok(match given.url.split_once("://").map(|(scheme, _)| scheme) {
         Some("http" | "https") => Arc::new(rest::RestCatalog::new(given, storage.clone())?),
+        Some("thrift") => Arc::new(hive::HiveMetastore::new(given)?),
+        Some("glue") => Arc::new(glue::Glue::new(given)?),
         _ => Arc::new(folder::FolderOfTables::new(&given.url, storage.clone(), store)?),
     })
+}
+
+/// Other coordinators may have been set up otherwise, so it is worth asking them.
+fn vends_nothing() -> QueryError {
+    QueryError::new(ErrorCode::CatalogUnavailable, "this coordinator asks that catalog for no credentials")
 }
 
 pub fn refuse_overlap(tables: &Address, store: &Address) -> Result<()> {

@@ -35,7 +35,13 @@ pub fn path(table: &TableMetadata, stem: &str) -> Result<String> {
 
 pub async fn put(storage: &Storage, file: &str, bytes: Bytes) -> Result<()> {
     let address = parse_address(file)?;
-    storage.store(&address)?.put(&address.path, bytes.into()).await.map(drop).map_err(|error| from_store(file, error))
+    storage
+        .store(&address)
+        .await?
+        .put(&address.path, bytes.into())
+        .await
+        .map(drop)
+        .map_err(|error| from_store(file, error))
 }
 
 /// Neighbouring partitions share a manifest, so that a scan can rule most manifests out.

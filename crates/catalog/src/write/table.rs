@@ -198,7 +198,7 @@ impl<'a> TableCommitter<'a> {
 /// A small file that stays behind harms nobody.
 pub(crate) async fn remove(storage: &Storage, file: &str) {
     if let Ok(address) = parse_address(file)
-        && let Ok(store) = storage.store(&address)
+        && let Ok(store) = storage.store(&address).await
         && let Err(error) = store.delete(&address.path).await
     {
         tracing::debug!(%error, file, "could not remove a file that no commit names");

@@ -1,4 +1,4 @@
-//! Answers to the requests of other coordinators, which `membership` makes.
+//! Answers to the requests of other coordinators, which `membership` makes, and to workers that need credentials.
 
 use std::sync::Arc;
 
@@ -7,7 +7,7 @@ use axum::extract::{DefaultBodyLimit, State};
 use axum::http::HeaderMap;
 use axum::routing::{MethodRouter, post};
 use bytes::Bytes;
-use holdfast_net::{ApiError, MAX_BODY_BYTES, Peer};
+use holdfast_net::{ApiError, CREDENTIALS_PATH, MAX_BODY_BYTES, Peer};
 use holdfast_protocol::{ErrorCode, QueryId, codec};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -32,7 +32,13 @@ pub fn router() -> Router<Service> {
             call(async |service: Service, (query, page)| service.driver.reader_at(query, page).await),
         )
         .route(&path(calls::WAIT), call(wait))
+        .route(CREDENTIALS_PATH, post(credentials))
         .layer(DefaultBodyLimit::max(2 * MAX_BODY_BYTES))
+}
+
+async fn credentials(State(service): State<Service>, _: Peer, body: Bytes) -> Result<Bytes, ApiError> {
+    let wanted = codec::decode(&body).map_err(|error| ApiError::new(ErrorCode::BadRequest, error.to_string()))?;
+    Ok(codec::encode(&service.catalogs.credentials(wanted).await))
 }
 
 async fn wait(service: Service, (query, length, page): (QueryId, u32, u64)) -> bool {

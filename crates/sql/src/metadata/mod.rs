@@ -132,7 +132,7 @@ async fn all_schemas(catalogs: &[&str], tables: &dyn Tables) -> Result<Vec<(Stri
     let mut all = Vec::new();
     for catalog in catalogs {
         let schemas = tables.schemas(catalog).await?.into_iter().chain([INFORMATION_SCHEMA.to_owned()]);
-        all.extend(schemas.map(|schema| ((*catalog).to_owned(), schema)));
+        all.extend(schemas.map(|schema| ((*catalog).to_owned(), schema.to_lowercase())).unique());
     }
     Ok(all)
 }
@@ -148,7 +148,11 @@ async fn all_tables(catalogs: &[&str], tables: &dyn Tables) -> Result<Vec<(Table
             let stored =
                 stored.iter().filter(|name| views.binary_search(name).is_err()).map(|name| (name, Kind::Table));
             let names = stored.chain(views.iter().map(|name| (name, Kind::View)));
-            all.extend(names.map(|(name, kind)| (TableName::new(&catalog, &schema, name), kind)));
+            all.extend(
+                names
+                    .map(|(name, kind)| (TableName::new(&catalog, &schema, &name.to_lowercase()), kind))
+                    .unique_by(|(name, _)| name.clone()),
+            );
         }
     }
     Ok(all)

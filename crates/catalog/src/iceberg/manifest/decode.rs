@@ -13,6 +13,7 @@ use iceberg::spec::{
 use super::bounds::BoundsBuilder;
 use super::entry::{Entry, Partition};
 use crate::iceberg::avro::{Block, Codec, Container, Cursor, Shape};
+use crate::iceberg::parse;
 
 // The ids that Iceberg's specification gives to the fields that we need.
 const STATUS: i32 = 0;
@@ -32,6 +33,8 @@ const SPLIT_OFFSETS: i32 = 132;
 const CONTENT: i32 = 134;
 const EQUALITY_IDS: i32 = 135;
 const REFERENCED_FILE: i32 = 143;
+const CONTENT_OFFSET: i32 = 144;
+const CONTENT_SIZE: i32 = 145;
 /// The field of a position delete file that names data files.
 pub const DELETED_PATH: i32 = 2_147_483_546;
 
@@ -43,8 +46,13 @@ const FILE_FIELDS: [(i32, &str); 6] = [
     (KEY_METADATA, "key_metadata"),
     (SPLIT_OFFSETS, "split_offsets"),
 ];
-const FILE_FIELDS_SINCE_V2: [(i32, &str); 3] =
-    [(CONTENT, "content"), (EQUALITY_IDS, "equality_ids"), (REFERENCED_FILE, "referenced_data_file")];
+const FILE_FIELDS_SINCE_V2: [(i32, &str); 5] = [
+    (CONTENT, "content"),
+    (EQUALITY_IDS, "equality_ids"),
+    (REFERENCED_FILE, "referenced_data_file"),
+    (CONTENT_OFFSET, "content_offset"),
+    (CONTENT_SIZE, "content_size_in_bytes"),
+];
 /// Each is an array of pairs. Here is the id of the key too; that of the value follows it.
 const STATISTICS: [(i32, &str, i32); 3] =
     [(NULL_COUNTS, "null_value_counts", 121), (LOWER_BOUNDS, "lower_bounds", 126), (UPPER_BOUNDS, "upper_bounds", 129)];
@@ -79,6 +87,8 @@ struct Fields<'a> {
     split_offsets: Vec<i64>,
     equality_ids: Vec<i32>,
     referenced_file: Option<&'a str>,
+    content_offset: Option<u64>,
+    content_size: Option<u64>,
     least_deleted_path: Option<&'a [u8]>,
     greatest_deleted_path: Option<&'a [u8]>,
 }
@@ -90,7 +100,11 @@ impl Decoder {
         // The library would judge the spec by the rules for making a new one, which a dropped field of version 1 breaks.
         let spec = properties.insert("partition-spec".into(), b"[]".into()).ok_or("it has no partition spec")?;
         let spec: Vec<PartitionField> = serde_json::from_slice(&spec)?;
-        let metadata = ManifestMetadata::parse(&properties)?;
+        let metadata = ManifestMetadata::parse(&properties).or_else(|error| -> Parsed<_> {
+            let schema = properties.get_mut("schema").ok_or(error)?;
+            *schema = parse::with_known_types(schema)?;
+            Ok(ManifestMetadata::parse(&properties)?)
+        })?;
         let is_v1 = metadata.format_version == FormatVersion::V1;
         let partition = want_partition(want_fields(&mut shape, is_v1)?, &spec, &metadata.schema)?;
         let (inherited_sequence, inherited_snapshot) =
@@ -146,6 +160,8 @@ impl Decoder {
             SPLIT_OFFSETS => fields.split_offsets = integers(cursor, shape)?,
             EQUALITY_IDS => fields.equality_ids = integers(cursor, shape)?,
             REFERENCED_FILE => fields.referenced_file = cursor.text(shape)?,
+            CONTENT_OFFSET => fields.content_offset = cursor.integer(shape)?,
+            CONTENT_SIZE => fields.content_size = cursor.integer(shape)?,
             NULL_COUNTS => pairs(cursor, shape, Cursor::integer::<i64>, |column, count| {
                 // Some writers give a negative count for one that they do not know.
                 if let (Some(recorded), Ok(count)) = (bounds.column(column), count.try_into()) {
@@ -178,6 +194,7 @@ impl Decoder {
     fn entry(&self, fields: Fields) -> Parsed<Entry> {
         // Bounds may be cut short, but a shortened upper bound is raised, so equal bounds are a whole path.
         let only_path = fields.least_deleted_path.filter(|path| fields.greatest_deleted_path == Some(path));
+        let blob = fields.content_offset.zip(fields.content_size).filter(|_| fields.referenced_file.is_some());
         Ok(Entry {
             path: fields.path.ok_or("an entry has no path")?.to_owned(),
             content: fields.content.map_or(Ok(DataContentType::Data), DataContentType::try_from)?,
@@ -188,6 +205,7 @@ impl Decoder {
             split_offsets: fields.split_offsets,
             equality_ids: fields.equality_ids,
             target: fields.referenced_file.or(only_path.map(str::from_utf8).transpose()?).map(str::to_owned),
+            blob: blob.map(|(offset, size)| offset..offset.saturating_add(size)),
             format: fields.format.ok_or("an entry has no format")?.parse()?,
             encrypted: fields.key_metadata.is_some_and(|key| !key.is_empty()),
             added_by: fields.snapshot.unwrap_or(self.inherited_snapshot),

@@ -1,5 +1,7 @@
 //! What a manifest says of one file, apart from the bounds of its columns.
 
+use std::ops::Range;
+
 use holdfast_tables::error::{Result, unsupported};
 use holdfast_tables::file::{PinnedFile, Version};
 use iceberg::spec::{DataContentType, DataFileFormat, PrimitiveLiteral};
@@ -22,7 +24,9 @@ pub struct Entry {
     pub equality_ids: Vec<i32>,
     /// The only data file that a position delete file speaks of, if that is known.
     pub target: Option<String>,
-    pub(super) format: DataFileFormat,
+    /// Where in its Puffin file a deletion vector is.
+    pub blob: Option<Range<u64>>,
+    pub format: DataFileFormat,
     pub(super) encrypted: bool,
     pub(super) added_by: i64,
 }
@@ -32,14 +36,15 @@ impl Entry {
     pub fn pin(&self, locator: &Locator) -> Result<PinnedFile> {
         let refuse = |what| Err(unsupported(format!("{} is {what}, which is not supported", self.path)));
         match self.format {
-            DataFileFormat::Puffin => refuse("an Iceberg deletion vector"),
+            DataFileFormat::Puffin if self.blob.is_none() => refuse("a Puffin file that is no deletion vector"),
             DataFileFormat::Avro => refuse("an Iceberg file in the Avro format"),
             DataFileFormat::Orc => refuse("an Iceberg file in the ORC format"),
-            DataFileFormat::Parquet if self.encrypted => refuse("an encrypted Iceberg file"),
-            DataFileFormat::Parquet => Ok(PinnedFile {
+            _ if self.encrypted => refuse("an encrypted Iceberg file"),
+            DataFileFormat::Parquet | DataFileFormat::Puffin => Ok(PinnedFile {
                 url: locator.url(&self.path)?,
                 size: self.size,
                 version: Version::Commit(self.added_by),
+                grant: locator.grant.clone(),
             }),
         }
     }

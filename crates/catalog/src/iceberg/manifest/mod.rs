@@ -23,7 +23,7 @@ use super::{off_thread, types};
 use holdfast_tables::error::{Result, corrupt, decoding, internal, unsupported};
 use holdfast_tables::prune::Bounds;
 use holdfast_tables::schema::TableColumn;
-use holdfast_tables::storage::{Storage, parse_address};
+use holdfast_tables::storage::Storage;
 
 const CACHE_BYTES: u64 = 256 << 20;
 /// A manifest is decoded on several threads, in parts of this size, each of which takes a few milliseconds.
@@ -87,7 +87,7 @@ impl Manifests {
         }
         let key = (url.clone(), listed.added_snapshot_id);
         let load = async {
-            let file = self.storage.read(&parse_address(&url)?).await?;
+            let file = self.storage.read(&locator.address(&listed.manifest_path)?).await?;
             let (name, described) = (url.clone(), listed.clone());
             let (decoder, parts) =
                 off_thread(move || decoding(name, || Decoder::open(&file, &described, PART_BYTES))).await?;

@@ -11,6 +11,8 @@ use serde::Deserialize;
 use tokio::sync::Mutex;
 use url::Url;
 
+use crate::metastore::aws::SigV4;
+
 /// A bearer token.
 const TOKEN_VARIABLE: &str = "ICEBERG_TOKEN";
 /// `client_id:secret`, to be exchanged for tokens.
@@ -20,6 +22,8 @@ pub enum Authenticator {
     Anonymous,
     Token(String),
     OAuth(OAuth),
+    /// For Glue and S3 Tables.
+    SigV4(SigV4),
 }
 
 /// OAuth 2's client credentials flow.
@@ -31,6 +35,7 @@ pub struct OAuth {
 }
 
 impl Authenticator {
+    /// A catalog's own variable, such as `ICEBERG_TOKEN_LAKE`, goes before the common ones, even if it is empty.
     pub fn new(catalog: &str, server: Url, scope: &str) -> Self {
         let own = |name: &str| std::env::var(format!("{name}_{}", catalog.to_uppercase().replace('-', "_"))).ok();
         let found = match [CREDENTIAL_VARIABLE, TOKEN_VARIABLE].map(own) {
@@ -47,6 +52,7 @@ impl Authenticator {
     pub async fn sign(&self, http: &Client, mut request: Request) -> Result<Request> {
         let token = match self {
             Self::Anonymous => return Ok(request),
+            Self::SigV4(signer) => return signer.sign(request).await,
             Self::Token(token) => token.clone(),
             Self::OAuth(oauth) => oauth.token(http).await?,
         };
@@ -65,7 +71,10 @@ impl Authenticator {
     }
 
     pub fn remedy(&self) -> String {
-        format!("check {TOKEN_VARIABLE} or {CREDENTIAL_VARIABLE}")
+        match self {
+            Self::SigV4(_) => "check the coordinator's AWS credentials, signing-name and signing-region".to_owned(),
+            _ => format!("check {TOKEN_VARIABLE} or {CREDENTIAL_VARIABLE}"),
+        }
     }
 }
 

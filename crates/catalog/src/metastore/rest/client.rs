@@ -43,13 +43,26 @@ pub struct Client {
     base: Url,
     warehouse: Option<String>,
     authenticator: Authenticator,
+    asks_for_credentials: bool,
     prefix: OnceCell<Vec<String>>,
 }
 
 impl Client {
     pub fn new(name: &str, base: Url, warehouse: Option<String>, authenticator: Authenticator) -> Result<Self> {
         let http = reqwest::Client::builder().timeout(TIMEOUT).build().map_err(internal)?;
-        Ok(Self { name: name.to_owned(), http, base, warehouse, authenticator, prefix: OnceCell::new() })
+        Ok(Self {
+            name: name.to_owned(),
+            http,
+            base,
+            warehouse,
+            authenticator,
+            asks_for_credentials: false,
+            prefix: OnceCell::new(),
+        })
+    }
+
+    pub fn asking_for_credentials(self, asks_for_credentials: bool) -> Self {
+        Self { asks_for_credentials, ..self }
     }
 
     pub fn name(&self) -> &str {
@@ -100,6 +113,9 @@ impl Client {
 
     async fn send(&self, method: Method, url: Url, query: Query<'_>, json: Option<Bytes>) -> Result<Reply> {
         let mut request = self.http.request(method, url).query(query);
+        if self.asks_for_credentials {
+            request = request.header("x-iceberg-access-delegation", "vended-credentials");
+        }
         if let Some(json) = json {
             request = request.header(CONTENT_TYPE, "application/json").body(json);
         }

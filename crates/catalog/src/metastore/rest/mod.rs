@@ -3,27 +3,46 @@
 mod auth;
 mod client;
 mod commit;
+mod vending;
 mod write;
 
-use std::collections::HashMap;
+use std::sync::Arc;
 
 use async_trait::async_trait;
-use holdfast_tables::error::{Result, unsupported};
+use futures::future::try_join_all;
+use holdfast_protocol::{ErrorCode, QueryError};
+use holdfast_store::Properties;
+use holdfast_tables::error::Result;
 use holdfast_tables::storage::Storage;
+use holdfast_tables::vended::{Vended, Wanted};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
-use url::Url;
+use xxhash_rust::xxh3::xxh3_64;
 
 use self::auth::Authenticator;
 use self::client::Client;
-use super::{Definition, Metastore};
+use self::vending::{Access, StorageCredential, Vending};
+use super::aws::SigV4;
+use super::options::{Options, parse_url};
+use super::{Definition, Metastore, vends_nothing};
 use crate::iceberg::IcebergTable;
 use crate::write::Writable;
 use crate::{CatalogUrl, DEFAULT_SCHEMA, View};
 
 /// What the query of a catalog's URL may hold.
-const OPTIONS: [&str; 4] = ["warehouse", "namespace", "oauth2-server-uri", "scope"];
+const OPTIONS: [&str; 8] = [
+    "warehouse",
+    "namespace",
+    "nested-namespaces",
+    "oauth2-server-uri",
+    "scope",
+    "signing-name",
+    "signing-region",
+    "vended-credentials",
+];
+/// In case a server ignores which parent it was asked about.
+const MOST_LEVELS: usize = 8;
 /// Joins the levels of a namespace within one segment of a path.
 const LEVEL_SEPARATOR: &str = "\u{1f}";
 
@@ -34,6 +53,8 @@ type Namespace = Vec<String>;
 struct LoadedTable {
     metadata_location: String,
     metadata: Box<RawValue>,
+    config: Option<Properties>,
+    storage_credentials: Option<Vec<StorageCredential>>,
 }
 
 #[derive(Deserialize)]
@@ -55,6 +76,9 @@ pub struct RestCatalog {
     storage: Storage,
     /// If set, it is the default schema, and its tables are the only ones.
     namespace: Option<Namespace>,
+    /// Listing those takes a request for each namespace.
+    lists_nested: bool,
+    vending: Option<Vending>,
 }
 
 impl std::fmt::Debug for RestCatalog {
@@ -65,19 +89,42 @@ impl std::fmt::Debug for RestCatalog {
 
 impl RestCatalog {
     pub fn new(given: &CatalogUrl, storage: Storage) -> Result<Self> {
-        let parse = |url: &str| Url::parse(url).map_err(|error| unsupported(format!("a URL is malformed: {error}")));
-        let mut base = parse(&given.url)?;
-        let mut options: HashMap<String, String> = base.query_pairs().into_owned().collect();
-        if let Some(unknown) = options.keys().find(|option| !OPTIONS.contains(&option.as_str())) {
-            return Err(unsupported(format!("the catalog's URL takes {}, not {unknown}", OPTIONS.join(", "))));
-        }
-        base.set_query(None);
-        let own_tokens = format!("{}/v1/oauth/tokens", base.as_str().trim_end_matches('/'));
-        let tokens = parse(options.get("oauth2-server-uri").unwrap_or(&own_tokens))?;
-        let authenticator =
-            Authenticator::new(&given.name, tokens, options.get("scope").map_or("catalog", String::as_str));
-        let client = Client::new(&given.name, base, options.remove("warehouse"), authenticator)?;
-        Ok(Self { client, storage, namespace: options.get("namespace").map(|name| levels(name)) })
+        let (base, options) = Options::split(&given.url, &OPTIONS)?;
+        let authenticator = match options.get("signing-name") {
+            Some(service) => Authenticator::SigV4(SigV4::new(service, options.get("signing-region"))?),
+            None => {
+                let own = format!("{}/v1/oauth/tokens", base.trim_end_matches('/'));
+                let server = parse_url(options.get("oauth2-server-uri").unwrap_or(&own))?;
+                Authenticator::new(&given.name, server, options.get("scope").unwrap_or("catalog"))
+            }
+        };
+        let vends = options.switch("vended-credentials")?.unwrap_or(false);
+        let warehouse = options.get("warehouse").map(str::to_owned);
+        Ok(Self {
+            client: Client::new(&given.name, parse_url(base)?, warehouse, authenticator)?.asking_for_credentials(vends),
+            storage,
+            namespace: options.get("namespace").map(levels),
+            lists_nested: options.switch("nested-namespaces")?.unwrap_or(false),
+            vending: vends.then(Vending::new),
+        })
+    }
+
+    async fn load_table(&self, schema: &str, name: &str) -> Result<Option<(IcebergTable, Option<Vended>)>> {
+        let Some(namespace) = self.namespace_of(schema).filter(|_| is_plain(name)) else { return Ok(None) };
+        let loaded = self.client.get(&["namespaces", &namespace, "tables", name], &[]).await?;
+        Ok(loaded.map(|loaded| self.receive(schema, name, loaded)))
+    }
+
+    /// Keeps the credentials that came with a table. Its grant is named for its folder too, as another table may take its
+    /// name while a query still reads it.
+    fn receive(&self, schema: &str, name: &str, loaded: LoadedTable) -> (IcebergTable, Option<Vended>) {
+        let LoadedTable { metadata_location, metadata, config, storage_credentials } = loaded;
+        let table = IcebergTable { metadata_location, metadata: Some(metadata), grant: None };
+        let Some(vending) = &self.vending else { return (table, None) };
+        let folder = xxh3_64(table.location().map(|folder| folder.to_string()).unwrap_or_default().as_bytes());
+        let grant: Arc<str> = format!("{}/{schema}/{name}/{folder:x}", self.client.name()).into();
+        let vended = vending.note(grant.clone(), Access { config, storage_credentials });
+        (IcebergTable { grant: Some(grant), ..table }, Some(vended))
     }
 
     /// As a segment of a path. It depends on the two names alone, never on which tables exist.
@@ -90,10 +137,11 @@ impl RestCatalog {
         namespace.iter().all(|level| is_plain(level)).then(|| namespace.join(LEVEL_SEPARATOR))
     }
 
-    async fn list<T: DeserializeOwned>(&self, segments: &[&str]) -> Result<Vec<T>> {
+    async fn list<T: DeserializeOwned>(&self, segments: &[&str], parent: Option<&str>) -> Result<Vec<T>> {
         let (mut items, mut token) = (Vec::new(), None::<String>);
         loop {
-            let query: Vec<_> = token.iter().map(|token| ("pageToken", token.as_str())).collect();
+            let query = [("parent", parent), ("pageToken", token.as_deref())];
+            let query: Vec<_> = query.into_iter().filter_map(|(name, value)| Some((name, value?))).collect();
             let Some(page) = self.client.get::<Page<T>>(segments, &query).await? else { return Ok(items) };
             items.extend(page.items.into_iter().flatten());
             token = page.next_page_token.filter(|token| !token.is_empty());
@@ -114,12 +162,20 @@ impl Metastore for RestCatalog {
         if self.namespace.is_some() {
             return Ok(vec![DEFAULT_SCHEMA.to_owned()]);
         }
-        Ok(self.list::<Namespace>(&["namespaces"]).await?.iter().map(|levels| levels.join(".")).collect())
+        let (mut all, mut parents) = (self.list::<Namespace>(&["namespaces"], None).await?, 0);
+        for depth in (1..MOST_LEVELS).filter(|_| self.lists_nested) {
+            let names: Vec<_> = all[parents..].iter().map(|parent| parent.join(LEVEL_SEPARATOR)).collect();
+            let children =
+                try_join_all(names.iter().map(|parent| self.list::<Namespace>(&["namespaces"], Some(parent)))).await?;
+            parents = all.len();
+            all.extend(children.into_iter().flatten().filter(|child| child.len() > depth));
+        }
+        Ok(all.iter().map(|levels| levels.join(".")).collect())
     }
 
     async fn table_names(&self, schema: &str) -> Result<Vec<String>> {
         let Some(namespace) = self.namespace_of(schema) else { return Ok(Vec::new()) };
-        let tables: Vec<Identifier> = self.list(&["namespaces", &namespace, "tables"]).await?;
+        let tables: Vec<Identifier> = self.list(&["namespaces", &namespace, "tables"], None).await?;
         Ok(tables.into_iter().map(|table| table.name).collect())
     }
 
@@ -136,11 +192,27 @@ impl Metastore for RestCatalog {
     }
 
     async fn load(&self, schema: &str, name: &str) -> Result<Option<Definition>> {
-        let Some(namespace) = self.namespace_of(schema).filter(|_| is_plain(name)) else { return Ok(None) };
-        let loaded = self.client.get(&["namespaces", &namespace, "tables", name], &[]).await?;
-        Ok(loaded.map(|LoadedTable { metadata_location, metadata }| {
-            Definition::Iceberg(IcebergTable { metadata_location, metadata: Some(metadata) })
-        }))
+        Ok(self.load_table(schema, name).await?.map(|(table, _)| Definition::Iceberg(table)))
+    }
+
+    async fn credentials(&self, Wanted { grant, was_refused }: &Wanted) -> Result<Vended> {
+        let (Some(vending), [_, schema, name, _]) = (&self.vending, &grant.split('/').collect::<Vec<_>>()[..]) else {
+            return Err(vends_nothing());
+        };
+        let latest = vending.latest(grant).filter(|_| !was_refused);
+        if let Some(vended) = latest.as_ref().filter(|it| it.is_fresh()).and_then(|it| it.remaining()) {
+            return Ok(vended);
+        }
+        let failure = match self.load_table(schema, name).await {
+            Ok(Some((table, Some(vended)))) if table.grant.as_ref() == Some(grant) => return Ok(vended),
+            Err(error) if error.code == ErrorCode::PermissionDenied => return Err(error),
+            Err(error) => error,
+            Ok(_) => {
+                let message = format!("{schema}.{name} was dropped or renamed, so its credentials cannot be renewed");
+                QueryError::new(ErrorCode::SnapshotGone, message)
+            }
+        };
+        latest.and_then(|it| it.remaining()).ok_or(failure)
     }
 }
 

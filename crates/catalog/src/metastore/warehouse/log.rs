@@ -181,7 +181,7 @@ impl Log {
         });
         let bytes = serde_json::to_vec(&Record { receipt, checkpoint }).map_err(internal)?;
         let address = self.address(state.position + 1);
-        match self.storage.store(&address)?.put_opts(&address.path, bytes.into(), PutMode::Create.into()).await {
+        match self.storage.store(&address).await?.put_opts(&address.path, bytes.into(), PutMode::Create.into()).await {
             Ok(_) | Err(object_store::Error::AlreadyExists { .. } | object_store::Error::Precondition { .. }) => Ok(()),
             Err(error) => Err(from_store(address, error)),
         }
@@ -189,7 +189,7 @@ impl Log {
 
     async fn read(&self, position: u64) -> Result<Option<Record>> {
         let address = self.address(position);
-        let bytes = match self.storage.store(&address)?.get(&address.path).await {
+        let bytes = match self.storage.store(&address).await?.get(&address.path).await {
             Ok(object) => object.bytes().await,
             Err(object_store::Error::NotFound { .. }) => return Ok(None),
             Err(error) => Err(error),

@@ -85,7 +85,9 @@ impl Metastore for Warehouse {
     async fn load(&self, schema: &str, name: &str) -> Result<Option<Definition>> {
         let state = self.log.state().await?;
         let table = state.get(schema, name).filter(|pointer| pointer.identity.kind == Kind::Table);
-        Ok(table.map(|it| Definition::Iceberg(IcebergTable { metadata_location: it.metadata.clone(), metadata: None })))
+        Ok(table.map(|it| {
+            Definition::Iceberg(IcebergTable { metadata_location: it.metadata.clone(), metadata: None, grant: None })
+        }))
     }
 
     async fn view_names(&self, schema: &str) -> Result<Vec<String>> {

@@ -67,6 +67,7 @@ fn convert(entry: &ManifestEntry) -> Entry {
         split_offsets: file.split_offsets().unwrap_or_default().to_vec(),
         equality_ids: file.equality_ids().unwrap_or_default(),
         target: file.referenced_data_file().or(least.filter(|_| least == greatest).map(Datum::to_human_string)),
+        blob: None,
         format: file.file_format(),
         encrypted: file.key_metadata().is_some_and(|key| !key.is_empty()),
         added_by: entry.snapshot_id().unwrap_or(SNAPSHOT),

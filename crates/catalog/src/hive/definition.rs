@@ -1,0 +1,125 @@
+//! What a Hive Metastore or Glue says of a table, and whether that is a table that can be read rightly.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use holdfast_tables::error::{Result, unsupported};
+use serde_json::Value;
+
+use super::Partitions;
+use crate::iceberg::IcebergTable;
+use crate::metastore::Definition;
+
+const PARQUET_SERDES: [&str; 2] =
+    ["org.apache.hadoop.hive.ql.io.parquet.serde.ParquetHiveSerDe", "parquet.hive.serde.ParquetHiveSerDe"];
+/// Hudi and symlink tables have the same serde, but choose among their files by input formats of their own.
+const PARQUET_INPUT_FORMATS: [&str; 2] =
+    ["org.apache.hadoop.hive.ql.io.parquet.MapredParquetInputFormat", "parquet.hive.DeprecatedParquetInputFormat"];
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Column {
+    pub name: String,
+    /// In Hive's spelling, such as `array<decimal(5,2)>`.
+    pub type_name: String,
+}
+
+/// Hive's storage descriptor, of a table or of a partition.
+#[derive(Clone, Debug, Default)]
+pub struct Folder {
+    pub location: String,
+    pub input_format: String,
+    pub serde: String,
+    pub serde_parameters: HashMap<String, String>,
+}
+
+pub struct Description {
+    /// With its schema, for errors.
+    pub name: String,
+    pub kind: String,
+    pub parameters: HashMap<String, String>,
+    pub columns: Vec<Column>,
+    pub partition_columns: Vec<Column>,
+    pub folder: Folder,
+}
+
+pub struct HiveTable {
+    pub description: Description,
+    pub partitions: Arc<dyn Partitions>,
+    /// Whether files in folders within a partition's are read. Engines disagree, so `None` refuses such files.
+    pub recursive: Option<bool>,
+}
+
+impl Description {
+    pub fn define(self, partitions: Arc<dyn Partitions>, recursive: Option<bool>) -> Result<Definition> {
+        if self.has("table_type", "iceberg") {
+            let unnamed = || unsupported(format!("the metastore does not say which metadata file {} has", self.name));
+            let metadata_location = self.parameters.get("metadata_location").ok_or_else(unnamed)?.clone();
+            return Ok(Definition::Iceberg(IcebergTable { metadata_location, metadata: None, grant: None }));
+        }
+        match self.refusal() {
+            Some(what) => Err(unsupported(format!("{} is {what}, which is not supported", self.name))),
+            None => {
+                self.folder.check(&self.name)?;
+                Ok(Definition::Hive(Box::new(HiveTable { description: self, partitions, recursive })))
+            }
+        }
+    }
+
+    /// Each of these may look like a folder of Parquet files, and would give wrong rows if it were read as one.
+    fn refusal(&self) -> Option<String> {
+        let parameter = |name: &str| self.parameters.get(name).map(|value| value.to_lowercase());
+        let is_partitioned = !self.partition_columns.is_empty();
+        let spark_format = parameter("spark.sql.sources.provider").filter(|name| name != "hive");
+        let other_format = parameter("table_type").or(spark_format.clone()).filter(|name| name != "parquet");
+        Some(if self.kind.contains("VIEW") {
+            "a view in a Hive Metastore or in Glue".to_owned()
+        } else if let Some(format) = other_format.filter(|name| name != "hive").or(parameter("storage_handler")) {
+            format!("a table in the format {format}")
+        } else if self.has("transactional", "true") {
+            "a transactional Hive table".to_owned()
+        } else if is_partitioned && self.has("projection.enabled", "true") {
+            "a table with Athena's partition projection".to_owned()
+        } else if self.has("parquet.column.index.access", "true") {
+            "a table whose columns are found by their position".to_owned()
+        } else if spark_format.is_some() && self.folder.location.ends_with("__PLACEHOLDER__") {
+            "a table that Spark has described in a way of its own".to_owned()
+        } else if spark_format.is_some() && is_partitioned && !self.has("spark.sql.partitionProvider", "catalog") {
+            "a table whose partitions Spark keeps out of the metastore".to_owned()
+        } else {
+            return None;
+        })
+    }
+
+    fn has(&self, parameter: &str, value: &str) -> bool {
+        self.parameters.get(parameter).is_some_and(|found| found.eq_ignore_ascii_case(value))
+    }
+
+    /// The columns that Spark gives a default in files that lack them. The default is in Spark's own SQL.
+    pub fn columns_with_defaults(&self) -> Vec<String> {
+        const SCHEMA: &str = "spark.sql.sources.schema";
+        let parts = (0..).map_while(|part| self.parameters.get(&format!("{SCHEMA}.part.{part}")));
+        let json: String = self.parameters.get(SCHEMA).into_iter().chain(parts).map(String::as_str).collect();
+        let schema: Value = serde_json::from_str(&json).unwrap_or_default();
+        let fields = schema["fields"].as_array().into_iter().flatten();
+        let with_default = fields.filter(|field| field["metadata"]["EXISTS_DEFAULT"].is_string());
+        with_default.filter_map(|field| field["name"].as_str()).map(str::to_lowercase).collect()
+    }
+}
+
+impl Folder {
+    /// Each partition has a format of its own.
+    pub fn check(&self, name: &str) -> Result<()> {
+        if !PARQUET_SERDES.contains(&&*self.serde) || !PARQUET_INPUT_FORMATS.contains(&&*self.input_format) {
+            let format = self.input_format.rsplit('.').next().unwrap_or_default();
+            return Err(unsupported(format!("{name} is stored as '{format}', and only Parquet is supported")));
+        }
+        if self.serde_parameters.get("parquet.column.index.access").is_some_and(|it| it.eq_ignore_ascii_case("true")) {
+            return Err(unsupported(format!("the columns of {name} are found by position, which is not supported")));
+        }
+        // A relative one would be taken for a folder beside the coordinator.
+        if !self.location.contains(":/") {
+            return Err(unsupported(format!("the location of {name} is no URL: '{}'", self.location)));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,249 @@
+//! A Hive table as one query sees it. Pinning it lists its partitions. A scan, which is also planned before the query is
+//! accepted, lists the files of those that it cannot rule out, and pins each by its ETag.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use arrow::array::UInt64Array;
+use arrow::datatypes::{DataType, Field};
+use async_trait::async_trait;
+use datafusion::common::Statistics;
+use futures::{StreamExt, TryStreamExt, stream};
+use holdfast_protocol::{ErrorCode, QueryError};
+use holdfast_tables::error::{Result, internal, unsupported};
+use holdfast_tables::file::{Constant, DataFile, PinnedFile};
+use holdfast_tables::footer::Footer;
+use holdfast_tables::prune::{Bounds, Pruner};
+use holdfast_tables::schema::{TableColumn, canonical, null};
+use holdfast_tables::storage::parse_address;
+use itertools::Itertools;
+use tokio::sync::Mutex;
+
+use super::{CONCURRENT_READS, Column, Folder, Hive, HiveTable, Partition, types};
+use crate::folder::{self, FolderSnapshot};
+use crate::metastore::refuse_overlap;
+use crate::snapshot::{Pruned, Snapshot};
+use crate::statistics;
+
+/// Bounds the memory that planning one scan takes, since it holds every file's footer.
+const MOST_FILES_IN_A_SCAN: usize = 200_000;
+const SAMPLED_PARTITIONS: usize = 3;
+const SAMPLED_FOOTERS: usize = 6;
+
+type Files = Arc<[PinnedFile]>;
+
+pub struct HiveSnapshot {
+    hive: Hive,
+    table: HiveTable,
+    /// Those of the files, and then those of the partitions.
+    columns: Vec<TableColumn>,
+    refusals: Vec<Option<String>>,
+    /// A table that is not partitioned has one.
+    partitions: Vec<Partition>,
+    /// For each partition.
+    constants: Vec<Vec<Constant>>,
+    /// By partition. None is listed twice, so two scans of the table in one query see the same files.
+    listed: Mutex<HashMap<usize, Files>>,
+    statistics: Statistics,
+}
+
+impl std::fmt::Debug for HiveSnapshot {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "HiveSnapshot({})", self.table.description.name)
+    }
+}
+
+impl HiveSnapshot {
+    pub async fn load(hive: Hive, table: HiveTable) -> Result<Self> {
+        let description = &table.description;
+        let keys = &description.partition_columns;
+        // Glue's crawlers can name a column among both.
+        let is_key = |column: &&Column| keys.iter().any(|key| key.name.eq_ignore_ascii_case(&column.name));
+        let declared = description.columns.iter().filter(|column| !is_key(column)).chain(keys).cloned().collect_vec();
+        let with_defaults = description.columns_with_defaults();
+        let (columns, refusals): (Vec<_>, Vec<_>) =
+            (0..).zip(&declared).map(|(key, declared)| column(key, declared, &with_defaults)).unzip();
+        let partitions = match keys[..] {
+            [] => vec![Partition { name: String::new(), values: Vec::new(), folder: Some(description.folder.clone()) }],
+            _ => table.partitions.list().await?,
+        };
+        let constants =
+            partitions.iter().map(|it| constants(&description.name, it, &columns[columns.len() - keys.len()..]));
+        let constants = constants.try_collect()?;
+
+        let key = (description.folder.location.clone(), declared, partitions.len());
+        let (listed, statistics) = (Mutex::default(), statistics::of_table(0, Vec::new()));
+        let snapshot = Self { hive, table, columns, refusals, partitions, constants, listed, statistics };
+        let statistics = match snapshot.partitions.len() {
+            // A scan will list it anyway.
+            0 | 1 => snapshot.estimate().await,
+            _ => snapshot.hive.estimates.get_with(key, snapshot.estimate()).await,
+        };
+        Ok(Self { statistics, ..snapshot })
+    }
+
+    /// From a few files of a few partitions. What cannot be read is left out; a scan that needs it will say so.
+    async fn estimate(&self) -> Statistics {
+        let (count, picks) = (self.partitions.len(), self.partitions.len().min(SAMPLED_PARTITIONS));
+        let sampled = (0..picks).map(|pick| pick * (count - 1) / (picks - 1).max(1)).collect_vec();
+        let files = self.files(&sampled).await.unwrap_or_default();
+        let bytes = files.iter().map(|file| file.pinned.size as f64).sum::<f64>() * count as f64 / picks.max(1) as f64;
+        let step = files.len().div_ceil(SAMPLED_FOOTERS).max(1);
+        let sample = self.with_footers(files.into_iter().step_by(step).collect()).await.unwrap_or_default();
+        let footers = sample.iter().map(|(_, footer)| footer.as_ref()).collect_vec();
+        let sampled_rows: u64 = footers.iter().flat_map(|footer| &footer.row_groups).map(|group| group.rows).sum();
+        let sampled_bytes: u64 = footers.iter().map(|footer| footer.file.size).sum();
+        let rows = (bytes * sampled_rows as f64 / sampled_bytes.max(1) as f64) as u64;
+        let estimate = |column: &TableColumn| match self.partition_bounds(column) {
+            Some(bounds) => statistics::of_column(column, rows, &bounds, count as u64, &[]),
+            None => {
+                let parts = sample.iter().map(|(file, footer)| footer.bounds(file, column)).collect_vec();
+                let bounds = Bounds::concat(column.field.data_type(), &parts);
+                statistics::of_column(column, rows, &bounds, sampled_rows, &footers)
+            }
+        };
+        statistics::of_table(rows, self.columns.iter().map(estimate).collect())
+    }
+
+    /// As if each partition had one row. `None` for a column of the files.
+    fn partition_bounds(&self, column: &TableColumn) -> Option<Bounds> {
+        let first = self.columns.len() - self.table.description.partition_columns.len();
+        let position = (column.key as usize).checked_sub(first)?;
+        let ranges = self.constants.iter().map(|constants| &constants[position].value);
+        let ranges = ranges.map(|value| (Some(value.clone()), Some(value.clone()), Some(value.is_null().into())));
+        let data_type = column.field.data_type();
+        // A NaN is no bound.
+        (!data_type.is_floating()).then(|| Bounds::from_scalars(data_type, ranges.collect()))
+    }
+
+    async fn files(&self, partitions: &[usize]) -> Result<Vec<DataFile>> {
+        let mut listed = self.listed.lock().await;
+        let missing = partitions.iter().copied().filter(|position| !listed.contains_key(position)).collect_vec();
+        let wanted = missing.iter().map(|position| &self.partitions[*position]).collect_vec();
+        let folders = match wanted.iter().all(|partition| partition.folder.is_some()) {
+            true => wanted.iter().map(|partition| partition.folder.clone()).collect(),
+            false => self.table.partitions.folders(&wanted).await?,
+        };
+        let listings = missing.into_iter().zip(folders).map(|(position, folder)| self.list(position, folder));
+        let mut listings = stream::iter(listings.collect_vec()).buffer_unordered(CONCURRENT_READS);
+        let mut count = 0;
+        while let Some((position, files)) = listings.try_next().await? {
+            count += files.len();
+            if count > MOST_FILES_IN_A_SCAN {
+                let (name, remedy) = (&self.table.description.name, "filter on its partition columns");
+                return Err(unsupported(format!(
+                    "a scan may read at most {MOST_FILES_IN_A_SCAN} files of {name}; {remedy}"
+                )));
+            }
+            listed.insert(position, files);
+        }
+        let files = partitions.iter().flat_map(|position| listed[position].iter().map(move |file| (file, position)));
+        let data = |(file, position): (&PinnedFile, &usize)| DataFile {
+            pinned: file.clone(),
+            constants: self.constants[*position].clone(),
+            deletes: Vec::new(),
+        };
+        Ok(files.map(data).collect())
+    }
+
+    async fn list(&self, position: usize, folder: Option<Folder>) -> Result<(usize, Files)> {
+        let name = match &*self.partitions[position].name {
+            "" => self.table.description.name.clone(),
+            partition => format!("the partition {partition} of {}", self.table.description.name),
+        };
+        let dropped =
+            || QueryError::new(ErrorCode::SnapshotGone, format!("{name} was dropped as the query was planned"));
+        let folder = folder.ok_or_else(dropped)?;
+        folder.check(&name)?;
+        let location = parse_address(&folder.location)?;
+        self.hive.store.iter().try_for_each(|store| refuse_overlap(&location, store))?;
+        let (storage, _turn) = (self.hive.footers.storage(), self.hive.reads.acquire().await);
+        let objects = match self.table.recursive {
+            Some(false) => storage.children(&location).await?.objects,
+            _ => storage.descendants(&location).await?,
+        };
+        let files = folder::data_files(storage, &location, objects).await?;
+        let own = location.to_string().trim_end_matches('/').len() + 1;
+        match files.iter().find(|file| self.table.recursive.is_none() && file.url[own..].contains('/')) {
+            Some(file) => Err(unsupported(format!(
+                "{file} is in a folder within {name}, which some engines read and some pass over; \
+                 add recursive-directories=true or false to the catalog's URL"
+            ))),
+            None => Ok((position, files.into())),
+        }
+    }
+
+    async fn with_footers(&self, files: Vec<DataFile>) -> Result<Vec<(DataFile, Arc<Footer>)>> {
+        let read = async |file: DataFile| {
+            let _turn = self.hive.reads.acquire().await;
+            let footer = self.hive.footers.get(&file.pinned).await?;
+            Ok((file, footer))
+        };
+        stream::iter(files.into_iter().map(read).collect_vec()).buffered(CONCURRENT_READS).try_collect().await
+    }
+}
+
+#[async_trait]
+impl Snapshot for HiveSnapshot {
+    fn columns(&self) -> &[TableColumn] {
+        &self.columns
+    }
+
+    fn statistics(&self) -> &Statistics {
+        &self.statistics
+    }
+
+    fn refusal(&self, column: usize) -> Option<&str> {
+        self.refusals[column].as_deref()
+    }
+
+    async fn splits(&self, read: &[usize], pruner: &Pruner) -> Result<Pruned> {
+        let (columns, count) = (read.iter().map(|it| self.columns[*it].clone()).collect_vec(), self.partitions.len());
+        let keep = pruner.keep(&UInt64Array::from_value(1, count), |position| {
+            let column = &columns[position];
+            self.partition_bounds(column).unwrap_or_else(|| Bounds::unknown(column.field.data_type(), count))
+        });
+        let files =
+            self.with_footers(self.files(&keep.into_iter().positions(|keep| keep).collect_vec()).await?).await?;
+        let build = move || {
+            let schemas = files.iter().dedup_by(|(_, a), (_, b)| a.fields() == b.fields());
+            schemas.cartesian_product(&columns).try_for_each(|((file, footer), column)| check(file, footer, column))?;
+            Ok::<_, QueryError>(FolderSnapshot::of_files(columns, files))
+        };
+        let scanned = tokio::task::spawn_blocking(build).await.map_err(internal)??;
+        scanned.splits(&(0..read.len()).collect_vec(), pruner).await
+    }
+}
+
+fn column(key: i32, declared: &Column, with_defaults: &[String]) -> (TableColumn, Option<String>) {
+    let (name, data_type) = (declared.name.to_lowercase(), types::parse(&declared.type_name));
+    let refusal = match data_type {
+        None => Some(format!("Hive's type {}", declared.type_name)),
+        Some(_) => with_defaults.contains(&name).then(|| "a default of Spark's".to_owned()),
+    };
+    let field = Field::new(name, data_type.unwrap_or(DataType::Utf8View), true);
+    (TableColumn { identity: types::identity(&field), key, default: null(field.data_type()), field }, refusal)
+}
+
+fn constants(table: &str, partition: &Partition, columns: &[TableColumn]) -> Result<Vec<Constant>> {
+    let misfit = || unsupported(format!("the partition {} of {table} does not fit its columns' types", partition.name));
+    let constant = |(column, text): (&TableColumn, &String)| {
+        Some(Constant { column: column.key, value: types::partition_value(text, column.field.data_type())? })
+    };
+    let constants: Option<Vec<_>> = columns.iter().zip(&partition.values).map(constant).collect();
+    constants.filter(|_| partition.values.len() == columns.len()).ok_or_else(misfit)
+}
+
+fn check(file: &DataFile, footer: &Footer, column: &TableColumn) -> Result<()> {
+    let (name, declared) = (column.field.name(), column.field.data_type());
+    let Some(stored) = column.identity.find(footer.fields()).filter(|_| file.constant(column).is_none()) else {
+        return Ok(());
+    };
+    let stored = canonical(footer.fields()[stored].data_type());
+    let reason = column.identity.ambiguity(footer.fields()).or_else(|| {
+        (!types::fits(&stored, declared)).then(|| format!("it is {stored} there, and {declared} in the metastore"))
+    });
+    reason.map_or(Ok(()), |reason| {
+        Err(unsupported(format!("cannot read the column {name} of {}: {reason}", file.pinned)))
+    })
+}

@@ -1,0 +1,209 @@
+//! AWS Glue's Data Catalog, which has the same kinds of table as a Hive Metastore.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use holdfast_protocol::{ErrorCode, QueryError};
+use holdfast_retry::Backoff;
+use holdfast_tables::error::{Result, internal};
+use reqwest::StatusCode;
+use reqwest::header::CONTENT_TYPE;
+use serde_json::{Value, json};
+use url::Url;
+
+use super::aws::SigV4;
+use super::options::{Options, parse_url};
+use super::{Definition, Metastore};
+use crate::CatalogUrl;
+use crate::hive::{Column, Description, Folder, Partition, Partitions};
+
+const TIMEOUT: Duration = Duration::from_secs(10);
+/// Glue throttles readily.
+const BACKOFF: Backoff = Backoff::from_millis(200, 1600);
+const RETRIES: usize = 3;
+const PARTITIONS_PER_PAGE: usize = 1_000;
+
+#[derive(Debug)]
+pub struct Glue {
+    client: Arc<Client>,
+    recursive: Option<bool>,
+}
+
+impl Glue {
+    /// `glue://REGION`, or `glue://` for the node's own.
+    pub fn new(given: &CatalogUrl) -> Result<Self> {
+        let (base, options) = Options::split(&given.url, &["catalog-id", "endpoint", "recursive-directories"])?;
+        let region = base.trim_start_matches("glue://").trim_end_matches('/');
+        let signer = SigV4::new("glue", Some(region).filter(|region| !region.is_empty()))?;
+        let endpoint = options.get("endpoint").map(str::to_owned).or(std::env::var("AWS_ENDPOINT_URL_GLUE").ok());
+        let client = Client {
+            name: given.name.clone(),
+            http: reqwest::Client::builder().timeout(TIMEOUT).build().map_err(internal)?,
+            endpoint: parse_url(&endpoint.unwrap_or(format!("https://glue.{}.amazonaws.com", signer.region())))?,
+            catalog_id: options.get("catalog-id").map(str::to_owned),
+            signer,
+        };
+        Ok(Self { client: Arc::new(client), recursive: options.switch("recursive-directories")? })
+    }
+}
+
+#[async_trait]
+impl Metastore for Glue {
+    fn kind(&self) -> &'static str {
+        "hive"
+    }
+
+    async fn schemas(&self) -> Result<Vec<String>> {
+        let names = self.client.pages("GetDatabases", json!({}), "DatabaseList", |it| text(&it["Name"])).await?;
+        Ok(names.unwrap_or_default())
+    }
+
+    async fn table_names(&self, schema: &str) -> Result<Vec<String>> {
+        let request = json!({ "DatabaseName": schema });
+        Ok(self.client.pages("GetTables", request, "TableList", |it| text(&it["Name"])).await?.unwrap_or_default())
+    }
+
+    async fn load(&self, schema: &str, name: &str) -> Result<Option<Definition>> {
+        let request = json!({ "DatabaseName": schema, "Name": name });
+        let Some(reply) = self.client.call("GetTable", request).await? else { return Ok(None) };
+        let table = &reply["Table"];
+        let description = Description {
+            name: format!("{schema}.{name}"),
+            kind: text(&table["TableType"]),
+            parameters: properties(&table["Parameters"]),
+            columns: columns(&table["StorageDescriptor"]["Columns"]),
+            partition_columns: columns(&table["PartitionKeys"]),
+            folder: folder(&table["StorageDescriptor"]),
+        };
+        let partitions = OfTable { client: self.client.clone(), schema: schema.to_owned(), name: name.to_owned() };
+        description.define(Arc::new(partitions), self.recursive).map(Some)
+    }
+}
+
+struct OfTable {
+    client: Arc<Client>,
+    schema: String,
+    name: String,
+}
+
+#[async_trait]
+impl Partitions for OfTable {
+    async fn list(&self) -> Result<Vec<Partition>> {
+        let Self { client, schema, name } = self;
+        let request = json!({
+            "DatabaseName": schema, "TableName": name, "ExcludeColumnSchema": true, "MaxResults": PARTITIONS_PER_PAGE,
+        });
+        let partition = |it: &Value| {
+            let values: Vec<_> = items(&it["Values"]).iter().map(text).collect();
+            Partition {
+                name: format!("({})", values.join(", ")),
+                values,
+                folder: Some(folder(&it["StorageDescriptor"])),
+            }
+        };
+        let dropped = || QueryError::new(ErrorCode::SnapshotGone, format!("{schema}.{name} has just been dropped"));
+        client.pages("GetPartitions", request, "Partitions", partition).await?.ok_or_else(dropped)
+    }
+}
+
+struct Client {
+    /// The catalog's, for errors.
+    name: String,
+    http: reqwest::Client,
+    endpoint: Url,
+    catalog_id: Option<String>,
+    signer: SigV4,
+}
+
+impl std::fmt::Debug for Client {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(&self.name)
+    }
+}
+
+impl Client {
+    async fn pages<T>(
+        &self,
+        action: &str,
+        mut request: Value,
+        member: &str,
+        read: impl Fn(&Value) -> T,
+    ) -> Result<Option<Vec<T>>> {
+        let mut all = Vec::new();
+        while let Some(page) = self.call(action, request.clone()).await? {
+            all.extend(items(&page[member]).iter().map(&read));
+            match page["NextToken"].as_str().filter(|token| !token.is_empty()) {
+                Some(token) => request["NextToken"] = token.into(),
+                None => return Ok(Some(all)),
+            }
+        }
+        Ok(None)
+    }
+
+    /// `None` if there is no such thing.
+    async fn call(&self, action: &str, mut request: Value) -> Result<Option<Value>> {
+        if let Some(id) = &self.catalog_id {
+            request["CatalogId"] = id.as_str().into();
+        }
+        let mut pauses = BACKOFF.pauses().take(RETRIES);
+        loop {
+            match (self.send(action, &request).await, pauses.next()) {
+                (Err(error), Some(pause)) if error.code.retryable() => tokio::time::sleep(pause).await,
+                (outcome, _) => return outcome,
+            }
+        }
+    }
+
+    async fn send(&self, action: &str, body: &Value) -> Result<Option<Value>> {
+        let fail = |code, reason: &str| QueryError::new(code, format!("cannot use Glue for {}: {reason}", self.name));
+        let unavailable = |error: reqwest::Error| fail(ErrorCode::CatalogUnavailable, &error.to_string());
+        let request = self.http.post(self.endpoint.clone()).header("x-amz-target", format!("AWSGlue.{action}"));
+        let request = request.header(CONTENT_TYPE, "application/x-amz-json-1.1").body(body.to_string());
+        let request = self.signer.sign(request.build().map_err(internal)?).await?;
+        let response = self.http.execute(request).await.map_err(unavailable)?;
+        let status = response.status();
+        if status.is_success() {
+            return response.json().await.map(Some).map_err(unavailable);
+        }
+        // Its message is left out, since that of a bad signature quotes the session's token.
+        let kind = text(&response.json::<Value>().await.unwrap_or_default()["__type"]);
+        let kind = kind.rsplit('#').next().unwrap_or_default();
+        let is_refusal = ["AccessDenied", "Signature", "UnrecognizedClient"].iter().any(|word| kind.contains(word));
+        match kind {
+            "EntityNotFoundException" => Ok(None),
+            // A name that it finds malformed is not the name of one of its tables.
+            "ValidationException" if action != "GetPartitions" => Ok(None),
+            _ if is_refusal || status == StatusCode::FORBIDDEN => {
+                Err(fail(ErrorCode::PermissionDenied, &format!("it refuses {action} with {status} {kind}")))
+            }
+            _ => Err(fail(ErrorCode::CatalogUnavailable, &format!("it answers {action} with {status} {kind}"))),
+        }
+    }
+}
+
+fn text(value: &Value) -> String {
+    value.as_str().unwrap_or_default().to_owned()
+}
+
+fn items(value: &Value) -> &[Value] {
+    value.as_array().map_or(&[], Vec::as_slice)
+}
+
+fn properties(value: &Value) -> HashMap<String, String> {
+    value.as_object().into_iter().flatten().map(|(name, value)| (name.clone(), text(value))).collect()
+}
+
+fn columns(list: &Value) -> Vec<Column> {
+    items(list).iter().map(|it| Column { name: text(&it["Name"]), type_name: text(&it["Type"]) }).collect()
+}
+
+fn folder(descriptor: &Value) -> Folder {
+    Folder {
+        location: text(&descriptor["Location"]),
+        input_format: text(&descriptor["InputFormat"]),
+        serde: text(&descriptor["SerdeInfo"]["SerializationLibrary"]),
+        serde_parameters: properties(&descriptor["SerdeInfo"]["Parameters"]),
+    }
+}

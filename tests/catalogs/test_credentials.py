@@ -1,0 +1,85 @@
+"""Signing in to SeaweedFS's REST catalog, and reading with nothing but the credentials that it vends."""
+
+import contextlib
+import re
+from pathlib import Path
+
+import pyarrow as pa
+import pytest
+import zstandard
+
+from harness import QueryFailed, wait_until
+from harness.cluster import DISTRIBUTE
+from harness.services.s3 import CREDENTIALS, S3
+from harness.services.store_proxy import StoreProxy
+from harness.tables.iceberg import NAMESPACE, data_files, rest_catalog
+
+TABLE = f"lake.{NAMESPACE}.t"
+# Nodes must not find the keys of whoever runs the tests.
+NO_KEYS = {"AWS_ACCESS_KEY_ID": "nobody", "AWS_SECRET_ACCESS_KEY": "nothing"}
+
+
+def write_table(catalog, files: int):
+    table = catalog.create_table(f"{NAMESPACE}.t", pa.schema({"id": pa.int64()}))
+    for first in range(0, files * 100, 100):
+        table.append(pa.table({"id": range(first, first + 100)}))
+    return table
+
+
+def everything_in(folder: Path) -> list[bytes]:
+    """Each file, and whatever Zstandard frames it holds."""
+    found = []
+    for file in folder.rglob("*"):
+        with contextlib.suppress(OSError):
+            found.append(contents := file.read_bytes())
+            for frame in re.finditer(re.escape(zstandard.FRAME_HEADER), contents):
+                found.append(zstandard.ZstdDecompressor().decompressobj().decompress(contents[frame.start() :]))
+    return found
+
+
+def test_each_catalog_signs_in_in_its_own_way(new_cluster, s3):
+    catalog, url, env = rest_catalog(s3)
+    write_table(catalog, 1)
+    ways = {"oauth": "", "signed": "&signing-name=s3", "wrong": "", "nameless": ""}
+    env |= s3.env | {"ICEBERG_CREDENTIAL_WRONG": "holdfast:wrong", "ICEBERG_CREDENTIAL_NAMELESS": ""}
+    catalogs = {"catalog": [f"{name}={url}{options}" for name, options in ways.items()]}
+    client = new_cluster(None, env=env, coordinator=catalogs).start(workers=1).client()
+    forger = new_cluster(None, env=env | {"AWS_SECRET_ACCESS_KEY": "wrong"}, coordinator=catalogs).start(workers=0)
+
+    for name in ("oauth", "signed"):
+        assert client.query(f"SELECT count(*) FROM {name}.{NAMESPACE}.t").rows == [(100,)]
+    for asker, name in [(client, "wrong"), (client, "nameless"), (forger.client(), "signed")]:
+        with pytest.raises(QueryFailed, match=f"PERMISSION_DENIED: cannot use the Iceberg catalog {name}"):
+            asker.query(f"SELECT count(*) FROM {name}.{NAMESPACE}.t")
+
+
+def test_vended_credentials_are_renewed_through_a_takeover_and_written_nowhere(new_cluster, tmp_path, history):
+    with S3(tmp_path / "s3") as s3, StoreProxy(tmp_path, s3.endpoint) as proxy:
+        catalog, url, env = rest_catalog(s3)
+        held = data_files(write_table(catalog, 8))[3].file_path.rsplit("/", 1)[1]
+        s3.vend_credentials(proxy.endpoint)
+        catalogs = [f"lake={url}&vended-credentials=true", f"unvended={url}"]
+        settings = DISTRIBUTE | {"split_bytes": 1, "catalog": catalogs}
+        cluster = new_cluster(None, env=proxy.env | NO_KEYS | env, worker_env=NO_KEYS, coordinator=settings).start(2, 2)
+        client = cluster.client(history=history)
+        with pytest.raises(QueryFailed, match="the store refuses access"):
+            client.query(f"SELECT sum(id) FROM unvended.{NAMESPACE}.t")
+        plan = client.query(f"EXPLAIN VERBOSE SELECT * FROM {TABLE}").rows
+
+        proxy.hold(held)
+        id = client.submit(f"SELECT id % 2, sum(id) FROM {TABLE} GROUP BY 1")["id"]
+        wait_until(lambda: proxy.count("held"), "the scan to reach the held file")
+        owner, written = client.status(id)["owner"], everything_in(cluster.folder)
+        assert any(b"lake/tables/t/" in contents for contents in written), "the search sees into the plan"
+        s3.vend_credentials(proxy.endpoint)
+        cluster.node(owner).kill()
+        cluster.workers[0].kill()
+        cluster.add_worker()
+        client.wait_for(id, lambda status: status["owner"] != owner, "a takeover")
+        proxy.release()
+        assert sorted(client.result(id).rows) == [(0, sum(range(0, 800, 2))), (1, sum(range(1, 800, 2)))]
+
+        written += [*everything_in(cluster.folder), str(plan).encode()]
+        # Every session token of this service is a JWT, and they all begin alike.
+        secrets = [b"eyJhbGciOi", CREDENTIALS["AWS_SECRET_ACCESS_KEY"].encode()]
+        assert not any(secret in contents for secret in secrets for contents in written)

@@ -1,0 +1,148 @@
+"""Tables in a real Hive Metastore, written by a real Spark and a real Trino, and compared with Trino's reading."""
+
+import re
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+pytestmark = pytest.mark.xdist_group("lakehouse")
+
+
+def files_scanned(house, sql: str) -> int:
+    return int(re.search(r"files=(\d+)", str(house.holdfast(f"EXPLAIN {sql}")))[1])
+
+
+def external(house, name: str, columns: str, folder, files: dict[str, dict], more: str = "") -> str:
+    for path, rows in files.items():
+        (folder / path).parent.mkdir(parents=True, exist_ok=True)
+        pq.write_table(pa.table(rows), folder / path)
+    house.spark(f"CREATE EXTERNAL TABLE db.{name} ({columns}) STORED AS PARQUET LOCATION 'file://{folder}' {more}")
+    return f"metastore.db.{name}"
+
+
+def test_sparks_types_and_awkward_partition_values(lakehouse):
+    lakehouse.spark(
+        """CREATE TABLE db.typed (Id bigint, tiny tinyint, ratio float, price decimal(9, 2), huge decimal(30, 4),
+           seen timestamp, born date, raw binary, code varchar(5), tags array<string>, sizes map<string, int>,
+           Place struct<City: string, zip: int>, mode string, day date, n int)
+           USING parquet PARTITIONED BY (mode, day, n)""",
+        """INSERT INTO db.typed SELECT id, -id, id / 8, id / 4, id * 1e20, TIMESTAMP '9999-12-31 01:02:03.456789',
+           DATE '1600-02-29', X'00ff', 'ab ', array('a', NULL), map('k', id), named_struct('City', 'c', 'zip', id),
+           array('air', 'a/b=c', '50% é', 'x:y #z', '007', 'NULL', '', NULL, 'AIR', 'a+b')[id % 10],
+           if(id % 7 = 0, NULL, DATE '2024-01-01' + CAST(id % 2 AS int)), -1 FROM range(20)""",
+    )
+    table = "metastore.db.typed"
+    filters = [
+        "true",
+        "mode IS NULL",
+        "mode = 'a/b=c'",
+        "mode = '007'",
+        "mode = 'NULL'",
+        "mode <> 'air'",
+        "day IS NULL",
+    ]
+    filters += ["day > DATE '2024-01-01' AND n < 0", "lower(mode) = 'air'", "place.zip = 3", "mode = 'air' OR id = 1"]
+    lakehouse.agree(lakehouse.trino, *(f"SELECT * FROM {table} WHERE {it}" for it in filters))
+    lakehouse.agree(lakehouse.trino, f"SELECT count(*) FROM {table}", f"SELECT DISTINCT mode FROM {table}")
+    assert files_scanned(lakehouse, f"SELECT id FROM {table} WHERE mode = 'a+b'") == 2
+
+
+def test_a_timestamp_as_a_partition(lakehouse):
+    times = "VALUES (1, TIMESTAMP '2024-01-02 03:04:05.678'), (2, TIMESTAMP '1969-12-31 23:00:00'), (3, NULL) t(id, at)"
+    lakehouse.spark(f"CREATE TABLE db.timed USING parquet PARTITIONED BY (at) AS SELECT * FROM {times}")
+    for where in ["true", "at < TIMESTAMP '1970-01-01 00:00:00'"]:
+        expected = lakehouse.spark(f"SELECT * FROM db.timed WHERE {where}")
+        assert lakehouse.holdfast(f"SELECT * FROM metastore.db.timed WHERE {where}") == expected
+
+
+def test_trinos_table_joins_one_in_another_catalog(lakehouse):
+    lakehouse.trino(
+        """CREATE TABLE metastore.db.parts WITH (format = 'PARQUET', partitioned_by = ARRAY['big', 'cost'],
+               bucketed_by = ARRAY['partkey'], bucket_count = 2) AS
+           SELECT partkey, CAST(name AS varchar) name, size > 25 big, CAST(size % 2 / 2.0 AS decimal(4, 2)) cost
+           FROM tpch.tiny.part""",
+        "CREATE TABLE lake.db.supplies AS SELECT partkey, availqty FROM tpch.tiny.partsupp",
+    )
+    lakehouse.agree(
+        lakehouse.trino,
+        "SELECT * FROM metastore.db.parts WHERE big AND cost = 0.5",
+        "SELECT cost, sum(availqty) FROM metastore.db.parts JOIN lake.db.supplies USING (partkey) GROUP BY 1",
+        "SELECT DISTINCT typeof(cost), big FROM metastore.db.parts",
+    )
+
+
+def test_the_metastore_and_not_the_folder_says_which_partitions_there_are(lakehouse, tmp_path):
+    files = {"t/n=1/a": {"id": [1]}, "t/n=2/a": {"id": [2]}, "elsewhere/n=9/a": {"id": [3], "n": [8]}}
+    for path, rows in files.items():
+        (tmp_path / path).parent.mkdir(parents=True)
+        pq.write_table(pa.table(rows), tmp_path / path)
+    table = external(lakehouse, "registered", "id bigint", tmp_path / "t", {}, "PARTITIONED BY (n int)")
+    assert lakehouse.holdfast(f"SELECT * FROM {table}") == []
+    elsewhere = f"LOCATION 'file://{tmp_path}/elsewhere/n=9'"
+    lakehouse.spark(f"ALTER TABLE db.registered ADD PARTITION (n = 1) PARTITION (n = 3) {elsewhere} PARTITION (n = 4)")
+    assert lakehouse.holdfast(f"SELECT * FROM {table}") == lakehouse.trino(f"SELECT * FROM {table}") == [[1, 1], [3, 3]]
+
+
+def test_the_metastore_and_not_the_files_says_which_columns_there_are(lakehouse, tmp_path):
+    old = {"EXTRA": [0], "ID": pa.array([1], pa.int32()), "Ratio": pa.array([0.5], pa.float32()), "Name": [b"old"]}
+    old |= {"s": [{"B": 1, "z": 0}], "price": pa.array([1], pa.decimal128(3, 1))}
+    new = {"name": ["new"], "added": [True], "id": [2], "s": [{"a": "a", "b": 2}]}
+    columns = "id bigint, name string, ratio double, added boolean, s struct<a: string, b: bigint>, price decimal(9, 2)"
+    table = external(lakehouse, "evolved", columns, tmp_path, {"old": old, "new.parquet": new, "_hidden": new})
+    filters = ["true", "id = 1", "added IS NULL", "name = 'old'", "s.b = 1"]
+    lakehouse.agree(lakehouse.trino, *(f"SELECT * FROM {table} WHERE {it}" for it in filters))
+    # Trino 476 rules this row out, though it returns it without the filter.
+    assert lakehouse.holdfast(f"SELECT id FROM {table} WHERE price = 1") == [[1]]
+
+
+def test_a_column_is_refused_where_its_meaning_is_in_doubt(lakehouse, tmp_path):
+    rows = {"id": [1], "retyped": ["7"], "padded": ["a"], "rounded": [1.5]}
+    table = external(
+        lakehouse, "doubtful", "id bigint, retyped int, padded char(3), rounded int", tmp_path, {"a": rows}
+    )
+    lakehouse.spark(
+        "CREATE TABLE db.defaulted USING parquet AS SELECT 1 AS id",
+        "ALTER TABLE db.defaulted ADD COLUMN later int DEFAULT 5",
+    )
+    for name, columns in [(table, ["retyped", "padded", "rounded"]), ("metastore.db.defaulted", ["later"])]:
+        assert lakehouse.holdfast(f"SELECT id FROM {name}") == [[1]]
+        for column in columns:
+            failure = lakehouse.failure(f"SELECT id FROM {name} WHERE {column} IS NULL")
+            assert failure.code == "NOT_SUPPORTED" and f"column {column} " in failure.message
+
+
+def test_folders_within_a_table_are_read_or_passed_over_only_if_the_catalog_says_which(lakehouse, tmp_path):
+    table = external(
+        lakehouse, "nested", "id bigint", tmp_path, {"a": {"id": [1]}, "HIVE_UNION_SUBDIR_1/a": {"id": [2]}}
+    )
+    assert "recursive-directories" in lakehouse.failure(f"SELECT * FROM {table}").message
+    assert lakehouse.holdfast("SELECT * FROM deep.db.nested") == [[1], [2]]
+    assert lakehouse.holdfast("SELECT * FROM flat.db.nested") == lakehouse.trino(f"SELECT * FROM {table}") == [[1]]
+
+
+def test_what_is_no_plain_parquet_table_is_refused_by_name(lakehouse):
+    lakehouse.spark(
+        "CREATE TABLE db.orc USING orc AS SELECT 1 AS id",
+        "CREATE VIEW db.seen AS SELECT 1 AS id",
+        "CREATE TABLE db.mixed (id int) PARTITIONED BY (n int) STORED AS PARQUET",
+        "INSERT INTO db.mixed VALUES (1, 1)",
+        "ALTER TABLE db.mixed ADD PARTITION (n = 2)",
+        "ALTER TABLE db.mixed PARTITION (n = 2) SET SERDE 'org.apache.hadoop.hive.serde2.lazy.LazySimpleSerDe'",
+    )
+    for name, words in [("orc", "format orc"), ("seen", "a view"), ("mixed", "the partition n=2 of db.mixed")]:
+        failure = lakehouse.failure(f"SELECT * FROM metastore.db.{name}")
+        assert failure.code == "NOT_SUPPORTED" and words in failure.message
+    assert lakehouse.holdfast("SELECT id FROM metastore.db.mixed WHERE n = 1") == [[1]]
+    assert "no Iceberg table" in lakehouse.failure("SELECT * FROM metastore.db.mixed FOR VERSION AS OF 1").message
+    for name in ["db.nothing", "nowhere.mixed", 'db." mixed"']:
+        assert lakehouse.failure(f"SELECT * FROM metastore.{name}").code == "TABLE_NOT_FOUND"
+
+
+def test_an_iceberg_table_in_the_metastore_is_read_at_each_commit(lakehouse):
+    lakehouse.spark("CREATE TABLE hive_iceberg.db.events USING iceberg AS SELECT 1 AS id")
+    assert lakehouse.holdfast("SELECT * FROM metastore.db.events") == [[1]]
+    lakehouse.spark("INSERT OVERWRITE hive_iceberg.db.events VALUES (2)")
+    assert ["events"] in lakehouse.holdfast("SHOW TABLES FROM metastore.db")
+    assert lakehouse.holdfast('SELECT count(*) FROM metastore.db."events$snapshots"') == [[2]]
+    assert lakehouse.holdfast("SELECT * FROM metastore.db.events") == [[2]]
