@@ -26,7 +26,7 @@ def cluster(tmp_path_factory):
         for namespace, name in [("prod", "customers"), ("staging", "customers"), ("Sales", "Orders")]:
             writer.create_namespace(namespace)
             rows = pa.table({"id": [3], "origin": [namespace]})
-            writer.create_table((namespace, name), rows.schema).append(rows)
+            writer.create_table((namespace, name), rows.schema, properties={"comment": f"Of {namespace}"}).append(rows)
         catalogs = [f"Archive={folder}/archive", f"lake={server.url}", f"down=http://127.0.0.1:{free_port()}"]
         with Cluster(folder / "cluster", folder / "tables", coordinator={"catalog": catalogs}) as cluster:
             yield cluster.start(workers=1)
@@ -91,6 +91,32 @@ def test_trinos_client_browses_and_uses_them(cluster):
     assert column("SELECT DISTINCT table_catalog FROM information_schema.columns") == ["lake"]
     with pytest.raises(trino.exceptions.TrinoUserError, match="schema 'prod' does not exist"):
         column("USE archive.prod")
+
+
+@pytest.mark.parametrize(
+    ("sql", "rows"),
+    [
+        # Each would fail if it asked the catalog that is down.
+        ("table_schem FROM system.jdbc.schemas WHERE table_catalog = 'lake' AND table_schem < 'q'", 2),
+        ("table_name FROM system.jdbc.tables WHERE table_cat IN ('lake', 'archive') AND table_name LIKE 'cust%'", 3),
+        ("column_name FROM system.jdbc.columns WHERE table_cat = 'lake' AND table_name LIKE 'orders' ESCAPE '\\'", 2),
+        ("1 FROM system.metadata.table_comments WHERE catalog_name = 'lake' AND comment = 'Of Sales'", 1),
+        # A name may be wanted for another column's sake, or by another scan.
+        ("1 FROM lake.information_schema.columns WHERE table_schema = 'prod' OR column_name = 'id'", 4),
+        ("1 FROM lake.information_schema.tables a, lake.information_schema.tables b WHERE a.table_schema = 'sales'", 7),
+        ("1 WHERE (SELECT count(*) FROM lake.information_schema.tables WHERE upper(table_name) = 'ORDERS') = 1", 1),
+    ],
+)
+def test_a_listing_asks_only_for_what_its_filters_may_let_pass(cluster, sql, rows):
+    assert len(cluster.client(patience=10).query(f"SELECT {sql}").rows) == rows
+
+
+def test_the_columns_of_one_table_cost_no_look_at_the_others(new_cluster, tmp_path, s3, proxy):
+    for name in "abc":
+        write_folder(tmp_path / "tables" / name, id=[1])
+    client = new_cluster(s3.upload(tmp_path / "tables"), env=proxy.env).start(workers=1).client()
+    assert client.query("SELECT column_name FROM information_schema.columns WHERE table_name = 'b'").rows == [("id",)]
+    assert proxy.count("GET") == 1
 
 
 def test_up_takes_catalogs(tmp_path):

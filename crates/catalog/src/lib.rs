@@ -22,6 +22,7 @@ mod write;
 pub use catalog::Catalog;
 pub use catalogs::{CatalogUrl, Catalogs};
 pub use name::{AsOf, MetadataTable, Selection, TableName};
+pub use table::comment_of;
 pub use view::View;
 pub use write::{
     ColumnDefinition, Commit, Fence, IfExists, Intent, Kind, Layout, Plan, Property, Request, Settled, StoredColumn,

@@ -29,6 +29,10 @@ pub trait Snapshot: Debug + Send + Sync {
         None
     }
 
+    fn comment(&self) -> Option<&str> {
+        None
+    }
+
     fn as_iceberg(&self) -> Option<&IcebergSnapshot> {
         None
     }

@@ -22,7 +22,7 @@ use holdfast_tables::prune::Pruner;
 use holdfast_tables::schema::schema_of;
 
 use crate::snapshot::{Origin, Pruned, Snapshot};
-use crate::statistics;
+use crate::{View, statistics};
 
 pub struct Table {
     origin: Box<dyn Origin>,
@@ -45,6 +45,14 @@ impl Table {
             }
             other => other,
         }
+    }
+}
+
+/// Of a table or a view that was pinned.
+pub fn comment_of(pinned: &dyn TableProvider) -> Option<&str> {
+    match pinned.downcast_ref::<Table>() {
+        Some(table) => table.snapshot.comment(),
+        None => pinned.downcast_ref::<View>()?.comment.as_deref(),
     }
 }
 

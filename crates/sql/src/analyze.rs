@@ -27,6 +27,7 @@ pub struct Analyzed {
     pub change: Option<Change>,
     /// Where the plan's rows go. A change without this needs no worker, and its plan is a stand-in.
     pub write: Option<WriteSpec>,
+    listings: Vec<metadata::Demand>,
 }
 
 /// Plans one statement, against the snapshots that its tables have at this moment. It changes nothing.
@@ -50,11 +51,15 @@ pub async fn analyze(
         Some(Err(denied)) => Err(denied),
         _ => pin(names, tables, &context, &request.sql).await,
     };
-    if request.write.is_some() {
-        return analyze_write(request, pinned, tables, context, capacity).await;
+    let analyzed = match request.write {
+        Some(_) => analyze_write(request, pinned, tables, context, capacity).await?,
+        // Even dropping the tree is recursive, so it goes back to a planning thread whatever became of the tables.
+        None => on_planning_thread(move || plan(&request, &pinned?, &context, capacity)).await?,
+    };
+    for listing in &analyzed.listings {
+        listing.fill(tables).await?;
     }
-    // Even dropping the tree is recursive, so it goes back to a planning thread whatever became of the tables.
-    on_planning_thread(move || plan(&request, &pinned?, &context, capacity)).await
+    Ok(analyzed)
 }
 
 /// A new table's columns come from its query, and the query's last steps from the table, so that is bound twice.
@@ -151,5 +156,6 @@ fn optimized(Bound { plans, columns }: Bound, mode: Mode, capacity: Capacity) ->
     plans.iter().try_for_each(limits::check_plan)?;
     let plans = plans.optimize(optimize)?.rewrite(|plan, materializer| avoid_cliffs(plan, materializer, capacity))?;
     let Plans { root, shared, .. } = plans.rewrite(|plan, _| guard_risky_conditions(plan))?;
-    Ok(Analyzed { plan: root, shared, columns, mode, change: None, write: None })
+    let listings = metadata::demands(shared.iter().map(|shared| &shared.plan).chain([&root]))?;
+    Ok(Analyzed { plan: root, shared, columns, mode, change: None, write: None, listings })
 }

@@ -66,7 +66,7 @@ impl Pins {
         let (tables, key) = (reader.tables, |wanted: &Wanted| (reader.owner.map(str::to_owned), wanted.clone()));
         let new = wanted.iter().unique().filter(|wanted| !self.found.contains_key(&key(wanted))).collect_vec();
         let found =
-            try_join_all(new.iter().map(|(name, selection)| find(name, selection, tables)).collect_vec()).await?;
+            try_join_all(new.iter().map(|(name, selection)| find(name, selection, reader)).collect_vec()).await?;
         for (wanted, provider) in new.into_iter().zip(found) {
             let first =
                 |own| if is_own(&wanted.0) { own } else { self.snapshots.entry(wanted.clone()).or_insert(own).clone() };
@@ -166,11 +166,11 @@ fn is_own(name: &TableName) -> bool {
 async fn find(
     name: &TableName,
     selection: &Selection,
-    tables: &dyn Tables,
+    Reader { tables, owner }: Reader<'_>,
 ) -> Result<Option<Arc<dyn TableProvider>>, QueryError> {
     match selection {
         _ if !is_own(name) => tables.pin(name, selection).await,
-        Selection::Current => metadata::table(name, tables).await,
+        Selection::Current => metadata::table(name, tables, owner).await,
         _ => Ok(None),
     }
 }

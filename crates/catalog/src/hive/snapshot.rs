@@ -197,6 +197,10 @@ impl Snapshot for HiveSnapshot {
         self.refusals[column].as_deref()
     }
 
+    fn comment(&self) -> Option<&str> {
+        self.table.description.parameters.get("comment").map(String::as_str)
+    }
+
     async fn splits(&self, read: &[usize], pruner: &Pruner) -> Result<Pruned> {
         let (columns, count) = (read.iter().map(|it| self.columns[*it].clone()).collect_vec(), self.partitions.len());
         let keep = pruner.keep(&UInt64Array::from_value(1, count), |position| {

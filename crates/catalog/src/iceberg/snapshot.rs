@@ -148,6 +148,10 @@ impl Snapshot for IcebergSnapshot {
         self.table.refusals[column]
     }
 
+    fn comment(&self) -> Option<&str> {
+        self.table.iceberg.properties().get("comment").map(String::as_str)
+    }
+
     fn as_iceberg(&self) -> Option<&IcebergSnapshot> {
         Some(self)
     }

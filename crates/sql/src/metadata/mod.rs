@@ -3,6 +3,7 @@
 mod functions;
 mod information_schema;
 mod jdbc;
+mod listing;
 
 use std::sync::Arc;
 
@@ -11,15 +12,16 @@ use datafusion::catalog::{MemTable, TableProvider};
 use datafusion::common::{DataFusionError, Result};
 pub use functions::function_reference;
 use futures::future::try_join;
-use futures::{StreamExt, stream};
-use holdfast_catalog::{Kind, View};
-use holdfast_catalog::{SYSTEM_CATALOG, Selection, TableName};
+use futures::{StreamExt, TryStreamExt, stream};
+use holdfast_catalog::{Kind, SYSTEM_CATALOG, Selection, TableName, View, comment_of};
 use holdfast_functions::Type;
 use holdfast_protocol::{ErrorCode, QueryError};
 use itertools::Itertools;
+use listing::Listing;
+pub use listing::{Demand, demands};
 
 use crate::suggest::did_you_mean;
-use crate::{CatalogEntry, Tables, classify};
+use crate::{CatalogEntry, MemoryTables, Tables, classify};
 
 pub const INFORMATION_SCHEMA: &str = "information_schema";
 /// The schemas of the catalog `system`, each with its tables.
@@ -31,22 +33,53 @@ const SYSTEM_TABLES: [(&str, &str); 3] = [
     ("metadata", "catalogs functions materialized_views table_comments"),
     ("runtime", "nodes queries"),
 ];
+const CONCURRENT_LISTINGS: usize = 8;
 const CONCURRENT_PINS: usize = 16;
 
-pub async fn table(name: &TableName, tables: &dyn Tables) -> Result<Option<Arc<dyn TableProvider>>, QueryError> {
+/// `owner` is that of the view within which it is named.
+pub async fn table(
+    name: &TableName,
+    tables: &dyn Tables,
+    owner: Option<&str>,
+) -> Result<Option<Arc<dyn TableProvider>>, QueryError> {
+    if check_catalog(&name.catalog, tables).is_err() {
+        return Ok(None);
+    }
+    if let Some(empty) = listed_rows(name, &MemoryTables::default()).await? {
+        return Ok(Some(Arc::new(Listing::new(name, owner, empty.schema()))));
+    }
     let rows = match (&*name.catalog, &*name.schema) {
-        (SYSTEM_CATALOG, INFORMATION_SCHEMA) => {
-            information_schema::rows(SYSTEM_CATALOG, &name.table, &SystemTables(tables)).await?
-        }
-        (SYSTEM_CATALOG, "jdbc") => jdbc::rows(&name.table, tables).await?,
         (SYSTEM_CATALOG, "metadata") => system_metadata(&name.table, tables),
         (SYSTEM_CATALOG, "runtime") => tables.runtime_table(&name.table).await?,
-        (catalog, INFORMATION_SCHEMA) if check_catalog(catalog, tables).is_ok() => {
-            information_schema::rows(catalog, &name.table, tables).await?
-        }
         _ => None,
     };
     rows.map(|rows| provider(rows).map_err(|error| classify(&error))).transpose()
+}
+
+/// `None` if the table is none of those that ask the catalogs.
+async fn listed_rows(name: &TableName, tables: &dyn Tables) -> Result<Option<RecordBatch>, QueryError> {
+    match (&*name.catalog, &*name.schema, &*name.table) {
+        (SYSTEM_CATALOG, INFORMATION_SCHEMA, table) => {
+            information_schema::rows(SYSTEM_CATALOG, table, &SystemTables(tables)).await
+        }
+        (catalog, INFORMATION_SCHEMA, table) => information_schema::rows(catalog, table, tables).await,
+        (SYSTEM_CATALOG, "jdbc", table) => jdbc::rows(table, tables).await,
+        (SYSTEM_CATALOG, "metadata", "table_comments") => table_comments(tables).await.map(Some),
+        _ => Ok(None),
+    }
+}
+
+async fn table_comments(tables: &dyn Tables) -> Result<RecordBatch, QueryError> {
+    let catalogs = tables.catalogs();
+    let names = all_tables(&catalogs.iter().map(|it| it.name.as_str()).collect_vec(), tables).await?;
+    let pinned = pin_all(names.into_iter().map(|(name, _)| name).collect(), tables).await?;
+    let comments = pinned.iter().map(|(_, provider)| comment_of(provider.as_ref())).collect::<StringViewArray>();
+    Ok(Rows::of(&pinned)
+        .text("catalog_name", |(name, _)| &name.catalog)
+        .text("schema_name", |(name, _)| &name.schema)
+        .text("table_name", |(name, _)| &name.table)
+        .with("comment", Arc::new(comments))
+        .finish())
 }
 
 fn system_metadata(table: &str, tables: &dyn Tables) -> Option<RecordBatch> {
@@ -58,8 +91,7 @@ fn system_metadata(table: &str, tables: &dyn Tables) -> Option<RecordBatch> {
             .text("connector_name", |catalog| catalog.kind)
             .finish(),
         "functions" => functions::rows(),
-        // SQLAlchemy and dbt cannot look at a table without these.
-        "table_comments" => empty("catalog_name schema_name table_name comment"),
+        // dbt cannot look at a table without it.
         "materialized_views" => empty(
             "catalog_name schema_name name storage_catalog storage_schema storage_table freshness last_fresh_time comment definition",
         ),
@@ -86,7 +118,7 @@ impl Tables for SystemTables<'_> {
     }
 
     async fn pin(&self, name: &TableName, _: &Selection) -> Result<Option<Arc<dyn TableProvider>>, QueryError> {
-        table(name, self.0).await
+        table(name, self.0, None).await
     }
 }
 
@@ -139,39 +171,40 @@ async fn all_schemas(catalogs: &[&str], tables: &dyn Tables) -> Result<Vec<(Stri
 
 /// With the views.
 async fn all_tables(catalogs: &[&str], tables: &dyn Tables) -> Result<Vec<(TableName, Kind)>, QueryError> {
-    let mut all = Vec::new();
-    for (catalog, schema) in all_schemas(catalogs, tables).await? {
-        if schema != INFORMATION_SCHEMA {
-            let (stored, views) =
-                try_join(tables.table_names(&catalog, &schema), tables.view_names(&catalog, &schema)).await?;
-            // Some metastores count their views among their tables.
-            let stored =
-                stored.iter().filter(|name| views.binary_search(name).is_err()).map(|name| (name, Kind::Table));
-            let names = stored.chain(views.iter().map(|name| (name, Kind::View)));
-            all.extend(
-                names
-                    .map(|(name, kind)| (TableName::new(&catalog, &schema, &name.to_lowercase()), kind))
-                    .unique_by(|(name, _)| name.clone()),
-            );
+    let schemas = all_schemas(catalogs, tables).await?.into_iter().filter(|(_, schema)| schema != INFORMATION_SCHEMA);
+    let listings = schemas.map(|(catalog, schema)| tables_of(catalog, schema, tables)).collect_vec();
+    stream::iter(listings).buffered(CONCURRENT_LISTINGS).try_concat().await
+}
+
+async fn tables_of(catalog: String, schema: String, tables: &dyn Tables) -> Result<Vec<(TableName, Kind)>, QueryError> {
+    let (stored, views) = try_join(tables.table_names(&catalog, &schema), tables.view_names(&catalog, &schema)).await?;
+    // Some metastores count their views among their tables.
+    let names = views.iter().map(|name| (name, Kind::View)).chain(stored.iter().map(|name| (name, Kind::Table)));
+    let names = names.map(|(name, kind)| (TableName::new(&catalog, &schema, &name.to_lowercase()), kind));
+    Ok(names.unique_by(|(name, _)| name.clone()).sorted_by(|(a, _), (b, _)| a.cmp(b)).collect())
+}
+
+/// Leaves out tables that can never be read, so that one corrupt table does not hide the others.
+async fn pin_all(
+    names: Vec<TableName>,
+    tables: &dyn Tables,
+) -> Result<Vec<(TableName, Arc<dyn TableProvider>)>, QueryError> {
+    let pins = names.into_iter().map(|name| async move {
+        match tables.pin(&name, &Selection::Current).await {
+            Err(error) if error.code.retryable() => Err(error),
+            pinned => Ok(Vec::from_iter(pinned.ok().flatten().map(|provider| (name, provider)))),
         }
-    }
-    Ok(all)
+    });
+    stream::iter(pins.collect_vec()).buffered(CONCURRENT_PINS).try_concat().await
 }
 
 /// Leaves out those that the user cannot read whole.
 async fn all_views(catalog: &str, tables: &dyn Tables) -> Result<Vec<(TableName, View)>, QueryError> {
     let names = all_tables(&[catalog], tables).await?.into_iter().filter(|(_, kind)| *kind == Kind::View);
-    let pins = names.map(|(name, _)| async move { (tables.pin(&name, &Selection::Current).await, name) }).collect_vec();
-    let mut views = Vec::new();
-    for (pinned, name) in stream::iter(pins).buffered(CONCURRENT_PINS).collect::<Vec<_>>().await {
-        match pinned {
-            Ok(Some(provider)) => views.extend(provider.downcast_ref::<View>().map(|view| (name, view.clone()))),
-            Err(error) if error.code.retryable() => return Err(error),
-            Ok(None) | Err(_) => {}
-        }
-    }
-    views.retain(|(name, view)| view.columns.iter().all(|(column, _)| tables.shows_column(name, column)));
-    Ok(views)
+    let pinned = pin_all(names.map(|(name, _)| name).collect(), tables).await?;
+    let views =
+        pinned.into_iter().filter_map(|(name, provider)| Some((name, provider.downcast_ref::<View>()?.clone())));
+    Ok(views.filter(|(name, view)| view.columns.iter().all(|(column, _)| tables.shows_column(name, column))).collect())
 }
 
 struct TableColumn {
@@ -183,19 +216,11 @@ struct TableColumn {
     is_nullable: bool,
 }
 
-/// Leaves out tables that can never be read, so that one corrupt table does not hide the others.
 async fn all_columns(catalogs: &[&str], tables: &dyn Tables) -> Result<Vec<TableColumn>, QueryError> {
-    let pins = all_tables(catalogs, tables)
-        .await?
-        .into_iter()
-        .map(|(name, _)| async move { (tables.pin(&name, &Selection::Current).await, name) });
+    let names = all_tables(catalogs, tables).await?.into_iter().map(|(name, _)| name).collect();
     let mut columns = Vec::new();
-    for (pinned, table) in stream::iter(pins).buffered(CONCURRENT_PINS).collect::<Vec<_>>().await {
-        let stored = match pinned {
-            Ok(Some(provider)) => provider.schema(),
-            Err(error) if error.code.retryable() => return Err(error),
-            Ok(None) | Err(_) => continue,
-        };
+    for (table, provider) in pin_all(names, tables).await? {
+        let stored = provider.schema();
         let is_shown = |name: &str| table.catalog == SYSTEM_CATALOG || tables.shows_column(&table, name);
         for (field, position) in stored.fields().iter().filter(|field| is_shown(field.name())).zip(1..) {
             let (table, name) = (table.clone(), field.name().to_lowercase());
