@@ -7,6 +7,7 @@ use datafusion::common::Result;
 use serde::{Deserialize, Serialize};
 
 use super::function::{Aggregate, Setup};
+use super::small_bytes::SmallBytes;
 use super::state::State;
 use super::values::{Encoded, decode_one, decode_or_null, lists};
 use crate::Type;
@@ -41,15 +42,17 @@ fn ranks(keys: &ArrayRef, choice: u8) -> Result<Encoded> {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Candidate {
-    #[serde(with = "serde_bytes")]
-    rank: Vec<u8>,
-    #[serde(with = "serde_bytes")]
-    value: Vec<u8>,
+    rank: SmallBytes,
+    value: SmallBytes,
 }
 
 impl Candidate {
+    fn new(rank: &[u8], value: &[u8]) -> Self {
+        Self { rank: SmallBytes::new(rank), value: SmallBytes::new(value) }
+    }
+
     fn heap_bytes(&self) -> usize {
-        self.rank.capacity() + self.value.capacity()
+        self.rank.heap_bytes() + self.value.heap_bytes()
     }
 }
 
@@ -64,9 +67,7 @@ impl<const CHOICE: u8> Pick<CHOICE> {
     fn offer(&mut self, rank: &[u8], value: &[u8]) {
         let wins = |held: &Candidate| if CHOICE == LAST { *rank >= *held.rank } else { *rank < *held.rank };
         if self.0.as_ref().is_none_or(wins) {
-            let held = self.0.get_or_insert_default();
-            rank.clone_into(&mut held.rank);
-            value.clone_into(&mut held.value);
+            self.0 = Some(Candidate::new(rank, value));
         }
     }
 }
@@ -130,7 +131,7 @@ impl<const CHOICE: u8> Top<CHOICE> {
             self.candidate_bytes -= self.best.pop().map_or(0, |worst| worst.rank.len() + worst.value.len());
         }
         self.candidate_bytes += rank.len() + value.len();
-        self.best.push(Candidate { rank: rank.to_vec(), value: value.to_vec() });
+        self.best.push(Candidate::new(rank, value));
     }
 }
 

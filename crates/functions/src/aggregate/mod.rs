@@ -17,6 +17,7 @@ mod moving;
 mod percentile;
 mod sketches;
 mod sliding;
+mod small_bytes;
 mod state;
 mod tables;
 mod total;

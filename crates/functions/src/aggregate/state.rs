@@ -4,6 +4,8 @@
 //! aggregation, `FILTER`, `DISTINCT`, moving frames and the count of memory follow from that, the same way for all.
 
 use std::fmt::Debug;
+use std::hint::black_box;
+use std::mem::needs_drop;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, LargeBinaryBuilder};
@@ -98,7 +100,22 @@ struct States<S> {
     heap_bytes: usize,
 }
 
+/// Beyond this, the states no longer fit the core's own cache.
+const CACHED_BYTES: usize = 1 << 20;
+const TOUCHED_AT_ONCE: usize = 256;
+
 impl<S: State> States<S> {
+    /// Before every so many rows, reads their states. Those loads do not depend on one another, so their cache misses
+    /// overlap.
+    #[inline]
+    fn touch_ahead(&self, groups: &[usize], row: usize) {
+        if row.is_multiple_of(TOUCHED_AT_ONCE) && size_of_val(&self.states[..]) > CACHED_BYTES {
+            for state in groups[row..].iter().take(TOUCHED_AT_ONCE).map(|group| &self.states[*group]) {
+                if needs_drop::<S>() { _ = black_box(state.heap_bytes()) } else { _ = black_box(state.clone()) }
+            }
+        }
+    }
+
     #[inline]
     fn change(&mut self, group: usize, change: impl FnOnce(&mut S) -> Result<()>) -> Result<()> {
         let state = &mut self.states[group];
@@ -120,11 +137,15 @@ impl<S: State> Groups for States<S> {
 
     fn add(&mut self, arguments: &[ArrayRef], groups: &[usize]) -> Result<()> {
         let batch = S::read(arguments, &self.setup)?;
-        groups.iter().enumerate().try_for_each(|(row, group)| self.change(*group, |state| state.add(&batch, row)))
+        groups.iter().enumerate().try_for_each(|(row, group)| {
+            self.touch_ahead(groups, row);
+            self.change(*group, |state| state.add(&batch, row))
+        })
     }
 
     fn merge(&mut self, states: &ArrayRef, groups: &[usize]) -> Result<()> {
-        for (bytes, group) in states.as_binary::<i64>().iter().zip(groups) {
+        for (row, (bytes, group)) in states.as_binary::<i64>().iter().zip(groups).enumerate() {
+            self.touch_ahead(groups, row);
             let Some(bytes) = bytes else { continue };
             let later = postcard::from_bytes(bytes).map_err(|error| internal_datafusion_err!("bad state: {error}"))?;
             self.change(*group, |state| state.merge(&later))?;
