@@ -73,7 +73,7 @@ pub fn typed(number: i64, data_type: &DataType) -> Option<ScalarValue> {
     }
 }
 
-pub fn pack<T: Copy>(values: &[T], test: impl Fn(T) -> bool) -> BooleanBuffer {
+fn pack<T: Copy>(values: &[T], test: impl Fn(T) -> bool) -> BooleanBuffer {
     let word = |values: &[T]| values.iter().rev().fold(0, |word, value| word << 1 | u64::from(test(*value)));
     let (whole, rest) = values.as_chunks::<64>();
     let words: Vec<u64> = whole.iter().map(|values| word(values)).chain([word(rest)]).collect();

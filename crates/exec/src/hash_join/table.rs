@@ -126,12 +126,19 @@ impl Index {
         }
     }
 
+    /// Reads the slots of up to a block of codes, in a loop that does nothing else.
     fn touch(&self, codes: &[u64]) {
-        const CACHED_SLOTS: usize = 1 << 15;
-        if let Self::Hashed(slots) = self
-            && slots.len() > CACHED_SLOTS
-        {
-            black_box(codes.iter().fold(0, |any, code| any | slots[home(slots, *code)].1));
+        const CACHED_BYTES: usize = 512 << 10;
+        match self {
+            Self::Direct(slots) if size_of_val(&slots[..]) > CACHED_BYTES => {
+                black_box(codes.iter().fold(0, |any, code| any | slots[(*code as usize).min(slots.len() - 1)]));
+            }
+            Self::Hashed(slots) if size_of_val(&slots[..]) > CACHED_BYTES => {
+                let mut homes = [0; BLOCK];
+                homes.iter_mut().zip(codes).for_each(|(place, code)| *place = home(slots, *code));
+                black_box(homes[..codes.len()].iter().fold(0, |any, place| any | slots[*place].1));
+            }
+            _ => {}
         }
     }
 }

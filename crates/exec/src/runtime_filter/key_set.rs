@@ -18,7 +18,7 @@ use holdfast_plan::template::Expr;
 use holdfast_shuffle::hash_rows;
 
 use super::runs::runs;
-use crate::integers::{Integers, pack};
+use crate::integers::Integers;
 
 /// With four bits set in one word for each key, about one stranger in 200 passes.
 const BLOOM_BITS_PER_KEY: usize = 16;
@@ -86,18 +86,36 @@ impl KeySet {
 
     /// What it says of NULLs means nothing.
     fn test(&self, values: &ArrayRef) -> Result<BooleanBuffer> {
-        let (words, last) = (&self.words[..], self.words.len() - 1);
-        let in_bloom = |hash: u64| !words[(hash >> 32) as usize & last] & bloom_bits(hash) == 0;
-        Ok(match (Integers::of(values), self.bounds) {
-            (Some(values), Some((min, _))) if self.is_bitmap => values.test(|value| {
-                let offset = value.wrapping_sub(min) as u64;
-                words[((offset / 64) as usize).min(last)] >> (offset % 64) & 1 == 1
-            }),
-            (Some(values), Some((min, max))) => {
-                values.test(|value| (min <= value) & (value <= max) & in_bloom(mix(value)))
-            }
-            _ => pack(&hash_rows(std::slice::from_ref(values), values.len())?, in_bloom),
-        })
+        let last = self.words.len() - 1;
+        let in_bloom = |hashes: &[u64]| {
+            self.look_up(hashes, |hash| (hash >> 32) as usize & last, |word, hash| !word & bloom_bits(hash) == 0)
+        };
+        let (Some(integers), Some((min, max))) = (Integers::of(values), self.bounds) else {
+            return Ok(in_bloom(&hash_rows(std::slice::from_ref(values), values.len())?));
+        };
+        let mut codes = vec![0; values.len()];
+        if self.is_bitmap {
+            integers.zip_into(&mut codes, |offset, value| *offset = value.wrapping_sub(min) as u64);
+            let place = |offset| ((offset / 64) as usize).min(last);
+            return Ok(self.look_up(&codes, place, |word, offset| word >> (offset % 64) & 1 == 1));
+        }
+        integers.zip_into(&mut codes, |hash, value| *hash = mix(value));
+        Ok(&in_bloom(&codes) & &integers.test(|value| value.wrapping_sub(min) as u64 <= max.abs_diff(min)))
+    }
+
+    /// The words are fetched in a loop that does nothing else. Far more of its cache misses overlap than if each word
+    /// were tested as it comes.
+    fn look_up(&self, codes: &[u64], place: impl Fn(u64) -> usize, test: impl Fn(u64, u64) -> bool) -> BooleanBuffer {
+        let (mut bits, mut found) = (Vec::with_capacity(codes.len().div_ceil(64)), [0; 512]);
+        let words = &self.words[..];
+        for codes in codes.chunks(found.len()) {
+            found.iter_mut().zip(codes).for_each(|(found, code)| *found = words[place(*code)]);
+            bits.extend(found.chunks(64).zip(codes.chunks(64)).map(|(found, codes)| {
+                let pairs = found[..codes.len()].iter().zip(codes);
+                pairs.rfold(0, |bits, (word, code)| bits << 1 | u64::from(test(*word, *code)))
+            }));
+        }
+        BooleanBuffer::new(bits.into(), 0, codes.len())
     }
 }
 
@@ -186,6 +204,16 @@ mod tests {
         let set = KeySet::new(&[integers([-3, 60]), integers([1000])]).unwrap();
         let tested = set.test(&integers([i64::MIN, -4, -3, 0, 60, 61, 1000, 1024, 1088, i64::MAX])).unwrap();
         assert_eq!(tested.set_indices().collect::<Vec<_>>(), [2, 4, 6]);
+    }
+
+    #[test]
+    fn a_bitmap_agrees_with_a_plain_set_on_any_number_of_values() {
+        let draw = |salt: i64, count: i64| (0..count).map(move |n| (mix(n ^ salt << 40) % 9000) as i64 - 100);
+        let (set, plain) = (KeySet::new(&[integers(draw(1, 3000))]).unwrap(), Vec::from_iter(draw(1, 3000)));
+        for count in [0, 1, 63, 64, 65, 511, 512, 513, 2000] {
+            let tested = set.test(&integers(draw(2, count))).unwrap();
+            assert!(tested.iter().eq(draw(2, count).map(|value| plain.contains(&value))), "{count}");
+        }
     }
 
     #[test]
