@@ -76,6 +76,12 @@ def test_rows_that_tie_are_numbered_once_each(order, engines):
     assert result.rows == [(2_100_000, 1, 2_100_000)]
 
 
+def test_far_fewer_rows_than_expected_leave_the_sample_empty(engines):
+    sql = "SELECT id, rank() OVER (ORDER BY id DESC) FROM rows WHERE least(id, 3) <> 3"
+    assert "$range_of" in str(engines[0].query(f"EXPLAIN {sql}").rows)
+    assert sorted(engines[0].query(sql).rows) == [(0, 3), (1, 2), (2, 1)]
+
+
 def test_a_small_cluster_keeps_an_ordered_window_in_one_task(new_cluster, tables):
     client = new_cluster(tables, coordinator=SIZES).start(workers=2).client()
     assert "$range_of" not in str(client.query("EXPLAIN SELECT rank() OVER (ORDER BY id) FROM rows").rows)

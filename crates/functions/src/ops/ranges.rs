@@ -1,13 +1,14 @@
 //! Which of many ranges of its sort keys a row lies in. Rows that tie lie in the same one.
 
+use std::hint::select_unpredictable;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, Int64Array};
 use arrow::compute::SortOptions;
 use arrow::datatypes::Int64Type;
-use arrow::row::{Row, RowConverter, Rows, SortField};
+use arrow::row::{RowConverter, Rows, SortField};
 use datafusion::common::Result;
-use itertools::Itertools;
+use itertools::{Itertools, izip};
 
 use crate::{Context, Invocation, Kernel, Registry, Type, Typed};
 
@@ -60,28 +61,56 @@ fn bound(call: &Invocation) -> Result<ArrayRef> {
 fn range(call: &Invocation) -> Result<ArrayRef> {
     let (rows, bounds) = (sortable_rows(call)?, call.raw(call.arg_count() - 1).as_list::<i32>().value(0));
     let bounds = bounds.as_binary_view().iter().flatten().collect_vec();
-    let prefixes = bounds.iter().copied().map(prefix).collect_vec();
-    let starts = rows.iter().map(|row| prefix(row.data())).collect_vec();
-    // A binary search that takes each step for all rows, so that no step waits for the one before.
-    let (mut lows, mut length) = (vec![0; starts.len()], prefixes.len());
-    while length > 1 {
-        let half = length / 2;
-        lows.iter_mut()
-            .zip(&starts)
-            .for_each(|(low, start)| *low += half * usize::from(prefixes[*low + half] < *start));
-        length -= half;
-    }
-    let range = |((row, low), start): ((Row, usize), u128)| {
-        let (before, key) = (low + usize::from(prefixes.get(low).is_some_and(|other| *other < start)), row.data());
-        let is_open = key.len() > size_of::<u128>() && prefixes.get(before) == Some(&start);
-        (before + if is_open { bounds[before..].partition_point(|bound| *bound < key) } else { 0 }) as i64
-    };
-    Ok(Arc::new(Int64Array::from_iter_values(rows.iter().zip(lows).zip(starts).map(range))))
+    Ok(Arc::new(Int64Array::from(ranges(&rows.iter().map(|row| row.data()).collect_vec(), &bounds))))
 }
 
-/// It decides most comparisons, in two instructions.
-fn prefix(bytes: &[u8]) -> u128 {
-    let (mut first, length) = ([0; 16], bytes.len().min(16));
-    first[..length].copy_from_slice(&bytes[..length]);
-    u128::from_be_bytes(first)
+/// Most comparisons are decided by the eight bytes after those that all bounds share.
+fn ranges(keys: &[&[u8]], bounds: &[&[u8]]) -> Vec<i64> {
+    let (Some(first), Some(last)) = (bounds.first(), bounds.last()) else { return vec![0; keys.len()] };
+    let shared = &first[..first.iter().zip(*last).take_while(|(a, b)| a == b).count()];
+    let word = |bytes: &&[u8]| match bytes.strip_prefix(shared) {
+        Some(rest) => rest.first_chunk().map_or_else(|| padded(rest), |eight| u64::from_be_bytes(*eight)),
+        None if *bytes < shared => 0,
+        None => u64::MAX,
+    };
+    let (of_bounds, of_keys) = (bounds.iter().map(word).collect_vec(), keys.iter().map(word).collect_vec());
+    // A binary search that takes each step for all rows, so that no step waits for the one before.
+    let (mut lows, mut length) = (vec![0; keys.len()], bounds.len());
+    while length > 1 {
+        let half = length / 2;
+        for (low, word) in lows.iter_mut().zip(&of_keys) {
+            *low = select_unpredictable(of_bounds[*low + half] < *word, *low + half, *low);
+        }
+        length -= half;
+    }
+    // For each bound, where those end that have its word.
+    let ends = of_bounds.chunk_by(u64::eq).scan(0, |end, same| {
+        *end += same.len();
+        Some(std::iter::repeat_n(*end, same.len()))
+    });
+    let ends = ends.flatten().collect_vec();
+    let range = |(key, low, word): (&&[u8], usize, u64)| {
+        let before = low + usize::from(of_bounds[low] < word);
+        let tied = if of_bounds.get(before) == Some(&word) { &bounds[before..ends[before]] } else { &[] };
+        (before + tied.partition_point(|bound| bound < key)) as i64
+    };
+    izip!(keys, lows, of_keys).map(range).collect()
+}
+
+fn padded(bytes: &[u8]) -> u64 {
+    (0..).zip(bytes).fold(0, |word, (n, byte)| word | u64::from(*byte) << (56 - 8 * n))
+}
+
+#[cfg(test)]
+#[test]
+fn a_key_s_range_is_the_number_of_bounds_below_it() {
+    let tails = (0..4).flat_map(|length| itertools::repeat_n([0, 7, 255], length).multi_cartesian_product());
+    let heads: [&[u8]; 4] = [&[], &[7], &[7; 7], &[7; 12]];
+    let keys = tails.cartesian_product(heads).map(|(tail, head)| [head, &tail].concat()).sorted().collect_vec();
+    let keys = keys.iter().map(Vec::as_slice).collect_vec();
+    for (start, count, step) in itertools::iproduct!(0..keys.len(), [0, 1, 2, 9, 200], [1, 5]) {
+        let bounds = keys[start..].iter().copied().step_by(step).take(count).collect_vec();
+        let expected = keys.iter().map(|key| bounds.partition_point(|bound| bound < key) as i64);
+        assert_eq!(ranges(&keys, &bounds), expected.collect_vec());
+    }
 }

@@ -104,7 +104,12 @@ impl Large {
         let partitions: f64 = keys.iter().map(|key| estimate.values(key, input).distinct).product();
         let pays = match calls.iter().all(|call| call.needs == Needs::Partition) {
             true => estimate.rows >= ROWS_PER_TOTAL * partitions,
-            false => capacity.tasks(estimate.rows * estimate.row_bytes()) >= LEAST_TASKS * partitions,
+            false => {
+                // Neighbours take a second shuffle and sort. The others pay once a partition is too much for one task.
+                let is_cheap = calls.iter().all(|call| matches!(call.needs, Needs::Partition | Needs::Summary));
+                let bytes = estimate.rows * estimate.row_bytes() * if is_cheap { LEAST_TASKS } else { 1. };
+                capacity.tasks(bytes) >= LEAST_TASKS * partitions
+            }
         };
         let has_plain_keys =
             keys.iter().chain(order.iter().map(|key| &key.expr)).all(|key| running::as_key(key, input).is_some());

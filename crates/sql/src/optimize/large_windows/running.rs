@@ -61,10 +61,13 @@ impl Large {
             keys.collect::<Option<_>>().ok_or_else(|| internal_datafusion_err!("a key has no ranges"))?;
 
         let [lot, gathered, bounds] = ["lot", "sample", "bounds"].map(|hint| with.ids.fresh(hint));
+        let wanted = (self.rows / ROWS_PER_RANGE).clamp(RANGES.0, RANGES.1);
+        // Few rows reach the top-N, which is slow. If there are fewer than expected, ranges get no larger for it.
+        let is_drawn = Expr::Column(lot.clone()).lt(lit(wanted / self.rows));
         let sample = LogicalPlan::Sort(Sort {
-            input: Arc::new(build::extend(rows, vec![(lot.clone(), random()?)])?),
+            input: Arc::new(build::filter(build::extend(rows, vec![(lot.clone(), random()?)])?, Some(is_drawn))?),
             expr: vec![Expr::Column(lot).sort(true, false)],
-            fetch: Some((self.rows / ROWS_PER_RANGE).clamp(RANGES.0, RANGES.1) as usize),
+            fetch: Some(wanted as usize),
         });
         let all = holdfast_functions::call("array_agg", vec![ops::range_bound(&keys)], &Context::default())?;
         let sample = build::aggregate(sample, Vec::new(), vec![build::named(all.expr, gathered.clone())])?;
