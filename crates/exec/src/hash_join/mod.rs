@@ -3,6 +3,7 @@
 mod codes;
 mod exec;
 mod probe;
+mod ranks;
 mod table;
 
 pub use exec::ProbeExec;

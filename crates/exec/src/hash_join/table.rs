@@ -8,6 +8,7 @@ use datafusion::common::{Result, resources_err};
 use datafusion::execution::memory_pool::MemoryReservation;
 
 use super::codes::{Coder, NO_MATCH};
+use super::ranks::Ranks;
 use crate::broadcast::Charged;
 
 /// A row's number plus one, or `END`.
@@ -15,8 +16,10 @@ pub type Link = u32;
 pub const END: Link = 0;
 
 /// An array with a slot for every possible code is used if it has at most this many for each row, or is small.
-const SLOTS_PER_ROW: u64 = 10;
+const SLOTS_PER_ROW: u64 = 4;
 const CACHED_SLOTS: u64 = 1 << 17;
+/// Up to this many possible codes for each row, their ranks take no more room than a hash table.
+const CODES_PER_RANKED_ROW: u64 = 128;
 
 /// Slots are looked at this many at a time, so that their cache misses overlap.
 const BLOCK: usize = 256;
@@ -26,6 +29,8 @@ pub struct Table {
     pub rows: Arc<Charged<RecordBatch>>,
     pub keys: Vec<ArrayRef>,
     coder: Coder,
+    /// If so, the index goes by the codes' ranks.
+    ranks: Option<Ranks>,
     index: Index,
     /// For each row, the next with the same code. Empty if no two rows have one.
     next: Vec<Link>,
@@ -58,15 +63,21 @@ impl Table {
         }
         let keys: Vec<_> = keys.iter().map(|key| Arc::clone(rows.value.column(*key))).collect();
         let coder = Coder::for_table(&keys, nulls_match);
-        let direct = coder.range().filter(|range| *range <= (count as u64 * SLOTS_PER_ROW).max(CACHED_SLOTS));
-        let slots = (count * 5 / 3 + 2).next_power_of_two();
-        let index_bytes = direct.map_or(slots * size_of::<(u64, Link)>(), |range| range as usize * size_of::<Link>());
+        let within = |codes: u64| coder.range().filter(|range| *range <= (count as u64 * codes).max(CACHED_SLOTS));
+        let (direct, slots) = (within(SLOTS_PER_ROW), (count * 5 / 3 + 2).next_power_of_two());
+        let ranked = within(CODES_PER_RANKED_ROW).filter(|_| direct.is_none());
+        let index_bytes = match (direct, ranked) {
+            (Some(range), _) => range as usize * size_of::<Link>(),
+            (_, Some(range)) => Ranks::bytes(range) + count * size_of::<Link>(),
+            _ => slots * size_of::<(u64, Link)>(),
+        };
         reservation.try_grow(index_bytes + count * (size_of::<Link>() + size_of::<u64>()))?;
-        let mut index = match direct {
+        let (mut codes, mut next) = (coder.codes(&keys, count)?, Vec::new());
+        let ranks = ranked.map(|range| Ranks::new(&codes, range)).inspect(|ranks| ranks.replace(&mut codes));
+        let mut index = match direct.or(ranks.as_ref().map(Ranks::count)) {
             Some(range) => Index::Direct(vec![END; range as usize + 1]),
             None => Index::Hashed(vec![(0, END); slots]),
         };
-        let (codes, mut next) = (coder.codes(&keys, count)?, Vec::new());
         // Backwards, so that chains run forwards through memory.
         for (block, codes) in codes.chunks(BLOCK).enumerate().rev() {
             holdfast_interrupt::check();
@@ -81,7 +92,7 @@ impl Table {
             }
         }
         reservation.resize(index_bytes + size_of_val(&next[..]));
-        Ok(Self { rows, keys, coder, index, next, _reservation: reservation })
+        Ok(Self { rows, keys, coder, ranks, index, next, _reservation: reservation })
     }
 
     /// Whether rows that it finds are sure to have equal keys.
@@ -95,7 +106,8 @@ impl Table {
 
     /// For each of the rows with these keys, the first that may match it.
     pub fn find(&self, keys: &[ArrayRef], rows: usize) -> Result<Vec<Link>> {
-        let codes = self.coder.codes(keys, rows)?;
+        let mut codes = self.coder.codes(keys, rows)?;
+        self.ranks.iter().for_each(|ranks| ranks.replace(&mut codes));
         Ok(match &self.index {
             Index::Direct(slots) => codes.iter().map(|code| slots[(*code as usize).min(slots.len() - 1)]).collect(),
             Index::Hashed(slots) => {
@@ -155,4 +167,41 @@ fn slot_of(slots: &[(u64, Link)], code: u64) -> usize {
         slot = (slot + 1) & (slots.len() - 1);
     }
     slot
+}
+
+#[cfg(test)]
+mod tests {
+    use datafusion::arrow::array::Int64Array;
+    use datafusion::execution::TaskContext;
+    use itertools::{Itertools, iproduct};
+    use rand::{Rng, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    #[test]
+    fn keys_of_any_density_find_their_rows_and_no_others() {
+        let (mut random, context, mut kinds) = (ChaCha8Rng::seed_from_u64(1), TaskContext::default(), Vec::new());
+        for (least, range) in iproduct!([-70_000, i64::MIN + 40], [50, 1 << 17, 1 << 18, 600_000, 1 << 40]) {
+            let mut draw = |margin: i64| {
+                let key = |_| random.random_ratio(9, 10).then(|| least + random.random_range(-margin..range + margin));
+                (0..5000).map(key).collect_vec()
+            };
+            let own = draw(0);
+            let probes = [&draw(40), &own[..], &[Some(i64::MIN), Some(i64::MAX)]].concat();
+            let column = |keys: &[Option<i64>]| Arc::new(Int64Array::from(keys.to_vec())) as ArrayRef;
+            let reservation = || crate::spill::reservation("", &context);
+            let value = RecordBatch::try_from_iter([("key", column(&own))]).unwrap();
+            let rows = Arc::new(Charged { value, reservation: reservation() });
+            let table = Table::build(rows, &[0], false, reservation()).unwrap();
+            let expected = own.iter().zip(1..).filter(|(key, _)| key.is_some()).into_group_map();
+            for (key, first) in probes.iter().zip(table.find(&[column(&probes)], probes.len()).unwrap()) {
+                let links = std::iter::successors(Some(first), |link| (*link != END).then(|| table.after(*link)));
+                let links = links.take_while(|link| *link != END).collect_vec();
+                assert_eq!(links, expected.get(key).cloned().unwrap_or_default(), "{key:?} in {range}");
+            }
+            kinds.push((table.ranks.is_some(), matches!(table.index, Index::Direct(_))));
+        }
+        assert_eq!(kinds.iter().unique().count(), 3);
+    }
 }
