@@ -35,6 +35,14 @@ LARGE = {
                 ntile(7) OVER (PARTITION BY l_linestatus ORDER BY l_returnflag) AS tile
             FROM lineitem
         )""",
+    "frames over large partitions": """
+        SELECT sum(others), sum(later), sum(near), max(last) FROM (
+            SELECT sum(l_quantity) OVER (w RANGE BETWEEN UNBOUNDED PRECEDING AND 9 FOLLOWING EXCLUDE GROUP) AS others,
+                count(l_tax) OVER (w GROUPS BETWEEN l_linenumber FOLLOWING AND UNBOUNDED FOLLOWING) AS later,
+                count(*) OVER (w RANGE 100000 PRECEDING) AS near,
+                max(l_comment) OVER (w RANGE BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING) AS last
+            FROM lineitem WHERE l_linenumber < 3 WINDOW w AS (PARTITION BY l_linestatus ORDER BY l_orderkey)
+        )""",
     "sort of strings": """
         SELECT l_comment, l_shipinstruct, l_orderkey FROM lineitem ORDER BY 1, 2, 3 LIMIT 100 OFFSET 6000000""",
     "aggregate": """
@@ -49,7 +57,7 @@ TOO_LARGE = {
     "accounted": f"SELECT length(string_agg({repeated('l_comment', 5)}, '')) FROM lineitem",
     # This window keeps all its rows, and tells no memory pool.
     "unaccounted": f"""SELECT max(text || last) FROM (
-        SELECT text, max(text) OVER (ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING) AS last
+        SELECT text, lead(text, length(text) % 3) OVER () AS last
         FROM (SELECT {repeated("l_comment", 10)} AS text FROM lineitem)
     )""",
 }

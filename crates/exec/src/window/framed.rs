@@ -23,6 +23,11 @@ use super::cutter::{Needs, Together};
 use super::function::{Function, Summary};
 use crate::spill::PageFile;
 
+/// The frames, their edges, and the blocks of a segment tree.
+const BYTES_PER_ROW: usize = 320;
+/// A guess that sends all but small partitions to the disk, from where their results are made a batch at a time.
+const BYTES_PER_LARGE_RESULT: usize = 32 << 10;
+
 pub struct AnyFrame {
     call: Framed,
     arguments: Vec<Expr>,
@@ -103,11 +108,13 @@ fn edge(bound: &WindowFrameBound, window: &dyn WindowExpr, input: &Schema) -> Op
 
 impl Function for AnyFrame {
     fn needs(&self) -> Needs {
-        match (&self.paged, &self.quicker) {
-            (Some(_), _) => Needs::whole(Together::Nothing),
-            (_, Some(quicker)) => quicker.needs(),
-            _ => Needs { bytes_per_row: self.call.bytes_per_row(), ..Needs::whole(Together::Partitions) },
-        }
+        let bytes_per_row = match (&self.paged, &self.quicker) {
+            (Some(_), _) => return Needs::whole(Together::Nothing),
+            _ if self.call.grows_with_its_frame() => BYTES_PER_LARGE_RESULT,
+            (_, Some(quicker)) => return quicker.needs(),
+            _ => BYTES_PER_ROW,
+        };
+        Needs { bytes_per_row, ..Needs::whole(Together::Partitions) }
     }
 
     fn summary(&self) -> Option<Summary> {

@@ -129,15 +129,10 @@ impl Framed {
         Self { function, frame, window_order: order.iter().map(direction).collect(), call_order: Vec::new() }
     }
 
-    /// About what it takes for each row of a page, while it is evaluated.
-    pub fn bytes_per_row(&self) -> usize {
-        match &self.function {
-            Function::Aggregate { name, is_distinct } if !has_small_state(&aggregate::function(name), *is_distinct) => {
-                1024
-            }
-            Function::Pick { ignores_nulls: true, .. } => 640,
-            _ => 256,
-        }
+    /// Whether each result, or the state that it is made from, may hold all the rows of its frame.
+    pub fn grows_with_its_frame(&self) -> bool {
+        matches!(&self.function, Function::Aggregate { name, is_distinct }
+            if !has_small_state(&aggregate::function(name), *is_distinct))
     }
 
     pub(super) fn first_order(&self) -> SortOptions {
