@@ -85,6 +85,11 @@ pub enum ToCoordinator {
         query: QueryId,
         output: AttemptId,
     },
+    /// The worker's notice is too short to save these outputs. It serves them until it goes.
+    Doomed {
+        query: QueryId,
+        outputs: Vec<AttemptId>,
+    },
     /// The worker has downloaded the output, and serves it.
     Restored {
         query: QueryId,
@@ -245,6 +250,8 @@ pub enum ToWorker {
         epoch: Epoch,
         output: Output,
         partitions: u32,
+        /// In place of the store.
+        from: Option<Holder>,
     },
     Hold {
         query: QueryId,

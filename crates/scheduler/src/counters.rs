@@ -29,6 +29,7 @@ events! {
     DigestConfirmed = "digest_confirmed",
     LateOutputRefused = "late_output_refused",
     OutputLost = "output_lost",
+    OutputDoomed = "output_doomed",
     HolderDoubted = "holder_doubted",
     StoreCopyLost = "store_copy_lost",
     OutputRestored = "output_restored",

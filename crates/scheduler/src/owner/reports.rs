@@ -65,6 +65,9 @@ impl Scheduler {
             ToCoordinator::Saved { query, output } => {
                 self.with_query(&query, |query, shared| query.handle_saved(shared, output));
             }
+            ToCoordinator::Doomed { query, outputs } => {
+                self.with_query(&query, |query, shared| query.handle_doomed(shared, worker, outputs));
+            }
             ToCoordinator::Dropped { query, output } => {
                 self.with_query(&query, |query, shared| query.handle_dropped(shared, worker, output));
             }

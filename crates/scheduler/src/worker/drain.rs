@@ -31,6 +31,10 @@ pub(super) struct Drain {
 }
 
 impl Drain {
+    pub fn time_left(&self, now: Time) -> Duration {
+        (self.deadline - now).saturating_sub(GOODBYE_LEAD)
+    }
+
     fn has_time_for(&self, now: Time, job: &Job) -> bool {
         let notice = self.deadline - self.noticed;
         let last_finish = self.noticed + (notice - (notice / RESERVE_PARTS).min(LONGEST_RESERVE));

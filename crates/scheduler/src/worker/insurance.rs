@@ -66,7 +66,7 @@ impl Insurance {
     }
 
     pub fn note_work(&mut self, held: &Held) {
-        self.earn((held.work_us() as f64 * self.bytes_per_us()) as u64 / 100 * PREMIUM_PERCENT);
+        self.earn((held.work_us() as f64 * self.bytes_per_us()) as u64 / 100 * crate::knob("PREMIUM", PREMIUM_PERCENT as f64) as u64);
     }
 
     pub fn note_uploaded(&mut self, bytes: u64) {
@@ -90,10 +90,16 @@ impl Insurance {
         Duration::from_secs_f64(1.0 / per_s)
     }
 
+    /// What a drain can be expected to upload.
+    pub fn bytes_within(&self, time: Duration) -> u64 {
+        (time.as_micros() as f64 * (self.uploaded_bytes / self.uploading_us).max(SLOWEST_BYTES_PER_US)) as u64
+    }
+
     /// An output is taken to be kept for as long again as it has been. Its loss would also hold up each other worker of
     /// its stage for one task, which is like being exposed for that much longer.
-    pub fn pays(&self, held: &Held, age: Duration, life: Duration) -> bool {
-        let waiting = Duration::from_micros(held.work_us()).saturating_mul(held.breadth);
+    pub fn pays(&self, held: &Held, age: Duration, life: Duration, siblings: u32) -> bool {
+        let siblings = if crate::knob("SIB", 1.0) == 1.0 { siblings.max(1) } else { 1 };
+        let waiting = Duration::from_micros(held.work_us()).saturating_mul(held.breadth) / siblings;
         age + waiting >= life.mul_f64(self.price(held))
     }
 

@@ -54,6 +54,8 @@ pub(super) struct Held {
     /// The owner asked for it to be saved.
     pub requested: bool,
     pub not_before: Time,
+    /// The owner has been told that it will not be saved.
+    pub doomed: bool,
 }
 
 #[derive(Debug)]

@@ -7,14 +7,14 @@ use super::{Action, Worker};
 use crate::Time;
 
 impl Worker {
-    pub(super) fn restore(&mut self, query: QueryId, output: Output, partitions: u32) {
+    pub(super) fn restore(&mut self, query: QueryId, output: Output, partitions: u32, from: Option<holdfast_protocol::Holder>) {
         let Some(local) = self.queries.get_mut(&query) else { return };
         let id = output.id;
         local.spare.remove(&id.task.stage);
         if local.outputs.contains_key(&id) {
             self.report(&query, |query| ToCoordinator::Restored { query, output: id });
         } else if local.restoring.insert(id, output).is_none() {
-            self.actions.push(Action::Restore { query, output: id, partitions });
+            self.actions.push(Action::Restore { query, output: id, partitions, from });
         }
     }
 
@@ -24,14 +24,15 @@ impl Worker {
         let Some(output) = local.restoring.remove(&id) else { return };
         // It is saved, so what would decide when to save it does not matter.
         let held = Held {
+            findable: output.saved,
             output,
-            findable: true,
             since: now,
             durability: Durability::default(),
             depth: 0,
             breadth: 0,
             requested: false,
             not_before: now,
+            doomed: false,
         };
         local.outputs.insert(id, held);
         self.report(query, |query| ToCoordinator::Restored { query, output: id });

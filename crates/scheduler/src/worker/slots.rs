@@ -98,6 +98,7 @@ impl Worker {
             breadth,
             requested: false,
             not_before: now,
+            doomed: false,
         };
         self.saver.note_output(&held, self.drain.is_some(), &self.settings);
         self.queries.get_mut(query).expect("it had a job").outputs.insert(output.id, held);

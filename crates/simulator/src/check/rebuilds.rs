@@ -34,6 +34,7 @@ pub fn finish(world: &World, query: QueryIndex, id: AttemptId) -> Result<(), Vio
             && first.basis == again.basis
             && match first.finished {
                 None => first.running && is_young(again.launched),
+                Some(_) if first.held && world.workers[first.worker].noticed => false,
                 Some(at) if first.held => is_young(at) || long_before(at),
                 Some(_) => saved_winner && world.settings.durability != Durability::Restart,
             }

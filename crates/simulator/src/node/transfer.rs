@@ -55,12 +55,21 @@ impl World {
         self.tell_worker(index, at, Event::Downloaded { query, output, succeeded });
     }
 
+    pub(super) fn copy(&mut self, index: usize, query: QueryIndex, output: AttemptId, from: usize) {
+        let execution = self.queries[query].executions.get_mut(output).expect("it has run");
+        let bytes = execution.bytes;
+        let received = self.workers[index].host.receiving.pass(self.now, bytes);
+        let at = self.workers[from].host.sending.pass(self.now, bytes).max(received);
+        self.workers[index].downloads.insert((query, output));
+        self.tell_worker(index, at, Event::Downloaded { query, output, succeeded: true });
+    }
+
     pub(super) fn downloaded(&mut self, index: usize, id @ (query, output): RunId, succeeded: bool) {
         if !self.workers[index].downloads.remove(&id) {
             return;
         }
         let name = self.queries[query].id.clone();
-        if succeeded {
+        if succeeded && self.queries[query].executions.get(output).is_some_and(|it| it.exists() || !it.copies.is_empty()) {
             self.queries[query].executions.get_mut(output).expect("it was stored").copies.push(index);
             self.workers[index].outputs.insert(id);
             self.feed(index, |machine, now| machine.handle_restored(now, &name, output));

@@ -248,6 +248,7 @@ impl World {
             Action::Discard { query, attempt } => self.discard(index, (QueryIndex::of(&query), attempt)),
             Action::Locations { query, locations } => self.apply_locations(index, QueryIndex::of(&query), &locations),
             Action::Save { query, output } => self.upload(index, QueryIndex::of(&query), output.id),
+            Action::Restore { query, output, from: Some(from), .. } => self.copy(index, QueryIndex::of(&query), output, from.id.number() as usize),
             Action::Restore { query, output, .. } => self.download(index, QueryIndex::of(&query), output),
             Action::Demote { query } => {
                 let runs = self.workers[index].runs.iter().filter(|((its, _), _)| self.queries[*its].id == query);

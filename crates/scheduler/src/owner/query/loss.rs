@@ -69,6 +69,17 @@ impl Query {
         self.graph.review_holder(worker);
     }
 
+    /// They are made again at once. Their readers carry on meanwhile, where they would all have stood still afterwards.
+    pub fn handle_doomed(&mut self, shared: &mut Shared, worker: NodeId, outputs: Vec<AttemptId>) {
+        for id in outputs {
+            let is_only_there = self.graph.winner(id).is_some_and(|it| it.holder() == Some(worker) && !it.is_saved());
+            if is_only_there && !self.graph[id.task.stage].is_volatile() {
+                shared.counters.count(Event::OutputDoomed);
+                self.graph[id.task.stage].note_doomed(id);
+            }
+        }
+    }
+
     /// What runs there may never end.
     pub fn handle_set_aside(&mut self, worker: NodeId) {
         for id in self.attempts.select(|_, attempt| attempt.worker == worker) {

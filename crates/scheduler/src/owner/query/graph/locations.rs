@@ -85,7 +85,7 @@ impl StageState {
         let (mut holders, mut numbers) = (Vec::new(), BTreeMap::new());
         let readers_at_once = u64::from(self.need.readers_per_output().min(fleet.placement.slots()));
         let mut locate = |index: u32| {
-            let winner = self.task(index).winner().filter(|winner| winner.is_available(fleet))?;
+            let winner = self.task(index).winner().filter(|winner| winner.can_be_read(fleet))?;
             // Readers do better to wait for a rebuild, or go to the store, than to hang on a silent holder.
             let holder = winner.holder().filter(|&holder| !fleet.is_suspect(holder)).and_then(|it| fleet.info(it));
             let is_restored = self.need.restores() && winner.restore_failed.is_none();

@@ -64,6 +64,11 @@ impl StageState {
         }
     }
 
+    pub fn note_doomed(&mut self, id: AttemptId) {
+        self.winner_mut(id).into_iter().for_each(|winner| winner.doomed = true);
+        self.stale = true;
+    }
+
     /// An inventory shows that the worker has this winner.
     pub fn note_copy(&mut self, fleet: &Fleet, worker: NodeId, output: &Output) {
         self.relocate(output.id, |winner| {
@@ -80,6 +85,7 @@ impl StageState {
         self.relocate(id, |winner| {
             winner.hand_to(worker);
             winner.restore_failed = None;
+            winner.doomed = false;
         });
     }
 
@@ -111,7 +117,7 @@ impl StageState {
 
     pub fn lose_copy(&mut self, id: AttemptId, worker: NodeId) -> Option<Remains> {
         self.relocate(id, |winner| winner.forget_copy_on(worker))?;
-        if self.task(id.task.index).is_saved() {
+        if self.task(id.task.index).is_saved() || self.winner(id).is_some_and(|it| it.holder().is_some()) {
             self.stale |= self.need.restores();
             return Some(Remains::Saved);
         }

@@ -17,12 +17,14 @@ pub struct Winner {
     /// When a reader first complained that a live holder did not answer.
     pub(super) doubted_since: Option<Time>,
     pub(super) restore_failed: Option<Time>,
+    /// Its holder is about to go, and cannot save it first.
+    pub(super) doomed: bool,
 }
 
 impl Winner {
     pub(super) fn new(output: Output, holder: Option<NodeId>) -> Self {
         assert!(output.saved || holder.is_some(), "{} is nowhere", output.id);
-        Self { output, holder, former_holders: Vec::new(), recorded: false, doubted_since: None, restore_failed: None }
+        Self { output, holder, former_holders: Vec::new(), recorded: false, doubted_since: None, restore_failed: None, doomed: false }
     }
 
     pub fn id(&self) -> AttemptId {
@@ -54,7 +56,16 @@ impl Winner {
         self.copies().any(|at| at == worker)
     }
 
+    /// Whether its task has no need to run again.
     pub fn is_available(&self, fleet: &Fleet) -> bool {
+        self.can_be_read(fleet) && (self.output.saved || !self.doomed || crate::knob("DOOM", 1.0) != 1.0)
+    }
+
+    pub fn wants_copy(&self) -> bool {
+        self.doomed && !self.output.saved && crate::knob("DOOM", 1.0) >= 2.0
+    }
+
+    pub fn can_be_read(&self, fleet: &Fleet) -> bool {
         self.output.saved || self.holder.is_some_and(|holder| !fleet.is_suspect(holder))
     }
 
