@@ -1,6 +1,6 @@
 //! The numbers that a run comes to, by name. Scripts expect them, and the command line shows them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use holdfast_protocol::{ErrorCode, QueryState};
@@ -108,6 +108,8 @@ fn stages(query: &Query) -> Vec<(String, f64)> {
         let remade =
             |executions: &[Execution]| executions.iter().filter(|it| it.finished.is_some()).count().saturating_sub(1);
         figures.push((format!("stage{stage}.reruns"), tasks().map(|it| it.len() - 1).sum::<usize>() as f64));
+        let workers: BTreeSet<_> = tasks().flatten().map(|it| it.worker).collect();
+        figures.push((format!("stage{stage}.workers"), workers.len() as f64));
         figures.push((format!("stage{stage}.remade"), tasks().map(remade).sum::<usize>() as f64));
     }
     figures

@@ -63,7 +63,12 @@ impl Query {
             waits_for_store: self.workload.waits_for_store(stage.id()),
             has_backlog: stage.need().pending().len() > BACKLOG_PER_SLOT * shared.fleet.placement.slots() as usize,
         };
-        let Some((index, worker)) = placing.place() else { return false };
+        let enough = self.breadths.enough(stage, self.workload.cpu_us(shared, stage), &shared.fleet.placement);
+        let placed = match enough.filter(|_| !first.was_launched()) {
+            Some(workers) => placing.place_among(workers),
+            None => placing.place(),
+        };
+        let Some((index, worker)) = placed else { return false };
         let allowance = if stage.is_result() { self.first_allowance(shared, index) } else { Some(u64::MAX) };
         let Some(allowed_result_bytes) = allowance else { return false };
         self.launch(shared, stage.task_id(index), worker, rebuild, allowed_result_bytes);
@@ -106,6 +111,7 @@ impl Query {
             shared.counters.count(Event::RebuildLaunched);
             shared.rebuilds.spend(stage.tally().mean_bytes());
         }
+        self.breadths.note_launch(stage, worker);
         let rerun = stage.launch(task.index, self.recorder.age_ms(shared.now));
         self.attempts.start(&mut shared.fleet, id, worker, shared.now, rerun);
         self.note_wait(shared);

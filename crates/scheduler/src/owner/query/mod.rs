@@ -11,6 +11,7 @@
 //! | `graph` | The stages, their tasks and outputs; by lineage, which must run and which must be kept |
 //! | `attempts` | What is running, and where |
 //! | `homes` | Which worker has the data of each scan's task, or is fetching it |
+//! | `breadths` | Which workers a stage of small tasks keeps to |
 //! | `restores` | Who is about to serve a saved output whose holder has gone |
 //! | `search` | What the store has that nobody has told of |
 //! | `planning` | When more stages are defined |
@@ -39,6 +40,7 @@
 //! | `view`, `invariants` | What does it show, and what must always hold? |
 
 mod attempts;
+mod breadth;
 mod checkpoints;
 mod commit;
 mod flow;
@@ -78,6 +80,7 @@ use holdfast_protocol::{
 use holdfast_sharing::Priority;
 
 use self::attempts::Attempts;
+use self::breadth::Breadths;
 use self::checkpoints::Checkpoints;
 use self::commit::Commit;
 use self::flow::Flow;
@@ -129,6 +132,7 @@ pub(super) struct Query {
     attempts: Attempts,
     homes: Homes,
     paces: Paces,
+    breadths: Breadths,
     restores: Restores,
     search: Search,
     planning: Planning,
@@ -167,6 +171,7 @@ impl Query {
             search: Search::default(),
             homes: Homes::default(),
             paces: Paces::default(),
+            breadths: Breadths::default(),
             planning: Planning::default(),
             publication: Publication::default(),
             flow: Flow::default(),

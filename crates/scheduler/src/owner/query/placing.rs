@@ -83,6 +83,13 @@ impl Placing<'_> {
         self.homes.longest_queue()?.1.back().copied().filter(|&index| self.is_due(index))
     }
 
+    /// The first task goes to whichever of these has least of the query.
+    pub fn place_among(&self, workers: &BTreeSet<NodeId>) -> Option<(u32, NodeId)> {
+        let first = self.stage.need().pending()[0];
+        let able = workers.iter().filter(|&&worker| self.placement.slots_of(worker) > 0 && self.suits(first, worker));
+        Some((first, *able.min_by_key(|&&worker| self.attempts.count_on(worker, self.stage.id()))?))
+    }
+
     fn least_busy(&self, index: u32) -> Option<NodeId> {
         let within =
             |zone| self.placement.least_busy(zone, self.lane, self.rebuild, |worker| self.suits(index, worker));

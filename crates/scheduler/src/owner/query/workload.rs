@@ -127,6 +127,11 @@ impl Workload {
         }
     }
 
+    /// Of all the stage's tasks, done and to do.
+    pub fn cpu_us(&self, shared: &Shared, stage: &StageState) -> u64 {
+        self.estimate(shared, stage).all.cpu_us
+    }
+
     fn longest_attempt_us(&self) -> u64 {
         self.stages.iter().map(|seen| seen.most_cpu_us).max().unwrap_or(0)
     }
