@@ -26,6 +26,9 @@ pub struct Settings {
     pub zones: u32,
     /// For each node, each way.
     pub node_bytes_per_s: f64,
+    /// An output goes to or from the store in steps of this size, between which others get their share of the link.
+    /// Taken whole it holds up every reader of its worker, which matters only where links are the limit.
+    pub transfer_step_bytes: u64,
     /// One way, between any two nodes.
     pub network_delay: Duration,
     pub ledger_delay: Duration,
@@ -73,6 +76,7 @@ impl Default for Settings {
             pools: 5,
             zones: 1,
             node_bytes_per_s: 3.125e9 / 8.0,
+            transfer_step_bytes: u64::MAX,
             network_delay: Duration::from_micros(250),
             ledger_delay: Duration::from_millis(4),
             store_delay: Duration::from_millis(25),

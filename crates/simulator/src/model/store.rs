@@ -83,6 +83,11 @@ impl Store {
         self.bytes.pass(now, bytes) + self.delay(now, random)
     }
 
+    /// For a step of a transfer. Its last is a `get` or a `put`.
+    pub fn carry(&mut self, now: Time, bytes: u64) -> Time {
+        self.bytes.pass(now, bytes)
+    }
+
     /// The requests are made `at_once` at a time.
     pub fn get(&mut self, now: Time, random: &mut Random, prefix: &mut Prefix, gets: Gets) -> Time {
         self.usage.gets += gets.requests;
@@ -92,12 +97,12 @@ impl Store {
         in_turn.max(prefix.gets.pass(now, gets.requests)).max(self.bytes.pass(now, gets.bytes))
     }
 
-    pub fn put(&mut self, now: Time, random: &mut Random, prefix: &mut Prefix, bytes: u64, part_bytes: u64) -> Time {
+    pub fn put(&mut self, now: Time, random: &mut Random, prefix: &mut Prefix, Put { bytes, left, part_bytes }: Put) -> Time {
         // An upload in parts has to be opened and closed.
         let (requests, rounds) = if bytes > part_bytes { (bytes.div_ceil(part_bytes) + 2, 3) } else { (1, 1) };
         self.usage.puts += requests;
         self.usage.put_bytes += bytes;
-        let through = prefix.puts.pass(now, requests).max(self.bytes.pass(now, bytes));
+        let through = prefix.puts.pass(now, requests).max(self.bytes.pass(now, left));
         (0..rounds).fold(through, |at, _| at + self.delay(now, random))
     }
 
@@ -111,4 +116,12 @@ pub struct Gets {
     pub requests: u64,
     pub bytes: u64,
     pub at_once: u64,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Put {
+    pub bytes: u64,
+    /// Those that have yet to be carried.
+    pub left: u64,
+    pub part_bytes: u64,
 }

@@ -14,6 +14,7 @@ use holdfast_scheduler::worker::{self as machine, Action};
 use super::fetch::Fetcher;
 use super::illness::Bout;
 use super::run::{Run, RunId};
+use super::transfer::Transfer;
 use super::{TICK, coordinator};
 use crate::model::cpu::Cpu;
 use crate::model::network::{Endpoint, Host, Life};
@@ -45,6 +46,8 @@ pub enum Event {
         run: RunId,
         bytes: u64,
     },
+    /// The next step of a transfer is due.
+    Carry(Transfer),
     Uploaded {
         query: QueryIndex,
         output: AttemptId,
@@ -197,6 +200,7 @@ impl World {
             Event::Fetched { run, bytes } => self.fetched(index, run, bytes),
             Event::CpuAlarm => self.collect_cpu(index),
             Event::Wake { run, alarm } => self.wake(index, run, alarm),
+            Event::Carry(transfer) => self.carry(index, transfer),
             Event::Uploaded { query, output, succeeded } => self.uploaded(index, query, output, succeeded),
             Event::Downloaded { query, output, succeeded } => self.downloaded(index, (query, output), succeeded),
             Event::Examined(coordinator, findings) => {

@@ -220,6 +220,7 @@ fn configure(mut settings: Settings, line: &mut Line) -> Result<Settings, Error>
     line.update("pools", &mut settings.pools)?;
     line.update("zones", &mut settings.zones)?;
     line.update("span-zones-after", &mut settings.owner.span_zones_after)?;
+    line.update("transfer-step", &mut settings.transfer_step_bytes)?;
     line.update("network-delay", &mut settings.network_delay)?;
     line.update("ledger-delay", &mut settings.ledger_delay)?;
     line.update("store-delay", &mut settings.store_delay)?;
