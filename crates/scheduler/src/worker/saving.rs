@@ -259,7 +259,7 @@ impl Worker {
                 bytes += held.upload_bytes();
                 let lead = LEAST_REBUILD_LEAD.max(Duration::from_micros(held.output.metrics.run_us) * 2);
                 let is_doomed = bytes > room && left <= lead && reason != Reason::Requested && held.upload_bytes() > 0;
-                if is_doomed && !std::mem::replace(&mut held.doomed, true) {
+                if is_doomed && reason == Reason::Drain && !std::mem::replace(&mut held.doomed, true) {
                     doomed.entry(query.clone()).or_default().push(id);
                 }
                 if !is_doomed || crate::knob("KEEP", 0.0) == 1.0 {

@@ -20,6 +20,9 @@ const FEW_WORKERS: usize = 4;
 /// How many more tasks to try if no worker suits the first. Few are particular, and each try is a search.
 const OTHERS_TRIED: usize = 4;
 
+/// Rebuilds are dealt out evenly up to this many a worker. Each round is a search.
+const MOST_REBUILDS_SPREAD: u32 = 4;
+
 pub(super) struct Placing<'a> {
     pub placement: &'a Placement,
     /// It has a pending task.
@@ -50,6 +53,9 @@ impl Placing<'_> {
             let mut others = pending.iter().skip(1).take(OTHERS_TRIED);
             return others.find_map(|&index| Some((index, self.least_busy(index)?)));
         };
+        if self.stage.task(first).has_finished() {
+            return Some((first, self.alone(first).unwrap_or(fallback)));
+        }
         // The stage's end may be waiting for it, which matters more than a warm cache.
         if self.stage.task(first).was_launched() && !self.stage.task(first).has_finished() {
             return Some((first, fallback));
@@ -88,6 +94,15 @@ impl Placing<'_> {
         let first = self.stage.need().pending()[0];
         let able = workers.iter().filter(|&&worker| self.placement.slots_of(worker) > 0 && self.suits(first, worker));
         Some((first, *able.min_by_key(|&&worker| self.attempts.count_on(worker, self.stage.id()))?))
+    }
+
+    /// Every reader waits for the last of a lost worker's outputs, so no link or core should have more of them to make
+    /// than another. How busy a worker is says little, since its other attempts are among those that wait.
+    fn alone(&self, index: u32) -> Option<NodeId> {
+        (0..MOST_REBUILDS_SPREAD).find_map(|most| {
+            let will_do = |worker| self.attempts.count_on(worker, self.stage.id()) <= most && self.suits(index, worker);
+            self.placement.least_busy(self.zone, self.lane, self.rebuild, will_do)
+        })
     }
 
     fn least_busy(&self, index: u32) -> Option<NodeId> {
