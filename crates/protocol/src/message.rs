@@ -250,8 +250,6 @@ pub enum ToWorker {
         epoch: Epoch,
         output: Output,
         partitions: u32,
-        /// In place of the store.
-        from: Option<Holder>,
     },
     Hold {
         query: QueryId,

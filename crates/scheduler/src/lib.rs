@@ -27,11 +27,3 @@ pub use counters::{Counters, Event};
 pub use policy::upload_part_bytes;
 pub use sabotage::Sabotage;
 pub use time::Time;
-
-/// For comparing designs.
-pub(crate) fn knob(name: &'static str, default: f64) -> f64 {
-    static KNOBS: std::sync::LazyLock<Vec<(String, f64)>> = std::sync::LazyLock::new(|| {
-        std::env::vars().filter_map(|(name, value)| Some((name.strip_prefix("KNOB_")?.into(), value.parse().ok()?))).collect()
-    });
-    KNOBS.iter().find(|(known, _)| known == name).map_or(default, |(_, value)| *value)
-}

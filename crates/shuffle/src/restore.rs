@@ -20,37 +20,6 @@ const LONGEST_SILENCE: Duration = Duration::from_secs(20);
 const STEP_BYTES: usize = 4 << 20;
 
 impl Fetcher {
-    /// Takes over an output that is not saved from its holder.
-    pub async fn copy(&self, holder: &holdfast_protocol::Holder, query: &QueryId, id: AttemptId, partitions: u32) -> Result<HeldOutput, ShuffleError> {
-        use crate::piece::{Answer, Limits, Request, Want};
-        let (name, mut want) = (Name::new(query, id), Want::new(id, 0..partitions));
-        let mut blocks = self.outputs.new_blocks(query, id);
-        let limits = Limits { enough_bytes: 8 << 20, most_bytes: 8 << 20 };
-        while !want.is_met() {
-            let request = Request { query: query.clone(), wants: vec![want.clone()], limits };
-            let answers = self.ask_holder(holder, &request, Duration::from_secs(2)).await;
-            let Some(Answer::Piece(piece)) = answers.ok().and_then(|mut answers| answers.pop()) else {
-                return Err(Corrupt("the holder has gone").into());
-            };
-            let (mut partition, mut offset) = (want.partitions.start, want.offset);
-            let (first, mut step) = (partition, Vec::new());
-            let entries = index::decode(name, first, &piece.index)?;
-            piece.verify(name, &mut want)?;
-            for mut chunk in piece.chunks {
-                while let Some(length) = block::declared_bytes(&chunk).filter(|_| !chunk.is_empty()) {
-                    while offset >= entries[(partition - first) as usize].bytes {
-                        (partition, offset) = (partition + 1, 0);
-                    }
-                    let bytes = chunk.split_to(length as usize);
-                    step.push((partition, Block::take(&mut bytes.clone(), name, partition, offset)?.header.rows, bytes));
-                    offset += length;
-                }
-            }
-            blocks = put_away(blocks, step).await?;
-        }
-        Ok(HeldOutput::new(name, partitions, blocks))
-    }
-
     /// One request, checked as it comes. [`ShuffleError::is_loss`] tells whether the store has no good copy.
     pub async fn restore(&self, query: &QueryId, id: AttemptId, partitions: u32) -> Result<HeldOutput, ShuffleError> {
         let (name, path) = (Name::new(query, id), keys::output(query, id).into());

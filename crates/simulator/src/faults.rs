@@ -306,7 +306,9 @@ impl World {
     fn give_notice(&mut self, node: Endpoint, warning: Duration) {
         match node {
             Endpoint::Worker(index) => {
-                self.workers[index].noticed = true;
+                let (worker, deadline) = (&mut self.workers[index], self.now + warning);
+                worker.noticed = true;
+                worker.deadline = Some(worker.deadline.map_or(deadline, |earlier| earlier.min(deadline)));
                 self.tell_worker(index, self.now, worker::Event::Notice(warning));
             }
             Endpoint::Coordinator(index) => self.tell_coordinator(index, Duration::ZERO, coordinator::Event::Notice),

@@ -299,7 +299,7 @@ impl Driver {
                     self.machine.handle_dropped(self.clock.now(), &query, output);
                 }
             }
-            Action::Restore { query, output, partitions, from } => self.queries.restore(&query, output, partitions, from),
+            Action::Restore { query, output, partitions } => self.queries.restore(&query, output, partitions),
             Action::Cool { query, stage } => self.queries.cool(&query, stage),
             Action::Forget { query } => self.queries.forget(&query),
             Action::Examine { coordinator, examination } => self.health.examine(coordinator, examination),

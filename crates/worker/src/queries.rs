@@ -248,14 +248,10 @@ impl Queries {
         true
     }
 
-    pub fn restore(&mut self, id: &QueryId, attempt: AttemptId, partitions: u32, from: Option<Holder>) {
+    pub fn restore(&mut self, id: &QueryId, attempt: AttemptId, partitions: u32) {
         let (fetcher, reporter) = (self.runner.fetcher.clone(), self.reporter(id));
         let task = tokio::spawn(async move {
-            let outcome = match from {
-                Some(holder) => fetcher.copy(&holder, &reporter.query, attempt, partitions).await,
-                None => fetcher.restore(&reporter.query, attempt, partitions).await,
-            };
-            reporter.report(EventKind::Restored(attempt, outcome));
+            reporter.report(EventKind::Restored(attempt, fetcher.restore(&reporter.query, attempt, partitions).await));
         });
         self.query(id).transfers.insert(attempt, AbortOnDropHandle::new(task));
     }

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use holdfast_protocol::{Envelope, Lane, Load, NodeId, Risk, Sickness, ToCoordinator, ToWorker, WorkerInfo};
 
+use super::losses::Losses;
 use super::placement::{Occupancy, Placement};
 use super::{Action, NodeState, Settings, WorkerView};
 use crate::Time;
@@ -23,6 +24,8 @@ const POOL_MEMORY: Duration = Duration::from_secs(60);
 /// A pool is drying up if it has lately lost this many workers, as fewer may be chance, and they are a quarter of it.
 const DRYING_LOSSES: usize = 3;
 const DRYING_PARTS: usize = 4;
+/// Where losses are common, so are clusters of them. They must be that many beyond this multiple of the usual number.
+const CHANCE_FACTOR: f64 = 3.0;
 /// Workers wait much longer for a coordinator than it does for them, so its heartbeats can be rarer than theirs.
 const HEARTBEATS_PER_REPLY: u32 = 3;
 
@@ -285,7 +288,7 @@ impl Fleet {
     }
 
     /// Forgets workers that went long ago, and marks the pools that are drying up: reclaims come by the pool.
-    pub fn review_pools(&mut self, now: Time) {
+    pub fn review_pools(&mut self, now: Time, losses: &Losses) {
         self.members.retain(|_, member| member.gone_since.is_none_or(|since| now - since < REMEMBER_GONE));
         let mut pools = BTreeMap::<&str, (usize, usize)>::new();
         for member in self.members.values() {
@@ -295,8 +298,10 @@ impl Fleet {
                 *all += 1;
             }
         }
+        let usual_share = losses.usual_share(POOL_MEMORY);
         let is_drying = |&(leaving, all): &(usize, usize)| {
-            pools.len() > 1 && leaving >= DRYING_LOSSES && leaving * DRYING_PARTS >= all
+            let by_chance = (CHANCE_FACTOR * usual_share * all as f64).round() as usize;
+            pools.len() > 1 && leaving >= DRYING_LOSSES + by_chance && leaving * DRYING_PARTS >= all
         };
         let is_at_risk =
             |member: &Member| member.occupancy.reported.warned || pools.get(&*member.info.pool).is_some_and(is_drying);

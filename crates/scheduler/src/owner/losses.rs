@@ -69,6 +69,12 @@ impl Losses {
         self.notice_ms = seen.min(self.notice_ms + seen.saturating_sub(self.notice_ms) / NOTICE_RECOVERY_PARTS);
     }
 
+    /// The share of its workers that a pool loses in that time, with a notice or without, as things have been for an hour.
+    pub fn usual_share(&self, time: Duration) -> f64 {
+        let events = self.losses.long_run + self.notices.long_run;
+        events * time.as_secs_f64() / (self.worker_seconds.long_run + f64::from(UNKNOWN_RISK.loss_every_s))
+    }
+
     pub fn risk(&self) -> Risk {
         // What is assumed beforehand counts as one event in its own mean time.
         let every = |events: Fading, assumed_s: u32| {

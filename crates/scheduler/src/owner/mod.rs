@@ -230,7 +230,7 @@ impl Scheduler {
         if now - self.reviewed >= REVIEW_EVERY {
             self.reviewed = now;
             self.shared.shares = self.shared.fleet.shares(&self.shared.settings);
-            self.shared.fleet.review_pools(now);
+            self.shared.fleet.review_pools(now, &self.shared.losses);
             self.shared.store_rate.observe(self.shared.fleet.store_use());
             self.review_pressure();
             self.shared.losses.advance(now, self.shared.fleet.placement.workers());

@@ -35,7 +35,7 @@ pub enum Action {
     Save { query: QueryId, output: Box<Output> },
     /// Download the saved output and hold it, and answer with `handle_restored` or `handle_restore_failed`. A `Discard`
     /// or `Forget` calls that off.
-    Restore { query: QueryId, output: AttemptId, partitions: u32, from: Option<holdfast_protocol::Holder> },
+    Restore { query: QueryId, output: AttemptId, partitions: u32 },
     /// The stage's outputs are unlikely to be read again, so they should be the first to leave memory.
     Cool { query: QueryId, stage: StageId },
     /// Stop and drop everything of the query, its shuffle locations too. The query may be launched here again later.

@@ -1,7 +1,7 @@
 //! What a worker does with a notice.
 //!
 //! It tells every coordinator, takes no more tasks, and hands back at once those that will not finish in time. It
-//! saves its outputs, the costliest to make again first (see `saving`), and serves reads for as long as anybody may
+//! saves its outputs, the costliest to make again first (see `saving`), or says that it cannot (`doomed`), and serves reads for as long as anybody may
 //! want one. Then it says goodbye. Nothing depends on a drain finishing: one that is cut short is a loss like any other.
 
 use std::time::Duration;

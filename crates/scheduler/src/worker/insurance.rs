@@ -38,6 +38,8 @@ const SLOWEST_BYTES_PER_US: f64 = 10.0;
 const FASTEST_BYTES_PER_US: f64 = UPLOAD_BYTES_PER_US as f64;
 /// A drain shares the store with others, and needs some of its notice for the tasks that it finishes.
 const DRAIN_SHARE: f64 = 0.5;
+/// A price. A save has to be restored too, and meanwhile slows the link that every reader is waiting on.
+const DEAR_TO_MAKE: f64 = 0.1;
 
 #[derive(Debug)]
 pub(super) struct Insurance {
@@ -66,7 +68,7 @@ impl Insurance {
     }
 
     pub fn note_work(&mut self, held: &Held) {
-        self.earn((held.work_us() as f64 * self.bytes_per_us()) as u64 / 100 * crate::knob("PREMIUM", PREMIUM_PERCENT as f64) as u64);
+        self.earn((held.work_us() as f64 * self.bytes_per_us()) as u64 / 100 * PREMIUM_PERCENT);
     }
 
     pub fn note_uploaded(&mut self, bytes: u64) {
@@ -90,16 +92,20 @@ impl Insurance {
         Duration::from_secs_f64(1.0 / per_s)
     }
 
-    /// What a drain can be expected to upload.
+    /// What uploads can be expected to carry in that time.
     pub fn bytes_within(&self, time: Duration) -> u64 {
         (time.as_micros() as f64 * (self.uploaded_bytes / self.uploading_us).max(SLOWEST_BYTES_PER_US)) as u64
     }
 
+    /// Whether it is worth saving even though its readers must wait for others to be made again.
+    pub fn is_dear_to_make(&self, held: &Held) -> bool {
+        self.price(held) <= DEAR_TO_MAKE
+    }
+
     /// An output is taken to be kept for as long again as it has been. Its loss would also hold up each other worker of
     /// its stage for one task, which is like being exposed for that much longer.
-    pub fn pays(&self, held: &Held, age: Duration, life: Duration, siblings: u32) -> bool {
-        let siblings = if crate::knob("SIB", 1.0) == 1.0 { siblings.max(1) } else { 1 };
-        let waiting = Duration::from_micros(held.work_us()).saturating_mul(held.breadth) / siblings;
+    pub fn pays(&self, held: &Held, age: Duration, life: Duration) -> bool {
+        let waiting = Duration::from_micros(held.work_us()).saturating_mul(held.breadth);
         age + waiting >= life.mul_f64(self.price(held))
     }
 

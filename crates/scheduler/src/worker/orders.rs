@@ -51,8 +51,8 @@ impl Worker {
             ToWorker::Save { query, epoch, outputs } => {
                 self.if_owner(from, query, epoch, |worker, query| worker.request_saves(&query, outputs));
             }
-            ToWorker::Restore { query, epoch, output, partitions, from: source } => {
-                self.if_owner(from, query, epoch, |worker, query| worker.restore(query, output, partitions, source));
+            ToWorker::Restore { query, epoch, output, partitions } => {
+                self.if_owner(from, query, epoch, |worker, query| worker.restore(query, output, partitions));
             }
             ToWorker::Hold { query, epoch, stage, hold } => {
                 self.if_owner(from, query, epoch, |worker, query| worker.hold(query, stage, hold));

@@ -7,14 +7,14 @@ use super::{Action, Worker};
 use crate::Time;
 
 impl Worker {
-    pub(super) fn restore(&mut self, query: QueryId, output: Output, partitions: u32, from: Option<holdfast_protocol::Holder>) {
+    pub(super) fn restore(&mut self, query: QueryId, output: Output, partitions: u32) {
         let Some(local) = self.queries.get_mut(&query) else { return };
         let id = output.id;
         local.spare.remove(&id.task.stage);
         if local.outputs.contains_key(&id) {
             self.report(&query, |query| ToCoordinator::Restored { query, output: id });
         } else if local.restoring.insert(id, output).is_none() {
-            self.actions.push(Action::Restore { query, output: id, partitions, from });
+            self.actions.push(Action::Restore { query, output: id, partitions });
         }
     }
 
@@ -24,8 +24,8 @@ impl Worker {
         let Some(output) = local.restoring.remove(&id) else { return };
         // It is saved, so what would decide when to save it does not matter.
         let held = Held {
-            findable: output.saved,
             output,
+            findable: true,
             since: now,
             durability: Durability::default(),
             depth: 0,

@@ -30,8 +30,6 @@ const REVIEW_EVERY: Duration = Duration::from_millis(200);
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 /// With no upload finishing for this long, the store is in trouble, and tasks no longer wait for it.
 const STORE_PATIENCE: Duration = Duration::from_secs(5);
-/// An output is given up no sooner than this before the deadline, or than twice what it took to make.
-const LEAST_REBUILD_LEAD: Duration = Duration::from_secs(6);
 /// An owner is heard from every second, so after this long it may well be gone.
 const OWNER_SILENCE: Duration = Duration::from_secs(2);
 
@@ -42,7 +40,7 @@ fn near_cap_bytes(settings: &Settings) -> u64 {
 
 /// Why an output is saved, most pressing first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Reason {
+pub(super) enum Reason {
     Requested,
     Drain,
     /// Nobody needs it now, but without it the next loss could cascade.
@@ -57,7 +55,7 @@ pub(super) struct Saver {
     /// Each with the memory that it may take.
     uploading: BTreeMap<(QueryId, AttemptId), (Reason, u64)>,
     /// The most pressing last.
-    backlog: Vec<(Reason, QueryId, AttemptId)>,
+    pub backlog: Vec<(Reason, QueryId, AttemptId)>,
     review_at: Time,
     insurance: Insurance,
     pacer: Pacer,
@@ -99,6 +97,19 @@ impl Saver {
 
     pub fn saved_bytes(&self) -> u64 {
         self.saved_bytes
+    }
+
+    pub fn uploading(&self) -> impl Iterator<Item = &(QueryId, AttemptId)> {
+        self.uploading.keys()
+    }
+
+    /// At the rate that the store has been giving, within this worker's share of the budget.
+    pub fn bytes_within(&self, time: Duration) -> u64 {
+        self.insurance.bytes_within(time).min((time.as_secs_f64() * self.bytes_per_s as f64) as u64)
+    }
+
+    pub fn is_dear_to_make(&self, held: &Held) -> bool {
+        self.insurance.is_dear_to_make(held)
     }
 
     pub fn holds_back(&self, query: &QueryId) -> bool {
@@ -148,7 +159,7 @@ impl Worker {
     pub(super) fn start_saves(&mut self) {
         if self.saver.review_at <= self.now {
             self.review_backlog();
-            self.report_doomed();
+            self.give_up_saves();
         }
         let saver = &mut self.saver;
         saver.insurance.advance(self.now, !saver.uploading.is_empty());
@@ -192,15 +203,13 @@ impl Worker {
         let (insurance, least_age) = (&self.saver.insurance, self.settings.write_behind_after);
         let life = self.risks().map(|risk| insurance.life(risk, unsaved_bytes)).min().unwrap_or_default();
 
-        let mut siblings = BTreeMap::<_, u32>::new();
-        unsaved.clone().for_each(|(query, _, held)| *siblings.entry((query, held.output.id.task.stage)).or_default() += 1);
         let mut backlog = Vec::new();
         for (query, local, held) in unsaved.filter(|(.., held)| held.not_before <= self.now) {
             let (id, needed, age) = (held.output.id, local.is_needed(held.output.id), self.now - held.since);
             let reason = match held {
                 _ if held.output.saved && (self.drain.is_none() || self.unowned_for(local) < OWNER_SILENCE) => continue,
                 _ if held.requested => Reason::Requested,
-                _ if held.doomed && crate::knob("KEEP", 0.0) == 0.0 => continue,
+                _ if held.doomed => continue,
                 _ if self.drain.is_some() && held.is_saved_by_drain() && needed => Reason::Drain,
                 _ if self.drain.is_some() && held.is_saved_by_drain() => Reason::DrainSpare,
                 _ if held.durability != Durability::Adaptive => continue,
@@ -208,7 +217,7 @@ impl Worker {
                 _ if age < least_age => continue,
                 // A slow store raises the price, but is also why a drain might not finish.
                 _ if needed && self.warned => Reason::WriteBehind,
-                _ if insurance.pays(held, age, life, siblings[&(query, id.task.stage)]) => Reason::WriteBehind,
+                _ if insurance.pays(held, age, life) => Reason::WriteBehind,
                 _ if insurance.is_bargain(held, age, needed, least_age) => Reason::Bargain,
                 _ => continue,
             };
@@ -231,47 +240,6 @@ impl Worker {
         let share = self.settings.unsaved_cap_bytes / by_query.len().max(1) as u64;
         let heavy = by_query.into_iter().filter(|&(_, bytes)| over_cap && bytes > share);
         saver.held_back = heavy.map(|(query, _)| query.clone()).collect();
-    }
-
-    /// Tells owners of the outputs that the rest of the notice is too short for, in time for them to be made again.
-    fn report_doomed(&mut self) {
-        let mut doomed = BTreeMap::<QueryId, Vec<_>>::new();
-        if crate::knob("DOOM", 1.0) == 3.0 {
-            for (query, local) in &mut self.queries {
-                for held in local.outputs.values_mut().filter(|held| !held.doomed && held.breadth > 0) {
-                    held.doomed = true;
-                    doomed.entry(query.clone()).or_default().push(held.output.id);
-                }
-            }
-            self.saver.backlog.clear();
-        } else if let Some(left) = self.drain.map(|drain| drain.time_left(self.now)).filter(|_| crate::knob("DOOM", 1.0) > 0.0) {
-            let paced_bytes = (left.as_secs_f64() * self.saver.bytes_per_s as f64) as u64;
-            let room = self.saver.insurance.bytes_within(left).min(paced_bytes);
-            let held = |query: &QueryId, id| self.queries.get(query)?.outputs.get(id);
-            let under_way = self.saver.uploading.keys().filter_map(|(query, id)| held(query, id));
-            let mut bytes: u64 = under_way.map(Held::upload_bytes).sum::<u64>() / 2;
-            let needed = self.saver.backlog.iter().filter(|it| it.0 <= Reason::Drain).filter_map(|(_, query, id)| held(query, id));
-            let all = bytes + needed.map(Held::upload_bytes).sum::<u64>();
-            let room = if all <= room { room } else { (room as f64 * crate::knob("PART", 1.0)) as u64 };
-            let mut kept = Vec::new();
-            for (reason, query, id) in std::mem::take(&mut self.saver.backlog).into_iter().rev() {
-                let Some(held) = self.queries.get_mut(&query).and_then(|local| local.outputs.get_mut(&id)) else { continue };
-                bytes += held.upload_bytes();
-                let lead = LEAST_REBUILD_LEAD.max(Duration::from_micros(held.output.metrics.run_us) * 2);
-                let is_doomed = bytes > room && left <= lead && reason != Reason::Requested && held.upload_bytes() > 0;
-                if is_doomed && reason == Reason::Drain && !std::mem::replace(&mut held.doomed, true) {
-                    doomed.entry(query.clone()).or_default().push(id);
-                }
-                if !is_doomed || crate::knob("KEEP", 0.0) == 1.0 {
-                    kept.push((reason, query, id));
-                }
-            }
-            kept.reverse();
-            self.saver.backlog = kept;
-        }
-        for (query, outputs) in doomed {
-            self.report(&query, |query| ToCoordinator::Doomed { query, outputs });
-        }
     }
 
     pub fn handle_saved(&mut self, now: Time, query: &QueryId, output: AttemptId) {

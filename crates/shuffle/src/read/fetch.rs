@@ -50,7 +50,7 @@ pub struct Fetcher {
 
 /// A place that gave no answer, which says nothing about what it has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct NoAnswer;
+pub(super) struct NoAnswer;
 
 impl Fetcher {
     /// How long readers go to the store first for the outputs of a holder that has not answered.
@@ -61,7 +61,7 @@ impl Fetcher {
     }
 
     /// Answers the first few wants. `patience` bounds each silence and not the whole, so a slow peer still succeeds.
-    pub(crate) async fn ask_holder(
+    pub(super) async fn ask_holder(
         &self,
         holder: &Holder,
         request: &Request,

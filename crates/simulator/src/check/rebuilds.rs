@@ -1,11 +1,13 @@
 //! No task runs again while an earlier execution would do.
 //!
 //! Pauses, cuts and lossy links can make a sound worker look lost, so work that starts during or soon after them is
-//! excused. Notices, kills, vanishings and takeovers excuse nothing.
+//! excused. Kills, vanishings and takeovers excuse nothing. A notice excuses only making again, just before the deadline,
+//! what its worker holds unsaved and might well not get saved by then.
 
 use std::time::Duration;
 
 use holdfast_protocol::{AttemptId, Durability};
+use holdfast_scheduler::Time;
 
 use super::Promise::NoNeedlessRebuilds;
 use super::Violation;
@@ -16,6 +18,12 @@ use crate::world::{QueryIndex, World};
 const CONFUSION_LINGERS: Duration = Duration::from_secs(30);
 /// A speculative attempt beside one that is merely slow comes after this at the earliest.
 const STRAGGLER_SLACK: Duration = Duration::from_secs(5);
+/// Before a deadline, an output may be made again for this long, or for twice as long as it took.
+const LEAD: Duration = Duration::from_millis(6500);
+/// No drain is taken to be slower than this.
+const SLOWEST_DRAIN_BYTES_PER_S: f64 = 5e6;
+/// What a worker keeps of its notice for saying goodbye.
+const GOODBYE: Duration = Duration::from_millis(250);
 
 /// It is judged as it finishes, by when any order to drop the earlier one has long arrived.
 pub fn finish(world: &World, query: QueryIndex, id: AttemptId) -> Result<(), Violation> {
@@ -34,11 +42,27 @@ pub fn finish(world: &World, query: QueryIndex, id: AttemptId) -> Result<(), Vio
             && first.basis == again.basis
             && match first.finished {
                 None => first.running && is_young(again.launched),
-                Some(_) if first.held && world.workers[first.worker].noticed => false,
-                Some(at) if first.held => is_young(at) || long_before(at),
+                Some(at) if first.held => {
+                    (is_young(at) || long_before(at)) && !was_doomed(world, first, again.launched)
+                }
                 Some(_) => saved_winner && world.settings.durability != Durability::Restart,
             }
     };
     let first = executions.of(id.task).iter().find(would_do);
     NoNeedlessRebuilds.requires(first.is_none(), || format!("{} ran {id} in spite of {first:?}", query.id()))
+}
+
+fn was_doomed(world: &World, output: &Execution, at: Time) -> bool {
+    let Some(left) = world.workers[output.worker].deadline.map(|deadline| deadline - at) else { return false };
+    let is_unsaved = |it: &&Execution| {
+        it.worker == output.worker
+            && it.finished.is_some_and(|end| end <= at)
+            && it.stored.is_none_or(|saved| saved > at)
+    };
+    let all = world.queries.iter().flat_map(|query| query.executions.all());
+    let unsaved_bytes: u64 = all.filter(is_unsaved).map(|it| it.bytes).sum();
+    let took = Duration::from_micros(output.report.as_ref().map_or(0, |report| report.metrics.run_us));
+    is_unsaved(&output)
+        && left <= LEAD.max(2 * took + GOODBYE)
+        && unsaved_bytes as f64 > left.saturating_sub(GOODBYE).as_secs_f64() * SLOWEST_DRAIN_BYTES_PER_S
 }

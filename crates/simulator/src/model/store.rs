@@ -97,7 +97,13 @@ impl Store {
         in_turn.max(prefix.gets.pass(now, gets.requests)).max(self.bytes.pass(now, gets.bytes))
     }
 
-    pub fn put(&mut self, now: Time, random: &mut Random, prefix: &mut Prefix, Put { bytes, left, part_bytes }: Put) -> Time {
+    pub fn put(
+        &mut self,
+        now: Time,
+        random: &mut Random,
+        prefix: &mut Prefix,
+        Put { bytes, left, part_bytes }: Put,
+    ) -> Time {
         // An upload in parts has to be opened and closed.
         let (requests, rounds) = if bytes > part_bytes { (bytes.div_ceil(part_bytes) + 2, 3) } else { (1, 1) };
         self.usage.puts += requests;

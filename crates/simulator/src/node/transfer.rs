@@ -15,7 +15,6 @@ use crate::world::{QueryIndex, World};
 pub struct Transfer {
     id: RunId,
     is_upload: bool,
-    from: Option<usize>,
     bytes: u64,
     left: u64,
 }
@@ -23,19 +22,12 @@ pub struct Transfer {
 impl World {
     pub(super) fn carry(&mut self, index: usize, transfer: Transfer) {
         let (step, host) = (self.settings.transfer_step_bytes, &mut self.workers[index].host);
-        if let Some(from) = transfer.from {
-            let bytes = step.min(transfer.left);
-            let at = host.receiving.pass(self.now, bytes).max(self.workers[from].host.sending.pass(self.now, bytes));
-            let (query, output) = transfer.id;
-            let succeeded = self.workers[from].host.is_up();
-            let event = match bytes < transfer.left && succeeded {
-                true => Event::Carry(Transfer { left: transfer.left - bytes, ..transfer }),
-                false => Event::Downloaded { query, output, succeeded },
-            };
-            return self.tell_worker(index, at, event);
-        }
         if transfer.left <= step {
-            return if transfer.is_upload { self.end_upload(index, transfer) } else { self.end_download(index, transfer) };
+            return if transfer.is_upload {
+                self.end_upload(index, transfer)
+            } else {
+                self.end_download(index, transfer)
+            };
         }
         let link = if transfer.is_upload { &mut host.sending } else { &mut host.receiving };
         let at = link.pass(self.now, step).max(self.store.carry(self.now, step));
@@ -49,13 +41,14 @@ impl World {
         // Of a result task that has been reported, only the report is left to save.
         let has_rows = |it: &&Execution| it.report.as_ref().is_none_or(|report| report.pages.is_none());
         let bytes = state.executions.get(output).filter(has_rows).map_or(0, |execution| execution.bytes);
-        self.carry(index, Transfer { id: (query, output), is_upload: true, from: None, bytes, left: bytes });
+        self.carry(index, Transfer { id: (query, output), is_upload: true, bytes, left: bytes });
     }
 
     fn end_upload(&mut self, index: usize, Transfer { id: (query, output), bytes, left, .. }: Transfer) {
         let (sent, state) = (self.workers[index].host.sending.pass(self.now, left), &mut self.queries[query]);
         let part_bytes = holdfast_scheduler::upload_part_bytes(self.settings.memory_bytes());
-        let stored = self.store.put(self.now, &mut self.random, &mut state.prefix, Put { bytes, left, part_bytes }).max(sent);
+        let stored =
+            self.store.put(self.now, &mut self.random, &mut state.prefix, Put { bytes, left, part_bytes }).max(sent);
         let succeeded = self.reaches_store(index);
         let at = if succeeded { stored } else { self.now + self.random.seconds(0.01..20.0) };
         self.tell_worker(index, at, Event::Uploaded { query, output, succeeded });
@@ -81,7 +74,7 @@ impl World {
     pub(super) fn download(&mut self, index: usize, query: QueryIndex, output: AttemptId) {
         let bytes = self.saved_bytes(index, (query, output)).unwrap_or(0);
         self.workers[index].downloads.insert((query, output));
-        self.carry(index, Transfer { id: (query, output), is_upload: false, from: None, bytes, left: bytes });
+        self.carry(index, Transfer { id: (query, output), is_upload: false, bytes, left: bytes });
     }
 
     /// `None` if this worker cannot get the output from the store.
@@ -100,19 +93,12 @@ impl World {
         self.tell_worker(index, at, Event::Downloaded { query, output, succeeded });
     }
 
-    pub(super) fn copy(&mut self, index: usize, query: QueryIndex, output: AttemptId, from: usize) {
-        let execution = self.queries[query].executions.get_mut(output).expect("it has run");
-        let bytes = execution.bytes;
-        self.workers[index].downloads.insert((query, output));
-        self.carry(index, Transfer { id: (query, output), is_upload: false, from: Some(from), bytes, left: bytes });
-    }
-
     pub(super) fn downloaded(&mut self, index: usize, id @ (query, output): RunId, succeeded: bool) {
         if !self.workers[index].downloads.remove(&id) {
             return;
         }
         let name = self.queries[query].id.clone();
-        if succeeded && self.queries[query].executions.get(output).is_some_and(|it| it.exists() || !it.copies.is_empty()) {
+        if succeeded {
             self.queries[query].executions.get_mut(output).expect("it was stored").copies.push(index);
             self.workers[index].outputs.insert(id);
             self.feed(index, |machine, now| machine.handle_restored(now, &name, output));

@@ -90,6 +90,8 @@ pub struct Worker {
     pub host: Host,
     pub pool: u32,
     pub noticed: bool,
+    /// The earliest that any notice has named.
+    pub deadline: Option<Time>,
     /// Its latest, which may be over.
     pub bout: Option<Bout>,
     /// Until it dies.
@@ -134,6 +136,7 @@ impl World {
             host,
             pool,
             noticed: false,
+            deadline: None,
             bout: None,
             machine: Some(Box::new(machine)),
             links: Vec::new(),
@@ -252,7 +255,6 @@ impl World {
             Action::Discard { query, attempt } => self.discard(index, (QueryIndex::of(&query), attempt)),
             Action::Locations { query, locations } => self.apply_locations(index, QueryIndex::of(&query), &locations),
             Action::Save { query, output } => self.upload(index, QueryIndex::of(&query), output.id),
-            Action::Restore { query, output, from: Some(from), .. } => self.copy(index, QueryIndex::of(&query), output, from.id.number() as usize),
             Action::Restore { query, output, .. } => self.download(index, QueryIndex::of(&query), output),
             Action::Demote { query } => {
                 let runs = self.workers[index].runs.iter().filter(|((its, _), _)| self.queries[*its].id == query);

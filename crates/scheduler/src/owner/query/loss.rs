@@ -72,8 +72,13 @@ impl Query {
     /// They are made again at once. Their readers carry on meanwhile, where they would all have stood still afterwards.
     pub fn handle_doomed(&mut self, shared: &mut Shared, worker: NodeId, outputs: Vec<AttemptId>) {
         for id in outputs {
-            let is_only_there = self.graph.winner(id).is_some_and(|it| it.holder() == Some(worker) && !it.is_saved());
-            if is_only_there && !self.graph[id.task.stage].is_volatile() {
+            let Some(winner) = self.graph.winner(id).filter(|it| it.holder() == Some(worker) && !it.is_saved()) else {
+                continue;
+            };
+            if self.graph[id.task.stage].is_volatile() {
+                // No other attempt can stand in for it, so it is worth a try.
+                self.orders.save(&mut shared.fleet, [winner]);
+            } else {
                 shared.counters.count(Event::OutputDoomed);
                 self.graph[id.task.stage].note_doomed(id);
             }

@@ -70,9 +70,9 @@ impl Orders {
         }
     }
 
-    pub fn restore(&mut self, fleet: &mut Fleet, worker: NodeId, output: Output, partitions: u32, from: Option<holdfast_protocol::Holder>) {
+    pub fn restore(&mut self, fleet: &mut Fleet, worker: NodeId, output: Output, partitions: u32) {
         self.workers.insert(worker);
-        fleet.send(worker, ToWorker::Restore { query: self.query.clone(), epoch: self.epoch, output, partitions, from });
+        fleet.send(worker, ToWorker::Restore { query: self.query.clone(), epoch: self.epoch, output, partitions });
     }
 
     pub fn locate(&self, fleet: &mut Fleet, worker: NodeId, locations: Arc<ShuffleLocations>) {

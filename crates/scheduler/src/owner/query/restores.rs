@@ -44,17 +44,13 @@ impl Restores {
                 && let Some(id) = graph[stage].next_to_restore()
             {
                 let key = hash::mix(shared.now.as_micros(), id.task.index.into());
-                if let Some(winner) = graph.winner(id).filter(|winner| winner.is_left_to_store(&shared.fleet) || winner.wants_copy())
+                if let Some(winner) = graph.winner(id).filter(|winner| winner.is_left_to_store(&shared.fleet))
                     && !self.under_way.contains_key(&id)
                     && let Some(worker) = shared.fleet.placement.safe_home(key, zone)
-                    && let from = winner.holder().filter(|_| winner.wants_copy()).and_then(|it| shared.fleet.info(it))
-                    && let is_apart = (|id: &NodeId| from.is_none_or(|from| shared.fleet.info(*id).is_some_and(|it| it.pool != from.pool)))
-                    && let worker = { std::iter::once(worker).chain(shared.fleet.placement.homes(key, zone).take(64)).find(is_apart).unwrap_or(worker) }
-                    && let from = from.map(|it| holdfast_protocol::Holder { id: it.id, url: it.url.clone(), zone: it.zone.clone() })
                 {
                     shared.rebuilds.spend(winner.output().stored_bytes);
                     self.under_way.insert(id, Restore { worker, since: shared.now });
-                    orders.restore(&mut shared.fleet, worker, winner.output().clone(), graph[stage].partitions(), from);
+                    orders.restore(&mut shared.fleet, worker, winner.output().clone(), graph[stage].partitions());
                 }
             }
         }
@@ -93,7 +89,7 @@ impl Query {
         self.restores.under_way.remove(&id);
         self.orders.add_worker(worker);
         match self.graph.winner(id) {
-            Some(winner) if (winner.is_left_to_store(&shared.fleet) || winner.wants_copy()) && self.graph[id.task.stage].need().is_wanted() => {
+            Some(winner) if winner.is_left_to_store(&shared.fleet) && self.graph[id.task.stage].need().is_wanted() => {
                 shared.counters.count(Event::OutputRestored);
                 self.graph[id.task.stage].note_restored(id, worker);
             }

@@ -240,8 +240,6 @@ impl StageState {
         let restores = self.need.readers_per_output >= for_readers;
         let changed = std::mem::replace(&mut self.need.restores, restores) != restores;
         self.need.to_restore.clear();
-        let copies = self.tasks.iter().filter_map(|task| task.winner()).filter(|it| it.wants_copy() && it.restore_failed.is_none() && self.need.wanted);
-        self.need.to_restore = copies.map(Winner::id).collect();
         if !(restores || changed) {
             return;
         }

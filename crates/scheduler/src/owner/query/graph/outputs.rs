@@ -85,7 +85,6 @@ impl StageState {
         self.relocate(id, |winner| {
             winner.hand_to(worker);
             winner.restore_failed = None;
-            winner.doomed = false;
         });
     }
 
@@ -117,7 +116,7 @@ impl StageState {
 
     pub fn lose_copy(&mut self, id: AttemptId, worker: NodeId) -> Option<Remains> {
         self.relocate(id, |winner| winner.forget_copy_on(worker))?;
-        if self.task(id.task.index).is_saved() || self.winner(id).is_some_and(|it| it.holder().is_some()) {
+        if self.task(id.task.index).is_saved() {
             self.stale |= self.need.restores();
             return Some(Remains::Saved);
         }

@@ -24,7 +24,15 @@ pub struct Winner {
 impl Winner {
     pub(super) fn new(output: Output, holder: Option<NodeId>) -> Self {
         assert!(output.saved || holder.is_some(), "{} is nowhere", output.id);
-        Self { output, holder, former_holders: Vec::new(), recorded: false, doubted_since: None, restore_failed: None, doomed: false }
+        Self {
+            output,
+            holder,
+            former_holders: Vec::new(),
+            recorded: false,
+            doubted_since: None,
+            restore_failed: None,
+            doomed: false,
+        }
     }
 
     pub fn id(&self) -> AttemptId {
@@ -58,11 +66,7 @@ impl Winner {
 
     /// Whether its task has no need to run again.
     pub fn is_available(&self, fleet: &Fleet) -> bool {
-        self.can_be_read(fleet) && (self.output.saved || !self.doomed || crate::knob("DOOM", 1.0) != 1.0)
-    }
-
-    pub fn wants_copy(&self) -> bool {
-        self.doomed && !self.output.saved && crate::knob("DOOM", 1.0) >= 2.0
+        self.can_be_read(fleet) && (self.output.saved || !self.doomed)
     }
 
     pub fn can_be_read(&self, fleet: &Fleet) -> bool {

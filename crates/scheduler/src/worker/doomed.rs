@@ -1,0 +1,49 @@
+//! The outputs that a notice is too short to save.
+//!
+//! Saving some of them is little use: every reader needs them all, and would stand still until the last had been made
+//! again. So the worker says at once which are *doomed*. Their owner has them made again while this worker still serves
+//! them, and serves what they are made from. That takes the whole fleet's links, where a drain has only one.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use holdfast_protocol::{AttemptId, QueryId, ToCoordinator};
+
+use super::Worker;
+use super::local_query::Held;
+use super::saving::Reason;
+
+/// An output is given up no sooner than this before the deadline, or than twice what it took to make.
+const LEAST_LEAD: Duration = Duration::from_secs(6);
+
+impl Worker {
+    /// Takes what will not be saved off the backlog, and tells the owners of what they still need.
+    pub(super) fn give_up_saves(&mut self) {
+        let Some(left) = self.drain.map(|drain| drain.time_left(self.now)) else { return };
+        let held = |query: &QueryId, id: AttemptId| self.queries.get(query)?.outputs.get(&id);
+        let bytes = |query: &QueryId, id| held(query, id).map_or(0, Held::upload_bytes);
+        // On average, half of what is under way has been sent.
+        let under_way = self.saver.uploading().map(|(query, id)| bytes(query, *id)).sum::<u64>() / 2;
+        let mut room = self.saver.bytes_within(left).saturating_sub(under_way);
+        let needed = self.saver.backlog.iter().filter(|(reason, ..)| *reason <= Reason::Drain);
+        let all_fits = needed.map(|(_, query, id)| bytes(query, *id)).sum::<u64>() <= room;
+
+        let (mut kept, mut doomed) = (Vec::new(), BTreeMap::<QueryId, Vec<_>>::new());
+        for (reason, query, id) in std::mem::take(&mut self.saver.backlog).into_iter().rev() {
+            let Some(held) = self.queries.get_mut(&query).and_then(|it| it.outputs.get_mut(&id)) else { continue };
+            let can_wait = left > LEAST_LEAD.max(2 * Duration::from_micros(held.output.metrics.run_us));
+            let has_room = held.upload_bytes() <= room && (all_fits || self.saver.is_dear_to_make(held));
+            if can_wait || has_room || reason == Reason::Requested || held.upload_bytes() == 0 {
+                room = room.saturating_sub(held.upload_bytes());
+                kept.push((reason, query, id));
+            } else if reason == Reason::Drain {
+                held.doomed = true;
+                doomed.entry(query).or_default().push(id);
+            }
+        }
+        self.saver.backlog = kept.into_iter().rev().collect();
+        for (query, outputs) in doomed {
+            self.report(&query, |query| ToCoordinator::Doomed { query, outputs });
+        }
+    }
+}
