@@ -60,7 +60,13 @@ impl World {
         let moved = |sample: &crate::Sample| sample.uploaded_bytes + sample.downloaded_bytes;
         let watches = || self.coordinators.iter().map(|it| &it.stopwatch);
         let peak_bytes = measures.samples.windows(11).map(|it| (moved(&it[10]) - moved(&it[0])) / 10).max();
+        let busy = || measures.samples.iter().filter(|it| it.running + it.blocked > 0);
+        let whole = busy().map(|it| it.workers).max().unwrap_or(0) as usize * busy().count();
+        let ideal = |present: fn(&crate::Sample) -> u32| whole as f64 / f64::from(busy().map(present).sum::<u32>());
         vec![
+            // How much longer than calm the workers that were missing would explain.
+            ("ideal", ideal(|it| it.workers)),
+            ("ideal_from_notices", ideal(|it| it.workers - it.draining)),
             ("tasks", tasks),
             ("reruns", reruns),
             ("launched_again", launches - tasks),
