@@ -91,3 +91,13 @@ def test_a_notice_from_the_metadata_service(cloud, stalled_scan, tpch_oracle):
         remaining = float(scan.holder.process.log.read_text().partition('"remaining_s":')[2].partition(",")[0])
         assert remaining == 30 if cloud == "gcp" else 30 < remaining <= 120
         assert not any("holdfast" in header for header in metadata.headers_seen)
+
+
+def test_what_a_notice_is_too_short_to_save_is_made_again_at_once(stalled_scan, tpch_oracle):
+    scan = stalled_scan("drain")
+    scan.add_workers()
+
+    scan.holder.notice(0.35)
+
+    wait_until(lambda: scan.cluster.coordinators[0].events("output_doomed") > 0, "the owner to hear")
+    assert scan.finish(tpch_oracle) & scan.won

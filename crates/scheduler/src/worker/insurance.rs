@@ -4,6 +4,9 @@
 //! getting, so a store that is short of bandwidth gets fewer. A loss costs the work of making the output again, and
 //! keeps the rest of the stage's workers waiting meanwhile.
 //!
+//! That holds while the link has room. If tasks are waiting for their bytes, an upload keeps all of the worker's slots
+//! waiting, and with them every reader of its outputs. So the more they have waited lately, the dearer it is.
+//!
 //! An output is saved in either of two cases:
 //! - It *pays*: the loss that is to be expected, at the rate that the fleet is seeing, is more than the upload.
 //! - It is among the best bargains, and the *premium* covers it. That is a few percent of the work done, which is spent
@@ -11,7 +14,7 @@
 
 use std::time::Duration;
 
-use holdfast_protocol::Risk;
+use holdfast_protocol::{Risk, TaskMetrics};
 
 use super::local_query::Held;
 use crate::Time;
@@ -38,6 +41,12 @@ const SLOWEST_BYTES_PER_US: f64 = 10.0;
 const FASTEST_BYTES_PER_US: f64 = UPLOAD_BYTES_PER_US as f64;
 /// A drain shares the store with others, and needs some of its notice for the tasks that it finishes.
 const DRAIN_SHARE: f64 = 0.5;
+/// How full the link is follows the tasks that finished within about this time,
+const LINK_MEMORY_US: f64 = 5e6;
+/// and this much of one that never waited, so that it reads as empty once none finishes.
+const LINK_BALLAST_US: f64 = 2e6;
+/// Tasks may also wait for a distant store, on a link that is idle.
+const MOST_SURCHARGE: f64 = 16.0;
 /// A price. A save has to be restored too, and meanwhile slows the link that every reader is waiting on.
 const DEAR_TO_MAKE: f64 = 0.1;
 
@@ -48,18 +57,24 @@ pub(super) struct Insurance {
     /// What has been uploaded lately, and for how long any upload was under way.
     uploaded_bytes: f64,
     uploading_us: f64,
+    /// For how long the latest tasks ran, and how much of that they waited for bytes.
+    running_us: f64,
+    fetching_us: f64,
 }
 
 impl Insurance {
     pub fn new(now: Time) -> Self {
         let uploading_us = RATE_MEMORY_US / 10.0;
-        Self { updated: now, credit_bytes: 0, uploaded_bytes: uploading_us * UPLOAD_BYTES_PER_US as f64, uploading_us }
+        let uploaded_bytes = uploading_us * UPLOAD_BYTES_PER_US as f64;
+        Self { updated: now, credit_bytes: 0, uploaded_bytes, uploading_us, running_us: 0.0, fetching_us: 0.0 }
     }
 
     /// `uploading` says whether any upload has been under way since the last call.
     pub fn advance(&mut self, now: Time, uploading: bool) {
         let passed_us = (now - std::mem::replace(&mut self.updated, now)).as_micros() as u64;
         self.earn(passed_us.saturating_mul(PREMIUM_BYTES_PER_US));
+        let kept = LINK_MEMORY_US / (LINK_MEMORY_US + passed_us as f64);
+        (self.running_us, self.fetching_us) = (self.running_us * kept, self.fetching_us * kept);
         if uploading {
             let kept = RATE_MEMORY_US / (RATE_MEMORY_US + passed_us as f64);
             self.uploaded_bytes *= kept;
@@ -69,19 +84,26 @@ impl Insurance {
 
     pub fn note_work(&mut self, held: &Held) {
         self.earn((held.work_us() as f64 * self.bytes_per_us()) as u64 / 100 * PREMIUM_PERCENT);
+        let TaskMetrics { run_us, cpu_us, core_wait_us, blocked_us, paused_us, .. } = held.output.metrics;
+        let running_us = run_us.saturating_sub(blocked_us + paused_us);
+        self.running_us += running_us as f64;
+        self.fetching_us += running_us.saturating_sub(cpu_us + core_wait_us) as f64;
     }
 
     pub fn note_uploaded(&mut self, bytes: u64) {
         self.uploaded_bytes += bytes as f64 + BYTES_PER_REQUEST;
     }
 
-    pub fn has_credit(&self) -> bool {
-        self.credit_bytes > 0
+    /// The upload itself may be had on credit, but not what it costs others.
+    pub fn covers(&self, bytes: u64) -> bool {
+        let beyond = (bytes as f64 * (self.surcharge() - 1.0)) as i64;
+        self.credit_bytes > beyond
     }
 
     /// What pays is charged too, so the premium adds nothing where much is being saved anyway.
     pub fn spend(&mut self, bytes: u64) {
-        self.credit_bytes = self.credit_bytes.saturating_sub_unsigned(bytes).max(-MOST_DEBT_BYTES);
+        let cost = (bytes as f64 * self.surcharge()) as u64;
+        self.credit_bytes = self.credit_bytes.saturating_sub_unsigned(cost).max(-MOST_DEBT_BYTES);
     }
 
     /// The mean time until an output is lost. A notice counts as far as a drain could not save all that is unsaved.
@@ -106,7 +128,7 @@ impl Insurance {
     /// its stage for one task, which is like being exposed for that much longer.
     pub fn pays(&self, held: &Held, age: Duration, life: Duration) -> bool {
         let waiting = Duration::from_micros(held.work_us()).saturating_mul(held.breadth);
-        age + waiting >= life.mul_f64(self.price(held))
+        age + waiting >= life.mul_f64(self.price(held) * self.surcharge())
     }
 
     /// One that is only kept in case its readers' outputs are lost is a candidate too, but only if it is cheap.
@@ -117,6 +139,11 @@ impl Insurance {
     /// The upload, as a part of making the output again.
     fn price(&self, held: &Held) -> f64 {
         held.upload_bytes() as f64 / self.bytes_per_us() / held.remake_us() as f64
+    }
+
+    /// What an upload costs now, as a multiple of its cost on an idle link.
+    fn surcharge(&self) -> f64 {
+        (1.0 - self.fetching_us / (self.running_us + LINK_BALLAST_US)).powi(-3).min(MOST_SURCHARGE)
     }
 
     fn bytes_per_us(&self) -> f64 {

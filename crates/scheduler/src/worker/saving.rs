@@ -165,16 +165,17 @@ impl Worker {
         saver.insurance.advance(self.now, !saver.uploading.is_empty());
         saver.pacer.advance(self.now, saver.bytes_per_s);
         let part_bytes = upload_part_bytes(self.info.memory_bytes);
-        while let Some(&(reason, ..)) = saver.backlog.last() {
+        while let Some(&(reason, ref query, output)) = saver.backlog.last() {
+            let held = self.queries.get(query).and_then(|local| local.outputs.get(&output));
             let at_once = if reason >= Reason::WriteBehind { UPLOADS_AT_ONCE } else { UPLOADS_AT_ONCE_IN_A_HURRY };
-            let is_covered = reason != Reason::Bargain || saver.insurance.has_credit();
+            let is_covered = reason != Reason::Bargain || saver.insurance.covers(held.map_or(0, Held::upload_bytes));
             let in_hand_bytes: u64 = saver.uploading.values().map(|(_, bytes)| bytes).sum();
             let has_room = saver.uploading.len() < at_once && in_hand_bytes < PARTS_AT_ONCE * part_bytes;
             if !has_room || !is_covered || !saver.pacer.allows(saver.bytes_per_s) {
                 break;
             }
             let Some((_, query, output)) = saver.backlog.pop() else { break };
-            let Some(held) = self.queries.get(&query).and_then(|local| local.outputs.get(&output)) else { continue };
+            let Some(held) = held else { continue };
             if saver.uploading.is_empty() {
                 saver.last_success = self.now;
             }

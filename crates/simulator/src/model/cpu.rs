@@ -1,5 +1,6 @@
 //! A worker's cores, dealt out by the production queue. A turn is much longer than a real step, to keep runs short.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use holdfast_scheduler::Time;
@@ -21,14 +22,16 @@ pub struct Cpu<K> {
     cores: usize,
     updated: Time,
     jobs: Vec<Job<K>>,
+    /// For a core, until the key is stopped.
+    waited: BTreeMap<K, Duration>,
     /// Empty between calls: only its accounts last.
     queue: FairQueue<usize>,
 }
 
-impl<K: Copy + PartialEq> Cpu<K> {
+impl<K: Copy + Ord> Cpu<K> {
     pub fn new(cores: u32, shares: Shares) -> Self {
         let queue = FairQueue::new(shares, CORE_CREDIT_US * u64::from(cores));
-        Self { cores: cores as usize, updated: Time::default(), jobs: Vec::new(), queue }
+        Self { cores: cores as usize, updated: Time::default(), jobs: Vec::new(), waited: BTreeMap::new(), queue }
     }
 
     pub fn start(&mut self, now: Time, key: K, work: Duration, ticket: Ticket) {
@@ -40,9 +43,14 @@ impl<K: Copy + PartialEq> Cpu<K> {
     /// Returns the work that was left undone.
     pub fn stop(&mut self, now: Time, key: K) -> Duration {
         self.advance(now);
+        self.waited.remove(&key);
         let left = self.jobs.extract_if(.., |job| job.key == key).map(|job| job.left).sum();
         self.deal();
         left
+    }
+
+    pub fn waited(&self, key: K) -> Duration {
+        self.waited.get(&key).copied().unwrap_or_default()
     }
 
     pub fn pause(&mut self, now: Time, until: Time) {
@@ -65,7 +73,10 @@ impl<K: Copy + PartialEq> Cpu<K> {
 
     pub fn advance(&mut self, now: Time) {
         for job in &mut self.jobs {
-            let Some(turn) = job.turn else { continue };
+            let Some(turn) = job.turn else {
+                *self.waited.entry(job.key).or_default() += now - self.updated;
+                continue;
+            };
             let used = (now - self.updated).min(job.left);
             job.left -= used;
             job.ticket.add_cpu(used.as_micros() as u64);

@@ -372,7 +372,9 @@ impl World {
         self.note(check::rebuilds::finish(self, id.0, id.1));
         self.note(check::deletion::finish(self, id.0, id.1));
         self.note(check::rework::finish(self, id.0, id.1));
-        let Some(run) = self.end_run(worker, id) else { return };
+        let core_wait_us = self.workers[worker].cpu.waited(id).as_micros() as u64;
+        let Some(mut run) = self.end_run(worker, id) else { return };
+        run.metrics.core_wait_us = core_wait_us;
         let query = &mut self.queries[id.0];
         let execution = query.executions.finish(self.now, id.1);
         let (output, query) = (describe(&run, execution, self.now), query.id.clone());
