@@ -14,10 +14,10 @@ from . import churn, engines, load
 from .control import etcd_requests
 from .figures import percentile, publish, table
 from .freight import tables
-from .freight.answers import Checker
+from .freight.answers import Answer, Checker
 from .freight.queries import Templates
 from .mix import add_data_options, warm_up
-from .options import Commands, Options, add_command, add_node_options, add_service_options
+from .options import Commands, Options, add_command, add_node_options, add_service_options, with_settings
 from .plots import plot_timeline
 from .reclaimer import Reclaimer
 from .record import Meter, Record
@@ -34,6 +34,38 @@ def add_commands(commands: Commands) -> None:
     add_node_options(parser, workers=1000, coordinators=0, stable=3)
     add_service_options(parser, ledger="etcd", store="s3")
     parser.set_defaults(worker_cores=1, worker_memory="512MiB")
+
+    parser = add_command(commands, "crowd-shuffle", run_shuffle)
+    parser.add_argument("--runs", type=int, default=3)
+    add_data_options(parser, scale=1)
+    add_node_options(parser, workers=2500, coordinators=0, stable=1)
+    add_service_options(parser)
+    parser.set_defaults(worker_cores=1, worker_memory="512MiB")
+
+
+def run_shuffle(options: Options) -> bool:
+    """The long query in thousands of tiny tasks, on thousands of workers that share this machine's cores."""
+    folder, query = tables.tables(options.scale, options.data_seed), Templates(1, options.rounds).query("long", 0)
+    options, rows, answers = with_settings(options, partition_bytes="512KiB"), [], []
+    with open_site(options, folder) as site, engines.FLEETS["holdfast"](options, site) as fleet:
+        _start_all(fleet, options)
+        fleet.wait_ready()
+        for _ in range(options.runs):
+            cpu, started = fleet.worker_cpu_seconds(), time.perf_counter()
+            result = fleet.client.query(query.sql)
+            seconds, cpu = time.perf_counter() - started, fleet.worker_cpu_seconds() - cpu
+            stats = fleet.client.wait_ended(result.id)["stats"]
+            rows.append([seconds, round(cpu), stats["cpu_ms"] // 1000, stats["tasks"], stats["tasks_rerun"]])
+            answers.append(Answer.keep(query, result.table))
+    faults = Checker(folder).faults(answers)
+    report = [
+        f"{options.workers} workers on {len(os.sched_getaffinity(0))} cores",
+        table(["seconds", "workers' CPU seconds", "of which in tasks", "tasks", "run again"], rows),
+        *faults,
+        f"{len(answers)} answers checked, {len(faults)} wrong",
+    ]
+    publish(options.out, report, rows)
+    return not faults
 
 
 def run_crowd(options: Options) -> bool:

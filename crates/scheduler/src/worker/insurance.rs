@@ -12,6 +12,7 @@
 //! - It is among the best bargains, and the *premium* covers it. That is a few percent of the work done, which is spent
 //!   even on a calm fleet, since calm says little about the next minute.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use holdfast_protocol::{Risk, TaskMetrics};
@@ -45,7 +46,8 @@ const DRAIN_SHARE: f64 = 0.5;
 const LINK_MEMORY_US: f64 = 5e6;
 /// and this much of one that never waited, so that it reads as empty once none finishes.
 const LINK_BALLAST_US: f64 = 2e6;
-/// Tasks may also wait for a distant store, on a link that is idle.
+/// The share of their time that tasks wait for bytes when the link begins to be the limit, and when it surely is.
+const WAITING: Range<f64> = 0.25..0.6;
 const MOST_SURCHARGE: f64 = 16.0;
 /// A price. A save has to be restored too, and meanwhile slows the link that every reader is waiting on.
 const DEAR_TO_MAKE: f64 = 0.1;
@@ -141,9 +143,11 @@ impl Insurance {
         held.upload_bytes() as f64 / self.bytes_per_us() / held.remake_us() as f64
     }
 
-    /// What an upload costs now, as a multiple of its cost on an idle link.
+    /// What an upload costs now, as a multiple of its cost on an idle link. Tasks that wait a little do so for latency,
+    /// which an upload leaves as it is.
     fn surcharge(&self) -> f64 {
-        (1.0 - self.fetching_us / (self.running_us + LINK_BALLAST_US)).powi(-3).min(MOST_SURCHARGE)
+        let waiting = self.fetching_us / (self.running_us + LINK_BALLAST_US);
+        1.0 + (MOST_SURCHARGE - 1.0) * ((waiting - WAITING.start) / (WAITING.end - WAITING.start)).clamp(0.0, 1.0)
     }
 
     fn bytes_per_us(&self) -> f64 {
