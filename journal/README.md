@@ -36,6 +36,8 @@ Entries keep the words of their day. [ARCHITECTURE.md](../ARCHITECTURE.md#glossa
 - [How much to save: five settings](durability.md)
 - [When an output is worth saving](when-to-save.md)
 - [Pricing insurance](insurance.md)
+- [When a notice is too short, make it again before it is gone](short-notices.md)
+- [A query has a home zone](zones.md)
 - [Not waiting on a coordinator that has gone silent](silent-coordinators.md)
 - [How many workers to ask for, and what a query costs](wanted-workers.md)
 - [A drain sends its data to the store, not to peers](drain-target.md)

@@ -66,3 +66,5 @@ objects in 8 of 2,000 seeds if stages are released as soon as they have been rea
 ## The early warning
 At first it only shortened the worker's expected life, to 20 s. On an overloaded machine its test then failed: the saves took 39 s to
 come, as the rule allows when uploads are dear. A warned worker now saves all that is needed without asking the price.
+
+Real machines later showed what `harsh` costs, and that uploads are dearer on a full link: [short-notices.md](short-notices.md). `wide.txt` has since been reshaped.

@@ -24,7 +24,7 @@ the whole difference is in q8. Taking back won because no task runs twice at onc
 and the simulator's rule holds unchanged. To the rest of the scheduler a stolen task is one that its worker returned, so lineage has no new case.
 
 **Cutting a running task was not built.** It needs outputs that cover parts of a task, and a rule for every reader and successor about mixing them.
-What it could still gain is the gap between the median worker's end and the stage's: 0.1 to 0.7 s on a large scan.
+What it could still gain is the gap between the median worker's end and the stage's: 0.1 to 0.7 s on a large scan. Under churn it would gain [next to nothing](short-notices.md#cutting-running-tasks-bounded-and-not-built).
 
 ## The rule
 `scheduler/src/owner/query/stragglers.rs`. Once a stage has nothing left to launch, the owner estimates when each attempt would end from how many tasks its worker has

@@ -86,7 +86,7 @@ def run_client(options: Options) -> bool:
         return result.table
 
     def run(label: str) -> tuple[float, measure.Timing]:
-        return time.time() - options.start_at, measure.one_pass(label, ask, options.scale, answers)[0]
+        return time.time() - options.start_at, measure.one_pass(label, ask, options.scale, answers, options.suite)[0]
 
     runs = [run("calm")]
     while len(runs) < options.calm_runs and time.time() + runs[-1][1].seconds < options.start_at:

@@ -1,0 +1,28 @@
+# A query has a home zone
+
+## The problem
+Spot capacity comes in pools, and a fleet wants those of several zones. But a gigabyte between zones costs $0.02, more than an hour of a spot core. Spread over three
+zones, two thirds of a shuffle cross, so the 5 TB one would cost $67 on top of $22 for its cores.
+
+## The options
+| | verdict |
+|---|---|
+| Prefer a zone, and overflow when it has no room | Not built. Every query with more tasks than the zone has slots overflows, and those are the ones that cost. |
+| Cross zones only through the store, which is free | Not built. It saves every shuffle whole, which [costs more than it can bear](insurance.md), and readers would make a request for each producer. |
+| A cluster for each zone | Nothing to build, but a query would die with its zone. |
+| **Keep a query in its zone, even if it must wait** | Chosen. |
+
+It is only placement. Nothing is written to the ledger: a successor takes the zone where most of the query's workers are. No reader cares where a holder is. So losing
+a zone is losing some workers, and no promise has a new case. The simulator's `--zones` makes each pool a zone, under all its mixes of faults.
+
+## What it costs
+A large query has a third of the fleet. Two things soften that. A stage whose first tasks have moved next to nothing may use every zone, since its traffic is
+then worth less than a quarter of its cores. And a query that would keep its zone busy for over an hour spans them all.
+
+DAY
+
+## What is still weak
+- A query picks its zone by the load at its start, and stays. Two huge ones may pick the same.
+- Each zone caches the hot tables for itself.
+- A small zone gets only light stages, and `holdfast_wanted_workers` is one figure for all zones.
+- A stage's first round of tasks is always at home, so on a fleet of a few workers even a short query is narrower than it could be.
