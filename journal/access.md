@@ -40,3 +40,10 @@ the store, many to an object, and a final one is waited for. A coordinator that 
 
 The files are JSON lines and not a table. One object each 30 s would need compacting before a scan could bear a year of it, and
 the tools that keep audit logs take JSON.
+
+## Views leaked by their errors
+A view is the way to filter rows, so we tried `WHERE CAST(name AS bigint) = 7` on twelve kinds of view, to see whether the error
+would quote a row that the view leaves out. Plain filters and inner joins held. Four kinds did not: `HAVING`, a condition after an outer
+join, `OR ... IN (subquery)`, and a comparison with a scalar subquery. In each the failing condition moved down while the view's own could
+not. That is a spurious error for anybody, so it was mended in the optimizer for all queries (`risky_conditions.rs`). We did not
+build PostgreSQL's security barrier, and the documents do not promise one.

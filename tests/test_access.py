@@ -21,6 +21,29 @@ allow = ["read"]
 hidden_columns = ["l_comment", "p_comment", "ps_comment", "n_comment", "r_comment", "o_clerk"]
 
 [[rule]]
+groups = ["finance"]
+catalog = "local"
+allow = ["read", "write"]
+
+[[rule]]
+catalog = "local"
+schema = "bobs"
+allow = ["read", "write"]
+
+[[rule]]
+catalog = "local"
+table = "forms"
+allow = ["read", "write"]
+hidden_columns = ["note"]
+read_only_columns = ["approved"]
+
+[[rule]]
+catalog = "local"
+table = "shared_*"
+allow = ["read"]
+hidden_columns = ["s_phone"]
+
+[[rule]]
 table = "Sup*"
 allow = []
 
@@ -50,7 +73,8 @@ def rules(tmp_path_factory) -> Path:
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory, tpch, security, rules) -> Iterator[Cluster]:
-    options = security.cluster_options(access=rules, catalog=[f"private={tpch}"])
+    catalogs = [f"private={tpch}", f"local=warehouse:{tmp_path_factory.mktemp('warehouse')}"]
+    options = security.cluster_options(access=rules, catalog=catalogs)
     with Cluster(tmp_path_factory.mktemp("cluster"), tpch, **options) as cluster:
         # The stable one passes each statement on, and its user with it.
         cluster.add_coordinator(stable=True)
@@ -160,6 +184,96 @@ def test_no_listing_plan_or_hint_names_what_is_hidden(bob, root, sql, secret):
 
     assert secret in all_that_is_said(root)
     assert secret not in all_that_is_said(bob)
+
+
+def codes(client: Client, statements: list[str]) -> list[str | None]:
+    return [error and error.code for error in (refusal(client, sql) for sql in statements)]
+
+
+def test_writing_needs_its_own_right_and_is_no_way_round_reading(ann, bob):
+    ann.query("CREATE TABLE local.default.forms (id int, approved boolean, note varchar)")
+    ann.query("CREATE TABLE local.default.anns AS SELECT 1 AS id")
+    allowed = [
+        "CREATE SCHEMA local.bobs",
+        "CREATE TABLE local.bobs.mine AS TABLE customer",
+        "INSERT INTO local.default.forms (id) VALUES 1",
+    ]
+    assert codes(bob, allowed) == [None] * len(allowed)
+    assert bob.query("TABLE local.bobs.mine").table.column_names == ["c_custkey", "c_nationkey"]
+    denied = [
+        "CREATE SCHEMA local.other",
+        "DROP SCHEMA local.default",
+        "CREATE TABLE local.default.new (id int)",
+        "CREATE TABLE IF NOT EXISTS local.default.anns (id int)",
+        "CREATE TABLE local.bobs.copy AS TABLE supplier",
+        "CREATE VIEW local.bobs.window AS TABLE supplier",
+        "INSERT INTO local.bobs.mine SELECT s_suppkey, 1 FROM supplier",
+        "INSERT INTO local.default.anns VALUES 2",
+        "INSERT INTO local.default.forms VALUES (1, true, '')",
+        'INSERT INTO local.default.forms (id, "APPROVED") VALUES (1, true)',
+        "INSERT INTO local.default.forms (note) VALUES ''",
+        "CREATE OR REPLACE TABLE local.default.forms AS SELECT 1 AS id",
+        "DROP TABLE local.default.forms",
+        "DROP TABLE IF EXISTS local.default.absent",
+        "ALTER TABLE local.default.forms RENAME TO local.bobs.forms",
+        "ALTER TABLE local.bobs.mine RENAME TO local.default.shared_mine",
+        "EXPLAIN DROP TABLE local.default.anns",
+    ]
+    assert dict(zip(denied, codes(bob, denied), strict=True)) == dict.fromkeys(denied, "PERMISSION_DENIED")
+    assert "note" not in refusal(bob, "INSERT INTO local.default.forms (nate) VALUES ''").message
+    assert ann.query("TABLE local.default.forms").rows == [(1, None, None)]
+
+
+def test_a_view_reads_with_its_owners_rights_unless_it_says_otherwise(ann, bob, root):
+    ann.query("CREATE VIEW local.default.shared_one AS SELECT s_suppkey, s_phone FROM supplier WHERE s_suppkey = 1")
+    ann.query("CREATE VIEW local.default.shared_own SECURITY INVOKER AS SELECT s_suppkey FROM supplier")
+    ann.query("CREATE VIEW local.default.unshared AS TABLE nation")
+    root.query("CREATE VIEW local.default.shared_queries AS SELECT DISTINCT user FROM system.runtime.queries")
+    assert bob.query("TABLE local.default.shared_one").rows == [(1,)]
+    assert bob.query("TABLE local.default.shared_queries").rows == [("bob",)]
+    denied = [
+        "SELECT s_phone FROM local.default.shared_one",
+        "SELECT 1 FROM local.default.shared_one, supplier",
+        "TABLE local.default.shared_own",
+        "TABLE local.default.unshared",
+        "SHOW CREATE VIEW local.default.unshared",
+    ]
+    assert codes(bob, denied) == ["PERMISSION_DENIED"] * len(denied)
+    assert "unshared" not in str(bob.query("TABLE local.information_schema.views").rows)
+
+
+@pytest.mark.parametrize(
+    "rows",
+    [
+        "WHERE s_suppkey % 1000 = 7",
+        "WHERE CAST(s_suppkey AS varchar) || '' = '7' AND 7 / s_suppkey > 0",
+        "JOIN (SELECT n_nationkey FROM nation WHERE n_name = 'PERU') ON s_suppkey = n_nationkey - 10",
+        "WHERE s_suppkey IN (SELECT n_nationkey - 10 FROM nation WHERE n_name = 'PERU')",
+        "WHERE NOT EXISTS (SELECT 1 FROM part WHERE p_partkey = s_suppkey AND p_partkey <> 7)",
+        "EXCEPT SELECT s_suppkey, s_name FROM supplier WHERE s_suppkey <> 7",
+        "GROUP BY 1, 2 HAVING sum(s_suppkey) = 7",
+        "QUALIFY sum(s_suppkey) OVER (PARTITION BY s_suppkey, s_name) = 7",
+        "WHERE s_suppkey >= 7 ORDER BY 1 LIMIT 1",
+        "LEFT JOIN part ON p_partkey = s_suppkey AND p_partkey <> 7 WHERE p_partkey IS NULL",
+        "WHERE s_suppkey = 7 OR s_suppkey IN (SELECT -p_partkey FROM part)",
+        "WHERE s_suppkey = (SELECT min(p_partkey) + 6 FROM part)",
+    ],
+)
+def test_no_error_tells_of_a_row_that_a_view_leaves_out(ann, bob, rows):
+    view = "local.default.shared_seven"
+    ann.query(f"CREATE OR REPLACE VIEW {view} AS SELECT s_suppkey, s_name FROM supplier {rows}")
+    # It fails on any other row, and its message then has that row's name.
+    probe = "CAST(replace(s_name, 'Supplier#000000007', '7') AS bigint)"
+    for sql in (
+        f"SELECT count(*) FROM {view} WHERE {probe} = 7",
+        f"SELECT count(*) FROM {view} WHERE 7 / IF(s_suppkey = 7, 1, 0) = 7",
+        f"SELECT count(*) FROM {view} JOIN nation ON {probe} = n_nationkey",
+        f"SELECT count(*) FROM {view} WHERE {probe} IN (SELECT n_nationkey FROM nation)",
+        f"SELECT count(*) FROM nation WHERE n_nationkey IN (SELECT {probe} FROM {view})",
+        f"SELECT sum({probe}) / 7 FROM {view}",
+        f"SELECT count(*) FROM (SELECT 1 FROM {view} ORDER BY {probe} LIMIT 1)",
+    ):
+        assert bob.query(sql).rows == [(1,)], sql
 
 
 def test_rules_change_without_a_restart_and_a_broken_file_changes_nothing(cluster, security, rules):

@@ -11,7 +11,6 @@ use super::scope::{Field, Relation, Scope};
 use super::{Binder, Bound, PinnedTables, Result, at, invalid};
 use crate::plan::build;
 use crate::statement::write::check_unique;
-use crate::suggest::did_you_mean;
 use crate::syntax::SqlError;
 use crate::syntax::ast::{Ident, Query, Write, WriteAction};
 
@@ -112,7 +111,8 @@ fn sources(write: &Write, layout: &Layout, width: usize) -> Result<Vec<Option<us
     check_unique(named.iter(), "column")?;
     let known = || layout.columns.iter().map(|column| column.name.as_str());
     if let Some(name) = named.iter().find(|name| !known().contains(name.name.as_str())) {
-        let message = format!("the table has no column '{name}'{}", did_you_mean(&name.name, known()));
+        // No hint, which could name a column that is hidden from the user.
+        let message = format!("the table has no column '{name}'");
         return Err(SqlError::new(ErrorCode::ColumnNotFound, name.span, message));
     }
     let wanted = if named.is_empty() { layout.columns.len() } else { named.len() };

@@ -76,7 +76,7 @@ impl ScalarUDFImpl for Check {
 /// Gives a join and the `conditions` above it with two checks for each risky one. `None` if there is none.
 pub fn check_twice(conditions: &[&Expr], join: &Join) -> Result<Option<LogicalPlan>> {
     let on = join.filter.iter().filter(|_| join.join_type == JoinType::Inner).flat_map(split_conjunction);
-    let is_exposed = |condition: &Expr| is_exposed(condition, join);
+    let is_exposed = |condition: &Expr| is_exposed(condition, join, conditions);
     let late =
         conjunction(on.chain(conditions.iter().copied()).filter(|it| is_exposed(it)).map(|it| Check::Late.mark(it)));
     if late.is_none() {
@@ -92,14 +92,42 @@ pub fn check_twice(conditions: &[&Expr], join: &Join) -> Result<Option<LogicalPl
     build::filter(build::filter(LogicalPlan::Join(join), early(conditions))?, late).map(Some)
 }
 
-/// Whether the condition would move to one table, and there meet rows that this join drops. A condition on two tables
-/// stays as it is, since it may be the key or the band of their join.
-fn is_exposed(condition: &Expr, join: &Join) -> bool {
-    let drops_rows = !join.join_type.is_outer() && !matches!(join.join_type, JoinType::LeftMark | JoinType::RightMark);
-    drops_rows && Check::of(condition).is_none() && is_risky(condition) && !condition.is_volatile() && {
-        let columns = condition.column_refs();
-        side_with(&columns, join).is_some_and(|side| is_one_relation(columns, side))
+/// The same where some conditions move and others cannot: one on an aggregate's keys would meet the groups that one on
+/// its results drops, and one within a scan the rows that a subquery drops.
+pub fn check_twice_around(
+    conditions: &[&Expr],
+    node: &LogicalPlan,
+    input: &LogicalPlan,
+) -> Result<Option<LogicalPlan>> {
+    let is_exposed = |condition: &Expr| needs_checks(condition) && can_move_to(condition, input);
+    let late = conjunction(conditions.iter().filter(|it| is_exposed(it)).map(|it| Check::Late.mark(it)));
+    if late.is_none() || conditions.iter().all(|it| can_move_to(it, input)) {
+        return Ok(None);
     }
+    let early = conditions.iter().map(|&it| if is_exposed(it) { Check::Early.mark(it) } else { it.clone() });
+    build::filter(build::filter(node.clone(), conjunction(early))?, late).map(Some)
+}
+
+fn needs_checks(condition: &Expr) -> bool {
+    Check::of(condition).is_none() && is_risky(condition) && !condition.is_volatile()
+}
+
+/// Whether the condition would move to one table, and there meet rows that this join or the `others` above it drop.
+/// A condition on two tables stays as it is, since it may be the key or the band of their join.
+fn is_exposed(condition: &Expr, join: &Join, others: &[&Expr]) -> bool {
+    let drops_rows = !join.join_type.is_outer() && !matches!(join.join_type, JoinType::LeftMark | JoinType::RightMark);
+    needs_checks(condition) && {
+        let columns = condition.column_refs();
+        side_with(&columns, join).is_some_and(|side| {
+            (drops_rows || !others.iter().all(|other| can_move_to(other, side))) && is_one_relation(columns, side)
+        })
+    }
+}
+
+fn can_move_to(condition: &Expr, plan: &LogicalPlan) -> bool {
+    !condition.is_volatile()
+        && !condition.contains_scalar_subquery()
+        && condition.column_refs().iter().all(|column| plan.schema().has_column(column))
 }
 
 fn side_with<'a>(columns: &HashSet<&Column>, join: &'a Join) -> Option<&'a LogicalPlan> {

@@ -8,11 +8,11 @@
 use datafusion::common::Result;
 use datafusion::common::tree_node::Transformed;
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
-use datafusion::logical_expr::{Expr, LogicalPlan};
+use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, Window};
 use datafusion::optimizer::push_down_filter::PushDownFilter;
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 
-use crate::optimize::risky_conditions::{Check, check_twice};
+use crate::optimize::risky_conditions::{Check, check_twice, check_twice_around};
 use crate::plan::build;
 
 #[derive(Debug, Default)]
@@ -34,9 +34,15 @@ impl OptimizerRule for PushDownFilterSafely {
             conditions.splice(..0, split_conjunction(&filter.predicate));
             beneath = &filter.input;
         }
-        if let LogicalPlan::Join(join) = beneath
-            && let Some(checked) = check_twice(&conditions, join)?
-        {
+        let checked = match beneath {
+            LogicalPlan::Join(join) => check_twice(&conditions, join)?,
+            LogicalPlan::Aggregate(Aggregate { input, .. }) | LogicalPlan::Window(Window { input, .. }) => {
+                check_twice_around(&conditions, beneath, input)?
+            }
+            LogicalPlan::TableScan(_) => check_twice_around(&conditions, beneath, beneath)?,
+            _ => None,
+        };
+        if let Some(checked) = checked {
             return Ok(Transformed::yes(checked));
         }
         let stays = |condition: &Expr| condition.is_volatile() || Check::is_late(condition);
@@ -45,7 +51,12 @@ impl OptimizerRule for PushDownFilterSafely {
                 Ok(Transformed::no(plan))
             }
             LogicalPlan::Join(join) if join.filter.as_ref().is_some_and(Expr::is_volatile) => Ok(Transformed::no(plan)),
-            LogicalPlan::Aggregate(_) | LogicalPlan::Join(_) | LogicalPlan::AsOfJoin(_) | LogicalPlan::Unnest(_)
+            LogicalPlan::Aggregate(_)
+            | LogicalPlan::Window(_)
+            | LogicalPlan::TableScan(_)
+            | LogicalPlan::Join(_)
+            | LogicalPlan::AsOfJoin(_)
+            | LogicalPlan::Unnest(_)
                 if conditions.iter().any(|condition| stays(condition)) =>
             {
                 // The other conditions get a filter of their own, which the rule meets next.
