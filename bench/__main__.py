@@ -18,6 +18,7 @@ from . import (
     suites,
     targets,
     wide_shuffle,
+    write,
 )
 from .cliffs import hunt
 from .cold import many_machines, one_machine, reclaimed
@@ -33,6 +34,7 @@ MODULES = (
     cold_mix,
     overload,
     hit,
+    write,
     sick,
     targets,
     control,

@@ -6,11 +6,12 @@ from . import go
 from .services import emulators, hive_metastore, iceberg_rest, oidc
 from .sqllogic.corpus import corpus_files
 from .tables import spark, tpc
-from .trino import server, tools
+from .trino import dbt, server, tools
 
 STEPS = [
     server.home,
     tools.install,
+    dbt.install,
     # One after another, since Maven has one folder for all that it fetches.
     lambda: (iceberg_rest.jars(), hive_metastore.jars(), spark.install()),
     emulators.install_azurite,

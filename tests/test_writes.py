@@ -187,6 +187,7 @@ def test_a_view_is_its_query_as_the_tables_are_now(place):
     assert sorted(place.run(kinds)) == [("t", "BASE TABLE"), ("v", "VIEW"), ("w", "VIEW")]
     assert "COMMENT 'twice' SECURITY INVOKER AS\nSELECT n * 2" in place.run("SHOW CREATE VIEW v")[0][0]
 
+    place.run("CREATE OR REPLACE VIEW v AS SELECT n * 4 AS m FROM t")
     place.run("CREATE OR REPLACE VIEW v AS SELECT n * 3 AS m FROM t")
     place.run("ALTER VIEW w RENAME TO x")
     assert place.run("SELECT * FROM x") == [(9,)]
@@ -259,3 +260,15 @@ def test_trinos_client_is_told_the_kind_of_statement_and_its_count(place, cluste
     assert cursor.update_type == "CREATE TABLE"
     assert cursor.execute("INSERT INTO t VALUES (?, ?), (?, ?)", [1, "a", 2, None]).fetchall() == [[2]]
     assert (cursor.update_type, cursor.rowcount) == ("INSERT", 2)
+
+
+@pytest.mark.parametrize("place", ["local"], indirect=True)
+def test_views_that_are_too_large_together_are_refused_and_harm_nobody(place):
+    """Each is as deep as a query may be, and reads the one before."""
+    place.run("CREATE TABLE v0 AS SELECT 1 AS n")
+    chain = ", ".join(f"c{n} AS (SELECT n + 1 AS n FROM c{n - 1} LIMIT 9)" for n in range(1, 40))
+    nested = "(SELECT n FROM " * 45 + "c39" + " LIMIT 9)" * 45
+    with pytest.raises(QueryFailed, match="QUERY_TOO_COMPLEX"):
+        for n in range(1, 40):
+            place.run(f"CREATE VIEW v{n} AS WITH c0 AS (TABLE v{n - 1}), {chain} SELECT n FROM {nested}")
+    assert refusal(place, f"SELECT * FROM v{n - 1}").code in ("QUERY_TOO_COMPLEX", "NOT_SUPPORTED")

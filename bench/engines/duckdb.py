@@ -22,6 +22,9 @@ class DuckDb:
         with self._db.cursor() as cursor:
             return cursor.sql(sql).to_arrow_table()
 
+    def execute(self, sql: str) -> None:
+        self._db.execute(sql)
+
     def cpu_seconds(self) -> float:
         return time.process_time()
 

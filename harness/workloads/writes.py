@@ -1,6 +1,7 @@
 """A schema to write in, and ways to look at what was written without the engine."""
 
 import json
+import os
 import uuid
 from pathlib import Path
 from typing import Any
@@ -63,4 +64,4 @@ def named_files(table: StaticTable) -> set[str]:
 def data_files(table: StaticTable) -> set[str]:
     """Likewise, whatever lies among the data of a table on disk."""
     data = Path(table.location().removeprefix("file:"), "data")
-    return {str(file.relative_to(data)) for file in data.glob("*/*")}
+    return {f"{Path(folder).name}/{name}" for folder, _, names in os.walk(data) for name in names}

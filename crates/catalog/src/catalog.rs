@@ -94,12 +94,17 @@ impl Catalog {
     pub async fn pin(&self, schema: &str, name: &str, selection: &Selection) -> Result<Option<Arc<dyn TableProvider>>> {
         let mut pauses = PIN_BACKOFF.pauses().take(PIN_RETRIES);
         let current = loop {
-            match (self.find(schema, name).await, pauses.next()) {
+            let mut found = self.snapshot(schema, name, false).await;
+            if let Ok(None) = found {
+                if let Some(view) = self.metastore.load_view(schema, name).await? {
+                    let refusal = || unsupported(format!("{name} is a view, and so has no snapshots"));
+                    return (*selection == Selection::Current).then(|| Some(Arc::new(view) as _)).ok_or_else(refusal);
+                }
+                found = self.find_alike(schema, name).await;
+            }
+            match (found, pauses.next()) {
                 (Err(error), Some(pause)) if matches!(error.code, ErrorCode::SnapshotGone | ErrorCode::CorruptFile) => {
                     tokio::time::sleep(pause).await;
-                }
-                (Ok(None), _) if *selection == Selection::Current => {
-                    return Ok(self.metastore.load_view(schema, name).await?.map(|view| Arc::new(view) as _));
                 }
                 (found, _) => break found?,
             }
@@ -119,9 +124,13 @@ impl Catalog {
     }
 
     async fn find(&self, schema: &str, name: &str) -> Result<Option<Arc<dyn Snapshot>>> {
-        if let Some(snapshot) = self.snapshot(schema, name, false).await? {
-            return Ok(Some(snapshot));
+        match self.snapshot(schema, name, false).await? {
+            None => self.find_alike(schema, name).await,
+            found => Ok(found),
         }
+    }
+
+    async fn find_alike(&self, schema: &str, name: &str) -> Result<Option<Arc<dyn Snapshot>>> {
         let (schema, names) = self.list(schema).await?;
         match meant(name, &names) {
             Some(name) => self.snapshot(&schema, name, true).await,

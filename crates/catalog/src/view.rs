@@ -98,7 +98,8 @@ impl ViewMetadata {
             default_catalog: view.catalog.clone(),
             default_namespace: view.schema.iter().flat_map(|schema| schema.split('.')).map(str::to_owned).collect(),
         };
-        let properties = [(OWNER, &view.owner), (COMMENT, &view.comment)].into_iter();
+        let stamp = Some(token.to_owned());
+        let properties = [(OWNER, &view.owner), (COMMENT, &view.comment), (TOKEN, &stamp)].into_iter();
         let uuid = [0..8, 8..12, 12..16, 16..20, 20..32].map(|digits| &token[digits]).join("-");
         Self {
             view_uuid: replaced.map_or(uuid, |old| old.view_uuid.clone()),
@@ -112,8 +113,10 @@ impl ViewMetadata {
         }
     }
 
+    /// A server may make up a first version's summary by itself, and a later version replaces the property.
     pub fn has_version_by(&self, token: &str) -> bool {
-        self.versions.iter().any(|version| version.summary.get(TOKEN).is_some_and(|it| it == token))
+        let mut places = self.versions.iter().map(|version| &version.summary).chain([&self.properties]);
+        places.any(|place| place.get(TOKEN).is_some_and(|it| it == token))
     }
 
     /// Another engine's SQL may parse as Trino's and mean something else, so it is never tried.

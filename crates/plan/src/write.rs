@@ -16,6 +16,8 @@ use crate::template::EncodedSchema;
 pub struct WriteSpec {
     /// No other write has files in it.
     pub folder: String,
+    /// See `Address::grant`.
+    pub grant: Option<Arc<str>>,
     /// As the files have it, with Iceberg's field ids.
     pub schema: EncodedSchema,
     pub partition_fields: usize,

@@ -26,8 +26,7 @@ use holdfast_shuffle::{
     Fetcher, HeldOutput, Input, OutputWriter, Outputs, PageLimits, PageWriter, Route, Routed, StoreAccess, Throttle,
     UploadWindow, WriterSettings,
 };
-use holdfast_tables::error::external;
-use holdfast_tables::storage::{Storage, parse_address};
+use holdfast_tables::storage::Storage;
 use holdfast_write::Destination;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -150,10 +149,10 @@ impl Runner {
             ),
             ceiling,
             compute: Compute::start(settings.cores.get() as usize, settings.shares).map_err(StartError::Threads)?,
-            scans: Arc::new(ScanReader::with_vendor(scanning, disk_cache, vendor)),
+            scans: Arc::new(ScanReader::with_vendor(scanning, disk_cache, vendor.clone())),
             runtime: runtime.build().map_err(|error| StartError::DataDir(error.into()))?,
             peer_cache,
-            tables: Storage::new(holdfast_store::RETRY_FOR),
+            tables: Storage::new(holdfast_store::RETRY_FOR).vended_by(vendor),
             budget,
             giving_way: Arc::new(Semaphore::new(1)),
             compression: Policy::new(settings, listener.is_on_loopback()),
@@ -281,11 +280,13 @@ impl Runner {
         plan: &mut TaskPlan,
         memory: MemoryReservation,
     ) -> Result<()> {
-        let folder = parse_address(&spec.folder).map_err(external)?;
-        let store = StoreAccess { store: self.tables.store(&folder).await.map_err(external)?, ..access };
         let rows = plan.batches.by_ref().map_ok(|routed| routed.batch);
-        let files =
-            holdfast_write::write(rows, Destination { spec, folder, store, attempt: launch.id }, memory).await?;
+        let files = holdfast_write::write(
+            rows,
+            Destination { spec, storage: self.tables.clone(), access, attempt: launch.id },
+            memory,
+        )
+        .await?;
         let described = WrittenFile::encode(&files).map(|batch| Routed { batch, route: Route::Partition(0) });
         (plan.schema, plan.batches) = (WrittenFile::schema(), futures::stream::iter([described]).boxed());
         Ok(())

@@ -12,9 +12,10 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, TryStreamExt};
 use holdfast_plan::write::{Compression, WriteSpec, WrittenFile};
 use holdfast_protocol::{ErrorCode, QueryError, keys};
-use holdfast_shuffle::Upload;
+use holdfast_shuffle::{StoreAccess, Upload};
 use holdfast_store::Address;
-use holdfast_tables::error::{external, from_store};
+use holdfast_tables::error::{external, from_store, internal};
+use holdfast_tables::storage::parse_address;
 use parquet::arrow::ArrowWriter;
 use parquet::arrow::arrow_writer::ArrowWriterOptions;
 use parquet::basic::Compression as Codec;
@@ -63,7 +64,7 @@ impl Files {
             return Ok(());
         }
         if !self.open.contains_key(partition) {
-            let file = self.begin()?;
+            let file = self.begin().await?;
             self.open.insert(partition.to_vec(), file);
         }
         let file = self.open.get_mut(partition).expect("it has just been opened");
@@ -129,14 +130,19 @@ impl Files {
         Ok(())
     }
 
-    fn begin(&mut self) -> Result<File> {
-        let Destination { spec, folder, store, attempt } = &self.destination;
+    /// Each file asks for its own client, since vended credentials expire.
+    async fn begin(&mut self) -> Result<File> {
+        let Destination { spec, storage, access, attempt } = &self.destination;
         let name = keys::data_file(*attempt, self.begun);
         self.begun += 1;
-        let address = folder.at(folder.path.clone().join(name.as_str()));
+        let address = parse_address(&format!("{}/{name}", spec.folder)).map_err(external)?;
+        let address = Address { grant: spec.grant.clone(), ..address };
+        let (storage, wanted) = (storage.clone(), address.clone());
+        let store = access.io.spawn(async move { storage.store(&wanted).await }).await.map_err(internal);
+        let access = StoreAccess { store: store.flatten().map_err(external)?, ..access.clone() };
         let options = ArrowWriterOptions::new().with_properties(properties(spec)).with_skip_arrow_metadata(true);
         let parquet = ArrowWriter::try_new_with_options(Vec::new(), self.schema.clone(), options)?;
-        Ok(File { name, upload: Upload::new(store.clone(), address.path.clone()), address, parquet })
+        Ok(File { name, upload: Upload::new(access, address.path.clone()), address, parquet })
     }
 }
 

@@ -19,8 +19,8 @@ use futures::{Stream, TryStreamExt};
 use holdfast_plan::write::{WriteSpec, WrittenFile};
 use holdfast_protocol::{AttemptId, ErrorCode, QueryError};
 use holdfast_shuffle::StoreAccess;
-use holdfast_store::Address;
 use holdfast_tables::error::external;
+use holdfast_tables::storage::Storage;
 
 use self::file::Files;
 use self::partitions::Partitions;
@@ -32,9 +32,9 @@ const LEAST_BYTES: usize = 16 << 20;
 
 pub struct Destination {
     pub spec: WriteSpec,
-    pub folder: Address,
-    /// Of the folder's whole volume.
-    pub store: StoreAccess,
+    pub storage: Storage,
+    /// How to upload. Its store is not used.
+    pub access: StoreAccess,
     pub attempt: AttemptId,
 }
 

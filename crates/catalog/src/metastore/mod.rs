@@ -70,7 +70,7 @@ pub fn open(given: &CatalogUrl, storage: &Storage, store: Option<&Address>) -> R
         return Ok(Arc::new(warehouse::Warehouse::new(root, storage.clone(), store)?));
     }
     Ok(match given.url.split_once("://").map(|(scheme, _)| scheme) {
-        Some("http" | "https") => Arc::new(rest::RestCatalog::new(given, storage.clone())?),
+        Some("http" | "https") => Arc::new(rest::RestCatalog::new(given)?),
         Some("thrift") => Arc::new(hive::HiveMetastore::new(given)?),
         Some("glue") => Arc::new(glue::Glue::new(given)?),
         _ => Arc::new(folder::FolderOfTables::new(&given.url, storage.clone(), store)?),

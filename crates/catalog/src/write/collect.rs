@@ -6,10 +6,9 @@ use futures::{StreamExt, stream};
 use holdfast_protocol::{AttemptId, keys};
 use holdfast_store::Address;
 use holdfast_tables::error::{Result, from_store};
-use holdfast_tables::storage::parse_address;
 use object_store::path::Path;
 
-use super::{Intent, Operation};
+use super::{Files, Intent, Operation};
 use crate::Catalog;
 
 fn writer_of(path: &Path) -> Option<AttemptId> {
@@ -21,7 +20,7 @@ impl Catalog {
     /// Returns how many files it removed.
     pub async fn collect(&self, intent: &Intent, is_garbage: impl Fn(AttemptId) -> bool) -> Result<usize> {
         let Operation::Write(write) = &intent.operation else { return Ok(0) };
-        let folder = parse_address(&write.folder)?;
+        let folder = Files { storage: &self.readers.storage, grant: write.grant.as_ref() }.address(&write.folder)?;
         let files = self.readers.storage.descendants(&folder).await?.into_iter().map(|file| file.location);
         let garbage: Vec<_> = files.filter(|path| writer_of(path).is_some_and(&is_garbage)).collect();
         let removed = self.delete(&folder, garbage).await?;

@@ -80,6 +80,6 @@ impl Catalog {
         }
         let turns = &self.turns.0;
         let _turn = turns[xxh3_64(intent.to_string().as_bytes()) as usize % turns.len()].lock().await;
-        self.writable(&intent.catalog)?.commit(commit).await
+        self.writable(&intent.catalog)?.commit(commit, &self.readers.storage).await
     }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::fmt;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use holdfast_protocol::{ErrorCode, QueryError};
@@ -68,6 +69,7 @@ pub(crate) struct TableWrite {
     pub schema: Schema,
     pub spec: PartitionSpec,
     pub folder: String,
+    pub grant: Option<Arc<str>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

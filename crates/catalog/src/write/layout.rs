@@ -1,5 +1,7 @@
 //! What the rows of a write must look like, and how their files are made.
 
+use std::sync::Arc;
+
 use holdfast_functions::Type;
 use holdfast_functions::partition::Transform;
 use holdfast_plan::template::EncodedSchema;
@@ -42,7 +44,7 @@ pub(super) fn compression(codec: &str) -> Option<Compression> {
 }
 
 impl Layout {
-    pub(super) fn of(table: &TableMetadata, token: &str) -> Result<Self> {
+    pub(super) fn of(table: &TableMetadata, token: &str, grant: Option<Arc<str>>) -> Result<Self> {
         let (fields, properties) = (table.current_schema().as_struct().fields(), table.properties());
         if properties.contains_key("encryption.key-id") {
             return Err(unsupported("writing to an encrypted table is not supported"));
@@ -68,6 +70,7 @@ impl Layout {
         let partitioning: Vec<_> = table.default_partition_spec().fields().iter().map(partition).try_collect()?;
         let spec = WriteSpec {
             folder: format!("{}/{token}", data.trim_end_matches('/')),
+            grant,
             schema: EncodedSchema::encode(&arrow::datatypes::Schema::new(stored)).map_err(internal)?,
             partition_fields: partitioning.len(),
             compression: properties.get(COMPRESSION).and_then(|codec| compression(codec)).unwrap_or(Compression::Zstd),

@@ -3,8 +3,7 @@
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use holdfast_plan::write::{WrittenColumn, WrittenFile};
-use holdfast_tables::error::{Result, from_store, internal};
-use holdfast_tables::storage::{Storage, parse_address};
+use holdfast_tables::error::{Result, internal};
 use iceberg::io::FileIO;
 use iceberg::spec::{
     DataContentType, DataFile, DataFileBuilder, DataFileFormat, Datum, FormatVersion, Literal, ManifestFile,
@@ -12,7 +11,8 @@ use iceberg::spec::{
     UNASSIGNED_SEQUENCE_NUMBER,
 };
 use itertools::Itertools;
-use object_store::ObjectStoreExt;
+
+use super::Files;
 
 /// With a few dozen columns, that is a manifest of a few megabytes.
 const FILES_IN_A_MANIFEST: usize = 2000;
@@ -33,20 +33,9 @@ pub fn path(table: &TableMetadata, stem: &str) -> Result<String> {
     Ok(format!("{}/{stem}-{:032x}.avro", table.metadata_location().map_err(internal)?, rand::random::<u128>()))
 }
 
-pub async fn put(storage: &Storage, file: &str, bytes: Bytes) -> Result<()> {
-    let address = parse_address(file)?;
-    storage
-        .store(&address)
-        .await?
-        .put(&address.path, bytes.into())
-        .await
-        .map(drop)
-        .map_err(|error| from_store(file, error))
-}
-
 /// Neighbouring partitions share a manifest, so that a scan can rule most manifests out.
 pub async fn write(
-    storage: &Storage,
+    storage: Files<'_>,
     table: &TableMetadata,
     spec: &PartitionSpec,
     snapshot_id: i64,
@@ -64,7 +53,7 @@ pub async fn write(
             let files = files.iter().map(describe).try_collect()?;
             let (manifest, bytes) = off_thread(encode(version, snapshot_id, schema, spec, files)).await?;
             let manifest_path = path(table, "manifest")?;
-            put(storage, &manifest_path, bytes).await?;
+            storage.put(&manifest_path, bytes).await?;
             Ok(ManifestFile { manifest_path, ..manifest })
         }
     });
@@ -99,7 +88,7 @@ async fn encode(
 
 /// Returns the table's next row id, if its format has such.
 pub async fn write_list(
-    storage: &Storage,
+    storage: Files<'_>,
     file: &str,
     header: ListHeader,
     manifests: Vec<ManifestFile>,
@@ -119,7 +108,7 @@ pub async fn write_list(
         Ok((memory.new_input(IN_MEMORY)?.read().await?, next_row_id))
     })
     .await?;
-    put(storage, file, bytes).await.map(|()| next_row_id)
+    storage.put(file, bytes).await.map(|()| next_row_id)
 }
 
 /// The work never waits, and takes as long as the table is large.

@@ -9,6 +9,7 @@
 mod collect;
 mod commit;
 mod definition;
+mod files;
 mod intent;
 mod layout;
 mod manifests;
@@ -16,20 +17,23 @@ mod plan;
 mod table;
 pub(crate) mod types;
 
+use std::sync::Arc;
+
 use async_trait::async_trait;
 use holdfast_store::Address;
 use holdfast_tables::error::{Result, unsupported};
+use holdfast_tables::storage::Storage;
 use iceberg::spec::TableMetadata;
 
 pub use self::commit::{Commit, Fence, Settled, Unsettled, Verdict};
 pub(crate) use self::commit::{Turns, will_pass};
 pub use self::definition::{ColumnDefinition, Property, TableDefinition};
+pub(crate) use self::files::Files;
 pub(crate) use self::intent::{Base, Identity, Operation, TableWrite};
 pub use self::intent::{Intent, Kind};
 pub use self::layout::{Layout, StoredColumn};
-pub(crate) use self::manifests::put;
 pub use self::plan::{IfExists, Plan, Request};
-pub(crate) use self::table::{TableCommitter, remove};
+pub(crate) use self::table::TableCommitter;
 use crate::Catalog;
 use crate::view::ViewMetadata;
 
@@ -43,12 +47,18 @@ pub(crate) trait Writable: Send + Sync {
     /// Gives a table that does not exist yet its location and ids. Nobody can see it until it is committed.
     async fn stage(&self, schema: &str, name: &str, token: &str, draft: TableMetadata) -> Result<TableMetadata>;
 
+    /// The name under which it vends credentials for writing to this table, which may be only staged, if it vends any.
+    fn grant(&self, _schema: &str, _name: &str, _location: &str) -> Option<Arc<str>> {
+        None
+    }
+
     /// How many changes it has had, if it counts them. No commit of an intent that is made now can be among those.
     async fn position(&self) -> Result<u64> {
         Ok(0)
     }
 
-    async fn commit(&self, commit: &Commit<'_>) -> Result<Settled, Unsettled>;
+    /// `storage` has the credentials that catalogs vend.
+    async fn commit(&self, commit: &Commit<'_>, storage: &Storage) -> Result<Settled, Unsettled>;
 
     /// The folder of a table or view that has been dropped for good, if it is for us to remove it.
     async fn abandoned_folder(&self, _dropped: &Identity) -> Result<Option<Address>> {

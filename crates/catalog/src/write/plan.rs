@@ -174,13 +174,16 @@ impl Planner<'_> {
     }
 
     fn write(&mut self, table: &TableMetadata, base: Base) -> Result<Operation> {
-        let layout = self.plan.layout.insert(Layout::of(table, &self.plan.intent.token)?);
+        let Intent { schema, name, token, .. } = &self.plan.intent;
+        let grant = self.metastore.grant(schema, name, table.location());
+        let layout = self.plan.layout.insert(Layout::of(table, token, grant.clone())?);
         Ok(Operation::Write(Box::new(TableWrite {
             uuid: table.uuid().to_string(),
             base,
             schema: table.current_schema().as_ref().clone(),
             spec: table.default_partition_spec().as_ref().clone(),
             folder: layout.spec.folder.clone(),
+            grant,
         })))
     }
 

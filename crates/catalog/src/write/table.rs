@@ -4,16 +4,15 @@ use std::collections::HashMap;
 
 use holdfast_plan::write::WrittenFile;
 use holdfast_tables::error::{Result, decoding, internal};
-use holdfast_tables::storage::{Storage, parse_address};
+use holdfast_tables::storage::Storage;
 use iceberg::spec::{
     FormatVersion, MAIN_BRANCH, ManifestFile, ManifestList, Operation, Schema, Snapshot, SortOrder, Summary,
     TableMetadata, TableMetadataBuildResult, TableMetadataBuilder, UnboundPartitionField, UnboundPartitionSpec,
 };
 use itertools::Itertools;
-use object_store::ObjectStoreExt;
 
 use super::manifests::{self, ListHeader};
-use super::{Base, Commit, TableWrite};
+use super::{Base, Commit, Files, TableWrite};
 
 /// The tokens of the latest writes. A snapshot can be expired by anybody, at any moment, and this outlives it.
 const TOKENS: &str = "holdfast.latest-writes";
@@ -22,7 +21,7 @@ const TOKEN_DIGITS_KEPT: usize = 16;
 
 /// Lasts for all the rounds of one try, of which there are several if other writers commit in between.
 pub(crate) struct TableCommitter<'a> {
-    storage: &'a Storage,
+    storage: Files<'a>,
     commit: &'a Commit<'a>,
     write: &'a TableWrite,
     /// With the id of the partition spec and the format that they were written for.
@@ -43,7 +42,13 @@ pub(super) fn reshape(
 
 impl<'a> TableCommitter<'a> {
     pub fn new(storage: &'a Storage, commit: &'a Commit<'a>, write: &'a TableWrite) -> Self {
-        Self { storage, commit, write, manifests: None, lists: Vec::new() }
+        Self {
+            storage: Files { storage, grant: write.grant.as_ref() },
+            commit,
+            write,
+            manifests: None,
+            lists: Vec::new(),
+        }
     }
 
     fn short_token(&self) -> &str {
@@ -70,7 +75,7 @@ impl<'a> TableCommitter<'a> {
 
         let mut listed = self.manifests(&shaped, &files).await?;
         if let Some(parent) = parent {
-            let bytes = self.storage.read(&parse_address(parent.manifest_list())?).await?;
+            let bytes = self.storage.read(parent.manifest_list()).await?;
             let parse = || ManifestList::parse_with_version(&bytes, current.format_version());
             listed.extend(decoding(parent.manifest_list(), parse)?.consume_entries());
         }
@@ -182,7 +187,7 @@ impl<'a> TableCommitter<'a> {
         let manifests = self.manifests.iter().filter(|_| !is_ours).flat_map(|(_, manifests)| manifests);
         let lists = self.lists.iter().filter(|list| *list != winner);
         for file in lists.chain(manifests.map(|manifest| &manifest.manifest_path)).collect_vec() {
-            remove(self.storage, file).await;
+            self.storage.remove(file).await;
         }
     }
 
@@ -190,17 +195,7 @@ impl<'a> TableCommitter<'a> {
     pub async fn withdraw(self) {
         let manifests = self.manifests.iter().flat_map(|(_, manifests)| manifests).map(|it| &it.manifest_path);
         for file in self.lists.iter().chain(manifests).collect_vec() {
-            remove(self.storage, file).await;
+            self.storage.remove(file).await;
         }
-    }
-}
-
-/// A small file that stays behind harms nobody.
-pub(crate) async fn remove(storage: &Storage, file: &str) {
-    if let Ok(address) = parse_address(file)
-        && let Ok(store) = storage.store(&address).await
-        && let Err(error) = store.delete(&address.path).await
-    {
-        tracing::debug!(%error, file, "could not remove a file that no commit names");
     }
 }

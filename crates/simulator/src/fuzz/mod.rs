@@ -146,7 +146,8 @@ fn play(world: &mut World, random: &mut Random, mix: Mix) -> Result<(), Violatio
             (span, work)
         }
     };
-    if world.settings.writes {
+    // The checks of blame hold only on seeds that have no other kind of fault.
+    if world.settings.writes && !world.mischief.is_single_kind {
         commits::plan(world, random);
     }
     if world.trace {

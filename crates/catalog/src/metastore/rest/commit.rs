@@ -9,6 +9,7 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use holdfast_retry::Backoff;
 use holdfast_tables::error::{Result, internal};
+use holdfast_tables::storage::Storage;
 use iceberg::TableUpdate;
 use iceberg::spec::{MAIN_BRANCH, TableMetadata};
 use reqwest::{Method, StatusCode};
@@ -35,6 +36,7 @@ const TOKEN: &str = "holdfast.token";
 
 pub struct Committer<'a> {
     catalog: &'a RestCatalog,
+    storage: &'a Storage,
     commit: &'a Commit<'a>,
     intent: &'a Intent,
     table: Option<TableCommitter<'a>>,
@@ -58,8 +60,8 @@ fn collection(kind: Kind) -> &'static str {
 }
 
 impl<'a> Committer<'a> {
-    pub fn new(catalog: &'a RestCatalog, commit: &'a Commit<'a>) -> Self {
-        Self { catalog, commit, intent: commit.intent, table: None }
+    pub fn new(catalog: &'a RestCatalog, storage: &'a Storage, commit: &'a Commit<'a>) -> Self {
+        Self { catalog, storage, commit, intent: commit.intent, table: None }
     }
 
     pub async fn run(mut self) -> Result<Verdict, Unsettled> {
@@ -200,7 +202,9 @@ impl<'a> Committer<'a> {
         Ok(match self.catalog.relation(&intent.schema, &intent.name).await? {
             Some(Relation::View(found)) if found.has_version_by(&intent.token) => Step::Done(Verdict::Applied),
             Some(Relation::View(found)) if replaces && found.view_uuid == view.view_uuid => {
-                version.schema_id = LAST_ADDED;
+                // Apache's server does not count a schema that it has already as the last one added.
+                let known = found.schemas.iter().find(|known| known.as_struct() == schema.as_struct());
+                version.schema_id = known.map_or(LAST_ADDED, |known| known.schema_id());
                 let removals =
                     Vec::from_iter([OWNER, COMMENT].into_iter().filter(|it| !view.properties.contains_key(*it)));
                 let updates = json!([
@@ -227,7 +231,7 @@ impl<'a> Committer<'a> {
 
     async fn write(&mut self, namespace: &str, write: &'a TableWrite) -> Result<Step> {
         let (catalog, intent, commit) = (self.catalog, self.intent, self.commit);
-        let table = self.table.get_or_insert_with(|| TableCommitter::new(&catalog.storage, commit, write));
+        let table = self.table.get_or_insert_with(|| TableCommitter::new(self.storage, commit, write));
         let found = catalog.relation(&intent.schema, &intent.name).await?;
         let is_meant = found.as_ref().is_some_and(|found| found.identity().uuid == write.uuid);
         let is_done = matches!(&found, Some(Relation::Table(metadata)) if table.is_in(metadata));

@@ -13,7 +13,6 @@ use futures::future::try_join_all;
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_store::Properties;
 use holdfast_tables::error::Result;
-use holdfast_tables::storage::Storage;
 use holdfast_tables::vended::{Vended, Wanted};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -72,8 +71,6 @@ struct Identifier {
 
 pub struct RestCatalog {
     client: Client,
-    /// For the manifests of a commit.
-    storage: Storage,
     /// If set, it is the default schema, and its tables are the only ones.
     namespace: Option<Namespace>,
     /// Listing those takes a request for each namespace.
@@ -88,7 +85,7 @@ impl std::fmt::Debug for RestCatalog {
 }
 
 impl RestCatalog {
-    pub fn new(given: &CatalogUrl, storage: Storage) -> Result<Self> {
+    pub fn new(given: &CatalogUrl) -> Result<Self> {
         let (base, options) = Options::split(&given.url, &OPTIONS)?;
         let authenticator = match options.get("signing-name") {
             Some(service) => Authenticator::SigV4(SigV4::new(service, options.get("signing-region"))?),
@@ -102,7 +99,6 @@ impl RestCatalog {
         let warehouse = options.get("warehouse").map(str::to_owned);
         Ok(Self {
             client: Client::new(&given.name, parse_url(base)?, warehouse, authenticator)?.asking_for_credentials(vends),
-            storage,
             namespace: options.get("namespace").map(levels),
             lists_nested: options.switch("nested-namespaces")?.unwrap_or(false),
             vending: vends.then(Vending::new),
@@ -196,12 +192,18 @@ impl Metastore for RestCatalog {
     }
 
     async fn credentials(&self, Wanted { grant, was_refused }: &Wanted) -> Result<Vended> {
-        let (Some(vending), [_, schema, name, _]) = (&self.vending, &grant.split('/').collect::<Vec<_>>()[..]) else {
+        let (Some(vending), [_, schema, name, place]) = (&self.vending, &grant.split('/').collect::<Vec<_>>()[..])
+        else {
             return Err(vends_nothing());
         };
         let latest = vending.latest(grant).filter(|_| !was_refused);
         if let Some(vended) = latest.as_ref().filter(|it| it.is_fresh()).and_then(|it| it.remaining()) {
             return Ok(vended);
+        }
+        if let Some(location) = place.strip_prefix(write::FOR_WRITING) {
+            let renewed = self.access_for_writing(schema, name, location).await;
+            let vended = renewed.map(|access| vending.note(grant.clone(), access));
+            return vended.or_else(|failure| latest.and_then(|it| it.remaining()).ok_or(failure));
         }
         let failure = match self.load_table(schema, name).await {
             Ok(Some((table, Some(vended)))) if table.grant.as_ref() == Some(grant) => return Ok(vended),

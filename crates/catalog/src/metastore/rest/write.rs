@@ -1,9 +1,14 @@
 //! What a write needs to know of a REST catalog, and its views.
 
+use std::sync::Arc;
+
 use async_trait::async_trait;
 use holdfast_protocol::{ErrorCode, QueryError};
-use holdfast_tables::error::{Result, decoding, internal, unsupported};
+use holdfast_store::Properties;
+use holdfast_tables::error::{Result, decoding, unsupported};
+use holdfast_tables::storage::Storage;
 use iceberg::spec::TableMetadata;
+use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 use reqwest::{Method, StatusCode};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -11,6 +16,7 @@ use serde_json::{Value, json};
 
 use super::client::Reply;
 use super::commit::Committer;
+use super::vending::{Access, StorageCredential};
 use super::{Identifier, LoadedTable, Page, RestCatalog, is_plain};
 use crate::view::ViewMetadata;
 use crate::write::{Commit, Relation, Settled, Unsettled, Writable};
@@ -19,6 +25,18 @@ use crate::write::{Commit, Relation, Settled, Unsettled, Writable};
 struct Loaded<T> {
     metadata: T,
 }
+
+/// A table that need not have a metadata file yet.
+#[derive(Deserialize)]
+#[serde(rename_all = "kebab-case")]
+struct Staged {
+    metadata: TableMetadata,
+    config: Option<Properties>,
+    storage_credentials: Option<Vec<StorageCredential>>,
+}
+
+/// Starts the last part of a write's grant, which goes on with the table's location.
+pub(super) const FOR_WRITING: char = '@';
 
 impl RestCatalog {
     pub(super) fn namespace_for_writing(&self, schema: &str) -> Result<String> {
@@ -58,6 +76,37 @@ impl RestCatalog {
             }
         }
         Ok(names)
+    }
+
+    async fn send_staging(&self, schema: &str, request: &Value) -> Result<Staged> {
+        let (namespace, body) = (self.namespace_for_writing(schema)?, request.to_string().into());
+        let reply = self.client.call(Method::POST, &["namespaces", &namespace, "tables"], &[], Some(body)).await?;
+        match reply.status {
+            status if status.is_success() => serde_json::from_slice(&reply.body)
+                .map_err(|_| self.client.unavailable("the metadata of a staged table is malformed")),
+            status if status.is_client_error() && status != StatusCode::TOO_MANY_REQUESTS => Err(self.refusal(&reply)),
+            status => Err(self.client.unavailable(format!("it answered {status}"))),
+        }
+    }
+
+    /// A table that is not committed yet cannot be loaded, so its credentials are had by staging its location again.
+    pub(super) async fn access_for_writing(&self, schema: &str, name: &str, encoded_location: &str) -> Result<Access> {
+        let (namespace, location) = (self.namespace_for_writing(schema)?, percent_decode_str(encoded_location));
+        let location = location.decode_utf8_lossy();
+        let table = match self.client.get(&["namespaces", &namespace, "tables", name], &[]).await? {
+            Some(loaded) => loaded,
+            None => {
+                let any =
+                    json!({"type": "struct", "fields": [{"id": 1, "name": "n", "type": "int", "required": false}]});
+                let request = json!({"name": name, "location": location, "schema": any, "stage-create": true});
+                self.send_staging(schema, &request).await?
+            }
+        };
+        let Staged { metadata, config, storage_credentials } = table;
+        let message =
+            format!("another table has taken the name {schema}.{name}, so no credentials can be had for the write");
+        let access = (metadata.location() == location).then_some(Access { config, storage_credentials });
+        access.ok_or_else(|| QueryError::new(ErrorCode::CommitConflict, message))
     }
 
     /// A server need not have views, and each has its own way to say so.
@@ -108,20 +157,20 @@ impl Writable for RestCatalog {
             "name": name, "schema": draft.current_schema(), "partition-spec": draft.default_partition_spec(),
             "properties": properties, "stage-create": true,
         });
-        let (namespace, body) = (self.namespace_for_writing(schema)?, serde_json::to_vec(&request).map_err(internal)?);
-        let reply =
-            self.client.call(Method::POST, &["namespaces", &namespace, "tables"], &[], Some(body.into())).await?;
-        match reply.status {
-            status if status.is_success() => serde_json::from_slice::<Loaded<TableMetadata>>(&reply.body)
-                .map(|staged| staged.metadata)
-                .map_err(|_| self.client.unavailable("the metadata of a staged table is malformed")),
-            status if status.is_client_error() && status != StatusCode::TOO_MANY_REQUESTS => Err(self.refusal(&reply)),
-            status => Err(self.client.unavailable(format!("it answered {status}"))),
+        let Staged { metadata, config, storage_credentials } = self.send_staging(schema, &request).await?;
+        if let Some((vending, grant)) = self.vending.as_ref().zip(self.grant(schema, name, metadata.location())) {
+            vending.note(grant, Access { config, storage_credentials });
         }
+        Ok(metadata)
     }
 
-    async fn commit(&self, commit: &Commit<'_>) -> Result<Settled, Unsettled> {
-        let verdict = Committer::new(self, commit).run().await?;
+    fn grant(&self, schema: &str, name: &str, location: &str) -> Option<Arc<str>> {
+        let location = utf8_percent_encode(location, NON_ALPHANUMERIC);
+        self.vending.is_some().then(|| format!("{}/{schema}/{name}/{FOR_WRITING}{location}", self.client.name()).into())
+    }
+
+    async fn commit(&self, commit: &Commit<'_>, storage: &Storage) -> Result<Settled, Unsettled> {
+        let verdict = Committer::new(self, storage, commit).run().await?;
         Ok(Settled { verdict, is_certain: !commit.in_doubt })
     }
 }

@@ -9,8 +9,8 @@ use super::Warehouse;
 use super::log::{Edit, Pointer, Receipt, State};
 use crate::view::ViewMetadata;
 use crate::write::{
-    Base, Commit, Identity, Intent, Kind, Operation, Relation, TableCommitter, TableWrite, Unsettled, Verdict, put,
-    remove, will_pass,
+    Base, Commit, Files, Identity, Intent, Kind, Operation, Relation, TableCommitter, TableWrite, Unsettled, Verdict,
+    will_pass,
 };
 
 /// Another writer has won each of these, so the catalog is making progress. The scheduler asks again.
@@ -29,6 +29,10 @@ pub struct Committer<'a> {
 impl<'a> Committer<'a> {
     pub fn new(warehouse: &'a Warehouse, commit: &'a Commit<'a>) -> Self {
         Self { warehouse, commit, intent: commit.intent, table: None, drafts: Vec::new() }
+    }
+
+    fn files(&self) -> Files<'a> {
+        Files { storage: &self.warehouse.storage, grant: None }
     }
 
     pub async fn run(mut self) -> Result<Verdict, Unsettled> {
@@ -111,7 +115,7 @@ impl<'a> Committer<'a> {
         let uuid = [0..8, 8..12, 12..16, 16..20, 20..32].map(|digits| &random[digits]).join("-");
         let metadata =
             format!("{}/metadata/{:05}-{uuid}.metadata.json", identity.location, version.map_or(0, |it| it + 1));
-        put(&self.warehouse.storage, &metadata, json.into()).await?;
+        self.files().put(&metadata, json.into()).await?;
         let draft = Pointer { identity, metadata };
         self.drafts.push((current.cloned(), draft.clone()));
         Ok(draft)
@@ -152,7 +156,7 @@ impl<'a> Committer<'a> {
             return;
         }
         for (_, draft) in self.drafts.iter().filter(|(_, draft)| Some(draft) != winner) {
-            remove(&self.warehouse.storage, &draft.metadata).await;
+            self.files().remove(&draft.metadata).await;
         }
         match self.table.take() {
             Some(table) if winner.is_none() => table.withdraw().await,

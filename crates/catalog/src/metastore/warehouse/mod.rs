@@ -128,7 +128,7 @@ impl Writable for Warehouse {
         Ok(self.log.state().await?.position)
     }
 
-    async fn commit(&self, commit: &Commit<'_>) -> Result<Settled, Unsettled> {
+    async fn commit(&self, commit: &Commit<'_>, _: &Storage) -> Result<Settled, Unsettled> {
         commit::Committer::new(self, commit).run().await.map(|verdict| Settled { verdict, is_certain: true })
     }
 

@@ -23,6 +23,8 @@ pub(super) struct Commit {
     since: Time,
     /// `None` while a try is under way.
     next_try: Option<Time>,
+    /// The pauses after tries that found the catalog or the store down. A slow ledger or a paused owner adds nothing.
+    put_off_for: Duration,
     /// An earlier try, of this owner or another, may have reached the catalog, or may yet.
     in_doubt: bool,
 }
@@ -30,7 +32,7 @@ pub(super) struct Commit {
 impl Commit {
     /// For a write that the log shows to be prepared.
     pub fn found(now: Time, in_doubt: bool) -> Self {
-        Self { prepared_at: 0, since: now, next_try: Some(now), in_doubt }
+        Self { prepared_at: 0, since: now, next_try: Some(now), put_off_for: Duration::ZERO, in_doubt }
     }
 }
 
@@ -64,10 +66,12 @@ impl Query {
         else {
             return;
         };
-        let waited = shared.now - commit.since;
+        let pause = ((shared.now - commit.since) / 2).clamp(FIRST_PAUSE, LONGEST_PAUSE);
         let (result, withdrawn) = match outcome {
             CommitOutcome::Settled { result, withdrawn } => (result, withdrawn),
-            CommitOutcome::NotSent(error) if !commit.in_doubt && waited >= shared.settings.stall_timeout => {
+            CommitOutcome::NotSent(error)
+                if !commit.in_doubt && commit.put_off_for >= shared.settings.stall_timeout =>
+            {
                 (Err(error), true)
             }
             CommitOutcome::Unknown if Sabotage::Doubt.is_on(shared.settings.sabotage) => {
@@ -76,7 +80,10 @@ impl Query {
             CommitOutcome::NotSent(_) | CommitOutcome::Unknown => {
                 shared.counters.count(Event::CommitRepeated);
                 commit.in_doubt |= outcome == CommitOutcome::Unknown;
-                commit.next_try = Some(shared.now + (waited / 2).clamp(FIRST_PAUSE, LONGEST_PAUSE));
+                if matches!(outcome, CommitOutcome::NotSent(error) if error.code != ErrorCode::LedgerUnavailable) {
+                    commit.put_off_for += pause;
+                }
+                commit.next_try = Some(shared.now + pause);
                 return;
             }
         };

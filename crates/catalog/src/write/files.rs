@@ -1,0 +1,41 @@
+//! A table's metadata files, reached with the credentials that go with the table.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use holdfast_store::Address;
+use holdfast_tables::error::{Result, from_store};
+use holdfast_tables::storage::{Storage, parse_address};
+use object_store::ObjectStoreExt;
+
+#[derive(Clone, Copy)]
+pub struct Files<'a> {
+    pub storage: &'a Storage,
+    pub grant: Option<&'a Arc<str>>,
+}
+
+impl Files<'_> {
+    pub fn address(self, file: &str) -> Result<Address> {
+        Ok(Address { grant: self.grant.cloned(), ..parse_address(file)? })
+    }
+
+    pub async fn read(self, file: &str) -> Result<Bytes> {
+        self.storage.read(&self.address(file)?).await
+    }
+
+    pub async fn put(self, file: &str, bytes: Bytes) -> Result<()> {
+        let address = self.address(file)?;
+        let store = self.storage.store(&address).await?;
+        store.put(&address.path, bytes.into()).await.map(drop).map_err(|error| from_store(file, error))
+    }
+
+    /// A small file that stays behind harms nobody.
+    pub async fn remove(self, file: &str) {
+        if let Ok(address) = self.address(file)
+            && let Ok(store) = self.storage.store(&address).await
+            && let Err(error) = store.delete(&address.path).await
+        {
+            tracing::debug!(%error, file, "could not remove a file that no commit names");
+        }
+    }
+}

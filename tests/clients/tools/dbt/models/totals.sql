@@ -1,0 +1,3 @@
+{{ config(materialized='table', on_table_exists='replace') }}
+
+select sum(orders) as orders from {{ ref('daily') }}
