@@ -6,10 +6,14 @@ import tempfile
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
+import pyarrow.parquet as pq
+
 from harness.services.etcd import Etcd
+from harness.services.iceberg_rest import IcebergRest
 from harness.services.s3 import S3
 from harness.services.store_proxy import CLOUD, StoreProxy
 from harness.system.network import Network
+from harness.tables import iceberg
 
 from .cores import Cores, pinned
 from .options import Options
@@ -46,6 +50,23 @@ class Site:
             self.proxy = stack.enter_context(StoreProxy(self.scratch, self.s3.endpoint, address=address))
             self.proxy.set(**CLOUD if options.store == "cloud" else {})
             self.env = self.proxy.env
+        if getattr(options, "rest_catalog", False):
+            self._put_behind_a_catalog(stack)
+
+    def _put_behind_a_catalog(self, stack: contextlib.ExitStack) -> None:
+        """The very same files become Iceberg tables."""
+        if self.s3:
+            catalog, url, login = iceberg.rest_catalog(self.s3)
+            self.env = self.env | login
+        else:
+            server = stack.enter_context(IcebergRest(self.scratch / "catalog"))
+            catalog, url = server.pyiceberg(), f"{server.url}?"
+            catalog.create_namespace(iceberg.NAMESPACE)
+        for table in self.folder.iterdir():
+            files = sorted(table.rglob("*.parquet"))
+            created = catalog.create_table((iceberg.NAMESPACE, table.name), pq.read_schema(files[0]))
+            created.add_files([f"{self.tables}/{file.relative_to(self.folder)}" for file in files])
+        self.tables = f"{url}&namespace={iceberg.NAMESPACE}"
 
     def new_log_folder(self, name: str) -> Path:
         return self._logs / f"{next(_FLEET_NUMBERS)}-{name}"

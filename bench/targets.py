@@ -37,6 +37,11 @@ def add_commands(commands: Commands) -> None:
         parser.add_argument("--runs", type=int, default=3, help="each on a fresh fleet")
         add_data_options(parser, scale)
         add_calm_fleet_options(parser, ledger="etcd", store=store, workers=workers, coordinators=coordinators)
+        if run in (run_small, run_burst):
+            through = (
+                "read the tables as Iceberg's, through Apache's REST catalog or, in a bucket, SeaweedFS's with OAuth"
+            )
+            parser.add_argument("--rest-catalog", action="store_true", help=through)
         return parser.add_argument
 
     add_to_small = add("small", run_small, scale=1.5)

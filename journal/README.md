@@ -107,6 +107,7 @@ Entries keep the words of their day. [ARCHITECTURE.md](../ARCHITECTURE.md#glossa
 - [Time zones: in the type where it can be, and never from the machine](time-zones.md)
 - [Frames that DataFusion does not have](frames.md)
 - [Wrong answers from reading tables](reading-tables.md)
+- [Hive's and Spark's tables: what to read, and what to refuse](hive-and-spark-tables.md)
 - [Damaged spills and pages, and folders that were not what they seemed](checksums-and-listings.md)
 - [What counts as a right answer](checking-answers.md)
 - [A simulator round the production scheduler, and what it found](simulator.md)
@@ -121,6 +122,8 @@ Entries keep the words of their day. [ARCHITECTURE.md](../ARCHITECTURE.md#glossa
 - [The console](console.md)
 - [One port, one secret, one certificate](security.md)
 - [Who may read what, and the record of who did](access.md)
+- [Several catalogs, and one that hangs](catalogs.md)
+- [Credentials that expire, and are in no plan](vended-credentials.md)
 - [A parser of our own](parser.md)
 - [SQL that ends a node](hostile-sql.md)
 - [Trying it as a newcomer](first-use.md)

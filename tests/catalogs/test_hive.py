@@ -48,6 +48,30 @@ def test_sparks_types_and_awkward_partition_values(lakehouse):
     assert files_scanned(lakehouse, f"SELECT id FROM {table} WHERE mode = 'a+b'") == 2
 
 
+@pytest.mark.parametrize(
+    ("name", "storage", "setting"),
+    [
+        ("by_hive", "STORED AS PARQUET", "spark.sql.hive.convertMetastoreParquet = false"),
+        ("legacy", "USING parquet", "spark.sql.parquet.writeLegacyFormat = true"),
+        ("micros", "USING parquet", "spark.sql.parquet.outputTimestampType = TIMESTAMP_MICROS"),
+    ],
+)
+def test_hives_own_writer_and_sparks_other_layouts(lakehouse, name, storage, setting):
+    lakehouse.spark(
+        f"SET {setting}",
+        f"""CREATE TABLE db.{name} {storage} AS SELECT CAST(-id AS tinyint) tiny, CAST(id AS smallint) small,
+            CAST(id / 4 - 1 AS decimal(7, 2)) price, timestampadd(DAY, id, TIMESTAMP '1969-12-29 01:02:03.456789') seen,
+            if(id = 1, NULL, array(id, NULL)) list, array(array(id)) lists, array(named_struct('Only', id)) records,
+            map('k', array(id), 'none', NULL) lookup, named_struct('at', TIMESTAMP '2024-06-01 00:00:00') record
+            FROM range(6)""",
+        f"RESET {setting.split()[0]}",
+    )
+    filters = ["true", "tiny = -2", "price < 0", "seen < TIMESTAMP '1970-01-01 00:00:00'", "list IS NULL"]
+    for where in filters:
+        expected = lakehouse.spark(f"SELECT * FROM db.{name} WHERE {where}")
+        assert expected and lakehouse.holdfast(f"SELECT * FROM metastore.db.{name} WHERE {where}") == expected, where
+
+
 def test_a_timestamp_as_a_partition(lakehouse):
     times = "VALUES (1, TIMESTAMP '2024-01-02 03:04:05.678'), (2, TIMESTAMP '1969-12-31 23:00:00'), (3, NULL) t(id, at)"
     lakehouse.spark(f"CREATE TABLE db.timed USING parquet PARTITIONED BY (at) AS SELECT * FROM {times}")

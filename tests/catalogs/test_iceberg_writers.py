@@ -85,6 +85,24 @@ def test_columns_and_partitions_evolve_and_time_travel_sees_them_as_they_were(la
         assert lakehouse.failure(f"SELECT * FROM {table} FOR {period}").code == "INVALID_VALUE"
 
 
+@pytest.mark.parametrize("version", [1, 2, 3])
+def test_partitions_are_dropped_and_promoted_and_then_manifests_rewritten(lakehouse, version):
+    table = f"lake.db.repartitioned_{version}"
+    lakehouse.spark(
+        f"""CREATE TABLE {table} (id int, kind string, n int) USING iceberg PARTITIONED BY (kind, n, truncate(4, id))
+            TBLPROPERTIES ('format-version' = '{version}' {", " + MERGE_ON_READ if version > 1 else ""})""",
+        f"INSERT INTO {table} SELECT id - 6, array('a', NULL)[id % 2], id % 2 FROM range(12)",
+        f"ALTER TABLE {table} DROP PARTITION FIELD kind",
+        f"ALTER TABLE {table} ALTER COLUMN n TYPE bigint",
+        f"ALTER TABLE {table} RENAME COLUMN kind TO sort",
+        f"INSERT INTO {table} VALUES (20, 'b', 1), (21, 'a', 5000000000)",
+        f"DELETE FROM {table} WHERE id IN (-5, 2)",
+        f"CALL lake.system.rewrite_manifests('{table}')",
+    )
+    filters = ["true", "sort = 'a'", "sort IS NULL", "n = 1", "n > 1", "id = -6", "id BETWEEN -1 AND 0"]
+    lakehouse.agree(lakehouse.spark, *(f"SELECT * FROM {table} WHERE {it}" for it in filters))
+
+
 def test_only_a_query_that_reads_an_unreadable_column_is_refused(lakehouse):
     table, iceberg = "lake.db.odd", lakehouse.session._jvm.org.apache.iceberg
     lakehouse.spark(

@@ -1,11 +1,14 @@
 """Several catalogs in one cluster: two folders, Apache's reference REST server, and one that is down."""
 
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 import trino
 
-from harness import Cluster, QueryFailed
+from harness import Cluster, QueryFailed, wait_until
 from harness.cluster.up import Up
 from harness.services.iceberg_rest import IcebergRest
 from harness.system.process import free_port
@@ -71,6 +74,21 @@ def test_one_query_joins_tables_of_one_name_from_three_catalogs(cluster):
 def test_a_catalog_that_is_down_fails_only_its_own_queries(cluster):
     response = cluster.client().request("PUT", "/v1/queries/down", {"sql": "SELECT * FROM down.a.b"})
     assert (response.status, response.json()["error"]["code"]) == (503, "CATALOG_UNAVAILABLE")
+
+
+def test_a_catalog_that_hangs_leaves_the_planning_threads_to_the_others(new_cluster, tmp_path):
+    write_folder(tmp_path / "tables/t", id=[1])
+    with IcebergRest(tmp_path / "rest") as server, ThreadPoolExecutor(40) as pool:
+        server.pyiceberg().create_namespace("db")
+        settings = {"catalog": f"lake={server.url}", "planning_threads": 4}
+        client = new_cluster(tmp_path / "tables", coordinator=settings).start(workers=1).client(patience=20)
+        server.process.signal(signal.SIGSTOP)
+        body = {"sql": "SHOW SCHEMAS FROM lake"}
+        stuck = [pool.submit(client.request, "PUT", f"/v1/queries/stuck-{n}", body) for n in range(40)]
+        wait_until(lambda: sum(it.done() and not it.exception() for it in stuck) >= 38, "all but two to be refused", 20)
+        assert client.query("SELECT * FROM t").rows == [(1,)]
+        server.process.signal(signal.SIGCONT)
+        assert ("db",) in client.query(**body).rows
 
 
 def test_trinos_client_browses_and_uses_them(cluster):

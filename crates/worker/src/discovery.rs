@@ -60,6 +60,7 @@ impl Discovery {
         let turn = me.id.number() as usize;
         let dialler = Dialler { me, client, pairing, events, broken: Arc::new(Notify::new()) };
         let join = join.iter().map(|url| url.origin().ascii_serialization()).collect();
+        listed.lock().clone_from(&join);
         Self { dialler, join, known: BTreeMap::new(), listed, turn, failing: false }
     }
 

@@ -14,6 +14,7 @@ use serde_json::{Value, json};
 use url::Url;
 
 use super::aws::SigV4;
+use super::breaker::Breaker;
 use super::options::{Options, parse_url};
 use super::{Definition, Metastore};
 use crate::CatalogUrl;
@@ -44,6 +45,7 @@ impl Glue {
             endpoint: parse_url(&endpoint.unwrap_or(format!("https://glue.{}.amazonaws.com", signer.region())))?,
             catalog_id: options.get("catalog-id").map(str::to_owned),
             signer,
+            breaker: Breaker::new(&given.name),
         };
         Ok(Self { client: Arc::new(client), recursive: options.switch("recursive-directories")? })
     }
@@ -115,6 +117,7 @@ struct Client {
     endpoint: Url,
     catalog_id: Option<String>,
     signer: SigV4,
+    breaker: Breaker,
 }
 
 impl std::fmt::Debug for Client {
@@ -147,9 +150,13 @@ impl Client {
         if let Some(id) = &self.catalog_id {
             request["CatalogId"] = id.as_str().into();
         }
+        self.breaker.run(self.keep_trying(action, &request)).await
+    }
+
+    async fn keep_trying(&self, action: &str, request: &Value) -> Result<Option<Value>> {
         let mut pauses = BACKOFF.pauses().take(RETRIES);
         loop {
-            match (self.send(action, &request).await, pauses.next()) {
+            match (self.send(action, request).await, pauses.next()) {
                 (Err(error), Some(pause)) if error.code.retryable() => tokio::time::sleep(pause).await,
                 (outcome, _) => return outcome,
             }

@@ -3,6 +3,7 @@
 //! A metastore deals in names and pointers, in its own spelling. It never reads a table's files.
 
 mod aws;
+mod breaker;
 mod folder;
 mod glue;
 mod hive;

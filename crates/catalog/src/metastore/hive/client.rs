@@ -14,6 +14,7 @@ use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use super::thrift::{Arguments, Value, encode_call, read_reply};
+use crate::metastore::breaker::Breaker;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const TIMEOUT: Duration = Duration::from_secs(20);
@@ -27,6 +28,7 @@ pub struct Client {
     servers: Vec<String>,
     /// The last that answered.
     preferred: AtomicUsize,
+    breaker: Breaker,
     turns: Semaphore,
     idle: Mutex<Vec<BufReader<TcpStream>>>,
 }
@@ -34,15 +36,21 @@ pub struct Client {
 impl Client {
     pub fn new(name: &str, servers: Vec<String>) -> Self {
         let (preferred, idle) = Default::default();
-        Self { name: name.to_owned(), servers, preferred, turns: Semaphore::new(CONNECTIONS), idle }
+        Self {
+            name: name.to_owned(),
+            servers,
+            preferred,
+            breaker: Breaker::new(name),
+            turns: Semaphore::new(CONNECTIONS),
+            idle,
+        }
     }
 
     /// `None` if the method throws the exception with the id `not_found`. It must be one that only reads.
     pub async fn call(&self, method: &str, arguments: Arguments<'_>, not_found: Option<i16>) -> Result<Option<Value>> {
-        let reply = self.exchange(&encode_call(method, arguments)).await;
-        let Value::Struct(mut fields) = reply.map_err(|error| self.unavailable(&error.to_string()))? else {
-            unreachable!("a reply is a struct")
-        };
+        let call = encode_call(method, arguments);
+        let reply = async { self.exchange(&call).await.map_err(|error| self.unavailable(&error.to_string())) };
+        let Value::Struct(mut fields) = self.breaker.run(reply).await? else { unreachable!("a reply is a struct") };
         match fields.pop() {
             Some((0, result)) => Ok(Some(result)),
             Some((id, _)) if Some(id) == not_found => Ok(None),

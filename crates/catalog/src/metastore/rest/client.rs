@@ -16,6 +16,7 @@ use tokio::sync::OnceCell;
 use url::Url;
 
 use super::auth::Authenticator;
+use crate::metastore::breaker::Breaker;
 
 const TIMEOUT: Duration = Duration::from_secs(10);
 const BACKOFF: Backoff = Backoff::from_millis(400, 800);
@@ -44,6 +45,7 @@ pub struct Client {
     warehouse: Option<String>,
     authenticator: Authenticator,
     asks_for_credentials: bool,
+    breaker: Breaker,
     prefix: OnceCell<Vec<String>>,
 }
 
@@ -57,6 +59,7 @@ impl Client {
             warehouse,
             authenticator,
             asks_for_credentials: false,
+            breaker: Breaker::new(name),
             prefix: OnceCell::new(),
         })
     }
@@ -71,6 +74,15 @@ impl Client {
 
     /// `None` if the catalog has no such thing. It is tried a few times.
     pub async fn get<T: DeserializeOwned>(&self, segments: &[&str], query: Query<'_>) -> Result<Option<T>> {
+        self.breaker.run(self.keep_trying(segments, query)).await
+    }
+
+    /// One try, which gives up soon if the catalog has gone silent.
+    pub async fn probe(&self, segments: &[&str], query: Query<'_>) -> Result<Reply> {
+        self.breaker.run(self.call(Method::GET, segments, query, None)).await
+    }
+
+    async fn keep_trying<T: DeserializeOwned>(&self, segments: &[&str], query: Query<'_>) -> Result<Option<T>> {
         let mut pauses = BACKOFF.pauses().take(RETRIES);
         loop {
             let reply = self.call(Method::GET, segments, query, None).await;

@@ -112,7 +112,7 @@ impl RestCatalog {
     /// A server need not have views, and each has its own way to say so.
     async fn get_if_offered<T: DeserializeOwned>(&self, route: &[&str], page: Option<&str>) -> Result<Option<T>> {
         let query = Vec::from_iter(page.map(|token| ("pageToken", token)));
-        match self.client.call(Method::GET, route, &query, None).await {
+        match self.client.probe(route, &query).await {
             Ok(reply) if matches!(reply.status.as_u16(), 400 | 403..=406 | 501) => Ok(None),
             Ok(reply)
                 if let Ok(answer) = serde_json::from_slice(&reply.body)

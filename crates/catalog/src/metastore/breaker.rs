@@ -1,0 +1,119 @@
+//! A circuit breaker for a metastore that has stopped answering.
+//!
+//! A query waits for its pins on one of a few planning threads, which all catalogs share. So once a metastore has been
+//! silent for a while, only a few calls go on waiting for it, and the others fail at once.
+
+use std::time::Duration;
+
+use holdfast_protocol::{ErrorCode, QueryError};
+use holdfast_tables::error::Result;
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep_until};
+
+const LEAST_PATIENCE: Duration = Duration::from_secs(2);
+const PATIENT_CALLS: usize = 2;
+
+#[derive(Debug)]
+pub struct Breaker {
+    /// The catalog's, for errors.
+    name: String,
+    patient: Semaphore,
+    state: Mutex<State>,
+}
+
+#[derive(Debug)]
+struct State {
+    /// The latest answer, or the end of the latest time in which nobody was asking.
+    silent_since: Instant,
+    /// Twice what the latest answer took, so that a metastore which is always slow is waited for.
+    patience: Duration,
+    waiting: usize,
+    /// When the latest call failed, if none has been answered since.
+    failed_at: Option<Instant>,
+}
+
+impl Breaker {
+    pub fn new(name: &str) -> Self {
+        let state = State { silent_since: Instant::now(), patience: LEAST_PATIENCE, waiting: 0, failed_at: None };
+        Self { name: name.to_owned(), patient: Semaphore::new(PATIENT_CALLS), state: Mutex::new(state) }
+    }
+
+    /// The call may be dropped half way, so it must be one that only reads.
+    pub async fn run<T>(&self, call: impl Future<Output = Result<T>>) -> Result<T> {
+        let (started, _waiting) = (Instant::now(), Waiting::begin(&self.state));
+        let outcome = tokio::select! {
+            biased;
+            refusal = self.give_up() => return Err(refusal),
+            outcome = call => outcome,
+        };
+        let (mut state, now) = (self.state.lock(), Instant::now());
+        if outcome.as_ref().is_err_and(|error| error.code == ErrorCode::CatalogUnavailable) {
+            state.failed_at = Some(now);
+        } else {
+            (state.silent_since, state.failed_at) = (now, None);
+            state.patience = LEAST_PATIENCE.max(2 * (now - started));
+        }
+        outcome
+    }
+
+    /// Never returns if the call is one of the patient ones.
+    async fn give_up(&self) -> QueryError {
+        loop {
+            let (silent_since, patience) = {
+                let state = self.state.lock();
+                (state.silent_since, state.patience)
+            };
+            if silent_since.elapsed() < patience {
+                sleep_until(silent_since + patience).await;
+                continue;
+            }
+            let Ok(_turn) = self.patient.try_acquire() else {
+                let seconds = silent_since.elapsed().as_secs();
+                let message = format!("the catalog {} has not answered for {seconds} s", self.name);
+                return QueryError::new(ErrorCode::CatalogUnavailable, message);
+            };
+            std::future::pending::<()>().await;
+        }
+    }
+}
+
+struct Waiting<'a>(&'a Mutex<State>);
+
+impl<'a> Waiting<'a> {
+    fn begin(shared: &'a Mutex<State>) -> Self {
+        let mut state = shared.lock();
+        if state.waiting == 0 && state.failed_at.is_none_or(|time| time.elapsed() > LEAST_PATIENCE) {
+            state.silent_since = Instant::now();
+        }
+        state.waiting += 1;
+        Self(shared)
+    }
+}
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        self.0.lock().waiting -= 1;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::StreamExt;
+    use futures::stream::FuturesUnordered;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn few_wait_for_a_silent_metastore_and_a_late_answer_buys_more_patience() {
+        let (breaker, answers) = (Breaker::new("lake"), Semaphore::new(0));
+        let call = async || Ok(answers.acquire().await.is_ok());
+        let mut calls: FuturesUnordered<_> = (0..9).map(|_| breaker.run(call())).collect();
+        for _ in PATIENT_CALLS..9 {
+            assert_eq!(calls.next().await.unwrap().unwrap_err().code, ErrorCode::CatalogUnavailable);
+        }
+        answers.add_permits(1);
+        assert_eq!(calls.collect::<Vec<_>>().await, [Ok(true), Ok(true)]);
+        assert!(breaker.state.lock().patience > LEAST_PATIENCE);
+    }
+}
