@@ -8,6 +8,7 @@ from decimal import Decimal
 from pathlib import Path
 from unittest import mock
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -377,3 +378,20 @@ def test_tables_in_the_order_of_their_key_are_joined_without_a_shuffle(lake, new
     assert sorted(result.rows, key=str) == sorted(expected, key=str)
     (stage,) = client.profile(result.id).stages
     assert stage["tasks"] > 1
+
+
+def test_a_scan_of_a_few_large_files_is_planned_by_their_row_groups(lake):
+    noise = np.random.default_rng(1).random(600_000)
+    table = lake.create(numbered([0], noise=[0.0]).schema, **{"write.parquet.row-group-limit": "20000"})
+    table.append(numbered(range(len(noise)), noise=noise))
+    delete_positions(table, data_files(table)[0], [300_001])
+    with table.update_schema() as schema:
+        schema.rename_column("noise", "old")
+    with table.update_schema() as schema:
+        schema.add_column("noise", types.DoubleType())
+
+    result = lake.client.query(
+        f"SELECT id FROM {table.name()[-1]} WHERE id BETWEEN 300000 AND 300002 AND noise IS NULL"
+    )
+    assert sorted(result.rows) == [(300_000,), (300_002,)]
+    assert lake.client.status(result.id)["stats"]["tasks"] <= 2

@@ -39,7 +39,6 @@ class HiveMetastore:
     def start(self) -> None:
         settings = {
             "datanucleus.schema.autoCreateAll": "true",
-            "derby.system.durability": "test",
             "hive.metastore.disallow.incompatible.col.type.changes": "false",
             "hive.metastore.schema.verification": "false",
             "hive.metastore.warehouse.dir": f"file://{self.warehouse}",

@@ -44,6 +44,8 @@ class IcebergRest:
             "CATALOG_WAREHOUSE": f"file://{self.warehouse}",
             "CATALOG_REST_PORT": str(self._port),
             "CATALOG_URI": f"jdbc:sqlite:{self._folder}/catalog.db?journal_mode=WAL&busy_timeout=30000",
+            # With a second connection to SQLite, it gives old answers after a restart.
+            "CATALOG_CLIENTS": "1",
             # The one with views.
             "CATALOG_JDBC_SCHEMA__VERSION": "V1",
         }

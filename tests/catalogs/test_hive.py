@@ -170,3 +170,13 @@ def test_an_iceberg_table_in_the_metastore_is_read_at_each_commit(lakehouse):
     assert ["events"] in lakehouse.holdfast("SHOW TABLES FROM metastore.db")
     assert lakehouse.holdfast('SELECT count(*) FROM metastore.db."events$snapshots"') == [[2]]
     assert lakehouse.holdfast("SELECT * FROM metastore.db.events") == [[2]]
+
+
+def test_queries_go_on_after_the_metastore_restarts(lakehouse, tmp_path):
+    table = external(lakehouse, "lasting", "id bigint", tmp_path, {"a": {"id": [1]}})
+    assert lakehouse.holdfast(f"SELECT * FROM {table}") == [[1]]
+    lakehouse.metastore.process.kill()
+    response = lakehouse.cluster.client().request("PUT", "/v1/queries/down", {"sql": f"SELECT * FROM {table}"})
+    assert (response.status, response.json()["error"]["code"]) == (503, "CATALOG_UNAVAILABLE")
+    lakehouse.metastore.start()
+    assert lakehouse.cluster.client().query(f"SELECT * FROM {table}").rows == [(1,)]

@@ -20,11 +20,11 @@ use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaData, ParquetMetaD
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::calendar::LegacyCalendar;
-use crate::error::{Result, decoding, unsupported};
+use crate::error::{Result, corrupt, decoding, unsupported};
 use crate::file::{DataFile, PinnedFile, Version};
 use crate::footer_reader::{EncodedFooter, FooterReader};
 use crate::prune::Bounds;
-use crate::schema::{TableColumn, canonical};
+use crate::schema::{TableColumn, canonical, field_id};
 use crate::storage::Storage;
 
 #[derive(Clone, Debug)]
@@ -187,6 +187,20 @@ impl Footer {
         bounds
             .and_then(|bounds| bounds.cast(data_type))
             .unwrap_or_else(|| Bounds::unknown(data_type, self.row_groups.len()))
+    }
+
+    /// Fails if `origin` would have to guess.
+    pub fn check_identities(&self, columns: &[TableColumn]) -> Result<()> {
+        let has_ids = self.fields().iter().any(|field| field_id(field).is_some());
+        if !has_ids && columns.iter().any(|column| column.identity.names.is_none()) {
+            let remedy = "set the table property schema.name-mapping.default";
+            return Err(unsupported(format!(
+                "{} has no Iceberg field ids to find its columns by; {remedy}",
+                self.file
+            )));
+        }
+        let ambiguity = columns.iter().find_map(|column| column.identity.ambiguity(self.fields()));
+        ambiguity.map_or(Ok(()), |reason| Err(corrupt(&self.file, reason)))
     }
 
     pub fn origin(&self, file: &DataFile, column: &TableColumn) -> ColumnOrigin {

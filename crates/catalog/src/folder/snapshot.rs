@@ -70,9 +70,9 @@ impl FolderSnapshot {
         Ok(Self::with_bounds(columns, files))
     }
 
-    /// Of files whose columns and partitions a metastore has given.
-    pub fn of_files(columns: Vec<TableColumn>, files: Vec<(DataFile, Arc<Footer>)>) -> Self {
-        Self::with_bounds(columns, files.into_iter().map(|(data, footer)| File { footer, data: data.into() }).collect())
+    /// Of files whose columns and partitions are known from elsewhere.
+    pub fn of_files(columns: Vec<TableColumn>, files: Vec<(Arc<DataFile>, Arc<Footer>)>) -> Self {
+        Self::with_bounds(columns, files.into_iter().map(|(data, footer)| File { footer, data }).collect())
     }
 
     fn with_bounds(columns: Vec<TableColumn>, files: Vec<File>) -> Self {

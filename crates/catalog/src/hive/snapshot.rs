@@ -173,11 +173,11 @@ impl HiveSnapshot {
         }
     }
 
-    async fn with_footers(&self, files: Vec<DataFile>) -> Result<Vec<(DataFile, Arc<Footer>)>> {
+    async fn with_footers(&self, files: Vec<DataFile>) -> Result<Vec<(Arc<DataFile>, Arc<Footer>)>> {
         let read = async |file: DataFile| {
             let _turn = self.hive.reads.acquire().await;
             let footer = self.hive.footers.get(&file.pinned).await?;
-            Ok((file, footer))
+            Ok((Arc::new(file), footer))
         };
         stream::iter(files.into_iter().map(read).collect_vec()).buffered(CONCURRENT_READS).try_collect().await
     }

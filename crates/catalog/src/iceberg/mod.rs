@@ -11,6 +11,7 @@ mod manifest;
 pub mod metadata_tables;
 mod parse;
 mod partitions;
+mod row_groups;
 mod snapshot;
 mod statistics;
 mod types;

@@ -11,6 +11,7 @@ use holdfast_plan::split::{Extent, Split};
 use holdfast_tables::clustering::Clustering;
 use holdfast_tables::error::{Result, corrupt, decoding, unsupported};
 use holdfast_tables::file::{Constant, DataFile};
+use holdfast_tables::footer::Footers;
 use holdfast_tables::prune::{Bounds, Pruner};
 use holdfast_tables::schema::{TableColumn, null};
 use iceberg::spec::{
@@ -24,7 +25,7 @@ use super::deletes::DeleteIndex;
 use super::location::Locator;
 use super::manifest::{Entry, Manifest, Manifests, Partition};
 use super::types::{self, Names, Refusal};
-use super::{Iceberg, Key, off_thread, partitions, statistics};
+use super::{Iceberg, Key, off_thread, partitions, row_groups, statistics};
 use crate::snapshot::{Pruned, Snapshot};
 
 /// For each scan. Fetches hide the store's latency; parsers are few, so that a huge scan leaves the cores to others.
@@ -73,6 +74,7 @@ pub struct IcebergSnapshot {
     key: Key,
     table: Arc<Metadata>,
     manifests: Manifests,
+    footers: Footers,
     statistics: Statistics,
 }
 
@@ -95,7 +97,7 @@ impl IcebergSnapshot {
         };
         let table = off_thread(parse).await?;
         let statistics = statistics::estimate(readers, &table).await;
-        Ok(Self { key, table, manifests: readers.manifests.clone(), statistics })
+        Ok(Self { key, table, manifests: readers.manifests.clone(), footers: readers.footers.clone(), statistics })
     }
 
     pub(super) fn key(&self) -> &Key {
@@ -186,7 +188,8 @@ impl Snapshot for IcebergSnapshot {
                 )));
             }
         }
-        Ok(pruned)
+        let columns = read.iter().map(|column| table.columns[*column].clone()).collect();
+        Ok(row_groups::narrow(pruned, columns, pruner, &self.footers).await)
     }
 }
 

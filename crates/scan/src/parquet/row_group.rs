@@ -8,12 +8,12 @@ use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::SchemaRef;
 use futures::TryFutureExt;
 use futures::future::try_join_all;
-use holdfast_tables::error::{Result, corrupt, decoding, unsupported};
+use holdfast_tables::error::{Result, corrupt, decoding};
 use holdfast_tables::file::DataFile;
 use holdfast_tables::footer::{ColumnOrigin, Footer, RowGroup};
 use holdfast_tables::page_index::PageIndex;
 use holdfast_tables::prune::Bounds;
-use holdfast_tables::schema::{TableColumn, field_id};
+use holdfast_tables::schema::TableColumn;
 
 use crate::cache::memory::{BLOCK_ROWS, Column, ColumnCache, Contents};
 use crate::cache::stash::Use;
@@ -32,17 +32,7 @@ pub struct OpenFile {
 
 impl OpenFile {
     pub fn new(columns: Arc<[TableColumn]>, data: Arc<DataFile>, footer: Arc<Footer>) -> Result<Arc<Self>> {
-        let has_ids = footer.fields().iter().any(|field| field_id(field).is_some());
-        if !has_ids && columns.iter().any(|column| column.identity.names.is_none()) {
-            let remedy = "set the table property schema.name-mapping.default";
-            return Err(unsupported(format!(
-                "{} has no Iceberg field ids to find its columns by; {remedy}",
-                footer.file
-            )));
-        }
-        if let Some(reason) = columns.iter().find_map(|column| column.identity.ambiguity(footer.fields())) {
-            return Err(corrupt(&footer.file, reason));
-        }
+        footer.check_identities(&columns)?;
         let origins = columns.iter().map(|column| footer.origin(&data, column)).collect();
         Ok(Arc::new(Self { footer, data, columns, origins }))
     }

@@ -1,0 +1,41 @@
+//! Narrows a scan of a few files down to their row groups.
+//!
+//! A manifest has bounds only for whole files. Workers would skip the other row groups anyway, but by then a query that
+//! needs one task would have been cut into many. So where it is cheap, the files' footers are read while planning.
+
+use futures::future::try_join_all;
+use holdfast_tables::error::{Result, internal};
+use holdfast_tables::footer::Footers;
+use holdfast_tables::prune::Pruner;
+use holdfast_tables::schema::TableColumn;
+use itertools::Itertools;
+
+use crate::folder::FolderSnapshot;
+use crate::snapshot::{Pruned, Snapshot};
+
+/// Their footers come in one round trip, and from then on from the cache.
+const MOST_FILES: usize = 16;
+/// Less is read in about the time of that round trip.
+const LEAST_BYTES: u64 = 4 << 20;
+
+/// `columns` are those of the pruner's schema. A file that cannot be read is left for its task to report.
+pub async fn narrow(by_files: Pruned, columns: Vec<TableColumn>, pruner: &Pruner, footers: &Footers) -> Pruned {
+    let bytes: u64 = by_files.splits.iter().map(|split| split.file.pinned.size).sum();
+    if pruner.is_empty() || by_files.splits.len() > MOST_FILES || bytes < LEAST_BYTES {
+        return by_files;
+    }
+    by_row_groups(&by_files, columns, pruner, footers).await.unwrap_or(by_files)
+}
+
+async fn by_row_groups(
+    pruned: &Pruned,
+    columns: Vec<TableColumn>,
+    pruner: &Pruner,
+    footers: &Footers,
+) -> Result<Pruned> {
+    let found = try_join_all(pruned.splits.iter().map(|split| footers.get(&split.file.pinned)).collect_vec()).await?;
+    found.iter().try_for_each(|footer| footer.check_identities(&columns))?;
+    let (files, all) = (pruned.splits.iter().map(|split| split.file.clone()).zip(found).collect(), 0..columns.len());
+    let snapshot = tokio::task::spawn_blocking(|| FolderSnapshot::of_files(columns, files)).await.map_err(internal)?;
+    snapshot.splits(&all.collect_vec(), pruner).await
+}
