@@ -1,4 +1,6 @@
 //! `LIKE`. SQL's has no escape character unless it names one, while Arrow's always has the backslash.
+//!
+//! Arrow's matches a whole batch without a pause, so it gets only the patterns that take a fixed time for each byte.
 
 use std::borrow::Cow;
 
@@ -6,6 +8,7 @@ use arrow::array::ArrayRef;
 use datafusion::common::Result;
 use datafusion::logical_expr::{Expr, Like};
 use itertools::Itertools;
+use regex_syntax::hir::{ClassUnicode, ClassUnicodeRange};
 
 use super::constant::fold;
 use super::logic::boolean;
@@ -14,9 +17,15 @@ use crate::error::{invalid_query, invalid_value};
 use crate::{Context, Invocation, Kernel, Registry, Type, Typed};
 
 const PATTERN: Kernel = Kernel::new("$like_pattern", with_backslashes);
+const LIKE: Kernel = Kernel::new("$like", |call| call.map2(|text, pattern| Ok(matches(text, pattern, |a, b| a == b))));
+const ILIKE: Kernel = Kernel::new("$ilike", |call| call.map2(|text, pattern| Ok(matches(text, pattern, fold_alike))));
+
+const LONGEST_PLAIN_PATTERN: usize = 256;
+/// After a `%`, each `_` can double the states of the pattern's automaton.
+const MOST_LATE_BLANKS: usize = 8;
 
 pub fn register(registry: &mut Registry) {
-    registry.kernels(&[PATTERN]);
+    registry.kernels(&[PATTERN, LIKE, ILIKE]);
 }
 
 pub fn like(
@@ -32,7 +41,55 @@ pub fn like(
     };
     let (value, parts) = (text(value)?, std::iter::once(pattern).chain(escape).map(text).try_collect()?);
     let pattern = fold(PATTERN.call(parts, Type::VARCHAR, context));
+    if !pattern.expr.as_literal().is_some_and(|pattern| pattern.try_as_str().flatten().is_none_or(is_plain)) {
+        return Ok(if ignore_case { ILIKE } else { LIKE }.call(vec![value, pattern], Type::Boolean, context));
+    }
     Ok(boolean(Expr::Like(Like::new(false, Box::new(value.expr), Box::new(pattern.expr), None, ignore_case))))
+}
+
+fn is_plain(pattern: &str) -> bool {
+    let late_blanks =
+        pattern.split_once('%').map_or(0, |(_, rest)| rest.matches('_').count() - rest.matches(r"\_").count());
+    pattern.len() <= LONGEST_PLAIN_PATTERN && late_blanks <= MOST_LATE_BLANKS
+}
+
+/// On a mismatch only the latest `%` need take one more character.
+fn matches(text: &str, pattern: &str, alike: impl Fn(char, char) -> bool) -> bool {
+    let (mut text, mut pattern, mut retry) = (text.chars(), pattern.chars(), None);
+    loop {
+        let agrees = match pattern.next() {
+            Some('%') if pattern.as_str().is_empty() => return true,
+            Some('%') => {
+                retry = Some((text.clone(), pattern.clone()));
+                true
+            }
+            Some('_') => text.next().is_some(),
+            Some(wanted) => {
+                let wanted = if wanted == '\\' { pattern.next().unwrap_or(wanted) } else { wanted };
+                text.next().is_some_and(|found| alike(wanted, found))
+            }
+            None if text.as_str().is_empty() => return true,
+            None => false,
+        };
+        if !agrees {
+            holdfast_interrupt::check();
+            let Some((rest, after)) = &mut retry else { return false };
+            if rest.next().is_none() {
+                return false;
+            }
+            (text, pattern) = (rest.clone(), after.clone());
+        }
+    }
+}
+
+/// By Unicode's simple case folding, as in Arrow's.
+fn fold_alike(a: char, b: char) -> bool {
+    if a == b || (a.is_ascii() && b.is_ascii()) {
+        return a.eq_ignore_ascii_case(&b);
+    }
+    let mut forms = ClassUnicode::new([ClassUnicodeRange::new(a, a)]);
+    forms.case_fold_simple();
+    forms.iter().any(|range| (range.start()..=range.end()).contains(&b))
 }
 
 fn with_backslashes(call: &Invocation) -> Result<ArrayRef> {
@@ -58,4 +115,33 @@ fn with_backslashes(call: &Invocation) -> Result<ArrayRef> {
         }
         Ok(translated)
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::StringArray;
+    use arrow::compute::kernels::comparison;
+    use rand::prelude::*;
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    #[test]
+    fn it_agrees_with_arrows() {
+        let mut random = ChaCha8Rng::seed_from_u64(1);
+        let mut words = |parts: &[&str]| {
+            let word = |n: usize| (0..n % 6).map(|_| *parts.choose(&mut random).unwrap()).collect::<String>();
+            (0..1000).map(word).collect::<Vec<_>>()
+        };
+        let texts = StringArray::from(words(&["a", "a", "A", "é", "É", "ı", "I", "%", "\\", "\n"]));
+        for pattern in words(&["a", "é", "i", "%", "%", "_", r"\%", r"\\"]) {
+            let scalar = StringArray::new_scalar(&pattern);
+            let (like, ilike) =
+                (comparison::like(&texts, &scalar).unwrap(), comparison::ilike(&texts, &scalar).unwrap());
+            for (row, text) in texts.iter().flatten().enumerate() {
+                let ours = (matches(text, &pattern, |a, b| a == b), matches(text, &pattern, fold_alike));
+                assert_eq!(ours, (like.value(row), ilike.value(row)), "{text:?} LIKE {pattern:?}");
+            }
+        }
+    }
 }

@@ -8,6 +8,7 @@ use std::sync::OnceLock;
 use datafusion::common::{DataFusionError, Result};
 use fancy_regex::{Captures, Regex, RegexBuilder};
 
+use super::long_search::{LongSearch, Slots, longest_usual_text};
 use super::syntax::{Anchors, translate};
 use crate::error::{invalid_value, quoted};
 
@@ -17,23 +18,87 @@ const MAX_BACKTRACKS: usize = 1_000_000;
 
 pub struct Regexp {
     pattern: String,
-    plain: Regex,
+    plain: Engine,
     /// For a text that ends in a line feed, where Java's anchors need looking ahead. `None` if it is the same.
-    exact: OnceLock<Option<Regex>>,
+    exact: OnceLock<Option<Engine>>,
 }
 
-fn compile(pattern: &str, anchors: Anchors) -> Result<Regex> {
+struct Engine {
+    usual: Regex,
+    longest_usual_text: usize,
+    long: OnceLock<Option<LongSearch>>,
+}
+
+/// Of one match. The first is the whole.
+pub enum Groups<'t> {
+    Usual(Captures<'t>),
+    Long(Slots),
+}
+
+impl Groups<'_> {
+    pub fn count(&self) -> usize {
+        match self {
+            Self::Usual(captures) => captures.len(),
+            Self::Long(slots) => slots.len() / 2,
+        }
+    }
+
+    /// `None` if the group took no part.
+    pub fn get(&self, group: usize) -> Option<Range<usize>> {
+        match self {
+            Self::Usual(captures) => captures.get(group).map(|found| found.range()),
+            Self::Long(slots) => Some((*slots.get(2 * group)?)?..slots[2 * group + 1]?),
+        }
+    }
+
+    pub fn whole(&self) -> Range<usize> {
+        self.get(0).unwrap_or_default()
+    }
+}
+
+/// A search gives `None` if it has backtracked too often.
+impl Engine {
+    #[inline]
+    fn long(&self, text: &str) -> Option<&LongSearch> {
+        let search = || self.long.get_or_init(|| LongSearch::new(self.usual.as_str())).as_ref();
+        (text.len() > self.longest_usual_text).then(search)?
+    }
+
+    fn is_match(&self, text: &str) -> Option<bool> {
+        match self.long(text) {
+            Some(long) => Some(long.find(text, 0).is_some()),
+            None => self.usual.is_match(text).ok(),
+        }
+    }
+
+    fn find(&self, text: &str, from: usize) -> Option<Option<Range<usize>>> {
+        match self.long(text) {
+            Some(long) => Some(long.find(text, from)),
+            None => Some(self.usual.find_from_pos(text, from).ok()?.map(|found| found.range())),
+        }
+    }
+
+    fn groups<'t>(&self, text: &'t str, from: usize) -> Option<Option<Groups<'t>>> {
+        match self.long(text) {
+            Some(long) => Some(long.groups(text, from).map(Groups::Long)),
+            None => Some(self.usual.captures_from_pos(text, from).ok()?.map(Groups::Usual)),
+        }
+    }
+}
+
+fn compile(pattern: &str, anchors: Anchors) -> Result<Engine> {
     let invalid =
         |why: &str| invalid_value(format!("{} is not a regular expression that can be used: {why}", quoted(pattern)));
     if pattern.len() > MAX_PATTERN_BYTES {
         return Err(invalid("it is too long"));
     }
     let compiled = RegexBuilder::new(&translate(pattern, anchors)).backtrack_limit(MAX_BACKTRACKS).build();
-    compiled.map_err(|error| match error {
+    let usual = compiled.map_err(|error| match error {
         fancy_regex::Error::ParseError(_, why) => invalid(&why.to_string().to_lowercase()),
         // The inner engine's last line says what is wrong, and those before show the translated pattern.
         other => invalid(&other.to_string().lines().last().unwrap_or("").trim_start_matches("error: ").to_lowercase()),
-    })
+    })?;
+    Ok(Engine { longest_usual_text: longest_usual_text(usual.as_str()), usual, long: OnceLock::new() })
 }
 
 impl Regexp {
@@ -42,12 +107,12 @@ impl Regexp {
     }
 
     #[inline]
-    fn engine(&self, text: &str) -> Result<&Regex> {
+    fn engine(&self, text: &str) -> Result<&Engine> {
         if !text.ends_with('\n') {
             return Ok(&self.plain);
         }
         if self.exact.get().is_none() {
-            let differs = translate(&self.pattern, Anchors::Exact) != self.plain.as_str();
+            let differs = translate(&self.pattern, Anchors::Exact) != self.plain.usual.as_str();
             let exact = differs.then(|| compile(&self.pattern, Anchors::Exact)).transpose()?;
             self.exact.get_or_init(|| exact);
         }
@@ -59,7 +124,7 @@ impl Regexp {
     }
 
     pub fn is_match(&self, text: &str) -> Result<bool> {
-        self.engine(text)?.is_match(text).map_err(|_| self.too_costly())
+        self.engine(text)?.is_match(text).ok_or_else(|| self.too_costly())
     }
 
     /// Unlike in the engine's own iterators, an empty match may come right after another match.
@@ -67,7 +132,7 @@ impl Regexp {
         &'a self,
         text: &'a str,
         from: usize,
-        search: impl Fn(&'a Regex, usize) -> Option<Option<(T, Range<usize>)>> + 'a,
+        search: impl Fn(&'a Engine, usize) -> Option<Option<(T, Range<usize>)>> + 'a,
     ) -> impl Iterator<Item = Result<T>> + 'a {
         let mut next = Some(from);
         std::iter::from_fn(move || {
@@ -84,14 +149,13 @@ impl Regexp {
 
     pub fn find_all<'a>(&'a self, text: &'a str, from: usize) -> impl Iterator<Item = Result<Range<usize>>> + 'a {
         self.successive(text, from, move |engine, from| {
-            Some(engine.find_from_pos(text, from).ok()?.map(|found| (found.range(), found.range())))
+            Some(engine.find(text, from)?.map(|found| (found.clone(), found)))
         })
     }
 
-    pub fn captures_of_all<'a>(&'a self, text: &'a str) -> impl Iterator<Item = Result<Captures<'a>>> + 'a {
+    pub fn captures_of_all<'a>(&'a self, text: &'a str) -> impl Iterator<Item = Result<Groups<'a>>> + 'a {
         self.successive(text, 0, move |engine, from| {
-            let found = engine.captures_from_pos(text, from).ok()?;
-            Some(found.and_then(|groups| groups.get(0).map(|whole| whole.range()).map(|place| (groups, place))))
+            Some(engine.groups(text, from)?.and_then(|groups| groups.get(0).map(|place| (groups, place))))
         })
     }
 
@@ -101,16 +165,15 @@ impl Regexp {
         text: &'t str,
         group: i64,
     ) -> Result<impl Iterator<Item = Result<Option<&'t str>>> + 'a> {
-        let count = self.plain.captures_len();
+        let count = self.plain.usual.captures_len();
         let Some(group) = usize::try_from(group).ok().filter(|group| *group < count) else {
             return Err(invalid_value(format!("{} has no group {group}", quoted(&self.pattern))));
         };
         Ok(self.successive(text, 0, move |engine, from| {
             if group == 0 {
-                return Some(engine.find_from_pos(text, from).ok()?.map(|found| (Some(found.as_str()), found.range())));
+                return Some(engine.find(text, from)?.map(|found| (Some(&text[found.clone()]), found)));
             }
-            let found = engine.captures_from_pos(text, from).ok()?;
-            Some(found.and_then(|all| Some((all.get(group).map(|group| group.as_str()), all.get(0)?.range()))))
+            Some(engine.groups(text, from)?.map(|all| (all.get(group).map(|group| &text[group]), all.whole())))
         }))
     }
 
@@ -118,11 +181,11 @@ impl Regexp {
     pub fn group_named_by(&self, text: &str) -> Option<(usize, usize)> {
         if let Some(rest) = text.strip_prefix('{') {
             let (name, _) = rest.split_once('}')?;
-            return Some((self.plain.capture_names().position(|known| known == Some(name))?, name.len() + 2));
+            return Some((self.plain.usual.capture_names().position(|known| known == Some(name))?, name.len() + 2));
         }
         let numbers = text.bytes().take_while(u8::is_ascii_digit).scan(0, |number, digit| {
             *number = *number * 10 + usize::from(digit - b'0');
-            Some(*number).filter(|number| *number < self.plain.captures_len())
+            Some(*number).filter(|number| *number < self.plain.usual.captures_len())
         });
         numbers.zip(1..).last()
     }

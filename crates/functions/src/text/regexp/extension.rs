@@ -75,7 +75,7 @@ fn position(call: &Invocation) -> Result<ArrayRef> {
         require(nth > 0 && group >= 0, "the occurrence counts from 1, and the group from 0")?;
         let Some(rest) = searched(text, start)? else { return Ok(Some(0)) };
         let found = regexp.captures_of_all(rest).nth(size(nth - 1)).transpose()?;
-        let offset = found.and_then(|all| Some(all.get(size(group))?.start()));
+        let offset = found.and_then(|all| Some(all.get(size(group))?.start));
         Ok(Some(offset.map_or(0, |offset| start + char_count(&rest[..offset]) as i64)))
     })
 }
@@ -84,7 +84,7 @@ fn first_groups(call: &Invocation) -> Result<ArrayRef> {
     each(call, |regexp, text, _| {
         let found = regexp.captures_of_all(text).next().transpose()?;
         Ok(found.map(|all| {
-            all.iter().skip(usize::from(all.len() > 1)).map(|group| group.map(|it| &text[it.range()])).collect_vec()
+            (usize::from(all.count() > 1)..all.count()).map(|group| all.get(group).map(|it| &text[it])).collect_vec()
         }))
     })
 }

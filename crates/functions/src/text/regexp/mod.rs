@@ -2,13 +2,14 @@
 
 mod engine;
 mod extension;
+mod long_search;
 mod syntax;
 
 use std::ops::Range;
 
 use arrow::array::{Array, ArrayRef, AsArray};
 use datafusion::common::Result;
-use engine::Regexp;
+use engine::{Groups, Regexp};
 
 use super::compose::append;
 use super::{char_count, declared_length, offset_of, require, size, varchar_of};
@@ -130,9 +131,9 @@ fn replace_first(regexp: &Regexp, text: &str, replacement: &str, most: usize) ->
     if replacement.contains(['$', '\\']) {
         for groups in regexp.captures_of_all(text).take(most) {
             let groups = groups?;
-            let whole = groups.get(0).map_or(0..0, |whole| whole.range());
+            let whole = groups.whole();
             out.push_str(&text[start..whole.start]);
-            expand(&mut out, replacement, regexp, &groups)?;
+            expand(&mut out, replacement, regexp, text, &groups)?;
             start = whole.end;
         }
     } else {
@@ -148,7 +149,7 @@ fn replace_first(regexp: &Regexp, text: &str, replacement: &str, most: usize) ->
 }
 
 /// `$1` and `${name}` stand for groups, and a backslash makes the next character plain.
-fn expand(out: &mut String, replacement: &str, regexp: &Regexp, groups: &fancy_regex::Captures) -> Result<()> {
+fn expand(out: &mut String, replacement: &str, regexp: &Regexp, matched: &str, groups: &Groups) -> Result<()> {
     let malformed =
         || invalid_value(format!("the replacement {} names no group after a $, or ends in \\", quoted(replacement)));
     let mut rest = replacement;
@@ -157,7 +158,7 @@ fn expand(out: &mut String, replacement: &str, regexp: &Regexp, groups: &fancy_r
         append(out, &rest[..at])?;
         let (text, length) = if is_group {
             let (group, length) = regexp.group_named_by(after).ok_or_else(malformed)?;
-            (groups.get(group).map_or("", |group| group.as_str()), length)
+            (groups.get(group).map_or("", |group| &matched[group]), length)
         } else {
             let length = after.chars().next().ok_or_else(malformed)?.len_utf8();
             (&after[..length], length)
@@ -179,10 +180,10 @@ fn replace_by_lambda(call: &Invocation) -> Result<ArrayRef> {
         let Some((text, pattern)) = texts.get(row).zip(patterns.get(row)) else { continue };
         for found in compiled.get(pattern)?.captures_of_all(text) {
             let found = found?;
-            let own: Vec<_> = found.iter().skip(1).map(|group| group.map(|group| &text[group.range()])).collect();
+            let own: Vec<_> = (1..found.count()).map(|group| found.get(group).map(|group| &text[group])).collect();
             crate::kernel::check_size(places.len() * 32)?;
             Output::push(&mut groups, Some(own))?;
-            places.push(found.get(0).map_or(0..0, |whole| whole.range()));
+            places.push(found.whole());
             rows.push(row as u32);
         }
     }
