@@ -48,6 +48,26 @@ Coordinators use scopes too, for parsing, binding and optimizing (30 s, 512 MiB)
 - Parquet's decoder runs under `catch_unwind`, which turns a panic into `CORRUPT_FILE`. It would have reported an interrupt
   so, to every task that waited for the same bytes. We found that by reading.
 
+## Searches that stop
+Starvation left a search its memory for hours, so searches are now stopped. The `regex` crate has no callback, and we weighed three ways round that:
+
+| option | |
+|---|---|
+| Search in windows | Works only for a pattern whose matches have a bounded length. Not built. |
+| Jump out of the signal handler, or fork for each search | The first is undefined and may leave the allocator locked. The second costs more than most searches. Not built. |
+| **A search of our own, for long texts only** | Built, on the crate's own NFA. |
+
+A text is long if its bytes times the pattern's positions pass 2^24, which for an ordinary pattern is about a megabyte. Shorter ones
+go to the crate as before. For a long one the crate's lazy DFA goes first, told to give up unless it takes a fixed time for each byte, and
+then Pike's VM, with a check at each byte. 1,500 random patterns give the same matches and groups as the crate. `LIKE` stays Arrow's if its pattern
+is a constant of at most 256 bytes with at most eight `_` after a `%`, and is otherwise a loop of ours.
+
+## Planning
+A submission runs in a task of its own, so that a client that hangs up cannot stop it between the ledger and the scheduler. That also
+kept a cancel from it. We did not make a hang-up stop it: a client whose timeout is shorter than the planning would never be accepted.
+Instead a `DELETE` that finds no query tells every coordinator. The planning of later stages runs in a scope too.
+
 ## Limits
-Cutting a plan into stages, which grows with the table's files, has no limit of its own. Work that DataFusion hands to other
+A pattern that looks around or refers back runs in another crate's backtracking VM, and is still only starved. Cutting a plan
+into stages, which grows with the table's files, can be cancelled but has no time limit of its own. Work that DataFusion hands to other
 threads, as it does in writing spill files, is in no scope.

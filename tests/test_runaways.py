@@ -1,10 +1,13 @@
 """A query that would compute for ever stops when it is told to, and one that would fill a node fails before it does."""
 
+import contextlib
 import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
-from harness import Cluster, QueryFailed, tpc, wait_until
+from harness import Client, Cluster, QueryFailed, tpc, wait_until
 from harness.cluster import DISTRIBUTE
 from harness.system.process import memory_bytes
 
@@ -34,9 +37,13 @@ ENDLESS = {
     "one long value": "SELECT max(strpos(rpad(n_name, 9000000, 'a'), rpad('a', 999999, 'a') || 'b', 2)) FROM nation",
     "regular expression": r"""
         SELECT count(*) FROM lineitem WHERE regexp_like(rpad(l_comment, 90, 'a'), '(a+)(a*)\1\d')""",
-    # It neither allocates nor is ours, so it can only be starved.
     "one search that never ends": f"""
         SELECT regexp_like(rpad(n_name, 20000000, '{3**9000:b}'), '1[01]{{900}}[^01A-Z ]') FROM nation LIMIT 1""",
+    "one LIKE that never ends": f"""
+        SELECT rpad(n_name, 20000000, '{3**9000:b}') LIKE '%1{"_" * 900}x%' FROM nation LIMIT 1""",
+    # It neither allocates nor is ours, so it can only be starved.
+    "one search that looks ahead": f"""
+        SELECT regexp_like(rpad(n_name, 20000000, '{3**9000:b}'), '(?=.*1[01]{{900}}[^01A-Z ])') FROM nation LIMIT 1""",
     "lambdas": f"""
         SELECT max(reduce({THOUSANDS}, BIGINT '0', (a, x) -> a + reduce({THOUSANDS}, x, (b, y) ->
             greatest(b, reduce({THOUSANDS}, y, (c, z) -> greatest(c, z), c -> c)), b -> b), a -> a)) FROM nation""",
@@ -84,13 +91,47 @@ def assert_stops(cluster: Cluster, idle_cores: float = 0.05) -> None:
     assert cluster.client().query(COUNT).rows == [(23,)]
 
 
+def assert_threads_stand_still(cluster: Cluster) -> None:
+    """A step that is only starved wakes twice a second."""
+
+    def nanoseconds_run() -> dict[str, str]:
+        threads = Path(f"/proc/{cluster.workers[0].pid}/task").iterdir()
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            computing = (thread for thread in threads if (thread / "comm").read_text() == "compute\n")
+            return {thread.name: (thread / "schedstat").read_text().split()[0] for thread in computing}
+
+    wait_until(
+        lambda: (before := nanoseconds_run()) and not time.sleep(1) and nanoseconds_run() == before, "stillness", 20
+    )
+
+
 @pytest.mark.parametrize("sql", ENDLESS.values(), ids=ENDLESS.keys())
 def test_a_cancel_frees_the_cores(sql, cluster):
     query = start_burning(cluster.start(workers=1), sql)
 
     assert cluster.client().cancel(query)["state"] == "cancelled"
     # A search that is starved still gets a few percent of a core.
-    assert_stops(cluster, 0.1 if sql == ENDLESS["one search that never ends"] else 0.05)
+    is_starved = sql == ENDLESS["one search that looks ahead"]
+    assert_stops(cluster, 0.1 if is_starved else 0.05)
+    if not is_starved:
+        assert_threads_stand_still(cluster)
+
+
+def test_a_cancel_on_any_coordinator_stops_the_planning_of_a_query_that_is_not_accepted_yet(cluster):
+    planner, other = cluster.start(coordinators=2, workers=1).coordinators
+    long = "replace('{}', 'a', '{}')".format("a" * 2000, f"{3**9000:b}"[:9000])
+    body, before = {"sql": f"SELECT regexp_like({long}, '1[01]{{900}}[^01]')"}, planner.cpu_seconds()
+    with ThreadPoolExecutor(1) as pool:
+        submission = pool.submit(Client([planner.url]).request, "PUT", "/v1/queries/slow", body)
+        wait_until(lambda: planner.cpu_seconds() > before + 1, "it to be under way")
+
+        assert Client([other.url]).request("DELETE", "/v1/queries/slow").status == 404
+
+        told = planner.cpu_seconds()
+        assert submission.result().json()["error"]["code"] == "CANCELLED"
+    time.sleep(2)
+    assert planner.cpu_seconds() - told < 1
+    assert cluster.client().request("GET", "/v1/queries/slow").status == 404
 
 
 def test_so_does_the_time_limit(cluster):

@@ -14,6 +14,7 @@
 
 mod access;
 mod audit;
+mod being_planned;
 mod bill;
 mod collector;
 mod confirmed;

@@ -23,6 +23,7 @@ pub mod calls {
     pub const WAIT: &str = "wait";
     pub const READ: &str = "read";
     pub const CHANGED: &str = "changed";
+    pub const WITHDRAW: &str = "withdraw";
     pub const DETECT: &str = "detect";
 }
 

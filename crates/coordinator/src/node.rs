@@ -80,6 +80,7 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
         metrics: service.metrics.clone(),
         driver: service.driver.clone(),
         locks: service.locks.clone(),
+        being_planned: service.being_planned.clone(),
         search: StoreSearch::new(store.clone()),
         commits: Commits { catalogs: service.catalogs.clone(), store: store.clone() },
     };
@@ -143,6 +144,7 @@ fn assemble(
         directory: listener.directory(),
         audit: Arc::new(AuditLog::new(store.clone())),
         planning: [planning()?, planning()?],
+        being_planned: Default::default(),
         locks: Default::default(),
         driver,
         membership: Arc::new(Membership::new(me, listener.client())),

@@ -11,6 +11,7 @@ use holdfast_scheduler::owner::AppendOutcome;
 
 use super::{Commits, Driver, Event, StoreSearch};
 use crate::Settings;
+use crate::being_planned::BeingPlanned;
 use crate::logs::Logs;
 use crate::metrics::Metrics;
 use crate::planning::Planning;
@@ -25,6 +26,7 @@ pub struct Effects {
     pub locks: QueryLocks,
     /// A step is short, so it does not queue behind the planning of new queries.
     pub steps: Planning,
+    pub being_planned: BeingPlanned,
     pub search: StoreSearch,
     pub commits: Commits,
 }
@@ -70,12 +72,14 @@ impl Effects {
             effort.price_billionths = (settings.prices.of(effort.metrics) * 1e9) as u64;
         }
         let advance = move || holdfast_planner::advance(&plan, &progress, &finished, &settings.planner, fleet);
-        let result = self.steps.run_accepted(advance).await;
+        let listed = self.being_planned.list(&query, None);
+        let result = self.steps.run_accepted(move || listed.compute(advance)).await;
         self.driver.post(Event::Planned { query, step, result }).await;
     }
 
     /// If this fails, the query stays in the live index, and a round of failure detection retires it without its profile.
     pub(super) async fn retire(self: Arc<Self>, query: QueryId, profile: Box<Profile>) {
+        self.being_planned.stop_steps(&query);
         let _guard = self.locks.lock(&query).await;
         if let Err(error) = self.try_retire(&query, &profile).await {
             tracing::warn!(%query, %error, "could not retire the query yet");

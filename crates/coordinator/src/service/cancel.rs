@@ -2,12 +2,12 @@
 
 use std::time::{Duration, Instant};
 
-use holdfast_ledger::Appended;
+use holdfast_ledger::{Appended, Found};
 use holdfast_net::User;
 use holdfast_protocol::{Ending, Entry, ErrorCode, Outcome, QueryError, QueryId, QueryLog, Record};
 
 use super::{QueryService, Status};
-use crate::membership::calls;
+use crate::membership::{BRIEFLY, calls};
 
 /// How long to race an owner that keeps taking the next position first.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
@@ -18,7 +18,13 @@ impl QueryService {
     /// Cancels the query, unless it has ended or is committing.
     pub async fn cancel(&self, user: &User, query: &QueryId) -> Result<Status, QueryError> {
         let started = Instant::now();
-        let mut reading = self.read(user, query).await?;
+        let mut reading = match self.read(user, query).await {
+            Err(error) if error.code == ErrorCode::NotFound => {
+                self.withdraw_everywhere(user, query).await;
+                self.read(user, query).await?
+            }
+            reading => reading?,
+        };
         let stats = self.view(&reading.log).await.map(|view| view.stats);
         while reading.log.can_be_cancelled() {
             if started.elapsed() > GIVE_UP_AFTER {
@@ -53,10 +59,26 @@ impl QueryService {
         Ok(Status::new(&reading.log, reading.acknowledged, None, &self.settings.prices))
     }
 
+    /// A query that is not in the ledger may be being planned, on any coordinator.
+    async fn withdraw_everywhere(&self, user: &User, query: &QueryId) {
+        self.withdraw(user, query);
+        let (peers, request) = (self.membership.active_peers(), (user, query));
+        let asked = peers.iter().map(|peer| self.membership.call::<()>(peer.id, calls::WITHDRAW, &request));
+        let _ = tokio::time::timeout(BRIEFLY, futures::future::join_all(asked)).await;
+    }
+
+    pub fn withdraw(&self, user: &User, query: &QueryId) {
+        self.being_planned.stop_submission(query, |submitter| user.may_see(submitter));
+    }
+
     /// Tells the scheduler now what it would otherwise learn at its next append or round of failure detection.
     pub async fn log_changed(&self, query: &QueryId) {
         if let Ok(found) = self.logs.read(query).await {
+            let has_ended = matches!(&found, Found::Query(reading) if reading.log.ending.is_some());
             self.driver.log_read(query, found).await;
+            if has_ended {
+                self.being_planned.stop_steps(query);
+            }
         }
     }
 

@@ -29,6 +29,7 @@ use turned_away::TurnedAway;
 
 use crate::Settings;
 use crate::audit::AuditLog;
+use crate::being_planned::BeingPlanned;
 use crate::confirmed::Confirmed;
 use crate::driver::Driver;
 use crate::ledger_quota::LedgerQuota;
@@ -52,6 +53,7 @@ pub struct QueryService {
     pub catalogs: Catalogs,
     /// By class, so that no dashboard waits behind the planning of large queries.
     pub planning: [Planning; 2],
+    pub being_planned: BeingPlanned,
     pub locks: QueryLocks,
     pub in_doubt: InDoubt,
     pub turned_away: TurnedAway,

@@ -231,7 +231,8 @@ impl QueryService {
             let entries = vec![Entry::Accepted(acceptance.into()), next];
             Ok((Record { writer: service.id, entries }, planned.forecasts))
         };
-        self.planning[class as usize].run(request.submission.sql.len(), planning).await
+        let listed = self.being_planned.list(&request.query, Some(&request.user.name));
+        self.planning[class as usize].run(request.submission.sql.len(), listed.run(planning)).await
     }
 }
 
