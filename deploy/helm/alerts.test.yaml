@@ -8,7 +8,9 @@ tests:
       - {series: 'holdfast_queries{pod="a",state="running"}', values: 9x60}
       - {series: 'holdfast_admitting{pod="a",class="adhoc"}', values: 0x60}
       - {series: 'holdfast_admitting{pod="b",class="adhoc"}', values: 1x60}
-      - {series: 'holdfast_fleet_occupancy{pod="a"}', values: 0.9x50 3x10}
+      - {series: 'holdfast_fleet_occupancy{pod="a"}', values: 3x60}
+      - {series: 'holdfast_workers{pod="a",state="active"}', values: 8x60}
+      - {series: 'holdfast_wanted_workers{pod="a"}', values: 10x50 30x10}
       - {series: 'holdfast_ledger_append_seconds_count{outcome="written"}', values: 0+1000x60}
       - {series: 'holdfast_ledger_append_seconds_count{outcome="unknown"}', values: 0+1x60}
       - {series: 'holdfast_ledger_append_seconds_bucket{le="0.064"}', values: 0+1000x60}
@@ -30,7 +32,8 @@ tests:
       - {series: 'holdfast_slots{pod="a"}', values: 0x60}
       - {series: 'holdfast_queries{pod="a",state="queued"}', values: 9x60}
       - {series: 'holdfast_admitting{pod="a",class="adhoc"}', values: 0x60}
-      - {series: 'holdfast_fleet_occupancy{pod="a"}', values: 3x60}
+      - {series: 'holdfast_workers{pod="a",state="active"}', values: 8x60}
+      - {series: 'holdfast_wanted_workers{pod="a"}', values: 13x60}
       - {series: 'holdfast_ledger_append_seconds_count{outcome="written"}', values: 0+900x60}
       - {series: 'holdfast_ledger_append_seconds_count{outcome="unknown"}', values: 0+100x60}
       - {series: 'holdfast_ledger_append_seconds_bucket{le="0.512"}', values: 0+900x60}

@@ -51,11 +51,14 @@ groups:
         annotations:
           summary: Requests to the object store keep failing.
       - alert: HoldfastFleetIsTooSmall
-        expr: avg by (namespace) (holdfast_fleet_occupancy) > 1
+        # The fleet wants to be 60% busy, so this is 90%, or a backlog. It wants no more workers while the store is the limit.
+        expr: >
+          max by (namespace) (holdfast_wanted_workers)
+          > 1.5 * max by (namespace) (holdfast_workers{state="active"})
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: Tasks keep waiting for a core, which leaves no room for recovery. Add workers.
+          summary: The cores stay busy, which leaves no room for recovery. Add workers.
       # Each coordinator counts every loss, so these take the highest count and not the sum.
       - alert: HoldfastWorkersGetNoNotice
         expr: >
