@@ -52,6 +52,7 @@ def test_a_submission_may_be_repeated_but_its_id_may_not_be_reused(client):
     )
     assert status["stats"]["tasks"] == status["stats"]["tasks_finished"] > 0
     assert (status["stats"]["tasks_rerun"], status["stats"]["takeovers"], status["stats"]["workers"]) == (0, 0, [])
+    assert status["stats"]["recovery_attempts"] == 0
     assert client.request("PUT", path, {"sql": NATIONS}).json() == status
     for other in ("SELECT 2", "not even SQL"):
         assert refusal(client.request("PUT", path, {"sql": other})) == (409, "ID_CONFLICT", False)

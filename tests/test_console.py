@@ -136,6 +136,28 @@ def test_a_query_shows_its_churn_on_a_coordinator_that_never_saw_it(page, new_cl
     expect(page.get_by_text("Before its present owner took over")).to_be_visible()
 
 
+def test_a_query_shows_the_rows_time_and_memory_of_its_operators(page, new_cluster, tpch, tpch_oracle):
+    cluster = new_cluster(tpch, coordinator=DISTRIBUTE).start()
+    sql = """SELECT o_comment, max(levenshtein_distance(o_comment, c_comment))
+             FROM orders JOIN customer ON o_custkey = c_custkey GROUP BY 1 ORDER BY 2, 1 LIMIT 5"""
+    cluster.client().query(sql, id="joined")
+    cluster.client().wait_ended("joined")
+
+    page.goto(cluster.urls()[0] + "/#/queries/joined")
+
+    def cells(operator: str) -> Locator:
+        return page.locator(".operators tr", has=page.get_by_role("cell", name=operator, exact=True)).locator("td")
+
+    [(groups,)] = tpch_oracle.rows("SELECT count(DISTINCT o_comment) FROM orders")
+    expect(cells("Scan customer").nth(2)).to_have_text("15,000")
+    expect(cells("JoinProbe").nth(2)).to_have_text("150,000")
+    expect(cells("Aggregate").nth(2)).to_have_text(f"{groups:,}")
+    expect(cells("Aggregate").nth(5)).to_have_text(re.compile(r"[\d.]+ [KM]iB"))
+    # The function's time is put down to the operator that calls it, and not to those that wait for its rows.
+    operators = [operator for stage in cluster.client().profile("joined").stages for operator in stage["operators"]]
+    assert max(operators, key=lambda operator: operator["time_us"])["name"] in ("Projection", "PartialAggregate")
+
+
 def test_the_fleet_is_shown_by_pool_and_follows_changes(page, new_cluster, tpch):
     cluster = new_cluster(tpch, worker={"pool": "east"}).start(workers=2)
     page.goto(cluster.urls()[0] + "/#/fleet")

@@ -102,7 +102,7 @@ def test_ties_fall_one_way_however_many_workers_are_lost(new_cluster, tables):
         cluster.workers[0].kill()
         cluster.add_worker()
     assert client.result(query).rows == [(2_100_000, 2_100_000, 2_100_000, 2_099_999)]
-    assert client.status(query)["stats"]["tasks_rerun"] > 0
+    assert client.status(query)["stats"]["recovery_attempts"] > 0
 
 
 def finished_stages(client: Client, query: str) -> int:

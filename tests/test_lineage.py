@@ -45,7 +45,7 @@ def test_tpch_with_a_worker_killed(name, cluster, proxy, history, tpch_oracle):
     proxy.release()
 
     tpch_oracle.check(sql, client.result(query, acknowledge=True))
-    assert client.wait_ended(query)["stats"]["tasks_rerun"] > 0
+    assert client.wait_ended(query)["stats"]["recovery_attempts"] > 0
 
 
 def test_only_what_was_lost_runs_again(cluster, proxy, history, tpch_oracle):
@@ -74,7 +74,7 @@ def test_only_what_was_lost_runs_again(cluster, proxy, history, tpch_oracle):
     rebuilt = {attempt.stage for attempt in reruns}
     assert rebuilt & set(last_stage["inputs"]), "no lost input was rebuilt"
     assert rebuilt - {last_stage["id"], *last_stage["inputs"]}, "the rebuild did not reach further back"
-    assert after.stats["tasks_rerun"] < after.stats["tasks"]
+    assert len(reruns) <= after.stats["recovery_attempts"] <= after.stats["tasks_rerun"] < after.stats["tasks"]
 
 
 def test_a_query_outlives_every_worker_that_it_started_with(cluster, proxy, history, tpch_oracle):
@@ -90,4 +90,4 @@ def test_a_query_outlives_every_worker_that_it_started_with(cluster, proxy, hist
     cluster.add_worker()
 
     tpch_oracle.check(CHAIN, client.result(query))
-    assert client.wait_ended(query)["stats"]["tasks_rerun"] >= finished
+    assert client.wait_ended(query)["stats"]["recovery_attempts"] >= finished

@@ -1,5 +1,6 @@
 """Who goes first. These tests judge by order and by CPU time, which a loaded machine does not change."""
 
+import random
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 
@@ -123,6 +124,28 @@ def test_a_full_store_costs_insurance_and_only_pages_wait(new_cluster, tpch, ser
     tpch_oracle.check(grouped, client.query(grouped))
     assert proxy.count("refused_writes") > 0
     assert client.wait_for(export, lambda status: status["waiting_for"] == "store")["pages"] == 0
+    # It reads no other stage, so none of its time may be put down to one.
+    waits = client.wait_for(export, lambda status: status["waits"]["store_ms"] > 5000)["waits"]
+    assert waits["stages_ms"] < waits["store_ms"] / 10
 
     proxy.set()
     tpch_oracle.check(EXPORT, client.result(export))
+
+
+def test_a_query_whose_records_are_too_large_for_the_ledger_goes_on_with_a_full_store_even_under_a_new_owner(
+    new_cluster, tpch, services, proxy, history, tpch_oracle
+):
+    cluster = new_cluster(tpch, **services | {"env": proxy.env}, coordinator=DISTRIBUTE).start(2, 0)
+    client = cluster.client(history=history)
+    proxy.set(full=True)
+    # Compressed, it is still more than etcd takes in one request.
+    sql = (
+        f"SELECT o_orderstatus, count(DISTINCT o_custkey) FROM orders GROUP BY 1 -- {random.randbytes(1_800_000).hex()}"
+    )
+
+    status = client.submit(sql)
+    cluster.node(status["owner"]).kill()
+    cluster.add_worker()
+
+    tpch_oracle.check(sql, client.result(status["id"]))
+    assert client.status(status["id"])["stats"]["takeovers"] == 1

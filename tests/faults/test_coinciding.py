@@ -132,7 +132,7 @@ def test_tasks_that_run_again_are_counted_when_their_owner_is_lost_with_them(sta
     scan.finish(tpch_oracle)
 
     stats = scan.client.status(scan.query)["stats"]
-    assert len(scan.won) <= stats["tasks_rerun"] <= stats["tasks"]
+    assert len(scan.won) <= stats["recovery_attempts"] <= stats["tasks_rerun"] <= stats["tasks"]
 
 
 @pytest.mark.parametrize("fault", ["a pause", "a pause and a takeover", "a death"])

@@ -38,8 +38,8 @@ def lose_nodes_under_load(cluster, new_load) -> None:
         zombie.thaw()
         cluster.wait_ready()
 
-    assert load.total("tasks_rerun") > 0
-    assert load.total("wasted_ms") > 0, "the reruns were only of stolen tasks"
+    assert load.total("recovery_attempts") > 0
+    assert load.total("wasted_ms") > 0
     assert load.total("takeovers") > 0
 
 

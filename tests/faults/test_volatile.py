@@ -55,6 +55,7 @@ def test_what_was_made_from_a_lost_output_is_discarded_with_it(name, start, prox
     profile = lose_all_before_the_last_reader(start(), proxy, history, tpch_oracle, volatile.QUERIES[name], saves=False)
     assert profile.marked("rollback")
     assert profile.stages[-1]["tasks_rerun"] >= profile.stages[-1]["tasks"]
+    assert profile.stats["recovery_attempts"] >= profile.stages[-1]["tasks"]
 
 
 @pytest.mark.parametrize("name", volatile.QUERIES)

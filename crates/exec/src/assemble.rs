@@ -93,7 +93,9 @@ impl Assembler {
         operator.for_each(&mut |part| recursive |= matches!(part.action, Action::Recursive { .. }));
         if recursive {
             // A dynamic filter that one round left behind would be wrong for the next.
-            return take_over(plan, &[join::stand_in, sort::stand_in])?.transform_up(with_yields).data();
+            return take_over(plan, &[join::stand_in, sort::stand_in])?
+                .transform_up(|operator| Ok(self.finish(operator)))
+                .data();
         }
         let plan = plan.transform_up(|operator| Ok(sort::without_large_heap(operator, &self.context))).data()?;
         // Dynamic filters only skip rows that a join or a top-k in this same task would drop.
@@ -103,7 +105,15 @@ impl Assembler {
         };
         let plan = plan.transform_down(fuse_aggregates).data()?;
         let offers = [aggregate::stand_in, band_join::stand_in, join::stand_in, sort::stand_in, window::stand_in];
-        take_over(plan, &offers)?.transform_up(with_yields).data()
+        take_over(plan, &offers)?.transform_up(|operator| Ok(self.finish(operator))).data()
+    }
+
+    /// Nothing can look through what this puts round an operator, so it comes last.
+    fn finish(&self, operator: Exec) -> Transformed<Exec> {
+        // Leaves yield, but a join, a sort or a recursion can give batch after batch without asking a leaf for any.
+        let yields = operator.children().is_empty() || operator.is::<ProjectionExec>() || operator.is::<FilterExec>();
+        let watched = self.counters.profiler().watch(operator);
+        Transformed::yes(if yields { watched } else { yielding(watched) })
     }
 
     /// For inputs that are known to be small.
@@ -269,12 +279,4 @@ fn fuse_aggregates(operator: Exec) -> Result<Transformed<Exec>> {
         return AggregateExec::try_combine_partial_final(operator);
     }
     Ok(Transformed::no(operator))
-}
-
-/// Leaves yield, but a join, a sort or a recursion can give batch after batch without asking a leaf for any.
-fn with_yields(operator: Exec) -> Result<Transformed<Exec>> {
-    if operator.children().is_empty() || operator.is::<ProjectionExec>() || operator.is::<FilterExec>() {
-        return Ok(Transformed::no(operator));
-    }
-    Ok(Transformed::yes(yielding(operator)))
 }

@@ -12,6 +12,7 @@ mod hash_join;
 mod integers;
 mod join;
 mod leaf;
+mod profiler;
 mod range_partition;
 mod runtime_filter;
 mod sort;
@@ -42,6 +43,7 @@ use parking_lot::Mutex;
 
 pub use batches::Batches;
 pub use broadcast::SharedBuilds;
+pub use profiler::Profiler;
 pub use spill::spill_to;
 
 use assemble::Assembler;
@@ -49,6 +51,7 @@ use holdfast_plan::body::{Assignment, Body, Routing};
 use holdfast_plan::split::Split;
 use holdfast_plan::template::Exec;
 use holdfast_plan::write::WriteSpec;
+use profiler::WatchedPool;
 use range_partition::Ranges;
 
 /// The rows of one of a task's reads.
@@ -85,9 +88,14 @@ struct Counted {
     earlier: Mutex<Vec<MetricsSet>>,
     /// By our own operators.
     spilled: Arc<spill::SpilledBytes>,
+    profiler: Profiler,
 }
 
 impl TaskCounters {
+    pub fn profiler(&self) -> &Profiler {
+        &self.0.profiler
+    }
+
     pub fn spilled_bytes(&self) -> u64 {
         self.sum(MetricsSet::spilled_bytes) + self.0.spilled.0.load(Relaxed)
     }
@@ -209,6 +217,7 @@ fn task_context(env: &TaskEnv, counters: &TaskCounters) -> Arc<TaskContext> {
     let (session, scalar, higher_order, aggregate, window) = Default::default();
     let config = DECODING.session_config().clone().with_extension(Arc::clone(&counters.0.spilled));
     let config = config.with_extension(Arc::new(spill::Folder(env.spill_folder.clone())));
-    let runtime = Arc::clone(&env.runtime);
+    let memory_pool = Arc::new(WatchedPool::new(Arc::clone(&env.runtime.memory_pool)));
+    let runtime = Arc::new(RuntimeEnv { memory_pool, ..RuntimeEnv::clone(&env.runtime) });
     Arc::new(TaskContext::new(None, session, config, scalar, higher_order, aggregate, window, runtime))
 }

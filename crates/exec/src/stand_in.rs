@@ -48,9 +48,18 @@ pub fn yielding(input: Exec) -> Exec {
         tokio::task::coop::consume_budget().await;
         batch
     };
-    let run: Run =
-        Arc::new(move |original, context| Ok(original.children()[0].execute(0, context)?.then(count).boxed()));
-    Arc::new(StandIn { original: Arc::new(CooperativeExec::new(input)), run })
+    around(input, move |input, context| Ok(input.execute(0, context)?.then(count).boxed()))
+}
+
+/// Like [`over`], for a step that passes the input's rows on as they are, so that all that is known of them still holds.
+pub fn around(input: Exec, run: impl Fn(&Exec, Arc<TaskContext>) -> Result<Batches> + Send + Sync + 'static) -> Exec {
+    let original = Arc::new(CooperativeExec::new(input));
+    Arc::new(StandIn { original, run: Arc::new(move |original, context| run(original.children()[0], context)) })
+}
+
+/// The operator, or the one that it stands in for.
+pub fn original(operator: &Exec) -> &Exec {
+    operator.downcast_ref::<StandIn>().map_or(operator, |stand_in| original(&stand_in.original))
 }
 
 /// The rows of `rows`, with all that is known of those of `original`, such as their order.

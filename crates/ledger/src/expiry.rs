@@ -66,6 +66,7 @@ impl Ledger {
                 self.kv.write(vec![Write::DeletePrefix(keys::log(&query)), Write::Delete(keys::owner(&query))]).await?;
             }
         }
+        self.tidy_overflow().await?;
         self.kv.compact().await
     }
 

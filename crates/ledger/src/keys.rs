@@ -9,6 +9,7 @@ use crate::kv::numbered;
 
 pub const LIVE: &str = "live/";
 pub const LOG: &str = "log/";
+pub const OVERFLOW: &str = "overflow/";
 pub const OWNER: &str = "owner/";
 pub const HISTORY: &str = "history/";
 pub const AUDIT: &str = "audit/";
@@ -27,6 +28,15 @@ pub fn record(query: &QueryId, position: u32) -> String {
 /// The prefix of every record but the first. No id contains a dot, so it is no prefix of another query's.
 pub fn log(query: &QueryId) -> String {
     format!("{LOG}{query}.")
+}
+
+pub fn overflow(query: &QueryId) -> String {
+    format!("{OVERFLOW}{query}.")
+}
+
+/// The prefix of one value's parts.
+pub fn overflow_value(query: &QueryId, checksum: &[u8]) -> String {
+    format!("{}{}.", overflow(query), hex::encode(checksum))
 }
 
 pub fn owner(query: &QueryId) -> String {

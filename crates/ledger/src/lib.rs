@@ -6,6 +6,7 @@
 //! |---|---|---|
 //! | `live/<query>` | The acceptance record. These keys are the index of live queries, so it cannot miss one. | until retired |
 //! | `log/<query>.<position>` | Each later record. | until retired |
+//! | `overflow/<query>.<checksum>.<part>` | A large record's value, if the store would not take it. | until retired |
 //! | `owner/<query>` | A hint that spares a round of failure detection the reading of every log. | until retired |
 //! | `ended/<query>` | What is left of the log once it is retired, and later a tombstone. Fences all appends. | until forgotten |
 //! | `ack/<query>` | The acknowledged page. | until expired |
@@ -32,6 +33,7 @@ mod keys;
 pub mod kv;
 mod log;
 mod outline;
+mod overflow;
 mod pairing;
 mod retire;
 mod stored;

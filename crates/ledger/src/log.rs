@@ -8,7 +8,7 @@ use object_store::path::Path;
 
 use crate::kv::{Create, Created, Pair, Read, Write};
 use crate::retire::Remains;
-use crate::stored::Unpacked;
+use crate::stored::{Lifetime, Unpacked};
 use crate::{Ledger, LedgerError, format, keys};
 
 /// A thousand queued queries of this size fill a sixteenth of etcd's default quota.
@@ -67,7 +67,7 @@ impl Ledger {
             record.entries.iter().any(|entry| matches!(entry, Entry::Accepted(_) | Entry::Claimed { .. }));
         let create = Create {
             key: keys::record(query, position),
-            value: format::encode(&self.pack(query, record, inline_limit_bytes).await?),
+            value: format::encode(&self.pack(query, record, inline_limit_bytes, Lifetime::UntilRetired).await?),
             // Retiring frees every position again. Without the fence, a zombie could take one and believe it.
             fence: Some(keys::ended(query)),
             then: takes_ownership.then(|| owner_hint(query, record.writer)).into_iter().collect(),

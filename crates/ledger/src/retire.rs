@@ -11,7 +11,7 @@ use serde::Serialize;
 
 use crate::audit::Unaudited;
 use crate::kv::{Create, Created, Read, Write};
-use crate::stored::{Stored, Unpacked};
+use crate::stored::{Lifetime, Stored, Unpacked};
 use crate::{Ledger, LedgerError, format, keys};
 
 /// About what a typical ended query takes of the ledger until it expires. None takes much more.
@@ -71,10 +71,13 @@ impl Ledger {
         let Some(ended_at_us) = log.ended_at_us() else { return Ok(()) };
         let query = &log.id;
         let profile = match profile {
-            Some(profile) => Some(self.pack(query, profile, INLINE_PROFILE_BYTES).await?),
+            Some(profile) => Some(self.pack(query, profile, INLINE_PROFILE_BYTES, Lifetime::UntilExpired).await?),
             None => None,
         };
-        let remains = Remains::Retired { log: self.pack(query, &shrink(log), INLINE_LOG_BYTES).await?, profile };
+        let remains = Remains::Retired {
+            log: self.pack(query, &shrink(log), INLINE_LOG_BYTES, Lifetime::UntilExpired).await?,
+            profile,
+        };
         let digest = format::encode(&Digest::of(log));
         let [of_user, of_all] = keys::digests(query, &log.acceptance.context.user, ended_at_us);
         // The live key goes last: for as long as it is there, someone will come back to finish the job.
@@ -83,6 +86,7 @@ impl Ledger {
             Write::Put(of_all, digest),
             Unaudited::of(log).put(),
             Write::DeletePrefix(keys::log(query)),
+            Write::DeletePrefix(keys::overflow(query)),
             Write::Delete(keys::owner(query)),
             Write::Delete(keys::record(query, 0)),
         ];
@@ -136,6 +140,7 @@ pub fn shrink(log: &QueryLog) -> QueryLog {
         choices: BTreeMap::new(),
         saved: Vec::new(),
         released: BTreeMap::new(),
+        crashes: Vec::new(),
         segments,
         ending: log.ending.clone(),
         ..*log

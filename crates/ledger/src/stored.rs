@@ -1,5 +1,8 @@
 //! A value as the ledger holds it: compressed, and moved to the store if it is large.
 
+use std::pin::pin;
+use std::time::Duration;
+
 use bytes::Bytes;
 use holdfast_protocol::QueryId;
 use object_store::ObjectStoreExt;
@@ -15,6 +18,15 @@ pub const RECORDS: &str = "records";
 
 /// Above this, compressing takes long enough to hold up the other tasks of its thread.
 const BLOCKING_BYTES: usize = 256 << 10;
+/// A store that is full or down is tried for much longer than a query should wait.
+const STORE_PATIENCE: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Lifetime {
+    /// A live query waits for the value, so the ledger's overflow takes it if the store does not.
+    UntilRetired,
+    UntilExpired,
+}
 
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) enum Stored {
@@ -57,13 +69,24 @@ impl Ledger {
         query: &QueryId,
         value: &(impl Format + Outline + Sync),
         inline_limit_bytes: usize,
+        lifetime: Lifetime,
     ) -> Result<Stored, LedgerError> {
         let packed = Bytes::from(transform(format::encode(value), compress).await?);
         if packed.len() <= inline_limit_bytes {
             return Ok(Stored::Inline(packed));
         }
         let checksum: [u8; 32] = Sha256::digest(&packed).into();
-        self.store.put(&object(query, &checksum), packed.into()).await?;
+        let path = object(query, &checksum);
+        let mut put = pin!(self.store.put(&path, packed.clone().into()));
+        let outcome = tokio::time::timeout(STORE_PATIENCE, &mut put).await.ok();
+        let is_placed = matches!(outcome, Some(Ok(_)))
+            || (lifetime == Lifetime::UntilRetired && self.put_overflow(query, &checksum, &packed).await?);
+        if !is_placed {
+            match outcome {
+                Some(refusal) => refusal?,
+                None => put.await?,
+            };
+        }
         Ok(Stored::Object { checksum, outline: format::encode(&value.outline()) })
     }
 
@@ -71,8 +94,13 @@ impl Ledger {
         let packed = match stored {
             Stored::Inline(packed) => packed,
             Stored::Object { checksum, outline } => {
-                match async { self.store.get(&object(query, &checksum)).await?.bytes().await }.await {
-                    Ok(packed) if Sha256::digest(&packed)[..] == checksum => packed,
+                let is_whole = |packed: &Bytes| Sha256::digest(packed)[..] == checksum;
+                let found = match self.get_overflow(query, &checksum).await? {
+                    packed if is_whole(&packed) => Ok(packed),
+                    _ => async { self.store.get(&object(query, &checksum)).await?.bytes().await }.await,
+                };
+                match found {
+                    Ok(packed) if is_whole(&packed) => packed,
                     Ok(_) | Err(object_store::Error::NotFound { .. }) => {
                         return format::decode(&outline).map(Unpacked::Outline);
                     }

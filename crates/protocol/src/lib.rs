@@ -33,7 +33,9 @@ pub use message::{
     ShuffleLocations, ToCoordinator, ToWorker, WorkerInfo,
 };
 pub use output::{Generation, Output, Pages, TaskMetrics};
-pub use profile::{AttemptEnd, AttemptSpan, Mark, MarkKind, Profile, QueryStats, StageProfile, Wait, Waits};
+pub use profile::{
+    AttemptEnd, AttemptSpan, Mark, MarkKind, OperatorProfile, Profile, QueryStats, StageProfile, Wait, Waits,
+};
 pub use query::{Class, Column, Durability, QueryContext, QueryState};
 pub use size::{InvalidSize, parse_bytes};
 pub use stage::{Effort, ExpectedTask, Forecast, PlanStep, Read, Repeatability, Sink, Stage, StageSizes, Task};

@@ -39,6 +39,8 @@ pub enum Entry {
     /// Saved winners that have no holder to tell a successor of them, and pages that are not published yet.
     Saved(Vec<Output>),
     Released(Vec<Release>),
+    /// This attempt has crashed a worker.
+    Crashed(AttemptId),
     Published(Vec<Segment>),
     /// A write's point of no return. These pages describe its files. From here on the table may have them at any moment,
     /// so only the outcome of the commit ends the query: no cancel does, and no limit.
@@ -144,6 +146,8 @@ pub struct QueryLog {
     pub saved: Vec<Output>,
     /// For each stage, the `before` of its latest [`Release`].
     pub released: BTreeMap<StageId, Attempt>,
+    /// The attempts that have crashed workers, in order.
+    pub crashes: Vec<AttemptId>,
     /// Each with the number of its first page.
     pub segments: Vec<(u64, Segment)>,
     /// See [`Entry::Prepared`] and [`Entry::Withdrawn`].
@@ -189,6 +193,7 @@ impl QueryLog {
             choices: BTreeMap::new(),
             saved: Vec::new(),
             released: BTreeMap::new(),
+            crashes: Vec::new(),
             segments: Vec::new(),
             prepared: None,
             withdrawn: false,
@@ -230,6 +235,7 @@ impl QueryLog {
                 let saved = std::mem::take(&mut self.saved);
                 self.saved = saved.into_iter().filter(|output| !self.has_released(output.id)).collect();
             }
+            Entry::Crashed(attempt) => self.crashes.push(*attempt),
             Entry::Published(segments) => {
                 for segment in segments {
                     self.segments.push((self.recorded_pages(), segment.clone()));

@@ -73,7 +73,7 @@ pub enum ToCoordinator {
     Progress(Vec<(QueryId, AttemptId, TaskMetrics)>),
     Finished {
         query: QueryId,
-        output: Output,
+        output: Box<Output>,
     },
     Failed {
         query: QueryId,

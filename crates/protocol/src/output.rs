@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{AttemptId, work_us};
+use crate::{AttemptId, OperatorProfile, work_us};
 
 /// Names one history of a query's volatile stages.
 ///
@@ -103,4 +103,5 @@ pub struct Output {
     /// Whether it outlives its worker.
     pub saved: bool,
     pub metrics: TaskMetrics,
+    pub operators: Vec<OperatorProfile>,
 }

@@ -10,6 +10,9 @@ pub struct QueryStats {
     pub tasks_finished: u64,
     /// Every attempt after a task's first.
     pub tasks_rerun: u64,
+    /// Those of them that make up for a loss: of a worker, with or without a notice, or of an output. Tasks that were
+    /// stolen, raced a straggler or had failed are not among them.
+    pub recovery_attempts: u64,
     /// Attempts that were launched, by all owners together.
     pub attempts: u64,
     pub takeovers: u32,
@@ -99,6 +102,19 @@ pub struct StageProfile {
     pub slowest_task_us: u64,
     pub started_ms: Option<u64>,
     pub finished_ms: Option<u64>,
+    /// Of the first winner of each task too, in the order in which rows pass through them.
+    pub operators: Vec<OperatorProfile>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OperatorProfile {
+    pub name: String,
+    /// That it gave.
+    pub rows: u64,
+    /// In its own code, by the clock: not in its inputs, and not in waiting for them.
+    pub time_us: u64,
+    /// The most that it reserved in any one task.
+    pub peak_memory_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -65,6 +65,10 @@ impl ScanExec {
         }
     }
 
+    pub fn table(&self) -> &str {
+        self.spec.table()
+    }
+
     /// Begins to fetch at once what the scan would read as it stands, though filters may yet be added to it.
     pub fn with_head_start(self) -> Self {
         Self { head_start: HeadStart::of(&self), ..self }

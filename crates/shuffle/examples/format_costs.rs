@@ -113,6 +113,7 @@ async fn ours(input: &[Routed], partitions: u32, lz4: bool, digest: bool) -> Res
         outputs,
         transport: Box::new(Alone),
         silent: holdfast_retry::SilentPeers::new(Fetcher::AVOID_SILENT_FOR),
+        reply_times: Default::default(),
         store: Arc::new(object_store::memory::InMemory::new()),
         io: tokio::runtime::Handle::current(),
         receiving: Throttle::default(),
@@ -120,7 +121,15 @@ async fn ours(input: &[Routed], partitions: u32, lz4: bool, digest: bool) -> Res
     });
     let (locations, read) =
         (tokio::sync::watch::Sender::new(known), Read { producers: 0..1, partitions: 0..partitions });
-    let reader = Input { fetcher, query, stage, read, locations: locations.subscribe(), observer: Arc::new(Alone) };
+    let reader = Input {
+        fetcher,
+        query,
+        stage,
+        read,
+        locations: locations.subscribe(),
+        observer: Arc::new(Alone),
+        is_urgent: false,
+    };
     reader.open(input[0].batch.schema()).try_for_each(async |_| Ok(())).await?;
     Ok((bytes, written - start, cpu_us() - written))
 }

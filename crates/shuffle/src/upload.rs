@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::TryStreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, TryStreamExt};
 use holdfast_sharing::Ticket;
 use object_store::path::Path;
 use object_store::{MultipartUpload, ObjectStore, ObjectStoreExt, PutPayload, Result};
@@ -34,7 +34,11 @@ pub struct StoreAccess {
 impl StoreAccess {
     fn send(&self, bytes: usize, request: impl Future<Output = Result<()>> + Send + 'static) -> Request<()> {
         match self.turn.clone() {
-            Some((window, ticket)) => self.spawn(window.send(ticket, bytes as u64, request)),
+            Some((window, ticket)) => {
+                // Not within the request: the attempt's step may end, and its wait be named, before that has begun.
+                let waiting = ticket.awaits_store();
+                self.spawn(window.send(ticket, bytes as u64, request).inspect(|_| drop(waiting)))
+            }
             None => self.spawn(request),
         }
     }
@@ -146,5 +150,25 @@ impl Drop for Upload {
 async fn abandon(mut multipart: Box<dyn MultipartUpload>) {
     if let Err(error) = multipart.abort().await {
         tracing::debug!(%error, "could not abandon an upload");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use holdfast_sharing::{Priority, Shares};
+
+    use super::*;
+    use crate::testing::memory_store;
+
+    #[tokio::test]
+    async fn an_attempt_waits_for_the_store_from_the_moment_that_it_hands_a_request_over() {
+        let ticket = Ticket::new(Priority::default(), Default::default());
+        let access =
+            StoreAccess { turn: Some((UploadWindow::new(Shares::default()), ticket.clone())), ..memory_store() };
+        let mut upload = Box::pin(Upload::new(access, "key").finish());
+        // This runtime has one thread, so the request has not begun.
+        assert!(upload.as_mut().now_or_never().is_none() && ticket.is_awaiting_store());
+        upload.await.unwrap();
+        assert!(!ticket.is_awaiting_store());
     }
 }

@@ -30,7 +30,6 @@ impl UploadWindow {
     }
 
     pub(crate) async fn send<T>(self, ticket: Ticket, bytes: u64, upload: impl Future<Output = T>) -> T {
-        let _waiting = ticket.awaits_store();
         let outcome = match bytes {
             0..=SMALL_BYTES => upload.await,
             _ => {

@@ -154,9 +154,11 @@ impl World {
         // An owner counts a gap from its last tick, and until the new worker has linked to it.
         const SLACK: Duration = Duration::from_secs(1);
         let (now, since) = (self.now, &mut self.mischief.no_workers_since);
-        if since.is_some_and(|since| now - since + SLACK >= self.settings.owner.stall_timeout) {
-            let submitted = self.queries.iter_mut().filter(|query| query.planned_for <= now);
-            submitted.for_each(|query| query.history.long_without_workers = true);
+        if let Some(since) = *since {
+            for query in self.queries.iter_mut().filter(|query| query.planned_for <= now) {
+                let gap = now - since.max(query.planned_for);
+                query.history.long_without_workers |= gap + SLACK >= self.settings.owner.stall_timeout;
+            }
         }
         let has_worker = self.workers.iter().any(|worker| worker.host.is_up() && !worker.noticed);
         *since = (!has_worker).then(|| since.unwrap_or(now));

@@ -70,6 +70,8 @@ impl World {
             ("tasks", tasks),
             ("reruns", reruns),
             ("launched_again", launches - tasks),
+            ("workers_killed", self.queries.iter().map(|query| f64::from(query.history.workers_killed)).sum()),
+            ("reported_recoveries", logs().map(|log| log.stats.recovery_attempts).sum::<u64>() as f64),
             ("reported_reruns", logs().map(|log| log.stats.tasks_rerun).sum::<u64>() as f64),
             ("rerun_share", reruns / tasks),
             ("cpu_s", measures.cpu.as_secs_f64()),

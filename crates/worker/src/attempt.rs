@@ -118,6 +118,7 @@ impl Runner {
             outputs: outputs.clone(),
             transport: Box::new(http),
             silent: SilentPeers::new(Fetcher::AVOID_SILENT_FOR),
+            reply_times: Default::default(),
             store: store.store.clone(),
             io: Handle::current(),
             receiving,
@@ -211,9 +212,7 @@ impl Runner {
         #[cfg(feature = "sabotage")]
         assert_ne!(query.as_str(), "panic", "asked to");
         #[cfg(feature = "sabotage")]
-        if query.as_str() == "crash" && launch.id.task.index == 1 {
-            crate::crash::overflow_stack(0);
-        }
+        crate::crash::provoke(query.as_str(), launch.id.task.index);
         let runtime = Arc::new(RuntimeEnv { memory_pool: pool, ..self.runtime.clone() });
         let staged = MemoryConsumer::new("rows of an output").with_can_spill(true).register(&runtime.memory_pool);
         let store = self.store_for(&ticket);
@@ -222,14 +221,19 @@ impl Runner {
         let scans = Arc::new(self.scans.with_cache_peers(cache_peers).with_stash(stash).with_ticket(ticket));
         let spill_folder = self.spill_folder.clone();
         let mut plan = build_task(&launch, inputs, &TaskEnv { scans, runtime, spill_folder, shared })?;
-        let mut finished = match launch.sink {
-            Sink::Shuffle { partitions } => self.write_output(&query, &launch, partitions, &mut plan, staged).await?,
-            Sink::Result { .. } if let Some(spec) = plan.write.take() => {
-                self.write_files(store.clone(), &launch, spec, &mut plan, staged).await?;
-                self.write_pages(store, &query, &launch, &allowance, &mut plan).await?
+        let profiler = plan.metrics.profiler().clone();
+        let write = async {
+            match launch.sink {
+                Sink::Shuffle { partitions } => self.write_output(&query, &launch, partitions, &mut plan, staged).await,
+                Sink::Result { .. } if let Some(spec) = plan.write.take() => {
+                    self.write_files(store.clone(), &launch, spec, &mut plan, staged).await?;
+                    self.write_pages(store, &query, &launch, &allowance, &mut plan).await
+                }
+                Sink::Result { .. } => self.write_pages(store, &query, &launch, &allowance, &mut plan).await,
             }
-            Sink::Result { .. } => self.write_pages(store, &query, &launch, &allowance, &mut plan).await?,
         };
+        let mut finished = profiler.measure("Setup and output", write).await?;
+        finished.report.operators = profiler.operators();
         finished.report.metrics.scanned_bytes = plan.metrics.scanned_bytes();
         finished.report.metrics.spilled_bytes += plan.metrics.spilled_bytes();
         Ok(finished)
@@ -348,6 +352,7 @@ fn report(launch: &Launch, rows: u64) -> Output {
         pages: None,
         saved: false,
         metrics: TaskMetrics::default(),
+        operators: Vec::new(),
     }
 }
 

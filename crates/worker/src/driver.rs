@@ -27,6 +27,7 @@ use crate::{Settings, cloud};
 const TICK: Duration = Duration::from_millis(50);
 /// How long goodbyes may take to leave.
 const FLUSH: Duration = Duration::from_secs(1);
+const NOTICE_AFTER_CRASHES: Duration = Duration::from_secs(60);
 
 pub struct Driver {
     machine: Worker,
@@ -95,15 +96,15 @@ impl Driver {
                     (ticked, resting) = (tokio::time::Instant::now(), true);
                 }
             }
-            if let Some(crash) = crash::under_way() {
-                self.on_crash(&crash);
+            if let Some(crash) = crash::next() {
+                self.on_crash(crash);
             }
             self.act();
         }
         drop(links);
         let flushes = self.links.into_values().map(|(_, outbox)| outbox.close());
         let _ = timeout(FLUSH, futures::future::join_all(flushes)).await;
-        if crash::under_way().is_some() {
+        if crash::next().is_some_and(|crash| !crash.is_contained) {
             crash::proceed();
             return std::future::pending().await;
         }
@@ -223,14 +224,20 @@ impl Driver {
         }
     }
 
-    fn on_crash(&mut self, Crash { scope, signal }: &Crash) {
-        let culprit = self.queries.in_scope(*scope);
-        tracing::error!(%signal, ?culprit, "a task has crashed the process");
+    fn on_crash(&mut self, crash: Crash) {
+        let (culprit, what) = (self.queries.in_scope(crash.scope), crash.describe());
+        tracing::error!(?culprit, what, "a task has crashed");
+        let was_fit = !self.queries.has_leaked_much();
+        self.queries.note_leak(culprit.as_ref());
         if let Some((query, attempt)) = culprit {
-            let error = QueryError::new(ErrorCode::QueryCrashesWorkers, format!("it ended the process with {signal}"));
-            self.fail(&query, attempt, Failure::KilledWorker(error));
+            self.fail(&query, attempt, Failure::KilledWorker(QueryError::new(ErrorCode::QueryCrashesWorkers, what)));
         }
-        self.drained = true;
+        if !crash.is_contained {
+            self.drained = true;
+        } else if was_fit && self.queries.has_leaked_much() {
+            tracing::error!("crashed tasks hold too much of the memory, so this worker makes way for a fresh one");
+            self.on_notice(NOTICE_AFTER_CRASHES);
+        }
     }
 
     fn on_overrun(&mut self, resident_bytes: u64) {

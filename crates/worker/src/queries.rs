@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 
 use holdfast_exec::{SharedBuilds, read_ahead};
 use holdfast_protocol::{
-    AttemptId, ExpectedTask, Failure, Forecast, Generation, Holder, Launch, Miss, Output, QueryContext, QueryId, Read,
-    ShuffleLocations, StageId, TaskMetrics,
+    AttemptId, ExpectedTask, Failure, Forecast, Generation, Holder, Lane, Launch, Miss, Output, QueryContext, QueryId,
+    Read, ShuffleLocations, StageId, TaskMetrics,
 };
 use holdfast_scan::{ReadAhead, Stash};
 use holdfast_sharing::{Priority, Ticket};
@@ -18,7 +18,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::allowance::Allowance;
 use crate::attempt::{Finished, Job, Runner};
-use crate::compute::Computation;
+use crate::compute::{Computation, STACK_BYTES};
 use crate::memory::TaskPool;
 
 /// The number of these under way is bounded by the number of attempts and saves.
@@ -48,6 +48,8 @@ pub struct Queries {
     visits: u64,
     /// The tickets of running attempts and of those that have just ended, with the bytes that have been counted of each.
     counted: Vec<(Ticket, u64)>,
+    /// What the threads of crashed attempts hold for good.
+    leaked_bytes: usize,
 }
 
 struct Query {
@@ -111,7 +113,10 @@ impl Running {
 impl Queries {
     pub fn new(runner: Arc<Runner>, zone: Arc<str>) -> (Self, mpsc::UnboundedReceiver<Event>) {
         let (events, received) = mpsc::unbounded_channel();
-        (Self { runner, zone, events, queries: HashMap::new(), visits: 0, counted: Vec::new() }, received)
+        (
+            Self { runner, zone, events, queries: HashMap::new(), visits: 0, counted: Vec::new(), leaked_bytes: 0 },
+            received,
+        )
     }
 
     pub fn start(&mut self, id: QueryId, launch: Launch) {
@@ -131,6 +136,7 @@ impl Queries {
                 zone: zone.clone(),
                 fetched: fetched.clone(),
             }),
+            is_urgent: launch.standing.lane != Lane::Long,
         };
         let (inputs, pool) = (reads.iter().map(input).collect(), runner.memory.pool(launch.spill_level));
         let allowance = Arc::new(Allowance::new(launch.allowed_result_bytes));
@@ -338,6 +344,16 @@ impl Queries {
     pub fn in_scope(&self, address: usize) -> Option<(QueryId, AttemptId)> {
         let (id, attempt, _) = self.attempts().find(|(.., it)| std::ptr::from_ref(&it.pool.scope).addr() == address)?;
         Some((id.clone(), attempt))
+    }
+
+    /// A thread has crashed, in this attempt unless that had been stopped already.
+    pub fn note_leak(&mut self, attempt: Option<&(QueryId, AttemptId)>) {
+        let running = attempt.and_then(|(id, attempt)| self.queries.get(id)?.running.get(attempt));
+        self.leaked_bytes += STACK_BYTES + running.map_or(0, |running| running.pool.footprint());
+    }
+
+    pub fn has_leaked_much(&self) -> bool {
+        self.leaked_bytes > self.runner.memory.limit_bytes() / 3
     }
 
     /// The longest that any attempt has now gone without computing.

@@ -27,6 +27,7 @@ pub fn router<S: Clone + Send + Sync + 'static>() -> Router<S> {
         "queries.js",
         "query.js",
         "stages.js",
+        "operators.js",
         "timeline.js",
         "editor.js",
         "results.js",

@@ -2,6 +2,7 @@
 
 import { call, poll } from "./api.js";
 import { badge, card, failure, figures, fill, html, meter, note, refill, table } from "./dom.js";
+import { operators } from "./operators.js";
 import { showResults } from "./results.js";
 import { stageGraph, stageName } from "./stages.js";
 import { legend, timeline } from "./timeline.js";
@@ -49,6 +50,7 @@ export async function showQuery(main, signal, id) {
       summary(status, profile),
       card("Timeline", legend(), profile.attempts.length ? timeline(profile, elapsed(status), width) : note("No task is on record.")),
       profile.stages.length > 0 && card("Stages", null, stageGraph(profile.stages), table(STAGE_COLUMNS, profile.stages)),
+      operators(profile.stages),
       html("div", { class: "pair" }, card("SQL", null, html("pre", { class: "scroll" }, profile.sql)), waits(profile.waits, status.waiting_for)));
     if (status.state === "complete") await showResults(results, signal, id);
     return isLive(status);

@@ -48,6 +48,7 @@ pub struct Stats {
     pub tasks: u64,
     pub tasks_finished: u64,
     pub tasks_rerun: u64,
+    pub recovery_attempts: u64,
     pub takeovers: u32,
     /// Those that run its tasks or hold its outputs now.
     pub workers: Vec<NodeId>,
@@ -97,6 +98,7 @@ impl Status {
                 tasks,
                 tasks_finished,
                 tasks_rerun,
+                recovery_attempts: stats.recovery_attempts,
                 takeovers,
                 workers,
                 wasted_ms,

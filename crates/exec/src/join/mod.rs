@@ -15,7 +15,7 @@ use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::MemoryConsumer;
 use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec, NestedLoopJoinExec, PartitionMode};
-use futures::StreamExt;
+use futures::{StreamExt, TryFutureExt};
 use holdfast_plan::body::{JoinDistribution, Operator};
 use holdfast_plan::template::{Exec, Expr, Template};
 
@@ -39,10 +39,13 @@ impl Assembler {
         distribution: JoinDistribution,
     ) -> Result<Exec> {
         let (side, mut broadcast) = (&operator.inputs[build], None);
+        let profiler = self.counters.profiler().clone();
         let (mut input, mut rows) = match distribution {
             JoinDistribution::Broadcast => {
                 let read = broadcast.insert(self.broadcast(side).await?);
-                match unless_too_large(self.env.shared.rows(read).await)? {
+                match unless_too_large(
+                    profiler.measure("Broadcast", self.env.shared.rows(read).inspect_ok(note_shared)).await,
+                )? {
                     Some(rows) => (leaf::from_rows(Arc::clone(&rows))?, Some(rows)),
                     None => (Arc::clone(&read.plan), None),
                 }
@@ -69,9 +72,12 @@ impl Assembler {
         if let (Some(hash), Some(mut keys), Some(rows)) = (join.downcast_ref::<HashJoinExec>(), keys, rows) {
             let table = match &broadcast {
                 Some(read) => {
-                    unless_too_large(self.env.shared.table(read, operator.node, &keys[build], nulls_match(hash)).await)?
+                    let table = self.env.shared.table(read, operator.node, &keys[build], nulls_match(hash));
+                    unless_too_large(profiler.measure("JoinBuild", table).await)?
                 }
-                None => own_table(hash, rows, &keys[build], &self.context)?,
+                None => {
+                    profiler.measure("JoinBuild", async { own_table(hash, rows, &keys[build], &self.context) }).await?
+                }
             };
             if let Some(table) = table {
                 return Ok(Arc::new(ProbeExec::new(hash, build, table, std::mem::take(&mut keys[1 - build]))));
@@ -83,6 +89,10 @@ impl Assembler {
     /// Runs the plan for as long as its rows fit in memory. Gives what stands for it from now on, and its rows if they
     /// all do.
     async fn hold(&self, plan: Exec) -> Result<(Exec, Option<Rows>)> {
+        self.counters.profiler().measure("JoinRows", self.gather(plan)).await
+    }
+
+    async fn gather(&self, plan: Exec) -> Result<(Exec, Option<Rows>)> {
         let mut hoard = Hoard::new(plan.schema(), spill::reservation("rows of a join", &self.context), Table::needs);
         let mut rest = plan.execute(0, Arc::clone(&self.context))?.boxed();
         let fits = hoard.fill(&mut rest).await?.is_ok();
@@ -93,6 +103,10 @@ impl Assembler {
         let rows = hoard.into_rows()?;
         Ok((leaf::from_rows(Arc::clone(&rows))?, Some(rows)))
     }
+}
+
+fn note_shared(rows: &Rows) {
+    super::profiler::note_shared(rows.value.num_rows(), rows.value.get_array_memory_size());
 }
 
 /// `None` if there is no memory for it.

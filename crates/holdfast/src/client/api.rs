@@ -53,6 +53,8 @@ pub struct Stats {
     pub tasks: u64,
     pub tasks_finished: u64,
     pub tasks_rerun: u64,
+    #[serde(default)]
+    pub recovery_attempts: u64,
     pub takeovers: u64,
     pub workers: Vec<String>,
 }

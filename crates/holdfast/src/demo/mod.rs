@@ -87,7 +87,7 @@ impl Show<'_> {
         ensure!(answer == *expected, "the answer is WRONG; it should be {expected:?}");
         let stats = status.stats;
         ensure!(
-            stats.takeovers > 0 && stats.tasks_rerun > 0,
+            stats.takeovers > 0 && stats.recovery_attempts > 0,
             "the answer is right, but the query did not need to recover"
         );
         println!("The answer is right, to the cent. Of {} tasks, {} ran again.", stats.tasks, stats.tasks_rerun);

@@ -39,7 +39,7 @@ impl Field<Record> for live::Record {
 
 #[derive(Clone, PartialEq, Message)]
 struct Entry {
-    #[prost(oneof = "Kind", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11")]
+    #[prost(oneof = "Kind", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 20")]
     kind: Option<Kind>,
 }
 
@@ -68,6 +68,8 @@ enum Kind {
     Prepared(Segments),
     #[prost(message, tag = "11")]
     Withdrawn(()),
+    #[prost(message, tag = "20")]
+    Crashed(AttemptId),
 }
 
 impl Field<Kind> for live::Entry {
@@ -79,6 +81,7 @@ impl Field<Kind> for live::Entry {
             Self::Chosen(choice) => Kind::Chosen(choice.store()),
             Self::Saved(outputs) => Kind::Saved(Outputs { outputs: outputs.store() }),
             Self::Released(releases) => Kind::Released(Releases { releases: releases.store() }),
+            Self::Crashed(attempt) => Kind::Crashed(attempt.store()),
             Self::Published(segments) => Kind::Published(Segments { segments: segments.store() }),
             Self::Prepared(segments) => Kind::Prepared(Segments { segments: segments.store() }),
             Self::Withdrawn => Kind::Withdrawn(()),
@@ -95,6 +98,7 @@ impl Field<Kind> for live::Entry {
             Kind::Chosen(choice) => Self::Chosen(Field::load(choice)?),
             Kind::Saved(Outputs { outputs }) => Self::Saved(Field::load(outputs)?),
             Kind::Released(Releases { releases }) => Self::Released(Field::load(releases)?),
+            Kind::Crashed(attempt) => Self::Crashed(Field::load(attempt)?),
             Kind::Published(Segments { segments }) => Self::Published(Field::load(segments)?),
             Kind::Prepared(Segments { segments }) => Self::Prepared(Field::load(segments)?),
             Kind::Withdrawn(()) => Self::Withdrawn,
@@ -314,6 +318,7 @@ impl Field<RetiredLog> for live::QueryLog {
             choices: BTreeMap::new(),
             saved: Vec::new(),
             released: BTreeMap::new(),
+            crashes: Vec::new(),
             segments: numbered.collect(),
             prepared: Field::load(stored.prepared.map(|prepared| prepared.segments))?,
             withdrawn: stored.withdrawn,

@@ -86,6 +86,7 @@ message!(Output for live::Output {
     pages: Option<Pages> = (message, optional, tag = "8"),
     saved: bool = (bool, tag = "9"),
     metrics: TaskMetrics = (message, required, tag = "10"),
+    operators: Vec<super::profile::OperatorProfile> = (message, repeated, tag = "15"),
 });
 
 message!(Pages for live::Pages {

@@ -32,6 +32,7 @@ message!(QueryStats for live::QueryStats {
     store_gets: u64 = (uint64, tag = "11"),
     store_puts: u64 = (uint64, tag = "12"),
     cross_zone_bytes: u64 = (uint64, tag = "30"),
+    recovery_attempts: u64 = (uint64, tag = "15"),
 });
 
 message!(Waits for live::Waits {
@@ -62,6 +63,14 @@ message!(StageProfile for live::StageProfile {
     slowest_task_us: u64 = (uint64, tag = "11"),
     started_ms: Option<u64> = (uint64, optional, tag = "12"),
     finished_ms: Option<u64> = (uint64, optional, tag = "13"),
+    operators: Vec<OperatorProfile> = (message, repeated, tag = "15"),
+});
+
+message!(OperatorProfile for live::OperatorProfile {
+    name: String = (string, tag = "1"),
+    rows: u64 = (uint64, tag = "2"),
+    time_us: u64 = (uint64, tag = "3"),
+    peak_memory_bytes: u64 = (uint64, tag = "4"),
 });
 
 message!(AttemptSpan for live::AttemptSpan {

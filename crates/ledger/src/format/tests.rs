@@ -134,6 +134,7 @@ fn records_read_as_they_were_written() {
         pages: Some(Pages { count: 8, inline: Some("rows".into()) }),
         saved: true,
         metrics: metrics(),
+        operators: Vec::new(),
     };
     check("accepted", accepted());
     check("planned", record(Entry::Planned(step.into())));
@@ -145,6 +146,8 @@ fn records_read_as_they_were_written() {
     check("progress", record(Entry::Progress(stats())));
     let billed = QueryStats { attempts: 9, billed_cpu_us: 10, store_gets: 11, store_puts: 12, ..stats() };
     check("billed", record(Entry::Progress(billed)));
+    check("recovered", record(Entry::Progress(QueryStats { recovery_attempts: 2, ..stats() })));
+    check("crashed", record(Entry::Crashed(attempt())));
     check("complete", ended(Outcome::Complete));
     check("failed", failed(ErrorCode::SnapshotGone));
     check("cancelled", ended(Outcome::Cancelled));
@@ -197,6 +200,7 @@ fn a_profile_reads_as_it_was_written() {
         slowest_task_us: 8,
         started_ms: Some(0),
         finished_ms: Some(9),
+        operators: Vec::new(),
     };
     let span = |end| AttemptSpan { id: attempt(), worker: node(), rerun: true, started_ms: 1, ended_ms: 2, end };
     let attempts = {
@@ -246,7 +250,11 @@ fn the_account_of_a_querys_time_reads_as_it_was_written() {
         slowest_task_us: 0,
         started_ms: None,
         finished_ms: None,
+        operators: Vec::new(),
     };
+    let operators = vec![OperatorProfile { name: "Sort".into(), rows: 1, time_us: 2, peak_memory_bytes: 3 }];
+    let stages = vec![StageProfile { operators, ..stage.clone() }];
+    check("profile-with-operators", Profile { stages, ..Profile::default() });
     check("profile-with-all-waits", Profile { waits, stages: vec![stage], ..Profile::default() });
 }
 

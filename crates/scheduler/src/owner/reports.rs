@@ -57,7 +57,7 @@ impl Scheduler {
                 }
             }
             ToCoordinator::Finished { query, output } => {
-                self.with_query(&query, |query, shared| query.handle_finished(shared, worker, output));
+                self.with_query(&query, |query, shared| query.handle_finished(shared, worker, *output));
             }
             ToCoordinator::Failed { query, attempt, failure } => {
                 self.with_query(&query, |query, shared| query.handle_failed(shared, worker, attempt, failure));

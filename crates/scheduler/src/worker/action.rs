@@ -8,7 +8,6 @@ use holdfast_protocol::{
 };
 
 #[derive(Clone, Debug)]
-#[expect(clippy::large_enum_variant, reason = "most actions are messages")]
 pub enum Action {
     /// Write to the link of the envelope's session. If that link is gone, drop the message.
     Send { coordinator: NodeId, envelope: Envelope<ToCoordinator> },

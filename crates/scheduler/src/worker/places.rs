@@ -93,6 +93,10 @@ impl Worker {
     }
 
     pub(super) fn start_queued(&mut self) {
+        // To wait for the next tick would be most of a short query's time.
+        if self.queue.len() > 0 {
+            self.evict();
+        }
         for lane in Lane::ALL {
             while let Some(next) = self.next_to_start(lane) {
                 let queue = &mut self.queue.lanes[lane as usize];

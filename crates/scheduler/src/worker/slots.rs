@@ -102,7 +102,7 @@ impl Worker {
         };
         self.saver.note_output(&held, self.drain.is_some(), &self.settings);
         self.queries.get_mut(query).expect("it had a job").outputs.insert(output.id, held);
-        self.report(query, |query| ToCoordinator::Finished { query, output });
+        self.report(query, |query| ToCoordinator::Finished { query, output: Box::new(output) });
     }
 
     pub fn handle_failed(&mut self, now: Time, query: &QueryId, attempt: AttemptId, failure: Failure) {

@@ -17,6 +17,7 @@ use tokio::runtime::Handle;
 use tokio::time::Instant;
 use tokio::time::timeout;
 
+use super::ReplyTimes;
 use crate::format::index::{self, ENTRY_BYTES};
 use crate::format::{Name, block};
 use crate::piece::{Answer, Limits, Piece, Request, Want};
@@ -40,6 +41,7 @@ pub struct Fetcher {
     pub outputs: Arc<Outputs>,
     pub transport: Box<dyn Transport>,
     pub silent: SilentPeers<NodeId>,
+    pub reply_times: ReplyTimes,
     pub store: Arc<dyn ObjectStore>,
     /// Runs the requests, so that they go on while the task computes.
     pub io: Handle,
@@ -61,17 +63,22 @@ impl Fetcher {
     }
 
     /// Answers the first few wants. `patience` bounds each silence and not the whole, so a slow peer still succeeds.
+    /// A request that `is_urgent` waits for the reply to begin only a few times as long as other replies have taken.
     pub(super) async fn ask_holder(
         &self,
         holder: &Holder,
         request: &Request,
         patience: Duration,
+        is_urgent: bool,
     ) -> Result<Vec<Answer>, NoAnswer> {
         if holder.id == self.me {
             return Ok(self.outputs.answer(request).await);
         }
+        let (asked, at_first) =
+            (Instant::now(), if is_urgent { self.reply_times.patience().min(patience) } else { patience });
         let reply = async {
-            let reply = timeout(patience, self.transport.request(&holder.url, codec::encode(request))).await??;
+            let reply = timeout(at_first, self.transport.request(&holder.url, codec::encode(request))).await??;
+            self.reply_times.note(asked.elapsed());
             self.receive(reply, patience).await
         };
         let reply = reply.await.inspect_err(|_| self.silent.note_silence(holder.id, Instant::now()));

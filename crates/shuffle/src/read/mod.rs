@@ -2,6 +2,7 @@
 
 mod fetch;
 mod pace;
+mod reply_times;
 #[cfg(test)]
 mod tests;
 
@@ -18,6 +19,7 @@ use holdfast_protocol::{Holder, Miss, QueryId, Read, StageId};
 use holdfast_scheduler::Time;
 pub use holdfast_scheduler::reader::Locations;
 use holdfast_scheduler::reader::{Fetch, Progress, Vanished};
+pub use reply_times::ReplyTimes;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
@@ -55,6 +57,8 @@ pub struct Input {
     /// Of the one history of `stage` that the attempt was named.
     pub locations: watch::Receiver<Locations>,
     pub observer: Arc<dyn Observer>,
+    /// Of a short query. It turns to the store soon if a holder is silent, since a needless save costs it little.
+    pub is_urgent: bool,
 }
 
 impl Input {
@@ -206,12 +210,12 @@ impl Reader {
     fn launch(&mut self, fetch: Fetch, limits: Limits) {
         let (fetcher, holder, timeout) = (self.input.fetcher.clone(), fetch.holder.clone(), fetch.timeout);
         let request = Request { query: self.input.query.clone(), wants: fetch.wants.clone(), limits };
-        let again = fetch.again;
+        let (again, is_urgent) = (fetch.again, self.input.is_urgent);
         let outcome = self.input.fetcher.io.spawn(async move {
             match holder {
                 // The store and the owner come first. A later round asks the holder, and finds out if it is back.
                 Some(holder) if !again && fetcher.silent.contains(&holder.id, Instant::now()) => Err(NoAnswer),
-                Some(holder) => fetcher.ask_holder(&holder, &request, timeout).await,
+                Some(holder) => fetcher.ask_holder(&holder, &request, timeout, is_urgent && !again).await,
                 None => Ok(vec![fetcher.ask_store(&request.query, &request.wants[0], timeout).await?]),
             }
         });

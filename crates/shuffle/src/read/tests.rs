@@ -147,6 +147,7 @@ impl Fleet {
             outputs: self.network.holders[0].clone(),
             transport: Box::new(self.network.clone()),
             silent: holdfast_retry::SilentPeers::new(Fetcher::AVOID_SILENT_FOR),
+            reply_times: Default::default(),
             store: self.store.store.clone(),
             io: self.store.io.clone(),
             receiving: Throttle::default(),
@@ -162,6 +163,7 @@ impl Fleet {
             read: Read { producers, partitions },
             locations: self.locations.subscribe(),
             observer: Arc::new(self.network.clone()),
+            is_urgent: false,
         };
         let values = |column: &ArrayRef| {
             column.as_primitive::<Int64Type>().values().iter().map(|it| it.rotate_left(TWIST)).collect()
@@ -412,9 +414,9 @@ async fn a_restored_output_is_served_like_the_original() {
 
 /// Task 1's is too long for the first request.
 fn report(task: u32) -> Output {
-    let (basis, digest, pages, saved, metrics) = Default::default();
+    let (basis, digest, pages, saved, metrics, operators) = Default::default();
     let (id, partition_bytes) = (attempt(task, 0), vec![1 << 20; task as usize * 4096]);
-    Output { id, basis, rows: 1, bytes: 2, stored_bytes: 3, digest, partition_bytes, pages, saved, metrics }
+    Output { id, basis, rows: 1, bytes: 2, stored_bytes: 3, digest, partition_bytes, pages, saved, metrics, operators }
 }
 
 #[tokio::test]

@@ -433,6 +433,7 @@ fn describe(run: &Run, execution: &Execution, now: Time) -> Output {
     });
     let partitions = if launch.report_partition_bytes { planner::partitions(launch.sink) } else { 0 };
     Output {
+        operators: Vec::new(),
         id: launch.id,
         basis: launch.basis,
         rows: pages.as_ref().map_or(bytes / 100, |pages| u64::from(pages.count * PAGE_ROWS)),

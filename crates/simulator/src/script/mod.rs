@@ -159,6 +159,10 @@ impl Player {
                 let times: usize = line.word()?;
                 Box::new(move |world| world.queries[first].takeovers.len() >= times)
             }
+            "crashed" => {
+                let times: u32 = line.word()?;
+                Box::new(move |world| world.queries[first].history.workers_killed >= times)
+            }
             "pages" => {
                 let pages: usize = line.word()?;
                 Box::new(move |world| world.queries[first].pages.len() >= pages)

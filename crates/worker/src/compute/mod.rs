@@ -23,6 +23,7 @@ use holdfast_sharing::{Shares, Ticket};
 use self::cores::Cores;
 pub use self::job::Computation;
 pub use self::pace::Pace;
+pub use self::threads::STACK_BYTES;
 
 pub struct Compute(Arc<Cores>);
 

@@ -13,7 +13,7 @@ use tokio::runtime::{Builder, Handle};
 use super::job::Job;
 
 /// Plans are walked recursively. Only the pages that are touched cost memory.
-const STACK_BYTES: usize = 32 << 20;
+pub const STACK_BYTES: usize = 32 << 20;
 /// Heartbeats, peers' reads and the store's replies go before computing.
 const COMPUTE_NICE: i32 = 4;
 /// That leaves a step without a core about a twentieth of a contested one.
@@ -35,6 +35,7 @@ impl Thread {
         std::thread::Builder::new().name("compute".into()).stack_size(STACK_BYTES).spawn(move || {
             lower_own_priority();
             crate::memory::choose_arena(cores);
+            crate::crash::mark_thread_dispensable();
             let thread = Arc::new(Self::current());
             if tell.send(thread.clone()).is_ok() {
                 body(&thread);

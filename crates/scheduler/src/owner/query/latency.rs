@@ -113,7 +113,9 @@ impl Latency {
 
     fn divide(&mut self) {
         let all_us: u64 = self.reported_us.values().sum();
-        let Some((&most, _)) = self.reported_us.iter().max_by_key(|(_, us)| **us).filter(|_| all_us > 0) else {
+        // A query may have as many attempts queued behind its own as it has started, and those wait for what these do.
+        let weight = |&(&cause, &us): &(&Wait, &u64)| if cause == Wait::Slots { us / 2 } else { us };
+        let Some((&most, _)) = self.reported_us.iter().max_by_key(weight).filter(|_| all_us > 0) else {
             return;
         };
         let whole = self.undivided;

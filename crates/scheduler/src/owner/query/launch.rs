@@ -106,7 +106,11 @@ impl Query {
         if self.attempts.of(task).next().is_some() {
             shared.counters.count(Event::SpeculationLaunched);
         }
+        let is_going = |worker| shared.fleet.is_suspect(worker) || shared.fleet.is_draining(worker);
         let stage = &mut self.graph[task.stage];
+        if stage.take_loss(task.index) || self.attempts.of(task).any(|(_, rival)| is_going(rival.worker)) {
+            self.recorder.count_recovery();
+        }
         if stage.task(task.index).has_finished() {
             shared.counters.count(Event::RebuildLaunched);
             shared.rebuilds.spend(stage.tally().mean_bytes());

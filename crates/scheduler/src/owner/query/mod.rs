@@ -180,7 +180,7 @@ impl Query {
             adoption: Adoption::default(),
             orders: Orders::new(log.id.clone(), epoch),
             stall: Stall::new(shared.now),
-            poison: PoisonBackoff::default(),
+            poison: PoisonBackoff::new(log.crashes.len()),
             workload: Workload::new(&log.acceptance),
             zone: None,
             latency: Latency::new(
@@ -401,12 +401,14 @@ impl Query {
 
     fn circumstance(&self, shared: &Shared) -> Circumstance {
         let waits_for_slot = || self.has_launchable() && self.poison.allows_launch(shared.now);
+        let is_waiting = || self.admitted.is_none() || !self.writer.is_idle() || waits_for_slot();
+        let can_run = || self.attempts.iter().any(|(id, _)| self.graph.has_all_inputs(id.task.stage));
         match () {
             () if shared.fleet.placement.workers() == 0 => Circumstance::NoWorkers,
             () if self.is_paused(shared) => Circumstance::Waiting,
-            () if !self.attempts.is_empty() => Circumstance::BeingTried,
-            () if self.admitted.is_none() || !self.writer.is_idle() || waits_for_slot() => Circumstance::Waiting,
-            () => Circumstance::BeingTried,
+            () if self.attempts.is_empty() && is_waiting() => Circumstance::Waiting,
+            () if can_run() || waits_for_slot() => Circumstance::BeingTried,
+            () => Circumstance::Blocked,
         }
     }
 

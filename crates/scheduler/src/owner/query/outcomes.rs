@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use holdfast_protocol::{AttemptEnd, AttemptId, ErrorCode, Failure, NodeId, Output, QueryError, TaskId, TaskMetrics};
+use holdfast_protocol::{
+    AttemptEnd, AttemptId, Entry, ErrorCode, Failure, NodeId, Output, QueryError, TaskId, TaskMetrics,
+};
 
 use super::attempts::Running;
 use super::{Phase, Query};
@@ -143,6 +145,9 @@ impl Query {
         }
         let returned = failure == Failure::Returned;
         shared.counters.count(if returned { Event::AttemptReturned } else { Event::AttemptFailed });
+        if returned && shared.fleet.is_draining(worker) {
+            self.graph[id.task.stage].note_lost_attempt(id.task.index);
+        }
         self.write_off(shared, id, if returned { AttemptEnd::Returned } else { AttemptEnd::Failed });
         if let Err(error) = self.graph[id.task.stage].note_failure(shared, id.task.index, worker, &failure) {
             self.fail(shared, error);
@@ -161,8 +166,11 @@ impl Query {
         if let Some(crashes) = self.poison.note_crash() {
             let label = &self.graph[stage].definition().label;
             let message =
-                format!("the query has crashed {crashes} workers, the last in {id} ({label}): {}", error.message);
+                format!("the query has crashed {crashes} times, the last in {id} ({label}): {}", error.message);
             self.fail(shared, QueryError::new(ErrorCode::QueryCrashesWorkers, message));
+        } else if self.phase != Phase::Ending {
+            // Nothing runs again before a successor would know of this.
+            self.writer.confirm_by(Entry::Crashed(id));
         }
         if self.attempts.of(id.task).any(|(&running, _)| running == id) {
             for other in self.attempts.select(|other, _| other.task.stage == stage && other != id) {

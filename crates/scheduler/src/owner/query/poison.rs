@@ -1,8 +1,8 @@
 //! A query that may be what kills the workers.
 //!
-//! A task that crashes its worker is reported in the worker's last words, and three such reports fail the query. A worker
-//! that is killed outright says nothing, and looks like a machine that vanished, for which no query may be failed. But
-//! one that loses wave after wave of attempts, and gets no further, launches ever more rarely.
+//! A task that crashes is reported by its worker, if need be in its last words. Each report goes into the log, and the
+//! third fails the query. A worker that is killed outright says nothing, and looks like a machine that vanished, for which
+//! no query may be failed. But one that loses wave after wave of attempts, and gets no further, launches ever more rarely.
 
 use holdfast_retry::Backoff;
 
@@ -23,6 +23,11 @@ pub(super) struct PoisonBackoff {
 }
 
 impl PoisonBackoff {
+    /// With the crashes that earlier owners have recorded.
+    pub fn new(crashes: usize) -> Self {
+        Self { crashes: crashes as u32, ..Self::default() }
+    }
+
     /// A worker went without a notice while it ran an attempt that had been launched at `launched`.
     pub fn note_loss(&mut self, now: Time, launched: Time) {
         if launched >= self.last_strike {

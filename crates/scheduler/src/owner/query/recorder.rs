@@ -58,9 +58,14 @@ impl ProfileRecorder {
         self.mark(now, MarkKind::Takeover, Some(me));
     }
 
-    /// For those that cannot be put down to any stage.
+    /// For those that cannot be put down to any stage, because all trace of the attempt before was lost with an owner.
     pub fn count_reruns(&mut self, reruns: u64) {
         self.base.tasks_rerun += reruns;
+        self.base.recovery_attempts += reruns;
+    }
+
+    pub fn count_recovery(&mut self) {
+        self.base.recovery_attempts += 1;
     }
 
     pub fn bill(&mut self, used: TaskMetrics) {

@@ -15,7 +15,10 @@ pub(super) enum Circumstance {
     NoWorkers,
     /// For admission, a slot or the ledger. Whatever went wrong before, nothing is going wrong now.
     Waiting,
+    /// An attempt has all its inputs, or is about to be launched.
     BeingTried,
+    /// None has, so only recovery can help it on.
+    Blocked,
 }
 
 #[derive(Debug)]
@@ -27,6 +30,8 @@ pub(super) struct Stall {
     trouble: Option<QueryError>,
     /// From the first trouble on, so that a long task is not blamed for a loss near its end.
     tried_for: Duration,
+    /// Of that, the present spell of being blocked.
+    blocked_for: Duration,
     /// Whether that trouble has come since the query was last judged.
     is_news: bool,
 }
@@ -38,6 +43,7 @@ impl Stall {
             without_workers: Duration::ZERO,
             trouble: None,
             tried_for: Duration::ZERO,
+            blocked_for: Duration::ZERO,
             is_news: false,
         }
     }
@@ -59,17 +65,24 @@ impl Stall {
         let passed = (now - std::mem::replace(&mut self.last_tick, now)).min(LONGEST_TICK);
         self.without_workers =
             if circumstance == Circumstance::NoWorkers { self.without_workers + passed } else { Duration::ZERO };
+        self.blocked_for = match circumstance {
+            Circumstance::Blocked if self.trouble.is_some() => self.blocked_for + passed,
+            // A blocked query still writes its checkpoints.
+            Circumstance::Waiting => self.blocked_for,
+            _ => Duration::ZERO,
+        };
         let (stalled, code, why) = match (circumstance, &self.trouble) {
             (Circumstance::NoWorkers, _) => (self.without_workers, ErrorCode::NoProgress, "no worker was available"),
-            (Circumstance::BeingTried, Some(trouble)) => {
+            (Circumstance::BeingTried | Circumstance::Blocked, Some(trouble)) => {
                 self.tried_for += passed;
                 // A long task that was lost near its start may be doing well since. It takes another loss to give up.
-                if !std::mem::take(&mut self.is_news) && trouble.code == ErrorCode::NoProgress {
+                let is_news = std::mem::take(&mut self.is_news);
+                if trouble.code == ErrorCode::NoProgress && !is_news && self.blocked_for < limit {
                     return None;
                 }
                 (self.tried_for, trouble.code, trouble.message.as_str())
             }
-            (Circumstance::BeingTried | Circumstance::Waiting, _) => return None,
+            _ => return None,
         };
         (stalled >= limit)
             .then(|| QueryError::new(code, format!("no task finished for {} s: {why}", stalled.as_secs())))
@@ -91,5 +104,19 @@ mod tests {
         assert!((1..100).all(|second| tick(&mut stall, second).is_none()));
         stall.note_trouble(lost());
         assert!(tick(&mut stall, 100).is_some());
+    }
+
+    #[test]
+    fn one_loss_fails_a_query_that_then_has_nothing_running_for_the_whole_limit() {
+        let mut stall = Stall::new(Time::default());
+        stall.note_trouble(QueryError::new(ErrorCode::NoProgress, "lost"));
+        let failed_at = (1..200).find(|&second| {
+            let circumstance =
+                if (29..100).contains(&second) { Circumstance::BeingTried } else { Circumstance::Blocked };
+            stall
+                .handle_tick(Time::default() + Duration::from_secs(second), circumstance, Duration::from_secs(30))
+                .is_some()
+        });
+        assert_eq!(failed_at, Some(129));
     }
 }

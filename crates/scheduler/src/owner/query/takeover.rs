@@ -92,6 +92,7 @@ impl Query {
                 query.graph.note_published(segment.output.task);
             }
             log.released.into_iter().for_each(|(stage, before)| query.graph[stage].give_up_saves(before));
+            log.crashes.iter().for_each(|id| query.graph[id.task.stage].put_on_trial(id.task.index));
             query.adoption.inherited = log.saved;
             query.adoption.came_late = query.recorder.age(shared.now) + CLOCK_LAG > shared.now - shared.started;
         }
@@ -133,6 +134,7 @@ impl Query {
         if fleet_is_known && (shared.now - since >= SLOW_ADOPTION_LIMIT || all_answered()) {
             self.phase = Phase::Running;
             self.infer_launches(shared);
+            self.note_vanished_attempts();
             self.search.list(shared);
         }
     }
@@ -166,6 +168,18 @@ impl Query {
         }
         let traced = self.graph.stages().iter().flat_map(|stage| stage.tasks()).filter(|task| task.was_launched());
         self.adoption.has_untraced_launches = self.attempts.total() > self.tasks_rerun() + traced.count() as u64;
+    }
+
+    /// What an earlier owner launched, and no worker has, was lost.
+    fn note_vanished_attempts(&mut self) {
+        for stage in self.graph.ids() {
+            for index in 0..self.graph[stage].tasks().len() as u32 {
+                let (task, id) = (self.graph[stage].task(index), self.graph[stage].task_id(index));
+                if task.was_launched() && !task.has_finished() && self.attempts.of(id).next().is_none() {
+                    self.graph[stage].note_lost_attempt(index);
+                }
+            }
+        }
     }
 
     /// A query that comes with work under way does not wait for admission again.

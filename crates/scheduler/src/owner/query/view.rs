@@ -26,30 +26,13 @@ impl Query {
         self.latency.turn_to(shared.now, activity);
     }
 
-    /// While the store fails every attempt, their retries look like computing, recovery or a want of slots.
-    fn waiting_for(&self) -> Option<Wait> {
-        match self.latency.cause() {
-            None | Some(Wait::Slots | Wait::Recovery | Wait::Stages)
-                if matches!(self.phase, Phase::Running) && self.is_failed_by_store() =>
-            {
-                Some(Wait::Store)
-            }
-            cause => cause,
-        }
-    }
-
-    /// Whether the store was the last thing to go wrong, and no task has finished since.
-    fn is_failed_by_store(&self) -> bool {
-        self.stall.trouble().is_some_and(|error| error.code == ErrorCode::StoreUnavailable)
-    }
-
     fn why_idle(&self, shared: &Shared) -> Wait {
         match () {
             () if self.admitted.is_none() => Wait::Admission,
             () if self.planning.is_under_way() => Wait::Planning,
             () if !self.writer.is_idle() => Wait::Ledger,
             () if shared.fleet.placement.workers() == 0 => Wait::Workers,
-            () if self.is_failed_by_store() => Wait::Store,
+            () if self.stall.trouble().is_some_and(|error| error.code == ErrorCode::StoreUnavailable) => Wait::Store,
             () if self.has_launchable() && self.poison.allows_launch(shared.now) => Wait::Slots,
             () => Wait::Recovery,
         }
@@ -99,7 +82,7 @@ impl Query {
             state: if started { QueryState::Running } else { QueryState::Queued },
             stats: self.stats(),
             lane: self.lane(),
-            waiting_for: self.waiting_for(),
+            waiting_for: self.latency.cause(),
             waits: self.latency.waits(shared.now),
             workers: workers.into_iter().filter(|&worker| !shared.fleet.is_suspect(worker)).collect(),
         })

@@ -39,6 +39,14 @@ struct Round {
     panel: BTreeSet<NodeId>,
     awaited: BTreeSet<NodeId>,
     findings: BTreeMap<NodeId, Findings>,
+    tries_peers: bool,
+}
+
+impl Round {
+    fn shows_link(&self, one: NodeId, other: NodeId) -> bool {
+        let reaches = |from, to| self.findings.get(&from).is_some_and(|it| !it.unreachable.contains(&to));
+        self.tries_peers && reaches(one, other) && reaches(other, one)
+    }
 }
 
 #[derive(Debug)]
@@ -161,7 +169,13 @@ impl Triage {
             };
             fleet.send(worker, ToWorker::Examine(examination));
         }
-        self.round = Some(Round { began: now, panel: panel.into_iter().collect(), awaited, findings: BTreeMap::new() });
+        self.round = Some(Round {
+            began: now,
+            panel: panel.into_iter().collect(),
+            awaited,
+            findings: BTreeMap::new(),
+            tries_peers: doubts_peers,
+        });
     }
 
     fn conclude(&mut self, now: Time, fleet: &mut Fleet, counters: &mut Counters, round: &Round) {
@@ -173,7 +187,8 @@ impl Triage {
             speeds.sort_unstable();
             self.usual_speed_percent = speeds[speeds.len() / 2];
         }
-        let set_aside = &round.findings.keys().copied().filter(|&worker| fleet.sickness(worker).is_some()).collect();
+        let set_aside: &BTreeSet<_> =
+            &round.findings.keys().copied().filter(|&worker| fleet.sickness(worker).is_some()).collect();
         let (findings, panel, usual_speed_percent) = (&round.findings, &round.panel, self.usual_speed_percent);
         let Verdict { own, shared, cuts } = Evidence { findings, panel, set_aside, usual_speed_percent }.verdict();
         self.shared.retain(|symptom, _| !matches!(symptom, Symptom::Disk | Symptom::Store));
@@ -186,7 +201,13 @@ impl Triage {
         for (&worker, Findings { disk, store, .. }) in findings {
             let (chart, sickness) = (self.charts.entry(worker).or_default(), own.get(&worker));
             let cut_from = cuts.iter().filter(|(one, _)| *one == worker).map(|(_, other)| *other);
-            chart.note_findings(sickness, cut_from.collect());
+            // Another symptom, or a peer's silence, can hide a cut for a round. That is no cure.
+            let is_unproven = |&peer: &NodeId| {
+                set_aside.contains(&worker) && fleet.is_active(peer) && !round.shows_link(worker, peer)
+            };
+            let unproven: Vec<_> = chart.doubted_peers.iter().copied().filter(is_unproven).collect();
+            let may_be_cut_off = !unproven.is_empty();
+            chart.note_findings(sickness, cut_from.chain(unproven).collect());
             match disk.is_none() && store.is_none() {
                 true => chart.cleared = Some(round.began),
                 false => chart.failed_probe = Some(now),
@@ -196,7 +217,7 @@ impl Triage {
                 (Some(sickness), false) if chart.strikes >= strikes_needed(sickness.symptom, is_common) => {
                     self.set_aside(now, fleet, worker, sickness.clone());
                 }
-                (None, true) if chart.has_rested(now) => {
+                (None, true) if chart.has_rested(now) && !may_be_cut_off => {
                     counters.count(Event::WorkerTakenBack);
                     fleet.set_sickness(worker, None);
                 }

@@ -41,7 +41,7 @@ impl StageState {
         if !self.task(index).has_finished() {
             self.tally.count(&output, at_ms);
         }
-        output.partition_bytes = Vec::new();
+        (output.partition_bytes, output.operators) = Default::default();
         output.digest = output.digest.filter(|_| self.definition.repeatability == Repeatability::Exact);
         // Pages are in the store or in the report itself, so they need no holder.
         output.saved |= self.is_result();

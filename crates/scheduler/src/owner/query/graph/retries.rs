@@ -37,6 +37,8 @@ pub struct Retries {
     not_before: Time,
     failed_on: Option<NodeId>,
     mishaps: Vec<Mishap>,
+    /// Since the task was last launched.
+    pub(super) lost_attempt: bool,
 }
 
 impl Retries {

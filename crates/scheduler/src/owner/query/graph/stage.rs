@@ -191,9 +191,23 @@ impl StageState {
     ) -> Result<(), QueryError> {
         self.stale = true;
         if let Failure::KilledWorker(_) = failure {
-            self.on_trial = Some(index);
+            self.put_on_trial(index);
         }
         self.retries[index as usize].note(shared, worker, failure)
+    }
+
+    pub fn put_on_trial(&mut self, index: u32) {
+        self.on_trial = Some(index);
+    }
+
+    /// An attempt has gone with its worker, or was handed back because the worker is about to go.
+    pub fn note_lost_attempt(&mut self, index: u32) {
+        self.retries[index as usize].lost_attempt = true;
+    }
+
+    /// Whether the attempt that is being launched makes up for a lost one, or for a lost output.
+    pub fn take_loss(&mut self, index: u32) -> bool {
+        std::mem::take(&mut self.retries[index as usize].lost_attempt) || self.task(index).has_finished()
     }
 
     /// Returns the task's earlier failures, which this success may put down to their workers.

@@ -1,10 +1,12 @@
 //! What the tasks of one stage have added up to: sizes for the planner, and a profile for people.
 
-use holdfast_protocol::{Effort, Output, Stage, StageProfile, StageSizes, TaskMetrics};
+use holdfast_protocol::{Effort, OperatorProfile, Output, Stage, StageProfile, StageSizes, TaskMetrics};
 
 /// A large stage asks only about this many tasks for their partition sizes, or the reports would grow as the product
 /// of producers and partitions.
 const SIZE_SAMPLE: u32 = 512;
+/// That a stage's profile lists.
+const MOST_OPERATORS: usize = 200;
 
 #[derive(Debug)]
 pub struct Tally {
@@ -29,6 +31,7 @@ impl Tally {
             slowest_task_us: 0,
             started_ms: None,
             finished_ms: None,
+            operators: Vec::new(),
         };
         Self { profile, sampled_tasks: 0, sampled_partition_bytes: Vec::new() }
     }
@@ -72,6 +75,7 @@ impl Tally {
         profile.slowest_task_us = profile.slowest_task_us.max(output.metrics.run_us);
         profile.finished_ms = (profile.tasks_finished == profile.tasks).then_some(at_ms);
         profile.metrics = profile.metrics.plus(output.metrics);
+        add_operators(&mut profile.operators, &output.operators);
         if !output.partition_bytes.is_empty() {
             self.sampled_tasks += 1;
             self.sampled_partition_bytes.resize(output.partition_bytes.len(), 0);
@@ -91,5 +95,39 @@ impl Tally {
         let elapsed_ms = finished_ms.zip(started_ms).map_or(0, |(finished, started)| finished.saturating_sub(started));
         let effort = Effort { elapsed_ms, metrics, slowest_task_us, tasks_rerun, price_billionths: 0 };
         StageSizes { stage: self.profile.id, tasks, rows, bytes, partition_bytes, effort }
+    }
+}
+
+/// The tasks of a stage can differ, as when each runs one branch of a union. So each operator is matched by name with the
+/// next that comes after the match before it, and one that is new goes before those that follow it.
+fn add_operators(all: &mut Vec<OperatorProfile>, of_task: &[OperatorProfile]) {
+    let mut next = 0;
+    for operator in of_task {
+        if let Some(skipped) = all[next..].iter().position(|known| known.name == operator.name) {
+            let known = &mut all[next + skipped];
+            known.rows += operator.rows;
+            known.time_us += operator.time_us;
+            known.peak_memory_bytes = known.peak_memory_bytes.max(operator.peak_memory_bytes);
+            next += skipped + 1;
+        } else if all.len() < MOST_OPERATORS {
+            all.insert(next, operator.clone());
+            next += 1;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn operators_add_up_over_tasks_that_differ() {
+        let operator = |name: &str| OperatorProfile { name: name.into(), rows: 1, time_us: 1, peak_memory_bytes: 7 };
+        let mut all = Vec::new();
+        for task in [["Scan a", "Sort", "Sort"], ["Scan b", "Sort", "Sort"], ["Scan a", "Sort", "Sort"]] {
+            add_operators(&mut all, &task.map(operator));
+        }
+        let sums: Vec<_> = all.iter().map(|it| (it.name.as_str(), it.rows, it.peak_memory_bytes)).collect();
+        assert_eq!(sums, [("Scan b", 1, 7), ("Scan a", 2, 7), ("Sort", 3, 7), ("Sort", 3, 7)]);
     }
 }
