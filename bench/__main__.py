@@ -4,6 +4,7 @@ import sys
 
 from . import (
     cold_mix,
+    console,
     control,
     crowd,
     first_query,
@@ -37,6 +38,7 @@ MODULES = (
     write,
     sick,
     targets,
+    console,
     control,
     crowd,
     first_query,
