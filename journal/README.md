@@ -50,6 +50,7 @@ Entries keep the words of their day. [ARCHITECTURE.md](../ARCHITECTURE.md#glossa
 - [Upgrading without losing a query](upgrades.md)
 - [A ledger format that can grow, and a version that cannot be forgotten](ledger-format.md)
 - [Faults that coincide, and why 300,000 seeds missed them](coinciding-faults.md)
+- [A full store: large records, and a status that named the wrong wait](full-store.md)
 - [A slow ledger, a long sleep, and a 429 that was not true](slow-ledger.md)
 
 ## Scale

@@ -39,6 +39,15 @@ latency. The larger line flattened the smaller each time, so each now has its ow
 The price is that the history dies with its coordinator, and that latencies cover only the queries that it owned. Each chart says
 which it covers. Money is cores times time, not the sum of queries' bills: idle cores are paid for too.
 
+## Operators
+DataFusion's own metrics would have been free, but our operators have none, and its times leave out what an operator does between its timers.
+So each operator is wrapped once its plan is final. Polls nest, and the thread knows whose it is in: the time less that of the polls within, and each
+reservation that is made meanwhile, go to that operator. It is two readings of the clock for each batch. The thread's CPU clock would be a system
+call each time, so on an overloaded machine these times exceed the stage's CPU.
+
+Memory is what an operator reserves. What the allocator sees would be truer, but a batch is allocated by one operator and freed by the next.
+A broadcast's rows are shown, and its hash table is not. A task's report carries its list, and the owner adds it to the stage's and drops it.
+
 ## What it gives up
 Events of single tasks stay out of the ledger, which is why a query costs only a handful of writes. So a timeline dies
 with its owner, and the successor's starts at the takeover. The counts survive. A coordinator with a notice could pass

@@ -33,11 +33,21 @@ names the attempt in its *last words*. No reclaim sends such a signal, so no sto
 On the first report the owner stops the stage's other attempts, and runs that task alone until it finishes. The third
 report fails the query with `QUERY_CRASHES_WORKERS`.
 
-## What it does not do
-If every task of a wide stage crashes at once, all their workers die before the first report arrives. The query then fails, so
-that is one wave, but it can be more than three workers. Two cures were weighed and not built. Starting each stage on three
-workers costs every query a round trip, and catches only what crashes at once. Parking the crashed thread and carrying on
-means trusting a process whose allocator may be locked or whose memory may be damaged.
+## The first wave
+If every task of a wide stage crashes at once, all their workers die before the first report arrives. No message can prevent that, which
+leaves two cures. Starting each stage on three workers costs every query a round trip, and catches only what crashes at once. It was not built.
 
-The count is the owner's, and starts again after a takeover. A worker that is killed outright, as by the kernel when
-`--memory` is more than the machine has, still says nothing, and then the query is only slowed.
+The other is to park the crashed thread and carry on, which we had first turned down: the process's memory may be damaged. But that
+depends on the crash. Safe Rust crashes in two ways, by overflowing its stack and by panicking while it unwinds, and the handler can tell both: the
+fault is at the stack's end, or the thread is panicking. After those, a thread that never runs again is as safe as one that is never scheduled. So they are
+*contained*. On six workers, a query whose every task does either now fails by name and costs no worker.
+
+What the thread holds stays held. A worker drains itself once that is a third of its memory for tasks, and the parked thread ends the process if
+the driver stands still for 20 s, since it may hold a lock of the allocator's.
+
+Each crash is an entry in the log, written before anything is launched again. So a successor goes on counting, and runs the same task alone.
+
+## What it does not do
+A wild pointer still ends the process, and one in every task at once takes the first wave. A parked thread that holds a lock which only other
+tasks need leaves those to speculative attempts. A report that is made while the query has no owner is lost. A worker that is killed outright,
+as by the kernel when `--memory` is more than the machine has, still says nothing, and then the query is only slowed.

@@ -65,6 +65,26 @@ That is one run, made before the change to slowness below, and noise is about a 
 - Our first benchmark ran the fleets one after another, and gave up to 1.61. A failing disk that held up no query scored 1.44, so it
   measured the machine's other work.
 
+**The cut between peers** was the one miss. Each reader waited 2 s for a holder before it turned to the store, which was several times a whole
+query. A short query's first request now waits four times as long as the slowest recent reply, and 300 ms at least. A long query's waits as before:
+when its shuffle fills a link, a false alarm would have gigabytes saved. One run on a quiet 32-core machine, where the fleet without the worker
+had 0.26 s and 0.42 s, with no failure and 2,940 right answers:
+
+| one worker is | set aside after | back after | dashboards | ad hoc |
+|---|---|---|---|---|
+| refused by the store | 4.1 s | 1.9 s | 0.90 | 1.08 |
+| cut off from the store | 7.6 s | 1.6 s | 0.84 | 1.00 |
+| with a hung disk | 3.9 s | 1.0 s | 0.92 | 0.96 |
+| with a failing disk | 1.7 s | 2.8 s | 0.92 | 1.02 |
+| at 5% of its speed | 4.0 s | 2.6 s | 0.96 | 1.10 |
+| cut off from three peers | 2.7 s | 0.8 s | 0.92 | 0.92 |
+
+The old timeout was not run on that machine, so this does not say how much is the change's doing. A p95 also hides the few queries that meet the
+illness first: six took 0.8 to 1.6 s at the cut, and one took 4.3 s when the store went silent.
+
+On a loaded machine a test then saw that worker taken back while it was still cut off. A round in which it or its peers had another symptom, or did
+not answer, said nothing of the cut, and the cut was forgotten. Now a doubted link stays doubted until both its ends have passed a probe of it.
+
 **The calm path.** Over 16 passes of TPC-H at scale 1, in turn, two fleets with [interrupts](interrupts.md) and these checks used 50.7
 CPU seconds, and two of a build without them 50.2. The first time it was 13% more, all in a few passes. We took that for false alarms of
 slowness on the loaded machine, each of which has every examined worker spin for 0.2 s. It went when the threshold fell from a fifth of
