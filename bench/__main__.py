@@ -3,7 +3,7 @@ import signal
 import sys
 
 from . import (
-    cold_mix,
+    burst_faults,
     console,
     control,
     crowd,
@@ -23,6 +23,8 @@ from . import (
 )
 from .cliffs import hunt
 from .cold import many_machines, one_machine, reclaimed
+from .cold_mix import many_machines as cold_mix_on_many
+from .cold_mix import one_machine as cold_mix
 
 MODULES = (
     one_machine,
@@ -33,6 +35,8 @@ MODULES = (
     wide_shuffle,
     mix,
     cold_mix,
+    cold_mix_on_many,
+    burst_faults,
     overload,
     hit,
     write,

@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from typing import Any
 
 from ..services.store_proxy import StoreProxy
-from .nodes import Cluster
+from .nodes import Cluster, Node
 
 # Opening a file below DISK waits while the file DISK.hung exists, and fails while DISK.failing does.
 SHIM = r"""#define _GNU_SOURCE
@@ -57,7 +57,7 @@ class Patient:
             "cut off from the store": self._cut_from_store,
             "hung disk": lambda: self._flag(".hung"),
             "failing disk": lambda: self._flag(".failing"),
-            "slow": self._slow,
+            "slow": lambda: crawling(self.node),
             "cut off from some peers": lambda: self._cut_from(others[: max(len(others) // 2, 2)]),
         }[illness]()
 
@@ -86,21 +86,22 @@ class Patient:
         yield
         flag.unlink()
 
-    @contextlib.contextmanager
-    def _slow(self) -> Iterator[None]:
-        """It runs for 5 ms of each 100, as under a container's quota."""
-        cured = threading.Event()
 
-        def throttle() -> None:
-            while not cured.wait(0.005):
-                self.node.freeze()
-                cured.wait(0.095)
-                self.node.thaw()
+@contextlib.contextmanager
+def crawling(node: Node) -> Iterator[None]:
+    """It runs for 5 ms of each 100, as under a container's quota."""
+    cured = threading.Event()
 
-        throttling = threading.Thread(target=throttle)
-        throttling.start()
-        try:
-            yield
-        finally:
-            cured.set()
-            throttling.join()
+    def throttle() -> None:
+        while not cured.wait(0.005):
+            node.freeze()
+            cured.wait(0.095)
+            node.thaw()
+
+    throttling = threading.Thread(target=throttle)
+    throttling.start()
+    try:
+        yield
+    finally:
+        cured.set()
+        throttling.join()

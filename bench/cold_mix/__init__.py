@@ -1,0 +1,1 @@
+"""The main job on cold data: the store's bandwidth is the limit, and a burst of dashboards saturates it."""
