@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use holdfast_protocol::{ENGINE_VERSION, NodeId, QueryId, codec};
-use holdfast_retry::SilentPeers;
+use holdfast_retry::{SilentPeers, Unanswered};
 use holdfast_scheduler::owner::NodeState;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -55,11 +55,19 @@ pub struct Membership {
     members: watch::Sender<Vec<Member>>,
     /// Those that have failed to take a query from this node.
     pub silent: SilentPeers<NodeId>,
+    /// The queries that this node is waiting for each to take.
+    pub forwards: Unanswered<NodeId>,
 }
 
 impl Membership {
     pub fn new(me: Member, client: reqwest::Client) -> Self {
-        Self { silent: SilentPeers::new(AVOID_SILENT_FOR), members: watch::Sender::new(vec![me.clone()]), me, client }
+        Self {
+            silent: SilentPeers::new(AVOID_SILENT_FOR),
+            forwards: Unanswered::default(),
+            members: watch::Sender::new(vec![me.clone()]),
+            me,
+            client,
+        }
     }
 
     pub fn members(&self) -> Vec<Member> {

@@ -47,7 +47,7 @@ pub struct Answer {
 impl Runner {
     /// Must be called within a tokio runtime.
     pub fn new(settings: PlannerSettings) -> Self {
-        let fleet = Fleet { workers: 2, slots: 4, slot_memory_bytes: 1 << 30 };
+        let fleet = Fleet { workers: 2, slots: 4, slot_memory_bytes: 1 << 30, ..Fleet::default() };
         let scans = Arc::new(ScanReader::new(holdfast_scan::ScanSettings::with_cache(1 << 30), None));
         let context = QueryContext {
             user: "local".to_owned(),

@@ -43,4 +43,6 @@ pub struct Fleet {
     /// Of all workers together.
     pub slots: u32,
     pub slot_memory_bytes: u64,
+    /// Several queries are running, and the store has lately given all that it can.
+    pub store_is_contended: bool,
 }

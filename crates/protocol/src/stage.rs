@@ -43,6 +43,8 @@ pub struct Task {
     pub reads: Vec<Read>,
     /// Tasks with equal keys read the same table data, and so prefer the same worker's cache.
     pub affinity: Option<u64>,
+    /// Tasks with equal keys read the same columns of the same row groups, or nearly. Side by side, they fetch them once.
+    pub scan_key: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

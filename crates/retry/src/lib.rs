@@ -5,6 +5,8 @@
 
 mod backoff;
 mod silent_peers;
+mod unanswered;
 
 pub use backoff::{Backoff, Pauses};
 pub use silent_peers::SilentPeers;
+pub use unanswered::{Pending, Unanswered};

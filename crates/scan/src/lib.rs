@@ -39,6 +39,7 @@ pub use crate::cache::warm_up::HotColumns;
 use crate::deletes::DeleteFiles;
 pub use crate::exec::ScanExec;
 use crate::fetch::Fetcher;
+use crate::fetch::convoys::Convoys;
 pub use crate::read_ahead::{ExpectedScan, ReadAhead};
 use crate::skipping::indexes::IndexCache;
 use holdfast_plan::scan::{ScanSpec, TableScanExec};
@@ -62,6 +63,7 @@ pub struct ScanReader {
     /// For what has been asked for and not yet used.
     ahead: Arc<Gate>,
     stashes: Arc<StashMemory>,
+    convoys: Arc<Convoys>,
     serving: Arc<Semaphore>,
     io: Handle,
 }
@@ -117,6 +119,7 @@ impl ScanReader {
             round_trip_bytes,
             ahead: Gate::new(prefetch_bytes, shares),
             stashes: StashMemory::new(stash_bytes),
+            convoys: Arc::default(),
             serving: Arc::new(Semaphore::new(SERVING_BYTES)),
             io: Handle::current(),
         }
@@ -144,6 +147,12 @@ impl ScanReader {
     /// Whether the process is short of memory. Stashes are the first to go.
     pub fn set_squeezed(&self, is_squeezed: bool) {
         self.stashes.set_squeezed(is_squeezed);
+    }
+
+    /// The same reader, for an attempt whose task has this key. What it fetches is kept while others with the key run.
+    pub fn in_convoy(&self, scan_key: Option<u64>) -> Self {
+        let Some(key) = scan_key else { return self.clone() };
+        Self { columns: self.columns.in_convoy(self.convoys.join(key, &self.ahead)), ..self.clone() }
     }
 
     /// Of the window of bytes on their way from the store. Whenever some are waiting, the link or the store is full.

@@ -37,5 +37,8 @@ pub(crate) fn window_per_slot(lane: Lane) -> usize {
     }
 }
 
+/// Attempts that may have started on each core beside those with places, because they share another's bytes.
+pub(crate) const RIDERS_PER_SLOT: u32 = 24;
+
 /// One query has an attempt for each core at most, or this many if they mostly wait for the store.
 pub(crate) const WAITING_TASKS_PER_SLOT: u32 = 2;

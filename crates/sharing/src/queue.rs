@@ -27,9 +27,15 @@ pub struct Turn {
     lane: Lane,
     user: User,
     as_oldest: bool,
+    is_guaranteed: bool,
 }
 
 impl Turn {
+    /// Whether it goes ahead of a shorter lane or a smaller query, because of a guaranteed share.
+    pub fn is_guaranteed(self) -> bool {
+        self.is_guaranteed
+    }
+
     /// For an item whose query proves long while it is being served.
     #[must_use]
     pub fn in_lane(self, lane: Lane) -> Self {
@@ -70,6 +76,11 @@ impl<T> FairQueue<T> {
         self.len == 0
     }
 
+    /// Of those in which anything waits.
+    pub fn shortest_lane(&self) -> Option<Lane> {
+        Lane::ALL.into_iter().find(|&lane| self.lanes[lane as usize].len > 0)
+    }
+
     pub fn push(&mut self, priority: Priority, item: T) -> Key {
         let Priority { lane, user, size, accepted_us, position } = priority;
         (self.pushed, self.len) = (self.pushed + 1, self.len + 1);
@@ -92,9 +103,9 @@ impl<T> FairQueue<T> {
     }
 
     /// What `pop` would give.
-    pub fn peek(&self) -> Option<&T> {
-        let (Turn { lane, user, .. }, age) = self.next()?;
-        Some(&self.lanes[lane as usize].accounts[&user].by_age[&age].1)
+    pub fn peek(&self) -> Option<(Turn, &T)> {
+        let (turn @ Turn { lane, user, .. }, age) = self.next()?;
+        Some((turn, &self.lanes[lane as usize].accounts[&user].by_age[&age].1))
     }
 
     /// Its cost must be given to `charge`, at once or as soon as it is known.
@@ -104,7 +115,7 @@ impl<T> FairQueue<T> {
         Some((turn, self.remove(Key { lane, user, age })?))
     }
 
-    pub fn charge(&mut self, Turn { lane, user, as_oldest }: Turn, cost: u64) {
+    pub fn charge(&mut self, Turn { lane, user, as_oldest, .. }: Turn, cost: u64) {
         let cost = cost as f64;
         self.long.charge(lane == Lane::Long, cost);
         if lane != Lane::Long {
@@ -141,7 +152,8 @@ impl<T> FairQueue<T> {
         let (&user, account) = waiting.min_by(|(_, a), (_, b)| a.served.total_cmp(&b.served))?;
         let (&oldest, &(_, smallest)) = (account.by_age.first_key_value()?.0, account.by_size.first()?);
         let age = if account.oldest.is_owed() { oldest } else { smallest };
-        Some((Turn { lane, user, as_oldest: age.0 == oldest.0 }, age))
+        let is_guaranteed = age != smallest || self.shortest_lane() != Some(lane);
+        Some((Turn { lane, user, as_oldest: age.0 == oldest.0, is_guaranteed }, age))
     }
 }
 
@@ -247,6 +259,6 @@ mod tests {
         let mut queue = FairQueue::new(Shares::default(), 1);
         let [first, _] = ["first", "second"].map(|item| queue.push(Priority::default(), item));
         assert_eq!([queue.remove(first), queue.remove(first)], [Some("first"), None]);
-        assert_eq!((queue.len(), queue.peek()), (1, Some(&"second")));
+        assert_eq!((queue.len(), queue.peek().map(|(_, item)| item)), (1, Some(&"second")));
     }
 }

@@ -91,6 +91,7 @@ pub struct World {
     /// Of the nodes that have gone.
     pub(crate) past_counters: Counters,
     pub(crate) violation: Option<Violation>,
+    oldest: check::starvation::Oldest,
     fingerprint: u64,
     /// Print every event but ticks and heartbeats.
     pub trace: bool,
@@ -115,6 +116,7 @@ impl World {
             measures: Measures::default(),
             past_counters: Counters::default(),
             violation: None,
+            oldest: Default::default(),
             fingerprint: seed,
             trace: false,
             settings,
@@ -170,6 +172,9 @@ impl World {
                 self.sample();
                 self.note(check::blame::set_aside(self));
                 self.note(check::slots::of_ended_queries(self));
+                let mut oldest = std::mem::take(&mut self.oldest);
+                self.note(check::starvation::of_oldest_queries(self, &mut oldest));
+                self.oldest = oldest;
             }
         }
         match node.filter(|_| self.settings.check_invariants) {

@@ -15,8 +15,10 @@ fn ten_thousand_seeds_keep_every_promise_and_reach_every_rare_path() {
     assert_eq!(summary.violations, []);
     // Only coinciding faults keep a query without an owner for long enough, and the next test requires it of them.
     // Only a crowd of queries fills a lane, and `endless-beside-others.txt` requires that.
-    // Likewise only the mix with sick workers has poison tasks, and only the test of zones has more than one.
-    let elsewhere = [Event::AbandonedAttemptStopped, Event::Evicted, Event::WorkerCrashed, Event::ZoneLeft];
+    // Likewise only the mix with sick workers has poison tasks, only the crowded one has scans to share, and only the test
+    // of zones has more than one.
+    let elsewhere =
+        [Event::AbandonedAttemptStopped, Event::Evicted, Event::WorkerCrashed, Event::ZoneLeft, Event::RiderLaunched];
     // The test of writes requires these.
     let of_writes = [Event::WritePrepared, Event::CommitRepeated, Event::CommitTakenOver];
     let expected =
@@ -45,6 +47,14 @@ fn the_right_party_is_blamed_for_sick_workers_and_poison_tasks() {
     for event in [Event::WorkerSetAside, Event::WorkerTakenBack, Event::SharedFaultFound, Event::WorkerCrashed] {
         assert!(summary.counters.get(event) > 0, "{event:?}");
     }
+}
+
+#[test]
+fn no_query_starves_in_a_crowd_and_those_that_share_scans_keep_every_promise() {
+    let summary = fuzz::run_seeds(0..500, Options { mix: Mix::Crowded, ..Options::default() });
+    println!("{summary}");
+    assert_eq!(summary.violations, []);
+    assert!(summary.counters.get(Event::RiderLaunched) > 0);
 }
 
 #[test]

@@ -1,16 +1,23 @@
 //! A budget of bytes, handed out in the order of the attempts' priorities.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 
 use holdfast_interrupt::shielded;
-use holdfast_sharing::{FairQueue, Key, Priority, Shares};
+use holdfast_protocol::Lane;
+use holdfast_sharing::{FairQueue, Key, Priority, Shares, Turn};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 /// A lane or a user that has been idle goes first for this much: a small dashboard's worth.
 const CREDIT_BYTES: u64 = 8 << 20;
+/// Requests that pass others may take the budget to this many times its limit.
+const MOST_LIMITS: u64 = 4;
+
+/// A lane, and a size of query. What was granted for a guaranteed share goes before all those, as `None`.
+type Tier = Option<(Lane, u8)>;
 
 #[derive(Debug)]
 pub struct Gate(Mutex<State>);
@@ -19,8 +26,25 @@ pub struct Gate(Mutex<State>);
 struct State {
     limit: u64,
     taken: u64,
+    /// `None` if the limit is for all tiers together.
+    taken_by: Option<BTreeMap<Tier, u64>>,
     waiting_bytes: u64,
-    waiting: FairQueue<(u64, oneshot::Sender<()>)>,
+    waiting: FairQueue<Waiter>,
+}
+
+#[derive(Debug)]
+struct Waiter {
+    own_tier: Tier,
+    bytes: u64,
+    grant: oneshot::Sender<()>,
+    /// Its permit's, which may be dropped before it hears of the grant.
+    granted_in: Arc<OnceLock<Tier>>,
+}
+
+impl Waiter {
+    fn tier_in(&self, turn: Turn) -> Tier {
+        self.own_tier.filter(|_| !turn.is_guaranteed())
+    }
 }
 
 /// How much of a budget is spoken for.
@@ -34,18 +58,27 @@ pub struct Pressure {
 impl Gate {
     pub fn new(limit: u64, shares: Shares) -> Arc<Self> {
         let waiting = FairQueue::new(shares, CREDIT_BYTES);
-        Arc::new(Self(Mutex::new(State { limit, taken: 0, waiting_bytes: 0, waiting })))
+        Arc::new(Self(Mutex::new(State { limit, taken: 0, taken_by: None, waiting_bytes: 0, waiting })))
+    }
+
+    /// For bytes in flight, which cannot be taken back. A request does not count those of longer lanes and larger
+    /// queries, so that a small query has a window to itself at once, and with it much of the link.
+    pub fn with_overtaking(limit: u64, shares: Shares) -> Arc<Self> {
+        let gate = Self::new(limit, shares);
+        gate.0.lock().taken_by = Some(BTreeMap::new());
+        gate
     }
 
     /// Joins the queue at once, and not at the first poll. More than half of the limit is granted once half is
     /// free, so that one large request can follow another without a gap.
     pub fn acquire(self: &Arc<Self>, priority: Priority, bytes: u64) -> impl Future<Output = Permit> + use<> {
-        let (grant, granted) = oneshot::channel();
+        let ((grant, granted), tier) = (oneshot::channel(), Arc::new(OnceLock::new()));
+        let waiter = Waiter { own_tier: Some((priority.lane, priority.size)), bytes, grant, granted_in: tier.clone() };
         let queued = self.change(|state| {
             state.waiting_bytes += bytes;
-            Some(state.waiting.push(priority, (bytes, grant)))
+            Some(state.waiting.push(priority, waiter))
         });
-        let mut permit = Permit { gate: self.clone(), bytes: bytes.into(), queued };
+        let mut permit = Permit { gate: self.clone(), tier, bytes: bytes.into(), queued };
         async move {
             granted.await.expect("only its permit takes a waiter out of the queue");
             permit.queued = None;
@@ -57,8 +90,8 @@ impl Gate {
     pub fn acquire_spare(self: &Arc<Self>, bytes: u64) -> Option<Permit> {
         let mut state = self.0.lock();
         (state.waiting.is_empty() && state.taken + bytes <= state.limit / 2).then(|| {
-            state.taken += bytes;
-            Permit { gate: self.clone(), bytes: bytes.into(), queued: None }
+            state.take(None, bytes);
+            Permit { gate: self.clone(), tier: Arc::default(), bytes: bytes.into(), queued: None }
         })
     }
 
@@ -76,6 +109,11 @@ impl Gate {
         })
     }
 
+    /// Of those in which a request is waiting.
+    pub fn shortest_lane(&self) -> Option<Lane> {
+        self.0.lock().waiting.shortest_lane()
+    }
+
     pub fn pressure(&self) -> Pressure {
         let state = self.0.lock();
         Pressure { limit_bytes: state.limit, taken_bytes: state.taken, waiting_bytes: state.waiting_bytes }
@@ -86,30 +124,60 @@ impl State {
     /// Nobody overtakes the first, or small requests would starve a large one. So a large one that waits leaves some
     /// room, in which a small one of a better priority starts at once.
     fn admit(&mut self) {
-        while self.waiting.peek().is_some_and(|(bytes, _)| self.taken + (*bytes).min(self.limit / 2) <= self.limit) {
-            let Some((turn, (bytes, grant))) = self.waiting.pop() else { break };
+        while self.waiting.peek().is_some_and(|(turn, waiter)| self.has_room(turn, waiter)) {
+            let Some((turn, waiter)) = self.waiting.pop() else { break };
+            let (tier, Waiter { bytes, grant, granted_in, .. }) = (waiter.tier_in(turn), waiter);
+            granted_in.get_or_init(|| tier);
             self.waiting.charge(turn, bytes);
-            (self.taken, self.waiting_bytes) = (self.taken + bytes, self.waiting_bytes - bytes);
+            self.waiting_bytes -= bytes;
+            self.take(tier, bytes);
             // A waiter that has just gone is about to drop its permit.
             let _ = grant.send(());
         }
+    }
+
+    fn has_room(&self, turn: Turn, waiter: &Waiter) -> bool {
+        let fits = |taken: u64, limit: u64| taken + waiter.bytes.min(self.limit / 2) <= limit;
+        let Some(taken_by) = &self.taken_by else { return fits(self.taken, self.limit) };
+        let own = waiter.tier_in(turn);
+        // One long request for a guaranteed share must not shut out all the short ones until it has ended.
+        let counted = |(tier, &bytes): (&Tier, &u64)| {
+            if tier.is_none() && own.is_some() { bytes.min(self.limit / 2) } else { bytes }
+        };
+        let before = taken_by.range(..=own).map(counted).sum();
+        fits(before, self.limit) && fits(self.taken, self.limit.saturating_mul(MOST_LIMITS))
+    }
+
+    fn take(&mut self, tier: Tier, bytes: u64) {
+        self.taken += bytes;
+        self.taken_by.iter_mut().for_each(|taken_by| *taken_by.entry(tier).or_default() += bytes);
+    }
+
+    fn give_back(&mut self, tier: Tier, bytes: u64) {
+        self.taken -= bytes;
+        self.taken_by.iter_mut().for_each(|taken_by| *taken_by.entry(tier).or_default() -= bytes);
     }
 }
 
 #[derive(Debug)]
 pub struct Permit {
     gate: Arc<Gate>,
+    tier: Arc<OnceLock<Tier>>,
     bytes: AtomicU64,
     /// Until its holder learns that it was granted.
     queued: Option<Key>,
 }
 
 impl Permit {
+    fn tier(&self) -> Tier {
+        self.tier.get().copied().flatten()
+    }
+
     /// Gives back all but this much.
     pub fn shrink_to(&self, bytes: u64) {
         let freed = self.bytes.fetch_min(bytes, Relaxed).saturating_sub(bytes);
         if freed > 0 {
-            self.gate.change(|state| state.taken -= freed);
+            self.gate.change(|state| state.give_back(self.tier(), freed));
         }
     }
 }
@@ -119,7 +187,7 @@ impl Drop for Permit {
         let bytes = *self.bytes.get_mut();
         self.gate.change(|state| match self.queued.and_then(|key| state.waiting.remove(key)) {
             Some(_) => state.waiting_bytes -= bytes,
-            None => state.taken -= bytes,
+            None => state.give_back(self.tier(), bytes),
         });
     }
 }
@@ -149,5 +217,19 @@ mod tests {
         drop((first, second, third));
         assert_eq!(gate.pressure(), Pressure { limit_bytes: 10, ..Pressure::default() });
         assert!(gate.acquire(of_size(9), 1000).now_or_never().is_some());
+    }
+
+    #[test]
+    fn with_overtaking_each_smaller_query_has_a_window_of_its_own_up_to_a_bound() {
+        let gate = Gate::with_overtaking(10, Shares::default());
+        let granted = |size| gate.acquire(of_size(size), 10).now_or_never();
+        let large = granted(9).unwrap();
+        assert!(granted(9).is_none());
+        let smaller = [8, 7, 6].map(|size| granted(size).unwrap());
+        assert!(granted(5).is_none());
+        drop(large);
+        assert!(granted(8).is_none() && granted(5).is_some());
+        drop(smaller);
+        assert_eq!(gate.pressure(), Pressure { limit_bytes: 10, ..Pressure::default() });
     }
 }

@@ -80,6 +80,8 @@ pub struct Job {
     pub pool: Arc<TaskPool>,
     pub shared: Arc<SharedBuilds>,
     pub stash: Arc<Stash>,
+    /// It is in its convoy from the start, however long the attempt waits for its first turn.
+    pub scans: ScanReader,
 }
 
 pub struct Finished {
@@ -207,7 +209,7 @@ impl Runner {
     }
 
     async fn execute(&self, job: Job) -> Result<Finished> {
-        let Job { query, launch, allowance, inputs, pool, shared, stash, ticket } = job;
+        let Job { query, launch, allowance, inputs, pool, shared, stash, ticket, scans } = job;
         // Every panic that SQL is known to cause gets mended, so a test of what one does needs this.
         #[cfg(feature = "sabotage")]
         assert_ne!(query.as_str(), "panic", "asked to");
@@ -218,7 +220,7 @@ impl Runner {
         let store = self.store_for(&ticket);
         let inputs = inputs.into_iter().map(|input| Arc::new(PlanInput(input)) as _).collect();
         let cache_peers = self.peer_cache.cache_peers(launch.context.class, &launch.cache_peers);
-        let scans = Arc::new(self.scans.with_cache_peers(cache_peers).with_stash(stash).with_ticket(ticket));
+        let scans = Arc::new(scans.with_cache_peers(cache_peers).with_stash(stash).with_ticket(ticket));
         let spill_folder = self.spill_folder.clone();
         let mut plan = build_task(&launch, inputs, &TaskEnv { scans, runtime, spill_folder, shared })?;
         let profiler = plan.metrics.profiler().clone();

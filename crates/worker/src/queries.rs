@@ -143,6 +143,7 @@ impl Queries {
         let ticket = Ticket::new(Priority::of_attempt(&launch.context, launch.standing, attempt), launch.standing);
         let job = Job {
             query: id.clone(),
+            scans: runner.scans.in_convoy(launch.task.scan_key),
             launch,
             ticket: ticket.clone(),
             allowance: allowance.clone(),

@@ -207,5 +207,6 @@ pub fn fleet(scheduler: &Scheduler) -> Fleet {
         workers: active.clone().count() as u32,
         slots: active.clone().map(|info| info.slots).sum(),
         slot_memory_bytes: active.map(|info| info.memory_bytes / u64::from(info.slots.max(1))).min().unwrap_or(0),
+        store_is_contended: scheduler.store_is_contended(),
     }
 }

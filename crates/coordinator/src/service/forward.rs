@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use holdfast_protocol::{ErrorCode, NodeId, QueryError};
-use rand::seq::IndexedRandom;
+use rand::seq::SliceRandom;
 
 use super::QueryService;
 use super::submit::{Request, Submitted};
@@ -28,6 +28,7 @@ pub(super) enum Forwarded {
 impl QueryService {
     pub(super) async fn forward(&self, request: &Request) -> Forwarded {
         let Some(peer) = self.choose_peer() else { return Forwarded::No };
+        let _unanswered = self.membership.forwards.begin(peer);
         let call = self.membership.call::<Result<Submitted, QueryError>>(peer, calls::SUBMIT, request);
         let call = async {
             tokio::select! {
@@ -57,7 +58,9 @@ impl QueryService {
         if peers.iter().any(|peer| peer.workers > 0) {
             peers.retain(|peer| peer.workers > 0);
         }
-        peers.choose(&mut rand::rng()).map(|peer| peer.id)
+        // One that has just gone silent answers nothing, and so gets no more long before it is found out.
+        peers.shuffle(&mut rand::rng());
+        peers.iter().map(|peer| peer.id).min_by_key(|peer| self.membership.forwards.count(peer))
     }
 
     pub async fn submit_for_peer(self: &Arc<Self>, request: Request) -> Result<Submitted, QueryError> {

@@ -34,6 +34,7 @@ message!(Task for live::Task {
     splits: Bytes = (bytes = "bytes", tag = "1"),
     reads: Vec<Read> = (message, repeated, tag = "2"),
     affinity: Option<u64> = (fixed64, optional, tag = "3"),
+    scan_key: Option<u64> = (fixed64, optional, tag = "4"),
 });
 
 message!(Read for live::Read {

@@ -111,7 +111,10 @@ fn failed(code: ErrorCode) -> Record {
 fn records_read_as_they_were_written() {
     let reads = vec![Read { producers: 1..2, partitions: 3..4 }];
     let stage = |repeatability, sink| {
-        let tasks = vec![Task { splits: "splits".into(), reads: reads.clone(), affinity: Some(5) }, Task::default()];
+        let tasks = vec![
+            Task { splits: "splits".into(), reads: reads.clone(), affinity: Some(5), scan_key: None },
+            Task::default(),
+        ];
         let (id, label, body, inputs) = (StageId(6), "scan".into(), "body".into(), vec![StageId(7)]);
         Arc::new(Stage { id, label, body, inputs, tasks, scan_bytes: 0, repeatability, sink })
     };

@@ -8,6 +8,7 @@ use holdfast_plan::split::Split;
 use holdfast_protocol::{Read, Task, codec};
 
 use super::Walk;
+use super::cells::{self, Cell};
 use super::fragment::{Partitioning, PortKind};
 use super::key_ranges::RangeTask;
 use super::progress::Materialized;
@@ -19,6 +20,7 @@ struct Share {
     assignment: Assignment,
     reads: Vec<(Port, Read)>,
     affinity: Option<u64>,
+    scan_key: Option<u64>,
 }
 
 impl Share {
@@ -41,7 +43,8 @@ impl<'a> Walk<'a> {
                 None => Read { producers: 0..0, partitions: 0..0 },
             };
             let reads = inputs.iter().map(read).collect();
-            Task { splits: codec::encode(&share.assignment), reads, affinity: share.affinity }
+            let scan_key = share.scan_key.or_else(|| self.scan_key(&share.assignment));
+            Task { splits: codec::encode(&share.assignment), reads, affinity: share.affinity, scan_key }
         };
         let shares = self.shares(partitioning, whole);
         // Workers share what every task reads whole.
@@ -55,6 +58,14 @@ impl<'a> Walk<'a> {
     fn bytes_read(&self, port: Port, splits: &[Split]) -> u64 {
         let PortKind::Scan(index) = self.ports[port] else { unreachable!("port {port} is not a scan") };
         (splits.iter().map(Split::bytes).sum::<u64>() as f64 * f64::from(self.scan(index).share_of_columns)) as u64
+    }
+
+    /// By the largest of the task's scans.
+    fn scan_key(&self, assignment: &Assignment) -> Option<u64> {
+        let scans = assignment.splits.iter().filter(|_| self.sizing.shares_scans());
+        let (port, splits) = scans.max_by_key(|(port, splits)| self.bytes_read(*port, splits))?;
+        let PortKind::Scan(index) = self.ports[*port] else { unreachable!("port {port} is not a scan") };
+        (!splits.is_empty()).then(|| cells::scan_key(self.scan(index), splits))
     }
 
     fn shares(&self, partitioning: &Partitioning, whole: &[Port]) -> Vec<Share> {
@@ -114,13 +125,17 @@ impl<'a> Walk<'a> {
 
     fn assign_splits(&self, port: Port, splits: Range<usize>) -> Vec<Share> {
         let PortKind::Scan(index) = self.ports[port] else { unreachable!("port {port} is not a scan") };
-        let share = |splits: Vec<Split>| {
-            let mut share = Share::default();
+        let share = |splits: Vec<Split>, scan_key| {
+            let mut share = Share { scan_key, ..Share::default() };
             share.assignment.head_starts.extend((!self.thinned.contains(&index)).then_some(port));
             share.add_splits(port, splits);
             share
         };
-        self.cut_splits(index, splits).into_iter().map(share).collect()
+        let is_forecast = self.progress.forecast_tasks.contains_key(&index);
+        match (!is_forecast).then(|| cells::cut(self.scan(index), splits.clone(), self.sizing)).flatten() {
+            Some(cells) => cells.into_iter().map(|Cell { splits, scan_key }| share(splits, Some(scan_key))).collect(),
+            None => self.cut_splits(index, splits).into_iter().map(|splits| share(splits, None)).collect(),
+        }
     }
 
     /// The splits of each task. There is always one.

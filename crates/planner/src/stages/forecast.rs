@@ -11,8 +11,10 @@ use super::Walk;
 impl Walk<'_> {
     /// Once the first step has been taken.
     pub(super) fn forecasts(&mut self) -> Vec<Forecast> {
-        // Beneath a LIMIT, a scan may stop after its first file.
-        if self.graph.nodes.iter().any(|node| matches!(node.kind, Kind::Partial(_, Shrink::Any(_)))) {
+        // Beneath a LIMIT, a scan may stop after its first file. And while queries compete for the store, no link is idle.
+        if self.sizing.shares_scans()
+            || self.graph.nodes.iter().any(|node| matches!(node.kind, Kind::Partial(_, Shrink::Any(_))))
+        {
             return Vec::new();
         }
         let scans: Vec<_> = self.undefined.iter().copied().unique().filter(|scan| self.is_foreseeable(*scan)).collect();

@@ -17,13 +17,24 @@ impl Walk<'_> {
     /// The input of the node, with the rows that are equal in `keys` in one task.
     pub(super) fn group(&mut self, index: NodeIndex, keys: &[usize]) -> Decided<Fragment> {
         let (input, narrowed) = (self.graph.nodes[index].inputs[0], self.narrowed.remove(&index));
-        if let Some(fragment) = self.colocated_group(input, keys)? {
+        if !self.is_better_in_cells(input, keys)
+            && let Some(fragment) = self.colocated_group(input, keys)?
+        {
             return Ok(fragment);
         }
         match narrowed.filter(|_| !self.progress.all_for(input).any(|materialized| materialized.is_hashed_by(keys))) {
             Some(narrowed) => self.shuffle_narrowly(input, keys, &narrowed),
             None => self.shuffle(input, keys, keys),
         }
+    }
+
+    /// Key ranges differ from query to query, so their scans cannot be shared. That is worth more than to spare the
+    /// shuffle of a few groups, such as days.
+    fn is_better_in_cells(&self, index: NodeIndex, keys: &[usize]) -> bool {
+        let groups = || keys.iter().try_fold(1_u64, |groups, key| groups.checked_mul(self.most_values(index, *key)?));
+        self.sizing.shares_scans()
+            && matches!(self.graph.nodes[index].kind, Kind::Partial(_, Shrink::Groups))
+            && groups().is_some_and(|groups| self.sizing.is_small(self.bytes(index, groups as f64)))
     }
 
     /// If a shuffle is needed to bring equal `keys` together, it is by `hashed`, which are some of them.

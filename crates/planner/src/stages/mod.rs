@@ -9,6 +9,7 @@
 
 mod analysis;
 mod assignment;
+mod cells;
 mod colocated;
 mod exchange;
 mod forecast;

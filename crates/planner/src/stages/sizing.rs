@@ -23,6 +23,9 @@ const FREE_WIDTH: u64 = 32;
 /// A scan with enough data gives each slot this many tasks, so that a fast worker can take more than a slow one.
 const SCAN_ROUNDS: u64 = 4;
 
+/// A scan has at most this many cells for each slot.
+const CELLS_PER_SLOT: u64 = 16;
+
 #[derive(Clone, Copy, Debug)]
 pub struct Sizing {
     split_bytes: u64,
@@ -33,6 +36,7 @@ pub struct Sizing {
     slots: u64,
     workers: u64,
     scan_rounds: u64,
+    shares_scans: bool,
 }
 
 impl Sizing {
@@ -48,6 +52,7 @@ impl Sizing {
             slots: u64::from(if fleet.slots == 0 { ASSUMED_SLOTS } else { fleet.slots }),
             workers: fleet.workers.max(1).into(),
             scan_rounds: SCAN_ROUNDS,
+            shares_scans: fleet.store_is_contended,
         }
     }
 
@@ -55,7 +60,7 @@ impl Sizing {
     /// is all that is left where no table comes over a link.
     pub fn for_tables_of(self, graph: &Graph) -> Self {
         let is_remote = |node: &Node| matches!(&node.kind, Kind::Scan(scan) if scan.is_remote());
-        if graph.nodes.iter().any(is_remote) { self } else { Self { scan_rounds: 0, ..self } }
+        if graph.nodes.iter().any(is_remote) { self } else { Self { scan_rounds: 0, shares_scans: false, ..self } }
     }
 
     pub fn slots(self) -> f64 {
@@ -97,6 +102,23 @@ impl Sizing {
         let rounds = (stored_bytes / self.slots / (self.split_bytes / 8).max(1)).min(self.scan_rounds);
         self.tasks(stored_bytes, self.single_task_bytes / 2, self.split_bytes)
             .max((rounds * self.slots).min(extents / 2))
+    }
+
+    pub fn shares_scans(self) -> bool {
+        self.shares_scans
+    }
+
+    /// The stored sizes that a cell may have, best first. Queries that read the same columns get the same list.
+    pub fn cell_sizes(self, share_of_columns: f32) -> impl Iterator<Item = u64> {
+        let least = ((self.single_task_bytes / 2) as f64 / f64::from(share_of_columns)) as u64;
+        let least = least.min(self.split_bytes / 2).max(1).next_power_of_two();
+        std::iter::successors(Some(least), |bytes| bytes.checked_mul(2))
+            .take_while(move |bytes| *bytes <= self.split_bytes)
+    }
+
+    /// Small files would leave the cells nearly empty.
+    pub fn cells_will_do(self, cells: u64, cell_bytes: u64, stored_bytes: u64) -> bool {
+        (1..=CELLS_PER_SLOT * self.slots).contains(&cells) && stored_bytes / cells >= cell_bytes / 8
     }
 
     /// Guesses at what a task holds leave out what shrinks it, so it may seem to hold more than a partition.
@@ -203,7 +225,7 @@ mod tests {
 
     #[test]
     fn on_a_large_fleet_a_small_query_stays_narrow_and_a_huge_one_has_short_tasks() {
-        let fleet = Fleet { workers: 2500, slots: 10_000, slot_memory_bytes: 4 << 30 };
+        let fleet = Fleet { workers: 2500, slots: 10_000, slot_memory_bytes: 4 << 30, ..Fleet::default() };
         let sizing = Sizing::new(&PlannerSettings::default(), fleet);
         assert_eq!([30 << 20, 20_000_000_000_000].map(|bytes| sizing.scan_tasks(bytes, bytes >> 20)), [7, 80_000]);
         assert_eq!(
@@ -218,7 +240,7 @@ mod tests {
     #[test]
     fn a_broadcast_that_pays_on_a_few_workers_still_does_as_fleet_and_data_grow_together() {
         for workers in [4, 8, 16, 32] {
-            let fleet = Fleet { workers, slots: 2 * workers, slot_memory_bytes: 1 << 30 };
+            let fleet = Fleet { workers, slots: 2 * workers, slot_memory_bytes: 1 << 30, ..Fleet::default() };
             let size =
                 |rows: u32, width| Size { rows: (rows * workers).into(), bytes: u64::from(rows * workers) * width };
             assert!(Sizing::new(&PlannerSettings::default(), fleet).broadcasts(size(30_000, 8), size(150_000, 24)));
@@ -227,7 +249,7 @@ mod tests {
 
     #[test]
     fn a_large_fleet_does_not_cut_a_shuffle_into_crumbs() {
-        let fleet = Fleet { workers: 2500, slots: 10_000, slot_memory_bytes: 4 << 30 };
+        let fleet = Fleet { workers: 2500, slots: 10_000, slot_memory_bytes: 4 << 30, ..Fleet::default() };
         let sizing = Sizing::new(&PlannerSettings::default(), fleet);
         for bytes in [100 << 20, 1 << 30, 50 << 30] {
             assert!(bytes / sizing.read_tasks(bytes).pow(2) >= 32 << 10, "{bytes}");

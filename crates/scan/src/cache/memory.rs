@@ -12,6 +12,7 @@ use moka::sync::Cache;
 use crate::cache::disk::DiskCache;
 use crate::cache::peer::{CachePeers, ColumnRequest, read_from_peers};
 use crate::cache::stash::Stash;
+use crate::fetch::convoys::Member;
 use crate::fetch::flights::{Flights, Subscription};
 use crate::fetch::{Fetcher, Requester};
 use crate::parquet::block::Block;
@@ -58,7 +59,8 @@ pub struct ColumnCache {
     partial_reads: Cache<Key, u32>,
     /// The query's own.
     stash: Arc<Stash>,
-    /// These two are the attempt's own.
+    /// These three are the attempt's own.
+    convoy: Option<Arc<Member>>,
     cache_peers: CachePeers,
     ticket: Ticket,
 }
@@ -83,6 +85,7 @@ impl ColumnCache {
             flights,
             partial_reads: Cache::new(REMEMBERED_PARTIAL_READS),
             stash,
+            convoy: None,
             cache_peers,
             ticket,
         }
@@ -102,6 +105,14 @@ impl ColumnCache {
 
     pub fn stash(&self) -> &Stash {
         &self.stash
+    }
+
+    pub fn in_convoy(&self, member: Member) -> Self {
+        Self { convoy: Some(Arc::new(member)), ..self.clone() }
+    }
+
+    pub fn convoy(&self) -> Option<&Member> {
+        self.convoy.as_deref()
     }
 
     pub fn ticket(&self) -> &Ticket {
@@ -143,7 +154,8 @@ impl ColumnCache {
     /// For columns that are not in memory. Nothing is fetched until a subscription is awaited.
     pub fn subscribe(&self, footer: &Arc<Footer>, row_group: RowGroup, fields: &[usize]) -> Vec<Subscription> {
         let keys: Vec<Key> = fields.iter().map(|&field| (footer.fingerprint, row_group.index, field)).collect();
-        self.flights.subscribe(self.requester(), &keys, |keys, requester| {
+        let bytes_of = |key: &Key| footer.chunks(&row_group, key.2).iter().map(|chunk| chunk.byte_range().1).sum();
+        self.flights.subscribe(self.requester(), &keys, bytes_of, |keys, requester| {
             let (cache, footer, fields) = (self.clone(), footer.clone(), Vec::from_iter(keys.iter().map(|key| key.2)));
             async move { cache.fetch(&requester, &footer, &row_group, &fields).await }.boxed()
         })

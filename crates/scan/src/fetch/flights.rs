@@ -11,6 +11,10 @@ use parking_lot::Mutex;
 use super::Requester;
 use crate::parquet::chunks::{Chunks, Key};
 
+/// A flight arrives whole, on the account of its most urgent subscriber. So a small query stays out of a large one's
+/// flight that is more than this many times what it wants of it.
+const MOST_TIMES_WANTED: u64 = 2;
+
 type Table = Mutex<HashMap<Key, (Weak<Flight>, usize)>>;
 
 #[derive(Debug, Default)]
@@ -20,6 +24,7 @@ pub struct Flights(Arc<Table>);
 struct Flight {
     table: Arc<Table>,
     keys: Vec<Key>,
+    bytes: u64,
     requester: Requester,
     columns: Shared<BoxFuture<'static, Result<Arc<[Chunks]>>>>,
 }
@@ -34,6 +39,7 @@ impl Flights {
         &self,
         requester: Requester,
         keys: &[Key],
+        bytes_of: impl Fn(&Key) -> u64,
         fetch: impl FnOnce(Vec<Key>, Requester) -> BoxFuture<'static, Result<Vec<Chunks>>>,
     ) -> Vec<Subscription> {
         let ticket = requester.sponsor.borrow().clone();
@@ -41,12 +47,19 @@ impl Flights {
         let find = |key| table.get(key).and_then(|(flight, place)| Some(Subscription(flight.upgrade()?, *place)));
         // It outlives the lock: dropping the last subscription to a flight takes the lock too.
         let found: Vec<_> = keys.iter().map(find).collect();
-        let is_sound = |subscription: &&Subscription| !matches!(subscription.0.columns.peek(), Some(Err(_)));
-        let joined: Vec<_> = found.iter().map(|subscription| subscription.as_ref().filter(is_sound).cloned()).collect();
+        let will_do = |Subscription(flight, _): &&Subscription| match flight.columns.peek() {
+            Some(outcome) => outcome.is_ok(),
+            None => {
+                let wanted: u64 = keys.iter().filter(|key| flight.keys.contains(key)).map(&bytes_of).sum();
+                flight.bytes <= wanted * MOST_TIMES_WANTED || !flight.requester.gives_way_to(&ticket)
+            }
+        };
+        let joined: Vec<_> = found.iter().map(|subscription| subscription.as_ref().filter(will_do).cloned()).collect();
         let new: Vec<Key> = keys.iter().zip(&joined).filter(|(_, it)| it.is_none()).map(|(key, _)| *key).collect();
         let flight = (!new.is_empty()).then(|| {
             let columns = fetch(new.clone(), requester.clone()).map(|fetched| fetched.map(Arc::from)).boxed().shared();
-            let flight = Arc::new(Flight { table: self.0.clone(), keys: new, requester, columns });
+            let bytes = new.iter().map(&bytes_of).sum();
+            let flight = Arc::new(Flight { table: self.0.clone(), keys: new, bytes, requester, columns });
             table.extend(flight.keys.iter().zip(0..).map(|(key, place)| (*key, (Arc::downgrade(&flight), place))));
             flight
         });
@@ -60,6 +73,12 @@ impl Flights {
 impl Subscription {
     pub async fn chunks(&self) -> Result<Chunks> {
         Ok(self.0.columns.clone().await?[self.1].clone())
+    }
+}
+
+impl PartialEq for Subscription {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0) && self.1 == other.1
     }
 }
 
@@ -90,14 +109,19 @@ mod tests {
         let fetcher = Arc::new(Fetcher::new(footers, Default::default()));
         let subscription = |fields: &[usize]| {
             let keys: Vec<Key> = fields.iter().map(|&field| (1, 0, field)).collect();
-            flights.subscribe(Requester::new(fetcher.clone(), Default::default()), &keys, |keys, _| {
-                fetched.lock().extend(keys.iter().map(|key| key.2));
-                let column = |key: &Key| match key.2 {
-                    9 => Err(internal("the store is down")),
-                    field => Ok(Chunks::cut(vec![0; field].into(), &[(4, field)]).unwrap()),
-                };
-                std::future::ready(keys.iter().map(column).collect()).boxed()
-            })
+            flights.subscribe(
+                Requester::new(fetcher.clone(), Default::default()),
+                &keys,
+                |_| 1,
+                |keys, _| {
+                    fetched.lock().extend(keys.iter().map(|key| key.2));
+                    let column = |key: &Key| match key.2 {
+                        9 => Err(internal("the store is down")),
+                        field => Ok(Chunks::cut(vec![0; field].into(), &[(4, field)]).unwrap()),
+                    };
+                    std::future::ready(keys.iter().map(column).collect()).boxed()
+                },
+            )
         };
         let (first, second) = (subscription(&[1, 2]), subscription(&[3, 2, 4]));
         drop(first);

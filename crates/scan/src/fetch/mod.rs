@@ -1,6 +1,7 @@
 //! Fetching from the store is the worker's job, and not each task's: all its requests wait in one queue, in the order of
 //! their attempts' priorities, for room in one window of bytes in flight.
 
+pub mod convoys;
 pub mod flights;
 mod requests;
 mod window;
@@ -62,8 +63,11 @@ impl Requester {
         Ok(Request::assemble(requests))
     }
 
+    fn gives_way_to(&self, ticket: &Ticket) -> bool {
+        urgency(ticket) < urgency(&self.sponsor.borrow())
+    }
+
     fn share_with(&self, ticket: &Ticket) {
-        let urgency = |ticket: &Ticket| (ticket.priority().lane, ticket.priority().rank());
         self.sponsor.send_if_modified(|present| {
             let is_better = urgency(ticket) < urgency(present);
             if is_better {
@@ -74,10 +78,15 @@ impl Requester {
     }
 }
 
+/// Lower is more urgent.
+fn urgency(ticket: &Ticket) -> impl Ord + use<> {
+    (ticket.priority().lane, ticket.priority().rank())
+}
+
 impl Fetcher {
     pub fn new(footers: Footers, shares: Shares) -> Self {
         let window = Mutex::new(Window::new(Instant::now()));
-        Self { footers, in_flight: Gate::new(window::FIRST_BYTES, shares), window }
+        Self { footers, in_flight: Gate::with_overtaking(window::FIRST_BYTES, shares), window }
     }
 
     pub fn pressure(&self) -> Pressure {
@@ -96,7 +105,7 @@ impl Fetcher {
             left.store(before.saturating_sub(arrived), Relaxed);
             ticket.add_store_bytes(arrived);
             room.shrink_to(before.saturating_sub(arrived));
-            let first = (before == length).then(|| sent.elapsed());
+            let first = (before == length).then(|| (sent.elapsed(), length));
             self.note_arrival(arrived + first.map_or(0, |_| LEAST_REQUEST_BYTES.saturating_sub(length)), first);
         };
         let is_busy = || length > CHEAP_REQUEST_BYTES && self.pressure().waiting_bytes > 0;
@@ -122,10 +131,11 @@ impl Fetcher {
         }
     }
 
-    fn note_arrival(&self, bytes: u64, first_after: Option<Duration>) {
+    /// With a response's first bytes: how long they took, and its whole length.
+    fn note_arrival(&self, bytes: u64, first: Option<(Duration, u64)>) {
         let mut window = self.window.lock();
-        first_after.into_iter().for_each(|waited| window.note_first_byte(waited));
-        if let Some(size) = window.note_arrival(Instant::now(), bytes, || self.pressure().waiting_bytes > 0) {
+        first.into_iter().for_each(|(waited, length)| window.note_first_byte(waited, length));
+        if let Some(size) = window.note_arrival(Instant::now(), bytes, || self.in_flight.shortest_lane()) {
             self.in_flight.set_limit(size);
         }
     }

@@ -128,8 +128,11 @@ impl Wanted {
         }
         let subscriptions = self.cache.subscribe(&self.file.footer, self.row_group, &fields);
         let fetched = try_join_all(subscriptions.iter().map(Subscription::chunks)).await?;
-        for ((column, field), chunks) in missing.into_iter().zip(fields).zip(fetched) {
+        for (((column, field), chunks), subscription) in
+            missing.into_iter().zip(fields).zip(fetched).zip(&subscriptions)
+        {
             self.cache.stash().offer((self.file.footer.fingerprint, self.row_group.index, field), &chunks);
+            self.cache.convoy().inspect(|convoy| convoy.keep(subscription, self.stored_bytes(column)));
             self.fetched_bytes += self.stored_bytes(column);
             self.held[column] = Some(Held::Whole(Contents::Encoded(chunks)));
         }

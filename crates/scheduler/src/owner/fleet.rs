@@ -14,7 +14,7 @@ use super::placement::{Occupancy, Placement};
 use super::{Action, NodeState, Settings, WorkerView};
 use crate::Time;
 use crate::budget::Shares;
-use crate::policy::endangered;
+use crate::policy::{RIDERS_PER_SLOT, endangered};
 use crate::session::{Received, Session};
 
 /// How long a worker that has gone is remembered, so that it is known for a zombie if it comes back.
@@ -209,6 +209,10 @@ impl Fleet {
         }
     }
 
+    pub fn set_lagging(&mut self, id: NodeId, lagging: bool) {
+        self.update(id, |member| member.occupancy.lagging = lagging);
+    }
+
     pub fn attempt_started(&mut self, id: NodeId, lane: Lane) {
         self.attempts[lane as usize] += 1;
         self.update(id, |member| member.occupancy.mine[lane as usize] += 1);
@@ -217,6 +221,18 @@ impl Fleet {
     pub fn attempt_ended(&mut self, id: NodeId, lane: Lane) {
         self.attempts[lane as usize] -= 1;
         self.update(id, |member| member.occupancy.mine[lane as usize] -= 1);
+    }
+
+    pub fn rider_started(&mut self, id: NodeId) {
+        self.members.entry(id).and_modify(|member| member.occupancy.riders += 1);
+    }
+
+    pub fn rider_ended(&mut self, id: NodeId) {
+        self.members.entry(id).and_modify(|member| member.occupancy.riders -= 1);
+    }
+
+    pub fn takes_riders(&self, id: NodeId) -> bool {
+        self.members.get(&id).is_some_and(|it| it.occupancy.riders < self.placement.slots_of(id) * RIDERS_PER_SLOT)
     }
 
     pub fn attempts_in(&self, lane: Lane) -> usize {
@@ -325,11 +341,15 @@ impl Fleet {
         })
     }
 
-    /// `attempts` are those that the queries have on each worker, by lane.
-    pub fn check_invariants(&self, attempts: &BTreeMap<NodeId, [u32; 3]>) {
+    /// `attempts` are those that the queries have on each worker: by lane, and the riders.
+    pub fn check_invariants(&self, attempts: &BTreeMap<NodeId, ([u32; 3], u32)>) {
         for (id, member) in &self.members {
             let counted = attempts.get(id).copied().unwrap_or_default();
-            assert_eq!(member.occupancy.mine, counted, "the attempts on {id} are miscounted");
+            assert_eq!(
+                (member.occupancy.mine, member.occupancy.riders),
+                counted,
+                "the attempts on {id} are miscounted"
+            );
             let is_active = self.state(member) == NodeState::Active;
             assert_eq!(self.placement.slots_of(*id) > 0, is_active, "placement is wrong about {id}");
         }

@@ -5,10 +5,12 @@
 
 mod action;
 mod admission;
+mod convoys;
 mod dispatch;
 mod fleet;
 mod history;
 mod intake;
+mod laggards;
 mod losses;
 mod placement;
 mod pressure;
@@ -29,11 +31,13 @@ use holdfast_protocol::{
 
 pub use self::action::{Action, AppendOutcome, CommitOutcome, NodeState, QueryView, WorkerView};
 use self::admission::{Accounts, Admission};
+use self::convoys::Convoys;
 use self::dispatch::RunQueue;
 use self::fleet::Fleet;
 use self::history::History;
 pub use self::history::Shape;
 pub use self::intake::Refusal;
+use self::laggards::Laggards;
 use self::losses::Losses;
 use self::pressure::Pressure;
 use self::query::{Query, Standing};
@@ -47,6 +51,8 @@ use crate::{Counters, Event, Sabotage, Time};
 /// A gap between two events that only a pause of this process explains, given that ticks come every 50 ms.
 const OWN_PAUSE: Duration = Duration::from_millis(700);
 const REVIEW_EVERY: Duration = Duration::from_secs(1);
+/// With fewer, a new query is unlikely to find another that wants the same bytes.
+const CROWD_OF_QUERIES: usize = 3;
 
 /// What all of a coordinator's queries work with.
 #[derive(Debug)]
@@ -61,8 +67,10 @@ struct Shared {
     settings: Settings,
     fleet: Fleet,
     store_rate: StoreRate,
+    convoys: Convoys,
     history: History,
     triage: Triage,
+    laggards: Laggards,
     pressure: Pressure,
     losses: Losses,
     rebuilds: Pacer,
@@ -73,6 +81,10 @@ struct Shared {
 impl Shared {
     fn act(&mut self, action: Action) {
         self.fleet.outbox.push(action);
+    }
+
+    fn avoid_for_a_while(&mut self, worker: NodeId) {
+        self.laggards.avoid(self.now, worker, &mut self.fleet, &mut self.counters);
     }
 }
 
@@ -103,8 +115,10 @@ impl Scheduler {
             leaving: false,
             fleet: Fleet::new(me),
             store_rate: StoreRate::default(),
+            convoys: Convoys::default(),
             history: History::default(),
             triage: Triage::new(),
+            laggards: Laggards::default(),
             pressure: Pressure::default(),
             losses: Losses::new(now),
             rebuilds: Pacer::default(),
@@ -261,6 +275,7 @@ impl Scheduler {
         }
         self.admit_waiting();
         Lane::ALL.into_iter().for_each(|lane| self.dispatch(lane));
+        self.launch_riders();
         std::mem::take(&mut self.shared.fleet.outbox)
     }
 
@@ -310,6 +325,11 @@ impl Scheduler {
         self.shared.fleet.store_use()
     }
 
+    /// Whether a query that is planned now should be cut so that it can share its scans with others.
+    pub fn store_is_contended(&self) -> bool {
+        self.queries.len() >= CROWD_OF_QUERIES && self.shared.store_rate.was_limit_lately()
+    }
+
     pub fn counters(&self) -> &Counters {
         &self.shared.counters
     }
@@ -317,11 +337,14 @@ impl Scheduler {
     /// Panics if the scheduler's records contradict each other. It takes a pass over every task, so it is for the
     /// simulator; what is cheap to check is asserted wherever it changes.
     pub fn check_invariants(&self) {
-        let mut attempts = BTreeMap::<NodeId, [u32; 3]>::new();
+        let mut attempts = BTreeMap::<NodeId, ([u32; 3], u32)>::new();
         for query in self.queries.values() {
             query.check_invariants(&self.shared);
             let lane = query.lane() as usize;
-            query.workers_of_attempts().for_each(|worker| attempts.entry(worker).or_default()[lane] += 1);
+            for (worker, rides) in query.riding() {
+                let (by_lane, riders) = attempts.entry(worker).or_default();
+                *if rides { riders } else { &mut by_lane[lane] } += 1;
+            }
         }
         self.shared.fleet.check_invariants(&attempts);
         let admitted_or_waiting: usize = self.admissions.iter().map(|it| it.running() + it.waiting()).sum();
@@ -357,6 +380,7 @@ impl Scheduler {
     fn remove(&mut self, id: &QueryId) -> Option<Query> {
         let query = self.queries.remove(id)?;
         self.run_queue.set(id, None);
+        self.shared.convoys.forget(id);
         self.admissions[query.context().class as usize].remove(id, query.context(), &mut self.accounts);
         Some(query)
     }

@@ -25,14 +25,18 @@ const COLD_LOAD: u32 = FULL_LOAD - 1;
 pub(super) struct Occupancy {
     /// This coordinator's attempts, by lane.
     pub mine: [u32; 3],
+    /// Its riders besides. They need nothing of the store, which is what is short when there are any.
+    pub riders: u32,
     pub reported: Load,
     /// Its pool is drying up, or it has had an early warning.
     pub at_risk: bool,
+    /// It has lately been slow to answer, and is passed over like one whose caches are cold.
+    pub lagging: bool,
 }
 
 impl Occupancy {
     pub fn total(&self) -> u32 {
-        self.mine.iter().chain(&self.reported.others).sum()
+        self.mine.iter().chain(&self.reported.others).sum::<u32>() + self.riders
     }
 }
 
@@ -92,8 +96,8 @@ impl Placement {
     pub fn set(&mut self, info: &WorkerInfo, occupancy: Occupancy) {
         let (id, slots, zone) = (info.id, info.slots.max(1), self.zone_named(&info.zone));
         let attempts = std::array::from_fn(|lane| occupancy.mine[lane] + occupancy.reported.others[lane]);
-        let candidate =
-            Candidate { zone, slots, attempts, warming: occupancy.reported.warming, at_risk: occupancy.at_risk };
+        let warming = occupancy.reported.warming || occupancy.lagging;
+        let candidate = Candidate { zone, slots, attempts, warming, at_risk: occupancy.at_risk };
         match self.candidates.insert(id, candidate) {
             Some(before) if before == candidate => return,
             Some(before) => self.unlist(id, before),

@@ -141,12 +141,19 @@ impl Scheduler {
     }
 
     pub(super) fn check_liveness(&mut self) {
-        for (worker, silence) in self.shared.fleet.silent(self.shared.now, self.shared.settings.suspect_after) {
+        self.shared.laggards.handle_tick(self.shared.now, &mut self.shared.fleet);
+        let suspect_after = self.shared.settings.suspect_after;
+        for (worker, silence) in self.shared.fleet.silent(self.shared.now, self.shared.settings.overdue_after()) {
             if silence >= self.shared.settings.dead_after {
                 self.shared.losses.note_loss();
                 self.bury(worker, Churn::Dead);
-            } else {
+            } else if silence >= suspect_after {
                 self.suspect(worker);
+            } else if !self.shared.fleet.is_suspect(worker) {
+                self.shared.avoid_for_a_while(worker);
+                for id in self.queries_on(worker) {
+                    self.with_query(&id, |query, _| query.handle_overdue(worker));
+                }
             }
         }
     }

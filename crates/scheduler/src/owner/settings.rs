@@ -33,6 +33,13 @@ pub struct Settings {
     pub sabotage: Option<Sabotage>,
 }
 
+impl Settings {
+    /// Silence after which a worker has missed a heartbeat, and dashboards wait for it no longer.
+    pub(super) fn overdue_after(&self) -> Duration {
+        (self.suspect_after * 5 / 12).max(self.heartbeat * 3 / 2).min(self.suspect_after)
+    }
+}
+
 impl Default for Settings {
     fn default() -> Self {
         Self {

@@ -22,6 +22,9 @@ pub(super) struct Job {
     pub breadth: u32,
     pub expected_ms: Option<u32>,
     pub spilling: bool,
+    pub scan_key: Option<u64>,
+    /// It started without a place, beside an attempt that reads the same bytes.
+    pub rides: bool,
     pub arrived: Time,
     /// `None` while it is queued.
     pub started: Option<Time>,
@@ -34,6 +37,10 @@ pub(super) struct Job {
 impl Job {
     pub fn is_active(&self) -> bool {
         self.started.is_some() && !self.blocked
+    }
+
+    pub fn has_place(&self) -> bool {
+        self.is_active() && !self.rides
     }
 
     pub fn queued_us(&self, now: Time) -> u64 {

@@ -5,9 +5,11 @@
 //! attempt is kept out of its user's part only by attempts that would go before it. So a small query starts at once,
 //! beside large ones that will simply be served less.
 //!
+//! An attempt that reads the same bytes as one that has started needs no place. It starts at once, as a *rider*.
+//!
 //! An attempt that waits for a lost input or for its reader has no place, so it can never keep out what it waits for.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use holdfast_protocol::{AttemptId, Class, Lane, Launch, QueryId};
 use holdfast_sharing::{OLDEST_PARTS, Priority, User};
@@ -15,7 +17,7 @@ use holdfast_sharing::{OLDEST_PARTS, Priority, User};
 use super::local_query::Job;
 use super::{Action, Worker};
 use crate::Event;
-use crate::policy::{WAITING_TASKS_PER_SLOT, window_per_slot};
+use crate::policy::{RIDERS_PER_SLOT, WAITING_TASKS_PER_SLOT, window_per_slot};
 
 /// Each coordinator sends a few windows at most, so this is reached only if there are very many of them.
 const QUEUED_PER_SLOT: usize = 128;
@@ -97,15 +99,48 @@ impl Worker {
         if self.queue.len() > 0 {
             self.evict();
         }
+        self.start_riders();
         for lane in Lane::ALL {
             while let Some(next) = self.next_to_start(lane) {
-                let queue = &mut self.queue.lanes[lane as usize];
-                let Some(((.., query, id), (_, launch))) = queue.remove_entry(&next) else { break };
-                let job = self.queries.get_mut(&query).and_then(|local| local.jobs.get_mut(&id));
-                job.expect("a queued attempt has a job").started = Some(self.now);
-                self.actions.push(Action::Start { query, launch });
+                if self.start(lane, &next).scan_key.is_some() {
+                    self.start_riders();
+                }
             }
         }
+    }
+
+    fn start(&mut self, lane: Lane, next: &Order) -> &mut Job {
+        let ((.., query, id), (_, launch)) = self.queue.lanes[lane as usize].remove_entry(next).expect("it is queued");
+        self.actions.push(Action::Start { query: query.clone(), launch });
+        let job = self.queries.get_mut(&query).and_then(|local| local.jobs.get_mut(&id));
+        let job = job.expect("a queued attempt has a job");
+        job.started = Some(self.now);
+        job
+    }
+
+    fn start_riders(&mut self) {
+        let started = || self.queries.values().flat_map(|local| local.jobs.values()).filter(|it| it.started.is_some());
+        if self.queue.len() == 0 || self.memory_is_short || started().any(|job| job.spilling) {
+            return;
+        }
+        let keys: BTreeSet<u64> = started().filter(|job| !job.blocked).filter_map(|job| job.scan_key).collect();
+        let room =
+            ((RIDERS_PER_SLOT * self.info.slots) as usize).saturating_sub(started().filter(|it| it.rides).count());
+        let may_ride = |query: &QueryId, launch: &Launch| {
+            launch.task.scan_key.is_some_and(|key| keys.contains(&key))
+                && launch.spill_level == 0
+                && !self.is_held_back(query, launch)
+        };
+        let queued =
+            Lane::ALL.into_iter().flat_map(|lane| self.queue.lanes[lane as usize].iter().map(move |it| (lane, it)));
+        let riders = queued.filter(|(_, ((.., query, _), (_, launch)))| may_ride(query, launch)).take(room);
+        for (lane, next) in Vec::from_iter(riders.map(|(lane, (next, _))| (lane, next.clone()))) {
+            self.start(lane, &next).rides = true;
+        }
+    }
+
+    fn is_held_back(&self, query: &QueryId, launch: &Launch) -> bool {
+        launch.context.class == Class::Adhoc && self.saver.holds_back(query)
     }
 
     fn next_to_start(&self, lane: Lane) -> Option<Order> {
@@ -119,15 +154,14 @@ impl Worker {
             let is_tight = self.memory_is_short || holders.any_spills || launch.spill_level > 0;
             let window = if is_tight { slots } else { slots * window_per_slot(lane) };
             let per_slot = if launch.waits_for_store && !is_tight { WAITING_TASKS_PER_SLOT } else { 1 };
-            let active = || self.queries[query].jobs.values().filter(|job| job.is_active()).count();
+            let active = || self.queries[query].jobs.values().filter(|job| job.has_place()).count();
             if launch.rebuild {
                 // One more than there is room for, in case the readers have yet to notice that they are blocked.
                 return active() <= slots;
             }
             let has_place = holders.count < window
                 || (holders.count < MOST_WINDOWS * window && holders.is_entitled(priority, window));
-            let is_held_back = launch.context.class == Class::Adhoc && self.saver.holds_back(query);
-            has_place && !is_held_back && active() < slots * per_slot as usize
+            has_place && !self.is_held_back(query, launch) && active() < slots * per_slot as usize
         };
         let able = queue.iter().filter(|((.., query, _), (priority, launch))| may_start(query, *priority, launch));
         able.min_by_key(|(_, (priority, _))| holders.of(priority.user).len()).map(|(next, _)| next.clone())
@@ -156,7 +190,7 @@ impl Worker {
 
     fn active_jobs(&self, lane: Lane) -> impl Iterator<Item = (&QueryId, AttemptId, &Job)> {
         let all = self.queries.iter().flat_map(|(query, it)| it.jobs.iter().map(move |(&id, job)| (query, id, job)));
-        all.filter(move |(.., job)| job.is_active() && job.priority.lane == lane)
+        all.filter(move |(.., job)| job.has_place() && job.priority.lane == lane)
     }
 
     fn holders(&self, lane: Lane) -> Holders {

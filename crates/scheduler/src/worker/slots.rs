@@ -38,6 +38,8 @@ impl Worker {
             breadth: launch.breadth,
             expected_ms: launch.expected_ms,
             spilling: launch.spill_level > 0,
+            scan_key: launch.task.scan_key,
+            rides: false,
             arrived: self.now,
             started: None,
             blocked: false,

@@ -12,6 +12,7 @@ pub(crate) mod progress;
 pub(crate) mod rebuilds;
 pub(crate) mod rework;
 pub(crate) mod slots;
+pub(crate) mod starvation;
 pub(crate) mod writes;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -28,6 +29,7 @@ pub enum Promise {
     BoundedRework,
     SafeDeletion,
     SlotsComeFree,
+    NoStarvation,
     NoPanics,
 }
 

@@ -3,6 +3,7 @@
 
 mod coinciding;
 mod commits;
+mod crowded;
 mod queries;
 mod scattered;
 mod sick;
@@ -38,6 +39,8 @@ pub enum Mix {
     Coinciding,
     /// Workers that are half alive, and tasks that crash workers.
     Sick,
+    /// More queries than the store or the cores can serve, many of which read the same bytes.
+    Crowded,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -127,6 +130,9 @@ fn settings(
     if mix == Mix::Coinciding {
         coinciding::adjust(&mut settings, random);
     }
+    if mix == Mix::Crowded {
+        crowded::adjust(&mut settings, random);
+    }
     settings
 }
 
@@ -140,6 +146,7 @@ fn play(world: &mut World, random: &mut Random, mix: Mix) -> Result<(), Violatio
             (scattered::plan(world, random, span), Duration::ZERO)
         }
         Mix::Sick => (sick::plan(world, random, span), Duration::ZERO),
+        Mix::Crowded => crowded::plan(world, random, span),
         Mix::Coinciding => {
             let work = coinciding::submit(world, random, span);
             coinciding::plan(world, random, span);

@@ -55,6 +55,7 @@ fn work(random: &mut Random, is_leaf: bool) -> Work {
         cpu_us: random.magnitude(1e4..1.5e6) as u64,
         spread: random.one_of([0.1, 0.7]),
         scan_bytes: if random.chance(if is_leaf { 0.9 } else { 0.2 }) { 1 << 20 } else { 0 },
+        shares_scan: false,
         output_bytes: random.magnitude(1e2..1e7) as u64,
         flaw: random.chance(0.005).then_some(Flaw::DividesByZero),
         salt: 0,

@@ -55,6 +55,8 @@ pub struct Work {
     /// How much tasks differ: the standard deviation of the logarithm of their time.
     pub spread: f64,
     pub scan_bytes: u64,
+    /// Tasks with the same number and as many `scan_bytes` read the same ones, whatever their query.
+    pub shares_scan: bool,
     pub output_bytes: u64,
     pub flaw: Option<Flaw>,
     /// Stands for the planner's choices. It differs each time that the stage is planned, and changes the answer.
@@ -128,6 +130,7 @@ impl Shape {
             splits: if scans { Bytes::from_static(SPLITS) } else { Bytes::new() },
             reads: shape.inputs.iter().map(|&input| self.read(input, task, shape.tasks, random)).collect(),
             affinity: scans.then(|| self.affinity(index, task)),
+            scan_key: (scans && shape.work.shares_scan).then(|| mix(shape.work.scan_bytes, task.into())),
         };
         Stage {
             id: StageId(index as u32),

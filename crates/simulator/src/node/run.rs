@@ -79,8 +79,18 @@ impl Run {
         self.launch.rebuild
     }
 
+    /// Of cores and of the store, in no particular unit.
+    pub fn used(&self) -> u64 {
+        self.ticket.cpu_us() + self.ticket.store_bytes() + self.metrics.fetched_bytes + self.pieces_to_come
+    }
+
     pub fn is_blocked(&self) -> bool {
         self.blocked_since.is_some()
+    }
+
+    /// `None` unless it has begun a scan with this key.
+    pub(super) fn pieces_to_come_of(&self, scan_key: u64) -> Option<u64> {
+        (self.launch.task.scan_key == Some(scan_key) && self.own_steps == 0).then_some(self.pieces_to_come)
     }
 
     fn metrics(&self, now: Time) -> TaskMetrics {
@@ -300,7 +310,9 @@ impl World {
         } else if bytes > 0 && !self.reaches_store(worker) {
             return Step::Fail(store_unavailable());
         } else if bytes > 0 {
-            match self.fetch_table_data(worker, (query, run.launch.id), &run.ticket, bytes) {
+            let id = (query, run.launch.id);
+            let shared = run.launch.task.scan_key.and_then(|key| self.share_table_data(worker, id, &run.ticket, key));
+            match shared.unwrap_or_else(|| self.fetch_table_data(worker, id, &run.ticket, bytes)) {
                 Fetch::ArrivesAt(at) => input_arrives = at,
                 Fetch::Pieces(pieces) => run.pieces_to_come = pieces,
             }
@@ -397,6 +409,7 @@ impl World {
 
     pub(super) fn end_run(&mut self, worker: usize, id: RunId) -> Option<Box<Run>> {
         let run = self.workers[worker].runs.remove(&id)?;
+        self.workers[worker].fetcher.forget(id);
         self.measures.cpu = self.measures.cpu.saturating_sub(self.workers[worker].cpu.stop(self.now, id));
         self.watch_cpu(worker);
         self.tick_within(worker, TICK);

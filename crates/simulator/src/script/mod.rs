@@ -261,6 +261,7 @@ fn stage(is_result: bool, line: &mut Line) -> Result<StageShape, Error> {
             cpu_us: line.or("cpu", Duration::from_millis(100))?.as_micros() as u64,
             spread: line.or("spread", 0.2)?,
             scan_bytes: line.or("scan", 0)?,
+            shares_scan: line.or("shared", false)?,
             output_bytes: line.or("output", 1000)?,
             flaw: line.optional("flaw")?,
             salt: 0,

@@ -108,7 +108,7 @@ impl Cores {
         match job.state() {
             State::Waiting { .. } => {
                 table.enqueue(job, now);
-                let is_next = table.ready.peek().is_some_and(|next| Arc::ptr_eq(next, job));
+                let is_next = table.ready.peek().is_some_and(|(_, next)| Arc::ptr_eq(next, job));
                 self.start_step(&mut table, if is_next { Victims::Any } else { Victims::LongSteps }, now);
             }
             State::Stepping { woken: false } => job.enter(State::Stepping { woken: true }, now),
@@ -132,7 +132,7 @@ impl Cores {
 
     /// Returns whether it did.
     fn start_step(&self, table: &mut Table, victims: Victims, now: Instant) -> bool {
-        let Some(next) = table.ready.peek().map(|job| job.ticket.priority()) else { return false };
+        let Some(next) = table.ready.peek().map(|(_, job)| job.ticket.priority()) else { return false };
         let gives_way = |step: &&Step| {
             let may_lose_core = matches!(victims, Victims::Any) || step.is_long(now) || !step.holds_core;
             step.starvation.is_some() || (may_lose_core && table.ready.prefers(next, step.priority))

@@ -14,6 +14,8 @@ pub(super) struct Running {
     pub worker: NodeId,
     pub started: Time,
     pub rerun: bool,
+    /// It was launched out of turn, to share the bytes of another query's attempt.
+    pub rides: bool,
     pub straggler: bool,
     /// Whether it is being taken back for an idle worker.
     pub stolen: bool,
@@ -36,6 +38,7 @@ pub(super) struct Attempts {
     lane: Lane,
     running: BTreeMap<AttemptId, Running>,
     by_worker: BTreeMap<(NodeId, StageId), u32>,
+    riders: usize,
     /// The sum of their metrics.
     used: TaskMetrics,
     /// Attempts are numbered across owners, so this is how many there have been.
@@ -54,6 +57,7 @@ impl Attempts {
             used: TaskMetrics::default(),
             running: BTreeMap::new(),
             by_worker: BTreeMap::new(),
+            riders: 0,
             next_number: inherited,
             inherited,
             stale: false,
@@ -62,6 +66,11 @@ impl Attempts {
 
     pub fn len(&self) -> usize {
         self.running.len()
+    }
+
+    /// Those that take up room in their lane's window.
+    pub fn in_turn(&self) -> usize {
+        self.running.len() - self.riders
     }
 
     pub fn is_empty(&self) -> bool {
@@ -109,7 +118,7 @@ impl Attempts {
 
     pub fn move_to(&mut self, fleet: &mut Fleet, lane: Lane) {
         let before = std::mem::replace(&mut self.lane, lane);
-        for attempt in self.running.values().filter(|_| lane != before) {
+        for attempt in self.running.values().filter(|it| lane != before && !it.rides) {
             fleet.attempt_ended(attempt.worker, before);
             fleet.attempt_started(attempt.worker, lane);
         }
@@ -160,6 +169,7 @@ impl Attempts {
                 worker,
                 started,
                 rerun,
+                rides: false,
                 straggler: false,
                 stolen: false,
                 paused: false,
@@ -173,8 +183,13 @@ impl Attempts {
     /// Takes an attempt off the books whose task needs none any more.
     pub fn dismiss(&mut self, fleet: &mut Fleet, id: AttemptId) -> Option<Running> {
         let attempt = self.running.remove(&id)?;
-        fleet.attempt_ended(attempt.worker, self.lane);
+        if attempt.rides {
+            fleet.rider_ended(attempt.worker);
+        } else {
+            fleet.attempt_ended(attempt.worker, self.lane);
+        }
         self.used = self.used.minus(attempt.metrics);
+        self.riders -= usize::from(attempt.rides);
         if let Entry::Occupied(mut count) = self.by_worker.entry((attempt.worker, id.task.stage)) {
             *count.get_mut() -= 1;
             if *count.get() == 0 {
@@ -187,6 +202,14 @@ impl Attempts {
     /// Takes an attempt off the books whose task may need another.
     pub fn write_off(&mut self, fleet: &mut Fleet, id: AttemptId) -> Option<Running> {
         self.dismiss(fleet, id).inspect(|_| self.stale = true)
+    }
+
+    pub fn mark_rider(&mut self, fleet: &mut Fleet, id: AttemptId) {
+        let attempt = self.running.get_mut(&id).expect("it has just started");
+        attempt.rides = true;
+        fleet.attempt_ended(attempt.worker, self.lane);
+        fleet.rider_started(attempt.worker);
+        self.riders += 1;
     }
 
     pub fn mark_stolen(&mut self, id: AttemptId) {
@@ -222,6 +245,7 @@ impl Attempts {
     }
 
     pub fn check_invariants(&self) {
+        assert_eq!(self.iter().filter(|(_, it)| it.rides).count(), self.riders, "the riders are miscounted");
         for (&(worker, stage), &count) in &self.by_worker {
             let running = self.iter().filter(|(id, it)| (it.worker, id.task.stage) == (worker, stage)).count();
             assert_eq!(running, count as usize, "the attempts on {worker} are miscounted");

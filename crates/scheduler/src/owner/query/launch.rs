@@ -71,7 +71,9 @@ impl Query {
         let Some((index, worker)) = placed else { return false };
         let allowance = if stage.is_result() { self.first_allowance(shared, index) } else { Some(u64::MAX) };
         let Some(allowed_result_bytes) = allowance else { return false };
+        let scan_key = stage.definition().tasks[index as usize].scan_key;
         self.launch(shared, stage.task_id(index), worker, rebuild, allowed_result_bytes);
+        scan_key.into_iter().for_each(|key| shared.convoys.stir(key));
         true
     }
 
@@ -80,14 +82,21 @@ impl Query {
         self.next_stage().is_some_and(|stage| self.is_rebuild(stage))
     }
 
-    fn is_rebuild(&self, stage: &StageState) -> bool {
+    pub(super) fn is_rebuild(&self, stage: &StageState) -> bool {
         let waits_for_it = |id: AttemptId, is_paused: bool| {
             id.task.stage > stage.id() || (is_paused && stage.is_result() && id.task.index > stage.need().pending()[0])
         };
         self.attempts.iter().next_back().is_some_and(|(id, attempt)| waits_for_it(id, attempt.paused))
     }
 
-    fn launch(&mut self, shared: &mut Shared, task: TaskId, worker: NodeId, rebuild: bool, allowed_result_bytes: u64) {
+    pub(super) fn launch(
+        &mut self,
+        shared: &mut Shared,
+        task: TaskId,
+        worker: NodeId,
+        rebuild: bool,
+        allowed_result_bytes: u64,
+    ) -> AttemptId {
         let id = self.attempts.name(task, self.epoch());
         self.poison.note_launch(shared.now);
         self.send_locations(shared, task.stage, worker);
@@ -119,6 +128,7 @@ impl Query {
         let rerun = stage.launch(task.index, self.recorder.age_ms(shared.now));
         self.attempts.start(&mut shared.fleet, id, worker, shared.now, rerun);
         self.note_wait(shared);
+        id
     }
 
     /// Makes sure that the worker can find all that `consumer` reads.

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use holdfast_protocol::{AttemptEnd, AttemptId, Durability, ErrorCode, MarkKind, Miss, MissReason, NodeId, QueryError};
+use holdfast_protocol::{
+    AttemptEnd, AttemptId, Durability, ErrorCode, Lane, MarkKind, Miss, MissReason, NodeId, QueryError,
+};
 
 use super::graph::{Remains, Winner};
 use super::{Phase, Query};
@@ -82,6 +84,14 @@ impl Query {
                 shared.counters.count(Event::OutputDoomed);
                 self.graph[id.task.stage].note_doomed(id);
             }
+        }
+    }
+
+    /// A second attempt costs a dashboard less than the wait to learn whether its worker has gone.
+    pub fn handle_overdue(&mut self, worker: NodeId) {
+        let is_short = self.lane() == Lane::Dashboard;
+        for id in self.attempts.select(|_, attempt| is_short && attempt.worker == worker && !attempt.straggler) {
+            self.attempts.mark_straggler(id);
         }
     }
 

@@ -30,6 +30,7 @@
 //! |---|---|
 //! | `launch`, `placing` | Which task starts next, and where? |
 //! | `zone` | In which zone do its shuffles stay? |
+//! | `riding` | Which tasks start out of turn, beside another query's that fetches the same bytes? |
 //! | `outcomes` | What happens when an attempt ends? |
 //! | `limits` | Has it used more than it may? |
 //! | `stragglers` | Which tasks are taken from a slow worker, or run a second time beside it? |
@@ -60,6 +61,7 @@ mod poison;
 mod recorder;
 mod releases;
 mod restores;
+mod riding;
 mod search;
 mod stall;
 mod stragglers;
@@ -75,7 +77,7 @@ use std::sync::Arc;
 
 use holdfast_protocol::{
     Acceptance, AttemptEnd, Durability, Ending, Entry, Epoch, Forecast, Hold, Lane, NodeId, Outcome, PlanStep,
-    QueryContext, QueryError, QueryId, QueryLog, Wait,
+    QueryContext, QueryError, QueryId, QueryLog, StageId, Wait,
 };
 use holdfast_sharing::Priority;
 
@@ -133,6 +135,8 @@ pub(super) struct Query {
     homes: Homes,
     paces: Paces,
     breadths: Breadths,
+    /// The last stage whose tasks the convoys have been told of.
+    offered: Option<StageId>,
     restores: Restores,
     search: Search,
     planning: Planning,
@@ -172,6 +176,7 @@ impl Query {
             homes: Homes::default(),
             paces: Paces::default(),
             breadths: Breadths::default(),
+            offered: None,
             planning: Planning::default(),
             publication: Publication::default(),
             flow: Flow::default(),
@@ -207,8 +212,9 @@ impl Query {
         self.orders.epoch()
     }
 
+    /// But for the riders.
     pub fn attempts(&self) -> usize {
-        self.attempts.len()
+        self.attempts.in_turn()
     }
 
     pub fn lane(&self) -> Lane {
@@ -306,6 +312,7 @@ impl Query {
             self.send_patches(shared);
             self.planning.ask(shared, self.orders.query(), &self.acceptance.plan, &self.graph);
             self.review_standing(shared);
+            self.offer_scans(shared);
             self.publish(shared);
         }
         if self.phase == Phase::Committing {

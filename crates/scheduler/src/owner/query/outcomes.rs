@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use holdfast_protocol::{
-    AttemptEnd, AttemptId, Entry, ErrorCode, Failure, NodeId, Output, QueryError, TaskId, TaskMetrics,
+    AttemptEnd, AttemptId, Entry, ErrorCode, Failure, Lane, NodeId, Output, QueryError, TaskId, TaskMetrics,
 };
 
 use super::attempts::Running;
@@ -48,12 +48,23 @@ impl Query {
     pub fn handle_finished(&mut self, shared: &mut Shared, worker: NodeId, output: Output) {
         self.handle_progress(worker, output.id, output.metrics);
         if self.attempts.is_running_on(output.id, worker) {
+            self.note_delay(shared, output.id);
             self.offer(shared, Some(worker), output);
         } else if Sabotage::Winner.is_on(shared.settings.sabotage) {
             self.publish_regardless(&output);
         } else if self.phase == Phase::Running && !self.adoption.awaits_any_from(worker) {
             shared.counters.count(Event::LateOutputRefused);
             self.orders.discard(&mut shared.fleet, worker, vec![output.id]);
+        }
+    }
+
+    /// Only dashboards are short enough to feel it.
+    fn note_delay(&self, shared: &mut Shared, id: AttemptId) {
+        let attempt = self.attempts.of(id.task).find(|(its, _)| **its == id && self.lane() == Lane::Dashboard);
+        let Some((_, &Running { worker, started, metrics, .. })) = attempt else { return };
+        let delay = (shared.now - started).saturating_sub(Duration::from_micros(metrics.queued_us + metrics.run_us));
+        if shared.laggards.note_report(shared.now, worker, started, delay) {
+            shared.avoid_for_a_while(worker);
         }
     }
 
