@@ -14,7 +14,7 @@ from . import bound, workload
 from .workload import LARGE, SMALL
 
 # Of the store, by default.
-DASHBOARD_SHARE = 0.6
+DASHBOARD_SHARE = 0.55
 
 # With how long the small dashboards and a long query took on the idle fleet.
 Run = tuple[Record, dict[str, float]]

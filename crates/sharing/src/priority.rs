@@ -56,6 +56,13 @@ impl Priority {
         Self { lane, size: self.size.max(size), ..self }
     }
 
+    /// Whether it has every kind of turn before `other`, or is its equal.
+    pub fn always_precedes(self, other: Self) -> bool {
+        (self.lane, self.user) == (other.lane, other.user)
+            && (self.size, self.accepted_us, self.position) <= (other.size, other.accepted_us, other.position)
+            && self.accepted_us <= other.accepted_us
+    }
+
     /// Among one user's queries in one lane, lower goes first.
     pub fn rank(self) -> (u8, i64) {
         (self.size, self.accepted_us)

@@ -222,7 +222,7 @@ mod tests {
     #[test]
     fn each_lane_keeps_its_share_whatever_its_items_cost_and_the_shortest_gets_the_rest() {
         let [dashboard, adhoc, long] = Lane::ALL.map(|lane| query(lane, "ann", 0, 0));
-        assert_eq!(parts(Shares::default(), &[(dashboard, 1), (adhoc, 9), (long, 4)]), [60, 15, 25]);
+        assert_eq!(parts(Shares::default(), &[(dashboard, 1), (adhoc, 9), (long, 4)]), [55, 20, 25]);
         assert_eq!(parts(Shares::default(), &[(adhoc, 9), (long, 1)]), [75, 25]);
         let shares = "long=1, adhoc=1, dashboard=2".parse().unwrap();
         assert_eq!(parts(shares, &[(dashboard, 1), (adhoc, 1), (long, 1)]), [50, 25, 25]);

@@ -11,7 +11,7 @@ pub struct Shares([u16; 3]);
 
 impl Default for Shares {
     fn default() -> Self {
-        Self([60, 15, 25])
+        Self([55, 20, 25])
     }
 }
 

@@ -29,20 +29,33 @@ struct State {
     /// `None` if the limit is for all tiers together.
     taken_by: Option<BTreeMap<Tier, u64>>,
     waiting_bytes: u64,
-    waiting: FairQueue<Waiter>,
+    /// By their numbers.
+    requests: BTreeMap<u64, Request>,
+    next_number: u64,
+    waiting: FairQueue<Claim>,
 }
 
+/// One that waits.
 #[derive(Debug)]
-struct Waiter {
-    own_tier: Tier,
+struct Request {
     bytes: u64,
-    grant: oneshot::Sender<()>,
+    claims: Vec<Key>,
+    /// Tells which claim it was granted on.
+    grant: oneshot::Sender<usize>,
     /// Its permit's, which may be dropped before it hears of the grant.
     granted_in: Arc<OnceLock<Tier>>,
 }
 
-impl Waiter {
-    fn tier_in(&self, turn: Turn) -> Tier {
+/// A request's place in the queue under one of its priorities.
+#[derive(Clone, Copy, Debug)]
+struct Claim {
+    request: u64,
+    index: usize,
+    own_tier: Tier,
+}
+
+impl Claim {
+    fn tier_in(self, turn: Turn) -> Tier {
         self.own_tier.filter(|_| !turn.is_guaranteed())
     }
 }
@@ -57,8 +70,16 @@ pub struct Pressure {
 
 impl Gate {
     pub fn new(limit: u64, shares: Shares) -> Arc<Self> {
-        let waiting = FairQueue::new(shares, CREDIT_BYTES);
-        Arc::new(Self(Mutex::new(State { limit, taken: 0, taken_by: None, waiting_bytes: 0, waiting })))
+        let (requests, waiting) = (BTreeMap::new(), FairQueue::new(shares, CREDIT_BYTES));
+        Arc::new(Self(Mutex::new(State {
+            limit,
+            taken: 0,
+            taken_by: None,
+            waiting_bytes: 0,
+            requests,
+            next_number: 0,
+            waiting,
+        })))
     }
 
     /// For bytes in flight, which cannot be taken back. A request does not count those of longer lanes and larger
@@ -72,18 +93,29 @@ impl Gate {
     /// Joins the queue at once, and not at the first poll. More than half of the limit is granted once half is
     /// free, so that one large request can follow another without a gap.
     pub fn acquire(self: &Arc<Self>, priority: Priority, bytes: u64) -> impl Future<Output = Permit> + use<> {
+        let granted = self.acquire_for_any(&[priority], bytes);
+        async move { granted.await.0 }
+    }
+
+    /// For bytes that several want: whoever's turn comes first pays for them. Also returns which that was.
+    pub fn acquire_for_any(
+        self: &Arc<Self>,
+        priorities: &[Priority],
+        bytes: u64,
+    ) -> impl Future<Output = (Permit, usize)> + use<> {
         let ((grant, granted), tier) = (oneshot::channel(), Arc::new(OnceLock::new()));
-        let waiter = Waiter { own_tier: Some((priority.lane, priority.size)), bytes, grant, granted_in: tier.clone() };
-        let queued = self.change(|state| {
-            state.waiting_bytes += bytes;
-            Some(state.waiting.push(priority, waiter))
+        let request = self.change(|state| {
+            let request = state.next_number;
+            let claims = priorities.iter().zip(0..).map(|(&priority, index)| {
+                state.waiting.push(priority, Claim { request, index, own_tier: Some((priority.lane, priority.size)) })
+            });
+            let claims = claims.collect();
+            state.requests.insert(request, Request { bytes, claims, grant, granted_in: tier.clone() });
+            (state.next_number, state.waiting_bytes) = (request + 1, state.waiting_bytes + bytes);
+            request
         });
-        let mut permit = Permit { gate: self.clone(), tier, bytes: bytes.into(), queued };
-        async move {
-            granted.await.expect("only its permit takes a waiter out of the queue");
-            permit.queued = None;
-            permit
-        }
+        let permit = Permit { gate: self.clone(), tier, bytes: bytes.into(), request: Some(request) };
+        async move { (permit, granted.await.expect("only its permit takes a request out of the queue")) }
     }
 
     /// Only what nobody is waiting for, and at most half of the budget.
@@ -91,7 +123,7 @@ impl Gate {
         let mut state = self.0.lock();
         (state.waiting.is_empty() && state.taken + bytes <= state.limit / 2).then(|| {
             state.take(None, bytes);
-            Permit { gate: self.clone(), tier: Arc::default(), bytes: bytes.into(), queued: None }
+            Permit { gate: self.clone(), tier: Arc::default(), bytes: bytes.into(), request: None }
         })
     }
 
@@ -124,22 +156,31 @@ impl State {
     /// Nobody overtakes the first, or small requests would starve a large one. So a large one that waits leaves some
     /// room, in which a small one of a better priority starts at once.
     fn admit(&mut self) {
-        while self.waiting.peek().is_some_and(|(turn, waiter)| self.has_room(turn, waiter)) {
-            let Some((turn, waiter)) = self.waiting.pop() else { break };
-            let (tier, Waiter { bytes, grant, granted_in, .. }) = (waiter.tier_in(turn), waiter);
-            granted_in.get_or_init(|| tier);
+        while self.waiting.peek().is_some_and(|(turn, &claim)| self.has_room(turn, claim)) {
+            let Some((turn, claim)) = self.waiting.pop() else { break };
+            let Request { bytes, grant, granted_in, .. } = self.withdraw(claim.request).expect("it had a claim");
             self.waiting.charge(turn, bytes);
-            self.waiting_bytes -= bytes;
-            self.take(tier, bytes);
+            self.take(*granted_in.get_or_init(|| claim.tier_in(turn)), bytes);
             // A waiter that has just gone is about to drop its permit.
-            let _ = grant.send(());
+            let _ = grant.send(claim.index);
         }
     }
 
-    fn has_room(&self, turn: Turn, waiter: &Waiter) -> bool {
-        let fits = |taken: u64, limit: u64| taken + waiter.bytes.min(self.limit / 2) <= limit;
+    /// `None` if it waits no longer.
+    fn withdraw(&mut self, request: u64) -> Option<Request> {
+        let request = self.requests.remove(&request)?;
+        for &claim in &request.claims {
+            self.waiting.remove(claim);
+        }
+        self.waiting_bytes -= request.bytes;
+        Some(request)
+    }
+
+    fn has_room(&self, turn: Turn, claim: Claim) -> bool {
+        let bytes = self.requests[&claim.request].bytes.min(self.limit / 2);
+        let fits = |taken: u64, limit: u64| taken + bytes <= limit;
         let Some(taken_by) = &self.taken_by else { return fits(self.taken, self.limit) };
-        let own = waiter.tier_in(turn);
+        let own = claim.tier_in(turn);
         // One long request for a guaranteed share must not shut out all the short ones until it has ended.
         let counted = |(tier, &bytes): (&Tier, &u64)| {
             if tier.is_none() && own.is_some() { bytes.min(self.limit / 2) } else { bytes }
@@ -164,8 +205,8 @@ pub struct Permit {
     gate: Arc<Gate>,
     tier: Arc<OnceLock<Tier>>,
     bytes: AtomicU64,
-    /// Until its holder learns that it was granted.
-    queued: Option<Key>,
+    /// Unless it never had to wait.
+    request: Option<u64>,
 }
 
 impl Permit {
@@ -185,9 +226,10 @@ impl Permit {
 impl Drop for Permit {
     fn drop(&mut self) {
         let bytes = *self.bytes.get_mut();
-        self.gate.change(|state| match self.queued.and_then(|key| state.waiting.remove(key)) {
-            Some(_) => state.waiting_bytes -= bytes,
-            None => state.give_back(self.tier(), bytes),
+        self.gate.change(|state| {
+            if self.request.and_then(|request| state.withdraw(request)).is_none() {
+                state.give_back(self.tier(), bytes);
+            }
         });
     }
 }
@@ -231,5 +273,17 @@ mod tests {
         assert!(granted(8).is_none() && granted(5).is_some());
         drop(smaller);
         assert_eq!(gate.pressure(), Pressure { limit_bytes: 10, ..Pressure::default() });
+    }
+
+    #[test]
+    fn bytes_that_two_want_are_granted_once_at_the_first_turn_of_either() {
+        let gate = Gate::new(10, Shares::default());
+        let first = gate.acquire(of_size(1), 10).now_or_never().unwrap();
+        let long = Priority { lane: Lane::Long, ..of_size(9) };
+        let (ahead, shared) = (gate.acquire(of_size(1), 10), gate.acquire_for_any(&[of_size(5), long], 10));
+        drop(first);
+        let (_room, payer) = shared.now_or_never().unwrap();
+        assert_eq!((payer, gate.pressure()), (1, Pressure { limit_bytes: 10, taken_bytes: 10, waiting_bytes: 10 }));
+        drop(ahead);
     }
 }

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use super::Requester;
 use crate::parquet::chunks::{Chunks, Key};
 
-/// A flight arrives whole, on the account of its most urgent subscriber. So a small query stays out of a large one's
+/// A flight arrives whole, mostly on the account of its most urgent subscriber. So a small query stays out of a large one's
 /// flight that is more than this many times what it wants of it.
 const MOST_TIMES_WANTED: u64 = 2;
 
@@ -42,7 +42,7 @@ impl Flights {
         bytes_of: impl Fn(&Key) -> u64,
         fetch: impl FnOnce(Vec<Key>, Requester) -> BoxFuture<'static, Result<Vec<Chunks>>>,
     ) -> Vec<Subscription> {
-        let ticket = requester.sponsor.borrow().clone();
+        let ticket = requester.ticket();
         let mut table = self.0.lock();
         let find = |key| table.get(key).and_then(|(flight, place)| Some(Subscription(flight.upgrade()?, *place)));
         // It outlives the lock: dropping the last subscription to a flight takes the lock too.
@@ -64,7 +64,11 @@ impl Flights {
             flight
         });
         drop(table);
-        joined.iter().flatten().for_each(|subscription| subscription.0.requester.share_with(&ticket));
+        joined
+            .iter()
+            .flatten()
+            .filter(|it| it.0.columns.peek().is_none())
+            .for_each(|it| it.0.requester.share_with(&ticket));
         let mut started = (0..).map_while(|place| Some(Subscription(flight.clone()?, place)));
         joined.into_iter().filter_map(|subscription| subscription.or_else(|| started.next())).collect()
     }

@@ -44,13 +44,14 @@ pub struct Fetcher {
 #[derive(Clone, Debug)]
 pub struct Requester {
     fetcher: Arc<Fetcher>,
-    /// On whose account it is. If several attempts wait for the same bytes, this is the most urgent of them.
-    sponsor: watch::Sender<Ticket>,
+    /// The attempts that wait for it. It is on the account of the first to get a turn: were it only on that of the most
+    /// urgent, the others would lose their guaranteed shares whenever that one was passed over.
+    sponsors: watch::Sender<Vec<Ticket>>,
 }
 
 impl Requester {
     pub fn new(fetcher: Arc<Fetcher>, ticket: Ticket) -> Self {
-        Self { fetcher, sponsor: watch::Sender::new(ticket) }
+        Self { fetcher, sponsors: watch::Sender::new(vec![ticket]) }
     }
 
     /// `ranges` are in order, and neither overlap nor are empty.
@@ -59,28 +60,27 @@ impl Requester {
             return try_join_all(ranges.iter().map(|range| self.fetcher.footers.read(footer, range.clone()))).await;
         }
         let mut requests = Request::for_ranges(ranges);
-        try_join_all(requests.iter_mut().map(|it| self.fetcher.send(footer, it, self.sponsor.subscribe()))).await?;
+        try_join_all(requests.iter_mut().map(|it| self.fetcher.send(footer, it, self.sponsors.subscribe()))).await?;
         Ok(Request::assemble(requests))
     }
 
+    /// The attempt that made it.
+    fn ticket(&self) -> Ticket {
+        self.sponsors.borrow()[0].clone()
+    }
+
     fn gives_way_to(&self, ticket: &Ticket) -> bool {
-        urgency(ticket) < urgency(&self.sponsor.borrow())
+        let urgency = |ticket: &Ticket| (ticket.priority().lane, ticket.priority().rank());
+        self.sponsors.borrow().iter().all(|sponsor| urgency(ticket) < urgency(sponsor))
     }
 
     fn share_with(&self, ticket: &Ticket) {
-        self.sponsor.send_if_modified(|present| {
-            let is_better = urgency(ticket) < urgency(present);
-            if is_better {
-                *present = ticket.clone();
-            }
-            is_better
+        self.sponsors.send_if_modified(|sponsors| {
+            let may_go_first = !sponsors.iter().any(|sponsor| sponsor.priority().always_precedes(ticket.priority()));
+            sponsors.extend(may_go_first.then(|| ticket.clone()));
+            may_go_first
         });
     }
-}
-
-/// Lower is more urgent.
-fn urgency(ticket: &Ticket) -> impl Ord + use<> {
-    (ticket.priority().lane, ticket.priority().rank())
 }
 
 impl Fetcher {
@@ -93,10 +93,10 @@ impl Fetcher {
         self.in_flight.pressure()
     }
 
-    async fn send(&self, footer: &Footer, request: &mut Request, sponsor: watch::Receiver<Ticket>) -> Result<()> {
+    async fn send(&self, footer: &Footer, request: &mut Request, sponsors: watch::Receiver<Vec<Ticket>>) -> Result<()> {
         let range = request.range();
         let length = range.end - range.start;
-        let (room, ticket) = self.wait_for_room(length.max(LEAST_REQUEST_BYTES), sponsor).await;
+        let (room, ticket) = self.wait_for_room(length.max(LEAST_REQUEST_BYTES), sponsors).await;
         ticket.add_store_get();
         let (sent, left) = (Instant::now(), AtomicU64::new(length));
         let take = |bytes: &[u8]| {
@@ -120,13 +120,14 @@ impl Fetcher {
         }
     }
 
-    async fn wait_for_room(&self, bytes: u64, mut sponsor: watch::Receiver<Ticket>) -> (Permit, Ticket) {
+    async fn wait_for_room(&self, bytes: u64, mut sponsors: watch::Receiver<Vec<Ticket>>) -> (Permit, Ticket) {
         loop {
-            let ticket = sponsor.borrow_and_update().clone();
+            let mut tickets = sponsors.borrow_and_update().clone();
+            let priorities = Vec::from_iter(tickets.iter().map(Ticket::priority));
             tokio::select! {
                 biased;
-                room = self.in_flight.acquire(ticket.priority(), bytes) => return (room, ticket),
-                _ = sponsor.changed() => {}
+                (room, payer) = self.in_flight.acquire_for_any(&priorities, bytes) => return (room, tickets.swap_remove(payer)),
+                _ = sponsors.changed() => {}
             }
         }
     }

@@ -30,14 +30,10 @@ const FADE: f64 = 0.75;
 
 fn queued_bytes(lane: Lane) -> u64 {
     match lane {
-        Lane::Dashboard => tune("D", 1024.) as u64 * 1024,
+        Lane::Dashboard => 1 << 20,
         Lane::Adhoc => 512 << 10,
-        Lane::Long => tune("L", 256.) as u64 * 1024,
+        Lane::Long => 256 << 10,
     }
-}
-
-fn tune(name: &str, usual: f64) -> f64 {
-    std::env::var(format!("TUNE_{name}")).map_or(usual, |it| it.parse().unwrap())
 }
 
 #[derive(Debug)]
@@ -81,10 +77,10 @@ impl Window {
         let kept = if waiting.is_some() { self.bytes_per_s * FADE } else { self.bytes_per_s };
         self.bytes_per_s = kept.max(self.arrived as f64 / elapsed.as_secs_f64());
         (self.since, self.arrived) = (now, 0);
-        let transfer = Duration::from_secs_f64(self.usual_length as f64 / SLOWEST_BYTES_PER_S / tune("S", 1.));
+        let transfer = Duration::from_secs_f64(self.usual_length as f64 / SLOWEST_BYTES_PER_S);
         let horizon = transfer.clamp(SHORTEST_HORIZON, HORIZON) + 4 * self.distance.unwrap_or_default().min(HORIZON);
         let arriving_in = |time: Duration| (self.bytes_per_s * time.as_secs_f64()) as u64;
-        let for_waits = arriving_in(self.usual_wait.mul_f64(tune("W", USUAL_WAITS))).min(MOST_BYTES_FOR_WAITS);
+        let for_waits = arriving_in(self.usual_wait.mul_f64(USUAL_WAITS)).min(MOST_BYTES_FOR_WAITS);
         Some(arriving_in(horizon).max(for_waits) + queued_bytes(waiting.unwrap_or(Lane::Dashboard)))
     }
 }

@@ -19,19 +19,29 @@ const PIECES_IN_FLIGHT: u32 = 4;
 const CREDIT_BYTES: u64 = 32 << 20;
 const RATE_WINDOW: Duration = Duration::from_secs(1);
 
+/// The pieces of one scan. Each run that wants them queues for them all, and the first turn of any sends the next.
+#[derive(Debug)]
+struct Flight {
+    scan_key: Option<u64>,
+    piece_bytes: u64,
+    unsent: u64,
+    to_come: u64,
+    runs: Vec<RunId>,
+}
+
 #[derive(Debug)]
 pub struct Fetcher {
-    queue: FairQueue<(RunId, u64)>,
+    /// A run, and the run that began the flight of which it wants a piece.
+    queue: FairQueue<(RunId, RunId)>,
     in_flight: u32,
-    /// For each run that shares the pieces of another, that other one.
-    leaders: BTreeMap<RunId, RunId>,
+    flights: BTreeMap<RunId, Flight>,
     /// Since when, and how many.
     fetched: (Time, u64),
 }
 
 impl Fetcher {
     pub fn new(shares: Shares, now: Time) -> Self {
-        Self { queue: FairQueue::new(shares, CREDIT_BYTES), in_flight: 0, leaders: BTreeMap::new(), fetched: (now, 0) }
+        Self { queue: FairQueue::new(shares, CREDIT_BYTES), in_flight: 0, flights: BTreeMap::new(), fetched: (now, 0) }
     }
 
     /// Once in a while: the bytes a second since the last time, and whether any wait.
@@ -41,12 +51,20 @@ impl Fetcher {
         Some(((bytes as f64 / passed.as_secs_f64()) as u64, !self.queue.is_empty()))
     }
 
-    fn followers(&self, leader: RunId) -> impl Iterator<Item = RunId> {
-        self.leaders.iter().filter(move |(_, its)| **its == leader).map(|(&follower, _)| follower)
+    pub fn forget(&mut self, run: RunId) {
+        self.flights.retain(|_, flight| {
+            flight.runs.retain(|other| *other != run);
+            !flight.runs.is_empty()
+        });
     }
 
-    pub fn forget(&mut self, run: RunId) {
-        self.leaders.remove(&run);
+    fn join(&mut self, flight: RunId, run: RunId, ticket: &Ticket) -> Fetch {
+        let Flight { unsent, to_come, runs, .. } = self.flights.get_mut(&flight).expect("it is under way");
+        runs.push(run);
+        for _ in 0..*unsent {
+            self.queue.push(ticket.priority(), (run, flight));
+        }
+        Fetch::Pieces(*to_come)
     }
 }
 
@@ -57,54 +75,58 @@ pub(super) enum Fetch {
 }
 
 impl World {
-    /// A real fetch takes on the priority of the most urgent run that waits for it. Here such a run fetches for itself.
-    pub(super) fn share_table_data(&mut self, worker: usize, id: RunId, ticket: &Ticket, key: u64) -> Option<Fetch> {
+    pub(super) fn fetch_table_data(
+        &mut self,
+        worker: usize,
+        id: RunId,
+        ticket: &Ticket,
+        scan_key: Option<u64>,
+        bytes: u64,
+    ) -> Fetch {
         let node = &mut self.workers[worker];
-        let urgency = |ticket: &Ticket| (ticket.priority().lane, ticket.priority().rank());
-        let (leader, pieces) = node.runs.iter().find_map(|(other, run)| {
-            let pieces = run.pieces_to_come_of(key)?;
-            let will_do =
-                pieces == 0 || (urgency(&run.ticket) <= urgency(ticket) && !node.fetcher.leaders.contains_key(other));
-            will_do.then_some((*other, pieces))
-        })?;
-        node.fetcher.leaders.insert(id, leader);
-        Some(Fetch::Pieces(pieces))
-    }
-
-    pub(super) fn fetch_table_data(&mut self, worker: usize, id: RunId, ticket: &Ticket, bytes: u64) -> Fetch {
-        let node = &mut self.workers[worker];
+        if let Some((&flight, _)) =
+            node.fetcher.flights.iter().find(|(_, it)| scan_key.is_some() && it.scan_key == scan_key)
+        {
+            return node.fetcher.join(flight, id, ticket);
+        }
         if node.fetcher.in_flight == 0 && self.store.time_for(self.now, bytes) < NO_QUEUE {
             ticket.add_store_bytes(bytes);
             node.fetcher.fetched.1 += bytes;
             return Fetch::ArrivesAt(self.transfer_table_data(worker, bytes));
         }
         let pieces = bytes.div_ceil(PIECE_BYTES).min(MOST_PIECES);
-        for _ in 0..pieces {
-            node.fetcher.queue.push(ticket.priority(), (id, bytes / pieces));
-        }
-        Fetch::Pieces(pieces)
+        let flight =
+            Flight { scan_key, piece_bytes: bytes / pieces, unsent: pieces, to_come: pieces, runs: Vec::new() };
+        node.fetcher.flights.insert(id, flight);
+        node.fetcher.join(id, id, ticket)
     }
 
     pub(super) fn fetch_more(&mut self, worker: usize) {
         while self.workers[worker].fetcher.in_flight < PIECES_IN_FLIGHT
-            && let Some((turn, (run, bytes))) = self.workers[worker].fetcher.queue.pop()
+            && let Some((turn, (run, id))) = self.workers[worker].fetcher.queue.pop()
         {
-            let node = &mut self.workers[worker];
-            if node.runs.contains_key(&run) || node.fetcher.followers(run).next().is_some() {
-                node.fetcher.queue.charge(turn, bytes);
-                node.fetcher.in_flight += 1;
+            let fetcher = &mut self.workers[worker].fetcher;
+            if let Some(flight) = fetcher.flights.get_mut(&id).filter(|it| it.unsent > 0 && it.runs.contains(&run)) {
+                let bytes = flight.piece_bytes;
+                flight.unsent -= 1;
+                fetcher.queue.charge(turn, bytes);
+                fetcher.in_flight += 1;
                 let at = self.transfer_table_data(worker, bytes);
-                self.tell_worker(worker, at, Event::Fetched { run, bytes });
+                self.tell_worker(worker, at, Event::Fetched { flight: id, payer: run, bytes });
             }
         }
     }
 
-    pub(super) fn fetched(&mut self, worker: usize, run: RunId, bytes: u64) {
+    pub(super) fn fetched(&mut self, worker: usize, flight: RunId, payer: RunId, bytes: u64) {
         let fetcher = &mut self.workers[worker].fetcher;
         (fetcher.in_flight, fetcher.fetched.1) = (fetcher.in_flight - 1, fetcher.fetched.1 + bytes);
-        let followers = Vec::from_iter(fetcher.followers(run));
-        self.take_table_piece(worker, run, bytes);
-        followers.into_iter().for_each(|follower| self.take_table_piece(worker, follower, 0));
+        let runs = fetcher.flights.get_mut(&flight).map(|flight| {
+            flight.to_come -= 1;
+            flight.runs.clone()
+        });
+        for run in runs.unwrap_or_default() {
+            self.take_table_piece(worker, run, if run == payer { bytes } else { 0 });
+        }
         self.fetch_more(worker);
     }
 

@@ -88,11 +88,6 @@ impl Run {
         self.blocked_since.is_some()
     }
 
-    /// `None` unless it has begun a scan with this key.
-    pub(super) fn pieces_to_come_of(&self, scan_key: u64) -> Option<u64> {
-        (self.launch.task.scan_key == Some(scan_key) && self.own_steps == 0).then_some(self.pieces_to_come)
-    }
-
     fn metrics(&self, now: Time) -> TaskMetrics {
         let (run_us, cpu_us) = ((now - self.started).as_micros() as u64, self.ticket.cpu_us());
         let fetching = if let Doing::Fetching { since } = self.doing { now - since } else { Duration::ZERO };
@@ -310,9 +305,7 @@ impl World {
         } else if bytes > 0 && !self.reaches_store(worker) {
             return Step::Fail(store_unavailable());
         } else if bytes > 0 {
-            let id = (query, run.launch.id);
-            let shared = run.launch.task.scan_key.and_then(|key| self.share_table_data(worker, id, &run.ticket, key));
-            match shared.unwrap_or_else(|| self.fetch_table_data(worker, id, &run.ticket, bytes)) {
+            match self.fetch_table_data(worker, (query, run.launch.id), &run.ticket, run.launch.task.scan_key, bytes) {
                 Fetch::ArrivesAt(at) => input_arrives = at,
                 Fetch::Pieces(pieces) => run.pieces_to_come = pieces,
             }

@@ -43,7 +43,8 @@ pub enum Event {
         alarm: u32,
     },
     Fetched {
-        run: RunId,
+        flight: RunId,
+        payer: RunId,
         bytes: u64,
     },
     /// The next step of a transfer is due.
@@ -200,7 +201,7 @@ impl World {
                 let from = self.coordinators[coordinator].id;
                 self.feed(index, |machine, now| machine.handle_disconnected(now, from, session));
             }
-            Event::Fetched { run, bytes } => self.fetched(index, run, bytes),
+            Event::Fetched { flight, payer, bytes } => self.fetched(index, flight, payer, bytes),
             Event::CpuAlarm => self.collect_cpu(index),
             Event::Wake { run, alarm } => self.wake(index, run, alarm),
             Event::Carry(transfer) => self.carry(index, transfer),
