@@ -23,7 +23,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use self::requests::Request;
-use self::window::Window;
+use self::window::{Demand, Window};
 use holdfast_store::gate::{Gate, Permit, Pressure};
 
 /// However short, a request takes this much of the window, which bounds the number of connections.
@@ -136,7 +136,9 @@ impl Fetcher {
     fn note_arrival(&self, bytes: u64, first: Option<(Duration, u64)>) {
         let mut window = self.window.lock();
         first.into_iter().for_each(|(waited, length)| window.note_first_byte(waited, length));
-        if let Some(size) = window.note_arrival(Instant::now(), bytes, || self.in_flight.shortest_lane()) {
+        let demand =
+            || Demand { in_flight_bytes: self.pressure().taken_bytes, waiting: self.in_flight.shortest_lane() };
+        if let Some(size) = window.note_arrival(Instant::now(), bytes, demand) {
             self.in_flight.set_limit(size);
         }
     }

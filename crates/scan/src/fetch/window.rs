@@ -25,8 +25,10 @@ const SLOWEST_BYTES_PER_S: f64 = 10e6;
 const USUAL_WAITS: f64 = 2.0;
 const MOST_BYTES_FOR_WAITS: u64 = 8 << 20;
 const SAMPLE: Duration = Duration::from_millis(100);
-/// What is left of the best rate after each sample that falls short of it, while requests are waiting.
+/// What is left of the best rate after each sample that falls short of it, while the link is full.
 const FADE: f64 = 0.75;
+/// It is full if requests are waiting, or if those in flight will take this long.
+const SLOW: Duration = Duration::from_secs(1);
 
 fn queued_bytes(lane: Lane) -> u64 {
     match lane {
@@ -34,6 +36,13 @@ fn queued_bytes(lane: Lane) -> u64 {
         Lane::Adhoc => 512 << 10,
         Lane::Long => 256 << 10,
     }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Demand {
+    pub in_flight_bytes: u64,
+    /// The shortest lane in which a request waits for room.
+    pub waiting: Option<Lane>,
 }
 
 #[derive(Debug)]
@@ -67,15 +76,15 @@ impl Window {
     }
 
     /// Returns the new size, if it is time for one. An idle link says nothing of what it could carry.
-    pub fn note_arrival(&mut self, now: Instant, bytes: u64, waiting: impl FnOnce() -> Option<Lane>) -> Option<u64> {
+    pub fn note_arrival(&mut self, now: Instant, bytes: u64, demand: impl FnOnce() -> Demand) -> Option<u64> {
         self.arrived += bytes;
         let elapsed = now - self.since;
         if elapsed < SAMPLE {
             return None;
         }
-        let waiting = waiting();
-        let kept = if waiting.is_some() { self.bytes_per_s * FADE } else { self.bytes_per_s };
-        self.bytes_per_s = kept.max(self.arrived as f64 / elapsed.as_secs_f64());
+        let (Demand { in_flight_bytes, waiting }, rate) = (demand(), self.arrived as f64 / elapsed.as_secs_f64());
+        let is_full = waiting.is_some() || (elapsed < SLOW && in_flight_bytes as f64 > rate * SLOW.as_secs_f64());
+        self.bytes_per_s = rate.max(if is_full { self.bytes_per_s * FADE } else { self.bytes_per_s });
         (self.since, self.arrived) = (now, 0);
         let transfer = Duration::from_secs_f64(self.usual_length as f64 / SLOWEST_BYTES_PER_S);
         let horizon = transfer.clamp(SHORTEST_HORIZON, HORIZON) + 4 * self.distance.unwrap_or_default().min(HORIZON);
@@ -89,6 +98,8 @@ impl Window {
 mod tests {
     use super::*;
 
+    const BACKLOG: Demand = Demand { in_flight_bytes: 0, waiting: Some(Lane::Long) };
+
     #[test]
     fn it_fills_a_fast_distant_link_and_shrinks_with_a_slow_one() {
         let (mut now, latency) = (Instant::now(), Duration::from_millis(120));
@@ -98,8 +109,7 @@ mod tests {
             let rate = |size| link.min(size as f64 / latency.as_secs_f64());
             for _ in 0..samples {
                 now += SAMPLE;
-                size =
-                    window.note_arrival(now, (rate(size) * SAMPLE.as_secs_f64()) as u64, || Some(Lane::Long)).unwrap();
+                size = window.note_arrival(now, (rate(size) * SAMPLE.as_secs_f64()) as u64, || BACKLOG).unwrap();
             }
             (rate(size), size as f64 / link)
         };
@@ -118,8 +128,19 @@ mod tests {
         for _ in 0..100 {
             now += SAMPLE;
             window.note_first_byte(latency, REQUEST_BYTES);
-            size = window.note_arrival(now, (rate(size) * SAMPLE.as_secs_f64()) as u64, || Some(Lane::Long)).unwrap();
+            size = window.note_arrival(now, (rate(size) * SAMPLE.as_secs_f64()) as u64, || BACKLOG).unwrap();
         }
         assert_eq!((rate(size), size), (link, MOST_BYTES_FOR_WAITS + queued_bytes(Lane::Long)));
+    }
+
+    #[test]
+    fn it_learns_that_a_link_is_slow_before_it_has_ever_been_filled() {
+        let size_with = |in_flight_bytes| {
+            let (start, demand) = (Instant::now(), Demand { in_flight_bytes, waiting: None });
+            let mut window = Window::new(start);
+            (1..30).filter_map(|sample| window.note_arrival(start + SAMPLE * sample, 100_000, || demand)).last()
+        };
+        assert!(size_with(100_000) > Some(FIRST_BYTES));
+        assert!(size_with(FIRST_BYTES / 2) < Some(FIRST_BYTES / 10));
     }
 }
