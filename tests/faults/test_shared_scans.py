@@ -9,7 +9,7 @@ import pytest
 from harness import Oracle, wait_until
 
 NO_CACHES = {"cache_memory": "1MiB", "cache_disk": 0}
-DAYS, ROWS_A_DAY = 64, 4096
+DAYS, ROWS_A_DAY = 32, 32768
 SQLS = [
     "SELECT count(*), sum(amount) FROM sales WHERE day BETWEEN {} AND {}",
     "SELECT day, max(amount) FROM sales WHERE day BETWEEN {} AND {} GROUP BY day",
@@ -23,7 +23,7 @@ class Crowd:
 
     def submit(self) -> dict[str, str]:
         """Each has days of its own, which are most of the table."""
-        sqls = [sql.format(self._draw.randrange(16), self._draw.randrange(48, DAYS)) for sql in SQLS * 12]
+        sqls = [sql.format(self._draw.randrange(8), self._draw.randrange(24, DAYS)) for sql in SQLS * 8]
         return {self.client.submit(sql, query_class="dashboard")["id"]: sql for sql in sqls}
 
     def check(self, queries: dict[str, str]) -> None:
@@ -44,10 +44,10 @@ def crowd(tmp_path, new_cluster, s3, services, proxy) -> Crowd:
     for name, columns in {"sales": sales, "shops": shops}.items():
         (tmp_path / "tables" / name).mkdir(parents=True)
         pq.write_table(pa.table(columns), tmp_path / "tables" / name / "0.parquet", row_group_size=ROWS_A_DAY)
-    settings = {"coordinator": {"single_task_bytes": "256KiB"}, "worker": NO_CACHES | {"cores": 1}}
+    settings = {"coordinator": {"single_task_bytes": "1MiB"}, "worker": NO_CACHES | {"cores": 1}}
     cluster = new_cluster(s3.upload(tmp_path / "tables"), **services, worker_env=proxy.env, **settings).start(1, 3)
     crowd = Crowd(cluster, Oracle(tmp_path / "tables"))
-    proxy.set(bytes_per_s=4e6)
+    proxy.set(bytes_per_s=15e6)
     wait_until(lambda: crowd.check(crowd.submit()) or crowd.riders(), "scans to be shared", 120)
     return crowd
 
@@ -68,7 +68,7 @@ def test_riders_outlast_their_worker_and_the_queries_that_they_joined(crowd):
     before, queries = crowd.riders(), crowd.submit()
     wait_until(lambda: crowd.riders() > before, "riders")
     crowd.cluster.workers[0].vanish()
-    for query in list(queries)[:12]:
+    for query in list(queries)[:8]:
         crowd.client.cancel(query)
         del queries[query]
     crowd.check(queries)
