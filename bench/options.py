@@ -14,7 +14,10 @@ Commands = argparse._SubParsersAction
 def add_command(commands: Commands, name: str, run: Callable[[Options], bool]) -> argparse.ArgumentParser:
     """`run` returns whether every answer was right. Its docstring is the command's help."""
     parser = commands.add_parser(
-        name, help=run.__doc__, description=run.__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
+        name,
+        help=run.__doc__.replace("%", "%%"),
+        description=run.__doc__,
+        formatter_class=argparse.ArgumentDefaultsHelpFormatter,
     )
     parser.set_defaults(run=run)
     out = paths.CACHE / "results" / f"{name}-{time.strftime('%Y%m%d-%H%M%S')}"
