@@ -4,16 +4,19 @@ What is written is read back by Holdfast, and by PyIceberg with the pruning that
 """
 
 import datetime
+import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
 
 import pyarrow as pa
 import pytest
+import requests
 import trino
 
 from harness import Cluster, QueryFailed, wait_until
 from harness.cluster import DISTRIBUTE
+from harness.services.trap import Trap
 from harness.workloads.writes import EVERY_TYPE, Place, data_files, named_files
 
 pytestmark = pytest.mark.xdist_group("writes")
@@ -260,6 +263,48 @@ def test_trinos_client_is_told_the_kind_of_statement_and_its_count(place, cluste
     assert cursor.update_type == "CREATE TABLE"
     assert cursor.execute("INSERT INTO t VALUES (?, ?), (?, ?)", [1, "a", 2, None]).fetchall() == [[2]]
     assert (cursor.update_type, cursor.rowcount) == ("INSERT", 2)
+
+
+@pytest.mark.parametrize("place", ["local"], indirect=True)
+@pytest.mark.parametrize("lost", ["^POST /v1/statement", "^GET .*/start"])
+def test_trinos_client_inserts_once_though_it_repeats_a_request(lost, place, cluster):
+    place.run("CREATE TABLE t (n bigint)")
+    with Trap(cluster.urls()[0]) as trap, ThreadPoolExecutor(1) as pool:
+        catch = trap.catch(lost, "after")
+        cursor = trino.dbapi.connect(trap.url, user="ann", catalog="local", schema=place.schema).cursor()
+        count = pool.submit(lambda: cursor.execute("/* a comment */ INSERT INTO t VALUES 1, 2").fetchall())
+        catch.wait()
+        catch.release(answer=False)
+        assert count.result() == [[2]]
+    wait_until(lambda: not place.run("SELECT * FROM system.runtime.queries WHERE state = 'RUNNING' AND user = 'ann'"))
+    assert place.run("SELECT count(*) FROM t") == [(2,)]
+
+
+@pytest.mark.parametrize("place", ["local"], indirect=True)
+def test_a_cancel_by_trinos_protocol_that_races_the_start_tells_the_truth(place, cluster):
+    def post(name: str) -> str:
+        sql = f"CREATE TABLE local.{place.schema}.{name} (n bigint)"
+        return requests.post(f"{cluster.urls()[0]}/v1/statement", sql, headers=ann).json()["nextUri"]
+
+    def follow(link: str | None) -> dict:
+        while link:
+            link = (document := requests.get(link, headers=ann).json()).get("nextUri")
+        return document
+
+    ann = {"X-Trino-User": "ann"}
+    assert requests.get(link := post("never"), headers={"X-Trino-User": "bob"}).status_code == 404
+    assert requests.delete(link, headers=ann).status_code == 204
+    assert "cancelled" in follow(link)["error"]["message"]
+    made = []
+    with ThreadPoolExecutor(1) as pool:
+        for n in range(40):
+            last = pool.submit(follow, link := post(f"t{n:02}"))
+            time.sleep(n / 4000)
+            answer = requests.delete(link.replace(*cluster.urls()[:2]), headers=ann)
+            if "error" not in last.result():
+                made.append((f"t{n:02}",))
+                assert answer.status_code == 409
+    assert place.run("SHOW TABLES") == made
 
 
 @pytest.mark.parametrize("place", ["local"], indirect=True)

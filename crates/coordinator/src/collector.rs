@@ -13,7 +13,9 @@ use std::time::{Duration, SystemTime};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use holdfast_ledger::{Found, LedgerError, RECORDS, Reading, names_a_record};
-use holdfast_protocol::keys::{self, CLOCK, FOOTERS, OUTPUTS, PAGES, names_a_table, names_an_attempt};
+use holdfast_protocol::keys::{
+    self, CLOCK, FOOTERS, OUTPUTS, PAGES, STATEMENTS, names_a_statement, names_a_table, names_an_attempt,
+};
 use holdfast_protocol::{Attempt, QueryId, QueryLog, QueryState};
 use holdfast_scheduler::owner::NodeState;
 use object_store::path::Path;
@@ -182,7 +184,8 @@ impl Collector {
             clean.extend(swept.into_iter().flatten());
         }
         self.clean = clean;
-        self.sweep_footers().await?;
+        self.sweep_by_age(FOOTERS, FOOTERS_LIFETIME).await?;
+        self.sweep_by_age(STATEMENTS, STRAY_LIFETIME).await?;
         self.service.leftovers.sweep(&self.service, self.store_time_before(STRAY_LIFETIME)).await?;
         let cutoff = self.store_time_before(STRAY_LIFETIME.min(self.retention().max(Duration::from_secs(30))));
         holdfast_store::collect_unfinished_uploads(&self.service.settings.store, cutoff, is_ours).await?;
@@ -196,11 +199,11 @@ impl Collector {
         self.delete(audit.files.older_than(cutoff).await?).await
     }
 
-    async fn sweep_footers(&self) -> Result<(), LedgerError> {
-        let cutoff = self.store_time_before(FOOTERS_LIFETIME);
-        let mut packs: Vec<ObjectMeta> = self.store.list(Some(&FOOTERS.into())).try_collect().await?;
-        packs.retain(|pack| is_ours(&pack.location) && SystemTime::from(pack.last_modified) < cutoff);
-        self.delete(packs).await
+    async fn sweep_by_age(&self, root: &str, lifetime: Duration) -> Result<(), LedgerError> {
+        let cutoff = self.store_time_before(lifetime);
+        let mut objects: Vec<ObjectMeta> = self.store.list(Some(&root.into())).try_collect().await?;
+        objects.retain(|object| is_ours(&object.location) && SystemTime::from(object.last_modified) < cutoff);
+        self.delete(objects).await
     }
 
     async fn folders(&self, root: &str) -> Result<BTreeMap<QueryId, Vec<ObjectMeta>>, LedgerError> {
@@ -280,6 +283,7 @@ fn is_ours(key: &Path) -> bool {
     match key.as_ref().split('/').collect::<Vec<_>>()[..] {
         [OUTPUTS | PAGES, query, name] => query.parse::<QueryId>().is_ok() && names_an_attempt(name),
         [RECORDS, query, name] => query.parse::<QueryId>().is_ok() && names_a_record(name),
+        [STATEMENTS, query, name] => query.parse::<QueryId>().is_ok() && names_a_statement(name),
         [FOOTERS, name] => names_a_table(name),
         _ => false,
     }

@@ -107,6 +107,6 @@ impl Leftovers {
     }
 }
 
-fn unavailable(error: object_store::Error) -> QueryError {
+pub fn unavailable(error: object_store::Error) -> QueryError {
     QueryError::new(ErrorCode::StoreUnavailable, format!("cannot reach the store: {error}"))
 }

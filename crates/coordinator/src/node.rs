@@ -28,6 +28,7 @@ use crate::membership::{Member, Membership};
 use crate::metrics::Metrics;
 use crate::planning::Planning;
 use crate::service::{PageReader, QueryService};
+use crate::trino::HeldWrites;
 use crate::{Settings, fleet_log, http, ledger_watch, trends};
 
 /// Time for peers and workers to learn of the notice, and so to stop sending work here.
@@ -149,6 +150,7 @@ fn assemble(
         driver,
         membership: Arc::new(Membership::new(me, listener.client())),
         pages: Arc::new(PageReader::new(store.clone())),
+        held_writes: HeldWrites(store.clone()),
         leftovers: Leftovers::new(store),
         metrics: Arc::new(Metrics::default()),
         in_doubt: Default::default(),

@@ -10,6 +10,8 @@ pub const OUTPUTS: &str = "outputs";
 pub const PAGES: &str = "pages";
 /// Holds a note for each write of where it may leave files behind, from before it is accepted until they are collected.
 pub const WRITES: &str = "writes";
+/// Holds a folder for each write that came by Trino's protocol, from before it is accepted until an hour later.
+pub const STATEMENTS: &str = "statements";
 /// Holds a copy of each large table's Parquet footers. It is only a cache.
 pub const FOOTERS: &str = "footers";
 /// Holds one folder for each day, of the statements that ended or were refused then.
@@ -31,6 +33,19 @@ pub fn pages(query: &QueryId, id: AttemptId) -> String {
 
 pub fn write(query: &QueryId, token: &str) -> String {
     format!("{WRITES}/{query}/{token}")
+}
+
+pub fn statement(query: &QueryId) -> String {
+    format!("{STATEMENTS}/{query}/sql")
+}
+
+pub fn start_of_statement(query: &QueryId, number: u64) -> String {
+    format!("{STATEMENTS}/{query}/{number}")
+}
+
+/// Whether the last part of a key is one that [`statement`] or [`start_of_statement`] could have made.
+pub fn names_a_statement(name: &str) -> bool {
+    name == "sql" || name.parse::<u64>().is_ok()
 }
 
 /// The name of a table's file within its write's own folder.

@@ -39,6 +39,7 @@ use crate::membership::Membership;
 use crate::metrics::Metrics;
 use crate::planning::Planning;
 use crate::query_locks::QueryLocks;
+use crate::trino::HeldWrites;
 
 pub struct QueryService {
     pub id: NodeId,
@@ -60,6 +61,7 @@ pub struct QueryService {
     pub confirmed: Confirmed,
     pub driver: Driver,
     pub membership: Arc<Membership>,
+    pub held_writes: HeldWrites,
     pub leftovers: Leftovers,
     pub pages: Arc<PageReader>,
     pub metrics: Arc<Metrics>,

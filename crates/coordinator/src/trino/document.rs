@@ -63,6 +63,10 @@ impl Document {
         self.followed_by(&page.to_string())
     }
 
+    pub fn followed_by_start(self) -> Self {
+        self.progress(QueryState::Queued, &QueryStats::default(), 0, 0).followed_by("start")
+    }
+
     /// Trino's last document has no rows, and some clients rely on it.
     pub fn followed_by_end(self) -> Self {
         self.followed_by("end")

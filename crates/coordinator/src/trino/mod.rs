@@ -5,6 +5,7 @@
 //! reported to them: they get a document without rows that points at the same page again.
 
 mod document;
+mod held;
 mod outcome;
 mod session;
 mod statement;
@@ -26,9 +27,10 @@ use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
 use self::document::Document;
+pub use self::held::HeldWrites;
 use self::outcome::Outcome;
 use self::session::Session;
-use self::statement::Started;
+use self::statement::{Fate, Started, fate, is_worth_waiting_out};
 use crate::json::bounded;
 use crate::planning::crashed;
 use crate::service::{NumberedPage, PageReply, QueryService, Status};
@@ -46,7 +48,8 @@ pub fn router() -> Router<Service> {
         .route("/v1/info", get(info))
         .route("/v1/statement", post(start).head(heartbeat))
         .route("/v1/statement/{id}/{page}", get(next).head(heartbeat).delete(cancel))
-        .route("/v1/statement/{id}/end", get(end).head(heartbeat).delete(cancel))
+        .route("/v1/statement/{id}/start", get(start_held).head(heartbeat).delete(cancel_held))
+        .route("/v1/statement/{id}/end", get(end).head(heartbeat).delete(close))
         .route(
             "/v1/statement/{id}/outcome/{outcome}",
             get(outcome).head(heartbeat).delete(async |_: User| StatusCode::NO_CONTENT),
@@ -67,12 +70,39 @@ async fn start(State(service): State<Service>, session: Session, TextBody(text):
     let document = Document::new(&session, &id);
     match statement::start(&service, &session, &id, text).await {
         Ok(Started::Query(status)) => with_status(document, &status).continued_at(0).into_response(),
+        Ok(Started::Held) => document.followed_by_start().into_response(),
         Ok(Started::Update { kind, headers }) => {
             let document = document.update(kind).followed_by_outcome(&Outcome::Updated(kind.to_owned()));
             (AppendHeaders(headers), document).into_response()
         }
         Err(error) => document.followed_by_outcome(&Outcome::failed(error)).into_response(),
     }
+}
+
+async fn start_held(
+    State(service): State<Service>,
+    session: Session,
+    Path(id): Path<QueryId>,
+) -> Result<Document, ApiError> {
+    let (user, document) = (session.sender.permitted()?, Document::new(&session, &id));
+    let fate = match statement::start_held(&service, &session.sender, &id).await {
+        Ok(Some(status)) => return Ok(with_status(document, &status).continued_at(0)),
+        Ok(None) => fate(&service, user, &id).await,
+        Err(error) => Err(error),
+    };
+    Ok(match fate {
+        Ok(Fate::Accepted) => document.continued_at(0),
+        Ok(Fate::NeverStarts) => {
+            let message = "the statement was cancelled before it started, or not started within an hour";
+            document.failed(&QueryError::new(ErrorCode::Cancelled, message))
+        }
+        Err(error) if matches!(error.code, ErrorCode::NotFound | ErrorCode::Expired) => return Err(error.into()),
+        Err(error) if !is_worth_waiting_out(&error) => document.failed(&error),
+        Ok(Fate::Unsettled) | Err(_) => {
+            sleep(BACKOFF.pauses().draw()).await;
+            document.followed_by_start()
+        }
+    })
 }
 
 async fn outcome(session: Session, Path((id, encoded)): Path<(QueryId, String)>) -> Result<Document, ApiError> {
@@ -214,14 +244,31 @@ async fn cancel(
     user: User,
     Path(Named { id }): Path<Named>,
 ) -> Result<StatusCode, ApiError> {
-    let was_writing =
-        service.log(&user, &id).await.is_ok_and(|it| it.acceptance.change.is_some() && it.ending.is_none());
+    let is_write = service.log(&user, &id).await.is_ok_and(|log| log.acceptance.change.is_some());
     let status = service.cancel(&user, &id).await?;
-    if was_writing && (status.committing || status.state == QueryState::Complete) {
-        return Err(ApiError::new(
-            ErrorCode::TooLateToCancel,
-            "it is too late to cancel: the write's commit had begun",
-        ));
-    }
+    if is_write && takes_effect(&status) { Err(too_late()) } else { Ok(StatusCode::NO_CONTENT) }
+}
+
+/// The client has had the whole result, so it knows what became of a write.
+async fn close(State(service): State<Service>, user: User, Path(id): Path<QueryId>) -> Result<StatusCode, ApiError> {
+    service.cancel(&user, &id).await?;
     Ok(StatusCode::NO_CONTENT)
+}
+
+fn takes_effect(write: &Status) -> bool {
+    write.committing || write.state == QueryState::Complete
+}
+
+fn too_late() -> ApiError {
+    ApiError::new(ErrorCode::TooLateToCancel, "it is too late to cancel: the write may take effect, or has")
+}
+
+async fn cancel_held(service: State<Service>, user: User, Path(id): Path<QueryId>) -> Result<StatusCode, ApiError> {
+    service.held_writes.withdraw(&user, &id).await?;
+    let is_too_late = match fate(&service, &user, &id).await? {
+        Fate::Accepted => takes_effect(&service.cancel(&user, &id).await?),
+        Fate::NeverStarts => false,
+        Fate::Unsettled => true,
+    };
+    if is_too_late { Err(too_late()) } else { Ok(StatusCode::NO_CONTENT) }
 }

@@ -1,10 +1,12 @@
 //! What a `POST` starts: a query, or a change of the session, which the client is told to remember.
 
+use holdfast_net::{Sender, User};
 use holdfast_protocol::{Class, ErrorCode, QueryError, QueryId};
-use holdfast_sql::statement::session::{Command, TIME_ZONE, interpret, may_concern_session};
+use holdfast_sql::statement::session::{Command, TIME_ZONE, interpret, may_concern_session, writes};
 use holdfast_sql::{CATALOG, check_schema};
 use tokio::time::{Instant, sleep};
 
+use super::held::Held;
 use super::session::{Session, check_property, encode};
 use super::{BACKOFF, GIVE_UP_AFTER, Service, will_pass};
 use crate::access::VisibleTables;
@@ -13,27 +15,77 @@ use crate::service::Status;
 
 pub enum Started {
     Query(Box<Status>),
-    Update { kind: &'static str, headers: Vec<(&'static str, String)> },
+    /// A write, which waits for [`start_held`].
+    Held,
+    Update {
+        kind: &'static str,
+        headers: Vec<(&'static str, String)>,
+    },
 }
 
 /// The client cannot repeat a submission under the same id, so that is done for it.
 pub async fn start(service: &Service, session: &Session, id: &QueryId, text: String) -> Result<Started, QueryError> {
-    let (deadline, mut pauses) = (Instant::now() + GIVE_UP_AFTER, BACKOFF.pauses());
-    let outcome = loop {
-        match try_to_start(service, session, id, text.clone()).await {
-            Err(error) if will_pass(&error) && Instant::now() < deadline => sleep(pauses.draw()).await,
-            outcome => break outcome,
-        }
-    };
+    let outcome = insist(|| try_to_start(service, session, id, text.clone())).await;
     let [catalog, schema] = ["x-trino-catalog", "x-trino-schema"].map(|name| session.header(name));
     let (catalog, schema) = (catalog.as_deref(), schema.as_deref());
     let statement = Statement { sender: &session.sender, id: id.as_str(), sql: &text, catalog, schema };
     match &outcome {
-        Ok(Started::Query(_)) => {}
+        Ok(Started::Query(_) | Started::Held) => {}
         Ok(Started::Update { .. }) => service.audit.changed_session(statement),
         Err(error) => service.audit.refused(statement, error).await,
     }
     outcome
+}
+
+/// `None` if the statement is no longer held.
+pub async fn start_held(service: &Service, sender: &Sender, id: &QueryId) -> Result<Option<Status>, QueryError> {
+    let Some((held, mark)) = service.held_writes.take_up(sender.permitted()?, id).await? else { return Ok(None) };
+    let (mut sender, submission) = (sender.clone(), held.submission);
+    sender.origin = held.origin;
+    let outcome = insist(|| service.submit(&sender, id.clone(), submission.clone())).await;
+    if !outcome.as_ref().is_err_and(will_pass) {
+        service.held_writes.settle(mark).await;
+    }
+    if let Err(error) = &outcome
+        && !is_worth_waiting_out(error)
+    {
+        let (catalog, schema) = (submission.catalog.as_deref(), submission.schema.as_deref());
+        let statement = Statement { sender: &sender, id: id.as_str(), sql: &submission.sql, catalog, schema };
+        service.audit.refused(statement, error).await;
+    }
+    outcome.map(|submitted| Some(submitted.status))
+}
+
+/// A write that may have been accepted must not be reported as failed. But a catalog that is down may be so for good.
+pub fn is_worth_waiting_out(error: &QueryError) -> bool {
+    will_pass(error) && error.code != ErrorCode::CatalogUnavailable
+}
+
+pub enum Fate {
+    Accepted,
+    NeverStarts,
+    Unsettled,
+}
+
+/// Of a statement that is no longer held.
+pub async fn fate(service: &Service, user: &User, id: &QueryId) -> Result<Fate, QueryError> {
+    let may_yet_start = service.held_writes.may_yet_start(id).await?;
+    match service.log(user, id).await {
+        Ok(_) => Ok(Fate::Accepted),
+        Err(error) if error.code != ErrorCode::NotFound => Err(error),
+        Err(_) => Ok(if may_yet_start { Fate::Unsettled } else { Fate::NeverStarts }),
+    }
+}
+
+async fn insist<T, F: Future<Output = Result<T, QueryError>>>(attempt: impl Fn() -> F) -> Result<T, QueryError> {
+    let (deadline, mut pauses) = (Instant::now() + GIVE_UP_AFTER, BACKOFF.pauses());
+    loop {
+        match attempt().await {
+            Err(error) if will_pass(&error) && Instant::now() < deadline => {}
+            outcome => return outcome,
+        }
+        sleep(pauses.draw()).await;
+    }
 }
 
 async fn try_to_start(service: &Service, session: &Session, id: &QueryId, text: String) -> Result<Started, QueryError> {
@@ -41,6 +93,11 @@ async fn try_to_start(service: &Service, session: &Session, id: &QueryId, text: 
     let set = |name: &str, value: &str| vec![("x-trino-set-session", format!("{name}={}", encode(value)))];
     let clear = |name: &str| vec![("x-trino-clear-session", encode(name))];
     let (kind, headers) = match command(service, session, text).await? {
+        Command::Query(sql) if writes(&sql) => {
+            let (user, origin) = (user.name.clone(), session.sender.origin.clone());
+            service.held_writes.hold(id, &Held { user, origin, submission: session.submission(sql)? }).await?;
+            return Ok(Started::Held);
+        }
         Command::Query(sql) => {
             let submitted = service.submit(&session.sender, id.clone(), session.submission(sql)?).await?;
             return Ok(Started::Query(Box::new(submitted.status)));

@@ -64,6 +64,12 @@ pub fn may_concern_session(sql: &str) -> bool {
     words.iter().any(|word| word.eq_ignore_ascii_case(first))
 }
 
+/// Whether the text, if it is valid, writes. It takes no time, and no stack.
+pub fn writes(sql: &str) -> bool {
+    let first = first_token(sql);
+    ["create", "drop", "alter", "insert"].iter().any(|word| word.eq_ignore_ascii_case(first))
+}
+
 /// It parses, so it needs a planning thread's stack.
 pub fn interpret(sql: &str, session: &dyn Session) -> Result<Command, QueryError> {
     let bound = match parse(sql).map_err(|error| error.render(sql))? {
