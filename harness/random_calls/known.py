@@ -21,9 +21,7 @@ FAILURES = {
     r'"from_utf8"\(.* AS bigint': "Trino checks the code point only when it needs it",
     r'"width_bucket"\(.*CAST\(NULL AS double': "Trino reads a NULL bound as 0",
     r"CAST\(true AS decimal\((\d+),\1\)\)": "Trino makes a 1 that the type cannot hold",
-    r"CAST\(-\d{19} AS bigint\) AS decimal": "Trino makes a decimal that the type cannot hold",
     r'"sum"\(c0\) OVER': "in a frame that moves, Trino's sum wraps around",
-    r'decimal\(38,.*"avg"': "our sum of 38 digits overflows, while Trino's has more",
     r'"transform_keys"\(.*NULL AS': "only here does Trino let a key have a NULL inside",
     r"NULL AS.* LIKE .* ESCAPE": "Trino does not look at the pattern of a NULL",
     r"ROW\(.*decimal\(38,\d+\)": "the common type overflows, but Trino's optimizer drops the cast beside a constant",
@@ -31,6 +29,8 @@ FAILURES = {
 # Trino's answer is wrong by its own documentation, or depends on its plan. We give another, or fail.
 DEFECTS = {
     r"CAST\(CAST\(TIMESTAMP '19[06].*\) AS time\(\d\)\)": "before 1970, Trino takes a second off a fraction",
+    r"CAST\(-\d{19} AS bigint\) AS decimal": "Trino makes a decimal that the type cannot hold",
+    r"'2024-11-03 0.* America/New_York'.* AS time\(\d\) with": "near a change of clocks, Trino takes the wrong offset",
     r"CAST\(REAL '(-?Infinity|3.4028235e38)' AS bigint": "Trino gives the nearest bigint, but fails for a double",
     r'"(from_unixtime|slice)"\(.*\), CAST\(-?\d{19} AS bigint': "Trino's count of minutes or elements wraps around",
     r'\d{19} AS bigint.*"avg"': "Trino adds integers as doubles, and we exactly",

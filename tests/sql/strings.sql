@@ -70,3 +70,8 @@ SELECT 'Q' || 1, concat('n', 1.5, DATE '2020-01-01'), left('信念爱', -1), rig
 --> extension varchar, varchar, varchar(3), varchar(3), varchar(11), varchar(3), varchar, varchar | [["Q1", "n1.52020-01-01", "信念", "bc", "Hello World", "a", "  a", "aXd"]]
 SELECT ascii('a'), ends_with('abc', 'bc'), contains('abc', 'x'), char_length('é'), octet_length('é'), md5('a'), encode(decode('YQ==', 'base64'), 'hex');
 --> extension integer, boolean, boolean, bigint, bigint, varchar, varchar | [[97, true, false, 1, 2, "0cc175b9c0f1b6a831c399e269772661", "61"]]
+
+SELECT replace(s, 'e', '_'), length(s) FROM (VALUES 'the end', NULL, '', 'éeé and more than twelve bytes', 'éé') t(s);
+--> varchar(61), bigint | [["th_ _nd", 7], [null, null], ["", 0], ["é_é and mor_ than tw_lv_ byt_s", 30], ["éé", 2]]
+SELECT length(s) FROM (VALUES 'more than twelve bytes', 'é') t(s); --> bigint | [[22], [1]]
+SELECT length(s) FROM (VALUES 'more than twelve bytés', 'e') t(s); --> bigint | [[22], [1]]

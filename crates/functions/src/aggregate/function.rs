@@ -15,6 +15,7 @@ use datafusion::logical_expr::{Accumulator, AggregateUDFImpl, GroupsAccumulator,
 
 use super::accumulators::{ManyGroups, OneGroup};
 use super::bag::{self, Bag};
+use super::gathered::Gathered;
 use super::moving::MovingFrames;
 use super::sliding::Recomputed;
 use super::state::{Finish, Groups, Method, State};
@@ -30,6 +31,7 @@ pub struct Aggregate {
     heeds_order: bool,
     is_count: bool,
     keeps_rows: bool,
+    is_list: bool,
 }
 
 /// When the result is the same for any order of the rows, and any split of them among tasks.
@@ -52,6 +54,7 @@ impl Aggregate {
             heeds_order: false,
             is_count: false,
             keeps_rows,
+            is_list: false,
         }
     }
 
@@ -65,6 +68,15 @@ impl Aggregate {
         Self { heeds_order: true, ..self }
     }
 
+    /// It gives the array of its values, for which [`Gathered`] is quicker wherever it suits.
+    pub fn listing(self) -> Self {
+        Self { is_list: true, ..self }
+    }
+
+    fn is_gathered(&self, arguments: &[FieldRef], is_distinct: bool, is_ordered: bool) -> bool {
+        self.is_list && !is_distinct && !is_ordered && !arguments[0].data_type().is_nested()
+    }
+
     pub fn repeatable(self, repeatable: Repeatable) -> Self {
         Self { repeatable, ..self }
     }
@@ -76,7 +88,8 @@ impl Aggregate {
     /// For a call without `DISTINCT` or `ORDER BY`.
     pub fn moving(&self, arguments: Vec<DataType>, result: DataType) -> Box<dyn MovingFrames> {
         let (method, keeps_rows) = (Arc::clone(&self.method), self.keeps_rows);
-        let setup = Setup { method, arguments, result, order: Vec::new(), is_distinct: false, keeps_rows };
+        let setup =
+            Setup { method, arguments, result, order: Vec::new(), is_distinct: false, keeps_rows, is_gathered: false };
         self.method.moving(&Arc::new(setup))
     }
 
@@ -89,6 +102,7 @@ impl Aggregate {
             order,
             is_distinct: args.is_distinct,
             keeps_rows: self.keeps_rows,
+            is_gathered: self.is_gathered(args.expr_fields, args.is_distinct, !args.order_bys.is_empty()),
         }))
     }
 }
@@ -104,12 +118,14 @@ pub struct Setup {
     pub is_distinct: bool,
     /// Whether the state is a `Bag`, which drops repeats itself.
     keeps_rows: bool,
+    is_gathered: bool,
 }
 
 impl Setup {
     pub fn groups(self: &Arc<Self>) -> Box<dyn Groups> {
         match self.is_distinct && !self.keeps_rows {
             true => (bag::of_distinct_rows as Finish<Bag>).groups(self),
+            false if self.is_gathered => Box::new(Gathered::new(self)),
             false => self.method.groups(self),
         }
     }
@@ -159,7 +175,9 @@ impl AggregateUDFImpl for Aggregate {
     }
 
     fn state_fields(&self, args: StateFieldsArgs) -> Result<Vec<FieldRef>> {
-        Ok(vec![Arc::new(Field::new(format_state_name(args.name, "state"), DataType::LargeBinary, true))])
+        let is_gathered = self.is_gathered(args.input_fields, args.is_distinct, !args.ordering_fields.is_empty());
+        let data_type = if is_gathered { args.return_type().clone() } else { DataType::LargeBinary };
+        Ok(vec![Arc::new(Field::new(format_state_name(args.name, "state"), data_type, true))])
     }
 
     fn accumulator(&self, args: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {

@@ -20,7 +20,7 @@ const MAX_TEXT_BYTES: usize = i32::MAX as usize;
 
 pub fn functions() -> Vec<Aggregate> {
     vec![
-        Aggregate::new("array_agg", |types| Type::array(types[0].clone()), arrays).heeding_order(),
+        Aggregate::new("array_agg", |types| Type::array(types[0].clone()), arrays).heeding_order().listing(),
         Aggregate::new("listagg", |_| Type::VARCHAR, |bags, setup| joined(bags, setup, MAX_LISTAGG_BYTES))
             .heeding_order(),
         Aggregate::new("string_agg", |_| Type::VARCHAR, |bags, setup| joined(bags, setup, MAX_TEXT_BYTES))

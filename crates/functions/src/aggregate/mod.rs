@@ -10,6 +10,7 @@ mod buckets;
 mod calls;
 mod extremes;
 mod function;
+mod gathered;
 mod hash;
 mod lists;
 mod moments;

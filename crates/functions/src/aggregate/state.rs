@@ -82,7 +82,7 @@ pub trait Groups: Debug + Send + Sync {
 
     fn merge(&mut self, states: &ArrayRef, groups: &[usize]) -> Result<()>;
 
-    /// The partial states of the first groups, as bytes.
+    /// The partial states of the first groups.
     fn states(&self, count: usize) -> Result<ArrayRef>;
 
     fn results(&self, count: usize) -> Result<ArrayRef>;

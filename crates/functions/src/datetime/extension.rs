@@ -94,7 +94,7 @@ fn series(call: &Invocation, includes_stop: bool) -> Result<ArrayRef> {
             ahead => ahead == step.signum(),
         };
         let all = std::iter::successors(Some(start), |at| unit.add(*at, step)).take_while(is_within);
-        all.enumerate().map(|(n, at)| check_size(n * call.rows() * size_of::<Moment>()).map(|()| at)).collect()
+        all.enumerate().map(|(n, at)| check_size(4 * n * size_of::<Moment>()).map(|()| at)).collect()
     };
     let is_date = *call.arg_type(0) == Type::Date;
     match call.arg_type(2) {

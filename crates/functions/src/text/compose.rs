@@ -1,6 +1,9 @@
 //! The functions that make a longer string: joining, padding and replacing.
 
-use arrow::array::{Array, ArrayRef, AsArray};
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, StringArray, StringViewArray};
+use arrow::buffer::OffsetBuffer;
 use datafusion::common::Result;
 use itertools::Itertools;
 use memchr::memmem::Finder;
@@ -133,12 +136,14 @@ fn replace(call: &Invocation) -> Result<ArrayRef> {
     if call.arg_count() == 2 { call.write2(|out, text, old| replace(out, text, old, "")) } else { call.write3(replace) }
 }
 
-/// One ASCII character for another needs no search.
+/// One ASCII character for another needs no search, and is done for the whole batch at once.
 fn replace_byte(call: &Invocation, old: u8, new: u8) -> Result<ArrayRef> {
-    let mut bytes = Vec::new();
-    call.write1(|out, text: &str| {
-        bytes.clear();
-        bytes.extend(text.bytes().map(|byte| if byte == old { new } else { byte }));
-        out.push_str(std::str::from_utf8(&bytes).expect("only ASCII has changed"));
-    })
+    let texts = call.raw(0).as_string_view();
+    let length = texts.lengths().map(|length| length as usize).sum();
+    check_size(length)?;
+    let mut bytes = Vec::with_capacity(length);
+    texts.bytes_iter().for_each(|text| bytes.extend_from_slice(text));
+    bytes.iter_mut().for_each(|byte| *byte = if *byte == old { new } else { *byte });
+    let offsets = OffsetBuffer::from_lengths(texts.lengths().map(|length| length as usize));
+    Ok(Arc::new(StringViewArray::from(&StringArray::try_new(offsets, bytes.into(), texts.nulls().cloned())?)))
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, Int64Array};
+use arrow::array::{Array, ArrayRef, AsArray, Int64Array, StringViewArray};
 use datafusion::common::Result;
 use memchr::memmem::{self, Finder};
 
@@ -60,9 +60,19 @@ impl<'a> Needle<'a> {
     }
 }
 
+/// Asks the buffers, which is far quicker than to ask each text, if the texts fill much of them.
+fn is_plainly_ascii(texts: &StringViewArray) -> bool {
+    const INLINE_BYTES: u32 = 12;
+    const HIGH_BITS: u128 = u128::from_ne_bytes([0x80; 16]) << 32;
+    let inline = texts.views().iter().fold(0, |all, &view| all | if view as u32 <= INLINE_BYTES { view } else { 0 });
+    let (buffers, used) = (texts.data_buffers(), texts.total_buffer_bytes_used());
+    let are_full = || buffers.iter().map(|buffer| buffer.len()).sum::<usize>() <= 4 * used;
+    inline & HIGH_BITS == 0 && (used == 0 || (are_full() && buffers.iter().all(|buffer| buffer.is_ascii())))
+}
+
 fn length(call: &Invocation) -> Result<ArrayRef> {
     let texts = call.raw(0).as_string_view();
-    if !texts.is_ascii() {
+    if !is_plainly_ascii(texts) {
         return call.map1(|text: &str| Ok(char_count(text) as i64));
     }
     Ok(Arc::new(Int64Array::new(texts.lengths().map(i64::from).collect(), texts.nulls().cloned())))
