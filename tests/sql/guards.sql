@@ -16,7 +16,7 @@ SELECT a.k FROM (VALUES 0, 2, 5) a(k) JOIN (VALUES 2, 5) b(k) ON a.k = b.k WHERE
 SELECT v FROM (VALUES (1, '7'), (2, 'x')) a(k, v) JOIN (VALUES 1, 2) b(k) ON a.k = b.k WHERE CAST(v AS integer) > 5; --> fails INVALID_VALUE: 'x'
 SELECT count(*) FROM (VALUES (1, 1), (2, 0)) a(k, n) JOIN (VALUES 1, 2) b(k) ON a.k = b.k AND 10 / n > 5; --> fails DIVISION_BY_ZERO
 
--- AND and OR, wherever they stand.
+-- AND and OR, wherever they stand. DataFusion tries an operand again on the rows that are still open.
 SELECT n FROM (VALUES 0, 1, 2, 20, NULL) t(n) WHERE n <> 0 AND 10 / n > 1; --> integer | [[1], [2]]
 SELECT n FROM (VALUES 0, 1, 2, 20, NULL) t(n) WHERE n = 0 OR 10 / n > 1; --> integer | [[0], [1], [2]]
 SELECT n, n <> 0 AND 10 / n > 1, n = 0 OR 10 / n > 1, NOT (n <> 0 AND (n = 1 OR 10 / (n - 1) / n > 1)) FROM (VALUES 0, 1, 2, 20, NULL) t(n);

@@ -3,8 +3,9 @@
 //! Kernels fail for a whole batch. So the batch is tried first, and only if that fails is it narrowed down.
 
 use std::ops::Range;
+use std::sync::Arc;
 
-use arrow::array::{ArrayRef, new_null_array};
+use arrow::array::{ArrayRef, BooleanArray, new_null_array};
 use datafusion::common::{DataFusionError, Result};
 use datafusion::logical_expr::Expr;
 use holdfast_protocol::ErrorCode;
@@ -15,6 +16,11 @@ use crate::cast::{operand_of_cast, try_cast};
 use crate::{Context, Invocation, Kernel, Type, Typed, classify};
 
 pub(super) const TRY: Kernel = Kernel::new("try", run).called_on_null();
+pub(super) const TRUE_ON_FAILURE: Kernel = Kernel::new("$true_on_failure", |call| {
+    let condition = call.lambda(0)?;
+    narrow(call.rows(), call.rows(), Arc::new(BooleanArray::from(vec![true])), |rows| condition.apply_to_rows(rows))
+})
+.called_on_null();
 
 pub fn try_(value: Typed, context: &Context) -> Result<Typed> {
     let returns = value.ty.clone();
@@ -26,6 +32,12 @@ pub fn try_(value: Typed, context: &Context) -> Result<Typed> {
         return Ok(value);
     }
     call_kernel(TRY, vec![Lambda::bind(&[], |_| Ok(value))?.into()], returns, context)
+}
+
+/// The condition, but true where it fails.
+pub fn true_on_failure(condition: Expr) -> Result<Expr> {
+    let closure = Lambda::bind(&[], |_| Ok(Typed::new(condition, Type::Boolean)))?;
+    Ok(call_kernel(TRUE_ON_FAILURE, vec![closure.into()], Type::Boolean, &Context::default())?.expr)
 }
 
 fn run(call: &Invocation) -> Result<ArrayRef> {
@@ -41,18 +53,11 @@ pub fn null_on_failure(
     ty: &Type,
     evaluate: impl Fn(Range<usize>) -> Result<ArrayRef>,
 ) -> Result<ArrayRef> {
-    on_failure(rows, new_null_array(&ty.to_arrow(), 1), evaluate)
+    if rows == 0 { evaluate(0..0) } else { narrow(rows, rows, new_null_array(&ty.to_arrow(), 1), evaluate) }
 }
 
-/// The same, with the one row of `substitute` in the place of NULL.
-pub(super) fn on_failure(
-    rows: usize,
-    substitute: ArrayRef,
-    evaluate: impl Fn(Range<usize>) -> Result<ArrayRef>,
-) -> Result<ArrayRef> {
-    if rows == 0 { evaluate(0..0) } else { narrow(rows, rows, substitute, evaluate) }
-}
-
+/// Gives the one row of `substitute` for each that fails.
+///
 /// Takes a quarter as many rows after a failure, and twice as many after a success. A few bad rows then cost a few
 /// dozen calls each, and a column that is all bad one call a row.
 fn narrow(

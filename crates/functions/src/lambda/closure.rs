@@ -96,7 +96,7 @@ impl Closure {
         let body = self.body.decode()?;
         let simplifier = ExprSimplifier::new(SimplifyContext::builder().with_schema(Arc::clone(&schema)).build());
         // A constant that cannot be folded must fail only when a row meets it.
-        let body = super::short_circuit(simplifier.simplify(body.clone()).unwrap_or(body))?.data;
+        let body = simplifier.simplify(body.clone()).unwrap_or(body);
         let planning = PhysicalPlanningContext::default();
         Ok((Arc::clone(schema.inner()), create_physical_expr(&body, &schema, session().execution_props(), &planning)?))
     }

@@ -8,25 +8,22 @@ mod attempt;
 mod callable;
 mod closure;
 mod encoding;
-mod guard;
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
-pub use attempt::{null_on_failure, try_};
+pub use attempt::{null_on_failure, true_on_failure, try_};
 pub use callable::Callable;
 pub use closure::Closure;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::expr::{Lambda as LambdaExpr, LambdaVariable};
 use datafusion::logical_expr::{Expr, lit};
-pub use guard::{short_circuit, true_on_failure};
 
 use crate::kernel::Binding;
 pub use crate::registry::{Argument, call_with_lambdas as call};
 use crate::{Context, Kernel, Registry, Type, Typed};
 
 pub fn register(registry: &mut Registry) {
-    registry.kernels(&[attempt::TRY]);
-    registry.kernels(&guard::KERNELS);
+    registry.kernels(&[attempt::TRY, attempt::TRUE_ON_FAILURE]);
     registry
         .scalar("try", "The value, or NULL if it divides by zero, is out of range, or a cast or function refuses it.")
         .lower("T -> T", |mut call| {

@@ -14,21 +14,23 @@ use crate::kernel::BoundKernel;
 #[rustfmt::skip]
 const TOTAL: &[&str] = &[
     "$add", "$subtract", "$multiply", "$negate", "$try_cast", "$import", "$nullif", "$unpadded", "$row", "$array",
-    "$between", "$in", "$equal", "$not_equal", "try", "abs", "ceiling", "floor", "round", "truncate", "sqrt", "ln", "exp",
-    "power", "greatest", "least", "concat", "length", "lower", "upper", "substring", "trim", "ltrim", "rtrim", "replace",
-    "reverse", "strpos", "starts_with", "ends_with", "left", "right", "contains", "cardinality", "year", "quarter", "month",
-    "week", "day", "day_of_week", "day_of_year", "hour", "minute", "second", "to_unixtime", "is_nan", "is_finite",
+    "$field", "$between", "$in", "$equal", "$not_equal", "$less", "$less_or_equal", "$greater", "$greater_or_equal",
+    "$to_bits", "$from_bits", "try", "abs", "sign", "ceiling", "floor", "round", "truncate", "sqrt", "ln", "log10",
+    "exp", "power", "greatest", "least", "is_nan", "is_finite", "bitwise_and", "bitwise_or", "concat", "concat_ws",
+    "length", "lower", "upper", "substring", "trim", "ltrim", "rtrim", "replace", "reverse", "strpos",
+    "starts_with", "ends_with", "left", "right", "to_utf8", "to_hex", "md5", "xxhash64", "url_extract_host",
+    "url_extract_path", "contains", "cardinality", "arrays_overlap", "map_keys", "map_values", "year", "quarter",
+    "month", "week", "day", "day_of_week", "day_of_year", "hour", "minute", "second", "last_day_of_month",
+    "to_unixtime", "from_unixtime",
 ];
 
-/// They refuse only a unit, a pattern or a path, and so all rows or none if the argument at this position is constant.
+/// They refuse only a unit, a pattern, a position or the like, and so all rows or none if this argument is constant.
+#[rustfmt::skip]
 const TOTAL_BUT_FOR: &[(&str, usize)] = &[
-    ("date_trunc", 0),
-    ("date_add", 0),
-    ("date_diff", 0),
-    ("date_format", 1),
-    ("format_datetime", 1),
-    ("regexp_like", 1),
-    ("json_extract_scalar", 1),
+    ("date_trunc", 0), ("date_add", 0), ("date_diff", 0), ("date_format", 1), ("format_datetime", 1),
+    ("at_timezone", 1), ("with_timezone", 1), ("regexp_like", 1), ("regexp_extract", 1),
+    ("regexp_replace", 1), ("split", 1), ("json_extract", 1), ("json_extract_scalar", 1), ("element_at", 1),
+    ("lpad", 1), ("rpad", 1), ("split_part", 2),
 ];
 
 pub fn is_risky(expr: &Expr) -> bool {
@@ -41,7 +43,7 @@ fn refuses_some_values(call: &ScalarFunction) -> bool {
     let is_constant = |position: usize| call.args[position].as_literal().is_some();
     let is_total = match call.name() {
         "$divide" | "$modulus" | "mod" => call.args[1].as_literal().is_some_and(|divisor| !is_zero(divisor)),
-        "$cast" => {
+        "$cast" | "date" => {
             let (from, to) = (&binding.args[0], &binding.returns);
             !from.is_nested() && *from != Type::Json && (*to == Type::VARCHAR || (!from.is_text() && !from.is_float()))
         }

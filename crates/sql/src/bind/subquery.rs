@@ -208,7 +208,11 @@ impl Binder<'_> {
 
     /// The conditions without subqueries come first, so that a subquery is asked only about the rows that pass them.
     pub(super) fn keep_where(&mut self, input: LogicalPlan, conjuncts: Vec<Conjunct>) -> Result<LogicalPlan> {
-        let (plain, others): (Vec<_>, Vec<_>) = conjuncts.into_iter().partition(|(_, steps)| steps.is_empty());
+        let (mut plain, mut others): (Vec<_>, Vec<_>) = conjuncts.into_iter().partition(|(_, steps)| steps.is_empty());
+        // One that may fail waits for `EXISTS` and `IN`, as for any join. The optimizer still applies it early too.
+        if others.iter().flat_map(|(_, steps)| steps).any(|step| matches!(step.kind, Kind::Exists(_) | Kind::Any(..))) {
+            others.extend(plain.extract_if(.., |(condition, _)| ops::is_risky(condition)));
+        }
         let mut plan = build::filter(input, conjunction(plain.into_iter().map(|(condition, _)| condition)))?;
         for (condition, steps) in others {
             plan = build::filter(self.take_steps(plan, steps)?, Some(condition))?;

@@ -1,5 +1,5 @@
-//! A condition that fails for some values, such as `CAST(text AS integer) > 0`, must not fail for a row that a join or
-//! another condition drops.
+//! A condition that fails for some values, such as `CAST(text AS integer) > 0`, must not fail for a row that a join
+//! drops.
 //!
 //! To leave it above the joins would join all the rows that it drops. So it is applied twice: at its table, where a
 //! row on which it fails passes, and after the joins, where such a row fails the query.
@@ -10,13 +10,12 @@ use std::sync::{Arc, LazyLock};
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Column, Result};
-use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
 use datafusion::logical_expr::{
     BinaryExpr, ColumnarValue, Expr, Filter, Join, JoinType, LogicalPlan, Operator, ScalarFunctionArgs, ScalarUDF,
     ScalarUDFImpl, Signature, Volatility,
 };
-use holdfast_functions::lambda::{short_circuit, true_on_failure};
+use holdfast_functions::lambda::true_on_failure;
 use holdfast_functions::ops::is_risky;
 
 use crate::plan::build;
@@ -82,9 +81,12 @@ pub fn check_twice(conditions: &[&Expr], join: &Join) -> Result<Option<LogicalPl
     if late.is_none() {
         return Ok(None);
     }
-    let early = |conditions: &[&Expr]| {
-        conjunction(conditions.iter().map(|&it| if is_exposed(it) { Check::Early.mark(it) } else { it.clone() }))
+    // Other rules find in what it implies the keys, and the conditions on single tables, that the mark hides.
+    let checked = |it: &Expr| match is_exposed(it) {
+        true => [implied(it), Some(Check::Early.mark(it))],
+        false => [None, Some(it.clone())],
     };
+    let early = |conditions: &[&Expr]| conjunction(conditions.iter().copied().flat_map(checked).flatten());
     let mut join = join.clone();
     if join.join_type == JoinType::Inner {
         join.filter = join.filter.as_ref().and_then(|on| early(&split_conjunction(on)));
@@ -112,15 +114,24 @@ fn needs_checks(condition: &Expr) -> bool {
     Check::of(condition).is_none() && is_risky(condition) && !condition.is_volatile()
 }
 
-/// Whether the condition would move to one table, and there meet rows that this join or the `others` above it drop.
-/// A condition on two tables stays as it is, since it may be the key or the band of their join.
+/// Whether the condition might move down, and there meet rows that this join or the `others` above it drop.
 fn is_exposed(condition: &Expr, join: &Join, others: &[&Expr]) -> bool {
     let drops_rows = !join.join_type.is_outer() && !matches!(join.join_type, JoinType::LeftMark | JoinType::RightMark);
-    needs_checks(condition) && {
+    let overtakes = |side| !others.iter().all(|other| can_move_to(other, side));
+    needs_checks(condition)
+        && !has_risky_key(condition, join)
+        && (drops_rows || side_with(&condition.column_refs(), join).is_some_and(overtakes))
+}
+
+/// Whether it compares two tables by something risky, which may be the key or the band of their join.
+fn has_risky_key(condition: &Expr, join: &Join) -> bool {
+    let Expr::BinaryExpr(BinaryExpr { left, op, right }) = condition else { return false };
+    if op.is_logic_operator() {
+        return has_risky_key(left, join) || has_risky_key(right, join);
+    }
+    left.any_column_refs() && right.any_column_refs() && is_risky(condition) && {
         let columns = condition.column_refs();
-        side_with(&columns, join).is_some_and(|side| {
-            (drops_rows || !others.iter().all(|other| can_move_to(other, side))) && is_one_relation(columns, side)
-        })
+        !side_with(&columns, join).is_some_and(|side| is_one_relation(columns, side))
     }
 }
 
@@ -147,30 +158,37 @@ fn is_one_relation<'a>(columns: HashSet<&'a Column>, plan: &'a LogicalPlan) -> b
     }
 }
 
-/// Replaces the marks, and lets each risky operand see only the rows that need it. It is the last of all rewrites.
+/// Replaces the marks, and puts each risky condition after the others. It is the last of all rewrites.
 pub fn finish(plan: LogicalPlan) -> Result<LogicalPlan> {
     let finish = |mut plan: LogicalPlan| {
         match &mut plan {
             // A scan applies its filters one after the other.
-            LogicalPlan::TableScan(scan) => scan.filters = safe_and_risky(&scan.filters).concat(),
-            LogicalPlan::Filter(Filter { predicate, .. }) | LogicalPlan::Join(Join { filter: Some(predicate), .. }) => {
-                *predicate = guarded(std::mem::take(predicate))?;
-                return Ok(Transformed::yes(plan));
+            LogicalPlan::TableScan(scan) => scan.filters.sort_by_key(is_risky),
+            LogicalPlan::Filter(Filter { predicate, .. }) | LogicalPlan::Join(Join { filter: Some(predicate), .. })
+                if is_risky(predicate) =>
+            {
+                *predicate = guarded(predicate).unwrap_or_default();
             }
             _ => {}
         }
-        let names = NamePreserver::new(&plan);
-        let rewritten = plan.map_expressions(|expr| {
-            let name = names.save(&expr);
-            Ok(resolve(expr)?.update_data(|expr| name.restore(expr)))
-        });
-        rewritten.map(|it| Transformed::yes(it.data))
+        Ok(Transformed::yes(plan.map_expressions(|expr| expr.transform_up(unmarked))?.data))
     };
     plan.transform_up_with_subqueries(finish).data()
 }
 
-fn resolve(expr: Expr) -> Result<Transformed<Expr>> {
-    expr.transform_up(unmarked)?.transform_data(short_circuit)
+/// DataFusion's `AND` does not fail for a row that an earlier operand has made false. To a filter NULL is as good, so a
+/// risky conjunct follows a test that all before it are true.
+fn guarded(predicate: &Expr) -> Option<Expr> {
+    let all = split_conjunction(predicate);
+    // An early check that has found no earlier place.
+    let is_needless =
+        |it: &Expr| matches!(Check::of(it), Some((Check::Early, it)) if all.contains(&&Check::Late.mark(it)));
+    let mut conjuncts = Vec::from_iter(all.iter().copied().filter(|it| !is_needless(it)).cloned());
+    conjuncts.sort_by_key(|it| (is_risky(it), Check::is_late(it)));
+    let last = conjuncts.pop();
+    // The safe ones also stay as they are, since they may prune files or bound a band join.
+    let bare = conjuncts.iter().filter(|it| !is_risky(it) && !it.is_volatile()).cloned();
+    conjunction(bare.chain(conjuncts.iter().cloned().map(Expr::is_true)).chain(last))
 }
 
 fn unmarked(expr: Expr) -> Result<Transformed<Expr>> {
@@ -179,35 +197,6 @@ fn unmarked(expr: Expr) -> Result<Transformed<Expr>> {
         Some((Check::Late, condition)) => Transformed::yes(condition.clone()),
         None => Transformed::no(expr),
     })
-}
-
-/// The safe conjuncts also stay outside the closures, where they may prune files or bound a band join.
-fn guarded(predicate: Expr) -> Result<Expr> {
-    let [safe, mut risky] = safe_and_risky(split_conjunction(&predicate));
-    let Some(last) = risky.pop() else { return resolve(predicate).data() };
-    let (random, safe): (Vec<_>, Vec<_>) = safe.into_iter().partition(Expr::is_volatile);
-    let safe = conjunction(safe);
-    // To a filter, NULL decides as false does.
-    let before = safe.iter().cloned().chain(random).chain(risky).map(Expr::is_true);
-    let all = resolve(conjunction(before).into_iter().fold(last, |last, before| before.and(last)))?.data;
-    Ok(match safe {
-        Some(safe) => resolve(safe)?.data.and(all),
-        None => all,
-    })
-}
-
-/// Among the safe ones is what each risky one implies, since a closure will hide that.
-fn safe_and_risky<'a>(conjuncts: impl IntoIterator<Item = &'a Expr>) -> [Vec<Expr>; 2] {
-    let (mut safe, mut risky) = (Vec::new(), Vec::new());
-    for conjunct in conjuncts {
-        if is_risky(conjunct) {
-            safe.extend(implied(conjunct));
-            risky.push(conjunct.clone());
-        } else {
-            safe.push(conjunct.clone());
-        }
-    }
-    [safe, risky]
 }
 
 /// A safe condition that holds wherever this one does.
