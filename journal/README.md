@@ -104,6 +104,8 @@ Entries keep the words of their day. [ARCHITECTURE.md](../ARCHITECTURE.md#glossa
 - [One history, for a CTE too](one-history-for-ctes.md)
 - [Any subquery becomes joins](subqueries.md)
 - [Holding the SQL against Trino](conformance.md)
+- [Conditions that may fail are checked twice](risky-conditions.md)
+- [How much of DataFusion's dialect to keep](extensions.md)
 - [Functions: one table, and kernels that know their types](functions.md)
 - [Time zones: in the type where it can be, and never from the machine](time-zones.md)
 - [Frames that DataFusion does not have](frames.md)

@@ -72,7 +72,7 @@ are two types now, and cannot be compared. `UNION BY NAME` and the names `column
 
 Later, `UNION BY NAME`, the names `column1`... of `VALUES` and ten array functions were restored, which made that 6,037,
 with 1,141 refusals. Simply naming the columns of `VALUES` would have changed Trino's `_col0`, and hidden an outer query's
-`column1`. So those names are tried only after all others.
+`column1`. So those names are tried only after all others. [Later still](extensions.md), most of the rest followed.
 
 That corpus still paid for its upkeep. Trino cannot judge an extension, and five had silently changed their meaning: an
 aggregate's `IGNORE NULLS` was ignored, `array_append` of a NULL lost the array, `INTERVAL '5' nanosecond` was five seconds with

@@ -54,3 +54,4 @@ time that comes out a second early before 1970. [docs/sql.md](../docs/sql.md#whe
 - **Picoseconds** are 198 of the 336 refusals, because Trino's tests try every precision. No Parquet file holds them.
 - **A cast that waits for the join.** Trino does not move a condition that may fail beneath a join, and we do. One statement fails for
   that. To keep such conditions above would join every row that a filter on `CAST(text AS date)` now drops. It was not built or measured.
+  [Later it was.](risky-conditions.md)

@@ -40,3 +40,5 @@ SELECT n FROM (VALUES 0, 1, 2, 20) t(n) WHERE n <> 0 AND (SELECT max(m) FROM (VA
 SELECT n, try(n = 0 OR 10 / n > 1) FROM (VALUES 0, 1, 20) t(n);
 --> integer, boolean | [[0, true], [1, true], [20, false]]
 SELECT n = 1 OR 10 / n > 1 FROM (VALUES 0, 1) t(n); --> fails DIVISION_BY_ZERO
+-- To a filter, a NULL decides as false does.
+SELECT n FROM (VALUES (1, 2), (NULL, 0), (1, 20)) t(k, n) WHERE k = 1 AND 10 / n > 1; --> extension integer | [[2]]

@@ -35,8 +35,8 @@ FROM (SELECT CASE id % 3 WHEN 0 THEN INTERVAL '720' HOUR WHEN 1 THEN INTERVAL '3
 SELECT count(*) FROM (VALUES (INTERVAL '1' DAY)) t(span) GROUP BY ROLLUP (span);
 SELECT sum(DISTINCT span) FROM (VALUES (INTERVAL '1' DAY)) t(span);
 
--- Months have no length in days.
-SELECT INTERVAL '1' MONTH > INTERVAL '40' DAY; -- fails cannot compare
+-- Only where they are compared with days do months have a length.
+SELECT INTERVAL '1' MONTH > INTERVAL '40' DAY;
 SELECT [INTERVAL '1' MONTH] = [INTERVAL '30' DAY]; -- fails cannot compare
 
 -- Intervals have milliseconds.
@@ -55,7 +55,7 @@ SELECT extract(millisecond FROM to_timestamp('2024-02-01 10:30:01.5', '%Y-%m-%d 
 
 -- An interval times a whole number.
 SELECT CAST(t + i * INTERVAL '1' DAY AS DATE), CAST(t - INTERVAL '1 year 2 months' * i AS DATE), CAST(t + INTERVAL '1' WEEK * 2 AS DATE) FROM small;
-SELECT t - INTERVAL '1 month 2 hours' FROM small; -- fails NOT_SUPPORTED
+SELECT t - INTERVAL '1 month 2 hours' FROM small;
 SELECT INTERVAL '1' MONTH * (id + 3000000000) FROM small; -- fails NUMERIC_OVERFLOW
 
 -- Text that stands in for a missing date is a date.

@@ -1,0 +1,42 @@
+# Conditions that may fail are checked twice
+
+## The problem
+`a JOIN b ON a.k = b.k WHERE CAST(a.v AS integer) > 5` failed here on a text in a row that the join drops, and Trino answers. The
+optimizer had moved the condition to `a`'s scan. It was the one statement of Trino's 8,231 that gave an error other than a refusal.
+Tables of keys and values, where a join picks the rows that hold numbers, are a common source of such queries.
+
+## The options
+| option | |
+|---|---|
+| Leave it above the join, as Trino does | Not built. Every row that the condition drops would be shuffled and joined first, and a condition on a dimension would give the fact table no runtime filter. |
+| Drop a row on which it fails | A wrong answer, if the join would have kept the row. |
+| Plan again, without the pushdown, after a failure | Pages may have been published by then. |
+| Carry a column that says which rows failed | Not built. It would compute the condition twice for every row of its table, which is the worse case when that is the large one. |
+| **Apply it early, where a row that fails passes, and again after the joins** | Chosen (`optimize/risky_conditions.rs`). |
+
+The early check is `try` with another substitute, so it is exact for each row, and attempts stay repeatable. While the plan is
+optimized both copies are plain calls that rules can look into. So `year(d) = 2024` still becomes a range, and an outer join an inner one.
+
+## What is risky
+Trino takes nearly every call for one that may fail. That would carry columns through the joins of most queries. We list the functions
+that take any value (`ops/risk.rs`), and leave out overflows, against which nobody guards. A function that the list lacks only costs time.
+A risky comparison of two tables stays as it is, since it may be the key or the band of their join, and Trino computes keys for all rows too.
+
+## What it costs
+The late check runs on the joined rows. CPU milliseconds of the workers, at SF1 on a busy 32-core machine, for
+`count(*)` of `lineitem JOIN orders WHERE CAST(substr(o_clerk, 7) AS integer) < n`:
+
+| the condition keeps | 81ccc44, which checks once | twice |
+|---|---:|---:|
+| 5% of the orders | 34 | 58 |
+| 99% | 54 | 250 |
+
+The second is the worst case: the query does nothing else, and each order is checked for four more rows. `TRY_CAST` avoids it.
+
+## Wrong guesses
+- **That `n <> 0 AND 10 / n > 1` failed too.** We built kernels for `AND` and `OR` that gave each operand only the open rows, and their tests
+  passed. They also passed on the build before: DataFusion tries an operand again on those rows. The kernels were removed (they are in "A condition that
+  may fail sees only the rows that need it"). What remains is the order of a filter's conjuncts, and that a NULL decides as false does.
+- **That the first tests over tables showed anything.** Eight of nine passed on the old build. In the joins among them, a runtime filter presumably pruned the file with the bad row.
+  With the bad key in every file, six of six queries with joins failed there. Three of those shapes then failed on the new build too, and were mended:
+  a condition on two of three tables, the conditions that DataFusion derives from an `OR`, and `EXISTS`.
