@@ -48,6 +48,22 @@ call each time, so on an overloaded machine these times exceed the stage's CPU.
 Memory is what an operator reserves. What the allocator sees would be truer, but a batch is allocated by one operator and freed by the next.
 A broadcast's rows are shown, and its hash table is not. A task's report carries its list, and the owner adds it to the stage's and drops it.
 
+## At the customer's size
+`scripts/bench console` runs 38,000 queries on etcd, and opens each page in Chromium. It has four real workers. The browser is given a fleet of 2,500 copies,
+and a profile with as much as one can hold, so what the coordinator needs to list so many workers is not measured. We first tried 2,500 real processes on 32 cores.
+That kept the machine busy and had not finished in 330 s, and we did not find where the time went. One run on a very busy machine:
+
+| page | drawn after | then the browser works |
+|---|---|---|
+| The first | 0.4 s | 8 ms a second |
+| Queries, of which the request takes 26 ms | 0.6 s | 10 ms a second |
+| An ended query with 6,000 attempts | 1.0 s | not at all |
+| The fleet | 1.0 s | 195 ms a second |
+
+The fleet's screenshot was 17,000 pixels tall, with 50 rows for each of eight pools. The pools now share 50 rows, and a worker that is set aside always has one.
+That page is a quarter as tall, and took 0.3 s and 60 ms a second, in a run in which the other pages took half as long too. The list of queries shows,
+and filters, only the latest 200.
+
 ## What it gives up
 Events of single tasks stay out of the ledger, which is why a query costs only a handful of writes. So a timeline dies
 with its owner, and the successor's starts at the takeover. The counts survive. A coordinator with a notice could pass

@@ -6,7 +6,8 @@ import { bytes, count, number, sum } from "./units.js";
 
 /** Most worrying first. */
 const STATES = ["suspect", "draining", "active", "gone"];
-const MOST_LISTED = 50;
+/** Rows of all pools together, and of each at least. Every worker has a tile. */
+const [MOST_LISTED, LEAST_LISTED] = [50, 5];
 
 const isPresent = (node) => node.state !== "gone";
 const rate = (workers) => `${bytes(sum(workers, (worker) => worker.savingPerSecond))}/s`;
@@ -51,12 +52,13 @@ export function sharedFault({ message }) {
   return card("A fault that the workers share", badge("failed"), note(`${message}. None is set aside for it.`));
 }
 
-function pool([name, workers]) {
+function pool([name, workers], _, all) {
+  const listed = Math.max(LEAST_LISTED, Math.floor(MOST_LISTED / all.length), workers.filter((node) => node.set_aside).length);
   const unsaved = bytes(sum(workers.filter(isPresent), (node) => node.unsaved_bytes));
   return card(`Pool ${name}`, html("span", { class: "dim" }, `${byState(workers)} · ${unsaved} unsaved · saving ${rate(workers)}`),
     html("div", { class: "tiles" }, workers.map(({ id, state }) => html("i", { class: state, title: `${id}: ${state}` }))),
-    table(WORKER_COLUMNS, workers.slice(0, MOST_LISTED)),
-    workers.length > MOST_LISTED && note(`And ${count(workers.length - MOST_LISTED, "more worker")}.`));
+    table(WORKER_COLUMNS, workers.slice(0, listed)),
+    workers.length > listed && note(`And ${count(workers.length - listed, "more worker")}.`));
 }
 
 export async function showFleet(main, signal) {
