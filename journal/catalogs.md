@@ -29,10 +29,26 @@ the catalog looked guilty. It was mostly not. On a busy 32-core machine, medians
 | A folder of Parquet files | 12.0 | 12.8 | 1 |
 | The same as Iceberg, by its location | 11.8 | 20.8 | 8.5 |
 | The same through Apache's REST server, which alone takes 5 ms | 15.7 | 19.7 | 8.5 |
+| After the change below, in a later run: the folder | 12.7 | 15.4 | 1 |
+| Iceberg by its location | 13.6 | 14.4 | 1 |
+| Through the REST server | 18.3 | 13.5 | 1 |
 
 A manifest has bounds for whole files, so a week's tile looked as large as the files that hold the week, and was cut into tasks
 that mostly found nothing to do. Now a filtered scan of at most 16 files reads their footers while it is planned (`iceberg/row_groups.rs`).
 That costs one more round trip the first time that a coordinator meets a file.
+
+So a catalog costs its own time to answer, and nothing more. `scripts/bench burst`, with 600 tiles in 10 s on six workers, says the same. These are single
+runs on a machine with several times more load than cores, so trust the CPU and not the times:
+
+| | the fleet's CPU, s | median, ms | p95, ms |
+|---|---|---|---|
+| A folder | 10.1 | 56 | 135 |
+| Through REST, planned by files | 15.4 | 75 | 185 |
+| Through REST, planned by row groups | 10.1 | 49 | 102 |
+
+With the tables in a bucket at a cloud's latency, one run of `small` had a median of 51 ms from a folder and 27 ms through SeaweedFS's catalog, which was not
+delayed: a folder is listed for every query. Queries that arrive together could share one request to the catalog, if it began after all of them. Nothing here
+called for that, and it is not built; a catalog that throttles would.
 
 ## Listings
 `information_schema.columns` pinned every table of its catalog, and `system.jdbc.tables` would have asked every catalog. With thousands of
@@ -55,5 +71,8 @@ SIGSTOP and sent it ten queries a second, beside 40 queries on a folder:
 Shorter timeouts would fail a metastore that is merely slow, and a cap on calls alone would refuse a burst against a healthy one. So the
 breaker goes by silence: after 2 s without any answer, two calls go on waiting and the rest fail. A late answer doubles into the next
 patience, or else a query on three tables could never succeed against a metastore that always takes 3 s. Commits do not go through it.
+
+The test of many clients through restarts of the catalog first failed in its writer, which was told that its last commit had never happened. The reference
+server had given an old answer. With one connection to its SQLite file in place of two it does not; we suppose that the other had been left in a read.
 
 A store that hangs still holds those threads, but then no query can run anyway.

@@ -23,7 +23,7 @@ One `variant` column used to make a whole Iceberg table unreadable.
 
 | | |
 |---|---|
-| Hide it, as Trino does with types that it lacks | `SELECT *` would silently lose a column, and so would a copy made with it. |
+| Hide it, as Trino's Hive connector does with types that it lacks | `SELECT *` would silently lose a column, and so would a copy made with it. |
 | Refuse it in the binder | `WITH t AS (SELECT * FROM ...) SELECT id FROM t`, which is how dbt's models begin, would fail. |
 | Give it the type of NULL | The optimizer would answer `IS NULL` without reading it. |
 | **A stand-in type, and a refusal if the optimized scan still reads it** | Chosen. The price is that `DESCRIBE` shows the stand-in. |

@@ -27,7 +27,8 @@ grant's credentials across queries, so only its first read of a table waits. All
 
 ## How it is tested
 SeaweedFS's catalog vends real, scoped tokens, and the nodes have no other keys. It will not make one that lasts less than 900 s, so the test revokes them
-all in mid-scan by changing its signing key, and kills the owner and a worker at the same time.
+all in mid-scan by changing its signing key, and kills the owner and a worker at the same time. Real expiry was tried once, by hand: a worker without caches read for 1,000 s on tokens of 900 s.
+All 488 queries were right, with no task run again and no request refused.
 
 ## Not done
 Writes use the nodes' own keys. `INSERT` could use a grant as it is, but a new table has none that a successor could renew, as it does not exist until its commit.
