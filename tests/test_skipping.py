@@ -52,6 +52,10 @@ def lake(tmp_path_factory) -> Path:
     (folder / "days").mkdir()
     days = pa.table({"day": pa.array(range(1000), pa.date32()), "is_audit": [day % 990 < 3 for day in range(1000)]})
     pq.write_table(days, folder / "days/0.parquet")
+    (folder / "calendar").mkdir()
+    ages = range(-99_000, 99_000)
+    calendar = pa.table({"day": pa.array(ages, pa.date32()), "is_audit": [day % 990 < 30 for day in ages]})
+    pq.write_table(calendar, folder / "calendar/0.parquet")
     return folder
 
 
@@ -117,6 +121,10 @@ def test_a_scalar_subquery_prunes_like_a_constant(bytes_read):
 
 def test_a_runtime_filter_rules_out_what_lies_between_its_keys(bytes_read):
     assert bytes_read("SELECT max(note) FROM plain JOIN days USING (day) WHERE is_audit") < 0.4
+
+
+def test_and_spends_its_runs_on_the_days_that_the_table_has(bytes_read):
+    assert bytes_read("SELECT max(note) FROM plain JOIN calendar USING (day) WHERE is_audit") < 0.4
 
 
 @pytest.mark.parametrize("seed", range(3))

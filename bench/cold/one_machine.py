@@ -55,7 +55,7 @@ def tables_of(options: Options) -> Tables:
 
 def query_names(options: Options) -> list[str]:
     """Unless they are named, those whose answers DuckDB can judge."""
-    every, unjudged = tpc.QUERY_NAMES[options.suite], tpc.ROUNDING_QUERIES[options.suite]
+    every, unjudged = tpc.QUERY_NAMES[options.suite], queries.UNJUDGED[options.suite]
     return options.queries or [name for name in every if name not in unjudged]
 
 

@@ -21,6 +21,8 @@ FROM (SELECT o_custkey, o_comment, o_clerk, l_comment, l_linenumber, l_extendedp
       WINDOW w AS (PARTITION BY o_custkey ORDER BY l_shipdate, l_orderkey, l_linenumber)) t
 GROUP BY 1 ORDER BY 1"""
 WIDE_ROWS = 64
+# Beyond scale 1, the rounding of a quotient decides a rank or a comparison in four more.
+UNJUDGED = {"tpch": [], "tpcds": [*tpc.ROUNDING_QUERIES["tpcds"], "q44", "q49", "q63", "q74"]}
 
 # The first and the last date that a query wants of a column.
 DATE_RANGES = {

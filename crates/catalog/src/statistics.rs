@@ -86,7 +86,7 @@ pub fn for_workers(column: &ColumnStatistics) -> ColumnEstimate {
     };
     ColumnEstimate {
         distinct: column.distinct_count.get_value().map_or(MANY_VALUES, |distinct| *distinct as f64),
-        span: ends.and_then(|ends| bounds(ends).span(0)),
+        ends: ends.and_then(|ends| bounds(ends).ends(0)),
     }
 }
 

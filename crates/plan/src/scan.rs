@@ -44,8 +44,8 @@ pub struct ScanSpec {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ColumnEstimate {
     pub distinct: f64,
-    /// From its least value to its greatest.
-    pub span: Option<f64>,
+    /// Its least value and its greatest.
+    pub ends: Option<(f64, f64)>,
 }
 
 impl ScanSpec {

@@ -16,7 +16,7 @@ use datafusion::physical_plan::filter_pushdown::{
 use datafusion::physical_plan::metrics::{ExecutionPlanMetricsSet, MetricsSet};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
-use holdfast_plan::scan::ScanSpec;
+use holdfast_plan::scan::{ColumnEstimate, ScanSpec};
 use holdfast_plan::split::Split;
 
 use crate::ScanReader;
@@ -88,6 +88,11 @@ impl ScanExec {
     pub fn with_hint(mut self, hint: Arc<dyn PhysicalExpr>) -> Result<Self> {
         self.hints.push(self.over_columns_read(hint)?);
         Ok(self)
+    }
+
+    /// Of a column of the scan's output.
+    pub fn estimate(&self, column: usize) -> ColumnEstimate {
+        self.spec.estimates[self.spec.output[column]]
     }
 
     fn over_columns_read(&self, expr: Arc<dyn PhysicalExpr>) -> Result<Arc<dyn PhysicalExpr>> {

@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use arrow::array::{Array, AsArray};
+use arrow::array::{Array, AsArray, UInt64Array};
 use arrow::datatypes::{DataType, Int64Type};
 use serde::{Deserialize, Serialize};
 
@@ -21,13 +21,20 @@ pub struct Clustering {
 
 impl Clustering {
     /// Adds an extent for each of `containers`. `None` if the values of one are not known.
-    pub fn extended(mut self, bounds: Bounds, containers: &[usize]) -> Option<Self> {
+    pub fn extended(mut self, bounds: Bounds, rows: &UInt64Array, containers: &[usize]) -> Option<Self> {
         let is_whole = matches!(bounds.min.data_type(), DataType::Int32 | DataType::Int64 | DataType::Date32);
         let bounds = is_whole.then(|| bounds.cast(&DataType::Int64))??;
         let (min, max) = (bounds.min.as_primitive::<Int64Type>(), bounds.max.as_primitive::<Int64Type>());
         for &at in containers {
             let is_known = min.is_valid(at) && max.is_valid(at) && min.value(at) <= max.value(at);
-            self.spans.push(is_known.then(|| min.value(at)..=max.value(at))?);
+            // A table in the order of a date has its rows without one together. Any range has all the values of those.
+            let is_all_null = bounds.nulls.is_valid(at) && rows.is_valid(at) && bounds.nulls.value(at) == rows.value(at);
+            let anywhere = self.spans.last().map_or(0, |last| *last.end());
+            self.spans.push(match (is_known, is_all_null) {
+                (true, _) => min.value(at)..=max.value(at),
+                (false, true) => anywhere..=anywhere,
+                (false, false) => return None,
+            });
             self.may_have_nulls |= bounds.nulls.is_null(at) || bounds.nulls.value(at) > 0;
         }
         Some(self)

@@ -73,6 +73,11 @@ impl Bounds {
 
     /// How far apart a container's least and greatest value are, if they are numbers or times.
     pub fn span(&self, container: usize) -> Option<f64> {
+        self.ends(container).map(|(least, greatest)| greatest - least)
+    }
+
+    /// The least value and the greatest, as numbers.
+    pub fn ends(&self, container: usize) -> Option<(f64, f64)> {
         let position = |bounds: &ArrayRef| {
             let number = match bounds.data_type() {
                 time if time.is_temporal() => cast(&bounds.slice(container, 1), &DataType::Int64).ok()?,
@@ -81,7 +86,7 @@ impl Bounds {
             };
             cast(&number, &DataType::Float64).ok()?.as_primitive::<Float64Type>().iter().next()?
         };
-        Some(position(&self.max)? - position(&self.min)?).filter(|span| span.is_finite())
+        Some((position(&self.min)?, position(&self.max)?)).filter(|(least, greatest)| (greatest - least).is_finite())
     }
 
     /// Sound only for casts that keep order, as those from a file's type to its table's do.

@@ -256,7 +256,7 @@ impl Scan {
             pruned.splits.push(split);
         }
         for (position, found) in pruned.clusterings.iter_mut().enumerate() {
-            *found = found.take().and_then(|found| found.extended(manifest.bounds(self.column(position)), &entries));
+            *found = found.take().and_then(|found| found.extended(manifest.bounds(self.column(position)), &manifest.rows, &entries));
         }
         Ok(pruned)
     }

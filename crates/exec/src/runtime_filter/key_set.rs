@@ -5,7 +5,6 @@
 
 use std::fmt;
 use std::hash::{Hash, Hasher};
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use datafusion::arrow::array::{Array, ArrayRef, BooleanArray, RecordBatch};
@@ -17,7 +16,7 @@ use datafusion::physical_plan::PhysicalExpr;
 use holdfast_plan::template::Expr;
 use holdfast_shuffle::hash_rows;
 
-use super::runs::runs;
+use super::runs::SortedKeys;
 use crate::integers::Integers;
 
 /// With four bits set in one word for each key, about one stranger in 200 passes.
@@ -35,7 +34,7 @@ pub struct KeySet {
     is_bitmap: bool,
     /// Of keys that are whole numbers.
     bounds: Option<(i64, i64)>,
-    runs: Vec<RangeInclusive<i64>>,
+    sorted: SortedKeys,
     distinct: u64,
 }
 
@@ -44,7 +43,7 @@ impl KeySet {
         let count: usize = keys.iter().map(|keys| keys.len() - keys.logical_null_count()).sum();
         let integers: Vec<Integers> = keys.iter().filter_map(Integers::of).collect();
         let bounds = integers.iter().filter_map(Integers::bounds).reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)));
-        let runs = bounds.map(|bounds| runs(&integers, count, bounds)).unwrap_or_default();
+        let sorted = bounds.map(|bounds| SortedKeys::new(&integers, count, bounds)).unwrap_or_default();
         let worth = (count as u64 * BITMAP_BITS_PER_KEY).clamp(CACHED_BITS, MAX_BITMAP_BITS);
         if let Some((min, max)) = bounds.filter(|(min, max)| max.abs_diff(*min) < worth) {
             // The spare word is where every key out of bounds is looked up.
@@ -52,7 +51,7 @@ impl KeySet {
             for keys in &integers {
                 keys.for_each(|key| words[(key.abs_diff(min) / 64) as usize] |= 1 << (key.abs_diff(min) % 64));
             }
-            return Ok(Self::of_words(words, true, bounds, runs));
+            return Ok(Self::of_words(words, true, bounds, sorted));
         }
         let mut words = vec![0; (count * BLOOM_BITS_PER_KEY / 64).next_power_of_two()];
         let last = words.len() - 1;
@@ -66,12 +65,12 @@ impl KeySet {
                 valid.for_each(|row| insert(hashes[row]));
             }
         }
-        Ok(Self::of_words(words, false, bounds, runs))
+        Ok(Self::of_words(words, false, bounds, sorted))
     }
 
-    fn of_words(words: Vec<u64>, is_bitmap: bool, bounds: Option<(i64, i64)>, runs: Vec<RangeInclusive<i64>>) -> Self {
+    fn of_words(words: Vec<u64>, is_bitmap: bool, bounds: Option<(i64, i64)>, sorted: SortedKeys) -> Self {
         let bits: u64 = words.iter().map(|word| u64::from(word.count_ones())).sum();
-        Self { words, is_bitmap, bounds, runs, distinct: if is_bitmap { bits } else { bits.div_ceil(4) } }
+        Self { words, is_bitmap, bounds, sorted, distinct: if is_bitmap { bits } else { bits.div_ceil(4) } }
     }
 
     /// Exact for a bitmap, and a little low for a Bloom filter. Zero only if there are no keys.
@@ -79,9 +78,9 @@ impl KeySet {
         self.distinct
     }
 
-    /// Ranges that hold every key. There are none unless the keys are whole numbers.
-    pub fn runs(&self) -> &[RangeInclusive<i64>] {
-        &self.runs
+    /// There are none unless the keys are whole numbers.
+    pub fn sorted(&self) -> &SortedKeys {
+        &self.sorted
     }
 
     /// What it says of NULLs means nothing.

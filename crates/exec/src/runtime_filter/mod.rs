@@ -58,14 +58,18 @@ fn matching(input: Exec, column: usize, set: Arc<KeySet>, nulls_match: bool, val
     if set.distinct() == 0 && !nulls_match {
         return Ok(Arc::new(EmptyExec::new(input.schema())));
     }
-    if set.distinct() as f64 > MAX_SELECTIVITY * values as f64 {
+    let ends = input.downcast_ref::<ScanExec>().and_then(|scan| scan.estimate(column).ends);
+    let overlap = set.sorted().overlap(ends.map(|(least, greatest)| (least as i64, greatest as i64)));
+    let (runs, coverage, keys) = overlap.map_or((Vec::new(), 1., None), |it| (it.runs, it.coverage, it.keys));
+    // A year's days are more than the days of a table of five years that has one a week, but they rule out four of them.
+    let share = coverage.min(keys.unwrap_or(set.distinct()) as f64 / values.max(1) as f64);
+    if share > MAX_SELECTIVITY {
         return Ok(input);
     }
     // This prunes row groups and pages. It passes every key, so it is no matter how far it is applied.
-    let runs: Option<Vec<Expr>> = set.runs().iter().map(|run| between(&input, column, run)).collect();
+    let runs: Option<Vec<Expr>> = runs.iter().map(|run| between(&input, column, run)).collect();
     let either = |left, right| Arc::new(BinaryExpr::new(left, Or, right)) as Expr;
     let hint = runs.filter(|_| !nulls_match).and_then(|runs| runs.into_iter().reduce(either));
-    let share = set.distinct() as f64 / values.max(1) as f64;
     let test = Arc::new(MayMatch { value: value(&input, column), set, nulls_match });
     match (input.downcast_ref::<ScanExec>(), hint) {
         (Some(scan), Some(hint)) => keep(Arc::new(scan.clone().with_hint(hint)?), test, share),

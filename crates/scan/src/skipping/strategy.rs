@@ -141,7 +141,8 @@ impl Strategist {
     }
 
     fn span_share(&self, column: usize, bounds: &Bounds) -> Option<f64> {
-        Some((bounds.span(0)? / self.spec.estimates[column].span.filter(|span| *span > 0.)?).min(1.))
+        let (least, greatest) = self.spec.estimates[column].ends.filter(|(least, greatest)| least < greatest)?;
+        Some((bounds.span(0)? / (greatest - least)).min(1.))
     }
 
     /// Then most pages between will pass too.
