@@ -81,6 +81,8 @@ pub enum Action {
         schema: EncodedSchema,
         projection: Vec<usize>,
     },
+    /// Keeps only this column.
+    Keys(usize),
     /// Keeps one row in every `stride`.
     Sample {
         stride: u64,

@@ -149,6 +149,10 @@ impl EncodedSchema {
         Ok(Self(protobuf::Schema::try_from(schema)?.encode_to_vec().into()))
     }
 
+    pub fn project(&self, column: usize) -> Result<Self> {
+        Self::encode(&self.decode()?.project(&[column])?)
+    }
+
     pub fn decode(&self) -> Result<SchemaRef> {
         Ok(Arc::new(Schema::try_from(&decode::<protobuf::Schema>(&self.0)?)?))
     }

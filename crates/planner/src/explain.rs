@@ -118,6 +118,7 @@ impl Outline<'_> {
                 format!("Read: stage {}", inputs.filter(|(own, _)| *own == port).map(|(_, stage)| stage.0).join(""))
             }
             Action::Filter(filter) => format!("RuntimeFilter: {}", column_name(schema, filter.column)),
+            Action::Keys(column) => format!("Keys: {}", column_name(schema, *column)),
             Action::NotNull(column) => format!("NotNull: {}", column_name(schema, *column)),
             Action::KeyRange { column, .. } => format!("KeyRange: {}", column_name(schema, *column)),
             Action::PartialTopN(top) => format!("PartialTopN: the first {} of each partition", top.rows),

@@ -11,6 +11,7 @@ use datafusion::logical_expr::Operator::{And, Eq, GtEq, LtEq, Or};
 use datafusion::physical_expr::expressions::{BinaryExpr, Column, IsNotNullExpr, Literal};
 use datafusion::physical_plan::empty::EmptyExec;
 use datafusion::physical_plan::filter::FilterExec;
+use datafusion::physical_plan::projection::ProjectionExec;
 use holdfast_plan::body::{KeyFilter, LeftKey, Operator, Port};
 use holdfast_plan::template::{Exec, Expr};
 use holdfast_scan::ScanExec;
@@ -46,6 +47,11 @@ impl Assembler {
         }
         Ok(rows)
     }
+}
+
+pub fn keys(input: Exec, column: usize) -> Result<Exec> {
+    let key = (value(&input, column), input.schema().field(column).name().clone());
+    Ok(Arc::new(ProjectionExec::try_new([key], input)?))
 }
 
 pub fn not_null(input: Exec, column: usize) -> Result<Exec> {

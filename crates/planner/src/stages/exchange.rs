@@ -98,10 +98,11 @@ impl Walk<'_> {
     }
 
     pub(super) fn read_whole(&mut self, stage: StageId) -> Fragment {
-        let Materialized { node, guessed_rows, ref sizes, .. } = *self.progress.get(stage);
+        let Materialized { node, guessed_rows, ref sizes, ref layout, .. } = *self.progress.get(stage);
         let rows = sizes.as_ref().map_or(guessed_rows, |sizes| sizes.rows as f64);
+        let schema = self.schema_of(node, layout);
         let port = self.port(PortKind::Read(stage));
-        let read = Action::Read { port, schema: self.graph.nodes[node].schema.clone() };
+        let read = Action::Read { port, schema };
         Fragment::single(Operator::new(node, read, Vec::new()), vec![port], rows)
     }
 
@@ -125,7 +126,7 @@ impl Walk<'_> {
         (routing, layout, partitions): (Routing, Layout, u32),
         at_best: Repeatability,
     ) -> StageId {
-        let (schema, guessed_rows) = (self.graph.nodes[node].schema.clone(), fragment.rows);
+        let (schema, guessed_rows) = (self.schema_of(node, &layout), fragment.rows);
         let stage = self.define(fragment, schema, routing, Sink::Shuffle { partitions }, at_best);
         let tasks = stage.tasks.len() as u32;
         self.progress.materialized.push(Materialized {
@@ -138,6 +139,14 @@ impl Walk<'_> {
             sizes: None,
         });
         stage.id
+    }
+
+    fn schema_of(&self, node: NodeIndex, layout: &Layout) -> EncodedSchema {
+        let schema = &self.graph.nodes[node].schema;
+        match layout {
+            Layout::Keys(column) => schema.project(*column).expect("a part of a schema that was encoded can be"),
+            _ => schema.clone(),
+        }
     }
 
     pub(super) fn define(
@@ -156,6 +165,7 @@ impl Walk<'_> {
         body.for_each(&mut |operator| match &operator.action {
             Action::Read { port, .. } => ports.push(*port),
             Action::Filter(_) | Action::NotNull(_) | Action::KeyRange { .. } => {}
+            Action::Keys(_) => labels.push("keys of a filter"),
             Action::Sample { .. } => labels.push("sample"),
             Action::Bounds { .. } => labels.push("choose ranges"),
             Action::Text(_) => labels.push("explain"),

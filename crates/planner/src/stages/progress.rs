@@ -50,13 +50,15 @@ pub(super) enum Layout {
         scan: NodeIndex,
         end: usize,
     },
+    /// Only this column of the node's rows, for a runtime filter.
+    Keys(usize),
     /// Not the node's rows, but something drawn from them, such as a sample.
     Aside,
 }
 
 impl Materialized {
     fn has_node_rows(&self) -> bool {
-        !matches!(self.layout, Layout::Aside | Layout::Wave { .. })
+        !matches!(self.layout, Layout::Aside | Layout::Keys(_) | Layout::Wave { .. })
     }
 
     pub fn is_hashed_by(&self, keys: &[usize]) -> bool {

@@ -1,15 +1,18 @@
 //! Runtime filters: once a join's left side has run, its keys weed out the right side's rows at the scans.
 //!
 //! A filter is not a value that the coordinator holds. A task that applies it reads the left side's stage, as it
-//! would a broadcast, so the filter comes from the same winners as the join's rows, and lineage covers it.
+//! would a broadcast, so the filter comes from the same winners as the join's rows, and lineage covers it. Where those
+//! rows are many and wide, one more stage cuts them down to their keys first.
 
-use holdfast_plan::body::{Action, KeyFilter, Operator};
+use holdfast_plan::body::{Action, KeyFilter, Operator, Routing};
 use holdfast_plan::graph::{Join, Kind, NodeIndex, Origin, ScanColumn};
-use holdfast_protocol::StageId;
+use holdfast_protocol::{Repeatability, StageId};
 
 use super::exchange::Size;
 use super::fragment::Fragment;
+use super::progress::Layout;
 use super::{Decided, Waiting, Walk};
+use crate::row_bytes;
 
 /// A filter on its way down the graph.
 #[derive(Clone, Copy, Debug)]
@@ -49,6 +52,8 @@ const SPARSE: f64 = 5e-5;
 struct BuildKeys {
     stage: StageId,
     key: usize,
+    /// Whether the keys get a stage of their own.
+    is_apart: bool,
     nulls_match: bool,
     reach: Reach,
     /// A guess at the share of rows that pass.
@@ -93,7 +98,9 @@ impl Walk<'_> {
             let keys = left.map(|(stage, size)| {
                 let keys = self.most_values(left_input, key).unwrap_or(u64::MAX);
                 let selectivity = (keys as f64 / reach.distinct.max(1) as f64).min(1.0);
-                (BuildKeys { stage, key, nulls_match: join.nulls_match, reach, selectivity }, size)
+                let apart = self.size_of_keys_apart(left_input, key, join, size);
+                let (is_apart, nulls_match) = (apart.is_some(), join.nulls_match);
+                (BuildKeys { stage, key, is_apart, nulls_match, reach, selectivity }, apart.unwrap_or(size))
             });
             let pays = |(keys, size): (BuildKeys, Size)| self.sizing.filters(size, keys.selectivity, reach.rows);
             let test = match keys {
@@ -102,6 +109,29 @@ impl Walk<'_> {
             };
             self.pushed[right].extend(test.map(|test| Pushed { column, test }));
         }
+    }
+
+    /// `None` unless that saves every worker more than the stage costs. A side that is broadcast is fetched whole anyway.
+    fn size_of_keys_apart(&self, left: NodeIndex, key: usize, join: &Join, size: Size) -> Option<Size> {
+        if self.sizing.is_filter_of_whole_rows(size.bytes, join.sides[0].replicable) {
+            return None;
+        }
+        let column = self.graph.nodes[left].schema.decode().ok()?.project(&[key]).ok()?;
+        // The length of a text is a guess, which must not let too large a filter through.
+        column.field(0).data_type().primitive_width()?;
+        let bytes = size.rows.saturating_mul(row_bytes(&column).into());
+        (bytes <= size.bytes / 3 * 2).then_some(Size { bytes, ..size })
+    }
+
+    /// A stage with only this column of another's rows.
+    fn keys_apart(&mut self, rows: StageId, key: usize) -> Decided<StageId> {
+        let (node, layout) = (self.progress.get(rows).node, Layout::Keys(key));
+        if let Some(known) = self.progress.materialized.iter().find(|it| it.node == node && it.layout == layout) {
+            return Ok(known.stage);
+        }
+        let rows = self.read(rows)?;
+        let keys = Fragment { root: Operator::new(node, Action::Keys(key), vec![rows.root]), ..rows };
+        Ok(self.materialize(node, keys, (Routing::Single, layout, 1), Repeatability::Exact))
     }
 
     /// A guess at the most values that the column can have, from what has run.
@@ -176,8 +206,9 @@ impl Walk<'_> {
         }
         ready.sort_by(|a, b| a.1.selectivity.total_cmp(&b.1.selectivity));
         let mut seen = Vec::new();
-        for (column, BuildKeys { stage, key, nulls_match, reach, selectivity }) in ready {
-            let keys = self.read_whole(stage);
+        for (column, BuildKeys { stage, key, is_apart, nulls_match, reach, selectivity }) in ready {
+            let (source, key) = if is_apart { (self.keys_apart(stage, key)?, 0) } else { (stage, key) };
+            let keys = self.read_whole(source);
             fragment.whole.extend(keys.whole);
             let filter = KeyFilter { column, key, nulls_match, distinct: reach.distinct };
             fragment.root = Operator::new(index, Action::Filter(filter), vec![fragment.root, keys.root]);

@@ -201,6 +201,11 @@ impl Sizing {
         keys.bytes <= self.filter_bytes && (pays || (self.is_small(keys.bytes) && keys.rows < filtered_rows))
     }
 
+    /// Whether workers may as well fetch all of a join's side for its keys, because it is small or may be broadcast.
+    pub(super) fn is_filter_of_whole_rows(self, bytes: u64, is_replicable: bool) -> bool {
+        bytes <= if is_replicable { self.broadcast_bytes } else { self.broadcast_bytes / 4 }
+    }
+
     /// A broadcast has each worker with a task fetch and build the whole table, while its slots wait. A shuffle moves
     /// and stages the other side, which costs about twice as much for a row, but all slots share that.
     pub(super) fn broadcasts(self, table: Size, other: Size) -> bool {
