@@ -28,7 +28,8 @@ impl Clustering {
         for &at in containers {
             let is_known = min.is_valid(at) && max.is_valid(at) && min.value(at) <= max.value(at);
             // A table in the order of a date has its rows without one together. Any range has all the values of those.
-            let is_all_null = bounds.nulls.is_valid(at) && rows.is_valid(at) && bounds.nulls.value(at) == rows.value(at);
+            let is_all_null =
+                bounds.nulls.is_valid(at) && rows.is_valid(at) && bounds.nulls.value(at) == rows.value(at);
             let anywhere = self.spans.last().map_or(0, |last| *last.end());
             self.spans.push(match (is_known, is_all_null) {
                 (true, _) => min.value(at)..=max.value(at),

@@ -111,7 +111,8 @@ impl Snapshot for FolderSnapshot {
     async fn splits(&self, read: &[usize], pruner: &Pruner) -> Result<Pruned> {
         let keep = pruner.keep(&self.rows, |column| self.bounds[read[column]].clone());
         let kept: Vec<usize> = (0..keep.len()).filter(|row_group| keep[*row_group]).collect();
-        let clustering = |column: &usize| Clustering::default().extended(self.bounds[*column].clone(), &self.rows, &kept);
+        let clustering =
+            |column: &usize| Clustering::default().extended(self.bounds[*column].clone(), &self.rows, &kept);
         let mut keep = keep.into_iter();
         let split = |file: &File| {
             let extents: Vec<_> = file.extents().filter(|_| keep.next() != Some(false)).collect();

@@ -256,7 +256,9 @@ impl Scan {
             pruned.splits.push(split);
         }
         for (position, found) in pruned.clusterings.iter_mut().enumerate() {
-            *found = found.take().and_then(|found| found.extended(manifest.bounds(self.column(position)), &manifest.rows, &entries));
+            *found = found
+                .take()
+                .and_then(|found| found.extended(manifest.bounds(self.column(position)), &manifest.rows, &entries));
         }
         Ok(pruned)
     }

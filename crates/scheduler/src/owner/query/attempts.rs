@@ -108,6 +108,10 @@ impl Attempts {
         self.by_worker.range((worker, StageId(0))..=(worker, up_to)).map(|(_, count)| count).sum()
     }
 
+    pub fn count_of(&self, worker: NodeId, stage: StageId) -> u32 {
+        self.by_worker.get(&(worker, stage)).copied().unwrap_or(0)
+    }
+
     pub fn has_any_on(&self, worker: NodeId) -> bool {
         self.count_on(worker, StageId(u32::MAX)) > 0
     }

@@ -64,8 +64,21 @@ impl Placing<'_> {
         let at_home = own.map(|index| (index, fallback)).or_else(|| self.at_home(first, fallback));
         at_home.or_else(|| self.behind_others_at_home()).or_else(|| {
             let index = self.least_missed().filter(|&index| self.suits(index, fallback)).unwrap_or(first);
-            Some((index, self.familiar(index).unwrap_or(fallback)))
+            let worker = self.familiar(index).unwrap_or(fallback);
+            (!self.would_crowd(index, worker)).then_some((index, worker))
         })
+    }
+
+    /// Behind a wide stage, the first worker to come free would get all the tasks of a narrow one, and fetch for them all
+    /// over its one link. It keeps to its share while the task's home is only finishing the earlier stage.
+    fn would_crowd(&self, index: u32, worker: NodeId) -> bool {
+        let share = self.stage.tasks().len().div_ceil(self.placement.workers()) as u32;
+        let is_coming = |home| {
+            self.placement.slots_of(home) > 0
+                && self.attempts.count_of(home, self.stage.id()) == 0
+                && !self.has_room(home)
+        };
+        self.attempts.count_of(worker, self.stage.id()) >= share && self.homes.of(index).is_some_and(is_coming)
     }
 
     fn is_due(&self, index: u32) -> bool {
@@ -77,7 +90,8 @@ impl Placing<'_> {
     fn behind_others_at_home(&self) -> Option<(u32, NodeId)> {
         let mean_us = self.stage.tally().mean_run_us().filter(|_| self.miss_us > 0)?;
         let (home, queue) = self.homes.longest_queue().filter(|&(home, _)| self.placement.is_in(home, self.zone))?;
-        let wait_us = self.placement.rounds_ahead_of(home, queue.len() as u32)?.saturating_mul(mean_us);
+        // Those that are running are half done.
+        let wait_us = (self.placement.rounds_ahead_of(home, queue.len() as u32)? * mean_us).saturating_sub(mean_us / 2);
         let next = queue[0];
         (wait_us < self.miss_us && self.is_due(next) && self.is_allowed(next, home)).then_some((next, home))
     }

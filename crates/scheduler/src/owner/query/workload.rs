@@ -4,7 +4,7 @@
 //! shape have needed, and what its own attempts use. Only CPU time and bytes count, never time spent waiting, which
 //! would count against a query just when the fleet is busy.
 
-use holdfast_protocol::{Acceptance, Class, Lane, StageId, Standing, TaskMetrics, work_us};
+use holdfast_protocol::{Acceptance, Class, Lane, StageId, Standing, TaskMetrics};
 
 use super::graph::{Graph, StageState};
 use crate::owner::Shared;
@@ -12,6 +12,8 @@ use crate::owner::history::{Need, Shape};
 
 /// A guess at what one core decodes, filters and aggregates.
 const SCAN_BYTES_PER_CPU_US: u64 = 200;
+/// And at what it does when the bytes must come over its share of a link first.
+const MISSED_BYTES_PER_US: u64 = 50;
 
 #[derive(Debug)]
 pub(super) struct Workload {
@@ -86,8 +88,9 @@ impl Workload {
     pub fn miss_us(&self, stage: &StageState) -> u64 {
         let profile = stage.tally().profile();
         let TaskMetrics { scanned_bytes, store_bytes, .. } = profile.metrics;
-        let is_cached = store_bytes < scanned_bytes / 2 && !self.waits_for_store(stage.id());
-        if is_cached { work_us(0, scanned_bytes) / u64::from(profile.tasks_finished.max(1)) } else { 0 }
+        // What was read ahead counts as from the store, but is not waited for.
+        let is_at_hand = store_bytes < scanned_bytes / 4 || !self.waits_for_store(stage.id());
+        if is_at_hand { scanned_bytes / MISSED_BYTES_PER_US / u64::from(profile.tasks_finished.max(1)) } else { 0 }
     }
 
     pub fn review(&mut self, shared: &mut Shared, graph: &Graph) {
