@@ -78,6 +78,7 @@ Entries keep the words of their day. [ARCHITECTURE.md](../ARCHITECTURE.md#glossa
 - [Fetching is the worker's job](fetching.md)
 - [No stage waits for its slowest worker](stragglers.md)
 - [Stages that need not take turns](stage-overlap.md)
+- [The link need not wait for the plan](read-ahead.md)
 - [Our own GROUP BY](group-by.md)
 - [Our own join table](join-table.md)
 - [Sorting by numbers, and windows over many partitions](sort-and-windows.md)

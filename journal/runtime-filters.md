@@ -36,3 +36,12 @@ NULL keys go the same way, with no stage to wait for. They match nothing, and wo
 - Every worker fetches the whole left side, so on a wide fleet a large filter stops paying and is not used.
 - q03, q05 and q09 shuffled *more* with filters (q05: 110 MiB against 25), though for less CPU. They also have one stage
   more: it seems that a filtered side looks too small to be worth a broadcast. Not fixed.
+
+## Later
+**The keys get a stage of their own.** At SF37, the first filter of TPC-H q21 was refused because its side had 129 MiB, of which the keys are a sixth. That cost a shuffle of 3.4 GB and 1.4 s of a warm 2.9. At SF100
+the same arithmetic refuses the filters of q3, q4 and q7. Now, if a side is too large to broadcast and its key is of fixed width and at most two thirds of it, a stage cuts it down first, and `--filter-bytes` applies to that.
+To lineage it is one more exchange.
+
+**Only the keys within the column's range count.** TPC-DS in the `lake` layout showed two filters that pruned nothing. q3 wants November, and the calendar has 200 of those, so all 16 runs were spent on
+years that the table does not have. q22 wants 366 days of a table that has 261 in all, one a week, so the filter was dropped as useless, though it rules out four years of five. Runs are now
+chosen within the range that the statistics give, and a filter is kept if they cover little of it. They still hold every key, so wrong statistics cost only time.

@@ -10,7 +10,7 @@ had waited for dropped nothing, and neither did those of q5's `customer` and q14
 - **Guess whether the filter will pay.** That needs the size of a join's result before anything has run, which is the guess that we plan in steps to avoid.
 - **Bound what not waiting can cost.** This needs only the tables' sizes, which are certain.
 - **Fetch ahead for a stage that is not defined yet.** It risks nothing in the plan, but hides only the fetch and not the decoding, and must know
-  which worker will get each task. Not built. Within a task, a [head start](fetching.md) does the same.
+  which worker will get each task. [Built later](read-ahead.md). Within a task, a [head start](fetching.md) does the same.
 
 We built the third. A scan goes ahead, unfiltered, if it has at most a sixteenth of the rows and a quarter of the bytes that the left side scans; if the left is
 large enough to keep the fleet busy; and if none of its columns is in order, since then keys could prune it. Once it has run, it can still be broadcast.

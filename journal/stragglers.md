@@ -51,5 +51,5 @@ suspected the scans that skip, and turning them off changed nothing. Larger task
 last tasks of a stage go to any free worker, which lacks their columns; the largest worker also held more.
 
 Tables on the workers' own disks now get no extra rounds, since there is no link to even out. The warm pass then took 1.53 and 1.56 s, against
-81ccc44's 2.13 and 2.07, and the first pass 4.08 and 3.56 against 3.78 and 3.57, for a tenth more CPU. **A cached table in a store still gets the extra rounds**,
-and presumably still pays. The cure would be to cut by what the caches hold, which the planner does not know.
+81ccc44's 2.13 and 2.07, and the first pass 4.08 and 3.56 against 3.78 and 3.57, for a tenth more CPU. A cached table in a store still gets the extra rounds,
+but its tasks now [keep to their homes](read-ahead.md).

@@ -64,6 +64,18 @@ async fn a_runtime_filter_keeps_doomed_rows_out_of_the_shuffle() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_side_too_large_for_a_filter_still_gives_its_keys() {
+    let sql = "explain analyze select n, s, k, g from (select * from dims where id % 50 = 1) d
+        join (select id, count(*) n from facts group by id) f using (id)";
+    let mut runner = partitioned();
+    runner.settings.filter_bytes = 4 * 8;
+    let account = World::new().await.rows(&runner, sql).await;
+    for stage in ["keys of a filter", "scan facts"] {
+        assert!(account.iter().any(|line| line.contains(stage) && line.contains("makes 4 rows")), "{account:#?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn null_keys_and_low_ranks_are_kept_out_of_the_shuffle() {
     let world = World::new().await;
     for (sql, most_rows) in [
