@@ -10,6 +10,7 @@ public class Jdbc {
             switch (arguments[1]) {
                 case "query" -> print(connection.createStatement().executeQuery(arguments[2]));
                 case "types" -> printTypes(connection.createStatement().executeQuery(arguments[2]));
+                case "write" -> write(connection);
                 case "browse" -> browse(connection);
                 case "prepare" -> prepare(connection);
                 case "cancel" -> cancel(connection, arguments[2]);
@@ -57,6 +58,17 @@ public class Jdbc {
                 print(statement.executeQuery());
             }
         }
+    }
+
+    static void write(Connection connection) throws SQLException {
+        Statement statement = connection.createStatement();
+        System.out.println(statement.executeUpdate("CREATE TABLE local.default.t AS SELECT 1 AS n"));
+        try (PreparedStatement insert = connection.prepareStatement("INSERT INTO local.default.t VALUES ?, 3")) {
+            insert.setInt(1, 2);
+            System.out.println(insert.executeUpdate());
+        }
+        System.out.println(statement.executeUpdate("ALTER TABLE local.default.t RENAME TO u"));
+        print(statement.executeQuery("SELECT sum(n) FROM local.default.u"));
     }
 
     /** Cancels when a line arrives on standard input. */

@@ -4,6 +4,8 @@ import subprocess
 
 import pytest
 
+from harness.trino.clients import Server
+
 
 def lines(command: list[str]) -> list[str]:
     done = subprocess.run(command, capture_output=True, encoding="utf-8", timeout=300, stdin=subprocess.DEVNULL)
@@ -64,3 +66,11 @@ def test_the_cli_reports_an_error(server):
         server.cli("--execute", "SELECT n_nam FROM nation"), capture_output=True, text=True, timeout=300
     )
     assert done.returncode == 1 and "n_name" in done.stderr
+
+
+def test_jdbc_and_the_cli_write(new_cluster, tpch, tmp_path):
+    cluster = new_cluster(tpch, coordinator={"catalog": f"local=warehouse:{tmp_path}/warehouse"}).start(1, 1)
+    server = Server(cluster.urls()[0])
+    assert lines(server.jdbc("write")) == ["1", "2", "0", "6"]
+    script = "USE local.default; INSERT INTO u VALUES 4; CREATE VIEW v AS SELECT sum(n) AS n FROM u; TABLE v"
+    assert lines(server.cli("--execute", script)) == ['"10"']

@@ -71,6 +71,10 @@ async fn start(State(service): State<Service>, session: Session, TextBody(text):
     match statement::start(&service, &session, &id, text).await {
         Ok(Started::Query(status)) => with_status(document, &status).continued_at(0).into_response(),
         Ok(Started::Held) => document.followed_by_start().into_response(),
+        Ok(Started::Use { catalog, schema }) => {
+            let outcome = Outcome::Used { catalog: catalog.clone(), schema: schema.clone() };
+            used(catalog, schema, document.followed_by_outcome(&outcome))
+        }
         Ok(Started::Update { kind, headers }) => {
             let document = document.update(kind).followed_by_outcome(&Outcome::Updated(kind.to_owned()));
             (AppendHeaders(headers), document).into_response()
@@ -105,12 +109,18 @@ async fn start_held(
     })
 }
 
-async fn outcome(session: Session, Path((id, encoded)): Path<(QueryId, String)>) -> Result<Document, ApiError> {
+async fn outcome(session: Session, Path((id, encoded)): Path<(QueryId, String)>) -> Result<Response, ApiError> {
+    let document = Document::new(&session, &id);
     match Outcome::decode(&encoded) {
-        Some(Outcome::Updated(kind)) => Ok(Document::new(&session, &id).update(&kind)),
-        Some(Outcome::Failed(error)) => Ok(Document::new(&session, &id).failed(&error)),
+        Some(Outcome::Updated(kind)) => Ok(document.update(&kind).into_response()),
+        Some(Outcome::Used { catalog, schema }) => Ok(used(catalog, schema, document)),
+        Some(Outcome::Failed(error)) => Ok(document.failed(&error).into_response()),
         None => Err(ApiError::new(ErrorCode::NotFound, "this is no nextUri that a coordinator gave")),
     }
+}
+
+fn used(catalog: String, schema: String, document: Document) -> Response {
+    ([("x-trino-set-catalog", catalog), ("x-trino-set-schema", schema)], document.update("USE")).into_response()
 }
 
 /// The document after the last page.

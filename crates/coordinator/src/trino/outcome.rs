@@ -15,6 +15,11 @@ pub enum Outcome {
     /// The session changed, by a statement of this kind.
     Updated(String),
     Failed(QueryError),
+    /// Java's clients take their catalog and schema from the last answer alone.
+    Used {
+        catalog: String,
+        schema: String,
+    },
 }
 
 impl Outcome {

@@ -17,6 +17,10 @@ pub enum Started {
     Query(Box<Status>),
     /// A write, which waits for [`start_held`].
     Held,
+    Use {
+        catalog: String,
+        schema: String,
+    },
     Update {
         kind: &'static str,
         headers: Vec<(&'static str, String)>,
@@ -31,7 +35,7 @@ pub async fn start(service: &Service, session: &Session, id: &QueryId, text: Str
     let statement = Statement { sender: &session.sender, id: id.as_str(), sql: &text, catalog, schema };
     match &outcome {
         Ok(Started::Query(_) | Started::Held) => {}
-        Ok(Started::Update { .. }) => service.audit.changed_session(statement),
+        Ok(Started::Use { .. } | Started::Update { .. }) => service.audit.changed_session(statement),
         Err(error) => service.audit.refused(statement, error).await,
     }
     outcome
@@ -120,7 +124,7 @@ async fn try_to_start(service: &Service, session: &Session, id: &QueryId, text: 
                 let message = "USE of a schema whose name cannot be a header is not supported; name it in each query";
                 return Err(QueryError::new(ErrorCode::NotSupported, message));
             }
-            ("USE", vec![("x-trino-set-catalog", catalog), ("x-trino-set-schema", schema)])
+            return Ok(Started::Use { catalog, schema });
         }
     };
     Ok(Started::Update { kind, headers })
