@@ -66,13 +66,13 @@ def run_write(options: Options) -> bool:
     calm = statistics.median(trial["seconds"] for trial in trials["calm"])
     rows = [
         [case, spread([it["seconds"] for it in its]), spread([it["seconds"] / calm for it in its])]
-        + [spread([it[name] for it in its], 0) for name in ("cpu_seconds", "files", "mb", "rerun")]
+        + [spread([it[name] for it in its], 0) for name in ("cpu_seconds", "files", "mb", "faults", "rerun")]
         for case, its in trials.items()
     ]
     wrong = sum(not trial["right"] for its in trials.values() for trial in its)
     report = [
         f"{Cores(options.workers, options.worker_cores).describe()}; median (range) of {options.runs} runs",
-        table(["case", "seconds", "/ calm", "CPU s", "files", "MB", "tasks run again"], rows),
+        table(["case", "seconds", "/ calm", "CPU s", "files", "MB", "faults", "tasks run again"], rows),
         f"{wrong} tables with wrong rows",
     ]
     publish(options.out, report, trials)
@@ -103,6 +103,7 @@ def _by_holdfast(
             reclaimer.play(faults)
             result = client.query(f"CREATE TABLE local.default.t {partitioning} AS SELECT * FROM lineitem")
             trial = {"seconds": time.time() - reclaimer.start, "cpu_seconds": fleet.cpu_seconds() - cpu_seconds}
+            trial["faults"] = len(reclaimer.played)
             files = client.query('SELECT file_path FROM local.default."t$files"').rows
             trial["rerun"] = client.status(result.id)["stats"]["tasks_rerun"]
     return trial, [file.removeprefix("file://") for (file,) in files]
@@ -115,5 +116,5 @@ def _by_duckdb(options: Options, site: Site, out: Path) -> tuple[dict, list[str]
         engine.execute(
             f"COPY lineitem TO '{out}/t' (FORMAT parquet, COMPRESSION zstd, COMPRESSION_LEVEL 1, PER_THREAD_OUTPUT)"
         )
-        trial = {"seconds": time.time() - started, "cpu_seconds": engine.cpu_seconds() - cpu_seconds, "rerun": 0}
-    return trial, [str(file) for file in out.glob("t/*.parquet")]
+        trial = {"seconds": time.time() - started, "cpu_seconds": engine.cpu_seconds() - cpu_seconds}
+    return trial | {"faults": 0, "rerun": 0}, [str(file) for file in out.glob("t/*.parquet")]

@@ -53,6 +53,11 @@ Entries keep the words of their day. [ARCHITECTURE.md](../ARCHITECTURE.md#glossa
 - [A full store: large records, and a status that named the wrong wait](full-store.md)
 - [A slow ledger, a long sleep, and a 429 that was not true](slow-ledger.md)
 
+## Writing
+- [A write happens once: prepare in the ledger, then commit by token](exactly-once-writes.md)
+- [A catalog without a server](warehouse.md)
+- [Files of a good size, at DuckDB's cost](writing-files.md)
+
 ## Scale
 - [Coordinators push tasks; workers do not pull](sharing-workers.md)
 - [Stages wait for their inputs, and that has a price](stage-barriers.md)

@@ -56,6 +56,8 @@ no months. Where DataFusion has the same name with another meaning we left it, a
 ## Wrong guesses
 - `LIKE` has no escape character in Trino or DuckDB, and always the backslash in Arrow. We first translated only
   patterns with an `ESCAPE`, which left `'a\%'` with another meaning.
+- Java's clients take the result of `USE` from the last answer alone. When we began to end every statement at a link, they
+  silently ignored it, and the test did not notice, because it named the default schema.
 - We named unsigned 64-bit integers `decimal(20,0)`, the smallest type that holds them. But nearly all come from
   `rank()` and its kin, so our API called every rank a decimal while Trino's clients were told `bigint`. Both now say
   `bigint`.
