@@ -107,6 +107,21 @@ def write_calendars(tables: Path) -> None:
     write(tables / "julian96/a.parquet", columns, legacy | {"timeZone": "UTC"}, use_deprecated_int96_timestamps=True)
     write(tables / "spark2/a.parquet", columns, {"version": "2.4.8"})
     write(tables / "spark4/a.parquet", columns, {"version": "4.0.1"})
+    for table, proleptic in [("hive4", "false"), ("hive4_gregorian", "true"), ("hive2", None)]:
+        (tables / table).mkdir()
+        marks = proleptic and {"writer.date.proleptic": proleptic}
+        pq.write_table(
+            pa.table({"day": dates}, metadata=marks), file := tables / table / "a.parquet", store_schema=True
+        )
+        name_schema(file, b"hive_schema")
+
+
+def name_schema(file: Path, name: bytes) -> None:
+    """PyArrow calls every schema `schema`. In the footer a text follows its length."""
+    data = file.read_bytes()
+    start = len(data) - 8 - int.from_bytes(data[-8:-4], "little")
+    footer = data[start:-8].replace(b"\x06schema", bytes([len(name)]) + name, 1)
+    file.write_bytes(data[:start] + footer + len(footer).to_bytes(4, "little") + b"PAR1")
 
 
 def write_checksums(tables: Path) -> None:
@@ -168,6 +183,8 @@ def client(tmp_path_factory) -> Iterator[Client]:
         ("SELECT day, list[1] FROM julian ORDER BY 1", [(day, day) for day in JULIAN]),
         ("SELECT day FROM spark2 WHERE day = DATE '1582-10-01'", [(JULIAN[1],)]),
         ("SELECT count(*) FROM spark4 WHERE day = DATE '1582-10-11'", [(1,)]),
+        ("SELECT day FROM hive4 ORDER BY 1", [(day,) for day in JULIAN]),
+        ("SELECT count(*) FROM hive4_gregorian WHERE day = DATE '1582-10-11'", [(1,)]),
         ("SELECT CAST(noon AS date) FROM julian ORDER BY 1", [(day,) for day in JULIAN]),
         ("SELECT CAST(noon AS date) FROM julian96 ORDER BY 1", [(day,) for day in JULIAN]),
         ("SELECT count(*) FROM julian WHERE day < DATE '0001-01-01'", [(0,)]),
@@ -194,6 +211,7 @@ def test_what_is_read(client, sql, expected):
         ("SELECT * FROM stream_with_gap", "CORRUPT_FILE", "batch 1 is missing"),
         ("SELECT * FROM stream_with_loss", "CORRUPT_FILE", "part 5.parquet"),
         ("SELECT * FROM streams", "NOT_SUPPORTED", "Spark stream"),
+        ("SELECT min(day) FROM hive2", "NOT_SUPPORTED", "legacy calendar"),
         ("SELECT max(noon) FROM spark2", "NOT_SUPPORTED", "legacy calendar"),
         *[
             (f"SELECT sum(amount) FROM {table}_{version}", "CORRUPT_FILE", "checksum")

@@ -1,7 +1,8 @@
-//! Spark's legacy calendar, which is Julian before 15 October 1582, where Parquet's and SQL's is Gregorian throughout.
+//! The legacy calendar of Spark and Hive, which is Julian before 15 October 1582, where Parquet's and SQL's is Gregorian throughout.
 //!
 //! Spark marks such files, and reads a value back as the year, month and day that were written. So do we. Its old
 //! timestamps also depend on Java's offsets for the writer's time zone before 1900, and are refused unless that is UTC.
+//! Hive marks its files only since 3.2. Before that its versions differ, so their old dates are refused.
 
 use std::sync::Arc;
 
@@ -25,24 +26,39 @@ pub struct LegacyCalendar {
     dates: bool,
     int96_timestamps: bool,
     written_in_utc: bool,
+    /// If not, the file may be Gregorian after all.
+    is_certain: bool,
 }
 
 impl LegacyCalendar {
     /// `has_int96` says whether the field has a column of that type.
     pub fn of(file: &FileMetaData, has_int96: bool) -> Option<Self> {
-        let property = |name: &str| {
-            let pair = file
-                .key_value_metadata()?
-                .iter()
-                .find(|pair| pair.key.strip_prefix("org.apache.spark.") == Some(name))?;
-            Some(pair.value.as_deref().unwrap_or_default())
-        };
+        match property(file, "org.apache.spark.version") {
+            Some(_) => Self::of_spark(file, has_int96),
+            None => Self::of_hive(file, has_int96),
+        }
+    }
+
+    fn of_hive(file: &FileMetaData, has_int96: bool) -> Option<Self> {
+        let mark = property(file, "writer.date.proleptic");
+        let is_legacy = mark.map_or(file.schema_descr().name() == "hive_schema", |proleptic| proleptic == "false");
+        // Which calendar its timestamps are in depends on settings that it does not record.
+        is_legacy.then_some(Self {
+            dates: true,
+            int96_timestamps: has_int96,
+            written_in_utc: false,
+            is_certain: mark.is_some(),
+        })
+    }
+
+    fn of_spark(file: &FileMetaData, has_int96: bool) -> Option<Self> {
+        let property = |name: &str| property(file, &format!("org.apache.spark.{name}"));
         let mut numbers = property("version")?.split('.').map(|number| number.parse::<u32>().ok());
         let version = (numbers.next()??, numbers.next()??);
         let dates = version < (3, 0) || property("legacyDateTime").is_some();
         let int96_timestamps = has_int96 && (version < (3, 1) || property("legacyINT96").is_some());
         let written_in_utc = matches!(property("timeZone"), Some("UTC" | "Etc/UTC" | "GMT" | "Z"));
-        (dates || int96_timestamps).then_some(Self { dates, int96_timestamps, written_in_utc })
+        (dates || int96_timestamps).then_some(Self { dates, int96_timestamps, written_in_utc, is_certain: true })
     }
 
     /// The same dates and timestamps, at any depth, in the Gregorian calendar.
@@ -50,7 +66,7 @@ impl LegacyCalendar {
         match array.data_type() {
             DataType::Date32 if self.dates => {
                 let days = array.as_primitive::<Date32Type>();
-                Ok(Arc::new(days.try_unary::<_, Date32Type, _>(|day| gregorian(day).ok_or_else(out_of_range))?))
+                Ok(Arc::new(days.try_unary::<_, Date32Type, _>(|day| self.date(day))?))
             }
             DataType::Timestamp(unit, zone) if self.int96_timestamps || (self.dates && zone.is_some()) => {
                 let ticks = cast(array, &DataType::Int64)?;
@@ -70,6 +86,14 @@ impl LegacyCalendar {
         }
     }
 
+    fn date(&self, day: i32) -> Result<i32, ArrowError> {
+        if day < FIRST_GREGORIAN_DAY && !self.is_certain {
+            let reason = "dates before 1582 in a file of Hive that does not say whether it has the legacy calendar";
+            return Err(ArrowError::NotYetImplemented(reason.into()));
+        }
+        gregorian(day).ok_or_else(out_of_range)
+    }
+
     fn timestamp(&self, tick: i64, unit: TimeUnit) -> Result<i64, ArrowError> {
         let per_day = match unit {
             TimeUnit::Second => 86_400,
@@ -82,7 +106,7 @@ impl LegacyCalendar {
             return Ok(tick);
         }
         if !self.written_in_utc {
-            let reason = "timestamps before 1900 in Spark's legacy calendar, from a time zone other than UTC";
+            let reason = "timestamps before 1900 in the legacy calendar, unless Spark wrote them in UTC";
             return Err(ArrowError::NotYetImplemented(reason.into()));
         }
         let shifted = || tick.checked_add((i64::from(gregorian(day.try_into().ok()?)?) - day).checked_mul(per_day)?);
@@ -90,8 +114,13 @@ impl LegacyCalendar {
     }
 }
 
+fn property<'a>(file: &'a FileMetaData, key: &str) -> Option<&'a str> {
+    let pair = file.key_value_metadata()?.iter().find(|pair| pair.key == key)?;
+    Some(pair.value.as_deref().unwrap_or_default())
+}
+
 fn out_of_range() -> ArrowError {
-    ArrowError::NotYetImplemented("a date in Spark's legacy calendar that is too early to convert".into())
+    ArrowError::NotYetImplemented("a date in the legacy calendar that is too early to convert".into())
 }
 
 /// A leap day that only the Julian calendar has becomes 1 March, as it does in Spark.
