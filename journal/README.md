@@ -66,6 +66,8 @@ Entries keep the words of their day. [ARCHITECTURE.md](../ARCHITECTURE.md#glossa
 - [A new coordinator and a table of 3,000 files](packed-footers.md)
 - [Overload: who is refused, and what the waiting cost](overload.md)
 - [One rule for cores and bytes: least work first](least-work-first.md)
+- [Queries that wait for the same bytes fetch them once](shared-scans.md)
+- [A dashboard cannot wait for a timeout](laggards.md)
 - [Admission: predicted work over a measured rate](admission.md)
 - [A result that waits for its reader](paused-results.md)
 - [What real machines showed](real-machines.md)

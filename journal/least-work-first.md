@@ -60,6 +60,7 @@ A step without a core was at first reniced after 50 ms, and ran for free until t
 machine with other load, a long query with a share of 60% got 40%. Now it is charged for its CPU time, and reniced after 300 ms.
 
 ## What is missed
+[Shared scans](shared-scans.md) later mended much of this.
 - **Small dashboards take ten times their idle time, not three.** In this burst the smaller half alone asks for about 52 MB/s, of
   the 90 to 105 that the lane has left beside the other lanes and the oldest query. So its largest members, of 20 MB, queue behind the
   rest. In the profiles those of a few MB took 0.3 to 1.5 s once the window had fallen, and up to 3 s before.
