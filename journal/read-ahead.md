@@ -60,6 +60,7 @@ gives 955 for ranges of 2 MiB and 1,296 at best, once a second has gone to warmi
 ## What went wrong
 On TPC-DS in the `lake` layout, the first version read 19.5 GB where the old build read 14.0. It was reading ahead whole fact tables that a date would prune. The planner did leave out
 columns in order, but did not see the order: one row group with nothing but NULLs had no bounds, and that spoiled the column. Such a row group now counts as lying anywhere.
+With that and the changes to filters, the 89 queries that DuckDB can judge read 9.7 GB against 13.3. A few still read more than they did: q16 went from 70 MB to 230, and we did not look into why.
 
 ## Tests
 `tests/faults/test_read_ahead.py` kills, drains and adds workers, kills the owner, cancels the query and overwrites the files between the read-ahead and its stage. The simulator runs the homes and

@@ -49,7 +49,17 @@ Bytes from the store as a share of the table: 1.2 million rows in 8 row groups, 
 | The same with page indexes | 0.85 | 0.068 |
 | The texts of the three heaviest | 0.98 | 0.20 |
 
-These are bytes, not seconds. We have not timed a scan that always takes two phases.
+These are bytes, not seconds. All three were timed later, on a busy machine: 4 workers on links of 1 Gbit/s, a store with a cloud's latency, no caches and no read-ahead, three runs in turn.
+Always two phases is `in_two_phases = true` in `strategy.rs`, and large reads only is `--round-trip-bytes 1024GiB`.
+
+| seconds; GB; requests | each row group decides | always two phases | large reads only |
+|---|---|---|---|
+| Six of TPC-H, SF5 `random` | 10.8 (10.4 to 11.7); 2.1; 671 | 10.9 (9.4 to 11.1); 2.1; 783 | 9.3 (9.2 to 9.7); 2.2; 668 |
+| Ten of TPC-DS, SF10 `lake` | 16.1 (13.9 to 16.2); 1.6; 1,255 | 16.7 (16.1 to 18.7); 1.5; 1,344 | 13.5 (12.8 to 16.5); 1.6; 1,016 |
+
+On TPC-H the first and the last send the same requests, so their difference of 14% is the machine's noise, and no difference in seconds here is beyond it. What does show is that
+always two phases costs 17% and 32% more requests than large reads, for at most 5% of the bytes. Deciding gains nothing on the suites as a whole either: on TPC-DS it saves up to 45% of
+the bytes of a query for one month, and spends a quarter more requests. It stays for the lookups above, which neither suite has.
 
 ## What went wrong
 - The limit's rewrite at first saved nothing. The scan's *head start* fetched every column while the task waited for the

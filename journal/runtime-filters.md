@@ -39,9 +39,14 @@ NULL keys go the same way, with no stage to wait for. They match nothing, and wo
 
 ## Later
 **The keys get a stage of their own.** At SF37, the first filter of TPC-H q21 was refused because its side had 129 MiB, of which the keys are a sixth. That cost a shuffle of 3.4 GB and 1.4 s of a warm 2.9. At SF100
-the same arithmetic refuses the filters of q3, q4 and q7. Now, if a side is too large to broadcast and its key is of fixed width and at most two thirds of it, a stage cuts it down first, and `--filter-bytes` applies to that.
-To lineage it is one more exchange.
+the same arithmetic refuses those of q3 and q4 too. Now, if a side is too large to broadcast and its key is of fixed width and at most two thirds of it, a stage cuts it down first, and `--filter-bytes` applies to that.
+To lineage it is one more exchange. At SF5 on 4 workers, with that limit and the broadcast's cut to a twentieth, so as to stand for SF100; warm, two runs that agreed, on a busy machine:
+
+| MiB between workers; CPU s | q3 | q4 | q21 | q7, which had its filter already |
+|---|---|---|---|---|
+| Before | 80; 1.1 | 43; 0.8 | 194; 2.8 | 8; 0.2 |
+| After | 13; 0.3 | 6; 0.3 | 36; 1.0 | 12; 0.2 |
 
 **Only the keys within the column's range count.** TPC-DS in the `lake` layout showed two filters that pruned nothing. q3 wants November, and the calendar has 200 of those, so all 16 runs were spent on
 years that the table does not have. q22 wants 366 days of a table that has 261 in all, one a week, so the filter was dropped as useless, though it rules out four years of five. Runs are now
-chosen within the range that the statistics give, and a filter is kept if they cover little of it. They still hold every key, so wrong statistics cost only time.
+chosen within the range that the statistics give, and a filter is kept if they cover little of it. They still hold every key, so wrong statistics cost only time. At SF10, q3 went from 170 MB to 40, and q22 from 470 to 120.
