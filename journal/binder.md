@@ -65,6 +65,11 @@ Trino's answer, and two divide by zero in both engines.
 Four queries of TPC-DS have lost a runtime filter on the rows of a shared stage. They had it by luck, since a projection
 that only renamed columns stood between. q59 has another join order, since a subquery's alias is no longer a barrier.
 
+We later compared each query with 81ccc44 again, at SF1 on a busy machine, the two builds in turn. TPC-DS took 1.01 times the workers' CPU and
+0.89 times the coordinator's, and TPC-H 0.93 and 0.88. Two earlier runs on TPC-DS, before other changes, gave 1.07 and 1.09 for the workers. The bytes scanned and shuffled and
+the rows between stages are within 1.1% in total, or fewer. The lost filters (q1, q30, q65, q81) cost nothing that we can measure, and q59 took 1.02 to 1.21 times
+as long: its estimates cannot know that a week has seven days in one year. We left both. q39 takes 1.2 times the CPU, since its CTE is now materialized.
+
 ## What it cost in SQL
 Of DataFusion's own corpus, 8,476 queries had DataFusion's answer before. Now 5,798 have its answer or Trino's. Most of the
 others name Arrow's types (1,318), or DataFusion's own functions such as `array_slice` (526). Intervals of months and of days

@@ -41,7 +41,15 @@ on a busy 32-core machine, so differences of a third mean little.
 | `split`; `filter` of that with a lambda; `json_extract_scalar` | missing | 233; 395; 232 |
 | `max_by`; `approx_percentile` | missing | 27; 242 |
 
-So ours cost from a little less than DataFusion's to two and a half times as much. None of the slower ones has been tuned.
+So ours cost from a little less than DataFusion's to two and a half times as much. Three were tuned later:
+
+| CPU as a multiple of 81ccc44's, on a busy machine | before | after | how |
+|---|---:|---:|---|
+| `array_agg`, in 10,000 groups; in 1.5 million | 2.4; 5.4 | 1.0; 0.8 | Values stay in their columns, and are sorted by group at the end (`aggregate/gathered.rs`). |
+| `length(replace(...))` of one letter; of a word; of a space in short texts | 2.3; 1.5; 1.4 | 0.7; 0.8; 1.25 | One search over the whole batch. A sixth of the time had been `length`, which asked each text whether it was ASCII. |
+| `date_format` | 1.8 | 1.0 to 1.3 | The date is worked out once, and two digits need no buffer. |
+
+A first try replaced single bytes row by row, and gained nothing: checking each row's UTF-8 again cost what the search had.
 
 **What still goes row by row.** An aggregate over a moving frame, other than `sum`, `avg`, `count`, `min` and `max`, gives each result
 to DataFusion as a generic value, as it did before. And `try` runs a batch, and narrows it down only if it fails. That costs little while few

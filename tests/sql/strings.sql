@@ -75,3 +75,6 @@ SELECT replace(s, 'e', '_'), length(s) FROM (VALUES 'the end', NULL, '', 'éeé 
 --> varchar(61), bigint | [["th_ _nd", 7], [null, null], ["", 0], ["é_é and mor_ than tw_lv_ byt_s", 30], ["éé", 2]]
 SELECT length(s) FROM (VALUES 'more than twelve bytes', 'é') t(s); --> bigint | [[22], [1]]
 SELECT length(s) FROM (VALUES 'more than twelve bytés', 'e') t(s); --> bigint | [[22], [1]]
+-- No match reaches from one row into the next.
+SELECT replace(s, 'aa', 'é'), replace(s, 'a'), replace(s, 'éa', '') FROM (VALUES 'a', 'aaa', NULL, '', 'aé', 'a text that ends in aa', 'éaaaa', 'é') t(s);
+--> varchar(45), varchar(22), varchar(22) | [["a", "", "a"], ["éa", "", "aaa"], [null, null, null], ["", "", ""], ["aé", "é", "aé"], ["a text that ends in é", " text tht ends in ", "a text that ends in aa"], ["ééé", "é", "aaa"], ["é", "é", "é"]]

@@ -114,11 +114,9 @@ pub fn pad<const LEFT: bool>(out: &mut String, text: &str, target: i64, filling:
 }
 
 fn replace(call: &Invocation) -> Result<ArrayRef> {
-    if call.arg_count() == 3
-        && let (Some(&[old]), Some(&[new])) =
-            (call.constant(1)?.map(str::as_bytes), call.constant(2)?.map(str::as_bytes))
-    {
-        return replace_byte(call, old, new);
+    let new = if call.arg_count() == 2 { Some("") } else { call.constant(2)? };
+    if let Some((old, new)) = call.constant::<&str>(1)?.filter(|old| !old.is_empty()).zip(new) {
+        return replace_in_batch(call.raw(0).as_string_view(), old.as_bytes(), new.as_bytes());
     }
     let constant = call.constant::<&str>(1)?.map(Finder::new);
     let replace = |out: &mut String, mut text: &str, old: &str, new: &str| {
@@ -136,14 +134,33 @@ fn replace(call: &Invocation) -> Result<ArrayRef> {
     if call.arg_count() == 2 { call.write2(|out, text, old| replace(out, text, old, "")) } else { call.write3(replace) }
 }
 
-/// One ASCII character for another needs no search, and is done for the whole batch at once.
-fn replace_byte(call: &Invocation, old: u8, new: u8) -> Result<ArrayRef> {
-    let texts = call.raw(0).as_string_view();
+/// Searches all texts as one, which saves starting the search again for each.
+fn replace_in_batch(texts: &StringViewArray, old: &[u8], new: &[u8]) -> Result<ArrayRef> {
     let length = texts.lengths().map(|length| length as usize).sum();
     check_size(length)?;
     let mut bytes = Vec::with_capacity(length);
     texts.bytes_iter().for_each(|text| bytes.extend_from_slice(text));
-    bytes.iter_mut().for_each(|byte| *byte = if *byte == old { new } else { *byte });
-    let offsets = OffsetBuffer::from_lengths(texts.lengths().map(|length| length as usize));
+    let mut offsets = OffsetBuffer::<i32>::from_lengths(texts.lengths().map(|length| length as usize));
+    if let (&[old], &[new]) = (old, new) {
+        bytes.iter_mut().for_each(|byte| *byte = if *byte == old { new } else { *byte });
+    } else {
+        let finder = Finder::new(old);
+        let find = |from: usize| finder.find(&bytes[from..]).map_or(usize::MAX, |found| from + found);
+        let (mut out, mut ends, mut copied, mut next) = (Vec::with_capacity(length), vec![0], 0, find(0));
+        for end in offsets[1..].iter().map(|end| *end as usize) {
+            while next.saturating_add(old.len()) <= end {
+                out.extend_from_slice(&bytes[copied..next]);
+                out.extend_from_slice(new);
+                copied = next + old.len();
+                check_size(out.len() + length - copied)?;
+                next = find(copied);
+            }
+            // A match across two texts is none.
+            next = if next < end { find(end) } else { next };
+            ends.push((out.len() + end - copied) as i32);
+        }
+        out.extend_from_slice(&bytes[copied..]);
+        (bytes, offsets) = (out, OffsetBuffer::new(ends.into()));
+    }
     Ok(Arc::new(StringViewArray::from(&StringArray::try_new(offsets, bytes.into(), texts.nulls().cloned())?)))
 }
