@@ -9,7 +9,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryFutureExt};
-use holdfast_protocol::{Holder, NodeId, QueryId, codec, keys};
+use holdfast_protocol::{Holder, NodeId, codec, keys};
 use holdfast_retry::SilentPeers;
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectStore};
@@ -20,7 +20,7 @@ use tokio::time::timeout;
 use super::ReplyTimes;
 use crate::format::index::{self, ENTRY_BYTES};
 use crate::format::{Name, block};
-use crate::piece::{Answer, Limits, Piece, Request, Want};
+use crate::piece::{Answer, Limits, Piece, Request};
 use crate::wire::{self, MAX_PIECE_BYTES};
 use crate::{Outputs, Throttle};
 
@@ -87,8 +87,9 @@ impl Fetcher {
         Ok(wire::decode_reply(reply).unwrap_or_else(|_| vec![Answer::Lost]))
     }
 
-    pub(super) async fn ask_store(&self, query: &QueryId, want: &Want, patience: Duration) -> Result<Answer, NoAnswer> {
-        match self.read_saved(query, want, patience).await {
+    /// Answers the first want.
+    pub(super) async fn ask_store(&self, request: &Request, patience: Duration) -> Result<Answer, NoAnswer> {
+        match self.read_saved(request, patience).await {
             Ok(piece) => Ok(Answer::Piece(piece)),
             Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::InvalidData) => {
                 Ok(Answer::Lost)
@@ -97,14 +98,15 @@ impl Fetcher {
         }
     }
 
-    async fn read_saved(&self, query: &QueryId, want: &Want, patience: Duration) -> io::Result<Piece> {
+    async fn read_saved(&self, request: &Request, patience: Duration) -> io::Result<Piece> {
+        let (query, want) = (&request.query, &request.wants[0]);
         let path = Path::from(keys::output(query, want.output));
         let entry_at = |partition: u32| u64::from(partition) * ENTRY_BYTES as u64;
         let index = self.get(&path, entry_at(want.partitions.start)..entry_at(want.partitions.end), patience).await?;
         let entries = index::decode(Name::new(query, want.output), want.partitions.start, &index);
         let entries = entries.map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
         // A request to the store costs too much to stop at what is enough from a peer.
-        let limits = Limits { enough_bytes: self.piece_bytes, most_bytes: self.piece_bytes };
+        let limits = Limits { enough_bytes: request.limits.most_bytes, ..request.limits };
         let (entries, bytes) = limits.extent(entries.into_iter(), want.offset);
         let start = entries[0].start + want.offset;
         let mut blocks = self.get(&path, start..start + bytes, patience).await?;

@@ -31,8 +31,6 @@ use crate::format::block::Block;
 use crate::format::{BLOCK_ROWS, Layout, Name};
 use crate::piece::{Answer, Limits, Request, Want};
 
-/// The store is slower to answer, and gives one output at a time.
-const STORE_REQUESTS: usize = 4;
 /// For rows that are very long, as a group's list may be.
 const BATCH_BYTES: u64 = 4 << 20;
 const REPORT_EVERY: Duration = Duration::from_secs(1);
@@ -69,7 +67,8 @@ impl Input {
         input.locations.mark_changed();
         let reader = Reader {
             progress: Progress::new(input.stage, &input.read),
-            pace: Pace::new(input.fetcher.limits()),
+            pace: Pace::new(pace::PEERS, input.fetcher.limits()),
+            store_pace: Pace::new(pace::STORE, input.fetcher.limits()),
             input,
             layout: Layout::new(schema),
             flights: Vec::new(),
@@ -96,6 +95,7 @@ struct Reader {
     layout: Layout,
     progress: Progress,
     pace: Pace,
+    store_pace: Pace,
     flights: Vec<Flight>,
     ready: VecDeque<Block>,
     ready_size: Size,
@@ -200,10 +200,11 @@ impl Reader {
         {
             self.launch(fetch, limits);
         }
-        while self.flights.iter().filter(|flight| flight.fetch.holder.is_none()).count() < STORE_REQUESTS
+        while let Some(limits) =
+            self.store_pace.next(self.flights.iter().filter(|flight| flight.fetch.holder.is_none()).count())
             && let Some(fetch) = self.progress.next_store_fetch()
         {
-            self.launch(fetch, self.input.fetcher.limits());
+            self.launch(fetch, limits);
         }
     }
 
@@ -216,7 +217,7 @@ impl Reader {
                 // The store and the owner come first. A later round asks the holder, and finds out if it is back.
                 Some(holder) if !again && fetcher.silent.contains(&holder.id, Instant::now()) => Err(NoAnswer),
                 Some(holder) => fetcher.ask_holder(&holder, &request, timeout, is_urgent && !again).await,
-                None => Ok(vec![fetcher.ask_store(&request.query, &request.wants[0], timeout).await?]),
+                None => Ok(vec![fetcher.ask_store(&request, timeout).await?]),
             }
         });
         self.flights.push(Flight { fetch, outcome: AbortOnDropHandle::new(outcome) });
@@ -227,7 +228,8 @@ impl Reader {
         let mut wants = fetch.wants.into_iter();
         match (outcome, holder) {
             (Ok(answers), _) => {
-                self.pace.note_reply(answers.iter().map(Answer::bytes).sum());
+                let pace = if holder.is_some() { &mut self.pace } else { &mut self.store_pace };
+                pace.note_reply(answers.iter().map(Answer::bytes).sum());
                 for (answer, mut want) in answers.into_iter().zip(wants.by_ref()) {
                     if holder != Some(self.input.fetcher.me) {
                         self.input.observer.fetched(answer.bytes(), fetch.holder.as_ref());

@@ -1,5 +1,6 @@
 //! One attempt on one worker. It goes in steps, each of which fetches some input and computes at the same time.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use holdfast_protocol::{
@@ -31,7 +32,8 @@ const REPLACED_WITHIN: Duration = Duration::from_secs(5);
 const REPORT_EVERY: Duration = Duration::from_secs(1);
 /// As in the real reader, except that it asks more holders at once while their replies are small.
 const HOLDER_REQUESTS: u64 = 3;
-const STORE_REQUESTS: u64 = 4;
+/// The more, the smaller the replies are.
+const STORE_REQUESTS: RangeInclusive<u64> = 4..=64;
 const REQUEST_BYTES: u64 = 2 << 20;
 const KEPT_CONNECTIONS: u64 = 64;
 
@@ -330,7 +332,9 @@ impl World {
         if haul.store_requests == 0 {
             return from_peers;
         }
-        let gets = Gets { requests: haul.store_requests, bytes: haul.store_bytes, at_once: STORE_REQUESTS };
+        let fit = (REQUEST_BYTES * haul.store_requests / 2).checked_div(haul.store_bytes).unwrap_or(0);
+        let at_once = fit.clamp(*STORE_REQUESTS.start(), *STORE_REQUESTS.end());
+        let gets = Gets { requests: haul.store_requests, bytes: haul.store_bytes, at_once };
         self.store.get(self.now, &mut self.random, &mut self.queries[query].prefix, gets).max(from_peers)
     }
 
