@@ -49,8 +49,6 @@ const LINK_BALLAST_US: f64 = 2e6;
 /// The share of their time that tasks wait for bytes when the link begins to be the limit, and when it surely is.
 const WAITING: Range<f64> = 0.25..0.6;
 const MOST_SURCHARGE: f64 = 16.0;
-/// The store charges as much for a write, however small, as this much of a spot core costs.
-const REQUEST_US: f64 = 1e6;
 /// A price. A save has to be restored too, and meanwhile slows the link that every reader is waiting on.
 const DEAR_TO_MAKE: f64 = 0.1;
 
@@ -106,7 +104,7 @@ impl Insurance {
 
     /// What pays is charged too, so the premium adds nothing where much is being saved anyway.
     pub fn spend(&mut self, bytes: u64) {
-        let cost = (bytes as f64 * self.surcharge() + self.request_bytes()) as u64;
+        let cost = (bytes as f64 * self.surcharge()) as u64;
         self.credit_bytes = self.credit_bytes.saturating_sub_unsigned(cost).max(-MOST_DEBT_BYTES);
     }
 
@@ -132,7 +130,7 @@ impl Insurance {
     /// its stage for one task, which is like being exposed for that much longer.
     pub fn pays(&self, held: &Held, age: Duration, life: Duration) -> bool {
         let waiting = Duration::from_micros(held.work_us()).saturating_mul(held.breadth);
-        age + waiting >= life.mul_f64(self.price(held) * self.surcharge() + REQUEST_US / held.remake_us() as f64)
+        age + waiting >= life.mul_f64(self.price(held) * self.surcharge())
     }
 
     /// One that is only kept in case its readers' outputs are lost is a candidate too, but only if it is cheap.
@@ -150,12 +148,6 @@ impl Insurance {
     fn surcharge(&self) -> f64 {
         let waiting = self.fetching_us / (self.running_us + LINK_BALLAST_US);
         1.0 + (MOST_SURCHARGE - 1.0) * ((waiting - WAITING.start) / (WAITING.end - WAITING.start)).clamp(0.0, 1.0)
-    }
-
-    /// What the premium is charged for a request. A worker that has run out of work saves the rest for their bytes alone:
-    /// they are few, and its query may be a long time waiting.
-    fn request_bytes(&self) -> f64 {
-        REQUEST_US * self.bytes_per_us() * (self.running_us / LINK_BALLAST_US - 1.0).clamp(0.0, 1.0)
     }
 
     fn bytes_per_us(&self) -> f64 {
