@@ -58,9 +58,18 @@ Our first surcharge grew from the first moment of waiting, and a scenario caught
 We nearly drew a far stronger conclusion. At first the simulator gave 13% calm and 1.9 times under `harsh`, because it let one upload hold a link until it was done.
 It can now carry them in steps (`transfer-step`). It remains gloomier than the real machines, partly because its losses come in clumps.
 
+## One reader of thousands of saved outputs
+We simulated the commonest long query to see what its requests cost: a scan that only aggregates (`aggregate.txt`). It took **82 s under `harsh` and 62 calm**, though nothing
+was lost. Its last task read the saved outputs of all the workers that had gone, four at a time, at two round trips to the store each. A reader now asks for up to 64 at once while they are small, and
+it takes 65 s. That is simulated; the real reader has the same rule.
+
+## Pricing requests
+That query saves each of its 8,000 tiny outputs in a request of its own, which adds 40% to its bill. The commit "Price a save's request, and read many small outputs from the store at
+once" charged a second of a core for each. The requests fell to 900, and the query was as quick. But three scenarios then failed: real shuffles went uninsured, and one made 171 outputs again
+where it allows 20. We took it out. The cure is to save many outputs as one object, which changes how they are named and found.
+
 ## What is left
 - The work that a lost worker had done is done again: on average 3% of the query for each loss among 16. With two or three losses a query, 1.10 is about the floor for any design that does not insure.
 - A worker that vanishes still stops everybody for about 5 s.
 - An upload that is under way is never given up, however slow the store has become.
-- **Requests are not priced.** The wide query's last shuffle is volatile, so each of its 432 tiny outputs is saved in a request of its own. At S3's prices those cost twice its
-  cores. Saving several outputs as one object would mend that, and change how they are named and found.
+- The real wide query's last shuffle is volatile, so each of its 432 tiny outputs is saved in a request of its own. At S3's prices those cost twice its cores.

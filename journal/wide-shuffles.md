@@ -34,6 +34,14 @@ at one query a second. No worker had more than 221 open files when I looked, dur
 2 GB by arithmetic, against a limit of 1 GiB. Links now write from one shared encoding. I first meant to send it in
 parts, but each part would repeat most of the 2,500 addresses. A unit test shows the sharing; it was not run at that size.
 
+## Fewer holders
+The planner's square root can be overruled, and with `--partition-bytes 512KiB` a query took 136 s on 2,500 real workers. Its requests are readers times *holders*, and the
+scheduler chooses the holders. Each further one costs a request for every partition, so a stage that reads a shuffle now gets only as many workers as keep those within a
+quarter of its own work, and at least 128. Its tasks take turns there. A large stage is never held back, and nor is a scan, which goes to its caches.
+
+On 2,500 processes on one quiet 32-core machine that query, now of 4,720 tasks, took 17.1, 12.7 and 10.5 s. Three quarters of the workers' CPU time was outside the tasks, and part of
+that is 2,500 idle processes. We did not run the build without the rule on that machine, so how much of the gain is the rule's, and how much the loopback's, is not known.
+
 ## An idle fleet is not free
 1,000 idle workers took 5 cores, nearly all of it in waking up: 20 ticks a second each, beside their heartbeats. An idle
 worker now sleeps from one heartbeat to the next, which took it from 0.53% of a core to 0.29% on the same machine. On a
