@@ -19,7 +19,16 @@ a zone is losing some workers, and no promise has a new case. The simulator's `-
 A large query has a third of the fleet. Two things soften that. A stage whose first tasks have moved next to nothing may use every zone, since its traffic is
 then worth less than a quarter of its cores. And a query that would keep its zone busy for over an hour spans them all.
 
-DAY
+We expected the long queries of a busy fleet to pay for that, and they did not: at 60% there are enough of them to fill all three zones. `mix.txt`, **simulated**, 200 workers, one seed:
+
+| p95, seconds | dashboard | ad hoc | long | GB shuffled | between zones |
+|---|---|---|---|---|---|
+| One zone, calm | 0.37 | 9.7 | 131 | 2,425 | |
+| Three zones, calm | 0.33 | 9.3 | 121 | 2,400 | 0 |
+| One zone, `brief` | 0.37 | 9.8 | 124 | 2,427 | |
+| Three zones, `brief` | 0.32 | 9.3 | 131 | 2,400 | 0 |
+
+Spread at random, 1,600 GB would have crossed: $32, where the cores cost $1.19. A long query alone on an idle fleet does take up to three times as long.
 
 ## What is still weak
 - A query picks its zone by the load at its start, and stays. Two huge ones may pick the same.
