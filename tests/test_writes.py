@@ -203,12 +203,37 @@ def test_a_view_is_its_query_as_the_tables_are_now(place):
     assert refusal(place, "SELECT * FROM v").code == "TABLE_NOT_FOUND"
 
 
+def test_a_view_changes_no_value_to_fit_icebergs_types(place):
+    rows = """SELECT t, ARRAY[t] AS a, TIMESTAMP '2020-01-01 23:59:59.999999999' AS n, CAST('a' AS char(3)) AS c
+        FROM (VALUES TIMESTAMP '2020-01-01 03:00:00 UTC' AT TIME ZONE 'America/New_York') t(t)"""
+    place.run(f"CREATE VIEW v AS {rows}")
+    probe = "SELECT hour(t), day(a[1]), day(n), c = 'a' FROM "
+    assert place.run(probe + "v") == place.run(f"{probe} ({rows})") == [(22, 31, 1, True)]
+
+
+@pytest.mark.parametrize(
+    ("before", "after"),
+    [
+        ("1", "1.6e0"),
+        ("1.5", "1.55"),
+        ("DATE '2020-01-01'", "TIMESTAMP '2020-01-01 10:00:00'"),
+        ("CAST(ROW(1, 2) AS row(a int, b int))", "CAST(ROW(2, 1) AS row(b int, a int))"),
+    ],
+)
+def test_a_view_is_stale_rather_than_round_or_swap_what_its_table_now_holds(place, before, after):
+    place.run(f"CREATE TABLE t AS SELECT {before} AS x")
+    place.run("CREATE VIEW v AS SELECT x FROM t")
+    place.run(f"CREATE OR REPLACE TABLE t AS SELECT {after} AS x")
+    assert "stale" in refusal(place, "TABLE v").message
+
+
 def test_what_cannot_be_done_is_refused_by_name(place):
     place.run("CREATE TABLE t (n bigint)")
     place.run("CREATE VIEW v AS SELECT 1 AS n")
     for sql, code, words in [
         ("UPDATE t SET n = 1", "NOT_SUPPORTED", "UPDATE"),
         ("DELETE FROM t", "NOT_SUPPORTED", "DELETE"),
+        ("CREATE TABLE u WITH (partitioning = ARRAY['id']) AS SELECT uuid() AS id", "NOT_SUPPORTED", "field id"),
         ("MERGE INTO t USING v ON true WHEN MATCHED THEN DELETE", "NOT_SUPPORTED", "MERGE"),
         ("ALTER TABLE t ADD COLUMN m bigint", "NOT_SUPPORTED", "ADD COLUMN"),
         ("CREATE MATERIALIZED VIEW m AS SELECT 1", "NOT_SUPPORTED", "MATERIALIZED VIEW"),

@@ -16,6 +16,7 @@ pub(super) const COMPRESSION: &str = "write.parquet.compression-codec";
 /// Each with Iceberg's default.
 const FILE_BYTES: (&str, u64) = ("write.target-file-size-bytes", 512 << 20);
 const ROW_GROUP_BYTES: (&str, u64) = ("write.parquet.row-group-size-bytes", 128 << 20);
+const UUID: spec::Type = spec::Type::Primitive(spec::PrimitiveType::Uuid);
 
 #[derive(Clone, Debug)]
 pub struct Layout {
@@ -57,6 +58,8 @@ impl Layout {
             let refused = || unsupported(format!("writing the partition field {} is not supported", field.name));
             match (fields.iter().position(|column| column.id == field.source_id), transform(field.transform)) {
                 (_, Some(Transform::Void)) => Ok((0, Transform::Void)),
+                // The `iceberg` crate cannot put a UUID into a manifest.
+                (Some(position), Some(Transform::Identity)) if *fields[position].field_type == UUID => Err(refused()),
                 (position, transform) => position.zip(transform).ok_or_else(refused),
             }
         };

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use holdfast_catalog::View;
-use holdfast_functions::{Context, Type, cast};
-use itertools::Itertools;
+use holdfast_functions::types::can_coerce;
+use holdfast_functions::{Context, RowField, Type, cast};
+use itertools::{Itertools, izip};
 
 use super::scope::{Field, Relation, Scope};
 use super::{Binder, PinnedTable, PinnedTables, Result, invalid};
@@ -30,18 +31,18 @@ impl<'a> Binder<'a> {
 
         let (name, declared) = (named.path.join("."), &expansion.view.columns);
         let rows = rows.map_err(|it| SqlError::new(it.code, span, format!("in the view {name}: {}", it.message)))?;
-        let fits = |(field, (name, ty)): (&Field, &(String, Type))| {
-            field.name.as_ref().is_none_or(|own| own.name == *name) && self.can_store(&field.ty, ty)
+        let shown = |(field, (name, ty)): (&Field, &(String, Type))| {
+            shown_type(&field.ty, ty).filter(|_| field.name.as_ref().is_none_or(|own| own.name == *name))
         };
-        if rows.fields.len() != declared.len() || !rows.fields.iter().zip(declared).all(fits) {
+        let types: Option<Vec<_>> = rows.fields.iter().zip(declared).map(shown).collect();
+        let Some(types) = types.filter(|_| rows.fields.len() == declared.len()) else {
             return Err(invalid(
                 span,
                 format!("the view {name} is stale: its query now gives other columns; create it again"),
             ));
-        }
-        let values = rows.fields.iter().zip(declared);
-        let values =
-            values.map(|(field, (name, ty))| cast::cast(field.value(), ty, self.context).map(|it| (name.as_str(), it)));
+        };
+        let values = izip!(&rows.fields, declared, &types)
+            .map(|(field, (name, _), ty)| cast::cast(field.value(), ty, self.context).map(|it| (name.as_str(), it)));
         let values = values.try_collect()?;
         let mut relation = self.define(rows.plan, Vec::new(), values)?;
         for (field, (name, _)) in relation.fields.iter_mut().zip(declared) {
@@ -49,4 +50,33 @@ impl<'a> Binder<'a> {
         }
         Ok(relation)
     }
+}
+
+/// The declared type, but for what Iceberg's types cannot say and a cast would lose: a zone, digits beyond the sixth, and
+/// that padding does not count. `None` if the query's values would have to change in any other way.
+fn shown_type(own: &Type, declared: &Type) -> Option<Type> {
+    Some(match (own, declared) {
+        (Type::TimestampTz { precision, zone }, Type::TimestampTz { precision: least, .. }) => {
+            Type::TimestampTz { precision: *precision.max(least), zone: *zone }
+        }
+        (Type::Timestamp(precision), Type::Timestamp(least)) => Type::Timestamp(*precision.max(least)),
+        (Type::Time(precision), Type::Time(least)) => Type::Time(*precision.max(least)),
+        (Type::Char(_), Type::Varchar(_)) => own.clone(),
+        // A UUID is read from a table as bytes.
+        (Type::Varbinary, Type::Uuid) => Type::Uuid,
+        (Type::Array(own), Type::Array(declared)) => Type::array(shown_type(own, declared)?),
+        (Type::Map(own_key, own_value), Type::Map(key, value)) => {
+            Type::map(shown_type(own_key, key)?, shown_type(own_value, value)?)
+        }
+        (Type::Row(own), Type::Row(declared)) if own.len() == declared.len() => {
+            let field = |(own, declared): (&RowField, &RowField)| {
+                let names = own.name.as_ref().zip(declared.name.as_ref());
+                let ty = shown_type(&own.ty, &declared.ty)?;
+                let is_same = names.is_none_or(|(own, declared)| own.to_lowercase() == declared.to_lowercase());
+                is_same.then(|| RowField { name: declared.name.clone(), ty })
+            };
+            Type::Row(own.iter().zip(declared).map(field).collect::<Option<_>>()?)
+        }
+        _ => can_coerce(own, declared).then(|| declared.clone())?,
+    })
 }
