@@ -43,7 +43,7 @@ def add_node_options(
 def add_calm_fleet_options(parser: argparse.ArgumentParser, *, ledger: str, store: str, **counts: int) -> None:
     add_node_options(parser, **counts)
     add_service_options(parser, ledger=ledger, store=store)
-    parser.add_argument("--secure", action="store_true", help="with users, a cluster secret, and TLS on every port")
+    parser.add_argument("--secure", action="store_true", help="with users, access rules, a cluster secret and TLS")
 
 
 def add_service_options(parser: argparse.ArgumentParser, *, ledger: str = "folder", store: str = "folder") -> None:

@@ -20,13 +20,23 @@ from ..options import Options
 from ..site import Site
 
 PATIENCE_SECONDS = 3600
+# Only the last rule fits the benchmarks' user and tables, so each table is tried against them all.
+ACCESS_RULES = """
+group = [{name = "analysts", users = ["ann"]}, {name = "finance", users = ["bob", "*@finance.example.org"]}]
+rule = [
+    {groups = ["finance"], schema = "ledger*", allow = ["read", "write"]},
+    {schema = "ledger*", allow = []},
+    {table = "drivers", allow = ["read"], hidden_columns = ["licence", "phone*"]},
+    {groups = ["analysts"], allow = ["read"], hidden_columns = ["secret*"]},
+]
+"""
 
 
 class Holdfast:
     def __init__(self, options: Options, cluster: Cluster):
         self.cluster = cluster
-        self._credentials = Security(cluster.folder / "security").protect(cluster) if options.secure else {}
-        self.client = cluster.client(patience=PATIENCE_SECONDS, **self._credentials)
+        self._admin, self._analyst = _protect(cluster) if options.secure else ({}, {})
+        self.client = cluster.client(patience=PATIENCE_SECONDS, **self._analyst)
         self.reclaimable_coordinators = options.coordinators
         self._options = options
         self._cores = Cores(options.workers, options.worker_cores)
@@ -49,13 +59,13 @@ class Holdfast:
         return node
 
     def wait_ready(self) -> None:
-        self.cluster.wait_ready(**self._credentials)
+        self.cluster.wait_ready(**self._admin)
 
     @contextlib.contextmanager
     def sender(self, history: History) -> Iterator[Sender]:
         stable = self.cluster.urls()[: self._options.stable or None]
-        with Directory(stable, discover=not self._options.front_door, **self._credentials) as directory:
-            client = Client(directory.urls, history=history, patience=PATIENCE_SECONDS, **self._credentials)
+        with Directory(stable, discover=not self._options.front_door, **self._admin) as directory:
+            client = Client(directory.urls, history=history, patience=PATIENCE_SECONDS, **self._analyst)
             yield holdfast_sender(client)
 
     def query(self, sql: str) -> pa.Table:
@@ -66,6 +76,14 @@ class Holdfast:
 
     def worker_cpu_seconds(self) -> float:
         return sum(node.cpu_seconds() for node in self.cluster.nodes if node.role == "worker")
+
+
+def _protect(cluster: Cluster) -> tuple[dict, dict]:
+    """Returns the options of an admin's client, and of one that the rules apply to."""
+    security, rules = Security(cluster.folder / "security"), cluster.folder / "security" / "access.toml"
+    rules.write_text(ACCESS_RULES)
+    cluster.settings["coordinator"]["access"] = rules
+    return security.protect(cluster), security.client_options("ann")
 
 
 @contextlib.contextmanager
