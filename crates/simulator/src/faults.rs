@@ -308,9 +308,8 @@ impl World {
     fn give_notice(&mut self, node: Endpoint, warning: Duration) {
         match node {
             Endpoint::Worker(index) => {
-                let (worker, deadline) = (&mut self.workers[index], self.now + warning);
-                worker.noticed = true;
-                worker.deadline = Some(worker.deadline.map_or(deadline, |earlier| earlier.min(deadline)));
+                self.workers[index].noticed = true;
+                self.workers[index].deadlines.push((self.now, self.now + warning));
                 self.tell_worker(index, self.now, worker::Event::Notice(warning));
             }
             Endpoint::Coordinator(index) => self.tell_coordinator(index, Duration::ZERO, coordinator::Event::Notice),
@@ -383,7 +382,7 @@ impl World {
         let Some(&Endpoint::Worker(index)) = self.resolve(Victims::BusyWorker).first() else { return };
         let held: Vec<_> = self.workers[index].outputs.iter().copied().collect();
         let Some((query, output)) = self.mischief.random.pick(&held) else { return };
-        self.queries[query].executions.drop_copy(output, index);
+        self.queries[query].executions.drop_copy(self.now, output, index);
         if noticed {
             self.tell_worker(index, self.now, worker::Event::Damaged(query, output));
         }

@@ -53,10 +53,12 @@ pub fn finish(world: &World, query: QueryIndex, id: AttemptId) -> Result<(), Vio
 }
 
 fn was_doomed(world: &World, output: &Execution, at: Time) -> bool {
-    let Some(left) = world.workers[output.worker].deadline.map(|deadline| deadline - at) else { return false };
+    let known = world.workers[output.worker].deadlines.iter().filter(|(since, _)| *since <= at);
+    let Some(left) = known.map(|&(_, deadline)| deadline - at).min() else { return false };
     let is_unsaved = |it: &&Execution| {
         it.worker == output.worker
             && it.finished.is_some_and(|end| end <= at)
+            && it.dropped.is_none_or(|dropped| dropped > at)
             && it.stored.is_none_or(|saved| saved > at)
     };
     let all = world.queries.iter().flat_map(|query| query.executions.all());

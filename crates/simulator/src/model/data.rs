@@ -83,6 +83,8 @@ pub struct Execution {
     pub cpu: Duration,
     /// Its worker has the output.
     pub held: bool,
+    /// Since when it has it no more.
+    pub dropped: Option<Time>,
     /// Other workers that have it.
     pub copies: Vec<usize>,
     /// Since when the store has the output.
@@ -123,6 +125,7 @@ impl Execution {
             bytes,
             cpu,
             held,
+            dropped: None,
             copies,
             stored,
             deleted: false,
@@ -164,9 +167,11 @@ impl Executions {
         execution
     }
 
-    pub fn drop_copy(&mut self, id: AttemptId, worker: usize) {
+    pub fn drop_copy(&mut self, now: Time, id: AttemptId, worker: usize) {
         if let Some(execution) = self.get_mut(id) {
-            execution.held &= execution.worker != worker;
+            if execution.held && execution.worker == worker {
+                (execution.held, execution.dropped) = (false, Some(now));
+            }
             execution.copies.retain(|&holder| holder != worker);
         }
     }

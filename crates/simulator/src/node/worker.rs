@@ -91,8 +91,8 @@ pub struct Worker {
     pub host: Host,
     pub pool: u32,
     pub noticed: bool,
-    /// The earliest that any notice has named.
-    pub deadline: Option<Time>,
+    /// When each notice came, and the deadline that it named.
+    pub deadlines: Vec<(Time, Time)>,
     /// Its latest, which may be over.
     pub bout: Option<Bout>,
     /// Until it dies.
@@ -137,7 +137,7 @@ impl World {
             host,
             pool,
             noticed: false,
-            deadline: None,
+            deadlines: Vec::new(),
             bout: None,
             machine: Some(Box::new(machine)),
             links: Vec::new(),
@@ -295,7 +295,7 @@ impl World {
         self.end_run(index, id);
         self.workers[index].outputs.remove(&id);
         self.workers[index].downloads.remove(&id);
-        self.queries[id.0].executions.drop_copy(id.1, index);
+        self.queries[id.0].executions.drop_copy(self.now, id.1, index);
     }
 
     pub(crate) fn forget(&mut self, index: usize, concerns: impl Fn(QueryIndex) -> bool) {
