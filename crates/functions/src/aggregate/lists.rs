@@ -32,7 +32,10 @@ pub fn functions() -> Vec<Aggregate> {
 /// For the optimizer to call with `DISTINCT`, where DataFusion's `count` would keep an object for each group.
 fn counts(bags: &[Bag], setup: &Setup) -> Result<ArrayRef> {
     let rows = Unpacked::of(bags, setup)?;
-    let counts = rows.spans().map(|span| span.filter(|row| rows.columns[0].is_valid(*row)).count() as i64);
+    // A column of type `unknown` has only logical NULLs.
+    let nulls = rows.columns[0].logical_nulls();
+    let is_valid = |row: &usize| nulls.as_ref().is_none_or(|nulls| nulls.is_valid(*row));
+    let counts = rows.spans().map(|span| span.filter(is_valid).count() as i64);
     Ok(Arc::new(Int64Array::from_iter_values(counts)))
 }
 
