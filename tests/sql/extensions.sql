@@ -23,3 +23,7 @@ SELECT count(a, b), count(DISTINCT a, b), first_value(a ORDER BY a DESC), nth_va
 --> extension bigint, bigint, integer, integer, double | [[4, 3, 4, 4, 3.0]]
 FROM (VALUES (1, 5), (1, 6), (2, 7), (3, 0)) t(k, n) |> WHERE n > 0 |> AGGREGATE sum(n) AS total GROUP BY k |> EXTEND total * 2 AS twice |> ORDER BY total DESC |> LIMIT 1;
 --> extension integer, bigint, bigint | [[1, 11, 22]]
+FROM (VALUES 3, 1, 4, 2) t(x) |> ORDER BY x DESC |> SELECT x + 1 AS y |> LIMIT 2;
+--> extension fails NOT_SUPPORTED: between ORDER BY and its LIMIT
+SELECT ARRAY[1, 2, 3, 4][:2:-1];
+--> extension fails NOT_SUPPORTED: leaves out an end

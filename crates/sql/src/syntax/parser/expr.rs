@@ -310,9 +310,16 @@ impl Parser<'_> {
             ":" | "]" => Ok(literal(Literal::Integer(default), span)),
             _ => p.expr(),
         };
-        let first = if self.at(":") { bound(self, 1)? } else { self.expr()? };
+        let lacks_first = self.at(":");
+        let first = if lacks_first { bound(self, 1)? } else { self.expr()? };
         let kind = if self.eat(":") {
+            let is_open = lacks_first || self.at(":");
             let (last, step) = (bound(self, -1)?, self.after(":", Self::expr)?);
+            // Which end is meant depends on the step's sign.
+            let is_forward = |step: &Expr| matches!(step.kind, ExprKind::Literal(Literal::Integer(0..)));
+            if is_open && !step.as_ref().is_none_or(is_forward) {
+                return Err(SqlError::not_supported(span, "a slice that leaves out an end and may step backwards"));
+            }
             call("array_slice", span, [value, first, last].into_iter().chain(step).collect())
         } else {
             ExprKind::Subscript(Box::new(value), Box::new(first))

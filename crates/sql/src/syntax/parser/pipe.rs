@@ -1,8 +1,8 @@
 //! The extension `query |> operator |> ...`. Each operator becomes a query over the one before.
 
 use super::Parser;
-use crate::syntax::Result;
 use crate::syntax::ast::*;
+use crate::syntax::{Result, SqlError};
 
 const SET_OPERATORS: [(&str, SetOp); 3] =
     [("union", SetOp::Union), ("intersect", SetOp::Intersect), ("except", SetOp::Except)];
@@ -29,6 +29,11 @@ impl Parser<'_> {
                 Query { order_by: self.order_by()?, ..Query::of(QueryBody::Nested(Box::new(input)), start) };
             self.row_counts(&mut query)?;
             return Ok(query);
+        }
+        // A subquery has no order, so a LIMIT further on would take any rows.
+        let is_only_sorted = !input.order_by.is_empty() && input.limit.is_none() && input.offset.is_none();
+        if is_only_sorted && !self.at("aggregate") {
+            return Err(SqlError::not_supported(span, "between ORDER BY and its LIMIT or the end, another operator"));
         }
         let mut from = Relation { kind: RelationKind::Subquery(Box::new(input)), span: start };
         // A name is known to the one operator that follows.
