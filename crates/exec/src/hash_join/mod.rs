@@ -4,6 +4,7 @@ mod codes;
 mod exec;
 mod probe;
 mod ranks;
+mod slots;
 mod table;
 
 pub use exec::ProbeExec;

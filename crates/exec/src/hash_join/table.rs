@@ -9,6 +9,7 @@ use datafusion::execution::memory_pool::MemoryReservation;
 
 use super::codes::{Coder, NO_MATCH};
 use super::ranks::Ranks;
+use super::slots::Slots;
 use crate::broadcast::Charged;
 
 /// A row's number plus one, or `END`.
@@ -22,7 +23,8 @@ const CACHED_SLOTS: u64 = 1 << 17;
 const CODES_PER_RANKED_ROW: u64 = 128;
 
 /// Slots are looked at this many at a time, so that their cache misses overlap.
-const BLOCK: usize = 256;
+pub const BLOCK: usize = 256;
+pub const CACHED_BYTES: usize = 512 << 10;
 
 #[derive(Debug)]
 pub struct Table {
@@ -42,7 +44,8 @@ pub struct Table {
 enum Index {
     /// The last slot is for all codes that are out of range.
     Direct(Vec<Link>),
-    Hashed(Vec<(u64, Link)>),
+    Narrow(Slots<u32>),
+    Wide(Slots<u64>),
 }
 
 impl Table {
@@ -64,19 +67,21 @@ impl Table {
         let keys: Vec<_> = keys.iter().map(|key| Arc::clone(rows.value.column(*key))).collect();
         let coder = Coder::for_table(&keys, nulls_match);
         let within = |codes: u64| coder.range().filter(|range| *range <= (count as u64 * codes).max(CACHED_SLOTS));
-        let (direct, slots) = (within(SLOTS_PER_ROW), (count * 5 / 3 + 2).next_power_of_two());
+        let (direct, is_narrow) = (within(SLOTS_PER_ROW), coder.range().is_some_and(|range| range <= u32::MAX.into()));
         let ranked = within(CODES_PER_RANKED_ROW).filter(|_| direct.is_none());
         let index_bytes = match (direct, ranked) {
             (Some(range), _) => range as usize * size_of::<Link>(),
             (_, Some(range)) => Ranks::bytes(range) + count * size_of::<Link>(),
-            _ => slots * size_of::<(u64, Link)>(),
+            _ if is_narrow => Slots::<u32>::bytes(count),
+            _ => Slots::<u64>::bytes(count),
         };
         reservation.try_grow(index_bytes + count * (size_of::<Link>() + size_of::<u64>()))?;
         let (mut codes, mut next) = (coder.codes(&keys, count)?, Vec::new());
         let ranks = ranked.map(|range| Ranks::new(&codes, range)).inspect(|ranks| ranks.replace(&mut codes));
         let mut index = match direct.or(ranks.as_ref().map(Ranks::count)) {
             Some(range) => Index::Direct(vec![END; range as usize + 1]),
-            None => Index::Hashed(vec![(0, END); slots]),
+            None if is_narrow => Index::Narrow(Slots::new(count)),
+            None => Index::Wide(Slots::new(count)),
         };
         // Backwards, so that chains run forwards through memory.
         for (block, codes) in codes.chunks(BLOCK).enumerate().rev() {
@@ -110,14 +115,8 @@ impl Table {
         self.ranks.iter().for_each(|ranks| ranks.replace(&mut codes));
         Ok(match &self.index {
             Index::Direct(slots) => codes.iter().map(|code| slots[(*code as usize).min(slots.len() - 1)]).collect(),
-            Index::Hashed(slots) => {
-                let mut links = Vec::with_capacity(rows);
-                for codes in codes.chunks(BLOCK) {
-                    self.index.touch(codes);
-                    links.extend(codes.iter().map(|code| slots[slot_of(slots, *code)].1));
-                }
-                links
-            }
+            Index::Narrow(slots) => slots.find(&codes),
+            Index::Wide(slots) => slots.find(&codes),
         })
     }
 
@@ -131,42 +130,22 @@ impl Index {
     fn insert(&mut self, code: u64, link: Link) -> Link {
         match self {
             Self::Direct(slots) => std::mem::replace(&mut slots[code as usize], link),
-            Self::Hashed(slots) => {
-                let slot = slot_of(slots, code);
-                std::mem::replace(&mut slots[slot], (code, link)).1
-            }
+            Self::Narrow(slots) => slots.insert(code, link),
+            Self::Wide(slots) => slots.insert(code, link),
         }
     }
 
     /// Reads the slots of up to a block of codes, in a loop that does nothing else.
     fn touch(&self, codes: &[u64]) {
-        const CACHED_BYTES: usize = 512 << 10;
         match self {
-            Self::Direct(slots) if size_of_val(&slots[..]) > CACHED_BYTES => {
+            Self::Direct(slots) if size_of_val(&slots[..]) <= CACHED_BYTES => {}
+            Self::Direct(slots) => {
                 black_box(codes.iter().fold(0, |any, code| any | slots[(*code as usize).min(slots.len() - 1)]));
             }
-            Self::Hashed(slots) if size_of_val(&slots[..]) > CACHED_BYTES => {
-                let mut homes = [0; BLOCK];
-                homes.iter_mut().zip(codes).for_each(|(place, code)| *place = home(slots, *code));
-                black_box(homes[..codes.len()].iter().fold(0, |any, place| any | slots[*place].1));
-            }
-            _ => {}
+            Self::Narrow(slots) => _ = slots.touch(codes),
+            Self::Wide(slots) => _ = slots.touch(codes),
         }
     }
-}
-
-fn home(slots: &[(u64, Link)], code: u64) -> usize {
-    let mixed = code.wrapping_mul(0xd6e8_feb8_6659_fd93);
-    ((mixed ^ mixed >> 32).wrapping_mul(0xbf58_476d_1ce4_e5b9) >> (u64::BITS - slots.len().trailing_zeros())) as usize
-}
-
-/// The slot that has the code, or the free one where it would go.
-fn slot_of(slots: &[(u64, Link)], code: u64) -> usize {
-    let mut slot = home(slots, code);
-    while (slots[slot].0 != code) & (slots[slot].1 != END) {
-        slot = (slot + 1) & (slots.len() - 1);
-    }
-    slot
 }
 
 #[cfg(test)]
@@ -182,7 +161,7 @@ mod tests {
     #[test]
     fn keys_of_any_density_find_their_rows_and_no_others() {
         let (mut random, context, mut kinds) = (ChaCha8Rng::seed_from_u64(1), TaskContext::default(), Vec::new());
-        for (least, range) in iproduct!([-70_000, i64::MIN + 40], [50, 1 << 17, 1 << 18, 600_000, 1 << 40]) {
+        for (least, range) in iproduct!([-70_000, i64::MIN + 40], [50, 1 << 17, 1 << 18, 600_000, 1 << 32, 1 << 40]) {
             let mut draw = |margin: i64| {
                 let key = |_| random.random_ratio(9, 10).then(|| least + random.random_range(-margin..range + margin));
                 (0..5000).map(key).collect_vec()
@@ -200,8 +179,8 @@ mod tests {
                 let links = links.take_while(|link| *link != END).collect_vec();
                 assert_eq!(links, expected.get(key).cloned().unwrap_or_default(), "{key:?} in {range}");
             }
-            kinds.push((table.ranks.is_some(), matches!(table.index, Index::Direct(_))));
+            kinds.push((table.ranks.is_some(), std::mem::discriminant(&table.index)));
         }
-        assert_eq!(kinds.iter().unique().count(), 3);
+        assert_eq!(kinds.iter().unique().count(), 4);
     }
 }
