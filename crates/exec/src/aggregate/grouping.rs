@@ -111,6 +111,10 @@ impl Grouping {
         self.keys.len()
     }
 
+    pub fn has_outgrown_cache(&self) -> bool {
+        self.keys.is_hashed() && self.keys.len() >= 4 * CACHED_GROUPS
+    }
+
     /// Whether it has been refused memory. A partial one never stays so.
     pub fn is_full(&self) -> bool {
         self.lacking_bytes > 0

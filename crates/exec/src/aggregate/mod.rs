@@ -6,6 +6,7 @@
 mod grouping;
 pub mod keys;
 mod overflow;
+mod parts;
 mod sets;
 
 use std::sync::Arc;
@@ -20,11 +21,12 @@ use datafusion::physical_plan::{ExecutionPlan, collect};
 use futures::{StreamExt, TryStreamExt, stream};
 use holdfast_plan::template::{Exec, Expr};
 
-use super::batches::{Batches, coalesced, sliced};
+use super::batches::{BATCH_ROWS, Batches, coalesced, sliced};
 use super::spill;
 use super::stand_in::{self, with_inputs};
 use grouping::{Grouping, Rows, Terms};
 use overflow::Overflow;
+use parts::Divided;
 use sets::Sets;
 
 pub fn stand_in(operator: &Exec) -> Option<stand_in::Run> {
@@ -68,6 +70,9 @@ struct Run {
     sets: Option<Sets>,
     overflow: Overflow,
     saw_rows: bool,
+    /// Whether the input may yet be divided in memory, and the parts of it that have yet to be read.
+    may_divide: bool,
+    parts: Vec<Batches>,
 }
 
 impl Run {
@@ -84,6 +89,10 @@ impl Run {
             sets,
             overflow: Overflow::default(),
             saw_rows: false,
+            // Texts would stay where they are, and cost a cache miss more.
+            may_divide: mode == AggregateMode::Final
+                && aggregate.input().schema().fields().iter().all(|field| field.data_type().is_primitive()),
+            parts: Vec::new(),
             aggregate,
             context,
         })
@@ -91,6 +100,9 @@ impl Run {
 
     /// Takes in one batch, or the end of the input, and gives what then comes out.
     async fn step(mut self) -> Result<(Vec<RecordBatch>, Option<Self>)> {
+        if self.may_divide && self.grouping.has_outgrown_cache() && !self.overflow.is_in_use() {
+            self.divide().await?;
+        }
         let batch = self.input.try_next().await?;
         let mut ended = batch.is_none();
         let grouped = match batch {
@@ -104,7 +116,7 @@ impl Run {
             None if self.overflow.has_begun() => self.spill().map(|()| None)?,
             None => self.grouping.drain()?,
         };
-        if ended && let Some(bucket) = self.overflow.next_input()? {
+        if ended && let Some(bucket) = self.overflow.next_input()?.or_else(|| self.parts.pop()) {
             (self.input, ended) = (bucket, false);
         }
         let made: Vec<Vec<ArrayRef>> = match &mut self.sets {
@@ -116,6 +128,20 @@ impl Run {
             batches.extend(sliced(RecordBatch::try_new(self.aggregate.schema(), columns)?, batch_rows));
         }
         Ok((batches, (!ended).then_some(self)))
+    }
+
+    /// The groups so far are divided with the rest, as the states that they were made from were.
+    async fn divide(&mut self) -> Result<()> {
+        self.may_divide = false;
+        let Some(states) = self.grouping.drain_states()? else { return Ok(()) };
+        let (keys, schema) = (states.keys.len(), self.aggregate.input().schema());
+        let states = stream::iter(sliced(RecordBatch::try_new(schema, states.into_columns())?, BATCH_ROWS)).map(Ok);
+        let all = states.chain(std::mem::replace(&mut self.input, stream::empty().boxed())).boxed();
+        match parts::divide(all, keys, &self.context).await? {
+            Divided::Parts(parts) => self.parts = parts,
+            Divided::Whole(all) => self.input = all,
+        }
+        Ok(())
     }
 
     fn spill(&mut self) -> Result<()> {

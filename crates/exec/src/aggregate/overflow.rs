@@ -37,6 +37,10 @@ impl Overflow {
         self.buckets.is_some()
     }
 
+    pub fn is_in_use(&self) -> bool {
+        self.has_begun() || self.is_merging()
+    }
+
     pub fn can_divide(&self) -> bool {
         self.level < Buckets::LEVELS
     }
@@ -58,9 +62,9 @@ impl Overflow {
             let filled = buckets.finish()?.into_iter().filter(|bucket| bucket.rows > 0);
             self.waiting.extend(filled.map(|bucket| (self.level + 1, bucket)));
         }
-        let Some((level, bucket)) = self.waiting.pop() else { return Ok(None) };
-        self.level = level;
-        Ok(Some(bucket.read()))
+        let (level, bucket) = self.waiting.pop().unzip();
+        self.level = level.unwrap_or(0);
+        Ok(bucket.map(|bucket| bucket.read()))
     }
 
     /// Takes a batch of a bucket apart again.

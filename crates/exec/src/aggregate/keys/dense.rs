@@ -100,6 +100,10 @@ impl Keys for Dense {
         if self.is_sparse { self.sparse.len() } else { self.groups }
     }
 
+    fn is_hashed(&self) -> bool {
+        self.is_sparse
+    }
+
     fn bytes(&self) -> usize {
         self.sparse.bytes()
             + size_of_val(&self.slots[..])

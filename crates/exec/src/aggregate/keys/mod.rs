@@ -24,6 +24,10 @@ pub trait Keys: Send {
     fn intern(&mut self, columns: &[ArrayRef], rows: usize, groups: &mut Vec<usize>) -> Result<()>;
     fn len(&self) -> usize;
     fn bytes(&self) -> usize;
+    /// Otherwise each key has a place of its own in an array.
+    fn is_hashed(&self) -> bool {
+        true
+    }
     /// The keys of each group.
     fn finish(self: Box<Self>) -> Result<Vec<ArrayRef>>;
 }
