@@ -91,6 +91,9 @@ Entries keep the words of their day. [ARCHITECTURE.md](../ARCHITECTURE.md#glossa
 - [Sorting by numbers, and windows over many partitions](sort-and-windows.md)
 - [Four queries that a single process ran faster](few-and-many-groups.md)
 - [Windows without PARTITION BY, as ordinary operators](large-windows.md)
+- [Any frame, column by column, in any memory](paged-frames.md)
+- [Half of a cold query was decoding](decoding.md)
+- [Filters, joins and groupings wait for memory](cache-misses.md)
 - [Cliffs that no benchmark has](cliffs.md)
 - [A second hunt for cliffs, with a generator](cliff-hunt.md)
 - [The shuffle's format: not Arrow IPC](shuffle-format.md)

@@ -42,3 +42,35 @@ Each row was looked up in each delete file. With 100,000 deleted keys, 300 files
 
 300 files now take 0.35 s where one takes 0.33, warm, in a build without optimization. A new commit starts a new table, from
 cached bytes. One that outgrows its part of the cache is built again for each row group, as the sets were before.
+
+## The whole hunt
+288 queries of 48 shapes, over 2 and 8 million events, on 4 workers of 2 cores of a quiet 32-core machine, once. None failed, and every answer was right where DuckDB finished within 20 s and so could judge it. They took 108 s and 472 CPU
+seconds at the larger size, and DuckDB 174 and 1,126. 65 took over half a second, and **seven still stand out**. All seven are windows with no `PARTITION BY`, or with a few huge partitions.
+
+| | seconds | DuckDB | why |
+|---|---:|---:|---|
+| A frame from the current row to the end: three queries | 3.9, 4.4, 5.1 | 0.9, over 20, 0.9 | They grow 10 to 15 times for 4 times the rows: the larger size is [paged](paged-frames.md), in one task. The last is also 6.3 times slower. |
+| A frame that ends at `1 PRECEDING` | 2.7 | 0.5 | One task, through the segment tree. An eighth query of this kind is 3.5 times slower by the clock, though not by its span. |
+| `lag`, `dense_rank` and `percent_rank` | 0.84, 0.81, 0.56 | 0.29, 0.28, 0.23 | One task sorts them, under [the threshold](large-windows.md#later-a-lower-threshold). |
+
+A frame to the end could be a running one over the reversed order, and a frame that leaves out its own row could stream as the others do. Neither is built.
+
+**Distinct counts.** Beside other aggregates, all of a group's values met in one task, in DataFusion's set.
+
+| option | |
+|---|---|
+| A faster set | Not built. Three groups would still be three tasks, and one group's set cannot spill. |
+| Repeat each row for each distinct value, with a tag | Not built. Every pair would carry the other aggregates' empty states through the shuffle. |
+| **Two groupings for each value, joined by the keys** | Chosen (`optimize/large_distinct.rs`). It reads the keys again, or materializes an input that is more than a scan. It rests on estimates: a column without statistics is taken to have many values. |
+
+| CPU seconds, all queries of the shape, at the larger size | before | now | DuckDB |
+|---|---:|---:|---:|
+| Two distinct counts in few groups | 16.4 | 13.3 | 12.2 |
+| The same without groups | 8.6, with a span of 1.9 | 6.8, with 0.8 | 7.4 |
+| A grouping by two keys, often a long text | 24.5 | 19.2 | 15.7 |
+| `DISTINCT` of two keys | 20.7 | 17.6 | 11.6 |
+
+Of the queries that take over 0.7 CPU seconds, none now takes over 1.8 times DuckDB's.
+
+**The earlier cures hold** (on a busy machine). `NOT IN` over TPC-H's 60 million lines runs in 16 tasks, as a [join by ranks](cache-misses.md). In q16 the join and both groupings have eight tasks. With 500,000 of 10 million rows
+deleted by equality, one delete file takes 0.33 s cold and 0.24 warm, and 500 files take 0.58 and 0.16. It was 22 s, and Trino's 1.1 was not measured again. A delete file of 33,000 tiny row groups took 13 s, as they are read in turn.

@@ -16,7 +16,7 @@ the operators that they had.
 
 **The numbers.** `sum ... EXCLUDE CURRENT ROW` over one partition of 600,000 rows, in a debug build with optimized libraries, took 0.46 s of CPU for frames
 of 10 rows, and 0.77 s for frames of 100,000. Without `EXCLUDE`, on the ordinary path, the latter took 0.58 s. The tree holds a whole
-partition and does not spill.
+partition and does not spill. (It [does now](paged-frames.md).)
 
 **What went wrong.**
 - The test first compared 300 random frames with DuckDB, and failed now and then. For a `RANGE` that ends at `0 PRECEDING` and excludes ties, DuckDB gave six

@@ -49,3 +49,16 @@ as many values as the timestamp. The estimates now know the periods of the calen
 Still in one task: `RANGE` and `GROUPS` frames with offsets, frames that end at the partition's last row, `first_value` and
 other functions over a running frame, running sums of decimals of over 28 digits, and keys that are arrays or rows. One such
 function takes the others of its window with it. An order with one huge run of ties is no better spread than before.
+
+## Later: a lower threshold
+[The hunt](cliff-hunt.md#the-whole-hunt) found ranks and running totals over 8 million rows taking 0.5 to 1.8 s in their one task, where DuckDB's eight threads need 0.15 to 0.3. Two of the costs above were
+easy to cut. The binary search now compares eight bytes after what all bounds share, without a branch. And rows are drawn by lot *before* the top-N, so that it sees hardly any. If the estimate is too high the sample is smaller,
+even empty, but a range is expected to hold as many rows.
+
+| CPU seconds, 8 million rows, on a busy machine | in one task | spread, before | spread, now |
+|---|---:|---:|---:|
+| `cume_dist` by a text | 2.1 | 5.3 | 3.5 |
+| a running `sum` | 1.7 | 5.1 | 2.6 |
+
+So these are spread once a partition is over `--partition-bytes`, if there are eight slots for it. `lag` and moving frames sort twice, and keep the old threshold.
+A sort by ranges that feeds the one task in order would serve every function. It needs a read that keeps the order of its producers, and was not built.
