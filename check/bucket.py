@@ -44,6 +44,10 @@ class Bucket:
     def get(self, key: str) -> bytes:
         return _insist(lambda: self._s3.get_object(Bucket=BUCKET, Key=key)["Body"].read())
 
+    def keys(self, prefix: str) -> set[str]:
+        pages = _insist(lambda: list(self._s3.get_paginator("list_objects_v2").paginate(Bucket=BUCKET, Prefix=prefix)))
+        return {entry["Key"] for page in pages for entry in page.get("Contents", []) if entry["Size"]}
+
     def newest(self, prefix: str, most: int) -> list[str]:
         """Unlike the calls above, this and the next are tried only once."""
         with contextlib.suppress(BotoCoreError, ClientError):

@@ -6,6 +6,8 @@ from pathlib import Path
 BUCKET = "check"
 ADMIN = "root"
 USERS = ("ada", "bob")
+# The access rules leave this one little.
+GUEST = "eve"
 WORKERS_PER_MACHINE = 2
 VOLUME_SERVERS = 3
 # Short enough for a long run to see queries expire.

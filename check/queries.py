@@ -21,6 +21,9 @@ class Template:
     # What is accepted with the query besides its SQL.
     time_zone: str | None = None
     limits: dict[str, str] = field(default_factory=dict)
+    # What it does, if it writes, and the errors that are not retryable and that it may deserve.
+    verb: str | None = None
+    errors: tuple[str, ...] = ()
 
 
 def _counted(source: str) -> str:

@@ -30,7 +30,10 @@ def submit(client: Client, query: Query, variant: int = 0, **notes) -> bool:
 
 
 def status(client: Client, query: Query, **notes) -> dict:
-    return client.insist(query, "status", "GET", f"/v1/queries/{query.id}", **notes)
+    answer = client.insist(query, "status", "GET", f"/v1/queries/{query.id}", **notes)
+    if (state := answer["body"].get("state")) in ("complete", "failed", "cancelled"):
+        query.ended = state
+    return answer
 
 
 def page(client: Client, query: Query, number: int, **notes) -> dict:

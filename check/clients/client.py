@@ -35,6 +35,8 @@ class Query:
     request: dict
     deadline: float
     read_whole: bool = False
+    # Its final state, once a status has given it.
+    ended: str | None = None
     # The check has damaged its pages in the store.
     spoilt: bool = False
 

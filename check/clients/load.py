@@ -12,7 +12,9 @@ from dataclasses import dataclass, field
 from check import queries
 from check.bucket import Bucket
 from check.clients import api, trino
+from check.clients.authors import Authors
 from check.clients.client import Client, GaveUpError, Query
+from check.clients.inspector import Inspector
 from check.clients.writer import PAUSE_SECONDS, Writer, load_fixed_tables
 from check.cluster.machine import faults_file
 from check.cluster.schedule import Fault, schedule
@@ -57,6 +59,8 @@ class Load:
         load_fixed_tables(plan, self._bucket)
         self._record = Record(plan.out)
         self._writers = [Writer(plan, self._record, kind) for kind in PAUSE_SECONDS]
+        self._authors = Authors(plan, self._record, self._deadline, self._revisit)
+        self._queries: list[Query] = []
         self._numbers = itertools.count()
         self._visits: queue.PriorityQueue[Visit] = queue.PriorityQueue()
         self._users_done = threading.Event()
@@ -65,11 +69,13 @@ class Load:
         plan = self._plan
         sleep_until(plan.start)
         self._record.add(event="run", seed=plan.seed, seconds=plan.seconds, t0=now())
-        with ThreadPoolExecutor(CLIENTS + AUDITORS + len(self._writers) + 1) as pool:
+        jobs = self._authors.jobs()
+        with ThreadPoolExecutor(CLIENTS + AUDITORS + len(self._writers) + len(jobs) + 1) as pool:
             audits = [pool.submit(self._audit, f"auditor {n}") for n in range(AUDITORS)]
             work = [pool.submit(writer.run) for writer in self._writers]
             work += [pool.submit(self._use, f"user {n}") for n in range(CLIENTS)]
             work.append(pool.submit(self._fire_volleys))
+            work += map(pool.submit, jobs)
             try:
                 for future in work:
                     future.result()
@@ -78,6 +84,7 @@ class Load:
             for future in audits:
                 future.result()
         self._await_recovery()
+        self._inspect()
         for machine in plan.machines:
             (plan.out / faults_file(machine)).write_bytes(self._bucket.get(faults_file(machine)))
 
@@ -133,6 +140,10 @@ class Load:
                 query.request |= {name: given for name in ("time_zone", "limits") if (given := getattr(template, name))}
                 self._record.add(**about, query=query.id, habit=habit.__name__, page_rows=page_rows)
                 habit(client, query)
+        self._revisit(query, draw)
+
+    def _revisit(self, query: Query, draw: random.Random) -> None:
+        self._queries.append(query)
         self._visits.put(Visit(now() + draw.uniform(10, 90), query))
         # Some are visited again on either side of their expiry.
         if draw.random() < 0.1 and (late := now() + RETENTION_SECONDS + draw.uniform(-60, 120)) < self._plan.end:
@@ -169,6 +180,18 @@ class Load:
                     break
                 time.sleep(1)
             self._record.add(event="recovery", coordinator=client.at, active=active, nodes=nodes)
+
+    def _inspect(self) -> None:
+        client = Client(self._plan, self._record, "inspector")
+        # A write whose client hung up may have been accepted since it was last asked after.
+        for query in self._queries:
+            if query.id.startswith("w") and not query.ended:
+                query.deadline = self._deadline()
+                with self._patience(query):
+                    api.audit(client, query)
+        inspector = Inspector(self._plan, self._record)
+        inspector.read_tables(self._authors.tables)
+        inspector.read_audit_log({query.id for query in self._queries if query.ended})
 
     def _deadline(self) -> float:
         return min(now() + PATIENCE_SECONDS, self._plan.end + SETTLE_SECONDS)

@@ -17,7 +17,7 @@ def start(client: Client, query: Query, sql: str, template: Template) -> dict:
     return client.insist(query, "trino start", "POST", "/v1/statement", body=sql, headers=headers)
 
 
-def follow(client: Client, query: Query, answer: dict) -> None:
+def follow(client: Client, query: Query, answer: dict, cancels: float = 0.01) -> None:
     """Follows the links to the end, on any coordinator. Some it asks for twice, as if an answer had been lost."""
     step = 0
     while answer["code"] == 200 and (link := answer["body"].get("nextUri")):
@@ -25,7 +25,7 @@ def follow(client: Client, query: Query, answer: dict) -> None:
         parts = urlsplit(link)
         path = f"{parts.path}?{parts.query}".rstrip("?")
         options = {"path": path, "headers": _headers(query), "step": step}
-        if client.draw.random() < 0.01:
+        if client.draw.random() < cancels:
             client.insist(query, "trino cancel", "DELETE", **options)
         if client.draw.random() < 0.2:
             client.insist(query, "trino next", "GET", **options, discarded=True)

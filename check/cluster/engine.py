@@ -9,15 +9,17 @@ import requests
 from check.cluster.process import Process
 from check.cluster.schedule import Fault
 from check.journal import now, sleep_until
-from check.plan import ADMIN, BUCKET, RETENTION_SECONDS, USERS, WORKERS_PER_MACHINE, Plan, spills, token
+from check.plan import ADMIN, BUCKET, GUEST, RETENTION_SECONDS, USERS, WORKERS_PER_MACHINE, Plan, spills, token
+from check.statements import CATALOG
 
 SHORT_QUEUE = ("--max-running-adhoc=3", "--max-queued=3")
+ANY_ZONE = ("--span-zones-after-seconds=0",)
 # The tables are small, so tasks are made small too. Coordinators differ on purpose: one that takes a query over must
 # keep to the cuts that were recorded, not make its own.
 TUNINGS = (
     ["--split-bytes=400000", "--partition-bytes=400000", "--broadcast-bytes=20000", *SHORT_QUEUE],
     ["--split-bytes=250000", "--partition-bytes=1000000", "--broadcast-bytes=2000000", "--inline-result-bytes=0"],
-    ["--split-bytes=700000", "--partition-bytes=200000", "--broadcast-bytes=20000", "--filter-bytes=0"],
+    ["--split-bytes=700000", "--partition-bytes=200000", "--broadcast-bytes=20000", "--filter-bytes=0", *ANY_ZONE],
     ["--split-bytes=400000", "--partition-bytes=400000", "--stable"],
 )
 # One worker of each machine saves its outputs early. The other keeps them on its disk, and caches little.
@@ -27,6 +29,24 @@ SPILLING = ("--spill-bytes=64KiB",)
 SKIPPING = ("--round-trip-bytes=0",)
 # The low bandwidth makes queries last long enough for faults to find them, at no cost in processor time.
 WORKER_SIZE = ("--cores=1", "--memory=1GiB", "--bandwidth=8MiB")
+# Each zone has a machine that spills and one that does not.
+ZONES = ("north", "south", "south", "north")
+ACCESS = f"""
+[[rule]]
+users = ["{GUEST}"]
+table = "customers"
+allow = ["read"]
+hidden_columns = ["name"]
+
+[[rule]]
+users = ["{GUEST}"]
+catalog = "{CATALOG}"
+allow = ["read"]
+
+[[rule]]
+users = {list(USERS)}
+allow = ["read", "write"]
+"""
 
 
 class Node(Process):
@@ -77,11 +97,14 @@ class Node(Process):
 
 def processes(plan: Plan, machine: str) -> dict[str, Process]:
     _write_users(plan)
+    (plan.data / "access.toml").write_text(ACCESS)
     number = int(machine.removeprefix("engine"))
     members = ",".join(f"{address}:{plan.port('etcd')}" for address in plan.ledgers)
     coordinator = [
         f"--ledger=etcd://{members}",
         f"--tables=s3://{BUCKET}/tables",
+        f"--catalog={CATALOG}=warehouse:s3://{BUCKET}/{CATALOG}",
+        f"--access={plan.data / 'access.toml'}",
         f"--retention-seconds={RETENTION_SECONDS}",
         "--sweep-seconds=10",
         "--page-rows=250",
@@ -91,6 +114,7 @@ def processes(plan: Plan, machine: str) -> dict[str, Process]:
     nodes = {"coordinator": Node(plan, machine, "coordinator", 0, coordinator)}
     join = ",".join(plan.url(address, "coordinator") for address in plan.engines)
     habits = [*(SPILLING if spills(machine) else ()), *(SKIPPING if number >= 2 else ())]
+    habits.append(f"--zone={ZONES[number % len(ZONES)]}")
     for n in range(WORKERS_PER_MACHINE):
         options = [f"--join={join}", f"--data-dir={plan.data}/worker{n}", f"--pool={machine}", *WORKER_TUNINGS[n]]
         nodes[f"worker{n}"] = Node(plan, machine, "worker", n, [*options, *habits, *WORKER_SIZE])
@@ -99,7 +123,7 @@ def processes(plan: Plan, machine: str) -> dict[str, Process]:
 
 def _write_users(plan: Plan) -> None:
     entries = []
-    for user in (*USERS, ADMIN):
+    for user in (*USERS, GUEST, ADMIN):
         digest = hashlib.sha256(token(user).encode()).hexdigest()
         entries.append(f'[[user]]\nname = "{user}"\ntoken_sha256 = "{digest}"\nadmin = {str(user == ADMIN).lower()}\n')
     (plan.data / "users.toml").write_text("\n".join(entries))

@@ -48,6 +48,9 @@ class Answers:
         template = story.template
         if template.rule == "must_fail":
             return "it has no answer, and yet it completed" if whole else None
+        if template.rule == "written":
+            # writes.py holds these against the table's history.
+            return None
         sql = (template.oracle or template.sql).format(**story.about["values"] | {"table": "all_batches"})
         expected = self._oracle.answer(sql)
         if template.rule != "snapshot":

@@ -4,7 +4,7 @@ import copy
 import dataclasses
 from collections.abc import Callable, Iterator
 
-from check.judge.history import History, Story
+from check.judge.history import History, Story, Table
 from check.queries import NAMED_TWICE
 
 
@@ -126,17 +126,125 @@ def _forgeries(history: History) -> Iterator[tuple[str, str, Callable, Callable]
     yield "right_rows", "a stale snapshot", lambda s: _saw_an_early_version(history, s), _submit_after_all_commits
     yield "right_trino_rows", "a lost row", _is_trino, _drop_a_trino_row
     yield "never_lost", "an error at Trino's first link, and a 404", _is_trino, _lose_after_the_post
+    for checker, name, suits, spoil in (
+        ("audited_once", "no line", _is_read, lambda _, s: s.audit_lines.clear()),
+        ("audited_once", "a line twice", _is_read, lambda _, s: s.audit_lines.extend(list(s.audit_lines))),
+        ("audited_once", "another user", _is_read, lambda _, s: [line.update(user="x") for line in s.audit_lines]),
+        ("audited_once", "another state", _is_read, lambda _, s: [a.update(state="failed") for a in s.audit_lines]),
+        ("rules_hold", "a denied query answered", _is_denied, _answer_anyway),
+        ("cancels", "a write that runs on", _is_write, lambda _, s: _cancel(s, state="running", committing=False)),
+        ("a_cancel_wins_or_says_so", "cancelled while committing", _is_write, _cancel_a_commit),
+        ("a_cancel_wins_or_says_so", "a 204 for a write that was made", _is_write, _cancel_in_vain),
+        ("errors_are_deserved", "an unknown commit", _is_write, _fail_with("COMMIT_UNKNOWN", False)),
+        ("errors_are_deserved", "appends in conflict", _is_append, _fail_with("COMMIT_CONFLICT", True)),
+    ):
+        yield checker, name, suits, spoil
+
+
+def _is_write(story: Story) -> bool:
+    return bool(story.template.verb) and story.outcome == "complete"
+
+
+def _is_append(story: Story) -> bool:
+    return _is_write(story) and story.about["values"]["table"].startswith("grown")
+
+
+def _is_denied(story: Story) -> bool:
+    return story.error == "PERMISSION_DENIED"
+
+
+def _answer_anyway(_: History, story: Story) -> None:
+    _repeat(story, story.requests[0], op="page", code=200)
+
+
+def _fail_with(code: str, retryable: bool) -> Callable[[History, Story], None]:
+    return lambda _, story: _status_again(story, **_refusal(code, retryable))
+
+
+def _cancel(story: Story, **changes) -> None:
+    _repeat(story, story.ending, op="cancel", body=story.ending["body"] | changes)
+
+
+def _cancel_a_commit(history: History, story: Story) -> None:
+    _status_again(story, state="running", committing=True)
+    _cancel_unasked(history, story)
+
+
+def _cancel_in_vain(_: History, story: Story) -> None:
+    _repeat(story, story.ending, op="trino cancel", code=204, step=1)
+
+
+def _reads(table: Table) -> list[Story]:
+    return [story for story in table.reads if story.outcome == "complete"]
+
+
+def _was_written_and_read(table: Table) -> bool:
+    """Some reader came after two commits and before a third, and the last commit was sent after the second ended."""
+    commits = table.commits
+    return len(commits) > 2 and bool(_read_midway(table)) and commits[1].complete_at < commits[-1].submitted_at
+
+
+def _read_midway(table: Table) -> Story | None:
+    second, last = table.commits[1], table.commits[-1]
+    midway = (s for s in _reads(table) if second.complete_at < s.submitted_at and s.accepted_at < last.submitted_at)
+    return next(midway, None)
+
+
+def _send_at(story: Story, moment: float) -> None:
+    for request in story.requests:
+        request.update(t0=moment, t1=moment)
+
+
+def _edit_last_snapshot(column: int, edit: Callable[[int], int]) -> Callable[[Table], None]:
+    def spoil(table: Table) -> None:
+        row = table.snapshots[-1]["rows"][0]
+        row[column] = edit(row[column])
+
+    return spoil
+
+
+def _names_were_read(table: Table) -> bool:
+    return table.name == "moved" and bool(_reads(table))
+
+
+def _read_before_it_is_made(table: Table) -> None:
+    table.stories.insert(0, _reads(table)[0])
+
+
+def _forged_tables() -> Iterator[tuple[str, str, Callable, Callable]]:
+    agrees, files, readers = "final_state_agrees", "files_are_kept_and_removed", "readers_see_a_current_version"
+    for checker, name, spoil in (
+        (agrees, "a write made twice", lambda t: t.snapshots.append(t.snapshots[-1])),
+        (agrees, "a complete write that was not made", lambda t: t.snapshots.pop(1)),
+        (agrees, "a cancelled write that was made", lambda t: t.commits[1].ending["body"].update(state="cancelled")),
+        (agrees, "a write by nobody", lambda t: t.stories.remove(t.commits[1])),
+        ("writes_keep_their_order", "a late commit", lambda t: t.snapshots.append(t.snapshots.pop(1))),
+        ("writes_keep_their_order", "created twice", lambda t: t.commits[1].about.update(template="create copied")),
+        ("once_and_whole", "rows twice", _edit_last_snapshot(1, lambda rows: rows * 2)),
+        ("once_and_whole", "other rows", _edit_last_snapshot(2, lambda total: total + 1)),
+        ("once_and_whole", "rows of two executions", _edit_last_snapshot(3, lambda mixed: 1)),
+        ("once_and_whole", "a write's rows lost", lambda t: t.snapshots[-1]["rows"].pop()),
+        (files, "a missing file", lambda t: t.found["missing"].append("a.parquet")),
+        (files, "a file left behind", lambda t: t.found["strays"].append("a.parquet")),
+        (readers, "a stale read", lambda t: _send_at(_read_midway(t), 1e12)),
+        (readers, "a read of the future", lambda t: _send_at(_read_midway(t), t.commits[1].submitted_at - 1e-6)),
+    ):
+        yield checker, name, _was_written_and_read, spoil
+    yield "names_change_once", "a table that should not be there", _names_were_read, _read_before_it_is_made
 
 
 def _forged_runs(history: History) -> Iterator[tuple[str, str, History]]:
     calm = [story for story in history.stories if not story.most("tasks_rerun") and not story.most("takeovers")]
     refused = [story if n % 5 == 0 else Story(story.id, story.about) for n, story in enumerate(history.stories)]
+    stolen = [story for story in history.stories if not story.most("recovery_attempts")]
     crash = {"event": "exit", "target": "engine0/worker0", "code": -11}
     sound_disks = [event for event in history.incidents if event.get("kind") != "spill files: damaged"]
     for checker, name, changes in (
         ("hard_enough", "no faults", {"incidents": []}),
         ("hard_enough", "no damaged spill file", {"incidents": sound_disks}),
         ("hard_enough", "faults that hit no query", {"stories": calm}),
+        ("hard_enough", "tasks that were only stolen", {"stories": stolen}),
+        ("hard_enough", "no writes", {"tables": []}),
         ("mostly_answered", "most queries refused", {"stories": refused}),
         ("recovers", "a node that never came back", {"recoveries": [{"coordinator": 0, "active": 1, "nodes": 2}]}),
         ("no_node_crashes", "a crash", {"incidents": [crash]}),
@@ -144,14 +252,19 @@ def _forged_runs(history: History) -> Iterator[tuple[str, str, History]]:
         yield checker, name, dataclasses.replace(history, **changes)
 
 
-def examine(history: History, sound: list[Story], checkers: dict[str, Callable]) -> dict[str, str]:
-    """What became of each forgery. `sound` are the stories to which no checker objected."""
+def examine(history: History, sound: list[Story], tables: list[Table], checkers: dict[str, Callable]) -> dict[str, str]:
+    """What became of each forgery. `sound` and `tables` are the stories and tables to which no checker objected."""
     results = {}
     for checker, name, suits, spoil in _forgeries(history):
         story = copy.deepcopy(next(filter(suits, sound), None))
         if story:
             spoil(history, story)
         results[checker, name] = "not tried" if not story else "caught" if any(checkers[checker](story)) else "missed"
+    for checker, name, suits, spoil in _forged_tables():
+        table = copy.deepcopy(next(filter(suits, tables), None))
+        if table:
+            spoil(table)
+        results[checker, name] = "not tried" if not table else "caught" if any(checkers[checker](table)) else "missed"
     for checker, name, forged in _forged_runs(history):
         results[checker, name] = "caught" if any(checkers[checker](forged)) else "missed"
     for checker in set(checkers) - {checker for (checker, _), result in results.items() if result == "caught"}:

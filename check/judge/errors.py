@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from check.judge.history import Story
+from check.judge.history import Story, error_code
 
 # Besides these, any request may go unanswered or get 503.
 CODES = {
@@ -29,6 +29,7 @@ RETRYABLE = {
     "NOT_REPEATABLE",
     "NO_PROGRESS",
     "VERSION_GONE",
+    "COMMIT_CONFLICT",
 }
 OF_REQUESTS = {"NOT_FOUND", "EXPIRED", "ID_CONFLICT", "PAGE_OUT_OF_RANGE", "CANCELLED"}
 OWN_FAULTS = {
@@ -39,13 +40,19 @@ OWN_FAULTS = {
 }
 
 
+def _codes(story: Story, op: str) -> tuple[int, ...]:
+    if op == "submit" and "PERMISSION_DENIED" in story.template.errors:
+        return (*CODES[op], 403)
+    return (*CODES[op], 409) if op == "trino cancel" and story.template.verb else CODES[op]
+
+
 def errors_are_explicit(story: Story) -> Iterator[str]:
     for request in story.requests + story.intrusions:
         op, code, body = request["op"], request["code"], request["body"]
         if request.get("spoilt") and code >= 400 and code != 410:
             if not body["error"]["retryable"]:
                 yield f"a damaged page got {code} with the error {body['error']}"
-        elif code not in (0, 503, *CODES[op]) or ("unreadable" in body and code not in (202, 204)):
+        elif code not in (0, 503, *_codes(story, op)) or ("unreadable" in body and code not in (202, 204)):
             yield f"{op} got {code} {body}"
         elif code == 429 and not request["retry_after"]:
             yield "a 429 came without Retry-After"
@@ -58,11 +65,16 @@ def errors_are_explicit(story: Story) -> Iterator[str]:
 
 
 def errors_are_deserved(story: Story) -> Iterator[str]:
-    deserved = RETRYABLE | OF_REQUESTS | {OWN_FAULTS.get(story.template.name)}
+    deserved = RETRYABLE | OF_REQUESTS | {OWN_FAULTS.get(story.template.name), *story.template.errors}
+    if story.template.verb:
+        deserved |= {"TOO_LATE_TO_CANCEL"}
+    # Appends never conflict with each other, and nobody else touches the names that are moved.
+    if not (story.template.verb and story.about["values"]["table"].startswith("replaced")):
+        deserved -= {"COMMIT_CONFLICT"}
     if not (story.template.rule == "snapshot" and story.about["values"]["table"].startswith("overwritten")):
         deserved -= {"SNAPSHOT_GONE"}
     for request in story.requests:
         if error := request["body"].get("error"):
-            code = error.get("code") or error["failureInfo"]["type"]
+            code = error_code(error)
             if code not in deserved:
                 yield f"{request['op']} got {code}: {error['message']}"

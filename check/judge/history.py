@@ -4,12 +4,13 @@ from collections import defaultdict
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from check import journal, queries
+from check import journal, queries, statements
 from check.plan import ADMIN
 from check.record import EVENTS_FILE, Pages
 
 FINAL = ("complete", "failed", "cancelled")
 NEVER = float("inf")
+TEMPLATES = queries.BY_NAME | statements.BY_NAME
 
 
 @dataclass
@@ -20,10 +21,11 @@ class Story:
     requests: list[dict] = field(default_factory=list)
     intrusions: list[dict] = field(default_factory=list)
     gave_up: bool = False
+    audit_lines: list[dict] = field(default_factory=list)
 
     @property
     def template(self) -> queries.Template:
-        return queries.BY_NAME[self.about["template"]]
+        return TEMPLATES[self.about["template"]]
 
     def sent(self, *ops: str) -> list[dict]:
         return [request for request in self.requests if request["op"] in ops]
@@ -44,10 +46,15 @@ class Story:
     def accepted_at(self) -> float:
         """The query had been admitted by this."""
         started = [request for request in self.answered("trino start") if not self._refused(request["body"])]
+        started += [request for request in self.answered("trino next") if request["body"].get("columns")]
         return min((request["t1"] for request in self.statuses + self.answered("page") + started), default=NEVER)
 
     def _refused(self, start: dict) -> bool:
-        """Trino's protocol gives an id even to SQL that cannot be planned, and its error only at the first link."""
+        """Trino's protocol gives an id even to SQL that cannot be planned, and to a write that has not started yet."""
+        if start.get("columns"):
+            return False
+        if self.template.verb or self.template.errors:
+            return True
         first = [request["body"] for request in self.answered("trino next") if request["step"] == 1]
         errors = {body.get("error", {}).get("errorName") for body in first}
         return "error" in start or (self.template.name == "bad_sql" and errors == {"COLUMN_NOT_FOUND"})
@@ -62,6 +69,21 @@ class Story:
         return self.ending and self.ending["body"]["state"]
 
     @property
+    def complete_at(self) -> float:
+        """When a client first knew that it was complete."""
+        known = [request for request in self.statuses if request["body"]["state"] == "complete"]
+        known += [request for request in self.answered("page") if request["body"]["last"]]
+        known += [r for r in self.answered("trino next") if not {"nextUri", "error"} & r["body"].keys()]
+        return min((request["t1"] for request in known), default=NEVER)
+
+    @property
+    def error(self) -> str | None:
+        """The code with which it ended, or else with which it was last refused."""
+        answers = [self.ending] if self.ending else self.sent("submit", "trino start", "trino next")
+        errors = [error for answer in answers if (error := answer["body"].get("error"))]
+        return error_code(errors[-1]) if errors else None
+
+    @property
     def pages(self) -> dict[int, dict]:
         return {request["page"]: request["body"] for request in self.answered("page")}
 
@@ -70,14 +92,46 @@ class Story:
 
 
 @dataclass
+class Table:
+    """A table of the warehouse: the statements that named it, and what another engine found in it at the end."""
+
+    name: str
+    stories: list[Story]
+    found: dict | None
+
+    @property
+    def writes(self) -> list[Story]:
+        return [story for story in self.stories if story.template.verb]
+
+    @property
+    def reads(self) -> list[Story]:
+        return [story for story in self.stories if story.template.rule == "written"]
+
+    @property
+    def snapshots(self) -> list[dict]:
+        return self.found["snapshots"] if self.found else []
+
+    @property
+    def commits(self) -> list[Story]:
+        writes = {story.id: story for story in self.writes}
+        return [writes[snapshot["query"]] for snapshot in self.snapshots if snapshot["query"] in writes]
+
+
+@dataclass
 class History:
     run: dict
+    # Those of queries.py. The tables have those of statements.py.
     stories: list[Story]
+    tables: list[Table]
     commits: dict[str, list[dict]]
     recoveries: list[dict]
     # What the machines say that they did and saw.
     incidents: list[dict]
     pages: Pages
+
+    @property
+    def warehouse_stories(self) -> list[Story]:
+        return [story for table in self.tables for story in table.stories]
 
     @property
     def faults(self) -> list[dict]:
@@ -103,7 +157,22 @@ def load(out: Path) -> History:
     for commit in events["commit"]:
         commits[commit["table"]].append(commit)
     incidents = [event for path in sorted(out.glob("faults-*.jsonl")) for event in journal.read(path)]
-    return History(events["run"][0], list(stories.values()), commits, events["recovery"], incidents, Pages(out))
+    for line in (line for log in events["audit log"] for line in log["lines"]):
+        if story := by_any_id.get(line["id"]):
+            story.audit_lines.append(line)
+    plain, tables = [], {found["table"]: Table(found["table"], [], found) for found in events["table"]}
+    for story in stories.values():
+        name = story.about["values"]["table"]
+        if story.about["template"] in queries.BY_NAME:
+            plain.append(story)
+        else:
+            tables.setdefault(name, Table(name, [], None)).stories.append(story)
+    return History(events["run"][0], plain, list(tables.values()), commits, events["recovery"], incidents, Pages(out))
+
+
+def error_code(error: dict) -> str:
+    """On either protocol."""
+    return error.get("code") or error["failureInfo"]["type"]
 
 
 def floor(known: list[tuple[float, int]], request: dict, default: int) -> int:

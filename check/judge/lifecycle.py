@@ -67,7 +67,8 @@ def refusals_are_true(story: Story) -> Iterator[str]:
 
 def cancels(story: Story) -> Iterator[str]:
     for request in story.answered("cancel"):
-        if request["body"]["state"] not in FINAL:
+        too_late = story.template.verb and request["body"]["state"] == "running" and request["body"].get("committing")
+        if request["body"]["state"] not in FINAL and not too_late:
             yield f"it was still {request['body']['state']} in the answer to a cancel"
     asked = min((request["t0"] for request in story.sent("cancel", "trino cancel")), default=NEVER)
     if story.outcome == "cancelled" and story.ending["t1"] < asked:

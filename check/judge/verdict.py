@@ -8,7 +8,7 @@ from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
-from check.judge import doctor, errors, history, lifecycle, paging, whole_run
+from check.judge import doctor, errors, history, lifecycle, paging, security, whole_run, writes
 from check.judge.answers import Answers
 from check.record import Pages
 
@@ -27,6 +27,9 @@ OF_EACH_QUERY = (
     paging.acknowledgements_hold,
     errors.errors_are_explicit,
     errors.errors_are_deserved,
+    writes.a_cancel_wins_or_says_so,
+    security.rules_hold,
+    security.audited_once,
 )
 OF_THE_RUN = (whole_run.hard_enough, whole_run.mostly_answered, whole_run.recovers, whole_run.no_node_crashes)
 MOST_SHOWN = 40
@@ -41,10 +44,20 @@ def judge(out: Path) -> bool:
     run = history.load(out)
     violations = [f"{checker.__name__}: {wrong}" for checker in OF_THE_RUN for wrong in checker(run)]
     found = _object_in_parallel(run, out)
-    broken = [story for story in run.stories if found[story.id]]
+    stories = run.stories + run.warehouse_stories
+    broken = [story for story in stories if found[story.id]]
     violations += [f"{wrong} ({story.id}, {story.template.name})" for story in broken for wrong in found[story.id]]
-    sound = [story for story in run.stories if not found[story.id]]
-    forgeries = doctor.examine(run, sound, {checker.__name__: checker for checker in _of_each_query(run) + OF_THE_RUN})
+    sound = [story for story in stories if not found[story.id]]
+    of_each_table, sound_tables = _of_each_table(run), []
+    for table in run.tables:
+        wrongs = [
+            f"{checker.__name__}: {wrong} ({table.name})" for checker in of_each_table for wrong in checker(table)
+        ]
+        violations += wrongs
+        broken += table.stories if wrongs else []
+        sound_tables += [] if wrongs else [table]
+    checkers = {checker.__name__: checker for checker in _of_each_query(run) + of_each_table + OF_THE_RUN}
+    forgeries = doctor.examine(run, sound, sound_tables, checkers)
     violations += [f"a forgery was missed: {name}" for name, result in forgeries.items() if result == "missed"]
     verdict = {
         "passed": not violations,
@@ -66,6 +79,18 @@ def _of_each_query(run: history.History) -> tuple:
     return (*OF_EACH_QUERY, answers.right_rows, answers.right_trino_rows)
 
 
+def _of_each_table(run: history.History) -> tuple:
+    contents = writes.Contents(run)
+    return (
+        writes.final_state_agrees,
+        writes.writes_keep_their_order,
+        writes.files_are_kept_and_removed,
+        contents.once_and_whole,
+        contents.readers_see_a_current_version,
+        contents.names_change_once,
+    )
+
+
 def _object_in_parallel(run: history.History, out: Path) -> dict[str, list[str]]:
     """The objections to each story. The processes are forked, so the record is not copied to them."""
     with ProcessPoolExecutor(JUDGES, multiprocessing.get_context("fork"), _inherited.append, (run,)) as pool:
@@ -78,7 +103,7 @@ def _object_to_share(share: int, out: Path) -> dict[str, list[str]]:
     checkers = _of_each_query(run)
     return {
         story.id: [f"{checker.__name__}: {wrong}" for checker in checkers if (wrong := _objection(checker, story))]
-        for story in run.stories
+        for story in run.stories + run.warehouse_stories
         # Shared out by variant, so that no two oracles answer the same SQL.
         if story.about["values"]["a"] % JUDGES == share
     }

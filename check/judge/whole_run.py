@@ -21,9 +21,17 @@ LEAST_A_MINUTE = {
     "complete after tasks were run again": 10,
     # Neither this nor the last tells a task that a fault struck from one that an idle worker took from a busy one.
     "complete after work was wasted": 10,
+    "complete after a loss was made up for": 10,
     "complete after a takeover": 2,
     "cancelled": 2,
     "requests that met a fault": 10,
+    "writes complete": 15,
+    "writes complete through Trino's protocol": 1,
+    "writes complete after a loss or a takeover": 1,
+    "snapshots read by another engine": 15,
+    "reads of written tables": 8,
+    "changes of names": 1,
+    "statements denied": 1,
 }
 # Of the queries that have an answer and that their user wanted to see.
 LEAST_SHARE_COMPLETE = 0.9
@@ -68,6 +76,7 @@ def counts(history: History) -> dict[str, int]:
         "complete and naming something unrepeatable twice": sum(story.template in NAMED_TWICE for story in complete),
         "complete after tasks were run again": len(rerun),
         "complete after work was wasted": sum(story.most("wasted_ms") > 0 for story in rerun),
+        "complete after a loss was made up for": sum(story.most("recovery_attempts") > 0 for story in complete),
         "complete and not repeatable, after tasks were run again": sum(map(_has_many_answers, rerun)),
         "complete and naming it twice, after tasks were run again": sum(s.template in NAMED_TWICE for s in rerun),
         "complete in a time zone, after a takeover": sum(
@@ -77,11 +86,37 @@ def counts(history: History) -> dict[str, int]:
         "cancelled": sum(story.outcome == "cancelled" for story in stories),
         "failed": sum(story.outcome == "failed" for story in stories),
         "seen to expire": sum(any(request["code"] == 410 for request in story.requests) for story in stories),
+        "in the audit log": sum(bool(story.audit_lines) for story in stories + history.warehouse_stories),
+    } | _counts_of_writes(history)
+
+
+def _counts_of_writes(history: History) -> dict[str, int]:
+    stories = history.warehouse_stories
+    writes = [story for story in stories if story.template.verb]
+    complete = [story for story in writes if story.outcome == "complete"]
+    cancels = [request for story in writes for request in story.sent("cancel", "trino cancel")]
+    return {
+        "writes": len(writes),
+        "writes complete": len(complete),
+        "writes complete through Trino's protocol": sum(story.about["habit"] == "trino" for story in complete),
+        "writes complete after a loss or a takeover": sum(
+            story.most("recovery_attempts") + story.most("takeovers") > 0 for story in complete
+        ),
+        "writes complete after a takeover": sum(story.most("takeovers") > 0 for story in complete),
+        "writes cancelled": sum(story.outcome == "cancelled" for story in writes),
+        "writes failed": sum(story.outcome == "failed" for story in writes),
+        "cancels of writes that came too late": sum(
+            request["code"] == 409 or request["body"].get("state") in ("running", "complete") for request in cancels
+        ),
+        "snapshots read by another engine": sum(len(table.snapshots) for table in history.tables),
+        "reads of written tables": sum(s.template.rule == "written" and s.outcome == "complete" for s in stories),
+        "changes of names": sum("name" in story.about["values"] for story in complete),
+        "statements denied": sum(story.error == "PERMISSION_DENIED" for story in stories),
     }
 
 
 def failures(history: History) -> Counter:
-    return Counter(story.ending["body"]["error"]["code"] for story in history.stories if story.outcome == "failed")
+    return Counter(story.error for story in history.stories + history.warehouse_stories if story.outcome == "failed")
 
 
 def hard_enough(history: History) -> Iterator[str]:
@@ -96,14 +131,19 @@ def hard_enough(history: History) -> Iterator[str]:
 
 
 def mostly_answered(history: History) -> Iterator[str]:
-    wanted = [
-        story
-        for story in history.stories
-        if story.template.rule != "must_fail" and story.outcome != "cancelled" and story.about["habit"] != "hang_up"
+    # One that lost its name, or that Trino's client cancelled before it started, has had its answer.
+    of_the_warehouse = [
+        story for story in history.warehouse_stories if story.error not in (*story.template.errors, "CANCELLED")
     ]
-    complete = sum(story.outcome == "complete" for story in wanted)
-    if complete < LEAST_SHARE_COMPLETE * len(wanted):
-        yield f"only {complete} of {len(wanted)} queries completed"
+    for what, stories in (("queries", history.stories), ("statements on the warehouse", of_the_warehouse)):
+        wanted = [
+            story
+            for story in stories
+            if story.template.rule != "must_fail" and story.outcome != "cancelled" and story.about["habit"] != "hang_up"
+        ]
+        complete = sum(story.outcome == "complete" for story in wanted)
+        if complete < LEAST_SHARE_COMPLETE * len(wanted):
+            yield f"only {complete} of {len(wanted)} {what} completed"
 
 
 def recovers(history: History) -> Iterator[str]:

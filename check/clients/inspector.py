@@ -1,0 +1,139 @@
+"""What a run left behind: the warehouse's tables as PyIceberg and DuckDB read them, and the audit log."""
+
+import datetime
+import functools
+import io
+import json
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import duckdb
+import pyarrow as pa
+import pyarrow.parquet as pq
+import requests
+from pyiceberg.io import FileIO
+from pyiceberg.table.metadata import TableMetadataUtil
+
+from check import statements
+from check.bucket import Bucket
+from check.clients import api
+from check.clients.client import Client, Query
+from check.clients.iceberg import ROOT
+from check.journal import now
+from check.plan import ADMIN, Plan, token
+from check.record import Record
+
+# Both the audit log and the removal of files are promised within two sweeps, which are 20 s.
+PATIENCE_SECONDS = 60
+READERS = 6
+AUDITED = ("id", "user", "principal", "state", "error_code")
+
+
+class MissingFileError(Exception):
+    """The bucket's listing does not have it."""
+
+
+class _File:
+    def __init__(self, content: bytes):
+        self._content = content
+
+    def open(self, seekable: bool = True) -> io.BytesIO:
+        return io.BytesIO(self._content)
+
+
+class _BucketIO(FileIO):
+    """Lets PyIceberg read through the check's own access to the store."""
+
+    def __init__(self, bucket: Bucket, keys: set[str]):
+        super().__init__()
+        self._bucket = bucket
+        self._keys = keys
+
+    def new_input(self, location: str) -> _File:
+        if (key := location.removeprefix(ROOT)) not in self._keys:
+            raise MissingFileError(location)
+        return _File(self._bucket.get(key))
+
+    def new_output(self, location: str):
+        raise NotImplementedError
+
+    def delete(self, location: str):
+        raise NotImplementedError
+
+
+class Inspector:
+    def __init__(self, plan: Plan, record: Record):
+        self._plan = plan
+        self._record = record
+        self._bucket = Bucket(plan)
+
+    def read_tables(self, names: list[str]) -> None:
+        with ThreadPoolExecutor(READERS) as pool:
+            places = list(pool.map(self._metadata_file, names))
+            files = _BucketIO(self._bucket, self._bucket.keys(f"{statements.CATALOG}/"))
+            tables = list(pool.map(functools.partial(_read_table, files), places))
+        named = {path for table in tables for path in table.pop("files")}
+        deadline = now() + PATIENCE_SECONDS
+        for name, table in zip(names, tables, strict=True):
+            while (strays := self._data_files(table["location"]) - named) and now() < deadline:
+                time.sleep(1)
+            self._record.add(event="table", table=name, strays=sorted(strays), **table)
+
+    def read_audit_log(self, ended: set[str]) -> None:
+        deadline = now() + PATIENCE_SECONDS
+        while True:
+            lines = self._audit_lines()
+            if ended <= {line["id"] for line in lines if line["state"] != "refused"} or now() > deadline:
+                break
+            time.sleep(2)
+        self._record.add(event="audit log", lines=lines)
+
+    def _data_files(self, location: str | None) -> set[str]:
+        return {ROOT + key for key in self._bucket.keys(f"{location.removeprefix(ROOT)}/data/")} if location else set()
+
+    def _metadata_file(self, table: str) -> str | None:
+        """Only the engine can say which is the current one. There is none if the table was never created."""
+        sql = f'SELECT file FROM {statements.CATALOG}.default."{table}$metadata_log_entries"'
+        client = Client(self._plan, self._record, table)
+        query = Query(f"find-{table}", ADMIN, {"sql": sql, "page_rows": 10_000}, now() + PATIENCE_SECONDS)
+        if not api.submit(client, query):
+            return None
+        return self._record.pages.get(api.page(client, query, 0)["body"]["digest"])[-1][0]
+
+    def _audit_lines(self) -> list[dict]:
+        days = {datetime.datetime.fromtimestamp(moment, datetime.UTC).date() for moment in (self._plan.start, now())}
+        url, headers = self._plan.url(self._plan.engines[0], "coordinator"), {"Authorization": f"Bearer {token(ADMIN)}"}
+        try:
+            answers = [requests.get(f"{url}/v1/audit/{day}", headers=headers, timeout=60) for day in days]
+        except requests.RequestException:
+            return []
+        lines = [json.loads(line) for answer in answers if answer.ok for line in answer.content.splitlines()]
+        return [{name: line.get(name) for name in AUDITED} for line in lines]
+
+
+def _read_table(files: _BucketIO, metadata_file: str | None) -> dict:
+    """Every snapshot in the order of their commits: the query that made it, and a summary of all its rows."""
+    table = {"location": None, "current": None, "snapshots": [], "missing": [], "files": set()}
+    if not metadata_file:
+        return table
+    db, entries = duckdb.connect(config={"threads": 1}), {}
+    rows_of = functools.cache(lambda path: pq.read_table(files.new_input(path).open()))
+    try:
+        metadata = TableMetadataUtil.parse_raw(files.new_input(metadata_file).open().read())
+        table |= {"location": metadata.location, "current": metadata.current_snapshot_id}
+        for snapshot in sorted(metadata.snapshots, key=lambda snapshot: snapshot.sequence_number):
+            paths = []
+            for manifest in snapshot.manifests(files):
+                if manifest.manifest_path not in entries:
+                    entries[manifest.manifest_path] = manifest.fetch_manifest_entry(files)
+                paths += [entry.data_file.file_path for entry in entries[manifest.manifest_path]]
+            table["files"] |= set(paths)
+            rows = []
+            if paths:
+                db.register("snapshot", pa.concat_tables(map(rows_of, paths), promote_options="permissive"))
+                rows = db.execute(statements.summary("snapshot")).fetchall()
+            query = snapshot.summary["holdfast.query-id"]
+            table["snapshots"].append({"id": snapshot.snapshot_id, "query": query, "rows": rows})
+    except MissingFileError as error:
+        table["missing"].append(str(error))
+    return table

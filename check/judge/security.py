@@ -1,0 +1,26 @@
+"""Checkers of the access rules and the audit log."""
+
+from collections.abc import Iterator
+
+from check.judge.errors import RETRYABLE
+from check.judge.history import NEVER, Story
+
+
+def rules_hold(story: Story) -> Iterator[str]:
+    if "PERMISSION_DENIED" not in story.template.errors:
+        return
+    if story.accepted_at < NEVER:
+        yield "it was accepted against the rules"
+    elif story.error != "PERMISSION_DENIED" and story.error not in RETRYABLE and not story.gave_up:
+        yield f"it was refused with {story.error}"
+
+
+def audited_once(story: Story) -> Iterator[str]:
+    lines = [line for line in story.audit_lines if line["state"] != "refused"]
+    if story.ending:
+        user, error = story.about["user"], story.ending["body"]["error"] or {}
+        wanted = {"id": story.id, "user": user, "principal": user, "state": story.outcome}
+        if lines != [wanted | {"error_code": error.get("code")}]:
+            yield f"it is {story.outcome}, and the audit log has {lines}"
+    elif lines and story.sent("submit") and {request["code"] for request in story.sent("submit")} <= {400, 403, 429}:
+        yield f"it was refused, and the audit log has {lines}"

@@ -1,0 +1,125 @@
+"""Checkers of the warehouse. A table's snapshots, as another engine read them, give the order of its writes."""
+
+from collections import Counter
+from collections.abc import Iterator
+
+from check import statements
+from check.judge import rules
+from check.judge.history import NEVER, History, Story, Table
+from check.judge.oracle import Oracle
+
+
+def final_state_agrees(table: Table) -> Iterator[str]:
+    """Each complete write is one snapshot, and nothing else is any."""
+    if not table.found:
+        return
+    made = Counter(snapshot["query"] for snapshot in table.snapshots)
+    for story in table.writes:
+        times, wanted = made.pop(story.id, 0), int(story.outcome == "complete")
+        # One that was accepted after its client had left, and expired unseen, may have ended either way.
+        unseen = not story.outcome and any(request["code"] == 410 for request in story.requests)
+        if times != wanted and not (unseen and times == 1):
+            yield f"{story.id} is {story.outcome or 'not accepted'}, and has {times} snapshots"
+    for query in made:
+        yield f"a snapshot was made by {query}, which no client started on this table"
+    if table.snapshots and table.found["current"] != table.snapshots[-1]["id"]:
+        yield "its latest snapshot is not the current one"
+
+
+def writes_keep_their_order(table: Table) -> Iterator[str]:
+    commits = table.commits
+    for n, story in enumerate(commits):
+        if (story.template.verb == "create") != (n == 0):
+            yield f"its commit {n} is {story.id}, a {story.template.verb}"
+        if late := [other.id for other in commits[n + 1 :] if other.complete_at < story.submitted_at]:
+            yield f"{late} committed after {story.id}, but were complete before it was sent"
+    for story in table.writes if table.found else ():
+        if story.error == "ALREADY_EXISTS" and not commits:
+            yield f"{story.id} was told that the table exists, which it never did"
+
+
+def files_are_kept_and_removed(table: Table) -> Iterator[str]:
+    if table.found and table.found["missing"]:
+        yield f"a snapshot names {table.found['missing']}, which is not in the store"
+    elif table.found and table.found["strays"]:
+        yield f"no snapshot names {table.found['strays'][:3]}, which are still in the store"
+
+
+class Contents:
+    def __init__(self, history: History):
+        self._pages = history.pages
+        self._oracle = Oracle(history.run["seed"])
+
+    def once_and_whole(self, table: Table) -> Iterator[str]:
+        """A snapshot has the rows of one run of its query and, unless it replaces them, those of the one before."""
+        if len(table.commits) == len(table.snapshots):
+            for snapshot, expected in zip(table.snapshots, self._versions(table), strict=True):
+                if wrong := rules.bag(list(map(tuple, snapshot["rows"])), expected, whole=True):
+                    yield f"the snapshot of {snapshot['query']} has {wrong}"
+
+    def readers_see_a_current_version(self, table: Table) -> Iterator[str]:
+        commits, versions = table.commits, self._versions(table)
+        for story in table.reads if table.found else ():
+            if (rows := self._result(story)) is None:
+                continue
+            oldest = max((n for n, write in enumerate(commits) if write.complete_at < story.submitted_at), default=0)
+            newest = next(
+                (n for n, write in enumerate(commits) if write.submitted_at > story.accepted_at), len(commits)
+            )
+            if all(rules.bag(rows, version, whole=True) for version in versions[oldest:newest]):
+                allowed = [write.id for write in commits[oldest:newest]]
+                yield f"{story.id} read {sorted(rows)}, which is not the table after any of {allowed}"
+
+    def names_change_once(self, table: Table) -> Iterator[str]:
+        """One client ran these in turn, so each statement's effect and each answer follow from those before it."""
+        names: dict[str, tuple] = {}
+        for story in table.stories:
+            values, verb = story.about["values"], story.template.verb
+            if "name" not in values:
+                return
+            name = values["name"]
+            if story.error == ("TABLE_NOT_FOUND" if name in names else "ALREADY_EXISTS") or (
+                verb and story.error in story.template.errors
+            ):
+                yield f"{story.id} got {story.error} for {name}, when the names were {sorted(names)}"
+            elif story.outcome != "complete":
+                continue
+            elif not verb:
+                if (rows := self._result(story)) is not None and rows != [names.get(name)]:
+                    yield f"{story.id} read {rows} from {name}, and not {names.get(name)}"
+            elif verb.startswith("make"):
+                names[name] = self._written(story, "copied")
+            elif (moved := names.pop(name, None)) and verb == "rename":
+                names[values["other"]] = moved
+
+    def _versions(self, table: Table) -> list[rules.Rows]:
+        versions: list[rules.Rows] = [[]]
+        for story in table.commits:
+            verb, source = story.template.name.split()
+            versions.append([*(versions[-1] if verb == "insert" else []), self._written(story, source)])
+        return versions[1:]
+
+    def _written(self, story: Story, source: str) -> tuple:
+        values = story.about["values"]
+        sql = statements.summary(f"({statements.SOURCES[source].format(marker=0, a=values['a'])})")
+        return (values["marker"], *self._oracle.answer(sql)[0][1:])
+
+    def _result(self, story: Story) -> rules.Rows | None:
+        """Its rows, if all were read. `right_rows` says if they could not be, and `right_trino_rows` if others were."""
+        pages = story.pages
+        if not any(page["last"] and len(pages) == number + 1 for number, page in pages.items()):
+            return None
+        return [row for _, page in sorted(pages.items()) for row in self._pages.get(page["digest"])]
+
+
+def a_cancel_wins_or_says_so(story: Story) -> Iterator[str]:
+    if not story.template.verb:
+        return
+    if story.outcome == "cancelled" and any(request["body"].get("committing") for request in story.statuses):
+        yield "it was cancelled past its point of no return"
+    results = [answer["step"] for answer in story.answered("trino next") if "digest" in answer["body"]]
+    for request in story.sent("trino cancel"):
+        if request["code"] == 204 and request["step"] <= min(results, default=NEVER) and story.outcome == "complete":
+            yield "Trino's cancel got 204, and the write took effect"
+        if request["code"] == 409 and story.outcome == "cancelled":
+            yield "Trino's cancel was too late, and the write is cancelled"

@@ -1,0 +1,77 @@
+"""The SQL of those who write to the warehouse, of those who read it meanwhile, and of a guest with few rights.
+
+Every write stamps its rows with a `{marker}` of its own, so a table's rows say which writes it has, and how often.
+"""
+
+from check.queries import BUCKETS, Template
+
+CATALOG = "lake"
+_TABLE = f"{CATALOG}.default.{{table}}"
+_NAME = f"{_TABLE}_{{name}}"
+
+# Each row claims the size `n` of its bucket. In the first, rows of two executions would make some claim false.
+SOURCES = {
+    "shuffled": "SELECT CAST({marker} AS BIGINT) AS marker, k, v, bucket, count(*) OVER (PARTITION BY bucket) AS n FROM"
+    f" (SELECT s.id AS k, CAST(sum(l.miles) AS BIGINT) AS v, CAST(floor(random() * {BUCKETS}) AS BIGINT) AS bucket"
+    " FROM shipments s JOIN legs l ON s.id = l.shipment WHERE s.id % 60 = {a} GROUP BY s.id) t",
+    "copied": "SELECT CAST({marker} AS BIGINT) AS marker, id AS k, miles AS v, id AS bucket, CAST(1 AS BIGINT) AS n"
+    " FROM legs WHERE vessel % 120 = {a}",
+}
+LAYOUTS = ("", "WITH (partitioning = ARRAY['bucket(k, 3)'])")
+
+
+def summary(table: str) -> str:
+    """For each marker: its rows, a checksum of them, and how many of its buckets have another size than they claim."""
+    return (
+        "SELECT marker, sum(size) AS size, sum(total) AS total,"
+        " sum(CASE WHEN low = size AND high = size THEN 0 ELSE 1 END) AS mixed FROM"
+        " (SELECT marker, bucket, count(*) AS size, sum((k + 1) * v) AS total, min(n) AS low, max(n) AS high"
+        f" FROM {table} GROUP BY 1, 2) buckets GROUP BY 1"
+    )
+
+
+def _writing(verb: str, head: str, *errors: str) -> dict[str, Template]:
+    return {
+        source: Template(
+            f"{verb} {source}", 1, "bag", f"{head} {sql}", f"SELECT count(*) FROM ({sql})", 1, verb=verb, errors=errors
+        )
+        for source, sql in SOURCES.items()
+    }
+
+
+def _defining(verb: str, sql: str) -> Template:
+    return Template(verb, 1, "bag", sql, "SELECT 0", 1, verb=verb, errors=_OF_NAMES)
+
+
+# Tables that many write at once.
+CREATE = _writing("create", f"CREATE TABLE {_TABLE} {{layout}} AS", "ALREADY_EXISTS")
+INSERT = _writing("insert", f"INSERT INTO {_TABLE}")
+REPLACE = _writing("replace", f"CREATE OR REPLACE TABLE {_TABLE} {{layout}} AS")
+READ = Template("read written", 1, "written", summary(_TABLE), rows=10)
+
+# Two names that one client alone makes, moves and drops, as tables and as views.
+_OF_NAMES = ("ALREADY_EXISTS", "TABLE_NOT_FOUND")
+MAKE_TABLE = _writing("make", f"CREATE TABLE {_NAME} AS", *_OF_NAMES)["copied"]
+MAKE_VIEW = _defining("make view", f"CREATE VIEW {_NAME} AS {SOURCES['copied']}")
+RENAME = _defining("rename", f"ALTER {{kind}} {_NAME} RENAME TO {{table}}_{{other}}")
+DROP = _defining("drop", f"DROP {{kind}} {_NAME}")
+READ_NAME = Template("read name", 1, "written", summary(_NAME), rows=1, errors=("TABLE_NOT_FOUND",))
+
+# The rules are in cluster/engine.py.
+_DENIED = {"errors": ("PERMISSION_DENIED",)}
+OF_THE_GUEST = (
+    Template("denied table", 1, "must_fail", "SELECT count(*) FROM legs WHERE vessel = {a}", **_DENIED),
+    Template("denied column", 1, "must_fail", "SELECT max(name) FROM customers WHERE tier < {a}", **_DENIED),
+    Template("denied write", 1, "must_fail", f"INSERT INTO {_TABLE} VALUES ({{marker}}, 1, 1, 1, 1)", **_DENIED),
+    Template(
+        "allowed columns",
+        1,
+        "bag",
+        "SELECT * FROM customers WHERE id % 12 = {a}",
+        "SELECT id, tier FROM customers WHERE id % 12 = {a}",
+        rows=700,
+    ),
+)
+
+_ALL = (*CREATE.values(), *INSERT.values(), *REPLACE.values(), READ, MAKE_TABLE, MAKE_VIEW, RENAME, DROP, READ_NAME)
+BY_NAME = {template.name: template for template in _ALL + OF_THE_GUEST}
