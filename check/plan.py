@@ -14,6 +14,8 @@ VOLUME_SERVERS = 3
 RETENTION_SECONDS = 600
 # How long machines stay up after the last fault, for the clients to finish and look at everything again.
 SETTLE_SECONDS = 240
+# How wrong the coordinators' clocks are, in turn: by more than the retention, and by less than S3 refuses.
+SKEW_SECONDS = (0, 660, -660, 0)
 
 # Offsets from the base port. SeaweedFS also listens 10,000 above each of its own.
 PORTS = {"coordinator": 0, "worker": 1, "route": 5, "proxy": 9, "etcd": 10, "peer": 11}

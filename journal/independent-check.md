@@ -150,6 +150,17 @@ statement that cannot be planned, and only with its own error. The same record t
 
 A client of Trino's protocol still gets an id for a refused statement that the API does not know.
 
+## Writes
+A third person, who had not read the engine either, added writes, access rules, the audit log, zones, wrong clocks and a full store.
+
+- **The table is its own witness.** Each snapshot names its query, so PyIceberg gives the order of the commits and the judge need not
+  search for one. That order is held against the times at which clients saw things, and each snapshot's rows against DuckDB's.
+- **The first form of the wrong clock was a wrong fault.** libfaketime also shifts the clock of `pthread_getcpuclockid`, so workers that
+  were 11 minutes behind measured negative processor times. A debug build's coordinators then all panicked on overflows, again at each
+  start. No wrong wall clock does that, so only coordinators are skewed now. But it showed that they trust a worker's figures.
+- **The second form found a bug in its first 90 s.** Once the coordinator that was ahead had committed to a table, the others' snapshots
+  were refused as older than the last: 49 of 162 writes failed with `COMMIT_CONFLICT`, and replacements with `INVALID_QUERY`. No row was wrong.
+
 ## What it does not reach
 Eight workers are not a fleet: storms and cascades at scale are left to the simulator and to docs/scale.md. No query
 that completes has more than some seconds of work, or spills more than megabytes. The SQL is 43 shapes, so wrong answers of the

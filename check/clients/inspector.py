@@ -1,5 +1,6 @@
 """What a run left behind: the warehouse's tables as PyIceberg and DuckDB read them, and the audit log."""
 
+import contextlib
 import datetime
 import functools
 import io
@@ -17,10 +18,10 @@ from pyiceberg.table.metadata import TableMetadataUtil
 from check import statements
 from check.bucket import Bucket
 from check.clients import api
-from check.clients.client import Client, Query
+from check.clients.client import Client, GaveUpError, Query
 from check.clients.iceberg import ROOT
 from check.journal import now
-from check.plan import ADMIN, Plan, token
+from check.plan import ADMIN, SETTLE_SECONDS, SKEW_SECONDS, Plan, token
 from check.record import Record
 
 # Both the audit log and the removal of files are promised within two sweeps, which are 20 s.
@@ -66,6 +67,7 @@ class Inspector:
         self._plan = plan
         self._record = record
         self._bucket = Bucket(plan)
+        self._deadline = plan.end + SETTLE_SECONDS
 
     def read_tables(self, names: list[str]) -> None:
         with ThreadPoolExecutor(READERS) as pool:
@@ -92,16 +94,18 @@ class Inspector:
         return {ROOT + key for key in self._bucket.keys(f"{location.removeprefix(ROOT)}/data/")} if location else set()
 
     def _metadata_file(self, table: str) -> str | None:
-        """Only the engine can say which is the current one. There is none if the table was never created."""
+        """Only the engine can say which is the current one. Without an answer, the table counts as never made."""
         sql = f'SELECT file FROM {statements.CATALOG}.default."{table}$metadata_log_entries"'
         client = Client(self._plan, self._record, table)
-        query = Query(f"find-{table}", ADMIN, {"sql": sql, "page_rows": 10_000}, now() + PATIENCE_SECONDS)
-        if not api.submit(client, query):
-            return None
-        return self._record.pages.get(api.page(client, query, 0)["body"]["digest"])[-1][0]
+        query = Query(f"find-{table}", ADMIN, {"sql": sql, "page_rows": 10_000}, self._deadline)
+        with contextlib.suppress(GaveUpError):
+            if api.submit(client, query) and (digest := api.page(client, query, 0)["body"].get("digest")):
+                return self._record.pages.get(digest)[-1][0]
+        return None
 
     def _audit_lines(self) -> list[dict]:
-        days = {datetime.datetime.fromtimestamp(moment, datetime.UTC).date() for moment in (self._plan.start, now())}
+        span = (self._plan.start + min(SKEW_SECONDS), now() + max(SKEW_SECONDS))
+        days = {datetime.datetime.fromtimestamp(moment, datetime.UTC).date() for moment in span}
         url, headers = self._plan.url(self._plan.engines[0], "coordinator"), {"Authorization": f"Bearer {token(ADMIN)}"}
         try:
             answers = [requests.get(f"{url}/v1/audit/{day}", headers=headers, timeout=60) for day in days]

@@ -17,7 +17,7 @@ from check.clients.client import Client, GaveUpError, Query
 from check.clients.inspector import Inspector
 from check.clients.writer import PAUSE_SECONDS, Writer, load_fixed_tables
 from check.cluster.machine import faults_file
-from check.cluster.schedule import Fault, schedule
+from check.cluster.schedule import SPACE, Fault, schedule
 from check.journal import now, sleep_until
 from check.plan import ADMIN, RETENTION_SECONDS, SETTLE_SECONDS, USERS, WORKERS_PER_MACHINE, Plan
 from check.record import Record
@@ -99,7 +99,8 @@ class Load:
 
     def _fire_volleys(self) -> None:
         draw = random.Random(f"{self._plan.seed} volleys")
-        shots = [(f.at - draw.uniform(0, VOLLEY_SECONDS), f) for f in schedule(self._plan) for _ in range(VOLLEY)]
+        faults = [fault for fault in schedule(self._plan) if not fault.id.startswith(SPACE)]
+        shots = [(f.at - draw.uniform(0, VOLLEY_SECONDS), f) for f in faults for _ in range(VOLLEY)]
         with ThreadPoolExecutor(VOLLEY_CLIENTS) as pool:
             fired = []
             for number, (at, fault) in enumerate(sorted(shots, key=lambda shot: shot[0])):

@@ -3,13 +3,25 @@
 import hashlib
 import signal
 import time
+from pathlib import Path
 
 import requests
 
 from check.cluster.process import Process
 from check.cluster.schedule import Fault
 from check.journal import now, sleep_until
-from check.plan import ADMIN, BUCKET, GUEST, RETENTION_SECONDS, USERS, WORKERS_PER_MACHINE, Plan, spills, token
+from check.plan import (
+    ADMIN,
+    BUCKET,
+    GUEST,
+    RETENTION_SECONDS,
+    SKEW_SECONDS,
+    USERS,
+    WORKERS_PER_MACHINE,
+    Plan,
+    spills,
+    token,
+)
 from check.statements import CATALOG
 
 SHORT_QUEUE = ("--max-running-adhoc=3", "--max-queued=3")
@@ -71,6 +83,8 @@ class Node(Process):
             "AWS_REGION": "us-east-1",
             "HOLDFAST_CLUSTER_SECRET": "a-secret-that-is-only-for-this-check",
         }
+        # Not the workers: libfaketime also shifts the clock of a thread's processor time, which they measure tasks by.
+        env |= _clock(machine) if role == "coordinator" else {}
         super().__init__(command, plan.data / name, plan.out / f"{machine}-{name}.log", env)
 
     def suffer(self, fault: Fault) -> bool:
@@ -119,6 +133,13 @@ def processes(plan: Plan, machine: str) -> dict[str, Process]:
         options = [f"--join={join}", f"--data-dir={plan.data}/worker{n}", f"--pool={machine}", *WORKER_TUNINGS[n]]
         nodes[f"worker{n}"] = Node(plan, machine, "worker", n, [*options, *habits, *WORKER_SIZE])
     return nodes
+
+
+def _clock(machine: str) -> dict[str, str]:
+    if not (skew := SKEW_SECONDS[int(machine.removeprefix("engine")) % len(SKEW_SECONDS)]):
+        return {}
+    (library,) = Path("/usr/lib").glob("*/faketime/libfaketime.so.1")
+    return {"LD_PRELOAD": str(library), "FAKETIME": f"{skew:+}", "FAKETIME_DONT_FAKE_MONOTONIC": "1"}
 
 
 def _write_users(plan: Plan) -> None:

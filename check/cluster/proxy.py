@@ -1,4 +1,4 @@
-"""A proxy between one machine's nodes and the store, which can make the store seem slow, failing or silent."""
+"""A proxy between one machine's nodes and the store, which can make the store seem slow, failing, full or silent."""
 
 import asyncio
 import contextlib
@@ -15,11 +15,21 @@ from check.plan import WORKERS_PER_MACHINE, Plan
 REQUEST_LINE = re.compile(rb"(GET|PUT|POST|HEAD|DELETE) /\S* HTTP/1\.1\r\n")
 REFUSAL = b"HTTP/1.1 503 Slow Down\r\nContent-Length: 0\r\nConnection: close\r\n\r\n"
 DENIAL = b"HTTP/1.1 403 Forbidden\r\nContent-Length: 0\r\nConnection: close\r\n\r\n"
+NO_ROOM = b"HTTP/1.1 507 Insufficient Storage\r\nContent-Length: 0\r\nConnection: close\r\n\r\n"
+ANSWERS = {"errors": REFUSAL, "refused": DENIAL, "full": NO_ROOM}
 CHUNK_BYTES = 1 << 18
 # Of every request, as in a cloud. It also widens the moments in which a fault can strike a write.
 LATENCY_SECONDS = (0.005, 0.04)
 # The share of requests that a fault strikes.
-SHARES = {"slow": 0.5, "errors": 0.4, "lost answers": 0.4, "torn answers": 0.4, "stall": 1.0, "refused": 1.0}
+SHARES = {
+    "slow": 0.5,
+    "errors": 0.4,
+    "lost answers": 0.4,
+    "torn answers": 0.4,
+    "stall": 1.0,
+    "refused": 1.0,
+    "full": 1.0,
+}
 
 
 class Route:
@@ -35,9 +45,11 @@ class Route:
         self._fault = None
         return self._struck > 0
 
-    def strike(self) -> Fault | None:
+    def strike(self, method: bytes) -> Fault | None:
         """The fault that a request meets, if any."""
-        if (fault := self._fault) and random.random() < SHARES[fault.action]:
+        if not (fault := self._fault) or (fault.action == "full" and method != b"PUT"):
+            return None
+        if random.random() < SHARES[fault.action]:
             self._struck += 1
             return fault
         return None
@@ -46,17 +58,17 @@ class Route:
 class Proxy:
     def __init__(self, plan: Plan):
         self._plan = plan
-        self.routes = {"proxy": Route()} | {f"route{n}": Route() for n in range(WORKERS_PER_MACHINE)}
+        self.routes = {"proxy": Route(), "space": Route()} | {f"route{n}": Route() for n in range(WORKERS_PER_MACHINE)}
         # The event loop holds its tasks only weakly.
         self._relays: set[asyncio.Task] = set()
         threading.Thread(target=lambda: asyncio.run(self._serve()), daemon=True).start()
 
     async def _serve(self) -> None:
-        shared = self.routes["proxy"]
-        ports = {self._plan.port("route", n): (self.routes[f"route{n}"], shared) for n in range(WORKERS_PER_MACHINE)}
+        shared = (self.routes["proxy"], self.routes["space"])
+        ports = {self._plan.port("route", n): (self.routes[f"route{n}"], *shared) for n in range(WORKERS_PER_MACHINE)}
         servers = [
             await asyncio.start_server(functools.partial(self._relay, routes), "127.0.0.1", port, backlog=1024)
-            for port, routes in (ports | {self._plan.port("proxy"): (shared,)}).items()
+            for port, routes in (ports | {self._plan.port("proxy"): shared}).items()
         ]
         await asyncio.gather(*(server.serve_forever() for server in servers))
 
@@ -76,9 +88,9 @@ class Proxy:
             while chunk := await from_node.read(CHUNK_BYTES):
                 if begins := REQUEST_LINE.match(chunk):
                     await asyncio.sleep(random.uniform(*LATENCY_SECONDS))
-                if begins and (fault := next(filter(None, map(Route.strike, routes)), None)):
-                    if fault.action in ("errors", "refused"):
-                        to_node.write(REFUSAL if fault.action == "errors" else DENIAL)
+                if begins and (fault := next(filter(None, (route.strike(begins[1]) for route in routes)), None)):
+                    if fault.action in ANSWERS:
+                        to_node.write(ANSWERS[fault.action])
                         return
                     if fault.action == "slow":
                         await asyncio.sleep(random.uniform(0.05, 1))

@@ -109,10 +109,13 @@ BASIC_LANES = {
     "store": (STORE, 8, 16),
     "network": (NETWORK, 6, 14),
 }
+# It strikes only what writes, so no volley of queries is fired at it.
+SPACE = "space"
 LANES = BASIC_LANES | {
     "disks": (DISKS, 2, 8),
     "sickness": (SICKNESS, 8, 16),
     "coincidences": (COINCIDENCES, 25, 45),
+    SPACE: ((Kind("space in the store", "full", 3, 8),), 40, 70),
 }
 
 
@@ -162,6 +165,7 @@ def _aim(plan: Plan, who: str, draw: random.Random) -> tuple[list[str], list[str
         "etcd quorum": ([f"{ledger}/etcd" for ledger in ledgers[:2]], []),
         "etcd and engines": (ledgers + engines, []),
         "store": ([f"{engine}/proxy" for engine in engines], []),
+        "space in the store": ([f"{engine}/space" for engine in engines], []),
         "store for one machine": ([f"{engines[0]}/proxy"], []),
         "saved outputs": (["store/outputs"], []),
         "store gateway": (["store/gateway"], []),

@@ -136,17 +136,13 @@ def _forgeries(history: History) -> Iterator[tuple[str, str, Callable, Callable]
         ("a_cancel_wins_or_says_so", "cancelled while committing", _is_write, _cancel_a_commit),
         ("a_cancel_wins_or_says_so", "a 204 for a write that was made", _is_write, _cancel_in_vain),
         ("errors_are_deserved", "an unknown commit", _is_write, _fail_with("COMMIT_UNKNOWN", False)),
-        ("errors_are_deserved", "appends in conflict", _is_append, _fail_with("COMMIT_CONFLICT", True)),
+        ("errors_are_deserved", "a conflict", _is_write, _fail_with("COMMIT_CONFLICT", True)),
     ):
         yield checker, name, suits, spoil
 
 
 def _is_write(story: Story) -> bool:
     return bool(story.template.verb) and story.outcome == "complete"
-
-
-def _is_append(story: Story) -> bool:
-    return _is_write(story) and story.about["values"]["table"].startswith("grown")
 
 
 def _is_denied(story: Story) -> bool:

@@ -15,8 +15,9 @@ CODES = {
     "trino next": (200,),
     "trino cancel": (200, 204),
 }
-# Retryable, but never deserved: one is a bug by its own account, and a run always has workers with sound disks.
-UNDESERVED = {"INTERNAL", "DISK_FAILED"}
+# Retryable, but never deserved: one is a bug by its own account, a run always has workers with sound disks, and no
+# table is dropped, renamed or given other columns under a write.
+UNDESERVED = {"INTERNAL", "DISK_FAILED", "COMMIT_CONFLICT"}
 RETRYABLE = {
     "OVERLOADED",
     "LEDGER_UNAVAILABLE",
@@ -29,7 +30,6 @@ RETRYABLE = {
     "NOT_REPEATABLE",
     "NO_PROGRESS",
     "VERSION_GONE",
-    "COMMIT_CONFLICT",
 }
 OF_REQUESTS = {"NOT_FOUND", "EXPIRED", "ID_CONFLICT", "PAGE_OUT_OF_RANGE", "CANCELLED"}
 OWN_FAULTS = {
@@ -68,9 +68,6 @@ def errors_are_deserved(story: Story) -> Iterator[str]:
     deserved = RETRYABLE | OF_REQUESTS | {OWN_FAULTS.get(story.template.name), *story.template.errors}
     if story.template.verb:
         deserved |= {"TOO_LATE_TO_CANCEL"}
-    # Appends never conflict with each other, and nobody else touches the names that are moved.
-    if not (story.template.verb and story.about["values"]["table"].startswith("replaced")):
-        deserved -= {"COMMIT_CONFLICT"}
     if not (story.template.rule == "snapshot" and story.about["values"]["table"].startswith("overwritten")):
         deserved -= {"SNAPSHOT_GONE"}
     for request in story.requests:
