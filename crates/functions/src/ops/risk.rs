@@ -1,6 +1,7 @@
 //! Expressions that fail for some values, which people therefore put behind a condition or a join.
 //!
-//! An overflow does not count. Nobody guards against one, and every sum and date range would be suspect.
+//! An overflow does not count. Nobody guards against one, and every sum and date range would be suspect. But a cast
+//! to a narrower number does: its error names the value, which may be of a row that a view leaves out.
 
 use datafusion::common::tree_node::TreeNode;
 use datafusion::logical_expr::Expr;
@@ -9,6 +10,7 @@ use datafusion::logical_expr::expr::ScalarFunction;
 use super::cannot_fail;
 use crate::Type;
 use crate::kernel::BoundKernel;
+use crate::types::can_coerce;
 
 /// They take any values. A function that is missing here only costs time.
 #[rustfmt::skip]
@@ -45,7 +47,9 @@ fn refuses_some_values(call: &ScalarFunction) -> bool {
         "$divide" | "$modulus" | "mod" => call.args[1].as_literal().is_some_and(|divisor| !is_zero(divisor)),
         "$cast" | "date" => {
             let (from, to) = (&binding.args[0], &binding.returns);
-            !from.is_nested() && *from != Type::Json && (*to == Type::VARCHAR || (!from.is_text() && !from.is_float()))
+            let narrows = from.is_numeric() && to.is_numeric() && !to.is_float() && !can_coerce(from, to);
+            let is_plain = !from.is_text() && !from.is_float() && !narrows;
+            !from.is_nested() && *from != Type::Json && (*to == Type::VARCHAR || is_plain)
         }
         name => {
             TOTAL.contains(&name)

@@ -173,7 +173,20 @@ pub fn finish(plan: LogicalPlan) -> Result<LogicalPlan> {
         }
         Ok(Transformed::yes(plan.map_expressions(|expr| expr.transform_up(unmarked))?.data))
     };
-    plan.transform_up_with_subqueries(finish).data()
+    plan.transform_up_with_subqueries(lift_late_checks)?.data.transform_up_with_subqueries(finish).data()
+}
+
+/// A join without keys computes what its condition wants of one side for all of that side's rows, before it joins them.
+fn lift_late_checks(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    let LogicalPlan::Join(join @ Join { join_type: JoinType::Inner, filter: Some(filter), .. }) = &plan else {
+        return Ok(Transformed::no(plan));
+    };
+    let (late, others): (Vec<_>, Vec<_>) = split_conjunction(filter).into_iter().cloned().partition(Check::is_late);
+    if late.is_empty() || !join.on.is_empty() {
+        return Ok(Transformed::no(plan));
+    }
+    let join = Join { filter: conjunction(others), ..join.clone() };
+    build::filter(LogicalPlan::Join(join), conjunction(late)).map(Transformed::yes)
 }
 
 /// DataFusion's `AND` does not fail for a row that an earlier operand has made false. To a filter NULL is as good, so a
