@@ -18,6 +18,7 @@ SOURCES = {
     " FROM legs WHERE vessel % 120 = {a}",
 }
 LAYOUTS = ("", "WITH (partitioning = ARRAY['bucket(k, 3)'])")
+NO_ROWS_WRITTEN = "SELECT 0"
 
 
 def summary(table: str) -> str:
@@ -40,7 +41,7 @@ def _writing(verb: str, head: str, *errors: str) -> dict[str, Template]:
 
 
 def _defining(verb: str, sql: str) -> Template:
-    return Template(verb, 1, "bag", sql, "SELECT 0", 1, verb=verb, errors=_OF_NAMES)
+    return Template(verb, 1, "bag", sql, NO_ROWS_WRITTEN, 1, verb=verb, errors=_OF_NAMES)
 
 
 # Tables that many write at once.

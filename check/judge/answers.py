@@ -3,8 +3,9 @@
 from collections.abc import Iterator
 
 from check.judge import rules
-from check.judge.history import NEVER, History, Story
+from check.judge.history import NEVER, History, Story, is_done_without_rows
 from check.judge.oracle import Oracle
+from check.statements import NO_ROWS_WRITTEN
 
 
 class Answers:
@@ -34,6 +35,9 @@ class Answers:
             return
         whole = "nextUri" not in followed[-1] and "error" not in followed[-1]
         rows = self._rows(followed)
+        if any(map(is_done_without_rows, followed)) and story.template.oracle == NO_ROWS_WRITTEN:
+            # As in Trino, such a statement has no columns, where the API has a count of 0.
+            rows.append((0,))
         if (rows or whole) and (wrong := self._wrong(story, rows, whole)):
             yield wrong
         if "nextUri" not in followed[-1] and story.outcome and whole != (story.outcome == "complete"):

@@ -4,7 +4,7 @@ import copy
 import dataclasses
 from collections.abc import Callable, Iterator
 
-from check.judge.history import History, Story, Table
+from check.judge.history import History, Story, Table, is_done_without_rows
 from check.queries import NAMED_TWICE
 
 
@@ -132,6 +132,7 @@ def _forgeries(history: History) -> Iterator[tuple[str, str, Callable, Callable]
         ("audited_once", "another user", _is_read, lambda _, s: [line.update(user="x") for line in s.audit_lines]),
         ("audited_once", "another state", _is_read, lambda _, s: [a.update(state="failed") for a in s.audit_lines]),
         ("rules_hold", "a denied query answered", _is_denied, _answer_anyway),
+        ("right_trino_rows", "a change of name without its result", _is_trino_without_rows, _drop_the_update_type),
         ("cancels", "a write that runs on", _is_write, lambda _, s: _cancel(s, state="running", committing=False)),
         ("a_cancel_wins_or_says_so", "cancelled while committing", _is_write, _cancel_a_commit),
         ("a_cancel_wins_or_says_so", "a 204 for a write that was made", _is_write, _cancel_in_vain),
@@ -143,6 +144,15 @@ def _forgeries(history: History) -> Iterator[tuple[str, str, Callable, Callable]
 
 def _is_write(story: Story) -> bool:
     return bool(story.template.verb) and story.outcome == "complete"
+
+
+def _is_trino_without_rows(story: Story) -> bool:
+    return story.outcome == "complete" and any(is_done_without_rows(a["body"]) for a in story.answered("trino next"))
+
+
+def _drop_the_update_type(_: History, story: Story) -> None:
+    for answer in story.answered("trino next"):
+        answer["body"].pop("updateType", None)
 
 
 def _is_denied(story: Story) -> bool:

@@ -46,12 +46,12 @@ class Story:
     def accepted_at(self) -> float:
         """The query had been admitted by this."""
         started = [request for request in self.answered("trino start") if not self._refused(request["body"])]
-        started += [request for request in self.answered("trino next") if request["body"].get("columns")]
+        started += [request for request in self.answered("trino next") if "columns" in request["body"]]
         return min((request["t1"] for request in self.statuses + self.answered("page") + started), default=NEVER)
 
     def _refused(self, start: dict) -> bool:
         """Trino's protocol gives an id even to SQL that cannot be planned, and to a write that has not started yet."""
-        if start.get("columns"):
+        if "columns" in start:
             return False
         if self.template.verb or self.template.errors:
             return True
@@ -168,6 +168,11 @@ def load(out: Path) -> History:
         else:
             tables.setdefault(name, Table(name, [], None)).stories.append(story)
     return History(events["run"][0], plain, list(tables.values()), commits, events["recovery"], incidents, Pages(out))
+
+
+def is_done_without_rows(body: dict) -> bool:
+    """Whether this is the result, in Trino's protocol, of a statement such as `DROP`."""
+    return body.get("columns") == [] and "updateType" in body
 
 
 def error_code(error: dict) -> str:

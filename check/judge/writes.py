@@ -5,7 +5,7 @@ from collections.abc import Iterator
 
 from check import statements
 from check.judge import rules
-from check.judge.history import NEVER, History, Story, Table
+from check.judge.history import NEVER, History, Story, Table, is_done_without_rows
 from check.judge.oracle import Oracle
 
 
@@ -117,7 +117,10 @@ def a_cancel_wins_or_says_so(story: Story) -> Iterator[str]:
         return
     if story.outcome == "cancelled" and any(request["body"].get("committing") for request in story.statuses):
         yield "it was cancelled past its point of no return"
-    results = [answer["step"] for answer in story.answered("trino next") if "digest" in answer["body"]]
+    answers = story.answered("trino next")
+    results = [
+        answer["step"] for answer in answers if "digest" in answer["body"] or is_done_without_rows(answer["body"])
+    ]
     for request in story.sent("trino cancel"):
         if request["code"] == 204 and request["step"] <= min(results, default=NEVER) and story.outcome == "complete":
             yield "Trino's cancel got 204, and the write took effect"
