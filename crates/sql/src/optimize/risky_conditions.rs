@@ -95,15 +95,18 @@ pub fn check_twice(conditions: &[&Expr], join: &Join) -> Result<Option<LogicalPl
 }
 
 /// The same where some conditions move and others cannot: one on an aggregate's keys would meet the groups that one on
-/// its results drops, and one within a scan the rows that a subquery drops.
+/// its results drops, and one within a scan the rows that a subquery, or a condition on `UNNEST`'s elements, drops.
 pub fn check_twice_around(
     conditions: &[&Expr],
     node: &LogicalPlan,
     input: &LogicalPlan,
 ) -> Result<Option<LogicalPlan>> {
-    let is_exposed = |condition: &Expr| needs_checks(condition) && can_move_to(condition, input);
+    // An element has the name of its array.
+    let elements = if let LogicalPlan::Unnest(unnest) = node { &unnest.exec_columns[..] } else { &[] };
+    let moves = |it: &Expr| can_move_to(it, input) && !it.column_refs().iter().any(|column| elements.contains(column));
+    let is_exposed = |condition: &Expr| needs_checks(condition) && moves(condition);
     let late = conjunction(conditions.iter().filter(|it| is_exposed(it)).map(|it| Check::Late.mark(it)));
-    if late.is_none() || conditions.iter().all(|it| can_move_to(it, input)) {
+    if late.is_none() || conditions.iter().all(|it| moves(it)) {
         return Ok(None);
     }
     let early = conditions.iter().map(|&it| if is_exposed(it) { Check::Early.mark(it) } else { it.clone() });

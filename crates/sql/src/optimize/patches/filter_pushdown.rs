@@ -8,7 +8,7 @@
 use datafusion::common::Result;
 use datafusion::common::tree_node::Transformed;
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
-use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, Window};
+use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, Unnest, Window};
 use datafusion::optimizer::push_down_filter::PushDownFilter;
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 
@@ -36,9 +36,9 @@ impl OptimizerRule for PushDownFilterSafely {
         }
         let checked = match beneath {
             LogicalPlan::Join(join) => check_twice(&conditions, join)?,
-            LogicalPlan::Aggregate(Aggregate { input, .. }) | LogicalPlan::Window(Window { input, .. }) => {
-                check_twice_around(&conditions, beneath, input)?
-            }
+            LogicalPlan::Aggregate(Aggregate { input, .. })
+            | LogicalPlan::Window(Window { input, .. })
+            | LogicalPlan::Unnest(Unnest { input, .. }) => check_twice_around(&conditions, beneath, input)?,
             LogicalPlan::TableScan(_) => check_twice_around(&conditions, beneath, beneath)?,
             _ => None,
         };
