@@ -120,6 +120,32 @@ the edge of the partition, which takes in the rows whose key is NULL. A `tinyint
 Partitioning by `key IS NULL` would be right only for frames with two bounded ends. So integer keys are widened, a time that
 would overflow is an error, and a key without arithmetic is refused.
 
+## After writes, views and access rules
+An independent check read the changes that brought these, and then tried them on running clusters for half an hour.
+
+| tried | found |
+|---|---|
+| 60 pairs of a type and a partition transform, with extreme values, each read back through some 50 predicates | A `uuid` partition gave an internal error, and is now refused. |
+| 1,100 queries over Parquet of random encodings, page sizes and NULLs, against DuckDB; 25 odd Arrow types, read and written | A grouped `count(DISTINCT x)` was 1 where `x` has the type `unknown`, as a column of only NULLs from pandas does. |
+| 1,900 queries over 500,000 rows that spill: sparse joins, runtime filters, large `DISTINCT`, frames. The older generators, with new seeds. | Nothing |
+| 3,900 joins with conditions that may fail | No wrong rows. A join without keys can still fail despite an `OR` that guards its condition. |
+| 590 queries over a file on S3 that was overwritten 57 times meanwhile | Nothing: one whole version, or `SNAPSHOT_GONE`. |
+| About 150 statements by hand: views, time travel, listings, the restored syntax | The first four rows below |
+| 550 probes of hidden columns, and of rows that a view leaves out | No hidden column. The last row below. |
+
+| query | what went wrong | now |
+|---|---|---|
+| A view of `t AT TIME ZONE ..`, `timestamp(9)` or `char` | It was cast to its stored Iceberg types: another hour and day, and `c = 'a'` false. | Values keep their zone, digits and padding rule. |
+| A view whose table was replaced | It took `INSERT`'s conversions, so 1.6 became 2, and a row's fields were swapped. | Stale, unless the type only widens. |
+| `\|> ORDER BY x \|> SELECT .. \|> LIMIT 2` | Any two rows. | Refused. |
+| `a[:2:-1]` | Empty: the missing end was taken for the first. | Refused. |
+| `WHERE CAST(pay AS integer) > 0` over a view | The error named a value of a row that the view leaves out. A narrowing cast did not count as risky, a join without keys computed the late check before it joined, and `UNNEST` had no late check. | All three are mended, and no plan of TPC-H or TPC-DS changed for the first two. |
+
+An error can still tell of such a row: an overflow says that it exists, and a cast that is compared with a scalar subquery names
+its value if the view filters by `UNNEST` or at random. To list what is risky will never be complete. A real barrier would take
+every condition from outside a view for risky, but for a short list, as PostgreSQL does. Hive, deletion vectors, OIDC and vended
+credentials were only read.
+
 ## Left
 No wrong answer that we know of, and [a few valid queries that fail](../docs/sql.md#known-defects). Every batch of new queries
 found something, the last one too, so there will be more. Correlated subqueries and names are where we would look first. The
