@@ -1,11 +1,12 @@
-"""Wall clocks need not agree: a coordinator whose clock is a day off expires, fails and deletes nothing for it."""
+"""Wall clocks need not agree: a node whose clock is a day off expires, fails and deletes nothing for it."""
 
 import subprocess
 from collections.abc import Callable
 
 import pytest
 
-from harness import Client, Cluster, Node, wait_until
+from harness import Client, Cluster, Node, tpc, wait_until
+from harness.cluster import DISTRIBUTE
 
 SHIFT = """
 #include <stdlib.h>
@@ -23,14 +24,14 @@ SQL = "SELECT o_orderkey, o_comment FROM orders WHERE o_orderkey < 20000"
 
 @pytest.fixture(params=[25, -25], ids=["ahead", "behind"])
 def add_skewed(request, tmp_path) -> Callable[..., Node]:
-    """Adds a coordinator whose clock is wrong."""
+    """Adds a node whose clock is wrong."""
     library = tmp_path / "shift.so"
     subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-o", library, "-"], input=SHIFT, text=True, check=True)
 
-    def add(cluster: Cluster, **settings) -> Node:
-        cluster.env["coordinator"] = {"LD_PRELOAD": str(library), "SHIFT_HOURS": str(request.param)}
-        node = cluster.add_coordinator(**settings)
-        cluster.env["coordinator"] = None
+    def add(cluster: Cluster, role: str = "coordinator", **settings) -> Node:
+        cluster.env[role] = {"LD_PRELOAD": str(library), "SHIFT_HOURS": str(request.param)}
+        node = getattr(cluster, f"add_{role}")(**settings)
+        cluster.env[role] = None
         return node
 
     return add
@@ -87,3 +88,21 @@ def test_limits_and_expiry_still_come_when_only_a_skewed_coordinator_is_left(new
     status = client.wait_ended(query)
     assert "time limit" in status["error"]["message"] and 3000 <= status["elapsed_ms"] < 30_000
     wait_until(lambda: client.request("GET", f"/v1/queries/{query}").status == 410, "its expiry", timeout=30)
+
+
+def test_skewed_workers_work_drain_and_die_like_others(new_cluster, tpch, add_skewed, history, tpch_oracle):
+    cluster = new_cluster(tpch, coordinator=DISTRIBUTE | {"time_limit_seconds": 600}).start(1, 0)
+    leaving, lost, _ = (add_skewed(cluster, "worker") for _ in range(3))
+    cluster.wait_ready()
+    client = cluster.client(history=history)
+    sql = tpc.queries("tpch")["q09"]
+    queries = [client.submit(sql)["id"] for _ in range(8)]
+    wait_until(lambda: all(it.metric('attempts_total{end="finished"}') for it in (leaving, lost)), "both to work")
+
+    lost.kill()
+    leaving.notice(30)
+    cluster.add_worker()
+
+    for query in queries:
+        tpch_oracle.check(sql, client.result(query, acknowledge=True))
+    assert leaving.process.wait() == 0
