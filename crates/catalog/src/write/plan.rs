@@ -6,7 +6,7 @@ use holdfast_tables::storage::parse_address;
 use iceberg::spec::{SortOrder, TableMetadata, TableMetadataBuilder};
 
 use super::definition::{Shape, invalid, schema};
-use super::table::reshape;
+use super::table::{reshape, without_logs};
 use super::{Base, ColumnDefinition, Intent, Kind, Layout, Operation, Relation, TableDefinition, TableWrite, Writable};
 use crate::metastore::refuse_overlap;
 use crate::view::ViewMetadata;
@@ -120,7 +120,7 @@ impl Planner<'_> {
                 let last_column_id = metadata.last_column_id();
                 let Shape { schema, spec, properties, .. } =
                     definition.shape(Some(metadata.current_schema()), last_column_id)?;
-                let reshaped = reshape(metadata.into_builder(None), schema, spec, properties.clone());
+                let reshaped = reshape(without_logs(&metadata)?.into_builder(None), schema, spec, properties.clone());
                 let reshaped = reshaped.and_then(TableMetadataBuilder::build).map_err(|it| invalid(it.message()))?;
                 self.write(&reshaped.metadata, Base::Replace { properties, last_column_id })
             }

@@ -1,5 +1,6 @@
 //! A table's next metadata: what it has now, and one more snapshot.
 
+use std::borrow::Cow;
 use std::collections::HashMap;
 
 use holdfast_plan::write::WrittenFile;
@@ -40,6 +41,16 @@ pub(super) fn reshape(
     table.add_sort_order(SortOrder::unsorted_order())?.set_default_sort_order(0)?.set_properties(properties)
 }
 
+/// For trying a change out. Without a new snapshot the library stamps it by this machine's clock, and then refuses it
+/// if the table's logs are ahead of that, as they are after a writer whose clock is fast.
+pub(super) fn without_logs(table: &TableMetadata) -> Result<TableMetadata> {
+    let mut json = serde_json::to_value(table).map_err(internal)?;
+    for log in ["snapshot-log", "metadata-log"] {
+        json[log] = serde_json::json!([]);
+    }
+    serde_json::from_value(json).map_err(internal)
+}
+
 impl<'a> TableCommitter<'a> {
     pub fn new(storage: &'a Storage, commit: &'a Commit<'a>, write: &'a TableWrite) -> Self {
         Self {
@@ -70,7 +81,13 @@ impl<'a> TableCommitter<'a> {
         let files = self.commit.files.clone()?;
         self.check_fit(current)?;
         let refused = |error: iceberg::Error| self.commit.intent.conflict(&format!("changed ({})", error.message()));
-        let shaped = self.shaped(current, None).and_then(TableMetadataBuilder::build).map_err(refused)?.metadata;
+        let shaped = match self.write.base {
+            Base::Replace { .. } => {
+                let trial = self.shaped(&without_logs(current)?, None).and_then(TableMetadataBuilder::build);
+                Cow::Owned(trial.map_err(refused)?.metadata)
+            }
+            Base::New(_) | Base::Append => Cow::Borrowed(current),
+        };
         let parent = current.current_snapshot().filter(|_| matches!(self.write.base, Base::Append));
 
         let mut listed = self.manifests(&shaped, &files).await?;
