@@ -106,3 +106,15 @@ def test_skewed_workers_work_drain_and_die_like_others(new_cluster, tpch, add_sk
     for query in queries:
         tpch_oracle.check(sql, client.result(query, acknowledge=True))
     assert leaving.process.wait() == 0
+
+
+def test_coordinators_write_one_table_in_turn(new_cluster, tpch, add_skewed, tmp_path):
+    cluster = new_cluster(tpch, coordinator={"catalog": [f"local=warehouse:{tmp_path / 'warehouse'}"]})
+    nodes = [add_skewed(cluster), cluster.add_coordinator()]
+    cluster.start(0, 1)
+    clients = [Client([node.url]) for node in nodes]
+    for first, second in (clients, reversed(clients)):
+        first.query("CREATE OR REPLACE TABLE local.default.t AS SELECT 1 AS n")
+        second.query("INSERT INTO local.default.t VALUES 2")
+        first.query("INSERT INTO local.default.t VALUES 4")
+        assert second.query("SELECT sum(n) FROM local.default.t").rows == [(7,)]
