@@ -86,6 +86,7 @@ Entries keep the words of their day. [ARCHITECTURE.md](../ARCHITECTURE.md#glossa
 - [No stage waits for its slowest worker](stragglers.md)
 - [Stages that need not take turns](stage-overlap.md)
 - [The link need not wait for the plan](read-ahead.md)
+- [The standard rig, build by build](cold-figures.md)
 - [Our own GROUP BY](group-by.md)
 - [Our own join table](join-table.md)
 - [Sorting by numbers, and windows over many partitions](sort-and-windows.md)

@@ -49,3 +49,9 @@ end a prepared write. With real processes, a proxy stops the one request that co
 ## Not done
 A build from before writes skips `Prepared` as an entry that it does not know, and would let a cancel end a write that is
 committing. Finish the upgrade from such a build before the first write.
+
+## What the independent check found
+Once it skewed coordinators' clocks, 49 of 162 writes failed. After a commit by a coordinator that was 11 minutes fast, no other could
+write that table until its own clock had caught up. We had taken care that a snapshot's time rises. But we also *tried out* each change
+without a snapshot, and the Iceberg library stamps that by the local clock and then finds the table's logs in its future. An append now needs no
+trial, and a replacement is tried on a copy without the logs. No row was ever wrong.
