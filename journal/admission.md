@@ -52,7 +52,7 @@ One run of each case of `scripts/bench overload`, with 150 s after the flood.
 **The cores' capacity was measured wrongly.** The benchmark timed one batch, got 1.20 queries a second, and so reported 142%. So the
 flood was 3.5 times the capacity and not five. The figures above are worked out afterwards: a query alone took 2.3 s of one core, to within 6%, which on four
 cores is 1.75 a second. The benchmark now divides the cores by the queries' CPU time. Its one run since, on a machine with fourteen times more to run than it
-had cores, gave 34%, which we put down to that load: the workers did not have their cores.
+had cores, gave 34%, which we put down to that load: the workers did not have their cores. A quiet run of `146d85b` gave 95%, and 81% within the flood's minute.
 
 **The burst**, 1,200 dashboards in 10 s with a backlog of 81 s, which is beyond the lane's limit, had no refusal.
 
@@ -62,7 +62,8 @@ none; one was still under way at the end. The link would have allowed 39, had no
 **Fifty endless queries** cost another user 2.9x and 3.2x in their first 20 s, where a busy machine had shown 1.5x: its quiet p95 was twice as long.
 The short queries' times made a sawtooth from 25 to 70 ms, for as long as the endless ones filled their lane. A worker took a place back for a
 newcomer only on its tick, every 50 ms. It now does so at once. On a busy machine, 18 of 18 short queries had queued for 7 to 51 ms once the lane was full, and now none of 24 queues.
+Timed again at `146d85b`, the first 20 s cost 1.3x to 1.7x ([every run](../docs/performance.md#overload)).
 
 **The calm path**, against `81ccc44` in three turns each, with all the changes between the two builds. The small query's median was 12.3, 14.4 and 15.2 ms
 then, and 13.2, 14.8 and 10.9 now; the burst's p95 was 21, 24 and 22 ms, and 23, 25 and 21. That spread cannot show a loss of 2%, or rule one out. Beside long
-queries the burst's p95 is worse: 39, 48 and 40 ms then, and 50, 51 and 61 now. We have not found why.
+queries the burst's p95 is worse: 39, 48 and 40 ms then, and 50, 51 and 61 now. We have not found why, and [a second try](class-isolation.md#on-a-host-that-holds-cores-back) did not settle it.

@@ -57,6 +57,21 @@ We could hide one sync by starting tasks before the acceptance is written. That 
 The benchmark had a flaw in our favour too: the burst that ran alone came first, on cold caches. An unmeasured one now
 comes before it.
 
+## On a host that holds cores back
+A build with lanes had a p95 of 50, 51 and 61 ms beside long queries, against `81ccc44`'s 39, 48 and 40. We ran both again to find the cause, now at `146d85b`,
+and got the opposite: 202, 231 and 224 ms against 401, 319 and 312. But that virtual machine's cores waited for the host's whenever the long queries kept 24 of them busy,
+so it answers another question. The earlier loss is still unexplained.
+
+The slowest tenth of the dashboards took 113 to 153 ms from their first request to their last page. Their profiles' `waits`, as means in ms:
+
+| | planning, with the acceptance | slots | computing | ledger | stages | in no profile |
+|---|---|---|---|---|---|---|
+| Three runs | 33 to 53 | 13 to 15 | 7 to 9 | 5 to 10 | 2 | 52 to 68 |
+| With `--shares dashboard=98,adhoc=1,long=1`, one run | 39 | 16 | 8 | 7 | 2 | 53 |
+
+So most of the time is spent before a task starts or outside the coordinator, as in the section above, and the long lane's share is not the cause.
+The one Python client was late in sending too, since the p95 from the planned submit is well above these times. Run this on real cores before tuning anything by it.
+
 ## What is not isolated
 Memory, the cache of table data and the network are shared. A long query can push a dashboard's columns out of the
 cache.
