@@ -160,6 +160,9 @@ A third person, who had not read the engine either, added writes, access rules, 
   start. No wrong wall clock does that, so only coordinators are skewed now. But it showed that they trust a worker's figures.
 - **The second form found a bug in its first 90 s.** Once the coordinator that was ahead had committed to a table, the others' snapshots
   were refused as older than the last: 49 of 162 writes failed with `COMMIT_CONFLICT`, and replacements with `INVALID_QUERY`. No row was wrong.
+- **The judge was wrong once.** It wanted the API's row with a count of 0 from a `DROP` by Trino's protocol too, which, as in Trino, gives an
+  `updateType` and no columns. For the same reason it took a cancel after that result for one before it. It now demands that very shape, and the
+  row from the API. The records were judged again: that of `cde2369` went from 75 violations to 70.
 
 ## What it does not reach
 Eight workers are not a fleet: storms and cascades at scale are left to the simulator and to docs/scale.md. No query
