@@ -1,8 +1,13 @@
 """`holdfast up`, and where settings come from."""
 
+import hashlib
 import os
+import shutil
 import signal
+import socket
 import subprocess
+import threading
+import time
 from pathlib import Path
 
 import pytest
@@ -130,3 +135,71 @@ def test_up_outlives_a_moment_in_which_it_cannot_write_cluster_json(tmp_path):
         wait_until(lambda: "cannot write cluster.json" in up.process.log.read_text(), "the complaint")
         (tmp_path / ".cluster.json").rmdir()
         wait_until(lambda: [node for node in up.nodes("worker") if node != victim], "the replacement")
+
+
+def test_up_removes_what_its_workers_left_and_nothing_else(tmp_path):
+    theirs = [tmp_path / "workers" / name / "0.parquet" for name in (".", "2024", "0123456789abcdef/w-2024")]
+    for path in theirs:
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_text("the only copy")
+    before = set((tmp_path / "workers").rglob("*"))
+    assert "overlaps the store" in refusal("up", "--dir", tmp_path, "--tables", tmp_path, "--port", 0)
+    with Up(tmp_path, coordinators=1, workers=1) as up:
+        pids = [node["pid"] for node in up.nodes()]
+        up.kill_all()
+    wait_until(lambda: not any(map(is_running, pids)), "their exits")
+    assert set((tmp_path / "workers").rglob("*")) > before
+    with Up(tmp_path, coordinators=1, workers=1):
+        pass
+    assert set((tmp_path / "workers").rglob("*")) == before
+
+    (tmp_path / "cluster.json").write_text(text := '{"nodes": [], "of": "another program"}')
+    assert "is not Holdfast's" in refusal("up", "--dir", tmp_path, "--port", 0)
+    assert (tmp_path / "cluster.json").read_text() == text
+
+
+def test_a_dir_with_a_space_holds_everything_and_what_was_kept_beside_it_is_still_found(tmp_path, tpch):
+    folder, encoded = tmp_path / "my dátá", tmp_path / "my%20d%C3%A1t%C3%A1"
+    shutil.copytree(tpch / "nation", folder / "tables" / "nation")
+    with Up(folder, coordinators=1, workers=1) as up:
+        result = up.client().query(COUNT)
+    assert list(tmp_path.iterdir()) == [folder]
+
+    encoded.mkdir()
+    for name in "ledger", "store":
+        (folder / name).rename(encoded / name)
+    with Up(folder, coordinators=1, workers=0) as up:
+        assert up.client().result(result.id).rows == [(25,)]
+
+
+def test_up_waits_for_a_port_that_is_just_being_given_up(tmp_path):
+    listener = socket.create_server(("127.0.0.1", free_port()))
+
+    def close_once_it_is_wanted() -> None:
+        wait_until((tmp_path / ".lock").exists, "`up` to start")
+        time.sleep(0.5)
+        listener.close()
+
+    threading.Thread(target=close_once_it_is_wanted).start()
+    with Up(tmp_path, coordinators=1, workers=0, port=listener.getsockname()[1]) as up:
+        assert up.client().nodes()
+
+
+def test_the_catalogs_of_the_files_section_are_there_beside_local(tmp_path, tpch):
+    (config := tmp_path / "holdfast.toml").write_text(f'[coordinator]\ncatalog = ["more={tpch}"]\n')
+    with Up(tmp_path, coordinators=1, workers=1, config=config) as up:
+        assert {("more",), ("local",)} <= set(up.client().query("SHOW CATALOGS").rows)
+
+
+def test_up_shrinks_though_its_workers_take_notices_only_from_admins(tmp_path):
+    digest = hashlib.sha256(b"secret").hexdigest()
+    (users := tmp_path / "users.toml").write_text(f'[[user]]\nname = "ann"\ntoken_sha256 = "{digest}"\n')
+    endless = "SELECT sum(a * b % 7) FROM generate_series(1, 1000000) x(a), generate_series(1, 1000000) y(b)"
+    sizes = {"coordinators": 1, "workers": 1, "max_workers": 2, "worker_cores": 1}
+    with Up(tmp_path, users=users, shrink_after_seconds=1, **sizes) as up:
+        client = up.client(token="secret")
+        queries = [client.submit(endless)["id"] for _ in range(3)]
+        wait_until(lambda: len(up.nodes("worker")) == 2, "it to grow")
+        for query in queries:
+            client.cancel(query)
+        wait_until(lambda: len(up.nodes("worker")) == 1, "it to shrink")

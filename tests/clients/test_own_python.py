@@ -126,3 +126,10 @@ def test_a_wait_shows_progress_and_ctrl_c_cancels(new_cluster, tpch):
         terminal.expect("KeyboardInterrupt")
         terminal.process.wait(120)
     assert cluster.client().status("waits")["state"] == "cancelled"
+
+
+def test_a_worker_at_the_address_of_a_coordinator_sends_it_on(new_cluster, tpch):
+    cluster = new_cluster(tpch).start(1, 1)
+    query = cluster.client().query("SELECT 42").id
+    connection = holdfast.connect([cluster.workers[0].url, *cluster.urls()])
+    assert connection.attach(query).to_arrow().column(0).to_pylist() == [42]

@@ -1,6 +1,7 @@
 """Wall clocks need not agree: a node whose clock is a day off expires, fails and deletes nothing for it."""
 
 import subprocess
+import time
 from collections.abc import Callable
 
 import pytest
@@ -118,3 +119,26 @@ def test_coordinators_write_one_table_in_turn(new_cluster, tpch, add_skewed, tmp
         second.query("INSERT INTO local.default.t VALUES 2")
         first.query("INSERT INTO local.default.t VALUES 4")
         assert second.query("SELECT sum(n) FROM local.default.t").rows == [(7,)]
+
+
+def test_a_coordinator_that_wakes_ages_nothing_that_its_replacement_began(new_cluster, tpch):
+    seconds = 14
+    cluster = new_cluster(tpch, coordinator={"retention_seconds": seconds, "time_limit_seconds": seconds})
+    old = cluster.add_coordinator(stable=True)
+    old.freeze()
+    time.sleep(seconds + 4)
+    new = cluster.add_coordinator()
+    client, began = Client([new.url]), time.monotonic()
+    ended, waiting = (client.submit(SQL)["id"] for _ in range(2))
+    client.cancel(ended)
+    old.thaw()
+    wait_until(lambda: client.nodes()[old.id]["state"] == "active", "its heartbeat")
+    time.sleep(1)
+    new.kill()
+
+    # What the replacement began is now up to the one that woke.
+    client = Client([old.url])
+    assert client.wait_ended(waiting)["elapsed_ms"] < (time.monotonic() - began + 3) * 1000
+    assert time.monotonic() - began > seconds - 3
+    wait_until(lambda: client.request("GET", f"/v1/queries/{ended}").status == 410, "its expiry")
+    assert time.monotonic() - began > seconds

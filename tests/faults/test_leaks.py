@@ -118,3 +118,23 @@ def test_only_tombstones_and_the_audit_log_outlast_the_retention(new_cluster, tp
             with pytest.raises(QueryFailed, match="410 EXPIRED"):
                 request(query)
     wait_until(lambda: not any(files(worker.data_dir) for worker in cluster.workers), "the workers' disks to empty")
+
+
+def test_an_unfinished_upload_is_spared_for_as_long_as_its_query_lives(new_cluster, tpch):
+    cluster = new_cluster(tpch, coordinator={"sweep_seconds": 1}).start(1, 0)
+    client = cluster.client()
+    query = client.submit(JOIN)["id"]
+
+    def begun_long_ago(query: str) -> Path:
+        (path := cluster.folder / "store" / "pages" / query / "s0-t0-e1-a0#1").parent.mkdir(parents=True, exist_ok=True)
+        path.write_text("a part")
+        os.utime(path, (0, 0))
+        return path
+
+    live = begun_long_ago(query)
+    for number in range(2):
+        stray = begun_long_ago(f"unknown-{number}")
+        wait_until(lambda stray=stray: not stray.exists(), "a sweep")
+    assert live.exists()
+    client.cancel(query)
+    wait_until(lambda: not live.exists(), "the upload to go")

@@ -188,7 +188,10 @@ impl Collector {
         self.sweep_by_age(STATEMENTS, STRAY_LIFETIME).await?;
         self.service.leftovers.sweep(&self.service, self.store_time_before(STRAY_LIFETIME)).await?;
         let cutoff = self.store_time_before(STRAY_LIFETIME.min(self.retention().max(Duration::from_secs(30))));
-        holdfast_store::collect_unfinished_uploads(&self.service.settings.store, cutoff, is_ours).await?;
+        // A query that is accepted after this has begun no upload by the cutoff.
+        let live: HashSet<QueryId> = self.service.ledger.live_queries().await?.into_iter().map(|it| it.id).collect();
+        let is_garbage = move |key: &Path| is_ours(key) && query_of(key).is_none_or(|query| !live.contains(&query));
+        holdfast_store::collect_unfinished_uploads(&self.service.settings.store, cutoff, is_garbage).await?;
         Ok(())
     }
 
@@ -210,8 +213,7 @@ impl Collector {
         let mut folders = BTreeMap::<_, Vec<_>>::new();
         let mut objects = self.store.list(Some(&root.into()));
         while let Some(object) = objects.try_next().await? {
-            let query = object.location.parts().nth(1).and_then(|name| name.as_ref().parse().ok());
-            if let Some(query) = query {
+            if let Some(query) = query_of(&object.location) {
                 folders.entry(query).or_default().push(object);
             }
         }
@@ -276,6 +278,10 @@ impl Collector {
         }
         Ok(())
     }
+}
+
+fn query_of(key: &Path) -> Option<QueryId> {
+    key.parts().nth(1)?.as_ref().parse().ok()
 }
 
 /// Whether the engine could have made this key.

@@ -88,7 +88,7 @@ impl FailureDetector {
                 None => stale.push(node),
             }
         }
-        self.peers.handle_heartbeats(self.clock.now(), heartbeats);
+        self.peers.handle_heartbeats(self.clock.steady().now.into(), heartbeats);
         stale.extend(self.peers.all().filter(|(_, still)| *still > REMEMBERED_FOR).map(|(heartbeat, _)| heartbeat.id));
         join_all(stale.into_iter().map(|node| ledger.remove_heartbeat(node))).await;
 
@@ -147,7 +147,7 @@ impl FailureDetector {
             live.into_iter().filter(|query| !owned.contains(&query.id)).map(|query| (query.id, query.owner)).collect();
         // A query without a hint is everybody's to look at.
         let owners = hints.iter().map(|(query, hint)| (query.clone(), hint.unwrap_or(me)));
-        for query in self.peers.orphans(self.clock.now(), owners) {
+        for query in self.peers.orphans(self.clock.steady().now.into(), owners) {
             let (hint, versions, started) = (hints[&query], self.versions.clone(), self.started);
             let unseen_for = move |version| versions.get(&version).unwrap_or(&started).elapsed();
             self.examine(query, async move |service, query| {

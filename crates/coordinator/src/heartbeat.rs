@@ -38,7 +38,7 @@ impl HeartbeatWriter {
         // Asking the driver also makes the heartbeat stand still if the driver does.
         (self.heartbeat.workers, self.heartbeat.demand) =
             self.service.driver.inspect(|scheduler, _| (scheduler.active_workers(), scheduler.demand())).await;
-        self.heartbeat.ledger_time_us = self.service.ledger.clock().now_us();
+        self.heartbeat.ledger_time_us = self.service.ledger.clock().earliest_us();
         if let Err(error) = self.service.ledger.write_heartbeat(&self.heartbeat).await {
             tracing::warn!(%error, "could not write a heartbeat");
         }

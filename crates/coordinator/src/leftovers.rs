@@ -44,7 +44,7 @@ impl Leftovers {
     /// A note that is older than `stray_before`, by the store's clock, and that no query owns, will never have one.
     pub async fn sweep(&self, service: &QueryService, stray_before: SystemTime) -> Result<(), LedgerError> {
         let notes: Vec<ObjectMeta> = self.store.list(Some(&keys::WRITES.into())).try_collect().await?;
-        let (now_us, mut earlier) = (service.ledger.clock().now_us(), std::mem::take(&mut *self.due_us.lock()));
+        let (now_us, mut earlier) = (service.ledger.clock().earliest_us(), std::mem::take(&mut *self.due_us.lock()));
         let visits = notes.into_iter().map(|note| {
             let not_yet = earlier.remove(&note.location).filter(|due_us| *due_us > now_us);
             async move {
@@ -88,7 +88,7 @@ impl Leftovers {
     ) -> Result<Option<i64>, QueryError> {
         let Some(ended_at_us) = log.ended_at_us() else { return Ok(None) };
         let bytes = async { self.store.get(&note.location).await?.bytes().await }.await.map_err(unavailable)?;
-        let (intent, now_us) = (Intent::decode(&bytes)?, service.ledger.clock().now_us());
+        let (intent, now_us) = (Intent::decode(&bytes)?, service.ledger.clock().earliest_us());
         let Some(catalog) = service.catalogs.get(&intent.catalog) else { return Ok(None) };
         if !intent.drops() {
             let removed = catalog.collect(&intent, |attempt| log.has_given_up_files_of(attempt)).await?;

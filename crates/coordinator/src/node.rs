@@ -124,7 +124,7 @@ fn assemble(
 ) -> Result<(Arc<QueryService>, Engine), StartError> {
     let id = NodeId::new(Role::Coordinator, rand::random());
     let clock = ledger.clock().clone();
-    let (driver, engine) = Driver::new(Scheduler::new(id, settings.scheduler(), clock.now()), clock);
+    let (driver, engine) = Driver::new(Scheduler::new(id, settings.scheduler(), clock.steady().now.into()), clock);
     let me = Member {
         id,
         url: listener.url().into(),

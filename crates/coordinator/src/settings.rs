@@ -37,6 +37,10 @@ pub struct Settings {
     #[arg(long, value_name = "NAME=URL", value_delimiter = ';')]
     pub catalog: Vec<CatalogUrl>,
 
+    /// Like --catalog, but replaces none that a file or a variable gives. `up` sets it.
+    #[arg(long, value_name = "NAME=URL", hide = true)]
+    pub added_catalog: Option<CatalogUrl>,
+
     /// This machine is not reclaimable. It is a front door, and gives new queries to the other coordinators.
     #[arg(long)]
     pub stable: bool,
@@ -162,7 +166,8 @@ pub struct Settings {
 
 impl Settings {
     pub fn catalog_urls(&self) -> Vec<CatalogUrl> {
-        self.tables.iter().map(|url| CatalogUrl::of_tables(url)).chain(self.catalog.iter().cloned()).collect()
+        let named = self.added_catalog.iter().chain(&self.catalog).cloned();
+        self.tables.iter().map(|url| CatalogUrl::of_tables(url)).chain(named).collect()
     }
 
     pub(crate) fn scheduler(&self) -> owner::Settings {

@@ -2,8 +2,11 @@
 //!
 //! A coordinator takes its first reading from the ledger, counts on with its monotonic clock, and passes its readings
 //! on in its heartbeats. Whoever hears of a later time catches up. Each reading that is passed on lies in the past, so
-//! the clock never runs faster than the fastest machine's, and it stands still while no coordinator runs. It can make a
-//! time limit or an expiry late, but not early.
+//! the clock never runs faster than the fastest machine's, and it stands still while no coordinator reaches the ledger.
+//!
+//! One that is out of touch cannot tell whether the clock has gone on without it, or has stood still. So what it dates
+//! gets the latest time that it can be, and what it passes on or lets expire goes by the earliest. When it is back it
+//! takes the ledger's time. That can make a time limit or an expiry late, but not early.
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
@@ -14,54 +17,137 @@ pub(crate) const ORIGIN: Duration = Duration::from_secs(24 * 3600);
 const LARGEST_STEP: Duration = Duration::from_millis(50);
 /// A larger lag comes of a suspended machine, and is made up at once.
 const LEAP_FROM: Duration = Duration::from_secs(5);
+/// How far a coordinator may take the clock beyond the last time that it has seen in the ledger.
+const LEASE: Duration = Duration::from_secs(2);
 
-/// Clones share their reading.
+/// Clones share their reading. Until the ledger has been reached, it stands at the earliest time there is.
 #[derive(Clone, Default)]
-pub struct Clock(Arc<Mutex<Option<(Instant, Duration)>>>);
+pub struct Clock(Arc<Mutex<Option<Count>>>);
+
+/// This node's own count, which its timers go by.
+#[derive(Clone, Copy)]
+pub struct Steady {
+    /// Never goes back, and does not stop when the ledger does.
+    pub now: Duration,
+    /// What `now` was when the ledger was first reached.
+    pub started: Duration,
+    /// How far `now` is ahead of the ledger's clock, for having counted while that stood still.
+    pub lead: Duration,
+}
+
+#[derive(Clone, Copy)]
+struct Count {
+    at: Instant,
+    /// As of `at`.
+    steady: Steady,
+    /// The latest time that the ledger is known to have held.
+    seen: Duration,
+}
+
+impl Count {
+    fn starting(at: Instant, time: Duration) -> Self {
+        Self { at, steady: Steady { now: time, started: time, lead: Duration::ZERO }, seen: time }
+    }
+
+    fn steady(&self, at: Instant) -> Steady {
+        Steady { now: self.steady.now + (at - self.at), ..self.steady }
+    }
+
+    fn latest(&self, at: Instant) -> Duration {
+        self.steady(at).now - self.steady.lead
+    }
+
+    fn earliest(&self, at: Instant) -> Duration {
+        self.latest(at).min(self.seen + LEASE)
+    }
+
+    fn observe(&mut self, asked: Instant, now: Instant, heard: Duration) {
+        self.seen = self.seen.max(heard);
+        self.steady.lead += self.latest(asked) - self.earliest(asked);
+        let lag = heard.saturating_sub(self.latest(now));
+        self.steady.now += if lag < LEAP_FROM { lag.min(LARGEST_STEP) } else { lag };
+    }
+}
 
 impl Clock {
-    /// Never goes back. Until the ledger has been reached, it stands at the earliest time there is.
-    pub fn now<Time: From<Duration>>(&self) -> Time {
-        self.reading().map_or(ORIGIN, |(at, time)| time + at.elapsed()).into()
+    pub fn steady(&self) -> Steady {
+        self.read(Count::steady)
     }
 
+    /// The latest that the time can be. It dates what happens now.
     pub fn now_us(&self) -> i64 {
-        self.now::<Duration>().as_micros().try_into().unwrap_or(i64::MAX)
+        micros(self.read(Count::latest))
     }
 
+    /// The earliest that the time can be. It is what this node may pass on.
+    pub fn earliest_us(&self) -> i64 {
+        micros(self.earliest())
+    }
+
+    /// Whatever any coordinator has dated by this time is at least `age` old.
     pub fn us_before(&self, age: Duration) -> i64 {
-        self.now_us().saturating_sub(age.as_micros().try_into().unwrap_or(i64::MAX))
+        self.earliest_us().saturating_sub(micros(age.saturating_add(LEASE)))
     }
 
-    /// Takes note of a reading that was made earlier, here or elsewhere.
-    pub(crate) fn observe(&self, heard: Duration) {
-        match &mut *self.reading() {
-            Some((at, time)) => {
-                let lag = heard.saturating_sub(*time + at.elapsed());
-                *time += if lag < LEAP_FROM { lag.min(LARGEST_STEP) } else { lag };
-            }
-            unset => *unset = Some((Instant::now(), heard.max(ORIGIN))),
+    pub(crate) fn earliest(&self) -> Duration {
+        self.read(Count::earliest)
+    }
+
+    /// Takes note of the latest time that the ledger held at some moment since it was `asked`.
+    pub(crate) fn observe(&self, asked: Instant, heard: Duration) {
+        match &mut *self.count() {
+            Some(count) => count.observe(asked, Instant::now(), heard),
+            unset => *unset = Some(Count::starting(Instant::now(), heard.max(ORIGIN))),
         }
     }
 
-    fn reading(&self) -> MutexGuard<'_, Option<(Instant, Duration)>> {
+    fn read<T>(&self, reading: fn(&Count, Instant) -> T) -> T {
+        let (count, now) = (self.count(), Instant::now());
+        reading(&count.unwrap_or(Count::starting(now, ORIGIN)), now)
+    }
+
+    fn count(&self) -> MutexGuard<'_, Option<Count>> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
+}
+
+fn micros(time: Duration) -> i64 {
+    time.as_micros().try_into().unwrap_or(i64::MAX)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    const HOUR: Duration = Duration::from_secs(3600);
+    const MINUTE: Duration = Duration::from_secs(60);
+
     #[test]
     fn it_catches_up_gently_or_at_once_and_never_goes_back() {
-        let (clock, hour) = (Clock::default(), Duration::from_secs(3600));
-        let whole_hours = || (clock.now::<Duration>() - ORIGIN).as_secs() / 3600;
-        clock.observe(ORIGIN + hour - Duration::from_secs(4));
-        clock.observe(ORIGIN + hour);
-        assert_eq!(whole_hours(), 0);
-        clock.observe(ORIGIN + 5 * hour + Duration::from_secs(1));
-        clock.observe(ORIGIN);
-        assert_eq!(whole_hours(), 5);
+        let start = Instant::now();
+        let mut count = Count::starting(start, ORIGIN);
+        count.observe(start, start, ORIGIN + Duration::from_secs(4));
+        assert_eq!(count.latest(start), ORIGIN + LARGEST_STEP);
+        count.observe(start, start, ORIGIN + 5 * HOUR);
+        count.observe(start, start, ORIGIN);
+        assert_eq!(count.latest(start), ORIGIN + 5 * HOUR);
+    }
+
+    #[test]
+    fn one_that_was_out_of_touch_passes_nothing_on_and_then_takes_the_ledgers_time() {
+        let start = Instant::now();
+        let (mut count, back) = (Count::starting(start, ORIGIN), start + HOUR);
+        assert_eq!((count.earliest(back), count.latest(back)), (ORIGIN + LEASE, ORIGIN + HOUR));
+        count.observe(back, back, ORIGIN + MINUTE);
+        assert_eq!([count.earliest(back), count.latest(back)], [ORIGIN + MINUTE + LEASE; 2]);
+        assert_eq!(count.steady(back).now, ORIGIN + HOUR);
+    }
+
+    #[test]
+    fn an_answer_from_before_a_pause_does_not_set_it_back() {
+        let start = Instant::now();
+        let mut count = Count::starting(start, ORIGIN);
+        count.observe(start, start + HOUR, ORIGIN);
+        assert_eq!(count.latest(start + HOUR), ORIGIN + HOUR);
     }
 }

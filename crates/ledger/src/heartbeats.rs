@@ -1,11 +1,12 @@
 //! Coordinators' signs of life. They decide when a query is taken over, never whether that is safe.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use holdfast_protocol::{Heartbeat, NodeId};
 
+use crate::clock::ORIGIN;
 use crate::kv::{Pair, Read, Write};
-use crate::log::live_queries_in;
+use crate::log::{live_queries_in, mark};
 use crate::{Ledger, LedgerError, LiveQuery, format, keys};
 
 /// All that it takes to find the queries without an owner.
@@ -23,10 +24,11 @@ impl Ledger {
 
     /// Takes one round trip, and keeps the clock in step with the peers'.
     pub async fn census(&self) -> Result<Census, LedgerError> {
-        let reads = [Read::Keys(keys::LIVE.into()), Read::all(keys::OWNER), Read::all(keys::HEARTBEAT)];
-        let [live, hints, heartbeats] = self.kv.read_each(reads).await?;
+        let (asked, saved) = (Instant::now(), Read::Mark(keys::TIME.into()));
+        let reads = [Read::Keys(keys::LIVE.into()), Read::all(keys::OWNER), Read::all(keys::HEARTBEAT), saved];
+        let [live, hints, heartbeats, mut saved] = self.kv.read_each(reads).await?;
         let heartbeats = heartbeats_in(&heartbeats);
-        self.clock.observe(latest_time(&heartbeats));
+        self.clock.observe(asked, latest_time(&heartbeats, saved.pop().map_or(Ok(0), mark)?));
         Ok(Census { live: live_queries_in(&live, &hints), heartbeats })
     }
 
@@ -41,7 +43,8 @@ pub(crate) fn heartbeats_in(pairs: &[Pair]) -> Vec<(NodeId, Option<Heartbeat>)> 
     pairs.iter().filter_map(read).collect()
 }
 
-pub(crate) fn latest_time(heartbeats: &[(NodeId, Option<Heartbeat>)]) -> Duration {
+/// `saved_seconds` count from the clock's origin.
+pub(crate) fn latest_time(heartbeats: &[(NodeId, Option<Heartbeat>)], saved_seconds: u64) -> Duration {
     let times = heartbeats.iter().filter_map(|(_, heartbeat)| heartbeat.as_ref()?.ledger_time_us.try_into().ok());
-    Duration::from_micros(times.max().unwrap_or(0))
+    Duration::from_micros(times.max().unwrap_or(0)).max(ORIGIN + Duration::from_secs(saved_seconds))
 }

@@ -42,7 +42,7 @@ mod witness;
 use std::sync::Arc;
 
 pub use audit::Unaudited;
-pub use clock::Clock;
+pub use clock::{Clock, Steady};
 pub use error::LedgerError;
 pub use heartbeats::Census;
 pub use log::{Appended, Found, INLINE_RECORD_BYTES, LiveQuery, Reading};

@@ -11,7 +11,7 @@ use holdfast_protocol::QueryId;
 
 use crate::kv::{Pair, Read, Write, numbered};
 use crate::log::mark;
-use crate::{Ledger, LedgerError, keys};
+use crate::{Ledger, LedgerError, keys, names_a_record};
 
 /// Well within the 1.5 MiB that etcd takes in one request.
 const PART_BYTES: usize = 256 << 10;
@@ -52,7 +52,7 @@ impl Ledger {
         let live: BTreeSet<QueryId> = live.iter().filter_map(|pair| keys::id_in(&pair.key, keys::LIVE)).collect();
         let is_stray =
             |part: &&Pair| keys::id_in(&part.key, keys::OVERFLOW).is_some_and(|query| !live.contains(&query));
-        let values = parts.iter().filter(is_stray).filter_map(|part| Some(&part.key[..=part.key.rfind('.')?]));
+        let values = parts.iter().filter(is_stray).filter_map(|part| value_of(&part.key));
         for prefix in values.collect::<BTreeSet<_>>() {
             let [first] = self.kv.read_each([Read::Get(numbered(prefix, 0))]).await?;
             let written_at_us = first.into_iter().next().map(mark).transpose()?.unwrap_or(0) as i64;
@@ -62,4 +62,10 @@ impl Ledger {
         }
         Ok(())
     }
+}
+
+/// The prefix of a part's value, unless the key is a stranger's file in the ledger's folder.
+fn value_of(part: &str) -> Option<&str> {
+    let [_, checksum, number] = part.split('.').collect::<Vec<_>>()[..] else { return None };
+    part.strip_suffix(number).filter(|_| names_a_record(checksum) && number.parse::<u32>().is_ok())
 }

@@ -6,7 +6,7 @@
 
 use bytes::Bytes;
 use futures::TryStreamExt;
-use holdfast_protocol::keys::{OUTPUTS, PAGES, PAIRING};
+use holdfast_protocol::keys::{FOOTERS, OUTPUTS, PAGES, PAIRING, WRITES};
 use object_store::{ObjectStoreExt, PutMode};
 use sha2::{Digest, Sha256};
 
@@ -69,7 +69,7 @@ impl Ledger {
     /// Returns the marker that is in the store afterwards, whoever wrote it.
     async fn mark_store(&self, store_address: &str) -> Result<String, LedgerError> {
         let id = self.id().await?;
-        for folder in [OUTPUTS, PAGES, RECORDS] {
+        for folder in [OUTPUTS, PAGES, RECORDS, WRITES, FOOTERS] {
             if let Some(object) = self.store.list(Some(&folder.into())).try_next().await? {
                 // A peer may have marked the store and run a query since this node looked.
                 return self.read_text(PAIRING).await?.ok_or(LedgerError::StoreInUse(object.location));

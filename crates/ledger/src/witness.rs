@@ -8,7 +8,7 @@
 //! The same rounds keep the ledger's [clock](crate::Clock) for a time when no coordinator runs.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::Instant;
 
 use holdfast_protocol::keys::SEQUENCE;
 use object_store::ObjectStoreExt;
@@ -43,10 +43,10 @@ impl Witness {
         // The store is written last, so it is read first.
         let sequence = ledger.read_text(SEQUENCE).await?.and_then(|text| text.parse().ok()).unwrap_or(0);
         let mut witness = Self { ledger, seen: Marks { sequence, seconds: 0 }, telling: None, untold: false };
+        let asked = Instant::now();
         witness.seen = witness.condemn_if_rewound(witness.read_marks().await).await?;
         let [pairs] = witness.ledger.gate.back_end.read_each([Read::all(keys::HEARTBEAT)]).await?;
-        let saved = ORIGIN + Duration::from_secs(witness.seen.seconds);
-        witness.ledger.clock.observe(saved.max(latest_time(&heartbeats_in(&pairs))));
+        witness.ledger.clock.observe(asked, latest_time(&heartbeats_in(&pairs), witness.seen.seconds));
         Ok(witness)
     }
 
@@ -71,7 +71,7 @@ impl Witness {
         self.seen = self.read_marks().await?;
         gate.check()?;
         let mut next = self.seen;
-        let seconds = (self.ledger.clock.now::<Duration>() - ORIGIN).as_secs();
+        let seconds = (self.ledger.clock.earliest() - ORIGIN).as_secs();
         if seconds >= next.seconds + SAVE_TIME_EVERY_SECONDS {
             next.seconds = seconds;
         }

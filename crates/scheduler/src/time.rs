@@ -3,7 +3,7 @@
 use std::ops::{Add, Sub};
 use std::time::Duration;
 
-/// Microseconds on a monotonic clock, which on a coordinator is the ledger's. It decides when to act, never what is correct.
+/// Microseconds on a monotonic clock, which on a coordinator keeps pace with the ledger's. It decides when to act, never what is correct.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Time(u64);
 

@@ -8,6 +8,12 @@ use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, AwsCredent
 use crate::transport::{Transport, is_plain_http};
 use crate::vended::Properties;
 
+/// Whether `AWS_SKIP_SIGNATURE` is set, in any of the library's spellings of true.
+pub fn is_unsigned() -> bool {
+    let value = AmazonS3Builder::from_env().get_config_value(&AmazonS3ConfigKey::SkipSignature);
+    value.is_some_and(|value| ["1", "true", "on", "yes", "y"].iter().any(|yes| value.eq_ignore_ascii_case(yes)))
+}
+
 pub fn connect(bucket: &str, transport: Transport, vended: &Properties) -> object_store::Result<AmazonS3> {
     let mut builder = AmazonS3Builder::from_env()
         .with_bucket_name(bucket)
@@ -17,6 +23,10 @@ pub fn connect(bucket: &str, transport: Transport, vended: &Properties) -> objec
         let token = vended.get("s3.session-token").map(str::to_owned);
         let credential = AwsCredential { key_id: key_id.to_owned(), secret_key: secret_key.to_owned(), token };
         builder = builder.with_credentials(Arc::new(StaticCredentialProvider::new(credential)));
+    } else if is_unsigned() {
+        // To make a URL, the library looks for credentials even so, and in the end asks the cloud's metadata service.
+        let nobody = AwsCredential { key_id: String::new(), secret_key: String::new(), token: None };
+        builder = builder.with_credentials(Arc::new(StaticCredentialProvider::new(nobody)));
     }
     if let Some(endpoint) = vended.get("s3.endpoint") {
         builder = builder.with_config(AmazonS3ConfigKey::S3Endpoint, endpoint);

@@ -17,14 +17,18 @@ use serde::Deserialize;
 use crate::{Address, Properties, RETRY_FOR, Transport, Volume, s3};
 
 /// Is asked of an upload's key, relative to the store.
-type Filter = fn(&Path) -> bool;
+type Filter = Box<dyn Fn(&Path) -> bool + Send + Sync>;
 
 /// Removes the unfinished uploads below `url` that were begun by `cutoff`, on the store's clock, and whose keys are
 /// `ours`. Says how many there were.
 ///
-/// Removing one whose writer still lives only fails that upload, so the age is a matter of cost, not of safety.
-pub async fn collect_unfinished_uploads(url: &str, cutoff: SystemTime, ours: Filter) -> Result<usize> {
-    let address = Address::parse(url).map_err(failed)?;
+/// Removing one whose writer still lives fails that upload, and no age shows that it does not.
+pub async fn collect_unfinished_uploads(
+    url: &str,
+    cutoff: SystemTime,
+    ours: impl Fn(&Path) -> bool + Send + Sync + 'static,
+) -> Result<usize> {
+    let (address, ours): (_, Filter) = (Address::parse(url).map_err(failed)?, Box::new(ours));
     match &address.volume {
         Volume::S3(name) => {
             let bucket = s3::connect(name, Transport::new(RETRY_FOR), &Properties::default())?;
@@ -133,7 +137,10 @@ async fn abort_uploads(bucket: &AmazonS3, prefix: &Path, cutoff: DateTime<Utc>, 
 /// `object_store` has no call for ListMultipartUploads, but it will sign one.
 async fn list_uploads(bucket: &AmazonS3, client: &HttpClient, query: &[(&str, String)]) -> Result<UploadPage> {
     let options = SignedUrlOptions::new().with_query(query.iter().cloned());
-    let url = bucket.signed_url_opts(Method::GET, &Path::default(), Duration::from_secs(60), &options).await?;
+    let mut url = bucket.signed_url_opts(Method::GET, &Path::default(), Duration::from_secs(60), &options).await?;
+    if s3::is_unsigned() {
+        url.query_pairs_mut().clear().extend_pairs(query);
+    }
     let request = Request::get(url.as_str()).body(HttpRequestBody::empty()).map_err(failed)?;
     // The error of a failed request quotes the URL, which is a credential until it expires.
     let response = client.execute(request).await.map_err(|error| failed(format!("{:?} error", error.kind())))?;

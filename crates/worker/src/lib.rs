@@ -29,8 +29,9 @@ use std::io;
 use std::sync::Arc;
 
 use axum::http::StatusCode;
-use axum::routing::get;
+use axum::routing::{any, get};
 use axum::{Json, Router};
+pub use data_dir::remove_abandoned_data;
 use holdfast_net::{ApiError, Listener, SetupError, User};
 use holdfast_protocol::{ErrorCode, NodeId, Role, WorkerInfo};
 use holdfast_shuffle::Throttle;
@@ -134,7 +135,14 @@ fn routes(id: NodeId, metrics: Arc<Metrics>) -> Router {
             .with_status(StatusCode::SERVICE_UNAVAILABLE)),
         links => Ok(Json(serde_json::json!({ "links": links }))),
     };
-    Router::new()
+    // A client may know this address as that of a coordinator that has gone, and would believe a 404.
+    let elsewhere = any(async || {
+        ApiError::new(ErrorCode::Overloaded, "this node is a worker; ask a coordinator")
+            .with_status(StatusCode::SERVICE_UNAVAILABLE)
+    });
+    ["/v1/queries", "/v1/queries/{*rest}", "/v1/query/{*rest}", "/v1/statement", "/v1/statement/{*rest}"]
+        .into_iter()
+        .fold(Router::new(), |router, path| router.route(path, elsewhere.clone()))
         .route("/v1/linked", get(linked))
         .route("/v1/health", get(async move || Json(serde_json::json!({ "id": id.to_string() }))))
         .route("/metrics", get(async move |_: User| metrics.response()))

@@ -138,7 +138,9 @@ impl Engine {
                 _ = self.inbox.recv_many(&mut events, EVENTS_PER_ROUND) => false,
                 _ = ticks.tick() => true,
             };
-            let (started, now) = (std::time::Instant::now(), self.clock.now());
+            let (started, steady) = (std::time::Instant::now(), self.clock.steady());
+            let now = steady.now.into();
+            self.scheduler.handle_clock(steady.started.into(), steady.lead);
             if ticked {
                 self.scheduler.handle_tick(now);
             }

@@ -13,7 +13,6 @@ mod turned_away;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::time::Duration;
 
 use holdfast_catalog::Catalogs;
 use holdfast_ledger::{Found, Ledger, Reading};
@@ -87,7 +86,8 @@ impl QueryService {
 
     /// The log as it is now. That of an ended query cannot change before it expires, so the cache can answer for it.
     pub async fn log(&self, user: &User, query: &QueryId) -> Result<Arc<QueryLog>, QueryError> {
-        let oldest_kept_us = self.ledger.clock().us_before(Duration::from_secs(self.settings.retention_seconds));
+        let retention_us = i64::try_from(self.settings.retention_seconds).unwrap_or(i64::MAX).saturating_mul(1_000_000);
+        let oldest_kept_us = self.ledger.clock().now_us().saturating_sub(retention_us);
         match self.cached(user, query).filter(|log| log.ended_at_us() > Some(oldest_kept_us)) {
             Some(log) => Ok(log),
             None => Ok(self.read(user, query).await?.log),

@@ -12,8 +12,20 @@ use super::folder::Folder;
 use crate::settings::{is_given, is_switch};
 
 /// Options that `up` decides for each node.
-const DECIDED: [&str; 11] =
-    ["listen", "advertise", "join", "data-dir", "cores", "memory", "stable", "supervisor", "ledger", "store", "tables"];
+const DECIDED: [&str; 12] = [
+    "listen",
+    "advertise",
+    "join",
+    "data-dir",
+    "cores",
+    "memory",
+    "stable",
+    "supervisor",
+    "ledger",
+    "store",
+    "tables",
+    "added-catalog",
+];
 /// Travels in the environment, since anyone on the machine can read a command line.
 const CLUSTER_SECRET: &str = "cluster-secret";
 

@@ -9,12 +9,13 @@ mod scaling;
 mod supervisor;
 
 use std::collections::BTreeMap;
+use std::io::ErrorKind;
 use std::net::{IpAddr, SocketAddr};
 use std::num::NonZero;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::str::FromStr;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
 use holdfast_protocol::Role;
@@ -29,6 +30,9 @@ pub use self::folder::Node;
 pub use self::forward::{NodeArguments, with_node_settings};
 use self::scaling::{Quota, Scaler};
 use self::supervisor::{Event, Supervisor};
+
+/// How long an `up` that is just stopping, or its nodes, may keep the folder and the port.
+const PREDECESSOR_GOES_WITHIN: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct Settings {
@@ -112,7 +116,7 @@ pub async fn run(settings: Settings, arguments: NodeArguments) -> anyhow::Result
     crate::node::raise_open_file_limit();
     let folder = Folder::open(&settings.dir).await?;
     let arguments = arguments.with_cluster_secret(&folder)?;
-    let ports = reserve_ports(&settings)?;
+    let ports = reserve_ports(&settings).await?;
     let addresses: Vec<SocketAddr> = ports.iter().map(TcpSocket::local_addr).try_collect()?;
     let tables = settings.tables.clone().map_or_else(|| folder.tables(), Ok)?;
     let supervisors = supervisors(&settings, &arguments, &folder, &tables, &addresses)?;
@@ -146,15 +150,21 @@ pub async fn run(settings: Settings, arguments: NodeArguments) -> anyhow::Result
 
 /// Binds each coordinator's port without listening on it, which keeps it from everyone but a node that asks for it by
 /// number. So a replacement has the address of the coordinator before it, and `--join` never goes stale.
-fn reserve_ports(settings: &Settings) -> anyhow::Result<Vec<TcpSocket>> {
-    let reserve = |index| {
-        let address = SocketAddr::new(settings.host, if index == 0 { settings.port } else { 0 });
+async fn reserve_ports(settings: &Settings) -> anyhow::Result<Vec<TcpSocket>> {
+    let (mut sockets, started) = (Vec::new(), Instant::now());
+    while sockets.len() < settings.coordinators.get() {
+        let address = SocketAddr::new(settings.host, if sockets.is_empty() { settings.port } else { 0 });
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
-        socket.bind(address).with_context(|| format!("cannot use {address}; choose another --port, or 0"))?;
-        Ok(socket)
-    };
-    (0..settings.coordinators.get()).map(reserve).collect()
+        match socket.bind(address) {
+            Ok(()) => sockets.push(socket),
+            Err(error) if error.kind() == ErrorKind::AddrInUse && started.elapsed() < PREDECESSOR_GOES_WITHIN => {
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+            Err(error) => return Err(error).context(format!("cannot use {address}; choose another --port, or 0")),
+        }
+    }
+    Ok(sockets)
 }
 
 fn supervisors(
@@ -170,7 +180,7 @@ fn supervisors(
         let own = [("listen", &*address.to_string()), ("ledger", &ledger), ("store", &store), ("tables", tables)]
             .map(|(name, value)| format!("--{name}={value}"));
         let mut own = own.to_vec();
-        own.push(format!("--catalog=local={}", folder.warehouse()));
+        own.push(format!("--added-catalog=local={}", folder.warehouse()));
         own.extend((index < settings.stable_coordinators).then(|| "--stable".into()));
         (Role::Coordinator, own)
     });

@@ -1,22 +1,26 @@
 //! Keeps the number of workers at what the coordinators want, between a least and a most.
 
-use std::collections::BTreeSet;
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use serde::Deserialize;
-use serde_json::json;
 use tokio::sync::watch;
 
 use super::say;
 
 const ASK_EVERY: Duration = Duration::from_secs(1);
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
-/// A worker leaves as soon as nothing needs it, so this is only the most that it may take.
-const NOTICE_SECONDS: u32 = 120;
 
 /// How many workers there may be, and how many there are or are about to be.
-pub struct Quota(watch::Sender<Count>);
+pub struct Quota {
+    count: watch::Sender<Count>,
+    /// By their ids, the nodes that have not been reaped.
+    processes: RefCell<BTreeMap<String, Pid>>,
+}
 
 struct Count {
     allowed: usize,
@@ -25,21 +29,29 @@ struct Count {
 
 impl Quota {
     pub fn new(allowed: usize) -> Self {
-        Self(watch::Sender::new(Count { allowed, taken: 0 }))
+        Self { count: watch::Sender::new(Count { allowed, taken: 0 }), processes: RefCell::default() }
     }
 
     /// Waits until there may be one more worker.
     pub async fn take(&self) {
-        let mut changes = self.0.subscribe();
+        let mut changes = self.count.subscribe();
         let take = |count: &mut Count| (count.taken < count.allowed).then(|| count.taken += 1).is_some();
-        while !self.0.send_if_modified(take) {
+        while !self.count.send_if_modified(take) {
             changes.changed().await.expect("the quota is the sender");
         }
     }
 
+    /// Until its `exit`, the scaler may drain this node.
+    pub async fn running<T>(&self, id: String, pid: u32, exit: impl Future<Output = T>) -> T {
+        self.processes.borrow_mut().insert(id.clone(), Pid::from_raw(pid.cast_signed()));
+        let status = exit.await;
+        self.processes.borrow_mut().remove(&id);
+        status
+    }
+
     /// A worker has exited. Returns whether there was one too many, so that it is not to be replaced.
     pub fn give_back_excess(&self) -> bool {
-        self.0.send_if_modified(|count| (count.taken > count.allowed).then(|| count.taken -= 1).is_some())
+        self.count.send_if_modified(|count| (count.taken > count.allowed).then(|| count.taken -= 1).is_some())
     }
 }
 
@@ -51,7 +63,7 @@ struct Cluster {
 
 #[derive(Deserialize)]
 struct Node {
-    url: String,
+    id: String,
     role: String,
     state: String,
     #[serde(default)]
@@ -82,10 +94,10 @@ impl Scaler<'_> {
             lately.push((Instant::now(), cluster.wanted_workers));
             let most = lately.iter().map(|(_, wanted)| *wanted).max().unwrap_or_default();
             let allowed = most.clamp(*self.bounds.start(), *self.bounds.end());
-            if self.quota.0.send_if_modified(|count| std::mem::replace(&mut count.allowed, allowed) != allowed) {
+            if self.quota.count.send_if_modified(|count| std::mem::replace(&mut count.allowed, allowed) != allowed) {
                 say(format_args!("{allowed} workers are wanted"));
             }
-            self.drain_beyond(allowed, cluster.nodes).await;
+            self.drain_beyond(allowed, cluster.nodes);
         }
     }
 
@@ -93,14 +105,15 @@ impl Scaler<'_> {
         self.client.get(format!("{url}/v1/cluster")).timeout(ANSWER_WITHIN).send().await?.json().await
     }
 
-    /// Those that hold least go first. One that does not hear is asked again in the next round.
-    async fn drain_beyond(&self, allowed: usize, nodes: Vec<Node>) {
+    /// Those that hold least go first. The notice is a signal, because over HTTP a worker takes one only from an admin.
+    fn drain_beyond(&self, allowed: usize, nodes: Vec<Node>) {
+        let processes = self.quota.processes.borrow();
         let active = nodes.into_iter().filter(|node| node.role == "worker" && node.state == "active");
-        let ranked: BTreeSet<_> = active.map(|node| (node.unsaved_bytes, node.attempts, node.url)).collect();
-        for (.., url) in ranked.iter().take(ranked.len().saturating_sub(allowed)) {
-            let notice = self.client.post(format!("{url}/v1/notice")).json(&json!({ "seconds": NOTICE_SECONDS }));
-            if let Err(error) = notice.timeout(ANSWER_WITHIN).send().await.and_then(|reply| reply.error_for_status()) {
-                say(format_args!("cannot drain {url}: {error}"));
+        let ranked: BTreeSet<_> =
+            active.filter_map(|node| Some((node.unsaved_bytes, node.attempts, *processes.get(&node.id)?))).collect();
+        for (.., pid) in ranked.iter().take(ranked.len().saturating_sub(allowed)) {
+            if let Err(error) = kill(*pid, Signal::SIGTERM) {
+                say(format_args!("cannot drain the worker with pid {pid}: {error}"));
             }
         }
     }

@@ -59,8 +59,8 @@ impl Supervisor {
                 quota.take().await;
             }
             loop {
-                let data_dir = folder.worker_data().join(format!("{:016x}", rand::random::<u64>()));
-                match self.run_node(folder, &data_dir, &mut process, &report).await {
+                let data_dir = folder.new_worker_data();
+                match self.run_node(folder, quota, &data_dir, &mut process, &report).await {
                     Ok(status) => report(Event::Exited(status)).await,
                     Err(error) => {
                         report(Event::FailedToStart(error)).await;
@@ -89,6 +89,7 @@ impl Supervisor {
     async fn run_node(
         &self,
         folder: &Folder,
+        quota: &Quota,
         data_dir: &Path,
         process: &mut Option<Child>,
         report: &impl AsyncFn(Event),
@@ -103,8 +104,8 @@ impl Supervisor {
         };
         let Announcement { id, url } = serde_json::from_str(&line)?;
         fs::rename(&log, folder.logs().join(format!("{id}.log")))?;
-        report(Event::Started(Node { id, role: self.role, pid, url })).await;
-        Ok(process.wait().await?)
+        report(Event::Started(Node { id: id.clone(), role: self.role, pid, url })).await;
+        Ok(quota.running(id, pid, process.wait()).await?)
     }
 
     fn spawn(&self, data_dir: &Path, log: &Path) -> std::io::Result<Child> {

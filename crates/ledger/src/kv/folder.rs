@@ -18,6 +18,8 @@ use super::{Create, Created, Kv, Pair, Read, Write, numbered};
 use crate::LedgerError;
 
 const SCRATCH: &str = "scratch";
+/// Tells a scratch file from whatever else is in that folder.
+const SCRATCH_PREFIX: &str = ".holdfast-";
 /// A scratch file this old was left by a crash. If its writer was only frozen, that one write fails.
 const SCRATCH_LIFETIME: Duration = Duration::from_secs(600);
 
@@ -180,7 +182,7 @@ impl Folder {
     }
 
     fn scratch(&self, value: &[u8]) -> io::Result<(PathBuf, File)> {
-        let path = self.root.join(SCRATCH).join(format!("{:032x}", rand::random::<u128>()));
+        let path = self.root.join(SCRATCH).join(format!("{SCRATCH_PREFIX}{:032x}", rand::random::<u128>()));
         let mut file = File::create_new(&path)?;
         file.write_all(value)?;
         Ok((path, file))
@@ -200,6 +202,9 @@ impl Folder {
     fn remove_old_scratch(&self) -> io::Result<()> {
         for entry in fs::read_dir(self.root.join(SCRATCH))? {
             let entry = entry?;
+            if !entry.file_name().as_encoded_bytes().starts_with(SCRATCH_PREFIX.as_bytes()) {
+                continue;
+            }
             let Some(metadata) = if_found(entry.metadata())? else { continue };
             if metadata.modified()?.elapsed().is_ok_and(|age| age > SCRATCH_LIFETIME) {
                 if_found(fs::remove_file(entry.path()))?;
@@ -217,5 +222,26 @@ fn if_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     match result {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
         other => other.map(Some),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::SystemTime;
+
+    use super::*;
+
+    #[test]
+    fn only_scratch_files_of_its_own_are_removed() {
+        let root = tempfile::tempdir().unwrap();
+        let folder = Folder::open(root.path().into()).unwrap();
+        let (ours, theirs) = (folder.scratch(b"").unwrap().0, root.path().join(SCRATCH).join("ab".repeat(16)));
+        [&ours, &theirs]
+            .map(File::create)
+            .into_iter()
+            .try_for_each(|it| it?.set_modified(SystemTime::UNIX_EPOCH))
+            .unwrap();
+        folder.remove_old_scratch().unwrap();
+        assert_eq!((ours.exists(), theirs.exists()), (false, true));
     }
 }

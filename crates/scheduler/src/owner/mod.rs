@@ -60,6 +60,8 @@ struct Shared {
     me: NodeId,
     now: Time,
     started: Time,
+    /// How far `now` is ahead of the ledger's clock.
+    clock_lead: Duration,
     /// When a worker last said hello.
     last_arrival: Time,
     /// This node has a notice, so its successors must be able to carry on from the ledger at any moment.
@@ -111,6 +113,7 @@ impl Scheduler {
             me,
             now,
             started: now,
+            clock_lead: Duration::ZERO,
             last_arrival: now,
             leaving: false,
             fleet: Fleet::new(me),
@@ -138,6 +141,11 @@ impl Scheduler {
             round: 0,
             reviewed: now,
         }
+    }
+
+    /// Says when this node first reached the ledger, and how far `now` has got ahead of the ledger's clock since.
+    pub fn handle_clock(&mut self, started: Time, lead: Duration) {
+        (self.shared.started, self.shared.clock_lead) = (started, lead);
     }
 
     /// Starts a query whose acceptance this node has just written. Call it once at most for a query: attempts are

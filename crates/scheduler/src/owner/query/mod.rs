@@ -163,7 +163,7 @@ impl Query {
     }
 
     fn from_log(shared: &Shared, log: &QueryLog, epoch: Epoch) -> Self {
-        let recorder = ProfileRecorder::new(log, shared.now);
+        let recorder = ProfileRecorder::new(log, shared.now, shared.clock_lead);
         let mut query = Self {
             acceptance: log.acceptance.clone(),
             phase: if log.is_committing() { Phase::Committing } else { Phase::Running },

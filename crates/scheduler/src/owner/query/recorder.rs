@@ -26,9 +26,9 @@ pub(super) struct ProfileRecorder {
 }
 
 impl ProfileRecorder {
-    pub fn new(log: &QueryLog, now: Time) -> Self {
+    pub fn new(log: &QueryLog, now: Time, clock_lead: Duration) -> Self {
         Self {
-            accepted: Time::from_micros(log.acceptance.context.ledger_time_us.max(0) as u64).min(now),
+            accepted: (Time::from_micros(log.acceptance.context.ledger_time_us.max(0) as u64) + clock_lead).min(now),
             base: log.stats,
             ordinary: Vec::new(),
             stride: 1,
