@@ -42,3 +42,33 @@ SELECT n, try(n = 0 OR 10 / n > 1) FROM (VALUES 0, 1, 20) t(n);
 SELECT n = 1 OR 10 / n > 1 FROM (VALUES 0, 1) t(n); --> fails DIVISION_BY_ZERO
 -- To a filter, a NULL decides as false does.
 SELECT n FROM (VALUES (1, 2), (NULL, 0), (1, 20)) t(k, n) WHERE k = 1 AND 10 / n > 1; --> extension integer | [[2]]
+
+-- A select list is computed only for the rows that are kept.
+SELECT sum(n), (sum(id) + sum(g)) / sum(n) FROM (VALUES (0, 0, 0, '0'), (1, 1, 1, '1'), (2, 2, 2, '2'), (3, 0, 0, 'n/a')) t(id, n, g, s) GROUP BY n HAVING sum(n) <> 0;
+--> bigint, bigint | [[1, 2], [2, 2]]
+SELECT c, (id + g) / (c - 1) FROM (SELECT id, g, count(*) OVER (ORDER BY id) AS c FROM (VALUES (0, 0, 0, '0'), (1, 1, 1, '1'), (2, 2, 2, '2'), (3, 0, 0, 'n/a')) t(id, n, g, s)) WHERE c > 1;
+--> bigint, bigint | [[2, 2], [3, 2], [4, 1]]
+SELECT e, (id + g) / e FROM (VALUES (0, 0, 0, '0'), (1, 1, 1, '1'), (2, 2, 2, '2'), (3, 0, 0, 'n/a')) t(id, n, g, s) CROSS JOIN UNNEST(ARRAY[0, 1]) u(e) WHERE e <> 0;
+--> integer, integer | [[1, 0], [1, 2], [1, 4], [1, 3]]
+SELECT id, CAST(s AS integer) + g FROM (VALUES (0, 0, 0, '0'), (1, 1, 1, '1'), (2, 2, 2, '2'), (3, 0, 0, 'n/a')) t(id, n, g, s) WHERE id < (SELECT max(m) FROM (VALUES 1, 2) u(m));
+--> integer, integer | [[0, 0], [1, 2]]
+SELECT id, CAST(s AS integer) + g FROM (SELECT * FROM (VALUES (0, 0, 0, '0'), (1, 1, 1, '1'), (2, 2, 2, '2'), (3, 0, 0, 'n/a')) t(id, n, g, s) ORDER BY id LIMIT 2);
+--> integer, integer | [[0, 0], [1, 2]]
+
+-- A join without keys keeps the guards of its condition.
+SELECT count(*) FROM (VALUES 1, 40) a(id) LEFT JOIN (VALUES 0, 1, 2) b(n) ON CASE WHEN b.n = 0 THEN false ELSE a.id < 60 / b.n END;
+--> bigint | [[3]]
+SELECT count(*) FROM (VALUES 1, 4) b(k) JOIN (VALUES '7', '3', 'x') a(v) ON a.v = 'x' OR CAST(a.v AS integer) > b.k;
+--> bigint | [[5]]
+SELECT count(*) FROM (VALUES 1, 4) b(k), (VALUES 0, 2, 5) a(d) WHERE a.d = 0 OR 10 / a.d > b.k;
+--> bigint | [[5]]
+SELECT v FROM (VALUES '7', '1', 'x') a(v) WHERE EXISTS (SELECT 1 FROM (VALUES 1, 4) b(k) WHERE a.v = 'x' OR CAST(a.v AS integer) > b.k);
+--> varchar(1) | [["7"], ["x"]]
+SELECT v, k FROM (VALUES '3', 'x') a(v) LEFT JOIN (VALUES 1, 4) b(k) ON a.v <> 'x' AND CAST(a.v AS integer) > b.k;
+--> extension varchar(1), integer | [["3", 1], ["x", null]]
+
+-- However long an argument of coalesce is, those after it are computed only where it is NULL.
+SELECT n, coalesce(CASE WHEN n = 0 THEN 0 WHEN n = 10 THEN 0 WHEN n = 11 THEN 1 WHEN n = 12 THEN 2 WHEN n = 13 THEN 3 WHEN n = 14 THEN 4 WHEN n = 15 THEN 5 WHEN n = 16 THEN 6 WHEN n = 17 THEN 7 WHEN n = 18 THEN 8 WHEN n = 19 THEN 9 WHEN n = 20 THEN 10 WHEN n = 21 THEN 11 WHEN n = 22 THEN 12 WHEN n = 23 THEN 13 WHEN n = 24 THEN 14 WHEN n = 25 THEN 15 WHEN n = 26 THEN 16 WHEN n = 27 THEN 17 WHEN n = 28 THEN 18 WHEN n = 29 THEN 19 END, 10 / n) FROM (VALUES 0, 2, 11) t(n);
+--> integer, integer | [[0, 0], [2, 5], [11, 1]]
+SELECT n, try(coalesce(CASE WHEN n = 0 THEN 0 WHEN n = 10 THEN 0 WHEN n = 11 THEN 1 WHEN n = 12 THEN 2 WHEN n = 13 THEN 3 WHEN n = 14 THEN 4 WHEN n = 15 THEN 5 WHEN n = 16 THEN 6 WHEN n = 17 THEN 7 WHEN n = 18 THEN 8 WHEN n = 19 THEN 9 WHEN n = 20 THEN 10 WHEN n = 21 THEN 11 WHEN n = 22 THEN 12 WHEN n = 23 THEN 13 WHEN n = 24 THEN 14 WHEN n = 25 THEN 15 WHEN n = 26 THEN 16 WHEN n = 27 THEN 17 WHEN n = 28 THEN 18 WHEN n = 29 THEN 19 END, 10 / n, 1 / (n - 2))) FROM (VALUES 0, 2, NULL) t(n);
+--> integer, integer | [[0, 0], [2, 5], [null, null]]

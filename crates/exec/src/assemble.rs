@@ -98,13 +98,14 @@ impl Assembler {
                 .data();
         }
         let plan = plan.transform_up(|operator| Ok(sort::without_large_heap(operator, &self.context))).data()?;
-        // Dynamic filters only skip rows that a join or a top-k in this same task would drop.
+        // Dynamic filters skip some of the rows that a join or a top-k in this same task would drop. That would leave
+        // parts of groups, so groupings are taken over first: no filter passes a stand-in.
+        let plan = take_over(plan.transform_down(fuse_aggregates).data()?, &[aggregate::stand_in])?;
         let plan = match plan.exists(|operator| Ok(has_nested_key(operator)))? {
             true => plan,
             false => FilterPushdown::new_post_optimization().optimize(plan, self.context.session_config().options())?,
         };
-        let plan = plan.transform_down(fuse_aggregates).data()?;
-        let offers = [aggregate::stand_in, band_join::stand_in, join::stand_in, sort::stand_in, window::stand_in];
+        let offers = [band_join::stand_in, join::stand_in, sort::stand_in, window::stand_in];
         take_over(plan, &offers)?.transform_up(|operator| Ok(self.finish(operator))).data()
     }
 

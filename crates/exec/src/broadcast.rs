@@ -141,13 +141,13 @@ pub fn unless_too_large<T>(made: Result<T>) -> Result<Option<T>> {
     }
 }
 
-/// All of a plan's rows as one batch. They may take memory that other tasks are not using.
-pub async fn collect(
+/// All of a plan's rows as one batch.
+async fn collect(
     plan: &Exec,
     context: &Arc<TaskContext>,
     pool: &Arc<dyn MemoryPool>,
 ) -> Result<Arc<Charged<RecordBatch>>> {
-    let mut hoard = Hoard::new(plan.schema(), MemoryConsumer::new("rows of a join").register(pool), |_, _| 0);
+    let mut hoard = Hoard::of_join_side(plan.schema(), pool);
     hoard.fill(&mut plan.execute(0, Arc::clone(context))?.boxed()).await??;
     hoard.into_rows()
 }

@@ -1,7 +1,7 @@
 //! Columns of whole numbers, which keys nearly always are, whatever they count.
 
 use datafusion::arrow::array::{Array, ArrayRef};
-use datafusion::arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
+use datafusion::arrow::buffer::{NullBuffer, ScalarBuffer};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
 
@@ -55,14 +55,6 @@ impl Integers {
             Values::Wide(values) => words.iter_mut().zip(values).for_each(|(word, value)| visit(word, *value)),
         }
     }
-
-    /// A NULL is tested as any number.
-    pub fn test(&self, test: impl Fn(i64) -> bool) -> BooleanBuffer {
-        match &self.values {
-            Values::Narrow(values) => pack(values, |value| test(value.into())),
-            Values::Wide(values) => pack(values, test),
-        }
-    }
 }
 
 /// A number that came from a column of this type, as a value of that type again.
@@ -71,11 +63,4 @@ pub fn typed(number: i64, data_type: &DataType) -> Option<ScalarValue> {
         DataType::Date32 => Some(ScalarValue::Date32(Some(number.try_into().ok()?))),
         _ => ScalarValue::from(number).cast_to(data_type).ok(),
     }
-}
-
-fn pack<T: Copy>(values: &[T], test: impl Fn(T) -> bool) -> BooleanBuffer {
-    let word = |values: &[T]| values.iter().rev().fold(0, |word, value| word << 1 | u64::from(test(*value)));
-    let (whole, rest) = values.as_chunks::<64>();
-    let words: Vec<u64> = whole.iter().map(|values| word(values)).chain([word(rest)]).collect();
-    BooleanBuffer::new(words.into(), 0, values.len())
 }

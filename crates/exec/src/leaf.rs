@@ -33,12 +33,6 @@ pub fn from_stream(schema: SchemaRef, batches: Batches) -> Result<Exec> {
     from_fn(schema, move |_| batches.lock().take().ok_or_else(|| internal_datafusion_err!("a stream is read twice")))
 }
 
-/// The rows of `plan`, whose first execution has been begun and is carried on by `begun`.
-pub fn resumed(plan: Exec, begun: Batches) -> Result<Exec> {
-    let begun = Mutex::new(Some(begun));
-    from_fn(plan.schema(), move |context| begun.lock().take().map_or_else(|| Ok(plan.execute(0, context)?.boxed()), Ok))
-}
-
 pub fn from_spilled(rows: Spilled) -> Result<Exec> {
     from_fn(Arc::clone(&rows.schema), move |_| Ok(rows.read()))
 }

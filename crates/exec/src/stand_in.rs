@@ -113,6 +113,10 @@ impl ExecutionPlan for StandIn {
         Ok(Arc::new(Self { original: with_inputs(Arc::clone(&self.original), inputs)?, run: Arc::clone(&self.run) }))
     }
 
+    fn reset_state(self: Arc<Self>) -> Result<Exec> {
+        Ok(Arc::new(Self { original: Arc::clone(&self.original).reset_state()?, run: Arc::clone(&self.run) }))
+    }
+
     fn execute(&self, _: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
         Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), (self.run)(&self.original, context)?)))
     }

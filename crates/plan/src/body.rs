@@ -116,6 +116,8 @@ pub struct KeyFilter {
     pub nulls_match: bool,
     /// A guess at the number of values in `column`.
     pub distinct: u64,
+    /// Whether it may be left out if it drops too little. Not if it is also applied elsewhere, to rows that these meet.
+    pub is_optional: bool,
 }
 
 /// How rows find their partition: always by what they hold, never by when they arrive.

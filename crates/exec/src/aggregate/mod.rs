@@ -29,8 +29,12 @@ use overflow::Overflow;
 use parts::Divided;
 use sets::Sets;
 
+/// For every aggregate with keys, though some are then left to DataFusion.
 pub fn stand_in(operator: &Exec) -> Option<stand_in::Run> {
-    operator.downcast_ref::<AggregateExec>().filter(|aggregate| is_ours(aggregate))?;
+    let aggregate = operator.downcast_ref::<AggregateExec>().filter(|it| !it.group_expr().expr().is_empty())?;
+    if !is_ours(aggregate) {
+        return Some(Arc::new(|operator, context| Ok(operator.execute(0, context)?.boxed())));
+    }
     Some(Arc::new(|operator, context| {
         let aggregate = operator.downcast_ref::<AggregateExec>().expect("it stands in only for an aggregate");
         let steps = stream::try_unfold(Some(Run::new(Arc::new(aggregate.clone()), context)?), async |run| match run {
@@ -46,7 +50,6 @@ fn is_ours(aggregate: &AggregateExec) -> bool {
     let keys = &schema.fields()[..groups.expr().len()];
     // An operator above may count on the order that DataFusion's would keep.
     aggregate.properties().output_ordering().is_none()
-        && !keys.is_empty()
         && match aggregate.mode() {
             AggregateMode::Partial => {
                 keys.iter().all(|key| keys::is_supported(key.data_type()))

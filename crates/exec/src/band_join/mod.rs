@@ -24,8 +24,10 @@ use holdfast_plan::template::{Exec, Expr};
 use itertools::Itertools;
 
 use crate::batches::{Batches, coalesced};
-use crate::broadcast::{self, Charged, unless_too_large};
-use crate::stand_in::Run;
+use crate::broadcast::Charged;
+use crate::leaf;
+use crate::spill::Hoard;
+use crate::stand_in::{Run, with_inputs};
 use points::Points;
 
 /// The sides, as indexes.
@@ -55,10 +57,15 @@ pub fn stand_in(operator: &Exec) -> Option<Run> {
 
 async fn start(band: Arc<Band>, operator: Exec, context: Arc<TaskContext>) -> Result<Batches> {
     let inputs = operator.children();
-    let Some(held) = unless_too_large(broadcast::collect(inputs[HELD], &context, context.memory_pool()).await)? else {
-        // DataFusion's nested loop can spill.
-        return Ok(operator.execute(0, context)?.boxed());
-    };
+    let mut hoard = Hoard::of_join_side(inputs[HELD].schema(), context.memory_pool());
+    let mut rest = inputs[HELD].execute(0, Arc::clone(&context))?.boxed();
+    if hoard.fill(&mut rest).await?.is_err() {
+        // DataFusion's nested loop can spill. It reads on, since an input that is executed again may give other rows.
+        let begun = leaf::from_stream(inputs[HELD].schema(), hoard.into_stream().chain(rest).boxed())?;
+        let sides = vec![begun, Arc::clone(inputs[STREAMED])];
+        return Ok(with_inputs(Arc::clone(&operator), sides)?.execute(0, context)?.boxed());
+    }
+    let held = hoard.into_rows()?;
     let step = async |mut joining: Joining| Ok(joining.next().await?.map(|batch| (batch, joining)));
     Ok(stream::try_unfold(Joining::new(band, held, inputs[STREAMED], context)?, step).boxed())
 }

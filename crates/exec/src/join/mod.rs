@@ -98,7 +98,7 @@ impl Assembler {
         let fits = hoard.fill(&mut rest).await?.is_ok();
         self.counters.add_finished(&plan);
         if !fits {
-            return Ok((leaf::resumed(plan, hoard.into_stream().chain(rest).boxed())?, None));
+            return Ok((leaf::from_stream(plan.schema(), hoard.into_stream().chain(rest).boxed())?, None));
         }
         let rows = hoard.into_rows()?;
         Ok((leaf::from_rows(Arc::clone(&rows))?, Some(rows)))

@@ -89,7 +89,7 @@ impl KeySet {
         let in_bloom = |hashes: &[u64]| {
             self.look_up(hashes, |hash| (hash >> 32) as usize & last, |word, hash| !word & bloom_bits(hash) == 0)
         };
-        let (Some(integers), Some((min, max))) = (Integers::of(values), self.bounds) else {
+        let (Some(integers), Some((min, _))) = (Integers::of(values), self.bounds) else {
             return Ok(in_bloom(&hash_rows(std::slice::from_ref(values), values.len())?));
         };
         let mut codes = vec![0; values.len()];
@@ -99,7 +99,12 @@ impl KeySet {
             return Ok(self.look_up(&codes, place, |word, offset| word >> (offset % 64) & 1 == 1));
         }
         integers.zip_into(&mut codes, |hash, value| *hash = mix(value));
-        Ok(&in_bloom(&codes) & &integers.test(|value| value.wrapping_sub(min) as u64 <= max.abs_diff(min)))
+        let in_bloom = in_bloom(&codes);
+        // A scan may skip what is outside the keys' runs, or may not. So nothing that is outside them may pass.
+        integers.zip_into(&mut codes, |code, value| *code = value as u64);
+        Ok(BooleanBuffer::collect_bool(codes.len(), |row| {
+            in_bloom.value(row) && self.sorted.may_have(codes[row] as i64)
+        }))
     }
 
     /// The words are fetched in a loop that does nothing else. Far more of its cache misses overlap than if each word
@@ -212,6 +217,18 @@ mod tests {
         for count in [0, 1, 63, 64, 65, 511, 512, 513, 2000] {
             let tested = set.test(&integers(draw(2, count))).unwrap();
             assert!(tested.iter().eq(draw(2, count).map(|value| plain.contains(&value))), "{count}");
+        }
+    }
+
+    #[test]
+    fn no_stranger_passes_that_a_scan_may_skip() {
+        for count in [3200, 100_000] {
+            let set = KeySet::new(&[integers((0..count).map(|n| (n / 400 * 350_000 + n % 400) * 1000))]).unwrap();
+            let runs = set.sorted().overlap(Some((0, 3_000_000_000))).unwrap().runs;
+            let values = Vec::from_iter((-50_000..50_000).map(|n| n * 50_003));
+            let passed = set.test(&integers(values.clone())).unwrap();
+            assert!(passed.set_indices().all(|row| runs.iter().any(|run| run.contains(&values[row]))), "{count}");
+            assert!(!set.is_bitmap);
         }
     }
 

@@ -28,7 +28,7 @@ impl Assembler {
         let keys = self.broadcast(&operator.inputs[1]).await?;
         let set = self.env.shared.key_set(&keys, filter.key).await?;
         let input = self.operator(&operator.inputs[0]).await?;
-        matching(input, filter.column, set, filter.nulls_match, filter.distinct)
+        matching(input, filter, set)
     }
 
     pub(crate) fn key_range(&self, scan: Exec, port: Port, column: usize, joins: &[LeftKey]) -> Result<Exec> {
@@ -43,7 +43,15 @@ impl Assembler {
         // A side that does not fit in memory is not held.
         for (held, key) in joins.iter().filter_map(|(join, key)| Some((self.held.get(join)?, *key))) {
             let set = KeySet::new(std::slice::from_ref(held.value.column(key)))?;
-            rows = matching(rows, column, Arc::new(set), false, key_range.end().abs_diff(*key_range.start()))?;
+            let filter = KeyFilter {
+                column,
+                key,
+                nulls_match: false,
+                distinct: key_range.end().abs_diff(*key_range.start()),
+                // The join's right side may have other scans.
+                is_optional: false,
+            };
+            rows = matching(rows, &filter, Arc::new(set))?;
         }
         Ok(rows)
     }
@@ -59,8 +67,8 @@ pub fn not_null(input: Exec, column: usize) -> Result<Exec> {
     keep(input, Arc::new(test), 1.)
 }
 
-/// `values` is a guess at how many the column has.
-fn matching(input: Exec, column: usize, set: Arc<KeySet>, nulls_match: bool, values: u64) -> Result<Exec> {
+fn matching(input: Exec, filter: &KeyFilter, set: Arc<KeySet>) -> Result<Exec> {
+    let &KeyFilter { column, nulls_match, distinct: values, is_optional, .. } = filter;
     if set.distinct() == 0 && !nulls_match {
         return Ok(Arc::new(EmptyExec::new(input.schema())));
     }
@@ -69,10 +77,10 @@ fn matching(input: Exec, column: usize, set: Arc<KeySet>, nulls_match: bool, val
     let (runs, coverage, keys) = overlap.map_or((Vec::new(), 1., None), |it| (it.runs, it.coverage, it.keys));
     // A year's days are more than the days of a table of five years that has one a week, but they rule out four of them.
     let share = coverage.min(keys.unwrap_or(set.distinct()) as f64 / values.max(1) as f64);
-    if share > MAX_SELECTIVITY {
+    if is_optional && share > MAX_SELECTIVITY {
         return Ok(input);
     }
-    // This prunes row groups and pages. It passes every key, so it is no matter how far it is applied.
+    // This prunes row groups and pages. It passes all that the test does, so it is no matter how far it is applied.
     let runs: Option<Vec<Expr>> = runs.iter().map(|run| between(&input, column, run)).collect();
     let either = |left, right| Arc::new(BinaryExpr::new(left, Or, right)) as Expr;
     let hint = runs.filter(|_| !nulls_match).and_then(|runs| runs.into_iter().reduce(either));

@@ -43,6 +43,11 @@ impl SortedKeys {
         Self { keys: sorted, is_complete: true }
     }
 
+    /// False for every value that [`Self::overlap`] can leave out of its runs, whatever the range.
+    pub fn may_have(&self, value: i64) -> bool {
+        self.keys.binary_search(&value).map_or_else(|gap| !self.is_complete && gap == 1, |_| true)
+    }
+
     /// A calendar has the Novembers of two centuries, and only those that the table has are worth a run. `None` if there is no key.
     pub fn overlap(&self, range: Option<(i64, i64)>) -> Option<Overlap> {
         let (min, max) = (*self.keys.first()?, *self.keys.last()?);

@@ -7,7 +7,7 @@ use datafusion::arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions, new_em
 use datafusion::arrow::compute::concat;
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::{Result, resources_err};
-use datafusion::execution::memory_pool::MemoryReservation;
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryPool, MemoryReservation};
 use futures::{StreamExt, TryStreamExt, stream};
 use holdfast_shuffle::without_slack;
 
@@ -33,6 +33,11 @@ pub struct Hoard {
 impl Hoard {
     pub fn new(schema: SchemaRef, reservation: MemoryReservation, needs: fn(usize, usize) -> usize) -> Self {
         Self { schema, batches: VecDeque::new(), bytes: 0, rows: 0, needs, reservation }
+    }
+
+    /// For a side that is held whole. It may take memory that other tasks are not using.
+    pub fn of_join_side(schema: SchemaRef, pool: &Arc<dyn MemoryPool>) -> Self {
+        Self::new(schema, MemoryConsumer::new("rows of a join").register(pool), |_, _| 0)
     }
 
     pub fn is_empty(&self) -> bool {

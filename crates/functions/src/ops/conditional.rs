@@ -1,8 +1,8 @@
 //! `CASE`, `IF`, `COALESCE` and `NULLIF`.
 
 use arrow::array::{Array, ArrayRef};
-use arrow::compute::is_not_null;
 use arrow::compute::kernels::zip::zip;
+use arrow::compute::{interleave, is_not_null};
 use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::logical_expr::{Case, Expr};
 use itertools::Itertools;
@@ -16,14 +16,16 @@ use super::operands::{comparands, read_text, unify};
 use super::order::compare_arrays;
 use crate::cast::cast_array;
 use crate::error::{invalid_query, not_supported};
+use crate::lambda::{Lambda, call_kernel};
 use crate::types::common_supertype;
 use crate::{Call, Context, Invocation, Kernel, Registry, Type, Typed};
 
 const COALESCE: Kernel = Kernel::new("$coalesce", first_given).called_on_null();
+const OR_ELSE: Kernel = Kernel::new("$or_else", first_or_else).called_on_null();
 const NULLIF: Kernel = Kernel::new("$nullif", unless_equal).called_on_null();
 
 pub fn register(registry: &mut Registry) {
-    registry.kernels(&[COALESCE, NULLIF]);
+    registry.kernels(&[COALESCE, OR_ELSE, NULLIF]);
     let coalescing = |call: Call| Ok(coalesce(call.args, call.context)?.expr);
     registry.scalar("coalesce", "The first argument that is not NULL.").lower("T... -> T", coalescing);
     registry
@@ -100,25 +102,44 @@ pub fn coalesce(values: Vec<Typed>, context: &Context) -> Result<Typed> {
     let Some(last) = exprs.pop().filter(|_| ty != Type::Unknown) else { return Typed::null(ty) };
     // From the right, so that each argument is computed only for the rows that need it.
     let or_else = |rest: Expr, first: Expr| {
-        // `CASE` computes `first` twice, and the kernel computes `rest` for every row.
+        // `CASE` computes `first` twice.
         if is_trivial(&first) || (!is_trivial(&rest) && can_repeat(&first)) {
             let mut whens = vec![(Box::new(first.clone().is_not_null()), Box::new(first))];
-            return Expr::Case(match rest {
+            return Ok(Expr::Case(match rest {
                 Expr::Case(Case { expr: None, when_then_expr, else_expr }) => {
                     whens.extend(when_then_expr);
                     Case::new(None, whens, else_expr)
                 }
                 rest => Case::new(None, whens, Some(Box::new(rest))),
-            });
+            }));
         }
-        COALESCE.call([first, rest].map(|expr| Typed::new(expr, ty.clone())).into(), ty.clone(), context).expr
+        let [first, rest] = [first, rest].map(|expr| Typed::new(expr, ty.clone()));
+        if is_trivial(&rest.expr) {
+            return Ok(COALESCE.call(vec![first, rest], ty.clone(), context).expr);
+        }
+        let rest = Lambda::bind(&[], |_| Ok(rest))?;
+        call_kernel(OR_ELSE, vec![first, rest.into()], ty.clone(), context).map(|call| call.expr)
     };
-    Ok(Typed::new(exprs.into_iter().rfold(last, or_else), ty))
+    Ok(Typed::new(exprs.into_iter().try_rfold(last, or_else)?, ty))
 }
 
 fn first_given(call: &Invocation) -> Result<ArrayRef> {
     let first = call.array(0)?;
     Ok(if first.null_count() == 0 { first } else { zip(&is_not_null(&first)?, &first, &call.array(1)?)? })
+}
+
+/// The second argument is a lambda, which is applied only to the rows that need it.
+fn first_or_else(call: &Invocation) -> Result<ArrayRef> {
+    let first = call.array(0)?;
+    let (mut picks, mut missing) = (Vec::from_iter((0..first.len()).map(|row| (0, row))), Vec::new());
+    for row in (0..first.len()).filter(|row| first.is_null(*row)) {
+        picks[row] = (1, missing.len());
+        missing.push(row as u32);
+    }
+    if missing.is_empty() {
+        return Ok(first);
+    }
+    Ok(interleave(&[&first, &call.lambda(1)?.apply(&[], &missing)?], &picks)?)
 }
 
 /// It has the type of its first argument.

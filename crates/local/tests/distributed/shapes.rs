@@ -1,6 +1,8 @@
 //! That queries are spread as they should be, and not merely answered.
 
+use holdfast_local::Runner;
 use holdfast_protocol::Sink;
+use tokio::runtime::Builder;
 
 use crate::harness::{World, broadcast, partitioned, single};
 
@@ -216,4 +218,55 @@ async fn a_join_on_either_of_two_keys_hashes_both_and_has_each_pair_once() {
         assert!(world.rows(&single(), &format!("explain {by_pairs}")).await.concat().contains("NestedLoop"));
         assert_eq!(world.rows(&partitioned(), &query(either)).await, world.rows(&single(), &by_pairs).await);
     }
+}
+
+#[test]
+fn a_long_chain_of_outer_joins_is_planned_in_no_time() {
+    on_large_stacks(async || {
+        let joins = String::from_iter((0..40).map(|n| format!(" left join dims d{n} on d{n}.id = f.k")));
+        let counts = String::from_iter((0..40).map(|n| format!(", count(d{n}.g)")));
+        let sql = format!("select count(*){counts} from facts f{joins}");
+        let world = World::new().await;
+        assert_eq!(world.rows(&Runner { rerun: false, ..broadcast() }, &sql).await, world.rows(&single(), &sql).await);
+    });
+}
+
+/// A large window reads its input twice, so these are a chain of shared nodes. Values read no table, and would be
+/// written out in one task.
+#[test]
+fn a_long_chain_of_large_windows_is_planned_in_no_time() {
+    on_large_stacks(async || {
+        let totals = Vec::from_iter((0..32).map(|n| format!("sum(id) over (partition by c{n}) as w{n}"))).join(", ");
+        let keys = String::from_iter((0..32).map(|n| format!(", id < {n} as c{n}")));
+        let world = World::new().await;
+        let values = format!("(values {})", Vec::from_iter((0..200).map(|n| format!("({n}, {})", n % 3))).join(", "));
+        let of_values = format!("(select a.id, a.g from {values} a(id, g), {values} b, {values} c)");
+        for rows in ["(select a.id, a.g from facts a, facts b)", &of_values] {
+            let sql = format!("explain select {totals} from (select id, g{keys} from {rows})");
+            let mut runner = partitioned();
+            runner.fleet.slots = 64;
+            let account = world.rows(&runner, &sql).await;
+            assert!(account.iter().filter(|line| line.contains("JoinExec")).count() >= 32, "{rows}");
+        }
+    });
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn guesses_at_joins_without_keys_do_not_multiply_into_millions_of_partitions() {
+    let joins = String::from_iter((0..6).map(|n| format!(" join dims d{n} on f.id between d{n}.id and d{n}.id + 0")));
+    let sql =
+        format!("select (d0.g + d1.g + d2.g + d3.g + d4.g + d5.g) % 100, count(*) from facts f{joins} group by 1");
+    let (world, mut runner) = (World::new().await, broadcast());
+    runner.settings.partition_bytes = 64 << 20;
+    let few = |sink: Sink| !matches!(sink, Sink::Shuffle { partitions: 1025.. });
+    assert!(world.run(&runner, &sql).await.stages.iter().all(|stage| few(stage.sink)));
+    world.run(&runner, &format!("explain {sql}")).await;
+}
+
+/// As the threads of a real node have.
+fn on_large_stacks(test: impl AsyncFnOnce() + Send + 'static) {
+    const STACK_BYTES: usize = 64 << 20;
+    let runtime = Builder::new_multi_thread().thread_stack_size(STACK_BYTES).enable_all().build().unwrap();
+    let thread = std::thread::Builder::new().stack_size(STACK_BYTES).spawn(move || runtime.block_on(test()));
+    thread.unwrap().join().unwrap();
 }

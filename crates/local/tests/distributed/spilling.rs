@@ -168,3 +168,17 @@ async fn a_window_sums_up_a_partition_and_the_peers_in_it() {
         check(&world, single(), ("window", 1), &sql).await;
     }
 }
+
+/// A top-N and an outer nested loop each give other rows when they are executed a second time.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_band_join_that_is_refused_memory_executes_its_held_side_only_once() {
+    let world = World::new().await;
+    for inner in [
+        "select id from dims order by id limit 3",
+        "select a.id from dims a left join dims b on a.id + b.id = -5 where a.id < 3",
+    ] {
+        let held = format!("(select id + i as low, id + i + 1 as high from ({inner}), unnest(sequence(1, 2000)) n(i))");
+        let sql = format!("select count(*), sum(low) from {held} join facts on id between low and high");
+        check(&world, single(), ("rows of a join", 1), &sql).await;
+    }
+}

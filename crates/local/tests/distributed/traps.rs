@@ -138,3 +138,14 @@ async fn an_empty_input_still_has_its_totals() {
         world.check(&format!("select count(*) from {input} union all select id from dims")).await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_row_brings_one_random_value_to_all_its_frames() {
+    let rows = "(select id * 20 + n as i from facts, unnest(sequence(0, 19)) t(n))";
+    let totals = format!("select i, sum(random(1000)) over (order by i rows 1000 preceding) as total from {rows}");
+    let steps = format!("select total - lag(total) over (order by i) as step from ({totals})");
+    assert_eq!(
+        World::new().await.rows(&single(), &format!("select count_if(abs(step) > 999) from ({steps})")).await,
+        ["0"]
+    );
+}

@@ -12,10 +12,11 @@ use datafusion::config::ConfigOptions;
 use datafusion::execution::{SendableRecordBatchStream, SessionState, SessionStateBuilder, TaskContext};
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
-use datafusion::physical_optimizer::projection_pushdown::ProjectionPushdown;
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
 use datafusion::physical_planner::{DefaultPhysicalPlanner, PhysicalPlanner};
 use holdfast_plan::template::{Exec, Expr};
+
+use super::projections::PushDownProjections;
 
 pub async fn plan(logical: &LogicalPlan) -> Result<Exec> {
     // `now()` has been folded into a literal by now, so one state serves all queries.
@@ -23,7 +24,7 @@ pub async fn plan(logical: &LogicalPlan) -> Result<Exec> {
         let session = holdfast_functions::session();
         SessionStateBuilder::new_from_existing(session.clone())
             .with_config(session.config().clone().with_target_partitions(1))
-            .with_physical_optimizer_rules(vec![Arc::new(ProjectionPushdown::new()), Arc::new(Conceal)])
+            .with_physical_optimizer_rules(vec![Arc::new(PushDownProjections), Arc::new(Conceal)])
             .build()
     });
     let opaque = DefaultPhysicalPlanner::default().create_physical_plan(logical, &*STATE).await?;

@@ -4,6 +4,7 @@ mod columns;
 mod initial;
 mod join;
 mod operators;
+mod projections;
 mod readers;
 mod repeatable;
 mod shared;

@@ -6,14 +6,16 @@ use holdfast_plan::split::Split;
 use super::Sizing;
 use super::exchange::Size;
 
+/// One task computes a shared subplan once for each mention, unless that has more operators than this when written out.
+const MOST_REPEATED_OPERATORS: u64 = 500;
+
 pub struct Analysis {
     mentions: Vec<u32>,
     local: Vec<bool>,
     scanned: Vec<Size>,
     shares_of_keys: Vec<f64>,
     volatile: Vec<bool>,
-    /// Whether it reads the latest rows of a recursion around it.
-    in_each_round: Vec<bool>,
+    computed_once: Vec<bool>,
 }
 
 impl Analysis {
@@ -27,6 +29,7 @@ impl Analysis {
         }
 
         let mut volatile: Vec<bool> = Vec::with_capacity(graph.nodes.len());
+        // Whether it reads the latest rows of a recursion around it.
         let mut in_each_round: Vec<bool> = Vec::with_capacity(graph.nodes.len());
         for node in &graph.nodes {
             volatile.push(node.volatile || node.children().any(|child| volatile[child]));
@@ -77,7 +80,14 @@ impl Analysis {
             self_contained && sizing.scans_little(scanned[index].bytes)
         };
         let local = (0..graph.nodes.len()).map(is_local).collect();
-        Self { local, scanned, shares_of_keys, mentions, volatile, in_each_round }
+        let (mut operators, mut computed_once): (Vec<u64>, Vec<bool>) = (Vec::new(), Vec::new());
+        for (index, node) in graph.nodes.iter().enumerate() {
+            let written_out = node.children().map(|child| operators[child]).fold(1, u64::saturating_add);
+            let is_dear = volatile[index] || written_out > MOST_REPEATED_OPERATORS;
+            computed_once.push(mentions[index] > 1 && is_dear && !in_each_round[index]);
+            operators.push(written_out);
+        }
+        Self { local, scanned, shares_of_keys, mentions, volatile, computed_once }
     }
 
     /// Whether several operators read the node. It then gets a stage, so that all see one execution of it.
@@ -87,7 +97,7 @@ impl Analysis {
 
     /// Whether even a task that computes all else by itself must read the node from a stage.
     pub fn is_computed_once(&self, index: NodeIndex) -> bool {
-        self.is_shared(index) && self.volatile[index] && !self.in_each_round[index]
+        self.computed_once[index]
     }
 
     /// Whether the node or any beneath it is.

@@ -4,6 +4,9 @@
 //! files. A task that takes one key range from each table has every row that it needs. The key ranges come from the
 //! pinned files' statistics, so every attempt of the task reads the same rows.
 
+use std::collections::HashMap;
+use std::rc::Rc;
+
 use holdfast_plan::body::{Action, JoinDistribution, LeftKey, Operator, Port};
 use holdfast_plan::graph::{Join, Kind, NodeIndex, Origin};
 
@@ -25,13 +28,16 @@ enum Step<'a> {
         column: usize,
     },
     /// An operator with one input, which needs no rows of other key ranges.
-    Over(Box<Descent<'a>>),
+    Over(Rc<Descent<'a>>),
     /// The right side of a join, whose left side will have to be broadcast, or range-partitioned by the key that the
     /// column meets.
-    Probe(&'a Join, Option<usize>, Box<Descent<'a>>),
+    Probe(&'a Join, Option<usize>, Rc<Descent<'a>>),
     /// Both sides of a join, by the key that is this column on the left.
-    Both(&'a Join, usize, Box<[Descent<'a>; 2]>),
+    Both(&'a Join, usize, [Rc<Descent<'a>>; 2]),
 }
+
+/// What one search has found, by the arguments of [`Walk::descent`]. A join looks down an input more than once.
+type Descents<'a> = HashMap<(NodeIndex, usize, bool), Option<Rc<Descent<'a>>>>;
 
 /// What following a descent has come across.
 #[derive(Default)]
@@ -47,12 +53,12 @@ struct Trail {
 impl<'a> Walk<'a> {
     /// The node's rows with those that are equal in `keys` in one task, if that takes no shuffle.
     pub(super) fn colocated_group(&mut self, index: NodeIndex, keys: &[usize]) -> Decided<Option<Fragment>> {
-        let descent = keys.iter().find_map(|key| self.descent(index, *key, true));
+        let descent = keys.iter().find_map(|key| self.descent(index, *key, true, &mut Descents::new()));
         descent.map_or(Ok(None), |descent| self.align(&descent, true))
     }
 
     pub(super) fn colocated_join(&mut self, index: NodeIndex, join: &'a Join) -> Decided<Option<Fragment>> {
-        let descent = join.keys.iter().find_map(|pair| self.both(index, join, *pair, true));
+        let descent = join.keys.iter().find_map(|pair| self.both(index, join, *pair, true, &mut Descents::new()));
         if let Some(fragment) = descent.map_or(Ok(None), |descent| self.align(&descent, false))? {
             return Ok(Some(fragment));
         }
@@ -82,16 +88,33 @@ impl<'a> Walk<'a> {
         if join.nulls_match || !join.sides[LEFT].replicable || self.analysis.is_local(input) {
             return None;
         }
-        let right = self.descent(input, pair[RIGHT], !join.sides[RIGHT].needs_match)?;
-        Some(Descent {
-            node: index,
-            values: right.values.clone(),
-            step: Step::Probe(join, Some(pair[LEFT]), Box::new(right)),
-        })
+        let right = self.descent(input, pair[RIGHT], !join.sides[RIGHT].needs_match, &mut Descents::new())?;
+        Some(Descent { node: index, values: right.values.clone(), step: Step::Probe(join, Some(pair[LEFT]), right) })
     }
 
     /// A NULL is in no key range, so a column may have any only if their rows do not matter.
-    fn descent(&self, index: NodeIndex, column: usize, nulls_matter: bool) -> Option<Descent<'a>> {
+    fn descent(
+        &self,
+        index: NodeIndex,
+        column: usize,
+        nulls_matter: bool,
+        known: &mut Descents<'a>,
+    ) -> Option<Rc<Descent<'a>>> {
+        if let Some(descent) = known.get(&(index, column, nulls_matter)) {
+            return descent.clone();
+        }
+        let descent = self.descend(index, column, nulls_matter, known).map(Rc::new);
+        known.insert((index, column, nulls_matter), descent.clone());
+        descent
+    }
+
+    fn descend(
+        &self,
+        index: NodeIndex,
+        column: usize,
+        nulls_matter: bool,
+        known: &mut Descents<'a>,
+    ) -> Option<Descent<'a>> {
         let node = &self.graph.nodes[index];
         if self.analysis.is_shared(index)
             || !node.scalars.is_empty()
@@ -100,8 +123,9 @@ impl<'a> Walk<'a> {
             return None;
         }
         let origins = &node.origins[column];
-        let beneath =
-            |origin: &Origin| self.descent(node.inputs[origin.input], origin.column, nulls_matter).map(Box::new);
+        let beneath = |origin: &Origin, known: &mut _| {
+            self.descent(node.inputs[origin.input], origin.column, nulls_matter, known)
+        };
         let (values, step) = match &node.kind {
             Kind::Scan(scan) => {
                 let clustering = scan.columns[column].clustering.as_ref();
@@ -110,19 +134,20 @@ impl<'a> Walk<'a> {
             }
             // Only the keys of a grouping have an origin.
             Kind::RowWise(_) | Kind::Partial(..) | Kind::PartialTopN(_) | Kind::Grouped { .. } => {
-                let input = beneath(origins.first()?)?;
+                let input = beneath(origins.first()?, known)?;
                 (input.values.clone(), Step::Over(input))
             }
             Kind::Join(join) => {
                 let holds = |pair: &&[usize; 2]| origins.iter().any(|origin| pair[origin.input] == origin.column);
-                let both = join.keys.iter().filter(holds).find_map(|pair| self.both(index, join, *pair, nulls_matter));
+                let both =
+                    join.keys.iter().filter(holds).find_map(|pair| self.both(index, join, *pair, nulls_matter, known));
                 if both.is_some() || !join.sides[LEFT].replicable {
                     return both;
                 }
                 let origin = origins.iter().find(|origin| origin.input == RIGHT)?;
                 // An outer join beneath may make a NULL key in any task.
                 let pair = join.keys.iter().find(|pair| pair[RIGHT] == origin.column && !join.nulls_match);
-                let right = beneath(origin)?;
+                let right = beneath(origin, known)?;
                 (right.values.clone(), Step::Probe(join, pair.map(|pair| pair[LEFT]), right))
             }
             _ => return None,
@@ -130,14 +155,21 @@ impl<'a> Walk<'a> {
         Some(Descent { node: index, values, step })
     }
 
-    fn both(&self, index: NodeIndex, join: &'a Join, pair: [usize; 2], nulls_matter: bool) -> Option<Descent<'a>> {
-        let side = |side: usize| {
+    fn both(
+        &self,
+        index: NodeIndex,
+        join: &'a Join,
+        pair: [usize; 2],
+        nulls_matter: bool,
+        known: &mut Descents<'a>,
+    ) -> Option<Descent<'a>> {
+        let mut side = |side: usize| {
             let nulls_leave_a_trace = join.nulls_match || !join.sides[side].needs_match;
-            self.descent(self.graph.nodes[index].inputs[side], pair[side], nulls_matter && nulls_leave_a_trace)
+            self.descent(self.graph.nodes[index].inputs[side], pair[side], nulls_matter && nulls_leave_a_trace, known)
         };
         let sides = [side(LEFT)?, side(RIGHT)?];
         let values = hull(&[LEFT, RIGHT].map(|side| with_a_trace(join, &sides, side)));
-        Some(Descent { node: index, values, step: Step::Both(join, pair[LEFT], Box::new(sides)) })
+        Some(Descent { node: index, values, step: Step::Both(join, pair[LEFT], sides) })
     }
 
     /// `grouped` if the descent starts beneath the node that is being placed, which will hold all of its rows.
@@ -174,7 +206,7 @@ impl<'a> Walk<'a> {
             }
             Step::Over(input) | Step::Probe(.., input) => self.members(input, wanted),
             Step::Both(join, _, sides) => {
-                let of = |side| self.members(&sides[side], common(&wanted, &with_a_trace(join, sides, side)));
+                let of = |side: usize| self.members(&sides[side], common(&wanted, &with_a_trace(join, sides, side)));
                 [LEFT, RIGHT].into_iter().flat_map(of).collect()
             }
         }
@@ -253,7 +285,7 @@ impl<'a> Walk<'a> {
 }
 
 /// The keys of those rows of one side that may leave a trace in the join's.
-fn with_a_trace(join: &Join, sides: &[Descent; 2], side: usize) -> KeyRange {
+fn with_a_trace(join: &Join, sides: &[Rc<Descent>; 2], side: usize) -> KeyRange {
     let own = &sides[side].values;
     if join.sides[side].needs_match { common(own, &sides[1 - side].values) } else { own.clone() }
 }

@@ -36,11 +36,15 @@ impl Walk<'_> {
         if let Some(materialized) = self.progress.materialized_for(index, preferred_keys) {
             return Ok(materialized.stage);
         }
-        let fragment = self.compute(index)?;
+        if self.waiting.contains(&index) {
+            return Err(Waiting);
+        }
+        let is_shared = self.analysis.is_shared(index);
+        let fragment = self.compute(index).inspect_err(|Waiting| self.waiting.extend(is_shared.then_some(index)))?;
         let keys = match &fragment.partitioning {
             // It may be in an order that a second reader counts on.
-            Partitioning::Single if self.analysis.is_shared(index) => Vec::new(),
-            Partitioning::Hashed { keys, .. } if preferred_keys.is_empty() && self.analysis.is_shared(index) => {
+            Partitioning::Single if is_shared => Vec::new(),
+            Partitioning::Hashed { keys, .. } if preferred_keys.is_empty() && is_shared => {
                 keys.columns().unwrap_or_default()
             }
             _ => preferred_keys.to_vec(),

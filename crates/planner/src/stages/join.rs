@@ -10,6 +10,7 @@ use holdfast_protocol::StageId;
 
 use super::exchange::Size;
 use super::fragment::{Fragment, HashKeys, Partitioning};
+use super::sizing::guessed_pairs;
 use super::{Decided, Waiting, Walk};
 
 pub(super) const LEFT: usize = 0;
@@ -102,7 +103,8 @@ impl<'a> Walk<'a> {
         let partitioning = std::mem::replace(&mut probe.partitioning, Partitioning::Single)
             .through(&self.graph.nodes[index], 1 - build);
         let table = self.read_whole(stage);
-        let rows = if join.keys.is_empty() { table.rows * probe.rows } else { table.rows.max(probe.rows) };
+        let rows =
+            if join.keys.is_empty() { guessed_pairs(table.rows, probe.rows) } else { table.rows.max(probe.rows) };
         let action = Action::Join { template: join.template.clone(), build, distribution: JoinDistribution::Broadcast };
         let inputs = if build == LEFT { vec![table, probe] } else { vec![probe, table] };
         Fragment { partitioning, rows, ..Fragment::combine(index, action, inputs) }

@@ -22,6 +22,7 @@ mod progress;
 mod range_partitioned;
 mod runtime_filters;
 mod sizing;
+mod values;
 mod waves;
 mod weights;
 mod write;
@@ -41,6 +42,7 @@ use group::Narrowed;
 use holdfast_plan::body::{Action, JoinDistribution, Operator, Port, Routing};
 use holdfast_plan::graph::{Graph, Kind, NodeIndex, Shrink};
 use runtime_filters::Pushed;
+use values::Values;
 
 /// The answer depends on a stage that has not finished.
 #[derive(Clone, Copy, Debug)]
@@ -81,6 +83,8 @@ pub fn rehearse(graph: &Graph, sizing: Sizing) -> PlanStep {
 struct Walk<'a> {
     graph: &'a Graph,
     analysis: Analysis,
+    /// By node and column.
+    columns: Vec<Vec<Values>>,
     sizing: Sizing,
     figures: Figures,
     progress: Progress,
@@ -96,6 +100,8 @@ struct Walk<'a> {
     undefined: Vec<NodeIndex>,
     defined: Vec<Arc<Stage>>,
     awaited: BTreeSet<StageId>,
+    /// The shared nodes that have been found to wait, and so need no walk for their other mentions.
+    waiting: BTreeSet<NodeIndex>,
 }
 
 impl<'a> Walk<'a> {
@@ -104,6 +110,7 @@ impl<'a> Walk<'a> {
         Self {
             graph,
             analysis,
+            columns: Values::of_columns(graph, &progress),
             sizing,
             figures,
             progress,
@@ -114,6 +121,7 @@ impl<'a> Walk<'a> {
             undefined: vec![],
             defined: vec![],
             awaited: BTreeSet::new(),
+            waiting: BTreeSet::new(),
         }
     }
 
@@ -286,6 +294,6 @@ impl<'a> Walk<'a> {
     }
 
     fn bytes(&self, index: NodeIndex, rows: f64) -> u64 {
-        (rows * f64::from(self.graph.nodes[index].row_bytes)) as u64
+        sizing::guessed_bytes(&self.graph.nodes[index], rows)
     }
 }

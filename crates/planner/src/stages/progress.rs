@@ -6,6 +6,7 @@ use holdfast_plan::graph::{Graph, NodeIndex};
 use holdfast_protocol::{StageId, StageSizes};
 use serde::{Deserialize, Serialize};
 
+use super::sizing::guessed_bytes;
 use crate::explain::{self, Account};
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -87,7 +88,7 @@ impl Progress {
     pub(super) fn take_guesses_for_sizes(&mut self, graph: &Graph) {
         let guess = |materialized: &Materialized| {
             let rows = materialized.guessed_rows as u64;
-            let bytes = rows.saturating_mul(u64::from(graph.nodes[materialized.node].row_bytes));
+            let bytes = guessed_bytes(&graph.nodes[materialized.node], materialized.guessed_rows);
             StageSizes {
                 stage: materialized.stage,
                 tasks: materialized.tasks,

@@ -11,6 +11,7 @@ use holdfast_protocol::{Repeatability, StageId};
 use super::exchange::Size;
 use super::fragment::Fragment;
 use super::progress::Layout;
+use super::values::Reach;
 use super::{Decided, Waiting, Walk};
 use crate::row_bytes;
 
@@ -20,6 +21,8 @@ pub(super) struct Pushed {
     /// Of the node that it has reached.
     column: usize,
     test: Test,
+    /// Whether it has parted ways with a copy of itself.
+    is_copied: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -33,6 +36,10 @@ enum Test {
 }
 
 impl Pushed {
+    fn new(column: usize, test: Test) -> Self {
+        Self { column, test, is_copied: false }
+    }
+
     fn thins(self, column: &ScanColumn) -> bool {
         match self.test {
             Test::Keys(BuildKeys { selectivity, .. }) | Test::Awaited(selectivity) => {
@@ -60,14 +67,6 @@ struct BuildKeys {
     selectivity: f64,
 }
 
-/// The scans that a column comes from.
-#[derive(Clone, Copy, Debug, Default)]
-struct Reach {
-    rows: u64,
-    distinct: u64,
-    nulls: f32,
-}
-
 impl Walk<'_> {
     /// NULL keys match nothing, and would all be shuffled to one task.
     pub(super) fn offer_null_filters(&mut self, index: NodeIndex, join: &Join) {
@@ -76,9 +75,9 @@ impl Walk<'_> {
                 continue;
             }
             for column in join.keys_of(side) {
-                let nulls = self.reach(input, column).nulls;
+                let nulls = self.columns[input][column].reach.nulls;
                 if nulls >= MIN_NULLS {
-                    self.pushed[input].push(Pushed { column, test: Test::NotNull(f64::from(1.0 - nulls)) });
+                    self.pushed[input].push(Pushed::new(column, Test::NotNull(f64::from(1.0 - nulls))));
                 }
             }
         }
@@ -91,7 +90,7 @@ impl Walk<'_> {
             return;
         }
         for &[key, column] in &join.keys {
-            let reach = self.reach(right, column);
+            let reach = self.columns[right][column].reach;
             if reach.rows == 0 {
                 continue;
             }
@@ -107,7 +106,7 @@ impl Walk<'_> {
                 Ok(keys) => pays(keys).then_some(Test::Keys(keys.0)),
                 Err(Waiting) => Some(Test::Awaited(self.analysis.share_of_keys(left_input))),
             };
-            self.pushed[right].extend(test.map(|test| Pushed { column, test }));
+            self.pushed[right].extend(test.map(|test| Pushed::new(column, test)));
         }
     }
 
@@ -136,29 +135,7 @@ impl Walk<'_> {
 
     /// A guess at the most values that the column can have, from what has run.
     pub(super) fn most_values(&self, index: NodeIndex, column: usize) -> Option<u64> {
-        let node = &self.graph.nodes[index];
-        let each = node.origins[column].iter().map(|origin| self.most_values(node.inputs[origin.input], origin.column));
-        let beneath = match &node.kind {
-            Kind::Scan(scan) => Some(scan.columns[column].distinct),
-            Kind::Union => each.reduce(|a, b| Some(a?.saturating_add(b?))).flatten(),
-            _ => each.flatten().min(),
-        };
-        beneath.into_iter().chain(self.progress.rows.get(&index).copied()).min()
-    }
-
-    fn reach(&self, index: NodeIndex, column: usize) -> Reach {
-        let node = &self.graph.nodes[index];
-        if let Kind::Scan(scan) = &node.kind {
-            let ScanColumn { distinct, nulls, .. } = scan.columns[column];
-            return Reach { rows: scan.rows, distinct, nulls };
-        }
-        let each = node.origins[column].iter().map(|origin| self.reach(node.inputs[origin.input], origin.column));
-        each.reduce(|a, b| Reach {
-            rows: a.rows.saturating_add(b.rows),
-            distinct: a.distinct.max(b.distinct),
-            nulls: a.nulls.max(b.nulls),
-        })
-        .unwrap_or_default()
+        self.columns[index][column].most
     }
 
     /// Hands the node's filters on to its inputs, and gives those that must be applied to its own rows.
@@ -171,14 +148,16 @@ impl Walk<'_> {
         if self.analysis.is_local(index) {
             return filters;
         }
-        filters.retain(|filter| {
+        filters.retain_mut(|filter| {
             let origins = &node.origins[filter.column];
             let is_private = |origin: &Origin| !self.analysis.is_shared(node.inputs[origin.input]);
             let covered = match node.kind {
                 Kind::Union => origins.iter().all(is_private),
                 _ => origins.iter().any(is_private),
             };
-            for origin in with_matching_keys(&node.kind, origins).into_iter().filter(is_private) {
+            let onward = Vec::from_iter(with_matching_keys(&node.kind, origins).into_iter().filter(is_private));
+            filter.is_copied |= onward.len() + usize::from(!covered) > 1;
+            for origin in onward {
                 self.pushed[node.inputs[origin.input]].push(Pushed { column: origin.column, ..*filter });
             }
             !covered
@@ -194,9 +173,9 @@ impl Walk<'_> {
         {
             self.thinned.insert(index);
         }
-        for &Pushed { column, test } in filters {
+        for &Pushed { column, test, is_copied } in filters {
             match test {
-                Test::Keys(keys) => ready.push((column, keys)),
+                Test::Keys(keys) => ready.push((column, keys, is_copied)),
                 Test::Awaited(_) => return Err(Waiting),
                 Test::NotNull(selectivity) => {
                     fragment.root = Operator::new(index, Action::NotNull(column), vec![fragment.root]);
@@ -206,11 +185,11 @@ impl Walk<'_> {
         }
         ready.sort_by(|a, b| a.1.selectivity.total_cmp(&b.1.selectivity));
         let mut seen = Vec::new();
-        for (column, BuildKeys { stage, key, is_apart, nulls_match, reach, selectivity }) in ready {
+        for (column, BuildKeys { stage, key, is_apart, nulls_match, reach, selectivity }, is_copied) in ready {
             let (source, key) = if is_apart { (self.keys_apart(stage, key)?, 0) } else { (stage, key) };
             let keys = self.read_whole(source);
             fragment.whole.extend(keys.whole);
-            let filter = KeyFilter { column, key, nulls_match, distinct: reach.distinct };
+            let filter = KeyFilter { column, key, nulls_match, distinct: reach.distinct, is_optional: !is_copied };
             fragment.root = Operator::new(index, Action::Filter(filter), vec![fragment.root, keys.root]);
             // Two filters on one column, or from one join, mostly drop the same rows.
             if !seen.iter().any(|(other_column, other_stage)| *other_column == column || *other_stage == stage) {

@@ -26,6 +26,21 @@ const SCAN_ROUNDS: u64 = 4;
 /// A scan has at most this many cells for each slot.
 const CELLS_PER_SLOT: u64 = 16;
 
+/// A join without keys is guessed to give all pairs of rows, but not more than this. Most keep very few, and rows that
+/// turn out to be more are shuffled again.
+const MOST_GUESSED_PAIRS: f64 = 1e9;
+
+/// Guesses multiply, and partitions and the tasks of an EXPLAIN take memory whether or not any rows come.
+const MOST_GUESSED_BYTES: u64 = 1 << 46;
+
+pub(super) fn guessed_pairs(left_rows: f64, right_rows: f64) -> f64 {
+    (left_rows * right_rows).min(MOST_GUESSED_PAIRS.max(left_rows).max(right_rows))
+}
+
+pub(super) fn guessed_bytes(node: &Node, rows: f64) -> u64 {
+    ((rows * f64::from(node.row_bytes)) as u64).min(MOST_GUESSED_BYTES)
+}
+
 #[derive(Clone, Copy, Debug)]
 pub struct Sizing {
     split_bytes: u64,

@@ -67,7 +67,7 @@ impl Windows {
         }
         let partition_by = over.partition_by.into_iter().unique().collect_vec();
         let as_column = |expr: Expr| {
-            let (mut function, call_order) = match expr {
+            let (mut function, mut call_order) = match expr {
                 Expr::WindowFunction(function) => (*function, Vec::new()),
                 Expr::AggregateFunction(AggregateFunction { func, params }) => {
                     let mut function = WindowFunction::new(WindowFunctionDefinition::AggregateUDF(func), params.args);
@@ -77,6 +77,13 @@ impl Windows {
                 }
                 other => return Ok(Transformed::no(other)),
             };
+            // A row is in many frames, and must bring the same value to each.
+            let WindowFunctionParams { args, filter, .. } = &mut function.params;
+            let order = call_order.iter_mut().map(|key| &mut key.expr);
+            for value in args.iter_mut().chain(filter.as_deref_mut()).chain(order).filter(|value| value.is_volatile()) {
+                let column = ids.fresh("drawn");
+                self.keys.push((column.clone(), std::mem::replace(value, Expr::Column(column))));
+            }
             function.params = WindowFunctionParams {
                 partition_by: partition_by.clone(),
                 order_by: over.order_by.clone(),

@@ -4,6 +4,7 @@
 //! ours follow, with estimates from the catalog's statistics.
 
 mod alternative_keys;
+mod band_bounds;
 mod cardinality;
 mod count_distinct;
 mod eager_aggregation;

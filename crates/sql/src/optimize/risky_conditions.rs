@@ -18,6 +18,7 @@ use datafusion::logical_expr::{
 use holdfast_functions::lambda::true_on_failure;
 use holdfast_functions::ops::is_risky;
 
+use super::band_bounds;
 use crate::plan::build;
 
 /// Marks a copy of a condition while the plan is optimized. Unlike the closure that replaces it, rules can look inside.
@@ -176,20 +177,7 @@ pub fn finish(plan: LogicalPlan) -> Result<LogicalPlan> {
         }
         Ok(Transformed::yes(plan.map_expressions(|expr| expr.transform_up(unmarked))?.data))
     };
-    plan.transform_up_with_subqueries(lift_late_checks)?.data.transform_up_with_subqueries(finish).data()
-}
-
-/// A join without keys computes what its condition wants of one side for all of that side's rows, before it joins them.
-fn lift_late_checks(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
-    let LogicalPlan::Join(join @ Join { join_type: JoinType::Inner, filter: Some(filter), .. }) = &plan else {
-        return Ok(Transformed::no(plan));
-    };
-    let (late, others): (Vec<_>, Vec<_>) = split_conjunction(filter).into_iter().cloned().partition(Check::is_late);
-    if late.is_empty() || !join.on.is_empty() {
-        return Ok(Transformed::no(plan));
-    }
-    let join = Join { filter: conjunction(others), ..join.clone() };
-    build::filter(LogicalPlan::Join(join), conjunction(late)).map(Transformed::yes)
+    plan.transform_up_with_subqueries(band_bounds::compute_beforehand)?.data.transform_up_with_subqueries(finish).data()
 }
 
 /// DataFusion's `AND` does not fail for a row that an earlier operand has made false. To a filter NULL is as good, so a

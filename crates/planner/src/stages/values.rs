@@ -1,0 +1,55 @@
+//! Guesses at the values of each column. They are made from the leaves up, since many paths may lead to one node.
+
+use holdfast_plan::graph::{Graph, Kind, ScanColumn};
+
+use super::Progress;
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Values {
+    /// The most that the column can have, from what has run.
+    pub most: Option<u64>,
+    pub reach: Reach,
+}
+
+/// The scans that a column comes from.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Reach {
+    pub rows: u64,
+    pub distinct: u64,
+    pub nulls: f32,
+}
+
+impl Values {
+    /// By node and column.
+    pub fn of_columns(graph: &Graph, progress: &Progress) -> Vec<Vec<Self>> {
+        let mut all: Vec<Vec<Self>> = Vec::with_capacity(graph.nodes.len());
+        for (index, node) in graph.nodes.iter().enumerate() {
+            let of_column = |column: usize| {
+                let origins = node.origins[column].iter().map(|origin| all[node.inputs[origin.input]][origin.column]);
+                let reach = origins.clone().map(|origin| origin.reach).reduce(Reach::and).unwrap_or_default();
+                let each = origins.map(|origin| origin.most);
+                let (most, reach) = match &node.kind {
+                    Kind::Scan(scan) => {
+                        let ScanColumn { distinct, nulls, .. } = scan.columns[column];
+                        (Some(distinct), Reach { rows: scan.rows, distinct, nulls })
+                    }
+                    Kind::Union => (each.reduce(|a, b| Some(a?.saturating_add(b?))).flatten(), reach),
+                    _ => (each.flatten().min(), reach),
+                };
+                Self { most: most.into_iter().chain(progress.rows.get(&index).copied()).min(), reach }
+            };
+            all.push((0..node.origins.len()).map(of_column).collect());
+        }
+        all
+    }
+}
+
+impl Reach {
+    fn and(self, other: Self) -> Self {
+        Self {
+            rows: self.rows.saturating_add(other.rows),
+            distinct: self.distinct.max(other.distinct),
+            nulls: self.nulls.max(other.nulls),
+        }
+    }
+}

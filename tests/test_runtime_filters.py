@@ -1,0 +1,33 @@
+"""A join's keys drop rows early. That must change neither what an attempt gives, nor any group that is computed."""
+
+import duckdb
+import pytest
+
+from harness import Oracle
+
+# Every group has a row with `b = 1`. In `fact` those of key 50 lie in a row group of their own, and in `old` the keys
+# from 900 on have theirs only in `new`.
+TABLES = {
+    "fact": """SELECT if(i < 204800 AND i % 100 > 0, i % 10, 50) AS k, 100 AS a, (i >= 204800 OR i % 100 > 0)::int AS b
+        FROM range(225280) t(i)""",
+    "few": "SELECT i AS k FROM range(10) t(i)",
+    "old": "SELECT i % 1000 AS k, 100 AS a, (i % 1000 < 900)::int AS b FROM range(200000) t(i)",
+    "new": "SELECT 900 + (hash(i) % 100)::bigint AS k, 100 AS a, 1 AS b FROM range(200000) t(i)",
+    "most": "SELECT i AS k FROM range(950) t(i)",
+}
+
+
+@pytest.mark.parametrize(
+    ("keys", "rows", "settings"),
+    [("few", "fact", {}), ("most", "(SELECT * FROM old UNION ALL SELECT * FROM new)", {"single_task_bytes": "40KiB"})],
+    ids=["in one task", "over a union"],
+)
+def test_no_expression_meets_a_part_of_a_group(keys, rows, settings, new_cluster, tmp_path):
+    tables = tmp_path / "tables"
+    for name, sql in TABLES.items():
+        (tables / name).mkdir(parents=True)
+        duckdb.connect().sql(sql).write_parquet(str(tables / name / "0.parquet"), row_group_size=20480)
+    client = new_cluster(tables, coordinator=settings).start(workers=1).client()
+
+    sql = f"SELECT count(*), sum(r) FROM {keys} JOIN (SELECT k, sum(a) / sum(b) AS r FROM {rows} GROUP BY k) USING (k)"
+    Oracle(tables).check(sql.replace("/", "//"), client.query(sql))
