@@ -1,5 +1,6 @@
 //! What the last stage of a write is told, and what it tells of the files that it made.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::array::{AsArray, BinaryArray, RecordBatch};
@@ -24,6 +25,19 @@ pub struct WriteSpec {
     pub compression: Compression,
     pub file_bytes: u64,
     pub row_group_bytes: u64,
+    /// By the field id of each leaf.
+    pub metrics: BTreeMap<i32, Metrics>,
+}
+
+/// How much a manifest says of a column: Iceberg's metrics mode.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Metrics {
+    None,
+    Counts,
+    /// With bounds of at most so many characters or bytes.
+    Truncate(usize),
+    /// Its bounds are taken for the least and the greatest value.
+    Full,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,7 +57,21 @@ pub struct WrittenFile {
     pub rows: u64,
     pub partition: Vec<Option<Bytes>>,
     pub row_group_offsets: Vec<i64>,
-    pub columns: Vec<WrittenColumn>,
+    pub columns: WrittenColumns,
+}
+
+/// They stay encoded, which takes a tenth of the room, since a commit holds those of all its files.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WrittenColumns(Bytes);
+
+impl WrittenColumns {
+    pub fn encode(columns: &[WrittenColumn]) -> Self {
+        Self(codec::encode(&columns))
+    }
+
+    pub fn decode(&self) -> Result<Vec<WrittenColumn>, codec::DecodeError> {
+        codec::decode(&self.0)
+    }
 }
 
 /// Of one leaf of the schema. What is not known, or means nothing within a list or a map, is absent.
@@ -65,6 +93,12 @@ pub fn count_schema() -> SchemaRef {
 impl WrittenFile {
     pub fn schema() -> SchemaRef {
         Arc::new(Schema::new(vec![Field::new("file", DataType::Binary, false)]))
+    }
+
+    /// Roughly.
+    pub fn memory_bytes(&self) -> usize {
+        let values = self.partition.iter().flatten().map(Bytes::len).sum::<usize>();
+        size_of::<Self>() + self.name.len() + values + size_of_val(&*self.row_group_offsets) + self.columns.0.len()
     }
 
     pub fn encode(files: &[Self]) -> Result<RecordBatch> {

@@ -16,7 +16,7 @@ use crate::storage::parse_address;
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Version {
     ETag(String),
-    /// The Iceberg snapshot that added the file. The format forbids changing it afterwards, and records no ETag.
+    /// Stands for the Iceberg table and snapshot that added the file. The format forbids changing it, and has no ETag.
     Commit(i64),
 }
 

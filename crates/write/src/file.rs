@@ -100,7 +100,8 @@ impl Files {
         let footer = file.parquet.finish()?;
         file.send().await?;
         let File { name, address, parquet, upload } = file;
-        self.written.push(statistics::describe(name, parquet.bytes_written() as u64, partition, &footer));
+        let metrics = &self.destination.spec.metrics;
+        self.written.push(statistics::describe(name, parquet.bytes_written() as u64, partition, &footer, metrics));
         self.await_uploads(UPLOADS_AT_ONCE - 1).await?;
         let bytes = upload.memory_bytes();
         let mut finishing = async move { upload.finish().await.map(|()| bytes).map_err(unwritable(&address)) }.boxed();

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::compute::{CastOptions, cast_with_options};
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{DataType, FieldRef, SchemaRef};
 use datafusion::common::Result;
 use datafusion::execution::memory_pool::MemoryReservation;
 use futures::{Stream, TryStreamExt};
@@ -76,8 +76,21 @@ fn as_stored(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
         if !field.is_nullable() && column.logical_null_count() > 0 {
             return Err(violation("is NOT NULL, but a row has NULL for it".into()));
         }
-        let stored = cast_with_options(column, field.data_type(), &strictly);
+        let stored = cast_with_options(column, &without_fixed(field.data_type()), &strictly)
+            .and_then(|column| cast_with_options(&column, field.data_type(), &strictly));
         columns.push(stored.map_err(|error| violation(format!("cannot hold a value: {error}")))?);
     }
     Ok(RecordBatch::try_new(Arc::clone(schema), columns)?)
+}
+
+/// Arrow casts to bytes of a fixed length only from this kind of bytes.
+fn without_fixed(data_type: &DataType) -> DataType {
+    let inner = |field: &FieldRef| Arc::new(field.as_ref().clone().with_data_type(without_fixed(field.data_type())));
+    match data_type {
+        DataType::FixedSizeBinary(_) => DataType::Binary,
+        DataType::List(element) => DataType::List(inner(element)),
+        DataType::Map(pair, is_sorted) => DataType::Map(inner(pair), *is_sorted),
+        DataType::Struct(members) => DataType::Struct(members.iter().map(inner).collect()),
+        other => other.clone(),
+    }
 }

@@ -1,35 +1,46 @@
 //! What a manifest says of a file, from the file's own footer.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
-use holdfast_plan::write::{WrittenColumn, WrittenFile};
+use holdfast_plan::write::{Metrics, WrittenColumn, WrittenColumns, WrittenFile};
 use parquet::basic::ConvertedType;
 use parquet::file::metadata::ParquetMetaData;
 use parquet::file::statistics::{Statistics, ValueStatistics};
 
 use crate::values::decimal;
 
-pub fn describe(name: String, bytes: u64, partition: Vec<Option<Bytes>>, footer: &ParquetMetaData) -> WrittenFile {
+pub fn describe(
+    name: String,
+    bytes: u64,
+    partition: Vec<Option<Bytes>>,
+    footer: &ParquetMetaData,
+    metrics: &BTreeMap<i32, Metrics>,
+) -> WrittenFile {
     let leaves = footer.file_metadata().schema_descr().num_columns();
+    let columns = Vec::from_iter((0..leaves).filter_map(|leaf| column(footer, leaf, metrics)));
     WrittenFile {
         name,
         bytes,
         rows: footer.file_metadata().num_rows() as u64,
         partition,
         row_group_offsets: footer.row_groups().iter().map(|group| group.column(0).byte_range().0 as i64).collect(),
-        columns: (0..leaves).map(|leaf| column(footer, leaf)).collect(),
+        columns: WrittenColumns::encode(&columns),
     }
 }
 
-fn column(footer: &ParquetMetaData, leaf: usize) -> WrittenColumn {
+fn column(footer: &ParquetMetaData, leaf: usize, metrics: &BTreeMap<i32, Metrics>) -> Option<WrittenColumn> {
     let descriptor = footer.file_metadata().schema_descr().column(leaf);
     let chunks = || footer.row_groups().iter().map(|group| group.column(leaf));
+    let id = descriptor.self_type().get_basic_info().id();
+    let mode = *metrics.get(&id).filter(|mode| **mode != Metrics::None)?;
     let sized = WrittenColumn {
-        id: descriptor.self_type().get_basic_info().id(),
+        id,
         bytes: chunks().map(|chunk| chunk.compressed_size() as u64).sum(),
         ..WrittenColumn::default()
     };
     if descriptor.max_rep_level() > 0 {
-        return sized;
+        return Some(sized);
     }
     let is_decimal = descriptor.converted_type() == ConvertedType::DECIMAL;
     let has_values = |chunk: &&parquet::file::metadata::ColumnChunkMetaData| {
@@ -40,12 +51,41 @@ fn column(footer: &ParquetMetaData, leaf: usize) -> WrittenColumn {
     let widest = ranges.into_iter().flatten().reduce(|[low, high], [other_low, other_high]| {
         [if other_low < low { other_low } else { low }, if other_high > high { other_high } else { high }]
     });
-    WrittenColumn {
+    let is_exact = |statistics: &Statistics| statistics.min_is_exact() && statistics.max_is_exact();
+    let bounds = widest.and_then(|range| match (mode, range) {
+        (Metrics::Truncate(most), [Value::Bytes(low), Value::Bytes(high)]) => {
+            let is_text = descriptor.converted_type() == ConvertedType::UTF8;
+            let range = if is_text { cut_text(&low, &high, most) } else { cut_bytes(&low, &high, most) };
+            range.map(|range| range.map(Value::Bytes))
+        }
+        (Metrics::Truncate(_), range) => Some(range),
+        (Metrics::Full, range) => {
+            chunks().filter(has_values).all(|it| it.statistics().is_some_and(is_exact)).then_some(range)
+        }
+        (Metrics::Counts | Metrics::None, _) => None,
+    });
+    Some(WrittenColumn {
         nulls: chunks().map(|chunk| chunk.statistics()?.null_count_opt()).sum(),
         nans: chunks().map(|chunk| chunk.statistics()?.nan_count_opt()).sum(),
-        bounds: widest.map(|range| range.map(Value::into_bytes)),
+        bounds: bounds.map(|range| range.map(Value::into_bytes)),
         ..sized
-    }
+    })
+}
+
+fn cut_bytes(low: &[u8], high: &[u8], most: usize) -> Option<[Vec<u8>; 2]> {
+    cut(low, high, most, |byte| byte.checked_add(1))
+}
+
+fn cut_text(low: &[u8], high: &[u8], most: usize) -> Option<[Vec<u8>; 2]> {
+    let letters = |text| str::from_utf8(text).ok().map(|text| Vec::from_iter(text.chars()));
+    let range = cut(&letters(low)?, &letters(high)?, most, |letter| char::from_u32(u32::from(letter) + 1))?;
+    Some(range.map(|letters| String::from_iter(letters).into_bytes()))
+}
+
+/// An upper bound that is cut must be raised, which is not always possible.
+fn cut<T: Copy>(low: &[T], high: &[T], most: usize, next: impl Fn(T) -> Option<T>) -> Option<[Vec<T>; 2]> {
+    let raised = || (0..most).rev().find_map(|last| Some([&high[..last], &[next(high[last])?]].concat()));
+    Some([low[..low.len().min(most)].to_vec(), if high.len() <= most { high.to_vec() } else { raised()? }])
 }
 
 /// Those of one column compare as Iceberg compares them.

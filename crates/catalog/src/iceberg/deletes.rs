@@ -112,8 +112,7 @@ impl DeleteIndex {
         if entry.equality_ids.is_empty() {
             return Err(corrupt(&entry.path, "it is an equality delete file that names no columns"));
         }
-        let mut schemas: Vec<_> = table.iceberg.schemas_iter().collect();
-        schemas.sort_by_key(|schema| (schema.schema_id() == table.iceberg.current_schema_id(), schema.schema_id()));
+        let schemas = Vec::from_iter(table.iceberg.schemas().chain([&table.schema]));
         let names = Names::of(&table.iceberg)?;
         let column = |id: &i32| match schemas.iter().rev().find_map(|schema| schema.as_struct().field_by_id(*id)) {
             Some(field) => match types::column(field, &names) {

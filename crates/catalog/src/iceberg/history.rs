@@ -1,12 +1,14 @@
 //! Which snapshot a table had at some time, or has under some name.
 
+use std::sync::Arc;
+
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_tables::error::Result;
-use iceberg::spec::{SnapshotRef, TableMetadata};
 
+use super::{Snapshot, TableMetadata};
 use crate::AsOf;
 
-pub fn snapshot_as_of<'a>(table: &'a TableMetadata, name: &str, as_of: &AsOf) -> Result<&'a SnapshotRef> {
+pub fn snapshot_as_of<'a>(table: &'a TableMetadata, name: &str, as_of: &AsOf) -> Result<&'a Arc<Snapshot>> {
     let (found, wanted) = match as_of {
         AsOf::Snapshot(id) => (table.snapshot_by_id(*id), format!("snapshot {id}")),
         AsOf::Reference(reference) => (table.snapshot_for_ref(reference), format!("branch or tag '{reference:.100}'")),
@@ -21,6 +23,6 @@ pub fn snapshot_as_of<'a>(table: &'a TableMetadata, name: &str, as_of: &AsOf) ->
 }
 
 /// It goes by the log and not by the snapshots' own times: one may have been rolled back, or be on another branch.
-pub fn current_at(table: &TableMetadata, ms: i64) -> Option<&SnapshotRef> {
+pub fn current_at(table: &TableMetadata, ms: i64) -> Option<&Arc<Snapshot>> {
     table.snapshot_by_id(table.history().iter().rfind(|entry| entry.timestamp_ms <= ms)?.snapshot_id)
 }

@@ -1,60 +1,148 @@
 //! Finds a table's current metadata without a catalog, and its files from the paths that the metadata gives.
 
+use std::cmp::Reverse;
+use std::collections::HashSet;
 use std::io::Read;
 use std::sync::Arc;
 
+use holdfast_protocol::QueryError;
 use holdfast_store::{Address, Volume};
-use holdfast_tables::error::{Result, decoding, unsupported};
+use holdfast_tables::error::{Result, corrupt, decoding, unsupported};
+use holdfast_tables::file::Version;
 use holdfast_tables::storage::{Storage, parse_address};
-use iceberg::spec::TableMetadata;
+use itertools::Itertools;
 use object_store::{ListResult, ObjectMeta};
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
-use super::{off_thread, parse};
+use super::{TableMetadata, off_thread};
 
-/// The metadata file with the highest version. A `version-hint.text` can only lag behind it, so it is not read.
-pub async fn current_metadata(
-    storage: &Storage,
-    folder: &Address,
-    children: &ListResult,
-) -> Result<Option<ObjectMeta>> {
-    let Some(metadata) = children.common_prefixes.iter().find(|child| child.filename() == Some("metadata")) else {
-        return Ok(None);
-    };
-    let files = storage.children(&folder.at(metadata.clone())).await?.objects;
-    let mut versions: Vec<_> =
-        files.into_iter().filter_map(|file| Some((version(file.location.filename()?)?, file))).collect();
-    versions.sort_by_key(|(version, _)| *version);
-    let Some((highest, current)) = versions.pop() else { return Ok(None) };
+const HINT: &str = "version-hint.text";
+/// Of the other metadata files, so many are read to see whether one is later than the current one.
+const MOST_RIVALS: usize = 16;
+/// A few damaged bytes can stand for any amount.
+const MOST_EXPANDED_BYTES: u64 = 256 << 20;
 
-    let ambiguous = |other: &ObjectMeta| {
-        let (a, b) = (&current.location, &other.location);
-        unsupported(format!("only its catalog knows whether {a} or {b} is the current metadata of {folder}"))
-    };
-    // Two writers raced for one version, and the loser left its file behind.
-    if let Some((_, rival)) = versions.last().filter(|(version, _)| *version == highest) {
-        return Err(ambiguous(rival));
-    }
-    // A later file with a lower version is from a copy, or from a new table in the folder of a dropped one.
-    let newest = versions.iter().map(|(_, file)| file).max_by_key(|file| file.last_modified);
-    if let Some(newest) = newest.filter(|newest| newest.last_modified > current.last_modified) {
-        let uuid =
-            async |file: &ObjectMeta| read_metadata(storage, &folder.at(file.location.clone())).await.map(|m| m.uuid());
-        if uuid(newest).await? != uuid(&current).await? {
-            return Err(ambiguous(newest));
-        }
-    }
-    Ok(Some(current))
+/// Those in a table's folder. The one with the highest version is the current one, unless another makes that doubtful.
+pub struct MetadataFiles {
+    folder: Address,
+    current: ObjectMeta,
+    /// From the lowest version up.
+    earlier: Vec<ObjectMeta>,
+    unnumbered: Vec<ObjectMeta>,
+    /// It can only lag behind the versions, so it matters only if it names a file that has none.
+    hint: Option<ObjectMeta>,
 }
 
-/// Of `v7.metadata.json` or `00007-<uuid>.metadata.json`, compressed or not.
-fn version(name: &str) -> Option<u64> {
-    let stem = name.strip_suffix(".gz").unwrap_or(name).strip_suffix(".metadata.json")?;
-    let stem = stem.strip_suffix(".gz").unwrap_or(stem);
-    const UUID_LENGTH: usize = 36;
-    match stem.strip_prefix('v') {
-        Some(number) => number.parse().ok(),
-        None => stem.split_once('-').filter(|(_, uuid)| uuid.len() == UUID_LENGTH)?.0.parse().ok(),
+impl MetadataFiles {
+    /// `None` if the folder, which holds `children`, has none.
+    pub async fn list(storage: &Storage, folder: &Address, children: &ListResult) -> Result<Option<Self>> {
+        let Some(metadata) = children.common_prefixes.iter().find(|child| child.filename() == Some("metadata")) else {
+            return Ok(None);
+        };
+        let all = storage.children(&folder.at(metadata.clone())).await?.objects;
+        let hint = all.iter().find(|file| name(file) == HINT).cloned();
+        let files = all.into_iter().filter(|file| stem(name(file)).is_some());
+        let sorted = files.sorted_by_cached_key(|file| (version(name(file)), file.location.clone()));
+        let (mut earlier, unnumbered): (Vec<_>, Vec<_>) = sorted.partition(|file| version(name(file)).is_some());
+        let Some(current) = earlier.pop() else {
+            let unknown = || unsupported(format!("only its catalog knows which the current metadata of {folder} is"));
+            return if unnumbered.is_empty() { Ok(None) } else { Err(unknown()) };
+        };
+        let files = Self { folder: folder.clone(), current, earlier, unnumbered, hint };
+        // Two writers raced for one version, and the loser left its file behind.
+        match files.earlier.last().filter(|rival| version(name(rival)) == version(name(&files.current))) {
+            Some(rival) => Err(files.ambiguous(rival)),
+            None => Ok(Some(files)),
+        }
     }
+
+    pub fn current(&self) -> Address {
+        self.address(&self.current)
+    }
+
+    /// Of all that `read_current` goes by.
+    pub fn digest(&self) -> u128 {
+        let hint = self.hint.iter().filter(|_| !self.unnumbered.is_empty());
+        digest([&self.current].into_iter().chain(&self.earlier).chain(&self.unnumbered).chain(hint))
+    }
+
+    pub async fn read_current(&self, storage: &Storage) -> Result<TableMetadata> {
+        let table = read_metadata(storage, &self.current()).await?;
+        let logged: HashSet<_> =
+            table.metadata_log().iter().flat_map(|it| it.metadata_file.rsplit('/').next()).collect();
+        let is_logged = |file: &ObjectMeta| logged.contains(name(file));
+
+        // A later file with a lower version is from a copy, or from a new table in the folder of a dropped one. A store
+        // may keep times in whole seconds, and a table like Hadoop's uses the names in the old one's log again.
+        let recent = self.earlier.iter().filter(|file| file.last_modified >= self.current.last_modified);
+        let (known, unknown): (Vec<_>, Vec<_>) =
+            recent.sorted_by_key(|file| Reverse(file.last_modified)).partition(|file| is_logged(file));
+        for rival in unknown.into_iter().take(MOST_RIVALS).chain(known.into_iter().take(1)) {
+            let other = read_metadata(storage, &self.address(rival)).await?;
+            let is_later =
+                rival.last_modified > self.current.last_modified || other.last_updated_ms() >= table.last_updated_ms();
+            if other.uuid() != table.uuid() && is_later {
+                return Err(self.ambiguous(rival));
+            }
+        }
+
+        for (number, rival) in self.unnumbered.iter().filter(|file| !is_logged(file)).enumerate() {
+            // A table like Hadoop's commits by renaming such a file, so this one's commit failed or is under way.
+            let is_uncommitted = name(&self.current).starts_with('v') && stem(name(rival)).is_some_and(is_uuid);
+            let is_later = async || -> Result<bool> {
+                Ok(read_metadata(storage, &self.address(rival)).await?.last_updated_ms() >= table.last_updated_ms())
+            };
+            if self.is_hinted(storage, rival).await? || !is_uncommitted && (number >= MOST_RIVALS || is_later().await?)
+            {
+                return Err(self.ambiguous(rival));
+            }
+        }
+        Ok(table)
+    }
+
+    async fn is_hinted(&self, storage: &Storage, file: &ObjectMeta) -> Result<bool> {
+        let Some(hint) = self.hint.as_ref().filter(|hint| hint.size < 1 << 10) else { return Ok(false) };
+        let hint = storage.read(&self.address(hint)).await?;
+        Ok([Some(name(file)), stem(name(file))].contains(&Some(String::from_utf8_lossy(&hint).trim())))
+    }
+
+    fn address(&self, file: &ObjectMeta) -> Address {
+        self.folder.at(file.location.clone())
+    }
+
+    fn ambiguous(&self, rival: &ObjectMeta) -> QueryError {
+        let (a, b, folder) = (&self.current.location, &rival.location, &self.folder);
+        unsupported(format!("only its catalog knows whether {a} or {b} is the current metadata of {folder}"))
+    }
+}
+
+/// Changes when any of the files does.
+pub fn digest<'a>(files: impl IntoIterator<Item = &'a ObjectMeta>) -> u128 {
+    let mut hash = Xxh3::new();
+    for ObjectMeta { location, last_modified, size, e_tag, .. } in files {
+        hash.update(format!("{location} {last_modified} {size} {e_tag:?}\n").as_bytes());
+    }
+    hash.digest128()
+}
+
+fn name(file: &ObjectMeta) -> &str {
+    file.location.filename().unwrap_or_default()
+}
+
+/// Of a metadata file, compressed or not.
+fn stem(name: &str) -> Option<&str> {
+    let stem = name.strip_suffix(".gz").unwrap_or(name).strip_suffix(".metadata.json")?;
+    Some(stem.strip_suffix(".gz").unwrap_or(stem)).filter(|stem| !stem.starts_with('.'))
+}
+
+/// Of `v7.metadata.json`, or of `00007-` and anything.
+fn version(name: &str) -> Option<u64> {
+    let stem = stem(name).filter(|stem| !is_uuid(stem))?;
+    stem.strip_prefix('v').or(stem.split_once('-').map(|(number, _)| number))?.parse().ok()
+}
+
+fn is_uuid(text: &str) -> bool {
+    text.split('-').map(str::len).eq([8, 4, 4, 4, 12])
 }
 
 pub async fn read_metadata(storage: &Storage, file: &Address) -> Result<TableMetadata> {
@@ -62,11 +150,15 @@ pub async fn read_metadata(storage: &Storage, file: &Address) -> Result<TableMet
     let (mut bytes, file) = (storage.read(file).await?, file.clone());
     off_thread(move || {
         if bytes.starts_with(&GZIP_MAGIC) {
-            let mut json = Vec::new();
-            decoding(&file, || flate2::read::GzDecoder::new(bytes.as_ref()).read_to_end(&mut json))?;
+            let (mut json, decoder) = (Vec::new(), flate2::read::GzDecoder::new(bytes.as_ref()));
+            if decoding(&file, || decoder.take(MOST_EXPANDED_BYTES).read_to_end(&mut json))? as u64
+                == MOST_EXPANDED_BYTES
+            {
+                return Err(corrupt(&file, "it expands beyond reason"));
+            }
             bytes = json.into();
         }
-        decoding(&file, || parse::with_any_types(&bytes))
+        decoding(&file, || serde_json::from_slice(&bytes))
     })
     .await
 }
@@ -78,23 +170,31 @@ pub struct Locator {
     moved: Option<(String, String)>,
     on_disk: bool,
     pub grant: Option<Arc<str>>,
+    /// A hash of the table's UUID.
+    table: u64,
 }
 
 impl Locator {
     pub fn found_at(folder: &Address, metadata: &TableMetadata) -> Self {
         let written = format!("{}/", metadata.location().trim_end_matches('/'));
         let own_metadata = format!("{written}metadata/");
-        let whole =
-            metadata.current_snapshot().is_some_and(|current| current.manifest_list().starts_with(&own_metadata));
+        let whole = metadata.current_snapshot().is_some_and(|current| current.manifest_list.starts_with(&own_metadata));
         Self {
             moved: whole.then(|| (written, format!("{folder}/"))),
             on_disk: folder.volume == Volume::Disk,
             grant: None,
+            table: xxh3_64(metadata.uuid().as_bytes()),
         }
     }
 
-    pub fn catalogued_at(metadata_location: &str, grant: Option<Arc<str>>) -> Result<Self> {
-        Ok(Self { moved: None, on_disk: parse_address(metadata_location)?.volume == Volume::Disk, grant })
+    pub fn catalogued_at(metadata_file: &Address, uuid: &str) -> Self {
+        let (on_disk, grant) = (metadata_file.volume == Volume::Disk, metadata_file.grant.clone());
+        Self { moved: None, on_disk, grant, table: xxh3_64(uuid.as_bytes()) }
+    }
+
+    /// Of a file that this snapshot added. A table that is made again may have the same paths and snapshot ids.
+    pub fn version(&self, added_by: i64) -> Version {
+        Version::Commit(added_by ^ self.table as i64)
     }
 
     pub fn address(&self, path: &str) -> Result<Address> {
@@ -124,6 +224,7 @@ mod tests {
             ("v12.metadata.json", Some(12)),
             ("v3.gz.metadata.json", Some(3)),
             (&format!("00007-{uuid}.metadata.json.gz"), Some(7)),
+            ("00008-anything.metadata.json", Some(8)),
             (&format!("{uuid}.metadata.json"), None),
             ("version-hint.text", None),
         ] {
@@ -133,7 +234,7 @@ mod tests {
 
     #[test]
     fn a_table_in_a_bucket_reaches_no_disk() {
-        let locator = Locator::catalogued_at("s3://bucket/t/metadata/v1.metadata.json", None).unwrap();
+        let locator = Locator::catalogued_at(&parse_address("s3://bucket/t/metadata/v1.metadata.json").unwrap(), "");
         assert!(locator.url("s3://other/a.parquet").is_ok());
         assert!(locator.url("/etc/a.parquet").is_err() && locator.url("file:///etc/a.parquet").is_err());
     }

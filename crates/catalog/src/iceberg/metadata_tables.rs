@@ -11,17 +11,18 @@ use datafusion::scalar::ScalarValue;
 use futures::TryStreamExt;
 use holdfast_tables::error::{Result, internal, unsupported};
 use holdfast_tables::schema::null;
-use iceberg::spec::{PartitionField, PartitionSpec, SnapshotRef, TableMetadata, Transform};
+use iceberg::spec::{PartitionField, PartitionSpec, Transform};
 use itertools::Itertools;
 use tokio::sync::Semaphore;
 
 use super::manifest::Entry;
 use super::snapshot::{CONCURRENT_PARSERS, IcebergSnapshot, Metadata};
-use super::{history, types};
+use super::{Snapshot, TableMetadata, history, types};
 use crate::MetadataTable;
 
 /// The rows become a part of the query's plan.
 const MOST_FILES: usize = 200_000;
+const OPERATION: &str = "operation";
 
 pub async fn rows(snapshot: &IcebergSnapshot, kind: MetadataTable) -> Result<RecordBatch> {
     let table = snapshot.metadata();
@@ -37,21 +38,21 @@ pub async fn rows(snapshot: &IcebergSnapshot, kind: MetadataTable) -> Result<Rec
 type Columns = Vec<(&'static str, ArrayRef)>;
 
 fn snapshots(table: &TableMetadata) -> Result<Columns> {
-    let all = table.snapshots().sorted_by_key(|it| (it.timestamp_ms(), it.sequence_number())).collect_vec();
+    let all = table.snapshots().sorted_by_key(|it| (it.timestamp_ms, it.sequence_number)).collect_vec();
     let mut summaries = MapBuilder::new(None, StringBuilder::new(), StringBuilder::new());
     for snapshot in &all {
-        for (name, value) in snapshot.summary().additional_properties.iter().sorted() {
+        for (name, value) in snapshot.summary.iter().filter(|(name, _)| *name != OPERATION) {
             summaries.keys().append_value(name);
             summaries.values().append_value(value);
         }
         summaries.append(true).map_err(internal)?;
     }
     Ok(vec![
-        ("committed_at", times(all.iter().map(|it| it.timestamp_ms()))),
-        ("snapshot_id", bigints(all.iter().map(|it| Some(it.snapshot_id())))),
-        ("parent_id", bigints(all.iter().map(|it| it.parent_snapshot_id()))),
-        ("operation", texts(all.iter().map(|it| it.summary().operation.as_str()))),
-        ("manifest_list", texts(all.iter().map(|it| it.manifest_list()))),
+        ("committed_at", times(all.iter().map(|it| it.timestamp_ms))),
+        ("snapshot_id", bigints(all.iter().map(|it| Some(it.snapshot_id)))),
+        ("parent_id", bigints(all.iter().map(|it| it.parent_snapshot_id))),
+        ("operation", texts(all.iter().map(|it| it.summary.get(OPERATION).map_or("append", String::as_str)))),
+        ("manifest_list", texts(all.iter().map(|it| &it.manifest_list))),
         ("summary", Arc::new(summaries.finish())),
     ])
 }
@@ -59,13 +60,13 @@ fn snapshots(table: &TableMetadata) -> Result<Columns> {
 fn log_entries(Metadata { iceberg: table, file, .. }: &Metadata) -> Columns {
     let earlier = table.metadata_log().iter().map(|entry| (entry.timestamp_ms, &entry.metadata_file));
     let all = earlier.chain([(table.last_updated_ms(), file)]).collect_vec();
-    let latest: Vec<Option<&SnapshotRef>> = all.iter().map(|(ms, _)| history::current_at(table, *ms)).collect();
+    let latest: Vec<Option<&Arc<Snapshot>>> = all.iter().map(|(ms, _)| history::current_at(table, *ms)).collect();
     vec![
         ("timestamp", times(all.iter().map(|(ms, _)| *ms))),
         ("file", texts(all.iter().map(|(_, file)| file))),
-        ("latest_snapshot_id", bigints(latest.iter().map(|it| it.map(|it| it.snapshot_id())))),
-        ("latest_schema_id", Arc::new(latest.iter().map(|it| (*it)?.schema_id()).collect::<Int32Array>())),
-        ("latest_sequence_number", bigints(latest.iter().map(|it| it.map(|it| it.sequence_number())))),
+        ("latest_snapshot_id", bigints(latest.iter().map(|it| it.map(|it| it.snapshot_id)))),
+        ("latest_schema_id", Arc::new(latest.iter().map(|it| (*it)?.schema_id).collect::<Int32Array>())),
+        ("latest_sequence_number", bigints(latest.iter().map(|it| it.map(|it| it.sequence_number.unwrap_or(0))))),
     ]
 }
 
@@ -104,7 +105,7 @@ async fn files(snapshot: &IcebergSnapshot) -> Result<Columns> {
 
 /// A row with the fields of every spec that the table has had. `None` if it has never been partitioned.
 fn partitions(table: &Metadata, files: &[(&PartitionSpec, &Entry)]) -> Result<Option<ArrayRef>> {
-    let specs = table.iceberg.partition_specs_iter().sorted_by_key(|spec| spec.spec_id());
+    let specs = table.iceberg.partition_specs();
     let fields = specs.flat_map(|spec| spec.fields()).filter(|field| field.transform != Transform::Void);
     let typed = |field: &PartitionField| match field.transform {
         Transform::Day => Some(DataType::Date32),

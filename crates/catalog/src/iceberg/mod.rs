@@ -1,20 +1,23 @@
 //! Apache Iceberg tables. A snapshot is one metadata file, and all that it leads to is immutable.
 //!
-//! The `iceberg` crate parses the metadata, except for the entries of manifests, at which it is too slow. It is built on
-//! another version of Arrow, so nothing of Arrow passes through it, and data files are read just as those of a folder are.
+//! The `iceberg` crate gives the types of schemas, partition specs and values. It is built on another version of Arrow, so
+//! nothing of Arrow passes through it, and data files are read just as those of a folder are.
 
-mod avro;
+pub(crate) mod avro;
 mod deletes;
 mod history;
 mod location;
 mod manifest;
+mod manifest_list;
+mod metadata;
 pub mod metadata_tables;
-mod parse;
+pub(crate) mod parse;
 mod partitions;
 mod row_groups;
 mod snapshot;
 mod statistics;
 mod types;
+mod update;
 
 use std::sync::Arc;
 
@@ -22,17 +25,22 @@ use holdfast_store::Address;
 use moka::future::Cache;
 use object_store::ListResult;
 use serde_json::value::RawValue;
+use xxhash_rust::xxh3::xxh3_128;
 
-use self::location::Locator;
 pub(crate) use self::location::read_metadata;
+use self::location::{Locator, MetadataFiles};
 use self::manifest::Manifests;
+pub(crate) use self::manifest::count_entries;
+pub(crate) use self::manifest_list::ManifestList;
+pub(crate) use self::metadata::{FIRST_PARTITION_FIELD_ID, Snapshot, TableMetadata};
 pub use self::snapshot::IcebergSnapshot;
 use self::snapshot::State;
 pub(crate) use self::types::data_type;
+pub(crate) use self::update::{LAST_ADDED, Update};
 use crate::AsOf;
-use holdfast_tables::error::{Result, decoding, internal};
+use holdfast_tables::error::{Result, corrupt, decoding, internal};
 use holdfast_tables::footer::Footers;
-use holdfast_tables::storage::Storage;
+use holdfast_tables::storage::{Storage, parse_address};
 
 const SNAPSHOT_CACHE_BYTES: u64 = 128 << 20;
 
@@ -62,10 +70,11 @@ pub struct Iceberg {
     snapshots: Cache<Key, Arc<IcebergSnapshot>>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Key {
     metadata_file: String,
-    e_tag: Option<String>,
+    /// A hash of the file, or of what its store says of it. A table that is made again may use the same names again.
+    contents: u128,
     grant: Option<Arc<str>>,
     /// `None` for the current one, which has the table's latest schema and not its own.
     snapshot: Option<i64>,
@@ -80,11 +89,11 @@ impl Iceberg {
 
     /// `None` if the folder, which holds `children`, is not an Iceberg table.
     pub async fn pin_folder(&self, folder: &Address, children: &ListResult) -> Result<Option<Arc<IcebergSnapshot>>> {
-        let Some(current) = location::current_metadata(&self.storage, folder, children).await? else { return Ok(None) };
-        let file = folder.at(current.location);
-        let key = Key { metadata_file: file.to_string(), e_tag: current.e_tag, ..Key::default() };
+        let Some(files) = MetadataFiles::list(&self.storage, folder, children).await? else { return Ok(None) };
+        let key =
+            Key { metadata_file: files.current().to_string(), contents: files.digest(), grant: None, snapshot: None };
         let load = async {
-            let metadata = location::read_metadata(&self.storage, &file).await?;
+            let metadata = files.read_current(&self.storage).await?;
             let locator = Locator::found_at(folder, &metadata);
             IcebergSnapshot::load(self, key.clone(), locator, State::current(metadata)).await
         };
@@ -93,15 +102,18 @@ impl Iceberg {
 
     pub async fn pin_catalogued(&self, table: IcebergTable) -> Result<Arc<IcebergSnapshot>> {
         let IcebergTable { metadata_location: file, metadata, grant } = table;
-        let key = Key { metadata_file: file.clone(), grant: grant.clone(), ..Key::default() };
+        let address = Address { grant: grant.clone(), ..parse_address(&file)? };
+        let contents = match &metadata {
+            Some(json) => xxh3_128(json.get().as_bytes()),
+            None => location::digest([&self.storage.read_tail(&address, 1).await?.1]),
+        };
+        let key = Key { metadata_file: file.clone(), contents, grant, snapshot: None };
         let load = async {
-            let locator = Locator::catalogued_at(&file, grant)?;
             let metadata = match metadata {
-                Some(json) => {
-                    off_thread(move || decoding(&file, || parse::with_any_types(json.get().as_bytes()))).await?
-                }
-                None => location::read_metadata(&self.storage, &locator.address(&file)?).await?,
+                Some(json) => off_thread(move || decoding(&file, || TableMetadata::try_from(json))).await?,
+                None => read_metadata(&self.storage, &address).await?,
             };
+            let locator = Locator::catalogued_at(&address, metadata.uuid());
             IcebergSnapshot::load(self, key.clone(), locator, State::current(metadata)).await
         };
         self.cached(key.clone(), load).await
@@ -111,8 +123,9 @@ impl Iceberg {
     pub async fn as_of(&self, current: &IcebergSnapshot, name: &str, as_of: &AsOf) -> Result<Arc<IcebergSnapshot>> {
         let table = current.metadata();
         let snapshot = history::snapshot_as_of(&table.iceberg, name, as_of)?;
-        let schema = decoding(&table.file, || snapshot.schema(&table.iceberg))?;
-        let key = Key { snapshot: Some(snapshot.snapshot_id()), ..current.key().clone() };
+        let schema = table.iceberg.schema_by_id(snapshot.schema_id.unwrap_or(table.iceberg.current_schema_id()));
+        let schema = schema.ok_or_else(|| corrupt(&table.file, "it lacks the schema of that snapshot"))?.clone();
+        let key = Key { snapshot: Some(snapshot.snapshot_id), ..current.key().clone() };
         let state = State { iceberg: table.iceberg.clone(), snapshot: Some(snapshot.clone()), schema };
         self.cached(key.clone(), IcebergSnapshot::load(self, key, table.locator.clone(), state)).await
     }
@@ -127,6 +140,6 @@ impl Iceberg {
 }
 
 /// Keeps work whose size the table decides away from the threads that serve other queries.
-async fn off_thread<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
+pub(crate) async fn off_thread<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
     tokio::task::spawn_blocking(work).await.map_err(internal)?
 }

@@ -1,20 +1,63 @@
-//! Parses metadata that may have types which the `iceberg` crate does not know, so that the other columns can be read.
+//! Parses the schemas and partition specs of tables and manifests, where the `iceberg` crate alone would be too strict.
 
-use serde::de::DeserializeOwned;
-use serde_json::Value;
+use std::collections::BTreeMap;
+
+use holdfast_tables::error::Parsed;
+use iceberg::spec::{PartitionField, PartitionSpec, Schema, SchemaRef, UnboundPartitionField};
+use serde_json::value::RawValue;
+use serde_json::{Value, json};
+
+use super::metadata::FIRST_PARTITION_FIELD_ID;
 
 const UNKNOWN_TO_THE_LIBRARY: [&str; 3] = ["geometry", "geography", "unknown"];
 
-/// A table's metadata, or a schema.
-pub fn with_any_types<T: DeserializeOwned>(json: &[u8]) -> serde_json::Result<T> {
-    serde_json::from_slice(json).or_else(|_| serde_json::from_slice(&with_known_types(json)?))
+/// A type that the library does not know becomes `variant`, which it knows and which no query may read either. So the
+/// other columns can be read.
+pub fn schema(json: &str) -> Parsed<SchemaRef> {
+    let mut schema = exactly(json)?;
+    replace_types(&mut schema);
+    Ok(serde_json::from_value::<Schema>(schema)?.into())
 }
 
-/// Each such type becomes `variant`, which the library knows and which no query may read either.
-pub fn with_known_types(json: &[u8]) -> serde_json::Result<Vec<u8>> {
-    let mut document: Value = serde_json::from_slice(json)?;
-    replace_types(&mut document);
-    serde_json::to_vec(&document)
+/// It is not judged by the rules for making a new one, which a dropped field breaks. Early writers gave fields no ids.
+pub fn spec(id: Option<i32>, fields: &[UnboundPartitionField]) -> Parsed<PartitionSpec> {
+    let numbered = fields.iter().cloned().zip(FIRST_PARTITION_FIELD_ID..).map(|(field, by_position)| {
+        let UnboundPartitionField { source_id, field_id, name, transform } = field;
+        PartitionField { source_id, field_id: field_id.unwrap_or(by_position), name, transform }
+    });
+    Ok(serde_json::from_value(json!({"spec-id": id, "fields": Vec::from_iter(numbered)}))?)
+}
+
+/// `serde_json` may take a fraction for its neighbour, and a column's default must be the very number.
+pub fn exactly(json: &str) -> Parsed<Value> {
+    let mut value = serde_json::from_str(json)?;
+    mend_fractions(&mut value, json).map(|()| value)
+}
+
+fn mend_fractions(value: &mut Value, json: &str) -> Parsed<()> {
+    match value {
+        _ if !has_fraction(value) => {}
+        Value::Array(items) => {
+            for (item, text) in items.iter_mut().zip(serde_json::from_str::<Vec<&RawValue>>(json)?) {
+                mend_fractions(item, text.get())?;
+            }
+        }
+        Value::Object(members) => {
+            for (name, text) in serde_json::from_str::<BTreeMap<String, &RawValue>>(json)? {
+                mend_fractions(&mut members[&name], text.get())?;
+            }
+        }
+        fraction => *fraction = json.trim().parse::<f64>()?.into(),
+    }
+    Ok(())
+}
+
+fn has_fraction(value: &Value) -> bool {
+    match value {
+        Value::Array(items) => items.iter().any(has_fraction),
+        Value::Object(members) => members.values().any(has_fraction),
+        other => other.is_f64(),
+    }
 }
 
 fn replace_types(value: &mut Value) {
@@ -27,9 +70,7 @@ fn replace_types(value: &mut Value) {
                     ("type" | "element" | "key" | "value", Some(kind)) if is_unknown(kind) => {
                         *member = "variant".into()
                     }
-                    ("schema" | "schemas" | "fields" | "type" | "element" | "key" | "value", _) => {
-                        replace_types(member)
-                    }
+                    ("fields" | "type" | "element" | "key" | "value", _) => replace_types(member),
                     _ => {}
                 }
             }

@@ -9,15 +9,12 @@ use datafusion::common::Statistics;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use holdfast_plan::split::{Extent, Split};
 use holdfast_tables::clustering::Clustering;
-use holdfast_tables::error::{Result, corrupt, decoding, unsupported};
+use holdfast_tables::error::{Result, corrupt, unsupported};
 use holdfast_tables::file::{Constant, DataFile};
 use holdfast_tables::footer::Footers;
 use holdfast_tables::prune::{Bounds, Pruner};
 use holdfast_tables::schema::{TableColumn, null};
-use iceberg::spec::{
-    DataContentType, ManifestContentType, ManifestFile, ManifestList, PartitionSpec, SchemaRef, SnapshotRef,
-    TableMetadata, Transform,
-};
+use iceberg::spec::{DataContentType, ManifestContentType, ManifestFile, PartitionSpec, SchemaRef, Transform};
 use itertools::Itertools;
 use tokio::sync::Semaphore;
 
@@ -25,7 +22,7 @@ use super::deletes::DeleteIndex;
 use super::location::Locator;
 use super::manifest::{Entry, Manifest, Manifests, Partition};
 use super::types::{self, Names, Refusal};
-use super::{Iceberg, Key, off_thread, partitions, row_groups, statistics};
+use super::{Iceberg, Key, ManifestList, TableMetadata, metadata, off_thread, partitions, row_groups, statistics};
 use crate::snapshot::{Pruned, Snapshot};
 
 /// For each scan. Fetches hide the store's latency; parsers are few, so that a huge scan leaves the cores to others.
@@ -41,7 +38,7 @@ const MOST_FILES_IN_A_SCAN: usize = 500_000;
 pub struct State {
     pub iceberg: Arc<TableMetadata>,
     /// `None` for a table that has never had any rows.
-    pub snapshot: Option<SnapshotRef>,
+    pub snapshot: Option<Arc<metadata::Snapshot>>,
     pub schema: SchemaRef,
 }
 
@@ -81,18 +78,19 @@ pub struct IcebergSnapshot {
 impl IcebergSnapshot {
     pub(super) async fn load(readers: &Iceberg, key: Key, locator: Locator, state: State) -> Result<Self> {
         let list = match &state.snapshot {
-            Some(snapshot) if snapshot.encryption_key_id().is_some() => {
+            Some(snapshot) if snapshot.key_id.is_some() => {
                 return Err(unsupported(format!("{} is encrypted, which is not supported", state.iceberg.location())));
             }
             Some(snapshot) => {
-                let address = locator.address(snapshot.manifest_list())?;
-                Some((readers.storage.read(&address).await?, address.to_string()))
+                let address = locator.address(&snapshot.manifest_list)?;
+                Some((readers.storage.read(&address).await?, snapshot.clone(), address.to_string()))
             }
             None => None,
         };
         let file = key.metadata_file.clone();
         let parse = move || {
-            let listed = list.map(|(bytes, url)| parse_list(&bytes, &url, &state)).transpose()?.unwrap_or_default();
+            let list = list.map(|(bytes, snapshot, url)| ManifestList::parse(&bytes, &snapshot, &url)).transpose()?;
+            let listed = list.unwrap_or_default().manifests;
             Metadata::new(file, state, locator, listed).map(Arc::new)
         };
         let table = off_thread(parse).await?;
@@ -110,7 +108,8 @@ impl IcebergSnapshot {
 
     pub fn memory_bytes(&self) -> usize {
         const BYTES_PER_RECORD: usize = 600;
-        (self.table.listed.len() + self.table.iceberg.snapshots().len() + self.table.columns.len()) * BYTES_PER_RECORD
+        let Metadata { listed, iceberg, columns, .. } = &*self.table;
+        (listed.len() + iceberg.snapshots().len() + columns.len()) * BYTES_PER_RECORD + iceberg.json().get().len()
     }
 
     /// The manifests at these positions in the list, in order.
@@ -120,7 +119,7 @@ impl IcebergSnapshot {
         parsers: &'a Semaphore,
     ) -> impl Stream<Item = Result<(usize, Arc<Manifest>)>> + 'a {
         let get = move |position: usize| async move {
-            Ok((position, self.manifests.get(&self.table.listed[position], &self.table.locator, parsers).await?))
+            Ok((position, self.manifests.get(&self.table.listed[position], &self.table, parsers).await?))
         };
         let (mut batches, mut room) = (Vec::new(), 0);
         for position in chosen {
@@ -151,7 +150,7 @@ impl Snapshot for IcebergSnapshot {
     }
 
     fn comment(&self) -> Option<&str> {
-        self.table.iceberg.properties().get("comment").map(String::as_str)
+        self.table.iceberg.property("comment")
     }
 
     fn as_iceberg(&self) -> Option<&IcebergSnapshot> {
@@ -193,17 +192,6 @@ impl Snapshot for IcebergSnapshot {
     }
 }
 
-fn parse_list(bytes: &[u8], url: &str, state: &State) -> Result<Vec<ManifestFile>> {
-    let list = decoding(url, || ManifestList::parse_with_version(bytes, state.iceberg.format_version()))?;
-    // A list that was cut off after its header would parse as an empty table.
-    let files =
-        state.snapshot.as_ref().and_then(|snapshot| snapshot.summary().additional_properties.get("total-data-files"));
-    match files.filter(|files| list.entries().is_empty() && *files != "0") {
-        Some(files) => Err(corrupt(url, format!("it lists no manifests for a snapshot of {files} files"))),
-        None => Ok(list.consume_entries().into_iter().collect()),
-    }
-}
-
 impl Metadata {
     fn new(
         file: String,
@@ -229,7 +217,7 @@ impl Metadata {
 
     pub fn spec(&self, manifest: &ManifestFile) -> Result<&PartitionSpec> {
         let spec = self.iceberg.partition_spec_by_id(manifest.partition_spec_id);
-        spec.map(Arc::as_ref).ok_or_else(|| corrupt(&manifest.manifest_path, "its partition spec is not in the table"))
+        spec.ok_or_else(|| corrupt(&manifest.manifest_path, "its partition spec is not in the table"))
     }
 }
 

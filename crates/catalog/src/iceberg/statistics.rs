@@ -21,7 +21,7 @@ const SAMPLED_FOOTERS: usize = 2;
 /// A sample that cannot be read is left out. If the query needs that file, its scan will report it.
 pub async fn estimate(readers: &Iceberg, table: &Metadata) -> Statistics {
     let parsers = Semaphore::new(CONCURRENT_PARSERS);
-    let manifests = join_all(sample(table).map(|listed| readers.manifests.get(listed, &table.locator, &parsers))).await;
+    let manifests = join_all(sample(table).map(|listed| readers.manifests.get(listed, table, &parsers))).await;
     let manifests: Vec<Arc<Manifest>> = manifests.into_iter().flatten().collect();
     let mut entries: Vec<_> = manifests.iter().flat_map(|manifest| &manifest.entries).collect();
     entries.sort_by_key(|entry| std::cmp::Reverse(entry.rows));

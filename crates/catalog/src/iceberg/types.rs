@@ -6,9 +6,9 @@ use arrow::datatypes::{DataType, Field, TimeUnit};
 use datafusion::scalar::ScalarValue;
 use holdfast_tables::error::{Result, decoding};
 use holdfast_tables::schema::{Identity, TableColumn, map_of, null};
-use iceberg::spec::{
-    Literal, MappedField, NameMapping, NestedField, PrimitiveLiteral, PrimitiveType, TableMetadata, Type,
-};
+use iceberg::spec::{Literal, MappedField, NameMapping, NestedField, PrimitiveLiteral, PrimitiveType, Type};
+
+use super::TableMetadata;
 
 const NAME_MAPPING_PROPERTY: &str = "schema.name-mapping.default";
 
@@ -17,7 +17,7 @@ pub struct Names(Option<Vec<Arc<MappedField>>>);
 
 impl Names {
     pub fn of(metadata: &TableMetadata) -> Result<Self> {
-        let Some(json) = metadata.properties().get(NAME_MAPPING_PROPERTY) else { return Ok(Self(None)) };
+        let Some(json) = metadata.property(NAME_MAPPING_PROPERTY) else { return Ok(Self(None)) };
         let mapping: NameMapping =
             decoding(format!("the name mapping of {}", metadata.location()), || serde_json::from_str(json))?;
         let mut fields: Vec<_> = mapping.fields().iter().cloned().map(Arc::new).collect();

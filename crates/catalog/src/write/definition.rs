@@ -5,11 +5,15 @@ use std::sync::Arc;
 
 use holdfast_functions::Type;
 use holdfast_protocol::{ErrorCode, QueryError};
-use holdfast_tables::error::{Result, unsupported};
-use iceberg::spec::{FormatVersion, NestedField, Schema, Transform, UnboundPartitionSpec};
+use holdfast_tables::error::{Result, internal, unsupported};
+use iceberg::spec::{
+    FormatVersion, NestedField, Schema, SortOrder, TableMetadataBuilder, Transform, UnboundPartitionSpec,
+};
+use itertools::Itertools;
 
 use super::layout::{COMPRESSION, compression};
 use super::types::{to_iceberg, to_sql};
+use crate::iceberg::TableMetadata;
 
 #[derive(Clone, Debug, Default)]
 pub struct TableDefinition {
@@ -41,12 +45,32 @@ pub(super) struct Shape {
     pub format_version: FormatVersion,
 }
 
+impl Shape {
+    /// A new table that lies nowhere yet. Its columns are numbered afresh.
+    pub fn draft(&self) -> Result<TableMetadata> {
+        let (schema, spec, properties) = (self.schema.clone(), self.spec.clone(), self.properties.clone());
+        let (unsorted, nowhere) = (SortOrder::unsorted_order(), "/".to_owned());
+        let draft = TableMetadataBuilder::new(schema, spec, unsorted, nowhere, self.format_version, properties);
+        let draft = draft.and_then(TableMetadataBuilder::build).map_err(|error| invalid(error.message()))?;
+        serde_json::value::to_raw_value(&draft.metadata).map_err(internal)?.try_into().map_err(internal)
+    }
+}
+
 pub(super) fn invalid(reason: impl std::fmt::Display) -> QueryError {
     QueryError::new(ErrorCode::InvalidQuery, reason.to_string())
 }
 
-/// A column of `earlier` keeps its id if its name and type stay. Others take the ids after `last_id`.
-pub(crate) fn schema(columns: &[ColumnDefinition], earlier: Option<&Schema>, mut last_id: i32) -> Result<Schema> {
+/// A column of the table that is replaced keeps its id if its name and type stay. Others take new ids, but for one with
+/// the name of a partition field: Iceberg demands that it is the source of that field, in old specs too.
+pub(crate) fn schema(columns: &[ColumnDefinition], replaced: Option<&TableMetadata>) -> Result<Schema> {
+    let (earlier, mut last_id) = (replaced.map(|it| it.current_schema()), replaced.map_or(0, |it| it.last_column_id()));
+    let partition_fields = replaced.into_iter().flat_map(|it| it.partition_specs().rev()).flat_map(|it| it.fields());
+    let sources: HashMap<_, _> = partition_fields
+        .filter(|field| field.transform == Transform::Identity && columns.iter().any(|it| it.name == field.name))
+        .unique_by(|field| field.source_id)
+        .unique_by(|field| &field.name)
+        .map(|field| (&field.name, field.source_id))
+        .collect();
     let mut fields = Vec::new();
     for column in columns {
         let blame =
@@ -55,13 +79,11 @@ pub(crate) fn schema(columns: &[ColumnDefinition], earlier: Option<&Schema>, mut
         let old = earlier.and_then(|schema| schema.as_struct().field_by_name(&column.name));
         let is_same =
             |old: &&Arc<NestedField>| old.field_type.is_primitive() && to_sql(&old.field_type) == Ok(stored.clone());
-        let id = old.filter(is_same).map_or_else(
-            || {
-                last_id += 1;
-                last_id
-            },
-            |old| old.id,
-        );
+        let kept = old.filter(is_same).map(|old| old.id).filter(|id| !sources.values().contains(id));
+        let id = sources.get(&column.name).copied().or(kept).unwrap_or_else(|| {
+            last_id += 1;
+            last_id
+        });
         let field = NestedField::new(id, &column.name, to_iceberg(&column.ty, &mut last_id)?, column.is_required);
         fields.push(Arc::new(NestedField { doc: column.comment.clone(), ..field }));
     }
@@ -69,9 +91,9 @@ pub(crate) fn schema(columns: &[ColumnDefinition], earlier: Option<&Schema>, mut
 }
 
 impl TableDefinition {
-    pub(super) fn shape(&self, earlier: Option<&Schema>, last_id: i32) -> Result<Shape> {
+    pub(super) fn shape(&self, replaced: Option<&TableMetadata>) -> Result<Shape> {
         let mut shape = Shape {
-            schema: schema(&self.columns, earlier, last_id)?,
+            schema: schema(&self.columns, replaced)?,
             spec: UnboundPartitionSpec::builder().build(),
             properties: self.comment.iter().map(|comment| ("comment".to_owned(), comment.clone())).collect(),
             format_version: FormatVersion::V2,

@@ -1,8 +1,10 @@
 //! A table's metadata files, reached with the credentials that go with the table.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use bytes::Bytes;
+use chrono::Utc;
 use holdfast_store::Address;
 use holdfast_tables::error::{Result, from_store};
 use holdfast_tables::storage::{Storage, parse_address};
@@ -27,6 +29,14 @@ impl Files<'_> {
         let address = self.address(file)?;
         let store = self.storage.store(&address).await?;
         store.put(&address.path, bytes.into()).await.map(drop).map_err(|error| from_store(file, error))
+    }
+
+    /// The time in milliseconds by the clock of the store of `file`, which was written no sooner than `since`. Its clock
+    /// is the one that all the table's writers share. It may count whole seconds, so ours gives the rest if they agree.
+    pub async fn time_ms(self, file: &str, since: Instant) -> Result<i64> {
+        let stored = self.storage.read_tail(&self.address(file)?, 1).await?.1.last_modified.timestamp_millis();
+        let now = Utc::now().timestamp_millis();
+        Ok(if (stored..=stored + 1000 + since.elapsed().as_millis() as i64).contains(&now) { now } else { stored })
     }
 
     /// A small file that stays behind harms nobody.

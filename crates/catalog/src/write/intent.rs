@@ -7,9 +7,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_tables::error::{Result, internal};
-use iceberg::spec::{PartitionSpec, Schema, TableMetadata};
+use iceberg::spec::{PartitionSpec, Schema};
 use serde::{Deserialize, Serialize};
 
+use crate::iceberg::TableMetadata;
 use crate::view::ViewMetadata;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -7,10 +7,12 @@ use holdfast_functions::partition::Transform;
 use holdfast_plan::template::EncodedSchema;
 use holdfast_plan::write::{Compression, WriteSpec};
 use holdfast_tables::error::{Result, internal, unsupported};
-use iceberg::spec::{self, TableMetadata};
+use iceberg::spec;
 use itertools::Itertools;
 
+use super::metrics;
 use super::types::{to_file_field, to_sql};
+use crate::iceberg::TableMetadata;
 
 pub(super) const COMPRESSION: &str = "write.parquet.compression-codec";
 /// Each with Iceberg's default.
@@ -58,17 +60,14 @@ impl Layout {
             let refused = || unsupported(format!("writing the partition field {} is not supported", field.name));
             match (fields.iter().position(|column| column.id == field.source_id), transform(field.transform)) {
                 (_, Some(Transform::Void)) => Ok((0, Transform::Void)),
-                // The `iceberg` crate cannot put a UUID into a manifest.
+                // A manifest list must have its bounds, and Iceberg's libraries disagree about the order of UUIDs.
                 (Some(position), Some(Transform::Identity)) if *fields[position].field_type == UUID => Err(refused()),
                 (position, transform) => position.zip(transform).ok_or_else(refused),
             }
         };
         let size =
             |(name, default): (&str, u64)| properties.get(name).and_then(|it| it.parse().ok()).unwrap_or(default);
-        let data = properties
-            .get("write.data.path")
-            .cloned()
-            .unwrap_or_else(|| format!("{}/data", table.location().trim_end_matches('/')));
+        let data = properties.get("write.data.path").cloned().unwrap_or_else(|| format!("{}/data", table.location()));
         let stored: Vec<_> = fields.iter().map(|field| to_file_field(field)).try_collect()?;
         let partitioning: Vec<_> = table.default_partition_spec().fields().iter().map(partition).try_collect()?;
         let spec = WriteSpec {
@@ -79,6 +78,7 @@ impl Layout {
             compression: properties.get(COMPRESSION).and_then(|codec| compression(codec)).unwrap_or(Compression::Zstd),
             file_bytes: size(FILE_BYTES),
             row_group_bytes: size(ROW_GROUP_BYTES),
+            metrics: metrics::of(table),
         };
         Ok(Self { columns: fields.iter().map(column).try_collect()?, partitioning, spec })
     }

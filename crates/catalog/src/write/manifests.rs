@@ -1,157 +1,220 @@
-//! Writes manifests and their lists. The `iceberg` crate encodes them, into memory, and our own client stores them.
+//! Writes the manifests of a write's files, a few at a time.
+
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use holdfast_plan::write::{WrittenColumn, WrittenFile};
 use holdfast_tables::error::{Result, internal};
-use iceberg::io::FileIO;
-use iceberg::spec::{
-    DataContentType, DataFile, DataFileBuilder, DataFileFormat, Datum, FormatVersion, Literal, ManifestFile,
-    ManifestListWriter, ManifestWriterBuilder, PartitionSpec, Schema, SchemaRef, StructType, TableMetadata, Type,
-    UNASSIGNED_SEQUENCE_NUMBER,
-};
+use iceberg::spec::{FormatVersion, ManifestContentType, ManifestFile, ManifestStatus, PartitionSpec, SchemaRef};
 use itertools::Itertools;
+use serde_json::{Value, json};
 
-use super::Files;
+use super::partitions::PartitionColumn;
+use super::{Files, TableWrite};
+use crate::iceberg::avro::writer::{Encoder, Writer, list, optional, record, required};
+use crate::iceberg::{TableMetadata, off_thread};
 
-/// With a few dozen columns, that is a manifest of a few megabytes.
+/// A manifest ends with whichever comes first: so many files, or descriptions of so many bytes.
 const FILES_IN_A_MANIFEST: usize = 2000;
+const BYTES_IN_A_MANIFEST: usize = 4 << 20;
 const MANIFESTS_AT_ONCE: usize = 4;
-const IN_MEMORY: &str = "memory:/file";
-
-#[derive(Clone, Copy)]
-pub struct ListHeader {
-    pub format_version: FormatVersion,
-    pub snapshot_id: i64,
-    pub parent: Option<i64>,
-    pub sequence_number: i64,
-    pub first_row_id: u64,
-}
+/// Version 1 demands it, and nothing reads it.
+const BLOCK_SIZE: i64 = 64 << 20;
 
 /// Two tries never share a name, so no file is ever overwritten.
-pub fn path(table: &TableMetadata, stem: &str) -> Result<String> {
-    Ok(format!("{}/{stem}-{:032x}.avro", table.metadata_location().map_err(internal)?, rand::random::<u128>()))
+pub fn path(table: &TableMetadata, stem: &str) -> String {
+    let folder = table.property("write.metadata.path").map_or(format!("{}/metadata", table.location()), str::to_owned);
+    format!("{}/{stem}-{:032x}.avro", folder.trim_end_matches('/'), rand::random::<u128>())
 }
 
-/// Neighbouring partitions share a manifest, so that a scan can rule most manifests out.
+/// Neighbouring partitions share a manifest, so that a scan can rule most manifests out. They have no sequence numbers yet.
 pub async fn write(
     storage: Files<'_>,
     table: &TableMetadata,
     spec: &PartitionSpec,
     snapshot_id: i64,
-    folder: &str,
-    files: &[WrittenFile],
+    write: &TableWrite,
+    files: &Arc<[WrittenFile]>,
 ) -> Result<Vec<ManifestFile>> {
-    let (schema, version) = (table.current_schema(), table.format_version());
-    let partition = spec.partition_type(schema).map_err(internal)?;
-    let mut files = files.iter().collect_vec();
-    files.sort_by_cached_key(|file| Vec::from_iter(file.partition.iter().map(in_rough_order)));
-    let writes = files.chunks(FILES_IN_A_MANIFEST).map(|files| {
-        let (schema, spec, partition) = (schema.clone(), spec.clone(), &partition);
+    let schema = table.current_schema().clone();
+    let format = Arc::new(Format {
+        version: table.format_version(),
+        partition: PartitionColumn::all(spec, &write.spec, &schema)?,
+        schema,
+        spec: spec.clone(),
+        snapshot_id,
+        folder: write.folder.clone(),
+    });
+    let writes = divide(files).into_iter().map(|chosen| {
+        let (format, files, path) = (format.clone(), files.clone(), path(table, "manifest"));
         async move {
-            let describe = |file: &&WrittenFile| data_file(file, folder, &schema, spec.spec_id(), partition);
-            let files = files.iter().map(describe).try_collect()?;
-            let (manifest, bytes) = off_thread(encode(version, snapshot_id, schema, spec, files)).await?;
-            let manifest_path = path(table, "manifest")?;
-            storage.put(&manifest_path, bytes).await?;
-            Ok(ManifestFile { manifest_path, ..manifest })
+            let encode = move || format.manifest(path, &Vec::from_iter(chosen.into_iter().map(|it| &files[it])));
+            let (manifest, bytes) = off_thread(encode).await?;
+            storage.put(&manifest.manifest_path, bytes).await.map(|()| manifest)
         }
     });
     stream::iter(writes.collect_vec()).buffered(MANIFESTS_AT_ONCE).try_collect().await
 }
 
+/// The positions of each manifest's files.
+fn divide(files: &[WrittenFile]) -> Vec<Vec<usize>> {
+    let order = |position: &usize| Vec::from_iter(files[*position].partition.iter().map(in_rough_order));
+    let (mut manifests, mut bytes) = (Vec::<Vec<usize>>::new(), 0);
+    for position in (0..files.len()).sorted_by_cached_key(order) {
+        match manifests.last_mut() {
+            Some(last) if last.len() < FILES_IN_A_MANIFEST && bytes < BYTES_IN_A_MANIFEST => last.push(position),
+            _ => {
+                manifests.push(vec![position]);
+                bytes = 0;
+            }
+        }
+        bytes += files[position].memory_bytes();
+    }
+    manifests
+}
+
 /// Numbers are little-endian. A text of their length is put out of order, which costs only pruning.
 fn in_rough_order(value: &Option<Bytes>) -> Vec<u8> {
+    const DECIDING_BYTES: usize = 64;
     match value.as_deref().unwrap_or_default() {
         number @ ([_, _, _, _] | [_, _, _, _, _, _, _, _]) => number.iter().rev().copied().collect(),
-        other => other.to_vec(),
+        other => other.iter().take(DECIDING_BYTES).copied().collect(),
     }
 }
 
-async fn encode(
+/// What the manifests of one write have in common.
+struct Format {
     version: FormatVersion,
-    snapshot_id: i64,
     schema: SchemaRef,
     spec: PartitionSpec,
-    files: Vec<DataFile>,
-) -> iceberg::Result<(ManifestFile, Bytes)> {
-    let memory = FileIO::new_with_memory();
-    let builder = ManifestWriterBuilder::new(memory.new_output(IN_MEMORY)?, Some(snapshot_id), schema, spec);
-    let mut writer = match version {
-        FormatVersion::V1 => builder.build_v1(),
-        FormatVersion::V2 => builder.build_v2_data(),
-        FormatVersion::V3 => builder.build_v3_data(),
-    };
-    files.into_iter().try_for_each(|file| writer.add_file(file, UNASSIGNED_SEQUENCE_NUMBER))?;
-    Ok((writer.write_manifest_file().await?, memory.new_input(IN_MEMORY)?.read().await?))
+    partition: Vec<PartitionColumn>,
+    snapshot_id: i64,
+    folder: String,
 }
 
-/// Returns the table's next row id, if its format has such.
-pub async fn write_list(
-    storage: Files<'_>,
-    file: &str,
-    header: ListHeader,
-    manifests: Vec<ManifestFile>,
-) -> Result<Option<u64>> {
-    let (bytes, next_row_id) = off_thread(async move {
-        let ListHeader { format_version, snapshot_id: id, parent, sequence_number, first_row_id } = header;
-        let memory = FileIO::new_with_memory();
-        let output = memory.new_output(IN_MEMORY)?.writer().await?;
-        let mut writer = match format_version {
-            FormatVersion::V1 => ManifestListWriter::v1(output, id, parent),
-            FormatVersion::V2 => ManifestListWriter::v2(output, id, parent, sequence_number),
-            FormatVersion::V3 => ManifestListWriter::v3(output, id, parent, sequence_number, Some(first_row_id)),
+impl Format {
+    fn manifest(&self, path: String, files: &[&WrittenFile]) -> Result<(ManifestFile, Bytes)> {
+        let mut properties = vec![
+            ("format-version", (self.version as u8).to_string()),
+            ("schema", json!(*self.schema).to_string()),
+            ("schema-id", self.schema.schema_id().to_string()),
+            ("partition-spec", json!(self.spec.fields()).to_string()),
+            ("partition-spec-id", self.spec.spec_id().to_string()),
+        ];
+        properties.extend((self.version > FormatVersion::V1).then(|| ("content", "data".to_owned())));
+        let mut writer = Writer::new(&self.avro_schema()?, properties);
+        files.iter().try_for_each(|file| self.entry(file, writer.record()))?;
+        let bytes = writer.finish();
+        let manifest = ManifestFile {
+            manifest_path: path,
+            manifest_length: bytes.len() as i64,
+            partition_spec_id: self.spec.spec_id(),
+            content: ManifestContentType::Data,
+            sequence_number: 0,
+            min_sequence_number: 0,
+            added_snapshot_id: self.snapshot_id,
+            added_files_count: Some(files.len() as u32),
+            existing_files_count: Some(0),
+            deleted_files_count: Some(0),
+            added_rows_count: Some(files.iter().map(|file| file.rows).sum()),
+            existing_rows_count: Some(0),
+            deleted_rows_count: Some(0),
+            partitions: Some(self.partition.iter().map(|column| column.summary(files)).try_collect()?),
+            key_metadata: None,
+            first_row_id: None,
         };
-        writer.add_manifests(manifests.into_iter())?;
-        let next_row_id = writer.next_row_id();
-        writer.close().await?;
-        Ok((memory.new_input(IN_MEMORY)?.read().await?, next_row_id))
-    })
-    .await?;
-    storage.put(file, bytes).await.map(|()| next_row_id)
+        Ok((manifest, bytes))
+    }
+
+    fn avro_schema(&self) -> Result<Value> {
+        let by_column = |id, name, key_id: i32, value: &str| {
+            let pair = [required(key_id, "key", "int"), required(key_id + 1, "value", value)];
+            let pair = record(&format!("k{key_id}_v{}", key_id + 1), pair);
+            optional(id, name, json!({"type": "array", "logicalType": "map", "items": pair}))
+        };
+        let partition: Vec<_> = self.partition.iter().map(PartitionColumn::avro_field).try_collect()?;
+        let in_version = |(versions, field): (std::ops::RangeInclusive<u8>, Value)| {
+            versions.contains(&(self.version as u8)).then_some(field)
+        };
+        let file = [
+            (2..=3, required(134, "content", "int")),
+            (1..=3, required(100, "file_path", "string")),
+            (1..=3, required(101, "file_format", "string")),
+            (1..=3, required(102, "partition", record("r102", partition))),
+            (1..=3, required(103, "record_count", "long")),
+            (1..=3, required(104, "file_size_in_bytes", "long")),
+            (1..=1, required(105, "block_size_in_bytes", "long")),
+            (1..=3, by_column(108, "column_sizes", 117, "long")),
+            (1..=3, by_column(109, "value_counts", 119, "long")),
+            (1..=3, by_column(110, "null_value_counts", 121, "long")),
+            (1..=3, by_column(137, "nan_value_counts", 138, "long")),
+            (1..=3, by_column(125, "lower_bounds", 126, "bytes")),
+            (1..=3, by_column(128, "upper_bounds", 129, "bytes")),
+            (1..=3, optional(131, "key_metadata", "bytes")),
+            (1..=3, optional(132, "split_offsets", list(133, "long"))),
+            (1..=3, optional(140, "sort_order_id", "int")),
+            (2..=3, optional(135, "equality_ids", list(136, "int"))),
+            (3..=3, optional(142, "first_row_id", "long")),
+        ];
+        let entry = [
+            (1..=3, required(0, "status", "int")),
+            (1..=1, required(1, "snapshot_id", "long")),
+            (2..=3, optional(1, "snapshot_id", "long")),
+            (2..=3, optional(3, "sequence_number", "long")),
+            (2..=3, optional(4, "file_sequence_number", "long")),
+            (1..=3, required(2, "data_file", record("r2", file.into_iter().filter_map(in_version)))),
+        ];
+        Ok(record("manifest_entry", entry.into_iter().filter_map(in_version)))
+    }
+
+    /// Sequence numbers and row ids are left for it to inherit from the list.
+    fn entry(&self, file: &WrittenFile, out: &mut Encoder) -> Result<()> {
+        let is_v1 = self.version == FormatVersion::V1;
+        out.long(ManifestStatus::Added as i64);
+        if is_v1 {
+            out.long(self.snapshot_id);
+        } else {
+            out.option(Some(self.snapshot_id), Encoder::long);
+            out.null();
+            out.null();
+            out.long(ManifestContentType::Data as i64);
+        }
+        out.bytes(format!("{}/{}", self.folder, file.name));
+        out.bytes("PARQUET");
+        self.partition.iter().try_for_each(|column| column.encode(file, out))?;
+        out.long(file.rows as i64);
+        out.long(file.bytes as i64);
+        if is_v1 {
+            out.long(BLOCK_SIZE);
+        }
+        let columns = file.columns.decode().map_err(internal)?;
+        let count = |out: &mut Encoder, count: u64| out.long(count as i64);
+        by_column(out, &columns, |column| Some(column.bytes), count);
+        by_column(out, &columns, |column| column.nulls.map(|_| file.rows), count);
+        by_column(out, &columns, |column| column.nulls, count);
+        by_column(out, &columns, |column| column.nans, count);
+        by_column(out, &columns, |column| Some(&column.bounds.as_ref()?[0]), Encoder::bytes);
+        by_column(out, &columns, |column| Some(&column.bounds.as_ref()?[1]), Encoder::bytes);
+        out.null();
+        out.option(Some(&file.row_group_offsets), |out, offsets| out.array(offsets.iter().copied(), Encoder::long));
+        // The fields from `sort_order_id` on, of which each version has added one.
+        (0..self.version as u8).for_each(|_| out.null());
+        Ok(())
+    }
 }
 
-/// The work never waits, and takes as long as the table is large.
-async fn off_thread<T: Send + 'static>(work: impl Future<Output = iceberg::Result<T>> + Send + 'static) -> Result<T> {
-    tokio::task::spawn_blocking(|| futures::executor::block_on(work)).await.map_err(internal)?.map_err(internal)
-}
-
-fn data_file(
-    file: &WrittenFile,
-    folder: &str,
-    schema: &Schema,
-    spec_id: i32,
-    partition: &StructType,
-) -> Result<DataFile> {
-    let value = |bytes: &Bytes, ty: &Type| {
-        let ty = ty.as_primitive_type().ok_or_else(|| internal("a nested type has no single value"))?;
-        Datum::try_from_bytes(bytes, ty.clone()).map_err(internal)
-    };
-    let values = file.partition.iter().zip(partition.fields()).map(|(bytes, field)| {
-        bytes.as_ref().map(|bytes| value(bytes, &field.field_type).map(Literal::from)).transpose()
+fn by_column<'a, T>(
+    out: &mut Encoder,
+    columns: &'a [WrittenColumn],
+    value: impl Fn(&'a WrittenColumn) -> Option<T>,
+    write: impl Fn(&mut Encoder, T),
+) {
+    let known = columns.iter().filter_map(|column| Some((column.id, value(column)?)));
+    out.option(Some(known), |out, known| {
+        out.array(known, |out, (id, value)| {
+            out.long(id.into());
+            write(out, value);
+        });
     });
-    let counts = |of: &dyn Fn(&WrittenColumn) -> Option<u64>| {
-        file.columns.iter().filter_map(|column| Some((column.id, of(column)?))).collect()
-    };
-    let bounds = |side: usize| {
-        let known = file.columns.iter().filter_map(|it| Some((schema.field_by_id(it.id)?, &it.bounds.as_ref()?[side])));
-        known.map(|(field, bytes)| Ok((field.id, value(bytes, &field.field_type)?))).collect::<Result<_>>()
-    };
-    DataFileBuilder::default()
-        .content(DataContentType::Data)
-        .file_path(format!("{folder}/{}", file.name))
-        .file_format(DataFileFormat::Parquet)
-        .partition_spec_id(spec_id)
-        .partition(values.collect::<Result<_>>()?)
-        .record_count(file.rows)
-        .file_size_in_bytes(file.bytes)
-        .column_sizes(counts(&|column| Some(column.bytes)))
-        .value_counts(counts(&|column| column.nulls.map(|_| file.rows)))
-        .null_value_counts(counts(&|column| column.nulls))
-        .nan_value_counts(counts(&|column| column.nans))
-        .lower_bounds(bounds(0)?)
-        .upper_bounds(bounds(1)?)
-        .split_offsets(Some(file.row_group_offsets.clone()))
-        .build()
-        .map_err(internal)
 }

@@ -12,8 +12,12 @@ mod definition;
 mod files;
 mod intent;
 mod layout;
+mod manifest_list;
 mod manifests;
+mod metrics;
+mod partitions;
 mod plan;
+mod replace;
 mod table;
 pub(crate) mod types;
 
@@ -23,7 +27,6 @@ use async_trait::async_trait;
 use holdfast_store::Address;
 use holdfast_tables::error::{Result, unsupported};
 use holdfast_tables::storage::Storage;
-use iceberg::spec::TableMetadata;
 
 pub use self::commit::{Commit, Fence, Settled, Unsettled, Verdict};
 pub(crate) use self::commit::{Turns, will_pass};
@@ -35,6 +38,7 @@ pub use self::layout::{Layout, StoredColumn};
 pub use self::plan::{IfExists, Plan, Request};
 pub(crate) use self::table::TableCommitter;
 use crate::Catalog;
+use crate::iceberg::TableMetadata;
 use crate::view::ViewMetadata;
 
 /// A metastore that can be changed. Its names are exact.

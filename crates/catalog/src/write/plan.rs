@@ -3,11 +3,11 @@
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_tables::error::{Result, unsupported};
 use holdfast_tables::storage::parse_address;
-use iceberg::spec::{SortOrder, TableMetadata, TableMetadataBuilder};
 
-use super::definition::{Shape, invalid, schema};
-use super::table::{reshape, without_logs};
+use super::definition::{invalid, schema};
+use super::replace;
 use super::{Base, ColumnDefinition, Intent, Kind, Layout, Operation, Relation, TableDefinition, TableWrite, Writable};
+use crate::iceberg::TableMetadata;
 use crate::metastore::refuse_overlap;
 use crate::view::ViewMetadata;
 use crate::{Catalog, TableName, View};
@@ -117,12 +117,7 @@ impl Planner<'_> {
             },
             (Request::CreateTable { definition, .. }, None) => self.create_table(&definition).await,
             (Request::CreateTable { definition, if_exists: IfExists::Replace }, Some(Relation::Table(metadata))) => {
-                let last_column_id = metadata.last_column_id();
-                let Shape { schema, spec, properties, .. } =
-                    definition.shape(Some(metadata.current_schema()), last_column_id)?;
-                let reshaped = reshape(without_logs(&metadata)?.into_builder(None), schema, spec, properties.clone());
-                let reshaped = reshaped.and_then(TableMetadataBuilder::build).map_err(|it| invalid(it.message()))?;
-                self.write(&reshaped.metadata, Base::Replace { properties, last_column_id })
+                self.replace_table(&definition, &metadata)
             }
             (Request::CreateView { view, .. }, None) => {
                 self.check_place(&intent.schema, &intent.name).await?;
@@ -165,12 +160,17 @@ impl Planner<'_> {
     async fn create_table(&mut self, definition: &TableDefinition) -> Result<Operation> {
         let Intent { schema: in_schema, name, token, .. } = &self.plan.intent;
         self.check_place(in_schema, name).await?;
-        let Shape { schema, spec, properties, format_version } = definition.shape(None, 0)?;
-        let (unsorted, nowhere) = (SortOrder::unsorted_order(), "/".to_owned());
-        let draft = TableMetadataBuilder::new(schema, spec, unsorted, nowhere, format_version, properties);
-        let draft = draft.and_then(TableMetadataBuilder::build).map_err(|error| invalid(error.message()))?;
-        let staged = self.metastore.stage(in_schema, name, token, draft.metadata).await?;
+        let staged = self.metastore.stage(in_schema, name, token, definition.shape(None)?.draft()?).await?;
         self.write(&staged, Base::New(Box::new(staged.clone())))
+    }
+
+    fn replace_table(&mut self, definition: &TableDefinition, table: &TableMetadata) -> Result<Operation> {
+        let shape = definition.shape(Some(table))?;
+        // It must be fit to be a new table.
+        shape.draft()?;
+        let updates = replace::updates(table, &shape.schema, shape.spec.fields(), &shape.properties)?;
+        let base = Base::Replace { properties: shape.properties, last_column_id: table.last_column_id() };
+        self.write(&table.updated(&updates, None)?, base)
     }
 
     fn write(&mut self, table: &TableMetadata, base: Base) -> Result<Operation> {
@@ -181,7 +181,7 @@ impl Planner<'_> {
             uuid: table.uuid().to_string(),
             base,
             schema: table.current_schema().as_ref().clone(),
-            spec: table.default_partition_spec().as_ref().clone(),
+            spec: table.default_partition_spec().clone(),
             folder: layout.spec.folder.clone(),
             grant,
         })))
@@ -194,7 +194,7 @@ impl Planner<'_> {
             is_required: false,
             comment: None,
         };
-        let schema = schema(&Vec::from_iter(view.columns.iter().map(column)), None, 0)?;
+        let schema = schema(&Vec::from_iter(view.columns.iter().map(column)), None)?;
         let metadata = ViewMetadata::new(view, schema, &self.plan.intent.token, old);
         Ok(Operation::PutView { view: Box::new(metadata), replaces: old.is_some() })
     }

@@ -1,54 +1,35 @@
 //! A table's next metadata: what it has now, and one more snapshot.
 
 use std::borrow::Cow;
-use std::collections::HashMap;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Instant;
 
+use futures::{StreamExt, TryStreamExt, stream};
 use holdfast_plan::write::WrittenFile;
-use holdfast_tables::error::{Result, decoding, internal};
+use holdfast_tables::error::{Result, decoding, unsupported};
 use holdfast_tables::storage::Storage;
-use iceberg::spec::{
-    FormatVersion, MAIN_BRANCH, ManifestFile, ManifestList, Operation, Schema, Snapshot, SortOrder, Summary,
-    TableMetadata, TableMetadataBuildResult, TableMetadataBuilder, UnboundPartitionField, UnboundPartitionSpec,
-};
+use iceberg::spec::{FormatVersion, MAIN_BRANCH, ManifestFile, PartitionSpec, Transform};
 use itertools::Itertools;
 
-use super::manifests::{self, ListHeader};
-use super::{Base, Commit, Files, TableWrite};
+use super::{Base, Commit, Files, TableWrite, manifest_list, manifests, replace};
+use crate::iceberg::{ManifestList, Snapshot, TableMetadata, Update, count_entries, off_thread};
 
 /// The tokens of the latest writes. A snapshot can be expired by anybody, at any moment, and this outlives it.
 const TOKENS: &str = "holdfast.latest-writes";
 const TOKENS_KEPT: usize = 64;
 const TOKEN_DIGITS_KEPT: usize = 16;
+const COUNTS_AT_ONCE: usize = 8;
 
 /// Lasts for all the rounds of one try, of which there are several if other writers commit in between.
 pub(crate) struct TableCommitter<'a> {
     storage: Files<'a>,
     commit: &'a Commit<'a>,
     write: &'a TableWrite,
-    /// With the id of the partition spec and the format that they were written for.
-    manifests: Option<((i32, FormatVersion), Vec<ManifestFile>)>,
+    /// With the partition spec and the format that they were written for.
+    manifests: Option<((PartitionSpec, FormatVersion), Vec<ManifestFile>)>,
     /// The manifest list of each round.
     lists: Vec<String>,
-}
-
-pub(super) fn reshape(
-    table: TableMetadataBuilder,
-    schema: Schema,
-    spec: UnboundPartitionSpec,
-    properties: HashMap<String, String>,
-) -> iceberg::Result<TableMetadataBuilder> {
-    let table = table.add_current_schema(schema)?.add_default_partition_spec(spec)?;
-    table.add_sort_order(SortOrder::unsorted_order())?.set_default_sort_order(0)?.set_properties(properties)
-}
-
-/// For trying a change out. Without a new snapshot the library stamps it by this machine's clock, and then refuses it
-/// if the table's logs are ahead of that, as they are after a writer whose clock is fast.
-pub(super) fn without_logs(table: &TableMetadata) -> Result<TableMetadata> {
-    let mut json = serde_json::to_value(table).map_err(internal)?;
-    for log in ["snapshot-log", "metadata-log"] {
-        json[log] = serde_json::json!([]);
-    }
-    serde_json::from_value(json).map_err(internal)
 }
 
 impl<'a> TableCommitter<'a> {
@@ -73,62 +54,80 @@ impl<'a> TableCommitter<'a> {
 
     pub fn is_in(&self, table: &TableMetadata) -> bool {
         table.snapshot_by_id(self.snapshot_id()).is_some()
-            || table.properties().get(TOKENS).is_some_and(|tokens| tokens.contains(self.short_token()))
+            || table.property(TOKENS).is_some_and(|tokens| tokens.contains(self.short_token()))
     }
 
-    /// Writes the manifests that it names. `current` is the table that the write means, or the staged one.
-    pub async fn next(&mut self, current: &TableMetadata, at: Option<String>) -> Result<TableMetadataBuildResult> {
+    /// Writes the manifests that the updates name. `current` is the table that the write means, or the staged one.
+    pub async fn next(&mut self, current: &TableMetadata) -> Result<Vec<Update>> {
         let files = self.commit.files.clone()?;
         self.check_fit(current)?;
-        let refused = |error: iceberg::Error| self.commit.intent.conflict(&format!("changed ({})", error.message()));
-        let shaped = match self.write.base {
-            Base::Replace { .. } => {
-                let trial = self.shaped(&without_logs(current)?, None).and_then(TableMetadataBuilder::build);
-                Cow::Owned(trial.map_err(refused)?.metadata)
-            }
-            Base::New(_) | Base::Append => Cow::Borrowed(current),
-        };
+        let mut updates = self.reshaping(current)?;
+        let shaped =
+            if updates.is_empty() { Cow::Borrowed(current) } else { Cow::Owned(current.updated(&updates, None)?) };
         let parent = current.current_snapshot().filter(|_| matches!(self.write.base, Base::Append));
+        let kept = match parent {
+            Some(parent) => self.manifests_of(parent).await?,
+            None => Vec::new(),
+        };
+        let sequence_number = current.next_sequence_number().unwrap_or(0);
+        let added = self.manifests(&shaped, &files).await?.into_iter();
+        let added = added.map(|it| ManifestFile { sequence_number, min_sequence_number: sequence_number, ..it });
+        let mut listed = Vec::from_iter(added.chain(kept));
 
-        let mut listed = self.manifests(&shaped, &files).await?;
-        if let Some(parent) = parent {
-            let bytes = self.storage.read(parent.manifest_list()).await?;
-            let parse = || ManifestList::parse_with_version(&bytes, current.format_version());
-            listed.extend(decoding(parent.manifest_list(), parse)?.consume_entries());
-        }
-        let header = ListHeader {
-            format_version: current.format_version(),
+        let mut snapshot = Snapshot {
             snapshot_id: self.snapshot_id(),
-            parent: parent.map(|parent| parent.snapshot_id()),
+            parent_snapshot_id: parent.map(|parent| parent.snapshot_id),
             sequence_number: current.next_sequence_number(),
+            timestamp_ms: 0,
+            manifest_list: manifests::path(&shaped, &format!("snap-{}", self.snapshot_id())),
+            summary: self.summary(&files, parent.map(Arc::as_ref)),
+            schema_id: Some(shaped.current_schema_id()),
             first_row_id: current.next_row_id(),
+            added_rows: current.next_row_id().map(|first| manifest_list::number_rows(&mut listed, first)),
+            key_id: None,
         };
-        let list = manifests::path(&shaped, &format!("snap-{}", header.snapshot_id))?;
-        self.lists.push(list.clone());
-        let next_row_id = manifests::write_list(self.storage, &list, header, listed).await?;
+        let (version, header) = (current.format_version(), snapshot.clone());
+        let (list, began) =
+            (off_thread(move || manifest_list::encode(version, &header, &listed)).await?, Instant::now());
+        self.lists.push(snapshot.manifest_list.clone());
+        self.storage.put(&snapshot.manifest_list, list).await?;
+        // Time travel needs a table's times to rise, whatever the clocks of its other writers say.
+        let earliest = if matches!(self.write.base, Base::New(_)) { 0 } else { current.last_updated_ms() + 1 };
+        snapshot.timestamp_ms = self.storage.time_ms(&snapshot.manifest_list, began).await?.max(earliest);
 
-        let snapshot = Snapshot::builder()
-            .with_snapshot_id(header.snapshot_id)
-            .with_parent_snapshot_id(header.parent)
-            .with_sequence_number(header.sequence_number)
-            // Time travel needs a table's times to rise, whatever the clocks of its writers say.
-            .with_timestamp_ms(chrono::Utc::now().timestamp_millis().max(current.last_updated_ms() + 1))
-            .with_manifest_list(list)
-            .with_summary(self.summary(&files, parent.map(|parent| parent.summary())))
-            .with_schema_id(shaped.current_schema_id());
-        let snapshot = match next_row_id {
-            Some(next) => snapshot.with_row_range(header.first_row_id, next - header.first_row_id).build(),
-            None => snapshot.build(),
-        };
-        let earlier = current.properties().get(TOKENS).into_iter().flat_map(|tokens| tokens.split(','));
+        let earlier = current.property(TOKENS).into_iter().flat_map(|tokens| tokens.split(','));
         let tokens = [self.short_token()].into_iter().chain(earlier).take(TOKENS_KEPT).join(",");
-        let next = self.shaped(current, at).and_then(|table| {
-            table
-                .set_branch_snapshot(snapshot, MAIN_BRANCH)?
-                .set_properties([(TOKENS.to_owned(), tokens)].into())?
-                .build()
-        });
-        next.map_err(internal)
+        updates.extend([
+            Update::AddSnapshot { snapshot },
+            Update::SetSnapshotRef { ref_name: MAIN_BRANCH.into(), reference: current.main_at(self.snapshot_id()) },
+            Update::SetProperties { updates: [(TOKENS.to_owned(), tokens)].into() },
+        ]);
+        Ok(updates)
+    }
+
+    /// All that its list says of each, and any counts that it lacks.
+    async fn manifests_of(&self, parent: &Arc<Snapshot>) -> Result<Vec<ManifestFile>> {
+        let (storage, url, snapshot) = (self.storage, &parent.manifest_list, parent.clone());
+        if parent.key_id.is_some() {
+            return Err(unsupported("writing to an encrypted table is not supported"));
+        }
+        let bytes = storage.read(url).await?;
+        let list = off_thread(move || ManifestList::parse(&bytes, &snapshot, &snapshot.manifest_list)).await?;
+        if list.has_unknown_values {
+            return Err(unsupported(format!("{url} has fields that are not Iceberg's, which adding rows would erase")));
+        }
+        let counted = |mut listed: ManifestFile| async move {
+            let files = [listed.added_files_count, listed.existing_files_count, listed.deleted_files_count];
+            let rows = [listed.added_rows_count, listed.existing_rows_count, listed.deleted_rows_count];
+            if !files.contains(&None) && !rows.contains(&None) {
+                return Ok(listed);
+            }
+            let bytes = storage.read(&listed.manifest_path).await?;
+            let count =
+                move || decoding(listed.manifest_path.clone(), || count_entries(&bytes, &mut listed)).map(|()| listed);
+            off_thread(count).await
+        };
+        stream::iter(list.manifests).map(counted).buffered(COUNTS_AT_ONCE).try_collect().await
     }
 
     /// The files have field ids, which must still mean what they did when the write was planned.
@@ -145,7 +144,7 @@ impl<'a> TableCommitter<'a> {
                 let is_filled = |id| ours.field_by_id(id).is_some_and(|field| field.required);
                 ours.as_struct().fields().iter().all(|field| is_there(field.id))
                     && theirs.as_struct().fields().iter().all(|field| !field.required || is_filled(field.id))
-                    && current.partition_spec_by_id(self.write.spec.spec_id()).is_some_and(|it| **it == self.write.spec)
+                    && current.partition_spec_by_id(self.write.spec.spec_id()).is_some_and(|it| *it == self.write.spec)
             }
             Base::Replace { last_column_id, .. } => {
                 let is_taken = |id: &&i32| (last_column_id + 1..=current.last_column_id()).contains(*id);
@@ -155,35 +154,34 @@ impl<'a> TableCommitter<'a> {
         fits.then_some(()).ok_or_else(|| self.commit.intent.conflict("got other columns"))
     }
 
-    fn shaped(&self, current: &TableMetadata, at: Option<String>) -> iceberg::Result<TableMetadataBuilder> {
-        let table = current.clone().into_builder(at);
-        let Base::Replace { properties, .. } = &self.write.base else { return Ok(table) };
-        let fields = self.write.spec.fields().iter().cloned();
-        let unnumbered = fields.map(|field| UnboundPartitionField { field_id: None, ..field.into_unbound() });
-        let spec = UnboundPartitionSpec::builder().add_partition_fields(unnumbered)?.build();
-        reshape(table, self.write.schema.clone(), spec, properties.clone())
+    fn reshaping(&self, current: &TableMetadata) -> Result<Vec<Update>> {
+        let Base::Replace { properties, .. } = &self.write.base else { return Ok(Vec::new()) };
+        let fields = self.write.spec.fields().iter().filter(|field| field.transform != Transform::Void);
+        let partitioning = Vec::from_iter(fields.map(|field| field.clone().into_unbound()));
+        replace::updates(current, &self.write.schema, &partitioning, properties)
+            .map_err(|error| self.commit.intent.conflict(&format!("changed ({})", error.message)))
     }
 
-    async fn manifests(&mut self, table: &TableMetadata, files: &[WrittenFile]) -> Result<Vec<ManifestFile>> {
+    async fn manifests(&mut self, table: &TableMetadata, files: &Arc<[WrittenFile]>) -> Result<Vec<ManifestFile>> {
         let spec = match self.write.base {
             Base::Append => &self.write.spec,
-            _ => table.default_partition_spec().as_ref(),
+            _ => table.default_partition_spec(),
         };
-        let key = (spec.spec_id(), table.format_version());
+        let key = (spec.clone(), table.format_version());
         if let Some((_, manifests)) = self.manifests.as_ref().filter(|(made_for, _)| *made_for == key) {
             return Ok(manifests.clone());
         }
-        let written =
-            manifests::write(self.storage, table, spec, self.snapshot_id(), &self.write.folder, files).await?;
+        let written = manifests::write(self.storage, table, spec, self.snapshot_id(), self.write, files).await?;
         Ok(self.manifests.insert((key, written)).1.clone())
     }
 
     /// A total is left out if the parent has none.
-    fn summary(&self, files: &[WrittenFile], parent: Option<&Summary>) -> Summary {
+    fn summary(&self, files: &[WrittenFile], parent: Option<&Snapshot>) -> BTreeMap<String, String> {
         let sum = |of: fn(&WrittenFile) -> u64| files.iter().map(of).sum::<u64>();
         let added = [("data-files", sum(|_| 1)), ("records", sum(|it| it.rows)), ("files-size", sum(|it| it.bytes))];
         let unchanged = ["delete-files", "position-deletes", "equality-deletes"].map(|name| (name, 0));
-        let mut properties = HashMap::from([
+        let mut properties = BTreeMap::from([
+            ("operation".to_owned(), "append".to_owned()),
             ("engine-name".to_owned(), "holdfast".to_owned()),
             ("holdfast.query-id".to_owned(), self.commit.query.to_string()),
             ("changed-partition-count".to_owned(), files.iter().map(|it| &it.partition).unique().count().to_string()),
@@ -191,15 +189,15 @@ impl<'a> TableCommitter<'a> {
         properties.extend(added.map(|(name, count)| (format!("added-{name}"), count.to_string())));
         for (name, count) in added.into_iter().chain(unchanged) {
             let total = format!("total-{name}");
-            let before = parent.map_or(Some(0), |it| it.additional_properties.get(&total)?.parse::<u64>().ok());
+            let before = parent.map_or(Some(0), |it| it.count(&total));
             properties.extend(before.map(|before| (total, (before + count).to_string())));
         }
-        Summary { operation: Operation::Append, additional_properties: properties }
+        properties
     }
 
     /// For when the table is known to have the write, as `table` shows. Removes what the rounds that lost have made.
     pub async fn tidy_up(self, table: &TableMetadata) {
-        let Some(winner) = table.snapshot_by_id(self.snapshot_id()).map(|it| it.manifest_list()) else { return };
+        let Some(winner) = table.snapshot_by_id(self.snapshot_id()).map(|it| &it.manifest_list) else { return };
         let is_ours = self.lists.iter().any(|list| list == winner);
         let manifests = self.manifests.iter().filter(|_| !is_ours).flat_map(|(_, manifests)| manifests);
         let lists = self.lists.iter().filter(|list| *list != winner);

@@ -7,7 +7,7 @@ use flate2::bufread::DeflateDecoder;
 use holdfast_tables::error::Parsed;
 
 /// A few damaged bytes can claim any size. Writers end a block at some tens of kilobytes, or at worst with the file.
-const MOST_EXPANDED_BYTES: usize = 1 << 30;
+const MOST_EXPANDED_BYTES: usize = 256 << 20;
 const TOO_LARGE: &str = "a block expands beyond reason";
 
 pub struct Block {

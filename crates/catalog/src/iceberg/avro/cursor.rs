@@ -59,6 +59,11 @@ impl<'a> Cursor<'a> {
         Ok(self.bytes(shape)?.map(str::from_utf8).transpose()?)
     }
 
+    /// What is left to read of an optional value.
+    pub fn present<'s>(&mut self, shape: &'s Shape) -> Parsed<Option<&'s Shape>> {
+        Ok(Some(self.branch(shape)?).filter(|shape| !matches!(shape, Shape::Null)))
+    }
+
     /// A null is an empty array.
     pub fn array(&mut self, shape: &Shape, mut read: impl FnMut(&mut Self, &Shape) -> Parsed<()>) -> Parsed<()> {
         match self.branch(shape)? {

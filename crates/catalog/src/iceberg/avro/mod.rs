@@ -1,9 +1,10 @@
-//! As much of Avro as it takes to read manifests without building a tree for each record. This file has the container:
-//! a header, and blocks that can be decoded side by side.
+//! As much of Avro as it takes to read and write manifests without building a tree for each record. This file has the
+//! container: a header, and blocks that can be decoded side by side.
 
 mod codec;
 mod cursor;
 mod shape;
+pub mod writer;
 
 use std::collections::HashMap;
 
@@ -53,5 +54,19 @@ impl Container {
         }
         parts.push(part);
         Ok(Self { properties, codec, shape, parts })
+    }
+
+    /// `read` is given the cursor at the start of each record, and must leave it at the end.
+    pub fn for_each_record(&self, mut read: impl FnMut(&mut Cursor, &Shape) -> Parsed<()>) -> Parsed<()> {
+        for part in &self.parts {
+            for block in self.codec.expand(part)? {
+                let mut cursor = Cursor::new(&block.bytes);
+                (0..block.records).try_for_each(|_| read(&mut cursor, &self.shape))?;
+                if !cursor.is_at_end() {
+                    return Err("a block has more bytes than its records take".into());
+                }
+            }
+        }
+        Ok(())
     }
 }

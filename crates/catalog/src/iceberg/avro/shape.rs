@@ -51,6 +51,13 @@ impl Shape {
         Some(&mut fields[position].shape)
     }
 
+    /// Marks every field of this record that is not wanted yet.
+    pub fn want_others(&mut self, id: i32) {
+        if let Self::Record(fields) = self.unless_null() {
+            fields.iter_mut().for_each(|field| field.wanted_as = field.wanted_as.or(Some(id)));
+        }
+    }
+
     pub fn items(&mut self) -> Option<&mut Self> {
         if let Self::Array(items) = self.unless_null() { Some(items) } else { None }
     }

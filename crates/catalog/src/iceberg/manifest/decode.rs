@@ -6,8 +6,8 @@ use bytes::Bytes;
 use holdfast_tables::error::Parsed;
 use holdfast_tables::prune::Bounds;
 use iceberg::spec::{
-    DataContentType, Datum, FormatVersion, ManifestFile, ManifestMetadata, ManifestStatus, PartitionField,
-    PrimitiveLiteral, PrimitiveType, Schema, SchemaRef, Transform,
+    DataContentType, Datum, ManifestFile, ManifestStatus, PartitionField, PrimitiveLiteral, PrimitiveType, SchemaRef,
+    Transform,
 };
 
 use super::bounds::BoundsBuilder;
@@ -38,15 +38,13 @@ const CONTENT_SIZE: i32 = 145;
 /// The field of a position delete file that names data files.
 pub const DELETED_PATH: i32 = 2_147_483_546;
 
-const FILE_FIELDS: [(i32, &str); 6] = [
+const FILE_FIELDS: [(i32, &str); 11] = [
     (FILE_PATH, "file_path"),
     (FILE_FORMAT, "file_format"),
     (RECORD_COUNT, "record_count"),
     (FILE_SIZE, "file_size_in_bytes"),
     (KEY_METADATA, "key_metadata"),
     (SPLIT_OFFSETS, "split_offsets"),
-];
-const FILE_FIELDS_SINCE_V2: [(i32, &str); 5] = [
     (CONTENT, "content"),
     (EQUALITY_IDS, "equality_ids"),
     (REFERENCED_FILE, "referenced_data_file"),
@@ -94,22 +92,22 @@ struct Fields<'a> {
 }
 
 impl Decoder {
-    /// Also returns the file's blocks, in at least one part.
-    pub fn open(file: &Bytes, listed: &ManifestFile, part_bytes: usize) -> Parsed<(Self, Vec<Vec<Block>>)> {
-        let Container { mut properties, codec, mut shape, parts } = Container::open(file, part_bytes)?;
-        // The library would judge the spec by the rules for making a new one, which a dropped field of version 1 breaks.
-        let spec = properties.insert("partition-spec".into(), b"[]".into()).ok_or("it has no partition spec")?;
-        let spec: Vec<PartitionField> = serde_json::from_slice(&spec)?;
-        let metadata = ManifestMetadata::parse(&properties).or_else(|error| -> Parsed<_> {
-            let schema = properties.get_mut("schema").ok_or(error)?;
-            *schema = parse::with_known_types(schema)?;
-            Ok(ManifestMetadata::parse(&properties)?)
-        })?;
-        let is_v1 = metadata.format_version == FormatVersion::V1;
-        let partition = want_partition(want_fields(&mut shape, is_v1)?, &spec, &metadata.schema)?;
-        let (inherited_sequence, inherited_snapshot) =
-            (if is_v1 { 0 } else { listed.sequence_number }, listed.added_snapshot_id);
-        Ok((Self { codec, shape, schema: metadata.schema, partition, inherited_sequence, inherited_snapshot }, parts))
+    /// Also returns the file's blocks, in at least one part. `schemas` are those that the table has had, in order.
+    pub fn open(
+        file: &Bytes,
+        listed: &ManifestFile,
+        schemas: &[SchemaRef],
+        part_bytes: usize,
+    ) -> Parsed<(Self, Vec<Vec<Block>>)> {
+        let Container { properties, codec, mut shape, parts } = Container::open(file, part_bytes)?;
+        let fields = properties.get("partition-spec").ok_or("it has no partition spec")?;
+        let spec = parse::spec(Some(listed.partition_spec_id), &serde_json::from_slice::<Vec<_>>(fields)?)?;
+        let schema = parse::schema(str::from_utf8(properties.get("schema").ok_or("it has no schema")?)?)?;
+        let schemas = Vec::from_iter([&schema].into_iter().chain(schemas.iter().rev()));
+        let partition = want_partition(want_fields(&mut shape)?, spec.fields(), &schemas)?;
+        // A manifest of version 1 inherits too. The list has 0 for one that was committed to a table of that version.
+        let (inherited_sequence, inherited_snapshot) = (listed.sequence_number, listed.added_snapshot_id);
+        Ok((Self { codec, shape, schema, partition, inherited_sequence, inherited_snapshot }, parts))
     }
 
     pub fn decode(&self, part: &[Block]) -> Parsed<Decoded> {
@@ -213,15 +211,38 @@ impl Decoder {
     }
 }
 
+/// Gives `listed` the counts of its files and rows, which a list of version 1 may lack.
+pub fn count_entries(file: &Bytes, listed: &mut ManifestFile) -> Parsed<()> {
+    // Such a manifest that is cut off between two blocks has nothing else to give it away.
+    if file.len() as i64 != listed.manifest_length {
+        return Err(format!("it has {} of {} bytes", file.len(), listed.manifest_length).into());
+    }
+    let (mut container, mut files, mut rows) = (Container::open(file, super::PART_BYTES)?, [0; 3], [0_u64; 3]);
+    container.shape.want(STATUS, "status");
+    container.shape.want(DATA_FILE, "data_file").and_then(|file| file.want(RECORD_COUNT, "record_count"));
+    container.for_each_record(|cursor, shape| {
+        let (mut status, mut count) = (None::<i32>, None);
+        cursor.record(shape, |cursor, id, shape| match id {
+            STATUS => cursor.integer(shape).map(|found| status = found),
+            _ => cursor.record(shape, |cursor, _, shape| cursor.integer(shape).map(|found| count = found)),
+        })?;
+        let status = ManifestStatus::try_from(status.ok_or("an entry has no status")?)? as usize;
+        files[status] += 1;
+        rows[status] = rows[status].saturating_add(count.ok_or("an entry has no count of rows")?);
+        Ok(())
+    })?;
+    [listed.existing_files_count, listed.added_files_count, listed.deleted_files_count] = files.map(Some);
+    [listed.existing_rows_count, listed.added_rows_count, listed.deleted_rows_count] = rows.map(Some);
+    Ok(())
+}
+
 /// Marks the fields that `read` knows, and returns the shape of the partition.
-fn want_fields(entry: &mut Shape, is_v1: bool) -> Parsed<&mut Shape> {
+fn want_fields(entry: &mut Shape) -> Parsed<&mut Shape> {
     entry.want(STATUS, "status");
     entry.want(SNAPSHOT_ID, "snapshot_id");
-    if !is_v1 {
-        entry.want(SEQUENCE_NUMBER, "sequence_number");
-    }
+    entry.want(SEQUENCE_NUMBER, "sequence_number");
     let file = entry.want(DATA_FILE, "data_file").ok_or("its entries have no file")?;
-    for (id, name) in FILE_FIELDS.into_iter().chain(FILE_FIELDS_SINCE_V2.into_iter().filter(|_| !is_v1)) {
+    for (id, name) in FILE_FIELDS {
         file.want(id, name);
     }
     for (id, name, key_id) in STATISTICS {
@@ -234,7 +255,11 @@ fn want_fields(entry: &mut Shape, is_v1: bool) -> Parsed<&mut Shape> {
 }
 
 /// A value that is not there must not pass for a null, by which its file would be ruled out.
-fn want_partition(shape: &mut Shape, spec: &[PartitionField], schema: &Schema) -> Parsed<Vec<(i32, PrimitiveType)>> {
+fn want_partition(
+    shape: &mut Shape,
+    spec: &[PartitionField],
+    schemas: &[&SchemaRef],
+) -> Parsed<Vec<(i32, PrimitiveType)>> {
     let mut wanted = Vec::new();
     for field in spec {
         // It keeps the position of a field that was dropped, and is always null. Its column may be gone too.
@@ -245,7 +270,9 @@ fn want_partition(shape: &mut Shape, spec: &[PartitionField], schema: &Schema) -
         shape
             .want(field.field_id, &field.name)
             .ok_or_else(|| format!("its entries lack the partition {}", field.name))?;
-        let column = schema.field_by_id(field.source_id).ok_or("a partition's column is not in its schema")?;
+        // A manifest that was merged after the column was dropped has a schema without it.
+        let column = schemas.iter().find_map(|schema| schema.field_by_id(field.source_id));
+        let column = column.ok_or("a partition's column is in none of the table's schemas")?;
         let stored = field.transform.result_type(&column.field_type)?;
         wanted.push((field.field_id, stored.as_primitive_type().ok_or("a partition is nested")?.clone()));
     }

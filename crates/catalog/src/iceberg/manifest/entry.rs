@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use holdfast_tables::error::{Result, unsupported};
-use holdfast_tables::file::{PinnedFile, Version};
+use holdfast_tables::file::PinnedFile;
 use iceberg::spec::{DataContentType, DataFileFormat, PrimitiveLiteral};
 
 use crate::iceberg::location::Locator;
@@ -43,7 +43,7 @@ impl Entry {
             DataFileFormat::Parquet | DataFileFormat::Puffin => Ok(PinnedFile {
                 url: locator.url(&self.path)?,
                 size: self.size,
-                version: Version::Commit(self.added_by),
+                version: locator.version(self.added_by),
                 grant: locator.grant.clone(),
             }),
         }

@@ -15,12 +15,14 @@ use iceberg::spec::ManifestFile;
 use moka::future::Cache;
 use tokio::sync::Semaphore;
 
+pub use self::decode::count_entries;
 use self::decode::{Decoded, Decoder};
 pub use self::entry::{Entry, Partition};
 use super::avro::Block;
-use super::location::Locator;
+use super::snapshot::Metadata;
 use super::{off_thread, types};
 use holdfast_tables::error::{Result, corrupt, decoding, internal, unsupported};
+use holdfast_tables::file::Version;
 use holdfast_tables::prune::Bounds;
 use holdfast_tables::schema::TableColumn;
 use holdfast_tables::storage::Storage;
@@ -69,8 +71,16 @@ impl Manifest {
 #[derive(Clone, Debug)]
 pub struct Manifests {
     storage: Storage,
-    /// By URL and by the snapshot that added it, from which entries inherit their numbers.
-    cache: Cache<(String, i64), Arc<Manifest>>,
+    cache: Cache<Key, Arc<Manifest>>,
+}
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct Key {
+    url: String,
+    version: Version,
+    bytes: i64,
+    /// Which its entries inherit.
+    sequence_number: i64,
 }
 
 impl Manifests {
@@ -80,17 +90,21 @@ impl Manifests {
     }
 
     /// `parsers` is the share of the machine that the caller's query may use.
-    pub async fn get(&self, listed: &ManifestFile, locator: &Locator, parsers: &Semaphore) -> Result<Arc<Manifest>> {
+    pub async fn get(&self, listed: &ManifestFile, table: &Metadata, parsers: &Semaphore) -> Result<Arc<Manifest>> {
+        let locator = &table.locator;
         let url = locator.url(&listed.manifest_path)?;
         if listed.key_metadata.as_ref().is_some_and(|key| !key.is_empty()) {
             return Err(unsupported(format!("{url} is an encrypted Iceberg manifest, which is not supported")));
         }
-        let key = (url.clone(), listed.added_snapshot_id);
+        let version = locator.version(listed.added_snapshot_id);
+        let key =
+            Key { url: url.clone(), version, bytes: listed.manifest_length, sequence_number: listed.sequence_number };
         let load = async {
             let file = self.storage.read(&locator.address(&listed.manifest_path)?).await?;
             let (name, described) = (url.clone(), listed.clone());
+            let schemas = Vec::from_iter(table.iceberg.schemas().cloned());
             let (decoder, parts) =
-                off_thread(move || decoding(name, || Decoder::open(&file, &described, PART_BYTES))).await?;
+                off_thread(move || decoding(name, || Decoder::open(&file, &described, &schemas, PART_BYTES))).await?;
             let decoder = Arc::new(decoder);
             let parse = async |part: Vec<Block>| {
                 let (url, decoder) = (url.clone(), decoder.clone());

@@ -8,16 +8,16 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use holdfast_retry::Backoff;
-use holdfast_tables::error::{Result, internal};
+use holdfast_tables::error::Result;
 use holdfast_tables::storage::Storage;
-use iceberg::TableUpdate;
-use iceberg::spec::{MAIN_BRANCH, TableMetadata};
+use iceberg::spec::MAIN_BRANCH;
 use reqwest::{Method, StatusCode};
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::client::Query;
 use super::{LEVEL_SEPARATOR, RestCatalog};
+use crate::iceberg::TableMetadata;
 use crate::metastore::Metastore;
 use crate::view::{COMMENT, OWNER, ViewMetadata};
 use crate::write::{
@@ -249,17 +249,11 @@ impl<'a> Committer<'a> {
             }
             _ => return Ok(Step::Done(Verdict::Refused(intent.conflict("was dropped or renamed")))),
         };
-        let next = match table.next(&base, None).await {
+        let next = match table.next(&base).await {
             Err(error) if !will_pass(&error) => return Ok(Step::Done(Verdict::Refused(error))),
             next => next?,
         };
-        for update in next.changes {
-            let mut json = serde_json::to_value(&update).map_err(internal)?;
-            if matches!(update, TableUpdate::AddSchema { .. }) {
-                json["last-column-id"] = next.metadata.last_column_id().into();
-            }
-            updates.push(json);
-        }
+        updates.extend(next.iter().map(|update| json!(update)));
         Ok(post(
             &["namespaces", namespace, "tables", &intent.name],
             json!({"requirements": requirements, "updates": updates}),

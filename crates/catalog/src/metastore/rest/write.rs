@@ -7,7 +7,6 @@ use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_store::Properties;
 use holdfast_tables::error::{Result, decoding, unsupported};
 use holdfast_tables::storage::Storage;
-use iceberg::spec::TableMetadata;
 use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 use reqwest::{Method, StatusCode};
 use serde::Deserialize;
@@ -18,6 +17,7 @@ use super::client::Reply;
 use super::commit::Committer;
 use super::vending::{Access, StorageCredential};
 use super::{Identifier, LoadedTable, Page, RestCatalog, is_plain};
+use crate::iceberg::TableMetadata;
 use crate::view::ViewMetadata;
 use crate::write::{Commit, Relation, Settled, Unsettled, Writable};
 
@@ -151,7 +151,7 @@ impl Writable for RestCatalog {
     }
 
     async fn stage(&self, schema: &str, name: &str, _: &str, draft: TableMetadata) -> Result<TableMetadata> {
-        let mut properties = draft.properties().clone();
+        let mut properties = draft.properties();
         properties.insert("format-version".to_owned(), (draft.format_version() as u8).to_string());
         let request = json!({
             "name": name, "schema": draft.current_schema(), "partition-spec": draft.default_partition_spec(),

@@ -2,11 +2,11 @@
 
 use holdfast_retry::Backoff;
 use holdfast_tables::error::{Result, internal};
-use iceberg::spec::TableMetadata;
 use serde::Serialize;
 
 use super::Warehouse;
 use super::log::{Edit, Pointer, Receipt, State};
+use crate::iceberg::TableMetadata;
 use crate::view::ViewMetadata;
 use crate::write::{
     Base, Commit, Files, Identity, Intent, Kind, Operation, Relation, TableCommitter, TableWrite, Unsettled, Verdict,
@@ -124,10 +124,10 @@ impl<'a> Committer<'a> {
     async fn next_table(&mut self, write: &'a TableWrite, current: Option<&Pointer>) -> Result<(Identity, Vec<u8>)> {
         let (base, at) = match (&write.base, current) {
             (Base::New(staged), _) => (staged.clone(), None),
-            (_, pointer) => (self.table_at(pointer).await?, pointer.map(|pointer| pointer.metadata.clone())),
+            (_, pointer) => (self.table_at(pointer).await?, pointer.map(|pointer| pointer.metadata.as_str())),
         };
         let table = self.table.get_or_insert_with(|| TableCommitter::new(&self.warehouse.storage, self.commit, write));
-        let next = table.next(&base, at).await?.metadata;
+        let next = base.updated(&table.next(&base).await?, at)?;
         Ok((Identity { kind: Kind::Table, uuid: write.uuid.clone(), location: next.location().into() }, json(&next)?))
     }
 

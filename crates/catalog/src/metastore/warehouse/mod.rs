@@ -14,14 +14,13 @@ mod tests;
 
 use async_trait::async_trait;
 use holdfast_store::Address;
-use holdfast_tables::error::{Result, decoding, internal};
+use holdfast_tables::error::{Result, decoding};
 use holdfast_tables::storage::{Storage, parse_address};
-use iceberg::spec::TableMetadata;
 
 use self::log::{Log, Pointer};
 use super::{Definition, Metastore, refuse_overlap};
 use crate::View;
-use crate::iceberg::{IcebergTable, read_metadata};
+use crate::iceberg::{IcebergTable, TableMetadata, Update, read_metadata};
 use crate::write::{Commit, Identity, Kind, Relation, Settled, Unsettled, Writable};
 
 /// What a URL starts with to be a warehouse's.
@@ -120,8 +119,7 @@ impl Writable for Warehouse {
     }
 
     async fn stage(&self, schema: &str, name: &str, token: &str, draft: TableMetadata) -> Result<TableMetadata> {
-        let placed = draft.into_builder(None).set_location(self.new_location(schema, name, token)).build();
-        Ok(placed.map_err(internal)?.metadata)
+        draft.updated(&[Update::SetLocation { location: self.new_location(schema, name, token) }], None)
     }
 
     async fn position(&self) -> Result<u64> {

@@ -4,7 +4,7 @@ mod sample;
 mod writer;
 
 use holdfast_tables::error::Parsed;
-use iceberg::spec::{Datum, Literal, ManifestContentType, ManifestEntry, NestedField};
+use iceberg::spec::{Datum, FormatVersion, Literal, ManifestContentType, ManifestEntry, NestedField};
 use serde_json::{Value, json};
 
 use self::decode::DELETED_PATH;
@@ -35,13 +35,14 @@ fn by_us(file: &[u8]) -> Parsed<Manifest> {
         key_metadata: None,
         first_row_id: None,
     };
-    let (decoder, parts) = Decoder::open(&file.to_vec().into(), &listed, 2_000)?;
+    let (decoder, parts) = Decoder::open(&file.to_vec().into(), &listed, &[], 2_000)?;
     Ok(Manifest::concat(parts.iter().map(|part| decoder.decode(part)).collect::<Parsed<_>>()?))
 }
 
 fn by_library(file: &[u8]) -> Result<Manifest> {
     let manifest = decoding("it", || iceberg::spec::Manifest::parse_avro(file))?;
     let live: Vec<_> = manifest.entries().iter().filter(|entry| entry.is_alive()).collect();
+    let is_v1 = manifest.metadata().format_version == FormatVersion::V1;
     let of_field = |field: &Arc<NestedField>| {
         let data_type = types::data_type(field.field_type.as_primitive_type()?);
         let bound = |bounds: &HashMap<i32, Datum>| types::scalar(bounds.get(&field.id)?.literal(), &data_type);
@@ -51,17 +52,18 @@ fn by_library(file: &[u8]) -> Result<Manifest> {
         Some((field.id, Bounds::from_scalars(&data_type, ranges.collect())))
     };
     let bounds = manifest.metadata().schema.as_struct().fields().iter().filter_map(of_field).collect();
-    Ok(Manifest::concat(vec![(live.iter().map(|entry| convert(entry)).collect(), bounds)]))
+    Ok(Manifest::concat(vec![(live.iter().map(|entry| convert(entry, is_v1)).collect(), bounds)]))
 }
 
-fn convert(entry: &ManifestEntry) -> Entry {
+/// The library makes up a sequence number of 0 for version 1, where Java inherits the list's.
+fn convert(entry: &ManifestEntry, is_v1: bool) -> Entry {
     let file = entry.data_file();
     let [least, greatest] = [file.lower_bounds(), file.upper_bounds()].map(|bounds| bounds.get(&DELETED_PATH));
     Entry {
         path: file.file_path().to_owned(),
         content: file.content_type(),
         partition: file.partition().iter().map(|value| value.and_then(Literal::as_primitive_literal)).collect(),
-        sequence: entry.sequence_number().unwrap_or(SEQUENCE),
+        sequence: entry.sequence_number().filter(|_| !is_v1).unwrap_or(SEQUENCE),
         rows: file.record_count(),
         size: file.file_size_in_bytes(),
         split_offsets: file.split_offsets().unwrap_or_default().to_vec(),

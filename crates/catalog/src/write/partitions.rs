@@ -1,0 +1,125 @@
+//! The partition values of a manifest's files: their types in Avro, their encoding, and their summary for the list.
+
+use bytes::Bytes;
+use holdfast_plan::write::WrittenFile;
+use holdfast_protocol::{ErrorCode, QueryError};
+use holdfast_tables::error::{Result, internal};
+use iceberg::spec::{Datum, FieldSummary, PartitionField, PartitionSpec, PrimitiveType, Schema, Transform, Type};
+use serde_json::{Value, json};
+
+use crate::iceberg::avro::writer::{Encoder, optional};
+
+pub struct PartitionColumn {
+    field: PartitionField,
+    kind: PrimitiveType,
+    /// Among a file's values. A void field has none.
+    position: Option<usize>,
+}
+
+impl PartitionColumn {
+    /// Those of `spec`, for files that were written by the spec `written`. It may have had other ids and void fields.
+    pub fn all(spec: &PartitionSpec, written: &PartitionSpec, schema: &Schema) -> Result<Vec<Self>> {
+        let column = |field: &PartitionField| {
+            let stored = schema.field_by_id(field.source_id).map(|it| field.transform.result_type(&it.field_type));
+            let kind = stored.and_then(|stored| stored.ok()?.as_primitive_type().cloned());
+            let is_same = |it: &PartitionField| (it.source_id, it.transform) == (field.source_id, field.transform);
+            let (kind, position) = match (field.transform, kind, written.fields().iter().position(is_same)) {
+                (Transform::Void, kind, _) => (kind.unwrap_or(PrimitiveType::Int), None),
+                (_, Some(kind), Some(position)) => (kind, Some(position)),
+                _ => return Err(internal(format!("the files have no value for the partition {}", field.name))),
+            };
+            Ok(Self { field: field.clone(), kind, position })
+        };
+        spec.fields().iter().map(column).collect()
+    }
+
+    pub fn avro_field(&self) -> Result<Value> {
+        use PrimitiveType::*;
+        // Avro allows a name to be defined only once.
+        let fixed = |bytes: usize| json!({"type": "fixed", "name": format!("f{}", self.field.field_id), "size": bytes});
+        let time = |unit: &str, is_utc| json!({"type": "long", "logicalType": unit, "adjust-to-utc": is_utc});
+        let kind = match &self.kind {
+            Boolean | Int | Long | Float | Double | String => self.kind.to_string().into(),
+            Binary => "bytes".into(),
+            Date => json!({"type": "int", "logicalType": "date"}),
+            Time => json!({"type": "long", "logicalType": "time-micros"}),
+            Timestamp | Timestamptz => time("timestamp-micros", self.kind == Timestamptz),
+            TimestampNs | TimestamptzNs => time("timestamp-nanos", self.kind == TimestamptzNs),
+            Fixed(bytes) => fixed(*bytes as usize),
+            Uuid => with(fixed(16), [("logicalType", "uuid".into())]),
+            Decimal { precision, scale } => with(
+                fixed(decimal_bytes(*precision)?),
+                [("logicalType", "decimal".into()), ("precision", json!(precision)), ("scale", json!(scale))],
+            ),
+        };
+        let (field, name) = (&self.field, avro_name(&self.field.name));
+        let original = (name != field.name).then(|| ("iceberg-field-name", json!(field.name)));
+        Ok(with(optional(field.field_id, &name, kind), original))
+    }
+
+    fn value<'a>(&self, file: &'a WrittenFile) -> Option<&'a Bytes> {
+        file.partition.get(self.position?)?.as_ref()
+    }
+
+    pub fn encode(&self, file: &WrittenFile, out: &mut Encoder) -> Result<()> {
+        use PrimitiveType::*;
+        let misfit = || {
+            let message = format!("a value of the partition {} does not fit its type, {}", self.field.name, self.kind);
+            QueryError::new(ErrorCode::ConstraintViolation, message)
+        };
+        let value = self.value(file);
+        out.option(value, |_, _| {});
+        let Some(value) = value.map(|value| &value[..]) else { return Ok(()) };
+        match (&self.kind, value.len()) {
+            (Int | Date, 4) => out.long(i32::from_le_bytes(value.try_into().map_err(internal)?).into()),
+            (Long | Time | Timestamp | Timestamptz | TimestampNs | TimestamptzNs, 8) => {
+                out.long(i64::from_le_bytes(value.try_into().map_err(internal)?));
+            }
+            (Boolean, 1) | (Float, 4) | (Double, 8) | (Uuid, 16) => out.fixed(value),
+            (Fixed(bytes), found) if *bytes == found as u64 => out.fixed(value),
+            (String | Binary, _) => out.bytes(value),
+            (Decimal { precision, .. }, found @ 1..) => {
+                let padding = decimal_bytes(*precision)?.checked_sub(found).ok_or_else(misfit)?;
+                out.fixed(&vec![if value[0] < 0x80 { 0 } else { 0xff }; padding]);
+                out.fixed(value);
+            }
+            _ => return Err(misfit()),
+        }
+        Ok(())
+    }
+
+    pub fn summary(&self, files: &[&WrittenFile]) -> Result<FieldSummary> {
+        let (mut contains_null, mut contains_nan, mut values) = (false, false, Vec::new());
+        for value in files.iter().map(|file| self.value(file)) {
+            let typed = |bytes| Datum::try_from_bytes(bytes, self.kind.clone()).map(|datum| (datum, bytes));
+            match value.map(|bytes| typed(bytes)).transpose().map_err(internal)? {
+                None => contains_null = true,
+                Some((datum, _)) if datum.is_nan() => contains_nan = true,
+                Some(value) => values.push(value),
+            }
+        }
+        let least = values.iter().reduce(|least, value| if value.0 < least.0 { value } else { least });
+        let greatest = values.iter().reduce(|greatest, value| if value.0 > greatest.0 { value } else { greatest });
+        let [lower_bound, upper_bound] = [least, greatest].map(|bound| bound.map(|(_, bytes)| bytes.to_vec().into()));
+        Ok(FieldSummary { contains_null, contains_nan: Some(contains_nan), lower_bound, upper_bound })
+    }
+}
+
+fn decimal_bytes(precision: u32) -> Result<usize> {
+    Type::decimal_required_bytes(precision).map(|bytes| bytes as usize).map_err(internal)
+}
+
+fn with(mut object: Value, members: impl IntoIterator<Item = (&'static str, Value)>) -> Value {
+    members.into_iter().for_each(|(name, value)| object[name] = value);
+    object
+}
+
+/// Spelled as other writers of Iceberg spell what Avro does not allow in a name.
+fn avro_name(name: &str) -> String {
+    let spell = |(position, letter): (usize, char)| match letter {
+        '0'..='9' if position == 0 => format!("_{letter}"),
+        _ if letter.is_ascii_alphanumeric() || letter == '_' => letter.to_string(),
+        _ => format!("_x{:X}", u32::from(letter)),
+    };
+    name.chars().enumerate().map(spell).collect()
+}
