@@ -49,3 +49,11 @@ def test_the_map_names_files_that_exist():
     named = re.findall(r"`(\w+)/([\w/]+\.rs)`", (paths.ROOT / "ARCHITECTURE.md").read_text())
     places = {f"{first}/{rest}": [f"crates/{first}/src/{rest}", f"{first}/{rest}"] for first, rest in named}
     assert [name for name, where in places.items() if not any((paths.ROOT / it).exists() for it in where)] == []
+
+
+def test_the_list_of_promises_names_checks_that_exist():
+    checks = " ".join(re.findall(r"(?m)^\| [A-Z]\d+ \|.*\|(.+)\|$", (paths.ROOT / "docs/promises.md").read_text()))
+    judge = "".join(file.read_text() for file in (paths.ROOT / "check/judge").glob("*.py"))
+    named = re.findall(r"`([\w/.]+)`", checks)
+    assert named
+    assert [name for name in named if not ((paths.ROOT / "tests" / name).is_file() or f"def {name}(" in judge)] == []
