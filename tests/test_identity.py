@@ -10,13 +10,29 @@ import pytest
 import requests
 import trino
 
-from harness import Client, Cluster, wait_until
+from harness import Client, Cluster, QueryFailed, wait_until
 from harness.cluster.security import Security
 from harness.services.oidc import AUDIENCE, OidcProvider
 
 pytestmark = pytest.mark.xdist_group("identity")
 
-GROUPS = {"cat": ["finance"], "dan": ["ops"], "root": [], "superset": []}
+GROUPS = {
+    "cat": ["finance"],
+    "dan": ["ops"],
+    "root": [],
+    "superset": [],
+    "bob": [],
+    "rita": ["ops"],
+    "abe": ["guests"],
+    "amy": [],
+}
+RULES = """
+rule = [
+    { groups = ["guests"], table = "supplier", allow = [] },
+    { groups = ["guests"], table = "customer", allow = ["read"], hidden_columns = ["c_phone"] },
+    { allow = ["read", "write"] },
+]
+"""
 
 
 @pytest.fixture(scope="module")
@@ -43,7 +59,10 @@ def security(tmp_path_factory, provider) -> Security:
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory, tpch, security) -> Iterator[Cluster]:
-    with Cluster(tmp_path_factory.mktemp("cluster"), tpch, **security.cluster_options()) as cluster:
+    folder = tmp_path_factory.mktemp("cluster")
+    (folder / "access.toml").write_text(RULES)
+    options = security.cluster_options(access=folder / "access.toml", catalog=f"local=warehouse:{folder}/warehouse")
+    with Cluster(folder, tpch, **options) as cluster:
         yield cluster.start(workers=1, **security.client_options())
 
 
@@ -86,8 +105,9 @@ def test_no_other_token_gets_in(provider, bearing, tmp_path):
         f"{symmetric}.{encode(hmac.digest(key['n'].encode(), symmetric.encode(), 'sha256'))}",
         of_another_provider,
         provider.token("cat", audience="https://mail.example"),
-        # The name of an admin of the users file.
+        # The names of an admin and of a user of the users file.
         provider.token("root"),
+        provider.token("bob"),
     ]
     assert [status(bearing(token)) for token in forged] == [401] * len(forged)
 
@@ -114,6 +134,33 @@ def test_a_service_acts_for_those_whom_its_rule_names_and_never_for_an_admin(clu
     anns = bearing(security.tokens["ann"]).submit("SELECT 1")["id"]
     asked = [status(superset, f"/v1/queries/{anns}", **{"Holdfast-User": name}) for name in ("ann", "amy", "bob")]
     assert (asked, status(superset, f"/v1/queries/{anns}")) == ([200, 404, 403], 404)
+
+
+@pytest.mark.parametrize("name", ["rita", "amy"])
+def test_a_service_reads_no_result_that_took_its_users_own_token(provider, bearing, name):
+    user, superset = bearing(provider.token(name)), bearing(provider.token("superset"))
+    sql, as_user = "SELECT count(*) FROM supplier", {"Holdfast-User": name}
+    id = user.query(sql).id
+    for path in (f"/v1/queries/{id}", f"/v1/queries/{id}/pages/0", f"/v1/statement/{id}/0"):
+        assert (status(superset, path, **as_user), status(bearing(provider.token(name)), path)) == (404, 200)
+    assert superset.request("PUT", f"/v1/queries/{id}", {"sql": sql}, headers=as_user).status == 409
+    assert superset.request("PUT", f"/v1/queries/for-{name}", {"sql": "SELECT 1"}, headers=as_user).status == 201
+    listed = superset.request("GET", "/v1/queries", headers=as_user).json()["queries"]
+    assert [query["id"] for query in listed] == [f"for-{name}"] and status(user, f"/v1/queries/for-{name}") == 200
+
+
+def test_nobody_sheds_a_group_of_their_token_by_a_view_or_a_service(provider, bearing):
+    guest, other, superset = (bearing(provider.token(name)) for name in ("abe", "amy", "superset"))
+    # For a guest this is the outer column, since `*` leaves the hidden one out.
+    phone = "SELECT (SELECT max(c_phone || c_name) FROM (TABLE customer)) x FROM (VALUES VARCHAR 'mine') t(c_phone)"
+    guest.query(f"CREATE VIEW local.default.gift AS {phone}")
+    assert other.query("TABLE local.default.gift").rows[0][0].startswith("mine")
+    # Its owner may have become a guest since.
+    other.query("CREATE VIEW local.default.suppliers AS TABLE supplier")
+    with pytest.raises(QueryFailed, match="PERMISSION_DENIED"):
+        guest.query("TABLE local.default.suppliers")
+    asked = superset.request("PUT", "/v1/queries/shed", {"sql": "TABLE supplier"}, headers={"Holdfast-User": "abe"})
+    assert asked.status == 403
 
 
 def test_a_tool_without_a_rule_is_refused_and_not_served_with_its_own_rights(cluster, security, bearing):

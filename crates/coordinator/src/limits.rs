@@ -71,8 +71,9 @@ impl Rules {
 
     pub fn limits(&self, user: &User, session: &BTreeMap<String, String>) -> Result<Limits, QueryError> {
         let own = self.users.iter().find(|rule| rule.name == user.name);
-        let groups =
-            self.groups.iter().filter(|rule| rule.members.contains(&user.name) || user.groups.contains(&rule.name));
+        let groups = self.groups.iter().filter(|rule| {
+            rule.members.contains(&user.name) || user.groups.iter().flatten().any(|it| *it == rule.name)
+        });
         let mut limits = Limits {
             result_bytes: Some(DEFAULT_RESULT_BYTES),
             unread_bytes: Some(DEFAULT_UNREAD_BYTES),

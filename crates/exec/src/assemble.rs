@@ -29,6 +29,7 @@ use holdfast_protocol::{ErrorCode, Generation, QueryError, StageId};
 use holdfast_scan::ScanExec;
 
 use super::band_join;
+use super::barrier::BarrierExec;
 use super::broadcast::{Broadcast, Charged};
 use super::stand_in::{take_over, with_inputs, yielding};
 use super::subquery_filter::push_into_scan;
@@ -140,6 +141,7 @@ impl Assembler {
                     let decoded = without_constant_keys(self.decode(template, operator, inputs).await?)?;
                     with_required_sorts(if operator.scalars.is_empty() { decoded } else { push_into_scan(decoded)? })
                 }
+                Action::Barrier => Ok(Arc::new(BarrierExec::new(self.operator(&operator.inputs[0]).await?)) as Exec),
                 Action::Filter(filter) => self.filter(operator, filter).await,
                 Action::PartialTopN(top) => Ok(top_n::of(self.operator(&operator.inputs[0]).await?, top)),
                 Action::NotNull(column) => runtime_filter::not_null(self.operator(&operator.inputs[0]).await?, *column),

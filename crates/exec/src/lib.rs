@@ -6,6 +6,7 @@
 mod aggregate;
 mod assemble;
 mod band_join;
+mod barrier;
 mod batches;
 mod broadcast;
 mod hash_join;

@@ -6,6 +6,7 @@
 use holdfast_protocol::{Origin, QueryLog};
 
 use crate::kv::{MAX_WRITES, Read, Write};
+use crate::outline::{AND_MORE, abridge_names};
 use crate::{Digest, Ledger, LedgerError, abridge_to, format, keys};
 
 /// While the store takes no writes, the queue has this much for each query that ends.
@@ -18,6 +19,8 @@ pub struct Unaudited {
     pub catalog: String,
     pub schema: String,
     pub origin: Option<Origin>,
+    pub tables: Vec<String>,
+    pub target: Option<String>,
 }
 
 impl Unaudited {
@@ -28,12 +31,14 @@ impl Unaudited {
             catalog: acceptance.context.catalog.clone(),
             schema: acceptance.context.schema.clone(),
             origin: acceptance.origin.clone(),
+            tables: abridge_names(&acceptance.access.tables, KEPT_SQL_BYTES),
+            target: acceptance.access.target.clone(),
         }
     }
 
     /// If so, the query's log has the rest until it expires.
     pub fn is_abridged(&self) -> bool {
-        self.digest.sql.len() > KEPT_SQL_BYTES
+        self.digest.sql.len() > KEPT_SQL_BYTES || self.tables.last().is_some_and(|last| last == AND_MORE)
     }
 
     pub(crate) fn put(&self) -> Write {

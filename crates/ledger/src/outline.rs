@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use holdfast_protocol::{Acceptance, Change, Entry, Profile, QueryLog, Record, Segment};
+use holdfast_protocol::{Acceptance, Access, Change, Entry, Profile, QueryLog, Record, Segment};
 use sha2::{Digest, Sha256};
 
 use crate::shrink;
@@ -31,11 +31,32 @@ pub fn abridge_to(sql: &str, bytes: usize) -> String {
     format!("{}... -- SHA-256 {}", &sql[..sql.floor_char_boundary(bytes)], hex::encode(Sha256::digest(sql)))
 }
 
+/// Ends a list of names from which some are left out.
+pub(crate) const AND_MORE: &str = "...";
+
+pub(crate) fn abridge_names(names: &[String], mut bytes: usize) -> Vec<String> {
+    let fits = |name: &&String| bytes.checked_sub(name.len()).map(|left| bytes = left).is_some();
+    let mut kept: Vec<String> = names.iter().take_while(fits).cloned().collect();
+    kept.extend((kept.len() < names.len()).then(|| AND_MORE.into()));
+    kept
+}
+
 impl Outline for Acceptance {
     fn outline(&self) -> Self {
         let change = self.change.clone().map(|change| Change { intent: Bytes::new(), ..change });
         let (sql, context, origin) = (abridge(&self.sql), self.context.clone(), self.origin.clone());
-        Self { sql, context, origin, change, columns: Vec::new(), schema: Bytes::new(), plan: Bytes::new(), ..*self }
+        let access = Access { tables: abridge_names(&self.access.tables, KEPT_SQL_BYTES), ..self.access.clone() };
+        Self {
+            sql,
+            context,
+            origin,
+            change,
+            access,
+            columns: Vec::new(),
+            schema: Bytes::new(),
+            plan: Bytes::new(),
+            ..*self
+        }
     }
 }
 

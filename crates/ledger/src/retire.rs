@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use holdfast_protocol::{
-    Acceptance, Change, Class, ErrorCode, NodeId, Outcome, Profile, QueryId, QueryLog, QueryState, QueryStats, Segment,
+    Acceptance, Change, Class, Clearance, ErrorCode, NodeId, Outcome, Profile, QueryId, QueryLog, QueryState,
+    QueryStats, Segment,
 };
 use serde::Serialize;
 
@@ -43,11 +44,15 @@ pub struct Digest {
     pub elapsed_ms: Option<u64>,
     pub rows: u64,
     pub stats: QueryStats,
+    #[serde(skip)]
+    pub clearance: Clearance,
+    #[serde(skip)]
+    pub has_barrier: bool,
 }
 
 impl Digest {
     pub fn of(log: &QueryLog) -> Self {
-        let Acceptance { sql, context, .. } = &*log.acceptance;
+        let Acceptance { sql, context, access, .. } = &*log.acceptance;
         Self {
             id: log.id.clone(),
             user: context.user.clone(),
@@ -60,6 +65,8 @@ impl Digest {
             elapsed_ms: log.ending.as_ref().map(|ending| ending.elapsed_ms),
             rows: log.segments.iter().map(|(_, segment)| segment.rows).sum(),
             stats: log.stats,
+            clearance: access.clearance,
+            has_barrier: access.has_barrier,
         }
     }
 }

@@ -8,13 +8,14 @@ mod auth;
 mod body;
 mod client;
 pub mod clock;
+mod connections;
 mod link;
 mod listener;
 mod metrics;
 mod notice;
 mod secret;
 mod settings;
-mod strangers;
+mod sites;
 mod tls;
 mod watched_file;
 

@@ -26,8 +26,8 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
 use crate::auth::{Directory, Gate};
-use crate::strangers::{Caller, Strangers};
-use crate::{ApiError, NodeSettings, SetupError, api_error, client, tls};
+use crate::connections::{Caller, Connections, LARGEST_BUFFER_BYTES, Metered};
+use crate::{ApiError, NodeSettings, SetupError, api_error, client, sites, tls};
 
 /// A whole fleet dials a new coordinator at once.
 const BACKLOG: u32 = 4096;
@@ -89,11 +89,11 @@ impl Listener {
         let router = router.layer(middleware::from_fn_with_state(self.gate, guard));
         let permits = Arc::new(Semaphore::new(self.max_connections as usize));
         let closing = CancellationToken::new();
-        let strangers = Strangers::default();
+        let connections = Connections::default();
         let accept = async {
             loop {
-                let (stream, address) = accept(&self.socket, &strangers).await;
-                let (permit, caller) = (make_room(&permits, &strangers).await, strangers.admit(address));
+                let (stream, address) = accept(&self.socket, &connections).await;
+                let (permit, caller) = (make_room(&permits, &connections).await, connections.admit(address));
                 let evicted = caller.evicted.clone();
                 let connection = serve_stream(stream, self.tls.clone(), router.clone(), caller, closing.clone());
                 tokio::spawn(evicted.run_until_cancelled_owned(connection).map(|_| drop(permit)));
@@ -146,10 +146,13 @@ fn first_interface_address() -> IpAddr {
     addresses.find(|ip| !ip.is_loopback() && !ip.is_link_local()).unwrap_or(Ipv4Addr::LOCALHOST).into()
 }
 
-async fn make_room(permits: &Arc<Semaphore>, strangers: &Strangers) -> OwnedSemaphorePermit {
+async fn make_room(permits: &Arc<Semaphore>, connections: &Connections) -> OwnedSemaphorePermit {
+    while !connections.find_room_for_stranger() {
+        tokio::time::sleep(EVICTION_INTERVAL).await;
+    }
     loop {
         if permits.available_permits() == 0 {
-            strangers.evict_one();
+            connections.evict_one();
         }
         if let Ok(permit) = timeout(EVICTION_INTERVAL, permits.clone().acquire_owned()).await {
             return permit.expect("the semaphore is never closed");
@@ -157,13 +160,13 @@ async fn make_room(permits: &Arc<Semaphore>, strangers: &Strangers) -> OwnedSema
     }
 }
 
-async fn accept(socket: &TcpListener, strangers: &Strangers) -> (TcpStream, SocketAddr) {
+async fn accept(socket: &TcpListener, connections: &Connections) -> (TcpStream, SocketAddr) {
     let mut pauses = ACCEPT_BACKOFF.pauses();
     loop {
         match socket.accept().await {
             Ok(accepted) => return accepted,
             // Most likely out of file descriptors, which an eviction or time can cure.
-            Err(_) if strangers.evict_one() => tokio::task::yield_now().await,
+            Err(_) if connections.evict_one() => tokio::task::yield_now().await,
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
                 tokio::time::sleep(pauses.draw()).await;
@@ -180,6 +183,7 @@ async fn serve_stream(
     closing: CancellationToken,
 ) {
     let _ = stream.set_nodelay(true);
+    let stream = Metered { stream, caller: caller.clone() };
     let Some(tls) = tls else { return serve_http(stream, router, caller, closing).await };
     match timeout(HANDSHAKE_TIMEOUT, tls.accept(stream)).await {
         Ok(Ok(stream)) => serve_http(stream, router, caller, closing).await,
@@ -193,7 +197,7 @@ where
     S: AsyncRead + AsyncWrite + Unpin + Send + 'static,
 {
     let mut http = hyper::server::conn::http1::Builder::new();
-    http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT);
+    http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(LARGEST_BUFFER_BYTES);
     let router = TowerToHyperService::new(router);
     let service = service_fn(move |mut request: Request<Incoming>| {
         request.extensions_mut().insert(caller.clone());
@@ -209,18 +213,19 @@ where
 
 /// Wraps every route.
 async fn guard(State(gate): State<Arc<Gate>>, mut request: Request, next: Next) -> Response {
-    // On loopback there may be no authentication, and any web page could post to it through the user's browser.
-    if !request.method().is_safe() && request.headers().get("sec-fetch-site").is_some_and(|site| site != "same-origin")
-    {
-        return ApiError::new(ErrorCode::PermissionDenied, "requests from other sites are refused").into_response();
+    if let Err(refusal) = sites::check_site(&request).and_then(|()| gate.check_host(&request)) {
+        return refusal.into_response();
     }
-    if let Some(caller) = request.extensions_mut().remove::<Arc<Caller>>() {
-        caller.vouch_if(|| gate.recognises(request.headers()));
+    let caller = request.extensions_mut().remove::<Arc<Caller>>();
+    if let Some(caller) = &caller {
+        caller.begin_request(|| gate.identify(request.headers()));
         request.extensions_mut().insert(ConnectInfo(caller.address));
     }
     request.extensions_mut().insert(gate);
-    match AssertUnwindSafe(next.run(request)).catch_unwind().await {
+    let response = match AssertUnwindSafe(next.run(request)).catch_unwind().await {
         Ok(response) => api_error::conform(response).await,
         Err(_) => ApiError::new(ErrorCode::Internal, "the node panicked on this request; see its log").into_response(),
-    }
+    };
+    caller.inspect(|caller| caller.end_request());
+    response
 }

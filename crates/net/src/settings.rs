@@ -32,6 +32,11 @@ pub struct NodeSettings {
     #[arg(long)]
     pub allow_unauthenticated: bool,
 
+    /// Without --users, the names by which clients and nodes reach this node, besides addresses, localhost, and the
+    /// hosts of --listen and --advertise. A * stands for any characters.
+    #[arg(long, value_name = "NAME", value_delimiter = ',')]
+    pub allowed_hosts: Vec<String>,
+
     /// Serve TLS with this PEM certificate chain. It must bear the host that the node advertises, or --tls-name.
     #[arg(long, value_name = "FILE", requires = "tls_key")]
     pub tls_cert: Option<PathBuf>,
@@ -48,7 +53,8 @@ pub struct NodeSettings {
     #[arg(long, value_name = "NAME", requires = "tls_ca")]
     pub tls_name: Option<String>,
 
-    /// Connections served at once. A further one replaces the oldest that has shown no token, or else waits.
+    /// Connections served at once. A further one replaces the oldest that has shown no token, or else one of the user who
+    /// has most.
     #[arg(long, value_name = "N", default_value_t = DEFAULT_MAX_CONNECTIONS)]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     pub max_connections: u32,
@@ -66,6 +72,7 @@ impl Default for NodeSettings {
             users: None,
             cluster_secret: None,
             allow_unauthenticated: false,
+            allowed_hosts: Vec::new(),
             tls_cert: None,
             tls_key: None,
             tls_ca: None,

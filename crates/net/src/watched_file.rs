@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use tokio::sync::watch;
+use writers::Writers;
 
 use crate::SetupError;
 
@@ -11,12 +12,14 @@ const REREAD_EVERY: Duration = Duration::from_secs(1);
 
 /// What the file says, from now on. One that has become wrong or has gone leaves things as they were.
 ///
-/// A change counts once it has been read twice, since half of a rule may allow more than all of it.
+/// Half of a rule may allow more than all of it. So a change counts once its writer has closed the file, and it has
+/// been read twice.
 pub fn watch_file<T: Send + Sync + 'static>(
     flag: &'static str,
     path: &Path,
     parse: fn(&str) -> Result<T, String>,
 ) -> Result<watch::Receiver<T>, SetupError> {
+    let mut writers = Writers::of(flag, path);
     let text = read(path).map_err(|reason| SetupError::file(flag, path, reason))?;
     let (current, watched) = watch::channel(parse(&text).map_err(|reason| SetupError::file(flag, path, reason))?);
     let path = PathBuf::from(path);
@@ -26,7 +29,7 @@ pub fn watch_file<T: Send + Sync + 'static>(
             tokio::time::sleep(REREAD_EVERY).await;
             let path = path.clone();
             let Ok(now) = tokio::task::spawn_blocking(move || read(&path)).await else { return };
-            if now == latest && now != settled {
+            if !writers.are_at_work() && now == latest && now != settled {
                 match now.clone().and_then(|text| parse(&text)) {
                     Ok(value) => {
                         current.send_replace(value);
@@ -44,4 +47,76 @@ pub fn watch_file<T: Send + Sync + 'static>(
 
 fn read(path: &Path) -> Result<String, String> {
     std::fs::read_to_string(path).map_err(|error| error.to_string())
+}
+
+#[cfg(target_os = "linux")]
+mod writers {
+    use std::path::{Path, PathBuf};
+
+    use nix::sys::inotify::{AddWatchFlags as Event, InitFlags, Inotify};
+
+    /// Whether the file has been changed by somebody who has not closed it since.
+    pub struct Writers {
+        path: PathBuf,
+        events: Option<Inotify>,
+        is_open: bool,
+    }
+
+    impl Writers {
+        pub fn of(flag: &str, path: &Path) -> Self {
+            let events = Inotify::init(InitFlags::IN_NONBLOCK | InitFlags::IN_CLOEXEC).inspect_err(|error| {
+                tracing::warn!(%error, "cannot tell whether {flag} is being written; replace it by renaming");
+            });
+            let mut writers = Self { path: path.into(), events: events.ok(), is_open: false };
+            writers.are_at_work();
+            writers
+        }
+
+        pub fn are_at_work(&mut self) -> bool {
+            let (Some(events), Ok(file)) = (&self.events, self.path.canonicalize()) else { return false };
+            // The folder tells of a file that is made anew, and the file of writes by way of another mount.
+            for watched in file.ancestors().take(2) {
+                let _ = events.add_watch(watched, Event::IN_MODIFY | Event::IN_CLOSE_WRITE | Event::IN_MOVED_TO);
+            }
+            for event in std::iter::from_fn(|| events.read_events().ok()).flatten() {
+                if event.name.is_none() || event.name.as_deref() == file.file_name() {
+                    self.is_open = event.mask.contains(Event::IN_MODIFY);
+                }
+            }
+            self.is_open
+        }
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+mod writers {
+    pub struct Writers;
+
+    impl Writers {
+        pub fn of(_: &str, _: &std::path::Path) -> Self {
+            Self
+        }
+
+        pub fn are_at_work(&mut self) -> bool {
+            false
+        }
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+#[tokio::test]
+async fn a_file_counts_only_once_its_writer_has_closed_it() {
+    use std::io::Write;
+
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("rules");
+    std::fs::write(&path, "old").unwrap();
+    let mut watched = watch_file("--access", &path, |text| Ok(text.to_owned())).unwrap();
+    let mut file = std::fs::File::create(&path).unwrap();
+    write!(file, "half").unwrap();
+    assert!(tokio::time::timeout(4 * REREAD_EVERY, watched.changed()).await.is_err());
+    write!(file, " and half").unwrap();
+    drop(file);
+    watched.changed().await.unwrap();
+    assert_eq!(*watched.borrow(), "half and half");
 }

@@ -1,6 +1,7 @@
 //! A listener and its clients, over real sockets.
 
 use std::path::Path;
+use std::time::Duration;
 
 use axum::Router;
 use axum::extract::Path as PathParameter;
@@ -13,6 +14,9 @@ use holdfast_protocol::{NodeId, Role};
 use reqwest::RequestBuilder;
 use serde_json::Value;
 use sha2::{Digest, Sha256};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
 
 fn coordinator() -> NodeId {
     NodeId::new(Role::Coordinator, 1)
@@ -170,4 +174,67 @@ async fn a_node_does_not_start_open_to_the_world_by_accident() {
     assert!(!format!("{settings:?}").contains("sesame"));
     let empty_secret = NodeSettings { cluster_secret: Some(" ".parse().unwrap()), ..settings };
     assert!(matches!(Listener::bind(&empty_secret).await, Err(SetupError::NoClusterSecret)));
+}
+
+#[tokio::test]
+async fn without_users_a_node_answers_only_to_its_own_names_and_pages() {
+    let url = serve(&NodeSettings { allowed_hosts: vec!["*.Corp.example".into()], ..NodeSettings::default() }).await;
+    let client = user_client(&[], None, None).unwrap();
+    for (expected, hosts) in [
+        ("200 anonymous", ["localhost:1", "10.0.0.1", "[::1]:80", "SQL.corp.example"]),
+        ("403 PERMISSION_DENIED", ["page.example", "localhost.page.example", "127.0.0.1.page.example", "corp.example"]),
+    ] {
+        for host in hosts {
+            assert_eq!(answer(client.get(format!("{url}/user")).header("host", host)).await, expected, "{host}");
+        }
+    }
+    let post = |origin: &str| answer(client.post(format!("{url}/body")).header("origin", origin).json(""));
+    assert_eq!([post(&url).await, post("https://sql.corp.example").await], ["200 0"; 2]);
+    assert_eq!([post("http://page.example").await, post("null").await], ["403 PERMISSION_DENIED"; 2]);
+}
+
+async fn serve_without_tls(max_connections: u32, dir: &Path) -> String {
+    serve(&NodeSettings { tls_cert: None, tls_key: None, max_connections, ..secured(dir) }).await
+}
+
+async fn connect_and_say(url: &str, text: &str) -> TcpStream {
+    let mut stream = TcpStream::connect(url.trim_start_matches("http://")).await.unwrap();
+    // The node may have closed it already.
+    let _ = stream.write_all(text.as_bytes()).await;
+    stream
+}
+
+const PATIENCE: Duration = Duration::from_secs(50);
+const AS_ANN: &str = "Authorization: Bearer ann's:token";
+
+#[tokio::test]
+async fn strangers_cannot_keep_many_long_heads_unfinished() {
+    let dir = tempfile::tempdir().unwrap();
+    let url = serve_without_tls(1000, dir.path()).await;
+    let (head, mut closings) =
+        (format!("GET /user HTTP/1.1\r\nX: {}", "a".repeat(400_000)), tokio::task::JoinSet::new());
+    let mut modest = connect_and_say(&url, "GET /user HTTP/1.1\r\nX: a").await;
+    for _ in 0..100 {
+        let mut stream = connect_and_say(&url, &head).await;
+        closings.spawn(async move { stream.read_u8().await });
+    }
+    while closings.len() > 45 {
+        timeout(PATIENCE, closings.join_next()).await.expect("they hold more than their 16 MiB");
+    }
+    modest.write_all(format!("\r\n{AS_ANN}\r\n\r\n").as_bytes()).await.unwrap();
+    assert_eq!(modest.read_u8().await.unwrap(), b'H');
+}
+
+#[tokio::test]
+async fn one_users_connections_keep_nobody_out() {
+    let dir = tempfile::tempdir().unwrap();
+    let url = serve_without_tls(10, dir.path()).await;
+    let mut held = Vec::new();
+    for _ in 0..10 {
+        let mut stream = connect_and_say(&url, &format!("GET /user HTTP/1.1\r\n{AS_ANN}\r\n\r\n")).await;
+        stream.read_u8().await.unwrap();
+        held.push(stream);
+    }
+    let request = user_client(&[], None, None).unwrap().get(format!("{url}/user")).bearer_auth("root's:token");
+    assert_eq!(timeout(PATIENCE, answer(request)).await.unwrap(), "200 root");
 }

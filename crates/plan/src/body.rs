@@ -49,6 +49,8 @@ pub enum Action {
         schema: EncodedSchema,
     },
     Apply(Template),
+    /// Passes its input's rows on, and nothing else in either direction.
+    Barrier,
     /// Drops rows of its first input that match none of its second, which is a broadcast.
     Filter(KeyFilter),
     PartialTopN(TopRows),
@@ -164,6 +166,7 @@ impl Action {
             | Kind::Partial(template, _)
             | Kind::Grouped { template, .. }
             | Kind::Order { template, .. } => Self::Apply(template.clone()),
+            Kind::Barrier => Self::Barrier,
             Kind::PartialTopN(top) => Self::PartialTopN(top.clone()),
             other => unreachable!("{other:?} is placed by its stage"),
         }

@@ -57,6 +57,8 @@ pub enum Kind {
     Scan(Scan),
     /// Works on each row by itself, so the rows may be spread in any way.
     RowWise(Template),
+    /// The top of a view that leaves out what its reader may not see. Only filters of plain keys pass it.
+    Barrier,
     /// Shrinks each task's rows for the [`Kind::Grouped`] above, which makes the same of any attempt's.
     Partial(Template, Shrink),
     /// Drops some of the rows that the window above would rank too low. Which ones depends on their order.

@@ -18,7 +18,9 @@ use datafusion::arrow::datatypes::SchemaRef;
 use holdfast_plan::body::text_schema;
 use holdfast_plan::graph::Graph;
 use holdfast_plan::write::count_schema;
-use holdfast_protocol::{Change, Column, ErrorCode, Forecast, PlanStep, QueryContext, QueryError, StageSizes, codec};
+use holdfast_protocol::{
+    Access, Change, Column, ErrorCode, Forecast, PlanStep, QueryContext, QueryError, StageSizes, codec,
+};
 use holdfast_sql::{Capacity, Mode, Tables};
 
 pub use lower::row_bytes;
@@ -38,6 +40,7 @@ pub struct Planned {
     /// Absent for a change that has no rows to write, and so can be committed at once.
     pub first: Option<PlanStep>,
     pub change: Option<Change>,
+    pub access: Access,
     /// The scans that `first` leaves for later, in the order in which they will be wanted.
     pub forecasts: Vec<Forecast>,
 }
@@ -52,7 +55,10 @@ pub async fn plan(
 ) -> Result<Planned, QueryError> {
     let capacity = Capacity { slots: NonZero::new(fleet.slots), task_bytes: settings.partition_bytes };
     let analyzed = holdfast_sql::analyze(sql, tables, context, capacity).await?;
-    let (graph, schema) = lower::lower(&analyzed).await.map_err(|error| holdfast_functions::classify(&error))?;
+    let (graph, schema) = lower::lower(&analyzed).await.map_err(|error| {
+        let error = holdfast_functions::classify(&error);
+        if analyzed.access.has_barrier { error.concealed() } else { error }
+    })?;
     let sizing = Sizing::new(settings, fleet).for_tables_of(&graph);
     let (schema, columns) = match analyzed.mode {
         Mode::Run if analyzed.change.is_some() => {
@@ -71,13 +77,22 @@ pub async fn plan(
             first: None,
             forecasts: Vec::new(),
             change: analyzed.change,
+            access: analyzed.access,
         });
     }
     let (plan, (first, forecasts)) = match analyzed.mode {
         Mode::Explain { .. } => (Bytes::new(), (stages::rehearse(&graph, sizing), Vec::new())),
         Mode::Run | Mode::ExplainAnalyze => (codec::encode(&graph), stages::first_step(&graph, sizing)),
     };
-    Ok(Planned { schema, columns, plan, first: Some(first), forecasts, change: analyzed.change })
+    Ok(Planned {
+        schema,
+        columns,
+        plan,
+        first: Some(first),
+        forecasts,
+        change: analyzed.change,
+        access: analyzed.access,
+    })
 }
 
 /// Defines the stages that have become decidable now that those in `finished` have their sizes.

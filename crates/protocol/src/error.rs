@@ -118,6 +118,16 @@ impl QueryError {
         let (head, tail) = (message.floor_char_boundary(kept), message.ceil_char_boundary(message.len() - kept));
         Self { code, message: format!("{} [{} bytes left out] {}", &message[..head], tail - head, &message[tail..]) }
     }
+
+    /// Without the message, unless that is of a kind that never tells of a table's values, files or size.
+    pub fn concealed(self) -> Self {
+        use ErrorCode::*;
+        match self.code {
+            Cancelled | AlreadyExists | CommitConflict | CommitUnknown | LedgerUnavailable | VersionGone => self,
+            ExceededTimeLimit | ExceededCpuLimit | ExceededScanLimit | ExceededResultLimit => self,
+            code => Self::new(code, "the details may tell of what a view leaves out, so only an admin sees them"),
+        }
+    }
 }
 
 #[cfg(test)]

@@ -25,8 +25,8 @@ pub use heartbeat::Heartbeat;
 pub use ids::{Attempt, AttemptId, Epoch, InvalidId, NodeId, QueryId, Role, StageId, TaskId};
 pub use limits::{Concurrency, Limits};
 pub use log::{
-    Acceptance, Change, Choice, Ending, Entry, Origin, Outcome, PageAddress, PageLookup, QueryLog, Record, Release,
-    Segment,
+    Acceptance, Access, Change, Choice, Clearance, Ending, Entry, Origin, Outcome, PageAddress, PageLookup, QueryLog,
+    Record, Release, Segment,
 };
 pub use message::{
     Envelope, Failure, Hold, Holder, Holding, Launch, Load, Miss, MissReason, OutputLocation, Risk, Saving,

@@ -64,6 +64,30 @@ pub struct Acceptance {
     pub origin: Option<Origin>,
     /// Present if the statement writes.
     pub change: Option<Change>,
+    pub access: Access,
+}
+
+/// What a statement was allowed, and on what grounds.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Access {
+    pub clearance: Clearance,
+    /// Whether it reads a view of what its user may not read. Its figures and its errors may tell of that.
+    pub has_barrier: bool,
+    /// The tables and views that it reads, those within views too.
+    pub tables: Vec<String>,
+    /// What it writes.
+    pub target: Option<String>,
+}
+
+/// How much of a user's rights a request has shown. Each is more than the one before.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Clearance {
+    /// What the name gets, whichever groups its user is in.
+    #[default]
+    Name,
+    /// What it gets with the groups that its user really has.
+    Groups,
+    Admin,
 }
 
 /// What a statement does to a catalog.

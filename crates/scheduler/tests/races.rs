@@ -23,7 +23,17 @@ fn query() -> QueryId {
 fn accepted_by_another() -> QueryLog {
     let context = Arc::new(QueryContext::default());
     let (sql, engine_version, columns, schema, plan) = Default::default();
-    let acceptance = Acceptance { sql, context, engine_version, columns, schema, plan, origin: None, change: None };
+    let acceptance = Acceptance {
+        sql,
+        context,
+        engine_version,
+        columns,
+        schema,
+        plan,
+        origin: None,
+        change: None,
+        access: Default::default(),
+    };
     let first = Record { writer: NodeId::new(Role::Coordinator, 1), entries: vec![Entry::Accepted(acceptance.into())] };
     QueryLog::new(query(), &first).unwrap()
 }

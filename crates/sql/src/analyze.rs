@@ -1,19 +1,20 @@
 //! The path from text to plan: parse, pin, bind, optimize.
 
 use datafusion::logical_expr::LogicalPlan;
-use holdfast_catalog::Plan;
+use holdfast_catalog::{Plan, TableName};
 use holdfast_functions::{Context, Zone};
 use holdfast_plan::write::WriteSpec;
-use holdfast_protocol::{Change, Column, ErrorCode, QueryContext, QueryError};
+use holdfast_protocol::{Access, Change, Column, ErrorCode, QueryContext, QueryError};
+use itertools::Itertools;
 
 use crate::bind::{Bound, PinnedTables, bind, bind_write, mentions, output_columns};
 use crate::optimize::{Capacity, avoid_cliffs, guard_risky_conditions, optimize};
-use crate::pin::pin;
+use crate::pin::{pin, reached};
 use crate::plan::{Plans, SharedPlan};
 use crate::statement::{self, Description, Mode, Request};
 use crate::syntax::SqlError;
 use crate::threads::on_planning_thread;
-use crate::{Tables, limits, metadata};
+use crate::{Tables, WriteTarget, classify, limits, metadata};
 
 pub struct Analyzed {
     /// Already optimized. Under `EXPLAIN`, the plan of the query that is explained.
@@ -27,6 +28,8 @@ pub struct Analyzed {
     pub change: Option<Change>,
     /// Where the plan's rows go. A change without this needs no worker, and its plan is a stand-in.
     pub write: Option<WriteSpec>,
+    /// All but the clearance, which only the caller knows.
+    pub access: Access,
     listings: Vec<metadata::Demand>,
 }
 
@@ -51,15 +54,30 @@ pub async fn analyze(
         Some(Err(denied)) => Err(denied),
         _ => pin(names, tables, &context, &request.sql).await,
     };
+    let access = pinned.as_ref().map(|pinned| access(&request, pinned, &context)).unwrap_or_default();
     let analyzed = match request.write {
         Some(_) => analyze_write(request, pinned, tables, context, capacity).await?,
         // Even dropping the tree is recursive, so it goes back to a planning thread whatever became of the tables.
         None => on_planning_thread(move || plan(&request, &pinned?, &context, capacity)).await?,
     };
+    if access.has_barrier && analyzed.mode != Mode::Run {
+        let message = "a plan would tell of what a view leaves out; explaining it needs the right to read its tables";
+        return Err(QueryError::new(ErrorCode::PermissionDenied, message));
+    }
     for listing in &analyzed.listings {
         listing.fill(tables).await?;
     }
-    Ok(analyzed)
+    Ok(Analyzed { access, ..analyzed })
+}
+
+fn access(request: &Request, pinned: &PinnedTables, context: &Context) -> Access {
+    let (tables, target) = (reached(pinned), request.write.as_ref().and_then(|write| write.target(context).ok()));
+    Access {
+        has_barrier: tables.iter().any(|table| table.is_hidden),
+        tables: tables.iter().map(|table| table.path.join(".")).sorted().dedup().collect(),
+        target: target.map(|name| [name.catalog, name.schema, name.table].iter().filter(|it| !it.is_empty()).join(".")),
+        ..Access::default()
+    }
 }
 
 /// A new table's columns come from its query, and the query's last steps from the table, so that is bound twice.
@@ -90,6 +108,7 @@ async fn analyze_write(
         Ok(()) => tables.plan_write(&target, asked).await,
         Err(missing) => Err(missing),
     };
+    let planned = planned.and_then(|plan| check_unfilled_columns(&target, &plan, tables).map(|()| plan));
     on_planning_thread(move || {
         let (Plan { intent, layout }, write) = (planned?, request.write.as_ref().expect("the caller has checked"));
         let render = |error: SqlError| error.render(&request.sql);
@@ -107,6 +126,18 @@ async fn analyze_write(
         Ok(Analyzed { change: Some(change), write: layout.map(|layout| layout.spec), ..analyzed })
     })
     .await
+}
+
+/// A column that needs a value gets none from a user who may not write it, and the error for that would name it.
+fn check_unfilled_columns(table: &TableName, plan: &Plan, tables: &dyn Tables) -> Result<(), QueryError> {
+    let Some(layout) = &plan.layout else { return Ok(()) };
+    let stored = layout.spec.schema.decode().map_err(|error| classify(&error))?;
+    let needed =
+        layout.columns.iter().zip(stored.fields()).filter(|(it, field)| it.has_default || !field.is_nullable());
+    let needed = needed.map(|(column, _)| column.name.clone()).collect_vec();
+    tables.check_write(WriteTarget::Rows { table, columns: Some(&needed) }).map_err(|denied| {
+        QueryError::new(denied.code, format!("{table} needs a value for a column that you may not write"))
+    })
 }
 
 fn context_of(query: &QueryContext) -> Result<Context, QueryError> {
@@ -157,5 +188,5 @@ fn optimized(Bound { plans, columns }: Bound, mode: Mode, capacity: Capacity) ->
     let plans = plans.optimize(optimize)?.rewrite(|plan, materializer| avoid_cliffs(plan, materializer, capacity))?;
     let Plans { root, shared, .. } = plans.rewrite(|plan, _| guard_risky_conditions(plan))?;
     let listings = metadata::demands(shared.iter().map(|shared| &shared.plan).chain([&root]))?;
-    Ok(Analyzed { plan: root, shared, columns, mode, change: None, write: None, listings })
+    Ok(Analyzed { plan: root, shared, columns, mode, change: None, write: None, access: Access::default(), listings })
 }

@@ -22,6 +22,7 @@ use holdfast_functions::classify;
 pub use holdfast_functions::{CATALOG, SCHEMA};
 pub use metadata::{check_schema, function_reference};
 pub use optimize::{Capacity, estimate_rows};
+pub use pin::is_own;
 pub use plan::{SharedPlan, SharedScanExec};
 pub use statement::Mode;
-pub use tables::{CatalogEntry, MemoryTables, Tables, WriteTarget};
+pub use tables::{CatalogEntry, Definer, MemoryTables, Tables, WriteTarget};

@@ -1,6 +1,6 @@
 //! Finds the tables that a query names, and pins their snapshots.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use datafusion::catalog::TableProvider;
@@ -16,7 +16,7 @@ use crate::suggest::did_you_mean;
 use crate::syntax::ast::{Name, Query, Statement};
 use crate::syntax::{SqlError, parse};
 use crate::threads::on_planning_thread;
-use crate::{CATALOG, Tables};
+use crate::{CATALOG, Definer, Tables};
 
 const SCHEMAS_SUGGESTED: usize = 5;
 const MOST_VIEWS: usize = 1000;
@@ -29,14 +29,34 @@ pub async fn pin(
     context: &Context,
     sql: &str,
 ) -> Result<PinnedTables, QueryError> {
-    Pins::default().all(mentions, Reader { tables, owner: None }, context, sql).await
+    Pins::default().all(mentions, Reader { tables, definer: None, user: tables }, context, sql).await
 }
 
 /// With whose permissions tables are looked up: the user's, or those of a view's owner.
 #[derive(Clone, Copy)]
 struct Reader<'a> {
     tables: &'a dyn Tables,
-    owner: Option<&'a str>,
+    definer: Option<&'a Definer>,
+    /// As the query's user sees them.
+    user: &'a dyn Tables,
+}
+
+impl Reader<'_> {
+    /// Whether it may read more of the table than the query's user.
+    fn hides(self, name: &TableName, context: &Context) -> bool {
+        self.definer.is_some_and(|it| !it.and_user && it.owner != context.user) && self.user.hides_any_of(name)
+    }
+}
+
+/// The tables and views that a query names, and those within the views.
+pub fn reached(tables: &PinnedTables) -> Vec<&PinnedTable> {
+    let (mut reached, mut seen, mut next) = (tables.values().collect_vec(), HashSet::new(), 0);
+    while let Some(&table) = reached.get(next) {
+        let expansion = table.expansion.iter().filter(|it| seen.insert(Arc::as_ptr(it)));
+        reached.extend(expansion.flat_map(|it| it.tables.values()));
+        next += 1;
+    }
+    reached
 }
 
 type Wanted = (TableName, Selection);
@@ -45,10 +65,10 @@ type Provider = Arc<dyn TableProvider>;
 #[derive(Default)]
 struct Pins {
     /// Each reader asks for itself, since asking is what checks its permission.
-    found: HashMap<(Option<String>, Wanted), Option<Provider>>,
+    found: HashMap<(Option<Definer>, Wanted), Option<Provider>>,
     /// All readers of a stored table get the first that was found. The rows of a listing depend on who asks.
     snapshots: HashMap<Wanted, Provider>,
-    expanded: HashMap<(Option<String>, TableName), Arc<Expansion>>,
+    expanded: HashMap<(Option<Definer>, TableName), Arc<Expansion>>,
     /// The views that are being expanded, the outermost first.
     within: Vec<TableName>,
 }
@@ -63,10 +83,11 @@ impl Pins {
     ) -> Result<PinnedTables, QueryError> {
         let wanted: Vec<_> =
             mentions.iter().map(|it| wanted(it, context).map_err(|it| it.render(sql))).try_collect()?;
-        let (tables, key) = (reader.tables, |wanted: &Wanted| (reader.owner.map(str::to_owned), wanted.clone()));
+        let (tables, key) = (reader.tables, |wanted: &Wanted| (reader.definer.cloned(), wanted.clone()));
         let new = wanted.iter().unique().filter(|wanted| !self.found.contains_key(&key(wanted))).collect_vec();
         let found =
-            try_join_all(new.iter().map(|(name, selection)| find(name, selection, reader)).collect_vec()).await?;
+            try_join_all(new.iter().map(|(name, selection)| find(name, selection, reader, context)).collect_vec())
+                .await?;
         for (wanted, provider) in new.into_iter().zip(found) {
             let first =
                 |own| if is_own(&wanted.0) { own } else { self.snapshots.entry(wanted.clone()).or_insert(own).clone() };
@@ -85,7 +106,8 @@ impl Pins {
             let path = [&name.catalog, &name.schema, &mention.name.last().name].map(String::clone).into();
             let columns = provider.schema().fields().iter().map(|field| field.name().to_lowercase()).collect_vec();
             let denied = columns.into_iter().filter(|it| !is_own(name) && !tables.shows_column(name, it)).collect();
-            pinned.insert(mention, PinnedTable { path, provider, denied, expansion });
+            let is_hidden = reader.hides(name, context);
+            pinned.insert(mention, PinnedTable { path, provider, denied, is_hidden, expansion });
         }
         Ok(pinned)
     }
@@ -98,10 +120,14 @@ impl Pins {
         outer: &'s Context,
     ) -> BoxFuture<'s, Result<Arc<Expansion>, QueryError>> {
         Box::pin(async move {
-            let owner = view.owner.as_deref();
-            let as_owner = owner.and_then(|owner| invoker.tables.as_owner(owner));
-            let reader = as_owner.as_deref().map_or(invoker, |tables| Reader { tables, owner });
-            let key = (reader.owner.map(str::to_owned), name.clone());
+            let definer = match view.owner.clone() {
+                Some(owner) => Some(Definer { owner, and_user: false }),
+                None => invoker.definer.map(|outer| Definer { and_user: true, ..outer.clone() }),
+            };
+            let within = definer.as_ref().and_then(|definer| invoker.user.within(definer));
+            let reader =
+                within.as_deref().map_or(invoker, |tables| Reader { tables, definer: definer.as_ref(), ..invoker });
+            let key = (reader.definer.cloned(), name.clone());
             if let Some(expansion) = self.expanded.get(&key) {
                 return Ok(expansion.clone());
             }
@@ -159,18 +185,22 @@ pub fn resolve(name: &Name, context: &Context) -> Result<TableName, SqlError> {
 }
 
 /// Whether it is the engine that makes up the table's rows.
-fn is_own(name: &TableName) -> bool {
+pub fn is_own(name: &TableName) -> bool {
     name.catalog == SYSTEM_CATALOG || name.schema == INFORMATION_SCHEMA
 }
 
 async fn find(
     name: &TableName,
     selection: &Selection,
-    Reader { tables, owner }: Reader<'_>,
+    reader @ Reader { tables, definer, .. }: Reader<'_>,
+    context: &Context,
 ) -> Result<Option<Arc<dyn TableProvider>>, QueryError> {
     match selection {
-        _ if !is_own(name) => tables.pin(name, selection).await,
-        Selection::Current => metadata::table(name, tables, owner).await,
+        _ if !is_own(name) => tables.pin(name, selection).await.map_err(|error| {
+            let is_secret = error.code != ErrorCode::PermissionDenied && reader.hides(name, context);
+            if is_secret { error.concealed() } else { error }
+        }),
+        Selection::Current => metadata::table(name, tables, definer).await,
         _ => Ok(None),
     }
 }

@@ -18,6 +18,15 @@ pub struct CatalogEntry {
     pub kind: &'static str,
 }
 
+/// With whose rights a view reads, if not with those of the query's user alone.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Definer {
+    pub owner: String,
+    /// For a `SECURITY INVOKER` view beneath the owner's. Anybody may have written its text, so it gets only what both
+    /// the owner and the query's user have.
+    pub and_user: bool,
+}
+
 /// What a statement changes.
 #[derive(Clone, Copy, Debug)]
 pub enum WriteTarget<'a> {
@@ -60,9 +69,14 @@ pub trait Tables: Send + Sync {
         Ok(())
     }
 
-    /// The tables as the owner of a view sees them. `None` if that is no different.
-    fn as_owner(&self, _owner: &str) -> Option<Box<dyn Tables + '_>> {
+    /// The tables as a view sees them. `None` if that is no different.
+    fn within(&self, _definer: &Definer) -> Option<Box<dyn Tables + '_>> {
         None
+    }
+
+    /// Whether another user may see more of the table. If so, another's view of it is a barrier.
+    fn hides_any_of(&self, _table: &TableName) -> bool {
+        false
     }
 
     /// The rows of `system.runtime.<name>`, which only a coordinator knows.

@@ -57,8 +57,13 @@ struct Name(String);
 
 impl From<String> for Name {
     fn from(pattern: String) -> Self {
-        Self(pattern.to_lowercase())
+        Self(fold(&pattern))
     }
+}
+
+/// One character at a time, since the small form of a sigma depends on what follows it, and a star hides that.
+fn fold(name: &str) -> String {
+    name.chars().flat_map(char::to_lowercase).map(|letter| if letter == 'ς' { 'σ' } else { letter }).collect()
 }
 
 impl Default for Name {
@@ -69,7 +74,7 @@ impl Default for Name {
 
 impl Name {
     fn fits(&self, name: &str) -> bool {
-        matches_pattern(&self.0, &name.to_lowercase())
+        matches_pattern(&self.0, &fold(name))
     }
 
     fn fits_all(&self) -> bool {
@@ -94,35 +99,67 @@ impl Rules {
     /// An admin sees everybody's results, so no rule could keep anything from one.
     pub fn of(&self, user: &User) -> Rights {
         if user.admin {
-            return Rights(vec![Rule { allow: vec![Right::Read, Right::Write], ..Rule::default() }]);
+            let rule = Rule { allow: vec![Right::Read, Right::Write], ..Rule::default() };
+            return Rights(vec![vec![Candidate { rule, is_certain: true }]]);
         }
         let names_user = |patterns: &[String]| patterns.iter().any(|pattern| matches_pattern(pattern, &user.name));
         let own_groups = self.group.iter().filter(|group| names_user(&group.users)).map(|group| &group.name);
-        let groups: Vec<_> = own_groups.chain(&user.groups).collect();
+        let groups: Vec<_> = own_groups.chain(user.groups.iter().flatten()).collect();
         let names_group =
             |patterns: &[String]| patterns.iter().any(|it| groups.iter().any(|name| matches_pattern(it, name)));
-        let applies = |rule: &&Rule| match (&rule.users, &rule.groups) {
-            (None, None) => true,
-            (users, groups) => users.as_deref().is_some_and(names_user) || groups.as_deref().is_some_and(names_group),
+        let candidate = |rule: &Rule| {
+            let is_certain = match (&rule.users, &rule.groups) {
+                (None, None) => true,
+                (users, groups) => {
+                    users.as_deref().is_some_and(names_user) || groups.as_deref().is_some_and(names_group)
+                }
+            };
+            let is_possible = user.groups.is_none() && rule.groups.as_ref().is_some_and(|groups| !groups.is_empty());
+            (is_certain || is_possible).then(|| Candidate { rule: rule.clone(), is_certain })
         };
-        Rights(self.rule.iter().filter(applies).cloned().collect())
+        Rights(vec![self.rule.iter().filter_map(candidate).collect()])
     }
 }
 
-/// The rules that are for one user, in their order.
-pub struct Rights(Vec<Rule>);
+/// What each of some users may do: for each, the rules that may be for that user, in their order.
+pub struct Rights(Vec<Vec<Candidate>>);
+
+/// A rule for a group may be for a user whose groups are not known. It then takes away, but does not give.
+struct Candidate {
+    rule: Rule,
+    is_certain: bool,
+}
+
+/// All the rules that may decide on something. It is allowed as far as each of them allows it.
+pub struct Verdict<'a>(Vec<&'a Rule>);
 
 impl Rights {
-    /// The rule that decides on the table, if it gives this right.
-    pub fn on_table(&self, right: Right, name: &TableName) -> Option<&Rule> {
-        let fits = |rule: &&Rule| rule.fits_schema(&name.catalog, &name.schema) && rule.table.fits(&name.table);
-        self.0.iter().find(fits).filter(|rule| rule.allow.contains(&right))
+    /// What both allow.
+    pub fn and(mut self, other: Self) -> Self {
+        self.0.extend(other.0);
+        self
+    }
+
+    /// `None` if it may be that no rule fits.
+    fn verdict(&self, fits: impl Fn(&Rule) -> bool) -> Option<Verdict<'_>> {
+        let mut rules = Vec::new();
+        for candidates in &self.0 {
+            let last = candidates.iter().position(|it| it.is_certain && fits(&it.rule))?;
+            rules.extend(candidates[..=last].iter().map(|it| &it.rule).filter(|rule| fits(rule)));
+        }
+        Some(Verdict(rules))
+    }
+
+    /// The verdict on the table, if it gives this right.
+    pub fn on_table(&self, right: Right, name: &TableName) -> Option<Verdict<'_>> {
+        let fits = |rule: &Rule| rule.fits_schema(&name.catalog, &name.schema) && rule.table.fits(&name.table);
+        self.verdict(fits).filter(|verdict| verdict.allows(right))
     }
 
     /// Whether the first rule for all of the schema lets it be made or dropped.
     pub fn may_write_schema(&self, catalog: &str, schema: &str) -> bool {
-        let rule = self.0.iter().find(|rule| rule.fits_schema(catalog, schema) && rule.table.fits_all());
-        rule.is_some_and(|rule| rule.allow.contains(&Right::Write))
+        let verdict = self.verdict(|rule| rule.fits_schema(catalog, schema) && rule.table.fits_all());
+        verdict.is_some_and(|verdict| verdict.allows(Right::Write))
     }
 
     pub fn shows_table(&self, name: &TableName) -> bool {
@@ -139,14 +176,16 @@ impl Rights {
 
     /// Whether a rule allows something within a place, before one has decided on all of it.
     fn allows_any(&self, is_within: impl Fn(&Rule) -> bool, is_for_all: impl Fn(&Rule) -> bool) -> bool {
-        let deciding = self.0.iter().find(|rule| is_within(rule) && (!rule.allow.is_empty() || is_for_all(rule)));
-        deciding.is_some_and(|rule| !rule.allow.is_empty())
+        let decides = |Candidate { rule, is_certain }: &&Candidate| {
+            is_within(rule) && if rule.allow.is_empty() { is_for_all(rule) } else { *is_certain }
+        };
+        self.0.iter().all(|candidates| candidates.iter().find(decides).is_some_and(|it| !it.rule.allow.is_empty()))
     }
 
     /// If so, no other spelling of a table's name can get round a rule.
     pub fn are_the_same_throughout(&self, catalog: &str) -> bool {
-        let first = self.0.iter().find(|rule| rule.catalog.fits(catalog));
-        first.is_none_or(|rule| rule.schema.fits_all() && rule.table.fits_all())
+        let verdict = self.verdict(|rule| rule.catalog.fits(catalog));
+        verdict.is_none_or(|Verdict(rules)| rules.iter().all(|rule| rule.schema.fits_all() && rule.table.fits_all()))
     }
 }
 
@@ -154,22 +193,29 @@ impl Rule {
     fn fits_schema(&self, catalog: &str, schema: &str) -> bool {
         self.catalog.fits(catalog) && self.schema.fits(schema)
     }
+}
+
+impl Verdict<'_> {
+    fn allows(&self, right: Right) -> bool {
+        self.0.iter().all(|rule| rule.allow.contains(&right))
+    }
 
     pub fn shows_column(&self, column: &str) -> bool {
         let fits = |patterns: &Vec<Name>| patterns.iter().any(|pattern| pattern.fits(column));
-        self.only_columns.as_ref().is_none_or(fits) && !fits(&self.hidden_columns)
+        self.0.iter().all(|rule| rule.only_columns.as_ref().is_none_or(fits) && !fits(&rule.hidden_columns))
     }
 
     pub fn lets_write_column(&self, column: &str) -> bool {
-        self.shows_column(column) && !self.read_only_columns.iter().any(|pattern| pattern.fits(column))
+        let mut read_only = self.0.iter().flat_map(|rule| &rule.read_only_columns);
+        self.shows_column(column) && !read_only.any(|pattern| pattern.fits(column))
     }
 
     pub fn shows_all_columns(&self) -> bool {
-        self.only_columns.is_none() && self.hidden_columns.is_empty()
+        self.0.iter().all(|rule| rule.only_columns.is_none() && rule.hidden_columns.is_empty())
     }
 
     pub fn lets_write_all_columns(&self) -> bool {
-        self.shows_all_columns() && self.read_only_columns.is_empty()
+        self.shows_all_columns() && self.0.iter().all(|rule| rule.read_only_columns.is_empty())
     }
 }
 
@@ -194,7 +240,7 @@ mod tests {
     #[test]
     fn the_first_rule_that_fits_decides_and_none_allows_nothing() {
         let (salaries, people) = (TableName::new("lake", "payroll", "people"), TableName::new("lake", "hr", "people"));
-        let by_token = User { groups: vec!["finance".into()], ..User::named("cat") };
+        let by_token = User { groups: Some(vec!["finance".into()]), ..User::named("cat") };
         for user in [User::named("ann"), User::named("dan@bank"), by_token] {
             assert!(rights(user).on_table(Right::Write, &salaries).is_some());
         }
@@ -210,6 +256,34 @@ mod tests {
         let bob = rights(User::named("bob"));
         assert!(bob.shows_catalog("lake") && bob.shows_schema("lake", "hr"));
         assert!(!bob.shows_catalog("other") && !bob.shows_schema("lake", "payroll"));
+    }
+
+    #[test]
+    fn a_pattern_fits_whatever_follows_its_sigma() {
+        for (pattern, name) in [("ΜΙΣΘΟΣ*", "μισθοσβ"), ("ΜΙΣΘΟΣ*", "μισθος"), ("μισθος*", "ΜΙΣΘΟΣΒ"), ("*Σ", "μισθος")]
+        {
+            assert!(Name::from(pattern.to_owned()).fits(name), "{pattern} {name}");
+        }
+    }
+
+    #[test]
+    fn groups_that_are_not_known_take_away_and_give_nothing() {
+        let rules: Rules = toml::from_str(
+            r#"rule = [
+                { groups = ["guests"], table = "pay", allow = [] },
+                { groups = ["guests"], table = "people", allow = ["read"], hidden_columns = ["ssn"] },
+                { groups = ["staff"], schema = "staff", allow = ["read"] },
+                { schema = "open", allow = ["read", "write"] },
+            ]"#,
+        )
+        .unwrap();
+        let absent = rules.of(&User { groups: None, ..User::named("cat") });
+        let on = |right, schema, table| absent.on_table(right, &TableName::new("lake", schema, table));
+        assert!(on(Right::Read, "open", "pay").is_none() && on(Right::Read, "staff", "rota").is_none());
+        assert!(on(Right::Write, "open", "people").is_none() && on(Right::Write, "open", "rota").is_some());
+        let people = on(Right::Read, "open", "people").unwrap();
+        assert!(people.shows_column("name") && !people.shows_column("ssn"));
+        assert!(absent.shows_schema("lake", "open") && !absent.shows_schema("lake", "staff"));
     }
 
     #[test]

@@ -8,7 +8,7 @@ use datafusion::catalog::TableProvider;
 use holdfast_catalog::{Plan, Request, Selection, TableName};
 use holdfast_net::User;
 use holdfast_protocol::{ErrorCode, QueryError};
-use holdfast_sql::{CatalogEntry, Tables, WriteTarget};
+use holdfast_sql::{CatalogEntry, Definer, Tables, WriteTarget, is_own};
 
 use super::rules::{Right, Rights, Rules};
 use crate::service::QueryService;
@@ -143,10 +143,25 @@ impl Tables for VisibleTables<'_> {
         }
     }
 
-    fn as_owner(&self, owner: &str) -> Option<Box<dyn Tables + '_>> {
+    fn within(&self, definer: &Definer) -> Option<Box<dyn Tables + '_>> {
         // Only a user's own token tells of the groups that a provider gives.
-        let user = if owner == self.reader.name { self.reader.clone() } else { self.service.directory.user(owner) };
-        Some(Box::new(Self { rights: self.rules.of(&user), name: user.name, rules: self.rules.clone(), ..*self }))
+        let Definer { owner, and_user } = definer;
+        let owner = if *owner == self.reader.name { self.reader.clone() } else { self.service.directory.user(owner) };
+        let (name, rights) = match self.rules.of(&owner) {
+            rights if *and_user => (
+                format!("{}, within a view of {},", self.reader.name, owner.name),
+                rights.and(self.rules.of(self.reader)),
+            ),
+            rights => (owner.name, rights),
+        };
+        Some(Box::new(Self { name, rights, rules: self.rules.clone(), ..*self }))
+    }
+
+    fn hides_any_of(&self, name: &TableName) -> bool {
+        let is_sure =
+            self.rights.are_the_same_throughout(&name.catalog) || is_plain(&name.schema) && is_plain(&name.table);
+        let is_open = is_sure && self.rights.on_table(Right::Read, name).is_some_and(|it| it.shows_all_columns());
+        !self.reader.admin && (!is_open || is_own(name))
     }
 
     async fn runtime_table(&self, name: &str) -> Result<Option<RecordBatch>, QueryError> {

@@ -30,13 +30,15 @@ pub(super) struct Line {
 
 impl Line {
     pub fn of_query(query: &Unaudited, prices: &Prices) -> Self {
-        let Unaudited { digest, catalog, schema, origin } = query;
+        let Unaudited { digest, catalog, schema, origin, tables, target } = query;
         let fields = json!({
             "id": digest.id,
             "user": digest.user,
             "catalog": catalog,
             "schema": schema,
             "sql": abridge_to(&digest.sql, MAX_SQL_BYTES),
+            "tables": tables,
+            "target": target,
             "state": digest.state,
             "error_code": digest.error,
             "elapsed_ms": digest.elapsed_ms,

@@ -15,7 +15,7 @@ pub async fn transfer_ended_queries(ledger: &Ledger, files: &Files, prices: &Pri
     loop {
         let queries = ledger.unaudited(QUERIES_IN_AN_OBJECT).await?;
         let lines = stream::iter(queries.clone())
-            .map(async |query| Line::of_query(&with_whole_sql(ledger, query).await, prices))
+            .map(async |query| Line::of_query(&unabridged(ledger, query).await, prices))
             .buffered(READS_AT_ONCE);
         files.write(&lines.collect::<Vec<_>>().await).await?;
         ledger.mark_audited(&queries).await?;
@@ -25,13 +25,14 @@ pub async fn transfer_ended_queries(ledger: &Ledger, files: &Files, prices: &Pri
     }
 }
 
-async fn with_whole_sql(ledger: &Ledger, mut query: Unaudited) -> Unaudited {
+async fn unabridged(ledger: &Ledger, mut query: Unaudited) -> Unaudited {
     if query.is_abridged()
         && let Ok(Found::Query(reading)) = ledger.read(&query.digest.id, None).await
         && reading.log.acceptance.context.accepted_at_us == query.digest.accepted_at_us
         && !reading.log.has_gap
     {
         query.digest.sql.clone_from(&reading.log.acceptance.sql);
+        query.tables.clone_from(&reading.log.acceptance.access.tables);
     }
     query
 }

@@ -56,7 +56,7 @@ impl QueryService {
             tokio::time::sleep(WAIT_FOR_COMMIT / 40).await;
             reading = self.read(user, query).await?;
         }
-        Ok(Status::new(&reading.log, reading.acknowledged, None, &self.settings.prices))
+        Ok(Status::new(user, &reading.log, reading.acknowledged, None, &self.settings.prices))
     }
 
     /// A query that is not in the ledger may be being planned, on any coordinator.

@@ -11,7 +11,7 @@ use holdfast_protocol::{NodeId, QueryError, QueryId, Role, Sickness};
 use holdfast_scheduler::owner::{NodeState, WorkerView};
 use serde::Serialize;
 
-use super::QueryService;
+use super::{QueryService, conceal, may_read};
 
 const READS_AT_ONCE: usize = 32;
 
@@ -64,17 +64,21 @@ impl QueryService {
 
         let listed: HashSet<QueryId> = digests.iter().map(|digest| digest.id.clone()).collect();
         digests.extend(history.into_iter().filter(|digest| !listed.contains(&digest.id)));
+        digests.retain(|digest| user.may_read(&digest.user, digest.clearance));
+        for digest in digests.iter_mut().filter(|digest| digest.has_barrier && !user.admin) {
+            digest.stats = conceal::stats(digest.stats);
+        }
         digests.sort_by_key(|digest| (digest.elapsed_ms.is_some(), Reverse(digest.accepted_at_us)));
         digests.truncate(limit);
         Ok(digests)
     }
 
     async fn live_digest(&self, user: &User, query: QueryId) -> Option<Digest> {
-        if self.logs.cached(&query).is_some_and(|log| !user.may_see(&log.acceptance.context.user)) {
+        if self.logs.cached(&query).is_some_and(|log| !may_read(user, &log)) {
             return None;
         }
         let Ok(Found::Query(reading)) = self.logs.read(&query).await else { return None };
-        let digest = Some(Digest::of(&reading.log)).filter(|digest| user.may_see(&digest.user))?;
+        let digest = Some(Digest::of(&reading.log)).filter(|_| may_read(user, &reading.log))?;
         Some(match self.view(&reading.log).await {
             Some(live) => Digest { state: live.state, stats: live.stats, ..digest },
             None => digest,

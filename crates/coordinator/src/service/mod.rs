@@ -1,6 +1,7 @@
 //! What a client can do with a query, in no particular protocol. Any coordinator does all of it for any query.
 
 mod cancel;
+mod conceal;
 mod forward;
 mod in_doubt;
 mod list;
@@ -78,25 +79,29 @@ impl QueryService {
     /// The query as the ledger has it now.
     pub async fn read(&self, user: &User, query: &QueryId) -> Result<Reading, QueryError> {
         match self.logs.read(query).await? {
-            Found::Query(reading) if user.may_see(&reading.log.acceptance.context.user) => Ok(reading),
+            Found::Query(reading) if may_read(user, &reading.log) => Ok(reading),
             Found::Expired { user: submitter } if user.may_see(&submitter) => Err(expired(query)),
             _ => Err(not_found(query.as_str())),
         }
     }
 
-    /// The log as it is now. That of an ended query cannot change before it expires, so the cache can answer for it.
+    /// The log as it is now, and as far as the user may see it. That of an ended query cannot change before it expires, so the cache can answer for it.
     pub async fn log(&self, user: &User, query: &QueryId) -> Result<Arc<QueryLog>, QueryError> {
         let retention_us = i64::try_from(self.settings.retention_seconds).unwrap_or(i64::MAX).saturating_mul(1_000_000);
         let oldest_kept_us = self.ledger.clock().now_us().saturating_sub(retention_us);
         match self.cached(user, query).filter(|log| log.ended_at_us() > Some(oldest_kept_us)) {
-            Some(log) => Ok(log),
-            None => Ok(self.read(user, query).await?.log),
+            Some(log) => Ok(conceal::log(user, log)),
+            None => Ok(conceal::log(user, self.read(user, query).await?.log)),
         }
     }
 
     fn cached(&self, user: &User, query: &QueryId) -> Option<Arc<QueryLog>> {
-        self.logs.cached(query).filter(|log| user.may_see(&log.acceptance.context.user))
+        self.logs.cached(query).filter(|log| may_read(user, log))
     }
+}
+
+fn may_read(user: &User, log: &QueryLog) -> bool {
+    user.may_read(&log.acceptance.context.user, log.acceptance.access.clearance)
 }
 
 pub fn not_found(query: &str) -> QueryError {

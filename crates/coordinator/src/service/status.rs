@@ -1,5 +1,6 @@
 //! A query's status and profile: the ledger says what is settled, and the owner what is under way.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use holdfast_ledger::Reading;
@@ -9,7 +10,7 @@ use holdfast_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::QueryService;
+use super::{QueryService, conceal};
 use crate::bill::{Bill, Prices};
 use crate::membership::calls;
 
@@ -75,13 +76,18 @@ pub struct LiveView {
 }
 
 impl Status {
-    pub(super) fn new(log: &QueryLog, acknowledged: Option<u64>, live: Option<LiveView>, prices: &Prices) -> Self {
-        let LiveView { state, stats, workers, pace } = live.unwrap_or(LiveView {
-            state: log.state(),
-            stats: log.stats,
-            workers: Vec::new(),
-            pace: Pace::default(),
-        });
+    /// As `user` may see it.
+    pub(super) fn new(
+        user: &User,
+        log: &Arc<QueryLog>,
+        acknowledged: Option<u64>,
+        live: Option<LiveView>,
+        prices: &Prices,
+    ) -> Self {
+        let (log, state) = (conceal::log(user, log.clone()), live.as_ref().map_or(log.state(), |live| live.state));
+        let live = live.filter(|_| !conceal::applies(user, &log));
+        let LiveView { state, stats, workers, pace } =
+            live.unwrap_or(LiveView { state, stats: log.stats, workers: Vec::new(), pace: Pace::default() });
         let QueryStats { tasks, tasks_finished, tasks_rerun, wasted_ms, cpu_ms, scanned_bytes, shuffled_bytes, .. } =
             stats;
         let takeovers = log.epoch.0 - 1;
@@ -121,10 +127,10 @@ impl Status {
 
 impl QueryService {
     pub async fn status(&self, user: &User, query: &QueryId) -> Result<Status, QueryError> {
-        Ok(self.status_of(self.read(user, query).await?).await)
+        Ok(self.status_of(user, self.read(user, query).await?).await)
     }
 
-    pub(super) async fn status_of(&self, reading: Reading) -> Status {
+    pub(super) async fn status_of(&self, user: &User, reading: Reading) -> Status {
         let Reading { mut log, acknowledged, .. } = reading;
         let live = self.view(&log).await;
         // An owner that no longer has the query has most likely just ended it.
@@ -134,7 +140,7 @@ impl QueryService {
         {
             log = later.log;
         }
-        Status::new(&log, acknowledged, live, &self.settings.prices)
+        Status::new(user, &log, acknowledged, live, &self.settings.prices)
     }
 
     pub(super) async fn view(&self, log: &QueryLog) -> Option<LiveView> {
@@ -155,6 +161,9 @@ impl QueryService {
     /// Holds only the totals if the owner does not answer, or was lost just after the end.
     pub async fn profile(&self, user: &User, query: &QueryId) -> Result<Profile, QueryError> {
         let mut reading = self.read(user, query).await?;
+        if conceal::applies(user, &reading.log) {
+            return Ok(Profile { stats: conceal::stats(reading.log.stats), ..Profile::default() });
+        }
         let live = match reading.log.owner {
             _ if reading.log.ending.is_some() => None,
             owner if owner == self.id => self.profile_here(query).await,

@@ -9,15 +9,15 @@ use holdfast_ledger::{Appended, Found, abridge};
 use holdfast_net::clock::wall_us;
 use holdfast_net::{Sender, User};
 use holdfast_protocol::{
-    Acceptance, Class, ENGINE_VERSION, Entry, ErrorCode, Forecast, Limits, Origin, QueryContext, QueryError, QueryId,
-    QueryLog, Record,
+    Acceptance, Access, Class, ENGINE_VERSION, Entry, ErrorCode, Forecast, Limits, Origin, QueryContext, QueryError,
+    QueryId, QueryLog, Record,
 };
 use holdfast_scheduler::owner::{Refusal, Shape};
 use holdfast_shuffle::Page;
 use serde::{Deserialize, Serialize};
 
 use super::forward::Forwarded;
-use super::{QueryService, Status, expired};
+use super::{QueryService, Status, expired, may_read};
 use crate::access::VisibleTables;
 use crate::driver::fleet;
 use crate::planning::crashed;
@@ -80,6 +80,7 @@ impl Request {
         let (accepted, sql) = (&log.acceptance, &self.submission.sql);
         let QueryContext { user, catalog, schema, time_zone, .. } = &*accepted.context;
         *user == self.user.name
+            && may_read(&self.user, log)
             && self.submission.session().is_ok_and(|session| session.each_ref() == [catalog, schema, time_zone])
             && (accepted.sql == *sql || log.has_gap && accepted.sql == abridge(sql))
     }
@@ -142,7 +143,7 @@ impl QueryService {
             Found::Nothing => Err(refusal),
             Found::Expired { user: submitter } if submitter == user.name => Err(expired(query)),
             Found::Query(reading) if request.is_repeat_of(&reading.log) => {
-                Ok(Submitted { created: false, status: self.status_of(reading).await })
+                Ok(Submitted { created: false, status: self.status_of(user, reading).await })
             }
             _ => Err(QueryError::new(ErrorCode::IdConflict, format!("the id {query} belongs to another query"))),
         }
@@ -181,7 +182,7 @@ impl QueryService {
         tracing::info!(%query, user = request.user.name, class = ?log.acceptance.context.class, "accepted");
         self.logs.remember(log.clone());
         self.driver.accepted(log.clone(), forecasts).await;
-        Ok(Some(Status::new(&log, None, self.view_here(query).await, &self.settings.prices)))
+        Ok(Some(Status::new(&request.user, &log, None, self.view_here(query).await, &self.settings.prices)))
     }
 
     async fn plan(self: &Arc<Self>, request: &Request) -> Result<(Record, Vec<Forecast>), QueryError> {
@@ -217,6 +218,7 @@ impl QueryService {
             let planned = holdfast_planner::plan(&sql, &tables, &context, settings, fleet).await?;
             let no_schema =
                 |error| QueryError::new(ErrorCode::NotSupported, format!("the result has no Arrow form: {error}"));
+            let context = if planned.access.has_barrier { service.without_probes(&user, &context)? } else { context };
             let acceptance = Acceptance {
                 sql,
                 context: if planned.change.is_some() { without_reader(&context) } else { context },
@@ -226,6 +228,7 @@ impl QueryService {
                 schema: Page::empty(&planned.schema).map_err(no_schema)?.ipc,
                 plan: planned.plan,
                 origin,
+                access: Access { clearance: user.clearance(), ..planned.access },
             };
             let next = planned.first.map_or(Entry::Prepared(Vec::new()), |step| Entry::Planned(step.into()));
             let entries = vec![Entry::Accepted(acceptance.into()), next];
@@ -233,6 +236,15 @@ impl QueryService {
         };
         let listed = self.being_planned.list(&request.query, Some(&request.user.name));
         self.planning[class as usize].run(request.submission.sql.len(), listed.run(planning)).await
+    }
+
+    /// Whether a query passes a limit of its user's own choosing would measure what lies beneath a view.
+    fn without_probes(&self, user: &User, context: &QueryContext) -> Result<Arc<QueryContext>, QueryError> {
+        let Limits { scan_bytes, cpu_ms, .. } = self.rules.borrow().limits(user, &BTreeMap::new())?;
+        Ok(Arc::new(QueryContext {
+            limits: Limits { scan_bytes, cpu_ms, ..context.limits.clone() },
+            ..context.clone()
+        }))
     }
 }
 

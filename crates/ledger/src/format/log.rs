@@ -117,7 +117,17 @@ message!(Acceptance for live::Acceptance {
     plan: Bytes = (bytes = "bytes", tag = "6"),
     change: Option<Change> = (message, optional, tag = "7"),
     origin: Option<Origin> = (message, optional, tag = "15"),
+    access: Access = (message, required, tag = "30"),
 });
+
+message!(Access for live::Access {
+    clearance: u32 = (uint32, tag = "1"),
+    has_barrier: bool = (bool, tag = "2"),
+    tables: Vec<String> = (string, repeated, tag = "3"),
+    target: Option<String> = (string, optional, tag = "4"),
+});
+
+enumeration!(live::Clearance { Name = 0, Groups = 1, Admin = 2, } unknown: Admin);
 
 message!(Origin for live::Origin {
     principal: String = (string, tag = "1"),

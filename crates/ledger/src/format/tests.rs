@@ -91,6 +91,7 @@ fn accepted() -> Record {
         plan: "plan".into(),
         origin: None,
         change: None,
+        access: Access::default(),
     })))
 }
 
@@ -185,6 +186,16 @@ fn a_write_reads_as_it_was_written() {
     let mut log = QueryLog::new("q".parse().unwrap(), &first).unwrap();
     log.apply(&failed(ErrorCode::CommitConflict));
     check("retired-write", shrink(&log));
+}
+
+#[test]
+fn what_a_statement_was_allowed_reads_as_it_was_written() {
+    let [Entry::Accepted(plain)] = &accepted().entries[..] else { unreachable!() };
+    let (tables, target) = (vec!["a.b.c".into()], Some("a.b.d".into()));
+    let access = Access { clearance: Clearance::Groups, has_barrier: true, tables, target };
+    let first = record(Entry::Accepted(Arc::new(Acceptance { access, ..Acceptance::clone(plain) })));
+    check("access", first.clone());
+    check("unaudited-with-access", crate::Unaudited::of(&QueryLog::new("q".parse().unwrap(), &first).unwrap()));
 }
 
 #[test]

@@ -92,6 +92,8 @@ message!(Digest for retire::Digest {
     elapsed_ms: Option<u64> = (uint64, optional, tag = "9"),
     rows: u64 = (uint64, tag = "10"),
     stats: QueryStats = (message, required, tag = "11"),
+    clearance: u32 = (uint32, tag = "30"),
+    has_barrier: bool = (bool, tag = "31"),
 });
 
 impl Format for audit::Unaudited {
@@ -103,6 +105,8 @@ message!(Unaudited for audit::Unaudited {
     catalog: String = (string, tag = "2"),
     schema: String = (string, tag = "3"),
     origin: Option<Origin> = (message, optional, tag = "4"),
+    tables: Vec<String> = (string, repeated, tag = "5"),
+    target: Option<String> = (string, optional, tag = "6"),
 });
 
 enumeration!(live::QueryState { Queued = 1, Running = 2, Complete = 3, Failed = 4, Cancelled = 5, } unknown: Failed);

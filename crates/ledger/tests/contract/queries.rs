@@ -27,6 +27,7 @@ fn acceptance(plan_bytes: usize) -> Record {
         schema: Bytes::new(),
         plan: (0..plan_bytes).map(|_| rand::random::<u8>()).collect(),
         change: None,
+        access: Default::default(),
     };
     Record { writer: node(1), entries: vec![Entry::Accepted(acceptance.into())] }
 }

@@ -8,12 +8,12 @@ mod users;
 
 use std::sync::Arc;
 
-use axum::extract::FromRequestParts;
+use axum::extract::{FromRequestParts, Request};
 use axum::http::HeaderMap;
 use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
 use base64::prelude::{BASE64_STANDARD, Engine};
-use holdfast_protocol::ErrorCode;
+use holdfast_protocol::{Clearance, ErrorCode};
 pub use pattern::matches_pattern;
 pub use sender::Sender;
 use tokio::sync::watch;
@@ -22,7 +22,9 @@ pub use users::Directory;
 use self::jwt::Token;
 use self::oidc::KeyCache;
 use self::users::Users;
+use crate::connections::Holder;
 use crate::secret::Digest;
+use crate::sites::Names;
 use crate::{ApiError, NodeSettings, SetupError, watch_file};
 
 pub(crate) const SECRET_HEADER: &str = "holdfast-cluster-secret";
@@ -35,6 +37,7 @@ pub(crate) struct Gate {
     users: Option<watch::Receiver<Users>>,
     keys: Arc<KeyCache>,
     cluster_secret: Option<Digest>,
+    names: Names,
 }
 
 impl Gate {
@@ -44,21 +47,28 @@ impl Gate {
         if users.is_some() && cluster_secret.is_none() {
             return Err(SetupError::NoClusterSecret);
         }
-        Ok(Self { users, keys: Arc::default(), cluster_secret })
+        Ok(Self { users, keys: Arc::default(), cluster_secret, names: Names::new(settings) })
     }
 
     pub fn directory(&self) -> Directory {
         Directory(self.users.clone())
     }
 
-    /// Whether the request comes from any user or node at all, as far as can be told without waiting.
-    pub fn recognises(&self, headers: &HeaderMap) -> bool {
-        let is_user = |users: &Users, token: &str| {
-            let by_provider = || self.keys.by_known_keys(users.provider.as_ref()?, &Token::parse(token)?)?.ok();
-            users.find(&Digest::of(token.as_bytes())).is_some() || by_provider().is_some()
-        };
-        let Some(users) = &self.users else { return true };
-        self.is_peer(headers) || Credentials::of(headers).is_some_and(|shown| is_user(&users.borrow(), &shown.token))
+    /// From whom the request comes, as far as can be told without waiting.
+    pub fn identify(&self, headers: &HeaderMap) -> Holder {
+        let Some(users) = self.users.as_ref().filter(|_| !self.is_peer(headers)) else { return Holder::Trusted };
+        let user = Credentials::of(headers).and_then(|Credentials { token, .. }| {
+            let users = users.borrow();
+            let by_provider = || self.keys.by_known_keys(users.provider.as_ref()?, &Token::parse(&token)?)?.ok();
+            users.find(&Digest::of(token.as_bytes())).cloned().or_else(by_provider)
+        });
+        user.map_or(Holder::Stranger, |user| Holder::User(user.name))
+    }
+
+    /// A web page has no token and no secret, so where one of those is shown any name will do.
+    pub fn check_host(&self, request: &Request) -> Result<(), ApiError> {
+        let shows_secret = || self.cluster_secret.is_some() && self.is_peer(request.headers());
+        if self.users.is_some() || shows_secret() { Ok(()) } else { self.names.check(request) }
     }
 
     /// The user whose token the request bears.
@@ -73,8 +83,9 @@ impl Gate {
         let (provider, token) =
             provider.zip(Token::parse(&token)).ok_or_else(|| unauthenticated("the token belongs to no user"))?;
         let user = self.keys.user(&provider, &token).await?;
-        if !user.admin && users.borrow().is_admin(&user.name) {
-            return Err(unauthenticated("the token bears the name of an admin of the users file"));
+        // An admin may see everybody's results anyway.
+        if !user.admin && users.borrow().has(&user.name) {
+            return Err(unauthenticated("the token bears the name of a user of the users file"));
         }
         Ok(user)
     }
@@ -100,18 +111,32 @@ fn unauthenticated(message: &str) -> ApiError {
 pub struct User {
     pub name: String,
     pub admin: bool,
-    /// As an OIDC provider tells them. Files of rules may put the user in more.
-    pub groups: Vec<String>,
+    /// As an OIDC provider tells them. Files of rules may put the user in more. `None` if they are not known, as
+    /// without the user's own token: the user may then be in any.
+    pub groups: Option<Vec<String>>,
 }
 
 impl User {
     pub fn named(name: impl Into<String>) -> Self {
-        Self { name: name.into(), admin: false, groups: Vec::new() }
+        Self { name: name.into(), admin: false, groups: Some(Vec::new()) }
     }
 
-    /// Whether a query that `submitter` sent exists, as far as this user is concerned.
+    pub fn clearance(&self) -> Clearance {
+        match self.groups {
+            _ if self.admin => Clearance::Admin,
+            Some(_) => Clearance::Groups,
+            None => Clearance::Name,
+        }
+    }
+
+    /// Whether an id that `submitter` took, or a statement that has no result, concerns this user.
     pub fn may_see(&self, submitter: &str) -> bool {
         self.admin || self.name == submitter
+    }
+
+    /// Whether a query exists, as far as this user is concerned. A name alone does not open what took more.
+    pub fn may_read(&self, submitter: &str, accepted_with: Clearance) -> bool {
+        self.may_see(submitter) && self.clearance() >= accepted_with
     }
 }
 

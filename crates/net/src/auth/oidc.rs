@@ -54,19 +54,22 @@ impl Provider {
         if time("exp").is_none_or(|end| end + CLOCK_SKEW_SECONDS < now_seconds) {
             return Err(unauthenticated("the token has expired"));
         }
-        if time("nbf").is_some_and(|start| start - CLOCK_SKEW_SECONDS > now_seconds) {
+        if claims.contains_key("nbf") && time("nbf").is_none_or(|start| start - CLOCK_SKEW_SECONDS > now_seconds) {
             return Err(unauthenticated("the token is not valid yet"));
         }
         let user_claim = self.user_claim.as_deref().unwrap_or("sub");
-        // Many providers let people type in any address.
-        if user_claim == "email" && claims.get("email_verified") == Some(&Value::Bool(false)) {
+        // Many providers let people type in any address, and some write the verdict on it as a text.
+        if user_claim == "email" && claims.get("email_verified").is_some_and(|it| *it != true && *it != "true") {
             return Err(unauthenticated("the token's email address is not verified"));
         }
         let name = claims.get(user_claim).and_then(Value::as_str).filter(|it| (1..=MAX_NAME_BYTES).contains(&it.len()));
         let name = name.ok_or_else(|| unauthenticated(&format!("the token names no user in '{user_claim}'")))?;
-        let groups = texts(claims.get(self.groups_claim.as_deref().unwrap_or("groups")));
+        let groups_claim = self.groups_claim.as_deref().unwrap_or("groups");
+        let groups = texts(claims.get(groups_claim));
         let admin = self.admin_group.as_ref().is_some_and(|group| groups.contains(group));
-        Ok(User { name: name.to_owned(), admin, groups })
+        // A token with too many groups only says where they could be fetched.
+        let are_elsewhere = claims.get("_claim_names").is_some_and(|names| names.get(groups_claim).is_some());
+        Ok(User { name: name.to_owned(), admin, groups: (!are_elsewhere).then_some(groups) })
     }
 }
 
@@ -90,8 +93,9 @@ fn trusted_url(text: &str) -> Result<Url, String> {
 #[derive(Default)]
 pub(super) struct KeyCache {
     known: Mutex<Option<Arc<Published>>>,
+    last_asked: Mutex<Option<(Instant, Result<(), String>)>>,
     /// Held while the provider is being asked.
-    last_asked: tokio::sync::Mutex<Option<(Instant, Result<(), String>)>>,
+    asking: tokio::sync::Mutex<()>,
 }
 
 struct Published {
@@ -102,7 +106,10 @@ struct Published {
 
 impl KeyCache {
     pub async fn user(self: &Arc<Self>, provider: &Provider, token: &Token<'_>) -> Result<User, ApiError> {
-        if let Some(user) = self.by_known_keys(provider, token) {
+        // A node that has been idle has heard of no withdrawal, however long ago that was.
+        if !self.is_due(REFRESH_AFTER)
+            && let Some(user) = self.by_known_keys(provider, token)
+        {
             return user;
         }
         let (cache, issuer) = (self.clone(), provider.issuer.clone());
@@ -121,7 +128,7 @@ impl KeyCache {
     /// `None` if none of them has signed the token.
     pub fn by_known_keys(self: &Arc<Self>, provider: &Provider, token: &Token) -> Option<Result<User, ApiError>> {
         let known = self.known.lock().clone().filter(|known| known.issuer == provider.issuer)?;
-        if known.at.elapsed() > REFRESH_AFTER && self.last_asked.try_lock().is_ok_and(|last| is_due(&last)) {
+        if known.at.elapsed() > REFRESH_AFTER && self.is_due(ASK_AT_MOST_EVERY) && self.asking.try_lock().is_ok() {
             let (cache, issuer) = (self.clone(), provider.issuer.clone());
             tokio::spawn(async move { cache.refresh(issuer).await });
         }
@@ -129,21 +136,22 @@ impl KeyCache {
     }
 
     async fn refresh(&self, issuer: String) -> Result<(), String> {
-        let mut last = self.last_asked.lock().await;
-        if let Some((_, outcome)) = last.as_ref().filter(|_| !is_due(&last)) {
-            return outcome.clone();
+        let _asking = self.asking.lock().await;
+        let last = self.last_asked.lock().clone();
+        if let Some((_, outcome)) = last.filter(|_| !self.is_due(ASK_AT_MOST_EVERY)) {
+            return outcome;
         }
         let outcome = fetch_keys(&issuer)
             .await
             .map(|keys| *self.known.lock() = Some(Arc::new(Published { issuer, keys, at: Instant::now() })))
             .inspect_err(|error| tracing::warn!(%error, "cannot fetch the OIDC provider's keys"));
-        *last = Some((Instant::now(), outcome.clone()));
+        *self.last_asked.lock() = Some((Instant::now(), outcome.clone()));
         outcome
     }
-}
 
-fn is_due<T>(last_asked: &Option<(Instant, T)>) -> bool {
-    last_asked.as_ref().is_none_or(|(at, _)| at.elapsed() >= ASK_AT_MOST_EVERY)
+    fn is_due(&self, interval: Duration) -> bool {
+        self.last_asked.lock().as_ref().is_none_or(|(at, _)| at.elapsed() >= interval)
+    }
 }
 
 async fn fetch_keys(issuer: &str) -> Result<Vec<Key>, String> {
@@ -171,6 +179,9 @@ async fn get<T: DeserializeOwned>(url: &str) -> Result<T, String> {
 
 #[cfg(test)]
 mod tests {
+    use aws_lc_rs::signature::{ECDSA_P256_SHA256_FIXED_SIGNING, EcdsaKeyPair, KeyPair};
+    use axum::Json;
+    use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
     use serde_json::json;
 
     use super::*;
@@ -196,5 +207,43 @@ mod tests {
         for claim in ["iss", "aud", "exp", "email"] {
             assert!(user(json!({ claim: null })).is_err(), "{claim}");
         }
+    }
+
+    #[test]
+    fn a_claim_of_another_type_is_not_taken_for_an_absent_one() {
+        for verdict in [json!("false"), json!("False"), json!(0), json!(null), json!([true])] {
+            assert!(user(json!({ "email_verified": verdict })).is_err(), "{verdict}");
+        }
+        assert!(user(json!({"email_verified": true})).is_ok() && user(json!({"email_verified": "true"})).is_ok());
+        assert!(user(json!({"nbf": "940"})).is_err() && user(json!({"nbf": 900})).is_ok());
+        assert_eq!(user(json!({"_claim_names": {"groups": "src1"}})).unwrap().groups, None);
+    }
+
+    #[tokio::test]
+    async fn a_node_that_has_been_idle_takes_no_key_that_was_withdrawn_meanwhile() {
+        let socket = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let issuer = format!("http://{}", socket.local_addr().unwrap());
+        let encode = |bytes: &[u8]| BASE64_URL_SAFE_NO_PAD.encode(bytes);
+        let pair = EcdsaKeyPair::generate(&ECDSA_P256_SHA256_FIXED_SIGNING).unwrap();
+        let (x, y) = pair.public_key().as_ref()[1..].split_at(32);
+        let key = json!({"kty": "EC", "crv": "P-256", "x": encode(x), "y": encode(y)});
+        let published = Arc::new(Mutex::new(json!({"jwks_uri": issuer, "keys": [key]})));
+        let served = published.clone();
+        let router = axum::Router::new().fallback(async move || Json(served.lock().clone()));
+        tokio::spawn(axum::serve(socket, router).into_future());
+
+        let claims = json!({"iss": issuer, "aud": "us", "exp": 1e12, "sub": "ann"});
+        let signed = [json!({"alg": "ES256"}), claims].map(|part| encode(part.to_string().as_bytes())).join(".");
+        let signature = pair.sign(&aws_lc_rs::rand::SystemRandom::new(), signed.as_bytes()).unwrap();
+        let token = format!("{signed}.{}", encode(signature.as_ref()));
+        let (token, cache) = (Token::parse(&token).unwrap(), Arc::new(KeyCache::default()));
+        let provider = serde_json::from_value(json!({"issuer": issuer, "audience": "us"})).unwrap();
+        assert!(cache.user(&provider, &token).await.is_ok());
+
+        published.lock()["keys"] = json!([]);
+        let long_ago = Instant::now() - REFRESH_AFTER;
+        cache.last_asked.lock().as_mut().unwrap().0 = long_ago;
+        Arc::get_mut(cache.known.lock().as_mut().unwrap()).unwrap().at = long_ago;
+        assert_eq!(cache.user(&provider, &token).await.unwrap_err().error.code, ErrorCode::Unauthenticated);
     }
 }

@@ -52,7 +52,7 @@ impl<S: Sync> FromRequestParts<S> for Sender {
             // Where there are no users, a caller is whoever it says that it is.
             None if fits => (User { name, ..principal }, true),
             Some(users) if means_it(&principal, headers, &users) => {
-                (User::named(name), fits && users.may_impersonate(&principal.name, &claimed))
+                (users.without_token(&name), fits && users.may_impersonate(&principal.name, &claimed))
             }
             _ => (principal, true),
         };

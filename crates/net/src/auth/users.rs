@@ -65,7 +65,16 @@ impl Users {
         self.tokens.iter().find(|(digest, _)| digest.matches(token)).map(|(_, user)| user)
     }
 
-    pub fn is_admin(&self, name: &str) -> bool {
+    pub fn has(&self, name: &str) -> bool {
+        self.tokens.iter().any(|(_, user)| user.name == name)
+    }
+
+    /// A provider tells of a user's groups only in that user's token.
+    pub fn without_token(&self, name: &str) -> User {
+        User { groups: (self.provider.is_none() || self.has(name)).then(Vec::new), ..User::named(name) }
+    }
+
+    fn is_admin(&self, name: &str) -> bool {
         self.tokens.iter().any(|(_, user)| user.admin && user.name == name)
     }
 
@@ -73,7 +82,7 @@ impl Users {
         self.impersonations.iter().any(|rule| rule.service == name)
     }
 
-    /// Never an admin, whose name alone opens their results and stands behind their views.
+    /// Never an admin of this file, whose name alone stands behind their views.
     pub fn may_impersonate(&self, service: &str, user: &str) -> bool {
         let mut patterns = self.impersonations.iter().filter(|rule| rule.service == service).flat_map(|it| &it.users);
         !self.is_admin(user) && patterns.any(|pattern| matches_pattern(pattern, user))
@@ -85,9 +94,11 @@ impl Users {
 pub struct Directory(pub(super) Option<watch::Receiver<Users>>);
 
 impl Directory {
-    /// A provider tells of a user's groups only in that user's token, so they are missing here.
     pub fn user(&self, name: &str) -> User {
-        User { admin: self.0.as_ref().is_none_or(|users| users.borrow().is_admin(name)), ..User::named(name) }
+        match self.0.as_ref().map(watch::Receiver::borrow) {
+            Some(users) => User { admin: users.is_admin(name), ..users.without_token(name) },
+            None => User { admin: true, ..User::named(name) },
+        }
     }
 }
 

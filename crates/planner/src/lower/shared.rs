@@ -5,13 +5,13 @@ use std::sync::Arc;
 use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::projection::ProjectionExec;
-use holdfast_plan::graph::NodeIndex;
+use holdfast_plan::graph::{Kind, NodeIndex};
 use holdfast_plan::template::Exec;
 use holdfast_sql::{SharedPlan, SharedScanExec};
 
 use super::columns::columns_of;
 use super::operators::draft;
-use super::{Lowering, Position};
+use super::{Draft, Lowering, Position};
 
 pub struct Materialized {
     node: NodeIndex,
@@ -22,7 +22,12 @@ pub struct Materialized {
 
 impl Lowering {
     pub(super) fn materialize(&mut self, shared: &SharedPlan, operator: Exec) -> Result<()> {
-        let node = self.lower(&operator, Position::Inner)?;
+        let mut node = self.lower(&operator, Position::Inner)?;
+        if shared.is_barrier() {
+            let columns = (0..operator.schema().fields().len()).map(Some);
+            node = self.add(&operator, Draft::new(Kind::Barrier, vec![node]).copying(columns))?;
+            self.nodes[node].is_projection = true;
+        }
         self.materialized.insert(shared.id, Materialized { node, operator, columns: shared.columns.clone() });
         Ok(())
     }

@@ -133,7 +133,7 @@ impl<'a> Walk<'a> {
                 (hull(&clustering.spans), Step::Scan { column })
             }
             // Only the keys of a grouping have an origin.
-            Kind::RowWise(_) | Kind::Partial(..) | Kind::PartialTopN(_) | Kind::Grouped { .. } => {
+            Kind::RowWise(_) | Kind::Barrier | Kind::Partial(..) | Kind::PartialTopN(_) | Kind::Grouped { .. } => {
                 let input = beneath(origins.first()?, known)?;
                 (input.values.clone(), Step::Over(input))
             }

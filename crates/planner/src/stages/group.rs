@@ -75,7 +75,7 @@ impl Walk<'_> {
         let beneath = keys.iter().map(|key| Some(node.origins[*key].first()?.column)).collect::<Option<Vec<_>>>();
         let Some(beneath) = beneath.filter(|_| !self.analysis.is_shared(index)) else { return };
         match &node.kind {
-            Kind::RowWise(_) => self.narrow(node.inputs[0], &beneath, is_skewed_anyway),
+            Kind::RowWise(_) | Kind::Barrier => self.narrow(node.inputs[0], &beneath, is_skewed_anyway),
             Kind::Partial(..) | Kind::PartialTopN(_) => self.narrow(node.inputs[0], &beneath, false),
             Kind::Grouped { keys: own, .. } if own.len() > beneath.len() => {
                 let values = keys.iter().filter_map(|key| self.most_values(index, *key)).max();

@@ -54,7 +54,7 @@ impl<'a> Walk<'a> {
     /// Those would save little of a table that is slight beside the left's, unless they could prune it.
     fn goes_ahead(&self, index: NodeIndex, join: &Join) -> bool {
         let [left, mut right] = self.graph.nodes[index].inputs[..] else { return false };
-        while let Kind::RowWise(_) = self.graph.nodes[right].kind {
+        while let Kind::RowWise(_) | Kind::Barrier = self.graph.nodes[right].kind {
             right = self.graph.nodes[right].inputs[0];
         }
         let Kind::Scan(scan) = &self.graph.nodes[right].kind else { return false };

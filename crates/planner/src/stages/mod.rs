@@ -201,7 +201,9 @@ impl<'a> Walk<'a> {
                     ..Fragment::single(root, Vec::new(), scan.rows as f64)
                 })
             }
-            Kind::RowWise(_) | Kind::PartialTopN(_) => Ok(self.distribute(node.inputs[0], &[])?.apply(index, node)),
+            Kind::RowWise(_) | Kind::Barrier | Kind::PartialTopN(_) => {
+                Ok(self.distribute(node.inputs[0], &[])?.apply(index, node))
+            }
             Kind::Partial(_, shrink) => {
                 let mut input = self.distribute(node.inputs[0], &[])?;
                 if input.is_single() && node.scalars.is_empty() && matches!(shrink, Shrink::Any(_) | Shrink::First(_)) {

@@ -244,8 +244,17 @@ impl World {
             ..QueryContext::default()
         });
         let (sql, (columns, schema, plan)) = (shape.label.clone(), Default::default());
-        let acceptance =
-            Acceptance { sql, context, engine_version: ENGINE_VERSION, columns, schema, plan, origin: None, change };
+        let acceptance = Acceptance {
+            sql,
+            context,
+            engine_version: ENGINE_VERSION,
+            columns,
+            schema,
+            plan,
+            origin: None,
+            change,
+            access: Default::default(),
+        };
         let first = shape.next_step(&Bytes::new(), &[], &mut self.random);
         let entries = vec![Entry::Accepted(Arc::new(acceptance)), Entry::Planned(Arc::new(first))];
         let record = Arc::new(Record { writer: node.id, entries });

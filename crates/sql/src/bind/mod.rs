@@ -61,6 +61,8 @@ pub struct PinnedTable {
     pub provider: Arc<dyn TableProvider>,
     /// The columns that the user may not read.
     pub denied: Vec<String>,
+    /// Whether a view names it that may read more of it than the query's user.
+    pub is_hidden: bool,
     /// Present if it is a view.
     pub expansion: Option<Arc<Expansion>>,
 }

@@ -117,6 +117,7 @@ impl Binder<'_> {
         let provider = function.create_table_provider_with_args(TableFunctionArgs::new(args, session()))?;
         self.scan(
             &PinnedTable {
+                is_hidden: false,
                 expansion: None,
                 path: Arc::new([function.name().to_owned()]),
                 provider,

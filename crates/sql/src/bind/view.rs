@@ -9,6 +9,7 @@ use itertools::{Itertools, izip};
 
 use super::scope::{Field, Relation, Scope};
 use super::{Binder, PinnedTable, PinnedTables, Result, invalid};
+use crate::plan::behind_barrier;
 use crate::syntax::SqlError;
 use crate::syntax::ast::{Ident, Query, Span};
 
@@ -45,6 +46,9 @@ impl<'a> Binder<'a> {
             .map(|(field, (name, _), ty)| cast::cast(field.value(), ty, self.context).map(|it| (name.as_str(), it)));
         let values = values.try_collect()?;
         let mut relation = self.define(rows.plan, Vec::new(), values)?;
+        if expansion.tables.values().any(|table| table.is_hidden) {
+            relation.plan = behind_barrier(relation.plan, &mut self.ids)?;
+        }
         for (field, (name, _)) in relation.fields.iter_mut().zip(declared) {
             (field.name, field.table) = (Some(Ident::new(name, span)), Arc::clone(&named.path));
         }

@@ -17,7 +17,7 @@ use datafusion::physical_plan::ExecutionPlan;
 use holdfast_catalog::{Selection, TableName};
 use holdfast_protocol::QueryError;
 
-use crate::{CatalogEntry, Tables, classify};
+use crate::{CatalogEntry, Definer, Tables, classify};
 
 /// What the listings call a table's catalog, its schema and its name.
 const NAME_COLUMNS: [&[&str]; 3] =
@@ -27,14 +27,14 @@ const NAME_COLUMNS: [&[&str]; 3] =
 pub struct Listing {
     name: TableName,
     /// That of the view within which it is named, if its rows are not those that the query's user may see.
-    owner: Option<String>,
+    definer: Option<Definer>,
     schema: SchemaRef,
     rows: OnceLock<RecordBatch>,
 }
 
 impl Listing {
-    pub fn new(name: &TableName, owner: Option<&str>, schema: SchemaRef) -> Self {
-        Self { name: name.clone(), owner: owner.map(str::to_owned), schema, rows: OnceLock::new() }
+    pub fn new(name: &TableName, definer: Option<&Definer>, schema: SchemaRef) -> Self {
+        Self { name: name.clone(), definer: definer.cloned(), schema, rows: OnceLock::new() }
     }
 }
 
@@ -95,8 +95,8 @@ pub fn demands<'a>(plans: impl IntoIterator<Item = &'a LogicalPlan>) -> Result<V
 impl Demand {
     pub async fn fill(&self, tables: &dyn Tables) -> Result<(), QueryError> {
         let listing: &Listing = self.listing.downcast_ref().expect("only listings are demanded");
-        let as_owner = listing.owner.as_deref().and_then(|owner| tables.as_owner(owner));
-        let narrowed = Narrowed { tables: as_owner.as_deref().unwrap_or(tables), scans: &self.scans };
+        let within = listing.definer.as_ref().and_then(|definer| tables.within(definer));
+        let narrowed = Narrowed { tables: within.as_deref().unwrap_or(tables), scans: &self.scans };
         let rows = super::listed_rows(&listing.name, &narrowed).await?;
         let rows = rows.ok_or_else(|| classify(&internal_datafusion_err!("{} is no listing", listing.name)))?;
         _ = listing.rows.set(rows);

@@ -21,7 +21,7 @@ use listing::Listing;
 pub use listing::{Demand, demands};
 
 use crate::suggest::did_you_mean;
-use crate::{CatalogEntry, MemoryTables, Tables, classify};
+use crate::{CatalogEntry, Definer, MemoryTables, Tables, classify};
 
 pub const INFORMATION_SCHEMA: &str = "information_schema";
 /// The schemas of the catalog `system`, each with its tables.
@@ -36,17 +36,17 @@ const SYSTEM_TABLES: [(&str, &str); 3] = [
 const CONCURRENT_LISTINGS: usize = 8;
 const CONCURRENT_PINS: usize = 16;
 
-/// `owner` is that of the view within which it is named.
+/// `definer` is that of the view within which it is named.
 pub async fn table(
     name: &TableName,
     tables: &dyn Tables,
-    owner: Option<&str>,
+    definer: Option<&Definer>,
 ) -> Result<Option<Arc<dyn TableProvider>>, QueryError> {
     if check_catalog(&name.catalog, tables).is_err() {
         return Ok(None);
     }
     if let Some(empty) = listed_rows(name, &MemoryTables::default()).await? {
-        return Ok(Some(Arc::new(Listing::new(name, owner, empty.schema()))));
+        return Ok(Some(Arc::new(Listing::new(name, definer, empty.schema()))));
     }
     let rows = match (&*name.catalog, &*name.schema) {
         (SYSTEM_CATALOG, "metadata") => system_metadata(&name.table, tables),

@@ -7,6 +7,7 @@ mod subquery;
 
 pub use ids::ColumnIds;
 pub use shared::{
-    Materializer, Plans, SharedPlan, SharedScanExec, SharedTable, finish, mention, reads_work_table, share,
+    Materializer, Plans, SharedPlan, SharedScanExec, SharedTable, behind_barrier, finish, mention, reads_work_table,
+    share,
 };
 pub use subquery::{Apply, apply, outer_references};

@@ -30,6 +30,11 @@ impl Demand {
         Ok(())
     }
 
+    /// Forgets the other conditions, and so wants more rows.
+    pub fn retain(&mut self, keeps: impl Fn(usize, &Expr) -> bool) {
+        self.readers.iter_mut().for_each(|conditions| conditions.retain(|(position, it)| keeps(*position, it)));
+    }
+
     /// A condition that every wanted row meets, over the subplan's own `columns`.
     ///
     /// It has a part for each column that all readers restrict, so that each can sink as far as its column goes.

@@ -7,6 +7,7 @@ use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::logical_expr::{Expr, LogicalPlan, TableScan};
 use holdfast_functions::error::not_supported;
 
+use super::barrier::may_cross;
 use super::demand::Demand;
 use super::{SharedTable, mention_as, scan};
 use crate::optimize::{Estimate, prune_columns};
@@ -70,6 +71,12 @@ pub struct SharedPlan {
     scan: LogicalPlan,
 }
 
+impl SharedPlan {
+    pub fn is_barrier(&self) -> bool {
+        SharedTable::of(&self.scan).is_some_and(|table| table.is_barrier)
+    }
+}
+
 /// Turns a bound query into plans of DataFusion's own operators.
 pub fn finish(plan: LogicalPlan, mut ids: ColumnIds) -> Result<Plans> {
     let mut finisher = Finisher::default();
@@ -127,6 +134,9 @@ impl Finisher {
     }
 
     fn is_copied(&self, table: &SharedTable) -> Result<bool> {
+        if table.is_barrier {
+            return Ok(false);
+        }
         let is_read_once = self.mentions[&table.id] == 1 && !table.is_in_expression;
         let may_be_copied = is_read_once || (table.is_repeatable && table.operators <= MAX_COPIED_OPERATORS);
         if table.reads_work_table && !may_be_copied {
@@ -158,7 +168,10 @@ impl Plans {
         note_wanted(&root, &mut wanted)?;
         let mut kept = Vec::new();
         for (shared, plan) in optimized.into_iter().rev() {
-            let Some(demand) = wanted.remove(&shared.id) else { continue };
+            let Some(mut demand) = wanted.remove(&shared.id) else { continue };
+            if shared.is_barrier() {
+                demand.retain(|position, condition| may_cross(condition, &plan, position));
+            }
             let plan = match demand.condition(&shared.plan.schema().columns())? {
                 None => plan,
                 condition => optimize(build::filter(shared.plan, condition)?)?,

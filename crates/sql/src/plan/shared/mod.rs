@@ -4,6 +4,7 @@
 //! gets its own filters. Any other is materialized: optimized alone and computed once, since two executions might
 //! differ in a sum of doubles, a tie or a `LIMIT`, and a query must see only one.
 
+mod barrier;
 mod demand;
 mod exec;
 mod materialize;
@@ -41,6 +42,8 @@ pub struct SharedTable {
     is_in_expression: bool,
     /// Whether it has few rows for the work that it takes, so that copies would only repeat that work.
     is_summary: bool,
+    /// Whether it is a view that leaves out what its reader may not see. See [`barrier`].
+    is_barrier: bool,
     /// With every shared subplan in it copied in.
     operators: usize,
     /// Known once it is optimized, which is before the plans that read it are.
@@ -55,6 +58,12 @@ pub fn share(plan: LogicalPlan, ids: &mut ColumnIds) -> Result<LogicalPlan> {
 /// For a plan that is not worth copying, though it might be.
 pub(super) fn share_summary(plan: LogicalPlan, ids: &mut ColumnIds) -> Result<LogicalPlan> {
     scan(SharedTable { is_summary: true, ..SharedTable::new(plan, ids)? }, ids)
+}
+
+/// The same rows and columns, but no rule can see how they are made.
+pub fn behind_barrier(plan: LogicalPlan, ids: &mut ColumnIds) -> Result<LogicalPlan> {
+    let names = plan.schema().columns();
+    mention_as(&scan(SharedTable { is_barrier: true, ..SharedTable::new(plan, ids)? }, ids)?, names)
 }
 
 /// The rows of a shared plan, with its columns in their order under fresh names.
@@ -114,6 +123,7 @@ impl SharedTable {
             is_repeatable,
             is_in_expression: false,
             is_summary: false,
+            is_barrier: false,
             operators,
             estimate: OnceLock::new(),
         })

@@ -1,0 +1,230 @@
+//! A port's connections, in one account for each user and one for all strangers.
+//!
+//! Anybody can open a connection and say nothing, or send a head that never ends. So whoever has too much makes way:
+//! nobody's connections can fill the memory, or keep a user or another node out.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, HashMap};
+use std::io::{self, IoSlice};
+use std::net::SocketAddr;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+
+/// Time enough for an honest client's handshake and first request, however many arrive at once.
+const GRACE: Duration = Duration::from_secs(1);
+const MOST_STRANGERS: usize = 2048;
+/// Every connection has a buffer of this size, which their number bounds.
+const LEAST_BUFFER_BYTES: usize = 8 << 10;
+/// It grows with the largest request, and never shrinks. Trino's clients keep their prepared statements in the head.
+pub(crate) const LARGEST_BUFFER_BYTES: usize = 408 << 10;
+const STRANGERS_BUFFER_BYTES: usize = 16 << 20;
+const USER_BUFFER_BYTES: usize = 128 << 20;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Holder {
+    /// It has not yet shown a token or the cluster secret.
+    Stranger,
+    User(String),
+    /// Another node, or anybody at all where there are no users. It has no account.
+    Trusted,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Connections(Arc<Mutex<Accounts>>);
+
+#[derive(Default)]
+struct Accounts {
+    admitted: u64,
+    by_holder: HashMap<Holder, Account>,
+}
+
+#[derive(Default)]
+struct Account {
+    /// The oldest first.
+    connections: BTreeMap<u64, Connection>,
+    buffer_bytes: usize,
+}
+
+struct Connection {
+    since: Instant,
+    /// Beyond the least.
+    buffer_bytes: usize,
+    /// Whether a request is waiting for its answer.
+    is_busy: bool,
+    evicted: CancellationToken,
+}
+
+/// One connection's standing. It travels with each of its requests.
+pub(crate) struct Caller {
+    connections: Connections,
+    number: u64,
+    holder: Mutex<Holder>,
+    /// Since the last answer.
+    read_bytes: AtomicUsize,
+    pub address: SocketAddr,
+    pub evicted: CancellationToken,
+}
+
+impl Connections {
+    pub fn admit(&self, address: SocketAddr) -> Arc<Caller> {
+        let (mut accounts, evicted) = (self.0.lock(), CancellationToken::new());
+        accounts.admitted += 1;
+        let number = accounts.admitted;
+        let connection =
+            Connection { since: Instant::now(), buffer_bytes: 0, is_busy: false, evicted: evicted.clone() };
+        accounts.insert(Holder::Stranger, number, connection);
+        let (holder, read_bytes) = (Holder::Stranger.into(), 0.into());
+        Arc::new(Caller { connections: self.clone(), number, holder, read_bytes, address, evicted })
+    }
+
+    /// If there is none, the oldest stranger makes way once it has had its time to speak.
+    pub fn find_room_for_stranger(&self) -> bool {
+        let mut accounts = self.0.lock();
+        accounts.count(&Holder::Stranger) < MOST_STRANGERS || accounts.evict_oldest(&Holder::Stranger)
+    }
+
+    /// Closes a stranger's connection, or else one of the user who has most. Says whether it did.
+    pub fn evict_one(&self) -> bool {
+        let mut accounts = self.0.lock();
+        let largest = accounts.by_holder.keys().max_by_key(|holder| accounts.count(holder)).cloned();
+        accounts.evict_oldest(&Holder::Stranger) || largest.is_some_and(|holder| accounts.evict_oldest(&holder))
+    }
+}
+
+impl Accounts {
+    fn count(&self, holder: &Holder) -> usize {
+        self.by_holder.get(holder).map_or(0, |account| account.connections.len())
+    }
+
+    fn insert(&mut self, holder: Holder, number: u64, connection: Connection) {
+        let account = self.by_holder.entry(holder).or_default();
+        account.buffer_bytes += connection.buffer_bytes;
+        account.connections.insert(number, connection);
+    }
+
+    fn remove(&mut self, holder: &Holder, number: u64) -> Option<Connection> {
+        let account = self.by_holder.get_mut(holder)?;
+        let connection = account.connections.remove(&number)?;
+        account.buffer_bytes -= connection.buffer_bytes;
+        if account.connections.is_empty() {
+            self.by_holder.remove(holder);
+        }
+        Some(connection)
+    }
+
+    fn evict(&mut self, holder: &Holder, pick: impl FnOnce(&Account) -> Option<u64>) -> bool {
+        let picked = self.by_holder.get(holder).and_then(pick);
+        picked.and_then(|number| self.remove(holder, number)).map(|connection| connection.evicted.cancel()).is_some()
+    }
+
+    /// An idle one, if there is any.
+    fn evict_oldest(&mut self, holder: &Holder) -> bool {
+        self.evict(holder, |account| {
+            let mut old = account.connections.iter().take_while(|(_, it)| it.since.elapsed() >= GRACE);
+            old.clone().find(|(_, it)| !it.is_busy).or_else(|| old.next()).map(|(number, _)| *number)
+        })
+    }
+
+    fn grow_buffer(&mut self, holder: &Holder, number: u64, bytes: usize) {
+        let Some(account) = self.by_holder.get_mut(holder) else { return };
+        let Some(connection) = account.connections.get_mut(&number) else { return };
+        let growth = bytes.saturating_sub(connection.buffer_bytes);
+        connection.buffer_bytes += growth;
+        account.buffer_bytes += growth;
+        let limit = if *holder == Holder::Stranger { STRANGERS_BUFFER_BYTES } else { USER_BUFFER_BYTES };
+        let largest = |account: &Account| {
+            let grown = account.connections.iter().filter(|(_, it)| it.buffer_bytes > 0);
+            let largest = || grown.min_by_key(|(_, it)| (it.is_busy, Reverse(it.buffer_bytes)));
+            (account.buffer_bytes > limit).then(largest)?.map(|(number, _)| *number)
+        };
+        while self.evict(holder, largest) {}
+    }
+}
+
+impl Caller {
+    /// Asks `identify` only until it has once named somebody.
+    pub fn begin_request(&self, identify: impl FnOnce() -> Holder) {
+        let mut holder = self.holder.lock();
+        let known = if *holder == Holder::Stranger { identify() } else { holder.clone() };
+        self.set_busy(&std::mem::replace(&mut holder, known.clone()), known, true);
+    }
+
+    pub fn end_request(&self) {
+        self.read_bytes.store(0, Relaxed);
+        let holder = self.holder.lock();
+        self.set_busy(&holder, holder.clone(), false);
+    }
+
+    fn set_busy(&self, from: &Holder, to: Holder, is_busy: bool) {
+        if *from != Holder::Trusted {
+            let mut accounts = self.connections.0.lock();
+            if let Some(connection) = accounts.remove(from, self.number).filter(|_| to != Holder::Trusted) {
+                accounts.insert(to, self.number, Connection { is_busy, ..connection });
+            }
+        }
+    }
+
+    fn has_read(&self, bytes: usize) {
+        let bytes = self.read_bytes.fetch_add(bytes, Relaxed).saturating_add(bytes).min(LARGEST_BUFFER_BYTES);
+        let holder = self.holder.lock();
+        if bytes > LEAST_BUFFER_BYTES && *holder != Holder::Trusted {
+            self.connections.0.lock().grow_buffer(&holder, self.number, bytes - LEAST_BUFFER_BYTES);
+        }
+    }
+}
+
+impl Drop for Caller {
+    fn drop(&mut self) {
+        self.connections.0.lock().remove(self.holder.get_mut(), self.number);
+    }
+}
+
+/// A socket whose caller is charged for what is read from it.
+pub(crate) struct Metered {
+    pub stream: TcpStream,
+    pub caller: Arc<Caller>,
+}
+
+impl AsyncRead for Metered {
+    fn poll_read(mut self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        let before = buffer.filled().len();
+        ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
+        self.caller.has_read(buffer.filled().len() - before);
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncWrite for Metered {
+    fn poll_write(mut self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.stream).poll_write(context, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        parts: &[IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.stream).poll_write_vectored(context, parts)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.stream.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(context)
+    }
+}

@@ -1,0 +1,24 @@
+# The reader of a view could print the rows that it leaves out
+Kind: hole. State: fixed.
+
+**Showed.** Seven ways on six kinds of view: errors that quote a value, overflows, running out of memory, `EXPLAIN`, and
+`scanned_bytes`.
+
+**Cause.** A view was inlined, so the reader's conditions sank beneath its own, held back only by a list of functions that were
+believed not to fail.
+
+**Fix.** Another's view of a table that the reader may not wholly read is a barrier. It becomes a materialized subplan, which is
+optimized alone, so no logical or physical rule sees both sides. `plan/shared/barrier.rs` lets in only comparisons of a column
+with literals, and only if the column is a copy of a stored one all the way down. In a task, `BarrierExec` takes no dynamic filter
+and no filter of a subquery. Runtime filters pass, as they have only plain keys. `service/conceal.rs` takes the figures and the
+errors' messages out of statuses, profiles and listings, and `EXPLAIN` is refused.
+
+Siblings that turned up: a session's `query_max_scan_physical_bytes` measured what `scanned_bytes` did, a view's own failing
+expression quoted hidden rows, and a page of Arrow had masked values beneath its NULLs. All three are closed. Timing and the
+fleet's totals still depend on what was pruned, as they must while comparisons prune.
+
+**Cost.** The reader gets no `EXPLAIN`, no figures and no details of an error, not even of one in the reader's own expressions.
+`LIKE`, functions of a column, `LIMIT` and top-N no longer reach the scan, and joins are not reordered across the view. A plan has
+one more kind of node, and an acceptance one more field.
+
+**Test.** `tests/test_barrier.py`, `crates/exec/src/barrier.rs`

@@ -1,0 +1,182 @@
+"""A view that is read with another's rights tells nothing of what it leaves out. `bob` may read only the views."""
+
+import struct
+from collections.abc import Iterator
+
+import pytest
+import trino
+
+from harness import Client, Cluster, QueryFailed, tpc
+from harness.clients.client import ARROW
+from harness.cluster.security import Security
+
+pytestmark = pytest.mark.xdist_group("barrier")
+
+RULES = """
+rule = [
+    { catalog = "local", schema = "sandbox", allow = ["read", "write"] },
+    { catalog = "local", schema = "default", allow = ["read"] },
+    { catalog = "local", table = "people", allow = ["read"], hidden_columns = ["ssn"] },
+    { catalog = "local", table = "forms", allow = ["write"], hidden_columns = ["verdict"] },
+    { users = ["ann"], allow = ["read"] },
+]
+"""
+PAY = """
+SELECT value id, region, region || '/' || CAST(value AS varchar) path, value * 1000 + 7 salary,
+       IF(region = 'us', 'SECRET-', '') || CAST(value AS varchar) name, IF(value = 41, 'rare', 'common') illness
+FROM (SELECT value, IF(value % 2 = 0, 'eu', 'us') region FROM range(100))
+"""
+VIEWS = {
+    "plain": "SELECT * FROM pay WHERE region = 'eu'",
+    "parsed": "SELECT * FROM pay WHERE split(path, '/')[1] = 'eu'",
+    "joined": "SELECT pay.* FROM pay JOIN acl ON acl.region = pay.region WHERE who = current_user",
+    "listed": "SELECT * FROM pay WHERE region IN (SELECT region FROM acl WHERE who = current_user)",
+    "grouped": "SELECT id, name, illness FROM pay GROUP BY 1, 2, 3 HAVING max(region) = 'eu'",
+    "windowed": "SELECT * FROM pay QUALIFY max(region) OVER (PARTITION BY id, name, illness) = 'eu'",
+    "nested": "TABLE local.default.joined",
+}
+
+
+@pytest.fixture(scope="module")
+def security(tmp_path_factory) -> Security:
+    return Security(tmp_path_factory.mktemp("barrier"))
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory, tpch, security) -> Iterator[Cluster]:
+    folder = tmp_path_factory.mktemp("cluster")
+    (folder / "access.toml").write_text(RULES)
+    options = {"access": folder / "access.toml", "catalog": f"local=warehouse:{folder}/warehouse"}
+    with Cluster(folder, tpch, **security.cluster_options(**options, single_task_bytes=100_000)) as cluster:
+        root = cluster.start(workers=1, **security.client_options()).client(**security.client_options())
+        for sql in (
+            "CREATE SCHEMA hr",
+            "CREATE SCHEMA sandbox",
+            f"CREATE TABLE pay AS {PAY}",
+            "CREATE TABLE acl AS SELECT 'bob' who, 'eu' region",
+            *(f"CREATE VIEW local.default.{name} AS {text}" for name, text in VIEWS.items()),
+        ):
+            root.query(sql, catalog="local", schema="hr")
+        yield cluster
+
+
+def client_of(name: str):
+    return pytest.fixture(lambda cluster, security: cluster.client(**security.client_options(name)), name=name)
+
+
+_ann, _bob, _root = map(client_of, ("ann", "bob", "root"))
+
+
+def failure(client: Client, sql: str, **options) -> QueryFailed:
+    with pytest.raises(QueryFailed) as raised:
+        client.query(sql, **options)
+    return raised.value
+
+
+@pytest.mark.parametrize("view", VIEWS)
+def test_nothing_of_the_readers_meets_a_hidden_row(bob, view):
+    number = "CAST(IF(id = {id}, name || '!', '1') AS bigint)"
+    for sql in (
+        "SELECT count(*) FROM {view} WHERE hour(from_unixtime(0, IF(id = {id}, name, 'UTC'))) = 5",
+        "SELECT count(*) FROM {view} WHERE IF(id = {id}, 9223372036854775807, 0) + id = 7",
+        f"SELECT count(*) FROM {{view}} WHERE {number} = (SELECT max(value) FROM range(3))",
+        f"SELECT count(*) FROM {{view}} JOIN range(7, 9) ON id = value - 7 + {{id}} AND {number} = value",
+        f"SELECT count(*) FROM range(7, 9) WHERE EXISTS (SELECT 1 FROM {{view}} WHERE {number} = value)",
+        f"WITH v AS (SELECT *, random() r FROM {{view}}) SELECT count(r) FROM v, (SELECT 1 FROM v WHERE {number} = 7)",
+    ):
+        assert bob.query(sql.format(view=view, id=41), catalog="local").rows == [(0,)], sql
+        # On a row that the view shows, it does fail.
+        assert not failure(bob, sql.format(view=view, id=40), catalog="local").retryable, sql
+    huge = f"SELECT count(*) FROM {view} WHERE length(lpad('x', IF(illness = 'rare', 2000000000, 1), 'x')) = 5"
+    assert bob.query(huge, catalog="local").rows == [(0,)]
+
+
+def test_a_comparison_takes_no_expression_of_the_views_down_to_a_hidden_row(bob, root):
+    overflows = "IF(id = 41, 9223372036854775807, 0) + id"
+    rows = "(SELECT * FROM local.hr.pay WHERE region IN (SELECT region FROM local.hr.acl))"
+    root.query(f"CREATE VIEW local.default.computed AS SELECT id, {overflows} n FROM {rows}")
+    assert bob.query("SELECT id FROM local.default.computed WHERE n = 40").rows == [(40,)]
+
+
+def test_no_plan_status_profile_or_limit_measures_what_is_beneath(cluster, security, ann, bob, root):
+    sql = "SELECT count(*) FROM local.default.plain WHERE salary > {}"
+    for explain in ("EXPLAIN", "EXPLAIN ANALYZE", "EXPLAIN CREATE TABLE local.sandbox.copy AS"):
+        assert failure(bob, f"{explain} SELECT id FROM local.default.plain").code == "PERMISSION_DENIED"
+    assert "files=1" in str(ann.query("EXPLAIN " + sql.format(0)).rows)
+
+    def all_that_is_said(salary: int) -> list:
+        id = bob.query(sql.format(salary)).id
+        status, info = bob.status(id), bob.request("GET", f"/v1/query/{id}").json()["queryStats"]
+        [listed] = [it for it in bob.request("GET", "/v1/queries").json()["queries"] if it["id"] == id]
+        figures = f"SELECT tasks, cpu_ms, scanned_bytes, price FROM system.runtime.queries WHERE id = '{id}'"
+        assert (root.status(id)["stats"]["scanned_bytes"] > 0) == (salary < 99_007)
+        return [
+            [status["stats"], status["bill"], bob.cancel(id)["stats"], listed["stats"], bob.query(figures).rows],
+            bob.request("GET", f"/v1/queries/{id}/profile").json() | {"sql": None},
+            {name: value for name, value in info.items() if name not in ("elapsedTimeMillis", "wallTimeMillis")},
+        ]
+
+    # The greatest salary of all is in a hidden row.
+    assert all_that_is_said(99_006) == all_that_is_said(99_007)
+    login, limit = trino.auth.JWTAuthentication(security.tokens["bob"]), {"query_max_scan_physical_bytes": "1B"}
+    connection = security.trino_connection(cluster.urls()[0], auth=login, session_properties=limit)
+    assert connection.cursor().execute(sql.format(99_006)).fetchall() == [[0]]
+
+
+def test_only_an_admin_sees_what_an_error_quotes(bob, root):
+    root.query("CREATE VIEW local.default.broken AS SELECT id FROM local.hr.pay WHERE CAST(name AS integer) > 0")
+    error = failure(bob, "TABLE local.default.broken", id="broken")
+    said = [bob.request("GET", path).body for path in ("/v1/queries/broken", "/v1/query/broken", "/v1/queries")]
+    assert error.code == "INVALID_VALUE" and "SECRET" not in f"{error} {said}"
+    assert "SECRET" in root.status("broken")["error"]["message"]
+
+
+def test_a_page_of_arrow_has_nothing_beneath_a_mask(bob, root):
+    masks = "IF(region = 'eu', salary) a, nullif(salary, 41007) b, IF(region = 'eu', ARRAY[salary]) c"
+    root.query(f"CREATE VIEW local.default.masked AS SELECT {masks} FROM local.hr.pay")
+    id = bob.query("TABLE local.default.masked").id
+    page = bob.request("GET", f"/v1/queries/{id}/pages/0", headers=ARROW).body
+    assert struct.pack("<q", 40_007) in page and struct.pack("<q", 41_007) not in page
+
+
+def test_plain_comparisons_still_prune(bob, root):
+    columns = """1 i, 'b' s, DATE '2020-01-02' d, TIMESTAMP '2020-01-02 00:00:00' t, 1.5 n, true b,
+                 TIMESTAMP '2020-01-02 00:00:00 UTC' z"""
+    root.query(f"CREATE TABLE local.hr.kinds AS SELECT 'eu' region, {columns}")
+    root.query("CREATE VIEW local.default.kinds AS SELECT k.* FROM local.hr.kinds k JOIN local.hr.acl USING (region)")
+
+    def scanned_bytes(condition: str) -> int:
+        id = bob.query(f"SELECT * FROM local.default.kinds WHERE {condition}").id
+        return root.status(id)["stats"]["scanned_bytes"]
+
+    plain = ["i = 2", "i IN (2, 3, 4, 5, 6)", "i IS NULL", "s > 'c'", "n BETWEEN 2 AND 3", "NOT b"]
+    plain += ["d > current_date", "t > DATE '2021-01-01'", "z > now() - INTERVAL '1' DAY"]
+    everything = scanned_bytes("i = 1")
+    assert [condition for condition in plain if scanned_bytes(condition) >= everything / 2] == []
+
+
+def test_answers_are_as_they_are_without_a_barrier(bob, root, tpch_oracle):
+    for (table,) in root.query("SHOW TABLES").rows:
+        root.query(f"CREATE VIEW local.default.{table} AS TABLE {table}")
+    for query in tpc.queries("tpch").values():
+        tpch_oracle.check(query, bob.query(query, catalog="local"))
+
+
+def test_an_invokers_view_borrows_nothing_from_the_view_above_it(bob, root):
+    root.query("CREATE TABLE local.hr.people AS SELECT 'al' name, VARCHAR 'SECRET' ssn")
+    bob.query("CREATE VIEW local.sandbox.notes AS SELECT VARCHAR 'hello' note")
+    root.query("CREATE VIEW local.default.report AS TABLE local.sandbox.notes")
+    # For bob, `ssn` is the outer column, since `*` leaves the hidden one out.
+    bob.query("""CREATE OR REPLACE VIEW local.sandbox.notes SECURITY INVOKER AS
+        SELECT (SELECT max(ssn || name) FROM (SELECT * FROM local.hr.people)) note FROM (VALUES VARCHAR 'my ') t(ssn)
+        UNION ALL SELECT table_name FROM local.information_schema.tables WHERE table_name = 'pay'""")
+    assert bob.query("TABLE local.default.report").rows == [("my al",)]
+    # Nor from an admin who reads a view of bob's.
+    bob.query("CREATE VIEW local.sandbox.bait AS TABLE local.sandbox.notes")
+    assert root.query("TABLE local.sandbox.bait").rows == [("my al",)]
+
+
+def test_a_constraint_names_no_hidden_column(bob, root):
+    root.query("CREATE TABLE local.hr.forms (id int, verdict varchar NOT NULL)")
+    error = failure(bob, "INSERT INTO local.hr.forms (id) VALUES 1")
+    assert error.code == "PERMISSION_DENIED" and "verdict" not in error.message
