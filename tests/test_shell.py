@@ -197,3 +197,13 @@ def test_the_samples_tables_join_as_it_says(new_cluster, tmp_path):
     assert client.query(delayed).rows == [(100_000, 100_000, 1992, 1998, 100_000)]
     example = (paths.ROOT / "docs/shell.md").read_text().split("```sql")[1].split(";")[0]
     assert [port for port, *_ in client.query(example).rows] == ["Rotterdam"] * 5
+
+
+def test_a_session_keeps_its_limits(cluster):
+    limit, sql = "SET SESSION query_max_result_size = '1kB';", "SELECT o_comment FROM orders WHERE o_orderkey < 4000"
+    assert "EXCEEDED_RESULT_LIMIT" in run(cluster, "sql", "-c", f"{limit} {sql}", code=1)
+    run(cluster, "sql", "-c", f"{limit} RESET SESSION query_max_result_size; {sql}")
+    assert "a time such as" in run(cluster, "sql", "-c", "SET SESSION query_max_cpu_time = 'long'", code=1)
+    script = "SET SESSION query_max_cpu_time = '10m'; SET TIME ZONE 'Asia/Tokyo'; SHOW SESSION"
+    shown = run(cluster, "sql", "--format", "csv", "-c", script)
+    assert "query_max_cpu_time,10m" in shown and shown.count("Asia/Tokyo") == 1

@@ -1,16 +1,22 @@
 """A connection is a list of coordinators and the settings of its queries. Coordinators keep no session."""
 
 import os
+import re
 import uuid
 from collections.abc import Sequence
 from typing import Any, Self
 from urllib.parse import quote
 
 from .cursor import Cursor
-from .errors import InterfaceError, NotSupportedError
-from .query import Query
+from .errors import InterfaceError, NotSupportedError, about
+from .query import Query, interrupt
 from .transport import Transport
 from .values import bind
+
+# What surely only reads. Anything else is taken for a write until the engine has said what it is.
+READS = re.compile(
+    r"(?:\s|\(|--[^\n\r]*|/\*.*?\*/)*+(?:select|with|values|table|show|desc|describe|explain)\b", re.I | re.S
+)
 
 
 class Connection:
@@ -55,11 +61,11 @@ class Connection:
     def sql(self, sql: str, parameters: Sequence[Any] = (), *, id: str | None = None) -> Query:
         """Returns once the query is accepted. The same SQL under the same `id` is the same query, and runs once."""
         body = {"sql": bind(sql, parameters), **self._settings}
-        return self._query("PUT", id or f"py-{uuid.uuid4().hex}", body)
+        return self._query("PUT", id or f"py-{uuid.uuid4().hex}", body, may_write=not READS.match(sql))
 
     def attach(self, id: str) -> Query:
         """A query that was submitted earlier, by any client."""
-        return self._query("GET", id, None)
+        return self._query("GET", id, None, may_write=False)
 
     def cursor(self) -> Cursor:
         self._open()
@@ -89,11 +95,19 @@ class Connection:
             raise InterfaceError("the connection is closed")
         return self._transport
 
-    def _query(self, method: str, id: str, body: dict | None) -> Query:
+    def _query(self, method: str, id: str, body: dict | None, may_write: bool) -> Query:
         transport = self._open()
-        status = transport.request(method, f"queries/{quote(id, safe='')}", body).json()
-        transport.discover()
-        return Query(transport, status, self._progress)
+        path = f"queries/{quote(id, safe='')}"
+        try:
+            with about(id, may_write):
+                status = transport.request(method, path, body).json()
+            transport.discover()
+        except KeyboardInterrupt as interruption:
+            if method == "PUT":
+                interrupt(transport, id, path, interruption)
+            raise
+        # Earlier releases do not say whether it writes.
+        return Query(transport, {"writes": may_write} | status, self._progress)
 
 
 connect = Connection

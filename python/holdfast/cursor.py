@@ -25,17 +25,16 @@ class Cursor:
 
     @property
     def description(self) -> list[tuple] | None:
-        return self.query and [(name, type, None, None, None, None, None) for name, type in self.query.columns]
+        return self._rows and [(name, type, None, None, None, None, None) for name, type in self.query.columns]
 
     def execute(self, sql: str, parameters: Sequence[Any] | None = None) -> Self:
         """Waits for the first page, so that a statement's error is raised here as a rule, and a write has ended."""
         if self._is_closed:
             raise InterfaceError("the cursor is closed")
         self.query, self._rows = None, None
-        query = self.connection.sql(sql, parameters or ())
-        pages = query.pages()
-        self._rows = _Rows(itertools.chain([next(pages)], pages), query.columns)
-        self.query = query
+        self.query = self.connection.sql(sql, parameters or ())
+        pages = self.query.pages()
+        self._rows = _Rows(itertools.chain([next(pages)], pages), self.query.columns)
         return self
 
     def executemany(self, sql: str, parameter_lists: Iterable[Sequence[Any]]) -> None:

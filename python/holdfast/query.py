@@ -8,7 +8,9 @@ from concurrent.futures import ThreadPoolExecutor, wait
 from typing import TYPE_CHECKING
 
 import pyarrow as pa
+import urllib3
 
+from .errors import Error, about
 from .progress import Progress
 from .transport import Transport
 from .values import plain
@@ -28,20 +30,21 @@ class Query:
         self.id: str = status["id"]
         self.columns: list[tuple[str, str]] = [(column["name"], column["type"]) for column in status["columns"]]
         self._transport, self._progress, self._path = transport, progress, f"queries/{self.id}"
+        self._writes: bool = status["writes"]
 
     def __repr__(self) -> str:
         return f"<holdfast.Query {self.id}: {', '.join(map(' '.join, self.columns))}>"
 
     def status(self) -> dict:
-        return self._transport.request("GET", self._path).json()
+        return self._request("GET").json()
 
-    def cancel(self) -> None:
-        """Does nothing to a query that has ended."""
-        self._transport.request("DELETE", self._path)
+    def cancel(self) -> bool:
+        """False if it is too late: the query has ended otherwise, or is a write that is committing."""
+        return self._request("DELETE").json()["state"] == "cancelled"
 
     def acknowledge(self, page: int) -> None:
         """Records that the pages up to this one are safely consumed. `status()["acknowledged"]` then says so."""
-        self._transport.request("POST", f"{self._path}/ack", {"page": page})
+        self._request("POST", "/ack", {"page": page})
 
     def to_arrow(self) -> pa.Table:
         return pa.concat_tables(list(self.pages()))
@@ -76,18 +79,28 @@ class Query:
                 while not last:
                     while not wait([ahead[0]], REFRESH_SECONDS).done:
                         self._show(progress)
-                    page, last = ahead.popleft().result()
+                    try:
+                        page, last = ahead.popleft().result()
+                    except Error as error:
+                        # A reader that resumes after the last page has nothing left to read.
+                        if error.code == "PAGE_OUT_OF_RANGE" and first == self.status()["pages"]:
+                            return
+                        raise
                     # Those past the end fail, and are never looked at.
                     while not last and len(ahead) < PAGES_AT_ONCE:
                         ahead.append(pool.submit(self._fetch, following, stop))
                         following += 1
                     yield page
-        except KeyboardInterrupt:
-            self._transport.try_once("DELETE", self._path)
+        except KeyboardInterrupt as interruption:
+            interrupt(self._transport, self.id, self._path, interruption)
             raise
         finally:
             stop.set()
             pool.shutdown(wait=False, cancel_futures=True)
+
+    def _request(self, method: str, suffix: str = "", body: dict | None = None, **options) -> urllib3.BaseHTTPResponse:
+        with about(self.id, self._writes):
+            return self._transport.request(method, self._path + suffix, body, **options)
 
     def _show(self, progress: Progress) -> None:
         if progress.is_shown() and (status := self._transport.try_once("GET", self._path)):
@@ -96,8 +109,16 @@ class Query:
     def _fetch(self, number: int, stop: threading.Event) -> tuple[pa.Table, bool] | None:
         """The page, and whether it is the last."""
         while not stop.is_set():
-            response = self._transport.request("GET", f"{self._path}/pages/{number}", accept=ARROW, stop=stop)
+            response = self._request("GET", f"/pages/{number}", accept=ARROW, stop=stop)
             if response.status == 200:
                 page = pa.ipc.open_stream(response.data).read_all()
                 return plain(page, self.columns), response.headers["Holdfast-Last"] == "true"
         return None
+
+
+def interrupt(transport: Transport, id: str, path: str, interruption: KeyboardInterrupt) -> None:
+    """Cancels the query, or says on the exception that it could not."""
+    status = transport.try_once("DELETE", path)
+    if not status or status["state"] != "cancelled":
+        advice = f"connection.attach({id!r}) gives its outcome"
+        interruption.add_note(f"The query was not cancelled, so a write may take effect, or has: {advice}.")

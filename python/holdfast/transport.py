@@ -64,6 +64,7 @@ class Transport:
                         raise errors.OperationalError(f"no trusted connection to {url}: {error}") from None
                     timeout *= 2 if isinstance(error, ReadTimeoutError) else 1
                     silence = silence or errors.OperationalError(f"no answer from {url}: {error}", retryable=True)
+                    silence.is_unsettled = True
                     continue
                 self._has_answered = True
                 if response.status < 300:
@@ -141,7 +142,10 @@ class Transport:
 
 def _error(url: str, response: urllib3.BaseHTTPResponse) -> errors.Error:
     try:
-        return errors.from_body(response.json()["error"])
+        error = errors.from_body(response.json()["error"])
+        error.is_unsettled = response.status >= 500 or response.status in (401, 429)
     except (ValueError, KeyError, TypeError):
         message = f"{url} answered {response.status}, and not as Holdfast does"
-        return errors.OperationalError(message, retryable=response.status in TRY_ANOTHER)
+        error = errors.OperationalError(message, retryable=response.status in TRY_ANOTHER)
+        error.is_unsettled = True
+    return error

@@ -133,3 +133,10 @@ def test_a_worker_at_the_address_of_a_coordinator_sends_it_on(new_cluster, tpch)
     query = cluster.client().query("SELECT 42").id
     connection = holdfast.connect([cluster.workers[0].url, *cluster.urls()])
     assert connection.attach(query).to_arrow().column(0).to_pylist() == [42]
+
+
+def test_a_reader_that_resumes_after_the_last_page_gets_none(connection):
+    query = connection.sql("SELECT 1")
+    assert [len(list(query.pages(first))) for first in (0, 1)] == [1, 0]
+    with pytest.raises(holdfast.OperationalError, match="PAGE_OUT_OF_RANGE"):
+        next(query.pages(2))

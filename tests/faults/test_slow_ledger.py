@@ -55,3 +55,17 @@ def test_no_429_is_given_while_a_peer_may_still_accept_the_query(new_cluster, tp
     wait_until(lambda: put("q") in (200, 201), "a definite answer")
     assert door.result("q").rows == [(23,)] and door.status("q")["owner"] == peer.id
     assert door.request("GET", "/v1/queries/another").status == 404
+
+
+def test_no_429_is_given_after_another_coordinator_has_said_503(new_cluster, tpch, etcd, relay):
+    cluster = new_cluster(tpch, ledger=etcd.new_url(), coordinator={"takeover_after_ms": 60_000})
+    full = cluster.add_coordinator(max_running_adhoc=0, max_queued=1)
+    slow = cluster.add_coordinator(ledger=through(relay, cluster.ledger))
+    cluster.wait_ready()
+
+    def put(node, query: str) -> int:
+        return Client([node.url]).request("PUT", f"/v1/queries/{query}", {"sql": SQL}).status
+
+    assert 429 in [put(full, f"filler-{number}") for number in range(20)]
+    relay.hold()
+    assert [put(slow, "q"), put(full, "q"), put(full, "another")] == [503, 503, 429]

@@ -55,6 +55,11 @@ impl BeingPlanned {
 }
 
 impl Listed {
+    /// Fails once the job has been stopped.
+    pub fn check(&self) -> Result<(), QueryError> {
+        if self.job.stopped.is_cancelled() { Err(interruption(Interrupted::Cancelled)) } else { Ok(()) }
+    }
+
     pub fn compute<T>(&self, work: impl FnOnce() -> Result<T, QueryError>) -> Result<T, QueryError> {
         self.job.scope.run(work).unwrap_or_else(|why| Err(interruption(why)))
     }

@@ -174,6 +174,10 @@ impl Collector {
             .ledger
             .forget(self.service.ledger.clock().us_before(self.retention().saturating_add(tombstone_lifetime)))
             .await?;
+        self.service
+            .ledger
+            .forget_announcements(self.service.ledger.clock().us_before(self.retention().max(STRAY_LIFETIME)))
+            .await?;
         self.service.ledger.tidy().await?;
 
         let mut clean = HashMap::new();

@@ -2,12 +2,11 @@
 
 use std::sync::Arc;
 
-use futures::future::join_all;
 use holdfast_protocol::{ENGINE_VERSION, Heartbeat};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use crate::failure_detector::INTERVAL;
-use crate::membership::{BRIEFLY, calls};
+use crate::membership::calls;
 use crate::service::QueryService;
 
 pub struct HeartbeatWriter {
@@ -46,10 +45,7 @@ impl HeartbeatWriter {
 
     /// Has the peers look at the ledger now, rather than at their next round of failure detection.
     pub async fn alert_peers(&self) {
-        let membership = &self.service.membership;
-        let alerts =
-            membership.active_peers().into_iter().map(|peer| membership.call::<()>(peer.id, calls::DETECT, &()));
-        let _ = timeout(BRIEFLY, join_all(alerts)).await;
+        self.service.membership.tell_all(calls::DETECT, &()).await;
     }
 
     pub async fn run(mut self) {

@@ -41,5 +41,7 @@ mod settings;
 mod trends;
 mod trino;
 
+pub use limits::is_limit;
 pub use node::{StartError, run};
+pub use service::parse_zone;
 pub use settings::Settings;

@@ -24,6 +24,7 @@ pub mod calls {
     pub const READ: &str = "read";
     pub const CHANGED: &str = "changed";
     pub const WITHDRAW: &str = "withdraw";
+    pub const DOUBT: &str = "doubt";
     pub const DETECT: &str = "detect";
 }
 
@@ -133,6 +134,12 @@ impl Membership {
                 return;
             }
         }
+    }
+
+    /// Tells every active peer, and waits briefly for them to have heard.
+    pub async fn tell_all(&self, call: &str, request: &impl Serialize) {
+        let calls = self.active_peers().into_iter().map(|peer| self.call::<()>(peer.id, call, request));
+        let _ = tokio::time::timeout(BRIEFLY, futures::future::join_all(calls)).await;
     }
 
     pub async fn ask_briefly<R: DeserializeOwned>(&self, node: NodeId, call: &str, query: &QueryId) -> Option<R> {

@@ -7,6 +7,7 @@ use sha2::{Digest, Sha256};
 
 use crate::kv::numbered;
 
+pub const ANNOUNCED: &str = "announced/";
 pub const LIVE: &str = "live/";
 pub const LOG: &str = "log/";
 pub const OVERFLOW: &str = "overflow/";
@@ -20,6 +21,10 @@ pub const PAIRING: &str = "cluster/pairing";
 pub const SEQUENCE: &str = "cluster/sequence";
 pub const TIME: &str = "cluster/time";
 pub const REWOUND: &str = "cluster/rewound";
+
+pub fn announced(query: &QueryId) -> String {
+    format!("{ANNOUNCED}{query}.")
+}
 
 pub fn record(query: &QueryId, position: u32) -> String {
     if position == 0 { format!("{LIVE}{query}") } else { numbered(&log(query), position) }

@@ -4,6 +4,7 @@
 //!
 //! | key | holds | lifetime |
 //! |---|---|---|
+//! | `announced/<query>.<time>.<random>` | The outline of a write that may be about to be accepted. | until that is known |
 //! | `live/<query>` | The acceptance record. These keys are the index of live queries, so it cannot miss one. | until retired |
 //! | `log/<query>.<position>` | Each later record. | until retired |
 //! | `overflow/<query>.<checksum>.<part>` | A large record's value, if the store would not take it. | until retired |
@@ -22,6 +23,7 @@
 //!
 //! The crate decides nothing: it does not know who should own a query, or when one should expire.
 
+mod announcements;
 mod audit;
 mod clock;
 mod error;
@@ -41,6 +43,7 @@ mod witness;
 
 use std::sync::Arc;
 
+pub use announcements::Announcement;
 pub use audit::Unaudited;
 pub use clock::{Clock, Steady};
 pub use error::LedgerError;

@@ -92,6 +92,7 @@ impl Ledger {
             Write::Hint(of_user, digest.clone()),
             Write::Put(of_all, digest),
             Unaudited::of(log).put(),
+            Write::DeletePrefix(keys::announced(query)),
             Write::DeletePrefix(keys::log(query)),
             Write::DeletePrefix(keys::overflow(query)),
             Write::Delete(keys::owner(query)),

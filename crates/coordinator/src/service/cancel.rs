@@ -7,7 +7,7 @@ use holdfast_net::User;
 use holdfast_protocol::{Ending, Entry, ErrorCode, Outcome, QueryError, QueryId, QueryLog, Record};
 
 use super::{QueryService, Status};
-use crate::membership::{BRIEFLY, calls};
+use crate::membership::calls;
 
 /// How long to race an owner that keeps taking the next position first.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
@@ -20,7 +20,9 @@ impl QueryService {
         let started = Instant::now();
         let mut reading = match self.read(user, query).await {
             Err(error) if error.code == ErrorCode::NotFound => {
-                self.withdraw_everywhere(user, query).await;
+                self.cancel_announced(user, query).await?;
+                self.withdraw(user, query);
+                self.membership.tell_all(calls::WITHDRAW, &(user, query)).await;
                 self.read(user, query).await?
             }
             reading => reading?,
@@ -60,13 +62,6 @@ impl QueryService {
     }
 
     /// A query that is not in the ledger may be being planned, on any coordinator.
-    async fn withdraw_everywhere(&self, user: &User, query: &QueryId) {
-        self.withdraw(user, query);
-        let (peers, request) = (self.membership.active_peers(), (user, query));
-        let asked = peers.iter().map(|peer| self.membership.call::<()>(peer.id, calls::WITHDRAW, &request));
-        let _ = tokio::time::timeout(BRIEFLY, futures::future::join_all(asked)).await;
-    }
-
     pub fn withdraw(&self, user: &User, query: &QueryId) {
         self.being_planned.stop_submission(query, |submitter| user.may_see(submitter));
     }

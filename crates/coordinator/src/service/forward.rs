@@ -7,7 +7,8 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use holdfast_protocol::{ErrorCode, NodeId, QueryError};
+use holdfast_protocol::ErrorCode::{CatalogUnavailable, Overloaded};
+use holdfast_protocol::{NodeId, QueryError};
 use rand::seq::SliceRandom;
 
 use super::QueryService;
@@ -37,11 +38,13 @@ impl QueryService {
             }
         };
         match tokio::time::timeout(GIVE_UP_AFTER, call).await {
-            Ok(Some(Err(error))) if error.code == ErrorCode::Overloaded => Forwarded::No,
+            Ok(Some(Err(error))) if matches!(error.code, Overloaded | CatalogUnavailable) => Forwarded::No,
             Ok(Some(Err(error))) if error.code.retryable() => Forwarded::InDoubt,
             Ok(Some(answer)) => Forwarded::Answered(answer.into()),
             Ok(None) | Err(_) => {
                 self.membership.silent.note_silence(peer, Instant::now());
+                let (membership, query) = (self.membership.clone(), request.query.clone());
+                tokio::spawn(async move { membership.tell_all(calls::DOUBT, &query).await });
                 Forwarded::InDoubt
             }
         }

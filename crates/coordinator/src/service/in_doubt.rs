@@ -1,6 +1,7 @@
-//! The submissions that this node has sent on, to the ledger or a peer, without learning what became of them.
+//! The submissions that a coordinator has sent on, to the ledger or a peer, without learning what became of them.
 //!
-//! Their acceptance may still land. Until it can no longer, a repeat of one must not be told 429, "not accepted".
+//! Their acceptance may still land. Until it can no longer, a repeat of one must not be told 429, "not accepted". Peers
+//! tell each other of them if they can. A write does not depend on that: see `forestall`.
 
 use std::time::Duration;
 

@@ -2,6 +2,7 @@
 
 mod cancel;
 mod conceal;
+mod forestall;
 mod forward;
 mod in_doubt;
 mod list;
@@ -113,5 +114,8 @@ pub fn record_lost() -> QueryError {
 }
 
 fn expired(query: &QueryId) -> QueryError {
-    QueryError::new(ErrorCode::Expired, format!("query {query} has expired; submit it again under a new id"))
+    QueryError::new(
+        ErrorCode::Expired,
+        format!("query {query} has expired, and its result is gone; a new query needs a new id"),
+    )
 }

@@ -43,6 +43,11 @@ impl QueryService {
         loop {
             let log = self.log(user, query).await?;
             let (page, last) = match log.page(number) {
+                // A retryable error would invite a second write.
+                PageLookup::Ready(_) if log.has_gap && log.acceptance.change.is_some() => {
+                    let message = "the write has taken effect, but the store has lost its count";
+                    return Err(QueryError::new(ErrorCode::Expired, message));
+                }
                 PageLookup::Ready(_) | PageLookup::OnlyEmptyPage if log.has_gap => return Err(record_lost()),
                 PageLookup::Ready(address) => (self.read_page(user, &log, number).await?, address.last),
                 PageLookup::OnlyEmptyPage => (Page { ipc: log.acceptance.schema.clone(), rows: 0 }, true),

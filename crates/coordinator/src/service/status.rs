@@ -27,6 +27,9 @@ pub struct Status {
     pub pages: u64,
     pub acknowledged: Option<u64>,
     pub error: Option<ErrorBody>,
+    /// Whether it is a statement that changes a catalog.
+    #[serde(default)]
+    pub writes: bool,
     /// A write is past its point of no return: it is too late to cancel it.
     #[serde(default)]
     pub committing: bool,
@@ -99,6 +102,7 @@ impl Status {
             pages: log.published_pages(),
             acknowledged,
             error: log.error().as_ref().map(ErrorBody::from),
+            writes: log.acceptance.change.is_some(),
             committing: log.is_committing(),
             stats: Stats {
                 tasks,

@@ -14,12 +14,14 @@ use holdfast_protocol::{
 };
 use holdfast_scheduler::owner::{Refusal, Shape};
 use holdfast_shuffle::Page;
+use holdfast_sql::statement::session::may_write;
 use serde::{Deserialize, Serialize};
 
 use super::forward::Forwarded;
 use super::{QueryService, Status, expired, may_read};
 use crate::access::VisibleTables;
 use crate::driver::fleet;
+use crate::membership::calls;
 use crate::planning::crashed;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -40,7 +42,7 @@ const MAX_NAME_BYTES: usize = 1_024;
 
 impl Submission {
     /// Its catalog, schema and time zone, in the spelling that is stored.
-    fn session(&self) -> Result<[String; 3], QueryError> {
+    pub(super) fn session(&self) -> Result<[String; 3], QueryError> {
         let name = |given: &Option<String>, default: &str| match given.as_deref().unwrap_or(default) {
             name if (1..=MAX_NAME_BYTES).contains(&name.len()) => Ok(name.to_lowercase()),
             _ => {
@@ -67,22 +69,22 @@ pub struct Submitted {
 }
 
 /// A submission with what the front end that received it knew.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Request {
-    user: User,
-    origin: Origin,
-    query: QueryId,
-    submission: Submission,
+    pub user: User,
+    pub origin: Origin,
+    pub query: QueryId,
+    pub submission: Submission,
 }
 
 impl Request {
-    fn is_repeat_of(&self, log: &QueryLog) -> bool {
+    pub(super) fn is_repeat_of(&self, log: &QueryLog) -> bool {
         let (accepted, sql) = (&log.acceptance, &self.submission.sql);
         let QueryContext { user, catalog, schema, time_zone, .. } = &*accepted.context;
         *user == self.user.name
             && may_read(&self.user, log)
             && self.submission.session().is_ok_and(|session| session.each_ref() == [catalog, schema, time_zone])
-            && (accepted.sql == *sql || log.has_gap && accepted.sql == abridge(sql))
+            && (accepted.sql == *sql || accepted.sql == abridge(sql))
     }
 }
 
@@ -100,21 +102,30 @@ impl QueryService {
         }
         let started = Instant::now();
         let request = Request { user: user.clone(), origin: sender.origin.clone(), query, submission };
-        let submitted = match self.forward(&request).await {
+        let submitted = match may_write(&request.submission.sql) {
+            // A task of its own, so that a client that hangs up leaves no announcement behind.
+            true => tokio::spawn(self.clone().submit_write(request)).await.unwrap_or_else(|panic| Err(crashed(&panic))),
+            false => self.place(&request).await,
+        };
+        self.metrics.submitted(submitted.as_ref().map(|submitted| submitted.created), started.elapsed());
+        submitted
+    }
+
+    /// Has a peer accept the query, or else this node.
+    pub(super) async fn place(self: &Arc<Self>, request: &Request) -> Result<Submitted, QueryError> {
+        match self.forward(request).await {
             Forwarded::Answered(answer) => *answer,
-            Forwarded::No => self.submit_here(request).await,
+            Forwarded::No => self.submit_here(request.clone()).await,
             Forwarded::InDoubt => {
                 self.in_doubt.note(&request.query);
-                self.submit_here(request).await.map_err(|error| match error.code {
+                self.submit_here(request.clone()).await.map_err(|error| match error.code {
                     // The peer is bound to find the same.
                     ErrorCode::IdConflict | ErrorCode::Expired | ErrorCode::SyntaxError => error,
                     code if code.retryable() => error,
                     _ => unsettled(),
                 })
             }
-        };
-        self.metrics.submitted(submitted.as_ref().map(|submitted| submitted.created), started.elapsed());
-        submitted
+        }
     }
 
     pub(super) async fn submit_here(self: &Arc<Self>, request: Request) -> Result<Submitted, QueryError> {
@@ -138,6 +149,11 @@ impl QueryService {
             },
         };
         drop(guard);
+        self.find(request, refusal).await
+    }
+
+    /// What has become of the request's id, or the refusal if it is free.
+    pub(super) async fn find(&self, request: &Request, refusal: QueryError) -> Result<Submitted, QueryError> {
         let Request { user, query, .. } = request;
         match self.logs.read(query).await? {
             Found::Nothing => Err(refusal),
@@ -166,15 +182,22 @@ impl QueryService {
     /// `None` if the id is taken.
     async fn accept(self: &Arc<Self>, request: &Request) -> Result<Option<Status>, QueryError> {
         let query = &request.query;
+        // A cancel that finds nothing in the ledger must find this instead, for as long as the acceptance is under way.
+        let listed = self.being_planned.list(query, Some(&request.user.name));
         let (record, forecasts) = self.plan(request).await?;
         if let Some(Entry::Accepted(acceptance)) = record.entries.first()
             && let Some(change) = &acceptance.change
         {
             self.leftovers.expect(query, change).await?;
         }
+        listed.check()?;
         let user = &request.user.name;
         let appended = self.ledger.append_within(query, 0, &record, self.quota.inline_limit_bytes(user)).await;
-        match appended.inspect_err(|_| self.in_doubt.note(query))? {
+        if appended.is_err() {
+            self.in_doubt.note(query);
+            self.membership.tell_all(calls::DOUBT, query).await;
+        }
+        match appended? {
             (Appended::Written, bytes) => self.quota.charge(user, query, bytes),
             (Appended::Conflict, _) => return Ok(None),
         }
@@ -182,6 +205,9 @@ impl QueryService {
         tracing::info!(%query, user = request.user.name, class = ?log.acceptance.context.class, "accepted");
         self.logs.remember(log.clone());
         self.driver.accepted(log.clone(), forecasts).await;
+        if listed.check().is_err() {
+            return self.cancel(&request.user, query).await.map(Some);
+        }
         Ok(Some(Status::new(&request.user, &log, None, self.view_here(query).await, &self.settings.prices)))
     }
 
@@ -266,6 +292,6 @@ fn refused(refusal: Refusal) -> QueryError {
     QueryError::new(ErrorCode::Overloaded, message)
 }
 
-fn unsettled() -> QueryError {
+pub(super) fn unsettled() -> QueryError {
     QueryError::new(ErrorCode::LedgerUnavailable, "it is not known whether the query was accepted; send it again")
 }

@@ -3,8 +3,8 @@
 //! Clients repeat a `POST` whose answer is lost, and each gets a new id. Only one of those ids reaches the client, and
 //! starting under an id can be repeated. Trino does the same, in its coordinator's memory.
 //!
-//! A start leaves a mark and then looks for the statement. A cancel removes the statement and then looks for marks. So
-//! one of them always sees the other.
+//! A start leaves a mark and then looks for the statement. A cancel or a refusal withdraws the statement and then looks
+//! for marks. So one of them always sees the other.
 
 use std::sync::Arc;
 
@@ -12,7 +12,7 @@ use futures::TryStreamExt;
 use holdfast_net::User;
 use holdfast_protocol::{ErrorCode, Origin, QueryError, QueryId, keys};
 use object_store::path::Path;
-use object_store::{ObjectStore, ObjectStoreExt};
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
 use serde::{Deserialize, Serialize};
 
 use crate::leftovers::unavailable;
@@ -20,11 +20,22 @@ use crate::service::{Submission, not_found};
 
 type Result<T> = std::result::Result<T, QueryError>;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Held {
     pub user: String,
     pub origin: Origin,
     pub submission: Submission,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+pub enum Kept {
+    Waiting(Held),
+    /// In a shape that no earlier release can take for one that waits.
+    Withdrawn {
+        statement: Held,
+        error: QueryError,
+    },
 }
 
 /// Says that a statement may yet be accepted.
@@ -33,49 +44,49 @@ pub struct Mark(Path);
 pub struct HeldWrites(pub Arc<dyn ObjectStore>);
 
 impl HeldWrites {
-    pub async fn hold(&self, id: &QueryId, held: &Held) -> Result<()> {
-        let json = serde_json::to_vec(held).expect("it has only text for keys");
+    pub async fn keep(&self, id: &QueryId, kept: &Kept) -> Result<()> {
+        let json = serde_json::to_vec(kept).expect("it has only text for keys");
         self.0.put(&keys::statement(id).into(), json.into()).await.map(drop).map_err(unavailable)
     }
 
     /// `None` if it has been withdrawn.
     pub async fn take_up(&self, user: &User, id: &QueryId) -> Result<Option<(Held, Mark)>> {
-        let Some(held) = self.read(id).await? else { return Ok(None) };
+        let Some(Kept::Waiting(held)) = self.find(user, id).await? else { return Ok(None) };
         if held.user != user.name {
             return Err(not_found(id.as_str()));
         }
         let mark = Mark(keys::start_of_statement(id, rand::random()).into());
         self.0.put(&mark.0, "".into()).await.map_err(unavailable)?;
-        if self.read(id).await?.is_some() {
+        if let Some(Kept::Waiting(_)) = self.read(id).await? {
             return Ok(Some((held, mark)));
         }
         self.settle(mark).await;
         Ok(None)
     }
 
-    /// A mark that stays only makes a cancel say that it was too late.
+    /// A mark that stays only makes a withdrawal go to the ledger.
     pub async fn settle(&self, mark: Mark) {
         let _ = self.0.delete(&mark.0).await;
     }
 
-    pub async fn withdraw(&self, user: &User, id: &QueryId) -> Result<()> {
+    pub async fn find(&self, user: &User, id: &QueryId) -> Result<Option<Kept>> {
         match self.read(id).await? {
-            Some(held) if user.may_see(&held.user) => match self.0.delete(&keys::statement(id).into()).await {
-                Ok(()) | Err(object_store::Error::NotFound { .. }) => Ok(()),
-                Err(error) => Err(unavailable(error)),
-            },
-            Some(_) => Err(not_found(id.as_str())),
-            None => Ok(()),
+            Some(Kept::Waiting(held) | Kept::Withdrawn { statement: held, .. }) if !user.may_see(&held.user) => {
+                Err(not_found(id.as_str()))
+            }
+            kept => Ok(kept),
         }
     }
 
     /// Once a statement is withdrawn and this is false, it is in the ledger already or never will be.
     pub async fn may_yet_start(&self, id: &QueryId) -> Result<bool> {
         let folder = Path::from_iter([keys::STATEMENTS, id.as_str()]);
-        Ok(self.0.list(Some(&folder)).try_next().await.map_err(unavailable)?.is_some())
+        let statement = Path::from(keys::statement(id));
+        let is_mark = |object: ObjectMeta| std::future::ready(object.location != statement);
+        self.0.list(Some(&folder)).try_any(is_mark).await.map_err(unavailable)
     }
 
-    async fn read(&self, id: &QueryId) -> Result<Option<Held>> {
+    async fn read(&self, id: &QueryId) -> Result<Option<Kept>> {
         let damaged = |error| QueryError::new(ErrorCode::Internal, format!("the statement is damaged: {error}"));
         match async { self.0.get(&keys::statement(id).into()).await?.bytes().await }.await {
             Ok(json) => serde_json::from_slice(&json).map_err(damaged),

@@ -30,7 +30,7 @@ use self::document::Document;
 pub use self::held::HeldWrites;
 use self::outcome::Outcome;
 use self::session::Session;
-use self::statement::{Fate, Started, fate, is_worth_waiting_out};
+use self::statement::{Fate, Started, not_started, withdraw};
 use crate::json::bounded;
 use crate::planning::crashed;
 use crate::service::{NumberedPage, PageReply, QueryService, Status};
@@ -88,20 +88,12 @@ async fn start_held(
     session: Session,
     Path(id): Path<QueryId>,
 ) -> Result<Document, ApiError> {
-    let (user, document) = (session.sender.permitted()?, Document::new(&session, &id));
-    let fate = match statement::start_held(&service, &session.sender, &id).await {
-        Ok(Some(status)) => return Ok(with_status(document, &status).continued_at(0)),
-        Ok(None) => fate(&service, user, &id).await,
-        Err(error) => Err(error),
-    };
-    Ok(match fate {
-        Ok(Fate::Accepted) => document.continued_at(0),
-        Ok(Fate::NeverStarts) => {
-            let message = "the statement was cancelled before it started, or not started within an hour";
-            document.failed(&QueryError::new(ErrorCode::Cancelled, message))
-        }
-        Err(error) if matches!(error.code, ErrorCode::NotFound | ErrorCode::Expired) => return Err(error.into()),
-        Err(error) if !is_worth_waiting_out(&error) => document.failed(&error),
+    let document = Document::new(&session, &id);
+    Ok(match statement::start_held(&service, &session.sender, &id).await {
+        Ok(Fate::Accepted(status)) => with_status(document, &status).continued_at(0),
+        Ok(Fate::NeverStarts(error)) => document.failed(&error),
+        // Neither says what became of the write.
+        Err(error) if !will_pass(&error) => return Err(error.into()),
         Ok(Fate::Unsettled) | Err(_) => {
             sleep(BACKOFF.pauses().draw()).await;
             document.followed_by_start()
@@ -190,6 +182,10 @@ async fn next(
             try_again()
         }
         Err(error) if matches!(error.code, ErrorCode::NotFound | ErrorCode::Expired) => return Err(error.into()),
+        // The request has failed, and not the query, which may be a write that takes effect.
+        Err(error) if !service.log(user, &id).await.is_ok_and(|log| log.acceptance.change.is_none()) => {
+            return Err(error.into());
+        }
         Err(error) => document().failed(&error),
     };
     Ok(without_rows.into_response())
@@ -254,9 +250,12 @@ async fn cancel(
     user: User,
     Path(Named { id }): Path<Named>,
 ) -> Result<StatusCode, ApiError> {
-    let is_write = service.log(&user, &id).await.is_ok_and(|log| log.acceptance.change.is_some());
-    let status = service.cancel(&user, &id).await?;
-    if is_write && takes_effect(&status) { Err(too_late()) } else { Ok(StatusCode::NO_CONTENT) }
+    match service.cancel(&user, &id).await {
+        Err(error) if error.code == ErrorCode::NotFound && service.held_writes.find(&user, &id).await?.is_some() => {
+            cancel_held(State(service), user, Path(id)).await
+        }
+        status => answer_to_cancel(&status?),
+    }
 }
 
 /// The client has had the whole result, so it knows what became of a write.
@@ -265,8 +264,10 @@ async fn close(State(service): State<Service>, user: User, Path(id): Path<QueryI
     Ok(StatusCode::NO_CONTENT)
 }
 
-fn takes_effect(write: &Status) -> bool {
-    write.committing || write.state == QueryState::Complete
+fn answer_to_cancel(status: &Status) -> Result<StatusCode, ApiError> {
+    let is_unknown = status.error.as_ref().is_some_and(|error| error.code == ErrorCode::CommitUnknown.name());
+    let may_take_effect = status.committing || status.state == QueryState::Complete || is_unknown;
+    if status.writes && may_take_effect { Err(too_late()) } else { Ok(StatusCode::NO_CONTENT) }
 }
 
 fn too_late() -> ApiError {
@@ -274,11 +275,9 @@ fn too_late() -> ApiError {
 }
 
 async fn cancel_held(service: State<Service>, user: User, Path(id): Path<QueryId>) -> Result<StatusCode, ApiError> {
-    service.held_writes.withdraw(&user, &id).await?;
-    let is_too_late = match fate(&service, &user, &id).await? {
-        Fate::Accepted => takes_effect(&service.cancel(&user, &id).await?),
-        Fate::NeverStarts => false,
-        Fate::Unsettled => true,
-    };
-    if is_too_late { Err(too_late()) } else { Ok(StatusCode::NO_CONTENT) }
+    match withdraw(&service, &user, &id, not_started()).await? {
+        Fate::Accepted(_) => answer_to_cancel(&service.cancel(&user, &id).await?),
+        Fate::NeverStarts(_) => Ok(StatusCode::NO_CONTENT),
+        Fate::Unsettled => Err(too_late()),
+    }
 }

@@ -6,12 +6,12 @@ use holdfast_sql::statement::session::{Command, TIME_ZONE, interpret, may_concer
 use holdfast_sql::{CATALOG, check_schema};
 use tokio::time::{Instant, sleep};
 
-use super::held::Held;
+use super::held::{Held, Kept};
 use super::session::{Session, check_property, encode};
 use super::{BACKOFF, GIVE_UP_AFTER, Service, will_pass};
 use crate::access::VisibleTables;
 use crate::audit::Statement;
-use crate::service::Status;
+use crate::service::{Request, Status};
 
 pub enum Started {
     Query(Box<Status>),
@@ -41,43 +41,67 @@ pub async fn start(service: &Service, session: &Session, id: &QueryId, text: Str
     outcome
 }
 
-/// `None` if the statement is no longer held.
-pub async fn start_held(service: &Service, sender: &Sender, id: &QueryId) -> Result<Option<Status>, QueryError> {
-    let Some((held, mark)) = service.held_writes.take_up(sender.permitted()?, id).await? else { return Ok(None) };
+pub enum Fate {
+    Accepted(Box<Status>),
+    NeverStarts(QueryError),
+    Unsettled,
+}
+
+pub async fn start_held(service: &Service, sender: &Sender, id: &QueryId) -> Result<Fate, QueryError> {
+    let user = sender.permitted()?;
+    let Some((held, mark)) = service.held_writes.take_up(user, id).await? else {
+        return withdraw(service, user, id, not_started()).await;
+    };
     let (mut sender, submission) = (sender.clone(), held.submission);
     sender.origin = held.origin;
     let outcome = insist(|| service.submit(&sender, id.clone(), submission.clone())).await;
-    if !outcome.as_ref().is_err_and(will_pass) {
+    if !outcome.as_ref().is_err_and(|error| error.code.retryable()) {
         service.held_writes.settle(mark).await;
     }
-    if let Err(error) = &outcome
-        && !is_worth_waiting_out(error)
-    {
+    let refusal = match outcome {
+        Ok(submitted) => return Ok(Fate::Accepted(submitted.status.into())),
+        // A catalog that is down may be so for good.
+        Err(error) if will_pass(&error) && error.code != ErrorCode::CatalogUnavailable => return Ok(Fate::Unsettled),
+        Err(refusal) => refusal,
+    };
+    let fate = withdraw(service, user, id, refusal).await?;
+    if let Fate::NeverStarts(error) = &fate {
         let (catalog, schema) = (submission.catalog.as_deref(), submission.schema.as_deref());
         let statement = Statement { sender: &sender, id: id.as_str(), sql: &submission.sql, catalog, schema };
         service.audit.refused(statement, error).await;
     }
-    outcome.map(|submitted| Some(submitted.status))
+    Ok(fate)
 }
 
-/// A write that may have been accepted must not be reported as failed. But a catalog that is down may be so for good.
-pub fn is_worth_waiting_out(error: &QueryError) -> bool {
-    will_pass(error) && error.code != ErrorCode::CatalogUnavailable
+pub fn not_started() -> QueryError {
+    QueryError::new(
+        ErrorCode::Cancelled,
+        "the statement was cancelled before it started, or not started within an hour",
+    )
 }
 
-pub enum Fate {
-    Accepted,
-    NeverStarts,
-    Unsettled,
-}
-
-/// Of a statement that is no longer held.
-pub async fn fate(service: &Service, user: &User, id: &QueryId) -> Result<Fate, QueryError> {
-    let may_yet_start = service.held_writes.may_yet_start(id).await?;
-    match service.log(user, id).await {
-        Ok(_) => Ok(Fate::Accepted),
-        Err(error) if error.code != ErrorCode::NotFound => Err(error),
-        Err(_) => Ok(if may_yet_start { Fate::Unsettled } else { Fate::NeverStarts }),
+/// Sees to it that a statement is accepted already or never will be, though other requests may be starting it. It ends
+/// with `error`, unless it has been withdrawn before.
+pub async fn withdraw(service: &Service, user: &User, id: &QueryId, error: QueryError) -> Result<Fate, QueryError> {
+    let held = &service.held_writes;
+    let (statement, error, is_withdrawn) = match held.find(user, id).await? {
+        Some(Kept::Waiting(statement)) => {
+            let withdrawn = Kept::Withdrawn { statement: statement.clone(), error: error.clone() };
+            (Some(statement), error, held.keep(id, &withdrawn).await.is_ok())
+        }
+        Some(Kept::Withdrawn { statement, error }) => (Some(statement), error, true),
+        None => (None, error, true),
+    };
+    let may_yet_start = !is_withdrawn || held.may_yet_start(id).await?;
+    if let Some(Held { user: name, origin, submission }) = statement.filter(|_| may_yet_start) {
+        let submitter = if name == user.name { user.clone() } else { User { groups: None, ..User::named(name) } };
+        let request = Request { user: submitter, origin, query: id.clone(), submission };
+        service.forestall(&request, &error).await?;
+    }
+    match service.status(user, id).await {
+        Ok(status) => Ok(Fate::Accepted(status.into())),
+        Err(failure) if failure.code != ErrorCode::NotFound => Err(failure),
+        Err(_) => Ok(if may_yet_start { Fate::Unsettled } else { Fate::NeverStarts(error) }),
     }
 }
 
@@ -99,7 +123,8 @@ async fn try_to_start(service: &Service, session: &Session, id: &QueryId, text: 
     let (kind, headers) = match command(service, session, text).await? {
         Command::Query(sql) if writes(&sql) => {
             let (user, origin) = (user.name.clone(), session.sender.origin.clone());
-            service.held_writes.hold(id, &Held { user, origin, submission: session.submission(sql)? }).await?;
+            let held = Held { user, origin, submission: session.submission(sql)? };
+            service.held_writes.keep(id, &Kept::Waiting(held)).await?;
             return Ok(Started::Held);
         }
         Command::Query(sql) => {

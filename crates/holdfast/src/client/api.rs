@@ -5,6 +5,7 @@
 
 use std::borrow::Cow;
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use holdfast_net::ErrorBody;
@@ -37,6 +38,7 @@ pub struct Submission {
     pub catalog: Option<String>,
     pub schema: Option<String>,
     pub time_zone: Option<String>,
+    pub limits: BTreeMap<String, String>,
 }
 
 #[derive(Deserialize)]
@@ -45,6 +47,11 @@ pub struct Status {
     pub owner: Option<String>,
     pub pages: u64,
     pub acknowledged: Option<u64>,
+    pub error: Option<ErrorBody>,
+    #[serde(default)]
+    pub writes: bool,
+    #[serde(default)]
+    pub committing: bool,
     pub stats: Stats,
 }
 
@@ -81,6 +88,9 @@ pub fn text(value: &RawValue) -> Option<Cow<'_, str>> {
 pub enum Error {
     #[error("{}: {}{}", .0.code, .0.message, if .0.retryable { " (it may work if run again)" } else { "" })]
     Refused(ErrorBody),
+    /// One request has failed, which says nothing of what becomes of its query.
+    #[error("{}: {}", .0.code, .0.message)]
+    Unavailable(ErrorBody),
     #[error("no answer from {urls}: {reason}")]
     Unreachable { urls: String, reason: String },
     #[error("the answer is not Holdfast's: {0}")]
@@ -225,6 +235,12 @@ impl Reply {
         struct Body {
             error: ErrorBody,
         }
-        self.json().map_or_else(|malformed| malformed, |Body { error }| Error::Refused(error))
+        match self.json() {
+            Ok(Body { error }) if self.status.is_server_error() || self.status == StatusCode::TOO_MANY_REQUESTS => {
+                Error::Unavailable(error)
+            }
+            Ok(Body { error }) => Error::Refused(error),
+            Err(malformed) => malformed,
+        }
     }
 }

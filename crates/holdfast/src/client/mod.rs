@@ -162,7 +162,7 @@ pub async fn sql(settings: SqlSettings) -> anyhow::Result<ExitCode> {
         let Some(submission) = state.apply(sql)? else { continue };
         let id = settings.id.clone().unwrap_or_else(fresh_id);
         if settings.detach {
-            session.api.submit(&id, &submission).await?;
+            session.detach(&id, &submission).await?;
             println!("{id}");
         } else if let Some(code) = session.run(&id, &submission).await?.exit_code() {
             return Ok(code);

@@ -3,11 +3,12 @@
 use std::io::{self, ErrorKind};
 use std::process::ExitCode;
 
-use anyhow::Context;
+use anyhow::{Context, anyhow};
 use holdfast_protocol::{ErrorCode, QueryId, QueryState};
+use holdfast_sql::statement::session::may_write;
 use tokio::signal::ctrl_c;
 
-use super::api::{Api, Error, Submission};
+use super::api::{Api, Error, Status, Submission};
 use super::format::{Format, Printer};
 use super::progress::Progress;
 use super::screen::Screen;
@@ -49,15 +50,19 @@ impl Ending {
 
 impl Session {
     pub async fn run(&self, id: &QueryId, submission: &Submission) -> anyhow::Result<Ending> {
-        self.supervise(id, async |progress, screen| {
+        self.supervise(id, may_write(&submission.sql), async |progress, screen| {
             self.api.submit(id, submission).await?;
             self.print_pages(id, 0, progress, screen).await
         })
         .await
     }
 
+    pub async fn detach(&self, id: &QueryId, submission: &Submission) -> anyhow::Result<()> {
+        self.api.submit(id, submission).await.map(drop).map_err(|error| self.advise(id, error.into()))
+    }
+
     pub async fn attach(&self, id: &QueryId, from_page: Option<u64>) -> anyhow::Result<Ending> {
-        self.supervise(id, async |progress, screen| {
+        self.supervise(id, false, async |progress, screen| {
             let after_mark = self.api.status(id).await?.acknowledged.map_or(0, |page| page + 1);
             match self.print_pages(id, from_page.unwrap_or(after_mark), progress, screen).await {
                 Err(error) if from_page.is_none() && has_code(&error, ErrorCode::PageOutOfRange) => {
@@ -74,6 +79,7 @@ impl Session {
     async fn supervise(
         &self,
         id: &QueryId,
+        submits_write: bool,
         read: impl AsyncFnOnce(&Progress, &mut Screen) -> anyhow::Result<Printed>,
     ) -> anyhow::Result<Ending> {
         let progress = Progress::start();
@@ -88,21 +94,27 @@ impl Session {
         let elapsed = progress.elapsed();
         drop(screen);
         match outcome {
-            None => self.cancel(id).await,
+            None => self.cancel(id, submits_write).await,
             Some(Ok(printed)) => {
                 progress.summarize(&self.api, id, printed, elapsed).await;
                 Ok(if printed.is_cut_short { Ending::CutShort } else { Ending::Complete })
             }
-            Some(Err(error)) => match (error.downcast_ref::<io::Error>(), error.downcast_ref()) {
-                (Some(error), _) if error.kind() == ErrorKind::BrokenPipe => Ok(Ending::OutputClosed),
-                (_, Some(Error::Unreachable { .. })) if !self.api.has_sent() => {
-                    Err(anyhow::anyhow!("{error}\n`holdfast up` starts a cluster, and --url names another."))
-                }
-                (_, Some(Error::Unreachable { .. })) => {
-                    Err(anyhow::anyhow!("{error}\nIf the query was accepted, `holdfast attach {id}` resumes it."))
-                }
-                _ => Err(error),
+            Some(Err(error)) => match error.downcast_ref::<io::Error>() {
+                Some(error) if error.kind() == ErrorKind::BrokenPipe => Ok(Ending::OutputClosed),
+                _ => Err(self.advise(id, error)),
             },
+        }
+    }
+
+    /// An error that is not the query's own leaves its outcome open.
+    fn advise(&self, id: &QueryId, error: anyhow::Error) -> anyhow::Error {
+        let text = crate::describe(&error);
+        match error.downcast_ref() {
+            Some(Error::Refused(body)) if body.code != ErrorCode::Unauthenticated.name() => error,
+            _ if !self.api.has_sent() => anyhow!("{text}\n`holdfast up` starts a cluster, and --url names another."),
+            _ => anyhow!(
+                "{text}\nIf the query was accepted, `holdfast attach {id}` resumes it. A write may yet take effect."
+            ),
         }
     }
 
@@ -145,16 +157,31 @@ impl Session {
         }
     }
 
-    async fn cancel(&self, id: &QueryId) -> anyhow::Result<Ending> {
+    async fn cancel(&self, id: &QueryId, submits_write: bool) -> anyhow::Result<Ending> {
+        let look = format!("`holdfast attach {id}` gives its outcome");
         let reply = tokio::select! {
             reply = self.api.cancel(id) => reply.map_err(anyhow::Error::from),
-            _ = ctrl_c() => return Ok(Ending::Interrupted),
+            _ = ctrl_c() => {
+                eprintln!("It is not known whether {id} was cancelled. {look}.");
+                return Ok(Ending::Interrupted);
+            }
         };
         match reply {
             Ok(status) if status.state == QueryState::Cancelled => eprintln!("Cancelled {id}."),
+            Ok(status) if status.committing => eprintln!("Too late to cancel {id}: the write is committing. {look}."),
+            Ok(Status { error: Some(error), .. }) => {
+                eprintln!("{id} had failed with {}: {}", error.code, error.message)
+            }
+            Ok(status) if status.writes || submits_write => {
+                eprintln!("Too late to cancel {id}: the write has taken effect.")
+            }
             Ok(_) => eprintln!("Stopped reading {id}, which had already ended."),
-            Err(error) if has_code(&error, ErrorCode::NotFound) => eprintln!("Stopped before {id} was accepted."),
-            Err(error) => return Err(error).with_context(|| format!("cannot cancel {id}")),
+            Err(error) if !has_code(&error, ErrorCode::NotFound) => {
+                return Err(error).with_context(|| format!("cannot cancel {id}; {look}"));
+            }
+            // Its submission has had no answer, and may still be on its way.
+            Err(_) if submits_write => eprintln!("{id} has not arrived so far, but may yet and take effect. {look}."),
+            Err(_) => eprintln!("Stopped before {id} was accepted."),
         }
         Ok(Ending::Interrupted)
     }

@@ -3,7 +3,8 @@
 use std::collections::HashMap;
 
 use anyhow::bail;
-use holdfast_sql::statement::session::{Command, Session, interpret, may_concern_session};
+use holdfast_coordinator::{is_limit, parse_zone};
+use holdfast_sql::statement::session::{Command, Session, TIME_ZONE, interpret, may_concern_session};
 
 use super::api::Submission;
 
@@ -40,12 +41,18 @@ impl State {
             Command::SetProperty { name, value } => match (name.as_str(), value.as_str()) {
                 ("query_class", "adhoc" | "dashboard") => current.class = value,
                 ("page_rows", _) if let Ok(rows @ 1..) = value.parse() => current.page_rows = Some(rows),
-                _ => bail!("the session's properties are query_class, 'adhoc' or 'dashboard', and page_rows, a number"),
+                ("query_class" | "page_rows", _) => {
+                    bail!("query_class is 'adhoc' or 'dashboard', and page_rows a number")
+                }
+                (TIME_ZONE, _) => current.time_zone = Some(parse_zone(&value)?.to_string()),
+                _ if is_limit(&name, &value)? => _ = current.limits.insert(name, value),
+                _ => bail!("there is no such session property; SHOW SESSION lists them"),
             },
             Command::ResetProperty { name } => match name.as_str() {
                 "query_class" => current.class = initial.class.clone(),
                 "page_rows" => current.page_rows = initial.page_rows,
-                _ => bail!("the session's properties are query_class and page_rows"),
+                TIME_ZONE => current.time_zone = initial.time_zone.clone(),
+                _ => _ = current.limits.remove(&name),
             },
         }
         Ok(None)
@@ -61,7 +68,8 @@ impl Session for State {
         match name {
             "query_class" => Some(self.current.class.clone()),
             "page_rows" => self.current.page_rows.map(|rows| rows.to_string()),
-            _ => self.current.time_zone.clone(),
+            TIME_ZONE => self.current.time_zone.clone(),
+            _ => self.current.limits.get(name).cloned(),
         }
     }
 }

@@ -31,7 +31,7 @@ pub fn split(script: &str) -> Statements<'_> {
 /// A block comment that is never closed counts as code, so that it is reported and not dropped.
 fn comment_length(text: &str) -> Option<usize> {
     if text.starts_with("--") {
-        return Some(text.find('\n').unwrap_or(text.len()));
+        return Some(text.find(['\n', '\r']).unwrap_or(text.len()));
     }
     text.strip_prefix("/*")?.find("*/").map(|end| end + 4)
 }
@@ -68,6 +68,11 @@ mod tests {
     fn only_a_bare_semicolon_ends_a_statement() {
         let first = "select 'a;''b', \"c;\", e'\\';', $$;$$, date'\\' /* ; */ -- ;\n, 'é'";
         assert_eq!(split(&format!("{first};; select 2 ; -- done")).all(), [first, "select 2"]);
+    }
+
+    #[test]
+    fn a_carriage_return_ends_a_comment_as_it_does_for_the_engine() {
+        assert_eq!(split("select 1; -- one\rselect 2").all(), ["select 1", "-- one\rselect 2"]);
     }
 
     #[test]

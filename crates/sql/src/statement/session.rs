@@ -8,7 +8,7 @@ use holdfast_protocol::{ErrorCode, QueryError};
 
 use super::show::{matches, quote};
 use crate::syntax::ast::*;
-use crate::syntax::{SqlError, bind_parameters, count_parameters, first_token, parse};
+use crate::syntax::{SqlError, bind_parameters, count_parameters, first_token, first_tokens, parse};
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Command {
@@ -68,6 +68,16 @@ pub fn may_concern_session(sql: &str) -> bool {
 pub fn writes(sql: &str) -> bool {
     let first = first_token(sql);
     ["create", "drop", "alter", "insert"].iter().any(|word| word.eq_ignore_ascii_case(first))
+}
+
+/// Like [`writes`], but for a text that may be an `EXECUTE IMMEDIATE`. False if it surely only reads.
+pub fn may_write(sql: &str) -> bool {
+    if !first_token(sql).eq_ignore_ascii_case("execute") {
+        return writes(sql);
+    }
+    let [.., text] = first_tokens::<3>(sql);
+    let first = first_token(text.strip_prefix('\'').unwrap_or_default());
+    !["select", "with", "values", "("].iter().any(|word| word.eq_ignore_ascii_case(first))
 }
 
 /// It parses, so it needs a planning thread's stack.

@@ -52,11 +52,16 @@ pub fn tokenize(sql: &str) -> Result<Vec<Token>> {
 
 /// The first token's text, without reading the rest.
 pub fn first_token(sql: &str) -> &str {
+    first_tokens::<1>(sql)[0]
+}
+
+/// Like [`first_token`]. One that is missing or wrong is empty.
+pub fn first_tokens<const N: usize>(sql: &str) -> [&str; N] {
     let mut lexer = Lexer { sql, start: 0, at: 0 };
-    match lexer.skip_blanks() {
+    [(); N].map(|()| match lexer.skip_blanks() {
         Ok(true) if lexer.token().is_ok() => lexer.span().text(sql),
         _ => "",
-    }
+    })
 }
 
 struct Lexer<'a> {

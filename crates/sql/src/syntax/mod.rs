@@ -14,7 +14,7 @@ mod tests;
 mod walk;
 
 pub use error::SqlError;
-pub use lexer::first_token;
+pub use lexer::{first_token, first_tokens};
 pub use parameters::{bind_parameters, count_parameters};
 pub use parser::{is_plain_name, parse};
 pub use walk::tables;
