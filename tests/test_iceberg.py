@@ -18,6 +18,7 @@ from pyiceberg.table import Table
 
 from harness import Cluster, QueryFailed
 from harness.cluster import DISTRIBUTE
+from harness.tables.footers import File
 from harness.tables.iceberg import NAMESPACE, append_files, data_files, delete_equal, delete_positions, folder_catalog
 
 SMALL_ROW_GROUPS = {"write.parquet.row-group-limit": "10"}
@@ -189,7 +190,28 @@ def test_bounds_of_uuids_in_signed_order_rule_nothing_out(lake, partitioned):
             append_files(table, [([row["key"]], [row]) for row in rows], "none")
     else:
         append_files(table, [([], rows)], "none", lower_bounds={2: high}, upper_bounds={2: low})
-    assert lake.ids(table, f"key = X'{low.hex()}'") == [1]
+    assert lake.ids(table, f"key = UUID '{uuid.UUID(bytes=low)}'") == [1]
+
+
+def test_a_uuid_is_one_and_sixteen_fixed_bytes_are_not(lake):
+    key = uuid.UUID(int=2**127 + 1)
+    data = numbered([1], key=pa.array([key.bytes], pa.uuid()), digest=pa.array([key.bytes], pa.binary(16)))
+    table = lake.create(data.schema)
+    table.append(data)
+    sql = (
+        f"SELECT TRY_CAST(key AS varchar), typeof(digest) FROM {{}} WHERE key = UUID '{key}' AND digest = X'{key.hex}'"
+    )
+    assert lake.rows(table, sql) == [(str(key), "varbinary")]
+
+
+def test_field_ids_are_those_of_parquets_own_schema(lake):
+    row = {"id": 1, "record": {"x": 5}}
+    table = lake.create(pa.Table.from_pylist([row]).schema)
+    file = File(pa.Table.from_pylist([row], table.schema().as_arrow()))
+    file.footer[5] = File(pa.Table.from_pylist([row])).footer[5]
+    [added] = append_files(table, [([], [row])], "full", file_size_in_bytes=len(bytes(file)))
+    Path(added.file_path.removeprefix("file://")).write_bytes(bytes(file))
+    assert lake.rows(table, "SELECT id, record.x FROM {}") == [(1, 5)]
 
 
 def test_columns_are_followed_by_id_through_schema_changes(lake):

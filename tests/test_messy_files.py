@@ -2,6 +2,9 @@
 
 import datetime as dt
 import json
+import os
+import struct
+import uuid
 from collections.abc import Iterator
 from decimal import Decimal
 from pathlib import Path
@@ -13,9 +16,11 @@ import pyarrow.parquet as pq
 import pytest
 
 from harness import Client, Cluster, QueryFailed
+from harness.tables.footers import BINARY, I32, I64, STRUCT, File
 
 MOMENTS = [dt.datetime(1, 1, 1), dt.datetime(2024, 1, 1), dt.datetime(9999, 12, 31)]
 JULIAN = [dt.date(1, 1, 1), dt.date(1582, 10, 1), dt.date(1970, 1, 1)]
+ID = uuid.UUID("f2151fd2-7586-11e9-8f9e-2a86e4085a59")
 CODECS = ["brotli", "gzip", "lz4", "none", "snappy", "zstd"]
 
 
@@ -138,12 +143,128 @@ def write_checksums(tables: Path) -> None:
             path.write_bytes(data)
 
 
+def put(path: Path, contents: File | bytes) -> None:
+    path.parent.mkdir(parents=True, exist_ok=True)
+    path.write_bytes(bytes(contents))
+
+
+def write_conversions(tables: Path) -> None:
+    def folder(name: str, *columns: pa.Array, **options) -> None:
+        for number, column in enumerate(columns):
+            put(tables / name / f"{number}.parquet", File({"v": column}, **options))
+
+    (tables / "hours").mkdir()
+    hours = "SELECT to_hours(1000) AS v, [v] AS list, TIME '24:00:00' AS midnight"
+    duckdb.sql(hours).write_parquet(str(tables / "hours/a.parquet"))
+    folder("durations", pa.array([1000], pa.duration("us")), pa.array([2], pa.duration("s")))
+    folder("latencies", pa.array([0, 999], pa.duration("us")))
+    folder("nested_latencies", pa.array([[1]], pa.list_(pa.duration("ns"))))
+    folder("ages", pa.array([[2**62]], pa.list_(pa.duration("s"))))
+    folder("large_ids", pa.array([2**53, 2**53 + 1]), pa.array([0.5]))
+    folder("long_decimals", pa.array([7], pa.decimal256(60)), pa.array([10**50], pa.decimal256(60)))
+    folder("uuids", pa.array([ID.bytes], pa.uuid()), store_schema=False)
+    folder("uuid_lists", pa.ListArray.from_arrays([0, 1], pa.array([ID.bytes], pa.uuid())))
+    folder("digests", pa.array([ID.bytes], pa.binary(16)))
+    folder("uuids_and_digests", pa.array([ID.bytes], pa.uuid()), pa.array([ID.bytes], pa.binary(16)))
+    fine = pa.array([1], pa.timestamp("ns"))
+    folder("fine96", fine, use_deprecated_int96_timestamps=True, store_schema=False)
+    folder("fine96_by_arrow", fine, use_deprecated_int96_timestamps=True)
+    x, xy = pa.struct({"x": pa.int32()}), pa.struct({"x": pa.int64(), "y": pa.int64()})
+    folder("maps", *(pa.array([[("k", {"x": 1, "y": 2})]], pa.map_(pa.string(), row)) for row in (x, xy)))
+    folder("times", pa.array([1], pa.time32("ms")), pa.array([1], pa.time64("us")))
+    folder("integers", *(pa.array([1], kind) for kind in (pa.uint64(), pa.int8(), pa.int64())))
+    enums = File({"v": ["RED"], "list": [["GREEN"]]}, store_schema=False)
+    for leaf in (enums.schema[1], enums.schema[-1]):
+        leaf |= {6: [I32, 4], 10: [STRUCT, {4: [STRUCT, {}]}]}
+    put(tables / "enums/a.parquet", enums)
+
+    # Spark's TIMESTAMP and TIMESTAMP_NTZ of 1000-01-01. Only the first is in the legacy calendar.
+    day = (dt.date(1000, 1, 1) - dt.date(1970, 1, 1)).days * 86_400_000_000
+    pair = [pa.array([day + 5 * 86_400_000_000], pa.timestamp("us")), pa.array([day], pa.int64())]
+    marks = {"version": "4.0.1", "legacyDateTime": "", "legacyINT96": "", "timeZone": "UTC"}
+    both = File({"v": pa.StructArray.from_arrays(pair, ["z", "n"])}, use_deprecated_int96_timestamps=True)
+    both.schema[-1] |= File({"n": pair[0]}).schema[-1]
+    both.footer[5][1][1] = [
+        {1: [BINARY, f"org.apache.spark.{key}".encode()], 2: [BINARY, value.encode()]} for key, value in marks.items()
+    ]
+    put(tables / "spark_pair/a.parquet", both)
+    moved = File({"v": [dt.datetime(2024, 1, 1, 8), dt.datetime(2024, 7, 1, 7)]}, use_deprecated_int96_timestamps=True)
+    moved.footer[5][1][1] = [{1: [BINARY, b"writer.time.zone"], 2: [BINARY, b"America/Los_Angeles"]}]
+    put(tables / "hive_zone/a.parquet", moved)
+
+
+def write_footers(tables: Path) -> None:
+    def bounded(least: int, greatest: int, nulls: int = 0) -> File:
+        file = File({"v": [5, -3, 7]})
+        ends = {field: [BINARY, struct.pack("<q", end)] for field, end in [(5, greatest), (6, least)]}
+        file.chunk()[12][1] = ends | {3: [I64, nulls]}
+        return file
+
+    def small(**options) -> File:
+        return File({"v": range(4)}, use_dictionary=False, store_schema=False, **options)
+
+    files = {"inverted": bounded(7, -3), "all_null": bounded(-3, 7, nulls=3), "categories": bounded(5, 7)}
+    files["categories"].footer[6][1] = b"fastparquet-python version 2024.11.0 (build 0)"
+    files |= {name: small(row_group_size=2) for name in ("zero_offset", "reversed", "fewer_rows", "no_rows", "lost")}
+    files["zero_offset"].chunk()[11] = [I64, 0]
+    files["reversed"].row_groups.reverse()
+    files["fewer_rows"].row_groups[0][3][1] = 1
+    files["no_rows"].row_groups[0][3][1] = 0
+    files["lost"].row_groups.pop()
+    files |= {name: small() for name in ("deep", "deep_in_disguise", "long_paths", "endless")}
+    group = {3: [I32, 0], 4: [BINARY, b"g"], 5: [I32, 1]}
+    files["deep"].schema[1:1] = [group] * 20_000
+    files["deep_in_disguise"].schema[1:1] = [group | {5: [BINARY, b"\x28\x00"], 9: [I32, 1]}] * 20_000
+    leaves = [files["long_paths"].schema[1] | {4: [BINARY, b"c%d" % n]} for n in range(5000)]
+    files["long_paths"].schema[1:] = [group | {4: [BINARY, b"g" * 100_000], 5: [I32, len(leaves)]}, *leaves]
+    files["long_paths"].row_groups.clear()
+    files["long_paths"].footer[3][1] = 0
+    del files["long_paths"].footer[7]
+    files["endless"].claim_rows(2**45)
+    files["long_page"] = File({"v": [0] * 500 + [1] * 500}, use_dictionary=False)
+    files["long_page"].claim_values_in_first_page(1001)
+    for name, file in files.items():
+        put(tables / name / "a.parquet", file)
+
+
+def write_marks_and_names(tables: Path) -> None:
+    for table, log in {"starting": "_spark_metadata", "starting_streams": "one/_spark_metadata"}.items():
+        write((tables / table / log).with_name("a.parquet"), {"n": [1]})
+        (tables / table / log).mkdir()
+    for table, name in {"numbered": "batch#2", "unfinished": "b.parquet#1"}.items():
+        write(tables / table / "first", {"n": [1]})
+        write(tables / table / name, {"n": [2]})
+    write(tables / "dangling/a.parquet", {"n": [1]})
+    (tables / "dangling/b.parquet").symlink_to("../nowhere/b.parquet")
+    # Job 1 has lost its marks to a vacuum, 3 replaced 2 and has a file of a failed task, and 4 has not committed.
+    names = {n: f"part-0-tid-{n // 10}-{ID}-{n}-c000.snappy.parquet" for n in (10, 20, 30, 31, 40)}
+    for n, name in names.items():
+        write(tables / "databricks/k=1" / name, {"n": [n]})
+    marks = {f"_started_{job}": "" for job in (2, 3, 4)}
+    marks["_committed_2"] = json.dumps({"added": [names[20]], "removed": []})
+    marks["_committed_3"] = json.dumps({"added": [names[30]], "removed": [names[20]]})
+    for name, text in marks.items():
+        (tables / "databricks/k=1" / name).write_text(text)
+    for path in ("zip=00501/rate=1e-7/name=%FE", "zip=501/rate=2/name=%FF"):
+        write(tables / "codes" / path / "a.parquet", {"n": [1]})
+    write(tables / "untyped/k=5/a.parquet", {"k": pa.nulls(1)})
+    write(tables / "twice/k=1/k=2/a.parquet", {"n": [1]})
+    write(tables / "by_bytes/k=%5Cx00a/a.parquet", {"k": [b"\0a"]})
+
+
 @pytest.fixture(scope="module")
-def client(tmp_path_factory) -> Iterator[Client]:
-    folder = tmp_path_factory.mktemp("messy")
+def tables(tmp_path_factory) -> Path:
+    tables = tmp_path_factory.mktemp("messy") / "tables"
     for write_some in (write_tables, write_listings, write_names_and_partitions, write_calendars, write_checksums):
-        write_some(folder / "tables")
-    with Cluster(folder, folder / "tables") as cluster:
+        write_some(tables)
+    for write_some in (write_conversions, write_footers, write_marks_and_names):
+        write_some(tables)
+    return tables
+
+
+@pytest.fixture(scope="module")
+def client(tables) -> Iterator[Client]:
+    with Cluster(tables.parent, tables) as cluster:
         yield cluster.start(workers=1).client()
 
 
@@ -190,6 +311,30 @@ def client(tmp_path_factory) -> Iterator[Client]:
         ("SELECT count(*) FROM julian WHERE day < DATE '0001-01-01'", [(0,)]),
         *[(f"SELECT max(amount), count(list) FROM sound_{version}", [(19_999_059_997, 20_000)]) for version in "12"],
         ("SELECT max(n) FROM flipped_1", [(19_999,)]),
+        ("SELECT to_milliseconds(v), to_milliseconds(list[1]) FROM hours", [(3_600_000_000,) * 2]),
+        ("SELECT to_milliseconds(v) FROM durations ORDER BY 1", [(1,), (2000,)]),
+        ("SELECT count(*) FROM long_decimals", [(2,)]),
+        (f"SELECT TRY_CAST(v AS varchar) FROM uuids WHERE v = UUID '{ID}'", [(str(ID),)]),
+        ("SELECT typeof(v), CAST(v[1] AS varchar) FROM uuid_lists", [("array(uuid)", str(ID))]),
+        ("SELECT typeof(v), length(v) FROM digests", [("varbinary", 16)]),
+        ("SELECT DISTINCT typeof(v), length(v) FROM uuids_and_digests", [("varbinary", 16)]),
+        ("SELECT CAST(v AS varchar) FROM fine96_by_arrow", [("1970-01-01 00:00:00.000000001",)]),
+        ("SELECT v['k'].x, v['k'].y FROM maps ORDER BY 2", [(1, 2), (1, None)]),
+        ("SELECT v FROM times ORDER BY 1", [(dt.time(microsecond=1),), (dt.time(microsecond=1000),)]),
+        ("SELECT sum(v) FROM integers", [(3,)]),
+        ("SELECT v, list[1] FROM enums WHERE v = 'RED'", [("RED", "GREEN")]),
+        ("SELECT v.z, v.n FROM spark_pair", [(dt.datetime(1000, 1, 1),) * 2]),
+        ("SELECT v FROM hive_zone ORDER BY 1", [(dt.datetime(2024, 1, 1),), (dt.datetime(2024, 7, 1),)]),
+        *[(f"SELECT v FROM {table} WHERE v = -3", [(-3,)]) for table in ("inverted", "all_null", "categories")],
+        *[(f"SELECT sum(v) FROM {table} WHERE v > 0", [(6,)]) for table in ("zero_offset", "reversed")],
+        ("SELECT v FROM reversed WHERE v = 3", [(3,)]),
+        ("SELECT count(*) FROM starting", [(0,)]),
+        ("SELECT n FROM numbered ORDER BY 1", [(1,), (2,)]),
+        ("SELECT n FROM databricks ORDER BY 1", [(10,), (30,)]),
+        ("SELECT zip, rate, name FROM codes ORDER BY 1", [("00501", 1e-7, "%FE"), ("501", 2.0, "%FF")]),
+        ("SELECT k FROM untyped", [(5,)]),
+        ("SELECT k FROM by_bytes", [(b"\0a",)]),
+        ("SELECT count(*) FROM information_schema.columns WHERE table_name IN ('deep', 'signs')", [(1,)]),
     ],
 )
 def test_what_is_read(client, sql, expected):
@@ -214,6 +359,23 @@ def test_what_is_read(client, sql, expected):
         ("SELECT min(day) FROM hive2", "NOT_SUPPORTED", "legacy calendar"),
         ("SELECT max(noon) FROM spark2", "NOT_SUPPORTED", "legacy calendar"),
         *[
+            (f"SELECT v FROM {table}", "NOT_SUPPORTED", "the column v of")
+            for table in ("latencies", "nested_latencies", "ages", "large_ids", "long_decimals")
+        ],
+        ("SELECT count(*) FROM latencies WHERE v > INTERVAL '0' SECOND", "NOT_SUPPORTED", "the column v of"),
+        ("SELECT midnight FROM hours", "NOT_SUPPORTED", "the column midnight of"),
+        ("SELECT v FROM fine96", "NOT_SUPPORTED", "have nanoseconds"),
+        *[(f"SELECT count(*) FROM {it}", "CORRUPT_FILE", "miscounts") for it in ("fewer_rows", "no_rows", "endless")],
+        ("SELECT count(*) FROM lost", "CORRUPT_FILE", "has 4 rows"),
+        ("SELECT sum(v) FROM long_page", "CORRUPT_FILE", "1001 values"),
+        ("SELECT count(*) FROM deep", "CORRUPT_FILE", "levels"),
+        ("SELECT count(*) FROM deep_in_disguise", "CORRUPT_FILE", "schema is malformed"),
+        ("SELECT count(*) FROM long_paths", "CORRUPT_FILE", "to decode"),
+        ("SELECT * FROM starting_streams", "NOT_SUPPORTED", "Spark stream"),
+        ("SELECT * FROM unfinished", "NOT_SUPPORTED", "b.parquet#1"),
+        ("SELECT * FROM dangling", "NOT_SUPPORTED", "b.parquet"),
+        ("SELECT * FROM twice", "NOT_SUPPORTED", "two values"),
+        *[
             (f"SELECT sum(amount) FROM {table}_{version}", "CORRUPT_FILE", "checksum")
             for table in ("flipped", "flipped_dictionary")
             for version in "12"
@@ -224,6 +386,12 @@ def test_what_is_refused_rather_than_read_wrongly(client, sql, code, words):
     with pytest.raises(QueryFailed, match=words) as refusal:
         client.query(sql)
     assert refusal.value.code == code
+
+
+def test_a_file_that_is_rewritten_with_its_old_size_and_time_is_read_anew(client, tables):
+    for n in (1, 2):
+        os.utime(write(tables / "rewritten/a.parquet", {"n": [n]}), (0, 0))
+        assert client.query("SELECT n FROM rewritten").rows == [(n,)]
 
 
 def test_a_rank_is_a_bigint(client):

@@ -13,7 +13,7 @@ import urllib3
 from .errors import Error, about
 from .progress import Progress
 from .transport import Transport
-from .values import plain
+from .values import fits_doubles, plain
 
 if TYPE_CHECKING:
     import pandas
@@ -51,7 +51,8 @@ class Query:
 
     def to_pandas(self, **options) -> "pandas.DataFrame":
         """The options are those of `pyarrow.Table.to_pandas`."""
-        return self.to_arrow().to_pandas(**options)
+        table = self.to_arrow()
+        return table.to_pandas(**{"integer_object_nulls": not fits_doubles(table)} | options)
 
     def to_polars(self) -> "polars.DataFrame":
         import polars

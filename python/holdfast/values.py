@@ -12,7 +12,7 @@ from typing import Any
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from .errors import ProgrammingError
+from .errors import DataError, ProgrammingError
 
 Date, Time, Timestamp, Binary = dt.date, dt.time, dt.datetime, bytes
 DateFromTicks, TimestampFromTicks = dt.date.fromtimestamp, dt.datetime.fromtimestamp
@@ -57,11 +57,12 @@ def literal(value: Any) -> str:
             return "NULL"
         case bool():
             return str(value).upper()
-        case numbers.Integral():
+        # NumPy's spans of time pass for integers.
+        case numbers.Integral() if hasattr(value, "__index__"):
             return str(int(value))
         case Decimal() if value.is_finite():
             return f"DECIMAL '{value:f}'"
-        case numbers.Real():
+        case numbers.Real() if not isinstance(value, numbers.Integral) and (math.isnan(value) or float(value) == value):
             spelling = "NaN" if math.isnan(value) else repr(float(value)).replace("inf", "Infinity")
             return f"DOUBLE '{spelling}'"
         case str():
@@ -69,12 +70,12 @@ def literal(value: Any) -> str:
         case bytes() | bytearray() | memoryview():
             return f"X'{value.hex()}'"
         case dt.datetime():
-            return f"TIMESTAMP '{value.isoformat(' ', 'microseconds')}'"
+            return f"TIMESTAMP '{value.isoformat(' ', 'nanoseconds' if _nanoseconds(value) else 'microseconds')}'"
         case dt.date():
             return f"DATE '{value.isoformat()}'"
         case dt.time():
             return f"TIME '{value.isoformat('microseconds')}'"
-        case dt.timedelta() if not value.microseconds % 1000:
+        case dt.timedelta() if not value.microseconds % 1000 and not _nanoseconds(value):
             return f"INTERVAL '0.001' SECOND * {value // dt.timedelta(milliseconds=1)}"
         case uuid.UUID():
             return f"UUID '{value}'"
@@ -89,6 +90,11 @@ def literal(value: Any) -> str:
     raise ProgrammingError(f"SQL has no value for {value!r}")
 
 
+def _nanoseconds(value: dt.datetime | dt.timedelta) -> int:
+    """Those that pandas' subclasses have beyond the microsecond."""
+    return getattr(value, "nanosecond" if isinstance(value, dt.datetime) else "nanoseconds", 0)
+
+
 def plain(page: pa.Table, columns: list[tuple[str, str]]) -> pa.Table:
     """The page, with the columns that Arrow has no type for in the nearest that it has."""
     for index, (name, sql_type) in enumerate(columns):
@@ -101,17 +107,87 @@ def plain(page: pa.Table, columns: list[tuple[str, str]]) -> pa.Table:
     return page
 
 
+def fits_doubles(table: pa.Table) -> bool:
+    """Whether its integers stay the same if pandas makes doubles of those that have a NULL among them."""
+    integers = (leaf for column in table.columns for leaf in _leaves(column) if leaf.type == pa.int64())
+    extremes = (extreme for leaf in integers for extreme in pc.min_max(leaf).as_py().values())
+    return all(abs(extreme or 0) <= 2**53 for extreme in extremes)
+
+
 def rows_of(page: pa.Table, columns: list[tuple[str, str]]) -> Iterator[tuple]:
-    return zip(*map(_values, page.columns, (sql_type for _, sql_type in columns)), strict=True)
+    return zip(*(_values(values, *column) for values, column in zip(page.columns, columns, strict=True)), strict=True)
 
 
-def _values(column: pa.ChunkedArray, sql_type: str) -> list:
-    values = column.to_pylist(maps_as_pydicts="strict")
+def _values(column: pa.ChunkedArray, name: str, sql_type: str) -> list:
+    try:
+        for times in (leaf for leaf in _leaves(column) if leaf.type == pa.time64("ns")):
+            # Unlike the conversion, this fails for a time that has more digits than Python's.
+            times.cast(pa.time64("us"))
+        values = list(map(_value, column)) if _is_awkward(column.type) else column.to_pylist(maps_as_pydicts="strict")
+    except (ValueError, OverflowError, KeyError) as error:
+        remedy = "cast it in SQL, or read it as Arrow"
+        raise DataError(f"the column {name} has a value that Python cannot hold ({error}); {remedy}") from error
     if sql_type == "ipaddress":
         return [value and _address(value) for value in values]
     if sql_type.startswith("time") and pa.types.is_struct(column.type):
         return [value and _with_offset(**value) for value in values]
     return values
+
+
+def _leaves(values: pa.ChunkedArray | pa.Array) -> Iterator[pa.Array]:
+    if isinstance(values, pa.ChunkedArray):
+        parts = values.chunks
+    elif pa.types.is_struct(values.type):
+        parts = values.flatten()
+    elif pa.types.is_map(values.type):
+        parts = [values.keys, values.items]
+    elif pa.types.is_list(values.type):
+        parts = [values.flatten()]
+    else:
+        yield values
+        return
+    for part in parts:
+        yield from _leaves(part)
+
+
+def _is_awkward(kind: pa.DataType) -> bool:
+    """Whether pyarrow cannot make a `dict` of a row or a map in it."""
+    fields = [kind.field(index) for index in range(kind.num_fields)]
+    has_twins = len({field.name for field in fields}) < len(fields)
+    has_nested_keys = pa.types.is_map(kind) and pa.types.is_nested(kind.key_type)
+    return has_twins or has_nested_keys or any(_is_awkward(field.type) for field in fields)
+
+
+def _value(scalar: pa.Scalar) -> Any:
+    match scalar:
+        case _ if not scalar.is_valid:
+            return None
+        case pa.StructScalar():
+            row, names = {}, [field.name for field in scalar.type]
+            for position, name in enumerate(names):
+                # As in JSON.
+                while name in row or (name != names[position] and name in names):
+                    name += f"_{position}"
+                row[name] = _value(scalar[position])
+            return row
+        case pa.MapScalar():
+            entries = {_key(_value(entry[0])): _value(entry[1]) for entry in scalar.values}
+            if len(entries) < len(scalar.values):
+                raise KeyError("a map has a key twice")
+            return entries
+        case pa.ListScalar():
+            return list(map(_value, scalar.values))
+    return scalar.as_py()
+
+
+def _key(value: Any) -> Any:
+    """In a form that can be hashed."""
+    match value:
+        case list() | tuple():
+            return tuple(map(_key, value))
+        case dict():
+            return _key(list(value.items()))
+    return value
 
 
 def _address(packed: bytes) -> ipaddress.IPv4Address | ipaddress.IPv6Address:

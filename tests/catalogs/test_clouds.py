@@ -98,3 +98,53 @@ def test_iceberg_and_parquet_tables_in_glue(new_cluster, tables, tmp_path, s3):
         for name, code in [("nothing", "TABLE_NOT_FOUND"), *((name, "NOT_SUPPORTED") for name in refused)]:
             with pytest.raises(QueryFailed, match=code):
                 client.query(f"SELECT * FROM glue.db.{name}")
+
+
+def test_a_crawled_table_is_read_as_what_its_folder_shows_it_to_be(new_cluster, tmp_path):
+    others = {
+        "plain": {},
+        "delta": {"_delta_log/0.json": "{}"},
+        "hudi": {".hoodie/hoodie.properties": ""},
+        "iceberg": {"metadata/v1.metadata.json": "{}"},
+        "stream": {"_spark_metadata/0": 'v1\n{"path": "s3a://old/t/k=1/2.parquet", "action": "add"}'},
+    }
+    for name, files in others.items():
+        for path, text in (files | {"k=1/_SUCCESS": ""}).items():
+            (tmp_path / name / path).parent.mkdir(parents=True, exist_ok=True)
+            (tmp_path / name / path).write_text(text)
+        for n in (1, 2):
+            moments = pa.array([n], pa.timestamp("ns"))
+            pq.write_table(pa.table({"a": [n], "b": [n], "at": moments}), tmp_path / name / f"k=1/{n}.parquet")
+    columns = [
+        {"Name": name, "Type": kind} for name, kind in {"a": "double", "b": "decimal", "at": "timestamp"}.items()
+    ]
+    with emulators.moto(tmp_path) as endpoint:
+        keys = {"aws_access_key_id": "any", "aws_secret_access_key": "any"}
+        glue = boto3.client("glue", endpoint_url=endpoint, region_name="eu-west-1", **keys)
+        glue.create_database(DatabaseInput={"Name": "db"})
+
+        def create(name: str, path: str, is_partitioned: bool = False, **options: str) -> None:
+            folder = PARQUET | {"Location": f"file://{tmp_path}/{path}", "Columns": columns}
+            folder["SerdeInfo"] = folder["SerdeInfo"] | {"Parameters": options}
+            table = {"StorageDescriptor": folder, "PartitionKeys": [{"Name": "k", "Type": "int"}] * is_partitioned}
+            glue.create_table(DatabaseName="db", TableInput={"Name": name, **table})
+            if is_partitioned:
+                partition = {"Values": ["1"], "StorageDescriptor": folder | {"Location": f"{folder['Location']}/k=1"}}
+                glue.create_partition(DatabaseName="db", TableName=name, PartitionInput=partition)
+
+        for name in others:
+            create(name, name, is_partitioned=True)
+        create("flat_delta", "delta")
+        create("one_file", "plain/k=1/1.parquet")
+        create("filtered", "plain/k=1", pathGlobFilter="1.*")
+        settings = {"catalog": f"glue=glue://eu-west-1?endpoint={endpoint}&recursive-directories=false"}
+        env = {name.upper(): key for name, key in keys.items()}
+        client = new_cluster(None, env=env, coordinator=settings).start(1, 1).client()
+        assert client.query("SELECT sum(a), sum(b) FROM glue.db.plain").rows == [(3, 3)]
+        assert client.query("SELECT a FROM glue.db.stream").rows == [(2,)]
+        refused = {"delta": "Delta Lake", "flat_delta": "Delta Lake", "hudi": "Hudi", "iceberg": "Iceberg"}
+        for name, words in (refused | {"one_file": "is the file", "filtered": "pathGlobFilter"}).items():
+            with pytest.raises(QueryFailed, match=words):
+                client.query(f"SELECT count(*) FROM glue.db.{name}")
+        with pytest.raises(QueryFailed, match="the column at of"):
+            client.query('SELECT "at" FROM glue.db.plain')

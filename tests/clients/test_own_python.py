@@ -9,8 +9,11 @@ import sys
 import uuid
 from collections.abc import Iterator
 from decimal import Decimal
+from fractions import Fraction
 
 import duckdb
+import numpy as np
+import pandas as pd
 import pytest
 
 import holdfast
@@ -52,6 +55,32 @@ def test_parameters_come_back_as_they_went(connection):
     assert connection.cursor().execute("SELECT 1-? FROM nation LIMIT ?", [-1, 2]).fetchall() == [(2,), (2,)]
 
 
+def test_a_timestamp_keeps_its_nanoseconds(connection):
+    moments = (pd.Timestamp("2024-01-02 00:00:00.123456789"), pd.Timestamp("2024-01-02 00:00:00.000000001+05:30"))
+    assert connection.cursor().execute("SELECT ?, ?", moments).fetchall() == [moments]
+
+
+def test_rows_and_maps_that_are_no_plain_dicts_keep_all_their_values(connection):
+    sql = """SELECT CAST(ROW(1, 2, 3) AS ROW(a int, a int, a_1 int)),
+        ARRAY[map(ARRAY[ARRAY[1]], ARRAY[ARRAY[2]]), NULL], map(ARRAY[CAST(ROW(1) AS ROW(k int))], ARRAY[NULL])"""
+    expected = ({"a": 1, "a_1_1": 2, "a_1": 3}, [{(1,): [2]}, None], {(("k", 1),): None})
+    assert connection.cursor().execute(sql).fetchall() == [expected]
+
+
+@pytest.mark.parametrize("value", ["TIME '00:00:00.000000001'", "ARRAY[TIME '00:00:00.0000001']", "DATE '10000-01-01'"])
+def test_a_value_that_python_cannot_hold_is_an_error_that_names_its_column(connection, value):
+    with pytest.raises(holdfast.DataError, match="column odd"):
+        connection.cursor().execute(f"SELECT {value} AS odd").fetchall()
+
+
+def test_pandas_is_not_let_round_integers(connection):
+    def column(n: int) -> pd.Series:
+        return connection.sql(f"SELECT * FROM (VALUES BIGINT '{n}', NULL) t(n) ORDER BY 1").to_pandas()["n"]
+
+    assert column(2**53 + 1).tolist() == [2**53 + 1, None]
+    assert column(1).dtype == float
+
+
 def test_times_are_in_the_connections_zone_and_those_in_several_are_instants(connection):
     sql = "SELECT current_timezone(), with_timezone(TIMESTAMP '2024-01-01 00:00', z) FROM (VALUES '+01:00', 'UTC') t(z)"
     instants = [dt.datetime(2023, 12, 31, 23, tzinfo=dt.UTC), dt.datetime(2024, 1, 1, tzinfo=dt.UTC)]
@@ -79,6 +108,9 @@ def test_a_result_is_read_again_in_any_form_and_from_any_page(connection, tpch_o
         ("SELECT 1 / (n_nationkey - ?) FROM nation", [3], holdfast.DataError, "DIVISION_BY_ZERO"),
         ("SELECT ?, ?", [1], holdfast.ProgrammingError, "INVALID_QUERY"),
         ("SELECT ?", [object()], holdfast.ProgrammingError, None),
+        ("SELECT ?", [pd.Timedelta(1, "ns")], holdfast.ProgrammingError, None),
+        ("SELECT ?", [np.timedelta64(1, "ns")], holdfast.ProgrammingError, None),
+        ("SELECT ?", [Fraction(1, 3)], holdfast.ProgrammingError, None),
     ],
 )
 def test_errors_are_of_their_kind(connection, sql, parameters, kind, code):

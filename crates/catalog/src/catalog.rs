@@ -165,7 +165,7 @@ impl Catalog {
             }
             Some(Definition::Hive(table)) => Some(hive.pin(*table).await?),
             Some(Definition::Folder(location)) => {
-                let children = storage.children(&location).await?;
+                let children = storage.all_children(&location).await?;
                 if children.objects.is_empty() && children.common_prefixes.is_empty() && !exists {
                     return Ok(None);
                 }

@@ -53,6 +53,20 @@ fn count_put(bytes: usize) {
     BYTES_WRITTEN.fetch_add(bytes as u64, Relaxed);
 }
 
+pub async fn count_get(has_body: bool, get: impl Future<Output = Result<GetResult>>) -> Result<GetResult> {
+    GETS.fetch_add(1, Relaxed);
+    let result = count_failure(get.await)?;
+    if has_body {
+        BYTES_READ.fetch_add(result.range.end - result.range.start, Relaxed);
+    }
+    Ok(result)
+}
+
+pub async fn count_list<T>(list: impl Future<Output = Result<T>>) -> Result<T> {
+    LISTS.fetch_add(1, Relaxed);
+    count_failure(list.await)
+}
+
 fn count_failure<T>(result: Result<T>) -> Result<T> {
     if let Err(error) = &result
         && !matches!(error, Error::NotFound { .. } | Error::AlreadyExists { .. } | Error::Precondition { .. })
@@ -84,13 +98,7 @@ impl<T: ObjectStore> ObjectStore for Counted<T> {
     }
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
-        GETS.fetch_add(1, Relaxed);
-        let has_body = !options.head;
-        let result = count_failure(self.0.get_opts(path, options).await)?;
-        if has_body {
-            BYTES_READ.fetch_add(result.range.end - result.range.start, Relaxed);
-        }
-        Ok(result)
+        count_get(!options.head, self.0.get_opts(path, options)).await
     }
 
     fn delete_stream(&self, paths: BoxStream<'static, Result<Path>>) -> BoxStream<'static, Result<Path>> {
@@ -104,8 +112,7 @@ impl<T: ObjectStore> ObjectStore for Counted<T> {
     }
 
     async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
-        LISTS.fetch_add(1, Relaxed);
-        count_failure(self.0.list_with_delimiter(prefix).await)
+        count_list(self.0.list_with_delimiter(prefix)).await
     }
 
     async fn copy_opts(&self, from: &Path, to: &Path, options: CopyOptions) -> Result<()> {

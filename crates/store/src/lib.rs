@@ -6,6 +6,7 @@
 mod address;
 mod azure;
 mod counted;
+pub mod disk;
 pub mod gate;
 mod gcs;
 mod s3;

@@ -9,6 +9,7 @@ use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService, ReqwestConnector,
 };
 use object_store::{BackoffConfig, ClientOptions, RetryConfig};
+use serde::Deserialize;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// An object may be large, so a request is limited by how long the service says nothing, not by its duration.
@@ -81,7 +82,9 @@ struct Clients {
 impl HttpService for Clients {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         if request.method().is_safe() {
-            return self.reads.execute(request).await;
+            let is_listing = request.uri().query().is_some_and(|query| query.split('&').any(|it| it == "list-type=2"));
+            let response = self.reads.execute(request).await?;
+            return if is_listing { continuable(response).await } else { Ok(response) };
         }
         let (bytes, started) = (request.body().content_length() as u64, Instant::now());
         let sending = Duration::from_millis(bytes * 1000 / self.upload_bytes_per_s.load(Relaxed));
@@ -92,5 +95,56 @@ impl HttpService for Clients {
                 .store(rate.clamp(SLOWEST_UPLOAD_BYTES_PER_SECOND, SLOW_UPLOAD_BYTES_PER_SECOND), Relaxed);
         }
         answer.map_err(|elapsed| HttpError::new(HttpErrorKind::Timeout, elapsed))?
+    }
+}
+
+/// The library ends a listing at the first page without a token for the next. A service that has only the first version of
+/// the request gives no token, and says in another way that there is more.
+async fn continuable(page: HttpResponse) -> Result<HttpResponse, HttpError> {
+    #[derive(Default, Deserialize)]
+    #[serde(rename_all = "PascalCase", default)]
+    struct End {
+        is_truncated: bool,
+        next_continuation_token: String,
+    }
+
+    let (head, body) = page.into_parts();
+    let body = body.bytes().await?;
+    let end: End = quick_xml::de::from_reader(&*body).unwrap_or_default();
+    if end.is_truncated && end.next_continuation_token.is_empty() {
+        let reason = "the listing is cut short and has no token to go on with; the service must support ListObjectsV2";
+        return Err(HttpError::new(HttpErrorKind::Decode, std::io::Error::other(reason)));
+    }
+    Ok(HttpResponse::from_parts(head, body.into()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_page_that_is_cut_short_needs_a_token() {
+        #[derive(Debug)]
+        struct Service(String);
+
+        #[async_trait]
+        impl HttpService for Service {
+            async fn call(&self, _: HttpRequest) -> Result<HttpResponse, HttpError> {
+                Ok(HttpResponse::new(self.0.clone().into()))
+            }
+        }
+
+        let file = "<Contents><Key>a</Key></Contents>";
+        for (end, is_taken) in [
+            ("<IsTruncated>false</IsTruncated>", true),
+            ("<IsTruncated>true</IsTruncated><NextContinuationToken>t</NextContinuationToken>", true),
+            ("<IsTruncated>true</IsTruncated><NextContinuationToken/>", false),
+            ("<IsTruncated>true</IsTruncated><NextMarker>a</NextMarker>", false),
+        ] {
+            let reads = HttpClient::new(Service(format!("<ListBucketResult>{file}{end}{file}</ListBucketResult>")));
+            let clients = Clients { writes: reads.clone(), reads, upload_bytes_per_s: 1.into() };
+            let request = http::Request::get("http://store/?list-type=2&prefix=t").body(Vec::new().into()).unwrap();
+            assert_eq!(clients.call(request).await.is_ok(), is_taken, "{end}");
+        }
     }
 }

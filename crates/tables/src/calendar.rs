@@ -3,14 +3,17 @@
 //! Spark marks such files, and reads a value back as the year, month and day that were written. So do we. Its old
 //! timestamps also depend on Java's offsets for the writer's time zone before 1900, and are refused unless that is UTC.
 //! Hive marks its files only since 3.2. Before that its versions differ, so their old dates are refused.
+//!
+//! Hive also moves its timestamps from its own time zone to UTC. Where it records that zone, they are moved back.
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, make_array};
+use arrow::array::timezone::Tz;
+use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Date32Type, Int64Type, TimeUnit};
 use arrow::error::ArrowError;
-use chrono::NaiveDate;
+use chrono::{DateTime, NaiveDate, Offset};
 use parquet::file::metadata::FileMetaData;
 
 // Days count from 1970.
@@ -18,10 +21,50 @@ const FIRST_GREGORIAN_DAY: i32 = -141_427;
 const FIRST_DAY_OF_1900: i64 = -25_567;
 /// 1 March of the year 0 in the Julian calendar. Years that start in March have their leap day last.
 const JULIAN_EPOCH: i64 = -719_470;
+const SECONDS_PER_DAY: i64 = 86_400;
 
-/// How one field of a file departs from the Gregorian calendar.
+/// The values of one Parquet column, with the dates and the times of day that were written.
+pub fn as_written(file: &FileMetaData, is_int96: bool, values: &ArrayRef) -> Result<ArrayRef, ArrowError> {
+    let values = LegacyCalendar::of(file, is_int96).map_or_else(|| Ok(values.clone()), |it| it.convert(values))?;
+    match (values.data_type(), property(file, "writer.time.zone").filter(|zone| is_int96 && !is_utc(zone))) {
+        (DataType::Timestamp(unit, None), Some(zone)) => {
+            // Java calls a fixed offset `GMT+08:00`.
+            let offset = zone.strip_prefix("GMT").or(zone.strip_prefix("UTC")).filter(|it| it.starts_with(['+', '-']));
+            let zone: Tz = offset.unwrap_or(zone).parse()?;
+            map_ticks(&values, |tick| in_zone(tick, *unit, zone).ok_or_else(out_of_range))
+        }
+        _ => Ok(values),
+    }
+}
+
+fn in_zone(tick: i64, unit: TimeUnit, zone: Tz) -> Option<i64> {
+    let per_second = ticks_per_day(unit) / SECONDS_PER_DAY;
+    let moment = DateTime::from_timestamp(tick.div_euclid(per_second), 0)?.with_timezone(&zone);
+    tick.checked_add(i64::from(moment.offset().fix().local_minus_utc()) * per_second)
+}
+
+fn is_utc(zone: &str) -> bool {
+    matches!(zone, "UTC" | "Etc/UTC" | "GMT" | "Z")
+}
+
+fn map_ticks(timestamps: &ArrayRef, map: impl Fn(i64) -> Result<i64, ArrowError>) -> Result<ArrayRef, ArrowError> {
+    let ticks = cast(timestamps, &DataType::Int64)?;
+    cast(&ticks.as_primitive::<Int64Type>().try_unary::<_, Int64Type, _>(map)?, timestamps.data_type())
+}
+
+pub fn ticks_per_day(unit: TimeUnit) -> i64 {
+    SECONDS_PER_DAY
+        * match unit {
+            TimeUnit::Second => 1,
+            TimeUnit::Millisecond => 1_000,
+            TimeUnit::Microsecond => 1_000_000,
+            TimeUnit::Nanosecond => 1_000_000_000,
+        }
+}
+
+/// How one column of a file departs from the Gregorian calendar.
 #[derive(Clone, Copy, Debug)]
-pub struct LegacyCalendar {
+struct LegacyCalendar {
     /// Also timestamps with a zone. Those without are Spark's `TIMESTAMP_NTZ`, which is always Gregorian, or INT96.
     dates: bool,
     int96_timestamps: bool,
@@ -31,56 +74,44 @@ pub struct LegacyCalendar {
 }
 
 impl LegacyCalendar {
-    /// `has_int96` says whether the field has a column of that type.
-    pub fn of(file: &FileMetaData, has_int96: bool) -> Option<Self> {
+    fn of(file: &FileMetaData, is_int96: bool) -> Option<Self> {
         match property(file, "org.apache.spark.version") {
-            Some(_) => Self::of_spark(file, has_int96),
-            None => Self::of_hive(file, has_int96),
+            Some(_) => Self::of_spark(file, is_int96),
+            None => Self::of_hive(file, is_int96),
         }
     }
 
-    fn of_hive(file: &FileMetaData, has_int96: bool) -> Option<Self> {
+    fn of_hive(file: &FileMetaData, is_int96: bool) -> Option<Self> {
         let mark = property(file, "writer.date.proleptic");
         let is_legacy = mark.map_or(file.schema_descr().name() == "hive_schema", |proleptic| proleptic == "false");
         // Which calendar its timestamps are in depends on settings that it does not record.
         is_legacy.then_some(Self {
             dates: true,
-            int96_timestamps: has_int96,
+            int96_timestamps: is_int96,
             written_in_utc: false,
             is_certain: mark.is_some(),
         })
     }
 
-    fn of_spark(file: &FileMetaData, has_int96: bool) -> Option<Self> {
+    fn of_spark(file: &FileMetaData, is_int96: bool) -> Option<Self> {
         let property = |name: &str| property(file, &format!("org.apache.spark.{name}"));
         let mut numbers = property("version")?.split('.').map(|number| number.parse::<u32>().ok());
         let version = (numbers.next()??, numbers.next()??);
         let dates = version < (3, 0) || property("legacyDateTime").is_some();
-        let int96_timestamps = has_int96 && (version < (3, 1) || property("legacyINT96").is_some());
-        let written_in_utc = matches!(property("timeZone"), Some("UTC" | "Etc/UTC" | "GMT" | "Z"));
+        let int96_timestamps = is_int96 && (version < (3, 1) || property("legacyINT96").is_some());
+        let written_in_utc = property("timeZone").is_some_and(is_utc);
         (dates || int96_timestamps).then_some(Self { dates, int96_timestamps, written_in_utc, is_certain: true })
     }
 
-    /// The same dates and timestamps, at any depth, in the Gregorian calendar.
-    pub fn convert(&self, array: &ArrayRef) -> Result<ArrayRef, ArrowError> {
+    /// The same dates and timestamps in the Gregorian calendar.
+    fn convert(&self, array: &ArrayRef) -> Result<ArrayRef, ArrowError> {
         match array.data_type() {
             DataType::Date32 if self.dates => {
                 let days = array.as_primitive::<Date32Type>();
                 Ok(Arc::new(days.try_unary::<_, Date32Type, _>(|day| self.date(day))?))
             }
             DataType::Timestamp(unit, zone) if self.int96_timestamps || (self.dates && zone.is_some()) => {
-                let ticks = cast(array, &DataType::Int64)?;
-                let converted = ticks
-                    .as_primitive::<Int64Type>()
-                    .try_unary::<_, Int64Type, _>(|tick| self.timestamp(tick, *unit))?;
-                cast(&converted, array.data_type())
-            }
-            nested if nested.is_nested() => {
-                let data = array.to_data();
-                let children =
-                    data.child_data().iter().map(|child| Ok(self.convert(&make_array(child.clone()))?.to_data()));
-                let children = children.collect::<Result<_, ArrowError>>()?;
-                Ok(make_array(data.into_builder().child_data(children).build()?))
+                map_ticks(array, |tick| self.timestamp(tick, *unit))
             }
             _ => Ok(Arc::clone(array)),
         }
@@ -95,12 +126,7 @@ impl LegacyCalendar {
     }
 
     fn timestamp(&self, tick: i64, unit: TimeUnit) -> Result<i64, ArrowError> {
-        let per_day = match unit {
-            TimeUnit::Second => 86_400,
-            TimeUnit::Millisecond => 86_400_000,
-            TimeUnit::Microsecond => 86_400_000_000,
-            TimeUnit::Nanosecond => 86_400_000_000_000,
-        };
+        let per_day = ticks_per_day(unit);
         let day = tick.div_euclid(per_day);
         if day >= FIRST_DAY_OF_1900 {
             return Ok(tick);
@@ -114,13 +140,13 @@ impl LegacyCalendar {
     }
 }
 
-fn property<'a>(file: &'a FileMetaData, key: &str) -> Option<&'a str> {
+pub fn property<'a>(file: &'a FileMetaData, key: &str) -> Option<&'a str> {
     let pair = file.key_value_metadata()?.iter().find(|pair| pair.key == key)?;
     Some(pair.value.as_deref().unwrap_or_default())
 }
 
 fn out_of_range() -> ArrowError {
-    ArrowError::NotYetImplemented("a date in the legacy calendar that is too early to convert".into())
+    ArrowError::NotYetImplemented("a date that is too far off to convert".into())
 }
 
 /// A leap day that only the Julian calendar has becomes 1 March, as it does in Spark.

@@ -23,6 +23,11 @@ pub fn unsupported(message: impl Into<String>) -> QueryError {
     QueryError::new(ErrorCode::NotSupported, message)
 }
 
+/// For a column that has a value which cannot be given as it is.
+pub fn unreadable(column: &str, file: impl Display, reason: impl Display) -> QueryError {
+    unsupported(format!("cannot read the column {column} of {file}: {reason}"))
+}
+
 pub fn internal(reason: impl Display) -> QueryError {
     QueryError::new(ErrorCode::Internal, reason.to_string())
 }

@@ -5,9 +5,10 @@ use std::sync::{Arc, OnceLock};
 
 use arrow::array::{ArrayRef, BooleanArray, UInt64Array};
 use arrow::compute::nullif;
-use arrow::datatypes::{DataType, Field, Fields, Schema, TimeUnit};
+use arrow::datatypes::{DataType, Field, Fields, IntervalUnit, Schema};
 use bytes::Bytes;
 use datafusion::scalar::ScalarValue;
+use holdfast_interrupt::{Budget, Scope};
 use holdfast_protocol::{ErrorCode, codec};
 use holdfast_store::{Address, Volume};
 use moka::future::Cache;
@@ -16,16 +17,26 @@ use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
 use parquet::basic::{Encoding, SortOrder, Type};
 use parquet::errors::ParquetError;
 use parquet::file::FOOTER_SIZE;
-use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaData, ParquetMetaDataReader};
+use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaData};
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::calendar::LegacyCalendar;
-use crate::error::{Result, corrupt, decoding, unsupported};
+use crate::calendar;
+use crate::convert::unsigned_intervals;
+use crate::error::{Result, corrupt, decoding, unreadable, unsupported};
 use crate::file::{DataFile, PinnedFile, Version};
+use crate::footer_checks;
 use crate::footer_reader::{EncodedFooter, FooterReader};
+use crate::leaves::{decoded_fields, has_arrow_schema, leaf_types, map_leaf_values, map_leaves, table_type};
 use crate::prune::Bounds;
 use crate::schema::{TableColumn, canonical, field_id};
 use crate::storage::Storage;
+
+/// What decoding a footer may allocate, which is far more than any real one takes.
+const DECODING_BYTES: usize = 32 << 20;
+const DECODING_BYTES_PER_BYTE: usize = 64;
+const MOST_DECODING_BYTES: usize = 1 << 30;
+/// Bounds take this much for each row group, even where there are none.
+const WIDEST_BOUND_BYTES: i32 = 256;
 
 #[derive(Clone, Debug)]
 pub struct Footers {
@@ -88,7 +99,7 @@ pub struct Footer {
     pub(crate) reader: ArrowReaderMetadata,
     /// The same, but leaving decimals in 64 bits.
     narrow_reader: OnceLock<ArrowReaderMetadata>,
-    /// Those with rows.
+    /// Those with rows, in the order in which they lie.
     pub row_groups: Vec<RowGroup>,
     address: Address,
     e_tag: Option<String>,
@@ -117,17 +128,42 @@ impl Footer {
         let EncodedFooter { file, e_tag, bytes } = encoded.clone();
         let address = file.address()?;
         let data_bytes = file.size.saturating_sub((bytes.len() + FOOTER_SIZE) as u64);
-        decoding(&encoded.file, || {
-            let metadata = ParquetMetaDataReader::decode_metadata(&bytes)?;
-            let (row_groups, leaves) = (row_groups(&metadata, data_bytes)?, leaves(&metadata));
-            let (reader, narrow_reader) = (reader_metadata(Arc::new(metadata), &leaves)?, OnceLock::new());
+        let decode = || {
+            let metadata = footer_checks::decode(&bytes)?;
+            let (row_groups, leaves) = (footer_checks::row_groups(&metadata, data_bytes)?, leaves(&metadata));
+            let (reader, narrow_reader) = (reader_metadata(metadata, &leaves)?, OnceLock::new());
             let fingerprint = xxh3_128(&codec::encode(&(&file, &e_tag)));
             Ok::<_, ParquetError>(Self { file, fingerprint, reader, narrow_reader, row_groups, address, e_tag, leaves })
-        })
+        };
+        let most_bytes = (DECODING_BYTES + DECODING_BYTES_PER_BYTE * bytes.len()).min(MOST_DECODING_BYTES);
+        let decoded = Scope::new(Budget::fixed(0, most_bytes, most_bytes)).run(|| decoding(&encoded.file, decode));
+        decoded
+            .map_err(|_| corrupt(&encoded.file, format!("its footer takes more than {most_bytes} bytes to decode")))?
     }
 
+    /// As they are decoded.
     pub fn fields(&self) -> &Fields {
         self.reader.schema().fields()
+    }
+
+    /// The top-level fields as a table has them.
+    pub fn table_fields(&self) -> Fields {
+        let mut columns = self.reader.parquet_schema().columns().iter();
+        let mut in_table = |leaf: &DataType| columns.next().map_or_else(|| leaf.clone(), |it| table_type(it, leaf));
+        let convert = |field: &Arc<Field>| {
+            Field::new(field.name(), canonical(map_leaves(field, &mut in_table).data_type()), field.is_nullable())
+        };
+        self.fields().iter().map(convert).collect()
+    }
+
+    /// Whether `table_fields` are sure to be the same. It is quicker than making them.
+    pub fn has_schema_of(&self, other: &Self) -> bool {
+        self.fields() == other.fields() && self.reader.parquet_schema() == other.reader.parquet_schema()
+    }
+
+    /// What the Parquet columns of a top-level field are decoded as.
+    pub fn leaf_types(&self, field: usize) -> Vec<&DataType> {
+        leaf_types(&self.fields()[field..=field])
     }
 
     /// The name and version of the program that wrote the file, as it gives them.
@@ -211,46 +247,69 @@ impl Footer {
         }
     }
 
-    /// A field's values as the file's writer means them. Iceberg has only one calendar, whoever wrote its files.
-    pub fn in_gregorian(&self, field: usize, values: &ArrayRef) -> Result<ArrayRef> {
-        let has_int96 = self.leaves[field]
-            .clone()
-            .any(|leaf| self.reader.parquet_schema().column(leaf).physical_type() == Type::INT96);
-        match (&self.file.version, LegacyCalendar::of(self.reader.metadata().file_metadata(), has_int96)) {
-            (Version::ETag(_), Some(legacy)) => legacy.convert(values).map_err(|error| {
-                unsupported(format!("cannot read the column {} of {}: {error}", self.fields()[field].name(), self.file))
-            }),
-            _ => Ok(values.clone()),
+    /// A field's decoded values as the file's writer means them. Iceberg has only one calendar, whoever wrote its files.
+    pub fn as_meant(&self, field: usize, values: &ArrayRef) -> Result<ArrayRef> {
+        if !self.leaf_types(field).iter().any(|leaf| leaf.is_temporal()) {
+            return Ok(values.clone());
         }
+        let file = self.reader.metadata().file_metadata();
+        let mut columns = file.schema_descr().columns()[self.leaves[field].clone()].iter();
+        let mut convert = |values: &ArrayRef| {
+            let is_int96 = columns.next().is_some_and(|column| column.physical_type() == Type::INT96);
+            match values.data_type() {
+                // Arrow's own writer stores its signed ones as they are.
+                DataType::Interval(IntervalUnit::DayTime) if !has_arrow_schema(file) => unsigned_intervals(values),
+                _ if matches!(self.file.version, Version::ETag(_)) => calendar::as_written(file, is_int96, values),
+                _ => Ok(values.clone()),
+            }
+        };
+        map_leaf_values(values, &mut convert)
+            .map_err(|error| unreadable(self.fields()[field].name(), &self.file, error))
     }
 
     fn stored_bounds(&self, field: usize) -> Option<Bounds> {
         let leaf = self.leaves[field].start;
         let groups = || self.row_groups.iter().map(|row_group| self.reader.metadata().row_group(row_group.index));
-        let misordered: BooleanArray = groups().map(|group| Some(has_misordered_bounds(group.column(leaf)))).collect();
-        self.convert_bounds(field, |converter| {
+        let misordered: BooleanArray = groups().map(|it| Some(self.has_misordered_bounds(it.column(leaf)))).collect();
+        self.convert_bounds(field, &self.row_counts(), |converter| {
             let min = nullif(&converter.row_group_mins(groups())?, &misordered)?;
             let max = nullif(&converter.row_group_maxes(groups())?, &misordered)?;
             Ok(Bounds { min, max, nulls: converter.row_group_null_counts(groups())? })
         })
     }
 
-    /// `None` for a field whose statistics cannot be trusted.
+    /// Old writers compared everything as signed bytes or numbers, which misorders text, decimals and unsigned integers.
+    /// Arrow's in C++ did so with decimals until 4.0. For a category, fastparquet gives the first and the last.
+    pub(crate) fn has_misordered_bounds(&self, chunk: &ColumnChunkMetaData) -> bool {
+        let order = chunk.column_descr().sort_order();
+        let bytes = matches!(chunk.column_type(), Type::BYTE_ARRAY | Type::FIXED_LEN_BYTE_ARRAY);
+        let old = chunk.statistics().is_some_and(|statistics| statistics.is_min_max_deprecated());
+        order == SortOrder::UNDEFINED
+            || (old && (bytes || order != SortOrder::SIGNED))
+            || (bytes && order == SortOrder::SIGNED && self.writer().starts_with("parquet-cpp version"))
+            || (self.writer().starts_with("fastparquet") && chunk.encodings().any(uses_dictionary))
+    }
+
+    /// `None` for a field whose statistics cannot be trusted. One pair that is impossible discredits them all.
     pub(crate) fn convert_bounds<'a>(
         &'a self,
         field: usize,
+        rows: &UInt64Array,
         convert: impl FnOnce(&StatisticsConverter<'a>) -> Result<Bounds, ParquetError>,
     ) -> Option<Bounds> {
         let (schema, leaf) = (self.reader.parquet_schema(), self.leaves[field].start);
-        if self.fields()[field].data_type().is_nested() || schema.column(leaf).physical_type() == Type::INT96 {
+        let column = schema.column(leaf);
+        let is_wide = column.physical_type() == Type::FIXED_LEN_BYTE_ARRAY && column.type_length() > WIDEST_BOUND_BYTES;
+        if self.fields()[field].data_type().is_nested() || column.physical_type() == Type::INT96 || is_wide {
             return None;
         }
         let converter = StatisticsConverter::from_column_index(leaf, &self.fields()[field], schema).ok()?;
         let convert = || convert(&converter.with_missing_null_counts_as_zero(false));
-        let is_gregorian = |bound: &ArrayRef| {
-            self.in_gregorian(field, bound).is_ok_and(|same| Arc::ptr_eq(&same, bound) || *same == **bound)
+        let is_as_meant = |bound: &ArrayRef| {
+            self.as_meant(field, bound).is_ok_and(|same| Arc::ptr_eq(&same, bound) || *same == **bound)
         };
-        decoding(&self.file, convert).ok().filter(|bounds| is_gregorian(&bounds.min) && is_gregorian(&bounds.max))
+        let bounds = decoding(&self.file, convert).ok()?;
+        (bounds.are_possible(rows) && is_as_meant(&bounds.min) && is_as_meant(&bounds.max)).then_some(bounds)
     }
 }
 
@@ -261,35 +320,14 @@ pub fn byte_range(chunk: &ColumnChunkMetaData) -> Range<u64> {
 
 /// Writers give up on a dictionary in mid-chunk when few values repeat.
 pub fn is_dictionary_encoded(chunk: &ColumnChunkMetaData) -> bool {
-    let uses_dictionary = |encoding| matches!(encoding, Encoding::RLE_DICTIONARY | Encoding::PLAIN_DICTIONARY);
     match chunk.page_encoding_stats_mask() {
         Some(data_pages) => data_pages.encodings().all(uses_dictionary),
         None => chunk.encodings().any(uses_dictionary),
     }
 }
 
-/// Old writers compared everything as signed bytes or numbers, which misorders text, decimals and unsigned integers.
-pub(crate) fn has_misordered_bounds(chunk: &ColumnChunkMetaData) -> bool {
-    let order = chunk.column_descr().sort_order();
-    let bytes = matches!(chunk.column_type(), Type::BYTE_ARRAY | Type::FIXED_LEN_BYTE_ARRAY);
-    let old = chunk.statistics().is_some_and(|statistics| statistics.is_min_max_deprecated());
-    order == SortOrder::UNDEFINED || (old && (bytes || order != SortOrder::SIGNED))
-}
-
-/// Splits name row groups by where they start, so one that is out of place would be skipped or read twice.
-fn row_groups(metadata: &ParquetMetaData, data_bytes: u64) -> Result<Vec<RowGroup>, ParquetError> {
-    let mut row_groups: Vec<RowGroup> = Vec::new();
-    for (index, group) in metadata.row_groups().iter().enumerate().filter(|(_, group)| group.num_rows() != 0) {
-        let offset = group.columns().iter().map(|chunk| byte_range(chunk).start).min().unwrap_or(0);
-        let in_order = row_groups.last().is_none_or(|previous| previous.offset < offset);
-        let in_file = group.columns().iter().all(|chunk| byte_range(chunk).end <= data_bytes);
-        let (Ok(rows), true) = (u64::try_from(group.num_rows()), in_order && in_file) else {
-            return Err(ParquetError::General(format!("the footer misplaces row group {index}")));
-        };
-        let first_row = row_groups.last().map_or(0, |previous| previous.first_row + previous.rows);
-        row_groups.push(RowGroup { index, offset, first_row, rows });
-    }
-    Ok(row_groups)
+fn uses_dictionary(encoding: Encoding) -> bool {
+    matches!(encoding, Encoding::RLE_DICTIONARY | Encoding::PLAIN_DICTIONARY)
 }
 
 fn leaves(metadata: &ParquetMetaData) -> Vec<Range<usize>> {
@@ -299,45 +337,10 @@ fn leaves(metadata: &ParquetMetaData) -> Vec<Range<usize>> {
     (0..schema.root_schema().get_fields().len()).map(|field| first_leaf(field)..first_leaf(field + 1)).collect()
 }
 
-/// Asks the decoder for the table's types where it can make them directly, which saves a cast.
-fn reader_metadata(
-    metadata: Arc<ParquetMetaData>,
-    leaves: &[Range<usize>],
-) -> Result<ArrowReaderMetadata, ParquetError> {
-    let stored = ArrowReaderMetadata::try_new(metadata.clone(), ArrowReaderOptions::new())?;
-    if leaves.iter().any(Range::is_empty) || leaves.len() != stored.schema().fields().len() {
+fn reader_metadata(metadata: ParquetMetaData, leaves: &[Range<usize>]) -> Result<ArrowReaderMetadata, ParquetError> {
+    let fields = decoded_fields(metadata.file_metadata())?;
+    if leaves.iter().any(Range::is_empty) || leaves.len() != fields.len() {
         return Err(ParquetError::General("its schema has a group without columns".into()));
     }
-    let direct = |(field, leaves): (&Arc<Field>, &Range<usize>)| {
-        let data_type = match (field.data_type(), canonical(field.data_type())) {
-            (_, view @ (DataType::Utf8View | DataType::BinaryView)) => view,
-            (DataType::Dictionary(_, values), _) => values.as_ref().clone(),
-            (other, _) => other.clone(),
-        };
-        let mut types = leaves.clone().map(|leaf| stored.parquet_schema().column(leaf).physical_type());
-        int96_in_microseconds(&field.as_ref().clone().with_data_type(data_type), &mut types)
-    };
-    let schema = Schema::new(stored.schema().fields().iter().zip(leaves).map(direct).collect::<Fields>());
-    Ok(ArrowReaderMetadata::try_new(metadata, ArrowReaderOptions::new().with_schema(schema.into())).unwrap_or(stored))
-}
-
-/// Nanoseconds would wrap round on the year 9999, which warehouses use for "never". `leaves` has the types of the
-/// Parquet columns that store the field, in order.
-fn int96_in_microseconds(field: &Field, leaves: &mut dyn Iterator<Item = Type>) -> Field {
-    use DataType::*;
-    let mut within = |child: &Arc<Field>| Arc::new(int96_in_microseconds(child, leaves));
-    let data_type = match field.data_type() {
-        Struct(fields) => Struct(fields.iter().map(within).collect()),
-        List(item) => List(within(item)),
-        LargeList(item) => LargeList(within(item)),
-        ListView(item) => ListView(within(item)),
-        LargeListView(item) => LargeListView(within(item)),
-        FixedSizeList(item, length) => FixedSizeList(within(item), *length),
-        Map(entries, sorted) => Map(within(entries), *sorted),
-        leaf => match (leaf, leaves.next()) {
-            (Timestamp(_, zone), Some(Type::INT96)) => Timestamp(TimeUnit::Microsecond, zone.clone()),
-            _ => leaf.clone(),
-        },
-    };
-    field.clone().with_data_type(data_type)
+    ArrowReaderMetadata::try_new(metadata.into(), ArrowReaderOptions::new().with_schema(Schema::new(fields).into()))
 }

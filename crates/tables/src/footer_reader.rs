@@ -16,6 +16,8 @@ use crate::storage::{Storage, same_e_tag};
 /// Fewer bytes would not make a request any quicker.
 const LEAST_GUESS_BYTES: u64 = 32 << 10;
 const LARGEST_GUESS_BYTES: u64 = 1 << 20;
+/// A footer is read outside any query's memory, and takes some ten times this once it is decoded.
+const LARGEST_FOOTER_BYTES: usize = 128 << 20;
 
 /// A footer as its file stores it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -54,6 +56,11 @@ impl FooterReader {
         }
         let (end, length) = (file.size - FOOTER_SIZE as u64, last.metadata_length());
         let start = end.checked_sub(length as u64).ok_or_else(|| corrupt(file, "its footer is longer than it is"))?;
+        if length > LARGEST_FOOTER_BYTES {
+            return Err(unsupported(format!(
+                "the footer of {file} has {length} bytes, of at most {LARGEST_FOOTER_BYTES}"
+            )));
+        }
         self.learn(length as u64);
         let bytes = match (tail.len() - FOOTER_SIZE).checked_sub(length) {
             // A copy, which does not keep the rest of the tail in memory.

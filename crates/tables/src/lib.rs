@@ -4,15 +4,19 @@
 
 mod calendar;
 pub mod clustering;
+pub mod convert;
 pub mod error;
 pub mod file;
 pub mod footer;
+mod footer_checks;
 pub mod footer_reader;
 mod hedge;
+mod leaves;
 mod pace;
 pub mod page_index;
 pub mod prune;
 pub mod schema;
 pub mod storage;
+pub mod thrift;
 pub mod vended;
 mod wire;

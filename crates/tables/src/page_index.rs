@@ -14,7 +14,7 @@ use parquet::file::page_index::index_reader::{decode_column_index, decode_offset
 use parquet::file::page_index::offset_index::OffsetIndexMetaData;
 
 use crate::error::decoding;
-use crate::footer::{Footer, RowGroup, byte_range, has_misordered_bounds};
+use crate::footer::{Footer, RowGroup, byte_range};
 use crate::prune::Bounds;
 
 #[derive(Debug)]
@@ -58,7 +58,7 @@ impl PageIndex {
             && byte_range(chunk).start <= pages.first()?.bytes.start
             && pages.last()?.bytes.end <= byte_range(chunk).end;
         let bounds = column_index
-            .filter(|_| !has_misordered_bounds(chunk))
+            .filter(|_| !footer.has_misordered_bounds(chunk))
             .and_then(|bytes| decoding(&footer.file, || decode_column_index(bytes, chunk.column_type())).ok())
             .filter(|bounds| bounds.num_pages() == pages.len() as u64);
         is_sound.then_some(Self { pages, row_group, field, leaf: footer.leaves[field].start, offsets, bounds })
@@ -72,7 +72,7 @@ impl PageIndex {
     pub fn bounds(&self, footer: &Footer) -> Option<Bounds> {
         self.bounds.as_ref()?;
         let group = [&self.row_group.index];
-        footer.convert_bounds(self.field, |converter| {
+        footer.convert_bounds(self.field, &self.row_counts(), |converter| {
             let (min, max) = (converter.data_page_mins(self, group)?, converter.data_page_maxes(self, group)?);
             Ok(Bounds { min, max, nulls: converter.data_page_null_counts(self, group)? })
         })

@@ -5,6 +5,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, UInt64Array, new_null_array};
+use arrow::compute::kernels::cmp::gt;
 use arrow::compute::{cast, concat};
 use arrow::datatypes::{DataType, Float64Type, Schema, SchemaRef};
 use datafusion::common::Column;
@@ -17,6 +18,7 @@ use datafusion::physical_expr_common::physical_expr::snapshot_physical_expr_opt;
 use datafusion::physical_optimizer::pruning::{PruningPredicate, PruningPredicateBuilder, PruningStatistics};
 use datafusion::scalar::ScalarValue;
 
+use crate::convert::cast_exactly;
 use crate::schema::null;
 
 /// What is known of one column in each of several containers of rows. NULL means unknown.
@@ -91,7 +93,21 @@ impl Bounds {
 
     /// Sound only for casts that keep order, as those from a file's type to its table's do.
     pub fn cast(self, data_type: &DataType) -> Option<Self> {
-        Some(Self { min: cast(&self.min, data_type).ok()?, max: cast(&self.max, data_type).ok()?, nulls: self.nulls })
+        let (min, max) = (cast_exactly(&self.min, data_type).ok()?, cast_exactly(&self.max, data_type).ok()?);
+        Some(Self { min, max, nulls: self.nulls })
+    }
+
+    /// Whether any containers of so many rows could have them.
+    pub(crate) fn are_possible(&self, rows: &UInt64Array) -> bool {
+        let has_values = |container: usize| self.min.logical_nulls().is_none_or(|nulls| nulls.is_valid(container));
+        let is_counted = |(container, (nulls, rows)): (usize, (Option<u64>, &u64))| {
+            nulls.is_none_or(|nulls| nulls < *rows || (nulls == *rows && !has_values(container)))
+        };
+        self.are_ordered() && self.nulls.iter().zip(rows.values()).enumerate().all(is_counted)
+    }
+
+    fn are_ordered(&self) -> bool {
+        gt(&self.min, &self.max).is_ok_and(|is_inverted| is_inverted.true_count() == 0)
     }
 
     pub fn concat(data_type: &DataType, parts: &[Self]) -> Self {
@@ -195,9 +211,10 @@ impl<F: Fn(usize) -> Bounds> Containers<'_, F> {
         Some(self.known[position].get_or_init(|| (self.bounds)(position)))
     }
 
-    /// Writers leave NaN out of the bounds of floats, while comparisons here rank it beyond every number.
+    /// Writers leave NaN out of the bounds of floats, while comparisons here rank it beyond every number. A manifest
+    /// may have copied bounds that are the wrong way round from its files.
     fn ordered(&self, column: &Column) -> Option<&Bounds> {
-        self.column(column).filter(|bounds| !bounds.min.data_type().is_floating())
+        self.column(column).filter(|bounds| !bounds.min.data_type().is_floating() && bounds.are_ordered())
     }
 }
 

@@ -93,7 +93,6 @@ pub fn canonical(data_type: &DataType) -> DataType {
         Utf8 | LargeUtf8 => Utf8View,
         Binary | LargeBinary => BinaryView,
         Float16 => Float32,
-        Date64 => Date32,
         Decimal32(precision, scale) | Decimal64(precision, scale) => Decimal128(*precision, *scale),
         Timestamp(unit, Some(_)) => Timestamp(*unit, Some("UTC".into())),
         List(item) | LargeList(item) | FixedSizeList(item, _) | ListView(item) | LargeListView(item) => {
@@ -117,7 +116,8 @@ pub fn map_of(key: DataType, value: DataType) -> DataType {
     DataType::Map(Arc::new(Field::new_struct("entries", entries, false)), false)
 }
 
-/// The narrowest type that holds every value of two canonical types, if there is one.
+/// The narrowest type for the values of two canonical types, if there is one. A value that it does not hold after all,
+/// such as a huge integer among doubles, fails the query that reads it.
 pub fn widen(a: &DataType, b: &DataType) -> Option<DataType> {
     use DataType::*;
     Some(match (a, b) {
@@ -125,13 +125,26 @@ pub fn widen(a: &DataType, b: &DataType) -> Option<DataType> {
         (Null, other) | (other, Null) => other.clone(),
         _ if a.is_integer() && b.is_integer() => widen_integers(a, b),
         // A writer such as pandas turns an integer column into doubles in just those files where it has a NULL.
-        (Float32 | Float64, other) | (other, Float32 | Float64) if other.is_integer() || other.is_floating() => Float64,
+        (Float32 | Float64, other) | (other, Float32 | Float64)
+            if other.is_integer() || other.is_floating() || matches!(other, Decimal128(_, 0)) =>
+        {
+            Float64
+        }
+        (decimal @ Decimal128(..), other) | (other, decimal @ Decimal128(..)) if other.is_integer() => {
+            widen(decimal, &Decimal128(digits_of(other), 0))?
+        }
         (Decimal128(p1, s1), Decimal128(p2, s2)) => {
             let scale = *s1.max(s2);
             let precision = u8::try_from((*p1 as i8 - s1).max(*p2 as i8 - s2) + scale).ok()?;
             (precision <= DECIMAL128_MAX_PRECISION).then_some(Decimal128(precision, scale))?
         }
         (Timestamp(u1, z1), Timestamp(u2, z2)) if z1 == z2 => Timestamp(*u1.max(u2), z1.clone()),
+        (Time32(u1) | Time64(u1), Time32(u2) | Time64(u2)) => if u1 > u2 { a } else { b }.clone(),
+        (FixedSizeBinary(_), BinaryView) | (BinaryView, FixedSizeBinary(_)) => BinaryView,
+        (Map(x, _), Map(y, _)) => match children(&widen(x.data_type(), y.data_type())?) {
+            [key, value] => map_of(key.data_type().clone(), value.data_type().clone()),
+            _ => return None,
+        },
         (List(x), List(y)) => DataType::new_list(widen(x.data_type(), y.data_type())?, true),
         (Struct(x), Struct(y)) => {
             let mut fields: Vec<Field> = x.iter().map(|field| field.as_ref().clone()).collect();
@@ -145,6 +158,15 @@ pub fn widen(a: &DataType, b: &DataType) -> Option<DataType> {
         }
         _ => return None,
     })
+}
+
+fn digits_of(integer: &DataType) -> u8 {
+    match integer.primitive_width() {
+        Some(1) => 3,
+        Some(2) => 5,
+        Some(4) => 10,
+        _ => 19 + u8::from(integer.is_unsigned_integer()),
+    }
 }
 
 fn widen_integers(a: &DataType, b: &DataType) -> DataType {
@@ -173,6 +195,9 @@ mod tests {
             (Int32, Float32, Some(Float64)),
             (Decimal128(5, 0), Decimal128(4, 3), Some(Decimal128(8, 3))),
             (Decimal128(38, 0), Decimal128(4, 3), None),
+            (Decimal128(20, 0), Int64, Some(Decimal128(20, 0))),
+            (Decimal128(4, 3), Int32, Some(Decimal128(13, 3))),
+            (Decimal128(4, 3), Float64, None),
             (Null, Date32, Some(Date32)),
             (Int32, Utf8View, None),
         ] {

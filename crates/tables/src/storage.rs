@@ -13,8 +13,10 @@ use bytes::Bytes;
 use chrono::{DateTime, Utc};
 use futures::TryStreamExt;
 use holdfast_protocol::{ErrorCode, QueryError};
-use holdfast_store::{Address, Properties, Transport, Volume};
-use object_store::{GetOptions, GetRange, GetResult, GetResultPayload, ListResult, ObjectMeta, ObjectStore};
+use holdfast_store::{Address, Properties, Transport, Volume, disk};
+use object_store::{
+    GetOptions, GetRange, GetResult, GetResultPayload, ListResult, ObjectMeta, ObjectStore, ObjectStoreExt,
+};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -83,15 +85,41 @@ impl Storage {
         Ok(store)
     }
 
-    /// The files and folders directly in `folder`.
+    /// The files and folders directly in `folder`, but for our own unfinished files.
     pub async fn children(&self, folder: &Address) -> Result<ListResult> {
+        let mut listing = self.all_children(folder).await?;
+        listing.objects.retain(|file| folder.volume != Volume::Disk || !disk::may_be_unfinished(&file.location));
+        Ok(listing)
+    }
+
+    /// The same for a folder that others write, where any name may be data.
+    pub async fn all_children(&self, folder: &Address) -> Result<ListResult> {
         let store = self.store(folder).await?;
-        let list = || store.list_with_delimiter(Some(&folder.path));
-        let listing = if folder.volume == Volume::Disk { list().await } else { self.listings.run(list).await };
+        let listing = match folder.volume {
+            Volume::Disk => disk::children(folder.path.clone()).await,
+            _ => self.listings.run(|| store.list_with_delimiter(Some(&folder.path))).await,
+        };
         listing.map_err(|error| from_listing(folder, error))
     }
 
-    /// Every file below `folder`.
+    /// Like `descendants`, for a folder that others write. It may have an empty object for an empty folder.
+    pub async fn all_descendants(&self, folder: &Address) -> Result<Vec<ObjectMeta>> {
+        match folder.volume {
+            Volume::Disk => disk::contents(folder.path.clone()).await.map_err(|error| from_listing(folder, error)),
+            _ => self.descendants(folder).await,
+        }
+    }
+
+    /// Whether it is a file with some bytes. A policy that allows a prefix refuses this question about its folder.
+    pub async fn is_file(&self, address: &Address) -> Result<bool> {
+        use object_store::Error::{NotFound, PermissionDenied};
+        match self.store(address).await?.head(&address.path).await {
+            Err(NotFound { .. } | PermissionDenied { .. }) => Ok(false),
+            found => Ok(found.map_err(|error| from_store(address, error))?.size > 0),
+        }
+    }
+
+    /// Every file below `folder`, but for our own unfinished ones.
     pub async fn descendants(&self, folder: &Address) -> Result<Vec<ObjectMeta>> {
         self.store(folder)
             .await?
@@ -103,19 +131,19 @@ impl Storage {
 
     /// All of a file that is never changed once it is written.
     pub async fn read(&self, file: &Address) -> Result<Bytes> {
-        self.body(file, self.get(file, None, None).await?).await
+        self.body(file, self.get(file, None, None).await?, false).await
     }
 
     /// The last `bytes` of whichever version is there now, and which version that is.
     pub async fn read_tail(&self, file: &Address, bytes: u64) -> Result<(Bytes, ObjectMeta)> {
         let response = self.get(file, Some(GetRange::Suffix(bytes)), None).await?;
         let meta = response.meta.clone();
-        Ok((self.body(file, response).await?, meta))
+        Ok((self.body(file, response, false).await?, meta))
     }
 
     /// Reads a range of the version with this ETag.
     pub async fn read_range(&self, file: &Address, e_tag: Option<&str>, range: Range<u64>) -> Result<Bytes> {
-        self.body(file, self.get(file, Some(range.into()), e_tag).await?).await
+        self.body(file, self.get(file, Some(range.into()), e_tag).await?, e_tag.is_some()).await
     }
 
     /// The same for a file in a bucket, handing over its bytes in order as they come. `is_busy` says
@@ -131,14 +159,14 @@ impl Storage {
         self.stream_body(file, self.get_amid(file, Some(range.into()), e_tag, is_busy).await?, take).await
     }
 
-    async fn body(&self, address: &Address, response: GetResult) -> Result<Bytes> {
+    async fn body(&self, address: &Address, response: GetResult, is_pinned: bool) -> Result<Bytes> {
         let GetResultPayload::File(file, _) = response.payload else {
             let mut all = Vec::with_capacity((response.range.end - response.range.start) as usize);
             self.stream_body(address, response, |bytes| all.extend_from_slice(bytes)).await?;
             return Ok(all.into());
         };
         let address = address.clone();
-        let read = move || read_unchanged(&address, &file, &response.meta, response.range);
+        let read = move || read_unchanged(&address, &file, &response.meta, response.range, is_pinned);
         tokio::task::spawn_blocking(read).await.map_err(internal)?
     }
 
@@ -215,8 +243,10 @@ impl Storage {
         options: &GetOptions,
         is_busy: impl Fn() -> bool,
     ) -> object_store::Result<GetResult> {
-        let send = || store.get_opts(&file.path, options.clone());
-        if file.volume == Volume::Disk { send().await } else { self.reads.run_unless(is_busy, send).await }
+        match file.volume {
+            Volume::Disk => disk::get(file.path.clone(), options.clone()).await,
+            _ => self.reads.run_unless(is_busy, || store.get_opts(&file.path, options.clone())).await,
+        }
     }
 }
 
@@ -236,15 +266,25 @@ fn wrong_length(file: &Address, bytes: u64, asked: &Range<u64>) -> QueryError {
 }
 
 /// Unlike an object, a file can change while it is open. A write moves the file's time before it moves any bytes, so
-/// a time that is unchanged after the read vouches for all that was read.
-fn read_unchanged(address: &Address, file: &File, opened: &ObjectMeta, range: Range<u64>) -> Result<Bytes> {
+/// a time that is unchanged after the read vouches for all that was read. The ETag says so more surely, but it also
+/// changes when a file that was just written loses its temporary name.
+fn read_unchanged(
+    address: &Address,
+    file: &File,
+    opened: &ObjectMeta,
+    range: Range<u64>,
+    is_pinned: bool,
+) -> Result<Bytes> {
     let failed = |error: std::io::Error| -> QueryError {
         from_store(address, object_store::Error::Generic { store: "disk", source: error.into() })
     };
     let mut buffer = vec![0; (range.end - range.start) as usize];
     let outcome = file.read_exact_at(&mut buffer, range.start);
     let now = file.metadata().map_err(failed)?;
-    if now.len() != opened.size || DateTime::<Utc>::from(now.modified().map_err(failed)?) != opened.last_modified {
+    if (is_pinned && !same_e_tag(&disk::e_tag(&now), opened))
+        || now.len() != opened.size
+        || DateTime::<Utc>::from(now.modified().map_err(failed)?) != opened.last_modified
+    {
         return Err(overwritten(address));
     }
     outcome.map_err(failed)?;
@@ -269,7 +309,7 @@ mod tests {
         let opened = storage.get(&address, None, None).await.unwrap();
         std::fs::write(&path, "after!").unwrap();
 
-        assert_eq!(storage.body(&address, opened).await.unwrap_err().code, ErrorCode::SnapshotGone);
+        assert_eq!(storage.body(&address, opened, false).await.unwrap_err().code, ErrorCode::SnapshotGone);
     }
 
     #[test]

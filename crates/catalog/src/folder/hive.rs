@@ -2,12 +2,17 @@
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, TimeUnit};
 use chrono::{NaiveDate, NaiveTime};
+use datafusion::common::exec_err;
+use datafusion::error::Result;
+use datafusion::scalar::ScalarValue;
+use holdfast_tables::convert::cast_exactly;
+use itertools::Itertools;
 use percent_encoding::percent_decode_str;
 
 /// The partition columns and values in the path of a file, relative to its table. `None` is NULL.
 pub fn partitions(path: &str, writer: &str) -> Vec<(String, Option<String>)> {
     let is_null = |value: &str| value == "__HIVE_DEFAULT_PARTITION__" || (value == "NULL" && spells_out_null(writer));
-    let decode = |text: &str| percent_decode_str(text).decode_utf8_lossy().into_owned();
+    let decode = |text: &str| percent_decode_str(text).decode_utf8().unwrap_or(text.into()).into_owned();
     let folders = path.rsplit_once('/').map_or("", |(folders, _)| folders);
     let pairs = folders.split('/').filter_map(|folder| folder.split_once('=')).filter(|(name, _)| !name.is_empty());
     pairs.map(|(name, value)| (decode(name), (!is_null(value)).then(|| decode(value)))).collect()
@@ -18,15 +23,13 @@ fn spells_out_null(writer: &str) -> bool {
     writer == "DuckDB" || ["DuckDB version v0.", "DuckDB version v1."].iter().any(|early| writer.starts_with(early))
 }
 
-/// The narrowest type in which every value can be read, as in Spark. So `month=07` is a number, and sorts as one.
+/// The narrowest type in which every value can be read, as in Spark. So `month=07` is a number, and sorts as one. But
+/// where two of these distinct texts would be one number, such as `00501` and `501`, they are not meant as numbers.
 pub fn infer_type(values: &[&str]) -> DataType {
     let all = |test: fn(&str) -> bool| !values.is_empty() && values.iter().all(|value| test(value));
-    if all(|value| digits(value).is_some() && value.parse::<i64>().is_ok()) {
-        DataType::Int64
-    } else if let Some(decimal) = decimal_type(values) {
-        decimal
-    } else if all(is_double) {
-        DataType::Float64
+    if let Some(number) = number_type(values) {
+        let are_distinct = values.iter().map(|text| value(Some(text), &number).ok()).all_unique();
+        if are_distinct { number } else { DataType::Utf8View }
     } else if all(is_date) {
         DataType::Date32
     } else if all(|value| is_date(value) || is_timestamp(value)) {
@@ -34,6 +37,35 @@ pub fn infer_type(values: &[&str]) -> DataType {
     } else {
         DataType::Utf8View
     }
+}
+
+fn number_type(values: &[&str]) -> Option<DataType> {
+    let is_beyond_numbers =
+        |value: &str| matches!(value.strip_prefix('-').unwrap_or(value), "nan" | "NaN" | "inf" | "Infinity");
+    let mut finite = values.iter().filter(|value| !is_beyond_numbers(value)).peekable();
+    finite.peek()?;
+    if values.iter().all(|value| digits(value).is_some() && value.parse::<i64>().is_ok()) {
+        return Some(DataType::Int64);
+    }
+    decimal_type(values).or_else(|| finite.all(|value| is_double(value)).then_some(DataType::Float64))
+}
+
+/// A folder's value in its column's type, which is the files' if they have the column too. It is never rounded.
+pub fn value(text: Option<&str>, data_type: &DataType) -> Result<ScalarValue> {
+    use DataType::*;
+    let (parsed_as, scale) = match data_type {
+        Date32 => (&Timestamp(TimeUnit::Microsecond, None), Some(6)),
+        Decimal128(_, scale) => (data_type, Some(*scale as usize)),
+        Timestamp(unit, _) | Time32(unit) | Time64(unit) => (data_type, Some(3 * *unit as usize)),
+        _ => (data_type, None),
+    };
+    let fraction = text.and_then(|text| text.split_once('.')).map_or("", |(_, rest)| rest);
+    let fraction = fraction.split(|character: char| !character.is_ascii_digit()).next().unwrap_or_default();
+    if scale.is_some_and(|scale| fraction.trim_end_matches('0').len() > scale) {
+        return exec_err!("it has more digits than {data_type}");
+    }
+    let parsed = ScalarValue::Utf8(text.map(str::to_owned)).cast_to(parsed_as)?;
+    ScalarValue::try_from_array(&cast_exactly(&parsed.to_array()?, data_type)?, 0)
 }
 
 /// How many digits a plain number has before its point, and after it.
@@ -55,14 +87,18 @@ fn decimal_type(values: &[&str]) -> Option<DataType> {
     Some(DataType::Decimal128(precision.max(LEAST_PRECISION), scale as i8))
 }
 
-/// Java writes a very large or small double as `1.0E-4`. Without its point that would more likely be hexadecimal, and
-/// with more digits than a double has, an id.
+/// A very large or small double is written as `1.0E-4` or `1e-7`. Without a point or a sign that would more likely be
+/// hexadecimal, and with more digits than a double has, an id.
 fn is_double(value: &str) -> bool {
-    const MOST_DIGITS: usize = 24;
-    match value.split_once(['e', 'E']) {
-        Some((mantissa, _)) => digits(mantissa).is_some_and(|(_, scale)| scale > 0) && value.parse::<f64>().is_ok(),
-        None => digits(value).is_some_and(|(whole, scale)| whole + scale <= MOST_DIGITS),
-    }
+    let (mantissa, exponent) =
+        value.split_once(['e', 'E']).map_or((value, None), |(it, exponent)| (it, Some(exponent)));
+    let (Some((_, scale)), Ok(number)) = (digits(mantissa), value.parse::<f64>()) else { return false };
+    let significant = |text: &str| text.replace(['-', '.'], "").trim_matches('0').to_owned();
+    let written = significant(mantissa);
+    // Writers give the fewest digits that tell a double from its neighbours, or a few more.
+    let nearest = format!("{number:.*e}", written.len().saturating_sub(1));
+    exponent.is_none_or(|exponent| scale > 0 || exponent.starts_with(['+', '-']))
+        && nearest.split_once('e').is_some_and(|(mantissa, _)| significant(mantissa) == written)
 }
 
 fn is_date(value: &str) -> bool {
@@ -79,6 +115,34 @@ fn is_timestamp(value: &str) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_type_is_inferred_only_if_it_keeps_the_values_apart() {
+        use DataType::*;
+        for (values, expected) in [
+            (&["07", "12"][..], Int64),
+            (&["00501", "501"], Utf8View),
+            (&["1.1", "1.10"], Utf8View),
+            (&["1e-7", "1e+20", "0.30000000000000004", "0", "-1.0E10", "nan", "-inf"], Float64),
+            (&["1e-7", "9007199254740993"], Utf8View),
+            (&["1e+999"], Utf8View),
+            (&["12e4"], Utf8View),
+            (&["nan"], Utf8View),
+        ] {
+            assert_eq!(infer_type(values), expected, "{values:?}");
+        }
+    }
+
+    #[test]
+    fn a_value_is_not_rounded_to_the_type_of_the_files() {
+        for (data_type, kept, rounded) in [
+            (DataType::Decimal128(3, 1), "1.20", "1.25"),
+            (DataType::Date32, "2026-01-02", "2026-01-02 03:00:00"),
+            (DataType::Timestamp(TimeUnit::Millisecond, None), "2026-01-02 03:00:00.001", "2026-01-02 03:00:00.0001"),
+        ] {
+            assert!(value(Some(kept), &data_type).is_ok() && value(Some(rounded), &data_type).is_err(), "{data_type}");
+        }
+    }
 
     #[test]
     fn the_word_null_means_what_its_writer_meant() {

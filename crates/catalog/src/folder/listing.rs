@@ -4,12 +4,13 @@ use holdfast_store::Address;
 use holdfast_tables::error::{Result, unsupported};
 use holdfast_tables::file::{PinnedFile, Version};
 use object_store::ObjectMeta;
-use object_store::path::Path;
 
+use super::databricks::job_of_mark;
 use super::streaming_sink::LOG_FOLDER;
 
 /// Formats that keep replaced rows in Parquet files beside the live ones, so that reading every file would be wrong.
-const FOREIGN_FORMATS: [(&str, &str); 2] = [("_delta_log", "Delta Lake"), (".hoodie", "Apache Hudi")];
+const FOREIGN_FORMATS: [(&str, &str); 3] =
+    [("_delta_log", "Delta Lake"), (".hoodie", "Apache Hudi"), (".hoodie_partition_metadata", "Apache Hudi")];
 
 /// Data that would be missing from the answer if it were passed over.
 const FOREIGN_EXTENSIONS: &[&str] = &["arrow", "avro", "csv", "feather", "jsonl", "ndjson", "orc", "tsv"];
@@ -50,29 +51,32 @@ const CODEC_EXTENSIONS: &[&str] = &["br", "brotli", "gz", "gzip", "lz4", "snappy
 pub struct Listing {
     /// In order of their names.
     pub files: Vec<PinnedFile>,
-    /// The log of Spark's streaming sink, which says which of the files count. Most tables have none.
-    pub sink_log: Vec<Path>,
+    /// Those of Databricks, which say which of the files count. Most tables have none.
+    pub marks: Vec<Address>,
 }
 
 /// A file is data unless it is known not to be. If it then is not Parquet, reading its footer fails and names it.
 pub fn sort_out(location: &Address, objects: Vec<ObjectMeta>) -> Result<Listing> {
-    let (mut files, mut sink_log, mut other_file) = (Vec::new(), Vec::new(), None);
+    let (mut files, mut marks, mut other_file) = (Vec::new(), Vec::new(), None);
     for object in objects {
         let relative = object.location.as_ref().strip_prefix(location.path.as_ref()).unwrap_or_default();
         let relative = relative.trim_start_matches('/');
         refuse_other_formats(location, relative)?;
-        if relative.split('/').next() == Some(LOG_FOLDER) {
-            sink_log.push(object.location);
-            continue;
+        let (folders, name) = relative.rsplit_once('/').unwrap_or(("", relative));
+        if job_of_mark(name).is_some() && !folders.split('/').any(is_hidden) {
+            marks.push(location.at(object.location.clone()));
         }
         if relative.is_empty() || relative.split('/').any(is_hidden) {
             continue;
         }
         let url = location.at(object.location.clone()).to_string();
-        let name = object.location.filename().unwrap_or_default().to_lowercase();
+        let name = name.to_lowercase();
         let (stem, extension) = name.rsplit_once('.').unwrap_or((&name, ""));
-        let follows_parquet = stem.ends_with(".parquet");
-        if FOREIGN_EXTENSIONS.contains(&extension) {
+        // Rust's writers add `#1` to a name until the file is whole, and others may number their files so.
+        let follows_parquet = stem.ends_with(".parquet") || extension.starts_with("parquet#");
+        if object.e_tag.is_none() && object.size == 0 {
+            // An empty folder.
+        } else if FOREIGN_EXTENSIONS.contains(&extension) {
             return Err(unsupported(format!("{url} is not a Parquet file, and no other format is supported")));
         } else if IGNORED_EXTENSIONS.contains(&extension) {
             other_file = Some(url);
@@ -90,11 +94,13 @@ pub fn sort_out(location: &Address, objects: Vec<ObjectMeta>) -> Result<Listing>
         return Err(unsupported(format!("{location} holds no Parquet files, only others such as {other}")));
     }
     files.sort_by(|a, b| a.url.cmp(&b.url));
-    Ok(Listing { files, sink_log })
+    Ok(Listing { files, marks })
 }
 
-fn refuse_other_formats(location: &Address, relative: &str) -> Result<()> {
-    let format = FOREIGN_FORMATS.iter().find(|(marker, _)| relative.split('/').any(|segment| segment == *marker));
+pub fn refuse_other_formats(location: &Address, relative: &str) -> Result<()> {
+    let format = FOREIGN_FORMATS.iter().find(|(marker, _)| {
+        relative.split('/').any(|segment| segment.strip_suffix(".parquet").unwrap_or(segment) == *marker)
+    });
     let is_acid = relative.rsplit('/').skip(1).any(is_acid_folder);
     if let Some(format) = format.map(|(_, format)| *format).or(is_acid.then_some("Hive ACID")) {
         return Err(unsupported(format!("{location} is a table in the {format} format, which is not supported")));
@@ -128,6 +134,6 @@ fn is_hidden(segment: &str) -> bool {
 
 fn pin(url: String, object: ObjectMeta) -> Result<PinnedFile> {
     let e_tag =
-        object.e_tag.ok_or_else(|| unsupported(format!("the store lists {url} without an ETag to pin it by")))?;
+        object.e_tag.ok_or_else(|| unsupported(format!("{url} is a link to nothing, or has no ETag to pin it by")))?;
     Ok(PinnedFile { url, size: object.size, version: Version::ETag(e_tag), grant: None })
 }

@@ -1,5 +1,6 @@
 //! Tables that are a folder of Parquet files. A snapshot is one listing, with each file pinned by its ETag.
 
+mod databricks;
 mod hive;
 mod listing;
 mod pack;
@@ -19,12 +20,14 @@ use holdfast_tables::footer::Footer;
 use holdfast_tables::footer_reader::{EncodedFooter, FooterReader};
 use holdfast_tables::storage::Storage;
 use moka::sync::Cache;
-use object_store::{ListResult, ObjectMeta, ObjectStore};
+use object_store::{ListResult, ObjectStore};
 use tokio::sync::{Mutex, Semaphore};
 
 use self::listing::Listing;
 use self::pack::Pack;
 pub use self::snapshot::FolderSnapshot;
+use self::streaming_sink::LOG_FOLDER;
+pub use self::streaming_sink::SinkLog;
 
 /// Over all tables. Each takes a connection.
 const CONCURRENT_FOOTERS: usize = 256;
@@ -78,9 +81,7 @@ impl Folders {
 
     /// `children` is a fresh listing of what is directly in the folder.
     pub async fn pin(&self, location: &Address, children: ListResult) -> Result<Arc<FolderSnapshot>> {
-        let flat = children.common_prefixes.is_empty();
-        let objects = if flat { children.objects } else { self.storage.descendants(location).await? };
-        let files = data_files(&self.storage, location, objects).await?;
+        let files = data_files(&self.storage, location, children, true).await?;
         let has_these_files = |snapshot: &Arc<FolderSnapshot>| snapshot.footers().map(|it| &it.file).eq(&files);
         if let Some(latest) = self.latest.get(location).filter(has_these_files) {
             return Ok(latest);
@@ -149,8 +150,45 @@ impl Folders {
     }
 }
 
-/// Those of the objects below `location` that hold the table's rows.
-pub async fn data_files(storage: &Storage, location: &Address, objects: Vec<ObjectMeta>) -> Result<Vec<PinnedFile>> {
-    let Listing { files, sink_log } = listing::sort_out(location, objects)?;
-    if sink_log.is_empty() { Ok(files) } else { streaming_sink::committed(storage, location, &sink_log, files).await }
+/// The files that hold the rows of a table, or of one of its partitions. `children` is a fresh listing of `location`.
+pub async fn data_files(
+    storage: &Storage,
+    location: &Address,
+    children: ListResult,
+    is_recursive: bool,
+) -> Result<Vec<PinnedFile>> {
+    // The log comes first, so that a listing of the folders within has all that it commits.
+    let log = inspect(storage, location, &children).await?;
+    let is_flat = children.common_prefixes.is_empty() || (!is_recursive && log.is_none());
+    let objects = if is_flat { children.objects } else { storage.all_descendants(location).await? };
+    let Listing { mut files, marks } = listing::sort_out(location, objects)?;
+    if let Some(log) = log {
+        files = log.committed(location, files)?;
+    }
+    if !is_recursive {
+        files.retain(|file| !is_in_subfolder(file, location));
+    }
+    databricks::committed(storage, &marks, files).await
+}
+
+pub fn is_in_subfolder(file: &PinnedFile, folder: &Address) -> bool {
+    file.url[folder.to_string().trim_end_matches('/').len() + 1..].contains('/')
+}
+
+/// Looks at a table's own folder for what decides which of its files count. It refuses all but a stream's log.
+pub async fn inspect(storage: &Storage, table: &Address, children: &ListResult) -> Result<Option<SinkLog>> {
+    let mut names = children.common_prefixes.iter().filter_map(|folder| folder.filename());
+    names.clone().try_for_each(|name| listing::refuse_other_formats(table, &format!("{name}/")))?;
+    if let Some(metadata) = children.common_prefixes.iter().find(|folder| folder.filename() == Some("metadata")) {
+        let files = storage.children(&table.at(metadata.clone())).await?.objects;
+        let mut names = files.iter().filter_map(|file| file.location.filename());
+        names.try_for_each(|name| listing::refuse_other_formats(table, &format!("metadata/{name}")))?;
+    }
+    // Hadoop's connectors mark an empty folder in a bucket by an object beside it.
+    let marker = format!("{LOG_FOLDER}_$folder$");
+    let is_marked = children.objects.iter().any(|file| file.location.filename() == Some(&marker));
+    match is_marked || names.any(|name| name == LOG_FOLDER) {
+        true => SinkLog::read(storage, table).await.map(Some),
+        false => Ok(None),
+    }
 }

@@ -6,14 +6,13 @@ use arrow::array::UInt64Array;
 use arrow::datatypes::{DataType, Field, Fields};
 use async_trait::async_trait;
 use datafusion::common::Statistics;
-use datafusion::scalar::ScalarValue;
 use holdfast_plan::split::{Extent, Split};
 use holdfast_tables::clustering::Clustering;
 use holdfast_tables::error::{Result, corrupt, unsupported};
 use holdfast_tables::file::{Constant, DataFile, PinnedFile};
 use holdfast_tables::footer::Footer;
 use holdfast_tables::prune::{Bounds, Pruner};
-use holdfast_tables::schema::{TableColumn, canonical, null, widen};
+use holdfast_tables::schema::{TableColumn, null, widen};
 use itertools::Itertools;
 
 use super::hive;
@@ -47,8 +46,8 @@ impl FolderSnapshot {
             hive::partitions(footer.file.url.strip_prefix(prefix).unwrap_or_default(), footer.writer())
         };
         let mut partitions: Vec<Partitions> = footers.iter().map(relative).collect();
-        let schemas = footers.iter().dedup_by(|a, b| a.fields() == b.fields());
-        let schemas: Vec<_> = schemas.map(|footer| (&footer.file, canonical_fields(footer))).collect();
+        let schemas = footers.iter().dedup_by(|a, b| a.has_schema_of(b));
+        let schemas: Vec<_> = schemas.map(|footer| (&footer.file, footer.table_fields())).collect();
         let mut spellings = Spellings::default();
         schemas.iter().for_each(|(_, fields)| spellings.add(fields));
         for (name, _) in partitions.iter_mut().flatten() {
@@ -127,10 +126,17 @@ impl File {
     fn new(footer: Arc<Footer>, partitions: Partitions, columns: &[TableColumn]) -> Result<Self> {
         let mut constants = Vec::new();
         for column in columns {
-            if let Some((name, value)) = partitions.iter().find(|(name, _)| name == column.field.name()) {
-                let value = ScalarValue::Utf8(value.clone()).cast_to(column.field.data_type());
+            let (name, data_type) = (column.field.name(), column.field.data_type());
+            let mut values = partitions.iter().filter(|(other, _)| other == name).map(|(_, value)| value).dedup();
+            let Some(value) = values.next() else { continue };
+            if values.next().is_some() {
+                return Err(unsupported(format!("the path of {} gives {name} two values", footer.file)));
+            }
+            // Each writer spells bytes in a way of its own.
+            if !(data_type.is_binary() && column.identity.find(footer.fields()).is_some()) {
                 let misfit = |error| corrupt(&footer.file, format!("its path has a bad value for {name}: {error}"));
-                constants.push(Constant { column: column.key, value: value.map_err(misfit)? });
+                let value = hive::value(value.as_deref(), data_type).map_err(misfit)?;
+                constants.push(Constant { column: column.key, value });
             }
         }
         let data = Arc::new(DataFile { pinned: footer.file.clone(), constants, deletes: Vec::new() });
@@ -142,14 +148,6 @@ impl File {
         let ends = groups.iter().skip(1).map(|next| next.offset).chain([self.footer.file.size]);
         groups.iter().zip(ends).map(|(group, end)| Extent { bytes: group.offset..end, rows: group.rows })
     }
-}
-
-fn canonical_fields(footer: &Footer) -> Fields {
-    footer
-        .fields()
-        .iter()
-        .map(|field| Field::new(field.name(), canonical(field.data_type()), field.is_nullable()))
-        .collect()
 }
 
 /// Every column of any file, in a type that holds it in all of them. A file that lacks a column reads as NULL there.
@@ -183,15 +181,15 @@ fn conflict(known: &Field, found: &DataType, file: &PinnedFile) -> holdfast_prot
     ))
 }
 
-/// A partition column that the files store as well keeps their type.
+/// A partition column that the files store as well keeps their type, unless they have nothing but NULLs to give it one.
 fn add_partition_fields(fields: &mut Vec<Field>, partitions: &[Partitions]) {
-    for (name, value) in partitions.iter().flatten() {
-        if let Some(known) = fields.iter_mut().find(|known| known.name() == name) {
-            known.set_nullable(known.is_nullable() || value.is_none());
-            continue;
+    for name in partitions.iter().flatten().map(|(name, _)| name).unique() {
+        let values = partitions.iter().flatten().filter(|(other, _)| other == name).map(|(_, value)| value.as_deref());
+        let inferred = || Field::new(name, hive::infer_type(&values.clone().flatten().unique().collect_vec()), true);
+        match fields.iter_mut().find(|known| known.name() == name) {
+            Some(known) if known.data_type().is_null() => *known = inferred(),
+            Some(known) => known.set_nullable(known.is_nullable() || values.clone().any(|value| value.is_none())),
+            None => fields.push(inferred()),
         }
-        let values = partitions.iter().flatten().filter(|(other, _)| other == name);
-        let values: Vec<&str> = values.filter_map(|(_, value)| value.as_deref()).collect();
-        fields.push(Field::new(name, hive::infer_type(&values), true));
     }
 }

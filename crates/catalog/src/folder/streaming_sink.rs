@@ -22,31 +22,42 @@ struct Entry {
     action: String,
 }
 
-/// Those of `files` that the log has committed. `log` has the paths of all that is in its folder.
-pub async fn committed(
-    storage: &Storage,
-    table: &Address,
-    log: &[Path],
-    mut files: Vec<PinnedFile>,
-) -> Result<Vec<PinnedFile>> {
-    let batches = live_batches(table, log)?.into_iter().map(|path| table.at(path.clone()));
-    let entries = try_join_all(batches.map(|batch| read(storage, batch))).await?;
-    let prefix = format!("{table}/");
-    let relative = |file: &PinnedFile| file.url.strip_prefix(&prefix).unwrap_or_default().to_owned();
-    let listed: HashMap<String, usize> = files.iter().map(relative).zip(0..).collect();
-    let mut kept = HashSet::new();
-    for entry in entries.iter().flatten() {
-        if entry.action != "add" {
-            return Err(unsupported(format!("the log in {table}/{LOG_FOLDER} has the action {}", entry.action)));
-        }
-        // The table may have been moved since, and Spark has its own schemes for S3.
-        let path = percent_decode_str(&entry.path).decode_utf8_lossy();
-        let found = path.match_indices('/').find_map(|(slash, _)| listed.get(&path[slash + 1..]));
-        kept.insert(*found.ok_or_else(|| corrupt(table, format!("its log commits {path}, which is missing")))?);
+/// The paths that a table's log has committed.
+pub struct SinkLog {
+    table: Address,
+    paths: Vec<String>,
+}
+
+impl SinkLog {
+    pub async fn read(storage: &Storage, table: &Address) -> Result<Self> {
+        let log = storage.children(&table.at(table.path.clone().join(LOG_FOLDER))).await?.objects;
+        let log: Vec<Path> = log.into_iter().map(|file| file.location).collect();
+        let batches = live_batches(table, &log)?.into_iter().map(|path| table.at(path.clone()));
+        let entries = try_join_all(batches.map(|batch| read(storage, batch))).await?;
+        let path = |entry: &Entry| match &*entry.action {
+            "add" => Ok(percent_decode_str(&entry.path).decode_utf8_lossy().into_owned()),
+            action => Err(unsupported(format!("the log in {table}/{LOG_FOLDER} has the action {action}"))),
+        };
+        Ok(Self { table: table.clone(), paths: entries.iter().flatten().map(path).collect::<Result<_>>()? })
     }
-    let mut positions = 0..;
-    files.retain(|_| positions.next().is_some_and(|position| kept.contains(&position)));
-    Ok(files)
+
+    /// `files` are all those of `folder`, which is the table's or one of its partitions'.
+    pub fn committed(&self, folder: &Address, mut files: Vec<PinnedFile>) -> Result<Vec<PinnedFile>> {
+        let prefix = format!("{}/", self.table);
+        let listed: HashMap<&str, usize> =
+            files.iter().map(|file| file.url.strip_prefix(&prefix).unwrap_or_default()).zip(0..).collect();
+        let partition = folder.to_string().strip_prefix(&prefix).map(|partition| format!("/{partition}/"));
+        let mut kept = HashSet::new();
+        // The table may have been moved since, and Spark has its own schemes for S3.
+        for path in self.paths.iter().filter(|path| partition.as_ref().is_none_or(|it| path.contains(it))) {
+            let found = path.match_indices('/').find_map(|(slash, _)| listed.get(&path[slash + 1..]));
+            let missing = || corrupt(&self.table, format!("its log commits {path}, which is missing"));
+            kept.insert(*found.ok_or_else(missing)?);
+        }
+        let mut positions = 0..;
+        files.retain(|_| positions.next().is_some_and(|position| kept.contains(&position)));
+        Ok(files)
+    }
 }
 
 /// The last compacted batch and all after it.

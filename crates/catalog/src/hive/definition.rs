@@ -15,6 +15,8 @@ const PARQUET_SERDES: [&str; 2] =
 /// Hudi and symlink tables have the same serde, but choose among their files by input formats of their own.
 const PARQUET_INPUT_FORMATS: [&str; 2] =
     ["org.apache.hadoop.hive.ql.io.parquet.MapredParquetInputFormat", "parquet.hive.DeprecatedParquetInputFormat"];
+/// Options by which Spark reads only some of a folder's files.
+const FILE_FILTERS: [&str; 3] = ["pathGlobFilter", "modifiedAfter", "modifiedBefore"];
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Column {
@@ -115,6 +117,10 @@ impl Folder {
         }
         if self.serde_parameters.get("parquet.column.index.access").is_some_and(|it| it.eq_ignore_ascii_case("true")) {
             return Err(unsupported(format!("the columns of {name} are found by position, which is not supported")));
+        }
+        let is_set = |option: &&&str| self.serde_parameters.keys().any(|key| key.eq_ignore_ascii_case(option));
+        if let Some(option) = FILE_FILTERS.iter().find(is_set) {
+            return Err(unsupported(format!("{name} has Spark's option {option}, which is not supported")));
         }
         // A relative one would be taken for a folder beside the coordinator.
         if !self.location.contains(":/") {

@@ -5,22 +5,23 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::array::UInt64Array;
-use arrow::datatypes::{DataType, Field};
+use arrow::datatypes::{DataType, Field, Fields};
 use async_trait::async_trait;
 use datafusion::common::Statistics;
 use futures::{StreamExt, TryStreamExt, stream};
 use holdfast_protocol::{ErrorCode, QueryError};
-use holdfast_tables::error::{Result, internal, unsupported};
+use holdfast_store::Address;
+use holdfast_tables::error::{Result, internal, unreadable, unsupported};
 use holdfast_tables::file::{Constant, DataFile, PinnedFile};
 use holdfast_tables::footer::Footer;
 use holdfast_tables::prune::{Bounds, Pruner};
-use holdfast_tables::schema::{TableColumn, canonical, null};
+use holdfast_tables::schema::{TableColumn, null};
 use holdfast_tables::storage::parse_address;
 use itertools::Itertools;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, OnceCell};
 
 use super::{CONCURRENT_READS, Column, Folder, Hive, HiveTable, Partition, types};
-use crate::folder::{self, FolderSnapshot};
+use crate::folder::{self, FolderSnapshot, SinkLog};
 use crate::metastore::refuse_overlap;
 use crate::snapshot::{Pruned, Snapshot};
 use crate::statistics;
@@ -44,6 +45,8 @@ pub struct HiveSnapshot {
     constants: Vec<Vec<Constant>>,
     /// By partition. None is listed twice, so two scans of the table in one query see the same files.
     listed: Mutex<HashMap<usize, Files>>,
+    /// Of a partitioned table, once its own folder has been looked at.
+    sink_log: OnceCell<Option<SinkLog>>,
     statistics: Statistics,
 }
 
@@ -72,8 +75,8 @@ impl HiveSnapshot {
         let constants = constants.try_collect()?;
 
         let key = (description.folder.location.clone(), declared, partitions.len());
-        let (listed, statistics) = (Mutex::default(), statistics::of_table(0, Vec::new()));
-        let snapshot = Self { hive, table, columns, refusals, partitions, constants, listed, statistics };
+        let (listed, sink_log, statistics) = (Mutex::default(), OnceCell::new(), statistics::of_table(0, Vec::new()));
+        let snapshot = Self { hive, table, columns, refusals, partitions, constants, listed, sink_log, statistics };
         let statistics = match snapshot.partitions.len() {
             // A scan will list it anyway.
             0 | 1 => snapshot.estimate().await,
@@ -158,19 +161,37 @@ impl HiveSnapshot {
         let location = parse_address(&folder.location)?;
         self.hive.store.iter().try_for_each(|store| refuse_overlap(&location, store))?;
         let (storage, _turn) = (self.hive.footers.storage(), self.hive.reads.acquire().await);
-        let objects = match self.table.recursive {
-            Some(false) => storage.children(&location).await?.objects,
-            _ => storage.descendants(&location).await?,
-        };
-        let files = folder::data_files(storage, &location, objects).await?;
-        let own = location.to_string().trim_end_matches('/').len() + 1;
-        match files.iter().find(|file| self.table.recursive.is_none() && file.url[own..].contains('/')) {
+        let log = self.sink_log_above(&location).await?;
+        let children = storage.all_children(&location).await?;
+        if children.objects.is_empty() && children.common_prefixes.is_empty() && storage.is_file(&location).await? {
+            return Err(unsupported(format!("the location of {name} is the file {location}, and must be a folder")));
+        }
+        let mut files = folder::data_files(storage, &location, children, self.table.recursive != Some(false)).await?;
+        if let Some(log) = log {
+            files = log.committed(&location, files)?;
+        }
+        match files.iter().find(|file| self.table.recursive.is_none() && folder::is_in_subfolder(file, &location)) {
             Some(file) => Err(unsupported(format!(
                 "{file} is in a folder within {name}, which some engines read and some pass over; \
                  add recursive-directories=true or false to the catalog's URL"
             ))),
             None => Ok((position, files.into())),
         }
+    }
+
+    /// A crawler describes any folder of Parquet files as a plain table. What it really is shows above its partitions.
+    async fn sink_log_above(&self, partition: &Address) -> Result<Option<&SinkLog>> {
+        let holds_it = |table: &Address| {
+            table.volume == partition.volume
+                && table.path != partition.path
+                && partition.path.prefix_matches(&table.path)
+        };
+        let Some(table) = parse_address(&self.table.description.folder.location).ok().filter(holds_it) else {
+            return Ok(None);
+        };
+        let storage = self.hive.footers.storage();
+        let inspect = async || folder::inspect(storage, &table, &storage.all_children(&table).await?).await;
+        Ok(self.sink_log.get_or_try_init(inspect).await?.as_ref())
     }
 
     async fn with_footers(&self, files: Vec<DataFile>) -> Result<Vec<(Arc<DataFile>, Arc<Footer>)>> {
@@ -210,8 +231,11 @@ impl Snapshot for HiveSnapshot {
         let files =
             self.with_footers(self.files(&keep.into_iter().positions(|keep| keep).collect_vec()).await?).await?;
         let build = move || {
-            let schemas = files.iter().dedup_by(|(_, a), (_, b)| a.fields() == b.fields());
-            schemas.cartesian_product(&columns).try_for_each(|((file, footer), column)| check(file, footer, column))?;
+            let schemas = files.iter().dedup_by(|(_, a), (_, b)| a.has_schema_of(b));
+            for (file, footer) in schemas {
+                let fields = footer.table_fields();
+                columns.iter().try_for_each(|column| check(file, &fields, column))?;
+            }
             Ok::<_, QueryError>(FolderSnapshot::of_files(columns, files))
         };
         let scanned = tokio::task::spawn_blocking(build).await.map_err(internal)??;
@@ -238,16 +262,14 @@ fn constants(table: &str, partition: &Partition, columns: &[TableColumn]) -> Res
     constants.filter(|_| partition.values.len() == columns.len()).ok_or_else(misfit)
 }
 
-fn check(file: &DataFile, footer: &Footer, column: &TableColumn) -> Result<()> {
+fn check(file: &DataFile, fields: &Fields, column: &TableColumn) -> Result<()> {
     let (name, declared) = (column.field.name(), column.field.data_type());
-    let Some(stored) = column.identity.find(footer.fields()).filter(|_| file.constant(column).is_none()) else {
+    let Some(stored) = column.identity.find(fields).filter(|_| file.constant(column).is_none()) else {
         return Ok(());
     };
-    let stored = canonical(footer.fields()[stored].data_type());
-    let reason = column.identity.ambiguity(footer.fields()).or_else(|| {
-        (!types::fits(&stored, declared)).then(|| format!("it is {stored} there, and {declared} in the metastore"))
+    let stored = fields[stored].data_type();
+    let reason = column.identity.ambiguity(fields).or_else(|| {
+        (!types::fits(stored, declared)).then(|| format!("it is {stored} there, and {declared} in the metastore"))
     });
-    reason.map_or(Ok(()), |reason| {
-        Err(unsupported(format!("cannot read the column {name} of {}: {reason}", file.pinned)))
-    })
+    reason.map_or(Ok(()), |reason| Err(unreadable(name, &file.pinned, reason)))
 }

@@ -2,7 +2,7 @@
 
 use arrow::compute::kernels::cast_utils::parse_decimal;
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Date32Type, Decimal128Type, Field, TimeUnit};
-use chrono::{NaiveDate, NaiveDateTime, NaiveTime};
+use chrono::{NaiveDate, NaiveDateTime, NaiveTime, Timelike};
 use datafusion::scalar::ScalarValue;
 use holdfast_tables::schema::{Identity, children, map_of, null};
 
@@ -76,9 +76,9 @@ pub fn fits(stored: &DataType, declared: &DataType) -> bool {
         (Null, _) | (Float32, Float64) | (Timestamp(..), Timestamp(..)) => true,
         // Old writers did not mark text as such.
         (Utf8View | BinaryView, Utf8View | Utf8 | BinaryView) | (FixedSizeBinary(_), BinaryView) => true,
-        // A value that is too large fails the query.
+        // A value that is too large, or would be rounded, fails the query.
         (Decimal128(_, stored), Decimal128(_, declared)) => stored <= declared,
-        _ if stored.is_integer() && declared.is_integer() => true,
+        _ if stored.is_integer() && declared.is_numeric() => true,
         (List(stored), List(declared)) => fits(stored.data_type(), declared.data_type()),
         (Map(stored, _), Map(declared, _)) => {
             let mut pairs = children(stored.data_type()).iter().zip(children(declared.data_type()));
@@ -118,7 +118,8 @@ pub fn partition_value(text: &str, data_type: &DataType) -> Option<ScalarValue> 
         Date32 => ScalarValue::Date32(Some(Date32Type::from_naive_date(date()?))),
         Timestamp(..) => {
             let time = NaiveDateTime::parse_from_str(text, "%Y-%m-%d %H:%M:%S%.f").ok();
-            let time = time.or_else(|| Some(date()?.and_time(NaiveTime::MIN)))?;
+            let time = time.or_else(|| Some(date()?.and_time(NaiveTime::MIN)));
+            let time = time.filter(|time| time.nanosecond() % 1000 == 0 && time.nanosecond() < 1_000_000_000)?;
             ScalarValue::TimestampMicrosecond(Some(time.and_utc().timestamp_micros()), None)
         }
         _ => return None,
@@ -146,8 +147,14 @@ mod tests {
         for (text, kind, expected) in [("007", "int", "7"), ("007", "string", "007"), ("NULL", "string", "NULL")] {
             assert_eq!(value(text, kind).as_deref(), Some(expected));
         }
-        let refused =
-            [("", "int"), ("300", "tinyint"), ("1.25", "decimal(3,1)"), ("2024-02-30", "date"), ("y", "boolean")];
+        let refused = [
+            ("", "int"),
+            ("300", "tinyint"),
+            ("1.25", "decimal(3,1)"),
+            ("2024-02-30", "date"),
+            ("y", "boolean"),
+            ("2024-01-01 00:00:00.0000001", "timestamp"),
+        ];
         refused.into_iter().for_each(|(text, kind)| assert_eq!(value(text, kind), None, "{text}"));
     }
 }

@@ -101,8 +101,7 @@ pub fn data_type(primitive: &PrimitiveType) -> DataType {
         PrimitiveType::TimestamptzNs => DataType::Timestamp(TimeUnit::Nanosecond, Some("UTC".into())),
         PrimitiveType::String => DataType::Utf8View,
         PrimitiveType::Uuid => DataType::FixedSizeBinary(16),
-        PrimitiveType::Fixed(bytes) => DataType::FixedSizeBinary(*bytes as i32),
-        PrimitiveType::Binary => DataType::BinaryView,
+        PrimitiveType::Fixed(_) | PrimitiveType::Binary => DataType::BinaryView,
     }
 }
 

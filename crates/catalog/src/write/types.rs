@@ -59,7 +59,6 @@ pub fn to_iceberg(ty: &SqlType, last_id: &mut i32) -> Result<Type> {
 pub fn to_sql(ty: &Type) -> Result<SqlType> {
     let zoned = |precision| SqlType::TimestampTz { precision, zone: Some(Zone::UTC) };
     Ok(match ty {
-        Type::Primitive(PrimitiveType::Uuid) => SqlType::Uuid,
         Type::Primitive(PrimitiveType::Timestamptz) => zoned(6),
         Type::Primitive(PrimitiveType::TimestamptzNs) => zoned(9),
         Type::Primitive(primitive) => SqlType::from_arrow(&data_type(primitive))
@@ -79,6 +78,7 @@ pub fn to_sql(ty: &Type) -> Result<SqlType> {
 /// As a data file has it.
 pub fn to_file_field(field: &NestedField) -> Result<Field> {
     let data_type = match field.field_type.as_ref() {
+        Type::Primitive(PrimitiveType::Fixed(bytes)) => DataType::FixedSizeBinary(*bytes as i32),
         Type::Primitive(primitive) => data_type(primitive),
         Type::List(list) => DataType::List(to_file_field(&list.element_field)?.into()),
         Type::Map(map) => {

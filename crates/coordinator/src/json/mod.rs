@@ -28,7 +28,7 @@ mod tests {
     use std::sync::Arc;
 
     use arrow::array::*;
-    use arrow::datatypes::{Field, Int32Type};
+    use arrow::datatypes::{DataType, Field, Int32Type};
 
     use super::*;
 
@@ -63,6 +63,24 @@ mod tests {
         assert_eq!(json(in_tokyo), r#"[["1970-01-01T09:00:00+09:00"]]"#);
         assert_eq!(json(TimestampMicrosecondArray::from(vec![1])), r#"[["1970-01-01T00:00:00.000001"]]"#);
         assert_eq!(json(TimestampSecondArray::from(vec![0]).with_timezone("UTC")), r#"[["1970-01-01T00:00:00Z"]]"#);
+    }
+
+    #[test]
+    fn dates_that_stand_for_infinity_are_spelled_too() {
+        let days = Date32Array::from(vec![0, i32::MAX, -i32::MAX]);
+        assert_eq!(json(days), r#"[["1970-01-01"],["+5881580-07-11"],["-5877641-06-24"]]"#);
+        let moments = TimestampMicrosecondArray::from(vec![i64::MAX]);
+        assert_eq!(json(moments.clone()), r#"[["+294247-01-10T04:00:54.775807"]]"#);
+        assert_eq!(json(moments.with_timezone("Asia/Tokyo")), r#"[["+294247-01-10T04:00:54.775807Z"]]"#);
+    }
+
+    #[test]
+    fn fields_of_one_name_are_told_apart() {
+        let field = |(name, n)| {
+            (Arc::new(Field::new(name, DataType::Int32, true)), Arc::new(Int32Array::from(vec![n])) as ArrayRef)
+        };
+        let row = StructArray::from(Vec::from([("a", 1), ("a", 2), ("a_1", 3)].map(field)));
+        assert_eq!(json(row), r#"[[{"a":1,"a_1_1":2,"a_1":3}]]"#);
     }
 
     #[test]

@@ -1,8 +1,10 @@
 //! Arrow batches as JSON rows. A value's SQL type decides its form, since Arrow cannot tell a UUID from bytes.
 
+use std::collections::HashSet;
+
 use arrow::array::{Array, ArrayRef, AsArray, GenericListArray, OffsetSizeTrait, RecordBatch, StringViewArray};
 use arrow::compute::cast;
-use arrow::datatypes::{ArrowPrimitiveType, DataType, Float32Type, Float64Type, Int64Type};
+use arrow::datatypes::{ArrowPrimitiveType, DataType, FieldRef, Fields, Float32Type, Float64Type, Int64Type};
 use arrow::error::ArrowError;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use holdfast_functions::{RowField, Type};
@@ -135,8 +137,8 @@ fn lists<O: OffsetSizeTrait>(
 
 fn rows(array: &ArrayRef, fields: &[RowField], spelling: Spelling) -> Result<WriteValue, ArrowError> {
     let array = array.as_struct();
-    let fields = itertools::izip!(array.fields(), array.columns(), fields)
-        .map(|(stored, column, field)| Ok((stored.name().clone(), Encoder::new(column, &field.ty, spelling)?)));
+    let fields = itertools::izip!(distinct_names(array.fields()), array.columns(), fields)
+        .map(|(name, column, field)| Ok((name, Encoder::new(column, &field.ty, spelling)?)));
     let fields = fields.collect::<Result<Vec<_>, ArrowError>>()?;
     Ok(Box::new(move |out, row| match spelling {
         Spelling::Trino { .. } => write_joined(out, b"[]", &fields, |out, (_, values)| values.write(out, row)),
@@ -146,6 +148,19 @@ fn rows(array: &ArrayRef, fields: &[RowField], spelling: Spelling) -> Result<Wri
             values.write(out, row)
         }),
     }))
+}
+
+/// Readers of JSON keep only one of two members with the same name.
+fn distinct_names(fields: &Fields) -> Vec<String> {
+    let (own, mut given): (HashSet<_>, _) = (fields.iter().map(|field| field.name()).collect(), HashSet::new());
+    let name = |(position, field): (usize, &FieldRef)| {
+        let mut name = field.name().clone();
+        while (name != *field.name() && own.contains(&name)) || !given.insert(name.clone()) {
+            name = format!("{name}_{position}");
+        }
+        name
+    };
+    fields.iter().enumerate().map(name).collect()
 }
 
 fn maps(array: &ArrayRef, key: &Type, value: &Type, spelling: Spelling) -> Result<WriteValue, ArrowError> {

@@ -1,6 +1,7 @@
 //! The values that travel as strings without being text, such as dates, decimals and UUIDs.
 
 use arrow::array::{ArrayRef, AsArray, StringViewArray, StringViewBuilder};
+use arrow::compute::cast;
 use arrow::datatypes::{DataType, Int32Type, IntervalYearMonthType};
 use arrow::error::ArrowError;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
@@ -58,10 +59,23 @@ fn by_arrow(array: &ArrayRef) -> Result<StringViewArray, ArrowError> {
     let (mut texts, mut text) = (StringViewBuilder::with_capacity(array.len()), String::new());
     for row in 0..array.len() {
         text.clear();
-        formatter.value(row).write(&mut text)?;
+        if let Err(error) = formatter.value(row).write(&mut text) {
+            text = far_off(&array.slice(row, 1)).ok_or(error)?;
+        }
         texts.append_value(&text);
     }
     Ok(texts.finish())
+}
+
+/// Arrow's calendar ends in the year 262,142, long before the dates that stand for `infinity`.
+fn far_off(value: &ArrayRef) -> Option<String> {
+    let (plain, zone) = match value.data_type() {
+        DataType::Timestamp(unit, zone) => (DataType::Timestamp(*unit, None), zone.as_ref().map_or("", |_| "Z")),
+        DataType::Date32 => (DataType::Date32, ""),
+        _ => return None,
+    };
+    let text = datetime::display(&cast(value, &plain).ok()?, &Type::from_arrow(&plain)?).ok()?;
+    Some(text.as_string_view().value(0).replace(' ', "T") + zone)
 }
 
 fn iso_months(months: i32) -> String {

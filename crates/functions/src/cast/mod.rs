@@ -8,14 +8,10 @@ pub(crate) mod numbers;
 mod scalars;
 pub(crate) mod text;
 
-use std::sync::Arc;
-
 pub use array::{can_cast, cast_array, try_cast_array};
-use arrow::array::{Array, ArrayRef, AsArray, make_array};
-use arrow::datatypes::{
-    DataType, DurationMillisecondType, Field, FieldRef, IntervalDayTime, IntervalDayTimeType, TimeUnit,
-};
-use arrow::temporal_conversions::MILLISECONDS_IN_DAY;
+use arrow::array::{Array, ArrayRef};
+use arrow::compute::{CastOptions, cast_with_options};
+use arrow::datatypes::DataType;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::{Expr, lit};
 
@@ -80,48 +76,18 @@ pub fn coerce(value: Typed, to: &Type, context: &Context) -> Result<Typed> {
 
 /// A table's column, in the one layout that its SQL type has.
 pub fn import(column: Expr, data_type: &DataType) -> Result<Typed> {
-    use DataType::*;
     let ty = Type::from_arrow(data_type).ok_or_else(|| not_supported(format!("a column of type {data_type}")))?;
     let canonical = ty.to_arrow();
     Ok(match data_type {
         _ if *data_type == canonical => Typed::new(column, ty),
-        Date64 | Duration(TimeUnit::Microsecond | TimeUnit::Nanosecond) | Interval(_) => imported(column, ty),
-        _ if ty.is_nested() => imported(column, ty),
+        _ if ty.is_nested() => IMPORT.call(vec![Typed::new(column, ty.clone())], ty, &Context::default()),
         _ => Typed::new(datafusion::logical_expr::cast(column, canonical), ty),
     })
 }
 
-fn imported(column: Expr, ty: Type) -> Typed {
-    IMPORT.call(vec![Typed::new(column, ty.clone())], ty, &Context::default())
-}
-
 fn in_canonical_layout(call: &Invocation) -> Result<ArrayRef> {
-    Ok(arrow::compute::cast(&with_durations(call.array(0)?)?, &call.returns().to_arrow())?)
-}
-
-/// Arrow has no cast from days and milliseconds, which is how Parquet's intervals arrive, to a duration.
-fn with_durations(array: ArrayRef) -> Result<ArrayRef> {
-    use DataType::*;
-    if let Some(intervals) = array.as_primitive_opt::<IntervalDayTimeType>() {
-        let length = |it: IntervalDayTime| i64::from(it.days) * MILLISECONDS_IN_DAY + i64::from(it.milliseconds);
-        return Ok(Arc::new(intervals.unary::<_, DurationMillisecondType>(length)));
-    }
-    let data = array.to_data();
-    let children = data.child_data().iter().map(|child| Ok(with_durations(make_array(child.clone()))?.to_data()));
-    let children = children.collect::<Result<Vec<_>>>()?;
-    let retyped = |field: &FieldRef, n: usize| Field::clone(field).with_data_type(children[n].data_type().clone());
-    let data_type = match array.data_type() {
-        List(item) => List(retyped(item, 0).into()),
-        LargeList(item) => LargeList(retyped(item, 0).into()),
-        FixedSizeList(item, length) => FixedSizeList(retyped(item, 0).into(), *length),
-        Map(entries, sorted) => Map(retyped(entries, 0).into(), *sorted),
-        Struct(fields) => Struct(fields.iter().zip(0..).map(|(field, n)| retyped(field, n)).collect()),
-        _ => return Ok(array),
-    };
-    if data_type == *array.data_type() {
-        return Ok(array);
-    }
-    Ok(make_array(data.into_builder().data_type(data_type).child_data(children).build()?))
+    let strict = CastOptions { safe: false, ..CastOptions::default() };
+    Ok(cast_with_options(&call.array(0)?, &call.returns().to_arrow(), &strict)?)
 }
 
 fn convert(value: Typed, to: &Type, kernel: Kernel, context: &Context) -> Result<Typed> {

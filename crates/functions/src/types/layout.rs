@@ -80,7 +80,7 @@ impl Type {
         }
     }
 
-    /// `None` if no SQL type holds it. The values may still need converting to `to_arrow()`.
+    /// `None` if no SQL type holds it. The values may still need converting to `to_arrow()`, which changes none.
     pub fn from_arrow(data_type: &DataType) -> Option<Self> {
         use DataType::*;
         Some(match data_type {
@@ -99,15 +99,16 @@ impl Type {
             | Decimal256(precision, scale) => (*precision <= MAX_DECIMAL_PRECISION)
                 .then_some(Self::decimal(*precision, u8::try_from(*scale).ok()?))?,
             Utf8 | LargeUtf8 | Utf8View => Self::VARCHAR,
+            FixedSizeBinary(16) => Self::Uuid,
             Binary | LargeBinary | BinaryView | FixedSizeBinary(_) => Self::Varbinary,
-            Date32 | Date64 => Self::Date,
+            Date32 => Self::Date,
             Time32(unit) | Time64(unit) => Self::Time(precision_of(*unit)),
             Timestamp(unit, None) => Self::Timestamp(precision_of(*unit)),
             Timestamp(unit, Some(zone)) => {
                 Self::TimestampTz { precision: precision_of(*unit), zone: Some(Zone::parse(zone)?) }
             }
             Interval(IntervalUnit::YearMonth) => Self::IntervalYearMonth,
-            Interval(IntervalUnit::DayTime) | Duration(_) => Self::IntervalDayTime,
+            Duration(TimeUnit::Millisecond) => Self::IntervalDayTime,
             List(item) | LargeList(item) | ListView(item) | LargeListView(item) | FixedSizeList(item, _) => {
                 Self::array(Self::from_arrow(item.data_type())?)
             }
@@ -123,7 +124,7 @@ impl Type {
             },
             Dictionary(_, values) => Self::from_arrow(values)?,
             RunEndEncoded(_, values) => Self::from_arrow(values.data_type())?,
-            Interval(IntervalUnit::MonthDayNano) | Union(..) => return None,
+            Date64 | Duration(_) | Interval(_) | Union(..) => return None,
         })
     }
 }

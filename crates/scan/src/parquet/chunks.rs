@@ -9,7 +9,7 @@ use holdfast_tables::footer::{Footer, RowGroup, byte_range};
 use parquet::errors::ParquetError;
 use parquet::file::reader::{ChunkReader, Length};
 
-use super::checksum::damaged_page;
+use super::checksum::count_values;
 use crate::fetch::Requester;
 
 /// What the caches know a column's chunks by: the version of a file, a row group and a field.
@@ -68,7 +68,7 @@ impl Chunks {
         for _ in 0..2 {
             let starts = ranges.iter().map(|range| range.start);
             let pieces: Arc<[(u64, Bytes)]> = starts.zip(requester.read(footer, ranges).await?).collect();
-            match pieces.iter().find_map(|(start, bytes)| Some(start + damaged_page(bytes)? as u64)) {
+            match pieces.iter().find_map(|(start, bytes)| Some(start + count_values(bytes).err()? as u64)) {
                 Some(damaged) => offset = damaged,
                 None => return Ok(Self { pieces }),
             }
@@ -80,10 +80,15 @@ impl Chunks {
     fn verify(&self, footer: &Footer, row_group: &RowGroup, field: usize) -> Result<()> {
         for chunk in footer.chunks(row_group, field) {
             let (start, length) = chunk.byte_range();
-            if let Some(page) = self.get_bytes(start, length as usize).ok().and_then(|bytes| damaged_page(&bytes)) {
-                let (column, offset) = (chunk.column_path(), start + page as u64);
-                return Err(corrupt(&footer.file, format!("the page of {column} at byte {offset} fails its checksum")));
-            }
+            let column = chunk.column_path();
+            let reason = match self.get_bytes(start, length as usize).map_or(Ok(None), |bytes| count_values(&bytes)) {
+                Err(page) => format!("the page of {column} at byte {} fails its checksum", start + page as u64),
+                Ok(Some(values)) if values != chunk.num_values() => {
+                    format!("the pages of {column} have {values} values, and the footer says {}", chunk.num_values())
+                }
+                Ok(_) => continue,
+            };
+            return Err(corrupt(&footer.file, reason));
         }
         Ok(())
     }

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, ListArray, MapArray, StructArray, new_null_array};
-use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{DataType, Fields};
 use arrow::error::ArrowError;
+use holdfast_tables::convert::cast_exactly;
 use holdfast_tables::schema::Identity;
 
 /// Struct fields are matched by identity at every depth. A cast would match them by name or position, and so give a
@@ -20,21 +20,17 @@ pub fn conform(array: &ArrayRef, target: &DataType, identity: &Identity) -> Resu
             let items = conform(list.values(), item.data_type(), child)?;
             Arc::new(ListArray::try_new(item.clone(), list.offsets().clone(), items, list.nulls().cloned())?)
         }
-        (LargeList(stored) | FixedSizeList(stored, _) | ListView(stored) | LargeListView(stored), List(_), _) => {
-            conform(&cast(array, &List(stored.clone()))?, target, identity)?
-        }
         (Map(..), Map(entry, _), [child]) => {
             let (map, Struct(fields), [key, value]) = (array.as_map(), entry.data_type(), child.children.as_slice())
             else {
-                return cast(array, target);
+                return cast_exactly(array, target);
             };
             let keys = conform(map.keys(), fields[0].data_type(), key)?;
             let values = conform(map.values(), fields[1].data_type(), value)?;
             let entries = StructArray::try_new(fields.clone(), vec![keys, values], None)?;
             Arc::new(MapArray::try_new(entry.clone(), map.offsets().clone(), entries, map.nulls().cloned(), false)?)
         }
-        (stored, ..) if stored == target => array.clone(),
-        _ => cast(array, target)?,
+        _ => cast_exactly(array, target)?,
     })
 }
 
@@ -48,9 +44,4 @@ fn conform_struct(stored: &StructArray, fields: &Fields, identities: &[Identity]
     });
     let children = children.collect::<Result<_, _>>()?;
     StructArray::try_new_with_length(fields.clone(), children, stored.nulls().cloned(), stored.len())
-}
-
-/// A value that does not fit is an error, never a NULL.
-fn cast(array: &ArrayRef, target: &DataType) -> Result<ArrayRef, ArrowError> {
-    cast_with_options(array, target, &CastOptions { safe: false, ..Default::default() })
 }

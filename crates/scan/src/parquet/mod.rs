@@ -6,6 +6,6 @@ mod checksum;
 pub mod chunks;
 mod conform;
 pub mod decoder;
-mod interval;
+pub mod dropped_parts;
 pub mod pages;
 pub mod row_group;

@@ -82,7 +82,7 @@ impl SomePages {
     pub fn block(&self, rows: Range<usize>) -> Result<Arc<Block>> {
         let present = self.rows.slice(rows.start, rows.len());
         let values = decoding(&self.footer.file, || self.decode(rows.start, &present))?;
-        Ok(Arc::new(Block::sparse(self.footer.in_gregorian(self.field, &values)?, &present)))
+        Ok(Arc::new(Block::sparse(self.footer.as_meant(self.field, &values)?, &present)))
     }
 
     fn decode(&self, first_row: usize, present: &BooleanBuffer) -> Result<ArrayRef, ParquetError> {

@@ -6,9 +6,10 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::SchemaRef;
+use arrow::error::ArrowError;
 use futures::TryFutureExt;
 use futures::future::try_join_all;
-use holdfast_tables::error::{Result, corrupt, decoding};
+use holdfast_tables::error::{Result, corrupt, decoding, unreadable};
 use holdfast_tables::file::DataFile;
 use holdfast_tables::footer::{ColumnOrigin, Footer, RowGroup};
 use holdfast_tables::page_index::PageIndex;
@@ -250,13 +251,13 @@ impl RowGroupReader {
     }
 
     /// Makes values from a block of the column into values of the table's type.
-    pub fn conform(
-        &self,
-        column: usize,
-        take: impl FnOnce() -> Result<ArrayRef, arrow::error::ArrowError>,
-    ) -> Result<ArrayRef> {
-        let column = &self.file.columns[column];
-        decoding(&self.file.footer.file, || conform(&take()?, column.field.data_type(), &column.identity))
+    pub fn conform(&self, column: usize, take: impl FnOnce() -> Result<ArrayRef, ArrowError>) -> Result<ArrayRef> {
+        let (column, file) = (&self.file.columns[column], &self.file.footer.file);
+        let conformed = decoding(file, || take().map(|it| conform(&it, column.field.data_type(), &column.identity)))?;
+        conformed.map_err(|error| match error {
+            ArrowError::SchemaError(_) => corrupt(file, error),
+            misfit => unreadable(column.field.name(), file, misfit),
+        })
     }
 
     /// Some rows of the current block. `schema` has the fields of `columns`.

@@ -6,7 +6,6 @@ use std::sync::Arc;
 
 use arrow::array::BooleanBufferBuilder;
 use arrow::buffer::BooleanBuffer;
-use arrow::datatypes::DataType;
 use bytes::Bytes;
 use holdfast_tables::error::Result;
 use holdfast_tables::footer::{Footer, RowGroup};
@@ -17,20 +16,20 @@ use moka::sync::Cache;
 
 use super::strategy::Strategy;
 use crate::fetch::Requester;
-use crate::parquet::bloom;
 use crate::parquet::row_group::OpenFile;
+use crate::parquet::{bloom, dropped_parts};
 
 pub struct PageIndexLocation {
     offsets: Range<u64>,
     pub bounds: Option<Range<u64>>,
 }
 
-/// Only for a field that can be decoded from some of its pages. An interval's are all checked for months.
+/// Only for a field that can be decoded from some of its pages.
 pub fn page_index_location(footer: &Footer, row_group: &RowGroup, field: usize) -> Option<PageIndexLocation> {
     let data_type = footer.fields()[field].data_type();
     let [chunk] = footer.chunks(row_group, field) else { return None };
     let offsets = chunk.offset_index_range()?;
-    let is_flat = !data_type.is_nested() && !matches!(data_type, DataType::Interval(_));
+    let is_flat = !data_type.is_nested() && !dropped_parts::may_have_any(chunk);
     is_flat.then(|| PageIndexLocation { offsets, bounds: chunk.column_index_range() })
 }
 

@@ -21,7 +21,7 @@ use parquet::errors::ParquetError;
 
 use super::block::Block;
 use super::chunks::Chunks;
-use super::interval::refuse_months;
+use super::dropped_parts;
 use codebook::Codebook;
 use dictionary::DictionaryPages;
 use source::Source;
@@ -37,7 +37,7 @@ pub struct Decoder {
 
 impl Decoder {
     pub fn new(footer: Arc<Footer>, row_group: &RowGroup, field: usize, chunks: Chunks) -> Result<Self> {
-        refuse_months(&footer, row_group, field, &chunks)?;
+        dropped_parts::refuse(&footer, row_group, field, &chunks)?;
         let source = Source { reader: footer.narrow_reader().clone(), row_group: row_group.index, field, chunks };
         let is_flat = !footer.fields()[field].data_type().is_nested();
         let mut dictionary = None;
@@ -46,7 +46,7 @@ impl Decoder {
             && let Some((pages, values)) =
                 decoding(&footer.file, || DictionaryPages::open(&source, footer.first_leaf(field)))?
         {
-            let values = footer.in_gregorian(field, &values)?;
+            let values = footer.as_meant(field, &values)?;
             dictionary = Some((pages, decoding(&footer.file, || Codebook::new(values))?));
         }
         Ok(Self { footer, source, dictionary, general: None })
@@ -63,7 +63,7 @@ impl Decoder {
             return Ok(block);
         }
         let values = decoding(&footer.file, || self.values(rows))?;
-        let values = footer.in_gregorian(self.source.field, &values)?;
+        let values = footer.as_meant(self.source.field, &values)?;
         Ok(Block::new(values))
     }
 

@@ -1,0 +1,137 @@
+//! Lists and opens the files of tables on a disk, which others write.
+//!
+//! The library's store is made for its own files. It hides names such as `batch#2`, empty folders and broken links, and
+//! its ETag stays the same when a file is rewritten and given its old time, as by `cp -p`.
+
+use std::fs::{self, File, Metadata};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
+use std::time::{Duration, UNIX_EPOCH};
+
+use object_store::path::Path;
+use object_store::{Error, GetOptions, GetResult, GetResultPayload, ListResult, ObjectMeta, Result};
+
+use crate::counted::{count_get, count_list};
+
+/// What is directly in the folder. One that is missing is empty, as a prefix is. A link to nothing has no ETag.
+pub async fn children(folder: Path) -> Result<ListResult> {
+    count_list(blocking(move || list(&folder))).await
+}
+
+/// Every file below the folder. An empty folder is there as a bucket has it: as an empty object.
+pub async fn contents(folder: Path) -> Result<Vec<ObjectMeta>> {
+    let walk = move || {
+        let ListResult { mut objects, common_prefixes: mut folders, .. } = list(&folder)?;
+        while let Some(location) = folders.pop() {
+            let within = list(&location)?;
+            if within.objects.is_empty() && within.common_prefixes.is_empty() {
+                let (last_modified, e_tag, version) = Default::default();
+                objects.push(ObjectMeta { location, size: 0, last_modified, e_tag, version });
+            }
+            objects.extend(within.objects);
+            folders.extend(within.common_prefixes);
+        }
+        Ok(objects)
+    };
+    count_list(blocking(walk)).await
+}
+
+pub async fn get(location: Path, options: GetOptions) -> Result<GetResult> {
+    let open = move || {
+        let (path, failed) = (on_disk(&location), |error| failure(&location, error));
+        // Opening a pipe would wait for a writer.
+        if !fs::metadata(&path).map_err(failed)?.is_file() {
+            return Err(failed(ErrorKind::NotFound.into()));
+        }
+        let file = File::open(&path).map_err(failed)?;
+        let found = file.metadata().map_err(failed)?;
+        if options.range.is_some() {
+            outwait_tick(&found);
+        }
+        let meta = describe(location.clone(), &found)?;
+        options.check_preconditions(&meta)?;
+        let range = options.range.map_or(Ok(0..meta.size), |range| range.as_range(meta.size));
+        let range = range.map_err(|error| failed(io::Error::other(error)))?;
+        let (attributes, extensions) = Default::default();
+        Ok(GetResult { payload: GetResultPayload::File(file, path), meta, range, attributes, extensions })
+    };
+    count_get(true, blocking(open)).await
+}
+
+/// It has the time of the inode's last change, which no program can set.
+pub fn e_tag(file: &Metadata) -> String {
+    let (inode, size) = (file.ino(), file.size());
+    format!(
+        "\"{inode:x}-{size:x}-{:x}.{:x}-{:x}.{:x}\"",
+        file.mtime(),
+        file.mtime_nsec(),
+        file.ctime(),
+        file.ctime_nsec()
+    )
+}
+
+/// Two writes within one tick of the kernel's clock leave the same times. Bytes that are cached under an ETag must be
+/// read after the last write that could have it.
+fn outwait_tick(file: &Metadata) {
+    const LONGEST_TICK: Duration = Duration::from_millis(10);
+    let changed = UNIX_EPOCH + Duration::new(file.ctime().max(0) as u64, file.ctime_nsec() as u32);
+    if let Some(left) = changed.elapsed().ok().and_then(|age| (2 * LONGEST_TICK).checked_sub(age)) {
+        std::thread::sleep(left);
+    }
+}
+
+/// Whether it has such a name as the library gives to a file that it is still writing.
+pub fn may_be_unfinished(file: &Path) -> bool {
+    let number = file.filename().and_then(|name| name.split_once('#')).map_or("", |(_, number)| number);
+    !number.is_empty() && number.bytes().all(|byte| byte.is_ascii_digit())
+}
+
+fn list(folder: &Path) -> Result<ListResult> {
+    let mut listing = ListResult { objects: Vec::new(), common_prefixes: Vec::new(), extensions: Default::default() };
+    let entries = match fs::read_dir(on_disk(folder)) {
+        Err(error) if is_missing(&error) => return Ok(listing),
+        entries => entries.map_err(|error| failure(folder, error))?,
+    };
+    for entry in entries {
+        let path = entry.map_err(|error| failure(folder, error))?.path();
+        let not_text = || failure(folder, io::Error::other(format!("{} is not named in UTF-8", path.display())));
+        let location = Path::parse(path.to_str().ok_or_else(not_text)?)?;
+        match fs::metadata(&path).or_else(|error| if is_missing(&error) { path.symlink_metadata() } else { Err(error) })
+        {
+            Ok(found) if found.is_dir() => listing.common_prefixes.push(location),
+            Ok(found) if found.is_file() => listing.objects.push(describe(location, &found)?),
+            Ok(link) if link.is_symlink() => {
+                listing.objects.push(ObjectMeta { e_tag: None, ..describe(location, &link)? })
+            }
+            Err(error) if !is_missing(&error) => return Err(failure(&location, error)),
+            _ => {}
+        }
+    }
+    listing.common_prefixes.sort();
+    Ok(listing)
+}
+
+fn describe(location: Path, file: &Metadata) -> Result<ObjectMeta> {
+    let last_modified = file.modified().map_err(|error| failure(&location, error))?.into();
+    Ok(ObjectMeta { location, last_modified, size: file.size(), e_tag: Some(e_tag(file)), version: None })
+}
+
+fn on_disk(path: &Path) -> PathBuf {
+    format!("/{path}").into()
+}
+
+fn is_missing(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory)
+}
+
+fn failure(path: &Path, error: io::Error) -> Error {
+    match is_missing(&error) {
+        true => Error::NotFound { path: format!("/{path}"), source: error.into() },
+        false => Error::Generic { store: "disk", source: format!("/{path}: {error}").into() },
+    }
+}
+
+async fn blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
+    tokio::task::spawn_blocking(work).await?
+}

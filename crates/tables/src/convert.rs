@@ -1,0 +1,109 @@
+//! The one way from a type of a file to the type of its table: each value stays exactly what it is, or the cast fails.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::compute::kernels::cmp::distinct;
+use arrow::compute::{CastOptions, cast_with_options};
+use arrow::datatypes::{
+    DataType, DurationMillisecondType, Int64Type, IntervalDayTime, IntervalDayTimeType, IntervalUnit, TimeUnit,
+};
+use arrow::error::ArrowError;
+use arrow::temporal_conversions::MILLISECONDS_IN_DAY;
+use arrow::util::display::array_value_to_string;
+
+use crate::calendar::ticks_per_day;
+
+/// For types that are not nested.
+pub fn cast_exactly(array: &ArrayRef, target: &DataType) -> Result<ArrayRef, ArrowError> {
+    match array.data_type() {
+        DataType::Interval(IntervalUnit::DayTime) => {
+            let length = |it: IntervalDayTime| i64::from(it.days) * MILLISECONDS_IN_DAY + i64::from(it.milliseconds);
+            let lengths = array.as_primitive::<IntervalDayTimeType>().unary::<_, DurationMillisecondType>(length);
+            return cast_exactly(&(Arc::new(lengths) as _), target);
+        }
+        DataType::Time32(unit) | DataType::Time64(unit) => check_times_of_day(array, *unit)?,
+        _ => {}
+    }
+    if array.data_type() == target {
+        return Ok(Arc::clone(array));
+    }
+    let converted = cast(array, target)?;
+    if !never_rounds(array.data_type(), target)
+        && let Some(row) = distinct(array, &cast(&converted, array.data_type())?)?.values().set_indices().next()
+    {
+        let (value, nearest) = (array_value_to_string(array, row)?, array_value_to_string(&converted, row)?);
+        return Err(ArrowError::CastError(format!("{value} would become {nearest}, as the table's type is {target}")));
+    }
+    Ok(converted)
+}
+
+/// A value that is too large is an error, never a NULL.
+fn cast(array: &ArrayRef, target: &DataType) -> Result<ArrayRef, ArrowError> {
+    cast_with_options(array, target, &CastOptions { safe: false, ..Default::default() })
+}
+
+fn never_rounds(from: &DataType, to: &DataType) -> bool {
+    use DataType::*;
+    let is_bytes = |data_type: &DataType| data_type.is_string() || data_type.is_binary();
+    match (from, to) {
+        (Null, _) | (Float16, Float32) | (Float16 | Float32, Float64) => true,
+        (Decimal64(_, from) | Decimal128(_, from), Decimal128(_, to)) => from <= to,
+        (Timestamp(from, _), Timestamp(to, _)) => from <= to,
+        _ if from.is_integer() => to.is_integer() || matches!(to, Decimal128(..)),
+        _ => is_bytes(from) && is_bytes(to),
+    }
+}
+
+/// DuckDB and PostgreSQL have `24:00:00`, which SQL's `time` has not.
+fn check_times_of_day(times: &ArrayRef, unit: TimeUnit) -> Result<(), ArrowError> {
+    let (ticks, day) = (cast(times, &DataType::Int64)?, 0..ticks_per_day(unit));
+    match ticks.as_primitive::<Int64Type>().iter().flatten().all(|tick| day.contains(&tick)) {
+        true => Ok(()),
+        false => Err(ArrowError::CastError("a time of day must be from 00:00:00 to before 24:00:00".into())),
+    }
+}
+
+/// Parquet's days and milliseconds are unsigned, and Arrow's decoder takes them as signed.
+pub(crate) fn unsigned_intervals(array: &ArrayRef) -> Result<ArrayRef, ArrowError> {
+    let carry = |interval: IntervalDayTime| {
+        let milliseconds = i64::from(interval.milliseconds.cast_unsigned());
+        let days = i64::from(interval.days.cast_unsigned()) + milliseconds / MILLISECONDS_IN_DAY;
+        let days = days.try_into().map_err(|_| ArrowError::CastError(format!("{days} days are too many")))?;
+        Ok::<_, ArrowError>(IntervalDayTime::new(days, (milliseconds % MILLISECONDS_IN_DAY) as i32))
+    };
+    Ok(Arc::new(array.as_primitive::<IntervalDayTimeType>().try_unary::<_, IntervalDayTimeType, _>(carry)?))
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::Int64Array;
+    use arrow::datatypes::DataType::*;
+    use arrow::datatypes::TimeUnit::*;
+
+    use super::*;
+
+    #[test]
+    fn a_value_is_kept_exactly_or_not_at_all() {
+        for (from, to, kept, changed) in [
+            (Int64, Float64, 1 << 60, (1 << 53) + 1),
+            (Int64, Float64, i64::MIN, i64::MAX),
+            (Int32, Float32, 1 << 24, (1 << 24) + 1),
+            (Int64, Int8, 127, 128),
+            (Int64, Decimal128(3, 1), 99, 100),
+            (Duration(Nanosecond), Duration(Millisecond), -1_000_000, -1),
+            (Duration(Second), Duration(Millisecond), 1, i64::MAX),
+            (Timestamp(Nanosecond, None), Timestamp(Microsecond, None), 1000, 1001),
+            (Timestamp(Microsecond, None), Timestamp(Nanosecond, None), 1, i64::MAX / 10),
+            (Date64, Date32, MILLISECONDS_IN_DAY, 1),
+            (Date64, Date32, 0, MILLISECONDS_IN_DAY << 32),
+            (Time64(Microsecond), Time64(Microsecond), 86_399_999_999, 86_400_000_000),
+        ] {
+            let convert = |value| {
+                let values: ArrayRef = Arc::new(Int64Array::from(vec![None, Some(value)]));
+                cast_exactly(&cast(&values, &from).unwrap(), &to)
+            };
+            assert!(convert(kept).is_ok() && convert(changed).is_err(), "{from} to {to}");
+        }
+    }
+}

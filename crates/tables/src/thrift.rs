@@ -1,0 +1,84 @@
+//! Enough of Thrift's compact encoding to look at Parquet's structs before the decoder does, which neither shows its page
+//! headers nor limits its schemas.
+
+// Thrift's types. A field that is a boolean has its value in its type.
+const STOP: u8 = 0;
+pub const TRUE: u8 = 1;
+pub const FALSE: u8 = 2;
+pub const BYTE: u8 = 3;
+const I16: u8 = 4;
+pub const I32: u8 = 5;
+const I64: u8 = 6;
+const DOUBLE: u8 = 7;
+pub const BINARY: u8 = 8;
+pub const LIST: u8 = 9;
+pub const STRUCT: u8 = 12;
+/// Real ones nest four deep.
+const MAX_DEPTH: usize = 8;
+
+/// The bytes that are still to be read.
+pub struct Thrift<'a>(pub &'a [u8]);
+
+impl<'a> Thrift<'a> {
+    /// Tells `found` of each field at any depth: the ids that lead to it, its type, and its value if it is an integer.
+    /// `None` if the struct is malformed, or has a collection.
+    pub fn read_struct(&mut self, found: &mut dyn FnMut(&[i64], u8, i64)) -> Option<()> {
+        self.read_fields(&mut Vec::new(), found)
+    }
+
+    fn read_fields(&mut self, path: &mut Vec<i64>, found: &mut dyn FnMut(&[i64], u8, i64)) -> Option<()> {
+        let mut field = 0;
+        while self.0.first() != Some(&STOP) {
+            let kind;
+            (field, kind) = self.field_after(field)?;
+            path.push(field);
+            let value = match kind {
+                TRUE | FALSE => 0,
+                BYTE => self.take(1)?[0].into(),
+                DOUBLE => self.take(8).and(Some(0))?,
+                BINARY => self.unsigned().and_then(|length| self.take(length.try_into().ok()?)).and(Some(0))?,
+                I16 | I32 | I64 => self.signed()?,
+                STRUCT if path.len() <= MAX_DEPTH => self.read_fields(path, found).and(Some(0))?,
+                _ => return None,
+            };
+            found(path, kind, value);
+            path.pop();
+        }
+        self.take(1).map(drop)
+    }
+
+    /// The id and the type of the next field.
+    pub fn field_after(&mut self, previous: i64) -> Option<(i64, u8)> {
+        let header = self.take(1)?[0];
+        let field = if header >> 4 == 0 { self.signed()? } else { previous + i64::from(header >> 4) };
+        i16::try_from(field).ok().map(|_| (field, header & 0xf))
+    }
+
+    /// How many items the list that starts here has.
+    pub fn list_length(&mut self) -> Option<u64> {
+        match self.take(1)?[0] >> 4 {
+            15 => self.unsigned(),
+            short => Some(short.into()),
+        }
+    }
+
+    pub fn take(&mut self, bytes: usize) -> Option<&'a [u8]> {
+        self.0.split_off(..bytes)
+    }
+
+    fn unsigned(&mut self) -> Option<u64> {
+        let mut value = 0;
+        for shift in (0..64).step_by(7) {
+            let byte = self.take(1)?[0];
+            value |= u64::from(byte & 0x7f) << shift;
+            if byte < 0x80 {
+                return Some(value);
+            }
+        }
+        None
+    }
+
+    pub fn signed(&mut self) -> Option<i64> {
+        self.unsigned().map(|zigzag| (zigzag >> 1) as i64 ^ -((zigzag & 1) as i64))
+    }
+}

@@ -1,0 +1,10 @@
+# Parquet's `ENUM` was `varbinary`
+Kind: promise. State: fixed.
+
+**Showed.** `RED` came out in Base64.
+
+**Cause.** Arrow's decoder makes bytes of it.
+
+**Fix.** It is asked for text, at any depth.
+
+**Test.** `tests/test_messy_files.py::test_what_is_read`, the table `enums`
