@@ -13,6 +13,7 @@ COUNT = "SELECT count(*) FROM nation WHERE n_name > 'B'"
 ENDLESS = "SELECT max(a.l_partkey + b.l_suppkey) FROM lineitem a, lineitem b"
 ENDLESS_RESULT = "SELECT a.l_partkey, b.l_suppkey FROM lineitem a, lineitem b"
 EXPORT = "SELECT l_orderkey, l_comment FROM lineitem"
+SMALL_EXPORT = f"{EXPORT} WHERE l_orderkey <= 100000"
 LIMITS = """
     [[group]]
     name = "analysts"
@@ -109,3 +110,12 @@ def test_a_paused_result_goes_on_as_it_is_read_even_under_a_new_owner(cluster, h
 
     cluster.node(status["owner"]).kill()
     assert client.result(query).table.num_rows == 600_572
+
+
+def test_a_result_that_may_leave_nothing_unread_goes_on_for_a_reader_at_any_coordinator(cluster):
+    owner, door = cluster.start(2, 1).urls()
+    client = Client([door], patience=90)
+    query = Client([owner]).submit(SMALL_EXPORT, limits={"result_max_unread_size": "0B"})["id"]
+    client.wait_for(query, lambda status: status["waiting_for"] == "reader")
+
+    assert client.result(query).table.num_rows == 100_386

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -149,6 +150,22 @@ def test_a_query_beside_it_is_not_blamed(sql, new_cluster):
 
     status = client.status(bystander)
     assert (status["state"], status["stats"]["tasks_rerun"]) == ("running", 0)
+
+
+def test_results_that_nobody_reads_keep_a_worker_within_its_memory_and_are_whole_when_read(new_cluster, tpch):
+    cluster = new_cluster(tpch, worker={"memory": LIMIT, "cores": 1}).start(workers=1)
+    client, worker = cluster.client(), cluster.workers[0]
+    # Each holds its 20 MB of sorted rows for as long as it is paused.
+    sql = "SELECT value, lpad('', 100, 'x') AS pad FROM generate_series(1, 150000) ORDER BY value % 1000, pad"
+    queries = [client.submit(sql, limits={"result_max_unread_size": "1MB"})["id"] for _ in range(20)]
+    for query in queries:
+        client.wait_for(query, lambda status: status["waiting_for"] == "reader")
+    wait_until(lambda: worker.metric("running_attempts") <= 4, "most of them to be handed back")
+
+    assert client.query("SELECT count(*) FROM nation WHERE n_name > 'B'").rows == [(23,)]
+    with ThreadPoolExecutor(len(queries)) as readers:
+        assert {result.table.num_rows for result in readers.map(client.result, queries[::4])} == {150_000}
+    assert memory_bytes(worker.pid, "VmHWM") <= LIMIT * 1.25
 
 
 def test_an_idle_worker_is_small(new_cluster, tpch):

@@ -4,7 +4,7 @@ from collections.abc import Iterator
 
 import pytest
 
-from harness import Cluster
+from harness import Client, Cluster
 from harness.cluster import DISTRIBUTE
 from harness.services.etcd import Etcd
 from harness.services.s3 import S3
@@ -66,3 +66,14 @@ def test_queries_complete_during_a_partition_and_all_rejoin_after_it(cut, site, 
         load.advances()
         cluster.network.heal()
         cluster.wait_ready()
+
+
+def test_a_paused_result_goes_on_for_a_reader_whose_coordinator_cannot_call_the_owner(site):
+    cluster, _ = site
+    owner, door = cluster.coordinators
+    cluster.network.partition([owner], [door])
+    sql = "SELECT value, CAST(value AS varchar) FROM generate_series(1, 200000)"
+    query = Client([owner.url]).submit(sql, limits={"result_max_unread_size": "1kB"})["id"]
+    Client([owner.url]).wait_for(query, lambda status: status["waiting_for"] == "reader")
+
+    assert Client([door.url], patience=90).result(query).table.num_rows == 200_000

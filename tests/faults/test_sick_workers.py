@@ -123,6 +123,20 @@ def test_a_worker_that_lacks_only_the_tables_is_found_out_by_its_tasks(new_clust
     wait_until(is_set_aside, "it to be set aside")
 
 
+def test_a_task_whose_reads_of_a_table_hang_is_started_elsewhere(new_cluster, tpch_on_s3, services, proxy):
+    """The worker passes its probes, and the stage has no other task to compare this one with."""
+    cluster = new_cluster(tpch_on_s3, **services, worker_env=proxy.env, worker=COLD).start(workers=1)
+    client = cluster.client()
+    proxy.hold("nation")
+    query = client.submit("SELECT count(*) FROM nation WHERE n_name > 'B'")["id"]
+    wait_until(lambda: proxy.count("held"), "a read to hang")
+    cluster.env["worker"] = services["env"]
+    cluster.add_worker()
+
+    assert client.result(query).rows == [(23,)]
+    assert cluster.coordinators[0].events("straggler_found") >= 1
+
+
 def test_a_task_that_crashes_workers_fails_its_query_at_the_third(new_cluster, tpch, tpch_oracle):
     # In this build, the second task of each stage of the query named "crash" gets a segmentation fault.
     cluster = new_cluster(tpch, coordinator=DISTRIBUTE, binary=paths.SABOTAGE_BINARY).start(workers=6)

@@ -105,7 +105,7 @@ impl FailureDetector {
             self.peers.handle_refused(node);
         }
         self.update_membership();
-        self.service.driver.peers_seen(self.peers.alive().cloned().collect()).await;
+        self.service.driver.peers_seen(self.peers.company()).await;
     }
 
     fn update_membership(&mut self) {

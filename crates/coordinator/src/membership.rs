@@ -35,7 +35,11 @@ const PROBE_EVERY: Duration = Duration::from_millis(150);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(100);
 
 pub fn path(call: &str) -> String {
-    format!("/internal/{ENGINE_VERSION}/{call}")
+    path_in(ENGINE_VERSION, call)
+}
+
+fn path_in(engine_version: u32, call: &str) -> String {
+    format!("/internal/{engine_version}/{call}")
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -98,9 +102,20 @@ impl Membership {
 
     /// Asks a coordinator, for as long as it seems to be alive. `None` stands for every way of not answering.
     pub async fn call<R: DeserializeOwned>(&self, node: NodeId, call: &str, request: &impl Serialize) -> Option<R> {
+        self.call_at(node, &path(call), request).await
+    }
+
+    /// Tells a query's owner that a page has been asked for. Every version takes this call as it is, and during an upgrade
+    /// the readers of the old version's queries come to the new one.
+    pub async fn tell_of_reader(&self, owner: NodeId, query: &QueryId, page: u64) -> Option<()> {
+        let version = self.members.borrow().iter().find(|member| member.id == owner)?.engine_version;
+        tokio::time::timeout(BRIEFLY, self.call_at(owner, &path_in(version, calls::READ), &(query, page))).await.ok()?
+    }
+
+    async fn call_at<R: DeserializeOwned>(&self, node: NodeId, path: &str, request: &impl Serialize) -> Option<R> {
         let url = answering(&self.members.borrow(), node)?;
         let reply = async {
-            let sent = self.client.post(format!("{url}{}", path(call))).header(ADDRESSEE, node.to_string());
+            let sent = self.client.post(format!("{url}{path}")).header(ADDRESSEE, node.to_string());
             let response = sent.body(codec::encode(request)).send().await.ok()?.error_for_status().ok()?;
             codec::decode(&response.bytes().await.ok()?).ok()
         };

@@ -65,6 +65,10 @@ fn recognize(error: &(dyn Error + 'static)) -> Option<QueryError> {
         (Some(ParquetError::NYI(_)), _) => ErrorCode::NotSupported,
         (Some(_), _) => ErrorCode::CorruptFile,
         (_, Some(io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)) => ErrorCode::DiskFull,
+        // What the system refuses, but for a store's files and sockets, is a worker's own disk.
+        _ if error.downcast_ref::<io::Error>().is_some_and(|error| error.raw_os_error().is_some()) => {
+            ErrorCode::DiskFailed
+        }
         _ => return None,
     };
     Some(QueryError::new(code, error.to_string()))

@@ -175,8 +175,10 @@ pub enum MissReason {
     /// The holder says that it has no such output, or sent a block that fails its checksum.
     HolderLostIt,
     /// The output was named as saved, but the store has no such object, or a block fails its checksum.
-    /// A store that does not answer is no miss.
     StoreLostIt,
+    /// The output was named as saved, and the store gives this reader an error for it, or no answer. That says nothing of
+    /// whether the object, the reader or the whole store is at fault.
+    StoreFailed,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

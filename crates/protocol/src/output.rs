@@ -60,6 +60,27 @@ impl TaskMetrics {
         self.zip(other, u64::saturating_sub)
     }
 
+    /// The larger of each figure.
+    #[must_use]
+    pub fn max(self, other: Self) -> Self {
+        self.zip(other, u64::max)
+    }
+
+    /// With no time longer than this.
+    #[must_use]
+    pub fn within(self, most_us: u64) -> Self {
+        Self {
+            queued_us: self.queued_us.min(most_us),
+            run_us: self.run_us.min(most_us),
+            cpu_us: self.cpu_us.min(most_us),
+            core_wait_us: self.core_wait_us.min(most_us),
+            store_wait_us: self.store_wait_us.min(most_us),
+            blocked_us: self.blocked_us.min(most_us),
+            paused_us: self.paused_us.min(most_us),
+            ..self
+        }
+    }
+
     pub fn work_us(self) -> u64 {
         work_us(self.cpu_us, self.store_bytes)
     }

@@ -26,6 +26,10 @@ pub struct QueryStats {
     pub store_gets: u64,
     pub store_puts: u64,
     pub cross_zone_bytes: u64,
+    /// Its age when it left the queue.
+    pub admitted_ms: Option<u64>,
+    /// Of the pages that have their numbers.
+    pub published_bytes: u64,
 }
 
 /// Times are milliseconds since the query was accepted.

@@ -76,6 +76,7 @@ events! {
     AbandonedAttemptStopped = "abandoned_attempt_stopped",
     OrphanDropped = "orphan_dropped",
     Evicted = "evicted",
+    ParkedAttemptShed = "parked_attempt_shed",
     HandedOff = "handed_off",
     SavedByDrain = "saved_by_drain",
     SavedBehind = "saved_behind",

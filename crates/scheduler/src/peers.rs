@@ -14,6 +14,17 @@ use crate::{Time, hash};
 /// On a slow ledger, a peer is given up once this node has been heard this often since the peer last was.
 const SLOW_ROUNDS: u32 = 4;
 
+/// After a peer's last query has been claimed, its new owner's heartbeat tells of it within so many rounds.
+const HANDOVER_ROUNDS: u32 = 4;
+
+/// The latest heartbeats of the coordinators that have queries to answer for.
+#[derive(Debug)]
+pub struct Company {
+    pub alive: Vec<Heartbeat>,
+    /// They have gone, and their queries may not be in any other heartbeat yet.
+    pub leaving_orphans: Vec<Heartbeat>,
+}
+
 #[derive(Debug)]
 struct Peer {
     heartbeat: Heartbeat,
@@ -22,6 +33,7 @@ struct Peer {
     refused: bool,
     /// Since when its heartbeats have said that it reaches no worker while another's have said otherwise.
     stranded_since: Option<Time>,
+    rounds_without_queries: u32,
 }
 
 #[derive(Debug)]
@@ -57,6 +69,7 @@ impl Peers {
                     heartbeat,
                     changed: now,
                     refused: false,
+                    rounds_without_queries: 0,
                     stranded_since: before.and_then(|it| it.stranded_since),
                 },
             };
@@ -89,6 +102,14 @@ impl Peers {
         self.peers.values().filter(|peer| self.is_alive(peer)).map(|peer| &peer.heartbeat)
     }
 
+    pub fn company(&self) -> Company {
+        let gone = self.peers.values().filter(|it| !self.is_alive(it) && it.rounds_without_queries < HANDOVER_ROUNDS);
+        Company {
+            alive: self.alive().cloned().collect(),
+            leaving_orphans: gone.map(|it| it.heartbeat.clone()).collect(),
+        }
+    }
+
     /// The coordinators that should own this query, best first: those of this engine version that have no notice,
     /// and reach workers if any does. Stable ones come last, being the front door for everybody.
     pub fn successors(&self, query: &QueryId) -> Vec<&Heartbeat> {
@@ -108,7 +129,9 @@ impl Peers {
     pub fn orphans(&mut self, now: Time, live: impl IntoIterator<Item = (QueryId, NodeId)>) -> Vec<QueryId> {
         let known = std::mem::take(&mut self.orphaned_since);
         let mut mine = Vec::new();
+        self.peers.values_mut().for_each(|peer| peer.rounds_without_queries += 1);
         for (query, owner) in live {
+            self.peers.entry(owner).and_modify(|peer| peer.rounds_without_queries = 0);
             if owner != self.me && self.keeps_its_queries(owner) {
                 continue;
             }

@@ -87,6 +87,7 @@ impl<T> FairQueue<T> {
         let (users, age) = (&mut self.lanes[lane as usize], (accepted_us, position, self.pushed));
         users.len += 1;
         let account = users.account(user, self.credit);
+        account.note_arrival(accepted_us, self.credit);
         account.by_size.insert((size, age));
         account.by_age.insert(age, (size, item));
         Key { lane, user, age }
@@ -171,8 +172,25 @@ struct Users<T> {
 struct Account<T> {
     served: f64,
     oldest: Split,
+    /// When the oldest query was accepted that has lately been here, and `served` when it last was.
+    eldest: (i64, f64),
     by_size: BTreeSet<(u8, Age)>,
     by_age: BTreeMap<Age, (u8, T)>,
+}
+
+impl<T> Account<T> {
+    /// Each query of a flood is the oldest in its turn, and runs the oldest's part into debt. An older one that comes
+    /// afterwards must not have to pay that off.
+    fn note_arrival(&mut self, accepted_us: i64, credit: f64) {
+        let (eldest_us, seen_at) = self.eldest;
+        if accepted_us < eldest_us {
+            self.oldest.forgive();
+        }
+        if accepted_us <= eldest_us || self.served - seen_at > credit {
+            let queued_us = self.by_age.first_key_value().map_or(accepted_us, |(age, _)| age.0);
+            self.eldest = (accepted_us.min(queued_us), self.served);
+        }
+    }
 }
 
 impl<T> Users<T> {
@@ -180,6 +198,7 @@ impl<T> Users<T> {
         let account = self.accounts.entry(user).or_insert_with(|| Account {
             served: f64::MIN,
             oldest: Split::new(1.0 / OLDEST_PARTS as f64, credit),
+            eldest: (i64::MAX, f64::MIN),
             by_size: BTreeSet::new(),
             by_age: BTreeMap::new(),
         });
@@ -252,6 +271,21 @@ mod tests {
             let ahead = (0..10_000).take_while(|_| serve(&mut queue) == newcomer).count();
             assert!((100..=102).contains(&ahead), "{ahead}");
         }
+    }
+
+    #[test]
+    fn an_older_query_does_not_pay_for_the_turns_that_a_flood_has_had_as_the_oldest() {
+        let mut queue = FairQueue::new(Shares::default(), 100);
+        let serve_one_more = |queue: &mut FairQueue<i64>, accepted_us| {
+            queue.push(query(Lane::Adhoc, "ann", 1, accepted_us), accepted_us);
+            let (turn, served) = queue.pop().unwrap();
+            queue.charge(turn, 1);
+            served
+        };
+        (1..1000).for_each(|accepted_us| assert_eq!(serve_one_more(&mut queue, accepted_us), accepted_us));
+        queue.push(query(Lane::Adhoc, "ann", 9, 0), 0);
+        let passed_over = (1000..2000).take_while(|&accepted_us| serve_one_more(&mut queue, accepted_us) != 0).count();
+        assert!(passed_over < OLDEST_PARTS, "{passed_over}");
     }
 
     #[test]

@@ -18,6 +18,10 @@ impl Split {
         self.owed > 0.0
     }
 
+    pub fn forgive(&mut self) {
+        self.owed = self.owed.max(0.0);
+    }
+
     pub fn charge(&mut self, to_guarantee: bool, cost: f64) {
         let change = cost * (self.guaranteed_part - f64::from(to_guarantee));
         self.owed = (self.owed + change).clamp(-self.credit, self.credit);

@@ -42,7 +42,10 @@ impl From<&ShuffleError> for QueryError {
     fn from(error: &ShuffleError) -> Self {
         let code = match error {
             _ if error.is_loss() => ErrorCode::OutputLost,
-            ShuffleError::Disk(_) => ErrorCode::DiskFull,
+            ShuffleError::Disk(error) => match error.kind() {
+                io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => ErrorCode::DiskFull,
+                _ => ErrorCode::DiskFailed,
+            },
             ShuffleError::Store(_) => ErrorCode::StoreUnavailable,
             ShuffleError::RowTooLarge(_) => ErrorCode::MemoryLimitExceeded,
             _ => ErrorCode::Internal,

@@ -44,6 +44,8 @@ pub struct Query {
     pub shape: Shape,
     pub planned_for: Time,
     pub acknowledged: bool,
+    /// Whether its client waits for its pages.
+    pub is_read: bool,
     pub pages: Vec<Page>,
     /// When the client had the last page, or an error.
     pub ended: Option<Time>,
@@ -85,6 +87,7 @@ impl World {
             shape,
             planned_for: self.now + after,
             acknowledged: false,
+            is_read: true,
             pages: Vec::new(),
             ended: None,
             executions: Executions::default(),

@@ -20,6 +20,8 @@ pub enum Victims {
     Node(Endpoint),
     /// Whoever takes the step at which the fault strikes.
     Actor,
+    /// The first so many that are up.
+    Workers(u32),
     /// One without a notice.
     AnyWorker,
     /// One that runs or holds something.
@@ -93,6 +95,8 @@ pub enum Fault {
     StoreSlow(Duration),
     /// Of this stage, or of any.
     StoreLosesOutput(Option<u32>),
+    /// Likewise, but it gives an error for the output instead of saying that it has none.
+    StoreSpoilsOutput(u32),
     /// A worker's copy of an output is damaged. If the worker does not notice, a reader will.
     WorkerLosesOutput {
         noticed: bool,
@@ -132,7 +136,9 @@ impl Fault {
                 let notice = if let Harm::Notice { lasts, .. } = harm { lasts } else { Duration::ZERO };
                 Some(notice + replaced_after.as_ref().map_or(Duration::ZERO, |wait| wait.end))
             }
-            Self::StoreLosesOutput(_) | Self::WorkerLosesOutput { .. } => Some(Duration::ZERO),
+            Self::StoreLosesOutput(_) | Self::StoreSpoilsOutput(_) | Self::WorkerLosesOutput { .. } => {
+                Some(Duration::ZERO)
+            }
             Self::Ambushes(_) | Self::CancelAll | Self::Together(_) | Self::At(..) => None,
             Self::NewWorker { .. } | Self::NewCoordinator { .. } => None,
         }
@@ -188,6 +194,10 @@ impl World {
                     self.workers[index].bout = Some(Bout { illness, until: now + lasts, felt_since: None });
                 }
                 self.mischief.confuse(now, now + lasts);
+                let is_on_all = self.live_workers().all(|index| self.bout(index).is_some());
+                if is_on_all && lasts >= self.settings.owner.stall_timeout {
+                    self.note_long_outage();
+                }
             }
             Fault::Noise { noise, lasts } => {
                 self.network.noise = Noise { until: now + lasts, ..noise };
@@ -198,11 +208,12 @@ impl World {
             Fault::StoreDown(lasts) => {
                 extend(&mut self.store.down_until, lasts);
                 if lasts >= self.settings.owner.stall_timeout {
-                    self.queries.iter_mut().for_each(|query| query.history.long_outage = true);
+                    self.note_long_outage();
                 }
             }
             Fault::StoreSlow(lasts) => extend(&mut self.store.slow_until, lasts),
-            Fault::StoreLosesOutput(stage) => self.lose_stored_output(stage),
+            Fault::StoreLosesOutput(stage) => self.lose_stored_output(stage, false),
+            Fault::StoreSpoilsOutput(stage) => self.lose_stored_output(Some(stage), true),
             Fault::WorkerLosesOutput { noticed } => self.lose_held_output(noticed),
             Fault::FlakyTasks(lasts) => extend(&mut self.mischief.flaky_until, lasts),
             Fault::Ambushes(lasts) => extend(&mut self.mischief.ambush_until, lasts),
@@ -219,6 +230,10 @@ impl World {
         }
     }
 
+    fn note_long_outage(&mut self) {
+        self.queries.iter_mut().for_each(|query| query.history.long_outage = true);
+    }
+
     pub(crate) fn resolve(&mut self, victims: Victims) -> Vec<Endpoint> {
         let workers = |keep: &dyn Fn(usize, &worker::Worker) -> bool| -> Vec<_> {
             self.live_workers().filter(|&index| keep(index, &self.workers[index])).map(Endpoint::Worker).collect()
@@ -226,6 +241,7 @@ impl World {
         let candidates = match victims {
             Victims::Node(node) => vec![node],
             Victims::Actor => Vec::new(),
+            Victims::Workers(count) => workers(&|_, _| true).into_iter().take(count as usize).collect(),
             Victims::AnyWorker => workers(&|_, it| !it.noticed),
             Victims::BusyWorker => workers(&|_, it| !it.runs.is_empty() || !it.outputs.is_empty()),
             Victims::Holder(stage) | Victims::Holders(stage) => {
@@ -363,7 +379,7 @@ impl World {
     }
 
     /// Pages are left alone: to lose one is the store's breach of promise, which no scheduler can make up for.
-    fn lose_stored_output(&mut self, of_stage: Option<u32>) {
+    fn lose_stored_output(&mut self, of_stage: Option<u32>, spoiled: bool) {
         let live: Vec<_> = self.ledger.live().map(|(query, _)| query).collect();
         let Some(query) = self.mischief.random.pick(&live) else { return };
         let query = &mut self.queries[query];
@@ -373,7 +389,8 @@ impl World {
             query.executions.all_mut().filter(|(stage, it)| concerned(*stage) && it.stored.is_some()).collect();
         if !stored.is_empty() {
             let nth = self.mischief.random.within(0..stored.len() as u32);
-            stored[nth as usize].1.stored = None;
+            let execution = &mut stored[nth as usize].1;
+            (execution.stored, execution.spoiled) = (None, spoiled);
             query.history.store_lost_output = true;
         }
     }

@@ -75,6 +75,13 @@ impl World {
             ("reported_reruns", logs().map(|log| log.stats.tasks_rerun).sum::<u64>() as f64),
             ("rerun_share", reruns / tasks),
             ("cpu_s", measures.cpu.as_secs_f64()),
+            ("billed_cpu_s", logs().map(|log| log.stats.billed_cpu_us as f64 / 1e6).sum()),
+            ("most_at_once", self.most_at_once() as f64),
+            (
+                "paused",
+                self.workers.iter().flat_map(|it| it.runs.values()).filter(|run| run.is_paused()).count() as f64,
+            ),
+            ("running", self.workers.iter().map(|it| it.runs.len()).sum::<usize>() as f64),
             ("busy_share", measures.cpu.as_secs_f64() / core_seconds),
             ("blocked_share", measures.samples.iter().map(|it| f64::from(it.blocked)).sum::<f64>() / core_seconds),
             ("shuffled_gb", measures.shuffled_bytes as f64 / 1e9),
@@ -95,6 +102,18 @@ impl World {
             ("ledger_writes", self.ledger.writes as f64),
             ("ledger_mb", self.ledger.written_bytes as f64 / 1e6),
         ]
+    }
+
+    /// Of the queries that were between their first launch and the end of their last task.
+    fn most_at_once(&self) -> i32 {
+        let mut changes = Vec::new();
+        for query in &self.queries {
+            let Some(first) = query.executions.all().map(|it| it.launched).min() else { continue };
+            let last = query.ended.and_then(|_| query.executions.all().filter_map(|it| it.finished).max());
+            changes.extend([(first, 1), (last.or(query.ended).unwrap_or(self.now), -1)]);
+        }
+        changes.sort_unstable();
+        changes.iter().fold((0, 0), |(now, most), (_, change)| (now + change, most.max(now + change))).1
     }
 
     /// The longest times from an owner's notice, death or freeze until its successor had claimed the query, and until

@@ -28,6 +28,9 @@ enum Command {
         /// In place of the coordinator's default.
         #[arg(long, value_name = "MS", value_parser = milliseconds)]
         long_after_ms: Option<Duration>,
+        /// How far a result may get ahead of its reader. Half of the readers then come late.
+        #[arg(long, value_name = "BYTES")]
+        unread_bytes: Option<u64>,
         /// Makes each pool a zone.
         #[arg(long)]
         zones: bool,
@@ -44,6 +47,9 @@ enum Command {
         /// As it was given to `fuzz`.
         #[arg(long, value_name = "MS", value_parser = milliseconds)]
         long_after_ms: Option<Duration>,
+        /// As it was given to `fuzz`.
+        #[arg(long, value_name = "BYTES")]
+        unread_bytes: Option<u64>,
         /// As it was given to `fuzz`.
         #[arg(long)]
         zones: bool,
@@ -99,14 +105,15 @@ fn main() -> ExitCode {
 
 fn run(command: Command) -> Result<ExitCode, Box<dyn Error>> {
     match command {
-        Command::Fuzz { from, seeds, mix, sabotage, long_after_ms: long_after, zones, writes } => {
-            let options = fuzz::Options { mix, sabotage, long_after, zones, writes, ..Default::default() };
+        Command::Fuzz { from, seeds, mix, sabotage, long_after_ms: long_after, unread_bytes, zones, writes } => {
+            let options =
+                fuzz::Options { mix, sabotage, long_after, unread_bytes, zones, writes, ..Default::default() };
             return Ok(verdict(&fuzz::run_seeds(from..from + seeds, options)));
         }
-        Command::Replay { seed, mix, long_after_ms: long_after, zones, writes } => {
+        Command::Replay { seed, mix, long_after_ms: long_after, unread_bytes, zones, writes } => {
             return Ok(verdict(&fuzz::run_seed(
                 seed,
-                fuzz::Options { mix, long_after, zones, writes, trace: true, ..Default::default() },
+                fuzz::Options { mix, long_after, unread_bytes, zones, writes, trace: true, ..Default::default() },
             )));
         }
         Command::Play { script, variables, seed, timeline } => {

@@ -16,6 +16,9 @@ pub struct Settings {
     pub writes: bool,
     /// How far a result may get ahead of its reader.
     pub unread_bytes: Option<u64>,
+    pub execution_limit: Option<Duration>,
+    /// Of all users together.
+    pub queries_at_once: Option<u32>,
     /// How long a coordinator's beat may stand still before it loses its queries.
     pub takeover_after: Duration,
     /// The cores of each worker.
@@ -70,6 +73,8 @@ impl Default for Settings {
             worker: worker::Settings::default(),
             writes: false,
             unread_bytes: Some(1 << 30),
+            execution_limit: None,
+            queries_at_once: None,
             shares: Shares::default(),
             takeover_after: Duration::from_millis(2500),
             slots: 4,

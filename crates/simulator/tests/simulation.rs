@@ -17,8 +17,15 @@ fn ten_thousand_seeds_keep_every_promise_and_reach_every_rare_path() {
     // Only a crowd of queries fills a lane, and `endless-beside-others.txt` requires that.
     // Likewise only the mix with sick workers has poison tasks, only the crowded one has scans to share, and only the test
     // of zones has more than one.
-    let elsewhere =
-        [Event::AbandonedAttemptStopped, Event::Evicted, Event::WorkerCrashed, Event::ZoneLeft, Event::RiderLaunched];
+    // No result here is large enough to pause, and the test of those that do requires that some are handed back.
+    let elsewhere = [
+        Event::ParkedAttemptShed,
+        Event::AbandonedAttemptStopped,
+        Event::Evicted,
+        Event::WorkerCrashed,
+        Event::ZoneLeft,
+        Event::RiderLaunched,
+    ];
     // The test of writes requires these.
     let of_writes = [Event::WritePrepared, Event::CommitRepeated, Event::CommitTakenOver];
     let expected =
@@ -73,6 +80,7 @@ fn the_promises_hold_when_results_pause_for_their_readers() {
     for mix in [Mix::default(), Mix::Coinciding] {
         let summary = fuzz::run_seeds(0..1500, Options { mix, unread_bytes: Some(2 << 20), ..Options::default() });
         assert_eq!(summary.violations, []);
+        assert!(summary.counters.get(Event::ParkedAttemptShed) > 0);
         assert_ne!(summary.fingerprint, fuzz::run_seeds(0..1500, Options { mix, ..Options::default() }).fingerprint);
     }
 }

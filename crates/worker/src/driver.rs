@@ -197,10 +197,10 @@ impl Driver {
     fn on_tick(&mut self) {
         self.machine.set_warming(!self.warming.is_finished());
         self.machine.set_memory_short(self.queries.is_memory_short());
-        for (query, attempt, metrics, is_blocked) in self.queries.progress() {
-            self.machine.handle_blocked(self.clock.now(), query, attempt, is_blocked);
-            self.machine.handle_progress(query, attempt, metrics);
+        for (query, attempt, metrics, held_bytes) in self.queries.progress() {
+            self.machine.handle_progress(query, attempt, metrics, held_bytes);
         }
+        self.queries.release_idle_builds();
         if let Some((bytes_per_s, is_limit)) =
             self.store_use.handle_tick(self.queries.take_store_bytes(), self.queries.is_queueing_for_store())
         {
@@ -241,7 +241,8 @@ impl Driver {
     }
 
     fn on_overrun(&mut self, resident_bytes: u64) {
-        if let Some((query, attempt, bytes)) = self.queries.largest()
+        if !self.machine.shed_parked()
+            && let Some((query, attempt, bytes)) = self.queries.largest()
             && self.guard.blames(bytes)
         {
             let size = human_readable_size(resident_bytes as usize);

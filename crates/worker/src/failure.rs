@@ -16,6 +16,8 @@ pub fn wrap(error: ShuffleError) -> DataFusionError {
 pub fn from_error(error: &DataFusionError) -> Failure {
     let error = match holdfast_functions::causes(error).find_map(|cause| cause.downcast_ref::<ShuffleError>()) {
         Some(ShuffleError::Vanished(_)) => return Failure::Returned,
+        // It was writing. An upload is not found if the answer to its completion was lost, and the request repeated.
+        Some(upload @ ShuffleError::Store(_)) => QueryError::new(ErrorCode::StoreUnavailable, upload.to_string()),
         Some(ours) => ours.into(),
         None => holdfast_functions::classify(error),
     };
@@ -67,6 +69,12 @@ mod tests {
         let full = || io::Error::from(io::ErrorKind::StorageFull);
         for error in [wrap(full().into()), full().into()] {
             assert!(matches!(buried(error), Failure::Transient(error) if error.code == ErrorCode::DiskFull));
+        }
+        let unknown_upload = object_store::Error::NotFound { path: "pages".into(), source: "NoSuchUpload".into() };
+        assert!(matches!(buried(wrap(unknown_upload.into())), Failure::Transient(_)));
+        let broken = || io::Error::from_raw_os_error(nix::libc::EIO);
+        for error in [wrap(broken().into()), broken().into(), ArrowError::from(broken()).into()] {
+            assert!(matches!(buried(error), Failure::Transient(error) if error.code == ErrorCode::DiskFailed));
         }
         assert!(matches!(buried(DataFusionError::ResourcesExhausted("no".into())), Failure::OutOfMemory(_)));
         assert!(matches!(buried(ArrowError::DivideByZero.into()), Failure::Fatal(_)));

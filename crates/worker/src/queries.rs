@@ -21,6 +21,11 @@ use crate::attempt::{Finished, Job, Runner};
 use crate::compute::{Computation, STACK_BYTES};
 use crate::memory::TaskPool;
 
+/// What an attempt is taken to hold besides its footprint: the bytes that other threads have fetched for it.
+const FETCHED_AHEAD_BYTES: usize = 16 << 20;
+/// A query that has had no attempt here for this long, as when its result is paused, loses what its tasks had built.
+const IDLE_AFTER: Duration = Duration::from_secs(5);
+
 /// The number of these under way is bounded by the number of attempts and saves.
 pub struct Event {
     pub query: QueryId,
@@ -57,6 +62,7 @@ struct Query {
     locations: HashMap<(StageId, Generation), watch::Sender<Locations>>,
     shared: Arc<SharedBuilds>,
     shared_pool: Arc<TaskPool>,
+    last_busy: Instant,
     stash: Arc<Stash>,
     read_ahead: Option<ReadAhead>,
     running: HashMap<AttemptId, Running>,
@@ -93,6 +99,10 @@ impl Drop for Running {
 }
 
 impl Running {
+    fn held_bytes(&self) -> usize {
+        self.pool.footprint() + FETCHED_AHEAD_BYTES
+    }
+
     fn metrics(&self) -> TaskMetrics {
         let blocked = self.blocked_for + self.blocked_since.map_or(Duration::ZERO, |since| since.elapsed());
         let (blocked_us, fetched_bytes) = (blocked.as_micros() as u64, self.fetched.bytes.load(Relaxed));
@@ -304,12 +314,26 @@ impl Queries {
         running.iter_mut().filter_map(change).collect()
     }
 
-    /// With whether each is blocked or paused.
-    pub fn progress(&self) -> impl Iterator<Item = (&QueryId, AttemptId, TaskMetrics, bool)> {
-        let all = self.queries.iter().flat_map(|(id, query)| query.running.iter().map(move |running| (id, running)));
-        all.map(|(id, (&attempt, running))| {
-            (id, attempt, running.metrics(), running.blocked_since.is_some() || running.allowance.is_paused())
+    /// With the memory that each holds, and its part of what its query's attempts share.
+    pub fn progress(&self) -> impl Iterator<Item = (&QueryId, AttemptId, TaskMetrics, u64)> {
+        self.queries.iter().flat_map(|(id, query)| {
+            query.running.iter().map(move |(&attempt, running)| {
+                let held_bytes = running.held_bytes() + query.shared_pool.footprint() / query.running.len();
+                (id, attempt, running.metrics(), held_bytes as u64)
+            })
         })
+    }
+
+    pub fn release_idle_builds(&mut self) {
+        let now = Instant::now();
+        for query in self.queries.values_mut() {
+            if !query.running.is_empty() {
+                query.last_busy = now;
+            } else if now - query.last_busy >= IDLE_AFTER && query.shared_pool.footprint() > 0 {
+                query.last_busy = now;
+                dispose(std::mem::replace(&mut query.shared, Arc::new(SharedBuilds::new(query.shared_pool.clone()))));
+            }
+        }
     }
 
     /// What attempts have read from the store and written to it since the last call.
@@ -373,7 +397,7 @@ impl Queries {
     /// Whether other queries hold so much of the memory that this one might fit without them.
     pub fn is_crowded(&self, id: &QueryId) -> bool {
         let others = self.queries.iter().filter(|(other, _)| *other != id).map(|(_, query)| query);
-        let attempts = |query: &Query| query.running.values().map(|running| running.pool.footprint()).sum::<usize>();
+        let attempts = |query: &Query| query.running.values().map(Running::held_bytes).sum::<usize>();
         let held_bytes: usize = others.map(|query| query.shared_pool.footprint() + attempts(query)).sum();
         held_bytes > self.runner.memory.limit_bytes() / 4
     }
@@ -391,6 +415,7 @@ impl Queries {
                 locations: HashMap::new(),
                 shared: Arc::new(SharedBuilds::new(shared_pool.clone())),
                 shared_pool,
+                last_busy: Instant::now(),
                 stash: self.runner.scans.new_stash(),
                 read_ahead: None,
                 running: HashMap::new(),

@@ -18,11 +18,11 @@ pub use effects::Effects;
 use holdfast_ledger::{Clock, Found};
 use holdfast_planner::Fleet;
 use holdfast_protocol::{
-    AttemptId, Envelope, Epoch, Forecast, Heartbeat, NodeId, Output, PlanStep, QueryError, QueryId, QueryLog,
-    ToCoordinator,
+    AttemptId, Envelope, Epoch, Forecast, NodeId, Output, PlanStep, QueryError, QueryId, QueryLog, ToCoordinator,
 };
 use holdfast_scheduler::Time;
 use holdfast_scheduler::owner::{Action, AppendOutcome, CommitOutcome, NodeState, Scheduler};
+use holdfast_scheduler::peers::Company;
 use links::{Links, Outbox};
 pub use search::StoreSearch;
 use tokio::sync::{mpsc, oneshot};
@@ -51,7 +51,7 @@ enum Event {
     Planned { query: QueryId, step: u32, result: Result<PlanStep, QueryError> },
     Committed { query: QueryId, epoch: Epoch, outcome: CommitOutcome },
     Reader { query: QueryId, page: u64 },
-    Peers(Vec<Heartbeat>),
+    Peers(Company),
     Notice,
     Inspect(Inspection),
 }
@@ -109,8 +109,8 @@ impl Driver {
         self.post(Event::Reader { query, page }).await;
     }
 
-    pub async fn peers_seen(&self, alive: Vec<Heartbeat>) {
-        self.post(Event::Peers(alive)).await;
+    pub async fn peers_seen(&self, company: Company) {
+        self.post(Event::Peers(company)).await;
     }
 
     pub async fn notice(&self) {
@@ -175,7 +175,7 @@ impl Engine {
             Event::Planned { query, step, result } => scheduler.handle_planned(now, &query, step, result),
             Event::Committed { query, epoch, outcome } => scheduler.handle_committed(now, &query, epoch, outcome),
             Event::Reader { query, page } => scheduler.handle_reader(now, &query, page),
-            Event::Peers(alive) => scheduler.handle_peers(alive.iter()),
+            Event::Peers(company) => scheduler.handle_peers(now, &company),
             Event::Notice => scheduler.handle_notice(now),
             Event::Inspect(look) => return Some(look),
         }

@@ -9,7 +9,7 @@ use holdfast_shuffle::Page;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::{QueryService, record_lost};
-use crate::membership::{BRIEFLY, calls};
+use crate::membership::calls;
 
 /// The owner that a waiter waits on may have been replaced, so it must vouch for itself this often.
 const LONGEST_WAIT: Duration = Duration::from_secs(1);
@@ -54,6 +54,7 @@ impl QueryService {
                 PageLookup::Never => return Ok(log.error().map_or(PageReply::NotYet, PageReply::Never)),
                 PageLookup::PastTheEnd => return Err(out_of_range(&log, number)),
                 PageLookup::NotYet if Instant::now() >= deadline || self.closing.is_cancelled() => {
+                    self.tell_owner_of_reader(&log, number).await;
                     return Ok(PageReply::NotYet);
                 }
                 PageLookup::NotYet => {
@@ -67,15 +68,19 @@ impl QueryService {
         }
     }
 
-    /// A result that has paused goes on as it is read. If this is lost, the owner hears when the reader has caught up.
+    /// A result that has paused goes on as it is read. An owner that cannot be called hears of it by this node's heartbeat.
     async fn tell_owner_of_reader(&self, log: &QueryLog, page: u64) {
-        let (owner, read) = (log.owner, (log.id.clone(), page));
+        let (owner, query) = (log.owner, log.id.clone());
         match owner {
             _ if log.ending.is_some() => {}
-            _ if owner == self.id => self.driver.reader_at(read.0, read.1).await,
+            _ if owner == self.id => self.driver.reader_at(query, page).await,
             _ => {
-                let membership = self.membership.clone();
-                tokio::spawn(async move { timeout(BRIEFLY, membership.call::<()>(owner, calls::READ, &read)).await });
+                let (membership, driver) = (self.membership.clone(), self.driver.clone());
+                tokio::spawn(async move {
+                    if membership.tell_of_reader(owner, &query, page).await.is_none() {
+                        driver.reader_at(query, page).await;
+                    }
+                });
             }
         }
     }
@@ -106,16 +111,24 @@ impl QueryService {
     async fn await_growth(&self, log: &QueryLog, page: u64, deadline: Instant) {
         let owner_vouches = async || {
             if log.owner == self.id {
-                return self.stays_as_it_is(&log.id, log.next_position, page).await;
+                return Some(self.stays_as_it_is(&log.id, log.next_position, page).await);
             }
             let answer = self.membership.call(log.owner, calls::WAIT, &(&log.id, log.next_position, page)).await;
             if answer.is_none() {
                 sleep(POLL_INTERVAL).await;
             }
-            answer.unwrap_or(false)
+            answer
         };
-        // A little longer than the owner waits, so that the connection to it is kept.
-        let quiet = async { while timeout(LONGEST_WAIT + POLL_INTERVAL, owner_vouches()).await == Ok(true) {} };
+        let quiet = async {
+            loop {
+                // A little longer than the owner waits, so that the connection to it is kept.
+                match timeout(LONGEST_WAIT + POLL_INTERVAL, owner_vouches()).await {
+                    Ok(Some(true)) => {}
+                    Ok(Some(false)) => return,
+                    Ok(None) | Err(_) => return self.tell_owner_of_reader(log, page).await,
+                }
+            }
+        };
         let either = async {
             tokio::select! {
                 () = self.logs.grown(&log.id, log.next_position) => {}

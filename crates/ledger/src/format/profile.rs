@@ -33,6 +33,8 @@ message!(QueryStats for live::QueryStats {
     store_puts: u64 = (uint64, tag = "12"),
     cross_zone_bytes: u64 = (uint64, tag = "30"),
     recovery_attempts: u64 = (uint64, tag = "15"),
+    admitted_ms: Option<u64> = (uint64, optional, tag = "16"),
+    published_bytes: u64 = (uint64, tag = "17"),
 });
 
 message!(Waits for live::Waits {

@@ -151,6 +151,8 @@ fn records_read_as_they_were_written() {
     let billed = QueryStats { attempts: 9, billed_cpu_us: 10, store_gets: 11, store_puts: 12, ..stats() };
     check("billed", record(Entry::Progress(billed)));
     check("recovered", record(Entry::Progress(QueryStats { recovery_attempts: 2, ..stats() })));
+    let admitted = QueryStats { admitted_ms: Some(0), published_bytes: 13, ..stats() };
+    check("admitted", record(Entry::Progress(admitted)));
     check("crashed", record(Entry::Crashed(attempt())));
     check("complete", ended(Outcome::Complete));
     check("failed", failed(ErrorCode::SnapshotGone));

@@ -2,11 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
-use holdfast_protocol::{QueryContext, QueryId};
+use holdfast_protocol::{Concurrency, QueryContext, QueryId};
 use serde::{Deserialize, Serialize};
 
 use super::pressure::Demand;
+use crate::Time;
 
 /// Beyond its limit a queue has a quarter more for users who have little waiting, so that a flood refuses only its own.
 const RESERVE_PARTS: usize = 4;
@@ -16,6 +18,9 @@ const LITTLE_PARTS: usize = 256;
 /// One user leaves this part of the limit on running queries to the others.
 const LEFT_PARTS: usize = 8;
 
+/// A query that another coordinator has taken still counts here for this long, until that one's heartbeat tells of it.
+const HANDOVER: Duration = Duration::from_secs(2);
+
 /// What one coordinator has of a user's or a group's queries.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Running {
@@ -24,42 +29,72 @@ pub(super) struct Running {
     waiting_since_us: Option<i64>,
 }
 
+impl Running {
+    /// Of a coordinator that has gone. Its queries run on, and it will start no more.
+    pub fn orphaned(self) -> Self {
+        Self { waiting_since_us: None, ..self }
+    }
+}
+
 /// How many queries run of each account that has a limit on that.
 #[derive(Debug, Default)]
-pub(super) struct Accounts(BTreeMap<String, u32>);
+pub(super) struct Accounts {
+    running: BTreeMap<String, u32>,
+    handed_over: VecDeque<(Time, Arc<QueryContext>)>,
+}
 
 impl Accounts {
     fn count(&mut self, context: &QueryContext, change: i32) {
         for limit in &context.limits.concurrency {
-            let running = self.0.entry(limit.account.clone()).or_default();
+            let running = self.running.entry(limit.account.clone()).or_default();
             *running = running.saturating_add_signed(change);
             if *running == 0 {
-                self.0.remove(&limit.account);
+                self.running.remove(&limit.account);
             }
         }
     }
 
+    pub fn note_handover(&mut self, now: Time, context: &Arc<QueryContext>) {
+        self.count(context, 1);
+        self.handed_over.push_back((now, context.clone()));
+    }
+
+    pub fn handle_tick(&mut self, now: Time) {
+        while let Some((_, context)) = self.handed_over.pop_front_if(|(at, _)| now - *at >= HANDOVER) {
+            self.count(&context, -1);
+        }
+    }
+
+    fn here(&self, limit: &Concurrency) -> u32 {
+        self.running.get(&limit.account).copied().unwrap_or(0)
+    }
+
+    fn has_place(&self, limit: &Concurrency, peers: &[Demand]) -> bool {
+        let elsewhere = peers.iter().filter_map(|peer| peer.running.get(&limit.account)).map(|peer| peer.queries);
+        self.here(limit) + elsewhere.sum::<u32>() < limit.queries
+    }
+
     /// What peers run is known a second late, so a limit can be passed for that long. While several coordinators have
-    /// queries waiting, each keeps to an equal part, and what is left over goes to the one with the oldest.
+    /// queries waiting, each keeps to an equal part. Only the oldest query may take any place that is free.
     fn allow(&self, context: &QueryContext, peers: &[Demand]) -> bool {
         context.limits.concurrency.iter().all(|limit| {
-            let here = self.0.get(&limit.account).copied().unwrap_or(0);
-            let peers = peers.iter().filter_map(|peer| peer.running.get(&limit.account));
-            let rivals = peers.clone().filter_map(|peer| peer.waiting_since_us);
+            let rivals = peers.iter().filter_map(|peer| peer.running.get(&limit.account)?.waiting_since_us);
             let part = limit.queries / (rivals.clone().count() as u32 + 1);
             let is_oldest = rivals.min().is_none_or(|since| context.ledger_time_us <= since);
-            here + peers.map(|peer| peer.queries).sum::<u32>() < limit.queries
-                && (here < part || (is_oldest && here <= part))
+            self.has_place(limit, peers) && (self.here(limit) < part || is_oldest)
         })
     }
 
-    pub fn summary(&self, classes: &[Admission]) -> BTreeMap<String, Running> {
+    pub fn summary(&self, classes: &[Admission], peers: &[Demand]) -> BTreeMap<String, Running> {
         let running =
             |(account, &queries): (&String, _)| (account.clone(), Running { queries, waiting_since_us: None });
-        let mut summary: BTreeMap<_, _> = self.0.iter().map(running).collect();
+        let mut summary: BTreeMap<_, _> = self.running.iter().map(running).collect();
         for (_, first) in classes.iter().flat_map(|class| class.users.values()).filter_map(|user| user.waiting.front())
         {
-            for limit in &first.limits.concurrency {
+            let limits = &first.limits.concurrency;
+            // One that could not start for another limit has no claim on a place.
+            let is_else_free = |limit: &&Concurrency| limits.iter().all(|it| it == *limit || self.has_place(it, peers));
+            for limit in limits.iter().filter(is_else_free) {
                 let since = &mut summary.entry(limit.account.clone()).or_default().waiting_since_us;
                 *since = Some(since.unwrap_or(i64::MAX).min(first.ledger_time_us));
             }
@@ -88,7 +123,7 @@ impl Admission {
         self.users.entry(context.user.clone()).or_default().waiting.push_back((query, context));
     }
 
-    /// For a query that was taken over with work under way, which is cheaper to finish than to hold.
+    /// For a query that was running when it was taken over, and has been counted all along.
     pub fn admit_at_once(&mut self, query: QueryId, context: &QueryContext, accounts: &mut Accounts) {
         self.remove(&query, context, accounts);
         self.users.entry(context.user.clone()).or_default().running += 1;
@@ -126,6 +161,10 @@ impl Admission {
         if user.running == 0 && user.waiting.is_empty() {
             self.users.remove(&context.user);
         }
+    }
+
+    pub fn is_running(&self, query: &QueryId) -> bool {
+        self.running.contains(query)
     }
 
     pub fn running(&self) -> usize {

@@ -246,6 +246,17 @@ impl Fleet {
         (loads.clone().map(|load| load.store_bytes_per_s).sum(), 2 * limited > loads.count())
     }
 
+    /// Whether the worker's requests to the store wait for each other, and those whose turn it is get their bytes.
+    pub fn is_working_off_store_queue(&self, id: NodeId) -> bool {
+        let load = self.members.get(&id).map(|member| member.occupancy.reported);
+        load.is_some_and(|load| load.store_is_limit && load.store_bytes_per_s > 0)
+    }
+
+    /// The workers that are silent, and have not been given up yet.
+    pub fn suspects(&self) -> usize {
+        self.suspects.len()
+    }
+
     pub fn answered(&mut self, id: NodeId, round: u64) {
         self.update(id, |member| member.answered_round = member.answered_round.max(round));
     }

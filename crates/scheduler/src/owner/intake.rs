@@ -9,6 +9,8 @@ use holdfast_protocol::{Class, ENGINE_VERSION, Heartbeat, Lane, codec};
 use super::Scheduler;
 use super::history::Shape;
 use super::pressure::Demand;
+use crate::Time;
+use crate::peers::Company;
 
 /// A dashboard that is admitted and has yet to launch costs nothing, and a small one must not queue behind large ones.
 const MAX_RUNNING_DASHBOARDS: usize = 4096;
@@ -53,14 +55,24 @@ impl Scheduler {
 
     /// For this coordinator's heartbeat.
     pub fn demand(&self) -> Bytes {
-        let (lanes, running) = (self.shared.pressure.own().clone(), self.accounts.summary(&self.admissions));
-        codec::encode(&Demand { lanes, running })
+        let (lanes, readers) = (self.shared.pressure.own().clone(), self.relay.readers());
+        let running = self.accounts.summary(&self.admissions, &self.shared.pressure.peers);
+        codec::encode(&Demand { lanes, running, readers })
     }
 
-    /// The latest heartbeats of the coordinators that are alive.
-    pub fn handle_peers<'a>(&mut self, heartbeats: impl Iterator<Item = &'a Heartbeat>) {
-        let peers = heartbeats.filter(|it| it.id != self.shared.me && it.engine_version == ENGINE_VERSION);
-        self.shared.pressure.peers = peers.filter_map(|peer| codec::decode(&peer.demand).ok()).collect();
+    pub fn handle_peers(&mut self, now: Time, Company { alive, leaving_orphans }: &Company) {
+        self.set_time(now);
+        let me = self.shared.me;
+        let demand = |peer: &Heartbeat| {
+            let is_comparable = peer.id != me && peer.engine_version == ENGINE_VERSION;
+            is_comparable.then(|| codec::decode::<Demand>(&peer.demand).ok())?
+        };
+        let orphaned = leaving_orphans.iter().filter_map(demand).map(Demand::orphaned);
+        let mut peers: Vec<_> = alive.iter().filter_map(demand).chain(orphaned).collect();
+        for (id, page) in peers.iter_mut().flat_map(|peer| std::mem::take(&mut peer.readers)) {
+            self.queries.get_mut(&id).into_iter().for_each(|query| query.handle_reader(&self.shared, page));
+        }
+        self.shared.pressure.peers = peers;
     }
 
     pub(super) fn review_pressure(&mut self) {

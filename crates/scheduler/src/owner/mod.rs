@@ -15,6 +15,7 @@ mod losses;
 mod placement;
 mod pressure;
 mod query;
+mod relay;
 mod reports;
 mod scaling;
 mod settings;
@@ -41,6 +42,7 @@ use self::laggards::Laggards;
 use self::losses::Losses;
 use self::pressure::Pressure;
 use self::query::{Query, Standing};
+use self::relay::Relay;
 pub use self::settings::Settings;
 use self::store_rate::StoreRate;
 use self::triage::Triage;
@@ -102,6 +104,7 @@ pub struct Scheduler {
     stirred: BTreeSet<QueryId>,
     just_claimed: Vec<QueryId>,
     inquiries: Inquiries,
+    relay: Relay,
     /// Numbers the claims and the requests for inventories, so that an answer can be matched to its request.
     round: u64,
     reviewed: Time,
@@ -138,6 +141,7 @@ impl Scheduler {
             stirred: BTreeSet::new(),
             just_claimed: Vec::new(),
             inquiries: Inquiries::default(),
+            relay: Relay::default(),
             round: 0,
             reviewed: now,
         }
@@ -229,11 +233,12 @@ impl Scheduler {
         self.with_query(id, |query, shared| query.handle_search_failed(shared));
     }
 
-    /// A client has asked for this page, on any coordinator.
+    /// A client has asked for this page, on any coordinator. If the query is another's, that hears of it by [`Self::demand`].
     pub fn handle_reader(&mut self, now: Time, id: &QueryId, page: u64) {
         self.set_time(now);
-        if let Some(query) = self.queries.get_mut(id) {
-            query.handle_reader(&self.shared, page);
+        match self.queries.get_mut(id) {
+            Some(query) => query.handle_reader(&self.shared, page),
+            None => self.relay.note(now, id, page),
         }
     }
 
@@ -249,6 +254,7 @@ impl Scheduler {
         self.set_time(now);
         self.check_liveness();
         self.check_health();
+        self.accounts.handle_tick(now);
         if now - self.reviewed >= REVIEW_EVERY {
             self.reviewed = now;
             self.shared.shares = self.shared.fleet.shares(&self.shared.settings);
@@ -257,6 +263,7 @@ impl Scheduler {
             self.review_pressure();
             self.shared.losses.advance(now, self.shared.fleet.placement.workers());
             self.inquiries.forget_old(now);
+            self.relay.forget_old(now);
             self.queries.values_mut().for_each(|query| query.review(&mut self.shared));
         }
         self.shared.fleet.send_heartbeats(now, &self.shared.settings, self.shared.shares, self.shared.losses.risk());
@@ -400,8 +407,12 @@ impl Scheduler {
     }
 
     fn disown(&mut self, id: &QueryId) {
+        let was_running = self.admissions.iter().any(|admission| admission.is_running(id));
         if let Some(query) = self.remove(id) {
             self.shared.counters.count(Event::QueryLost);
+            if was_running {
+                self.accounts.note_handover(self.shared.now, query.context());
+            }
             query.disown(&mut self.shared);
         }
     }

@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use holdfast_protocol::Lane;
+use holdfast_protocol::{Lane, QueryId};
 use serde::{Deserialize, Serialize};
 
 use super::Settings;
@@ -31,6 +31,16 @@ pub(super) struct Demand {
     pub lanes: [LaneDemand; 3],
     /// For each account with a limit on its queries at once.
     pub running: BTreeMap<String, Running>,
+    /// The pages that its clients ask for, of queries whose owners it cannot tell directly.
+    pub readers: Vec<(QueryId, u64)>,
+}
+
+impl Demand {
+    /// What is left of it while the queries of a coordinator that has gone are being taken over.
+    pub fn orphaned(self) -> Self {
+        let running = self.running.into_iter().map(|(account, running)| (account, running.orphaned()));
+        Self { running: running.collect(), ..Self::default() }
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -46,7 +46,7 @@ struct Producer {
     /// Rounds that have failed since the last success.
     rounds: u32,
     holder_miss: Option<MissReason>,
-    store_lost: bool,
+    store_miss: Option<MissReason>,
 }
 
 #[derive(Debug, Default)]
@@ -77,7 +77,7 @@ impl Progress {
             named: false,
             rounds: 0,
             holder_miss: None,
-            store_lost: false,
+            store_miss: None,
         };
         let wanted = read.producers.clone().filter(|_| !read.partitions.is_empty());
         let producers: BTreeMap<_, _> = wanted.map(|task| (task, producer())).collect();
@@ -98,7 +98,7 @@ impl Progress {
         for task in &self.lacking {
             let producer = &self.producers[task];
             let Some(location) = &producer.location else { continue };
-            let store_miss = (location.saved && producer.store_lost).then_some(MissReason::StoreLostIt);
+            let store_miss = producer.store_miss.filter(|_| location.saved);
             let output = self.want(*task, location).output;
             misses.extend(producer.holder_miss.into_iter().chain(store_miss).map(|reason| Miss { output, reason }));
         }
@@ -130,7 +130,7 @@ impl Progress {
                 };
                 let same_holder = same_attempt && holder(latest) == holder(producer.location.as_ref());
                 producer.location = latest.cloned();
-                producer.store_lost = false;
+                producer.store_miss = None;
                 if !same_holder {
                     producer.holder_miss = None;
                 }
@@ -205,7 +205,7 @@ impl Progress {
         let producer = self.producers.get_mut(&task).expect("only unfinished producers are fetched");
         producer.partitions = want.partitions.clone();
         producer.begun = want.is_within_partition().then_some(want);
-        (producer.rounds, producer.store_lost) = (0, false);
+        (producer.rounds, producer.store_miss) = (0, None);
         producer.holder_miss = producer.holder_miss.filter(|_| from_store);
         if producer.begun.is_none() && !std::mem::replace(&mut producer.named, true) {
             (producer.location, producer.holder_miss) = (locations.location(task), None);
@@ -231,7 +231,7 @@ impl Progress {
         if let Some(begun) = producer.begun.as_ref().filter(|_| !producer.named) {
             return Err(Vanished(begun.output));
         }
-        producer.store_lost = lost;
+        producer.store_miss = Some(if lost { MissReason::StoreLostIt } else { MissReason::StoreFailed });
         self.queues.paused.insert((now + doubled(FIRST_PAUSE, producer.rounds), task));
         producer.rounds += 1;
         self.lacking.insert(task);

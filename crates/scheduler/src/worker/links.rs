@@ -103,7 +103,7 @@ impl Worker {
     pub(super) fn send_heartbeats(&mut self) {
         let (mut owned, mut all) = (BTreeMap::<NodeId, [u32; 3]>::new(), [0; 3]);
         for local in self.queries.values() {
-            for job in local.jobs.values().filter(|job| !job.blocked && !job.rides) {
+            for job in local.jobs.values().filter(|job| !job.is_idle() && !job.rides) {
                 owned.entry(local.owner).or_default()[job.priority.lane as usize] += 1;
                 all[job.priority.lane as usize] += 1;
             }

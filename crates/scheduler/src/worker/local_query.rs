@@ -28,7 +28,14 @@ pub(super) struct Job {
     pub arrived: Time,
     /// `None` while it is queued.
     pub started: Option<Time>,
+    /// It waits for a lost input.
     pub blocked: bool,
+    /// Since when it has done nothing but wait for its reader,
+    pub paused_since: Option<Time>,
+    /// and whether that is long.
+    pub parked: bool,
+    /// Of memory.
+    pub held_bytes: u64,
     pub metrics: TaskMetrics,
     /// When its owner was last told of `metrics`.
     pub reported: Time,
@@ -36,7 +43,11 @@ pub(super) struct Job {
 
 impl Job {
     pub fn is_active(&self) -> bool {
-        self.started.is_some() && !self.blocked
+        self.started.is_some() && !self.is_idle()
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.blocked || self.parked
     }
 
     pub fn has_place(&self) -> bool {

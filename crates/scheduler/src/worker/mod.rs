@@ -11,6 +11,7 @@ mod links;
 mod local_query;
 mod orders;
 mod orphans;
+mod parking;
 mod places;
 mod restoring;
 mod saving;
@@ -116,6 +117,7 @@ impl Worker {
         self.set_time(now);
         self.report_progress();
         self.evict();
+        self.limit_parked();
         self.send_heartbeats();
         if now - self.swept >= SWEEP_EVERY {
             self.swept = now;

@@ -7,7 +7,8 @@
 //!
 //! An attempt that reads the same bytes as one that has started needs no place. It starts at once, as a *rider*.
 //!
-//! An attempt that waits for a lost input or for its reader has no place, so it can never keep out what it waits for.
+//! An attempt that waits for a lost input has no place, so it can never keep out what it waits for. Nor has one that has
+//! long waited for its reader (see `parking`).
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -76,11 +77,20 @@ impl Holders {
         self.users.get(&user).map_or(&[], Vec::as_slice)
     }
 
+    fn part(&self, user: User, window: usize) -> usize {
+        window.div_ceil(self.users.len() + usize::from(!self.users.contains_key(&user)))
+    }
+
     fn is_entitled(&self, newcomer: Priority, window: usize) -> bool {
-        let part = window.div_ceil(self.users.len() + usize::from(!self.users.contains_key(&newcomer.user)));
-        let count = |is_ahead: &dyn Fn(&&Priority) -> bool| self.of(newcomer.user).iter().filter(is_ahead).count();
-        count(&|it| it.rank() <= newcomer.rank() || it.accepted_us == newcomer.accepted_us) < part
-            || count(&|it| it.accepted_us <= newcomer.accepted_us) < part.div_ceil(OLDEST_PARTS)
+        let is_ahead = |it: &&Priority| it.rank() <= newcomer.rank() || it.accepted_us == newcomer.accepted_us;
+        self.of(newcomer.user).iter().filter(is_ahead).count() < self.part(newcomer.user, window)
+            || self.is_owed(newcomer, window)
+    }
+
+    /// Whether its query and the user's older ones have fewer places than the oldest is guaranteed.
+    fn is_owed(&self, newcomer: Priority, window: usize) -> bool {
+        let as_old = self.of(newcomer.user).iter().filter(|it| it.accepted_us <= newcomer.accepted_us);
+        as_old.count() < self.part(newcomer.user, window).div_ceil(OLDEST_PARTS)
     }
 
     fn greediest(&self) -> Option<User> {
@@ -123,7 +133,7 @@ impl Worker {
         if self.queue.len() == 0 || self.memory_is_short || started().any(|job| job.spilling) {
             return;
         }
-        let keys: BTreeSet<u64> = started().filter(|job| !job.blocked).filter_map(|job| job.scan_key).collect();
+        let keys: BTreeSet<u64> = started().filter(|job| !job.is_idle()).filter_map(|job| job.scan_key).collect();
         let room =
             ((RIDERS_PER_SLOT * self.info.slots) as usize).saturating_sub(started().filter(|it| it.rides).count());
         let may_ride = |query: &QueryId, launch: &Launch| {
@@ -164,7 +174,13 @@ impl Worker {
             has_place && !self.is_held_back(query, launch) && active() < slots * per_slot as usize
         };
         let able = queue.iter().filter(|((.., query, _), (priority, launch))| may_start(query, *priority, launch));
-        able.min_by_key(|(_, (priority, _))| holders.of(priority.user).len()).map(|(next, _)| next.clone())
+        let (next, (Priority { user, .. }, launch)) =
+            able.clone().min_by_key(|(_, (it, _))| holders.of(it.user).len())?;
+        // A steady flow of smaller queries would otherwise take every place that comes free.
+        let as_few = able.filter(|(_, (it, _))| holders.of(it.user).len() == holders.of(*user).len());
+        let oldest = as_few.min_by_key(|(_, (it, _))| it.accepted_us);
+        let owed = oldest.filter(|(_, (it, _))| !launch.rebuild && holders.is_owed(*it, slots * window_per_slot(lane)));
+        Some(owed.map_or(next, |(oldest, _)| oldest).clone())
     }
 
     /// Hands back an attempt of the user who has most, if a lane is overfull with those that have proved long, or is

@@ -60,6 +60,8 @@ pub(super) struct Saver {
     insurance: Insurance,
     pacer: Pacer,
     bytes_per_s: u64,
+    /// That rate is from before a notice, and a drain is about to get a larger share.
+    rate_is_stale: bool,
     /// Needed, unsaved, and of queries that use write-behind.
     unsaved_bytes: u64,
     saved_bytes: u64,
@@ -79,6 +81,7 @@ impl Saver {
             insurance: Insurance::new(now),
             pacer: Pacer::default(),
             bytes_per_s: u64::MAX,
+            rate_is_stale: false,
             unsaved_bytes: 0,
             saved_bytes: 0,
             last_success: now,
@@ -89,6 +92,14 @@ impl Saver {
 
     pub fn set_rate(&mut self, bytes_per_s: u64) {
         self.bytes_per_s = bytes_per_s;
+        if std::mem::take(&mut self.rate_is_stale) {
+            self.review();
+        }
+    }
+
+    pub fn note_notice(&mut self) {
+        self.rate_is_stale = true;
+        self.review();
     }
 
     pub fn unsaved_bytes(&self) -> u64 {
@@ -105,7 +116,8 @@ impl Saver {
 
     /// At the rate that the store has been giving, within this worker's share of the budget.
     pub fn bytes_within(&self, time: Duration) -> u64 {
-        self.insurance.bytes_within(time).min((time.as_secs_f64() * self.bytes_per_s as f64) as u64)
+        let share = if self.rate_is_stale { u64::MAX } else { (time.as_secs_f64() * self.bytes_per_s as f64) as u64 };
+        self.insurance.bytes_within(time).min(share)
     }
 
     pub fn is_dear_to_make(&self, held: &Held) -> bool {

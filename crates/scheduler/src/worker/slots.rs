@@ -43,6 +43,9 @@ impl Worker {
             arrived: self.now,
             started: None,
             blocked: false,
+            paused_since: None,
+            parked: false,
+            held_bytes: 0,
             metrics: TaskMetrics::default(),
             reported: self.now,
         };
@@ -59,11 +62,12 @@ impl Worker {
         self.actions.push(Action::Demote { query });
     }
 
-    /// What a running attempt has used and waited for so far. Tell it with each tick.
-    pub fn handle_progress(&mut self, query: &QueryId, attempt: AttemptId, metrics: TaskMetrics) {
+    /// What a running attempt has used and waited for so far, and the memory that it holds. Tell it with each tick.
+    pub fn handle_progress(&mut self, query: &QueryId, attempt: AttemptId, metrics: TaskMetrics, held_bytes: u64) {
         if let Some(job) = self.queries.get_mut(query).and_then(|local| local.jobs.get_mut(&attempt)) {
             job.priority = job.priority.after(job.standing, metrics.cpu_us, metrics.store_bytes);
-            job.metrics = metrics;
+            job.note_pause(self.now, metrics);
+            (job.metrics, job.held_bytes) = (metrics, held_bytes);
         }
     }
 
@@ -109,12 +113,16 @@ impl Worker {
 
     pub fn handle_failed(&mut self, now: Time, query: &QueryId, attempt: AttemptId, failure: Failure) {
         self.set_time(now);
+        // Its next attempt should not find the memory taken by results that nobody reads.
+        if let Failure::OutOfMemory(_) = failure {
+            self.shed_parked();
+        }
         if self.take_job(query, attempt).is_some() {
             self.report(query, |query| ToCoordinator::Failed { query, attempt, failure });
         }
     }
 
-    /// The attempt can do nothing but wait for a lost input or for its reader, or can go on again.
+    /// The attempt can do nothing but wait for a lost input, or can go on again.
     pub fn handle_blocked(&mut self, now: Time, query: &QueryId, attempt: AttemptId, blocked: bool) {
         self.set_time(now);
         let job = self.queries.get_mut(query).and_then(|local| local.jobs.get_mut(&attempt));

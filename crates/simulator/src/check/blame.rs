@@ -1,4 +1,4 @@
-//! The right party is blamed, and soon: a sick worker gets no more tasks, a sound one is never set aside, and a task
+//! The right party is blamed, and soon: a worker that fails its probes gets no more tasks, a sound one is never set aside, and a task
 //! that crashes workers crashes three at most. Other faults can delay or hide the evidence, so these hold only without.
 
 use std::time::Duration;
@@ -13,7 +13,8 @@ const GRACE: Duration = Duration::from_secs(10);
 const MOST_CRASHES: u32 = 3;
 
 pub fn launch(world: &World, worker: usize) -> Result<(), Violation> {
-    let felt_for = world.bout(worker).and_then(|bout| bout.felt_since).map(|since| world.now - since);
+    let bout = world.bout(worker).filter(|bout| bout.illness.shows_in_probes());
+    let felt_for = bout.and_then(|bout| bout.felt_since).map(|since| world.now - since);
     RightBlame.requires(!world.mischief.is_single_kind || felt_for.is_none_or(|it| it < GRACE), || {
         format!("{} is sent a task after {felt_for:?} of illness", worker::id(worker))
     })

@@ -44,7 +44,8 @@ pub fn ending(log: &QueryLog, shape: &Shape, history: &History) -> Result<(), Vi
         ErrorCode::PermissionDenied => has_flaw(Flaw::Forbidden),
         ErrorCode::CommitConflict => history.table_was_dropped,
         ErrorCode::ExceededTimeLimit => {
-            let (limit, ending) = (log.acceptance.context.limits.run_ms, log.ending.as_ref());
+            let limits = &log.acceptance.context.limits;
+            let (limit, ending) = (limits.run_ms.or(limits.execution_ms), log.ending.as_ref());
             limit.zip(ending).is_some_and(|(limit_ms, ending)| ending.elapsed_ms >= limit_ms)
         }
         code if !code.retryable() => false,

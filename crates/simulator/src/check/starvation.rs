@@ -29,6 +29,7 @@ pub fn of_oldest_queries(world: &World, oldest: &mut Oldest) -> Result<(), Viola
     // The operator's limit on queries at once may keep any of them waiting.
     let is_limited =
         open().filter(|(_, it)| it.shape.class == Class::Adhoc).count() > world.settings.owner.max_running_adhoc;
+    let is_limited = is_limited || world.settings.queries_at_once.is_some();
     let is_troubled = world.now < world.mischief.disturbed_until + RECOVERY || world.live_workers().next().is_none();
     let before = std::mem::take(&mut oldest.0);
     if is_limited || is_troubled {
@@ -36,7 +37,9 @@ pub fn of_oldest_queries(world: &World, oldest: &mut Oldest) -> Result<(), Viola
     }
     let accepted = |query| world.ledger.log(query).map(|log| log.acceptance.context.ledger_time_us);
     let mut first = BTreeMap::new();
-    for (index, query) in open() {
+    // A result that nobody reads wants no core, nor does a write that waits for its catalog. The next query is judged.
+    let is_committing = |index| world.ledger.log(QueryIndex(index)).is_some_and(|log| log.is_committing());
+    for (index, query) in open().filter(|&(index, query)| query.is_read && !is_committing(index)) {
         let this = (accepted(QueryIndex(index)), QueryIndex(index));
         first.entry(query.shape.user).and_modify(|first| *first = this.min(*first)).or_insert(this);
     }

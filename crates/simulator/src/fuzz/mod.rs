@@ -50,7 +50,7 @@ pub struct Options {
     pub sabotage: Option<Sabotage>,
     /// In place of the default allowance of CPU time, after which an ad hoc query goes to the background.
     pub long_after: Option<Duration>,
-    /// In place of the default limit on how far a result gets ahead of its reader.
+    /// In place of the default limit on how far a result gets ahead of its reader. Half of the readers then come late.
     pub unread_bytes: Option<u64>,
     /// Makes each of the pools a zone.
     pub zones: bool,
@@ -77,7 +77,7 @@ pub fn run_seed(seed: u64, options: Options) -> Summary {
     let mut random = Random::new(seed, Stream::Queries);
     let mut world = World::new(settings(&mut random, options), seed);
     world.trace = options.trace;
-    let ran = catch_unwind(AssertUnwindSafe(|| play(&mut world, &mut random, options.mix)));
+    let ran = catch_unwind(AssertUnwindSafe(|| play(&mut world, &mut random, options)));
     let result = ran.unwrap_or_else(|_| Err(Promise::NoPanics.broken(format!("after {:?}", world.elapsed()))));
     let logs = || (0..world.queries.len()).filter_map(|query| world.ledger.log(QueryIndex(query)));
     let count = |state| logs().filter(|log| log.state() == state).count() as u64;
@@ -136,7 +136,7 @@ fn settings(
     settings
 }
 
-fn play(world: &mut World, random: &mut Random, mix: Mix) -> Result<(), Violation> {
+fn play(world: &mut World, random: &mut Random, Options { mix, unread_bytes, .. }: Options) -> Result<(), Violation> {
     world.add_workers(random.within(1..9));
     (0..random.within(1..4)).for_each(|index| world.add_coordinator(index == 2));
     let span = random.seconds(4.0..40.0);
@@ -160,7 +160,11 @@ fn play(world: &mut World, random: &mut Random, mix: Mix) -> Result<(), Violatio
     if world.trace {
         println!("{:#?}", world.settings);
     }
+    if unread_bytes.is_some() {
+        world.queries.iter_mut().step_by(2).for_each(|query| query.is_read = false);
+    }
     world.run_for(span)?;
+    world.queries.iter_mut().for_each(|query| query.is_read = true);
     world.run_until(TIME_TO_CONVERGE + work * RUNS_OF_WORK, |world| world.open_queries == 0)?;
     check::progress::all_ended(world)?;
     world.mischief.lying_in_wait.clear();

@@ -35,5 +35,13 @@ pub fn plan(world: &mut World, random: &mut Random, span: Duration) -> Duration 
             world.plan_fault(random.between(Duration::ZERO..span), Fault::Ill { victims, illness, lasts });
         }
     }
+    // Only the tasks of sound workers can show these up, so those must not be taken away.
+    if has_illness && world.mischief.is_single_kind && random.chance(0.5) {
+        let illness = random.one_of([Illness::RefusedTables, Illness::HungTables, Illness::SmallDisk]);
+        for worker in 0..fragile {
+            let victims = Victims::Node(Endpoint::Worker(worker));
+            world.plan_fault(Duration::ZERO, Fault::Ill { victims, illness, lasts: span });
+        }
+    }
     if world.mischief.is_single_kind { span + LONGEST } else { scattered::plan(world, random, span) }
 }

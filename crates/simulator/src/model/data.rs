@@ -89,6 +89,8 @@ pub struct Execution {
     pub copies: Vec<usize>,
     /// Since when the store has the output.
     pub stored: Option<Time>,
+    /// The store has lost it, and answers for it with an error that does not say so.
+    pub spoiled: bool,
     /// The store had it, and it was deleted on the log's word.
     pub deleted: bool,
     /// Once it has finished.
@@ -128,6 +130,7 @@ impl Execution {
             dropped: None,
             copies,
             stored,
+            spoiled: false,
             deleted: false,
             report,
             report_stored,

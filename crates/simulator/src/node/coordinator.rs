@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use holdfast_protocol::{
-    Acceptance, AttemptId, Change, ENGINE_VERSION, Ending, Entry, Envelope, Limits, NodeId, Outcome, Output, PlanStep,
-    QueryContext, QueryLog, Record, Role, ToCoordinator, ToWorker,
+    Acceptance, AttemptId, Change, Concurrency, ENGINE_VERSION, Ending, Entry, Envelope, Limits, NodeId, Outcome,
+    Output, PlanStep, QueryContext, QueryLog, Record, Role, ToCoordinator, ToWorker,
 };
 use holdfast_scheduler::Time;
 use holdfast_scheduler::owner::{self, Action, AppendOutcome, Scheduler};
@@ -17,6 +17,7 @@ use crate::measure::{self, Stopwatch};
 use crate::model::catalog::{Step, Try};
 use crate::model::ledger::{Append, Purpose};
 use crate::model::network::{Endpoint, Host};
+use crate::model::planner::{StageShape, Work};
 use crate::moments::Moment;
 use crate::world::{self, QueryIndex, World};
 use crate::{check, client};
@@ -230,12 +231,21 @@ impl World {
         // So short that it often passes while the write is committing.
         let has_limit = change.is_some() && self.random.chance(0.25);
         let run_ms = has_limit.then(|| self.random.seconds(0.5..15.0).as_millis() as u64);
+        let in_all = |stages: &[StageShape], bytes: fn(&Work) -> u64| {
+            stages.iter().map(|stage| u64::from(stage.tasks) * bytes(&stage.work)).sum()
+        };
+        let account = |queries| Concurrency { account: "all".into(), queries };
         let context = Arc::new(QueryContext {
             user,
             limits: Limits {
                 unread_bytes: self.settings.unread_bytes.filter(|_| change.is_none()),
                 run_ms,
-                ..Limits::default()
+                execution_ms: self.settings.execution_limit.map(|limit| limit.as_millis() as u64),
+                // Just what it needs, so that it fails if any work is counted twice.
+                scan_bytes: Some(in_all(&shape.stages, |work| work.scan_bytes)),
+                result_bytes: Some(in_all(&shape.stages[shape.stages.len() - 1..], |work| work.output_bytes)),
+                concurrency: Vec::from_iter(self.settings.queries_at_once.map(account)),
+                cpu_ms: None,
             },
             class: shape.class,
             durability: self.settings.durability,

@@ -36,16 +36,29 @@ impl World {
     pub(super) fn beat(&mut self, index: usize) {
         self.tell_coordinator(index, INTERVAL, Event::Beat);
         self.write_beat(index);
-        // Each client is waiting for its next page, and says so about as often.
-        let node = &mut self.coordinators[index];
-        let Some(scheduler) = node.scheduler.as_mut() else { return };
-        for id in Vec::from_iter(scheduler.owned().cloned()) {
-            scheduler.handle_reader(
-                self.now + node.host.skew,
-                &id,
-                self.queries[QueryIndex::of(&id)].pages.len() as u64,
-            );
+        self.tell_of_readers(index);
+    }
+
+    /// Each client is waiting for its next page at some coordinator, and says so about as often as that beats.
+    fn tell_of_readers(&mut self, index: usize) {
+        let connects = |from, to| self.network.connects(self.now, Endpoint::Coordinator(from), to);
+        let serves = |&it: &usize| self.coordinators[it].host.is_responsive(self.now) && connects(it, Endpoint::Ledger);
+        let doors: Vec<_> = self.live_coordinators().filter(serves).collect();
+        let is_here = |query: QueryIndex| !doors.is_empty() && doors[query.0 % doors.len()] == index;
+        let waiting = self.ledger.live().filter(|&(query, _)| self.queries[query].is_read && is_here(query));
+        let listener = |owner: usize| {
+            let answers = self.coordinators[owner].host.is_responsive(self.now);
+            if answers && connects(index, Endpoint::Coordinator(owner)) { owner } else { index }
+        };
+        for (query, to) in Vec::from_iter(waiting.map(|(query, owner)| (query, listener(owner.number() as usize)))) {
+            self.ask_for_page(to, query, self.queries[query].pages.len() as u64);
         }
+    }
+
+    pub(crate) fn ask_for_page(&mut self, coordinator: usize, query: QueryIndex, page: u64) {
+        let node = &mut self.coordinators[coordinator];
+        let now = self.now + node.host.skew;
+        node.scheduler.iter_mut().for_each(|scheduler| scheduler.handle_reader(now, &self.queries[query].id, page));
     }
 
     pub(super) fn write_beat(&mut self, index: usize) {
@@ -95,7 +108,7 @@ impl World {
             return self.stop(Endpoint::Coordinator(index), Life::Killed);
         }
         let me = node.id;
-        node.scheduler.iter_mut().for_each(|scheduler| scheduler.handle_peers(node.detector.peers.alive()));
+        node.scheduler.iter_mut().for_each(|scheduler| scheduler.handle_peers(now, &node.detector.peers.company()));
         for query in owned.into_iter().filter(|&query| live.binary_search(&(query, me)).is_err()) {
             if self.random.chance(self.settings.hint_chance) {
                 self.read_log(index, query, Event::Log);

@@ -19,6 +19,18 @@ pub enum Illness {
     RefusedByStore,
     HungDisk,
     Slow,
+    RefusedTables,
+    HungTables,
+    /// It has room for a probe, and not for a task.
+    SmallDisk,
+    /// Its tasks report absurd CPU times.
+    WrongClock,
+}
+
+impl Illness {
+    pub fn shows_in_probes(self) -> bool {
+        matches!(self, Self::RefusedByStore | Self::HungDisk | Self::Slow)
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -48,8 +60,8 @@ impl World {
 
     /// A refusal is an answer, so the worker leaves that for the owner of the task to notice.
     pub(super) fn check_own_health(&mut self, worker: usize) {
-        let felt =
-            self.bout(worker).filter(|bout| bout.felt_since.is_some() && bout.illness != Illness::RefusedByStore);
+        let is_noticed = |bout: &Bout| matches!(bout.illness, Illness::HungDisk | Illness::Slow);
+        let felt = self.bout(worker).filter(|bout| bout.felt_since.is_some() && is_noticed(bout));
         if let Some(bout) = felt {
             self.feed(worker, |machine, now| machine.handle_unwell(now, bout.illness == Illness::Slow));
         }

@@ -203,7 +203,7 @@ impl World {
         let execution = self.queries[turn.query].executions.get(want.output).expect("locations name what has run");
         if !answers || execution.stored.is_none() {
             turn.haul.store_requests += u64::from(answers);
-            return progress.store_failed(want.output.task.index, answers, self.now);
+            return progress.store_failed(want.output.task.index, answers && !execution.spoiled, self.now);
         }
         // One for the index and one for the blocks.
         turn.haul.store_requests += 2;

@@ -36,6 +36,9 @@ const HOLDER_REQUESTS: u64 = 3;
 const STORE_REQUESTS: RangeInclusive<u64> = 4..=64;
 const REQUEST_BYTES: u64 = 2 << 20;
 const KEPT_CONNECTIONS: u64 = 64;
+/// The memory of every attempt.
+const HELD_BYTES: u64 = 2 << 30;
+const ABSURD_CPU_US: u64 = 1 << 60;
 
 pub type RunId = (QueryIndex, AttemptId);
 
@@ -73,6 +76,7 @@ pub struct Run {
     alarm: u32,
     blocked_since: Option<Time>,
     next_report: Time,
+    has_wrong_clock: bool,
     metrics: TaskMetrics,
 }
 
@@ -87,16 +91,30 @@ impl Run {
     }
 
     pub fn is_blocked(&self) -> bool {
-        self.blocked_since.is_some()
+        self.blocked_since.is_some() || self.is_paused()
+    }
+
+    pub fn is_paused(&self) -> bool {
+        matches!(self.doing, Doing::Paused { .. })
     }
 
     fn metrics(&self, now: Time) -> TaskMetrics {
-        let (run_us, cpu_us) = ((now - self.started).as_micros() as u64, self.ticket.cpu_us());
+        let run_us = (now - self.started).as_micros() as u64;
+        let cpu_us = if self.has_wrong_clock { ABSURD_CPU_US } else { self.ticket.cpu_us() };
+        let blocked_us = self.metrics.blocked_us + self.blocked_since.map_or(0, |it| (now - it).as_micros() as u64);
         let fetching = if let Doing::Fetching { since } = self.doing { now - since } else { Duration::ZERO };
         let store_wait_us = self.metrics.store_wait_us + fetching.as_micros() as u64;
         let paused = if let Doing::Paused { since } = self.doing { now - since } else { Duration::ZERO };
         let paused_us = self.metrics.paused_us + paused.as_micros() as u64;
-        TaskMetrics { run_us, cpu_us, store_wait_us, paused_us, store_bytes: self.ticket.store_bytes(), ..self.metrics }
+        TaskMetrics {
+            run_us,
+            cpu_us,
+            store_wait_us,
+            blocked_us,
+            paused_us,
+            store_bytes: self.ticket.store_bytes(),
+            ..self.metrics
+        }
     }
 
     /// A scan counts for as much as all the reads together.
@@ -140,6 +158,7 @@ impl World {
             alarm: 0,
             blocked_since: None,
             next_report: self.now,
+            has_wrong_clock: self.has(worker, Illness::WrongClock),
             metrics: TaskMetrics::default(),
         };
         self.workers[worker].runs.insert((query, id), Box::new(run));
@@ -206,7 +225,7 @@ impl World {
         let Some(machine) = node.machine.as_mut() else { return };
         node.cpu.advance(self.now);
         for (&(query, attempt), run) in &node.runs {
-            machine.handle_progress(&self.queries[query].id, attempt, run.metrics(self.now));
+            machine.handle_progress(&self.queries[query].id, attempt, run.metrics(self.now), HELD_BYTES);
         }
         if let Some((bytes_per_s, is_limit)) = node.fetcher.take_use(self.now) {
             machine.set_store_use(bytes_per_s, is_limit);
@@ -235,7 +254,7 @@ impl World {
     fn step(&mut self, worker: usize, id: RunId) {
         let Some(mut run) = self.workers[worker].runs.remove(&id) else { return };
         let next = self.choose_step(worker, id.0, &mut run);
-        let blocked = matches!(next, Step::Wait { blocked: true, .. } | Step::Pause);
+        let blocked = matches!(next, Step::Wait { blocked: true, .. });
         self.report_reading(worker, id, &mut run, blocked);
         run.doing = match next {
             Step::Compute { cpu, input_arrives } => {
@@ -246,6 +265,7 @@ impl World {
                 Doing::Computing { input_arrives }
             }
             Step::Wait { .. } => Doing::WaitingForInput,
+            Step::Hang { .. } => Doing::Fetching { since: self.now },
             Step::Pause => Doing::Paused { since: self.now },
             Step::Finish | Step::Fail(_) => Doing::Uploading,
         };
@@ -254,7 +274,7 @@ impl World {
         self.workers[worker].runs.insert(id, run);
         self.fetch_more(worker);
         match next {
-            Step::Wait { until: Some(at), .. } => self.set_alarm(worker, id, at),
+            Step::Wait { until: Some(at), .. } | Step::Hang { until: at } => self.set_alarm(worker, id, at),
             Step::Finish => self.finish_run(worker, id),
             Step::Fail(failure) => self.fail_run(worker, id, failure),
             Step::Wait { .. } | Step::Compute { .. } | Step::Pause => {}
@@ -288,6 +308,15 @@ impl World {
                 pieces => Step::Compute { cpu: run.cpu_for(pieces), input_arrives },
             };
         }
+        if self.has(worker, Illness::SmallDisk) {
+            return Step::Fail(Failure::Transient(QueryError::new(ErrorCode::DiskFull, "no room to spill")));
+        }
+        if run.own_steps > 0
+            && run.work.scan_bytes > 0
+            && let Some(until) = self.feel(worker, Illness::HungTables)
+        {
+            return Step::Hang { until };
+        }
         if std::mem::take(&mut run.own_steps) == 0 {
             let error = |code| QueryError::new(code, "its flaw");
             return match run.work.flaw.filter(|_| run.launch.id.task.index == 0) {
@@ -302,7 +331,9 @@ impl World {
             };
         }
         let (bytes, mut input_arrives) = (run.work.scan_bytes, self.now);
-        if bytes > 0 && self.feel(worker, Illness::RefusedByStore).is_some() {
+        if bytes > 0
+            && (self.feel(worker, Illness::RefusedByStore).is_some() || self.has(worker, Illness::RefusedTables))
+        {
             return Step::Fail(refused());
         } else if bytes > 0 && !self.reaches_store(worker) {
             return Step::Fail(store_unavailable());
@@ -340,7 +371,7 @@ impl World {
 
     fn report_reading(&mut self, worker: usize, (query, attempt): RunId, run: &mut Run, blocked: bool) {
         let id = self.queries[query].id.clone();
-        if blocked != run.is_blocked() {
+        if blocked != run.blocked_since.is_some() {
             if let Some(since) = std::mem::replace(&mut run.blocked_since, blocked.then_some(self.now)) {
                 run.metrics.blocked_us += (self.now - since).as_micros() as u64;
             }
@@ -418,6 +449,7 @@ impl World {
 enum Step {
     Compute { cpu: Duration, input_arrives: Time },
     Wait { until: Option<Time>, blocked: bool },
+    Hang { until: Time },
     Pause,
     Finish,
     Fail(Failure),

@@ -10,6 +10,7 @@ use super::Error;
 use crate::faults::Victims;
 use crate::model::network::Endpoint;
 use crate::model::planner::{Flaw, Pattern};
+use crate::node::illness::Illness;
 
 #[derive(Debug)]
 pub struct Line {
@@ -86,8 +87,15 @@ macro_rules! by_name {
 
 by_name!(Class { "dashboard" => Self::Dashboard, "adhoc" => Self::Adhoc });
 by_name!(Repeatability { "exact" => Self::Exact, "equivalent" => Self::Equivalent, "volatile" => Self::Volatile });
-by_name!(Flaw { "divides-by-zero" => Self::DividesByZero, "secretly-volatile" => Self::SecretlyVolatile, "kills-worker" => Self::KillsWorker });
+by_name!(Flaw { "divides-by-zero" => Self::DividesByZero, "secretly-volatile" => Self::SecretlyVolatile, "kills-worker" => Self::KillsWorker, "forbidden" => Self::Forbidden });
 by_name!(Pattern { "partitioned" => Self::Partitioned, "broadcast" => Self::Broadcast, "forwarded" => Self::Forwarded });
+by_name!(Illness {
+    "refused-by-store" => Self::RefusedByStore,
+    "refused-tables" => Self::RefusedTables,
+    "hung-tables" => Self::HungTables,
+    "small-disk" => Self::SmallDisk,
+    "wrong-clock" => Self::WrongClock,
+});
 by_name!(Durability {
     "restart" => Self::Restart,
     "lineage" => Self::Lineage,
@@ -117,6 +125,7 @@ impl Value for Victims {
         Some(match (name, number) {
             ("worker", None) => Self::BusyWorker,
             ("workers", None) => Self::AllWorkers,
+            ("workers", Some(count)) => Self::Workers(count),
             ("holder", Some(stage)) => Self::Holder(stage),
             ("holders", Some(stage)) => Self::Holders(stage),
             ("rebuilders", None) => Self::Rebuilders,

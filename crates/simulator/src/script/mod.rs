@@ -8,9 +8,11 @@
 //! coordinators 2 stable=1
 //! stage tasks=16 partitions=4 cpu=1s scan=64MiB output=1MiB
 //! result tasks=4 reads=0 cpu=2s   # also reads=0,1:broadcast after=2 repeat=volatile ordered=true
-//! submit                          # also label= class= count= over= user=
-//! until finished 0 share=0.5      # or: running STAGE, rebuilding, claimed N, pages N, ended
+//! submit                          # also label= class= count= over= user= read=false
+//! read                            # the clients begin to wait for pages; or: peek PAGE
+//! until finished 0 share=0.5      # or: running STAGE, busy, rebuilding, claimed N, pages N, ended
 //! vanish holder:0                 # or: kill, notice WHO 30s, freeze WHO 15s, cut WHO WHOM 10s
+//! ill workers:2 hung-tables 1h    # the first two; see `Illness`
 //! churn brief 1h                  # see `profiles`, also for `traffic`
 //! until ended
 //! expect complete = 1             # any of `figures`, with =, <= or >=
@@ -112,6 +114,13 @@ impl Player {
             }
             kind @ ("stage" | "result") => self.stages.push(stage(kind == "result", &mut line)?),
             "submit" => self.submit(&mut line)?,
+            "read" => world.queries.iter_mut().for_each(|query| query.is_read = true),
+            "peek" => {
+                let page: u32 = line.word()?;
+                for (query, owner) in Vec::from_iter(world.ledger.live()) {
+                    world.ask_for_page(owner.number() as usize, query, page.into());
+                }
+            }
             "traffic" => profiles::traffic(world, &mut self.random, line.word()?, line.or("join", 250_000_000)?),
             "churn" => {
                 let profile: String = line.word()?;
@@ -131,15 +140,16 @@ impl Player {
         let (label, class) = (line.or("label", "query".to_owned())?, line.or("class", Default::default())?);
         let (count, over) = (line.or("count", 1)?, line.or("over", Duration::ZERO)?);
         let stages = std::mem::take(&mut self.stages);
-        let user = line.optional("user")?;
+        let (user, is_read) = (line.optional("user")?, line.or("read", true)?);
         for user in (0..count).map(|each| user.unwrap_or(each)) {
             let shape = Shape { label: label.clone(), class, user, stages: stages.clone() };
-            self.world.submit(self.random.between(Duration::ZERO..over), shape);
+            let query = self.world.submit(self.random.between(Duration::ZERO..over), shape);
+            self.world.queries[query].is_read = is_read;
         }
         Ok(())
     }
 
-    /// All but `ended` are about the first query.
+    /// All but `ended`, `busy` and `rebuilding` are about the first query.
     fn until(&mut self, line: &mut Line) -> Result<(), Error> {
         let first = QueryIndex(0);
         let condition: Box<dyn Fn(&World) -> bool> = match line.word::<String>()?.as_str() {
@@ -154,6 +164,7 @@ impl Player {
                     f64::from(count) >= share * f64::from(query.shape.stages[stage].tasks)
                 })
             }
+            "busy" => Box::new(|world| world.live_workers().any(|index| !world.workers[index].runs.is_empty())),
             "rebuilding" => Box::new(|world| world.live_workers().any(|index| world.is_rebuilding(index))),
             "claimed" => {
                 let times: usize = line.word()?;
@@ -201,10 +212,12 @@ impl Player {
                 let (victims, others, lasts) = (line.word()?, line.word()?, line.word()?);
                 Fault::Cut { victims, others, direction: Direction::Both, lasts, loses: false }
             }
+            "ill" => Fault::Ill { victims: line.word()?, illness: line.word()?, lasts: line.word()? },
             "ledger-down" => Fault::LedgerDown(line.word()?),
             "ledger-slow" => Fault::LedgerSlow { delay: line.word()?, lasts: line.word()? },
             "cancel" => Fault::CancelAll,
             "store-down" => Fault::StoreDown(line.word()?),
+            "store-spoils" => Fault::StoreSpoilsOutput(line.word()?),
             "store-loses" => Fault::StoreLosesOutput(Some(line.word()?)),
             _ => return Err(Error::Unexpected(name.to_owned())),
         };
@@ -238,6 +251,9 @@ fn configure(mut settings: Settings, line: &mut Line) -> Result<Settings, Error>
     line.update("long-after", &mut settings.owner.long_after)?;
     line.update("write-behind-after", &mut settings.worker.write_behind_after)?;
     line.update("unsaved-cap", &mut settings.worker.unsaved_cap_bytes)?;
+    settings.unread_bytes = line.optional("unread")?.or(settings.unread_bytes);
+    settings.execution_limit = line.optional("execution-limit")?.or(settings.execution_limit);
+    settings.queries_at_once = line.optional("queries-at-once")?.or(settings.queries_at_once);
     settings.node_bytes_per_s = line.or("bandwidth", settings.node_bytes_per_s as u64)? as f64;
     settings.store_bytes_per_s = line.or("store-bandwidth", settings.store_bytes_per_s as u64)? as f64;
     Ok(settings)

@@ -22,6 +22,8 @@ const OVERRUN_NICE: i32 = 19;
 pub(super) struct Thread {
     pub id: libc::id_t,
     clock: ClockId,
+    /// What the clock read at first. Where clocks are faked, that can be anything.
+    origin_ns: i128,
     /// Its clock at the end of its last step.
     cpu_ns: AtomicU64,
     nice: AtomicBool,
@@ -53,7 +55,9 @@ impl Thread {
             libc::gettid()
         };
         let (id, clock) = (id as libc::id_t, ClockId::from_raw(clock));
-        Self { id, clock, cpu_ns: 0.into(), nice: false.into(), inbox: Mutex::default(), handed: Condvar::new() }
+        let origin_ns = reading_ns(clock).unwrap_or(0);
+        let (cpu_ns, nice, inbox, handed) = Default::default();
+        Self { id, clock, origin_ns, cpu_ns, nice, inbox, handed }
     }
 
     /// Returns the reading of its CPU clock from which the step counts.
@@ -70,7 +74,8 @@ impl Thread {
     }
 
     pub fn cpu_time(&self) -> Duration {
-        self.clock.now().map_or(Duration::ZERO, Duration::from)
+        let used_ns = reading_ns(self.clock).and_then(|ns| u64::try_from(ns - self.origin_ns).ok());
+        Duration::from_nanos(used_ns.unwrap_or(0))
     }
 
     pub fn note_cpu_time(&self) -> Duration {
@@ -91,6 +96,10 @@ impl Thread {
     pub fn is_nice(&self) -> bool {
         self.nice.load(Relaxed)
     }
+}
+
+fn reading_ns(clock: ClockId) -> Option<i128> {
+    clock.now().ok().map(|time| i128::from(time.tv_sec()) * 1_000_000_000 + i128::from(time.tv_nsec()))
 }
 
 pub(super) fn runtime(cores: usize) -> io::Result<Handle> {

@@ -5,8 +5,9 @@ use std::collections::btree_map::Entry;
 
 use holdfast_protocol::{Attempt, AttemptId, Epoch, Lane, NodeId, StageId, TaskId, TaskMetrics};
 
-use super::graph::StageState;
+use super::graph::{StageState, TaskState};
 use crate::Time;
+use crate::owner::Shared;
 use crate::owner::fleet::Fleet;
 
 #[derive(Clone, Copy, Debug)]
@@ -21,6 +22,12 @@ pub(super) struct Running {
     pub stolen: bool,
     /// It was waiting for its reader when it last reported.
     pub paused: bool,
+    /// Since when its reports have said that it waits for inputs that it cannot get.
+    pub blocked_since: Option<Time>,
+    /// Since when they have said that it waits for the store, and gets nothing, though it is not behind others.
+    pub hung_since: Option<Time>,
+    /// Its task has had a winner, whose figures are in the stage's tally.
+    rebuilds: bool,
     /// As last reported.
     pub metrics: TaskMetrics,
     /// It was launched in a session that broke, so it may never have arrived, or its report may be lost.
@@ -39,8 +46,8 @@ pub(super) struct Attempts {
     running: BTreeMap<AttemptId, Running>,
     by_worker: BTreeMap<(NodeId, StageId), u32>,
     riders: usize,
-    /// The sum of their metrics.
-    used: TaskMetrics,
+    /// The sum of `counted_for` over their tasks.
+    counted: TaskMetrics,
     /// Attempts are numbered across owners, so this is how many there have been.
     next_number: u32,
     /// How many of those were earlier owners'.
@@ -54,7 +61,7 @@ impl Attempts {
         let inherited = u32::try_from(inherited).unwrap_or(u32::MAX);
         Self {
             lane,
-            used: TaskMetrics::default(),
+            counted: TaskMetrics::default(),
             running: BTreeMap::new(),
             by_worker: BTreeMap::new(),
             riders: 0,
@@ -128,16 +135,49 @@ impl Attempts {
         }
     }
 
-    pub fn used(&self) -> TaskMetrics {
-        self.used
+    /// What the tasks that have yet to finish have used so far, each counted once.
+    pub fn counted(&self) -> TaskMetrics {
+        self.counted
+    }
+
+    fn counted_for(&self, task: TaskId) -> TaskMetrics {
+        let first_runs = self.of(task).filter(|(_, attempt)| !attempt.rebuilds);
+        first_runs.map(|(_, attempt)| attempt.metrics).fold(TaskMetrics::default(), TaskMetrics::max)
+    }
+
+    /// For whatever changes the metrics of the task's attempts.
+    fn change<T>(&mut self, task: TaskId, change: impl FnOnce(&mut BTreeMap<AttemptId, Running>) -> T) -> T {
+        let before = self.counted_for(task);
+        let result = change(&mut self.running);
+        self.counted = self.counted.minus(before).plus(self.counted_for(task));
+        result
     }
 
     /// Returns the attempt as it was before, if it is on the books and on that worker.
-    pub fn note_metrics(&mut self, id: AttemptId, worker: NodeId, metrics: TaskMetrics) -> Option<Running> {
-        let attempt = self.running.get_mut(&id).filter(|attempt| attempt.worker == worker)?;
-        self.used = self.used.minus(attempt.metrics).plus(metrics);
-        let paused = metrics.paused_us > attempt.metrics.paused_us;
-        Some(std::mem::replace(attempt, Running { metrics, paused, ..*attempt }))
+    pub fn note_metrics(
+        &mut self,
+        shared: &Shared,
+        id: AttemptId,
+        worker: NodeId,
+        metrics: TaskMetrics,
+    ) -> Option<Running> {
+        let before = *self.running.get(&id).filter(|attempt| attempt.worker == worker)?;
+        let more = metrics.minus(before.metrics);
+        let (paused, mostly) = (more.paused_us > 0, |us| us > more.run_us / 2);
+        let got_nothing = more.cpu_us == 0 && more.store_bytes == 0 && more.fetched_bytes == 0;
+        let is_blocked = mostly(more.blocked_us);
+        let is_hung = mostly(more.store_wait_us)
+            && got_nothing
+            && !(paused || is_blocked || shared.fleet.is_working_off_store_queue(worker));
+        let blocked_since = is_blocked.then(|| before.blocked_since.unwrap_or(shared.now));
+        let hung_since = is_hung.then(|| before.hung_since.unwrap_or(shared.now));
+        self.change(id.task, |running| {
+            running.insert(id, Running { metrics, paused, blocked_since, hung_since, ..before })
+        })
+    }
+
+    pub fn get(&self, id: AttemptId) -> Option<&Running> {
+        self.running.get(&id)
     }
 
     pub fn is_running_on(&self, id: AttemptId, worker: NodeId) -> bool {
@@ -164,7 +204,15 @@ impl Attempts {
         AttemptId { task, attempt: Attempt { epoch, number: self.next_number - 1 } }
     }
 
-    pub fn start(&mut self, fleet: &mut Fleet, id: AttemptId, worker: NodeId, started: Time, rerun: bool) {
+    pub fn start(
+        &mut self,
+        fleet: &mut Fleet,
+        id: AttemptId,
+        worker: NodeId,
+        started: Time,
+        rerun: bool,
+        task: &TaskState,
+    ) {
         fleet.attempt_started(worker, self.lane);
         *self.by_worker.entry((worker, id.task.stage)).or_default() += 1;
         let before = self.running.insert(
@@ -177,6 +225,9 @@ impl Attempts {
                 straggler: false,
                 stolen: false,
                 paused: false,
+                blocked_since: None,
+                hung_since: None,
+                rebuilds: task.has_finished(),
                 metrics: TaskMetrics::default(),
                 unconfirmed: false,
             },
@@ -186,13 +237,12 @@ impl Attempts {
 
     /// Takes an attempt off the books whose task needs none any more.
     pub fn dismiss(&mut self, fleet: &mut Fleet, id: AttemptId) -> Option<Running> {
-        let attempt = self.running.remove(&id)?;
+        let attempt = self.change(id.task, |running| running.remove(&id))?;
         if attempt.rides {
             fleet.rider_ended(attempt.worker);
         } else {
             fleet.attempt_ended(attempt.worker, self.lane);
         }
-        self.used = self.used.minus(attempt.metrics);
         self.riders -= usize::from(attempt.rides);
         if let Entry::Occupied(mut count) = self.by_worker.entry((attempt.worker, id.task.stage)) {
             *count.get_mut() -= 1;

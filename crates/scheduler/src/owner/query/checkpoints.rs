@@ -55,7 +55,7 @@ impl Query {
         let news_due = (has_news || reruns > reruns_recorded) && (at_once || since >= EVERY);
         let launches_due = attempts > attempts_recorded
             && (at_once || since >= EVERY.max(self.recorder.age(shared.now) / LAUNCHES_PARTS_OF_AGE));
-        let idle_too_long = self.admitted.is_some() && self.checkpoints.is_overdue(shared.now);
+        let idle_too_long = self.is_admitted && self.checkpoints.is_overdue(shared.now);
         if !(news_due || launches_due || idle_too_long) {
             return;
         }

@@ -3,6 +3,8 @@
 //! Each attempt of the result stage is allowed so many bytes, and pauses when it has written them. More are granted
 //! while all that is unread stays within the query's limit. A task's pages can be read only once it has finished, so
 //! while the reader waits for a page that is not there yet, the first task goes on in any case.
+//!
+//! A worker hands back the paused attempts that it has no room for. Their tasks run again only for a reader that waits.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,7 +17,7 @@ use crate::Time;
 use crate::owner::Shared;
 
 /// A reader that waits says so every second.
-const READER_GONE_AFTER: Duration = Duration::from_secs(3);
+pub(in crate::owner) const READER_GONE_AFTER: Duration = Duration::from_secs(3);
 const LEAST_GRANT_BYTES: u64 = 1 << 20;
 
 #[derive(Debug, Default)]
@@ -25,17 +27,33 @@ pub(super) struct Flow {
     /// the number of the page after it.
     unread: BTreeMap<u64, (u64, u64)>,
     read_bytes: u64,
-    /// The highest page that has been asked for, and when that last was.
-    asked: Option<(u64, Time)>,
+    /// Of this owner's segments.
+    published_bytes: u64,
+    /// The pages before this one have been read.
+    read_pages: u64,
+    /// The latest request for a page that could not be served, and when it came.
+    awaited: Option<(u64, Time)>,
+    /// An attempt was handed back from a full result, and no task has finished since. What it wrote no longer counts as
+    /// unread, but to write it again would only fill the result once more.
+    is_shelved: bool,
     allowed_bytes: BTreeMap<AttemptId, u64>,
 }
 
 impl Flow {
     pub fn note_published(&mut self, pages: u32, bytes: u64) {
         self.published_pages += u64::from(pages);
+        self.published_bytes += bytes;
         if pages > 0 {
             self.unread.insert(self.published_pages, (pages.into(), bytes));
         }
+    }
+
+    pub fn published_bytes(&self) -> u64 {
+        self.published_bytes
+    }
+
+    pub fn note_finished(&mut self) {
+        self.is_shelved = false;
     }
 
     pub fn note_launch(&mut self, id: AttemptId, allowed_bytes: u64) {
@@ -46,26 +64,30 @@ impl Flow {
 
     /// To ask for a page is to have done with those before it.
     pub fn note_asked(&mut self, now: Time, page: u64) {
-        if self.asked.is_none_or(|(before, _)| before <= page) {
-            self.asked = Some((page, now));
+        if !self.can_serve(page) {
+            self.awaited = Some((page, now));
         }
+        self.read_pages = self.read_pages.max(page.min(self.published_pages));
         while let Some(segment) = self.unread.first_entry().filter(|segment| *segment.key() <= page) {
             self.read_bytes += segment.remove().1;
         }
     }
 
     fn read_bytes(&self) -> u64 {
-        let of_next =
-            self.unread.first_key_value().zip(self.asked).map(|((end, (pages, bytes)), (page, _))| {
-                bytes / pages * (page + pages).saturating_sub(*end).min(*pages)
-            });
+        let of_next = self
+            .unread
+            .first_key_value()
+            .map(|(end, (pages, bytes))| bytes / pages * (self.read_pages + pages).saturating_sub(*end).min(*pages));
         self.read_bytes + of_next.unwrap_or(0)
     }
 
     /// The latest page is not served until it is known whether it is the last.
+    fn can_serve(&self, page: u64) -> bool {
+        page.saturating_add(1) < self.published_pages
+    }
+
     fn is_awaited(&self, now: Time) -> bool {
-        self.asked
-            .is_some_and(|(page, at)| page.saturating_add(1) >= self.published_pages && now - at < READER_GONE_AFTER)
+        self.awaited.is_some_and(|(page, at)| !self.can_serve(page) && now - at < READER_GONE_AFTER)
     }
 
     /// For one that was adopted, it is at least what it has written.
@@ -79,18 +101,21 @@ impl Query {
         self.flow.note_asked(shared.now, page);
     }
 
-    /// Written by finished and running attempts.
+    /// The attempt has been handed back, and is still on the books.
+    pub(super) fn shelve_if_paused(&mut self, id: AttemptId) {
+        let is_paused = self.result_attempts().any(|(its, attempt)| its == id && attempt.paused);
+        self.flow.is_shelved |= is_paused && self.room_bytes() == Some(0);
+    }
+
+    /// Written by finished and running attempts, but for what earlier owners have published.
     pub(super) fn result_bytes(&self) -> u64 {
-        self.graph.result().map_or(0, |result| result.tally().profile().bytes) + self.attempts.used().result_bytes
+        self.graph.result().map_or(0, |result| result.tally().profile().bytes) + self.attempts.counted().result_bytes
     }
 
     fn room_bytes(&self) -> Option<u64> {
-        Some(
-            self.context()
-                .limits
-                .unread_bytes?
-                .saturating_sub(self.result_bytes().saturating_sub(self.flow.read_bytes())),
-        )
+        let limit = self.context().limits.unread_bytes?;
+        let unread = self.result_bytes().saturating_sub(self.flow.read_bytes());
+        Some(if self.flow.is_shelved { 0 } else { limit.saturating_sub(unread) })
     }
 
     /// What an attempt of the result stage may write at first, unless it should not start.
@@ -115,20 +140,21 @@ impl Query {
         let Some(limit) = self.context().limits.unread_bytes.filter(|_| self.graph.result().is_some()) else { return };
         self.flow.allowed_bytes.retain(|&id, _| self.attempts.of(id.task).any(|(running, _)| *running == id));
         let left = |id, attempt: &Running| self.flow.allowed(id, attempt).saturating_sub(attempt.metrics.result_bytes);
-        let promised: u64 = self.result_attempts().map(|(id, attempt)| left(id, attempt)).sum();
+        let promised = self.result_attempts().map(|(id, attempt)| left(id, attempt)).fold(0, u64::saturating_add);
         let (mut spare, mut grants) = (self.room_bytes().unwrap_or(0).saturating_sub(promised), Vec::new());
-        let first = self.result_attempts().next().map(|(id, _)| id.task);
+        let awaited = self.result_attempts().next().map(|(id, _)| id.task).filter(|_| self.flow.is_awaited(shared.now));
+        let lead = limit.max(LEAST_GRANT_BYTES);
         for (id, attempt) in self.result_attempts() {
             let (allowed, left) = (self.flow.allowed(id, attempt), left(id, attempt));
             let more = match () {
-                () if Some(id.task) == first && self.flow.is_awaited(shared.now) && left < limit / 2 => limit - left,
+                () if Some(id.task) == awaited && left < lead / 2 => lead - left,
                 // It will soon have used it up.
                 () if left <= allowed / 2 => allowed.max(LEAST_GRANT_BYTES).min(spare),
                 () => 0,
             };
             spare = spare.saturating_sub(more);
             if more > 0 {
-                grants.push((id, attempt.worker, allowed.max(attempt.metrics.result_bytes) + more));
+                grants.push((id, attempt.worker, allowed.max(attempt.metrics.result_bytes).saturating_add(more)));
             }
         }
         for (id, worker, bytes) in grants {

@@ -5,15 +5,20 @@ use holdfast_protocol::{AttemptId, Durability, Lane, Launch, NodeId, Saving, Sta
 use super::graph::StageState;
 use super::placing::Placing;
 use super::{Phase, Query};
-use crate::Event;
 use crate::owner::Shared;
+use crate::{Event, Time};
 
 /// With more tasks pending than this for each slot, one that waits on a busy worker cannot hold up the stage's end.
 const BACKLOG_PER_SLOT: usize = 2;
 
 impl Query {
-    pub fn has_launchable(&self) -> bool {
-        self.next_stage().is_some()
+    /// Whether it has a task that waits only for a worker.
+    pub(super) fn may_launch(&self, now: Time) -> bool {
+        self.next_stage().is_some_and(|stage| self.poison_allows(now, stage))
+    }
+
+    fn poison_allows(&self, now: Time, stage: &StageState) -> bool {
+        self.poison.allows_launch(now, stage.task(stage.need().pending()[0]).has_finished())
     }
 
     /// Earlier stages go first, which puts a rebuild ahead of the readers that would wait for it.
@@ -34,7 +39,7 @@ impl Query {
 
     /// Returns whether there was a task to start and a worker to take it.
     pub fn launch_one(&mut self, shared: &mut Shared) -> bool {
-        let Some(stage) = self.next_stage().filter(|_| self.poison.allows_launch(shared.now)) else { return false };
+        let Some(stage) = self.next_stage().filter(|stage| self.poison_allows(shared.now, stage)) else { return false };
         let stage = stage.id();
         self.settle_in_zone(shared, stage);
         let stage = &self.graph[stage];
@@ -98,7 +103,7 @@ impl Query {
         allowed_result_bytes: u64,
     ) -> AttemptId {
         let id = self.attempts.name(task, self.epoch());
-        self.poison.note_launch(shared.now);
+        self.poison.note_launch(shared.now, self.has_finished(task));
         self.send_locations(shared, task.stage, worker);
         self.flow.note_launch(id, allowed_result_bytes);
         let launch = Launch { allowed_result_bytes, ..self.describe(shared, id, worker, rebuild) };
@@ -126,7 +131,7 @@ impl Query {
         }
         self.breadths.note_launch(stage, worker);
         let rerun = stage.launch(task.index, self.recorder.age_ms(shared.now));
-        self.attempts.start(&mut shared.fleet, id, worker, shared.now, rerun);
+        self.attempts.start(&mut shared.fleet, id, worker, shared.now, rerun, stage.task(task.index));
         self.note_wait(shared);
         id
     }

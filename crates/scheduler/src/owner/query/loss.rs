@@ -7,6 +7,7 @@ use holdfast_protocol::{
 };
 
 use super::graph::{Remains, Winner};
+use super::stall::patience_with_store;
 use super::{Phase, Query};
 use crate::Event;
 use crate::owner::Shared;
@@ -175,12 +176,32 @@ impl Query {
                         self.orders.discard(&mut shared.fleet, holder, vec![id]);
                     }
                 }
-                MissReason::StoreLostIt => {
-                    shared.counters.count(Event::StoreCopyLost);
-                    self.search.rule_out(id);
-                    self.lose_output(shared, id);
-                }
+                MissReason::StoreLostIt => self.lose_saved(shared, id),
+                MissReason::StoreFailed => self.doubt_save(shared, reader, id),
             }
+        }
+    }
+
+    pub(super) fn lose_saved(&mut self, shared: &mut Shared, id: AttemptId) {
+        shared.counters.count(Event::StoreCopyLost);
+        self.search.rule_out(id);
+        self.lose_output(shared, id);
+    }
+
+    /// An outage must not cost every saved output. So one is given up only if it has long been refused to a reader whose
+    /// probes have reached the store all the while. Otherwise the query waits, for as long as it may stall.
+    fn doubt_save(&mut self, shared: &mut Shared, reader: NodeId, id: AttemptId) {
+        shared.triage.note_concern(reader, Concern::Own);
+        let stage = &mut self.graph[id.task.stage];
+        let Some(since) = stage.doubt_save(shared.now, id, |since| shared.triage.has_faulted(reader, since)) else {
+            return;
+        };
+        let is_irreplaceable = stage.is_volatile() && self.publication.has_begun();
+        let patience = if is_irreplaceable { shared.settings.stall_timeout / 2 } else { patience_with_store(shared) };
+        if shared.triage.has_cleared(reader, since + patience) {
+            self.lose_saved(shared, id);
+        } else {
+            self.stall.note_trouble(QueryError::new(ErrorCode::StoreUnavailable, format!("{id} cannot be read back")));
         }
     }
 

@@ -81,11 +81,12 @@ use holdfast_protocol::{
 };
 use holdfast_sharing::Priority;
 
-use self::attempts::Attempts;
+use self::attempts::{Attempts, Running};
 use self::breadth::Breadths;
 use self::checkpoints::Checkpoints;
 use self::commit::Commit;
 use self::flow::Flow;
+pub(super) use self::flow::READER_GONE_AFTER;
 use self::graph::Graph;
 pub(super) use self::graph::Mishap;
 use self::homes::Homes;
@@ -128,8 +129,7 @@ enum Phase {
 pub(super) struct Query {
     acceptance: Arc<Acceptance>,
     phase: Phase,
-    /// Since when.
-    admitted: Option<Time>,
+    is_admitted: bool,
     graph: Graph,
     attempts: Attempts,
     homes: Homes,
@@ -168,7 +168,7 @@ impl Query {
             acceptance: log.acceptance.clone(),
             phase: if log.is_committing() { Phase::Committing } else { Phase::Running },
             commit: log.is_committing().then(|| Commit::found(shared.now, epoch > Epoch::FIRST)),
-            admitted: None,
+            is_admitted: false,
             graph: Graph::default(),
             attempts: Attempts::new(log.acceptance.context.class.into(), log.stats.attempts),
             restores: Restores::default(),
@@ -223,13 +223,13 @@ impl Query {
 
     /// `None` unless it competes for workers.
     pub fn priority(&self, shared: &Shared) -> Option<Priority> {
-        (self.admitted.is_some() && !self.is_paused(shared))
+        (self.is_admitted && !self.is_paused(shared))
             .then(|| Priority::of_query(self.context(), self.lane(), self.workload.work_us()))
     }
 
     /// What it has yet to do, unless it is paused, and what it has done since this was last asked.
     pub fn take_work_us(&mut self, shared: &Shared) -> (u64, u64) {
-        let done_us = self.sum(|stage| stage.metrics.work_us()) + self.attempts.used().work_us();
+        let done_us = self.sum(|stage| stage.metrics.work_us()) + self.attempts.counted().work_us();
         let left_us = if self.is_paused(shared) { 0 } else { self.workload.work_us().saturating_sub(done_us) };
         (left_us, self.workload.take_served_us())
     }
@@ -239,7 +239,8 @@ impl Query {
     }
 
     pub fn admit(&mut self, shared: &Shared) {
-        self.admitted = Some(shared.now);
+        self.is_admitted = true;
+        self.recorder.admit(shared.now);
         // A query writes nothing while it waits.
         if self.checkpoints.is_overdue(shared.now) {
             self.confirm_ownership();
@@ -284,6 +285,7 @@ impl Query {
     pub fn review(&mut self, shared: &mut Shared) {
         if self.phase == Phase::Running {
             self.find_stuck_attempts(shared);
+            self.find_hung_attempts(shared);
             self.repeat_grants(shared);
             self.insure_choices(shared);
             self.restores.give_up_late(shared, &mut self.graph);
@@ -407,8 +409,8 @@ impl Query {
     }
 
     fn circumstance(&self, shared: &Shared) -> Circumstance {
-        let waits_for_slot = || self.has_launchable() && self.poison.allows_launch(shared.now);
-        let is_waiting = || self.admitted.is_none() || !self.writer.is_idle() || waits_for_slot();
+        let waits_for_slot = || self.may_launch(shared.now);
+        let is_waiting = || !self.is_admitted || !self.writer.is_idle() || waits_for_slot();
         let can_run = || self.attempts.iter().any(|(id, _)| self.graph.has_all_inputs(id.task.stage));
         match () {
             () if shared.fleet.placement.workers() == 0 => Circumstance::NoWorkers,
@@ -419,10 +421,12 @@ impl Query {
         }
     }
 
-    /// An attempt that has all its inputs and has outlived the trouble around it is a long task, not a stall.
+    /// An attempt that has all its inputs and has outlived the trouble around it is a long task, not a stall. Unless
+    /// it has been getting nowhere itself.
     fn has_long_runner(&self, shared: &Shared) -> bool {
         let is_old = |started| shared.now - started >= shared.settings.stall_timeout / 2;
-        self.attempts.iter().any(|(id, attempt)| is_old(attempt.started) && self.graph.has_all_inputs(id.task.stage))
+        let is_long = |it: &Running| is_old(it.started) && !it.blocked_since.or(it.hung_since).is_some_and(is_old);
+        self.attempts.iter().any(|(id, attempt)| is_long(attempt) && self.graph.has_all_inputs(id.task.stage))
     }
 
     /// A write that is prepared may be in its table already, so nothing that happens here fails it.

@@ -7,11 +7,17 @@ use holdfast_protocol::{
 };
 
 use super::attempts::Running;
+use super::stall::patience_with_store;
 use super::{Phase, Query};
 use crate::owner::Shared;
 use crate::owner::triage::Concern;
 use crate::policy::upload_part_bytes;
 use crate::{Event, Sabotage};
+
+/// A worker's clock may run a little faster than its owner's.
+const CLOCK_ERROR: f64 = 1.1;
+/// And the ledger's, by which a query's age goes, stands still while no coordinator runs.
+const AGE_ERROR: Duration = Duration::from_secs(60);
 
 impl Query {
     /// For an attempt whose task needs none any more.
@@ -37,8 +43,19 @@ impl Query {
         }
     }
 
-    pub fn handle_progress(&mut self, worker: NodeId, id: AttemptId, metrics: TaskMetrics) {
-        if let Some(before) = self.attempts.note_metrics(id, worker, metrics) {
+    /// Limits and bills go by what workers report, and a worker's clocks may be wrong by any amount. But no attempt has
+    /// spent more time than has passed since its launch.
+    fn believable(&self, shared: &Shared, id: AttemptId, metrics: TaskMetrics) -> TaskMetrics {
+        let longest = match self.attempts.get(id).filter(|_| id.attempt.epoch == self.epoch()) {
+            Some(attempt) => (shared.now - attempt.started).mul_f64(CLOCK_ERROR),
+            None => self.recorder.age(shared.now) + AGE_ERROR,
+        };
+        metrics.within(longest.as_micros() as u64)
+    }
+
+    pub fn handle_progress(&mut self, shared: &Shared, worker: NodeId, id: AttemptId, metrics: TaskMetrics) {
+        let metrics = self.believable(shared, id, metrics);
+        if let Some(before) = self.attempts.note_metrics(shared, id, worker, metrics) {
             self.workload.note(id.task.stage, before.metrics, metrics);
             self.recorder.bill(metrics.minus(before.metrics));
             self.latency.note(metrics.minus(before.metrics), before.rerun);
@@ -46,7 +63,7 @@ impl Query {
     }
 
     pub fn handle_finished(&mut self, shared: &mut Shared, worker: NodeId, output: Output) {
-        self.handle_progress(worker, output.id, output.metrics);
+        self.handle_progress(shared, worker, output.id, output.metrics);
         if self.attempts.is_running_on(output.id, worker) {
             self.note_delay(shared, output.id);
             self.offer(shared, Some(worker), output);
@@ -60,8 +77,8 @@ impl Query {
 
     /// Only dashboards are short enough to feel it.
     fn note_delay(&self, shared: &mut Shared, id: AttemptId) {
-        let attempt = self.attempts.of(id.task).find(|(its, _)| **its == id && self.lane() == Lane::Dashboard);
-        let Some((_, &Running { worker, started, metrics, .. })) = attempt else { return };
+        let attempt = self.attempts.get(id).filter(|_| self.lane() == Lane::Dashboard);
+        let Some(&Running { worker, started, metrics, .. }) = attempt else { return };
         let delay = (shared.now - started).saturating_sub(Duration::from_micros(metrics.queued_us + metrics.run_us));
         if shared.laggards.note_report(shared.now, worker, started, delay) {
             shared.avoid_for_a_while(worker);
@@ -70,8 +87,9 @@ impl Query {
 
     /// Makes an output its task's winner, unless the task has one or the output belongs to another history.
     /// Returns whether it did.
-    pub(super) fn offer(&mut self, shared: &mut Shared, holder: Option<NodeId>, output: Output) -> bool {
+    pub(super) fn offer(&mut self, shared: &mut Shared, holder: Option<NodeId>, mut output: Output) -> bool {
         let id = output.id;
+        output.metrics = self.believable(shared, id, output.metrics);
         let wins = self.graph.task(id.task).is_some_and(|task| {
             let stage = &self.graph[id.task.stage];
             let well_formed = stage.is_result() == output.pages.is_some();
@@ -111,6 +129,7 @@ impl Query {
         let stage = &mut self.graph[id.task.stage];
         if stage.task(id.task.index).has_finished() {
             self.recorder.wasted(Duration::from_micros(output.metrics.run_us));
+            self.poison.note_rebuilt();
         } else {
             self.poison.note_progress();
         }
@@ -123,12 +142,16 @@ impl Query {
         holder.into_iter().for_each(|worker| self.paces.note_winner(stage, worker));
         if stage.is_result() {
             self.publication.note_finished(shared.now);
+            self.flow.note_finished();
             self.checkpoints.note_news();
         }
         if stage.task(id.task.index).is_saved() {
             self.handle_saved(shared, id);
         }
-        for rival in self.attempts.of(id.task).map(|(&id, _)| id).collect::<Vec<_>>() {
+        for (rival, attempt) in self.attempts.of(id.task).map(|(&id, &it)| (id, it)).collect::<Vec<_>>() {
+            if let Some(since) = attempt.hung_since.filter(|&since| shared.now - since >= patience_with_store(shared)) {
+                shared.triage.note_lone_hang(shared.now, &mut shared.fleet, attempt.worker, since);
+            }
             self.cancel(shared, rival, AttemptEnd::Discarded);
         }
     }
@@ -158,6 +181,9 @@ impl Query {
         shared.counters.count(if returned { Event::AttemptReturned } else { Event::AttemptFailed });
         if returned && shared.fleet.is_draining(worker) {
             self.graph[id.task.stage].note_lost_attempt(id.task.index);
+        }
+        if returned {
+            self.shelve_if_paused(id);
         }
         self.write_off(shared, id, if returned { AttemptEnd::Returned } else { AttemptEnd::Failed });
         if let Err(error) = self.graph[id.task.stage].note_failure(shared, id.task.index, worker, &failure) {

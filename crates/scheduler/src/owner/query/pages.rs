@@ -65,6 +65,8 @@ impl Query {
             shared.counters.count(Event::PublishedEarly);
             let segments = self.take_segments();
             self.writer.push(Entry::Published(segments));
+            // A successor learns the size of these pages nowhere else.
+            self.writer.push(Entry::Progress(self.stats()));
         }
     }
 

@@ -7,6 +7,7 @@ use holdfast_protocol::{Lane, NodeId};
 use super::attempts::Attempts;
 use super::graph::StageState;
 use super::homes::{self, StageHomes};
+use crate::hash;
 use crate::owner::placement::{Placement, ZoneId};
 use crate::policy::WAITING_TASKS_PER_SLOT;
 
@@ -19,6 +20,10 @@ const WARM_HOMES: usize = 3;
 const FEW_WORKERS: usize = 4;
 /// How many more tasks to try if no worker suits the first. Few are particular, and each try is a search.
 const OTHERS_TRIED: usize = 4;
+
+/// After failing on so many, a task goes to workers that are drawn at random. The least busy may be so for being sick.
+const DRAW_AFTER: usize = 8;
+const MOST_DRAWS: usize = 256;
 
 /// Rebuilds are dealt out evenly up to this many a worker. Each round is a search.
 const MOST_REBUILDS_SPREAD: u32 = 4;
@@ -120,11 +125,22 @@ impl Placing<'_> {
     }
 
     fn least_busy(&self, index: u32) -> Option<NodeId> {
+        self.drawn(index).or_else(|| self.least_busy_near(index))
+    }
+
+    fn drawn(&self, index: u32) -> Option<NodeId> {
+        let first = self.stage.retries(index).tried().get(..DRAW_AFTER)?[0];
+        let mut draws = self.placement.homes(hash::mix(first.number(), index.into()), None).take(MOST_DRAWS);
+        draws.find(|&worker| self.suits(index, worker))
+    }
+
+    fn least_busy_near(&self, index: u32) -> Option<NodeId> {
         let within =
             |zone| self.placement.least_busy(zone, self.lane, self.rebuild, |worker| self.suits(index, worker));
         // A task that shuns a worker may leave the zone, which may have no other.
+        let retries = self.stage.retries(index);
         let rivals = self.attempts.of(self.stage.task_id(index)).map(|(_, attempt)| attempt.worker);
-        let mut shunned = rivals.chain(self.stage.retries(index).failed_on());
+        let mut shunned = rivals.chain(retries.failed_on()).chain(retries.tried().iter().copied());
         within(self.zone).or_else(|| shunned.any(|worker| self.placement.slots_of(worker) > 0).then(|| within(None))?)
     }
 
@@ -171,9 +187,16 @@ impl Placing<'_> {
         self.has_room(worker) && self.is_allowed(index, worker)
     }
 
-    /// Not beside another attempt of the same task, nor where it failed last if there is a choice.
+    /// Not beside another attempt of the same task, nor where it has failed if there is a choice.
     fn is_allowed(&self, index: u32, worker: NodeId) -> bool {
-        self.attempts.of(self.stage.task_id(index)).all(|(_, attempt)| attempt.worker != worker)
-            && (self.stage.retries(index).failed_on() != Some(worker) || self.placement.workers() == 1)
+        let retries = self.stage.retries(index);
+        let rivals = || self.attempts.of(self.stage.task_id(index)).map(|(_, attempt)| attempt.worker);
+        let last = retries.failed_on();
+        let shuns = |earlier: &[NodeId]| {
+            let shunned = || earlier.iter().copied().chain(last);
+            let excluded = || rivals().chain(shunned()).filter(|&it| self.placement.slots_of(it) > 0);
+            shunned().any(|it| it == worker) && BTreeSet::from_iter(excluded()).len() < self.placement.workers()
+        };
+        rivals().all(|rival| rival != worker) && !shuns(retries.tried()) && !shuns(&[])
     }
 }

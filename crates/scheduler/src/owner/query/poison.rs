@@ -3,6 +3,9 @@
 //! A task that crashes is reported by its worker, if need be in its last words. Each report goes into the log, and the
 //! third fails the query. A worker that is killed outright says nothing, and looks like a machine that vanished, for which
 //! no query may be failed. But one that loses wave after wave of attempts, and gets no further, launches ever more rarely.
+//! That ends when an attempt has shown itself harmless, by finishing or by far outliving the last one that was lost.
+
+use std::time::Duration;
 
 use holdfast_retry::Backoff;
 
@@ -13,13 +16,25 @@ const MAX_CRASHES: u32 = 3;
 /// So many waves may be bad luck, as when a pool dries up under a rebuild.
 const FREE_STRIKES: u32 = 4;
 const BACKOFF: Backoff = Backoff::from_millis(500, 32_000);
+/// An attempt has done no harm once it is twice as old as the last that was lost, and this besides.
+const LEAST_TRIAL: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Default)]
 pub(super) struct PoisonBackoff {
     crashes: u32,
     strikes: u32,
     last_strike: Time,
+    /// The age of the attempt that it cost.
+    lost_at_age: Duration,
+    /// Of tasks that have yet to finish, and of rebuilds. That an input can be made again says nothing of its readers.
+    trials: [Trial; 2],
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Trial {
     last_launch: Time,
+    /// From when launches are free again, unless another strike comes first.
+    passed_at: Option<Time>,
 }
 
 impl PoisonBackoff {
@@ -31,7 +46,8 @@ impl PoisonBackoff {
     /// A worker went without a notice while it ran an attempt that had been launched at `launched`.
     pub fn note_loss(&mut self, now: Time, launched: Time) {
         if launched >= self.last_strike {
-            (self.strikes, self.last_strike) = (self.strikes + 1, now);
+            (self.strikes, self.last_strike, self.lost_at_age) = (self.strikes + 1, now, now - launched);
+            self.trials.iter_mut().for_each(|trial| trial.passed_at = None);
         }
     }
 
@@ -41,17 +57,25 @@ impl PoisonBackoff {
         (self.crashes >= MAX_CRASHES).then_some(self.crashes)
     }
 
-    /// A task has finished for the first time. A rebuilt input is no progress: each loss would bring another.
+    /// A task has finished for the first time.
     pub fn note_progress(&mut self) {
         *self = Self { crashes: self.crashes, ..Self::default() };
     }
 
-    pub fn note_launch(&mut self, now: Time) {
-        self.last_launch = now;
+    /// It clears no strike, since each loss brings another rebuild. But the other rebuilds need not wait.
+    pub fn note_rebuilt(&mut self) {
+        self.trials[usize::from(true)].passed_at = Some(self.last_strike);
     }
 
-    pub fn allows_launch(&self, now: Time) -> bool {
+    pub fn note_launch(&mut self, now: Time, is_rebuild: bool) {
+        let trial = &mut self.trials[usize::from(is_rebuild)];
+        trial.last_launch = now;
+        trial.passed_at.get_or_insert(now + self.lost_at_age * 2 + LEAST_TRIAL);
+    }
+
+    pub fn allows_launch(&self, now: Time, is_rebuild: bool) -> bool {
         let Some(doublings) = self.strikes.checked_sub(FREE_STRIKES + 1) else { return true };
-        now - self.last_launch >= BACKOFF.ceiling(doublings)
+        let Trial { last_launch, passed_at } = self.trials[usize::from(is_rebuild)];
+        passed_at.is_some_and(|at| at <= now) || now - last_launch >= BACKOFF.ceiling(doublings)
     }
 }

@@ -53,6 +53,11 @@ impl ProfileRecorder {
         &self.base
     }
 
+    /// Only its first admission counts, under whichever owner.
+    pub fn admit(&mut self, now: Time) {
+        self.base.admitted_ms = self.base.admitted_ms.or(Some(self.age_ms(now)));
+    }
+
     pub fn took_over(&mut self, now: Time, me: NodeId) {
         self.base.takeovers += 1;
         self.mark(now, MarkKind::Takeover, Some(me));

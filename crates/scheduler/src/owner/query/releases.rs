@@ -19,7 +19,7 @@ impl Query {
             true => stage.winners().any(|winner| !winner.is_recorded()),
             false => stage.chosen_at().is_some() && !stage.is_saved(),
         };
-        if self.is_stale() || self.graph.stages().iter().any(may_be_undone) {
+        if self.is_stale() || self.search.is_unfinished() || self.graph.stages().iter().any(may_be_undone) {
             return;
         }
         let is_hasty = Sabotage::Release.is_on(shared.settings.sabotage);

@@ -44,6 +44,8 @@ pub(super) struct Search {
     /// A listing is wanted that is no older than this.
     list_from: Option<Time>,
     leads: BTreeSet<AttemptId>,
+    /// Outputs that were adopted on the log's word, until a listing has shown that the store still has them.
+    expected: BTreeSet<AttemptId>,
     /// Outputs whose reports were read already, or that a reader has found the store to have lost.
     ruled_out: BTreeSet<AttemptId>,
     /// Lineage has found a task missing that may have a lead.
@@ -60,6 +62,10 @@ impl Search {
         if !Sabotage::Search.is_on(shared.settings.sabotage) {
             self.list_from = Some(shared.now);
         }
+    }
+
+    pub fn expect(&mut self, id: AttemptId) {
+        self.expected.insert(id);
     }
 
     /// Its holder went without a goodbye, and may have saved it while it could not say so.
@@ -149,7 +155,9 @@ impl Query {
         }
         shared.counters.count(Event::StoreSearched);
         self.search.note_answer();
+        let mut unlisted = std::mem::take(&mut self.search.expected);
         for id in outputs {
+            unlisted.remove(&id);
             self.note_earlier_attempt(id);
             if self.graph.task(id.task).is_none()
                 || self.graph[id.task.stage].has_released(id)
@@ -161,6 +169,11 @@ impl Query {
                 self.handle_saved(shared, id);
             } else {
                 self.search.leads.insert(id);
+            }
+        }
+        for id in unlisted {
+            if self.graph.winner(id).is_some_and(|winner| winner.holder().is_none()) {
+                self.lose_saved(shared, id);
             }
         }
         self.infer_launches(shared);

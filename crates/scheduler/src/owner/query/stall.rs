@@ -6,9 +6,19 @@ use std::time::Duration;
 use holdfast_protocol::{ErrorCode, QueryError};
 
 use crate::Time;
+use crate::owner::Shared;
 
 /// A longer gap between two ticks is a pause of the coordinator, or its takeover, and no fault of the query.
 const LONGEST_TICK: Duration = Duration::from_secs(1);
+
+const LONGEST_PATIENCE: Duration = Duration::from_secs(10);
+const PATIENCE_PARTS_OF_LIMIT: u32 = 3;
+
+/// How long an attempt may get nothing from the store before another way is tried. That needs time to work before the
+/// query is given up.
+pub(super) fn patience_with_store(shared: &Shared) -> Duration {
+    (shared.settings.stall_timeout / PATIENCE_PARTS_OF_LIMIT).min(LONGEST_PATIENCE)
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Circumstance {

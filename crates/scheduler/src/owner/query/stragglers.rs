@@ -7,11 +7,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use holdfast_protocol::{AttemptEnd, AttemptId, Failure, NodeId, StageId};
+use holdfast_protocol::{AttemptEnd, AttemptId, ErrorCode, Failure, NodeId, QueryError, StageId};
 
 use super::Query;
 use super::attempts::Running;
 use super::graph::StageState;
+use super::stall::patience_with_store;
 use crate::owner::Shared;
 use crate::policy::STRAGGLER_SLACK;
 use crate::{Event, Time};
@@ -99,6 +100,27 @@ impl Query {
             self.attempts.mark_straggler(id);
         }
         self.paces.has_news = true;
+    }
+
+    /// A worker's way to the tables can hang while it passes every probe, and a stage may have no finished task to go by.
+    /// It may also hang for all, so a task waits twice as long before each further attempt.
+    pub(super) fn find_hung_attempts(&mut self, shared: &mut Shared) {
+        let (now, patience) = (shared.now, patience_with_store(shared));
+        let hung_for = |attempt: &Running| attempt.hung_since.map_or(Duration::ZERO, |since| now - since);
+        if self.attempts.iter().any(|(_, attempt)| hung_for(attempt) >= patience) {
+            self.stall.note_trouble(QueryError::new(ErrorCode::StoreUnavailable, "a task's requests get no answer"));
+        }
+        let needs_rival = |id: AttemptId, attempt: &Running| {
+            let attempts = || self.attempts.of(id.task).count();
+            !attempt.straggler
+                && hung_for(attempt) >= patience
+                && hung_for(attempt) >= patience.saturating_mul(2u32.saturating_pow(attempts() as u32 - 1))
+                && attempts() < shared.fleet.placement.workers()
+        };
+        for id in self.attempts.select(needs_rival) {
+            shared.counters.count(Event::StragglerFound);
+            self.attempts.mark_straggler(id);
+        }
     }
 
     pub(super) fn steal_tasks(&mut self, shared: &mut Shared) {

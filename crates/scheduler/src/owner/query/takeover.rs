@@ -120,6 +120,9 @@ impl Query {
             if self.offer(shared, None, output) {
                 shared.counters.count(Event::SavedOutputAdopted);
                 self.graph[id.task.stage].note_recorded(id);
+                if !self.graph[id.task.stage].is_result() {
+                    self.search.expect(id);
+                }
             }
         }
         self.epoch()
@@ -182,9 +185,10 @@ impl Query {
         }
     }
 
-    /// A query that comes with work under way does not wait for admission again.
+    /// A query that has left the queue under an earlier owner does not wait for admission again.
     pub fn jumps_the_queue(&self) -> bool {
-        self.admitted.is_none() && (self.commit.is_some() || !self.orders.workers().is_empty())
+        let has_begun = self.commit.is_some() || !self.orders.workers().is_empty();
+        !self.is_admitted && (has_begun || self.recorder.base().admitted_ms.is_some())
     }
 
     /// After a takeover any worker may have something, and every worker must learn the new epoch.
@@ -255,7 +259,14 @@ impl Query {
                 return self.orders.discard(&mut shared.fleet, worker, vec![id]);
             }
             shared.counters.count(Event::AttemptAdopted);
-            self.attempts.start(&mut shared.fleet, id, worker, shared.now, false);
+            self.attempts.start(
+                &mut shared.fleet,
+                id,
+                worker,
+                shared.now,
+                false,
+                self.graph[id.task.stage].task(id.task.index),
+            );
         }
         self.graph.open_inputs(id.task.stage);
         self.adoption.uninformed.insert((id.task.stage, worker));

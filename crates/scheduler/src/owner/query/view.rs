@@ -28,12 +28,12 @@ impl Query {
 
     fn why_idle(&self, shared: &Shared) -> Wait {
         match () {
-            () if self.admitted.is_none() => Wait::Admission,
+            () if !self.is_admitted => Wait::Admission,
             () if self.planning.is_under_way() => Wait::Planning,
             () if !self.writer.is_idle() => Wait::Ledger,
             () if shared.fleet.placement.workers() == 0 => Wait::Workers,
             () if self.stall.trouble().is_some_and(|error| error.code == ErrorCode::StoreUnavailable) => Wait::Store,
-            () if self.has_launchable() && self.poison.allows_launch(shared.now) => Wait::Slots,
+            () if self.may_launch(shared.now) => Wait::Slots,
             () => Wait::Recovery,
         }
     }
@@ -62,10 +62,11 @@ impl Query {
             tasks_finished: self.sum(|stage| stage.tasks_finished.into()).max(base.tasks_finished),
             tasks_rerun: self.tasks_rerun(),
             attempts: self.attempts.total(),
-            cpu_ms: ((self.sum(|stage| stage.metrics.cpu_us) + self.attempts.used().cpu_us) / 1000).max(base.cpu_ms),
-            scanned_bytes: (self.sum(|stage| stage.metrics.scanned_bytes) + self.attempts.used().scanned_bytes)
+            cpu_ms: ((self.sum(|stage| stage.metrics.cpu_us) + self.attempts.counted().cpu_us) / 1000).max(base.cpu_ms),
+            scanned_bytes: (self.sum(|stage| stage.metrics.scanned_bytes) + self.attempts.counted().scanned_bytes)
                 .max(base.scanned_bytes),
             shuffled_bytes: self.sum(|stage| stage.metrics.fetched_bytes).max(base.shuffled_bytes),
+            published_bytes: base.published_bytes + self.flow.published_bytes(),
             ..base
         }
     }

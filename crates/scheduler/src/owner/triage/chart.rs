@@ -76,9 +76,9 @@ impl Chart {
     }
 
     /// An outage fails many tasks at once, so only a failure counts that came after the last one had been made good.
-    pub fn note_lone_failure(&mut self, now: Time, failed: Time) {
+    pub fn note_lone_failure(&mut self, now: Time, failed: Time, weight: u32) {
         if failed >= self.failures.1 {
-            self.failures = (self.lone_failures(now) + 1, now);
+            self.failures = (self.lone_failures(now) + weight, now);
         }
     }
 

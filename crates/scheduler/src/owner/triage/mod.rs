@@ -32,6 +32,8 @@ const BETWEEN_ROUNDS: Duration = Duration::from_millis(200);
 const SHOWN_FOR: Duration = Duration::from_secs(10);
 /// Fewer in a row fall on one worker by chance, when tasks fail now and then everywhere.
 const LONE_FAILURES: u32 = 5;
+/// A hang is rarer, and costs its query far more.
+const FAILURES_PER_HANG: u32 = 3;
 
 #[derive(Debug)]
 struct Round {
@@ -75,18 +77,29 @@ impl Triage {
     }
 
     /// A task that failed on one worker has since succeeded on another.
-    pub fn note_lone_failure(&mut self, now: Time, fleet: &mut Fleet, Mishap { worker, at, code }: Mishap) {
-        if !fleet.is_active(worker) {
-            return;
-        }
-        let chart = self.charts.entry(worker).or_default();
-        chart.note_lone_failure(now, at);
-        let own = chart.lone_failures(now);
-        let all = || self.charts.values().map(|chart| chart.lone_failures(now)).sum::<u32>();
-        if own >= LONE_FAILURES && 4 * own > 3 * all() {
+    pub fn note_lone_failure(&mut self, now: Time, fleet: &mut Fleet, Mishap { worker, at, code, .. }: Mishap) {
+        if self.is_singled_out(now, fleet, worker, at, 1) {
             let message = format!("tasks keep failing on it with {}, and then succeed elsewhere", code.name());
             self.set_aside(now, fleet, worker, Sickness { symptom: Symptom::Tasks, message });
         }
+    }
+
+    /// A task has succeeded on another worker, while its attempt on this one has long had nothing from the store.
+    pub fn note_lone_hang(&mut self, now: Time, fleet: &mut Fleet, worker: NodeId, since: Time) {
+        if self.is_singled_out(now, fleet, worker, since, FAILURES_PER_HANG) {
+            let message = "tasks keep hanging on it, and then succeed elsewhere".to_owned();
+            self.set_aside(now, fleet, worker, Sickness { symptom: Symptom::Tasks, message });
+        }
+    }
+
+    fn is_singled_out(&mut self, now: Time, fleet: &Fleet, worker: NodeId, failed: Time, weight: u32) -> bool {
+        if !fleet.is_active(worker) {
+            return false;
+        }
+        let chart = self.charts.entry(worker).or_default();
+        chart.note_lone_failure(now, failed, weight);
+        let own = chart.lone_failures(now);
+        own >= LONE_FAILURES && 4 * own > 3 * self.charts.values().map(|chart| chart.lone_failures(now)).sum::<u32>()
     }
 
     /// Whether an examination since `time` has found the worker's disk and its way to the store in order.

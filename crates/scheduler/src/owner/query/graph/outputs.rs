@@ -10,6 +10,9 @@ use super::task::{TaskState, Winner};
 use crate::Time;
 use crate::owner::fleet::Fleet;
 
+/// A reader repeats its complaints every second.
+const COMPLAINT_LASTS: Duration = Duration::from_secs(3);
+
 /// What is left of an output that has lost a copy.
 pub enum Remains {
     /// It is saved, and only such a one has more copies than one.
@@ -100,6 +103,13 @@ impl StageState {
         winner.doubted_since.get_or_insert(now);
         self.save_first = true;
         doubted_for
+    }
+
+    /// A reader cannot get this winner from the store. Returns since when that has been so, which is now if `is_news`.
+    pub fn doubt_save(&mut self, now: Time, id: AttemptId, is_news: impl Fn(Time) -> bool) -> Option<Time> {
+        let winner = self.winner_mut(id)?;
+        let spell = winner.store_failed.filter(|&(since, last)| now - last < COMPLAINT_LASTS && !is_news(since));
+        Some(winner.store_failed.insert((spell.map_or(now, |(since, _)| since), now)).0)
     }
 
     pub fn repeat_location(&mut self, id: AttemptId) {

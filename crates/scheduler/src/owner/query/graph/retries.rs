@@ -6,10 +6,15 @@ use holdfast_retry::Backoff;
 use crate::Time;
 use crate::owner::Shared;
 
-/// A file counts as unreadable once so many workers that are not sick have found it so.
-const WITNESSES: usize = 2;
-/// A task remembers its first failure on each of so many workers.
-const MOST_MISHAPS: usize = 8;
+/// A file counts as unreadable once every worker has found it so, or this many of a larger fleet. Probes do not look at
+/// the tables, so any number of workers may pass them and still lack a role or a mount.
+const MOST_WITNESSES: usize = 32;
+/// So many of those must have found it so twice, with a clean probe after each time. Once may have been a passing fault.
+const FIRM_WITNESSES: usize = 2;
+/// A task that keeps failing goes round the workers, or this many of them.
+const LONGEST_ROUND: usize = 40;
+/// It remembers its failures on so many.
+const MOST_MISHAPS: usize = 64;
 /// A panic may be the machine's fault once or twice. The third time it is the query's.
 const MAX_CRASHES: u8 = 3;
 /// Each level halves the size at which operators spill. Below an eighth, spilling sooner frees next to nothing.
@@ -27,6 +32,8 @@ pub struct Mishap {
     pub worker: NodeId,
     pub at: Time,
     pub code: ErrorCode,
+    /// When it first failed in the same way after an examination had cleared the worker.
+    repeated: Option<Time>,
 }
 
 #[derive(Debug, Default)]
@@ -36,6 +43,11 @@ pub struct Retries {
     setbacks: u8,
     not_before: Time,
     failed_on: Option<NodeId>,
+    /// The workers that it has failed on in this round. It goes back to none of them while there is another.
+    tried: Vec<NodeId>,
+    rounds: u8,
+    /// It has run out of memory for what other queries held.
+    was_crowded_out: bool,
     mishaps: Vec<Mishap>,
     /// Since the task was last launched.
     pub(super) lost_attempt: bool,
@@ -54,6 +66,10 @@ impl Retries {
         self.failed_on
     }
 
+    pub fn tried(&self) -> &[NodeId] {
+        &self.tried
+    }
+
     pub(super) fn take_mishaps(&mut self) -> Vec<Mishap> {
         std::mem::take(&mut self.mishaps)
     }
@@ -62,23 +78,29 @@ impl Retries {
     pub(super) fn note(&mut self, shared: &Shared, worker: NodeId, failure: &Failure) -> Result<(), QueryError> {
         let now = shared.now;
         self.mishaps.retain(|mishap| !shared.triage.has_faulted(mishap.worker, mishap.at));
-        if let Failure::Transient(error) | Failure::Unreadable(error) | Failure::Crashed(error) = failure
-            && !self.mishaps.iter().any(|mishap| (mishap.worker, mishap.code) == (worker, error.code))
-        {
-            self.mishaps.insert(0, Mishap { worker, at: now, code: error.code });
-            self.mishaps.truncate(MOST_MISHAPS);
+        if let Failure::Transient(error) | Failure::Unreadable(error) | Failure::Crashed(error) = failure {
+            self.note_mishap(shared, worker, error.code);
         }
-        let returned = *failure == Failure::Returned;
+        self.was_crowded_out |= matches!(failure, Failure::OutOfMemory(error) if error.code.retryable());
         self.failed_on = Some(worker);
         self.setbacks = self.setbacks.saturating_add(1);
-        if !returned || self.setbacks > FREE_RETURNS {
-            let backoff = if returned { RETURNED_BACKOFF } else { FAILED_BACKOFF };
-            self.not_before = now + backoff.ceiling(u32::from(self.setbacks - 1));
+        if *failure != Failure::Returned {
+            self.note_tried(worker);
         }
+        self.not_before = match failure {
+            Failure::Returned if self.setbacks <= FREE_RETURNS => self.not_before,
+            Failure::Returned => now + RETURNED_BACKOFF.ceiling(u32::from(self.setbacks - 1)),
+            // The store has answered, and a bad file should not take minutes to fail its query.
+            Failure::Unreadable(_) => now + FAILED_BACKOFF.ceiling(self.rounds.into()),
+            _ => now + FAILED_BACKOFF.ceiling(u32::from(self.setbacks - 1)),
+        };
         match failure {
             Failure::Returned | Failure::Transient(_) | Failure::KilledWorker(_) => {}
             Failure::Unreadable(error) if !self.is_confirmed(shared, error.code) => {}
             Failure::OutOfMemory(_) if self.spill_level < MAX_SPILL_LEVEL => self.spill_level += 1,
+            Failure::OutOfMemory(error) if self.was_crowded_out => {
+                return Err(QueryError { code: ErrorCode::OutOfMemory, ..error.clone() });
+            }
             Failure::Crashed(_) if self.crashes + 1 < MAX_CRASHES => self.crashes += 1,
             Failure::OutOfMemory(error)
             | Failure::Crashed(error)
@@ -88,8 +110,56 @@ impl Retries {
         Ok(())
     }
 
+    fn note_mishap(&mut self, shared: &Shared, worker: NodeId, code: ErrorCode) {
+        match self.mishaps.iter_mut().find(|mishap| (mishap.worker, mishap.code) == (worker, code)) {
+            Some(first) if shared.triage.has_cleared(worker, first.at) => {
+                first.repeated = first.repeated.or(Some(shared.now));
+            }
+            Some(_) => {}
+            None => {
+                self.mishaps.insert(0, Mishap { worker, at: shared.now, code, repeated: None });
+                self.mishaps.truncate(MOST_MISHAPS);
+            }
+        }
+    }
+
+    fn note_tried(&mut self, worker: NodeId) {
+        if self.tried.contains(&worker) || self.tried.len() >= LONGEST_ROUND {
+            self.tried.clear();
+            self.rounds = self.rounds.saturating_add(1);
+        }
+        self.tried.push(worker);
+    }
+
     fn is_confirmed(&self, shared: &Shared, code: ErrorCode) -> bool {
-        let is_witness = |mishap: &&Mishap| mishap.code == code && shared.triage.has_cleared(mishap.worker, mishap.at);
-        self.mishaps.iter().filter(is_witness).count() >= shared.fleet.placement.workers().clamp(1, WITNESSES)
+        let Shared { fleet, triage, .. } = shared;
+        let witnesses = || self.mishaps.iter().filter(|it| it.code == code && triage.has_cleared(it.worker, it.at));
+        let firm = witnesses().filter(|it| it.repeated.is_some_and(|at| triage.has_cleared(it.worker, at)));
+        let workers = fleet.placement.workers();
+        // A worker that is only silent may be back in a moment.
+        firm.count() >= (workers + fleet.suspects()).clamp(1, FIRM_WITNESSES)
+            && (witnesses().count() >= MOST_WITNESSES
+                || witnesses().filter(|it| fleet.is_active(it.worker)).count() >= workers.max(1))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use holdfast_protocol::Role;
+
+    use super::*;
+    use crate::owner::{Scheduler, Settings};
+
+    #[test]
+    fn a_task_that_was_once_crowded_out_may_be_tried_again() {
+        use ErrorCode::{MemoryLimitExceeded as Alone, OutOfMemory as Crowded};
+        let scheduler = Scheduler::new(NodeId::new(Role::Coordinator, 1), Settings::default(), Time::default());
+        let verdict = |codes: [ErrorCode; 4]| {
+            let (mut retries, worker) = (Retries::default(), NodeId::new(Role::Worker, 1));
+            let fail = |code| retries.note(&scheduler.shared, worker, &Failure::OutOfMemory(QueryError::new(code, "")));
+            codes.into_iter().try_for_each(fail).map_err(|error| error.code)
+        };
+        assert_eq!(verdict([Alone; 4]), Err(Alone));
+        assert_eq!(verdict([Crowded, Crowded, Crowded, Alone]), Err(Crowded));
     }
 }

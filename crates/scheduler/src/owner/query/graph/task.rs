@@ -16,6 +16,8 @@ pub struct Winner {
     pub(super) recorded: bool,
     /// When a reader first complained that a live holder did not answer.
     pub(super) doubted_since: Option<Time>,
+    /// A reader's complaints that the store will not give it out: when they began, and when the last came.
+    pub(super) store_failed: Option<(Time, Time)>,
     pub(super) restore_failed: Option<Time>,
     /// Its holder is about to go, and cannot save it first.
     pub(super) doomed: bool,
@@ -30,6 +32,7 @@ impl Winner {
             former_holders: Vec::new(),
             recorded: false,
             doubted_since: None,
+            store_failed: None,
             restore_failed: None,
             doomed: false,
         }

@@ -1,0 +1,20 @@
+# Two workers that could not read the tables failed queries for good, beside sound ones
+Kind: promise. State: fixed. Also: promises-16, promises-17, known-05
+
+**Showed.** With two of five workers on the wrong role, most queries failed with a final `PERMISSION_DENIED`. One sick worker
+did the same after two passing refusals. A task bounced between two full disks until `DISK_FULL`.
+
+**Cause.** Any two workers that failed and later passed a probe proved a file unreadable, though no probe looks at a table.
+And a task avoided only the last worker that it had failed on.
+
+**Fix.** A task that fails goes round all workers before it returns to one. After eight they are drawn at random, since the
+least busy are often the sick. A file is blamed when every worker has refused it, or 32 of a larger fleet, and two of them
+twice with a clean probe after each time. Workers that may read the store but not write it are left by the same rounds.
+Trusting a worker that has read the table before was rejected: it may have had the bytes in its cache, or have lost its role
+since.
+
+**Cost.** A file that is really forbidden, damaged or gone takes up to about 45 attempts and some seconds to fail its query,
+where it took three. If over nine tenths of a fleet of more than 32 are sick, the draw can miss the sound ones.
+
+**Test.** `crates/simulator/scenarios/tables-refused.txt`, `crates/simulator/scenarios/tables-refused-in-large-fleet.txt`,
+`crates/simulator/scenarios/recovered-witnesses.txt`, `crates/simulator/scenarios/small-disks.txt`

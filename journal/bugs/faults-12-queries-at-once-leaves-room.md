@@ -1,0 +1,12 @@
+# With `queries_at_once = 2` and one query running, nothing else started
+Kind: hang. State: fixed.
+
+**Showed.** With queries waiting on three coordinators, none started until the long one ended.
+
+**Cause.** Each coordinator's part was 2 / 3 = 0, and the one with the oldest query got only one place more, which it had
+used.
+
+**Fix.** The oldest waiting query takes any free place. A sibling: a query that another of its limits holds back no longer
+counts as the oldest of its group.
+
+**Test.** `crates/simulator/scenarios/queries-at-once-beside-a-long-one.txt`
