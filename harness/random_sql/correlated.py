@@ -152,7 +152,13 @@ class _Generator:
         kind, negation = self.rng.random(), self.rng.choice(["", "NOT "])
         visible = own + outer if self.chance(0.8) else []
         value = self.value(own, outer, 0)
-        if kind < 0.35:
+        if kind < 0.12:
+            # Where both are NULL, this must not hold.
+            inner = self.rng.choice(["k", "i"])
+            scalar = f"SELECT max(s.{inner}) FROM {self.rng.choice(TABLES)} s"
+            correlation = f"s.{self.rng.choice(COLUMNS)} {self.rng.choice(COMPARISONS)} {self.rng.choice(own + outer)}"
+            return f"({value} = ({scalar} WHERE {correlation}))"
+        if kind < 0.4:
             return f"({negation}EXISTS ({self.query(visible, 1, depth - 1)}))"
         if kind < 0.7:
             return f"({value} {negation}IN ({self.query(visible, 1, depth - 1)}))"

@@ -74,6 +74,9 @@ class _Generator:
         source = self.joined(depth)
         exprs = Expressions(self.rng, source.columns)
         conditions = [self.condition(exprs, depth) for _ in range(self.rng.choice([0, 0, 0, 1, 1, 1, 2]))]
+        if " IS NOT DISTINCT FROM " in source.sql and self.chance(0.5):
+            # It may become one more key of a join on equal NULLs.
+            conditions.append(self.correlation(source.columns, source.columns, "="))
         rest = f" FROM {source.sql}" + (f" WHERE {' AND '.join(conditions)}" if conditions else "")
         if self.chance(0.35):
             items, grouping = self.grouped(exprs, types)
@@ -149,7 +152,8 @@ class _Generator:
                     left.rows * right.rows,
                 )
             elif left.rows * right.rows < MAX_ROWS:
-                on, rows = self.correlation(left.columns, right.columns, "="), left.rows * right.rows // 3 + left.rows
+                on = self.correlation(left.columns, right.columns, self.rng.choice(["=", "=", "IS NOT DISTINCT FROM"]))
+                rows = left.rows * right.rows // 3 + left.rows
             elif (unique := right.columns[0].sql).endswith(".id"):
                 on, rows = f"{Expressions(self.rng, left.columns).of('int')} = {unique}", left.rows + right.rows
             else:

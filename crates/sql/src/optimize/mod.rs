@@ -35,7 +35,6 @@ use datafusion::optimizer::eliminate_filter::EliminateFilter;
 use datafusion::optimizer::eliminate_join::EliminateJoin;
 use datafusion::optimizer::eliminate_limit::EliminateLimit;
 use datafusion::optimizer::eliminate_outer_join::EliminateOuterJoin;
-use datafusion::optimizer::extract_equijoin_predicate::ExtractEquijoinPredicate;
 use datafusion::optimizer::extract_leaf_expressions::{ExtractLeafExpressions, PushDownLeafProjections};
 use datafusion::optimizer::optimize_projections::OptimizeProjections;
 use datafusion::optimizer::optimize_unions::OptimizeUnions;
@@ -47,7 +46,7 @@ use datafusion::optimizer::{Optimizer, OptimizerContext, OptimizerRule};
 pub use cardinality::Estimate;
 use empty_scans::EliminateEmptyScans;
 pub use infallible::is_infallible;
-use patches::{PushDownFilterSafely, WithoutDependencies, keep_column_of_series};
+use patches::{ExtractKeysSafely, PushDownFilterSafely, WithoutDependencies, keep_column_of_series};
 pub use risky_conditions::finish as guard_risky_conditions;
 use unused_marks::EliminateUnusedMarks;
 
@@ -60,7 +59,7 @@ static RULES: LazyLock<Optimizer> = LazyLock::new(|| {
         Arc::new(OptimizeUnions::new()),
         Arc::new(SimplifyExpressions::new()),
         Arc::new(WithoutDependencies(EliminateJoin::new())),
-        Arc::new(ExtractEquijoinPredicate::new()),
+        Arc::new(ExtractKeysSafely::default()),
         Arc::new(EliminateFilter::new()),
         Arc::new(EliminateCrossJoin::new()),
         Arc::new(EliminateLimit::new()),

@@ -2,8 +2,8 @@
 //!
 //! It moves a condition without columns beneath any aggregate, although an aggregate without keys has a row even when
 //! its input has none. Such conditions are common: `WHERE channel = 'web'` becomes one in each branch of a union that
-//! labels its totals. And it moves a random condition beneath aggregates and joins, where it draws for other rows, and
-//! one that may fail beneath joins, where it meets other rows.
+//! labels its totals. It moves a random condition beneath aggregates and joins, where it draws for other rows, and takes
+//! two that read alike for one. And it moves one that may fail beneath joins, where it meets other rows.
 
 use datafusion::common::Result;
 use datafusion::common::tree_node::Transformed;
@@ -45,20 +45,22 @@ impl OptimizerRule for PushDownFilterSafely {
         if let Some(checked) = checked {
             return Ok(Transformed::yes(checked));
         }
-        let stays = |condition: &Expr| condition.is_volatile() || Check::is_late(condition);
+        let changes_rows = matches!(
+            beneath,
+            LogicalPlan::Aggregate(_)
+                | LogicalPlan::Window(_)
+                | LogicalPlan::TableScan(_)
+                | LogicalPlan::Join(_)
+                | LogicalPlan::AsOfJoin(_)
+                | LogicalPlan::Unnest(_)
+        );
+        let stays = |condition: &Expr| condition.is_volatile() || (changes_rows && Check::is_late(condition));
         match beneath {
             LogicalPlan::Aggregate(aggregate) if matches!(aggregate.group_expr[..], [] | [Expr::GroupingSet(_)]) => {
                 Ok(Transformed::no(plan))
             }
             LogicalPlan::Join(join) if join.filter.as_ref().is_some_and(Expr::is_volatile) => Ok(Transformed::no(plan)),
-            LogicalPlan::Aggregate(_)
-            | LogicalPlan::Window(_)
-            | LogicalPlan::TableScan(_)
-            | LogicalPlan::Join(_)
-            | LogicalPlan::AsOfJoin(_)
-            | LogicalPlan::Unnest(_)
-                if conditions.iter().any(|condition| stays(condition)) =>
-            {
+            _ if conditions.iter().any(|condition| stays(condition)) => {
                 // The other conditions get a filter of their own, which the rule meets next.
                 let (kept, others): (Vec<_>, Vec<_>) = conditions.into_iter().cloned().partition(stays);
                 let parted = build::filter(build::filter(beneath.clone(), conjunction(others))?, conjunction(kept))?;

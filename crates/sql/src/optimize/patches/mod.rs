@@ -5,10 +5,12 @@
 mod empty_projection;
 mod filter_pushdown;
 mod functional_dependencies;
+mod join_keys;
 
 pub use empty_projection::keep_column_of_series;
 pub use filter_pushdown::PushDownFilterSafely;
 pub use functional_dependencies::WithoutDependencies;
+pub use join_keys::ExtractKeysSafely;
 
 /// What DataFusion alone makes of a query.
 #[cfg(test)]
