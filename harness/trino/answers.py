@@ -3,6 +3,7 @@
 No client library stands between: what is compared is the JSON on the wire, with each column's name and type.
 """
 
+import itertools
 import math
 import os
 import re
@@ -96,10 +97,13 @@ class Verdict(Enum):
 
 
 REFUSALS = {"NOT_SUPPORTED", "FUNCTION_NOT_FOUND"}
-# What depends on the clock, on chance, or on the engine.
-_UNREPEATABLE = re.compile(
-    r'\b(rand|random|uuid|now|shuffle|version|arbitrary|any_value)"?\s*\(|'
-    r"\b(current_(date|time|timestamp|catalog|schema)|localtime|localtimestamp|tablesample)\b",
+_DRAWS = re.compile(r'\b(rand|random|uuid|shuffle)"?\s*\(|\btablesample\b', re.I)
+# Enough for a coin to show both sides.
+_REDRAWS = 20
+# Values that depend on the clock, or on the engine.
+_OF_THE_ENGINE = re.compile(
+    r'\b(now|version|arbitrary|any_value)"?\s*\(|'
+    r"\b(current_(date|time|timestamp|catalog|schema)|localtime|localtimestamp)\b",
     re.I,
 )
 _ESTIMATES = re.compile(r'\b(approx_\w+|[qt]digest_agg|make_set_digest)"?\s*\(', re.I)
@@ -129,10 +133,14 @@ def judge(sql: str, ours: Answer, theirs: Answer, ask_trino: Callable[[str], Ans
             return Verdict.OTHER_TYPE
         return Verdict.OPEN if keys is None and not _close(mine, wanted, tolerance) else Verdict.SAME
     is_open = (
-        _UNREPEATABLE.search(sql)
+        (_OF_THE_ENGINE.search(sql) and len(mine) == len(wanted))
+        or (_DRAWS.search(sql) and _is_another_draw(sql, mine, wanted, ask_trino, alike))
         or _has_unordered_cut(sql)
         or (in_order and len(mine) == len(wanted) and _is_another_cut(sql, mine, ask_trino))
-        or (_GATHERS.search(sql) and alike(*([list(map(_sorted, row)) for row in rows] for rows in (mine, wanted))))
+        or (
+            _gathers_in_any_order(sql)
+            and alike(*([list(map(_sorted, row)) for row in rows] for rows in (mine, wanted)))
+        )
         or (_ESTIMATES.search(sql) and alike(_estimates(ours), _estimates(theirs), _ESTIMATE_TOLERANCE))
         or (
             any("map(map(" in kind for kind in theirs.types)
@@ -149,6 +157,47 @@ def same_rows(sql: str, left: list[list], right: list[list], tolerance: float) -
     if _sort_keys(sql, []) == []:
         left, right = _in_order(left), _in_order(right)
     return _close(left, right, tolerance)
+
+
+def _is_another_draw(
+    sql: str, mine: list[list], wanted: list[list], ask_trino: Callable[[str], Answer], alike: Callable[..., bool]
+) -> bool:
+    """Whether Trino's own answer changes, when it is asked again, in each way in which ours differs from it."""
+
+    def differences(rows: list[list]) -> set:
+        columns = range(len(wanted[0]) if wanted else 0)
+        if len(rows) != len(wanted):
+            return {"count", "rows", "order", *columns}
+        if alike(rows, wanted):
+            return set() if rows == wanted else {"order"}
+        changed = (n for n in columns if not alike(*([[row[n]] for row in part] for part in (rows, wanted))))
+        return {"rows", "order", *changed}
+
+    unexplained = differences(mine)
+    for draw in range(_REDRAWS):
+        # The comment keeps a cache from answering.
+        if not (again := ask_trino(f"/* {draw} */ {sql}")).error:
+            unexplained -= differences(_values(again))
+        if not unexplained:
+            return True
+    return False
+
+
+def _gathers_in_any_order(sql: str) -> bool:
+    """Whether it makes arrays of rows or of a map, and none of those calls has an ORDER BY, or a window with one."""
+
+    def past_brackets(start: int) -> int:
+        depths = itertools.accumulate({"(": 1, ")": -1}.get(symbol, 0) for symbol in sql[start:])
+        return start + 1 + next((at for at, depth in enumerate(depths) if depth == 0), len(sql))
+
+    def is_ordered(call: re.Match) -> bool:
+        end = past_brackets(call.end() - 1)
+        while clause := re.match(r"\s*(filter|over)\s*\(", sql[end:], re.I):
+            end = past_brackets(end + clause.end() - 1)
+        return bool(re.search(r"\border\s+by\b", sql[call.end() : end], re.I))
+
+    calls = list(_GATHERS.finditer(sql))
+    return bool(calls) and not any(map(is_ordered, calls))
 
 
 def _has_unordered_cut(sql: str) -> bool:

@@ -1,0 +1,38 @@
+"""The judge of answers calls a difference luck only where the statement leaves it open."""
+
+import itertools
+
+import pytest
+
+from harness.trino.answers import Answer, Verdict, judge
+
+
+def verdict(sql: str, ours: list[list], *trinos: list[list]) -> Verdict:
+    def answer(rows: list[list]) -> Answer:
+        return Answer(["a", "b"], ["any", "any"], rows)
+
+    draws = itertools.cycle(map(answer, trinos))
+    return judge(sql, answer(ours), next(draws), lambda _: next(draws))
+
+
+def test_chance_excuses_only_what_changes_in_trino_too():
+    sql = "SELECT a, rand() b FROM t"
+    assert verdict(sql, [[1, 7]], [[1, 8]], [[1, 9]]) is Verdict.OPEN
+    assert verdict(sql, [], [[1, 8]], [[1, 8], [2, 8]]) is Verdict.OPEN
+    assert verdict(sql, [[2, 7]], [[1, 8]], [[1, 9]]) is Verdict.DIFFERENT
+    assert verdict(sql, [], [[1, 8]], [[1, 9]]) is Verdict.DIFFERENT
+    assert verdict("SELECT a, b FROM t WHERE rand() < 5", [], [[1, 8]]) is Verdict.DIFFERENT
+
+
+@pytest.mark.parametrize(
+    ("call", "expected"),
+    [
+        ("array_agg(f(x))", Verdict.OPEN),
+        ("array_agg(f(x)) OVER (PARTITION BY y)", Verdict.OPEN),
+        ("array_agg(f(x) ORDER BY y)", Verdict.DIFFERENT),
+        ("multimap_agg(k, x ORDER BY y)['k']", Verdict.DIFFERENT),
+        ("array_agg(x) FILTER (WHERE f(x)) OVER (ORDER BY y)", Verdict.DIFFERENT),
+    ],
+)
+def test_an_order_that_was_asked_for_is_no_luck(call, expected):
+    assert verdict(f"SELECT a, {call} b FROM t ORDER BY a", [[1, [2, 3]]], [[1, [3, 2]]]) is expected
