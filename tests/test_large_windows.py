@@ -76,6 +76,14 @@ def test_rows_that_tie_are_numbered_once_each(order, engines):
     assert result.rows == [(2_100_000, 1, 2_100_000)]
 
 
+def test_a_map_is_filled_in_the_order_of_its_window(engines):
+    calls = ", ".join(f"{name}(nullif(id % 500000 = 0, false), id) OVER w" for name in ("map_agg", "multimap_agg"))
+    window = "ORDER BY id DESC ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING"
+    maps = f"(SELECT id, {calls} FROM rows WINDOW w AS ({window})) t(id, one, every)"
+    [(first, every)] = engines[0].query(f"SELECT one[true], every[true] FROM {maps} WHERE id = 0").rows
+    assert (first, list(every)) == (2_000_000, [2_000_000, 1_500_000, 1_000_000, 500_000, 0])
+
+
 def test_far_fewer_rows_than_expected_leave_the_sample_empty(engines):
     sql = "SELECT id, rank() OVER (ORDER BY id DESC) FROM rows WHERE least(id, 3) <> 3"
     assert "$range_of" in str(engines[0].query(f"EXPLAIN {sql}").rows)

@@ -102,6 +102,16 @@ def test_a_parameter_comes_back_unchanged(server, legacy):
     ]
 
 
+def test_capitals_tell_prepared_statements_apart(server):
+    connection = server.python()
+    for sql in ["PREPARE Q FROM SELECT 1", "PREPARE q FROM SELECT 2"]:
+        rows(connection, sql)
+    assert [rows(connection, f"EXECUTE {name}") for name in "Qq"] == [[[1]], [[2]]]
+    rows(connection, "DEALLOCATE PREPARE q")
+    with pytest.raises(trino.exceptions.TrinoQueryError, match="no statement is prepared"):
+        rows(connection, "EXECUTE q")
+
+
 def test_the_session_chooses_class_and_page_size_and_ids_work_in_both_protocols(server):
     connection = server.python(session_properties={"query_class": "dashboard", "join_reordering_strategy": "NONE"})
     rows(connection, "SET SESSION page_rows = 10")

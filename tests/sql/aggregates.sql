@@ -110,3 +110,41 @@ SELECT avg(n) OVER (ORDER BY k ROWS 1 PRECEDING), avg(n) OVER () FROM (VALUES (1
 --> decimal(38, 0), decimal(38, 0) | [["99999999999999999999999999999999999999", "66666666666666666666666666666666666663"], ["99999999999999999999999999999999999995", "66666666666666666666666666666666666663"], ["49999999999999999999999999999999999996", "66666666666666666666666666666666666663"]]
 SELECT k, count(DISTINCT n), count(DISTINCT x) FROM (VALUES (1, 1, NULL), (1, 2, NULL), (2, 3, NULL)) t(k, x, n) GROUP BY k;
 --> integer, bigint, bigint | [[1, 0, 2], [2, 0, 1]]
+
+-- Maps are filled in the order that is asked for.
+SELECT multimap_agg(k, v ORDER BY n DESC), map_agg(k, v ORDER BY n DESC), map_agg(k, v ORDER BY n)
+FROM (VALUES (1, 'a', 'x', 2), (1, 'a', 'y', 3), (1, 'a', 'z', 1), (2, 'b', 'v', 4), (2, 'b', 'w', 5)) t(g, k, v, n);
+--> map(varchar(1), array(varchar(1))), map(varchar(1), varchar(1)), map(varchar(1), varchar(1)) | [[{"a": ["y", "x", "z"], "b": ["w", "v"]}, {"a": "y", "b": "w"}, {"a": "z", "b": "v"}]]
+SELECT multimap_agg(k, v ORDER BY n), map_agg(k, v ORDER BY n DESC) FILTER (WHERE n <> 3)
+FROM (VALUES (1, 'a', 'x', 2), (1, 'a', 'y', 3), (1, 'a', 'z', 1), (2, 'b', 'v', 4), (2, 'b', 'w', 5)) t(g, k, v, n) GROUP BY g;
+--> map(varchar(1), array(varchar(1))), map(varchar(1), varchar(1)) | [[{"a": ["z", "x", "y"]}, {"a": "x"}], [{"b": ["v", "w"]}, {"b": "w"}]]
+SELECT multimap_agg(DISTINCT g, v ORDER BY v DESC)
+FROM (VALUES (1, 'a', 'x', 2), (1, 'a', 'y', 3), (1, 'a', 'z', 1), (2, 'b', 'v', 4), (2, 'b', 'w', 5)) t(g, k, v, n);
+--> map(integer, array(varchar(1))) | [[{"2": ["w", "v"], "1": ["z", "y", "x"]}]]
+SELECT multimap_agg(k, v ORDER BY n DESC) OVER (PARTITION BY k), map_agg(g, v ORDER BY n DESC) OVER (ORDER BY v ROWS 1 PRECEDING)
+FROM (VALUES (1, 'a', 'x', 2), (1, 'a', 'y', 3), (1, 'a', 'z', 1), (2, 'b', 'v', 4), (2, 'b', 'w', 5)) t(g, k, v, n);
+--> map(varchar(1), array(varchar(1))), map(integer, varchar(1)) | [[{"a": ["y", "x", "z"]}, {"2": "w", "1": "x"}], [{"a": ["y", "x", "z"]}, {"1": "y"}], [{"a": ["y", "x", "z"]}, {"1": "y"}], [{"b": ["w", "v"]}, {"2": "v"}], [{"b": ["w", "v"]}, {"2": "w"}]]
+SELECT map_union(MAP(ARRAY[k], ARRAY[v]) ORDER BY n DESC)
+FROM (VALUES (1, 'a', 'x', 2), (1, 'a', 'y', 3), (1, 'a', 'z', 1), (2, 'b', 'v', 4), (2, 'b', 'w', 5)) t(g, k, v, n);
+--> extension map(varchar(1), varchar(1)) | [[{"a": "y", "b": "w"}]]
+
+-- A row is no zoned time, whatever its fields are called.
+SELECT count(DISTINCT r), count(DISTINCT n), max(r)
+FROM (SELECT n, CAST(ROW(t, o) AS row("time" time(0), "offset" smallint)) r
+      FROM (VALUES (1, TIME '00:00:00', 0), (2, TIME '01:00:00', 60)) v(n, t, o));
+--> bigint, bigint, row(time time(0), offset smallint) | [[2, 2, ["01:00:00", 60]]]
+SELECT max(r).zone, cardinality(histogram(r)), max_by(r.zone, ARRAY[r])
+FROM (SELECT {instant: TIMESTAMP '2024-01-01 00:00:00.000 UTC', zone: z} r FROM (VALUES 'west-a', 'west-b') v(z));
+--> extension varchar(6), bigint, varchar(6) | [["west-b", 2, "west-b"]]
+
+-- Only the final total must fit.
+SELECT k, sum(d), sum(d) FILTER (WHERE k = 2)
+FROM (VALUES (1, DECIMAL '90000000000000000000000000000000000000'), (1, DECIMAL '90000000000000000000000000000000000000'),
+             (1, DECIMAL '-90000000000000000000000000000000000000'), (2, NULL)) t(k, d) GROUP BY k;
+--> integer, decimal(38, 0), decimal(38, 0) | [[1, "90000000000000000000000000000000000000", null], [2, null, null]]
+SELECT sum(d) FROM (VALUES (1, DECIMAL '90000000000000000000000000000000000000'), (1, DECIMAL '90000000000000000000000000000000000000')) t(k, d)
+GROUP BY k; --> fails NUMERIC_OVERFLOW
+
+SELECT checksum(TIMESTAMP '2024-01-01 00:00:00.000001 UTC'), checksum(TIMESTAMP '1960-01-01 00:00:00.000000001'),
+       checksum(ROW(CHAR 'a  ', TIMESTAMP '2024-01-01 00:00:00.000000001 UTC')), checksum(MAP(ARRAY[CHAR 'a '], ARRAY[ARRAY[CHAR 'b ']]));
+--> varbinary, varbinary, varbinary, varbinary | [["Rcp/LGCybUc=", "vRuoiLwmMDY=", "Bq/D5fSN5Vw=", "QPx5SP1+psw="]]

@@ -53,3 +53,11 @@ SELECT bit_count(-7, 8), bitwise_not(0), bitwise_xor(19, 25), bitwise_left_shift
 SELECT min(r), max(r), count(DISTINCT r), bool_and(d >= 0 AND d < 1), count(DISTINCT d) > 990
 FROM (SELECT random(5, 8) r, random() d FROM UNNEST(sequence(1, 1000)));
 --> integer, integer, bigint, boolean, boolean | [[5, 7, 3, true, true]]
+
+-- Only numbers are rounded.
+SELECT round(text, 2) FROM (VALUES '1.55') t(text); --> fails INVALID_QUERY: round does not take
+SELECT round(DATE '2024-01-01', 0); --> fails INVALID_QUERY: round does not take
+SELECT trunc(true, BIGINT '1'); --> fails INVALID_QUERY: does not take
+SELECT round(15, n - 2), round(1.25, n), round(REAL '1.25', n), truncate(1.25, n), truncate(REAL '1.25', n), truncate(15, n - 2)
+FROM (VALUES BIGINT '1') t(n);
+--> extension integer, decimal(4, 2), real, decimal(3, 2), double, decimal(10, 0) | [[20, "1.30", 1.3, "1.20", 1.2, "10"]]

@@ -60,3 +60,28 @@ SELECT date_diff('day', current_date, CAST(CAST(t AS timestamp with time zone) A
 --> bigint | [[1], [0], [-1]]
 SELECT try(CAST(s AS bigint)), try(CAST(10 / length(s) AS tinyint)), try(CAST(CAST(s AS double) AS integer)), try(CAST(ARRAY[s] AS array(integer))) FROM (VALUES '12', '', 'x', '1e30', NULL) t(s);
 --> bigint, tinyint, integer, array(integer) | [[12, 5, 12, [12]], [null, null, null, null], [null, 10, null, null], [null, 2, null, null], [null, null, null, [null]]]
+
+-- zone: UTC
+-- Where Trino's error is a NULL, no extension gives a value.
+SELECT TRY_CAST(ARRAY[s] AS array(date)), try(CAST(MAP(ARRAY[1], ARRAY[s]) AS map(integer, date))),
+       try(CAST(ROW('2024-03-10T01:00') AS row(a timestamp))), try(transform(ARRAY[s], x -> date(x)))
+FROM (VALUES '2024-03-10 01:00', '2024-03-10') t(s);
+--> array(date), map(integer, date), row(a timestamp(3)), array(date) | [[null, null, null, null], [["2024-03-10"], {"1": "2024-03-10"}, null, ["2024-03-10"]]]
+SELECT try(date_trunc('days', d)), try(date_add('days', 1, d)), try(d + INTERVAL '1' HOUR) FROM (VALUES DATE '2024-03-10') t(d);
+--> date, date, date | [[null, null, null]]
+SELECT TRY_CAST('2024-07-01 12:00:00 ' || z AS timestamp with time zone), try(at_timezone(TIMESTAMP '2024-07-01 12:00:00 UTC', z))
+FROM (VALUES 'EST', 'CET') t(z);
+--> timestamp(3) with time zone, timestamp(0) with time zone | [[null, null], ["2024-07-01 12:00:00.000 CET", "2024-07-01 14:00:00 CET"]]
+SELECT TRY_CAST(s AS time with time zone) FROM (VALUES '00:30:07Z', '00:30:07+01', '00:30:07 +01:00') t(s);
+--> time(3) with time zone | [[null], [null], ["00:30:07.000+01:00"]]
+SELECT try(from_iso8601_timestamp('20240310')), try(parse_datetime('20240310', 'y')), try(from_unixtime(1e15));
+--> timestamp(3) with time zone, timestamp(3) with time zone, timestamp(3) with time zone | [[null, null, null]]
+SELECT from_iso8601_timestamp('20240310'); --> fails INVALID_VALUE
+-- Trino has no answer at all for this one.
+SELECT try(ts < '2024-03-10T01:00') FROM (VALUES TIMESTAMP '2024-03-10 00:00') t(ts); --> extension boolean | [[true]]
+
+-- The last digits.
+SELECT CAST(REAL '50675.3125' AS decimal(12, 3)), CAST(REAL '2286014.25' AS decimal(12, 3)), CAST(REAL '6754432615' AS varchar);
+--> decimal(12, 3), decimal(12, 3), varchar | [["50675.312", "2286014.200", "6.754433E9"]]
+SELECT CAST(x AS varchar) FROM (VALUES 1234567890123456789e0, 2e23, -2.82879384806159e17, 9223372036854775807e0) t(x);
+--> varchar | [["1.23456789012345677E18"], ["1.9999999999999998E23"], ["-2.82879384806159008E17"], ["9.223372036854776E18"]]

@@ -75,3 +75,27 @@ SELECT n IN ((SELECT 2), NULL), n NOT IN (NULL, (SELECT max(m) FROM (VALUES 1) u
 --> boolean, boolean, boolean | [[null, false, false], [true, null, true], [null, null, null]]
 SELECT n FROM (VALUES 1, 2, 3, 4, NULL) t(n) WHERE n IN ((SELECT max(m) FROM (VALUES 1, 2) u(m)), NULL, 4, 5, 6);
 --> integer | [[2], [4]]
+
+-- zone: UTC
+-- BETWEEN brings all three to one type.
+SELECT r BETWEEN 0e0 AND 0.1, r BETWEEN 0 AND 0.1 FROM (VALUES REAL '0.1', NULL) t(r) WHERE r IS NOT NULL;
+--> boolean, boolean | [[false, true]]
+SELECT n BETWEEN 1e0 AND REAL '16777216' FROM (VALUES BIGINT '16777217') t(n); --> boolean | [[false]]
+SELECT v BETWEEN 'ab ' AND CAST('b' AS char(1)) FROM (VALUES 'ab') t(v); --> boolean | [[true]]
+
+-- A column of text is not rounded to be compared.
+SELECT d = s, d < s FROM (VALUES (DATE '2024-03-10', '2024-03-10 02:30:00'), (DATE '2024-03-10', '2024-03-10')) t(d, s);
+--> extension boolean, boolean | [[false, true], [true, false]]
+SELECT n = s, n < s FROM (VALUES (CAST(9007199254740992 AS decimal(20, 0)), '9007199254740993')) t(n, s);
+--> extension boolean, boolean | [[false, true]]
+SELECT n = s FROM (VALUES (1.5, '1.50'), (1.5, '1.500000000000000001'), (1.5, '15e-1')) t(n, s);
+--> extension boolean | [[true], [false], [true]]
+SELECT n = s FROM (VALUES (1.5, '1.5000000000000000000000000001')) t(n, s); --> extension fails NOT_SUPPORTED: cast
+SELECT TIMESTAMP '2024-03-10 00:00:00' = '2024-03-10 00:00:00.0000001'; --> extension boolean | [[false]]
+SELECT ts = s FROM (VALUES (TIMESTAMP '2024-03-10 00:00:00', '2024-03-10 00:00:00.0000001')) t(ts, s);
+--> extension fails NOT_SUPPORTED: cast
+
+-- zone: America/New_York
+SELECT ts BETWEEN TIMESTAMP '2024-03-10 02:30:00' AND TIMESTAMP '2024-11-03 00:00:00 UTC'
+FROM (VALUES TIMESTAMP '2024-03-10 03:00:00') t(ts);
+--> boolean | [[false]]

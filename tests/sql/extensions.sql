@@ -27,3 +27,48 @@ FROM (VALUES 3, 1, 4, 2) t(x) |> ORDER BY x DESC |> SELECT x + 1 AS y |> LIMIT 2
 --> extension fails NOT_SUPPORTED: between ORDER BY and its LIMIT
 SELECT ARRAY[1, 2, 3, 4][:2:-1];
 --> extension fails NOT_SUPPORTED: leaves out an end
+
+-- zone: UTC
+-- In an interval without words, what stands between the numbers says which fields they are.
+SELECT INTERVAL '1 02:03:04', INTERVAL '-1-2', INTERVAL '02:03', INTERVAL '1.5';
+--> extension INTERVAL DAY TO SECOND, INTERVAL YEAR TO MONTH, INTERVAL DAY TO SECOND, INTERVAL DAY TO SECOND | [["1 02:03:04.000", "-1-2", "0 02:03:00.000", "0 00:00:01.500"]]
+SELECT TIMESTAMP '2024-01-01 00:00:00' + '1 02:03:04'; --> extension timestamp(3) | [["2024-01-02 02:03:04.000"]]
+SELECT INTERVAL '1 2 hours'; --> fails INVALID_QUERY: not a valid interval
+SELECT INTERVAL '2024-01-01'; --> fails INVALID_QUERY: not a valid interval
+
+-- A recursion's types widen until its values fit.
+WITH RECURSIVE r(a, previous, n) AS (SELECT 1, 1, 0 UNION ALL SELECT a * 1.5e0, a, n + 1 FROM r WHERE n < 3)
+SELECT previous FROM r WHERE n = 3; --> extension double | [[2.25]]
+WITH RECURSIVE r(a, previous, n) AS (SELECT 'a', 'a', 0 UNION ALL SELECT a || 'x', a, n + 1 FROM r WHERE n < 3)
+SELECT previous FROM r WHERE n = 3; --> extension varchar | [["axx"]]
+WITH RECURSIVE r(a, previous, n) AS (SELECT DATE '2024-01-01', DATE '2024-01-01', 0 UNION ALL SELECT a + INTERVAL '6' HOUR, a, n + 1 FROM r WHERE n < 3)
+SELECT hour(previous) FROM r WHERE n = 3; --> extension bigint | [[12]]
+WITH RECURSIVE r(a, previous, n) AS (SELECT TIMESTAMP '2024-01-01 00:00:00.000 UTC', TIMESTAMP '2024-01-01 00:00:00.000 UTC', 0 UNION ALL SELECT at_timezone(a, 'Asia/Kolkata'), a, n + 1 FROM r WHERE n < 3)
+SELECT hour(previous) FROM r WHERE n = 3;
+--> bigint | [[5]]
+WITH RECURSIVE r(a, previous, n) AS (SELECT 1, 1, 0 UNION ALL SELECT a * 1.5, a, n + 1 FROM r WHERE n < 3)
+SELECT a FROM r WHERE n = 3; --> fails INVALID_QUERY: column 'a' needs a wider type in every round
+
+-- Every window sees the rows from before unnest.
+SELECT k, unnest(ARRAY[7, 8]) FROM (VALUES 1, 2) t(k) QUALIFY row_number() OVER (ORDER BY k) = 1;
+--> extension integer, integer | [[1, 7], [1, 8]]
+SELECT -k AS m, unnest(ARRAY[7, 8]) AS u FROM (VALUES 1, 2) t(k) QUALIFY row_number() OVER (ORDER BY m) = 1 AND u > 7;
+--> extension integer, integer | [[-2, 8]]
+SELECT unnest(ARRAY[7, 8]) AS u QUALIFY row_number() OVER (ORDER BY u) = 1; --> extension fails NOT_SUPPORTED: unnest
+SELECT unnest((SELECT ARRAY[1, 2])) IN (SELECT 1); --> extension boolean | [[true], [false]]
+
+-- A series takes its direction from each row.
+SELECT v FROM (VALUES (5, 1, -2), (1, 5, -2), (7, 8, 1)) t(a, b, c), generate_series(a, b, c) g(v);
+--> extension bigint | [[5], [3], [1], [7], [8]]
+SELECT v FROM (VALUES DATE '2024-01-02') t(a), generate_series(a, DATE '2024-01-01', -INTERVAL '1' DAY) g(v);
+--> extension date | [["2024-01-02"], ["2024-01-01"]]
+SELECT count(*) FROM (VALUES 20000) t(n), generate_series(1, n); --> extension bigint | [[20000]]
+
+-- zone: America/New_York
+SELECT count(*) FROM generate_series(TIMESTAMP '2024-03-09 12:00 America/New_York', TIMESTAMP '2024-03-09 14:00', INTERVAL '1' HOUR);
+--> extension bigint | [[3]]
+SELECT count(*) FROM generate_series(TIMESTAMP '2024-03-09 12:00', TIMESTAMP '2024-03-09 19:00 UTC', INTERVAL '1' HOUR);
+--> extension bigint | [[3]]
+SELECT date_bin(INTERVAL '1' MONTH, ts, TIMESTAMP '2024-01-01 00:00:00 America/New_York')
+FROM (VALUES TIMESTAMP '2024-04-01 00:30:00 America/New_York', TIMESTAMP '2024-03-31 23:30:00 America/New_York') t(ts);
+--> extension timestamp(0) with time zone | [["2024-04-01 00:00:00 America/New_York"], ["2024-03-01 00:00:00 America/New_York"]]

@@ -94,3 +94,18 @@ SELECT k, x FROM (VALUES (1, 1), (1, 2), (2, 3)) t(k, x) QUALIFY row_number() OV
 SELECT x, rank() OVER (ORDER BY x) AS r, count(*) OVER () FROM (VALUES 5, 6) t(x) QUALIFY r = 2; --> extension integer, bigint, bigint | [[6, 2, 2]]
 SELECT -x AS x FROM (VALUES 5, 6) t(x) QUALIFY rank() OVER (ORDER BY x) = 1; --> extension integer | [[-5]]
 SELECT k, sum(x) AS x FROM (VALUES (1, 1), (1, 2), (2, 9)) t(k, x) GROUP BY k QUALIFY rank() OVER (ORDER BY x DESC) = 1; --> extension integer, bigint | [[2, 9]]
+
+-- A month back may be an hour that the clocks skip or repeat, or earlier than it is for the row before.
+SELECT count(*) OVER (ORDER BY a RANGE INTERVAL '1' MONTH PRECEDING)
+FROM (VALUES TIMESTAMP '2024-03-10 01:00:00 America/New_York',
+             TIMESTAMP '2024-03-10 05:00:00 America/New_York',
+             TIMESTAMP '2024-04-10 02:30:00 America/New_York') t(a) ORDER BY a;
+--> bigint | [[1], [2], [2]]
+SELECT count(*) OVER (ORDER BY a RANGE INTERVAL '1' MONTH PRECEDING)
+FROM (VALUES TIMESTAMP '2024-11-03 00:10:00 America/New_York',
+             TIMESTAMP '2024-11-03 05:00:00 America/New_York',
+             TIMESTAMP '2024-12-03 01:30:00 America/New_York') t(a) ORDER BY a;
+--> bigint | [[1], [2], [2]]
+SELECT count(*) OVER (ORDER BY a RANGE INTERVAL '1' MONTH PRECEDING)
+FROM (VALUES TIMESTAMP '2024-02-29 12:00', TIMESTAMP '2024-03-30 23:00', TIMESTAMP '2024-03-31 01:00') t(a) ORDER BY a;
+--> bigint | [[1], [1], [3]]

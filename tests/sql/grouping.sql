@@ -87,3 +87,8 @@ SELECT k, j, count(*) FROM (SELECT CAST(k AS varchar) j, k FROM (VALUES 'a') v(k
 --> varchar(1), varchar, bigint | [["a", null, 1], [null, "a", 1]]
 SELECT a, b, count(*) FROM (SELECT sum(k) a, sum(k) b FROM (VALUES 1) v(k)) GROUP BY ROLLUP (a, b);
 --> bigint, bigint, bigint | [[null, null, 1], [1, 1, 1], [1, null, 1]]
+
+-- A part that CUBE repeats counts once, but not one of ROLLUP.
+SELECT count(*) FROM (VALUES (1, 2)) t(a, b) GROUP BY CUBE (a, t.a); --> bigint | [[1], [1]]
+SELECT count(*) FROM (VALUES (1, 2)) t(a, b) GROUP BY CUBE ((a, b), (b, a), a); --> bigint | [[1], [1], [1], [1]]
+SELECT count(*) FROM (VALUES (1, 2)) t(a, b) GROUP BY ROLLUP (a, a); --> bigint | [[1], [1], [1]]

@@ -98,9 +98,13 @@ SELECT count(DISTINCT a.sequential_number) > 90 FROM (TABLE(sequence(stop => 99)
 --> boolean | [[true]]
 SELECT * FROM (VALUES 1) TABLESAMPLE SYSTEM (101); --> fails INVALID_QUERY
 
--- A lateral relation is made for each left row, so a right or full join keeps none of its rows without one.
-SELECT * FROM (SELECT 1 WHERE false) t(a) RIGHT JOIN LATERAL (VALUES 2) u(b) ON true; --> integer, integer | []
-SELECT * FROM (SELECT 1 WHERE false) t(a) FULL JOIN UNNEST(ARRAY[5]) u(b) ON true; --> integer, integer | []
+-- A right or full join keeps its right rows. For a lateral relation Trino does so only with some plans.
+SELECT n FROM (SELECT 1 FROM (VALUES 1) WHERE rand() = 5) t(a) RIGHT JOIN LATERAL (SELECT * FROM (VALUES 'x', 'y')) r(n) ON true;
+--> varchar(1) | [["x"], ["y"]]
+SELECT * FROM (SELECT 1 WHERE false) t(a) RIGHT JOIN LATERAL (VALUES 2) u(b) ON true;
+--> extension integer, integer | [[null, 2]]
+SELECT * FROM (SELECT 1 WHERE false) t(a) FULL JOIN UNNEST(ARRAY[5]) u(b) ON true;
+--> extension integer, integer | [[null, 5]]
 SELECT * FROM (VALUES 1) t(a) FULL JOIN LATERAL (SELECT 2 WHERE false) u(b) ON true; --> integer, integer | [[1, null]]
 SELECT * FROM (VALUES 1, NULL) t(a) RIGHT JOIN LATERAL (VALUES 2) u(b) ON a < b; --> refused: RIGHT JOIN LATERAL
 
@@ -126,3 +130,42 @@ SELECT count(*), count(x.v), count(y.v)
 FROM (VALUES MAP(ARRAY[1,2],ARRAY['a','b']), MAP(ARRAY[2,1],ARRAY['b','a']), MAP(ARRAY[1],ARRAY[NULL]), MAP(ARRAY[3],ARRAY['c'])) x(v)
 LEFT JOIN (VALUES MAP(ARRAY[1,2],ARRAY['a','b']), MAP(ARRAY[2,1],ARRAY['b','a']), MAP(ARRAY[1],ARRAY[NULL]), MAP(ARRAY[3],ARRAY['c'])) y(v) ON x.v = y.v;
 --> bigint, bigint, bigint | [[6, 6, 5]]
+
+-- Two NULLs are not equal, even beside keys for which they are.
+WITH a(id, k, v) AS (VALUES (1, 1, 10), (2, 2, NULL), (3, NULL, NULL)), b AS (TABLE a)
+SELECT a.id FROM a LEFT JOIN b ON a.k IS NOT DISTINCT FROM b.k WHERE a.v = b.v;
+--> integer | [[1]]
+WITH a(id, k, v) AS (VALUES (1, 1, 10), (2, 2, NULL), (3, NULL, NULL)), b AS (TABLE a)
+SELECT a.id FROM a FULL JOIN b ON a.k IS NOT DISTINCT FROM b.k WHERE a.k = b.k;
+--> integer | [[1], [2]]
+WITH a(id, k, v) AS (VALUES (1, 1, 10), (2, 2, NULL), (3, NULL, NULL)), b AS (TABLE a)
+SELECT id FROM (SELECT a.id, a.v x, b.v y FROM a JOIN b ON a.k IS NOT DISTINCT FROM b.k) WHERE x = y;
+--> integer | [[1]]
+WITH a(id, k, v) AS (VALUES (1, 1, 10), (2, 2, NULL), (3, NULL, NULL)), b AS (TABLE a)
+SELECT a.id, b.id FROM a FULL JOIN b ON a.k IS NOT DISTINCT FROM b.k AND a.v BETWEEN b.v AND b.v;
+--> integer, integer | [[1, 1], [2, null], [3, null], [null, 2], [null, 3]]
+WITH a(id, k, v) AS (VALUES (1, 1, 10), (2, 2, NULL), (3, NULL, NULL)), b AS (TABLE a)
+SELECT id FROM a WHERE v = (SELECT max(v) FROM b WHERE b.k >= a.k);
+--> integer | [[1]]
+WITH a(id, k, v) AS (VALUES (1, 1, 10), (2, 2, NULL), (3, NULL, NULL)), b AS (TABLE a)
+SELECT id FROM a WHERE EXISTS (SELECT 1 FROM b WHERE a.k IS NOT DISTINCT FROM b.k AND a.v BETWEEN b.v AND b.v);
+--> integer | [[1]]
+WITH a(id, k, v) AS (VALUES (1, 1, 10), (2, 2, NULL), (3, NULL, NULL)), b AS (TABLE a)
+SELECT id FROM a WHERE NOT EXISTS (SELECT 1 FROM b WHERE a.k IS NOT DISTINCT FROM b.k AND a.v BETWEEN b.v AND b.v);
+--> integer | [[2], [3]]
+WITH a(id, k, v) AS (VALUES (1, 1, 10), (2, 2, NULL), (3, NULL, NULL)), b AS (TABLE a)
+SELECT id, EXISTS (SELECT 1 FROM b WHERE a.k IS NOT DISTINCT FROM b.k AND a.v BETWEEN b.v AND b.v) FROM a;
+--> integer, boolean | [[1, true], [2, false], [3, false]]
+WITH a(id, k, v) AS (VALUES (1, 1, 10), (2, 2, NULL), (3, NULL, NULL)), b AS (TABLE a)
+SELECT a.id FROM a, LATERAL (SELECT v FROM b WHERE b.k = a.k ORDER BY id DESC LIMIT 1) latest WHERE a.v = latest.v;
+--> integer | [[1]]
+WITH a(id, k, v) AS (VALUES (1, 1, 10), (2, 2, NULL), (3, NULL, NULL)), b AS (TABLE a)
+SELECT a.id FROM a JOIN LATERAL (SELECT v FROM b WHERE b.k >= a.k ORDER BY id LIMIT 1) n ON true WHERE a.v = n.v; --> extension integer | [[1]]
+
+-- What Trino takes for an alias is one.
+SELECT count(*) FROM (VALUES 1, 2) semi JOIN (VALUES 1, 2, 3) b(k) ON k > 1; --> bigint | [[4]]
+SELECT count(*) FROM (VALUES 1, 2) asof JOIN (VALUES 1, 2, 3) b(k) ON k > 1; --> bigint | [[4]]
+WITH a(k) AS (VALUES 1, 2) SELECT count(*) FROM a anti JOIN a ON anti.k <= a.k; --> bigint | [[3]]
+WITH a(k) AS (VALUES 1, 2), b(k) AS (VALUES 2, 2) SELECT a.k FROM a SEMI JOIN b ON a.k = b.k; --> extension integer | [[2]]
+WITH a(k) AS (VALUES 1, 2), b(k) AS (VALUES 2, 2) SELECT * FROM a ANTI JOIN b ON a.k = b.k; --> extension integer | [[1]]
+SELECT * FROM (VALUES 1, 2) a(x) ANTI JOIN (VALUES 2, 2) b(x) USING (x); --> extension integer | [[1]]

@@ -85,3 +85,13 @@ SELECT count(try(1 / random(2))) BETWEEN 4500 AND 5500 FROM UNNEST(sequence(1, 1
 -- It guards only its own expression.
 SELECT try(q + 1) FROM (SELECT 10 / n FROM (VALUES 0, 1) t(n)) u(q) WHERE q > 0; --> fails DIVISION_BY_ZERO
 SELECT try(sum(10 / n)) FROM (VALUES 0, 1) t(n); --> fails DIVISION_BY_ZERO
+
+-- The optimizer tries these on a NULL without a type.
+SELECT count(*) FROM (VALUES true, false, NULL) a(q) LEFT JOIN (VALUES true, false) b(q) ON a.q = b.q
+WHERE any_match(ARRAY[1], x -> b.q);
+--> bigint | [[1]]
+SELECT count(*) FROM (VALUES true, false, NULL) a(q) LEFT JOIN (VALUES true, false) b(q) ON a.q = b.q
+WHERE cardinality(filter(ARRAY[1], x -> b.q)) > 0;
+--> bigint | [[1]]
+SELECT count(*) FROM (VALUES true, false INTERSECT VALUES true, NULL) t(q) WHERE all_match(ARRAY[1], x -> q);
+--> bigint | [[1]]

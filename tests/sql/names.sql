@@ -53,3 +53,15 @@ SELECT * FROM (VALUES (1, 2)); --> named _col0 integer, _col1 integer | [[1, 2]]
 SELECT column1 FROM (VALUES 1) a, (VALUES 2) b(column1); --> integer | [[2]]
 SELECT (SELECT column1 FROM (VALUES 1)) FROM (VALUES 2) t(column1); --> integer | [[2]]
 SELECT count(*) column1 FROM (VALUES 7, 8) ORDER BY column1; --> bigint | [[2]]
+
+-- A name means what it does where it is written.
+SELECT -id AS id, (SELECT id) FROM (VALUES 1, 2, 3) t(id) ORDER BY (SELECT id) LIMIT 1; --> integer, integer | [[-3, 3]]
+SELECT -id AS id, json_array(id) FROM (VALUES 1, 2, 3) t(id) ORDER BY json_array(id) DESC LIMIT 1;
+--> integer, varchar | [[-3, "[3]"]]
+SELECT -id AS id FROM (VALUES 1, 2, 3) t(id) WINDOW w AS (ORDER BY id) ORDER BY row_number() OVER w LIMIT 1;
+--> integer | [[-1]]
+SELECT -id AS id FROM (VALUES 1, 2, 3) t(id) WINDOW w AS (PARTITION BY id > 0) ORDER BY row_number() OVER (w ORDER BY id) LIMIT 1;
+--> integer | [[-3]]
+SELECT json_value(t.js, 'lax $.a'), count(*) FROM (VALUES '{"a":1}') t(js) GROUP BY json_value(js, 'lax $.a');
+--> varchar, bigint | [["1", 1]]
+SELECT id + 1 AS k FROM (VALUES 1, 2, 3) t(id) GROUP BY id HAVING any_match(ARRAY[100], id -> k > 3); --> extension integer | [[4]]

@@ -49,3 +49,18 @@ SELECT x, count(*) OVER (ORDER BY x NULLS FIRST RANGE 1 PRECEDING), count(*) OVE
 SELECT x FROM (VALUES 1, 3, 2) t(x) ORDER BY x OFFSET 1 LIMIT 9223372036854775807; --> integer | [[2], [3]]
 SELECT x FROM (VALUES 1) t(x) OFFSET 5000000000; --> refused: an OFFSET of over
 SELECT * FROM generate_series('a', 10); --> fails INVALID_QUERY: not (varchar(1), integer)
+
+-- A count of rows is a whole number.
+SELECT id FROM (VALUES 1, 2, 3) t(id) LIMIT 'ten'; --> fails INVALID_QUERY: LIMIT takes a whole number
+SELECT id FROM (VALUES 1, 2, 3) t(id) OFFSET '1.6'; --> fails INVALID_QUERY: OFFSET takes a whole number
+
+-- A parameter is a constant: neither a position nor a name.
+EXECUTE IMMEDIATE 'SELECT id, -id FROM (VALUES 1, 2, 3) t(id) ORDER BY ?, id LIMIT 1' USING 2;
+--> integer, integer | [[1, -1]]
+EXECUTE IMMEDIATE 'SELECT id, -id FROM (VALUES 1, 2, 3) t(id) ORDER BY -?, (?), id LIMIT ?' USING 2, -2, 1;
+--> integer, integer | [[1, -1]]
+EXECUTE IMMEDIATE 'SELECT count(*) FROM (VALUES 1, 2, 3) t(id) GROUP BY ?' USING 7; --> bigint | [[3]]
+EXECUTE IMMEDIATE 'SELECT id FROM (VALUES 1, 2, 3) t(id) GROUP BY ?' USING 1; --> fails INVALID_QUERY: must be in GROUP BY
+EXECUTE IMMEDIATE 'SELECT id FROM (VALUES 1, 2, 3) t(id) WHERE id = ?' USING id; --> fails INVALID_QUERY: must be a constant
+EXECUTE IMMEDIATE 'SELECT ? FROM (VALUES 1, 2, 3) t(id) ' USING count(*); --> fails INVALID_QUERY: must be a constant
+EXECUTE IMMEDIATE 'SELECT ?' USING (SELECT 1); --> fails INVALID_QUERY: must be a constant

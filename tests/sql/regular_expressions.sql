@@ -27,10 +27,18 @@ SELECT regexp_like(s, '(') FROM (VALUES 'a') v(s) WHERE s = 'b';
 SELECT regexp_like(rpad('', 50, 'a'), '(a+)+b');
 --> extension boolean | [[false]]
 SELECT regexp_like(rpad('', 50, 'a'), '(a+)+\1b');
---> extension fails INVALID_VALUE: too many steps
+--> extension fails NOT_SUPPORTED: as many steps
 SELECT regexp_match('a1', '([a-z])(\d)'), regexp_like('A', 'a', 'i'), regexp_replace('aAa', '(a)', '<\1>', 'i'), regexp_replace('aAa', 'a', 'x', 'gi');
 --> extension array(varchar), boolean, varchar, varchar | [[["a", "1"], true, "<a>Aa", "xxx"]]
 SELECT p, regexp_replace(' !-.09Aabcdghiz~', p, '#') FROM (VALUES '[b\d-h]', '[a-c\d-h]', '[\w-]', '[\w-.]', '[^\d-c]', '[\d-c-h]', '[a^.]') v(p);
 --> varchar(9), varchar(152) | [["[b\\d-h]", " !-.##Aa#####iz~"], ["[a-c\\d-h]", " !-.##A######iz~"], ["[\\w-]", " !#.###########~"], ["[\\w-.]", "###############~"], ["[^\\d-c]", " !-.09Aabc######"], ["[\\d-c-h]", "##########dg#iz~"], ["[a^.]", " !-#09A#bcdghiz~"]]
 SELECT regexp_like('ala', CHAR 'ala  '), regexp_like('ala  ', CHAR 'ala  '); --> boolean, boolean | [[false, true]]
 SELECT regexp_position('a', p, n) FROM (VALUES ('(', NULL), ('a', 1)) t(p, n); --> integer | [[null], [1]]
+
+-- What matches no character may be repeated too.
+SELECT regexp_like('abc', 'a(?=b)?'), regexp_like('abc', 'c$?'), regexp_extract('abc', '^*a\b?(?!b)*.(?:)+'), regexp_like('abc', 'a(?=c){1}');
+--> boolean, boolean, varchar(3), boolean | [[true, true, "ab", false]]
+-- A limit of ours is no NULL.
+SELECT try(regexp_like(lpad('', 9000, 'lorem ') || chr(10) || 'end', '.*?(?=end)')); --> refused: as many steps
+SELECT try(regexp_like('ab', 'a**')); --> refused: a quantifier after another
+SELECT try(regexp_like('ab', '\p{InGreek}')); --> refused: a block of Unicode

@@ -50,4 +50,17 @@ pub struct Context {
     pub user: String,
     pub catalog: String,
     pub schema: String,
+    /// Beneath `try` and in `TRY_CAST`, Trino's error is an answer: NULL. So no extension may give a value in its place.
+    pub is_tried: bool,
+}
+
+impl Context {
+    pub fn tried(&self) -> Self {
+        Self { is_tried: true, ..self.clone() }
+    }
+
+    /// For a conversion that Trino would refuse whatever the values.
+    pub(crate) fn with_extensions(&self) -> Self {
+        Self { is_tried: false, ..self.clone() }
+    }
 }

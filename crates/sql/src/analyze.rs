@@ -143,6 +143,7 @@ fn check_unfilled_columns(table: &TableName, plan: &Plan, tables: &dyn Tables) -
 fn context_of(query: &QueryContext) -> Result<Context, QueryError> {
     let unknown = || QueryError::new(ErrorCode::BadRequest, format!("there is no time zone '{}'", query.time_zone));
     Ok(Context {
+        is_tried: false,
         zone: Zone::parse(&query.time_zone).ok_or_else(unknown)?,
         now_us: query.accepted_at_us,
         user: query.user.clone(),

@@ -49,7 +49,7 @@ impl FromRequestParts<Service> for Session {
 
 impl statement::session::Session for Session {
     fn prepared(&self, name: &str) -> Option<String> {
-        self.pairs("x-trino-prepared-statement").find(|(other, _)| other.eq_ignore_ascii_case(name)).map(|(_, sql)| sql)
+        self.pairs("x-trino-prepared-statement").find(|(other, _)| other == name).map(|(_, sql)| sql)
     }
 
     fn property(&self, name: &str) -> Option<String> {

@@ -272,15 +272,15 @@ fn carried_rows(frame: &Frame, chunk: &Chunk) -> usize {
 
 /// A sum's state has no count, as all that matters to it is whether there was any value.
 fn total_and_count(accumulator: &mut dyn Accumulator) -> Result<(i128, i64)> {
-    match accumulator.state()?[..] {
-        [ScalarValue::Decimal128(total, ..)] => Ok((total.unwrap_or(0), total.is_some().into())),
-        [ScalarValue::Decimal128(total, ..), ScalarValue::Int64(Some(count))] => Ok((total.unwrap_or(0), count)),
+    let state = accumulator.state()?;
+    let total = match state[0] {
+        ScalarValue::Decimal128(total, ..) => total,
         // One beyond 128 bits is only found to be too large for prefix sums.
-        [ScalarValue::Decimal256(total, ..), ScalarValue::Int64(Some(count))] => {
-            Ok((total.unwrap_or_default().to_i128().unwrap_or(i128::MAX), count))
-        }
-        _ => internal_err!("an exact sum has an unknown state"),
-    }
+        ScalarValue::Decimal256(total, ..) => total.map(|total| total.to_i128().unwrap_or(i128::MAX)),
+        _ => return internal_err!("an exact sum has an unknown state"),
+    };
+    let count = if let Some(ScalarValue::Int64(Some(count))) = state.get(1) { *count } else { total.is_some().into() };
+    Ok((total.unwrap_or(0), count))
 }
 
 /// Zero for NULL.

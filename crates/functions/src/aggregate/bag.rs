@@ -1,4 +1,4 @@
-//! All the rows of a group, for the aggregates that cannot do with less, and for `DISTINCT`.
+//! All the rows of a group, for the aggregates that cannot do with less, and for `DISTINCT` and `ORDER BY`.
 
 use std::collections::HashSet;
 
@@ -150,11 +150,11 @@ impl Unpacked {
     }
 }
 
-/// `DISTINCT` for any aggregate: it is given each group's rows once they are all known.
-pub fn of_distinct_rows(bags: &[Bag], setup: &Setup) -> Result<ArrayRef> {
+/// `DISTINCT` and `ORDER BY` for any aggregate: it is given each group's rows once they are all known.
+pub fn of_all_rows(bags: &[Bag], setup: &Setup) -> Result<ArrayRef> {
     let rows = Unpacked::of(bags, setup)?;
     let of_rows = rows.lengths.iter().enumerate().flat_map(|(group, length)| std::iter::repeat_n(group, *length));
-    let mut groups = setup.without_distinct().groups();
+    let mut groups = setup.for_prepared_rows().groups();
     groups.grow_to(bags.len());
     groups.add(&rows.columns, &of_rows.collect::<Vec<_>>())?;
     groups.results(bags.len())

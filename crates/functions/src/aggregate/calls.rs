@@ -5,10 +5,11 @@ use datafusion::logical_expr::{Expr, ExprFunctionExt, lit, when};
 use itertools::Itertools;
 
 use super::function;
+use super::hash::{AS_STORED, has_char};
 use crate::cast::cast;
 use crate::error::invalid_query;
 use crate::lambda::{Lambda, call_kernel};
-use crate::ops::{NAN_FIRST, NAN_LAST, UNPADDED, check_orderable, has_key};
+use crate::ops::{NAN_FIRST, NAN_LAST, check_orderable, has_key};
 use crate::{Call, Registry, Type, Typed, registry};
 
 pub fn register(registry: &mut Registry) {
@@ -190,8 +191,9 @@ fn bits(registry: &mut Registry) {
     registry.aggregate("checksum", "A checksum of the values that does not depend on their order.").lower(
         "T -> varbinary",
         |mut call| {
-            if let Type::Char(_) = call.args[0].ty {
-                call.args = vec![UNPADDED.call(call.args, Type::VARCHAR, call.context)];
+            let ty = call.args[0].ty.clone();
+            if has_char(&ty) {
+                call.args = vec![AS_STORED.call(call.args, ty, call.context)];
             }
             to("checksum")(call)
         },

@@ -29,6 +29,7 @@ pub struct Aggregate {
     method: Arc<dyn Method>,
     pub repeatable: Repeatable,
     heeds_order: bool,
+    sorts_rows: bool,
     is_count: bool,
     keeps_rows: bool,
     is_list: bool,
@@ -52,6 +53,7 @@ impl Aggregate {
             method: Arc::new(finish),
             repeatable: Repeatable::Never,
             heeds_order: false,
+            sorts_rows: false,
             is_count: false,
             keeps_rows,
             is_list: false,
@@ -63,9 +65,14 @@ impl Aggregate {
         Self { is_count: true, ..self }
     }
 
-    /// Any other ignores the call's `ORDER BY`.
+    /// Its state reads the keys of the call's `ORDER BY`. Without this or [`Self::sorting_rows`], they are ignored.
     pub fn heeding_order(self) -> Self {
         Self { heeds_order: true, ..self }
+    }
+
+    /// Its state depends on the order in which the rows come. So for an `ORDER BY` they are all kept, and sorted.
+    pub fn sorting_rows(self) -> Self {
+        Self { sorts_rows: true, ..self.heeding_order() }
     }
 
     /// It gives the array of its values, for which [`Gathered`] is quicker wherever it suits.
@@ -88,8 +95,8 @@ impl Aggregate {
     /// For a call without `DISTINCT` or `ORDER BY`.
     pub fn moving(&self, arguments: Vec<DataType>, result: DataType) -> Box<dyn MovingFrames> {
         let (method, keeps_rows) = (Arc::clone(&self.method), self.keeps_rows);
-        let setup =
-            Setup { method, arguments, result, order: Vec::new(), is_distinct: false, keeps_rows, is_gathered: false };
+        let (order, is_distinct, is_sorted, is_gathered) = (Vec::new(), false, false, false);
+        let setup = Setup { method, arguments, result, order, is_distinct, is_sorted, keeps_rows, is_gathered };
         self.method.moving(&Arc::new(setup))
     }
 
@@ -101,6 +108,7 @@ impl Aggregate {
             result: args.return_type().clone(),
             order,
             is_distinct: args.is_distinct,
+            is_sorted: self.sorts_rows && !args.order_bys.is_empty(),
             keeps_rows: self.keeps_rows,
             is_gathered: self.is_gathered(args.expr_fields, args.is_distinct, !args.order_bys.is_empty()),
         }))
@@ -116,6 +124,8 @@ pub struct Setup {
     /// The keys of the call's `ORDER BY` come after its arguments.
     pub order: Vec<SortOptions>,
     pub is_distinct: bool,
+    /// Whether the rows are sorted before the state sees them.
+    is_sorted: bool,
     /// Whether the state is a `Bag`, which drops repeats itself.
     keeps_rows: bool,
     is_gathered: bool,
@@ -123,8 +133,8 @@ pub struct Setup {
 
 impl Setup {
     pub fn groups(self: &Arc<Self>) -> Box<dyn Groups> {
-        match self.is_distinct && !self.keeps_rows {
-            true => (bag::of_distinct_rows as Finish<Bag>).groups(self),
+        match (self.is_distinct || self.is_sorted) && !self.keeps_rows {
+            true => (bag::of_all_rows as Finish<Bag>).groups(self),
             false if self.is_gathered => Box::new(Gathered::new(self)),
             false => self.method.groups(self),
         }
@@ -134,8 +144,9 @@ impl Setup {
         self.order.first().is_some_and(|order| order.descending)
     }
 
-    pub fn without_distinct(&self) -> Arc<Self> {
-        Arc::new(Self { is_distinct: false, ..self.clone() })
+    /// For rows that are distinct and in order already.
+    pub fn for_prepared_rows(&self) -> Arc<Self> {
+        Arc::new(Self { is_distinct: false, is_sorted: false, ..self.clone() })
     }
 }
 

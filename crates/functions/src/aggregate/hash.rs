@@ -2,22 +2,55 @@
 //!
 //! It is xxHash64 of the value as Trino stores it, so that a `checksum` can be compared between the two engines.
 
-use arrow::array::{Array, ArrayRef, AsArray};
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, StringViewArray, make_array};
 use arrow::compute::cast;
-use arrow::datatypes::{DataType, Decimal128Type, Float32Type, Float64Type, Int64Type, IntervalYearMonthType};
+use arrow::datatypes::{
+    DataType, Decimal128Type, Float32Type, Float64Type, Int64Type, IntervalYearMonthType, TimeUnit,
+};
 use datafusion::common::Result;
 use itertools::Itertools;
 use xxhash_rust::xxh64::xxh64;
 
 use super::values::type_of;
-use crate::ops;
+use crate::{Kernel, RowField, Type, ops};
 
 /// The first two of xxHash's.
 pub const PRIMES: [u64; 2] = [0x9e37_79b1_85eb_ca87, 0xc2b2_ae3d_27d4_eb4f];
 
+/// The value with each `char` in it as Trino stores one: without its padding.
+pub const AS_STORED: Kernel = Kernel::new("$as_stored", |call| unpadded(&call.array(0)?, call.arg_type(0)));
+
+pub fn has_char(ty: &Type) -> bool {
+    matches!(ty, Type::Char(_)) || ty.children().into_iter().any(has_char)
+}
+
+fn unpadded(values: &ArrayRef, ty: &Type) -> Result<ArrayRef> {
+    let parts = match ty {
+        _ if !has_char(ty) => return Ok(Arc::clone(values)),
+        Type::Char(_) => {
+            let texts = values.as_string_view().iter().map(|text| Some(text?.trim_end_matches(' ')));
+            return Ok(Arc::new(texts.collect::<StringViewArray>()));
+        }
+        Type::Map(..) => {
+            vec![Type::Row(ty.children().into_iter().map(|ty| RowField { name: None, ty: ty.clone() }).collect())]
+        }
+        _ => ty.children().into_iter().cloned().collect(),
+    };
+    let data = values.to_data();
+    let children = data.child_data().iter().zip(&parts).map(|(child, ty)| unpadded(&make_array(child.clone()), ty));
+    let children = children.map_ok(|child| child.to_data()).try_collect()?;
+    Ok(make_array(data.into_builder().child_data(children).build()?))
+}
+
 /// `None` for NULL.
 pub fn hashes(values: &ArrayRef) -> Result<Vec<Option<u64>>> {
-    of_keys(&ops::key_array(values, &type_of(values.data_type())?)?, |word| xxh64(&word.to_le_bytes(), 0))
+    of_keys(&ops::key_array(values, &type_of(values.data_type())?)?, whole)
+}
+
+fn whole(word: i64) -> u64 {
+    xxh64(&word.to_le_bytes(), 0)
 }
 
 /// Inside a row, a word goes through only one round of the hash.
@@ -35,9 +68,19 @@ fn of_keys(keys: &ArrayRef, of_word: fn(i64) -> u64) -> Result<Vec<Option<u64>>>
     let chained = |parts: &mut dyn Iterator<Item = Option<u64>>, first: u64| {
         parts.fold(first, |all, part| all.wrapping_mul(31).wrapping_add(part.unwrap_or(0)))
     };
+    // A long timestamp is a count of larger units, and the picoseconds beyond those.
+    let in_two_words = |ticks_per_unit: i64, picos_per_tick: i64| -> Result<_> {
+        let hash = |ticks: i64| {
+            whole(ticks.div_euclid(ticks_per_unit)) ^ whole(ticks.rem_euclid(ticks_per_unit) * picos_per_tick)
+        };
+        Ok(cast(keys, &DataType::Int64)?.as_primitive::<Int64Type>().iter().map(|ticks| ticks.map(hash)).collect())
+    };
     Ok(match keys.data_type() {
         DataType::Null => vec![None; keys.len()],
-        DataType::Timestamp(arrow::datatypes::TimeUnit::Millisecond, None) => words(1000)?,
+        DataType::Timestamp(TimeUnit::Millisecond, None) => words(1000)?,
+        DataType::Timestamp(TimeUnit::Nanosecond, None) => in_two_words(1000, 1000)?,
+        DataType::Timestamp(TimeUnit::Microsecond, Some(_)) => in_two_words(1000, 1_000_000)?,
+        DataType::Timestamp(TimeUnit::Nanosecond, Some(_)) => in_two_words(1_000_000, 1000)?,
         DataType::Time64(_) => words(1000)?,
         DataType::Boolean | DataType::Date32 | DataType::Timestamp(..) | DataType::Duration(_) => words(1)?,
         integer if integer.is_integer() => words(1)?,

@@ -58,7 +58,7 @@ static FUNCTIONS: LazyLock<HashMap<String, Arc<AggregateUDF>>> = LazyLock::new(|
 
 pub(crate) fn register(registry: &mut Registry) {
     registry.aggregate_udfs.extend(FUNCTIONS.values().cloned());
-    registry.kernels(&[MEAN]);
+    registry.kernels(&[MEAN, hash::AS_STORED]);
     calls::register(registry);
 }
 

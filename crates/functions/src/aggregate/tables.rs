@@ -24,9 +24,10 @@ pub fn functions() -> Vec<Aggregate> {
             .repeatable(Repeatable::IfPlain),
         Aggregate::new("mode", |types| types[0].clone(), mode).heeding_order().repeatable(Repeatable::IfPlain),
         Aggregate::new("approx_most_frequent", |types| Type::map(types[1].clone(), Type::Bigint), Frequent::finish),
-        Aggregate::new("map_agg", |types| Type::map(types[0].clone(), types[1].clone()), first_values),
-        Aggregate::new("map_union", |types| types[0].clone(), Union::finish),
-        Aggregate::new("multimap_agg", |types| Type::map(types[0].clone(), Type::array(types[1].clone())), all_values),
+        Aggregate::new("map_agg", |types| Type::map(types[0].clone(), types[1].clone()), first_values).sorting_rows(),
+        Aggregate::new("map_union", |types| types[0].clone(), Union::finish).sorting_rows(),
+        Aggregate::new("multimap_agg", |types| Type::map(types[0].clone(), Type::array(types[1].clone())), all_values)
+            .sorting_rows(),
     ]
 }
 

@@ -43,6 +43,7 @@ pub fn try_cast_array(values: &ArrayRef, from: &Type, to: &Type, context: &Conte
     if scalars::can_cast(from, to) {
         return scalars::try_cast(values, from, to);
     }
+    let context = &context.tried();
     if from.is_text() && datetime::is_temporal(to) {
         return datetime::try_read(values, from, to, context);
     }

@@ -18,20 +18,17 @@ use datafusion::logical_expr::{Expr, lit};
 use crate::error::{invalid_query, not_supported};
 use crate::kernel::BoundKernel;
 use crate::types::{can_coerce, promote};
-use crate::{Context, Invocation, Kernel, Registry, Type, Typed, datetime};
+use crate::{Context, Invocation, Kernel, Registry, Type, Typed};
 
 const CAST: Kernel =
     Kernel::new("$cast", |call| cast_array(&call.array(0)?, call.arg_type(0), call.returns(), &call.context()))
         .ascending();
 const TRY_CAST: Kernel =
     Kernel::new("$try_cast", |call| try_cast_array(&call.array(0)?, call.arg_type(0), call.returns(), &call.context()));
-const STRICT_CAST: Kernel = Kernel::new("$strict_cast", |call| {
-    datetime::read_strictly(&call.array(0)?, call.arg_type(0), call.returns(), &call.context())
-});
 const IMPORT: Kernel = Kernel::new("$import", in_canonical_layout).taking_any_layout();
 
 pub(crate) fn register(registry: &mut Registry) {
-    registry.kernels(&[CAST, TRY_CAST, STRICT_CAST, IMPORT]);
+    registry.kernels(&[CAST, TRY_CAST, IMPORT]);
     for (name, description, kernel) in [
         ("cast_to_type", "Casts the first argument to the type of the second.", CAST),
         ("try_cast_to_type", "As cast_to_type, but NULL where that fails.", TRY_CAST),
@@ -51,17 +48,11 @@ pub fn try_cast(value: Typed, to: &Type, context: &Context) -> Result<Typed> {
     convert(value, to, TRY_CAST, context)
 }
 
-/// A cast beneath `try`, where an extension that reads more kinds of text would turn Trino's NULL into a value.
-pub fn strict_cast(value: Typed, to: &Type, context: &Context) -> Result<Typed> {
-    let kernel = if value.ty.is_text() && datetime::is_temporal(to) { STRICT_CAST } else { CAST };
-    convert(value, to, kernel, context)
-}
-
 /// What is converted, if the value is a cast to its own type that may fail.
 pub(crate) fn operand_of_cast(value: &Typed) -> Option<Typed> {
     let Expr::ScalarFunction(call) = &value.expr else { return None };
     let binding = BoundKernel::of(&call.func)?.binding();
-    let is_cast = [CAST.name, STRICT_CAST.name].contains(&call.name()) && binding.returns == value.ty;
+    let is_cast = call.name() == CAST.name && binding.is_tried && binding.returns == value.ty;
     is_cast.then(|| Typed::new(call.args[0].clone(), binding.args[0].clone()))
 }
 
@@ -71,7 +62,7 @@ pub fn coerce(value: Typed, to: &Type, context: &Context) -> Result<Typed> {
     if !is_spelled && !can_coerce(&value.ty, to) {
         return Err(invalid_query(format!("expected {to}, but found {}", value.ty)));
     }
-    cast(value, to, context)
+    if is_spelled { cast(value, to, &context.with_extensions()) } else { cast(value, to, context) }
 }
 
 /// A table's column, in the one layout that its SQL type has.
@@ -101,7 +92,6 @@ fn convert(value: Typed, to: &Type, kernel: Kernel, context: &Context) -> Result
     if let Some(literal) = value.as_literal()
         && let cast = if kernel.name == CAST.name { cast_array } else { try_cast_array }
         && let Ok(converted) = cast(&literal.to_array()?, &value.ty, to, context)
-        && (converted.is_valid(0) || kernel.name != STRICT_CAST.name)
     {
         return Ok(Typed::new(lit(ScalarValue::try_from_array(&converted, 0)?), to.clone()));
     }

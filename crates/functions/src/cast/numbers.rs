@@ -1,8 +1,9 @@
 //! One number as another. A decimal is its digits and its scale. `None` means that the value does not fit.
 
-use std::io::Write;
+use std::fmt::UpperExp;
+use std::str::FromStr;
 
-use super::text::{decimal_text, parse_decimal};
+use super::text::{decimal_text, parse_decimal, shortest_text};
 
 /// As many as fit 128 bits.
 pub const POWERS_OF_TEN: [i128; 39] = {
@@ -62,10 +63,8 @@ decimal_to_float!(decimal_to_double, f64, 22);
 decimal_to_float!(decimal_to_real, f32, 10);
 
 /// A float stands for the shortest decimal that reads back as it, so 0.285 rounds up although its double lies below.
-pub fn float_to_decimal(value: impl std::fmt::LowerExp, scale: u8) -> Option<i128> {
-    let mut buffer = std::io::Cursor::new([0; 32]);
-    write!(buffer, "{value:e}").ok()?;
-    parse_decimal(str::from_utf8(&buffer.get_ref()[..buffer.position() as usize]).ok()?, scale)
+pub fn float_to_decimal(value: impl UpperExp + FromStr + PartialEq, scale: u8) -> Option<i128> {
+    parse_decimal(&shortest_text(value), scale)
 }
 
 pub fn float_to_integer(value: f64) -> Option<i128> {

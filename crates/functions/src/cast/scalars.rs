@@ -112,7 +112,10 @@ impl<'a> Rows<'a> {
         }
     }
 
-    fn of_float<F: Input<'a> + Into<f64> + std::fmt::LowerExp>(self, text: fn(F) -> String) -> Result<ArrayRef> {
+    fn of_float<F>(self, text: fn(F) -> String) -> Result<ArrayRef>
+    where
+        F: Input<'a> + Into<f64> + std::fmt::UpperExp + std::str::FromStr + PartialEq,
+    {
         match *self.to {
             Type::Boolean => self.map(|value: F| Some(value.into() != 0.)),
             Type::Real => self.map(|value: F| Some(value.into() as f32)),

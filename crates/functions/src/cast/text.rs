@@ -1,6 +1,9 @@
 //! Numbers and booleans as text, and back.
 
+use std::fmt::UpperExp;
 use std::str::FromStr;
+
+use arrow::datatypes::i256;
 
 use super::numbers::POWERS_OF_TEN;
 
@@ -20,16 +23,62 @@ pub fn double_text(value: f64) -> String {
         f64::INFINITY => "Infinity".to_owned(),
         f64::NEG_INFINITY => "-Infinity".to_owned(),
         0. => format!("{value:E}"),
-        // The least double is 5E-324 at its shortest, but with two digits 4.9E-324 is nearer.
-        _ => Some(format!("{value:E}")).filter(|text| text.contains('.')).unwrap_or_else(|| format!("{value:.1E}")),
+        _ if let Some((digits, exponent)) = longer_digits(value.abs()) => {
+            let digits = digits.to_string();
+            let (first, rest) = digits.split_at(1);
+            let (sign, rest) = (if value < 0. { "-" } else { "" }, rest.trim_end_matches('0'));
+            format!("{sign}{first}.{rest:0<1}E{}", exponent + digits.len() as i32 - 1)
+        }
+        _ => with_two_digits(value),
     }
 }
 
-/// With at most seven digits.
+/// The least double is 5E-324 at its shortest, but with two digits 4.9E-324 is nearer.
+fn with_two_digits<F: UpperExp + FromStr + PartialEq + Copy>(value: F) -> String {
+    Some(shortest_text(value)).filter(|text| text.contains('.')).unwrap_or_else(|| format!("{value:.1E}"))
+}
+
+/// The fewest digits that read back as the value. Of two such numbers that are as near, it is the even one.
+pub fn shortest_text<F: UpperExp + FromStr + PartialEq>(value: F) -> String {
+    let shortest = format!("{value:E}");
+    let places = shortest.split_once('.').and_then(|(_, rest)| rest.find('E')).unwrap_or(0);
+    let nearest = format!("{value:.places$E}");
+    if nearest.parse().is_ok_and(|read: F| read == value) { nearest } else { shortest }
+}
+
+/// Java's digits and their power of ten, for the doubles whose digits there are not always the fewest: those beyond 2⁵³,
+/// and small powers of two.
+fn longer_digits(value: f64) -> Option<(i256, i32)> {
+    const PLACES: usize = 60;
+    let (bits, ten) = (value.to_bits(), i256::from(10));
+    let mantissa = bits & ((1 << 52) - 1) | u64::from(value.is_normal()) << 52;
+    if value < 2_f64.powi(53) && !(mantissa.is_power_of_two() && value < 1e-6) {
+        return None;
+    }
+    if (1. ..2_f64.powi(63)).contains(&value) {
+        let unit = 10_u64.pow((1_u64 << (value as u64).ilog2().saturating_sub(54)).ilog10());
+        return Some((i256::from(((value as u64 + unit / 2) / unit * unit) as i64), 0));
+    }
+    let text = format!("{value:.PLACES$E}").replace('.', "");
+    let (digits, exponent) = text.split_once('E')?;
+    let (exact, exponent) = (i256::from_string(digits)?, exponent.parse::<i32>().ok()? - PLACES as i32);
+    // Half of the way to the next double. For a power of two, Java takes half of that on both sides.
+    let reach = exact / i256::from(mantissa as i64 * if mantissa.is_power_of_two() { 4 } else { 2 });
+    (0..PLACES as u32).rev().map(|places| ten.wrapping_pow(places)).find_map(|unit| {
+        let (below, above) = (exact % unit, unit - exact % unit);
+        let goes_up = above < below || (above == below && (exact / unit) & i256::ONE == i256::ONE);
+        (below.min(above) < reach).then(|| (if goes_up { exact + above } else { exact - below }, exponent))
+    })
+}
+
+/// With at most seven digits. They are rounded from the fewest that read back, and a half of a whole number goes up.
 pub fn real_text(value: f32) -> String {
-    let shortest = Some(format!("{value:e}")).filter(|text| text.contains('.'));
-    let shortest: f64 = shortest.unwrap_or_else(|| format!("{value:.1e}")).parse().unwrap_or(f64::NAN);
-    double_text(format!("{shortest:.6e}").parse().unwrap_or(shortest))
+    let shortest: f64 = with_two_digits(value.abs()).parse().unwrap_or(f64::NAN);
+    let shortest = if (1e7..2_f64.powi(53)).contains(&shortest) { shortest.next_up() } else { shortest };
+    match format!("{shortest:.6e}").parse::<f64>() {
+        Ok(rounded) if rounded.is_normal() => with_two_digits(rounded.copysign(value.into())),
+        _ => double_text(value.into()),
+    }
 }
 
 /// Spaces and control characters around a number are ignored, except around a decimal.

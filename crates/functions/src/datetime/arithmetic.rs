@@ -39,13 +39,15 @@ pub fn register(registry: &mut Registry) {
 
 /// Reads the unit in the first argument: once, if it is constant.
 fn units<'a>(call: &'a Invocation, ty: &'a Type) -> Result<impl Fn(&str) -> Result<Unit> + 'a> {
+    let is_tried = call.context().is_tried;
     let read = move |name: &str| {
+        let is_taken = !(is_tried && name.ends_with(['s', 'S']));
         let (least, most) = match ty {
             Type::Date => (Unit::Day, Unit::Year),
             Type::Time(_) | Type::TimeTz(_) => (Unit::Millisecond, Unit::Hour),
             _ => (Unit::Millisecond, Unit::Year),
         };
-        Unit::parse(name).filter(|unit| (least..=most).contains(unit)).ok_or_else(|| {
+        Unit::parse(name).filter(|unit| is_taken && (least..=most).contains(unit)).ok_or_else(|| {
             invalid_value(format!("{} is not a unit of {ty}, whose units go from '{least}' to '{most}'", quoted(name)))
         })
     };

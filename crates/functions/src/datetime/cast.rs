@@ -62,17 +62,9 @@ pub fn cast(array: &ArrayRef, from: &Type, to: &Type, context: &Context) -> Resu
     }
 }
 
-/// `TRY_CAST` of text. It takes only what Trino's does: where a cast's extension turns an error into a value, here
-/// it would turn one answer into another.
+/// `TRY_CAST` of text.
 pub fn try_read(array: &ArrayRef, from: &Type, to: &Type, context: &Context) -> Result<ArrayRef> {
-    map_array(array, from, to, |text: &str| Ok(read(text, to, context).filter(|_| parse::is_standard(text, to))))
-}
-
-/// Fails where `try_read` gives NULL.
-pub fn read_strictly(array: &ArrayRef, from: &Type, to: &Type, context: &Context) -> Result<ArrayRef> {
-    map_array(array, from, to, |text: &str| {
-        read(text, to, context).filter(|_| parse::is_standard(text, to)).ok_or_else(|| cannot_read(text, to))
-    })
+    map_array(array, from, to, |text: &str| Ok(read(text, to, context)))
 }
 
 /// What clients see. Unlike in a cast, a date after 9999 has a sign.
@@ -95,6 +87,9 @@ fn at_offset(local: Moment, zone: Zone) -> Moment {
 }
 
 fn read(text: &str, to: &Type, context: &Context) -> Option<Moment> {
+    if context.is_tried && !parse::is_standard(text, to) {
+        return None;
+    }
     Some(match *to {
         Type::Time(precision) => parse::time(text, precision)?.local,
         Type::TimeTz(precision) => {

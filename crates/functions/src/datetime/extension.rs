@@ -175,8 +175,9 @@ fn date_bin(call: &Invocation) -> Result<ArrayRef> {
             return Err(invalid_value("the bins of date_bin must be longer than zero"));
         }
         let start = if in_months {
-            let bins = super::calendar::months_between(origin.millis, at.millis).div_euclid(step);
-            let starts = [bins, bins - 1].map(|bins| Unit::Month.add(origin, bins * step));
+            // The clocks may have been put back since a bin began.
+            let bins = Unit::Month.between(origin, at.millis).div_euclid(step);
+            let starts = [bins + 1, bins, bins - 1].map(|bins| Unit::Month.add(origin, bins * step));
             starts.into_iter().flatten().find(|start| start.total_nanos() <= at.total_nanos())
         } else {
             let into_bin = (at.total_nanos() - origin.total_nanos()).rem_euclid(i128::from(step) * 1_000_000);

@@ -49,7 +49,8 @@ pub fn register(registry: &mut Registry) {
 fn register_iso_readers(registry: &mut Registry) {
     fn read_iso(call: &Invocation, pattern: fn() -> Pattern, zone: Zone) -> Result<ArrayRef> {
         let pattern = call.prepared("", || Ok(pattern()))?;
-        call.map1(|text: &str| pattern.read(text, zone).ok_or_else(|| is_not(text, "as ISO 8601 has it")))
+        let fits = fitting(call);
+        call.map1(|text: &str| pattern.read(text, zone).filter(&fits).ok_or_else(|| is_not(text, "as ISO 8601 has it")))
     }
     (registry.scalar("from_iso8601_date", "Reads a calendar date, week date or ordinal date of ISO 8601."))
         .kernel("varchar -> date", |call| read_iso(call, Pattern::iso_date, Zone::UTC));
@@ -73,6 +74,12 @@ fn iso_nanos(text: &str, session: Zone) -> Option<Moment> {
     let written = parse::timestamp(&text, 9).filter(|written| written.digits <= 9 && text.contains('T'))?;
     let moment = written.instant(session);
     Some(Moment { zone: region.unwrap_or(moment.zone), ..moment })
+}
+
+/// Whether Trino would read it too. `20240310` is a year to a pattern, but none that a timestamp can have.
+fn fitting(call: &Invocation) -> impl Fn(&Moment) -> bool + use<> {
+    let (is_date, is_tried) = (*call.returns() == Type::Date, call.context().is_tried);
+    move |at| (is_date || at.within_zoned_range().is_some()) && (!is_tried || at.zone.is_trinos())
 }
 
 fn is_not(text: &str, what: &str) -> DataFusionError {
@@ -109,7 +116,8 @@ pub fn mismatch(text: &str, format: &str) -> DataFusionError {
 
 fn read(call: &Invocation, zone: Zone, compile: impl Fn(&str) -> Result<Pattern>) -> Result<ArrayRef> {
     let mut patterns = Compiled::new(call, 1, compile);
-    call.map2(|text, format| patterns.get(format)?.read(text, zone).ok_or_else(|| mismatch(text, format)))
+    let fits = fitting(call);
+    call.map2(|text, format| patterns.get(format)?.read(text, zone).filter(&fits).ok_or_else(|| mismatch(text, format)))
 }
 
 fn date_parse(call: &Invocation) -> Result<ArrayRef> {

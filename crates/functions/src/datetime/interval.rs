@@ -61,7 +61,18 @@ impl Span {
     }
 
     fn of_words(text: &str) -> Option<Self> {
-        let (mut span, mut cursor) = (Self::default(), Cursor(text.trim()));
+        let text = text.trim();
+        if !text.contains(|c: char| c.is_ascii_alphabetic()) {
+            // A number alone is of seconds. Otherwise what stands between the numbers says which fields they are.
+            let fields = [
+                (Unit::Second, Unit::Second),
+                (Unit::Year, Unit::Month),
+                (Unit::Day, Unit::Second),
+                (Unit::Hour, Unit::Second),
+            ];
+            return fields.into_iter().find_map(|(from, to)| Self::of_fields(text, from, to));
+        }
+        let (mut span, mut cursor) = (Self::default(), Cursor(text));
         while !cursor.0.is_empty() {
             if cursor.0.contains(':') && !cursor.0.contains(' ') {
                 let clock = Self::of_fields(cursor.0, Unit::Hour, Unit::Second)?.millis?;
@@ -80,7 +91,7 @@ fn unit_word(cursor: &mut Cursor) -> Option<Unit> {
     cursor.0 = rest.trim_start();
     Unit::parse(word).or(match word.to_ascii_lowercase().as_str() {
         "ms" | "msec" | "msecs" => Some(Unit::Millisecond),
-        "" | "s" | "sec" | "secs" => Some(Unit::Second),
+        "s" | "sec" | "secs" => Some(Unit::Second),
         "m" | "min" | "mins" => Some(Unit::Minute),
         "h" | "hr" | "hrs" => Some(Unit::Hour),
         "d" => Some(Unit::Day),

@@ -21,7 +21,7 @@ pub(crate) mod render;
 mod unit;
 mod zoned;
 
-pub use cast::{can_cast, cast, cast_type, display, is_temporal, read_strictly, try_read};
+pub use cast::{can_cast, cast, cast_type, display, is_temporal, try_read};
 pub use column::key;
 pub use interval::{interval, mixed_interval};
 pub use literal::literal;

@@ -30,6 +30,11 @@ impl Moment {
         Some(Self { millis, nanos: nanos.rem_euclid(NANOS_PER_MILLI.into()) as i32, zone })
     }
 
+    /// `None` beyond Trino's `timestamp with time zone`, which keeps the zone in twelve bits of the instant.
+    pub fn within_zoned_range(self) -> Option<Self> {
+        (-(1 << 51)..1 << 51).contains(&self.millis).then_some(self)
+    }
+
     pub fn with_nanos(self, nanos: i32) -> Self {
         Self { nanos, ..self }
     }

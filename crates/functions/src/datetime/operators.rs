@@ -45,11 +45,15 @@ pub fn register(registry: &mut Registry) {
 }
 
 /// An interval has milliseconds. As an extension, a date plus a constant that is no whole days is a timestamp.
-fn shifted_type(args: &[Typed], _: &Context) -> Result<Type> {
+fn shifted_type(args: &[Typed], context: &Context) -> Result<Type> {
     let (moved, interval) =
         if args[0].ty == Type::IntervalDayTime { (&args[1], &args[0]) } else { (&args[0], &args[1]) };
     Ok(match (&moved.ty, interval.as_literal()) {
-        (Type::Date, Some(ScalarValue::DurationMillisecond(Some(millis)))) if millis % DAY != 0 => Type::Timestamp(3),
+        (Type::Date, Some(ScalarValue::DurationMillisecond(Some(millis))))
+            if millis % DAY != 0 && !context.is_tried =>
+        {
+            Type::Timestamp(3)
+        }
         (Type::Time(precision), _) => Type::Time(3.max(*precision)),
         (Type::TimeTz(precision), _) => Type::TimeTz(3.max(*precision)),
         (Type::Timestamp(precision), _) => Type::Timestamp(3.max(*precision)),

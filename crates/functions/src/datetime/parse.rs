@@ -120,7 +120,7 @@ pub fn timestamp(text: &str, precision: u8) -> Option<Written> {
 }
 
 /// Whether a text that can be read as `ty` is so without any of our extensions: a `T`, a time after a date, an offset
-/// after a time that has no use for it, a year of fewer than four digits.
+/// after a time that has no use for it, a year of fewer than four digits, a zone that Trino lacks.
 pub fn is_standard(text: &str, ty: &Type) -> bool {
     let mut cursor = Cursor(text.trim());
     match ty {
@@ -128,7 +128,11 @@ pub fn is_standard(text: &str, ty: &Type) -> bool {
         Type::Time(_) => text.trim_end().bytes().all(|byte| byte.is_ascii_digit() || b":.".contains(&byte)),
         Type::Timestamp(_) | Type::TimestampTz { .. } => {
             let year_digits = Cursor(cursor.0.trim_start_matches(['+', '-'])).digits(4).len();
-            year_digits == 4 && cursor.date().is_some() && !cursor.eat('T')
+            let has_known_zone = || timestamp(text, 0).and_then(|written| written.zone).is_none_or(Zone::is_trinos);
+            year_digits == 4 && cursor.date().is_some() && !cursor.eat('T') && has_known_zone()
+        }
+        Type::TimeTz(_) => {
+            cursor.time(0).is_some() && matches!(cursor.0.trim_start().as_bytes(), [] | [b'+' | b'-', _, _, b':', _, _])
         }
         _ => true,
     }

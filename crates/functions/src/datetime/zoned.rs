@@ -45,7 +45,7 @@ fn register_unix_time(registry: &mut Registry) {
             call.map1(|seconds| after_1970(call, seconds, call.zone()))
         })
         .kernel("double, varchar -> timestamp(3) with time zone", |call| {
-            let mut zones = zones();
+            let mut zones = zones(call);
             call.map2(|seconds, name| after_1970(call, seconds, zones(name)?))
         })
         .returns(in_named_zone)
@@ -70,7 +70,7 @@ pub fn unix_time(at: Moment) -> f64 {
 fn after_1970(call: &Invocation, seconds: f64, zone: Zone) -> Result<Moment> {
     let exact = seconds * 1000.;
     let millis = if exact - exact.floor() >= 0.5 { exact.ceil() } else { exact.floor() };
-    Moment { zone, ..Moment::default() }.plus_millis(millis as i64).ok_or_else(|| out_of_range(call.returns()))
+    Moment { millis: millis as i64, nanos: 0, zone }.within_zoned_range().ok_or_else(|| out_of_range(call.returns()))
 }
 
 fn of_nanos(call: &Invocation, nanos: i128) -> Result<Moment> {
@@ -91,12 +91,12 @@ fn in_named_zone(args: &[Typed], _: &Context) -> Result<Type> {
 }
 
 /// Looks zones up by name, unless it is the name of the row before.
-fn zones<'a>() -> impl FnMut(&'a str) -> Result<Zone> {
-    let mut last = ("UTC", Zone::UTC);
+fn zones<'a>(call: &Invocation) -> impl FnMut(&'a str) -> Result<Zone> + use<'a> {
+    let (mut last, is_tried) = (("UTC", Zone::UTC), call.context().is_tried);
     move |name| {
         if last.0 != name {
-            last =
-                (name, Zone::parse(name).ok_or_else(|| invalid_value(format!("{} is not a time zone", quoted(name))))?);
+            let zone = Zone::parse(name).filter(|zone| !is_tried || zone.is_trinos());
+            last = (name, zone.ok_or_else(|| invalid_value(format!("{} is not a time zone", quoted(name))))?);
         }
         Ok(last.1)
     }
@@ -114,7 +114,7 @@ fn interval_zone(millis: i64) -> Result<Zone> {
 }
 
 fn at_timezone(call: &Invocation) -> Result<ArrayRef> {
-    let (mut zones, context) = (zones(), call.context());
+    let (mut zones, context) = (zones(call), call.context());
     match (call.arg_type(1), call.returns()) {
         (Type::IntervalDayTime, _) => call.map2(|at: Moment, millis| Ok(Moment { zone: interval_zone(millis)?, ..at })),
         (_, Type::TimeTz(_)) => {
@@ -125,7 +125,7 @@ fn at_timezone(call: &Invocation) -> Result<ArrayRef> {
 }
 
 fn with_timezone(call: &Invocation) -> Result<ArrayRef> {
-    let mut zones = zones();
+    let mut zones = zones(call);
     call.map2(|local: Moment, name| {
         let zone = zones(name)?;
         Ok(Moment { millis: zone.instant(local.millis), nanos: local.nanos, zone })

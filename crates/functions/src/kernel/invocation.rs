@@ -107,7 +107,8 @@ impl<'a> Invocation<'a> {
 
     /// The zone and the clock. The user, catalog and schema are folded while binding, and do not reach workers.
     pub fn context(&self) -> Context {
-        Context { zone: self.binding.zone, now_us: self.binding.now_us, ..Context::default() }
+        let Binding { zone, now_us, is_tried, .. } = *self.binding;
+        Context { zone, now_us, is_tried, ..Context::default() }
     }
 
     pub fn is_constant(&self, position: usize) -> bool {
@@ -144,8 +145,10 @@ impl<'a> Invocation<'a> {
         for (at, closure) in lambdas.zip(&self.binding.closures) {
             let own;
             (own, captured) = captured.split_at(closure.capture_count());
-            if at == position {
-                return Ok(Callable::new(closure, own.iter().map(|(array, _)| array).collect()));
+            if at == position
+                && let Type::Function(_, returns) = self.arg_type(at)
+            {
+                return Ok(Callable::new(closure, returns, own.iter().map(|(array, _)| array).collect()));
             }
         }
         Err(internal_datafusion_err!("argument {position} is no lambda"))

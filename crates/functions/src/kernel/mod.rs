@@ -54,13 +54,17 @@ pub struct Binding {
     pub zone: Zone,
     /// The start of the query, in microseconds since 1970. A time of day takes its offset from it.
     pub now_us: i64,
+    pub is_tried: bool,
+    /// Of a random call: see [`drawn_at`].
+    place: u32,
     /// The body of each argument that is a lambda. What they capture follows the arguments that `args` describes.
     pub closures: Vec<Closure>,
 }
 
 impl Binding {
     pub fn new(args: Vec<Type>, returns: Type, context: &Context) -> Self {
-        Self { args, returns, zone: context.zone, now_us: context.now_us, closures: Vec::new() }
+        let Context { zone, now_us, is_tried, .. } = *context;
+        Self { args, returns, zone, now_us, is_tried, place: 0, closures: Vec::new() }
     }
 }
 
@@ -117,6 +121,16 @@ impl Kernel {
         let data_type = binding.returns.to_arrow();
         Arc::new(ScalarUDF::from(BoundKernel { kernel: self, binding, data_type, prepared: OnceLock::new() }))
     }
+}
+
+/// Tells a random call from those that read alike by its place in the text, so that no rule takes two draws for one.
+pub fn drawn_at(mut value: Typed, place: u32) -> Typed {
+    if let Expr::ScalarFunction(call) = &mut value.expr
+        && let Some(bound) = BoundKernel::of(&call.func).filter(|bound| bound.kernel.is_volatile)
+    {
+        call.func = bound.kernel.bind(Binding { place, ..bound.binding.clone() });
+    }
+    value
 }
 
 pub struct BoundKernel {

@@ -4,10 +4,11 @@ use std::ops::Range;
 
 use arrow::array::{Array, ArrayRef, UInt32Array};
 use arrow::compute::{concat, take};
-use datafusion::common::Result;
+use datafusion::common::{Result, internal_err};
 use itertools::Itertools;
 
 use super::Closure;
+use crate::Type;
 use crate::kernel::{bytes_of_rows, check_size, total_bytes};
 
 /// A captured value is copied for each element of its row, as the array is in `transform(a, i -> a[i])`. So the
@@ -17,6 +18,7 @@ const RUN_ELEMENTS: usize = 16 << 10;
 
 pub struct Callable<'a> {
     closure: &'a Closure,
+    returns: &'a Type,
     /// A constant has one row.
     captures: Vec<&'a ArrayRef>,
     /// For each row, or for all if there is one. Empty if nothing is captured.
@@ -24,13 +26,13 @@ pub struct Callable<'a> {
 }
 
 impl<'a> Callable<'a> {
-    pub(crate) fn new(closure: &'a Closure, captures: Vec<&'a ArrayRef>) -> Self {
+    pub(crate) fn new(closure: &'a Closure, returns: &'a Type, captures: Vec<&'a ArrayRef>) -> Self {
         let mut captured_bytes = vec![0; captures.iter().map(|capture| capture.len()).max().unwrap_or(0)];
         for bytes in captures.iter().filter(|capture| capture.data_type().is_nested()).map(|array| bytes_of_rows(array))
         {
             captured_bytes.iter_mut().zip(bytes.iter().cycle()).for_each(|(total, bytes)| *total += bytes);
         }
-        Self { closure, captures, captured_bytes }
+        Self { closure, returns, captures, captured_bytes }
     }
 
     /// Its value for each element of `parameters`. `rows` says to which row of the batch each belongs.
@@ -43,7 +45,7 @@ impl<'a> Callable<'a> {
                 let rows = rows[run.clone()].iter().map(|&row| if capture.len() == 1 { 0 } else { row });
                 take(capture, &UInt32Array::from_iter_values(rows), None)
             });
-            results.push(self.closure.evaluate(parameters.chain(captures).try_collect()?, run.len())?)?;
+            results.push(self.evaluate(parameters.chain(captures).try_collect()?, run.len())?)?;
             start = run.end;
             if start == rows.len() {
                 return results.finish();
@@ -57,7 +59,16 @@ impl<'a> Callable<'a> {
             return self.apply(&[], &Vec::from_iter(rows.start as u32..rows.end as u32));
         }
         let captures = self.captures.iter().map(|capture| capture.slice(rows.start, rows.len()));
-        self.closure.evaluate(captures.collect(), rows.len())
+        self.evaluate(captures.collect(), rows.len())
+    }
+
+    /// The optimizer tries conditions on a NULL that has no type, which a lambda may capture and give back.
+    fn evaluate(&self, inputs: Vec<ArrayRef>, rows: usize) -> Result<ArrayRef> {
+        let values = self.closure.evaluate(inputs, rows)?;
+        if !self.returns.is_laid_out_like(values.data_type()) {
+            return internal_err!("a lambda gave {}, not {}", values.data_type(), self.returns);
+        }
+        Ok(values)
     }
 
     pub(super) fn is_volatile(&self) -> bool {

@@ -74,8 +74,11 @@ impl Closure {
     /// Each input has `rows` rows.
     pub fn evaluate(&self, inputs: Vec<ArrayRef>, rows: usize) -> Result<ArrayRef> {
         holdfast_interrupt::check();
+        let fits = |schema: &Schema| schema.fields().iter().zip(&inputs).all(|(a, b)| a.data_type() == b.data_type());
         let (schema, body) = match self.compiled.get() {
-            Some(compiled) => compiled,
+            Some(compiled) if fits(&compiled.0) => compiled,
+            // The optimizer has tried it on a NULL without a type.
+            Some(_) => &self.compile(&inputs)?,
             None => self.compile(&inputs).map(|compiled| self.compiled.get_or_init(|| compiled))?,
         };
         if rows == 0 {

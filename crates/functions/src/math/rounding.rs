@@ -87,7 +87,9 @@ fn to_places(registry: &mut Registry) {
         .kernel("decimal(p,s), integer -> decimal(p,s)", |call| at_places(call, |digits, unit| digits / unit))
         .extension()
         .kernel("double, integer -> double", |call| call.map2(|x, places| Ok(truncate(x, places))));
-    for name in ["round", "truncate"] {
+    // Each of these types has an overload above, or the call would find itself again.
+    let rounded = INTEGERS.into_iter().chain(["decimal(p,s)", "real", "double"]).map(|ty| ("round", ty));
+    for (name, ty) in rounded.chain([("truncate", "decimal(p,s)"), ("truncate", "double")]) {
         let with_an_integer = move |mut call: Call| {
             let [value, places] = call.take()?;
             crate::call(name, vec![value, crate::cast::cast(places, &Type::Integer, call.context)?], call.context)
@@ -95,7 +97,7 @@ fn to_places(registry: &mut Registry) {
         registry
             .scalar(name, "")
             .extension()
-            .lower("T, bigint -> T", move |call| Ok(with_an_integer(call)?.expr))
+            .lower(&format!("{ty}, bigint -> {ty}"), move |call| Ok(with_an_integer(call)?.expr))
             .returns(move |args, context| {
                 Ok(with_an_integer(Call { args: args.to_vec(), returns: Type::Unknown, context })?.ty)
             });

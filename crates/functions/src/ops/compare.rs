@@ -138,11 +138,14 @@ pub fn is_distinct_from(left: Typed, right: Typed, context: &Context) -> Result<
 }
 
 pub fn between(value: Typed, low: Typed, high: Typed, context: &Context) -> Result<Typed> {
+    let operands = read_text(vec![value, fold(low), fold(high)], |_| true, context)?;
+    let (value, mut operands) = (operands[0].clone(), comparands(operands, context)?);
     if can_repeat(&value.expr) {
+        // The bounds bring the type of all three with them, and the value may still stay bare.
+        let [low, high] = pair(operands.split_off(1))?;
         let from_low = compare(Comparison::GtEq, value.clone(), low, context)?;
         return and(from_low, compare(Comparison::LtEq, value, high, context)?, context);
     }
-    let operands = comparands(vec![value, low, high], context)?;
     check_orderable(&operands[0].ty)?;
     Ok(BETWEEN.call(operands, Type::Boolean, context))
 }

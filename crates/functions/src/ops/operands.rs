@@ -7,17 +7,26 @@ use itertools::Itertools;
 use super::constant::fold;
 use super::literal;
 use crate::cast::cast;
-use crate::error::invalid_query;
-use crate::types::common_supertype;
+use crate::error::{invalid_query, not_supported, quoted};
+use crate::types::{MAX_DECIMAL_PRECISION, MAX_TIME_PRECISION, common_supertype};
 use crate::{Context, Kernel, Registry, Type, Typed};
 
 /// An unbounded `varchar` beside a `char` is a `char(65536)`. Beyond this length they are compared without padding.
 const MAX_PADDED_LENGTH: u32 = 256;
+/// A column of text beside a decimal may have so many digits before the point, or as many as the decimal has.
+const MAX_WHOLE_DIGITS: u8 = 19;
 
-pub const UNPADDED: Kernel = Kernel::new("$unpadded", |call| call.map1(|text: &str| Ok(text.trim_end_matches(' '))));
+const UNPADDED: Kernel = Kernel::new("$unpadded", |call| call.map1(|text: &str| Ok(text.trim_end_matches(' '))));
+/// The text, unless it has more than so many digits after the point. That is a limit of ours, which `try` does not catch.
+const UNROUNDED: Kernel = Kernel::new("$unrounded", |call| {
+    call.map2(|text: &str, most: i64| match places(text) <= most {
+        true => Ok(text),
+        false => Err(not_supported(format_args!("comparing the text {} without a cast to round it", quoted(text)))),
+    })
+});
 
 pub fn register(registry: &mut Registry) {
-    registry.kernels(&[UNPADDED]);
+    registry.kernels(&[UNPADDED, UNROUNDED]);
 }
 
 /// `what` names the values in an error, as in "the branches of CASE".
@@ -86,22 +95,50 @@ pub fn read_text(values: Vec<Typed>, may_read: fn(&Typed) -> bool, context: &Con
         }
         // Never into a type that would round it, and so make it equal what it does not.
         let text = value.as_literal().and_then(|literal| literal.try_as_str().flatten()).map(str::trim);
+        let digits = |own: u8| match text.map(places) {
+            Some(0) => own,
+            wanted => own.max(wanted.unwrap_or(0).clamp(6, MAX_TIME_PRECISION.into()) as u8),
+        };
         let ty = match (&like, text) {
             (_, Some(text)) if like.is_numeric() => match literal::number(text) {
                 Ok(number) if !like.is_float() => return Ok(number),
                 _ => like.clone(),
             },
-            (Type::Decimal { .. }, None) => Type::Double,
-            (_, None) if like.is_integer() => Type::Bigint,
-            (Type::Date, Some(text)) if text.contains(':') => Type::Timestamp(6),
-            (Type::Timestamp(precision), _) if text.is_none_or(|text| text.contains('.')) => {
-                Type::Timestamp(6.max(*precision))
+            (&Type::Decimal { precision, scale }, None) => {
+                let room = MAX_DECIMAL_PRECISION - (precision - scale).max(MAX_WHOLE_DIGITS);
+                Type::decimal(MAX_DECIMAL_PRECISION, scale.max(room))
             }
-            (Type::TimestampTz { precision, .. }, _) => Type::TimestampTz { precision: 6.max(*precision), zone: None },
-            (Type::Time(precision), _) if text.is_none_or(|text| text.contains('.')) => Type::Time(6.max(*precision)),
+            (_, None) if like.is_integer() => Type::Bigint,
+            (Type::Date, _) if text.is_none_or(|text| text.contains(':')) => Type::Timestamp(digits(6)),
+            (&Type::Timestamp(precision), _) => Type::Timestamp(digits(precision)),
+            (&Type::TimestampTz { precision, .. }, _) => {
+                Type::TimestampTz { precision: digits(6.max(precision)), zone: None }
+            }
+            (&Type::Time(precision), _) => Type::Time(digits(precision)),
+            (&Type::TimeTz(precision), _) => Type::TimeTz(digits(precision)),
             _ => like.clone(),
         };
-        cast(value, &ty, context)
+        let value = match ty {
+            Type::Decimal { scale: most, .. }
+            | Type::Timestamp(most)
+            | Type::TimestampTz { precision: most, .. }
+            | Type::Time(most)
+            | Type::TimeTz(most) => {
+                let own_type = value.ty.clone();
+                fold(UNROUNDED.call(vec![value, Typed::bigint(most.into())], own_type, context))
+            }
+            _ => value,
+        };
+        cast(value, &ty, &context.with_extensions())
     };
     values.into_iter().map(read).collect()
+}
+
+/// How many digits after the point it takes to hold the number or the time that a text spells.
+fn places(text: &str) -> i64 {
+    let text = text.trim();
+    let exponent = text.rsplit_once(['e', 'E']).and_then(|(_, exponent)| exponent.parse::<i32>().ok()).unwrap_or(0);
+    let fraction = text.split_once('.').map_or("", |(_, rest)| rest);
+    let digits = &fraction[..fraction.bytes().take_while(u8::is_ascii_digit).count()];
+    digits.trim_end_matches('0').len() as i64 - i64::from(exponent)
 }

@@ -167,3 +167,20 @@ fn no_fit(name: &str, function: &Function, args: &[Argument]) -> DataFusionError
     let more = if function.overloads.len() > MAX_SHOWN { ", and more" } else { "" };
     invalid_query(format!("{name} does not take ({}); it takes {takes}{more}", given.join(", ")))
 }
+
+/// An overload that stands for another call may find itself again, and would then overflow the stack.
+#[cfg(test)]
+#[test]
+fn a_call_with_arguments_of_any_type_is_resolved_or_refused() {
+    let types = ["bigint", "varchar", "boolean", "date", "unknown", "real", "decimal(4,2)", "array(integer)"];
+    let values = types.map(|ty| Typed::null(Type::parse(ty).unwrap()).unwrap());
+    for name in registry().public().into_keys() {
+        for (count, kinds) in [(1, 8), (2, 8), (3, 3)] {
+            for args in std::iter::repeat_n(values[..kinds].to_vec(), count).multi_cartesian_product() {
+                let code =
+                    call(name, args.clone(), &Context::default()).err().map(|error| crate::classify(&error).code);
+                assert_ne!(code, Some(ErrorCode::Internal), "{name} of {args:?}");
+            }
+        }
+    }
+}

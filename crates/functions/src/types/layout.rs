@@ -1,10 +1,14 @@
 //! The one Arrow type that holds each SQL type, and the SQL type of what a table holds.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, FieldRef, Fields, IntervalUnit, TimeUnit};
 
 use super::{MAX_DECIMAL_PRECISION, RowField, Type, Zone};
+
+const TIME_WITH_OFFSET: [&str; 2] = ["time", "offset"];
+const INSTANT_WITH_ZONE: [&str; 2] = ["instant", "zone"];
 
 /// The unit of a timestamp with so many digits after the seconds. Parquet has the same three.
 pub fn time_unit(precision: u8) -> TimeUnit {
@@ -33,6 +37,17 @@ fn struct_of<N: Into<String>>(fields: impl IntoIterator<Item = (N, DataType)>) -
     DataType::Struct(fields.into_iter().map(|(name, ty)| Field::new(name, ty, true)).collect::<Fields>())
 }
 
+/// Aggregates know only the layout of their arguments. So a row with the fields of a zoned time says that it is a row.
+fn row_of(fields: &[RowField]) -> DataType {
+    let is_named = |names: [&str; 2]| fields.iter().map(|field| field.name.as_deref()).eq(names.map(Some));
+    let is_marked = is_named(TIME_WITH_OFFSET) || is_named(INSTANT_WITH_ZONE);
+    let field = |(position, RowField { name, ty }): (usize, &RowField)| {
+        let field = Field::new(name.clone().unwrap_or_else(|| format!("field{position}")), ty.to_arrow(), true);
+        if is_marked { field.with_metadata(HashMap::from([("of".to_owned(), "row".to_owned())])) } else { field }
+    };
+    DataType::Struct(fields.iter().enumerate().map(field).collect())
+}
+
 impl Type {
     pub fn to_arrow(&self) -> DataType {
         match self {
@@ -50,7 +65,7 @@ impl Type {
             Self::Date => DataType::Date32,
             Self::Time(_) => DataType::Time64(TimeUnit::Nanosecond),
             Self::TimeTz(_) => {
-                struct_of([("time", DataType::Time64(TimeUnit::Nanosecond)), ("offset", DataType::Int16)])
+                struct_of(TIME_WITH_OFFSET.into_iter().zip([DataType::Time64(TimeUnit::Nanosecond), DataType::Int16]))
             }
             Self::Timestamp(precision) => DataType::Timestamp(time_unit(*precision), None),
             Self::TimestampTz { precision, zone: Some(zone) } => {
@@ -58,15 +73,13 @@ impl Type {
             }
             Self::TimestampTz { precision, zone: None } => {
                 let instant = Self::TimestampTz { precision: *precision, zone: Some(Zone::UTC) };
-                struct_of([("instant", instant.to_arrow()), ("zone", DataType::Utf8View)])
+                struct_of(INSTANT_WITH_ZONE.into_iter().zip([instant.to_arrow(), DataType::Utf8View]))
             }
             Self::IntervalYearMonth => DataType::Interval(IntervalUnit::YearMonth),
             Self::IntervalDayTime => DataType::Duration(TimeUnit::Millisecond),
             Self::Array(element) => DataType::new_list(element.to_arrow(), true),
             Self::Map(key, value) => DataType::Map(map_entries(key.to_arrow(), value.to_arrow()), false),
-            Self::Row(fields) => struct_of(fields.iter().enumerate().map(|(position, field)| {
-                (field.name.clone().unwrap_or_else(|| format!("field{position}")), field.ty.to_arrow())
-            })),
+            Self::Row(fields) => row_of(fields),
             Self::Uuid | Self::IpAddress => DataType::FixedSizeBinary(16),
         }
     }

@@ -14,6 +14,7 @@ const MAX_OFFSET_MINUTES: i16 = 14 * 60;
 /// In seconds. No region had left its local mean time by the year 0, and by 9000 all follow one rule for ever.
 const RULES_KNOWN: (i64, i64) = (-62_000_000_000, 221_000_000_000);
 const NAMES_OF_UTC: [&str; 9] = ["UTC", "GMT", "GMT0", "UT", "UCT", "Z", "Zulu", "Greenwich", "Universal"];
+const NOT_IN_TRINO: [&str; 5] = ["EST", "Factory", "HST", "MST", "ROC"];
 
 /// Up to 14 hours, an offset in minutes; beyond that, a position among the regions.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, PartialOrd, Ord)]
@@ -68,6 +69,10 @@ impl Zone {
             None if self == Self::UTC => "UTC",
             None => &OFFSET_NAMES[(self.0 + MAX_OFFSET_MINUTES) as usize],
         }
+    }
+
+    pub(crate) fn is_trinos(self) -> bool {
+        !NOT_IN_TRINO.contains(&self.name())
     }
 
     /// The name that the database prefers: `America/Los_Angeles` for `US/Pacific`.

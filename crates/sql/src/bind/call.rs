@@ -5,9 +5,10 @@ use std::borrow::Cow;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::logical_expr::expr::{AggregateFunctionParams, NullTreatment};
 use datafusion::logical_expr::{Expr, SortExpr};
+use holdfast_functions::kernel::drawn_at;
 use holdfast_functions::lambda::{self, Argument};
 use holdfast_functions::registry::Kind;
-use holdfast_functions::{Type, Typed, cast, ops, registry};
+use holdfast_functions::{Typed, ops, registry};
 
 use super::scope::{Names, Scope};
 use super::{Binder, Result, invalid};
@@ -35,12 +36,7 @@ impl Binder<'_> {
                 Err(invalid(span, format!("{name} is no aggregate or window function, so it takes no {clause}")))
             }
             (None, None) if name.name == "unnest" && aggregate_clause(call).is_none() => self.unnest_call(call, scope),
-            _ if name.name == "try" => {
-                let was_tried = std::mem::replace(&mut self.block.is_tried, true);
-                let value = self.plain_call(call, scope);
-                self.block.is_tried = was_tried;
-                value
-            }
+            _ if name.name == "try" => self.in_context(&self.context.tried(), |binder| binder.plain_call(call, scope)),
             _ => self.plain_call(call, scope),
         }
     }
@@ -59,12 +55,7 @@ impl Binder<'_> {
         if CHOOSING.contains(&name) {
             args = ops::read_text(args, |text| text.as_literal().is_some(), context)?;
         }
-        match &args[..] {
-            [text] if name == "date" && self.block.is_tried && text.ty.is_text() => {
-                Ok(cast::strict_cast(args.remove(0), &Type::Date, context)?)
-            }
-            _ => Ok(holdfast_functions::call(name, args, context)?),
-        }
+        Ok(drawn_at(holdfast_functions::call(name, args, context)?, call.name.span.start))
     }
 
     fn call_with_lambdas(&mut self, call: &Call, scope: &Scope) -> Result<Typed> {

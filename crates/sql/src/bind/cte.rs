@@ -20,6 +20,9 @@ use crate::plan::{mention, share};
 use crate::syntax::SqlError;
 use crate::syntax::ast::{self, Ident, Matching, Query, QueryBody, SetOp, SetOperation, Span};
 
+/// A type that grows passes that on to the columns that are computed from it, one in each round.
+const MAX_WIDENINGS: usize = 8;
+
 pub struct Cte {
     name: Ident,
     fields: Vec<Field>,
@@ -87,18 +90,25 @@ impl Binder<'_> {
         let mut fields = first.fields.clone();
         fields.iter_mut().for_each(|field| field.column = self.ids.fresh(field.label()));
 
-        // Trino wants the next rows to fit the types of the first. Where they do not, the types are widened once.
-        let mut next = self.next_rows(cte, union, &name, &fields, outer)?;
-        check_width(&first, &next, union)?;
-        let widened = fields
-            .iter()
-            .zip(&next.fields)
-            .map(|(first, next)| widened(&first.ty, &next.ty, self.context.zone))
-            .collect_vec();
-        if fields.iter().zip(&widened).any(|(field, ty)| field.ty != *ty) {
-            fields.iter_mut().zip(widened).for_each(|(field, ty)| field.ty = ty);
-            next = self.next_rows(cte, union, &name, &fields, outer)?;
-        }
+        // Trino wants the next rows to fit the types of the first. Where they do not, the types are widened until they do.
+        let mut widenings = 0;
+        let next = loop {
+            let next = self.next_rows(cte, union, &name, &fields, outer)?;
+            check_width(&first, &next, union)?;
+            let mut grown = None;
+            for (field, next) in fields.iter_mut().zip(&next.fields) {
+                let ty = widened(&field.ty, &next.ty, self.context.zone);
+                if std::mem::replace(&mut field.ty, ty) != field.ty {
+                    grown.get_or_insert_with(|| field.label().to_owned());
+                }
+            }
+            let Some(column) = grown else { break next };
+            widenings += 1;
+            if widenings > MAX_WIDENINGS {
+                let message = format!("column '{column}' needs a wider type in every round; cast its next value");
+                return Err(invalid(union.span, message));
+            }
+        };
         self.ctes.truncate(ctes);
         let [first, next] = [first, next].map(|term| self.term(term, &fields, union).map_err(at(union.span)));
         let query = RecursiveQuery::try_new(name, Arc::new(first?), Arc::new(next?), !union.all)?;

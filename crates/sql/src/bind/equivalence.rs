@@ -4,7 +4,8 @@
 use std::mem::discriminant;
 
 use super::scope::{Reference, Scope, Target};
-use crate::syntax::ast::{Call, Expr, ExprKind, Ident, Name, SortItem, Window};
+use crate::syntax::ast::{Call, Expr, ExprKind, Ident, JsonCall, Literal, Name, SortItem, Window};
+use crate::syntax::names;
 
 pub fn is_same(a: (&Expr, &Scope), b: (&Expr, &Scope)) -> bool {
     Comparison { scopes: [a.1, b.1], parameters: Vec::new() }.is_same(a.0, b.0)
@@ -21,7 +22,10 @@ impl Comparison<'_, '_> {
         if let (ExprKind::Name(a), ExprKind::Name(b)) = (&a.kind, &b.kind) {
             return self.is_same_name(a, b);
         }
-        if !is_same_step(&a.kind, &b.kind) {
+        // A name that neither scope knows is the subquery's own.
+        let is_unknown = |name| self.scopes.iter().all(|scope| !matches!(scope.lookup(name), Ok(Some(_))));
+        let means_the_same = |name| is_unknown(name) || self.is_same_name(name, name);
+        if !is_same_step(&a.kind, &b.kind) || !a.subquery().into_iter().flat_map(names).all(means_the_same) {
             return false;
         }
         let outside = self.parameters.len();
@@ -52,7 +56,8 @@ impl Comparison<'_, '_> {
 fn is_same_step(a: &ExprKind, b: &ExprKind) -> bool {
     use ExprKind::*;
     match (a, b) {
-        (Literal(_) | Parameter(_) | Exists(_) | Subquery(_) | Json(_), _) => a == b,
+        (Literal(_) | Parameter(_) | Exists(_) | Subquery(_), _) => a == b,
+        (Json(a), Json(b)) => json_shape(a) == json_shape(b),
         (Field(_, a), Field(_, b)) => a == b,
         (Binary(a, ..), Binary(b, ..)) => a == b,
         (Compare(a, ..), Compare(b, ..)) => a == b,
@@ -66,6 +71,12 @@ fn is_same_step(a: &ExprKind, b: &ExprKind) -> bool {
         (Call(a), Call(b)) => call_shape(a) == call_shape(b),
         _ => discriminant(a) == discriminant(b),
     }
+}
+
+fn json_shape(call: &JsonCall) -> JsonCall {
+    let mut shape = call.clone();
+    shape.exprs_mut().into_iter().for_each(|operand| operand.kind = ExprKind::Literal(Literal::Null));
+    shape
 }
 
 fn call_shape(call: &Call) -> impl PartialEq {

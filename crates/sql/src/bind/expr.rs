@@ -111,11 +111,7 @@ impl Binder<'_> {
             ExprKind::Cast { value, to, or_null } => {
                 let value = self.expr(value, scope)?;
                 let to = datetime::cast_type(&value, type_of(to)?, context);
-                match (or_null, self.block.is_tried) {
-                    (true, _) => cast::try_cast(value, &to, context)?,
-                    (false, true) => cast::strict_cast(value, &to, context)?,
-                    (false, false) => cast::cast(value, &to, context)?,
-                }
+                if *or_null { cast::try_cast(value, &to, context)? } else { cast::cast(value, &to, context)? }
             }
             ExprKind::Array(elements) => call("$array", self.exprs(elements, scope)?, context)?,
             ExprKind::Row(fields) => call("$row", self.exprs(fields, scope)?, context)?,
@@ -166,7 +162,7 @@ impl Binder<'_> {
     /// The item of `SELECT` that an alias stands for, in a clause that comes before the items are computed.
     fn alias(&mut self, item: &ast::Expr, span: Span, scope: &Scope) -> Result<Typed> {
         let aliases = std::mem::take(&mut self.block.aliases);
-        let value = self.expr(item, scope);
+        let value = self.expr(item, &scope.of_clauses());
         self.block.aliases = aliases;
         match value? {
             value if value.expr.is_volatile() => {

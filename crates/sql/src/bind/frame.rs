@@ -38,6 +38,7 @@ impl Binder<'_> {
         &mut self,
         window: &Window,
         is_ordered_call: bool,
+        key_scope: &Scope,
         scope: &Scope,
     ) -> Result<(Vec<SortExpr>, Framing)> {
         let (start, end, span) = (FrameBound::UnboundedPreceding, FrameBound::CurrentRow, window.span);
@@ -46,7 +47,7 @@ impl Binder<'_> {
         check_bounds(frame, window.order_by.len())?;
         let mut offset = |bound| offset_of(bound).map(|offset| self.offset(offset, frame.units, scope)).transpose();
         let offsets = [offset(&frame.start)?, offset(&frame.end)?];
-        let keys: Vec<_> = window.order_by.iter().map(|item| self.expr(&item.expr, scope)).try_collect()?;
+        let keys: Vec<_> = window.order_by.iter().map(|item| self.expr(&item.expr, key_scope)).try_collect()?;
         let sorted = |keys: Vec<Typed>| keys.into_iter().zip(&window.order_by).map(|(key, item)| sort_key(key, item));
         if !is_ordered_call && let Some((keys, frame)) = self.constant_frame(frame, keys.clone(), &offsets)? {
             return Ok((sorted(keys).try_collect()?, Framing::Constant(frame)));
@@ -211,31 +212,18 @@ fn temporal_range(key: Typed, offsets: &[Typed], span: Span) -> Result<Option<(T
     }
     let has_months = spans.iter().any(|(months, _)| *months != 0);
     let is_near = spans.iter().all(|(months, ms)| *months <= MAX_MONTHS && ms / DAY_MS <= MAX_DAYS);
-    let by_calendar = |as_days: bool| {
-        let interval = |&(months, ms): &(i32, i64)| {
-            let (days, rest_ms) = if as_days { (ms / DAY_MS, ms % DAY_MS) } else { (0, ms) };
-            ScalarValue::IntervalMonthDayNano(Some(IntervalMonthDayNano::new(
-                months,
-                days as i32,
-                rest_ms.saturating_mul(1_000_000),
-            )))
-        };
-        spans.iter().map(interval).collect()
+    let by_calendar = |&(months, ms): &(i32, i64)| {
+        ScalarValue::IntervalMonthDayNano(Some(IntervalMonthDayNano::new(months, (ms / DAY_MS) as i32, 0)))
     };
-    let has_zones = ops::key_type(&key.ty) != key.ty;
     let key = Typed { ty: ops::key_type(&key.ty), expr: ops::key(key) };
     let per_ms = match key.ty.to_arrow() {
-        DataType::Date32 if is_near => return Ok(Some((ops::range_key(key), by_calendar(true)))),
-        DataType::Timestamp(TimeUnit::Millisecond | TimeUnit::Microsecond, zone)
-            if has_months && is_near && !has_zones =>
-        {
-            return Ok(Some((ops::range_key(key), by_calendar(zone.is_none()))));
-        }
+        DataType::Date32 if is_near => return Ok(Some((ops::range_key(key), spans.iter().map(by_calendar).collect()))),
         DataType::Timestamp(TimeUnit::Millisecond, _) | DataType::Duration(TimeUnit::Millisecond) if !has_months => 1,
         DataType::Timestamp(TimeUnit::Microsecond, _) if !has_months => 1_000,
         DataType::Timestamp(TimeUnit::Nanosecond, _) if !has_months => 1_000_000,
         // Times of day, without and with an offset. A frame ends at midnight.
         DataType::Time64(_) | DataType::Int64 if !has_months => 1_000_000,
+        // Months may lead from a later timestamp to an earlier one, or to a time that the clocks skip.
         _ => return Ok(None),
     };
     let ticks: Expr = raw_cast(raw_cast(key.expr, DataType::Int64), WIDE);

@@ -152,7 +152,9 @@ impl Binder<'_> {
             }
             GroupingElement::Cube(parts) => {
                 let parts: Vec<_> = parts.iter().map(set).try_collect()?;
-                parts.into_iter().powerset().map(|subset| subset.concat()).collect_vec().into_iter().rev().collect()
+                // As in Trino, a part that is repeated counts once.
+                let parts = parts.into_iter().unique_by(|part| part.iter().copied().sorted().dedup().collect_vec());
+                parts.powerset().map(|subset| subset.concat()).collect_vec().into_iter().rev().collect()
             }
             GroupingElement::Auto => {
                 let keys = items.iter().filter(|item| item.can_be_key());
@@ -234,7 +236,12 @@ impl Binder<'_> {
     /// Groups the rows, and computes the aggregates that have been noted.
     pub(super) fn group(&mut self, input: LogicalPlan, groups: &Groups) -> Result<LogicalPlan> {
         if groups.keys.is_empty() && self.block.aggregates.calls.is_empty() {
-            self.block.aggregates.add(call("count", Vec::new(), self.context)?, "count", &mut self.ids)?;
+            self.block.aggregates.add(
+                call("count", Vec::new(), self.context)?,
+                "count",
+                Span::default(),
+                &mut self.ids,
+            )?;
         }
         let Aggregates { steps, calls, .. } = std::mem::take(&mut self.block.aggregates);
         let mut input = self.take_steps(input, steps)?;

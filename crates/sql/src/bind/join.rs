@@ -1,5 +1,7 @@
 //! Joins of every kind, with `ON`, `USING` or `NATURAL`.
 
+use std::sync::Arc;
+
 use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{Expr, JoinType, LogicalPlan, LogicalPlanBuilder, lit};
 use holdfast_functions::{Typed, cast, ops};
@@ -17,12 +19,17 @@ use crate::syntax::ast::{self, ExprKind, Ident, Join, JoinCondition, JoinKind, L
 
 impl Binder<'_> {
     pub(super) fn join(&mut self, join: &Join, outer: &Scope, lateral: &Scope) -> Result<Relation> {
-        let left = self.relation(&join.left, outer, lateral)?;
+        let mut left = self.relation(&join.left, outer, lateral)?;
         if let Some(unnest) = as_unnest(join) {
             return self.join_unnest(left, join, unnest, lateral);
         }
         let right = self.relation(&join.right, outer, &lateral.nested(Names::Columns(&left.fields)))?;
-        let both = [left.fields.as_slice(), &right.fields].concat();
+        let mut both = [left.fields.as_slice(), &right.fields].concat();
+        let mut kind = &join.kind;
+        if let Some((semi, table)) = as_semi_join(join, &lateral.nested(Names::Columns(&both))) {
+            left.fields.iter_mut().for_each(|field| field.table = Arc::clone(&table));
+            (kind, both) = (semi, [left.fields.as_slice(), &right.fields].concat());
+        }
         let scope = lateral.nested(Names::Columns(&both));
         let pairs = shared_columns(&join.condition, &left.fields, &right.fields)?;
         let mut conjuncts = match &join.condition {
@@ -35,7 +42,9 @@ impl Binder<'_> {
         }
         let is_lateral = may_be_lateral(&join.right)
             && outer_references(&right.plan)?.iter().any(|it| left.plan.schema().has_column(it));
-        let kind = if is_lateral { &join.kind } else { kind_for_each_left_row(join)? };
+        if !is_lateral {
+            check_right_lateral(join)?;
+        }
         let plan = match kind {
             JoinKind::AsOf(nearest) if !is_lateral => {
                 self.asof_join(left.plan, right.plan, conjuncts, nearest, &scope)?
@@ -51,7 +60,7 @@ impl Binder<'_> {
             }
             kind => self.plain_join(left.plan, right.plan, join_type(kind), conjuncts, join.right.span)?,
         };
-        match join.kind {
+        match kind {
             JoinKind::LeftSemi | JoinKind::LeftAnti => Ok(Relation { plan, fields: left.fields }),
             JoinKind::RightSemi | JoinKind::RightAnti => Ok(Relation { plan, fields: right.fields }),
             _ => self.merge(Relation { plan, fields: both }, &pairs, &join.kind),
@@ -232,21 +241,36 @@ fn is_on_true(join: &Join) -> bool {
     matches!(&join.condition, JoinCondition::On(on) if on.kind == ExprKind::Literal(Literal::Boolean(true)))
 }
 
-/// Trino makes a lateral relation anew for each left row, even one that does not use that row. So without left rows
-/// a right or full join has no right rows to keep.
-fn kind_for_each_left_row(join: &Join) -> Result<&JoinKind> {
+/// Trino matches a lateral relation with each left row by itself, which gives other rows than a right join has.
+fn check_right_lateral(join: &Join) -> Result<()> {
     let right = if let RelationKind::Aliased(right, _) = &join.right.kind { &right.kind } else { &join.right.kind };
-    Ok(match (right, &join.kind) {
-        (RelationKind::Lateral(_), JoinKind::Right) if !is_on_true(join) => {
-            return Err(SqlError::not_supported(join.right.span, "RIGHT JOIN LATERAL on a condition other than TRUE"));
-        }
-        (RelationKind::Lateral(_) | RelationKind::Unnest { .. } | RelationKind::JsonTable(_), kind) => match kind {
-            JoinKind::Right if is_on_true(join) => &JoinKind::Inner,
-            JoinKind::Full if is_on_true(join) => &JoinKind::Left,
-            kind => kind,
-        },
-        (_, kind) => kind,
-    })
+    if matches!(right, RelationKind::Lateral(_)) && join.kind == JoinKind::Right && !is_on_true(join) {
+        return Err(SqlError::not_supported(join.right.span, "RIGHT JOIN LATERAL on a condition other than TRUE"));
+    }
+    Ok(())
+}
+
+/// In `t SEMI JOIN u`, Trino takes `semi` for an alias. It is the extension if the condition still uses `t`.
+/// Gives the kind of join, and the name of `t`.
+fn as_semi_join(join: &Join, scope: &Scope) -> Option<(&'static JoinKind, Arc<[String]>)> {
+    fn has_lost_name(expr: &ast::Expr, table: &Ident, scope: &Scope) -> bool {
+        matches!(&expr.kind, ExprKind::Name(name)
+            if name.0.iter().nth_back(1) == Some(table) && matches!(scope.lookup(name), Ok(None)))
+            || expr.children().into_iter().any(|part| has_lost_name(part, table, scope))
+    }
+    let (JoinKind::Inner, RelationKind::Aliased(left, alias), JoinCondition::On(on)) =
+        (&join.kind, &join.left.kind, &join.condition)
+    else {
+        return None;
+    };
+    let (RelationKind::Table(table), []) = (&left.kind, &alias.columns[..]) else { return None };
+    let kind = match alias.name.name.as_str() {
+        "semi" => &JoinKind::LeftSemi,
+        "anti" => &JoinKind::LeftAnti,
+        _ => return None,
+    };
+    has_lost_name(on, table.name.last(), scope)
+        .then(|| (kind, table.name.0.iter().map(|part| part.name.clone()).collect()))
 }
 
 fn may_be_lateral(relation: &ast::Relation) -> bool {

@@ -95,8 +95,6 @@ struct Binder<'a> {
 struct Block {
     /// The clause that is being bound, for errors.
     clause: &'static str,
-    /// Whether the expression that is being bound lies beneath a call of `try`.
-    is_tried: bool,
     /// The subqueries of that clause.
     steps: Vec<subquery::Step>,
     aggregates: grouping::Aggregates,
@@ -122,6 +120,15 @@ impl<'a> Binder<'a> {
             sql_type: field.ty.to_string(),
         });
         Ok(Bound { plans, columns: columns.collect() })
+    }
+
+    fn in_context<T>(&mut self, context: &Context, bind: impl FnOnce(&mut Binder) -> T) -> T {
+        let own = std::mem::replace(self, Self::new(self.tables, self.context));
+        let mut inner = Binder { context, ..own };
+        let bound = bind(&mut inner);
+        let Binder { ids, ctes, block, lambda_bytes, .. } = inner;
+        *self = Self { context: self.context, tables: self.tables, ids, ctes, block, lambda_bytes };
+        bound
     }
 
     /// Binds a clause, and gives the steps that must come before it.

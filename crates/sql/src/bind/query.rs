@@ -101,7 +101,8 @@ impl Binder<'_> {
         let wrong = || invalid(rows.span, format!("{what} takes a whole number that is not negative"));
         match cast::coerce(count, &Type::Bigint, self.context).map_err(|_| wrong())?.expr {
             Expr::Literal(ScalarValue::Int64(Some(count)), _) => usize::try_from(count).map(Some).map_err(|_| wrong()),
-            _ => Ok(None),
+            Expr::Literal(ScalarValue::Int64(None), _) => Ok(None),
+            _ => Err(wrong()),
         }
     }
 }

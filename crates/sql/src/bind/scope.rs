@@ -132,6 +132,11 @@ impl<'a> Scope<'a> {
         })
     }
 
+    /// The scope in which the query's own clauses are written, without its outputs and any lambda's parameters.
+    pub fn of_clauses(&self) -> Self {
+        self.layers().map(|(scope, _)| scope).find(|scope| scope.ends_query).unwrap_or(*self)
+    }
+
     pub fn is_in_lambda(&self) -> bool {
         matches!(self.names, Names::Parameters(..))
     }

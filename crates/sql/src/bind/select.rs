@@ -4,6 +4,7 @@
 
 use datafusion::common::Column;
 use datafusion::logical_expr::{Expr, LogicalPlan, SortExpr, lit};
+use holdfast_functions::error::not_supported;
 use holdfast_functions::{Typed, ops};
 use itertools::Itertools;
 
@@ -62,18 +63,49 @@ impl Binder<'_> {
         let having = select.having.as_ref().map(|having| self.conjuncts(having, "HAVING", &scope)).transpose()?;
         self.block.aliases.clear();
         self.block.windows = Some(Windows::default());
-        let (outputs, steps) = self.in_clause("SELECT", |binder| binder.outputs(&items, &scope))?;
+        let (mut outputs, steps) = self.in_clause("SELECT", |binder| binder.outputs(&items, &scope))?;
         let windows = self.block.windows.as_mut().map(Windows::take_calls).unwrap_or_default();
-        let tail = self.tail(select, order_by, &outputs, &scope)?;
+        let mut tail = self.tail(select, order_by, &outputs, &scope)?;
 
         if let Some(groups) = &groups {
             plan = self.group(plan, groups)?;
         }
         plan = self.keep_where(plan, having.unwrap_or_default())?;
         plan = self.compute_windows(plan, windows)?;
-        plan = self.take_steps(plan, steps)?;
-        plan = self.unnest_items(plan)?;
+        plan = match self.block.unnested.is_empty() {
+            true => self.take_steps(plan, steps)?,
+            false => self.with_elements(plan, steps, &mut outputs, std::mem::take(&mut tail.windows))?,
+        };
         self.finish(plan, outputs, tail, select.distinct)
+    }
+
+    /// Takes the steps of a list that calls `unnest`. Every window sees the rows as they are before that, so whatever
+    /// the windows and the arrays need comes first, and the rest last.
+    fn with_elements(
+        &mut self,
+        plan: LogicalPlan,
+        mut steps: Vec<Step>,
+        outputs: &mut Outputs,
+        windows: Windows,
+    ) -> Result<LogicalPlan> {
+        let mut needed = windows.inputs()?;
+        let computed = outputs.computed.extract_if(.., |(column, _)| needed.contains(column)).collect_vec();
+        needed.extend(computed.iter().flat_map(|(_, value)| value.column_refs()).cloned());
+        let (mut early, unnested) = (Vec::new(), &self.block.unnested);
+        for at in (0..steps.len()).rev() {
+            let output = &steps[at].output;
+            if needed.contains(output) || unnested.iter().any(|(_, list)| list.column_refs().contains(output)) {
+                needed.extend(steps[at].inputs()?);
+                early.insert(0, steps.remove(at));
+            }
+        }
+        if unnested.iter().any(|(element, _)| needed.contains(element)) {
+            return Err(not_supported("an element of unnest in a window or an array of the same SELECT").into());
+        }
+        let plan = build::extend(self.take_steps(plan, early)?, computed)?;
+        let plan = self.compute_windows(plan, windows)?;
+        let plan = self.unnest_items(plan)?;
+        self.take_steps(plan, steps)
     }
 
     /// `None` if the rows are not grouped.

@@ -7,7 +7,7 @@ use datafusion::catalog::{TableFunction, TableFunctionArgs};
 use datafusion::common::ScalarValue;
 use datafusion::functions_table::{generate_series, range};
 use datafusion::logical_expr::{Expr, LogicalPlan, lit};
-use holdfast_functions::{Type, call, cast, session};
+use holdfast_functions::{Type, call, cast, datetime, ops, session};
 use holdfast_protocol::ErrorCode;
 use itertools::Itertools;
 
@@ -67,19 +67,19 @@ impl Binder<'_> {
             return Err(invalid(name.span, format!("{name} takes a stop, or a start, a stop and perhaps a step")));
         }
         let scope = lateral.nested(Names::Columns(&[]));
-        let (values, steps) = self.in_clause("FROM", |binder| {
+        let (mut values, steps) = self.in_clause("FROM", |binder| {
             args.iter().map(|(_, arg)| binder.expr(arg, &scope)).collect::<Result<Vec<_>>>()
         })?;
+        if let [start, stop, ..] = &mut values[..]
+            && is_time(&start.ty)
+            && is_time(&stop.ty)
+        {
+            // A series has one type, and one zone.
+            let mut bounds = ops::comparands(vec![start.clone(), stop.clone()], self.context)?;
+            values[..2].swap_with_slice(&mut bounds);
+        }
         let mut constants = Vec::new();
         for value in &values {
-            // A series has one zone.
-            let value = match value.ty {
-                Type::TimestampTz { precision, zone: None } => {
-                    let zoned = Type::TimestampTz { precision, zone: Some(self.context.zone) };
-                    &cast::cast(value.clone(), &zoned, self.context)?
-                }
-                _ => value,
-            };
             constants.extend(build::constant(&value.expr)?.map(as_argument).transpose()?);
         }
         let types = values.iter().map(|value| &value.ty).collect_vec();
@@ -91,26 +91,16 @@ impl Binder<'_> {
         match name.name.as_str() {
             "range" if constants.len() == args.len() => self.scan_series(&range(), &constants, name.span),
             _ if constants.len() == args.len() => self.scan_series(&generate_series(), &constants, name.span),
-            "generate_series" if args.len() > 1 => {
+            "generate_series" if args.len() > 1 && !matches!(values[0].ty, Type::TimestampTz { .. }) => {
                 let input = self.take_steps(build::one_row(), steps)?;
-                let list = self.ascending(values)?;
+                if values.len() == 2 && values[0].ty == Type::Date {
+                    values.push(datetime::interval("1 day", false, None, None)?);
+                }
+                let list = call("generate_series", values, self.context)?;
                 self.unnest_values(Relation { plan: input, fields: Vec::new() }, vec![list], false, false)
             }
             _ => Err(SqlError::not_supported(name.span, format_args!("{name} of a value that is not a constant"))),
         }
-    }
-
-    /// The series as an array, which is NULL where the step leads away from the stop.
-    fn ascending(&self, values: Vec<holdfast_functions::Typed>) -> Result<holdfast_functions::Typed> {
-        use holdfast_functions::ops::{self, Comparison};
-        let context = self.context;
-        let is_descending = values
-            .get(2)
-            .and_then(|step| step.expr.as_literal())
-            .is_some_and(|step| ScalarValue::new_zero(&step.data_type()).is_ok_and(|zero| *step < zero));
-        let direction = if is_descending { Comparison::GtEq } else { Comparison::LtEq };
-        let has_rows = ops::compare(direction, values[0].clone(), values[1].clone(), context)?;
-        Ok(ops::if_then(has_rows, call("sequence", values, context)?, None, context)?)
     }
 
     fn scan_series(&mut self, function: &TableFunction, args: &[Expr], span: Span) -> Result<Relation> {
@@ -128,8 +118,11 @@ impl Binder<'_> {
     }
 }
 
+fn is_time(ty: &Type) -> bool {
+    matches!(ty, Type::Date | Type::Timestamp(_) | Type::TimestampTz { .. } | Type::Unknown)
+}
+
 fn make_a_series(types: &[&Type]) -> bool {
-    let is_time = |ty: &Type| matches!(ty, Type::Date | Type::Timestamp(_) | Type::TimestampTz { .. } | Type::Unknown);
     match types {
         _ if types.iter().all(|ty| ty.is_integer() || **ty == Type::Unknown) => true,
         [start, stop, Type::IntervalDayTime | Type::IntervalYearMonth | Type::Unknown] => {

@@ -47,6 +47,13 @@ impl Windows {
         self.calls.is_empty()
     }
 
+    /// The columns that its steps, keys and calls use.
+    pub fn inputs(&self) -> Result<Vec<Column>> {
+        let calls = self.calls.iter().map(|(_, call)| Expr::from(call.clone())).collect_vec();
+        let direct = self.keys.iter().map(|(_, key)| key).chain(&calls).flat_map(Expr::column_refs).cloned();
+        self.steps.iter().map(Step::inputs).flatten_ok().chain(direct.map(Ok)).collect()
+    }
+
     /// Gives what has been noted so far. Later calls that are the same will use its columns.
     pub fn take_calls(&mut self) -> Self {
         let columns = self.columns.clone();
@@ -156,11 +163,15 @@ impl Binder<'_> {
         } else if call.ignore_nulls.is_some() && !TAKING_IGNORE_NULLS.contains(&name.name.as_str()) {
             return Err(invalid(name.span, format!("{name} takes neither IGNORE NULLS nor RESPECT NULLS")));
         }
+        // What comes from a named window means what it does in the `WINDOW` clause.
+        let scope_of = |is_own: bool| if is_own { *scope } else { scope.of_clauses() };
+        let [partitions, keys, offsets] =
+            [window.base.is_none(), !window.order_by.is_empty(), window.frame.is_some()].map(scope_of);
         let window = self.written_out(window)?;
         let ((value, over), steps) = self.in_clause("a window function", |binder| {
             let value = binder.aggregate(call, scope)?;
-            let partition_by = binder.exprs(&window.partition_by, scope)?.into_iter().map(ops::key).collect();
-            let (order_by, frame) = binder.frame(&window, !call.order_by.is_empty(), scope)?;
+            let partition_by = binder.exprs(&window.partition_by, &partitions)?.into_iter().map(ops::key).collect();
+            let (order_by, frame) = binder.frame(&window, !call.order_by.is_empty(), &keys, &offsets)?;
             Ok((value, Over { partition_by, order_by, frame }))
         })?;
         windows.steps.extend(steps);

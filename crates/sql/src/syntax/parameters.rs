@@ -2,13 +2,23 @@
 //!
 //! Values are bound as text, because a query is accepted, stored and planned again after a takeover as one text.
 
-use super::ast::{Expr, ExprKind, Literal, Span};
+use holdfast_functions::registry::{Kind, registry};
+use holdfast_protocol::ErrorCode;
+use itertools::Itertools;
+
+use super::ast::{Expr, ExprKind, Ident, Literal, Span};
 use super::lexer::tokenize;
 use super::{Result, SqlError};
-use holdfast_protocol::ErrorCode;
 
-fn marks(sql: &str) -> Result<Vec<Span>> {
-    Ok(tokenize(sql)?.into_iter().map(|token| token.span).filter(|span| span.text(sql) == "?").collect())
+/// After one of these, a bare number may be read as the position of a column.
+const BEFORE_A_KEY: [&str; 6] = ["by", "all", "distinct", ",", "(", "-"];
+
+/// Each `?`, and whether it may be a key of `ORDER BY` or the like.
+fn marks(sql: &str) -> Result<Vec<(Span, bool)>> {
+    let spans = std::iter::once(Span::default()).chain(tokenize(sql)?.into_iter().map(|token| token.span));
+    let opens_key = |before: Span| BEFORE_A_KEY.iter().any(|word| word.eq_ignore_ascii_case(before.text(sql)));
+    let marks = spans.tuple_windows().filter(|(_, span)| span.text(sql) == "?");
+    Ok(marks.map(|(before, mark)| (mark, opens_key(before))).collect())
 }
 
 pub fn count_parameters(sql: &str) -> Result<usize> {
@@ -23,9 +33,11 @@ pub fn bind_parameters(sql: &str, values: &[Expr], source: &str) -> Result<Strin
         return Err(SqlError { code: ErrorCode::InvalidQuery, message, span: None });
     }
     let (mut bound, mut copied) = (String::new(), 0);
-    for (mark, value) in marks.iter().zip(values) {
+    for (&(mark, may_be_key), value) in marks.iter().zip(values) {
+        check_constant(value, &[])?;
         // Brackets keep a value one operand, and spaces keep it from merging with the token beside it.
         let (open, close) = match value.kind {
+            ExprKind::Literal(Literal::Integer(_)) if may_be_key => (" (+", ") "),
             ExprKind::Literal(Literal::Null | Literal::String(_) | Literal::Integer(0..)) => (" ", " "),
             _ => (" (", ") "),
         };
@@ -33,4 +45,20 @@ pub fn bind_parameters(sql: &str, values: &[Expr], source: &str) -> Result<Strin
         copied = mark.end as usize;
     }
     Ok(bound + &sql[copied..])
+}
+
+/// A value must mean the same wherever it is put. `parameters` are those of its own lambdas.
+fn check_constant(value: &Expr, parameters: &[Ident]) -> Result<()> {
+    let is_of_rows = |name: &str| name == "unnest" || registry().get(name).is_some_and(|it| it.kind != Kind::Scalar);
+    let is_constant = match &value.kind {
+        ExprKind::Lambda(own, body) => return check_constant(body, &[parameters, own].concat()),
+        ExprKind::Name(name) => parameters.contains(&name.0[0]),
+        ExprKind::Call(call) => !is_of_rows(&call.name.name),
+        ExprKind::Parameter(_) | ExprKind::Grouping(_) => false,
+        _ => value.subquery().is_none(),
+    };
+    if !is_constant {
+        return Err(SqlError::new(ErrorCode::InvalidQuery, value.span, "the value of a parameter must be a constant"));
+    }
+    value.children().into_iter().try_for_each(|part| check_constant(part, parameters))
 }

@@ -79,6 +79,20 @@ fn relation_children(kind: &RelationKind) -> Vec<Node<'_>> {
     }
 }
 
+/// Each name of a value in the query, at any depth.
+pub fn names(query: &Query) -> Vec<&Name> {
+    let (mut found, mut waiting) = (Vec::new(), vec![Node::Query(query)]);
+    while let Some(node) = waiting.pop() {
+        match node {
+            Node::Query(query) => waiting.extend(query.ctes.iter().map(|cte| Node::Query(&cte.query))),
+            Node::Expr(Expr { kind: ExprKind::Name(name), .. }) => found.push(name),
+            _ => {}
+        }
+        waiting.extend(node.children());
+    }
+    found
+}
+
 /// Each mention of a table that is not a CTE, in the order of the text but for `FROM` coming first.
 pub fn tables(query: &Query) -> Vec<&TableRef> {
     let mut found = Vec::new();

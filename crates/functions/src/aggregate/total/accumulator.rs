@@ -86,7 +86,7 @@ impl Accumulator for Total {
     }
 
     fn state(&mut self) -> Result<Vec<ScalarValue>> {
-        let total = match self.totaling.is_wide() {
+        let total = match self.totaling.is_wide {
             true => ScalarValue::Decimal256((self.count > 0).then_some(self.total), 76, 0),
             false => ScalarValue::Decimal128((self.count > 0).then_some(self.narrow_total()?), 38, 0),
         };
@@ -97,8 +97,8 @@ impl Accumulator for Total {
     }
 
     fn evaluate(&mut self) -> Result<ScalarValue> {
-        if self.totaling.is_wide() {
-            return ScalarValue::try_from_array(&wide::means(&[self.total], &[self.count], &self.totaling.result), 0);
+        if self.totaling.is_wide {
+            return ScalarValue::try_from_array(&wide::finish(&self.totaling, &[self.total], &[self.count])?, 0);
         }
         let totals =
             totals_array(vec![self.narrow_total()?].into(), (self.count == 0).then(|| NullBuffer::new_null(1)));

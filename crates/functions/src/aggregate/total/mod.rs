@@ -1,6 +1,6 @@
 //! `sum` and `avg`, exact for integers, decimals and intervals.
 //!
-//! Totals are kept in 128 bits and narrowed only at the end. So whether `sum(bigint)` overflows depends on the data
+//! Totals are kept in 128 bits, or 256 for long decimals, and narrowed only at the end. So whether `sum(bigint)` overflows depends on the data
 //! alone, not on how the rows were split among tasks, and `avg` is the same in every attempt.
 
 mod accumulator;
@@ -22,7 +22,7 @@ use datafusion::logical_expr::{
     Accumulator, AggregateUDF, AggregateUDFImpl, GroupsAccumulator, ReversedUDAF, Signature,
 };
 use groups::GroupTotals;
-use wide::{WIDE_TOTAL, WideMeans, needs_wide_total};
+use wide::{WIDE_TOTAL, WideTotals, needs_wide_total};
 
 use super::function::ANY_ARGUMENTS;
 use super::moments::total_of_doubles;
@@ -62,7 +62,10 @@ struct Exact {
 impl Exact {
     fn totaling(&self, args: &AccumulatorArgs) -> Option<Totaling> {
         let is_exact = !args.expr_fields[0].data_type().is_floating();
-        is_exact.then(|| Totaling { kind: self.kind, result: args.return_type().clone() })
+        is_exact.then(|| {
+            let is_wide = needs_wide_total(args.expr_fields[0].data_type());
+            Totaling { kind: self.kind, result: args.return_type().clone(), is_wide }
+        })
     }
 
     fn inexact(&self, is_distinct: bool) -> &AggregateUDF {
@@ -92,13 +95,11 @@ impl AggregateUDFImpl for Exact {
             return self.inexact(args.is_distinct).state_fields(args);
         }
         let field = |part, data_type| Arc::new(Field::new(format_state_name(args.name, part), data_type, true));
+        let total = if needs_wide_total(args.input_fields[0].data_type()) { WIDE_TOTAL } else { TOTAL };
         Ok(match self.kind {
             _ if args.is_distinct => vec![field("values", DataType::new_list(TOTAL, true))],
-            Kind::Sum => vec![field("total", TOTAL)],
-            Kind::Avg if needs_wide_total(args.return_type()) => {
-                vec![field("total", WIDE_TOTAL), field("count", DataType::Int64)]
-            }
-            Kind::Avg => vec![field("total", TOTAL), field("count", DataType::Int64)],
+            Kind::Sum => vec![field("total", total)],
+            Kind::Avg => vec![field("total", total), field("count", DataType::Int64)],
         })
     }
 
@@ -123,7 +124,7 @@ impl AggregateUDFImpl for Exact {
 
     fn create_groups_accumulator(&self, args: AccumulatorArgs) -> Result<Box<dyn GroupsAccumulator>> {
         match self.totaling(&args) {
-            Some(totaling) if totaling.is_wide() => Ok(Box::new(WideMeans::new(totaling.result))),
+            Some(totaling) if totaling.is_wide => Ok(Box::new(WideTotals::new(totaling))),
             Some(totaling) => Ok(Box::new(GroupTotals::new(totaling))),
             None => self.of_doubles.create_groups_accumulator(args),
         }
@@ -143,6 +144,8 @@ impl AggregateUDFImpl for Exact {
 struct Totaling {
     kind: Kind,
     result: DataType,
+    /// Whether the totals have 256 bits.
+    is_wide: bool,
 }
 
 /// The values of an input or a partial state, without a copy for the common types.
@@ -177,10 +180,6 @@ fn totals_array(totals: ScalarBuffer<i128>, nulls: Option<NullBuffer>) -> Decima
 }
 
 impl Totaling {
-    fn is_wide(&self) -> bool {
-        self.kind == Kind::Avg && needs_wide_total(&self.result)
-    }
-
     fn check(&self, overflowed: bool) -> Result<()> {
         match (overflowed, self.kind) {
             (false, _) => Ok(()),

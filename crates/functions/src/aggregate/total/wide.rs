@@ -1,24 +1,39 @@
-//! `avg` of decimals so long that their total may not fit 128 bits, although their mean always does.
+//! `sum` and `avg` of decimals so long that a total on the way may not fit 128 bits, although the result does.
 
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Decimal128Array, Decimal256Array, Int64Array};
+use arrow::buffer::{NullBuffer, ScalarBuffer};
 use arrow::datatypes::{DataType, Decimal128Type, Decimal256Type, Int64Type, i256};
 use datafusion::common::Result;
 use datafusion::logical_expr::{EmitTo, GroupsAccumulator};
 
 use super::groups::{count_rows, for_each_row, wanted_rows};
+use super::{Kind, Totaling, totals_array};
 use crate::cast::numbers::divide_rounding;
 
 pub const WIDE_TOTAL: DataType = DataType::Decimal256(76, 0);
 
 /// Shorter ones leave room for a trillion terms.
-pub fn needs_wide_total(mean: &DataType) -> bool {
-    matches!(mean, DataType::Decimal128(27.., _))
+pub fn needs_wide_total(term: &DataType) -> bool {
+    matches!(term, DataType::Decimal128(27.., _))
+}
+
+/// A count of zero stands for no values.
+pub(super) fn finish(totaling: &Totaling, totals: &[i256], counts: &[i64]) -> Result<ArrayRef> {
+    if totaling.kind == Kind::Avg {
+        return Ok(means(totals, counts, &totaling.result));
+    }
+    totaling.check(totals.iter().any(|total| total.to_i128().is_none()))?;
+    totaling.finish(totals_array(totals.iter().map(|total| total.as_i128()).collect(), Some(nulls(counts))), counts)
+}
+
+fn nulls(counts: &[i64]) -> NullBuffer {
+    counts.iter().map(|count| *count > 0).collect()
 }
 
 /// Halves are rounded away from zero.
-pub fn means(totals: &[i256], counts: &[i64], result: &DataType) -> ArrayRef {
+fn means(totals: &[i256], counts: &[i64], result: &DataType) -> ArrayRef {
     let mean = |total: i256, count: i128| match total.to_i128() {
         Some(total) => divide_rounding(total, count),
         None => ((total + total.signum() * i256::from_i128(count / 2)) / i256::from_i128(count)).as_i128(),
@@ -27,15 +42,24 @@ pub fn means(totals: &[i256], counts: &[i64], result: &DataType) -> ArrayRef {
     Arc::new(Decimal128Array::from_iter(means).with_data_type(result.clone()))
 }
 
-pub struct WideMeans {
-    result: DataType,
+pub struct WideTotals {
+    totaling: Totaling,
     totals: Vec<i256>,
+    /// For `sum`, only whether they are zero has a meaning.
     counts: Vec<i64>,
 }
 
-impl WideMeans {
-    pub fn new(result: DataType) -> Self {
-        Self { result, totals: Vec::new(), counts: Vec::new() }
+impl WideTotals {
+    pub(super) fn new(totaling: Totaling) -> Self {
+        Self { totaling, totals: Vec::new(), counts: Vec::new() }
+    }
+
+    fn state_of(&self, totals: ScalarBuffer<i256>, counts: Vec<i64>) -> Vec<ArrayRef> {
+        let totals = Arc::new(Decimal256Array::new(totals, Some(nulls(&counts))).with_data_type(WIDE_TOTAL));
+        match self.totaling.kind {
+            Kind::Sum => vec![totals],
+            Kind::Avg => vec![totals, Arc::new(Int64Array::from(counts))],
+        }
     }
 
     fn resize(&mut self, len: usize) {
@@ -44,7 +68,7 @@ impl WideMeans {
     }
 }
 
-impl GroupsAccumulator for WideMeans {
+impl GroupsAccumulator for WideTotals {
     fn update_batch(
         &mut self,
         values: &[ArrayRef],
@@ -63,28 +87,31 @@ impl GroupsAccumulator for WideMeans {
 
     fn merge_batch(&mut self, states: &[ArrayRef], groups: &[usize], len: usize) -> Result<()> {
         self.resize(len);
-        let (totals, counts) = (states[0].as_primitive::<Decimal256Type>(), states[1].as_primitive::<Int64Type>());
+        let totals = states[0].as_primitive::<Decimal256Type>();
         for_each_row(groups, totals.values(), totals.nulls(), |group, total| {
             self.totals[group] = self.totals[group].wrapping_add(total);
         });
-        for_each_row(groups, counts.values(), totals.nulls(), |group, count| self.counts[group] += count);
+        match states.get(1).map(|counts| counts.as_primitive::<Int64Type>().values()) {
+            Some(counts) => for_each_row(groups, counts, totals.nulls(), |group, count| self.counts[group] += count),
+            None => count_rows(&mut self.counts, groups, totals.nulls()),
+        }
         Ok(())
     }
 
     fn convert_to_state(&self, values: &[ArrayRef], filter: Option<&BooleanArray>) -> Result<Vec<ArrayRef>> {
         let terms = values[0].as_primitive::<Decimal128Type>().values().iter().map(|&term| i256::from_i128(term));
-        let totals = Decimal256Array::new(terms.collect(), wanted_rows(&values[0], filter)).with_data_type(WIDE_TOTAL);
-        let counts = Int64Array::from_iter_values((0..totals.len()).map(|row| totals.is_valid(row).into()));
-        Ok(vec![Arc::new(totals), Arc::new(counts)])
+        let wanted = wanted_rows(&values[0], filter);
+        let counts = (0..values[0].len()).map(|row| wanted.as_ref().is_none_or(|wanted| wanted.is_valid(row)).into());
+        Ok(self.state_of(terms.collect(), counts.collect()))
     }
 
     fn state(&mut self, emit_to: EmitTo) -> Result<Vec<ArrayRef>> {
-        let totals = Decimal256Array::from(emit_to.take_needed(&mut self.totals)).with_data_type(WIDE_TOTAL);
-        Ok(vec![Arc::new(totals), Arc::new(Int64Array::from(emit_to.take_needed(&mut self.counts)))])
+        let (totals, counts) = (emit_to.take_needed(&mut self.totals), emit_to.take_needed(&mut self.counts));
+        Ok(self.state_of(totals.into(), counts))
     }
 
     fn evaluate(&mut self, emit_to: EmitTo) -> Result<ArrayRef> {
-        Ok(means(&emit_to.take_needed(&mut self.totals), &emit_to.take_needed(&mut self.counts), &self.result))
+        finish(&self.totaling, &emit_to.take_needed(&mut self.totals), &emit_to.take_needed(&mut self.counts))
     }
 
     fn size(&self) -> usize {

@@ -6,11 +6,11 @@ use std::ops::Range;
 use std::sync::OnceLock;
 
 use datafusion::common::{DataFusionError, Result};
-use fancy_regex::{Captures, Regex, RegexBuilder};
+use fancy_regex::{Captures, CompileError, Error, ParseError, Regex, RegexBuilder};
 
 use super::long_search::{LongSearch, Slots, longest_usual_text};
 use super::syntax::{Anchors, translate};
-use crate::error::{invalid_value, quoted};
+use crate::error::{invalid_value, not_supported, quoted};
 
 const MAX_PATTERN_BYTES: usize = 64 << 10;
 /// For one search. It takes some tens of milliseconds.
@@ -89,12 +89,24 @@ impl Engine {
 fn compile(pattern: &str, anchors: Anchors) -> Result<Engine> {
     let invalid =
         |why: &str| invalid_value(format!("{} is not a regular expression that can be used: {why}", quoted(pattern)));
+    // A limit of ours is a refusal, which `try` does not turn into NULL.
+    let too_large = || not_supported(format_args!("a regular expression as large as {}", quoted(pattern)));
     if pattern.len() > MAX_PATTERN_BYTES {
-        return Err(invalid("it is too long"));
+        return Err(too_large());
     }
-    let compiled = RegexBuilder::new(&translate(pattern, anchors)).backtrack_limit(MAX_BACKTRACKS).build();
+    let translated = translate(pattern, anchors);
+    let repeats_a_repeat = |at| translated.get(..at).is_some_and(|before| before.ends_with(['*', '+', '?', '}']));
+    let compiled = RegexBuilder::new(&translated).backtrack_limit(MAX_BACKTRACKS).build();
     let usual = compiled.map_err(|error| match error {
-        fancy_regex::Error::ParseError(_, why) => invalid(&why.to_string().to_lowercase()),
+        Error::ParseError(_, ParseError::RecursionExceeded) => too_large(),
+        Error::CompileError(CompileError::InnerError(inner)) if inner.to_string().contains("size limit") => too_large(),
+        Error::ParseError(at, ParseError::TargetNotRepeatable) if repeats_a_repeat(at) => {
+            not_supported(format_args!("a quantifier after another, as in {},", quoted(pattern)))
+        }
+        _ if translated.contains(r"\p{In") => {
+            not_supported(format_args!("a block of Unicode, as in {},", quoted(pattern)))
+        }
+        Error::ParseError(_, why) => invalid(&why.to_string().to_lowercase()),
         // The inner engine's last line says what is wrong, and those before show the translated pattern.
         other => invalid(&other.to_string().lines().last().unwrap_or("").trim_start_matches("error: ").to_lowercase()),
     })?;
@@ -120,7 +132,7 @@ impl Regexp {
     }
 
     fn too_costly(&self) -> DataFusionError {
-        invalid_value(format!("the regular expression {} takes too many steps to match", quoted(&self.pattern)))
+        not_supported(format_args!("a search that takes as many steps as this one for {}", quoted(&self.pattern)))
     }
 
     pub fn is_match(&self, text: &str) -> Result<bool> {

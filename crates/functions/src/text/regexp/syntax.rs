@@ -37,16 +37,26 @@ struct Translator<'a> {
     depth: usize,
     /// The latest single character in the brackets.
     last_member: u32,
+    /// Where in `out` each open group starts.
+    groups: Vec<usize>,
 }
 
 pub fn translate(pattern: &str, anchors: Anchors) -> String {
-    let mut translator = Translator { rest: pattern, out: String::new(), anchors, depth: 0, last_member: 0 };
+    let (out, groups) = (String::new(), Vec::new());
+    let mut translator = Translator { rest: pattern, out, anchors, depth: 0, last_member: 0, groups };
     while let Some(symbol) = translator.next() {
+        let (start, is_in_class) = (translator.out.len(), translator.depth > 0);
         match symbol {
             '\\' => translator.escape(),
             '[' => translator.open_class(),
             _ if translator.depth > 0 => translator.in_class(symbol),
             _ => translator.outside_class(symbol),
+        }
+        match symbol {
+            _ if is_in_class => {}
+            '(' => translator.groups.push(start),
+            ')' => translator.groups.pop().into_iter().for_each(|start| translator.make_repeatable(start)),
+            _ => translator.make_repeatable(start),
         }
     }
     translator.out
@@ -95,6 +105,16 @@ impl<'a> Translator<'a> {
             self.plain('-');
         } else if self.depth > 0 && self.rest.starts_with('-') {
             self.plain(self.last_member);
+        }
+    }
+
+    /// The engine repeats no anchor, look-around or empty group, but it does repeat a choice between that and nothing.
+    fn make_repeatable(&mut self, start: usize) {
+        const EMPTY: [&str; 12] = ["^", "$", r"\A", r"\b", r"\B", r"\G", r"\z", "(?=", "(?!", "(?<=", "(?<!", ")"];
+        let atom = self.out[start..].trim_start_matches("(?:");
+        if self.rest.starts_with(['?', '*', '+', '{']) && EMPTY.iter().any(|empty| atom.starts_with(empty)) {
+            self.out.insert_str(start, "(?:");
+            self.out.push_str(r"|[^\s\S])");
         }
     }
 

@@ -98,15 +98,37 @@ impl JsonCall {
             JsonCall::Array { elements, .. } => elements.iter().map(|input| &input.value).collect(),
         }
     }
+
+    pub fn exprs_mut(&mut self) -> Vec<&mut Expr> {
+        match self {
+            JsonCall::Exists { path, .. } | JsonCall::Query { path, .. } => path.exprs_mut().collect(),
+            JsonCall::Value { path, on_empty, on_error, .. } => {
+                path.exprs_mut().chain(on_empty.value_mut()).chain(on_error.value_mut()).collect()
+            }
+            JsonCall::Object { members, .. } => {
+                members.iter_mut().flat_map(|(key, input)| [key, &mut input.value]).collect()
+            }
+            JsonCall::Array { elements, .. } => elements.iter_mut().map(|input| &mut input.value).collect(),
+        }
+    }
 }
 
 impl JsonBehavior {
+    fn value_mut(&mut self) -> Option<&mut Expr> {
+        if let Self::Default(value) = self { Some(value) } else { None }
+    }
+
     pub(super) fn value(&self) -> Option<&Expr> {
         if let Self::Default(value) = self { Some(value) } else { None }
     }
 }
 
 impl JsonPath {
+    fn exprs_mut(&mut self) -> impl Iterator<Item = &mut Expr> {
+        let passed = self.passing.iter_mut().map(|(_, input)| input);
+        std::iter::once(&mut self.input).chain(passed).map(|input| &mut input.value)
+    }
+
     pub(super) fn exprs(&self) -> impl Iterator<Item = &Expr> {
         std::iter::once(&self.input).chain(self.passing.iter().map(|(_, input)| input)).map(|input| &input.value)
     }

@@ -40,7 +40,9 @@ pub fn parse(sql: &str) -> Result<Statement> {
     let lowercase = sql.to_ascii_lowercase();
     let tokens = tokenize(sql)?;
     let partners = pair_brackets(sql, &tokens)?;
-    let mut parser = Parser { sql, lowercase: &lowercase, tokens, partners, at: 0, nesting: 0, parameters: 0 };
+    let has_match_condition = tokens.iter().any(|token| token.span.text(&lowercase) == "match_condition");
+    let mut parser =
+        Parser { sql, lowercase: &lowercase, tokens, partners, has_match_condition, at: 0, nesting: 0, parameters: 0 };
     if parser.kind(0) == Kind::End {
         return Err(SqlError { span: None, ..SqlError::syntax(parser.span(), "the query is empty") });
     }
@@ -85,6 +87,8 @@ struct Parser<'a> {
     partners: Vec<u32>,
     at: usize,
     nesting: usize,
+    /// Without that word, `asof` before `JOIN` can only be an alias.
+    has_match_condition: bool,
     /// How many `?`s have been read.
     parameters: usize,
 }

@@ -93,7 +93,7 @@ impl Parser<'_> {
             "window" => self.key(2) == "as",
             "qualify" => self.starts_expr(1) && !self.starts_row_count(1),
             "tablesample" => !matches!(self.key(1), "," | ")" | ";") && self.kind(1) != Kind::End,
-            "semi" | "anti" | "asof" => self.key(1) == "join",
+            "asof" => self.key(1) == "join" && self.has_match_condition,
             "match_recognize" | "match_condition" | "pivot" | "unpivot" => self.key(1) == "(",
             "lateral" => self.key(1) == "view",
             _ => self.starts_row_count(0),

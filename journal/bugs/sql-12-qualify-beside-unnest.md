@@ -1,0 +1,12 @@
+# `QUALIFY` beside `unnest` lost elements
+Kind: wrong. State: fixed.
+
+**Showed.** A window in `QUALIFY` counted elements, and the same one in the list counted rows. `unnest(a) IN (SELECT ...)` failed with an
+internal name.
+
+**Cause.** The list was unnested between the two sets of windows, and after all subqueries.
+
+**Fix.** All windows, also those of `ORDER BY`, come before `unnest`, and a subquery after it unless an array or a window needs it. A window
+over the elements is refused.
+
+**Test.** `tests/sql/extensions.sql`

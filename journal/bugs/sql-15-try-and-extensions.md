@@ -1,0 +1,13 @@
+# `try` and `TRY_CAST` gave a value for Trino's NULL, or NULL for its value
+Kind: wrong. State: fixed.
+
+**Showed.** Nested text, a unit in the plural, a date plus hours, the zone `EST`, the year 20,240,310, and a repeated anchor in a pattern.
+
+**Cause.** Only a cast of flat text knew that it was beneath `try`.
+
+**Fix.** `Context::is_tried` reaches every kernel, and each of these extensions looks at it. A pattern may repeat an anchor or a
+look-around. `a**` and `\p{InGreek}`, which were NULL too, are refusals.
+
+**Cost.** A kernel's binding has one more field.
+
+**Test.** `tests/sql/casts.sql`, `tests/sql/regular_expressions.sql`
