@@ -21,3 +21,7 @@ FROM (VALUES (1, 1, 10, 1.25, 'a'), (2, 1, 30, 1.00, 'b'), (3, 1, 10, NULL, NULL
 SELECT i, nth_value(s, g) OVER (PARTITION BY i % 2 ORDER BY i), lag(s, g) OVER (PARTITION BY i % 2 ORDER BY i DESC), row_number() OVER (PARTITION BY i % 2 ORDER BY i) FROM (VALUES (1, 1, 10, 1.25, 'a'), (2, 1, 30, 1.00, 'b'), (3, 1, 10, NULL, NULL), (4, 2, NULL, -2.50, 'c'), (5, 2, 70, -2.55, 'a'), (6, 3, NULL, NULL, NULL), (7, 1, 45, 9.99, 'b')) t(i, g, n, d, s);
 --> integer, varchar(1), varchar(1), bigint | [[6, null, null, 3], [4, "c", null, 2], [2, "b", "c", 1], [7, "a", null, 4], [5, null, null, 3], [3, "a", "a", 2], [1, "a", null, 1]]
 SELECT nth_value(x, 0) OVER (ORDER BY x) FROM (VALUES 1) t(x); --> fails INVALID_VALUE: at least 1
+
+-- An argument does not fail for a row that the FILTER drops.
+SELECT sum(10 / n) FILTER (WHERE n > 0) OVER (), array_agg(10 / n ORDER BY n) FILTER (WHERE n > 0) OVER (ORDER BY n ROWS 1 PRECEDING)
+FROM (VALUES 0, 1) t(n); --> extension bigint, array(integer) | [[10, null], [10, [10]]]

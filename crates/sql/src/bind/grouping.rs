@@ -236,12 +236,7 @@ impl Binder<'_> {
     /// Groups the rows, and computes the aggregates that have been noted.
     pub(super) fn group(&mut self, input: LogicalPlan, groups: &Groups) -> Result<LogicalPlan> {
         if groups.keys.is_empty() && self.block.aggregates.calls.is_empty() {
-            self.block.aggregates.add(
-                call("count", Vec::new(), self.context)?,
-                "count",
-                Span::default(),
-                &mut self.ids,
-            )?;
+            self.block.aggregates.add(call("count", Vec::new(), self.context)?, "count", &mut self.ids)?;
         }
         let Aggregates { steps, calls, .. } = std::mem::take(&mut self.block.aggregates);
         let mut input = self.take_steps(input, steps)?;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use datafusion::common::Column;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::logical_expr::expr::{AggregateFunction, WindowFunction, WindowFunctionParams};
-use datafusion::logical_expr::{Expr, LogicalPlan, SortExpr, WindowFrame, WindowFunctionDefinition};
+use datafusion::logical_expr::{Expr, LogicalPlan, SortExpr, WindowFrame, WindowFunctionDefinition, when};
 use holdfast_functions::registry::Kind;
 use holdfast_functions::{Typed, ops};
 use itertools::Itertools;
@@ -90,6 +90,12 @@ impl Windows {
             for value in args.iter_mut().chain(filter.as_deref_mut()).chain(order).filter(|value| value.is_volatile()) {
                 let column = ids.fresh("drawn");
                 self.keys.push((column.clone(), std::mem::replace(value, Expr::Column(column))));
+            }
+            // An argument must not fail for a row that the `FILTER` drops.
+            for value in args.iter_mut().filter(|value| !ops::is_trivial(value)) {
+                if let Some(filter) = filter {
+                    *value = when((**filter).clone(), std::mem::take(value)).end()?;
+                }
             }
             function.params = WindowFunctionParams {
                 partition_by: partition_by.clone(),
