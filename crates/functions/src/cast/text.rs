@@ -74,7 +74,7 @@ fn longer_digits(value: f64) -> Option<(i256, i32)> {
 /// With at most seven digits. They are rounded from the fewest that read back, and a half of a whole number goes up.
 pub fn real_text(value: f32) -> String {
     let shortest: f64 = with_two_digits(value.abs()).parse().unwrap_or(f64::NAN);
-    let shortest = if (1e7..2_f64.powi(53)).contains(&shortest) { shortest.next_up() } else { shortest };
+    let shortest = if (1e7..2_f64.powi(63)).contains(&shortest) { shortest.next_up() } else { shortest };
     match format!("{shortest:.6e}").parse::<f64>() {
         Ok(rounded) if rounded.is_normal() => with_two_digits(rounded.copysign(value.into())),
         _ => double_text(value.into()),
