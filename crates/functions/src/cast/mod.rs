@@ -9,7 +9,7 @@ mod scalars;
 pub(crate) mod text;
 
 pub use array::{can_cast, cast_array, try_cast_array};
-use arrow::array::{Array, ArrayRef};
+use arrow::array::ArrayRef;
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::DataType;
 use datafusion::common::{Result, ScalarValue};
