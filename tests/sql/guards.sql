@@ -72,3 +72,37 @@ SELECT n, coalesce(CASE WHEN n = 0 THEN 0 WHEN n = 10 THEN 0 WHEN n = 11 THEN 1 
 --> integer, integer | [[0, 0], [2, 5], [11, 1]]
 SELECT n, try(coalesce(CASE WHEN n = 0 THEN 0 WHEN n = 10 THEN 0 WHEN n = 11 THEN 1 WHEN n = 12 THEN 2 WHEN n = 13 THEN 3 WHEN n = 14 THEN 4 WHEN n = 15 THEN 5 WHEN n = 16 THEN 6 WHEN n = 17 THEN 7 WHEN n = 18 THEN 8 WHEN n = 19 THEN 9 WHEN n = 20 THEN 10 WHEN n = 21 THEN 11 WHEN n = 22 THEN 12 WHEN n = 23 THEN 13 WHEN n = 24 THEN 14 WHEN n = 25 THEN 15 WHEN n = 26 THEN 16 WHEN n = 27 THEN 17 WHEN n = 28 THEN 18 WHEN n = 29 THEN 19 END, 10 / n, 1 / (n - 2))) FROM (VALUES 0, 2, NULL) t(n);
 --> integer, integer | [[0, 0], [2, 5], [null, null]]
+
+-- An overflow is a failure like any other.
+SELECT b.k FROM (VALUES 1, 2) b(k) JOIN (VALUES (1, 1), (2, 2), (3, 4611686018427387904)) a(k, n) ON a.k = b.k WHERE a.n * 4 > 5;
+--> extension integer | [[2]]
+SELECT b.k FROM (VALUES 1, 3) b(k) JOIN (VALUES (1, 1), (2, 2), (3, 4611686018427387904)) a(k, n) ON a.k = b.k WHERE a.n * 4 > 5;
+--> fails NUMERIC_OVERFLOW
+
+-- The ON of an outer join meets only the rows whose keys match.
+SELECT b.k, v FROM (VALUES 1, 2) b(k) LEFT JOIN (VALUES (1, '7'), (2, '3'), (3, 'x')) a(k, v) ON a.k = b.k AND CAST(v AS integer) > 5;
+--> extension integer, varchar(1) | [[1, "7"], [2, null]]
+SELECT b.k, v FROM (VALUES 1, 3) b(k) LEFT JOIN (VALUES (1, '7'), (2, '3'), (3, 'x')) a(k, v) ON a.k = b.k AND CAST(v AS integer) > 5;
+--> fails INVALID_VALUE: 'x'
+WITH a(k) AS (VALUES 0, 1, 2), b(k) AS (VALUES 0, 1, 2) SELECT a.k, b.k FROM (SELECT * FROM a WHERE k <> 0) a LEFT JOIN b ON a.k = b.k AND 10 / a.k > 5;
+--> integer, integer | [[1, 1], [2, null]]
+
+-- A correlated subquery computes nothing for keys that no outer row has.
+WITH a(k) AS (VALUES 0, 1, 2), b(k) AS (VALUES 0, 1, 2) SELECT k, (SELECT max(10 / b.k) FROM b WHERE b.k = a.k) FROM a WHERE k > 0;
+--> integer, integer | [[1, 10], [2, 5]]
+WITH a(k) AS (VALUES 0, 1, 2), b(k) AS (VALUES 0, 1, 2) SELECT k, (SELECT 10 / b.k FROM b WHERE b.k = a.k) FROM a WHERE k > 0;
+--> extension integer, integer | [[1, 10], [2, 5]]
+
+-- A condition to the left guards, whatever it holds.
+WITH t(id, v) AS (VALUES (1, '7'), (2, 'x'), (3, '3')), numbers(id) AS (VALUES 1, 3)
+SELECT id FROM t WHERE (SELECT count(*) FROM numbers n WHERE n.id = t.id) > 0 AND CAST(v AS integer) > 5;
+--> extension integer | [[1]]
+WITH t(id, v) AS (VALUES (1, '7'), (2, 'x'), (3, '3')), numbers(id) AS (VALUES 1, 3)
+SELECT id FROM t WHERE CAST(v AS integer) > (SELECT max(id) FROM numbers) AND EXISTS (SELECT 1 FROM numbers n WHERE n.id = t.id);
+--> extension integer | [[1]]
+WITH t(id, v) AS (VALUES (1, '7'), (2, 'x'), (3, '3')), numbers(id) AS (VALUES 1, 3)
+SELECT id FROM (SELECT id, v, rank() OVER (PARTITION BY v ORDER BY id) AS r FROM t) WHERE 12 / id <> 6 AND CAST(v AS integer) > 5 AND r / r = 1;
+--> extension integer | [[1]]
+WITH t(id, v) AS (VALUES (1, '7'), (2, 'x'), (3, '3')), numbers(id) AS (VALUES 1, 3)
+SELECT id, r FROM (SELECT id, v, rank() OVER (PARTITION BY v ORDER BY id) AS r FROM t) WHERE 12 / id <> 6 AND CAST(v AS integer) > 5;
+--> extension integer, bigint | [[1, 1]]

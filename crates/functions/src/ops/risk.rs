@@ -1,7 +1,4 @@
 //! Expressions that fail for some values, which people therefore put behind a condition or a join.
-//!
-//! An overflow does not count. Nobody guards against one, and every sum and date range would be suspect. But a cast
-//! to a narrower number does: its error names the value, which may be of a row that a view leaves out.
 
 use datafusion::common::tree_node::TreeNode;
 use datafusion::logical_expr::Expr;
@@ -15,21 +12,25 @@ use crate::types::can_coerce;
 /// They take any values. A function that is missing here only costs time.
 #[rustfmt::skip]
 const TOTAL: &[&str] = &[
-    "$add", "$subtract", "$multiply", "$negate", "$try_cast", "$import", "$nullif", "$unpadded", "$row", "$array",
+    "$try_cast", "$import", "$nullif", "$unpadded", "$row", "$array",
     "$field", "$between", "$in", "$equal", "$not_equal", "$less", "$less_or_equal", "$greater", "$greater_or_equal",
-    "$to_bits", "$from_bits", "try", "abs", "sign", "ceiling", "floor", "round", "truncate", "sqrt", "ln", "log10",
+    "$to_bits", "$from_bits", "try", "sign", "ceiling", "floor", "truncate", "sqrt", "ln", "log10",
     "exp", "power", "greatest", "least", "is_nan", "is_finite", "bitwise_and", "bitwise_or", "concat", "concat_ws",
     "length", "lower", "upper", "substring", "trim", "ltrim", "rtrim", "replace", "reverse", "strpos",
     "starts_with", "ends_with", "left", "right", "to_utf8", "to_hex", "md5", "xxhash64", "url_extract_host",
     "url_extract_path", "contains", "cardinality", "arrays_overlap", "map_keys", "map_values", "year", "quarter",
     "month", "week", "day", "day_of_week", "day_of_year", "hour", "minute", "second", "last_day_of_month",
-    "to_unixtime", "from_unixtime",
+    "to_unixtime",
 ];
+
+/// They fail only where the result does not fit its type.
+const OVERFLOWING: &[&str] =
+    &["$add", "$subtract", "$multiply", "$negate", "abs", "round", "date_add", "from_unixtime"];
 
 /// They refuse only a unit, a pattern, a position or the like, and so all rows or none if this argument is constant.
 #[rustfmt::skip]
 const TOTAL_BUT_FOR: &[(&str, usize)] = &[
-    ("date_trunc", 0), ("date_add", 0), ("date_diff", 0), ("date_format", 1), ("format_datetime", 1),
+    ("date_trunc", 0), ("date_diff", 0), ("date_format", 1), ("format_datetime", 1),
     ("at_timezone", 1), ("with_timezone", 1), ("regexp_like", 1), ("regexp_extract", 1),
     ("regexp_replace", 1), ("split", 1), ("json_extract", 1), ("json_extract_scalar", 1), ("element_at", 1),
     ("lpad", 1), ("rpad", 1), ("split_part", 2),
@@ -51,6 +52,8 @@ fn refuses_some_values(call: &ScalarFunction) -> bool {
             let is_plain = !from.is_text() && !from.is_float() && !narrows;
             !from.is_nested() && *from != Type::Json && (*to == Type::VARCHAR || is_plain)
         }
+        // One without columns will be folded.
+        name if OVERFLOWING.contains(&name) => binding.returns.is_float() || !call.args.iter().any(varies),
         name => {
             TOTAL.contains(&name)
                 || name.starts_with("$extract_")
@@ -58,6 +61,10 @@ fn refuses_some_values(call: &ScalarFunction) -> bool {
         }
     };
     !is_total && !cannot_fail(call)
+}
+
+fn varies(expr: &Expr) -> bool {
+    expr.any_column_refs() || expr.contains_outer()
 }
 
 fn is_zero(number: &datafusion::common::ScalarValue) -> bool {
@@ -68,7 +75,7 @@ fn is_zero(number: &datafusion::common::ScalarValue) -> bool {
 #[test]
 fn the_tables_name_kernels() {
     let registry = crate::registry();
-    let names = TOTAL.iter().chain(TOTAL_BUT_FOR.iter().map(|(name, _)| name));
+    let names = TOTAL.iter().chain(OVERFLOWING).chain(TOTAL_BUT_FOR.iter().map(|(name, _)| name));
     let exists = |name: &str| {
         registry.get(name).is_some_and(|function| function.name == name) || registry.find_kernel(name, None).is_some()
     };

@@ -208,13 +208,23 @@ impl Binder<'_> {
 
     /// The conditions without subqueries come first, so that a subquery is asked only about the rows that pass them.
     pub(super) fn keep_where(&mut self, input: LogicalPlan, conjuncts: Vec<Conjunct>) -> Result<LogicalPlan> {
-        let (mut plain, mut others): (Vec<_>, Vec<_>) = conjuncts.into_iter().partition(|(_, steps)| steps.is_empty());
-        // One that may fail waits for `EXISTS` and `IN`, as for any join. The optimizer still applies it early too.
-        if others.iter().flat_map(|(_, steps)| steps).any(|step| matches!(step.kind, Kind::Exists(_) | Kind::Any(..))) {
-            others.extend(plain.extract_if(.., |(condition, _)| ops::is_risky(condition)));
+        // But one that may fail keeps its place behind a subquery, and waits for `EXISTS` and `IN` as for any join. The
+        // optimizer still applies it early too.
+        let joins = |steps: &[Step]| steps.iter().any(|step| matches!(step.kind, Kind::Exists(_) | Kind::Any(..)));
+        let has_join = conjuncts.iter().any(|(_, steps)| joins(steps));
+        let (mut plain, mut others, mut last) = (Vec::new(), Vec::new(), Vec::new());
+        for (condition, steps) in conjuncts {
+            let is_risky = ops::is_risky(&condition);
+            if is_risky && has_join && !joins(&steps) {
+                last.push((condition, steps));
+            } else if steps.is_empty() && (!is_risky || others.is_empty()) {
+                plain.push(condition);
+            } else {
+                others.push((condition, steps));
+            }
         }
-        let mut plan = build::filter(input, conjunction(plain.into_iter().map(|(condition, _)| condition)))?;
-        for (condition, steps) in others {
+        let mut plan = build::filter(input, conjunction(plain))?;
+        for (condition, steps) in others.into_iter().chain(last) {
             plan = build::filter(self.take_steps(plan, steps)?, Some(condition))?;
         }
         Ok(plan)

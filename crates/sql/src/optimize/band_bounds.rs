@@ -8,8 +8,9 @@ use datafusion::common::tree_node::Transformed;
 use datafusion::common::{Column, Result};
 use datafusion::logical_expr::Operator::{Gt, GtEq, Lt, LtEq};
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
-use datafusion::logical_expr::{BinaryExpr, Expr, Join, LogicalPlan};
+use datafusion::logical_expr::{BinaryExpr, Expr, Join, LogicalPlan, when};
 
+use super::risky_conditions::Check;
 use crate::plan::build;
 
 pub fn compute_beforehand(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
@@ -24,14 +25,20 @@ pub fn compute_beforehand(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>>
     };
     let mut conjuncts = Vec::from_iter(split_conjunction(filter).into_iter().cloned());
     // A condition on one side that could not move to it may be there to guard the value.
-    let guarded = Vec::from_iter(conjuncts.iter().filter_map(side_of));
+    let guards = [0, 1].map(|side| {
+        let is_guard = |it: &&Expr| side_of(it) == Some(side) && !it.is_volatile() && !Check::is_late(it);
+        conjunction(conjuncts.iter().filter(is_guard).cloned().map(Expr::is_true))
+    });
     let mut computed: [Vec<build::Definition>; 2] = Default::default();
     for conjunct in &mut conjuncts {
         let Expr::BinaryExpr(BinaryExpr { left, op: Lt | LtEq | Gt | GtEq, right }) = conjunct else { continue };
         let Some((first, second)) = side_of(left).zip(side_of(right)).filter(|(a, b)| a != b) else { continue };
         for (value, side) in [(left, first), (right, second)] {
-            if value.try_as_col().is_some() || value.is_volatile() || guarded.contains(&side) {
+            if value.try_as_col().is_some() || value.is_volatile() {
                 continue;
+            }
+            if let Some(guard) = &guards[side] {
+                **value = when(guard.clone(), take(value)).end()?;
             }
             let known = computed[side].iter().find(|(_, other)| *other == **value).map(|(name, _)| name.clone());
             **value = Expr::Column(known.unwrap_or_else(|| {

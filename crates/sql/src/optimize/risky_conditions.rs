@@ -10,7 +10,7 @@ use std::sync::{Arc, LazyLock};
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Column, Result};
-use datafusion::logical_expr::utils::{conjunction, split_conjunction};
+use datafusion::logical_expr::utils::{conjunction, split_conjunction, split_conjunction_owned};
 use datafusion::logical_expr::{
     BinaryExpr, ColumnarValue, Expr, Filter, Join, JoinType, LogicalPlan, Operator, ScalarFunctionArgs, ScalarUDF,
     ScalarUDFImpl, Signature, Volatility,
@@ -75,6 +75,9 @@ impl ScalarUDFImpl for Check {
 
 /// Gives a join and the `conditions` above it with two checks for each risky one. `None` if there is none.
 pub fn check_twice(conditions: &[&Expr], join: &Join) -> Result<Option<LogicalPlan>> {
+    if let Some(join) = with_checks_in_on(join) {
+        return build::filter(LogicalPlan::Join(join), conjunction(conditions.iter().copied().cloned())).map(Some);
+    }
     let on = join.filter.iter().filter(|_| join.join_type == JoinType::Inner).flat_map(split_conjunction);
     let is_exposed = |condition: &Expr| is_exposed(condition, join, conditions);
     let late =
@@ -95,6 +98,41 @@ pub fn check_twice(conditions: &[&Expr], join: &Join) -> Result<Option<LogicalPl
     build::filter(build::filter(LogicalPlan::Join(join), early(conditions))?, late).map(Some)
 }
 
+/// The `ON` of any other than an inner join cannot move above it, so its late checks stay where they are.
+fn with_checks_in_on(join: &Join) -> Option<Join> {
+    let on = split_conjunction(join.filter.as_ref().filter(|_| join.join_type != JoinType::Inner)?);
+    let is_exposed = |it: &Expr| needs_checks(it) && side_with(&it.column_refs(), join).is_some();
+    let checked = |it: &&Expr| match is_exposed(it) {
+        true => [implied(it), Some(Check::Early.mark(it)), Some(Check::Late.mark(it))],
+        false => [None, None, Some((*it).clone())],
+    };
+    on.iter()
+        .any(|it| is_exposed(it))
+        .then(|| Join { filter: conjunction(on.iter().flat_map(checked).flatten()), ..join.clone() })
+}
+
+/// Applies a rule to a join, or to filters above one, out of sight of the late checks in its `ON`.
+pub fn hiding_late_checks(
+    plan: LogicalPlan,
+    rule: impl FnOnce(LogicalPlan) -> Result<Transformed<LogicalPlan>>,
+) -> Result<Transformed<LogicalPlan>> {
+    let mut late = Vec::new();
+    let plan = with_on(plan, &mut |on| late.extend(on.extract_if(.., |it| Check::is_late(it))))?;
+    rule(plan)?.map_data(|plan| with_on(plan, &mut |on| on.append(&mut late)))
+}
+
+fn with_on(plan: LogicalPlan, change: &mut dyn FnMut(&mut Vec<Expr>)) -> Result<LogicalPlan> {
+    match plan {
+        LogicalPlan::Filter(_) => plan.map_children(|input| with_on(input, change).map(Transformed::yes)).data(),
+        LogicalPlan::Join(mut join) => {
+            let mut on = join.filter.take().map_or_else(Vec::new, split_conjunction_owned);
+            change(&mut on);
+            Ok(LogicalPlan::Join(Join { filter: conjunction(on), ..join }))
+        }
+        other => Ok(other),
+    }
+}
+
 /// The same where some conditions move and others cannot: one on an aggregate's keys would meet the groups that one on
 /// its results drops, and one within a scan the rows that a subquery, or a condition on `UNNEST`'s elements, drops.
 pub fn check_twice_around(
@@ -102,9 +140,13 @@ pub fn check_twice_around(
     node: &LogicalPlan,
     input: &LogicalPlan,
 ) -> Result<Option<LogicalPlan>> {
-    // An element has the name of its array.
-    let elements = if let LogicalPlan::Unnest(unnest) = node { &unnest.exec_columns[..] } else { &[] };
-    let moves = |it: &Expr| can_move_to(it, input) && !it.column_refs().iter().any(|column| elements.contains(column));
+    let passes = |column: &Column| match node {
+        // An element has the name of its array.
+        LogicalPlan::Unnest(unnest) => !unnest.exec_columns.contains(column),
+        LogicalPlan::Window(window) => window.window_expr.iter().all(|call| is_partitioned_by(call, column)),
+        _ => true,
+    };
+    let moves = |it: &Expr| can_move_to(it, input) && it.column_refs().into_iter().all(passes);
     let is_exposed = |condition: &Expr| needs_checks(condition) && moves(condition);
     let late = conjunction(conditions.iter().filter(|it| is_exposed(it)).map(|it| Check::Late.mark(it)));
     if late.is_none() || conditions.iter().all(|it| moves(it)) {
@@ -112,6 +154,14 @@ pub fn check_twice_around(
     }
     let early = conditions.iter().map(|&it| if is_exposed(it) { Check::Early.mark(it) } else { it.clone() });
     build::filter(build::filter(node.clone(), conjunction(early))?, late).map(Some)
+}
+
+fn is_partitioned_by(call: &Expr, column: &Column) -> bool {
+    match call {
+        Expr::Alias(alias) => is_partitioned_by(&alias.expr, column),
+        Expr::WindowFunction(call) => call.params.partition_by.iter().any(|key| key.try_as_col() == Some(column)),
+        _ => false,
+    }
 }
 
 fn needs_checks(condition: &Expr) -> bool {

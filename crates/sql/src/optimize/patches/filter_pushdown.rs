@@ -12,7 +12,7 @@ use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, Unnest, Window};
 use datafusion::optimizer::push_down_filter::PushDownFilter;
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 
-use crate::optimize::risky_conditions::{Check, check_twice, check_twice_around};
+use crate::optimize::risky_conditions::{Check, check_twice, check_twice_around, hiding_late_checks};
 use crate::plan::build;
 
 #[derive(Debug, Default)]
@@ -65,6 +65,9 @@ impl OptimizerRule for PushDownFilterSafely {
                 let (kept, others): (Vec<_>, Vec<_>) = conditions.into_iter().cloned().partition(stays);
                 let parted = build::filter(build::filter(beneath.clone(), conjunction(others))?, conjunction(kept))?;
                 Ok(if parted == plan { Transformed::no(plan) } else { Transformed::yes(parted) })
+            }
+            LogicalPlan::Join(join) if join.filter.iter().flat_map(split_conjunction).any(Check::is_late) => {
+                hiding_late_checks(plan, |plan| self.0.rewrite(plan, config))
             }
             _ => self.0.rewrite(plan, config),
         }

@@ -101,6 +101,9 @@ fn only_column(plan: &LogicalPlan) -> Result<Column> {
 
 fn decorrelate(left: LogicalPlan, right: LogicalPlan, ids: &mut ColumnIds) -> Result<Decorrelated> {
     let correlation = Correlation::between(&left, &right)?;
+    if pull_up::would_meet_other_rows(&left, &right, &correlation)? {
+        return domain::decorrelate(left, &right, &correlation, ids);
+    }
     match pull_up::pull_up(&right, &correlation, ids)? {
         Some(pulled) => {
             let conditions = pulled.conditions.into_iter().map(|condition| correlation.as_columns(condition));

@@ -2,21 +2,34 @@
 
 use std::sync::Arc;
 
+use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{Column, Result};
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
 use datafusion::logical_expr::{
     Aggregate, BinaryExpr, Expr, Join, JoinType, LogicalPlan, Operator, Projection, binary_expr,
 };
+use holdfast_functions::ops::is_risky;
 use itertools::Itertools;
 
 use super::MarkJoin;
 use super::outer::Correlation;
+use crate::plan::shared::reads_work_table;
 use crate::plan::{ColumnIds, build};
 
 /// For any outer row, the subquery's rows are those of `plan` that meet the conditions.
 pub struct Pulled {
     pub plan: LogicalPlan,
     pub conditions: Vec<Expr>,
+}
+
+/// Whether the subquery computes something that may fail, from rows that its correlated conditions have picked. Were those
+/// lifted, it would be computed for all rows. A recursion has no other way, since its rows can be read only once.
+pub fn would_meet_other_rows(left: &LogicalPlan, subquery: &LogicalPlan, correlation: &Correlation) -> Result<bool> {
+    let is_exposed = |node: &LogicalPlan| {
+        let computes = matches!(node, LogicalPlan::Projection(_) | LogicalPlan::Aggregate(_));
+        Ok(computes && node.expressions().iter().any(is_risky) && correlation.is_in_plan(node)?)
+    };
+    Ok(subquery.exists(is_exposed)? && !reads_work_table(left))
 }
 
 pub fn pull_up(plan: &LogicalPlan, correlation: &Correlation, ids: &mut ColumnIds) -> Result<Option<Pulled>> {

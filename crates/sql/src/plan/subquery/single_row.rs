@@ -59,7 +59,11 @@ pub fn join(left: LogicalPlan, right: &LogicalPlan, ids: &mut ColumnIds) -> Resu
             build::project(join(left, &projection.input, ids)?, kept, computed)
         }
         LogicalPlan::Aggregate(aggregate) => {
-            let sides = match pull_up::through_aggregate(aggregate, &correlation, ids)? {
+            let pulled = match pull_up::would_meet_other_rows(&left, right, &correlation)? {
+                true => None,
+                false => pull_up::through_aggregate(aggregate, &correlation, ids)?,
+            };
+            let sides = match pulled {
                 Some(pulled) => {
                     let conditions = pulled.conditions.into_iter().map(|condition| correlation.as_columns(condition));
                     Decorrelated { left, right: pulled.plan, conditions: conditions.collect::<Result<_>>()? }
