@@ -192,7 +192,7 @@ impl Origin for Entry {
 }
 
 /// `wanted` itself, or else the only one of `names` that differs from it in nothing but case.
-fn meant<'a>(wanted: &str, names: &'a [String]) -> Option<&'a str> {
+pub(crate) fn meant<'a>(wanted: &str, names: &'a [String]) -> Option<&'a str> {
     let alike = names.iter().filter(|name| name.to_lowercase() == wanted.to_lowercase());
     names.iter().find(|name| *name == wanted).or(alike.exactly_one().ok()).map(String::as_str)
 }

@@ -87,7 +87,7 @@ impl Catalogs {
     pub fn open(urls: &[CatalogUrl], store: Option<&Address>) -> Result<Self> {
         let (storage, mut metastores) = (Storage::new(RETRY_FOR), BTreeMap::new());
         for given in urls {
-            let metastore = metastore::open(given, &storage, store).map_err(|error| given.blame(error))?;
+            let metastore = metastore::open(given, urls, &storage, store).map_err(|error| given.blame(error))?;
             if metastores.insert(given.name.clone(), metastore).is_some() {
                 return Err(unsupported(format!("two catalogs are called {}", given.name)));
             }

@@ -21,6 +21,7 @@ use crate::write::types::to_sql;
 const DIALECT: &str = "trino";
 pub const OWNER: &str = "trino.run-as-owner";
 pub const COMMENT: &str = "comment";
+const MAY_LOSE_DIALECTS: &str = "replace.drop-dialect.allowed";
 const TOKEN: &str = "holdfast.token";
 
 /// It comes out of a pin like a table. The binder puts its query in its place.
@@ -117,6 +118,19 @@ impl ViewMetadata {
     pub fn has_version_by(&self, token: &str) -> bool {
         let mut places = self.versions.iter().map(|version| &version.summary).chain([&self.properties]);
         places.any(|place| place.get(TOKEN).is_some_and(|it| it == token))
+    }
+
+    /// Iceberg's servers refuse a version that lacks a dialect of the current one, unless the view allows that.
+    pub fn check_no_dialect_is_lost(&self, name: &str) -> Result<()> {
+        let current = self.versions.iter().filter(|it| it.version_id == self.current_version_id);
+        let mut dialects = current.flat_map(|it| &it.representations).filter_map(|it| it["dialect"].as_str());
+        let may_lose = self.properties.get(MAY_LOSE_DIALECTS).is_some_and(|it| it.eq_ignore_ascii_case("true"));
+        match dialects.find(|it| !may_lose && !it.eq_ignore_ascii_case(DIALECT)) {
+            Some(other) => {
+                Err(unsupported(format!("replacing the view {name} would lose its SQL for {other}; drop it first")))
+            }
+            None => Ok(()),
+        }
     }
 
     /// Another engine's SQL may parse as Trino's and mean something else, so it is never tried.

@@ -1,4 +1,5 @@
-//! Removes the table files of attempts that lost and of writes that failed, and those of dropped tables.
+//! Removes the table files of attempts that lost and of writes that failed, those of dropped tables, and what a
+//! commit has left in its catalog.
 //!
 //! Each write puts a note in the store before it is accepted, so that whichever coordinator collects can find its folder.
 //! What is garbage follows from the query's log alone, once that has ended. A worker that was paused may finish a file
@@ -34,7 +35,7 @@ impl Leftovers {
     }
 
     pub async fn expect(&self, query: &QueryId, change: &Change) -> Result<(), QueryError> {
-        if Intent::decode(&change.intent)?.leaves_files() {
+        if Intent::decode(&change.intent)?.changes_anything() {
             let note = keys::write(query, &change.token).into();
             self.store.put(&note, change.intent.clone().into()).await.map_err(unavailable)?;
         }
@@ -90,17 +91,23 @@ impl Leftovers {
         let bytes = async { self.store.get(&note.location).await?.bytes().await }.await.map_err(unavailable)?;
         let (intent, now_us) = (Intent::decode(&bytes)?, service.ledger.clock().earliest_us());
         let Some(catalog) = service.catalogs.get(&intent.catalog) else { return Ok(None) };
+        let is_applied = log.state() == QueryState::Complete && !log.withdrawn;
+        let is_settled = log.prepared.is_some() && (is_applied || log.withdrawn);
+        let again_us = now_us.saturating_add((now_us - ended_at_us) / 2);
+        if is_settled && let Err(error) = catalog.tidy(&intent, is_applied, &log.note).await {
+            tracing::warn!(%error, target = %intent, "what a commit left in its catalog was not collected");
+        }
         if !intent.drops() {
             let removed = catalog.collect(&intent, |attempt| log.has_given_up_files_of(attempt)).await?;
             (0..removed).for_each(|_| service.metrics.object_collected());
-            return Ok(Some(now_us.saturating_add((now_us - ended_at_us) / 2)));
+            return Ok(Some(again_us));
         }
         let grace = READERS_GRACE.min(Duration::from_secs(service.settings.retention_seconds / 4));
         let purge_at_us = ended_at_us.saturating_add(grace.as_micros() as i64);
         if now_us < purge_at_us {
-            return Ok(Some(purge_at_us));
+            return Ok(Some(purge_at_us.min(again_us)));
         }
-        if log.state() == QueryState::Complete && !log.withdrawn {
+        if is_applied {
             catalog.purge(&intent).await?;
         }
         self.store.delete(&note.location).await.map(|()| None).map_err(unavailable)

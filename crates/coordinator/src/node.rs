@@ -83,7 +83,7 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
         locks: service.locks.clone(),
         being_planned: service.being_planned.clone(),
         search: StoreSearch::new(store.clone()),
-        commits: Commits { catalogs: service.catalogs.clone(), store: store.clone() },
+        commits: service.commits.clone(),
     };
 
     let mut parts = JoinSet::new();
@@ -134,6 +134,7 @@ fn assemble(
         state: NodeState::Active,
     };
     let planning = || Planning::new(settings.planning_threads.into(), settings.planning_queue);
+    let commits = Commits { catalogs: catalogs.clone(), store: store.clone() };
     let service = QueryService {
         id,
         logs: Arc::new(Logs::new(ledger.clone(), settings.log_cache_bytes)),
@@ -151,6 +152,7 @@ fn assemble(
         membership: Arc::new(Membership::new(me, listener.client())),
         pages: Arc::new(PageReader::new(store.clone())),
         held_writes: HeldWrites(store.clone()),
+        commits,
         leftovers: Leftovers::new(store),
         metrics: Arc::new(Metrics::default()),
         in_doubt: Default::default(),

@@ -2,9 +2,14 @@
 
 use std::time::Duration;
 
-use holdfast_ledger::{Found, LedgerError};
+use async_trait::async_trait;
+use bytes::Bytes;
+use holdfast_catalog::{Fence, Unsettled};
+use holdfast_ledger::{Appended, Found, LedgerError};
 use holdfast_protocol::{ENGINE_VERSION, Entry, ErrorCode, NodeId, Outcome, QueryError, QueryId, QueryLog, Record};
+use tokio::sync::Mutex;
 
+use crate::driver::Try;
 use crate::service::{QueryService, record_lost};
 
 /// `hint` is the owner that the live index names. `unseen_for` says how long an engine version has had no coordinator.
@@ -32,7 +37,9 @@ pub async fn settle(
     } else if version == ENGINE_VERSION {
         tracing::info!(%query, from = %log.owner, "taking over");
         service.driver.take_over(log).await;
-    } else if unseen_for(version) > Duration::from_secs(service.settings.version_wait_seconds) {
+    } else if log.owner == service.id
+        || unseen_for(version) > Duration::from_secs(service.settings.version_wait_seconds)
+    {
         let message = format!("no coordinator of engine version {version} is left; submit the query under a new id");
         fail(service, &log, QueryError::new(ErrorCode::VersionGone, message)).await?;
     }
@@ -41,18 +48,89 @@ pub async fn settle(
 
 /// If the log has grown since it was read, nothing is written, and the next round of failure detection looks again.
 async fn fail(service: &QueryService, log: &QueryLog, error: QueryError) -> Result<(), LedgerError> {
-    let error = match log.is_committing() {
-        true => QueryError::new(
-            ErrorCode::CommitUnknown,
-            format!(
-                "the write was committing and cannot be taken over ({}); only its table can tell whether it took effect",
-                error.code.name()
-            ),
-        ),
-        false => error,
-    };
     tracing::warn!(query = %log.id, %error, "an orphan cannot be taken over");
-    let record =
-        Record { writer: service.id, entries: vec![Entry::Ended(service.ending(log, Outcome::Failed(error)))] };
-    service.ledger.append(&log.id, log.next_position, &record).await.map(drop)
+    let executor = Executor { service, log: Mutex::new(log.clone()) };
+    let entries = match log.is_committing() {
+        true => executor.settle_write(error).await,
+        false => Ok(vec![Entry::Ended(service.ending(log, Outcome::Failed(error)))]),
+    };
+    match entries {
+        Ok(entries) => executor.append(entries).await.map(drop),
+        Err(error) => {
+            tracing::warn!(query = %log.id, %error, "an orphan's commit is not settled yet");
+            Ok(())
+        }
+    }
+}
+
+/// Writes the rest of an orphan's log, without a scheduler.
+struct Executor<'a> {
+    service: &'a QueryService,
+    log: Mutex<QueryLog>,
+}
+
+impl Executor<'_> {
+    async fn append(&self, entries: Vec<Entry>) -> Result<bool, LedgerError> {
+        let (mut log, record) = (self.log.lock().await, Record { writer: self.service.id, entries });
+        let is_written =
+            matches!(self.service.ledger.append(&log.id, log.next_position, &record).await?, Appended::Written);
+        if is_written {
+            log.apply(&record);
+        }
+        Ok(is_written)
+    }
+
+    async fn append_as_owner(&self, entry: Entry) -> Result<(), QueryError> {
+        self.append(vec![entry]).await?.then_some(()).ok_or_else(deposed)
+    }
+
+    /// The entries that end a write which is committing. Its catalog's verdict needs no more than its intent: if the
+    /// write was not made, it is shut out and fails with `lost`.
+    async fn settle_write(&self, lost: QueryError) -> Result<Vec<Entry>, QueryError> {
+        let (service, mut log) = (self.service, self.log.lock().await.clone());
+        let Some(change) = log.acceptance.change.clone() else { return Err(lost) };
+        let intent = match service.commits.intent(&log.id, &change).await {
+            Err(error) if error.code == ErrorCode::StoreUnavailable => return Err(error),
+            intent => intent.ok().flatten().filter(|intent| service.catalogs.get(&intent.catalog).is_some()),
+        };
+        let Some(intent) = intent else {
+            let message = format!(
+                "the write was committing and cannot be taken over ({}); only its table can tell whether it took effect",
+                lost.code.name()
+            );
+            let unknown = QueryError::new(ErrorCode::CommitUnknown, message);
+            return Ok(vec![Entry::Ended(service.ending(&log, Outcome::Failed(unknown)))]);
+        };
+        if log.owner != service.id {
+            self.append_as_owner(Entry::Claimed { epoch: log.epoch.next(), serial: rand::random() }).await?;
+            log = self.log.lock().await.clone();
+        }
+        let files = if change.has_rows { Err(lost) } else { Ok(Default::default()) };
+        let at = Try { log: &log, intent, files, in_doubt: true, is_overdue: true, fence: self };
+        let offered = service.commits.offer(at).await;
+        let (result, withdrawn) = offered.map_err(|(Unsettled::NotSent(error) | Unsettled::InDoubt(error))| error)?;
+        let mut entries = Vec::from_iter(withdrawn.then_some(Entry::Withdrawn));
+        entries.extend(result.clone().map(|count| Entry::Published(vec![count])));
+        entries.push(Entry::Ended(service.ending(&log, result.map_or_else(Outcome::Failed, |_| Outcome::Complete))));
+        Ok(entries)
+    }
+}
+
+#[async_trait]
+impl Fence for Executor<'_> {
+    async fn check(&self) -> Result<(), QueryError> {
+        let log = self.log.lock().await;
+        match self.service.logs.read(&log.id).await? {
+            Found::Query(reading) if reading.log.next_position == log.next_position => Ok(()),
+            _ => Err(deposed()),
+        }
+    }
+
+    async fn note(&self, note: Bytes) -> Result<(), QueryError> {
+        self.append_as_owner(Entry::Noted(note)).await
+    }
+}
+
+fn deposed() -> QueryError {
+    QueryError::new(ErrorCode::LedgerUnavailable, "the query has ended, or has another owner")
 }

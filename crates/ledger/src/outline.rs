@@ -66,7 +66,9 @@ impl Outline for Record {
             Entry::Accepted(acceptance) => Some(Entry::Accepted(Arc::new(acceptance.outline()))),
             Entry::Published(segments) => Some(Entry::Published(total(segments).into_iter().collect())),
             Entry::Prepared(_) => Some(Entry::Prepared(Vec::new())),
-            Entry::Claimed { .. } | Entry::Withdrawn | Entry::Progress(_) | Entry::Ended(_) => Some(entry.clone()),
+            Entry::Claimed { .. } | Entry::Noted(_) | Entry::Withdrawn | Entry::Progress(_) | Entry::Ended(_) => {
+                Some(entry.clone())
+            }
             _ => None,
         });
         Self { writer: self.writer, entries: entries.collect() }

@@ -143,6 +143,7 @@ pub fn shrink(log: &QueryLog) -> QueryLog {
     QueryLog {
         id: log.id.clone(),
         prepared: log.prepared.as_ref().map(names),
+        note: log.note.clone(),
         acceptance: Arc::new(Acceptance { plan: Bytes::new(), change, ..Acceptance::clone(&log.acceptance) }),
         steps: Vec::new(),
         choices: BTreeMap::new(),

@@ -45,6 +45,8 @@ pub enum Entry {
     /// A write's point of no return. These pages describe its files. From here on the table may have them at any moment,
     /// so only the outcome of the commit ends the query: no cancel does, and no limit.
     Prepared(Vec<Segment>),
+    /// How far the commit has come, in the catalog's encoding. It replaces any earlier note.
+    Noted(Bytes),
     /// No commit has named the prepared files, and none ever will.
     Withdrawn,
     Progress(QueryStats),
@@ -174,8 +176,9 @@ pub struct QueryLog {
     pub crashes: Vec<AttemptId>,
     /// Each with the number of its first page.
     pub segments: Vec<(u64, Segment)>,
-    /// See [`Entry::Prepared`] and [`Entry::Withdrawn`].
+    /// See [`Entry::Prepared`], [`Entry::Noted`] and [`Entry::Withdrawn`].
     pub prepared: Option<Vec<Segment>>,
+    pub note: Bytes,
     pub withdrawn: bool,
     pub stats: QueryStats,
     pub ending: Option<Ending>,
@@ -220,6 +223,7 @@ impl QueryLog {
             crashes: Vec::new(),
             segments: Vec::new(),
             prepared: None,
+            note: Bytes::new(),
             withdrawn: false,
             stats: QueryStats::default(),
             ending: None,
@@ -266,6 +270,7 @@ impl QueryLog {
                 }
             }
             Entry::Prepared(segments) => self.prepared = Some(segments.clone()),
+            Entry::Noted(note) => self.note = note.clone(),
             Entry::Withdrawn => self.withdrawn = true,
             Entry::Progress(stats) => self.stats = QueryStats { tasks: self.stats.tasks, ..*stats },
             Entry::Ended(ending) => {

@@ -65,13 +65,18 @@ pub enum Definition {
     Hive(Box<HiveTable>),
 }
 
-/// The URL's scheme says which kind it is.
-pub fn open(given: &CatalogUrl, storage: &Storage, store: Option<&Address>) -> Result<Arc<dyn Metastore>> {
+/// The URL's scheme says which kind it is. `all` are the catalogs of the cluster.
+pub fn open(
+    given: &CatalogUrl,
+    all: &[CatalogUrl],
+    storage: &Storage,
+    store: Option<&Address>,
+) -> Result<Arc<dyn Metastore>> {
     if let Some(root) = given.url.strip_prefix(warehouse::SCHEME) {
         return Ok(Arc::new(warehouse::Warehouse::new(root, storage.clone(), store)?));
     }
     Ok(match given.url.split_once("://").map(|(scheme, _)| scheme) {
-        Some("http" | "https") => Arc::new(rest::RestCatalog::new(given)?),
+        Some("http" | "https") => Arc::new(rest::RestCatalog::new(given, all)?),
         Some("thrift") => Arc::new(hive::HiveMetastore::new(given)?),
         Some("glue") => Arc::new(glue::Glue::new(given)?),
         _ => Arc::new(folder::FolderOfTables::new(&given.url, storage.clone(), store)?),

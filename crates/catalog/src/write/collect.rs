@@ -33,6 +33,11 @@ impl Catalog {
         Ok(removed)
     }
 
+    /// For a write that has ended with a certain outcome. `note` is the last that its commit made.
+    pub async fn tidy(&self, intent: &Intent, is_applied: bool, note: &[u8]) -> Result<()> {
+        self.writable(&intent.catalog)?.tidy(intent, is_applied, note).await
+    }
+
     /// Removes the files of a table or view that the intent has dropped, unless its catalog does that itself.
     pub async fn purge(&self, intent: &Intent) -> Result<usize> {
         let Operation::Drop(dropped) = &intent.operation else { return Ok(0) };

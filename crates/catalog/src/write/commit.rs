@@ -3,13 +3,15 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use bytes::Bytes;
 use holdfast_plan::write::WrittenFile;
 use holdfast_protocol::{ErrorCode, QueryError, QueryId};
 use holdfast_tables::error::Result;
+use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Intent, Operation};
+use super::{Intent, Operation, Relation, TableCommitter};
 use crate::Catalog;
 
 pub struct Commit<'a> {
@@ -19,6 +21,10 @@ pub struct Commit<'a> {
     pub files: Result<Arc<[WrittenFile]>>,
     /// Whether an earlier try may have reached the catalog, or may yet.
     pub in_doubt: bool,
+    /// It has been tried for so long that a catalog which keeps failing at it is taken to refuse it.
+    pub is_overdue: bool,
+    /// The latest that any try has given to [`Fence::note`]. Empty if there is none.
+    pub note: Bytes,
     pub fence: &'a dyn Fence,
 }
 
@@ -26,9 +32,12 @@ pub struct Commit<'a> {
 pub trait Fence: Sync {
     /// Fails unless the query, as the ledger has it now, is still waiting for this coordinator's commit.
     async fn check(&self) -> Result<()>;
+
+    /// Returns once the query's log has it, which is also a check. After an error it may yet get there.
+    async fn note(&self, note: Bytes) -> Result<()>;
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Verdict {
     Applied,
     /// There was nothing to do, which the statement allows.
@@ -36,10 +45,10 @@ pub enum Verdict {
     Refused(QueryError),
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Settled {
     pub verdict: Verdict,
-    /// False if a request that is still on its way could prove a refusal wrong, in which case the files must stay.
+    /// False if the catalog could not show that it lacks the change, in which case the files must stay.
     pub is_certain: bool,
 }
 
@@ -47,6 +56,12 @@ pub struct Settled {
 pub enum Unsettled {
     NotSent(QueryError),
     InDoubt(QueryError),
+}
+
+impl From<Verdict> for Settled {
+    fn from(verdict: Verdict) -> Self {
+        Self { verdict, is_certain: true }
+    }
 }
 
 impl From<QueryError> for Unsettled {
@@ -58,7 +73,10 @@ impl From<QueryError> for Unsettled {
 /// Whether a later try of the same commit may well get past this error.
 pub(crate) fn will_pass(error: &QueryError) -> bool {
     error.code.retryable()
-        && !matches!(error.code, ErrorCode::CommitConflict | ErrorCode::OutputLost | ErrorCode::Internal)
+        && !matches!(
+            error.code,
+            ErrorCode::CommitConflict | ErrorCode::OutputLost | ErrorCode::VersionGone | ErrorCode::Internal
+        )
 }
 
 impl Intent {
@@ -76,10 +94,21 @@ impl Catalog {
     pub async fn commit(&self, commit: &Commit<'_>) -> Result<Settled, Unsettled> {
         let intent = commit.intent;
         if matches!(intent.operation, Operation::Nothing) {
-            return Ok(Settled { verdict: Verdict::Skipped, is_certain: true });
+            return Ok(Verdict::Skipped.into());
         }
         let turns = &self.turns.0;
         let _turn = turns[xxh3_64(intent.to_string().as_bytes()) as usize % turns.len()].lock().await;
         self.writable(&intent.catalog)?.commit(commit, &self.readers.storage).await
+    }
+
+    /// How many rows a commit that was applied has added, if its table still tells.
+    pub async fn rows_added(&self, commit: &Commit<'_>) -> Result<Option<u64>> {
+        let Intent { catalog, schema, name, operation, .. } = commit.intent;
+        let Operation::Write(write) = operation else { return Ok(Some(0)) };
+        let Some(Relation::Table(table)) = self.writable(catalog)?.relation(schema, name).await? else {
+            return Ok(None);
+        };
+        let snapshot = table.snapshot_by_id(TableCommitter::new(&self.readers.storage, commit, write).snapshot_id());
+        Ok(snapshot.and_then(|it| it.count("added-records")))
     }
 }

@@ -26,6 +26,9 @@ pub struct Intent {
     pub(crate) operation: Operation,
     /// With `IF EXISTS` or `IF NOT EXISTS`: it is no error that another writer got there first.
     pub(crate) is_lenient: bool,
+    /// False in the intents of earlier versions, which asked a REST catalog to create and to drop by the real name.
+    #[serde(default)]
+    pub(crate) uses_private_names: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -86,6 +89,10 @@ pub(crate) enum Base {
 }
 
 impl Intent {
+    pub(crate) fn new_token() -> String {
+        format!("{:032x}", rand::random::<u128>())
+    }
+
     pub fn encode(&self) -> Result<Bytes> {
         serde_json::to_vec(self).map(Bytes::from).map_err(internal)
     }
@@ -94,9 +101,8 @@ impl Intent {
         serde_json::from_slice(bytes).map_err(internal)
     }
 
-    /// Whether there may be something for `Catalog::collect` or `Catalog::purge` to do.
-    pub fn leaves_files(&self) -> bool {
-        matches!(self.operation, Operation::Write(_) | Operation::Drop(_))
+    pub fn changes_anything(&self) -> bool {
+        !matches!(self.operation, Operation::Nothing)
     }
 
     pub fn drops(&self) -> bool {

@@ -48,6 +48,15 @@ pub(crate) trait Writable: Send + Sync {
 
     async fn relation(&self, schema: &str, name: &str) -> Result<Option<Relation>>;
 
+    /// Refuses a name that it cannot have. That of a schema comes with an empty `name`.
+    fn check_name(&self, _schema: &str, _name: &str) -> Result<()> {
+        Ok(())
+    }
+
+    fn check_replaceable(&self, _view: &ViewMetadata, _name: &str) -> Result<()> {
+        Ok(())
+    }
+
     /// Gives a table that does not exist yet its location and ids. Nobody can see it until it is committed.
     async fn stage(&self, schema: &str, name: &str, token: &str, draft: TableMetadata) -> Result<TableMetadata>;
 
@@ -63,6 +72,11 @@ pub(crate) trait Writable: Send + Sync {
 
     /// `storage` has the credentials that catalogs vend.
     async fn commit(&self, commit: &Commit<'_>, storage: &Storage) -> Result<Settled, Unsettled>;
+
+    /// Removes what the commit of a statement that has ended may have left in the metastore itself.
+    async fn tidy(&self, _intent: &Intent, _is_applied: bool, _note: &[u8]) -> Result<()> {
+        Ok(())
+    }
 
     /// The folder of a table or view that has been dropped for good, if it is for us to remove it.
     async fn abandoned_folder(&self, _dropped: &Identity) -> Result<Option<Address>> {

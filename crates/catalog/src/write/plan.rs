@@ -7,6 +7,7 @@ use holdfast_tables::storage::parse_address;
 use super::definition::{invalid, schema};
 use super::replace;
 use super::{Base, ColumnDefinition, Intent, Kind, Layout, Operation, Relation, TableDefinition, TableWrite, Writable};
+use crate::catalog::meant;
 use crate::iceberg::TableMetadata;
 use crate::metastore::refuse_overlap;
 use crate::view::ViewMetadata;
@@ -73,16 +74,21 @@ impl Request {
 
 impl Catalog {
     /// For a request about a schema, the table's name is empty.
-    pub async fn plan_write(&self, name: &TableName, request: Request) -> Result<Plan> {
+    pub async fn plan_write(&self, name: &TableName, mut request: Request) -> Result<Plan> {
         let metastore = self.writable(&name.catalog)?;
+        let (schema, table) = self.spelled(metastore, &name.schema, &name.table).await?;
+        if let Request::Rename { to_schema, to_name, .. } = &mut request {
+            (*to_schema, *to_name) = self.spelled(metastore, to_schema, to_name).await?;
+        }
         let intent = Intent {
-            token: format!("{:032x}", rand::random::<u128>()),
+            token: Intent::new_token(),
             catalog: name.catalog.clone(),
-            schema: name.schema.clone(),
-            name: name.table.clone(),
+            schema,
+            name: table,
             position: metastore.position().await?,
             operation: Operation::Nothing,
             is_lenient: request.is_lenient(),
+            uses_private_names: true,
         };
         let mut planner = Planner { metastore, plan: Plan { intent, layout: None } };
         planner.plan.intent.operation = planner.operation(request).await?;
@@ -90,6 +96,19 @@ impl Catalog {
             refuse_overlap(&parse_address(&layout.spec.folder)?, store)?;
         }
         Ok(planner.plan)
+    }
+
+    /// The metastore's own spelling of a name. It means what it does to [`Catalog::pin`], whatever its capitals there.
+    async fn spelled(&self, metastore: &dyn Writable, schema: &str, name: &str) -> Result<(String, String)> {
+        if !name.is_empty() && metastore.relation(schema, name).await?.is_some() {
+            return Ok((schema.to_owned(), name.to_owned()));
+        }
+        let schema = match metastore.has_schema(schema).await? {
+            true => schema.to_owned(),
+            false => meant(schema, &self.metastore.schemas().await?).unwrap_or(schema).to_owned(),
+        };
+        let names = if name.is_empty() { Vec::new() } else { self.metastore.table_names(&schema).await? };
+        Ok((schema, meant(name, &names).unwrap_or(name).to_owned()))
     }
 }
 
@@ -109,7 +128,10 @@ impl Planner<'_> {
         match (request, found) {
             (Request::CreateSchema { .. }, _) => match self.metastore.has_schema(&intent.schema).await? {
                 true => forestalled(intent.schema_exists()),
-                false => check_new_name(&intent.schema).map(|()| Operation::CreateSchema),
+                false => {
+                    check_new_name(&intent.schema)?;
+                    self.metastore.check_name(&intent.schema, "").map(|()| Operation::CreateSchema)
+                }
             },
             (Request::DropSchema { .. }, _) => match self.metastore.has_schema(&intent.schema).await? {
                 true => Ok(Operation::DropSchema),
@@ -124,6 +146,7 @@ impl Planner<'_> {
                 self.view(&view, None)
             }
             (Request::CreateView { view, if_exists: IfExists::Replace }, Some(Relation::View(old))) => {
+                self.metastore.check_replaceable(&old, &intent.name)?;
                 self.view(&view, Some(&old))
             }
             (Request::CreateTable { .. } | Request::CreateView { .. }, Some(other)) => {
@@ -154,6 +177,7 @@ impl Planner<'_> {
 
     async fn check_place(&self, schema: &str, name: &str) -> Result<()> {
         check_new_name(name)?;
+        self.metastore.check_name(schema, name)?;
         self.metastore.has_schema(schema).await?.then_some(()).ok_or_else(|| self.plan.intent.missing_schema(schema))
     }
 

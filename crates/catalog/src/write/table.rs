@@ -12,7 +12,7 @@ use holdfast_tables::storage::Storage;
 use iceberg::spec::{FormatVersion, MAIN_BRANCH, ManifestFile, PartitionSpec, Transform};
 use itertools::Itertools;
 
-use super::{Base, Commit, Files, TableWrite, manifest_list, manifests, replace};
+use super::{Base, Commit, Files, TableWrite, manifest_list, manifests, replace, will_pass};
 use crate::iceberg::{ManifestList, Snapshot, TableMetadata, Update, count_entries, off_thread};
 
 /// The tokens of the latest writes. A snapshot can be expired by anybody, at any moment, and this outlives it.
@@ -48,13 +48,22 @@ impl<'a> TableCommitter<'a> {
     }
 
     /// The same in every try, so that a catalog would refuse a second snapshot even if we offered it.
-    fn snapshot_id(&self) -> i64 {
+    pub fn snapshot_id(&self) -> i64 {
         (u64::from_str_radix(self.short_token(), 16).unwrap_or_default() >> 1) as i64
     }
 
     pub fn is_in(&self, table: &TableMetadata) -> bool {
         table.snapshot_by_id(self.snapshot_id()).is_some()
             || table.property(TOKENS).is_some_and(|tokens| tokens.contains(self.short_token()))
+    }
+
+    /// Whether the table still reads a manifest that this write added, though it has forgotten the snapshot.
+    pub async fn is_listed_in(&self, table: &TableMetadata) -> Result<bool> {
+        let Some(current) = table.current_snapshot() else { return Ok(false) };
+        match self.manifests_of(current).await {
+            Err(error) if will_pass(&error) => Err(error),
+            listed => Ok(listed.is_ok_and(|all| all.iter().any(|it| it.added_snapshot_id == self.snapshot_id()))),
+        }
     }
 
     /// Writes the manifests that the updates name. `current` is the table that the write means, or the staged one.

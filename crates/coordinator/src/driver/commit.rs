@@ -1,27 +1,43 @@
 //! Offers a prepared write to its catalog, from nothing but the query's log.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use arrow::array::{Int64Array, RecordBatch};
 use async_trait::async_trait;
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use holdfast_catalog::{Catalogs, Commit, Fence, Intent, Settled, Unsettled, Verdict};
 use holdfast_ledger::Found;
 use holdfast_plan::write::{WrittenFile, count_schema};
 use holdfast_protocol::{
-    Attempt, AttemptId, Epoch, ErrorCode, QueryError, QueryId, QueryLog, Segment, StageId, TaskId,
+    Attempt, AttemptId, Change, Epoch, ErrorCode, QueryError, QueryId, QueryLog, Segment, StageId, TaskId, keys,
 };
+use holdfast_retry::Backoff;
 use holdfast_scheduler::owner::CommitOutcome;
 use holdfast_shuffle::{PageLimits, PageObject, PageWriter, StoreAccess, Throttle};
-use object_store::ObjectStore;
+use object_store::{ObjectStore, ObjectStoreExt};
 
 use super::{Effects, Event};
 
 const READS_AT_ONCE: usize = 32;
+/// Between two reads of the log that wait for a note.
+const BACKOFF: Backoff = Backoff::from_millis(2, 200);
+const LONGEST_WAIT_FOR_NOTE: Duration = Duration::from_secs(30);
 
+#[derive(Clone)]
 pub struct Commits {
     pub catalogs: Catalogs,
     pub store: Arc<dyn ObjectStore>,
+}
+
+pub struct Try<'a> {
+    pub log: &'a QueryLog,
+    pub intent: Intent,
+    pub files: Result<Arc<[WrittenFile]>, QueryError>,
+    pub in_doubt: bool,
+    pub is_overdue: bool,
+    pub fence: &'a dyn Fence,
 }
 
 /// One owner's right to commit one query.
@@ -32,7 +48,7 @@ struct Turn<'a> {
 }
 
 impl Turn<'_> {
-    /// An owner that is committing writes nothing, so this is also how it learns that it has been deposed.
+    /// An owner that is committing may write nothing, so this is also how it learns that it has been deposed.
     async fn log(&self) -> Result<Arc<QueryLog>, QueryError> {
         match self.effects.logs.read(self.query).await? {
             Found::Query(reading) if reading.log.is_committing() && reading.log.epoch == self.epoch => Ok(reading.log),
@@ -42,6 +58,17 @@ impl Turn<'_> {
             }
         }
     }
+
+    async fn try_once(&self, in_doubt: bool, is_overdue: bool) -> Result<CommitOutcome, Unsettled> {
+        let (commits, log) = (&self.effects.commits, self.log().await?);
+        let change = log.acceptance.change.as_ref().ok_or_else(|| internal("a query that only reads is prepared"))?;
+        // An owner can do without a record that the store has lost, but this reading of its log cannot.
+        let intent = commits.intent(&log.id, change).await?.ok_or_else(crate::service::record_lost)?;
+        let files = commits.files(&log).await;
+        let (result, withdrawn) =
+            commits.offer(Try { log: &log, intent, files, in_doubt, is_overdue, fence: self }).await?;
+        Ok(CommitOutcome::Settled { result, withdrawn })
+    }
 }
 
 #[async_trait]
@@ -49,13 +76,28 @@ impl Fence for Turn<'_> {
     async fn check(&self) -> Result<(), QueryError> {
         self.log().await.map(drop)
     }
+
+    async fn note(&self, note: Bytes) -> Result<(), QueryError> {
+        let (query, epoch) = (self.query.clone(), self.epoch);
+        self.effects.driver.post(Event::Noted { query, epoch, note: note.clone() }).await;
+        let written = async {
+            for pause in BACKOFF.pauses() {
+                tokio::time::sleep(pause).await;
+                if self.log().await?.note == note {
+                    break;
+                }
+            }
+            Ok(())
+        };
+        let too_slow = |_| QueryError::new(ErrorCode::LedgerUnavailable, "the ledger has not taken a commit's note");
+        tokio::time::timeout(LONGEST_WAIT_FOR_NOTE, written).await.map_err(too_slow)?
+    }
 }
 
 impl Effects {
-    pub(super) async fn commit(self: Arc<Self>, query: QueryId, epoch: Epoch, in_doubt: bool) {
+    pub(super) async fn commit(self: Arc<Self>, query: QueryId, epoch: Epoch, in_doubt: bool, is_overdue: bool) {
         let (effects, id) = (self.clone(), query.clone());
-        let turn =
-            async move { effects.commits.try_once(&Turn { effects: &effects, query: &id, epoch }, in_doubt).await };
+        let turn = async move { Turn { effects: &effects, query: &id, epoch }.try_once(in_doubt, is_overdue).await };
         let outcome = match tokio::spawn(turn).await.unwrap_or_else(|panic| Err(Unsettled::InDoubt(internal(panic)))) {
             Ok(outcome) => outcome,
             Err(Unsettled::NotSent(error)) => {
@@ -72,28 +114,47 @@ impl Effects {
 }
 
 impl Commits {
-    async fn try_once(&self, turn: &Turn<'_>, in_doubt: bool) -> Result<CommitOutcome, Unsettled> {
-        let log = turn.log().await?;
-        let change = log.acceptance.change.as_ref().ok_or_else(|| internal("a query that only reads is prepared"))?;
-        let intent = Intent::decode(&change.intent)?;
+    /// From the log, or else from the store, where the collector has it. `None` if both are lost.
+    pub async fn intent(&self, query: &QueryId, change: &Change) -> Result<Option<Intent>, QueryError> {
+        if !change.intent.is_empty() {
+            return Intent::decode(&change.intent).map(Some);
+        }
+        match async { self.store.get(&keys::write(query, &change.token).into()).await?.bytes().await }.await {
+            Ok(bytes) => Intent::decode(&bytes).map(Some),
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            Err(error) => Err(crate::leftovers::unavailable(error)),
+        }
+    }
+
+    /// Returns the page with the count, or the refusal, and whether the write's files are certain to be garbage.
+    pub async fn offer(&self, at: Try<'_>) -> Result<(Result<Segment, QueryError>, bool), Unsettled> {
+        let Try { log, intent, files, in_doubt, is_overdue, fence } = at;
         let catalog = self.catalogs.get(&intent.catalog).ok_or_else(|| {
             QueryError::new(
                 ErrorCode::CatalogUnavailable,
                 format!("this coordinator has no catalog {}", intent.catalog),
             )
         })?;
-        let files = self.files(&log).await;
-        let rows = files.as_ref().ok().map(|files| files.iter().map(|file| file.rows as i64).sum());
-        let commit = Commit { query: turn.query, intent: &intent, files, in_doubt, fence: turn };
+        let commit =
+            Commit { query: &log.id, intent: &intent, files, in_doubt, is_overdue, note: log.note.clone(), fence };
         let Settled { verdict, is_certain } = catalog.commit(&commit).await?;
-        tracing::info!(query = %turn.query, change.kind, target = %intent, ?verdict, "committed");
+        tracing::info!(query = %log.id, target = %intent, ?verdict, "committed");
         let withdrawn = is_certain && verdict != Verdict::Applied;
-        let result = match verdict {
-            Verdict::Applied => Ok(self.count(turn, rows).await.map_err(Unsettled::InDoubt)?),
-            Verdict::Skipped => Ok(self.count(turn, Some(0)).await.map_err(Unsettled::InDoubt)?),
-            Verdict::Refused(error) => Err(error),
+        let rows = match (verdict, &commit.files) {
+            (Verdict::Refused(error), _) => return Ok((Err(error), withdrawn)),
+            (Verdict::Skipped, _) => Some(0),
+            (Verdict::Applied, Ok(files)) => Some(files.iter().map(|file| file.rows).sum()),
+            (Verdict::Applied, Err(error)) => match catalog.rows_added(&commit).await {
+                Ok(Some(rows)) => Some(rows),
+                Err(error) if matches!(error.code, ErrorCode::CatalogUnavailable | ErrorCode::StoreUnavailable) => {
+                    return Err(Unsettled::InDoubt(error));
+                }
+                _ if error.code == ErrorCode::StoreUnavailable => return Err(Unsettled::InDoubt(error.clone())),
+                _ => None,
+            },
         };
-        Ok(CommitOutcome::Settled { result, withdrawn })
+        let count = self.count(log, rows.map(|rows| rows as i64)).await.map_err(Unsettled::InDoubt)?;
+        Ok((Ok(count), withdrawn))
     }
 
     async fn files(&self, log: &QueryLog) -> Result<Arc<[WrittenFile]>, QueryError> {
@@ -115,13 +176,13 @@ impl Commits {
     }
 
     /// The result's only page, which goes into the log itself. It is named after a stage that no plan has.
-    async fn count(&self, turn: &Turn<'_>, rows: Option<i64>) -> Result<Segment, QueryError> {
-        let (task, attempt) = (TaskId { stage: StageId(u32::MAX), index: 0 }, Attempt { epoch: turn.epoch, number: 0 });
+    async fn count(&self, log: &QueryLog, rows: Option<i64>) -> Result<Segment, QueryError> {
+        let (task, attempt) = (TaskId { stage: StageId(u32::MAX), index: 0 }, Attempt { epoch: log.epoch, number: 0 });
         let (output, io) = (AttemptId { task, attempt }, tokio::runtime::Handle::current());
         let unused =
             StoreAccess { store: self.store.clone(), io, sending: Throttle::new(None), turn: None, part_bytes: 0 };
         let limits = PageLimits { page_rows: 1, page_bytes: usize::MAX, inline_bytes: usize::MAX };
-        let mut writer = PageWriter::new(unused, turn.query, output, count_schema(), limits);
+        let mut writer = PageWriter::new(unused, &log.id, output, count_schema(), limits);
         let row =
             RecordBatch::try_new(count_schema(), vec![Arc::new(Int64Array::from(vec![rows]))]).map_err(internal)?;
         writer.write(&row).await.map_err(internal)?;

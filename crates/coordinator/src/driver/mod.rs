@@ -13,7 +13,8 @@ mod search;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use commit::Commits;
+use bytes::Bytes;
+pub use commit::{Commits, Try};
 pub use effects::Effects;
 use holdfast_ledger::{Clock, Found};
 use holdfast_planner::Fleet;
@@ -49,6 +50,7 @@ enum Event {
     SearchFailed(QueryId),
     Appended { query: QueryId, position: u32, outcome: AppendOutcome },
     Planned { query: QueryId, step: u32, result: Result<PlanStep, QueryError> },
+    Noted { query: QueryId, epoch: Epoch, note: Bytes },
     Committed { query: QueryId, epoch: Epoch, outcome: CommitOutcome },
     Reader { query: QueryId, page: u64 },
     Peers(Company),
@@ -173,6 +175,7 @@ impl Engine {
             Event::SearchFailed(query) => scheduler.handle_search_failed(now, &query),
             Event::Appended { query, position, outcome } => scheduler.handle_appended(now, &query, position, outcome),
             Event::Planned { query, step, result } => scheduler.handle_planned(now, &query, step, result),
+            Event::Noted { query, epoch, note } => scheduler.handle_noted(now, &query, epoch, note),
             Event::Committed { query, epoch, outcome } => scheduler.handle_committed(now, &query, epoch, outcome),
             Event::Reader { query, page } => scheduler.handle_reader(now, &query, page),
             Event::Peers(company) => scheduler.handle_peers(now, &company),
@@ -195,7 +198,9 @@ impl Engine {
                 let fleet = fleet(&self.scheduler);
                 tokio::spawn(effects().plan(query, step, plan, progress, finished, fleet));
             }
-            Action::Commit { query, epoch, in_doubt } => drop(tokio::spawn(effects().commit(query, epoch, in_doubt))),
+            Action::Commit { query, epoch, in_doubt, is_overdue } => {
+                tokio::spawn(effects().commit(query, epoch, in_doubt, is_overdue));
+            }
             Action::Ended { query, profile } => drop(tokio::spawn(effects().retire(query, profile))),
         }
     }

@@ -63,6 +63,7 @@ pub struct QueryService {
     pub driver: Driver,
     pub membership: Arc<Membership>,
     pub held_writes: HeldWrites,
+    pub commits: crate::driver::Commits,
     pub leftovers: Leftovers,
     pub pages: Arc<PageReader>,
     pub metrics: Arc<Metrics>,

@@ -39,7 +39,7 @@ impl Field<Record> for live::Record {
 
 #[derive(Clone, PartialEq, Message)]
 struct Entry {
-    #[prost(oneof = "Kind", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 20")]
+    #[prost(oneof = "Kind", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 20")]
     kind: Option<Kind>,
 }
 
@@ -68,6 +68,8 @@ enum Kind {
     Prepared(Segments),
     #[prost(message, tag = "11")]
     Withdrawn(()),
+    #[prost(bytes = "bytes", tag = "12")]
+    Noted(Bytes),
     #[prost(message, tag = "20")]
     Crashed(AttemptId),
 }
@@ -84,6 +86,7 @@ impl Field<Kind> for live::Entry {
             Self::Crashed(attempt) => Kind::Crashed(attempt.store()),
             Self::Published(segments) => Kind::Published(Segments { segments: segments.store() }),
             Self::Prepared(segments) => Kind::Prepared(Segments { segments: segments.store() }),
+            Self::Noted(note) => Kind::Noted(note.clone()),
             Self::Withdrawn => Kind::Withdrawn(()),
             Self::Progress(stats) => Kind::Progress(stats.store()),
             Self::Ended(ending) => Kind::Ended(ending.store()),
@@ -101,6 +104,7 @@ impl Field<Kind> for live::Entry {
             Kind::Crashed(attempt) => Self::Crashed(Field::load(attempt)?),
             Kind::Published(Segments { segments }) => Self::Published(Field::load(segments)?),
             Kind::Prepared(Segments { segments }) => Self::Prepared(Field::load(segments)?),
+            Kind::Noted(note) => Self::Noted(note),
             Kind::Withdrawn(()) => Self::Withdrawn,
             Kind::Progress(stats) => Self::Progress(Field::load(stats)?),
             Kind::Ended(ending) => Self::Ended(Field::load(ending)?),
@@ -292,6 +296,8 @@ pub(crate) struct RetiredLog {
     prepared: Option<Segments>,
     #[prost(bool, tag = "10")]
     withdrawn: bool,
+    #[prost(bytes = "bytes", tag = "11")]
+    note: Bytes,
 }
 
 impl Field<RetiredLog> for live::QueryLog {
@@ -307,6 +313,7 @@ impl Field<RetiredLog> for live::QueryLog {
             has_gap: self.has_gap,
             prepared: self.prepared.as_ref().map(|segments| Segments { segments: segments.store() }),
             withdrawn: self.withdrawn,
+            note: self.note.clone(),
         }
     }
 
@@ -332,6 +339,7 @@ impl Field<RetiredLog> for live::QueryLog {
             segments: numbered.collect(),
             prepared: Field::load(stored.prepared.map(|prepared| prepared.segments))?,
             withdrawn: stored.withdrawn,
+            note: stored.note,
             stats: ending.as_ref().map(|ending| ending.stats).unwrap_or_default(),
             ending,
             has_gap: stored.has_gap,

@@ -217,6 +217,14 @@ impl Scheduler {
         }
     }
 
+    /// The try that is under way wants this in the log, and reads that until it is there.
+    pub fn handle_noted(&mut self, now: Time, id: &QueryId, epoch: Epoch, note: bytes::Bytes) {
+        self.set_time(now);
+        if self.queries.get(id).is_some_and(|query| query.epoch() == epoch) {
+            self.with_query(id, |query, _| query.handle_noted(note));
+        }
+    }
+
     pub fn handle_listed(&mut self, now: Time, id: &QueryId, outputs: Vec<AttemptId>) {
         self.set_time(now);
         self.with_query(id, |query, shared| query.handle_listed(shared, outputs));

@@ -194,7 +194,7 @@ impl World {
                 let delay = self.settings.planning.mul_f64(self.random.factor(0.5) / 10.0);
                 self.tell_coordinator(index, delay, Event::Planned { query, step, result });
             }
-            Action::Commit { query, epoch, in_doubt } => {
+            Action::Commit { query, epoch, in_doubt, .. } => {
                 self.take_commit_step(Try { from: index, query: QueryIndex::of(&query), epoch, in_doubt }, Step::Look);
             }
             Action::Ended { .. } => {}

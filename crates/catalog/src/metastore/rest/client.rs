@@ -1,32 +1,72 @@
-//! Requests to an Iceberg REST catalog: where they go, who they are from, and what a refusal means.
+//! Requests to an Iceberg REST catalog: where they go, who they are from, and what an answer proves.
+//!
+//! A gateway may answer in the catalog's place, with any status. So an error is the catalog's own only if it has the body
+//! that the protocol gives errors.
 
 use std::collections::HashMap;
 use std::fmt::Display;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use bytes::Bytes;
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_retry::Backoff;
-use holdfast_tables::error::{Result, internal};
-use reqwest::header::CONTENT_TYPE;
+use holdfast_tables::error::{Result, internal, unsupported};
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use reqwest::header::{CONTENT_TYPE, LOCATION};
+use reqwest::redirect::Policy;
 use reqwest::{Method, StatusCode};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
+use serde_json::Value;
 use tokio::sync::OnceCell;
 use url::Url;
 
 use super::auth::Authenticator;
 use crate::metastore::breaker::Breaker;
 
-const TIMEOUT: Duration = Duration::from_secs(10);
+pub const TIMEOUT: Duration = Duration::from_secs(10);
 const BACKOFF: Backoff = Backoff::from_millis(400, 800);
 const RETRIES: usize = 2;
+const MOST_REDIRECTS: usize = 5;
+/// Iceberg's servers decode a segment as they would a form, in which `+` is a space.
+const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
+/// Iceberg's status for a token that has expired.
+const TOKEN_EXPIRED: u16 = 419;
 
 pub type Query<'a> = &'a [(&'a str, &'a str)];
 
-pub struct Reply {
-    pub status: StatusCode,
-    pub body: Bytes,
+/// One that changes the catalog.
+pub struct Request {
+    pub method: Method,
+    pub route: Vec<String>,
+    pub query: Query<'static>,
+    pub body: Option<Value>,
+}
+
+/// What was said to a [`Request`]. Only a look at the catalog can tell what became of it: it may have been sent twice.
+pub enum Answer {
+    /// Perhaps by a gateway.
+    Accepted(Bytes),
+    /// Another commit came first.
+    Overtaken,
+    Refused(QueryError),
+    /// It was turned away for now.
+    Busy(QueryError),
+    /// The catalog failed at it, and may yet finish it.
+    Broke(QueryError),
+}
+
+struct Reply {
+    status: StatusCode,
+    body: Bytes,
+}
+
+#[derive(Deserialize)]
+struct OwnError {
+    message: Option<String>,
+    #[serde(rename = "type")]
+    kind: String,
 }
 
 #[derive(Deserialize)]
@@ -35,6 +75,33 @@ struct Configuration {
     defaults: HashMap<String, String>,
     #[serde(default)]
     overrides: HashMap<String, String>,
+    endpoints: Option<Vec<String>>,
+}
+
+struct Routes {
+    prefix: Vec<String>,
+    /// Unset until the server has said so, or has answered for a view.
+    has_views: OnceLock<bool>,
+}
+
+impl Request {
+    pub fn post(route: &[&str], body: Value) -> Self {
+        Self { method: Method::POST, body: Some(body), ..Self::delete(route) }
+    }
+
+    pub fn delete(route: &[&str]) -> Self {
+        Self { method: Method::DELETE, route: route.iter().map(ToString::to_string).collect(), query: &[], body: None }
+    }
+}
+
+impl Reply {
+    fn own_error(&self) -> Option<OwnError> {
+        #[derive(Deserialize)]
+        struct Body {
+            error: OwnError,
+        }
+        serde_json::from_slice(&self.body).ok().map(|body: Body| body.error)
+    }
 }
 
 pub struct Client {
@@ -46,12 +113,12 @@ pub struct Client {
     authenticator: Authenticator,
     asks_for_credentials: bool,
     breaker: Breaker,
-    prefix: OnceCell<Vec<String>>,
+    routes: OnceCell<Routes>,
 }
 
 impl Client {
     pub fn new(name: &str, base: Url, warehouse: Option<String>, authenticator: Authenticator) -> Result<Self> {
-        let http = reqwest::Client::builder().timeout(TIMEOUT).build().map_err(internal)?;
+        let http = reqwest::Client::builder().timeout(TIMEOUT).redirect(Policy::none()).build().map_err(internal)?;
         Ok(Self {
             name: name.to_owned(),
             http,
@@ -60,7 +127,7 @@ impl Client {
             authenticator,
             asks_for_credentials: false,
             breaker: Breaker::new(name),
-            prefix: OnceCell::new(),
+            routes: OnceCell::new(),
         })
     }
 
@@ -72,85 +139,160 @@ impl Client {
         &self.name
     }
 
-    /// `None` if the catalog has no such thing. It is tried a few times.
+    /// `None` if the catalog has no such thing, or finds its name malformed. It is tried a few times.
     pub async fn get<T: DeserializeOwned>(&self, segments: &[&str], query: Query<'_>) -> Result<Option<T>> {
-        self.breaker.run(self.keep_trying(segments, query)).await
+        self.keep_trying(segments, query, |reply| match reply.status {
+            StatusCode::BAD_REQUEST if reply.own_error().is_some() => Ok(None),
+            _ => self.decode(reply),
+        })
+        .await
     }
 
-    /// One try, which gives up soon if the catalog has gone silent.
-    pub async fn probe(&self, segments: &[&str], query: Query<'_>) -> Result<Reply> {
-        self.breaker.run(self.call(Method::GET, segments, query, None)).await
-    }
-
-    async fn keep_trying<T: DeserializeOwned>(&self, segments: &[&str], query: Query<'_>) -> Result<Option<T>> {
-        let mut pauses = BACKOFF.pauses().take(RETRIES);
-        loop {
-            let reply = self.call(Method::GET, segments, query, None).await;
-            match (reply.and_then(|reply| self.decode(&reply)), pauses.next()) {
-                (Err(_), Some(pause)) => tokio::time::sleep(pause).await,
-                (answer, _) => return answer,
+    /// For a name that the catalog is known to take. A bare "not found" is about a route, or a metadata file.
+    pub async fn get_surely<T: DeserializeOwned>(&self, segments: &[&str]) -> Result<Option<T>> {
+        self.keep_trying(segments, &[], |reply| match reply.own_error() {
+            Some(error) if error.kind.starts_with("NotFound") => {
+                Err(self.unavailable(format!("it answered {}", error.kind)))
             }
-        }
+            _ => self.decode(reply),
+        })
+        .await
     }
 
-    /// One try, to a route below the warehouse's prefix. After an error, the request may or may not have been carried out.
-    pub async fn call(
+    /// Like [`Self::get`]. A server need not have views, and each has its own way to say so.
+    pub async fn get_of_views<T: DeserializeOwned>(&self, segments: &[&str], query: Query<'_>) -> Result<Option<T>> {
+        let has_views = &self.breaker.run(self.routes()).await?.has_views;
+        if has_views.get() == Some(&false) {
+            return Ok(None);
+        }
+        self.keep_trying(segments, query, |reply| {
+            let error = reply.own_error();
+            if reply.status.is_success() || error.as_ref().is_some_and(|it| it.kind.starts_with("NoSuchView")) {
+                has_views.get_or_init(|| true);
+            }
+            match reply.status.as_u16() {
+                400 | 403..=406 | 501 if error.is_some() || has_views.get().is_none() => Ok(None),
+                _ => self.decode(reply),
+            }
+        })
+        .await
+    }
+
+    async fn keep_trying<T>(
         &self,
-        method: Method,
         segments: &[&str],
         query: Query<'_>,
-        json: Option<Bytes>,
-    ) -> Result<Reply> {
-        let prefix = self.prefix.get_or_try_init(|| self.ask_for_prefix()).await?;
-        self.send(method, self.url(prefix.iter().map(String::as_str).chain(segments.iter().copied())), query, json)
-            .await
+        decode: impl Fn(&Reply) -> Result<Option<T>>,
+    ) -> Result<Option<T>> {
+        let tries = async {
+            let mut pauses = BACKOFF.pauses().take(RETRIES);
+            loop {
+                let reply = self.call(Method::GET, segments, query, None).await;
+                match (reply.and_then(|reply| decode(&reply)), pauses.next()) {
+                    (Err(_), Some(pause)) => tokio::time::sleep(pause).await,
+                    (answer, _) => return answer,
+                }
+            }
+        };
+        self.breaker.run(tries).await
+    }
+
+    /// One try. After an error, the request may have been carried out, or may yet be.
+    pub async fn change(&self, Request { method, route, query, body }: &Request) -> Result<Answer> {
+        let (route, body) = (Vec::from_iter(route.iter().map(String::as_str)), body.as_ref().map(Value::to_string));
+        let reply = self.call(method.clone(), &route, query, body.map(Bytes::from)).await?;
+        let (status, error) = (reply.status, reply.own_error());
+        let why = error.as_ref().and_then(|it| it.message.as_deref()).unwrap_or("it gave no reason");
+        let message = format!("the Iceberg catalog {} answered {status}: {why:.500}", self.name);
+        let with = |code| QueryError::new(code, message.clone());
+        Ok(match (status.as_u16(), error.as_ref().map(|it| it.kind.as_str())) {
+            (200..300, _) => Answer::Accepted(reply.body),
+            // Whoever says one of these has let the request go no further.
+            (401 | TOKEN_EXPIRED | 429, _) => Answer::Busy(with(ErrorCode::CatalogUnavailable)),
+            (403, _) => Answer::Refused(with(ErrorCode::PermissionDenied)),
+            (405 | 413, _) => Answer::Refused(unsupported(message)),
+            (409, Some(kind)) if kind.contains("Commit") => Answer::Overtaken,
+            (409, Some(kind)) if kind.contains("NotEmpty") => Answer::Refused(with(ErrorCode::SchemaNotEmpty)),
+            (409, Some(_)) => Answer::Refused(with(ErrorCode::AlreadyExists)),
+            (400..=407 | 410..=499 | 501, Some(_)) => Answer::Refused(unsupported(message)),
+            (500, Some(_)) => Answer::Broke(with(ErrorCode::CatalogUnavailable)),
+            _ => return Err(self.unavailable(format!("it answered {status}"))),
+        })
+    }
+
+    /// To a route below the warehouse's prefix.
+    async fn call(&self, method: Method, segments: &[&str], query: Query<'_>, json: Option<Bytes>) -> Result<Reply> {
+        let prefix = self.routes().await?.prefix.iter().map(String::as_str);
+        self.send(method, self.url(prefix.chain(segments.iter().copied()), query), json).await
     }
 
     /// The server says, once, under which prefix the warehouse's routes are.
-    async fn ask_for_prefix(&self) -> Result<Vec<String>> {
-        let query: Vec<_> = self.warehouse.iter().map(|warehouse| ("warehouse", warehouse.as_str())).collect();
-        let found = self.decode(&self.send(Method::GET, self.url(["config"]), &query, None).await?)?;
-        let Configuration { defaults, overrides } =
-            found.ok_or_else(|| self.unavailable("it has no /v1/config for this warehouse"))?;
-        let prefix = overrides.get("prefix").or(defaults.get("prefix"));
-        let segments = prefix.into_iter().flat_map(|prefix| prefix.split('/')).filter(|segment| !segment.is_empty());
-        Ok(segments.map(|segment| percent_encoding::percent_decode_str(segment).decode_utf8_lossy().into()).collect())
+    async fn routes(&self) -> Result<&Routes> {
+        let ask = async || {
+            let query: Vec<_> = self.warehouse.iter().map(|warehouse| ("warehouse", warehouse.as_str())).collect();
+            let reply = self.send(Method::GET, self.url(["config"], &query), None).await?;
+            let found = if matches!(reply.status.as_u16(), 400 | 404) { None } else { self.decode(&reply)? };
+            let Configuration { defaults, overrides, endpoints } =
+                found.ok_or_else(|| self.unavailable("it has no /v1/config for this warehouse"))?;
+            let prefix = overrides.get("prefix").or(defaults.get("prefix"));
+            let segments = prefix.into_iter().flat_map(|prefix| prefix.split('/')).filter(|it| !it.is_empty());
+            let prefix = segments.map(|it| percent_encoding::percent_decode_str(it).decode_utf8_lossy().into());
+            let has_views =
+                endpoints.filter(|all| !all.is_empty()).map(|all| all.iter().any(|it| it.contains("/views")));
+            Ok(Routes { prefix: prefix.collect(), has_views: has_views.map_or_else(OnceLock::new, OnceLock::from) })
+        };
+        self.routes.get_or_try_init(ask).await
     }
 
-    fn url<'a>(&self, segments: impl IntoIterator<Item = &'a str>) -> Url {
-        let mut url = self.base.clone();
-        url.path_segments_mut().expect("an HTTP URL has a path").pop_if_empty().push("v1").extend(segments);
+    fn url<'a>(&self, segments: impl IntoIterator<Item = &'a str>, query: Query<'_>) -> Url {
+        let (mut url, base) = (self.base.clone(), self.base.path().trim_end_matches('/'));
+        let segments = segments.into_iter().map(|segment| utf8_percent_encode(segment, ESCAPED));
+        url.set_path(&format!("{base}/v1/{}", itertools::join(segments, "/")));
+        if !query.is_empty() {
+            url.query_pairs_mut().extend_pairs(query);
+        }
         url
     }
 
-    async fn send(&self, method: Method, url: Url, query: Query<'_>, json: Option<Bytes>) -> Result<Reply> {
-        let mut request = self.http.request(method, url).query(query);
-        if self.asks_for_credentials {
-            request = request.header("x-iceberg-access-delegation", "vended-credentials");
+    /// The library would follow a 301 or a 302 with a GET, whatever the request was. Only the catalog's own server is
+    /// told who we are.
+    async fn send(&self, method: Method, mut url: Url, json: Option<Bytes>) -> Result<Reply> {
+        for _ in 0..=MOST_REDIRECTS {
+            let mut request = self.http.request(method.clone(), url.clone());
+            if self.asks_for_credentials {
+                request = request.header("x-iceberg-access-delegation", "vended-credentials");
+            }
+            if let Some(json) = json.clone() {
+                request = request.header(CONTENT_TYPE, "application/json").body(json);
+            }
+            let mut request = request.build().map_err(internal)?;
+            if url.origin() == self.base.origin() {
+                request = self.authenticator.sign(request).await.map_err(|it| self.failure(it.code, it.message))?;
+            }
+            let response = self.http.execute(request).await.map_err(|error| self.unavailable(error))?;
+            let status = response.status();
+            if matches!(status.as_u16(), 401 | 403 | TOKEN_EXPIRED) {
+                self.authenticator.forget().await;
+            }
+            let is_moved = matches!(status.as_u16(), 301 | 302 | 307 | 308) || (status == 303 && method == Method::GET);
+            match response.headers().get(LOCATION).and_then(|to| url.join(to.to_str().ok()?).ok()) {
+                Some(to) if is_moved => url = to,
+                _ => return Ok(Reply { status, body: response.bytes().await.map_err(|it| self.unavailable(it))? }),
+            }
         }
-        if let Some(json) = json {
-            request = request.header(CONTENT_TYPE, "application/json").body(json);
-        }
-        let request = self.authenticator.sign(&self.http, request.build().map_err(internal)?).await;
-        let request = request.map_err(|error| self.failure(error.code, error.message))?;
-        let response = self.http.execute(request).await.map_err(|error| self.unavailable(error))?;
-        let status = response.status();
-        if matches!(status, StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN) {
-            self.authenticator.forget().await;
-        }
-        Ok(Reply { status, body: response.bytes().await.map_err(|error| self.unavailable(error))? })
+        Err(self.unavailable("it redirects in a circle"))
     }
 
     fn decode<T: DeserializeOwned>(&self, reply: &Reply) -> Result<Option<T>> {
         match reply.status {
-            // A name that the catalog finds malformed is not the name of one of its tables.
-            StatusCode::NOT_FOUND | StatusCode::BAD_REQUEST => Ok(None),
+            StatusCode::NOT_FOUND if reply.own_error().is_some() => Ok(None),
             status @ (StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN) => {
-                let remedy = self.authenticator.remedy();
+                let remedy = self.authenticator.remedy(&self.name);
                 Err(self.failure(ErrorCode::PermissionDenied, format!("it answered {status}; {remedy}")))
             }
             // The parser's own words would quote the answer, which may hold credentials.
             status if status.is_success() => serde_json::from_slice(&reply.body)
+                .map(Some)
                 .map_err(|error| self.unavailable(format!("its answer is malformed at column {}", error.column()))),
             status => Err(self.unavailable(format!("it answered {status}"))),
         }

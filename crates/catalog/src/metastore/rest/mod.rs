@@ -3,31 +3,35 @@
 mod auth;
 mod client;
 mod commit;
+mod place;
 mod vending;
 mod write;
 
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_store::Properties;
-use holdfast_tables::error::Result;
+use holdfast_tables::error::{Result, unsupported};
 use holdfast_tables::vended::{Vended, Wanted};
+use itertools::Itertools;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
+use url::Origin;
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::auth::Authenticator;
 use self::client::Client;
+use self::place::is_private;
 use self::vending::{Access, StorageCredential, Vending};
 use super::aws::SigV4;
 use super::options::{Options, parse_url};
 use super::{Definition, Metastore, vends_nothing};
 use crate::iceberg::IcebergTable;
 use crate::write::Writable;
-use crate::{CatalogUrl, DEFAULT_SCHEMA, View};
+use crate::{CatalogUrl, DEFAULT_CATALOG, DEFAULT_SCHEMA, View};
 
 /// What the query of a catalog's URL may hold.
 const OPTIONS: [&str; 8] = [
@@ -42,6 +46,7 @@ const OPTIONS: [&str; 8] = [
 ];
 /// In case a server ignores which parent it was asked about.
 const MOST_LEVELS: usize = 8;
+const LISTINGS_AT_ONCE: usize = 16;
 /// Joins the levels of a namespace within one segment of a path.
 const LEVEL_SEPARATOR: &str = "\u{1f}";
 
@@ -85,14 +90,16 @@ impl std::fmt::Debug for RestCatalog {
 }
 
 impl RestCatalog {
-    pub fn new(given: &CatalogUrl) -> Result<Self> {
+    /// `all` are the catalogs of the cluster, of any kind.
+    pub fn new(given: &CatalogUrl, all: &[CatalogUrl]) -> Result<Self> {
         let (base, options) = Options::split(&given.url, &OPTIONS)?;
         let authenticator = match options.get("signing-name") {
             Some(service) => Authenticator::SigV4(SigV4::new(service, options.get("signing-region"))?),
             None => {
                 let own = format!("{}/v1/oauth/tokens", base.trim_end_matches('/'));
                 let server = parse_url(options.get("oauth2-server-uri").unwrap_or(&own))?;
-                Authenticator::new(&given.name, server, options.get("scope").unwrap_or("catalog"))
+                let scope = options.get("scope").unwrap_or("catalog");
+                Authenticator::new(&given.name, server, scope, gets_common_secrets(given, all)?)?
             }
         };
         let vends = options.switch("vended-credentials")?.unwrap_or(false);
@@ -123,14 +130,28 @@ impl RestCatalog {
         (IcebergTable { grant: Some(grant), ..table }, Some(vended))
     }
 
-    /// As a segment of a path. It depends on the two names alone, never on which tables exist.
+    /// As a segment of a path. It depends on the two names alone, never on which tables exist. No two schemas
+    /// have the same, since access rules go by names.
     fn namespace_of(&self, schema: &str) -> Option<String> {
         let namespace = match &self.namespace {
-            Some(only) if schema == DEFAULT_SCHEMA || *only == levels(schema) => only.clone(),
+            Some(only) if schema == DEFAULT_SCHEMA => only.clone(),
             Some(_) => return None,
             None => levels(schema),
         };
         namespace.iter().all(|level| is_plain(level)).then(|| namespace.join(LEVEL_SEPARATOR))
+    }
+
+    /// Private ones too.
+    async fn namespaces(&self, nested: bool) -> Result<Vec<Namespace>> {
+        let (mut all, mut parents) = (self.list::<Namespace>(&["namespaces"], None).await?, 0);
+        for depth in (1..MOST_LEVELS).filter(|_| nested) {
+            let names: Vec<_> = all[parents..].iter().map(|parent| parent.join(LEVEL_SEPARATOR)).collect();
+            let lists = names.iter().map(|parent| self.list::<Namespace>(&["namespaces"], Some(parent)));
+            let children = stream::iter(Vec::from_iter(lists)).buffered(LISTINGS_AT_ONCE).try_concat().await?;
+            parents = all.len();
+            all.extend(children.into_iter().filter(|child| child.len() > depth));
+        }
+        Ok(all.into_iter().unique().collect())
     }
 
     async fn list<T: DeserializeOwned>(&self, segments: &[&str], parent: Option<&str>) -> Result<Vec<T>> {
@@ -158,29 +179,30 @@ impl Metastore for RestCatalog {
         if self.namespace.is_some() {
             return Ok(vec![DEFAULT_SCHEMA.to_owned()]);
         }
-        let (mut all, mut parents) = (self.list::<Namespace>(&["namespaces"], None).await?, 0);
-        for depth in (1..MOST_LEVELS).filter(|_| self.lists_nested) {
-            let names: Vec<_> = all[parents..].iter().map(|parent| parent.join(LEVEL_SEPARATOR)).collect();
-            let children =
-                try_join_all(names.iter().map(|parent| self.list::<Namespace>(&["namespaces"], Some(parent)))).await?;
-            parents = all.len();
-            all.extend(children.into_iter().flatten().filter(|child| child.len() > depth));
-        }
-        Ok(all.iter().map(|levels| levels.join(".")).collect())
+        let all = self.namespaces(self.lists_nested).await?;
+        Ok(all.iter().map(|levels| levels.join(".")).filter(|schema| !is_private(schema)).collect())
     }
 
     async fn table_names(&self, schema: &str) -> Result<Vec<String>> {
         let Some(namespace) = self.namespace_of(schema) else { return Ok(Vec::new()) };
         let tables: Vec<Identifier> = self.list(&["namespaces", &namespace, "tables"], None).await?;
-        Ok(tables.into_iter().map(|table| table.name).collect())
+        Ok(tables.into_iter().map(|table| table.name).filter(|name| !is_private(name)).collect())
     }
 
     async fn view_names(&self, schema: &str) -> Result<Vec<String>> {
-        self.views(schema).await
+        let Some(namespace) = self.namespace_of(schema) else { return Ok(Vec::new()) };
+        Ok(self.views_in(&namespace).await?.into_iter().filter(|name| !is_private(name)).collect())
     }
 
     async fn load_view(&self, schema: &str, name: &str) -> Result<Option<View>> {
-        self.view(schema, name).await?.map(|metadata| metadata.view(name)).transpose()
+        let Some(place) = self.place_of(schema, name) else { return Ok(None) };
+        let Some(mut view) = self.view_at(&place).await?.map(|it| it.view(name)).transpose()? else { return Ok(None) };
+        // Another engine knows the only schema by its namespace.
+        let is_here = view.catalog.as_deref().is_none_or(|catalog| catalog == self.client.name());
+        if is_here && self.namespace.is_some() && view.schema.as_deref().map(levels) == self.namespace {
+            view.schema = Some(DEFAULT_SCHEMA.to_owned());
+        }
+        Ok(Some(view))
     }
 
     fn writable(&self) -> Option<&dyn Writable> {
@@ -220,7 +242,33 @@ impl Metastore for RestCatalog {
 
 /// A server may decode a name and use it as a path.
 fn is_plain(name: &str) -> bool {
-    !matches!(name, "" | "." | "..") && !name.contains(['/', '\\', '%']) && !name.contains(char::is_control)
+    let is_odd = matches!(name, "" | "." | "..") || name.contains(['/', '\\', '%']) || name.contains(char::is_control);
+    !is_odd && !is_private(name)
+}
+
+/// The secrets that name no catalog are for one server alone: that of `--tables`, or else the only one that has none.
+fn gets_common_secrets(given: &CatalogUrl, all: &[CatalogUrl]) -> Result<bool> {
+    let all = Vec::from_iter(all.iter().filter_map(|it| Some((&it.name, servers_of(it)?))));
+    let Some(own) = servers_of(given) else { return Ok(false) };
+    if auth::own_secrets(&given.name).is_some()
+        && let Some((twin, _)) =
+            all.iter().find(|(name, it)| auth::suffix(name) == auth::suffix(&given.name) && *it != own)
+    {
+        return Err(unsupported(format!("its secrets would go to the catalog {twin} too; rename one of them")));
+    }
+    let mut without = Vec::from_iter(all.iter().filter(|(name, _)| auth::own_secrets(name).is_none()));
+    if without.iter().any(|(name, _)| *name == DEFAULT_CATALOG) {
+        without.retain(|(name, _)| *name == DEFAULT_CATALOG);
+    }
+    Ok(without.iter().all(|(_, servers)| *servers == own))
+}
+
+/// Who would see a REST catalog's secrets: itself and its token server. `None` for a catalog that takes none.
+fn servers_of(given: &CatalogUrl) -> Option<[Origin; 2]> {
+    let (base, options) = Options::split(&given.url, &OPTIONS).ok()?;
+    let origin = |url| parse_url(url).ok().filter(|it| it.scheme().starts_with("http")).map(|it| it.origin());
+    let servers = [origin(base)?, origin(options.get("oauth2-server-uri").unwrap_or(base))?];
+    options.get("signing-name").is_none().then_some(servers)
 }
 
 fn levels(namespace: &str) -> Namespace {

@@ -8,18 +8,19 @@ use holdfast_store::Properties;
 use holdfast_tables::error::{Result, decoding, unsupported};
 use holdfast_tables::storage::Storage;
 use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
-use reqwest::{Method, StatusCode};
 use serde::Deserialize;
-use serde::de::DeserializeOwned;
+use serde::de::IgnoredAny;
 use serde_json::{Value, json};
+use xxhash_rust::xxh3::xxh3_128;
 
-use super::client::Reply;
-use super::commit::Committer;
+use super::client::{Answer, Request};
+use super::commit::{Committer, tidy};
+use super::place::{Place, private_name};
 use super::vending::{Access, StorageCredential};
 use super::{Identifier, LoadedTable, Page, RestCatalog, is_plain};
 use crate::iceberg::TableMetadata;
 use crate::view::ViewMetadata;
-use crate::write::{Commit, Relation, Settled, Unsettled, Writable};
+use crate::write::{Commit, Intent, Kind, Relation, Settled, Unsettled, Writable};
 
 #[derive(Deserialize)]
 struct Loaded<T> {
@@ -39,125 +40,120 @@ struct Staged {
 pub(super) const FOR_WRITING: char = '@';
 
 impl RestCatalog {
-    pub(super) fn namespace_for_writing(&self, schema: &str) -> Result<String> {
+    /// `None` if the catalog can have nothing of that name.
+    pub(super) fn place_of(&self, schema: &str, name: &str) -> Option<Place> {
+        self.place(schema, name).ok().filter(|_| !name.is_empty())
+    }
+
+    /// The name is empty for the schema itself.
+    pub(super) fn place(&self, schema: &str, name: &str) -> Result<Place> {
         let outside =
             || QueryError::new(ErrorCode::SchemaNotFound, format!("this catalog can have no schema '{schema}'"));
-        self.namespace_of(schema).ok_or_else(outside)
+        let namespace = self.namespace_of(schema).ok_or_else(outside)?;
+        match name.is_empty() || is_plain(name) {
+            true => Ok(Place { namespace, name: name.to_owned() }),
+            false => Err(unsupported(format!("this catalog can have no table or view '{name}'"))),
+        }
     }
 
-    pub(super) async fn namespace_properties(&self, schema: &str) -> Result<Option<Value>> {
-        let Some(namespace) = self.namespace_of(schema) else { return Ok(None) };
-        let loaded: Option<Value> = self.client.get(&["namespaces", &namespace], &[]).await?;
-        Ok(loaded.map(|mut loaded| loaded["properties"].take()))
+    pub(super) async fn relation_at(&self, place: &Place) -> Result<Option<Relation>> {
+        match self.client.get(&place.route(Kind::Table), &[]).await? {
+            Some(LoadedTable { metadata_location, metadata, .. }) => {
+                Ok(Some(Relation::Table(decoding(&metadata_location, || serde_json::from_str(metadata.get()))?)))
+            }
+            None => Ok(self.view_at(place).await?.map(|view| Relation::View(view.into()))),
+        }
     }
 
-    pub(super) async fn table(&self, schema: &str, name: &str) -> Result<Option<Relation>> {
-        let Some(namespace) = self.namespace_of(schema).filter(|_| is_plain(name)) else { return Ok(None) };
-        let loaded: Option<LoadedTable> = self.client.get(&["namespaces", &namespace, "tables", name], &[]).await?;
-        let Some(LoadedTable { metadata_location, metadata, .. }) = loaded else { return Ok(None) };
-        let metadata = decoding(&metadata_location, || serde_json::from_str(metadata.get()))?;
-        Ok(Some(Relation::Table(metadata)))
+    /// What has this name, if anything.
+    pub(super) async fn kind_at(&self, place: &Place) -> Result<Option<Kind>> {
+        if self.client.get::<IgnoredAny>(&place.route(Kind::Table), &[]).await?.is_some() {
+            return Ok(Some(Kind::Table));
+        }
+        Ok(self.client.get_of_views::<IgnoredAny>(&place.route(Kind::View), &[]).await?.map(|_| Kind::View))
     }
 
-    pub(super) async fn view(&self, schema: &str, name: &str) -> Result<Option<ViewMetadata>> {
-        let Some(namespace) = self.namespace_of(schema).filter(|_| is_plain(name)) else { return Ok(None) };
-        let loaded = self.get_if_offered(&["namespaces", &namespace, "views", name], None).await?;
+    pub(super) async fn view_at(&self, place: &Place) -> Result<Option<ViewMetadata>> {
+        let loaded = self.client.get_of_views(&place.route(Kind::View), &[]).await?;
         Ok(loaded.map(|loaded: Loaded<ViewMetadata>| loaded.metadata))
     }
 
-    pub(super) async fn views(&self, schema: &str) -> Result<Vec<String>> {
-        let Some(namespace) = self.namespace_of(schema) else { return Ok(Vec::new()) };
-        let (route, mut names, mut token) = (["namespaces", &namespace, "views"], Vec::new(), None);
-        while let Some(page) = self.get_if_offered::<Page<Identifier>>(&route, token.as_deref()).await? {
+    /// Private ones too.
+    pub(super) async fn views_in(&self, namespace: &str) -> Result<Vec<String>> {
+        let (route, mut names, mut token) = (["namespaces", namespace, "views"], Vec::new(), None::<String>);
+        loop {
+            let query = Vec::from_iter(token.as_deref().map(|token| ("pageToken", token)));
+            let Some(page) = self.client.get_of_views::<Page<Identifier>>(&route, &query).await? else {
+                return Ok(names);
+            };
             names.extend(page.items.into_iter().flatten().map(|view| view.name));
             token = page.next_page_token.filter(|token| !token.is_empty());
             if token.is_none() {
-                break;
+                return Ok(names);
             }
         }
-        Ok(names)
     }
 
-    async fn send_staging(&self, schema: &str, request: &Value) -> Result<Staged> {
-        let (namespace, body) = (self.namespace_for_writing(schema)?, request.to_string().into());
-        let reply = self.client.call(Method::POST, &["namespaces", &namespace, "tables"], &[], Some(body)).await?;
-        match reply.status {
-            status if status.is_success() => serde_json::from_slice(&reply.body)
+    async fn send_staging(&self, namespace: &str, request: Value) -> Result<Staged> {
+        match self.client.change(&Request::post(&["namespaces", namespace, "tables"], request)).await? {
+            Answer::Accepted(body) => serde_json::from_slice(&body)
                 .map_err(|_| self.client.unavailable("the metadata of a staged table is malformed")),
-            status if status.is_client_error() && status != StatusCode::TOO_MANY_REQUESTS => Err(self.refusal(&reply)),
-            status => Err(self.client.unavailable(format!("it answered {status}"))),
+            Answer::Overtaken => Err(self.client.unavailable("another writer came first")),
+            Answer::Refused(error) | Answer::Busy(error) | Answer::Broke(error) => Err(error),
         }
     }
 
-    /// A table that is not committed yet cannot be loaded, so its credentials are had by staging its location again.
+    /// A table that is not committed yet cannot be loaded, so its credentials are had by staging its location again. That
+    /// is done under a private name, as another table may have taken its own.
     pub(super) async fn access_for_writing(&self, schema: &str, name: &str, encoded_location: &str) -> Result<Access> {
-        let (namespace, location) = (self.namespace_for_writing(schema)?, percent_decode_str(encoded_location));
-        let location = location.decode_utf8_lossy();
-        let table = match self.client.get(&["namespaces", &namespace, "tables", name], &[]).await? {
-            Some(loaded) => loaded,
-            None => {
+        let (place, location) = (self.place(schema, name)?, percent_decode_str(encoded_location).decode_utf8_lossy());
+        let table = match self.client.get::<Staged>(&place.route(Kind::Table), &[]).await? {
+            Some(loaded) if loaded.metadata.location() == location => loaded,
+            _ => {
                 let any =
                     json!({"type": "struct", "fields": [{"id": 1, "name": "n", "type": "int", "required": false}]});
+                let name = private_name(name, &format!("{:032x}", xxh3_128(location.as_bytes())));
                 let request = json!({"name": name, "location": location, "schema": any, "stage-create": true});
-                self.send_staging(schema, &request).await?
+                self.send_staging(&place.namespace, request).await?
             }
         };
         let Staged { metadata, config, storage_credentials } = table;
-        let message =
-            format!("another table has taken the name {schema}.{name}, so no credentials can be had for the write");
+        let message = format!("the catalog gives no credentials for {location}, where {schema}.{name} is written");
         let access = (metadata.location() == location).then_some(Access { config, storage_credentials });
-        access.ok_or_else(|| QueryError::new(ErrorCode::CommitConflict, message))
-    }
-
-    /// A server need not have views, and each has its own way to say so.
-    async fn get_if_offered<T: DeserializeOwned>(&self, route: &[&str], page: Option<&str>) -> Result<Option<T>> {
-        let query = Vec::from_iter(page.map(|token| ("pageToken", token)));
-        match self.client.probe(route, &query).await {
-            Ok(reply) if matches!(reply.status.as_u16(), 400 | 403..=406 | 501) => Ok(None),
-            Ok(reply)
-                if let Ok(answer) = serde_json::from_slice(&reply.body)
-                    && reply.status.is_success() =>
-            {
-                Ok(answer)
-            }
-            _ => self.client.get(route, &query).await,
-        }
-    }
-
-    /// For a status that says that the request was not carried out, and would not be if it were repeated.
-    pub(super) fn refusal(&self, reply: &Reply) -> QueryError {
-        let body: Value = serde_json::from_slice(&reply.body).unwrap_or_default();
-        let why = body["error"]["message"].as_str().unwrap_or("it gave no reason");
-        let message = format!("the Iceberg catalog {} answered {}: {why:.500}", self.client.name(), reply.status);
-        match reply.status {
-            StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN => QueryError::new(ErrorCode::PermissionDenied, message),
-            StatusCode::CONFLICT => QueryError::new(ErrorCode::AlreadyExists, message),
-            _ => unsupported(message),
-        }
+        access.ok_or_else(|| QueryError::new(ErrorCode::PermissionDenied, message))
     }
 }
 
 #[async_trait]
 impl Writable for RestCatalog {
     async fn has_schema(&self, schema: &str) -> Result<bool> {
-        Ok(self.namespace_properties(schema).await?.is_some())
+        let Some(namespace) = self.namespace_of(schema) else { return Ok(false) };
+        Ok(self.properties_of(&namespace).await?.is_some())
     }
 
     async fn relation(&self, schema: &str, name: &str) -> Result<Option<Relation>> {
-        match self.table(schema, name).await? {
-            None => Ok(self.view(schema, name).await?.map(|view| Relation::View(view.into()))),
-            table => Ok(table),
-        }
+        let Some(place) = self.place_of(schema, name) else { return Ok(None) };
+        self.relation_at(&place).await
     }
 
-    async fn stage(&self, schema: &str, name: &str, _: &str, draft: TableMetadata) -> Result<TableMetadata> {
+    fn check_name(&self, schema: &str, name: &str) -> Result<()> {
+        self.place(schema, name).map(drop)
+    }
+
+    fn check_replaceable(&self, view: &ViewMetadata, name: &str) -> Result<()> {
+        view.check_no_dialect_is_lost(name)
+    }
+
+    /// Under its private name, which also gives it a folder that no other table has had.
+    async fn stage(&self, schema: &str, name: &str, token: &str, draft: TableMetadata) -> Result<TableMetadata> {
         let mut properties = draft.properties();
         properties.insert("format-version".to_owned(), (draft.format_version() as u8).to_string());
         let request = json!({
-            "name": name, "schema": draft.current_schema(), "partition-spec": draft.default_partition_spec(),
+            "name": private_name(name, token), "schema": draft.current_schema(), "partition-spec": draft.default_partition_spec(),
             "properties": properties, "stage-create": true,
         });
-        let Staged { metadata, config, storage_credentials } = self.send_staging(schema, &request).await?;
+        let Staged { metadata, config, storage_credentials } =
+            self.send_staging(&self.place(schema, name)?.namespace, request).await?;
         if let Some((vending, grant)) = self.vending.as_ref().zip(self.grant(schema, name, metadata.location())) {
             vending.note(grant, Access { config, storage_credentials });
         }
@@ -170,7 +166,10 @@ impl Writable for RestCatalog {
     }
 
     async fn commit(&self, commit: &Commit<'_>, storage: &Storage) -> Result<Settled, Unsettled> {
-        let verdict = Committer::new(self, storage, commit).run().await?;
-        Ok(Settled { verdict, is_certain: !commit.in_doubt })
+        Committer::new(self, storage, commit).map_err(Unsettled::InDoubt)?.run().await
+    }
+
+    async fn tidy(&self, intent: &Intent, is_applied: bool, note: &[u8]) -> Result<()> {
+        tidy::sweep(self, intent, is_applied, note).await
     }
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use bytes::Bytes;
 use futures::future::join_all;
 use holdfast_protocol::ErrorCode;
 use holdfast_tables::error::Result;
@@ -19,6 +20,10 @@ struct NoFence;
 #[async_trait]
 impl Fence for NoFence {
     async fn check(&self) -> Result<()> {
+        Ok(())
+    }
+
+    async fn note(&self, _: Bytes) -> Result<()> {
         Ok(())
     }
 }
@@ -43,7 +48,15 @@ async fn plan(catalog: &Catalog, table: &str, request: Request) -> Intent {
 
 async fn commit(catalog: &Catalog, intent: &Intent) -> Verdict {
     let query = "q".parse().unwrap();
-    let commit = Commit { query: &query, intent, files: Ok(Arc::new([])), in_doubt: true, fence: &NoFence };
+    let commit = Commit {
+        query: &query,
+        intent,
+        files: Ok(Arc::new([])),
+        in_doubt: true,
+        is_overdue: false,
+        note: Bytes::new(),
+        fence: &NoFence,
+    };
     loop {
         if let Ok(settled) = catalog.commit(&commit).await {
             return settled.verdict;

@@ -7,6 +7,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use holdfast_protocol::{Entry, ErrorCode, Outcome, QueryError, Segment};
 
 use super::{Phase, Query};
@@ -18,8 +19,8 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 
 #[derive(Debug)]
 pub(super) struct Commit {
-    /// The position of the record that prepared it.
-    prepared_at: u32,
+    /// The position of the record that prepared it, or of its latest note. A try must find those in the log.
+    recorded_at: u32,
     since: Time,
     /// `None` while a try is under way.
     next_try: Option<Time>,
@@ -32,7 +33,7 @@ pub(super) struct Commit {
 impl Commit {
     /// For a write that the log shows to be prepared.
     pub fn found(now: Time, in_doubt: bool) -> Self {
-        Self { prepared_at: 0, since: now, next_try: Some(now), put_off_for: Duration::ZERO, in_doubt }
+        Self { recorded_at: 0, since: now, next_try: Some(now), put_off_for: Duration::ZERO, in_doubt }
     }
 }
 
@@ -43,8 +44,8 @@ impl Query {
 
     pub(super) fn prepare(&mut self, shared: &mut Shared, segments: Vec<Segment>) {
         shared.counters.count(Event::WritePrepared);
-        let prepared_at = self.writer.push(Entry::Prepared(segments));
-        self.commit = Some(Commit { prepared_at, ..Commit::found(shared.now, false) });
+        let recorded_at = self.writer.push(Entry::Prepared(segments));
+        self.commit = Some(Commit { recorded_at, ..Commit::found(shared.now, false) });
         self.phase = Phase::Committing;
     }
 
@@ -55,9 +56,16 @@ impl Query {
             return self.conclude(shared, Outcome::Failed(error));
         }
         let Some(commit) = &mut self.commit else { return };
-        if self.writer.is_written(commit.prepared_at) && commit.next_try.take_if(|at| *at <= shared.now).is_some() {
+        if self.writer.is_written(commit.recorded_at) && commit.next_try.take_if(|at| *at <= shared.now).is_some() {
             let (query, epoch) = (self.orders.query().clone(), self.orders.epoch());
-            shared.act(Action::Commit { query, epoch, in_doubt: commit.in_doubt });
+            let is_overdue = shared.now - commit.since >= shared.settings.stall_timeout;
+            shared.act(Action::Commit { query, epoch, in_doubt: commit.in_doubt, is_overdue });
+        }
+    }
+
+    pub fn handle_noted(&mut self, note: Bytes) {
+        if let Some(commit) = self.commit.as_mut().filter(|_| self.phase == Phase::Committing) {
+            commit.recorded_at = self.writer.push(Entry::Noted(note));
         }
     }
 

@@ -1,0 +1,172 @@
+//! Creating a table or a view, in three requests.
+//!
+//! 1. It is created under the statement's private name. A late request makes only garbage there.
+//! 2. It is renamed to a fresh private name, the *holding*, which only that one request has ever named.
+//! 3. Once the ledger has the holding, it is renamed from there to its real name.
+//!
+//! So nothing can come to be at the holding again, the last request can succeed only once, and an empty holding is the
+//! receipt, whatever has become of the relation since. Moving it on to the next private name shuts that request out.
+
+use std::time::Duration;
+
+use holdfast_tables::error::{Result, internal};
+use serde_json::json;
+use tokio::time::{Instant, sleep};
+
+use super::super::client::Request;
+use super::super::place::{Place, fresh, is_private, private_name};
+use super::table::creation;
+use super::{Committer, TOKEN, kind_of};
+use crate::view::ViewMetadata;
+use crate::write::{Base, Kind, TableCommitter, TableWrite, Verdict, will_pass};
+
+const WAIT_FOR_EACH_RIVAL: Duration = Duration::from_secs(2);
+const LOOK_AT_RIVALS_EVERY: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy)]
+pub enum New<'a> {
+    Table(&'a TableWrite),
+    View(&'a ViewMetadata),
+}
+
+impl<'a> Committer<'a> {
+    pub(super) async fn create(&mut self, new: New<'a>, home: &Place) -> Result<Verdict> {
+        let mut schema_token = None;
+        let holding = match self.note.holding.clone() {
+            Some(holding) => holding,
+            None => match self.make(new, home, &mut schema_token).await? {
+                Ok(holding) => {
+                    self.hold(holding.clone()).await?;
+                    // No request has named it as its source yet.
+                    self.in_doubt = false;
+                    holding
+                }
+                Err(verdict) => return Ok(verdict),
+            },
+        };
+        self.publish(holding, home, &mut schema_token).await
+    }
+
+    /// Nobody can see what these requests make, so the statement can fail without shutting them out.
+    async fn make(
+        &mut self,
+        new: New<'a>,
+        home: &Place,
+        schema_token: &mut Option<String>,
+    ) -> Result<Result<Place, Verdict>> {
+        let (catalog, kind) = (self.catalog, kind_of(&self.intent.operation));
+        let first = home.named(private_name(&home.name, &self.intent.token));
+        if self.in_doubt {
+            let is_holding = |it: &Place| it.name.starts_with(&first.name) && *it != first;
+            if let Some(holding) = catalog.places_in(kind, &home.namespace).await?.into_iter().find(is_holding) {
+                return Ok(Ok(holding));
+            }
+        }
+        while catalog.load_at(kind, &first).await?.is_none() {
+            let refusal = self.refusal().await?.map(Verdict::Refused);
+            if let Some(verdict) = self.obstacle(home, schema_token).await?.or(refusal) {
+                return Ok(Err(verdict));
+            }
+            match self.creation(new, &first).await {
+                Err(error) if !will_pass(&error) => return Ok(Err(Verdict::Refused(error))),
+                request => self.send(request?).await?,
+            }
+        }
+        self.step_on();
+        loop {
+            let holding = home.named(fresh(&first.name));
+            self.send(first.rename(kind, &holding)).await?;
+            if catalog.load_at(kind, &holding).await?.is_some() {
+                self.step_on();
+                return Ok(Ok(holding));
+            }
+            if catalog.load_at(kind, &first).await?.is_none() {
+                return Err(catalog.client.unavailable("an earlier request has arrived"));
+            }
+            if let Some(error) = self.refusal().await? {
+                return Ok(Err(Verdict::Refused(error)));
+            }
+        }
+    }
+
+    async fn creation(&self, new: New<'a>, place: &Place) -> Result<Request> {
+        match new {
+            New::Table(write @ TableWrite { base: Base::New(staged), .. }) => {
+                creation(&mut TableCommitter::new(self.storage, self.commit, write), staged, place).await
+            }
+            New::Table(_) => Err(internal("the table is not new")),
+            New::View(ViewMetadata { schemas, versions, properties, .. }) => {
+                let (name, schema, version) = (&place.name, &schemas[0], &versions[0]);
+                let view = json!({"name": name, "schema": schema, "view-version": version, "properties": properties});
+                Ok(Request::post(&["namespaces", &place.namespace, "views"], view))
+            }
+        }
+    }
+
+    async fn publish(
+        &mut self,
+        mut holding: Place,
+        home: &Place,
+        schema_token: &mut Option<String>,
+    ) -> Result<Verdict> {
+        let (catalog, kind, mut given_up) = (self.catalog, kind_of(&self.intent.operation), None);
+        loop {
+            let next = holding.named(format!("{}0", holding.name));
+            let Some(found) = catalog.load_at(kind, &holding).await? else {
+                if !self.in_doubt || catalog.load_at(kind, &next).await?.is_none() {
+                    return Ok(Verdict::Applied);
+                }
+                self.hold(next.clone()).await?;
+                (holding, self.in_doubt) = (next, false);
+                self.step_on();
+                continue;
+            };
+            if given_up.is_none() {
+                let refusal = self.refusal().await?.map(Verdict::Refused);
+                if found.is_a_folder() {
+                    self.let_rivals_pass(kind, &holding, home).await?;
+                }
+                given_up = self.obstacle(home, schema_token).await?.or(refusal);
+                if given_up.is_some() {
+                    self.step_on();
+                }
+            }
+            match given_up.clone() {
+                None => self.send(holding.rename(kind, home)).await?,
+                Some(verdict) if !self.in_doubt => return Ok(verdict),
+                Some(_) => {
+                    self.insist().await?;
+                    self.send(holding.rename(kind, &next)).await?;
+                }
+            }
+        }
+    }
+
+    /// Apache's server makes up a namespace for a relation that is created without one. It then lacks the token that
+    /// the schema had at an earlier look.
+    async fn obstacle(&self, home: &Place, schema_token: &mut Option<String>) -> Result<Option<Verdict>> {
+        let (intent, properties) = (self.intent, self.catalog.properties_of(&home.namespace).await?);
+        let token = properties.as_ref().and_then(|it| it[TOKEN].as_str()).map(str::to_owned);
+        if properties.is_none() || (token.is_none() && schema_token.is_some()) {
+            return Ok(Some(Verdict::Refused(intent.missing_schema(&intent.schema))));
+        }
+        *schema_token = token;
+        Ok(self.catalog.kind_at(home).await?.map(|kind| intent.forestalled(intent.exists(kind))))
+    }
+
+    /// For a catalog that lets two renames to one name both succeed. Of two statements that are about to ask, at least
+    /// one sees the other's holding and waits. If both do, they go in the order of their tokens.
+    async fn let_rivals_pass(&self, kind: Kind, holding: &Place, home: &Place) -> Result<()> {
+        let (stem, own) = (private_name(&home.name, ""), private_name(&home.name, &self.intent.token));
+        let started = Instant::now();
+        loop {
+            let mut rivals = self.catalog.places_in(kind, &home.namespace).await?;
+            rivals.retain(|it| is_private(&it.name) && it.name.starts_with(&stem) && !it.name.starts_with(&own));
+            let turn = rivals.iter().filter(|rival| *rival < holding).count() as u32 + 1;
+            if rivals.is_empty() || started.elapsed() > WAIT_FOR_EACH_RIVAL * turn {
+                return Ok(());
+            }
+            sleep(LOOK_AT_RIVALS_EVERY).await;
+        }
+    }
+}

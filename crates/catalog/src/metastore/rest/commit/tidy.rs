@@ -1,0 +1,173 @@
+//! Removes what a statement has left in the catalog, once the ledger has its verdict.
+//!
+//! Each request here names a private name or a private tag, so it may be sent by anybody, and arrive at any time.
+
+use holdfast_protocol::{ErrorCode, QueryError};
+use holdfast_tables::error::Result;
+use serde_json::json;
+
+use super::super::RestCatalog;
+use super::super::client::{Answer, Request};
+use super::super::place::{Place, Search, private_mark};
+use super::{Note, kind_of};
+use crate::write::{Base, Identity, Intent, Kind, Operation, Settled, Verdict};
+
+/// The one name in a private namespace.
+pub(super) const HELD: &str = "held";
+const TRIES: usize = 3;
+
+pub(super) struct Tidier<'a> {
+    pub catalog: &'a RestCatalog,
+    pub intent: &'a Intent,
+    pub settled: &'a Settled,
+}
+
+pub(super) fn is_needed(intent: &Intent) -> bool {
+    matches!(intent.operation, Operation::Write(_) | Operation::PutView { replaces: false, .. } | Operation::Drop(_))
+}
+
+fn makes_private_names(intent: &Intent) -> bool {
+    is_needed(intent) && !matches!(&intent.operation, Operation::Write(write) if !matches!(write.base, Base::New(_)))
+}
+
+/// For a statement that has ended. A late request may have made a private name again.
+pub async fn sweep(catalog: &RestCatalog, intent: &Intent, is_applied: bool, note: &[u8]) -> Result<()> {
+    let Note { holding, settled, is_untidy } = Note::decode(note)?;
+    let settled = settled.unwrap_or(if is_applied { Verdict::Applied } else { Verdict::Skipped }.into());
+    match is_untidy || makes_private_names(intent) {
+        true => Tidier { catalog, intent, settled: &settled }.run(holding.as_ref(), true).await,
+        false => Ok(()),
+    }
+}
+
+/// Where to put a relation that a `DROP` took by mistake: under its name, unless that has been taken again.
+pub(super) async fn return_address(catalog: &RestCatalog, intent: &Intent, home: &Place) -> Result<Place> {
+    if catalog.kind_at(home).await?.is_none() {
+        return Ok(home.clone());
+    }
+    let name = format!("{}_{}", home.name, &intent.token[..8]);
+    tracing::warn!(target = %intent, name, "a relation was moved by mistake, and has lost its name meanwhile");
+    Ok(home.named(name))
+}
+
+impl Tidier<'_> {
+    /// Without `has_strays`, only the holding is looked at.
+    pub async fn run(&self, holding: Option<&Place>, has_strays: bool) -> Result<()> {
+        let mut outcome = Ok(());
+        for _ in 0..TRIES {
+            let latest = self.run_once(holding, has_strays).await;
+            if latest.is_ok() {
+                return latest;
+            }
+            // A refusal counts only if no request went unanswered.
+            if outcome.as_ref().err().is_none_or(|error: &QueryError| error.code == ErrorCode::PermissionDenied) {
+                outcome = latest;
+            }
+        }
+        outcome
+    }
+
+    async fn run_once(&self, holding: Option<&Place>, has_strays: bool) -> Result<()> {
+        let home = self.catalog.place(&self.intent.schema, &self.intent.name)?;
+        match &self.intent.operation {
+            Operation::Drop(relation) => {
+                if let Some(holding) = holding {
+                    self.empty(relation, holding, &home).await?;
+                }
+                for place in self.strays(&home, has_strays).await? {
+                    self.empty(relation, &place, &home).await?;
+                }
+            }
+            Operation::Write(write) if !makes_private_names(self.intent) => {
+                if let Some(place) = holding {
+                    self.remove_tag(&write.uuid, place).await?;
+                }
+            }
+            _ => {
+                for place in self.strays(&home, has_strays).await? {
+                    self.remove_copy(&place).await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn strays(&self, home: &Place, has_strays: bool) -> Result<Vec<Place>> {
+        if !has_strays || !self.settled.is_certain {
+            return Ok(Vec::new());
+        }
+        let mark = private_mark(&self.intent.token);
+        let mut places = self.catalog.places_in(kind_of(&self.intent.operation), &home.namespace).await?;
+        places.retain(|place| place.name.contains(&mark));
+        if self.intent.drops() {
+            let namespaces = self.catalog.namespaces(false).await?.into_iter().filter_map(|it| it.into_iter().next());
+            let own = namespaces.filter(|namespace| namespace.starts_with(&mark));
+            places.extend(own.map(|namespace| Place { namespace, name: HELD.to_owned() }));
+        }
+        Ok(places)
+    }
+
+    async fn empty(&self, dropped: &Identity, place: &Place, home: &Place) -> Result<()> {
+        match self.catalog.load_at(dropped.kind, place).await? {
+            Some(found)
+                if self.settled.verdict == Verdict::Applied && found.uuid.eq_ignore_ascii_case(&dropped.uuid) =>
+            {
+                self.ask(place.delete(dropped.kind, true)).await?;
+            }
+            Some(_) => {
+                let to = return_address(self.catalog, self.intent, home).await?;
+                self.ask(place.rename(dropped.kind, &to)).await?;
+            }
+            None => {}
+        }
+        if place.namespace != home.namespace && self.catalog.properties_of(&place.namespace).await?.is_some() {
+            self.ask(Request::delete(&["namespaces", &place.namespace])).await?;
+        }
+        Ok(())
+    }
+
+    /// A copy of a table that was created has the same files, which a catalog of folders would delete with it.
+    async fn remove_copy(&self, place: &Place) -> Result<()> {
+        let (kind, is_applied) = (kind_of(&self.intent.operation), self.settled.verdict == Verdict::Applied);
+        match self.catalog.load_at(kind, place).await? {
+            Some(found) if is_applied && found.is_a_folder() => {
+                tracing::warn!(
+                    place.name,
+                    "a late request has made a copy, which cannot be dropped without its original"
+                );
+                Ok(())
+            }
+            Some(_) if !is_applied && self.ask(place.delete(kind, true)).await.is_ok() => Ok(()),
+            Some(_) => self.ask(place.delete(kind, false)).await,
+            None => Ok(()),
+        }
+    }
+
+    async fn remove_tag(&self, uuid: &str, place: &Place) -> Result<()> {
+        let tag = private_mark(&self.intent.token);
+        let removal = |place: &Place| {
+            let requirements = json!([{"type": "assert-table-uuid", "uuid": uuid}]);
+            let updates = json!([{"action": "remove-snapshot-ref", "ref-name": tag}]);
+            Request::post(&place.route(Kind::Table), json!({"requirements": requirements, "updates": updates}))
+        };
+        if self.ask(removal(place)).await.is_ok() {
+            return Ok(());
+        }
+        let found = match self.catalog.load_if_meant(Kind::Table, place, uuid).await? {
+            Some(found) => Search::Found(place.clone(), found),
+            None => self.catalog.search(uuid, place, false).await?,
+        };
+        match found {
+            Search::Found(place, found) if found.has_ref(&tag) => self.ask(removal(&place)).await,
+            _ => Ok(()),
+        }
+    }
+
+    async fn ask(&self, request: Request) -> Result<()> {
+        match self.catalog.client.change(&request).await? {
+            Answer::Accepted(_) => Ok(()),
+            Answer::Overtaken => Err(self.catalog.client.unavailable("another writer came first")),
+            Answer::Refused(error) | Answer::Busy(error) | Answer::Broke(error) => Err(error),
+        }
+    }
+}

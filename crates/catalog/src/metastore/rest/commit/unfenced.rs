@@ -1,0 +1,195 @@
+//! The statements whose requests no condition can shut out: renaming, replacing a view, creating and dropping a schema.
+//!
+//! The relation's identity and the ledger are both checked just before the request is sent, which is as much as a client
+//! can do. None of them destroys a row, however late it arrives.
+
+use holdfast_protocol::{ErrorCode, QueryError};
+use holdfast_tables::error::Result;
+use serde_json::{Value, json};
+
+use super::super::client::{Answer, Request};
+use super::super::place::{Found, Place, is_private, levels_of};
+use super::super::{LEVEL_SEPARATOR, Namespace};
+use super::{Committer, LAST_ADDED, TOKEN};
+use crate::view::{COMMENT, OWNER, ViewMetadata};
+use crate::write::{Identity, Kind, Settled, Verdict};
+
+impl Committer<'_> {
+    /// Sends the request, unless the catalog has made clear that it will not have it.
+    async fn ask(&mut self, request: Request) -> Result<Option<Settled>> {
+        match self.refusal().await? {
+            None => self.send(request).await.map(|()| None),
+            Some(error) if !self.in_doubt => Ok(Some(Verdict::Refused(error).into())),
+            Some(error) if self.commit.is_overdue => Ok(Some(self.unknown(&error.message))),
+            Some(error) => Err(self.catalog.client.unavailable(error.message)),
+        }
+    }
+
+    /// Whether a change that leaves no trace of its author may be ours. Even a refusal may be of a repeated request.
+    fn has_asked(&self) -> bool {
+        self.in_doubt || self.requests > 0
+    }
+
+    pub(super) async fn create_schema(&mut self, namespace: &str) -> Result<Settled> {
+        let intent = self.intent;
+        loop {
+            if let Some(Answer::Accepted(body)) = &self.answer
+                && serde_json::from_slice(body).is_ok_and(|it: Value| it["properties"][TOKEN] == *intent.token)
+            {
+                return Ok(Verdict::Applied.into());
+            }
+            match self.catalog.properties_of(namespace).await? {
+                Some(found) if found[TOKEN] == *intent.token || self.was_accepted() => {
+                    return Ok(Verdict::Applied.into());
+                }
+                // A server that keeps no properties gives none.
+                Some(Value::Null) if self.in_doubt && !intent.is_lenient => {
+                    return Ok(self.unknown("the schema is there, and the catalog does not say whose it is"));
+                }
+                Some(_) => return Ok(intent.forestalled(intent.schema_exists()).into()),
+                None => {}
+            }
+            let request = json!({"namespace": levels_of(namespace), "properties": {TOKEN: intent.token}});
+            if let Some(settled) = self.ask(Request::post(&["namespaces"], request)).await? {
+                return Ok(settled);
+            }
+        }
+    }
+
+    pub(super) async fn drop_schema(&mut self, namespace: &str) -> Result<Settled> {
+        let intent = self.intent;
+        loop {
+            let Some(properties) = self.catalog.properties_of(namespace).await? else {
+                let missing = intent.forestalled(intent.missing_schema(&intent.schema));
+                return Ok(if self.has_asked() { Verdict::Applied } else { missing }.into());
+            };
+            if let Some(error) = self.what_is_left_in(namespace, &properties).await? {
+                return Ok(Verdict::Refused(error).into());
+            }
+            if let Some(settled) = self.ask(Request::delete(&["namespaces", namespace])).await? {
+                return Ok(settled);
+            }
+        }
+    }
+
+    async fn what_is_left_in(&self, namespace: &str, properties: &Value) -> Result<Option<QueryError>> {
+        let (catalog, intent, levels) = (self.catalog, self.intent, levels_of(namespace));
+        if !catalog.places_in(Kind::Table, namespace).await?.is_empty()
+            || !catalog.views_in(namespace).await?.is_empty()
+        {
+            return Ok(Some(intent.schema_not_empty()));
+        }
+        let not_empty =
+            |what| QueryError::new(ErrorCode::SchemaNotEmpty, format!("schema '{intent}' still has {what}"));
+        let children: Vec<Namespace> = catalog.list(&["namespaces"], Some(namespace)).await?;
+        if let Some(child) = children.iter().find(|it| it.len() > levels.len() && it[..levels.len()] == levels[..]) {
+            return Ok(Some(not_empty(format!("the schema {}", child.join(".")))));
+        }
+        let Some(folder) = properties["location"].as_str() else { return Ok(None) };
+        let lodger = self.table_below(&format!("{}/", folder.trim_end_matches('/'))).await?;
+        Ok(lodger.map(|it| not_empty(format!("the files of {}.{}", levels_of(&it.namespace).join("."), it.name))))
+    }
+
+    /// One that was renamed out of the schema, and that the catalog would delete with that schema's folder.
+    async fn table_below(&self, folder: &str) -> Result<Option<Place>> {
+        let namespaces = self.catalog.namespaces(false).await?.into_iter().map(|it| it.join(LEVEL_SEPARATOR));
+        for namespace in namespaces.filter(|it| !is_private(it)) {
+            let places = match self.catalog.places_in(Kind::Table, &namespace).await {
+                Err(error) if error.code == ErrorCode::PermissionDenied => continue,
+                places => places?,
+            };
+            for place in places {
+                match self.catalog.load_at(Kind::Table, &place).await {
+                    Ok(Some(found)) if !found.is_a_folder() => return Ok(None),
+                    Ok(Some(found)) if found.location.starts_with(folder) => return Ok(Some(place)),
+                    Err(error) if error.code != ErrorCode::PermissionDenied => return Err(error),
+                    _ => {}
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    pub(super) async fn rename(
+        &mut self,
+        relation: &Identity,
+        home: &Place,
+        schema: &str,
+        name: &str,
+    ) -> Result<Settled> {
+        let (catalog, intent, Identity { kind, uuid, .. }) = (self.catalog, self.intent, relation);
+        let (to, missing) = (catalog.place(schema, name)?, intent.forestalled(intent.missing(*kind)));
+        loop {
+            if catalog.load_if_meant(*kind, home, uuid).await?.is_none() {
+                let there = if self.has_asked() { catalog.load_at(*kind, &to).await? } else { None };
+                return Ok(match there {
+                    Some(found) if found.uuid.eq_ignore_ascii_case(uuid) => Verdict::Applied.into(),
+                    Some(other) if self.was_accepted() && catalog.kind_at(home).await?.is_none() => {
+                        // The request met another relation, which had taken the name while it was on its way.
+                        self.send(to.rename(*kind, home)).await?;
+                        match catalog.load_if_meant(*kind, home, &other.uuid).await? {
+                            Some(_) => missing.into(),
+                            None => {
+                                self.unknown(&format!("another {kind} of that name may have become {schema}.{name}"))
+                            }
+                        }
+                    }
+                    _ if self.was_accepted() => Verdict::Applied.into(),
+                    _ if self.in_doubt => self.unknown("an answer was lost, and it has been dropped or renamed since"),
+                    _ => missing.into(),
+                });
+            }
+            if let Some(other) = catalog.kind_at(&to).await? {
+                // An earlier request may have arrived between the two looks.
+                if catalog.load_if_meant(*kind, home, uuid).await?.is_none() {
+                    continue;
+                }
+                return Ok(Verdict::Refused(intent.taken(other, schema, name)).into());
+            }
+            if catalog.properties_of(&to.namespace).await?.is_none() {
+                return Ok(Verdict::Refused(intent.missing_schema(schema)).into());
+            }
+            if let Some(settled) = self.ask(home.rename(*kind, &to)).await? {
+                return Ok(settled);
+            }
+        }
+    }
+
+    pub(super) async fn replace_view(&mut self, view: &ViewMetadata, home: &Place) -> Result<Settled> {
+        let intent = self.intent;
+        let is_made = |found: &Found| found.parse().is_ok_and(|it: ViewMetadata| it.has_version_by(&intent.token));
+        loop {
+            if matches!(&self.answer, Some(Answer::Accepted(body)) if Found::in_answer(body).is_some_and(|it| is_made(&it)))
+            {
+                return Ok(Verdict::Applied.into());
+            }
+            let found = match self.catalog.load_if_meant(Kind::View, home, &view.view_uuid).await? {
+                Some(found) if is_made(&found) => return Ok(Verdict::Applied.into()),
+                Some(found) => found.parse()?,
+                None if self.in_doubt || self.was_accepted() => {
+                    return Ok(self.unknown("an answer was lost, and it has been dropped or renamed since"));
+                }
+                None => return Ok(Verdict::Refused(intent.conflict("was dropped or renamed")).into()),
+            };
+            if let Some(settled) = self.ask(Request::post(&home.route(Kind::View), replacement(view, &found))).await? {
+                return Ok(settled);
+            }
+        }
+    }
+}
+
+fn replacement(view: &ViewMetadata, old: &ViewMetadata) -> Value {
+    let (schema, mut version) = (&view.schemas[0], view.versions[0].clone());
+    // Apache's server does not count a schema that it has already as the last one added.
+    let known = old.schemas.iter().find(|known| known.as_struct() == schema.as_struct());
+    version.schema_id = known.map_or(LAST_ADDED, |known| known.schema_id());
+    let removals = Vec::from_iter([OWNER, COMMENT].into_iter().filter(|it| !view.properties.contains_key(*it)));
+    let updates = json!([
+        {"action": "add-schema", "schema": schema, "last-column-id": schema.highest_field_id()},
+        {"action": "add-view-version", "view-version": version},
+        {"action": "set-current-view-version", "view-version-id": LAST_ADDED},
+        {"action": "remove-properties", "removals": removals},
+        {"action": "set-properties", "updates": view.properties},
+    ]);
+    json!({"requirements": [{"type": "assert-view-uuid", "uuid": view.view_uuid}], "updates": updates})
+}

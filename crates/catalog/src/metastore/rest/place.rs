@@ -1,0 +1,233 @@
+//! Tables and views by their exact place in a catalog, which may be a private one, and what the catalog has there.
+
+use std::collections::HashMap;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use holdfast_protocol::ErrorCode;
+use holdfast_tables::error::{Result, decoding};
+use serde::de::{DeserializeOwned, IgnoredAny};
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+use serde_json::{Value, json};
+
+use super::client::Request;
+use super::{Identifier, LEVEL_SEPARATOR, RestCatalog};
+use crate::write::{Kind, will_pass};
+
+/// With a statement's token after it, it marks a name that only this statement uses. SQL cannot reach such a name.
+const PRIVATE: &str = "holdfast_private_";
+const TOKEN_DIGITS: usize = 32;
+const NAMESPACES_AT_ONCE: usize = 4;
+const LOADS_AT_ONCE: usize = 8;
+const SEARCH_PASSES: usize = 2;
+const MOST_LISTINGS: usize = 3;
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Place {
+    /// As a segment of a path.
+    pub namespace: String,
+    pub name: String,
+}
+
+/// A table or a view, of which so little is parsed that no feature of it can get in the way.
+pub struct Found {
+    pub uuid: String,
+    pub location: String,
+    refs: HashMap<String, IgnoredAny>,
+    metadata_file: String,
+    metadata: Box<RawValue>,
+}
+
+pub enum Search {
+    Found(Place, Found),
+    Gone,
+    /// It is in no part of the catalog that could be read.
+    Incomplete,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "kebab-case")]
+struct Loaded {
+    metadata_location: String,
+    metadata: Box<RawValue>,
+}
+
+#[derive(Deserialize)]
+struct Head {
+    #[serde(rename = "table-uuid", alias = "view-uuid")]
+    uuid: Option<String>,
+    location: String,
+    refs: Option<HashMap<String, IgnoredAny>>,
+}
+
+pub fn private_mark(token: &str) -> String {
+    format!("{PRIVATE}{token}")
+}
+
+/// Servers name a table's folder after it, so it starts with the name that people know.
+pub fn private_name(name: &str, token: &str) -> String {
+    let plain = name.chars().take(64).map(|it| if it.is_ascii_alphanumeric() { it } else { '_' });
+    format!("{}_{}", String::from_iter(plain), private_mark(token))
+}
+
+pub fn is_private(name: &str) -> bool {
+    let is_token = |rest: &str| rest.bytes().take_while(u8::is_ascii_hexdigit).count() >= TOKEN_DIGITS;
+    name.to_ascii_lowercase().split(PRIVATE).skip(1).any(is_token)
+}
+
+/// A name after `stem` that nobody has used yet.
+pub fn fresh(stem: &str) -> String {
+    format!("{stem}_{:016x}", rand::random::<u64>())
+}
+
+pub fn collection(kind: Kind) -> &'static str {
+    if kind == Kind::Table { "tables" } else { "views" }
+}
+
+pub fn levels_of(namespace: &str) -> Vec<&str> {
+    namespace.split(LEVEL_SEPARATOR).collect()
+}
+
+impl Place {
+    pub fn named(&self, name: String) -> Self {
+        Self { namespace: self.namespace.clone(), name }
+    }
+
+    pub fn route(&self, kind: Kind) -> [&str; 4] {
+        ["namespaces", &self.namespace, collection(kind), &self.name]
+    }
+
+    pub fn rename(&self, kind: Kind, to: &Self) -> Request {
+        let identifier = |it: &Self| json!({"namespace": levels_of(&it.namespace), "name": it.name});
+        Request::post(&[collection(kind), "rename"], json!({"source": identifier(self), "destination": identifier(to)}))
+    }
+
+    pub fn delete(&self, kind: Kind, purges: bool) -> Request {
+        let query = match (kind, purges) {
+            (Kind::Table, true) => &[("purgeRequested", "true")][..],
+            _ => &[],
+        };
+        Request { query, ..Request::delete(&self.route(kind)) }
+    }
+}
+
+impl Found {
+    fn new(Loaded { metadata_location: metadata_file, metadata }: Loaded) -> Result<Self> {
+        let Head { uuid, location, refs } = decoding(&metadata_file, || serde_json::from_str(metadata.get()))?;
+        // Version 1 may have none.
+        let uuid = uuid.map_or_else(|| "00000000-0000-0000-0000-000000000000".to_owned(), |it| it.to_lowercase());
+        Ok(Self { uuid, location, refs: refs.unwrap_or_default(), metadata_file, metadata })
+    }
+
+    /// From the answer to a commit.
+    pub fn in_answer(body: &[u8]) -> Option<Self> {
+        Self::new(serde_json::from_slice(body).ok()?).ok()
+    }
+
+    pub fn has_ref(&self, name: &str) -> bool {
+        self.refs.contains_key(name)
+    }
+
+    /// It differs after each commit.
+    pub fn metadata_file(&self) -> &str {
+        &self.metadata_file
+    }
+
+    pub fn parse<T: DeserializeOwned>(&self) -> Result<T> {
+        decoding(&self.metadata_file, || serde_json::from_str(self.metadata.get()))
+    }
+
+    /// Metadata files that are called `v1.metadata.json` and so on are those of a catalog that keeps its state in folders,
+    /// as SeaweedFS's does. It deletes a table's or a schema's whole folder with it, and may give one name to two at once.
+    pub fn is_a_folder(&self) -> bool {
+        let version = self.metadata_file.rsplit('/').next().and_then(|file| file.strip_prefix('v')?.split_once('.'));
+        version.is_some_and(|(number, _)| number.parse::<u64>().is_ok())
+    }
+}
+
+impl RestCatalog {
+    pub(super) async fn load_at(&self, kind: Kind, place: &Place) -> Result<Option<Found>> {
+        self.client.get_surely(&place.route(kind)).await?.map(Found::new).transpose()
+    }
+
+    pub(super) async fn load_if_meant(&self, kind: Kind, place: &Place, uuid: &str) -> Result<Option<Found>> {
+        Ok(self.load_at(kind, place).await?.filter(|found| found.uuid.eq_ignore_ascii_case(uuid)))
+    }
+
+    /// Private ones too.
+    pub(super) async fn places_in(&self, kind: Kind, namespace: &str) -> Result<Vec<Place>> {
+        let listed: Vec<Identifier> = self.list(&["namespaces", namespace, collection(kind)], None).await?;
+        Ok(listed.into_iter().map(|it| Place { namespace: namespace.to_owned(), name: it.name }).collect())
+    }
+
+    pub(super) async fn properties_of(&self, namespace: &str) -> Result<Option<Value>> {
+        let loaded: Option<Value> = self.client.get(&["namespaces", namespace], &[]).await?;
+        Ok(loaded.map(|mut loaded| loaded["properties"].take()))
+    }
+
+    /// Looks for a table in the whole catalog, and first beside where it was. That is done twice, as one pass can miss a
+    /// table that is being moved. What we may not read is passed over, and if `is_last_try`, any table that fails to load.
+    pub(super) async fn search(&self, uuid: &str, was_at: &Place, is_last_try: bool) -> Result<Search> {
+        let mut outcome = self.search_in(uuid, &was_at.namespace, is_last_try).await?;
+        for _ in 0..SEARCH_PASSES {
+            if matches!(outcome, Search::Found(..)) {
+                break;
+            }
+            let namespaces = match self.namespaces(true).await {
+                Err(error) if error.code == ErrorCode::PermissionDenied => return Ok(Search::Incomplete),
+                namespaces => Vec::from_iter(namespaces?.iter().map(|levels| levels.join(LEVEL_SEPARATOR))),
+            };
+            let searches = Vec::from_iter(namespaces.iter().map(|it| self.search_in(uuid, it, is_last_try)));
+            let mut searches = stream::iter(searches).buffer_unordered(NAMESPACES_AT_ONCE);
+            while let Some(next) = searches.try_next().await? {
+                match next {
+                    Search::Found(..) => return Ok(next),
+                    Search::Incomplete => outcome = next,
+                    Search::Gone => {}
+                }
+            }
+        }
+        Ok(outcome)
+    }
+
+    /// If a table is gone by the time that it is loaded, the namespace is listed again.
+    async fn search_in(&self, uuid: &str, namespace: &str, is_last_try: bool) -> Result<Search> {
+        for _ in 0..MOST_LISTINGS {
+            let places = match self.places_in(Kind::Table, namespace).await {
+                Err(error) if error.code == ErrorCode::PermissionDenied => return Ok(Search::Incomplete),
+                places => places?,
+            };
+            let loads = places.into_iter().map(|place| async move { (self.load_at(Kind::Table, &place).await, place) });
+            let mut loads = stream::iter(Vec::from_iter(loads)).buffer_unordered(LOADS_AT_ONCE);
+            let (mut outcome, mut has_moved) = (Search::Gone, false);
+            while let Some((loaded, place)) = loads.next().await {
+                match loaded {
+                    Ok(Some(found)) if found.uuid.eq_ignore_ascii_case(uuid) => return Ok(Search::Found(place, found)),
+                    Ok(found) => has_moved |= found.is_none(),
+                    Err(error) if will_pass(&error) && !is_last_try => return Err(error),
+                    Err(_) => outcome = Search::Incomplete,
+                }
+            }
+            if !has_moved {
+                return Ok(outcome);
+            }
+        }
+        if is_last_try { Ok(Search::Incomplete) } else { Err(self.client.unavailable("its tables keep moving")) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_name_with_a_token_is_private() {
+        let token = "0123456789abcdef".repeat(2);
+        for name in [private_name("Öl 1", &token), fresh(&private_mark(&token)), private_mark(&token).to_uppercase()] {
+            assert!(is_private(&name), "{name}");
+        }
+        for name in ["holdfast_private_", "holdfast_private_data", &format!("holdfast_{token}")] {
+            assert!(!is_private(name), "{name}");
+        }
+    }
+}

@@ -1,0 +1,118 @@
+"""An HTTP proxy that does to each request whatever a test says: it may lose it, repeat it, keep it, or answer it."""
+
+import contextlib
+import http.client
+import json
+import re
+import threading
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from typing import Self
+from urllib.parse import urlsplit
+
+
+@dataclass
+class Answer:
+    status: int
+    body: bytes = b""
+    headers: list[tuple[str, str]] = field(default_factory=list)
+
+    @classmethod
+    def of_catalog(cls, status: int, kind: str) -> Self:
+        """An error as an Iceberg REST catalog words it."""
+        return cls(status, json.dumps({"error": {"message": "no", "type": kind, "code": status}}).encode())
+
+
+@dataclass
+class Request:
+    upstream: str
+    method: str
+    path: str
+    headers: dict[str, str]
+    body: bytes
+
+    def __str__(self) -> str:
+        return f"{self.method} {self.path} {self.body.decode(errors='replace')}"
+
+    def forward(self) -> Answer:
+        """It can be called at any time, and more than once."""
+        with contextlib.closing(http.client.HTTPConnection(self.upstream, timeout=120)) as upstream:
+            upstream.request(self.method, self.path, self.body, self.headers)
+            response = upstream.getresponse()
+            return Answer(response.status, response.read(), response.getheaders())
+
+
+# Without an answer, the sender's connection ends.
+Action = Callable[[Request], Answer | None]
+
+
+class Gateway:
+    def __init__(self, upstream: str):
+        self.upstream = urlsplit(upstream).netloc
+        self.seen: list[Request] = []
+        self._rules: list[list] = []
+        self._lock = threading.Lock()
+        self._server = _Server(("127.0.0.1", 0), _Handler)
+        self._server.gateway = self
+        self.url = f"http://127.0.0.1:{self._server.server_port}"
+
+    def __enter__(self) -> Self:
+        threading.Thread(target=self._server.serve_forever, daemon=True).start()
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._server.shutdown()
+        self._server.server_close()
+
+    def on(self, pattern: str, action: Action, times: float = 1) -> None:
+        """For the next requests whose "METHOD PATH BODY" matches. The latest rule goes first."""
+        with self._lock:
+            self._rules.insert(0, [re.compile(pattern), action, times])
+
+    def clear(self) -> None:
+        with self._lock:
+            self._rules.clear()
+            self.seen.clear()
+
+    def _action_for(self, request: Request) -> Action:
+        with self._lock:
+            self.seen.append(request)
+            for rule in self._rules:
+                if rule[2] > 0 and rule[0].search(str(request)):
+                    rule[2] -= 1
+                    return rule[1]
+        return Request.forward
+
+
+class _Server(ThreadingHTTPServer):
+    request_queue_size = 256
+
+
+class _Handler(BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+    disable_nagle_algorithm = True
+
+    def handle(self) -> None:
+        with contextlib.suppress(OSError):
+            super().handle()
+
+    def log_message(self, *_: object) -> None:
+        pass
+
+    def relay(self) -> None:
+        gateway: Gateway = self.server.gateway
+        body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        request = Request(gateway.upstream, self.command, self.path, dict(self.headers), body)
+        if (answer := gateway._action_for(request)(request)) is None:
+            self.close_connection = True
+            return
+        self.send_response_only(answer.status)
+        for name, value in answer.headers:
+            if name.lower() not in ("transfer-encoding", "connection", "content-length"):
+                self.send_header(name, value)
+        self.send_header("Content-Length", len(answer.body))
+        self.end_headers()
+        self.wfile.write(answer.body)
+
+    do_GET = do_PUT = do_POST = do_DELETE = relay

@@ -1,0 +1,99 @@
+"""A cluster that reaches a REST catalog in two ways: as `lake` through a gateway, and as `direct` past it."""
+
+import contextlib
+import json
+import uuid
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+from pyiceberg.catalog.rest import RestCatalog
+
+from ..clients.client import QueryFailed
+from ..cluster import Cluster
+from ..services.gateway import Gateway, Request
+from ..services.s3 import s3_env
+from ..system.process import wait_until
+
+# Any request that changes the catalog. Staging a table does not.
+CHANGE = r"^(POST|DELETE) (?!.*stage-create)"
+ALWAYS = float("inf")
+
+
+class Lake:
+    """Statements run in a fresh schema. `other` is another engine."""
+
+    def __init__(self, cluster: Cluster, gateway: Gateway, other: RestCatalog):
+        self.cluster, self.gateway, self.other, self.client = cluster, gateway, other, cluster.client()
+        self.schema = f"s{uuid.uuid4().hex[:12]}"
+        gateway.clear()
+        self.direct(f"CREATE SCHEMA {self.schema}")
+
+    def submit(self, sql: str, catalog: str = "lake") -> str:
+        return self.client.submit(sql, catalog=catalog, schema=self.schema)["id"]
+
+    def ending(self, query: str) -> str:
+        """`complete`, or the error's code."""
+        status = self.client.wait_ended(query)
+        return status["error"]["code"] if status.get("error") else status["state"]
+
+    def run(self, sql: str) -> str:
+        try:
+            return self.ending(self.submit(sql))
+        except QueryFailed as refusal:
+            return refusal.code
+
+    def direct(self, *statements: str) -> list[tuple]:
+        """The rows of the last."""
+        return [self.client.result(self.submit(sql, "direct")).rows for sql in statements][-1]
+
+    def contents(self) -> dict[str, list[int]]:
+        """The column `n` of each table and view."""
+        names = [name for (name,) in self.direct("SHOW TABLES")]
+        return {name: [n for (n,) in self.direct(f'SELECT n FROM "{name}" ORDER BY n')] for name in names}
+
+    def keep(self, pattern: str, meanwhile: Callable[[], object] = lambda: None) -> list[Request]:
+        """The next match is not forwarded, but put in the list. Its connection ends after `meanwhile`."""
+        kept: list[Request] = []
+
+        def keep(request: Request) -> None:
+            meanwhile()
+            kept.append(request)
+
+        self.gateway.on(pattern, keep)
+        return kept
+
+    def lose_answer(self, pattern: str, meanwhile: Callable[[], object] = lambda: None) -> list[Request]:
+        """The same, but the catalog carries it out first."""
+        lost: list[Request] = []
+
+        def lose(request: Request) -> None:
+            assert request.forward().status < 300
+            meanwhile()
+            lost.append(request)
+
+        self.gateway.on(pattern, lose)
+        return lost
+
+    def leftovers(self) -> list[str]:
+        """The private names and tags in this schema, and the private namespaces that the gateway has seen made."""
+        tables = self.other.list_tables(self.schema)
+        names = [it[-1] for it in tables + self.other.list_views(self.schema)]
+        names += [ref for it in tables if "_private_" not in it[-1] for ref in self.other.load_table(it).refs()]
+        made = [
+            json.loads(it.body)["namespace"][0]
+            for it in self.gateway.seen
+            if str(it).startswith("POST /v1/namespaces ")
+        ]
+        names += [name for name in made if self.other.namespace_exists(name)]
+        return [name for name in names if "holdfast_private_" in name]
+
+    def wait_until_tidy(self) -> None:
+        wait_until(lambda: not self.leftovers(), "what the statement left in the catalog to go")
+
+
+@contextlib.contextmanager
+def lake_cluster(folder: Path, url: str, **settings: object) -> Iterator[tuple[Cluster, Gateway]]:
+    with Gateway(url) as gateway:
+        settings = {"catalog": [f"lake={gateway.url}", f"direct={url}"], "sweep_seconds": 1, **settings}
+        with Cluster(folder, None, env=s3_env("http://127.0.0.1:9"), coordinator=settings) as cluster:
+            yield cluster.start(workers=1), gateway

@@ -1,0 +1,438 @@
+"""Through a REST catalog a statement takes effect once, and its state says so, whatever becomes of its requests."""
+
+import itertools
+import re
+import secrets
+import threading
+from pathlib import Path
+from urllib.parse import urlsplit
+
+import pyarrow as pa
+import pytest
+
+from harness import wait_until
+from harness.services.gateway import Answer, Gateway, Request
+from harness.services.iceberg_rest import IcebergRest
+from harness.workloads.lake import ALWAYS, CHANGE, Lake, lake_cluster
+
+pytestmark = pytest.mark.xdist_group("rest-commits")
+COMMIT = "^POST .*add-snapshot"
+# The last request of a CREATE, and the one by which a DROP takes its relation.
+PUBLISH, TAKE = r'^POST .*/rename .*"destination":{[^}]*"name":"t"', r'^POST .*/rename .*"name":"held"'
+PAGE = [("Content-Type", "text/html")]
+
+
+@pytest.fixture(scope="module")
+def iceberg_rest(tmp_path_factory):
+    """One of its own, as some statements search the whole catalog."""
+    with IcebergRest(tmp_path_factory.mktemp("iceberg-rest")) as server:
+        yield server
+
+
+@pytest.fixture(scope="module")
+def shared(tmp_path_factory, iceberg_rest):
+    with lake_cluster(tmp_path_factory.mktemp("rest-commits"), iceberg_rest.url) as shared:
+        yield shared
+
+
+@pytest.fixture
+def lake(shared, iceberg_rest) -> Lake:
+    return Lake(*shared, iceberg_rest.pyiceberg())
+
+
+@pytest.fixture
+def impatient(tmp_path, iceberg_rest):
+    with lake_cluster(tmp_path / "cluster", iceberg_rest.url, stall_seconds=3) as own:
+        yield Lake(*own, iceberg_rest.pyiceberg())
+
+
+def table(n: int, name: str = "t") -> str:
+    return f"CREATE TABLE {name} AS SELECT {n} AS n"
+
+
+def view(n: int) -> str:
+    return f"CREATE VIEW t AS SELECT {n} AS n"
+
+
+# What is there before, the statement, what it leaves, and how the name is then used again.
+STATEMENTS = {
+    "insert": ([table(1)], "INSERT INTO t VALUES 2", {"t": [1, 2]}, []),
+    "replace": ([table(1)], "CREATE OR REPLACE TABLE t AS SELECT 2 AS n", {"t": [2]}, ["INSERT INTO t VALUES 3"]),
+    "create table": ([], table(1), {"t": [1]}, ["ALTER TABLE t RENAME TO u"]),
+    "create view": ([], view(1), {"t": [1]}, ["DROP VIEW t"]),
+    "drop table": ([table(1)], "DROP TABLE t", {}, [table(3)]),
+    "drop view": ([view(1)], "DROP VIEW t", {}, [view(3)]),
+    # The protocol lets these strike a name that is used again.
+    "rename": ([table(1)], "ALTER TABLE t RENAME TO u", {"u": [1]}, []),
+    "replace view": ([view(1)], "CREATE OR REPLACE VIEW t AS SELECT 2 AS n", {"t": [2]}, []),
+}
+
+
+def spoil(fault: str, request: Request, late: list[Request], gateway: Gateway) -> Answer | None:
+    """Whatever is put in `late` arrives once the statement has ended and its name has been used again."""
+    match fault:
+        case "late":
+            late.append(request)
+        case "overtaking":
+            gateway.on(CHANGE, lambda second: request.forward() and second.forward())
+        case "unanswered, and again late":
+            request.forward()
+            late.append(request)
+        case "twice":
+            return request.forward() and request.forward()
+        case "a page":
+            late.append(request)
+            return Answer(200, b"<html>Please sign in</html>", PAGE)
+        case "made, but not found":
+            return request.forward() and Answer(404, b"no route", PAGE)
+    return None
+
+
+@pytest.mark.parametrize("status", [301, 302, 307, 308])
+def test_a_redirect_does_not_turn_a_commit_into_a_look(status, lake, iceberg_rest):
+    lake.gateway.on(".", lambda it: Answer(status, headers=[("Location", iceberg_rest.url + it.path)]), ALWAYS)
+    assert [lake.run(sql) for sql in (table(1), "INSERT INTO t VALUES 2")] == ["complete"] * 2
+    assert lake.contents() == {"t": [1, 2]}
+
+
+def test_a_plus_in_a_name_is_no_space(lake):
+    lake.direct(table(1, '"a b"'))
+    assert [lake.run(sql) for sql in ('TABLE "a+b"', 'DROP TABLE "a+b"')] == ["TABLE_NOT_FOUND"] * 2
+    lake.direct(table(2, '"a+b"'), 'INSERT INTO "a+b" VALUES 3', table(4, '"a&b=c;d?e#f"'))
+    assert lake.contents() == {"a b": [1], "a+b": [2, 3], "a&b=c;d?e#f": [4]}
+    lake.direct('DROP TABLE "a+b"', 'DROP TABLE "a&b=c;d?e#f"')
+    assert lake.contents() == {"a b": [1]}
+
+
+@pytest.mark.parametrize("then", ["renamed", 400, 403, 404])
+def test_a_commit_that_is_made_and_then_refused_keeps_its_files(then, lake):
+    def twice(request: Request) -> Answer:
+        answer = request.forward() and request.forward()
+        if then == "renamed":
+            lake.other.rename_table((lake.schema, "t"), (lake.schema, "u"))
+        else:
+            lake.gateway.on(f"^GET .*{lake.schema}/tables/t ", lambda _: Answer(then, b"no route", PAGE), 3)
+        return answer
+
+    lake.direct(table(1))
+    lake.gateway.on(COMMIT, twice)
+    assert lake.run("INSERT INTO t VALUES 2") == "complete"
+    assert list(lake.contents().values()) == [[1, 2]]
+    assert not lake.leftovers()
+
+
+@pytest.mark.parametrize("status", [400, 404])
+@pytest.mark.parametrize("kind", ["insert", "drop table", "drop view"])
+def test_a_gateways_error_decides_nothing(kind, status, lake):
+    def restart() -> None:
+        lake.gateway.on(f"^GET .*({lake.schema}|private)", lambda _: Answer(status, b"default backend", PAGE), 4)
+
+    before, sql, after, _ = STATEMENTS[kind]
+    lake.direct(*before)
+    lake.lose_answer(COMMIT, restart) if kind == "insert" else lake.keep(CHANGE, restart)
+    assert (lake.run(sql), lake.contents()) == ("complete", after)
+
+
+def test_a_gateways_error_does_not_hide_a_view_from_a_statement(lake):
+    lake.direct(view(1))
+    lake.gateway.on(f"^GET .*{lake.schema}/views/t ", lambda _: Answer(404, b"default backend", PAGE), 3)
+    assert (lake.run("DROP VIEW IF EXISTS t"), lake.contents()) == ("complete", {})
+
+
+@pytest.mark.parametrize("is_empty", [False, True])
+@pytest.mark.parametrize("obstacle", ["forbidden", "renamed", "column renamed"])
+def test_an_insert_that_fails_in_doubt_has_shut_its_request_out(obstacle, is_empty, lake):
+    def change(old: str, new: str) -> None:
+        if obstacle == "renamed":
+            lake.other.rename_table((lake.schema, old), (lake.schema, new))
+        elif obstacle == "column renamed":
+            old, new = ("n", "m") if old == "t" else ("m", "n")
+            lake.other.load_table((lake.schema, "t")).update_schema().rename_column(old, new).commit()
+        elif old == "t":
+            lake.gateway.on('"added-records":"1"', lambda _: Answer.of_catalog(403, "ForbiddenException"), ALWAYS)
+
+    lake.other.create_table((lake.schema, "t"), pa.schema({"n": pa.int32()}))
+    is_empty or lake.direct("INSERT INTO t VALUES 1")
+    late = lake.keep(COMMIT, lambda: change("t", "u"))
+    assert lake.run("INSERT INTO t VALUES 2") == ("PERMISSION_DENIED" if obstacle == "forbidden" else "COMMIT_CONFLICT")
+    change("u", "t")
+    late[0].forward()
+    assert lake.contents() == {"t": [] if is_empty else [1]}
+
+
+def test_a_create_that_fails_in_doubt_has_shut_its_request_out(lake):
+    late = lake.keep(PUBLISH, lambda: lake.direct(table(2)))
+    assert lake.run(table(1)) == "ALREADY_EXISTS"
+    lake.direct("DROP TABLE t")
+    late[0].forward()
+    assert (lake.contents(), lake.leftovers()) == ({}, [])
+
+
+def test_a_slow_drop_that_meets_another_table_puts_it_back(lake):
+    lake.direct(table(1), table(7, "fresh"))
+    swap = ["ALTER TABLE t RENAME TO backup", "ALTER TABLE fresh RENAME TO t"]
+    lake.gateway.on(f"{TAKE}|^DELETE", lambda request: lake.direct(*swap) and request.forward())
+    assert lake.run("DROP TABLE t") == "TABLE_NOT_FOUND"
+    assert (lake.contents(), lake.leftovers()) == ({"t": [7], "backup": [1]}, [])
+
+
+def test_a_slow_rename_that_meets_another_table_puts_it_back(lake):
+    lake.direct(table(1), table(7, "fresh"))
+    swap = ["ALTER TABLE t RENAME TO backup", "ALTER TABLE fresh RENAME TO t"]
+    lake.gateway.on(CHANGE, lambda request: lake.direct(*swap) and request.forward())
+    assert lake.run("ALTER TABLE t RENAME TO u") == "TABLE_NOT_FOUND"
+    assert lake.contents() == {"t": [7], "backup": [1]}
+
+
+def test_a_drop_does_with_the_rights_that_it_has(lake):
+    forbidden = lambda _: Answer.of_catalog(403, "ForbiddenException")  # noqa: E731
+    lake.direct(table(1), table(2, "u"))
+    lake.gateway.on("^POST /v1/namespaces ", forbidden, ALWAYS)
+    assert lake.run("DROP TABLE u") == "complete"
+    lake.gateway.clear()
+    lake.gateway.on("^DELETE .*/tables/", forbidden, ALWAYS)
+    assert lake.run("DROP TABLE t") == "PERMISSION_DENIED"
+    assert (lake.contents(), lake.leftovers()) == ({"t": [1]}, [])
+
+
+@pytest.mark.parametrize("lost_too", ["its files", "its tag"])
+def test_an_insert_is_known_again_when_all_that_can_be_expired_is(lost_too, lake):
+    def forget() -> None:
+        loaded = lake.other.load_table((lake.schema, "t"))
+        if lost_too == "its files":
+            loaded.overwrite(loaded.scan().to_arrow())
+        else:
+            loaded.append(loaded.scan().to_arrow()[:0])
+            for tag in loaded.refs().keys() - {"main"}:
+                loaded.manage_snapshots().remove_tag(tag).commit()
+        loaded.transaction().remove_properties(
+            *[it for it in loaded.properties if "holdfast" in it]
+        ).commit_transaction()
+        named = {ref.snapshot_id for ref in loaded.refs().values()}
+        old = [it.snapshot_id for it in loaded.snapshots() if it.snapshot_id not in named]
+        loaded.maintenance.expire_snapshots().by_ids(old).commit()
+
+    lake.direct(table(1))
+    lost = lake.lose_answer(COMMIT, forget)
+    assert lake.run("INSERT INTO t VALUES 2") == "complete"
+    assert lost and (lake.contents(), lake.leftovers()) == ({"t": [1, 2]}, [])
+
+
+@pytest.mark.parametrize(
+    ("kind", "arrives", "meanwhile", "ending", "left"),
+    [
+        ("insert", True, "ALTER TABLE t RENAME TO {away}.t", "complete", {}),
+        ("insert", True, "DROP TABLE t", "complete", {}),
+        ("insert", False, "ALTER TABLE t RENAME TO {away}.t", "COMMIT_CONFLICT", {}),
+        ("create table", True, "DROP TABLE t", "complete", {}),
+        ("create table", True, "ALTER TABLE t RENAME TO {away}.t", "complete", {}),
+        ("create view", True, "CREATE OR REPLACE VIEW t AS SELECT 2 AS n", "complete", {"t": [2]}),
+        ("drop table", False, "DROP TABLE t", "TABLE_NOT_FOUND", {}),
+        ("drop table", False, "ALTER TABLE t RENAME TO u", "TABLE_NOT_FOUND", {"u": [1]}),
+        ("drop table", True, table(2), "complete", {"t": [2]}),
+        ("rename", True, "ALTER TABLE u RENAME TO w", "COMMIT_UNKNOWN", {"w": [1]}),
+    ],
+)
+def test_after_a_lost_answer_and_another_statement(kind, arrives, meanwhile, ending, left, lake):
+    (before, sql, *_), away = STATEMENTS[kind], f"{lake.schema}_away"
+    lake.direct(f"CREATE SCHEMA {away}", *before)
+    request = {"insert": COMMIT, "drop table": TAKE, "rename": CHANGE}.get(kind, PUBLISH)
+    struck = (lake.lose_answer if arrives else lake.keep)(request, lambda: lake.direct(meanwhile.format(away=away)))
+    assert (lake.run(sql), lake.contents()) == (ending, left)
+    assert struck
+    if "away" in meanwhile:
+        assert lake.direct(f"SELECT count(*) FROM {away}.t") == [(1 + (kind == "insert" and arrives),)]
+
+
+def test_an_insert_whose_table_may_be_where_it_cannot_look_says_so(lake):
+    lake.direct(table(1), f"CREATE SCHEMA {lake.schema}_away")
+    lake.gateway.on("^GET .*_away/", lambda _: Answer.of_catalog(403, "ForbiddenException"), ALWAYS)
+    lake.lose_answer(COMMIT, lambda: lake.direct(f"ALTER TABLE t RENAME TO {lake.schema}_away.t"))
+    assert lake.run("INSERT INTO t VALUES 2") == "COMMIT_UNKNOWN"
+    assert lake.direct(f"SELECT count(*) FROM {lake.schema}_away.t") == [(2,)]
+
+
+def test_a_schema_that_another_engine_made_is_not_taken_for_ours(lake):
+    lake.keep(CHANGE, lambda: lake.other.create_namespace(f"{lake.schema}_new"))
+    assert lake.run(f"CREATE SCHEMA {lake.schema}_new") == "ALREADY_EXISTS"
+    assert lake.run('CREATE SCHEMA "a..b"') == "SCHEMA_NOT_FOUND"
+
+
+@pytest.mark.parametrize("fault", ["late", "overtaking", "twice", "a page", "made, but not found"])
+def test_a_schemas_request_may_be_lost_or_repeated(fault, lake):
+    for verb, is_there in [("CREATE", True), ("DROP", False)]:
+        lake.gateway.on(CHANGE, lambda request: spoil(fault, request, [], lake.gateway))
+        assert lake.run(f"{verb} SCHEMA {lake.schema}_new") == "complete"
+        assert lake.other.namespace_exists(f"{lake.schema}_new") == is_there
+
+
+@pytest.mark.parametrize("sql", [table(1), view(1)])
+@pytest.mark.parametrize("at", ["^POST .*stage-create|^GET .*private", CHANGE])
+def test_nothing_is_created_in_a_schema_that_has_been_dropped(sql, at, lake):
+    lake.gateway.on(at, lambda request: lake.direct(f"DROP SCHEMA {lake.schema}") and request.forward())
+    assert lake.run(sql) == "SCHEMA_NOT_FOUND"
+    assert not lake.other.namespace_exists(lake.schema)
+
+
+def test_a_schema_with_another_in_it_is_not_empty(lake):
+    lake.direct(f'CREATE SCHEMA "{lake.schema}.child"')
+    assert lake.run(f"DROP SCHEMA {lake.schema}") == "SCHEMA_NOT_EMPTY"
+    lake.direct(f'DROP SCHEMA "{lake.schema}.child"', f"DROP SCHEMA {lake.schema}")
+
+
+def test_a_name_means_to_a_write_what_it_means_to_a_query(lake):
+    rows, schema = pa.table({"n": pa.array([1], pa.int32())}), f"{lake.schema}_sales"
+    lake.other.create_namespace(schema.upper())
+    lake.other.create_table((schema.upper(), "Orders"), rows.schema).append(rows)
+    lake.direct(f"CREATE TABLE IF NOT EXISTS {schema}.orders AS SELECT 2 AS n", f"INSERT INTO {schema}.orders VALUES 3")
+    assert lake.direct(table(4, f"{schema}.t"), f"SELECT n FROM {schema}.orders ORDER BY n") == [(1,), (3,)]
+    for sql in [f"CREATE SCHEMA {schema}", f"ALTER TABLE {schema}.t RENAME TO orders"]:
+        assert lake.run(sql) == "ALREADY_EXISTS"
+    lake.direct(f"DROP TABLE IF EXISTS {schema}.orders", f"DROP TABLE {schema}.t", f"DROP SCHEMA IF EXISTS {schema}")
+    assert not lake.other.namespace_exists(schema.upper())
+
+
+@pytest.mark.parametrize("change", ["branch", "upgrade"])
+def test_an_append_goes_on_beside_a_commit_that_leaves_main_alone(change, lake):
+    rows = pa.table({"n": pa.array([1], pa.int32())})
+    version = {"format-version": 1 if change == "upgrade" else 2}
+    (loaded := lake.other.create_table((lake.schema, "t"), rows.schema, properties=version)).append(rows)
+
+    def interfere(request: Request) -> Answer:
+        if change == "upgrade":
+            loaded.transaction().upgrade_table_version(2).commit_transaction()
+        else:
+            loaded.refresh().append(rows, branch="audit")
+        return request.forward()
+
+    change == "upgrade" or loaded.manage_snapshots().create_branch(
+        loaded.current_snapshot().snapshot_id, "audit"
+    ).commit()
+    lake.gateway.on(COMMIT, interfere, 1 if change == "upgrade" else 3)
+    assert (lake.run("INSERT INTO t VALUES 2"), lake.contents()) == ("complete", {"t": [1, 2]})
+
+
+def test_another_engines_view_is_not_replaced(lake):
+    lake.gateway.on("^POST .*/views ", lambda it: Request(**vars(it) | _for_spark(it)).forward())
+    assert lake.run(view(1)) == "complete"
+    assert lake.run("CREATE OR REPLACE VIEW t AS SELECT 2 AS n") == "NOT_SUPPORTED"
+
+
+def _for_spark(request: Request) -> dict:
+    return {"body": request.body.replace(b'"dialect":"trino"', b'"dialect":"spark"')}
+
+
+def test_a_statement_ends_though_its_catalog_fails_at_it_every_time(impatient):
+    lake = impatient
+    lake.direct(table(1), "CREATE VIEW v AS SELECT 1 AS n")
+    lake.gateway.on(
+        '"added-records":"1"|add-view-version', lambda _: Answer.of_catalog(500, "RuntimeException"), ALWAYS
+    )
+    statements = ["INSERT INTO t VALUES 2", table(1, "u"), "CREATE OR REPLACE VIEW v AS SELECT 2 AS n"]
+    endings = [lake.ending(query) for query in [lake.submit(sql) for sql in statements]]
+    assert endings == ["CATALOG_UNAVAILABLE", "CATALOG_UNAVAILABLE", "COMMIT_UNKNOWN"]
+    for request in [it for it in lake.gateway.seen if re.search(COMMIT, str(it))]:
+        request.forward()
+    assert lake.contents() == {"t": [1], "v": [1]}
+
+
+@pytest.mark.parametrize("arrives", [True, False])
+def test_a_commit_whose_record_is_lost_with_its_owner_is_settled_by_the_catalog(arrives, impatient):
+    lake, cluster = impatient, impatient.cluster
+    lake.direct(table(1))
+    (owner,) = cluster.coordinators
+    struck = (lake.lose_answer if arrives else lake.keep)(COMMIT, owner.kill)
+    query = lake.submit(f"INSERT INTO t VALUES 2 -- {secrets.token_hex(200_000)}")
+    wait_until(lambda: struck, "the commit")
+    for record in Path(cluster.folder, "store", "records", query).iterdir():
+        record.unlink()
+    cluster.add_coordinator(port=urlsplit(owner.url).port)
+    assert lake.ending(query) == ("complete" if arrives else "OUTPUT_LOST")
+    struck[0].forward()
+    assert (lake.contents(), lake.leftovers()) == ({"t": [1, 2] if arrives else [1]}, [])
+
+
+def test_the_count_of_rows_outlives_the_description_of_the_files(tmp_path, iceberg_rest):
+    with lake_cluster(tmp_path / "cluster", iceberg_rest.url, inline_result_bytes=0) as own:
+        lake = Lake(*own, iceberg_rest.pyiceberg())
+        lake.direct("CREATE TABLE t (n int)")
+        pages = lambda: [it for it in Path(lake.cluster.folder, "store", "pages").rglob("*") if it.is_file()]  # noqa: E731
+        removed = []
+        lake.lose_answer(COMMIT, lambda: removed.extend(it.unlink() for it in pages()))
+        assert lake.client.result(lake.submit("INSERT INTO t VALUES 1, 2, 3")).rows == [(3,)]
+        assert removed
+
+
+@pytest.mark.parametrize("kind", STATEMENTS)
+def test_any_one_request_may_be_lost_repeated_or_late(kind, shared, iceberg_rest):
+    before, sql, after, reuse = STATEMENTS[kind]
+
+    def play(fault: str, nth: int) -> bool:
+        """False if the statement has no such request."""
+        lake, late, numbers, struck = Lake(*shared, iceberg_rest.pyiceberg()), [], itertools.count(), []
+
+        def strike(request: Request) -> Answer | None:
+            if next(numbers) != nth:
+                return request.forward()
+            struck.append(f"{fault}: {request}"[:300])
+            return spoil(fault, request, late, lake.gateway)
+
+        lake.direct("SELECT 1", *before)
+        lake.gateway.on(CHANGE, strike, ALWAYS)
+        assert (lake.run(sql), lake.contents()) == ("complete", after), struck
+        if late:
+            lake.direct("SELECT 1", *reuse)
+            expected = lake.contents()
+            late[0].forward()
+            assert lake.contents() == expected, struck
+        lake.wait_until_tidy()
+        return bool(struck)
+
+    for fault in ["late", "overtaking", "unanswered, and again late", "twice", "a page", "made, but not found"]:
+        assert next(nth for nth in itertools.count() if not play(fault, nth)) > 0
+
+
+@pytest.mark.parametrize("kind", ["insert", "replace", "create table", "create view", "drop table", "drop view"])
+def test_the_first_request_of_every_step_may_be_late(kind, lake):
+    before, sql, after, reuse = STATEMENTS[kind]
+    late: dict[str, Request] = {}
+
+    def keep_first(request: Request) -> Answer | None:
+        step = re.sub("[0-9a-f]{16}", "", f"{request.method} {request.path} {request.body[:150]}")
+        return None if late.setdefault(step, request) is request else request.forward()
+
+    lake.direct("SELECT 1", *before)
+    lake.gateway.on(CHANGE, keep_first, ALWAYS)
+    assert (lake.run(sql), lake.contents()) == ("complete", after)
+    lake.direct("SELECT 1", *reuse)
+    expected = lake.contents()
+    for request in list(late.values()):
+        request.forward()
+    assert lake.contents() == expected
+    lake.wait_until_tidy()
+    assert lake.contents() == expected
+
+
+@pytest.mark.parametrize("kind", ["create table", "drop table"])
+def test_the_owner_may_die_after_any_request_and_others_go_on_meanwhile(kind, impatient):
+    """Once its change is visible, somebody undoes it. A successor must not make it again."""
+    (before, sql, after, _), cluster = STATEMENTS[kind], impatient.cluster
+
+    def play(nth: int) -> None:
+        lake, (owner,), expected = Lake(cluster, impatient.gateway, impatient.other), cluster.coordinators, after
+        name, is_accepted = (lake.schema, "t"), threading.Event()
+        lake.direct("SELECT 1", *before)
+        struck = lake.lose_answer(CHANGE, lambda: is_accepted.wait() and owner.kill())
+        lake.gateway.on(CHANGE, Request.forward, nth)
+        query = lake.submit(sql)
+        is_accepted.set()
+        wait_until(lambda: struck, "the owner to die")
+        if lake.other.table_exists(name) == bool(after):
+            lake.other.drop_table(name) if after else lake.other.create_table(name, pa.schema({"n": pa.int32()}))
+            expected = {} if after else {"t": []}
+        cluster.add_coordinator(port=urlsplit(owner.url).port)
+        assert (lake.ending(query), lake.contents()) == ("complete", expected), nth
+        lake.wait_until_tidy()
+
+    for nth in range(3 if after else 4):
+        play(nth)
