@@ -52,7 +52,8 @@ def test_a_peer_that_the_store_refuses_fails_no_submission_at_a_sound_coordinato
 def test_a_sound_peer_finishes_the_commit_of_an_owner_that_has_lost_the_store(new_cluster, tables, s3, services):
     with Trap(s3.endpoint) as trap:
         with scene():
-            settings = {"catalog": f"w=warehouse:{s3.new_url()}"}
+            # No late heartbeat on a busy machine may bring the takeover about.
+            settings = {"catalog": f"w=warehouse:{s3.new_url()}", "takeover_after_ms": 50_000}
             cluster = new_cluster(tables, **services, worker_env=s3.env, coordinator=settings)
             client = Client([cluster.add_coordinator().url])
             cluster.env["coordinator"] = s3_env(trap.url)
