@@ -1,4 +1,7 @@
-"""One coordinator is slow or cut off from the store, and its sound peers do not make up for it."""
+"""One coordinator is slow or cut off and its sound peers do not make up for it, and the collector falls behind."""
+
+import uuid
+from pathlib import Path
 
 import pytest
 
@@ -73,3 +76,25 @@ def test_a_sound_peer_finishes_the_commit_of_an_owner_that_has_lost_the_store(ne
             assert client.wait_ended(query)["state"] == "complete"
             assert outcome(client, "SELECT a FROM w.default.t ORDER BY a") == [(1,), (2,)]
     assert ended_in_time
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/promises-late-outputs-stay.md")
+def test_a_late_output_goes_within_seconds_though_the_store_lists_many_empty_folders(new_cluster, tables):
+    def plant(query: str) -> Path:
+        (outputs / query).mkdir(exist_ok=True)
+        (late := outputs / query / "s9-t9-e1-a9").write_bytes(b"late")
+        return late
+
+    with scene():
+        cluster = new_cluster(tables, coordinator={"sweep_seconds": 1}).start(1, 1)
+        client, outputs = cluster.client(), cluster.folder / "store" / "outputs"
+        ended = [client.query("SELECT 1").id for _ in range(20)]
+        for query in ended + [uuid.uuid4().hex for _ in range(3000)]:
+            (outputs / query).mkdir(parents=True, exist_ok=True)
+        # The sweep that finds the second began after all those were made, and has ended when the third is found.
+        for _ in range(3):
+            control = plant(client.query("SELECT 1").id)
+            wait_until(lambda control=control: not control.exists(), "a sweep")
+        planted = [plant(query) for query in ended]
+
+    assert happens(lambda: not any(path.exists() for path in planted), 8)
