@@ -17,4 +17,5 @@ since.
 where it took three. If over nine tenths of a fleet of more than 32 are sick, the draw can miss the sound ones.
 
 **Test.** `crates/simulator/scenarios/tables-refused.txt`, `crates/simulator/scenarios/tables-refused-in-large-fleet.txt`,
-`crates/simulator/scenarios/recovered-witnesses.txt`, `crates/simulator/scenarios/small-disks.txt`
+`crates/simulator/scenarios/recovered-witnesses.txt`, `crates/simulator/scenarios/small-disks.txt`,
+`crates/simulator/scenarios/rebuild-fails-on-safe-workers.txt`

@@ -194,6 +194,12 @@ pub enum ToWorker {
         risk: Risk,
     },
     Examine(Examination),
+    /// The store has lost this saved output, and nothing can stand in for it. Answered like `Save`.
+    SaveAgain {
+        query: QueryId,
+        epoch: Epoch,
+        output: AttemptId,
+    },
     /// The coordinator owns these queries, and asks for an `Inventory`.
     AskInventory {
         round: u64,

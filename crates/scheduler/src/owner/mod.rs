@@ -108,6 +108,7 @@ pub struct Scheduler {
     /// Numbers the claims and the requests for inventories, so that an answer can be matched to its request.
     round: u64,
     reviewed: Time,
+    first_to_tick: usize,
 }
 
 impl Scheduler {
@@ -144,6 +145,7 @@ impl Scheduler {
             relay: Relay::default(),
             round: 0,
             reviewed: now,
+            first_to_tick: 0,
         }
     }
 
@@ -276,7 +278,11 @@ impl Scheduler {
         }
         self.shared.fleet.send_heartbeats(now, &self.shared.settings, self.shared.shares, self.shared.losses.risk());
         self.shared.rebuilds.advance(now, self.shared.shares.rebuilds);
-        for query in self.queries.values_mut() {
+        // The first may use up what the budget for recovery allows, so each is first in its turn.
+        let mut queries: Vec<_> = self.queries.values_mut().collect();
+        self.first_to_tick = (self.first_to_tick + 1) % queries.len().max(1);
+        queries.rotate_left(self.first_to_tick);
+        for query in queries {
             query.handle_tick(&mut self.shared);
             query.settle(&mut self.shared);
             self.run_queue.set(query.id(), query.priority(&self.shared));

@@ -51,6 +51,9 @@ impl Worker {
             ToWorker::Save { query, epoch, outputs } => {
                 self.if_owner(from, query, epoch, |worker, query| worker.request_saves(&query, outputs));
             }
+            ToWorker::SaveAgain { query, epoch, output } => {
+                self.if_owner(from, query, epoch, |worker, query| worker.save_again(&query, output));
+            }
             ToWorker::Restore { query, epoch, output, partitions } => {
                 self.if_owner(from, query, epoch, |worker, query| worker.restore(query, output, partitions));
             }

@@ -168,6 +168,13 @@ impl Worker {
         self.saver.review();
     }
 
+    pub(super) fn save_again(&mut self, query: &QueryId, output: AttemptId) {
+        if let Some(held) = self.queries.get_mut(query).and_then(|local| local.outputs.get_mut(&output)) {
+            (held.output.saved, held.findable) = (false, false);
+        }
+        self.request_saves(query, vec![output]);
+    }
+
     pub(super) fn start_saves(&mut self) {
         if self.saver.review_at <= self.now {
             self.review_backlog();

@@ -220,11 +220,9 @@ impl World {
         let (node, shape) = (&self.coordinators[index], &self.queries[query].shape);
         let user = format!("u{}", shape.user);
         let like = owner::Shape::new(&user, &shape.label);
-        if node
-            .scheduler
-            .as_ref()
-            .is_none_or(|it| !it.admits(shape.class) || it.refusal(shape.class, &user, like).is_some())
-        {
+        let has_room = |it: &Scheduler| it.admits(shape.class) && it.refusal(shape.class, &user, like).is_none();
+        // A request that is repeated is never refused for load.
+        if !node.scheduler.as_deref().is_some_and(has_room) && self.ledger.log(query).is_none() {
             return;
         }
         let change = self.settings.writes.then(Change::default);

@@ -176,7 +176,7 @@ impl Query {
                         self.orders.discard(&mut shared.fleet, holder, vec![id]);
                     }
                 }
-                MissReason::StoreLostIt => self.lose_saved(shared, id),
+                MissReason::StoreLostIt => self.replace_save(shared, id),
                 MissReason::StoreFailed => self.doubt_save(shared, reader, id),
             }
         }
@@ -188,6 +188,19 @@ impl Query {
         self.lose_output(shared, id);
     }
 
+    /// An output that published pages rest on cannot be made again, so while a holder has it, that saves it once more.
+    /// It counts as saved meanwhile: if the holder goes too, the readers' next complaint is the end of it.
+    fn replace_save(&mut self, shared: &mut Shared, id: AttemptId) {
+        let holder = self.graph.winner(id).and_then(Winner::holder).filter(|_| self.is_irreplaceable(id));
+        let Some(holder) = holder else { return self.lose_saved(shared, id) };
+        self.orders.save_again(&mut shared.fleet, holder, id);
+        self.stall.note_trouble(QueryError::new(ErrorCode::StoreUnavailable, format!("the store does not keep {id}")));
+    }
+
+    fn is_irreplaceable(&self, id: AttemptId) -> bool {
+        self.graph[id.task.stage].is_volatile() && self.publication.has_begun()
+    }
+
     /// An outage must not cost every saved output. So one is given up only if it has long been refused to a reader whose
     /// probes have reached the store all the while. Otherwise the query waits, for as long as it may stall.
     fn doubt_save(&mut self, shared: &mut Shared, reader: NodeId, id: AttemptId) {
@@ -196,10 +209,10 @@ impl Query {
         let Some(since) = stage.doubt_save(shared.now, id, |since| shared.triage.has_faulted(reader, since)) else {
             return;
         };
-        let is_irreplaceable = stage.is_volatile() && self.publication.has_begun();
-        let patience = if is_irreplaceable { shared.settings.stall_timeout / 2 } else { patience_with_store(shared) };
+        let patience =
+            if self.is_irreplaceable(id) { shared.settings.stall_timeout / 2 } else { patience_with_store(shared) };
         if shared.triage.has_cleared(reader, since + patience) {
-            self.lose_saved(shared, id);
+            self.replace_save(shared, id);
         } else {
             self.stall.note_trouble(QueryError::new(ErrorCode::StoreUnavailable, format!("{id} cannot be read back")));
         }

@@ -89,6 +89,10 @@ impl Orders {
         }
     }
 
+    pub fn save_again(&self, fleet: &mut Fleet, holder: NodeId, output: AttemptId) {
+        fleet.send(holder, ToWorker::SaveAgain { query: self.query.clone(), epoch: self.epoch, output });
+    }
+
     pub fn demote(&self, fleet: &mut Fleet, worker: NodeId) {
         fleet.send(worker, ToWorker::Demote { query: self.query.clone(), epoch: self.epoch });
     }

@@ -136,12 +136,15 @@ impl Placing<'_> {
 
     fn least_busy_near(&self, index: u32) -> Option<NodeId> {
         let within =
-            |zone| self.placement.least_busy(zone, self.lane, self.rebuild, |worker| self.suits(index, worker));
-        // A task that shuns a worker may leave the zone, which may have no other.
+            |zone, shuns_risk| self.placement.least_busy(zone, self.lane, shuns_risk, |it| self.suits(index, it));
+        // A task that shuns a worker may leave the zone, or go to one that is at risk. There may be no other.
         let retries = self.stage.retries(index);
         let rivals = self.attempts.of(self.stage.task_id(index)).map(|(_, attempt)| attempt.worker);
         let mut shunned = rivals.chain(retries.failed_on()).chain(retries.tried().iter().copied());
-        within(self.zone).or_else(|| shunned.any(|worker| self.placement.slots_of(worker) > 0).then(|| within(None))?)
+        within(self.zone, self.rebuild).or_else(|| {
+            shunned.find(|&worker| self.placement.slots_of(worker) > 0)?;
+            within(None, self.rebuild).or_else(|| within(None, false))
+        })
     }
 
     /// A task near the front whose home is free, or hardly busier than the worker that would get it otherwise.
