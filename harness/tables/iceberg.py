@@ -94,6 +94,23 @@ def delete_equal(table: Table, keys: dict[str, list], partition: Sequence = ()) 
     )
 
 
+def commit_files(table: Table, files: Sequence[bytes], folder: str = "data", **description: object) -> list[DataFile]:
+    """Commits these bytes as data files of an unpartitioned table, or as whatever `description` says."""
+    description = {"content": DataFileContent.DATA, "file_format": FileFormat.PARQUET, "record_count": 1} | description
+    added = []
+    for contents in files:
+        output = table.io.new_output(f"{table.location()}/{folder}/{uuid.uuid4()}.parquet")
+        with output.create() as stream:
+            stream.write(contents)
+        sizes = {"file_path": output.location, "file_size_in_bytes": len(contents), "partition": Record()}
+        added.append(DataFile.from_args(**sizes | description))
+        added[-1].spec_id = table.spec().spec_id
+    writer = ManifestWriterV2 if description["content"] == DataFileContent.DATA else _DeleteManifestWriter
+    with mock.patch("pyiceberg.manifest.ManifestWriterV2", writer):
+        _commit(table, added)
+    return added
+
+
 class _DeleteManifestWriter(ManifestWriterV2):
     def content(self) -> ManifestContent:
         return ManifestContent.DELETES

@@ -80,7 +80,7 @@ impl Assembler {
     fn scan(&self, port: Port, spec: &ScanSpec) -> Result<ScanExec> {
         let splits = self.assignment.splits.iter().find(|(own, _)| *own == port);
         let (_, splits) = splits.ok_or_else(|| internal_datafusion_err!("a scan was given no splits"))?;
-        self.env.scans.scan(spec, splits.clone(), &DECODING)
+        self.env.scans.scan(spec, splits.to_vec(), &DECODING)
     }
 
     /// A plan that is ready to execute.

@@ -49,7 +49,7 @@ pub use spill::spill_to;
 
 use assemble::Assembler;
 use holdfast_plan::body::{Assignment, Body, Routing};
-use holdfast_plan::split::Split;
+use holdfast_plan::split::Splits;
 use holdfast_plan::template::Exec;
 use holdfast_plan::write::WriteSpec;
 use profiler::WatchedPool;
@@ -152,7 +152,7 @@ pub fn read_ahead(
     let expected = |forecast: &Forecast| {
         let (mut splits, mut tasks) = (Vec::new(), Vec::new());
         for task in &forecast.tasks {
-            splits.extend(codec::decode::<Vec<Split>>(&task.splits).map_err(malformed)?);
+            splits.extend(codec::decode::<Splits>(&task.splits).map_err(malformed)?.0);
             tasks.resize(splits.len(), (task.affinity, cache_peers(task)));
         }
         let exec = scans.scan(&codec::decode(&forecast.spec).map_err(malformed)?, splits, &DECODING)?;

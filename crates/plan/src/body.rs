@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::graph::{Kind, NodeIndex, SortKey, TopRows};
 use crate::scan::ScanSpec;
-use crate::split::Split;
+use crate::split::Splits;
 use crate::template::{EncodedSchema, Template};
 use crate::write::WriteSpec;
 
@@ -145,7 +145,7 @@ pub enum Routing {
 /// What sets one task apart, besides its reads.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Assignment {
-    pub splits: Vec<(Port, Vec<Split>)>,
+    pub splits: Vec<(Port, Splits)>,
     /// The scans that are expected to need all that their own predicates leave, whatever the task's other inputs hold.
     pub head_starts: Vec<Port>,
     pub key_ranges: Vec<(Port, RangeInclusive<i64>)>,

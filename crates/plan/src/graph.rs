@@ -6,7 +6,7 @@ use holdfast_tables::clustering::Clustering;
 use serde::{Deserialize, Serialize};
 
 use crate::scan::ScanSpec;
-use crate::split::Split;
+use crate::split::{Split, Splits};
 use crate::template::{EncodedSchema, Template};
 use crate::write::WriteSpec;
 
@@ -90,7 +90,7 @@ pub enum Kind {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Scan {
     pub spec: ScanSpec,
-    pub splits: Vec<Split>,
+    pub splits: Splits,
     /// A guess at the rows that pass its filters.
     pub rows: u64,
     pub columns: Vec<ScanColumn>,

@@ -1,10 +1,12 @@
 //! A split: some row groups of one version of one file.
 
-use std::ops::Range;
+use std::borrow::Cow;
+use std::collections::HashMap;
+use std::ops::{Deref, Range};
 use std::sync::Arc;
 
-use holdfast_tables::file::DataFile;
-use serde::{Deserialize, Serialize};
+use holdfast_tables::file::{Constant, DataFile, DeleteList, Deletes, PinnedFile};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Stands for the row groups that start within `bytes`, so extents that do not overlap never share a row.
@@ -20,7 +22,7 @@ impl Extent {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Split {
     pub file: Arc<DataFile>,
     /// At least one, in the order of the file.
@@ -78,11 +80,93 @@ impl Split {
     }
 }
 
+/// The form in which splits travel. It names each delete file once, however many of their files it applies to.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Splits(pub Vec<Split>);
+
+#[derive(Serialize, Deserialize)]
+struct EncodedSplit<'a> {
+    pinned: Cow<'a, PinnedFile>,
+    constants: Cow<'a, [Constant]>,
+    /// The number of a list, how many of its last files apply, and how those spell this one.
+    deletes: Vec<(usize, usize, Arc<str>)>,
+    extents: Cow<'a, [Extent]>,
+}
+
+impl Deref for Splits {
+    type Target = [Split];
+
+    fn deref(&self) -> &[Split] {
+        &self.0
+    }
+}
+
+impl Serialize for Splits {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        // Of each list, the longest end that any of these files needs.
+        let (mut numbers, mut longest) = (HashMap::new(), Vec::<&Deletes>::new());
+        let mut splits = Vec::new();
+        for Split { file, extents } in &self.0 {
+            let mut deletes = Vec::new();
+            for own in &file.deletes {
+                let number = *numbers.entry(Arc::as_ptr(&own.list)).or_insert(longest.len());
+                match longest.get_mut(number) {
+                    Some(known) => *known = std::cmp::min_by_key(*known, own, |it| it.first),
+                    None => longest.push(own),
+                }
+                deletes.push((number, own.files().len(), own.path.clone()));
+            }
+            let (pinned, constants) = (Cow::Borrowed(&file.pinned), Cow::from(&file.constants));
+            splits.push(EncodedSplit { pinned, constants, deletes, extents: extents.into() });
+        }
+        let list = |deletes: &Deletes| DeleteList { kind: deletes.list.kind.clone(), files: deletes.files().to_vec() };
+        (Vec::from_iter(longest.into_iter().map(list)), splits).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Splits {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (lists, splits): (Vec<Arc<DeleteList>>, Vec<EncodedSplit>) = Deserialize::deserialize(deserializer)?;
+        let deletes = |(number, files, path): (usize, usize, Arc<str>)| {
+            let list = Arc::clone(lists.get(number)?);
+            Some(Deletes { first: list.files.len().checked_sub(files)?, list, path })
+        };
+        let split = |encoded: EncodedSplit| {
+            let (pinned, constants) = (encoded.pinned.into_owned(), encoded.constants.into_owned());
+            let deletes = encoded.deletes.into_iter().map(deletes).collect::<Option<_>>()?;
+            Some(Split {
+                file: Arc::new(DataFile { pinned, constants, deletes }),
+                extents: encoded.extents.into_owned(),
+            })
+        };
+        let splits = splits.into_iter().map(split).collect::<Option<_>>();
+        splits.map(Self).ok_or_else(|| serde::de::Error::custom("a split names delete files that are not listed"))
+    }
+}
+
 #[cfg(test)]
 mod tests {
-    use holdfast_tables::file::{PinnedFile, Version};
+    use holdfast_protocol::codec;
+    use holdfast_tables::file::{DeleteKind, Version};
 
     use super::*;
+
+    #[test]
+    fn a_delete_file_travels_once_and_only_if_it_applies() {
+        let pin = |n| PinnedFile { url: format!("file:///t/{n}"), size: 1, version: Version::Commit(1), grant: None };
+        let list =
+            Arc::new(DeleteList { kind: DeleteKind::Positions, files: (0..2000).map(pin).map(Arc::new).collect() });
+        let split = |first| {
+            let deletes = vec![Deletes { list: list.clone(), first, path: "a".into() }];
+            Split { file: Arc::new(DataFile { pinned: pin(first), constants: vec![], deletes }), extents: vec![] }
+        };
+        let splits = Splits((1000..2000).rev().map(split).collect());
+        let encoded = codec::encode(&splits);
+        assert!(encoded.len() < 60_000, "{}", encoded.len());
+        let decoded: Splits = codec::decode(&encoded).unwrap();
+        let files = |splits: &Splits| Vec::from_iter(splits.iter().map(|split| split.file.deletes[0].files().to_vec()));
+        assert!(files(&decoded) == files(&splits) && decoded[0].file.deletes[0].list.files.len() == 1000);
+    }
 
     #[test]
     fn pieces_share_out_every_row_group_once() {

@@ -31,15 +31,22 @@ impl DeletedKeys {
         if covered == self.files.len() { &list[..list.len() - covered] } else { &[] }
     }
 
-    pub fn add_older(&mut self, file: Arc<PinnedFile>, keys: &[Rows]) {
+    /// From the file that will be at this position in the next `add_files`.
+    pub fn add_keys(&mut self, position: usize, keys: &Rows) {
         const ENTRY_BYTES: usize = 48;
-        for key in keys.iter().flatten() {
-            self.newest_file.entry(key.data().into()).or_insert_with(|| {
+        let file = (self.files.len() + position) as u32;
+        for key in keys {
+            let newest = self.newest_file.entry(key.data().into()).or_insert_with(|| {
                 self.bytes += key.data().len() + ENTRY_BYTES;
-                self.files.len() as u32
+                file
             });
+            *newest = file.min(*newest);
         }
-        self.files.push(file);
+    }
+
+    /// They are older than all that it has, and the newest is first.
+    pub fn add_files(&mut self, files: Vec<Arc<PinnedFile>>) {
+        self.files.extend(files);
     }
 
     /// Whether one of its newest `files` has the key.
@@ -77,8 +84,10 @@ mod tests {
     fn it_serves_the_lists_that_end_with_its_files() {
         let mut keys = DeletedKeys::default();
         assert_eq!(keys.lacks(&list("bc")), list("bc"));
-        keys.add_older(list("c").remove(0), &[rows(&[1, 2])]);
-        keys.add_older(list("b").remove(0), &[rows(&[2]), rows(&[3])]);
+        for (position, batch) in [(1, &[2][..]), (0, &[1, 2]), (1, &[2, 3])] {
+            keys.add_keys(position, &rows(batch));
+        }
+        keys.add_files(list("cb"));
 
         assert_eq!(["c", "abc", "xc", "cb"].map(|names| keys.covers(&list(names))), [1, 2, 1, 0]);
         assert_eq!(["c", "abc", "xc"].map(|names| keys.lacks(&list(names)).len()), [0, 1, 0]);

@@ -9,22 +9,31 @@ use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::{DataType, Field, Int64Type};
 use arrow::row::{RowConverter, Rows, SortField};
 use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use holdfast_tables::error::{Result, corrupt, decoding, internal};
-use holdfast_tables::file::{DataFile, Delete, PinnedFile};
+use holdfast_tables::file::{DataFile, DeleteKind, Deletes, PinnedFile};
 use holdfast_tables::footer::{Footers, RowGroup};
+use holdfast_tables::memory::{ReadMemory, Reading};
 use holdfast_tables::schema::{TableColumn, schema_of};
 use moka::future::Cache;
 use roaring::RoaringTreemap;
-use tokio::sync::RwLock;
+use tokio::sync::{RwLock, Semaphore};
 
 use crate::cache::memory::ColumnCache;
 use crate::deleted_keys::DeletedKeys;
 use crate::deletion_vector;
 use crate::parquet::block::Rows as BlockRows;
-use crate::parquet::row_group::{OpenFile, Wanted};
+use crate::parquet::row_group::{OpenFile, RowGroupReader, Wanted};
+
+/// How many delete files, or row groups of them, one read has on their way.
+const CONCURRENT_READS: usize = 16;
+/// And how much, unless one row group is larger.
+const FETCHED_BYTES: u32 = 8 << 20;
+/// Enough for every other row of a file with 500 million.
+const LARGEST_VECTOR_BYTES: u64 = 64 << 20;
 
 /// Row numbers by the path of their data file.
-type Positions = HashMap<String, RoaringTreemap>;
+type Positions = HashMap<String, Arc<RoaringTreemap>>;
 /// A table, and its size when it last grew.
 type Keys = (Arc<RwLock<DeletedKeys>>, usize);
 
@@ -32,6 +41,7 @@ type Keys = (Arc<RwLock<DeletedKeys>>, usize);
 pub struct DeleteFiles {
     footers: Footers,
     columns: ColumnCache,
+    memory: ReadMemory,
     positions: Cache<Arc<PinnedFile>, Arc<Positions>>,
     /// By their file, and where they start in it.
     vectors: Cache<(Arc<PinnedFile>, u64), Arc<RoaringTreemap>>,
@@ -40,7 +50,7 @@ pub struct DeleteFiles {
 }
 
 impl DeleteFiles {
-    pub fn new(footers: Footers, columns: ColumnCache, capacity_bytes: u64) -> Self {
+    pub fn new(footers: Footers, columns: ColumnCache, memory: ReadMemory, capacity_bytes: u64) -> Self {
         let weight = |bytes: usize| bytes.try_into().unwrap_or(u32::MAX);
         let positions = Cache::builder().max_capacity(capacity_bytes / 4).weigher(move |_, files: &Arc<Positions>| {
             weight(files.iter().map(|(path, rows)| path.len() + rows.serialized_size() + 128).sum())
@@ -49,60 +59,67 @@ impl DeleteFiles {
         let vectors = vectors.weigher(move |_, rows: &Arc<RoaringTreemap>| weight(rows.serialized_size() + 256));
         let keys = Cache::builder().max_capacity(capacity_bytes / 2);
         let keys = keys.weigher(move |_, (_, bytes): &Keys| weight(*bytes));
-        Self { footers, columns, positions: positions.build(), vectors: vectors.build(), keys: keys.build() }
+        Self { footers, columns, memory, positions: positions.build(), vectors: vectors.build(), keys: keys.build() }
     }
 
     /// `None` if no delete file applies.
     pub async fn live_rows(&self, file: &OpenFile, row_group: RowGroup) -> Result<Option<BooleanBuffer>> {
-        let (mut deleted_positions, mut vectors) = (Vec::new(), Vec::new());
-        let mut by_columns: Vec<(&Arc<[TableColumn]>, Vec<_>)> = Vec::new();
-        for delete in &file.data.deletes {
-            match delete {
-                Delete::Positions { file, path } => {
-                    deleted_positions.push(self.spared_by_position(file, path, row_group))
-                }
-                Delete::Vector { file, bytes, rows } => {
-                    vectors.push(self.spared_by_vector(file, bytes, *rows, row_group))
-                }
-                Delete::Equality { file, columns } => {
-                    match by_columns.iter_mut().find(|(known, _)| *known == columns) {
-                        Some((_, files)) => files.push(file.clone()),
-                        None => by_columns.push((columns, vec![file.clone()])),
-                    }
-                }
-            }
+        let spared = try_join_all(file.data.deletes.iter().map(|deletes| self.spared_by(deletes, file, row_group)));
+        Ok(spared.await?.into_iter().reduce(|a, b| &a & &b))
+    }
+
+    async fn spared_by(&self, deletes: &Deletes, file: &OpenFile, row_group: RowGroup) -> Result<BooleanBuffer> {
+        let (files, rows) = (deletes.files(), row_group.rows as usize);
+        if let DeleteKind::Equality(columns) = &deletes.list.kind {
+            return self.spared_by_equality(files, columns, file, row_group).await;
         }
-        let by_equality =
-            by_columns.iter().map(|(columns, files)| self.spared_by_equality(files, columns, file, row_group));
-        let (first, second, third) =
-            tokio::try_join!(try_join_all(deleted_positions), try_join_all(vectors), try_join_all(by_equality))?;
-        Ok(first.into_iter().chain(second).chain(third).reduce(|a, b| &a & &b))
-    }
-
-    async fn spared_by_vector(
-        &self,
-        file: &Arc<PinnedFile>,
-        bytes: &Range<u64>,
-        rows: u64,
-        row_group: RowGroup,
-    ) -> Result<BooleanBuffer> {
-        let load = async {
-            let blob = self.footers.storage().read_range(&file.address()?, None, bytes.clone()).await?;
-            decoding(file, || deletion_vector::decode(&blob, rows)).map(Arc::new)
+        let all_rows = move || {
+            let mut live = BooleanBufferBuilder::new(rows);
+            live.append_n(rows, true);
+            Ok(live)
         };
-        let deleted = self.vectors.try_get_with((file.clone(), bytes.start), load).await;
-        Ok(all_but(Some(&*deleted.map_err(Arc::unwrap_or_clone)?), row_group))
+        let mut live = self.memory.reading(&file.data.pinned).run(all_rows).await?;
+        let mut loads = stream::iter(0..files.len())
+            .map(|number| self.row_numbers(&files[number], deletes))
+            .buffer_unordered(CONCURRENT_READS);
+        while let Some(deleted) = loads.try_next().await? {
+            deleted.iter().for_each(|deleted| clear(&mut live, deleted, row_group));
+        }
+        Ok(live.finish())
     }
 
-    async fn spared_by_position(
-        &self,
-        file: &Arc<PinnedFile>,
-        path: &str,
-        row_group: RowGroup,
-    ) -> Result<BooleanBuffer> {
+    /// Those that one of the delete files has for their data file.
+    async fn row_numbers(&self, file: &Arc<PinnedFile>, deletes: &Deletes) -> Result<Option<Arc<RoaringTreemap>>> {
+        let found = match &deletes.list.kind {
+            DeleteKind::Vector { bytes, rows } => self
+                .vectors
+                .try_get_with((file.clone(), bytes.start), self.read_vector(file, bytes, *rows))
+                .await
+                .map(Some),
+            _ => {
+                let positions = self.positions.try_get_with_by_ref(file, self.read_positions(file)).await;
+                positions.map(|by_path| by_path.get(&*deletes.path).cloned())
+            }
+        };
+        found.map_err(Arc::unwrap_or_clone)
+    }
+
+    async fn read_vector(&self, file: &Arc<PinnedFile>, bytes: &Range<u64>, rows: u64) -> Result<Arc<RoaringTreemap>> {
+        if bytes.end.saturating_sub(bytes.start) > LARGEST_VECTOR_BYTES {
+            return Err(corrupt(file, format!("its deletion vector has more than {LARGEST_VECTOR_BYTES} bytes")));
+        }
+        let (blob, name) =
+            (self.footers.storage().read_range(&file.address()?, None, bytes.clone()).await?, file.clone());
+        self.memory
+            .reading(file)
+            .run(move || decoding(name, || deletion_vector::decode(&blob, rows)).map(Arc::new))
+            .await
+    }
+
+    async fn read_positions(&self, file: &Arc<PinnedFile>) -> Result<Arc<Positions>> {
         let column = |key, name, data_type| TableColumn::by_name(key, Field::new(name, data_type, false));
-        let columns = [column(0, "file_path", DataType::Utf8View), column(1, "pos", DataType::Int64)];
-        let load = self.read_whole(file, columns.into(), |positions: &mut Positions, batch| {
+        let columns = [column(0, "file_path", DataType::Utf8View), column(1, "pos", DataType::Int64)].into();
+        let add = |positions: &mut HashMap<String, RoaringTreemap>, _, batch: &RecordBatch| {
             let rows = batch.column(1).as_primitive::<Int64Type>().values();
             for (path, row) in batch.column(0).as_string_view().iter().flatten().zip(rows) {
                 match positions.get_mut(path) {
@@ -111,9 +128,9 @@ impl DeleteFiles {
                 }
             }
             Ok(())
-        });
-        let positions = self.positions.try_get_with_by_ref(file, load).await.map_err(Arc::unwrap_or_clone)?;
-        Ok(all_but(positions.get(path), row_group))
+        };
+        let positions = self.fold_files(std::slice::from_ref(file), &columns, HashMap::new(), add).await?;
+        Ok(Arc::new(positions.into_iter().map(|(path, rows)| (path, Arc::new(rows))).collect()))
     }
 
     async fn spared_by_equality(
@@ -124,7 +141,7 @@ impl DeleteFiles {
         row_group: RowGroup,
     ) -> Result<BooleanBuffer> {
         let mut tables = Vec::new();
-        // One table serves for the partition's own delete files, and perhaps another for those of the whole table.
+        // One table serves, unless another snapshot's list has continued it in another way.
         while !deletes.is_empty() {
             let table = self.keys(deletes, columns).await?.read_owned().await;
             let covered = table.covers(deletes);
@@ -132,15 +149,15 @@ impl DeleteFiles {
             tables.push((table, covered));
         }
         let file = OpenFile::new(columns.clone(), file.data.clone(), file.footer.clone())?;
-        let live = self.fold(&file, row_group, Vec::new(), move |live: &mut Vec<bool>, batch| {
-            let (rows, first) = (encode(batch)?, live.len());
-            live.resize(first + rows.num_rows(), true);
-            for (table, files) in &tables {
-                live[first..].iter_mut().zip(&rows).for_each(|(live, key)| *live &= !table.deletes(key, *files));
+        let reader = Wanted::new(file.clone(), row_group, &self.columns).fetch().await?;
+        let add = move |live: &mut BooleanBufferBuilder, batch: &RecordBatch| {
+            for key in &encode(batch)? {
+                live.append(!tables.iter().any(|(table, files)| table.deletes(key, *files)));
             }
             Ok(())
-        });
-        Ok(live.await?.into())
+        };
+        let reading = self.memory.reading(&file.data.pinned);
+        Ok(fold(&reading, &file, reader, BooleanBufferBuilder::new(0), add).await?.finish())
     }
 
     /// A table that holds at least the last of the files.
@@ -152,72 +169,85 @@ impl DeleteFiles {
             return Ok(table);
         }
         let mut growing = Arc::clone(&table).write_owned().await;
-        let read = |file: &Arc<PinnedFile>| {
-            let (file, columns) = (file.clone(), columns.clone());
-            async move {
-                let add = |keys: &mut Vec<Rows>, batch: &RecordBatch| encode(batch).map(|rows| keys.push(rows));
-                self.read_whole(&file, columns, add).await.map(|keys| (file, keys))
-            }
-        };
-        let older = try_join_all(growing.lacks(files).iter().rev().map(read)).await?;
-        let add_all = move || {
-            older.into_iter().for_each(|(file, keys)| growing.add_older(file, &keys));
-            growing.bytes()
-        };
-        let bytes = tokio::task::spawn_blocking(add_all).await.map_err(internal)?;
+        // If this fails or is abandoned halfway, the table is left empty, and so is still right.
+        let keys = std::mem::take(&mut *growing);
+        let older = Vec::from_iter(keys.lacks(files).iter().rev().cloned());
+        let add = |keys: &mut DeletedKeys, file, batch: &RecordBatch| encode(batch).map(|it| keys.add_keys(file, &it));
+        let mut keys = self.fold_files(&older, columns, keys, add).await?;
+        keys.add_files(older);
+        let bytes = keys.bytes();
+        *growing = keys;
+        drop(growing);
         self.keys.insert(name, (Arc::clone(&table), bytes)).await;
         Ok(table)
     }
 
-    async fn read_whole<T: Default + Send + 'static>(
+    /// Gives `add` all the rows of some delete files, in any order, each batch with the position of its file.
+    async fn fold_files<T: Send + 'static>(
         &self,
-        pinned: &PinnedFile,
-        columns: Arc<[TableColumn]>,
-        add: fn(&mut T, &RecordBatch) -> Result<()>,
-    ) -> Result<Arc<T>> {
+        files: &[Arc<PinnedFile>],
+        columns: &Arc<[TableColumn]>,
+        mut state: T,
+        add: fn(&mut T, usize, &RecordBatch) -> Result<()>,
+    ) -> Result<T> {
+        let Some(first) = files.first() else { return Ok(state) };
+        let (reading, room) = (self.memory.reading(first), &Semaphore::new(FETCHED_BYTES as usize));
+        let opened = stream::iter(0..files.len()).map(|number| self.open(&files[number], columns));
+        let opened: Vec<_> = opened.buffered(CONCURRENT_READS).try_collect().await?;
+        let row_groups = opened
+            .iter()
+            .enumerate()
+            .flat_map(|(number, file)| file.footer.row_groups.iter().map(move |row_group| (number, *row_group)));
+        let fetch = |(number, row_group): (usize, RowGroup)| {
+            let wanted = Wanted::new(opened[number].clone(), row_group, &self.columns);
+            async move {
+                let room = room.acquire_many(wanted.bytes().1.min(FETCHED_BYTES.into()) as u32).await;
+                wanted.fetch().await.map(|reader| (number, reader, room))
+            }
+        };
+        let mut fetched = stream::iter(Vec::from_iter(row_groups)).map(fetch).buffer_unordered(CONCURRENT_READS);
+        while let Some((number, reader, _room)) = fetched.try_next().await? {
+            state =
+                fold(&reading, &opened[number], reader, state, move |state, batch| add(state, number, batch)).await?;
+        }
+        Ok(state)
+    }
+
+    async fn open(&self, pinned: &PinnedFile, columns: &Arc<[TableColumn]>) -> Result<Arc<OpenFile>> {
         let data = Arc::new(DataFile { pinned: pinned.clone(), constants: Vec::new(), deletes: Vec::new() });
         let file = OpenFile::new(columns.clone(), data, self.footers.get(pinned).await?)?;
         if (0..file.columns.len()).any(|column| file.field(column).is_none()) {
             return Err(corrupt(pinned, "it is a delete file that lacks a column which it deletes by"));
         }
-        let mut all = T::default();
-        for row_group in &file.footer.row_groups {
-            all = self.fold(&file, *row_group, all, add).await?;
-        }
-        Ok(Arc::new(all))
-    }
-
-    async fn fold<T: Send + 'static>(
-        &self,
-        file: &Arc<OpenFile>,
-        row_group: RowGroup,
-        mut state: T,
-        add: impl Fn(&mut T, &RecordBatch) -> Result<()> + Send + 'static,
-    ) -> Result<T> {
-        let mut reader = Wanted::new(file.clone(), row_group, &self.columns).fetch().await?;
-        let (schema, all): (_, Vec<_>) = (schema_of(file.columns.iter()), (0..file.columns.len()).collect());
-        let decode = move || {
-            while !reader.current().is_empty() {
-                add(&mut state, &reader.batch(&all, &schema, &BlockRows::Run(0..reader.current().len()))?)?;
-                reader.advance();
-            }
-            Ok(state)
-        };
-        tokio::task::spawn_blocking(decode).await.map_err(internal)?
+        Ok(file)
     }
 }
 
+async fn fold<T: Send + 'static>(
+    reading: &Reading,
+    file: &OpenFile,
+    mut reader: RowGroupReader,
+    mut state: T,
+    add: impl Fn(&mut T, &RecordBatch) -> Result<()> + Send + 'static,
+) -> Result<T> {
+    let (schema, all): (_, Vec<_>) = (schema_of(file.columns.iter()), (0..file.columns.len()).collect());
+    let decode = move || {
+        while !reader.current().is_empty() {
+            holdfast_interrupt::check();
+            add(&mut state, &reader.batch(&all, &schema, &BlockRows::Run(0..reader.current().len()))?)?;
+            reader.advance();
+        }
+        Ok(state)
+    };
+    reading.run(decode).await
+}
+
 /// `deleted` has the numbers of rows in the whole file.
-fn all_but(deleted: Option<&RoaringTreemap>, row_group: RowGroup) -> BooleanBuffer {
-    let mut live = BooleanBufferBuilder::new(row_group.rows as usize);
-    live.append_n(row_group.rows as usize, true);
-    if let Some(rows) = deleted {
-        let mut rows = rows.iter();
-        rows.advance_to(row_group.first_row);
-        let rows = rows.map(|row| row - row_group.first_row).take_while(|row| *row < row_group.rows);
-        rows.for_each(|row| live.set_bit(row as usize, false));
-    }
-    live.finish()
+fn clear(live: &mut BooleanBufferBuilder, deleted: &RoaringTreemap, row_group: RowGroup) {
+    let mut rows = deleted.iter();
+    rows.advance_to(row_group.first_row);
+    let rows = rows.map(|row| row - row_group.first_row).take_while(|row| *row < row_group.rows);
+    rows.for_each(|row| live.set_bit(row as usize, false));
 }
 
 fn encode(batch: &RecordBatch) -> Result<Rows> {

@@ -48,6 +48,7 @@ use holdfast_store::gate::Gate;
 pub use holdfast_store::gate::Pressure;
 use holdfast_tables::error::{self, internal};
 use holdfast_tables::footer::Footers;
+pub use holdfast_tables::memory::ReadMemory;
 use holdfast_tables::storage::Storage;
 pub use holdfast_tables::storage::resumed_reads;
 pub use holdfast_tables::vended::{Vended, Vendor, Wanted};
@@ -97,20 +98,26 @@ impl ScanSettings {
 impl ScanReader {
     /// Reads will run on the current tokio runtime, so that they proceed while a task's own thread decodes.
     pub fn new(settings: ScanSettings, disk: Option<DiskCache>) -> Self {
-        Self::on(Storage::new(holdfast_store::RETRY_FOR), settings, disk)
+        Self::on(Storage::new(holdfast_store::RETRY_FOR), settings, ReadMemory::default(), disk)
     }
 
-    /// One that can also read the tables whose catalogs vend their credentials.
-    pub fn with_vendor(settings: ScanSettings, disk: Option<DiskCache>, vendor: Arc<dyn Vendor>) -> Self {
-        Self::on(Storage::new(holdfast_store::RETRY_FOR).vended_by(vendor), settings, disk)
+    /// One that keeps within a worker's memory, and can read the tables whose catalogs vend their credentials.
+    pub fn for_worker(
+        settings: ScanSettings,
+        memory: ReadMemory,
+        disk: Option<DiskCache>,
+        vendor: Arc<dyn Vendor>,
+    ) -> Self {
+        Self::on(Storage::new(holdfast_store::RETRY_FOR).vended_by(vendor), settings, memory, disk)
     }
 
-    fn on(storage: Storage, settings: ScanSettings, disk: Option<DiskCache>) -> Self {
+    fn on(storage: Storage, settings: ScanSettings, memory: ReadMemory, disk: Option<DiskCache>) -> Self {
         let ScanSettings { cache_bytes, prefetch_bytes, stash_bytes, round_trip_bytes, shares } = settings;
         let sixteenth = cache_bytes / 16;
         let footers = Footers::new(storage, sixteenth);
-        let columns = ColumnCache::new(14 * sixteenth, disk, Arc::new(Fetcher::new(footers.clone(), shares)));
-        let deletes = DeleteFiles::new(footers.clone(), columns.clone(), sixteenth * 3 / 4);
+        let columns =
+            ColumnCache::new(14 * sixteenth, disk, Arc::new(Fetcher::new(footers.clone(), memory.clone(), shares)));
+        let deletes = DeleteFiles::new(footers.clone(), columns.clone(), memory, sixteenth * 3 / 4);
         Self {
             footers,
             deletes,

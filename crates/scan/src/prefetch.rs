@@ -140,7 +140,9 @@ impl Scan {
         self.scanned_bytes.add(bytes as usize);
         let is_cached = missing_bytes == 0 && file.data.deletes.is_empty();
         let early = self.early.lock().take(&file, row_group);
-        let room = (early.is_none() && missing_bytes > 0).then(|| self.ask_for_room(missing_bytes));
+        // Each list of deletes takes a bit for each row.
+        let room_bytes = missing_bytes + file.data.deletes.len() as u64 * (row_group.rows / 8);
+        let room = (early.is_none() && room_bytes > 0).then(|| self.ask_for_room(room_bytes));
         let strategy = if early.is_some() { Strategy::default() } else { self.strategist.choose(&wanted) };
         if strategy != Strategy::default() {
             let scan = self.clone();

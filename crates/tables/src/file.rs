@@ -50,11 +50,11 @@ pub struct Constant {
     pub value: ScalarValue,
 }
 
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, PartialEq)]
 pub struct DataFile {
     pub pinned: PinnedFile,
     pub constants: Vec<Constant>,
-    pub deletes: Vec<Delete>,
+    pub deletes: Vec<Deletes>,
 }
 
 impl DataFile {
@@ -63,13 +63,35 @@ impl DataFile {
     }
 }
 
-/// An Iceberg delete file that applies to a data file.
+/// Some of the Iceberg delete files that apply to a data file: those at the end of a list, which it shares with other
+/// data files. Naming each for each would take as long as there are pairs.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Deletes {
+    pub list: Arc<DeleteList>,
+    pub first: usize,
+    /// How delete files spell the data file.
+    pub path: Arc<str>,
+}
+
+impl Deletes {
+    pub fn files(&self) -> &[Arc<PinnedFile>] {
+        &self.list.files[self.first..]
+    }
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub struct DeleteList {
+    pub kind: DeleteKind,
+    /// In the order of their commits.
+    pub files: Vec<Arc<PinnedFile>>,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Delete {
-    /// Lists row numbers by data file. `path` is how it spells this one.
-    Positions { file: Arc<PinnedFile>, path: Arc<str> },
+pub enum DeleteKind {
+    /// Each file lists row numbers by data file.
+    Positions,
     /// These bytes of a Puffin file are a bitmap of so many row numbers.
-    Vector { file: Arc<PinnedFile>, bytes: Range<u64>, rows: u64 },
-    /// Lists values of `columns`. Every row that has them is deleted.
-    Equality { file: Arc<PinnedFile>, columns: Arc<[TableColumn]> },
+    Vector { bytes: Range<u64>, rows: u64 },
+    /// Each file lists values of these columns. Every row that has them is deleted.
+    Equality(Arc<[TableColumn]>),
 }

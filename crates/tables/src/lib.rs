@@ -12,6 +12,7 @@ mod footer_checks;
 pub mod footer_reader;
 mod hedge;
 mod leaves;
+pub mod memory;
 mod pace;
 pub mod page_index;
 pub mod prune;

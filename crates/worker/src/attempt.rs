@@ -137,6 +137,7 @@ impl Runner {
         };
         let runtime = RuntimeEnvBuilder::new().with_disk_manager_builder(spill_to(data_dir.spill()));
         let ceiling = Ceiling::new(settings, &budget);
+        let read_memory = ceiling.reads();
         Ok(Self {
             outputs,
             spill_folder: data_dir.spill(),
@@ -152,7 +153,7 @@ impl Runner {
             ),
             ceiling,
             compute: Compute::start(settings.cores.get() as usize, settings.shares).map_err(StartError::Threads)?,
-            scans: Arc::new(ScanReader::with_vendor(scanning, disk_cache, vendor.clone())),
+            scans: Arc::new(ScanReader::for_worker(scanning, read_memory, disk_cache, vendor.clone())),
             runtime: runtime.build().map_err(|error| StartError::DataDir(error.into()))?,
             peer_cache,
             tables: Storage::new(holdfast_store::RETRY_FOR).vended_by(vendor),

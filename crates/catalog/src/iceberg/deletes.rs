@@ -1,11 +1,11 @@
 //! Which delete files apply to which data files, by partition and by sequence number.
 
 use std::collections::HashMap;
-use std::ops::Range;
 use std::sync::Arc;
 
+use holdfast_protocol::QueryError;
 use holdfast_tables::error::{Result, corrupt, unsupported};
-use holdfast_tables::file::{Delete, PinnedFile};
+use holdfast_tables::file::{DeleteKind, DeleteList, Deletes, PinnedFile};
 use holdfast_tables::schema::TableColumn;
 use iceberg::spec::{DataContentType, DataFileFormat, PartitionSpec, PrimitiveLiteral};
 
@@ -34,24 +34,66 @@ impl Scope {
 
 struct DeleteFile {
     sequence: i64,
-    /// An error is raised only for a query that needs the file.
     file: Result<Arc<PinnedFile>>,
-    kind: Kind,
 }
 
-enum Kind {
-    Positions,
-    Vector { bytes: Range<u64>, rows: u64 },
-    Equality(Arc<[TableColumn]>),
-}
-
+/// The delete files of a scan, as its manifests are read.
 #[derive(Default)]
-pub struct DeleteIndex {
-    by_scope: HashMap<Scope, Vec<DeleteFile>>,
+pub struct DeleteFiles {
+    by_scope: HashMap<Scope, Vec<(DeleteKind, Vec<DeleteFile>)>>,
     columns_by_ids: HashMap<Vec<i32>, Arc<[TableColumn]>>,
 }
 
+pub struct DeleteIndex(HashMap<Scope, Vec<Committed>>);
+
+/// The delete files of one kind in one scope. Those that apply to a data file are the last few, so that data files can
+/// share the list, and a worker can keep one table of its keys.
+struct Committed {
+    list: Arc<DeleteList>,
+    /// For each of its files.
+    sequences: Vec<i64>,
+    /// The latest file that cannot be read, which fails only a query that needs it.
+    unreadable: Option<(i64, QueryError)>,
+}
+
+impl Committed {
+    fn new(kind: DeleteKind, mut files: Vec<DeleteFile>) -> Self {
+        files.sort_by_cached_key(|it| (it.sequence, it.file.as_ref().ok().map(|file| file.url.clone())));
+        let unreadable = files.iter().rev().find_map(|it| Some((it.sequence, it.file.clone().err()?)));
+        let (sequences, files) = files.into_iter().filter_map(|it| Some((it.sequence, it.file.ok()?))).unzip();
+        Self { list: Arc::new(DeleteList { kind, files }), sequences, unreadable }
+    }
+
+    fn applying_to(&self, data: &Entry) -> Option<Result<Deletes>> {
+        // An upsert adds a row and deletes its key in one commit, so equality spares the commit's own rows.
+        let spares_own = matches!(self.list.kind, DeleteKind::Equality(_));
+        let applies = |sequence: i64| sequence > data.sequence || (sequence == data.sequence && !spares_own);
+        if let Some((_, error)) = self.unreadable.as_ref().filter(|(sequence, _)| applies(*sequence)) {
+            return Some(Err(error.clone()));
+        }
+        let first = self.sequences.partition_point(|sequence| !applies(*sequence));
+        (first < self.sequences.len())
+            .then(|| Ok(Deletes { list: self.list.clone(), first, path: data.path.as_str().into() }))
+    }
+}
+
 impl DeleteIndex {
+    pub fn applying_to(&self, spec: &PartitionSpec, data: &Entry) -> Result<Vec<Deletes>> {
+        if self.0.is_empty() {
+            return Ok(Vec::new());
+        }
+        let scopes = [Scope::File(data.path.clone()), Scope::partition(spec, data), Scope::Table];
+        let lists = scopes.iter().filter_map(|scope| self.0.get(scope)).flatten();
+        let mut found = Vec::from_iter(lists.filter_map(|it| Some((&it.list.kind, it.applying_to(data)?))));
+        // A vector has taken in all the position deletes that came before it, and none may follow it.
+        if found.iter().any(|(kind, _)| matches!(kind, DeleteKind::Vector { .. })) {
+            found.retain(|(kind, _)| **kind != DeleteKind::Positions);
+        }
+        found.into_iter().map(|(_, deletes)| deletes).collect()
+    }
+}
+
+impl DeleteFiles {
     pub fn add(&mut self, table: &Metadata, spec: &PartitionSpec, entry: &Entry) -> Result<()> {
         let (scope, kind) = match (entry.content, &entry.target) {
             (DataContentType::Data, _) => {
@@ -59,49 +101,28 @@ impl DeleteIndex {
             }
             (DataContentType::PositionDeletes, Some(path)) => match (entry.format, entry.blob.clone()) {
                 (DataFileFormat::Puffin, Some(bytes)) => {
-                    (Scope::File(path.clone()), Kind::Vector { bytes, rows: entry.rows })
+                    (Scope::File(path.clone()), DeleteKind::Vector { bytes, rows: entry.rows })
                 }
-                _ => (Scope::File(path.clone()), Kind::Positions),
+                _ => (Scope::File(path.clone()), DeleteKind::Positions),
             },
-            (DataContentType::PositionDeletes, None) => (Scope::partition(spec, entry), Kind::Positions),
+            (DataContentType::PositionDeletes, None) => (Scope::partition(spec, entry), DeleteKind::Positions),
             (DataContentType::EqualityDeletes, _) => {
                 let scope = if spec.is_unpartitioned() { Scope::Table } else { Scope::partition(spec, entry) };
-                (scope, Kind::Equality(self.equality_columns(table, entry)?))
+                (scope, DeleteKind::Equality(self.equality_columns(table, entry)?))
             }
         };
-        let file = DeleteFile { sequence: entry.sequence, file: entry.pin(&table.locator).map(Arc::new), kind };
-        self.by_scope.entry(scope).or_default().push(file);
+        let file = DeleteFile { sequence: entry.sequence, file: entry.pin(&table.locator).map(Arc::new) };
+        let lists = self.by_scope.entry(scope).or_default();
+        match lists.iter_mut().find(|(known, _)| *known == kind) {
+            Some((_, files)) => files.push(file),
+            None => lists.push((kind, vec![file])),
+        }
         Ok(())
     }
 
-    /// Each data file's deletes then end with the same files, which lets a worker keep one table of their keys.
-    pub fn sort_by_commit(&mut self) {
-        let path = |delete: &DeleteFile| delete.file.as_ref().ok().map(|file| file.url.clone());
-        self.by_scope.values_mut().for_each(|files| files.sort_by_cached_key(|delete| (delete.sequence, path(delete))));
-    }
-
-    pub fn applying_to(&self, spec: &PartitionSpec, data: &Entry) -> Result<Vec<Delete>> {
-        if self.by_scope.is_empty() {
-            return Ok(Vec::new());
-        }
-        let scopes = [Scope::File(data.path.clone()), Scope::partition(spec, data), Scope::Table];
-        let candidates = || scopes.iter().filter_map(|scope| self.by_scope.get(scope)).flatten();
-        // A vector has taken in all the position deletes that came before it, and none may follow it.
-        let has_vector = candidates().any(|it| matches!(it.kind, Kind::Vector { .. }) && data.sequence <= it.sequence);
-        let mut deletes = Vec::new();
-        for DeleteFile { sequence, file, kind } in candidates().filter(|it| data.sequence <= it.sequence) {
-            deletes.push(match kind {
-                // An upsert adds a row and deletes its key in one commit, so equality spares the commit's own rows.
-                Kind::Equality(_) if data.sequence == *sequence => continue,
-                Kind::Equality(columns) => Delete::Equality { file: file.clone()?, columns: columns.clone() },
-                Kind::Positions if has_vector => continue,
-                Kind::Positions => Delete::Positions { file: file.clone()?, path: data.path.as_str().into() },
-                Kind::Vector { bytes, rows } => {
-                    Delete::Vector { file: file.clone()?, bytes: bytes.clone(), rows: *rows }
-                }
-            });
-        }
-        Ok(deletes)
+    pub fn into_index(self) -> DeleteIndex {
+        let sort = |lists: Vec<_>| lists.into_iter().map(|(kind, files)| Committed::new(kind, files)).collect();
+        DeleteIndex(self.by_scope.into_iter().map(|(scope, lists)| (scope, sort(lists))).collect())
     }
 
     /// A column that has been dropped since still decides which old rows are deleted.

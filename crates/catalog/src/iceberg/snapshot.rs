@@ -18,7 +18,7 @@ use iceberg::spec::{DataContentType, ManifestContentType, ManifestFile, Partitio
 use itertools::Itertools;
 use tokio::sync::Semaphore;
 
-use super::deletes::DeleteIndex;
+use super::deletes::{DeleteFiles, DeleteIndex};
 use super::location::Locator;
 use super::manifest::{Entry, Manifest, Manifests, Partition};
 use super::types::{self, Names, Refusal};
@@ -166,13 +166,13 @@ impl Snapshot for IcebergSnapshot {
             kept.partition(|position| table.listed[*position].content == ManifestContentType::Data);
         let parsers = Semaphore::new(CONCURRENT_PARSERS);
 
-        let mut deletes = DeleteIndex::default();
+        let mut deletes = DeleteFiles::default();
         let mut manifests = self.read(of_deletes, &parsers);
         while let Some((position, manifest)) = manifests.try_next().await? {
             let spec = table.spec(&table.listed[position])?;
             manifest.entries.iter().try_for_each(|entry| deletes.add(table, spec, entry))?;
         }
-        deletes.sort_by_commit();
+        let deletes = deletes.into_index();
 
         let scan = Arc::new(Scan { table: table.clone(), read: read.to_vec(), pruner: pruner.clone(), deletes });
         let mut pruned = Pruned { splits: Vec::new(), clusterings: vec![Some(Clustering::default()); read.len()] };

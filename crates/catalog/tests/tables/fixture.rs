@@ -10,7 +10,7 @@ use datafusion::physical_plan::{ExecutionPlan, collect};
 use datafusion::prelude::{SessionConfig, SessionContext};
 use holdfast_catalog::{Catalog, CatalogUrl, Catalogs, DEFAULT_CATALOG, Selection};
 use holdfast_plan::scan::TableScanExec;
-use holdfast_plan::split::Split;
+use holdfast_plan::split::{Split, Splits};
 use holdfast_protocol::{QueryError, codec};
 use holdfast_scan::ScanReader;
 use parquet::arrow::ArrowWriter;
@@ -70,8 +70,8 @@ impl Fixture {
     pub async fn run(&self, plan: &Arc<dyn ExecutionPlan>) -> Result<String, QueryError> {
         let bind = |node: Arc<dyn ExecutionPlan>| {
             let Some(scan) = node.downcast_ref::<TableScanExec>() else { return Ok(Transformed::no(node)) };
-            let sent = codec::encode(&(scan.spec(), row_groups(&node)));
-            let (spec, splits) = codec::decode(&sent).unwrap();
+            let sent = codec::encode(&(scan.spec(), Splits(row_groups(&node))));
+            let (spec, Splits(splits)) = codec::decode(&sent).unwrap();
             Ok(Transformed::yes(Arc::new(self.reader.scan(&spec, splits, &self.context.task_ctx())?) as _))
         };
         let plan = plan.clone().transform_up(bind).unwrap().data;

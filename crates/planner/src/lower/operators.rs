@@ -21,7 +21,7 @@ use datafusion::physical_plan::work_table::WorkTableExec;
 use datafusion::physical_plan::{ExecutionPlan, WindowExpr};
 use holdfast_plan::graph::{Kind, NodeIndex, Origin, Scan, ScanColumn, Shrink, SortKey};
 use holdfast_plan::scan::{ScanFacts, TableScanExec};
-use holdfast_plan::split::Split;
+use holdfast_plan::split::{Split, Splits};
 use holdfast_plan::template::{EncodedSchema, Exec};
 use holdfast_sql::SharedScanExec;
 
@@ -215,7 +215,7 @@ fn table_scan(scan: &TableScanExec) -> Result<Draft> {
     });
     let kind = Kind::Scan(Scan {
         spec: scan.spec().clone(),
-        splits: scan.splits().to_vec(),
+        splits: Splits(scan.splits().to_vec()),
         rows,
         columns: columns.collect(),
         share_of_columns: *share_of_columns,

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use holdfast_plan::body::{Assignment, Port};
 use holdfast_plan::graph::{Kind, NodeIndex, Scan};
-use holdfast_plan::split::Split;
+use holdfast_plan::split::{Split, Splits};
 use holdfast_protocol::{Read, Task, codec};
 
 use super::Walk;
@@ -30,7 +30,7 @@ impl Share {
 
     fn add_splits(&mut self, port: Port, splits: Vec<Split>) {
         self.affinity = self.affinity.or(splits.first().map(Split::affinity));
-        self.assignment.splits.push((port, splits));
+        self.assignment.splits.push((port, Splits(splits)));
     }
 }
 
@@ -99,7 +99,7 @@ impl<'a> Walk<'a> {
         for share in &mut shares {
             for port in whole {
                 match self.ports[*port] {
-                    PortKind::Scan(index) => share.add_splits(*port, self.scan(index).splits.clone()),
+                    PortKind::Scan(index) => share.add_splits(*port, self.scan(index).splits.to_vec()),
                     _ => share.reads.push((*port, self.stage_at(*port).everything())),
                 }
             }

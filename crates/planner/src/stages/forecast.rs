@@ -2,7 +2,7 @@
 //! depends on nothing that it waits for, so workers can be told at the outset what they will be asked to read.
 
 use holdfast_plan::graph::{Kind, NodeIndex, Shrink};
-use holdfast_plan::split::Split;
+use holdfast_plan::split::Splits;
 use holdfast_protocol::{ExpectedTask, Forecast, codec};
 use itertools::Itertools;
 
@@ -32,11 +32,11 @@ impl Walk<'_> {
 
     fn forecast(&mut self, index: NodeIndex) -> Forecast {
         let scan = self.scan(index);
-        let cut = self.cut_splits(index, 0..scan.splits.len());
+        let cut = Vec::from_iter(self.cut_splits(index, 0..scan.splits.len()).into_iter().map(Splits));
         let extents = scan.splits.iter().map(|split| split.extents.len() as u64).sum();
         self.progress.forecast_tasks.insert(index, self.sizing.scan_tasks(scan.stored_bytes(), extents));
         let bytes = (scan.stored_bytes() as f64 * f64::from(scan.share_of_columns)) as u64;
-        let task = |splits: &Vec<Split>| Some(ExpectedTask::new(splits.first()?.affinity(), codec::encode(splits)));
+        let task = |splits: &Splits| Some(ExpectedTask::new(splits.first()?.affinity(), codec::encode(splits)));
         Forecast {
             spec: codec::encode(&scan.spec),
             tasks: cut.iter().filter_map(task).collect(),

@@ -110,7 +110,7 @@ mod tests {
     async fn a_column_is_fetched_again_only_once_nobody_has_it_or_its_fetch_has_failed() {
         let (flights, fetched) = (Flights::default(), Mutex::new(Vec::new()));
         let footers = Footers::new(Storage::new(Default::default()), 0);
-        let fetcher = Arc::new(Fetcher::new(footers, Default::default()));
+        let fetcher = Arc::new(Fetcher::new(footers, Default::default(), Default::default()));
         let subscription = |fields: &[usize]| {
             let keys: Vec<Key> = fields.iter().map(|&field| (1, 0, field)).collect();
             flights.subscribe(

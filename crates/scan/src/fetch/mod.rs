@@ -18,6 +18,7 @@ use futures::future::try_join_all;
 use holdfast_sharing::{Shares, Ticket};
 use holdfast_tables::error::Result;
 use holdfast_tables::footer::{Footer, Footers};
+use holdfast_tables::memory::ReadMemory;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -32,10 +33,13 @@ const LEAST_REQUEST_BYTES: u64 = 128 << 10;
 const CHEAP_REQUEST_BYTES: u64 = 512 << 10;
 /// A request that brings nothing for this long gives up its room: one sick file must not hold up the others.
 const LONGEST_HOLD: Duration = Duration::from_secs(1);
+/// A fetch of more than this first asks whether there is memory for it. The limits on prefetching see to the others.
+const LARGE_FETCH_BYTES: u64 = 16 << 20;
 
 #[derive(Debug)]
 pub struct Fetcher {
     footers: Footers,
+    memory: ReadMemory,
     in_flight: Arc<Gate>,
     window: Mutex<Window>,
 }
@@ -56,11 +60,24 @@ impl Requester {
 
     /// `ranges` are in order, and neither overlap nor are empty.
     pub async fn read(&self, footer: &Footer, ranges: &[Range<u64>]) -> Result<Vec<Bytes>> {
+        let Fetcher { footers, memory, .. } = &*self.fetcher;
+        let is_large = ranges.iter().map(|range| range.end - range.start).sum::<u64>() > LARGE_FETCH_BYTES;
+        let mut requests = if is_large {
+            let ranges = ranges.to_vec();
+            memory.reading(&footer.file).run(move || Ok(Request::for_ranges(&ranges))).await?
+        } else if footer.is_on_disk() {
+            return try_join_all(ranges.iter().map(|range| footers.read(footer, range.clone()))).await;
+        } else {
+            Request::for_ranges(ranges)
+        };
         if footer.is_on_disk() {
-            return try_join_all(ranges.iter().map(|range| self.fetcher.footers.read(footer, range.clone()))).await;
+            for request in &mut requests {
+                request.take(&footers.read(footer, request.range()).await?);
+            }
+        } else {
+            try_join_all(requests.iter_mut().map(|it| self.fetcher.send(footer, it, self.sponsors.subscribe())))
+                .await?;
         }
-        let mut requests = Request::for_ranges(ranges);
-        try_join_all(requests.iter_mut().map(|it| self.fetcher.send(footer, it, self.sponsors.subscribe()))).await?;
         Ok(Request::assemble(requests))
     }
 
@@ -84,9 +101,9 @@ impl Requester {
 }
 
 impl Fetcher {
-    pub fn new(footers: Footers, shares: Shares) -> Self {
+    pub fn new(footers: Footers, memory: ReadMemory, shares: Shares) -> Self {
         let window = Mutex::new(Window::new(Instant::now()));
-        Self { footers, in_flight: Gate::with_overtaking(window::FIRST_BYTES, shares), window }
+        Self { footers, memory, in_flight: Gate::with_overtaking(window::FIRST_BYTES, shares), window }
     }
 
     pub fn pressure(&self) -> Pressure {

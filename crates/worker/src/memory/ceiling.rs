@@ -9,6 +9,7 @@ use std::thread::{self, Thread};
 use std::time::Duration;
 
 use holdfast_interrupt::{Demand, large_bytes};
+use holdfast_scan::ReadMemory;
 
 use super::guard::{OVERRUN_PERCENT, resident_bytes};
 use super::{Budget, FIXED_BYTES};
@@ -17,6 +18,8 @@ use crate::Settings;
 /// Tasks that hold far more than pools would give them have run away, and are stopped short of the limit. Others may go
 /// as far as the guard lets the process go.
 const RUNAWAY_PERCENT: u64 = 95;
+/// A read that holds no more never fails for what others hold.
+const SMALL_READ_BYTES: usize = 4 << 20;
 /// How long a task waits for outputs and caches to give way, in so many pauses.
 const PAUSES: u32 = 30;
 const PAUSE: Duration = Duration::from_millis(10);
@@ -49,12 +52,28 @@ impl Ceiling {
         holdfast_interrupt::Budget::new(move |demand| ceiling.allows(demand))
     }
 
+    /// For what scans allocate beside their tasks. The guard cannot see whose that is, so it all counts as one task's, and
+    /// is stopped short of the limit.
+    pub fn reads(self: &Arc<Self>) -> ReadMemory {
+        let ceiling = self.clone();
+        let allows = move |demand: Demand| {
+            demand.all_bytes as u64 <= ceiling.share_bytes
+                || demand.own_bytes <= SMALL_READ_BYTES
+                || ceiling.has_room(demand.asked_bytes as u64, RUNAWAY_PERCENT)
+        };
+        ReadMemory::new(holdfast_interrupt::Budget::new(allows), self.operator_bytes as usize)
+    }
+
     fn allows(&self, demand: Demand) -> bool {
         let [own, all, asked] = [demand.own_bytes, demand.all_bytes, demand.asked_bytes].map(|bytes| bytes as u64);
         let has_run_away = all > (self.operator_bytes + self.memory_bytes) / 2;
-        let limit = self.memory_bytes / 100 * if has_run_away { RUNAWAY_PERCENT } else { OVERRUN_PERCENT };
+        own <= self.share_bytes || self.has_room(asked, if has_run_away { RUNAWAY_PERCENT } else { OVERRUN_PERCENT })
+    }
+
+    fn has_room(&self, asked: u64, percent: u64) -> bool {
+        let limit = self.memory_bytes / 100 * percent;
         let fits = |resident: u64| resident.max(large_bytes() as u64 + FIXED_BYTES / 2).saturating_add(asked) <= limit;
-        if own <= self.share_bytes || fits(self.resident_bytes.load(Relaxed)) {
+        if fits(self.resident_bytes.load(Relaxed)) {
             return true;
         }
         if asked > limit {
