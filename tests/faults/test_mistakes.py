@@ -11,6 +11,8 @@ import pytest
 
 from harness import Client, Cluster, Node, QueryFailed, wait_until
 from harness.services.etcd import Etcd
+from harness.services.s3 import s3_env
+from harness.services.trap import Trap
 from harness.system.wire import NoAnswer, answers
 from harness.tables.iceberg import NAMESPACE, rest_catalog
 
@@ -127,12 +129,26 @@ def restore(backup: Path, folder: Path) -> None:
     shutil.copytree(backup, folder)
 
 
+def back_up(cluster: Cluster, name: str, backup: Path) -> str:
+    for node in cluster.coordinators:
+        node.freeze()
+    shutil.copytree(cluster.folder / name, backup)
+    for node in cluster.coordinators:
+        node.thaw()
+    return f"file://{backup}"
+
+
+def query_beyond_a_backup(cluster: Cluster, backup: Path) -> None:
+    back_up(cluster, "ledger", backup)
+    # In a folder, a number is the offset of a file's last byte.
+    before = (backup / "cluster" / "sequence").stat().st_size - 1
+    cluster.client().query("SELECT sum(n) FROM records")
+    wait_until(lambda: sequence_in_store(cluster) > before, "the store to witness the query", timeout=20)
+
+
 def test_a_ledger_that_was_restored_while_the_cluster_was_down_is_refused(new_cluster, tables, tmp_path):
-    cluster = new_cluster(tables).start(1, 0)
-    kill_all(cluster)
-    shutil.copytree(cluster.folder / "ledger", tmp_path / "backup")
-    cluster.start(1, 1).client().query("SELECT sum(n) FROM records")
-    wait_until(lambda: sequence_in_store(cluster), "the store to witness the query", timeout=20)
+    cluster = new_cluster(tables).start(1, 1)
+    query_beyond_a_backup(cluster, tmp_path / "backup")
     kill_all(cluster)
 
     restore(tmp_path / "backup", cluster.folder / "ledger")
@@ -146,11 +162,7 @@ def stops_for_a_rewound_ledger(node: Node) -> bool:
 def test_a_folder_that_is_restored_under_a_coordinator_stops_it_and_all_that_follow(new_cluster, tables, tmp_path):
     cluster = new_cluster(tables).start(1, 1)
     [coordinator] = cluster.coordinators
-    coordinator.freeze()
-    shutil.copytree(cluster.folder / "ledger", tmp_path / "backup")
-    coordinator.thaw()
-    cluster.client().query("SELECT sum(n) FROM records")
-    wait_until(lambda: sequence_in_store(cluster), "the store to witness the query", timeout=20)
+    query_beyond_a_backup(cluster, tmp_path / "backup")
 
     coordinator.freeze()
     restore(tmp_path / "backup", cluster.folder / "ledger")
@@ -182,3 +194,46 @@ def test_an_etcd_that_is_restored_under_its_coordinators_never_denies_a_query(ne
                 break
         assert statuses <= {503}
         assert stops_for_a_rewound_ledger(owner) and stops_for_a_rewound_ledger(other)
+
+
+def test_a_ledger_that_lacks_only_the_last_write_is_refused(new_cluster, tables, tmp_path, s3):
+    with Trap(s3.endpoint) as trap:
+        settings = {"catalog": f"w=warehouse:{s3.new_url()}"}
+        cluster = new_cluster(tables, env=s3_env(trap.url), coordinator=settings).start(1, 1)
+        back_up(cluster, "ledger", tmp_path / "backup")
+        catch = trap.catch(r"^PUT .*/_catalog/", "after")
+        cluster.client().submit("CREATE SCHEMA w.s")
+        catch.wait()
+        kill_all(cluster)
+        catch.release()
+        restore(tmp_path / "backup", cluster.folder / "ledger")
+        refused(cluster, "has gone back in time")
+
+
+@pytest.mark.parametrize("copied", ["while stopped", "while running"])
+@pytest.mark.parametrize("name", ["ledger", "store"])
+def test_a_coordinator_on_a_copy_is_refused_and_the_others_carry_on(new_cluster, tables, tmp_path, name, copied):
+    cluster = new_cluster(tables).start(1, 0)
+    if copied == "while stopped":
+        kill_all(cluster)
+    copy = back_up(cluster, name, tmp_path / "copy")
+    if copied == "while stopped":
+        cluster.start(1, 0)
+    refused(cluster, f"the {name} .*is an old copy", **{name: copy})
+    assert cluster.start(1, 1).client().query("SELECT sum(n) FROM records").rows == [(6,)]
+
+
+def test_a_ledger_and_a_store_may_be_moved(new_cluster, tables, tmp_path):
+    cluster = new_cluster(tables).start(1, 1)
+    result = cluster.client().query("SELECT sum(n) FROM records")
+    kill_all(cluster)
+    moved = new_cluster(tables, **{name: back_up(cluster, name, tmp_path / name) for name in ("ledger", "store")})
+    assert moved.start(2, 1).client().result(result.id).rows == [(6,)]
+
+
+def test_a_worker_on_a_copy_of_the_store_is_not_let_in(new_cluster, tables, tmp_path):
+    cluster = new_cluster(tables, coordinator={"inline_result_bytes": 0}).start(1, 1)
+    astray = cluster.add_worker(store=back_up(cluster, "store", tmp_path / "copy"))
+    wait_until(lambda: "an old copy" in astray.process.tail(), "the worker to say what is wrong", timeout=20)
+    assert not answers(astray.url, "/v1/linked")
+    assert cluster.client().query("SELECT sum(n) FROM records").rows == [(6,)]

@@ -2,17 +2,23 @@
 
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use holdfast_ledger::{Ledger, LedgerError, Witness};
 use holdfast_retry::Backoff;
 use holdfast_store::Address;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
+use crate::membership::{calls, path, post};
+
+const LONGEST_WAIT_FOR_PEER: Duration = Duration::from_secs(1);
 const ROUND_INTERVAL: Duration = Duration::from_millis(500);
 const PAIRING_BACKOFF: Backoff = Backoff::from_millis(100, 1000);
 
 /// Cancels `tried` once the first try to pair has left the node fit to start. Returns only why it must stop.
-pub async fn run(ledger: Ledger, store: Address, tried: CancellationToken) -> LedgerError {
+pub async fn run(ledger: Ledger, store: Address, client: reqwest::Client, tried: CancellationToken) -> LedgerError {
+    let _ = timeout(LONGEST_WAIT_FOR_PEER, have_a_peer_move_on(&ledger, &client)).await;
     let mut witness = match pair(&ledger, &store, &tried).await {
         Ok(witness) => witness,
         Err(refusal) => return refusal,
@@ -25,6 +31,14 @@ pub async fn run(ledger: Ledger, store: Address, tried: CancellationToken) -> Le
             return refusal;
         }
     }
+}
+
+/// A fresh copy of an idle cluster's ledger or store is not behind yet. If this node has been given one, it is this
+/// node that should be refused, and not those that are running.
+async fn have_a_peer_move_on(ledger: &Ledger, client: &reqwest::Client) {
+    let peers = ledger.last_heartbeats().await.unwrap_or_default();
+    let calls = peers.iter().map(|peer| post(client, peer.url.clone() + &path(calls::STAMP), peer.id, &()));
+    calls.collect::<FuturesUnordered<_>>().any(async |answer| answer == Some(true)).await;
 }
 
 async fn pair(ledger: &Ledger, store: &Address, tried: &CancellationToken) -> Result<Witness, LedgerError> {

@@ -3,25 +3,26 @@
 //!
 //! Each write puts a note in the store before it is accepted, so that whichever coordinator collects can find its folder.
 //! What is garbage follows from the query's log alone, once that has ended. A worker that was paused may finish a file
-//! later still, so the folder is looked at again, ever more seldom, until the query expires.
+//! later still, so the folder is looked at again, ever more seldom, until the query expires. It is looked
+//! at once in any case: the ledger keeps a write's verdict until then.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::TryStreamExt;
 use holdfast_catalog::Intent;
-use holdfast_ledger::{Found, LedgerError};
+use holdfast_ledger::Found;
 use holdfast_protocol::{Change, ErrorCode, QueryError, QueryId, QueryLog, QueryState, keys};
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
 
+use crate::collector::sweep_each;
 use crate::service::QueryService;
 
 /// A dropped table's files stay this long, for the queries that are reading them.
 const READERS_GRACE: Duration = Duration::from_secs(3600);
-const NOTES_AT_ONCE: usize = 8;
 
 pub struct Leftovers {
     store: Arc<dyn ObjectStore>,
@@ -43,37 +44,63 @@ impl Leftovers {
     }
 
     /// A note that is older than `stray_before`, by the store's clock, and that no query owns, will never have one.
-    pub async fn sweep(&self, service: &QueryService, stray_before: SystemTime) -> Result<(), LedgerError> {
-        let notes: Vec<ObjectMeta> = self.store.list(Some(&keys::WRITES.into())).try_collect().await?;
+    pub async fn sweep(&self, service: &QueryService, stray_before: SystemTime) -> Result<(), QueryError> {
+        // A note is written before its verdict, so it is listed after it.
+        let verdicts = HashSet::<_>::from_iter(service.ledger.verdicts().await?);
+        let mut notes: Vec<ObjectMeta> =
+            self.store.list(Some(&keys::WRITES.into())).try_collect().await.map_err(unavailable)?;
+        let noted: HashSet<_> = notes.iter().filter_map(write_of).collect();
         let (now_us, mut earlier) = (service.ledger.clock().earliest_us(), std::mem::take(&mut *self.due_us.lock()));
-        let visits = notes.into_iter().map(|note| {
-            let not_yet = earlier.remove(&note.location).filter(|due_us| *due_us > now_us);
-            async move {
-                let due_us = match not_yet {
-                    Some(due_us) => Some(due_us),
-                    None => self.visit(service, &note, stray_before).await.unwrap_or_else(|error| {
-                        tracing::warn!(%error, note = %note.location, "a write's leftovers were not collected");
-                        None
-                    }),
-                };
-                self.due_us.lock().extend(due_us.map(|due_us| (note.location, due_us)));
-            }
+        notes.retain(|note| {
+            let not_yet = earlier.remove_entry(&note.location).filter(|(_, due_us)| *due_us > now_us);
+            let is_due = not_yet.is_none();
+            self.due_us.lock().extend(not_yet);
+            is_due
         });
-        stream::iter(Vec::from_iter(visits)).buffer_unordered(NOTES_AT_ONCE).collect::<()>().await;
-        Ok(())
+        // Those that have never been collected go first.
+        notes.sort_by_cached_key(|note| write_of(note).is_none_or(|write| !verdicts.contains(&write)));
+        let verdicts = &verdicts;
+        let visited = sweep_each(notes, |note| async move {
+            let Some(write) = write_of(&note) else { return Ok(()) };
+            let visit = self.visit(service, &note, &write, verdicts.contains(&write), stray_before).await;
+            let due_us =
+                visit.map_err(|error| QueryError::new(error.code, format!("{}: {}", note.location, error.message)))?;
+            self.due_us.lock().extend(due_us.map(|due_us| (note.location, due_us)));
+            Ok::<_, QueryError>(())
+        });
+        let needless = Vec::from_iter(verdicts.difference(&noted).cloned());
+        let removed =
+            sweep_each(needless, |(query, token)| async move { service.ledger.remove_verdict(&query, &token).await });
+        visited.await.and(removed.await.map_err(Into::into))
     }
 
     async fn visit(
         &self,
         service: &QueryService,
         note: &ObjectMeta,
+        (query, token): &(QueryId, String),
+        has_verdict: bool,
         stray_before: SystemTime,
     ) -> Result<Option<i64>, QueryError> {
-        let parts = Vec::from_iter(note.location.as_ref().split('/'));
-        let [_, query, token] = parts[..] else { return Ok(None) };
-        let Some(query) = query.parse::<QueryId>().ok().filter(|_| keys::names_a_table(token)) else { return Ok(None) };
-        let is_its = |log: &QueryLog| log.acceptance.change.as_ref().is_some_and(|change| change.token == token);
-        match service.ledger.read(&query, service.logs.cached(&query)).await? {
+        let is_its = |log: &QueryLog| log.acceptance.change.as_ref().is_some_and(|change| change.token == *token);
+        let found = service.ledger.read(query, service.logs.cached(query)).await?;
+        // It may have been retired since the verdicts were listed. Once its id is forgotten, it is given up.
+        let verdict = match &found {
+            Found::Query(_) if !has_verdict => None,
+            Found::Query(_) | Found::Expired { .. } => service.ledger.verdict(query, token).await?,
+            Found::Nothing => None,
+        };
+        if let Some(log) = verdict {
+            let due_us = self.collect(service, note, &log).await?;
+            // Any other is small, and may be waiting to purge a table. It goes after its note.
+            if log.acceptance.change.as_ref().is_some_and(|change| change.has_rows) {
+                service.ledger.remove_verdict(query, token).await?;
+            }
+            if matches!(found, Found::Query(_)) || due_us.is_none() {
+                return Ok(due_us);
+            }
+        }
+        match found {
             Found::Query(reading) if is_its(&reading.log) => return self.collect(service, note, &reading.log).await,
             Found::Nothing if SystemTime::from(note.last_modified) >= stray_before => return Ok(None),
             _ => self.store.delete(&note.location).await.map_err(unavailable)?,
@@ -90,7 +117,9 @@ impl Leftovers {
         let Some(ended_at_us) = log.ended_at_us() else { return Ok(None) };
         let bytes = async { self.store.get(&note.location).await?.bytes().await }.await.map_err(unavailable)?;
         let (intent, now_us) = (Intent::decode(&bytes)?, service.ledger.clock().earliest_us());
-        let Some(catalog) = service.catalogs.get(&intent.catalog) else { return Ok(None) };
+        let missing = || format!("this coordinator has no catalog {}", intent.catalog);
+        let catalog = service.catalogs.get(&intent.catalog);
+        let catalog = catalog.ok_or_else(|| QueryError::new(ErrorCode::CatalogUnavailable, missing()))?;
         let is_applied = log.state() == QueryState::Complete && !log.withdrawn;
         let is_settled = log.prepared.is_some() && (is_applied || log.withdrawn);
         let again_us = now_us.saturating_add((now_us - ended_at_us) / 2);
@@ -112,6 +141,12 @@ impl Leftovers {
         }
         self.store.delete(&note.location).await.map(|()| None).map_err(unavailable)
     }
+}
+
+/// The query and the token that a note is for, unless it is a stranger's object.
+fn write_of(note: &ObjectMeta) -> Option<(QueryId, String)> {
+    let [_, query, token] = Vec::from_iter(note.location.as_ref().split('/'))[..] else { return None };
+    Some((query.parse().ok().filter(|_| keys::names_a_table(token))?, token.into()))
 }
 
 pub fn unavailable(error: object_store::Error) -> QueryError {

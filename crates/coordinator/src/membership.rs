@@ -25,6 +25,7 @@ pub mod calls {
     pub const CHANGED: &str = "changed";
     pub const WITHDRAW: &str = "withdraw";
     pub const DOUBT: &str = "doubt";
+    pub const STAMP: &str = "stamp";
     pub const DETECT: &str = "detect";
 }
 
@@ -114,14 +115,9 @@ impl Membership {
 
     async fn call_at<R: DeserializeOwned>(&self, node: NodeId, path: &str, request: &impl Serialize) -> Option<R> {
         let url = answering(&self.members.borrow(), node)?;
-        let reply = async {
-            let sent = self.client.post(format!("{url}{path}")).header(ADDRESSEE, node.to_string());
-            let response = sent.body(codec::encode(request)).send().await.ok()?.error_for_status().ok()?;
-            codec::decode(&response.bytes().await.ok()?).ok()
-        };
         let mut members = self.members.subscribe();
         tokio::select! {
-            reply = reply => reply,
+            reply = post(&self.client, format!("{url}{path}"), node, request) => reply,
             _ = members.wait_for(|members| answering(members, node).is_none()) => None,
         }
     }
@@ -160,6 +156,17 @@ impl Membership {
     pub async fn ask_briefly<R: DeserializeOwned>(&self, node: NodeId, call: &str, query: &QueryId) -> Option<R> {
         tokio::time::timeout(BRIEFLY, self.call(node, call, query)).await.ok()?
     }
+}
+
+pub async fn post<R: DeserializeOwned>(
+    client: &reqwest::Client,
+    url: String,
+    node: NodeId,
+    request: &impl Serialize,
+) -> Option<R> {
+    let sent = client.post(url).header(ADDRESSEE, node.to_string());
+    let response = sent.body(codec::encode(request)).send().await.ok()?.error_for_status().ok()?;
+    codec::decode(&response.bytes().await.ok()?).ok()
 }
 
 /// Names the node that a request is for. Another may have taken its address.

@@ -66,7 +66,8 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
 
     // If the ledger or the store is down the node starts anyway, and answers 503 until it has checked them.
     let tried = CancellationToken::new();
-    let mut refusal = AbortOnDropHandle::new(tokio::spawn(ledger_watch::run(ledger.clone(), address, tried.clone())));
+    let watch = ledger_watch::run(ledger.clone(), address, listener.client(), tried.clone());
+    let mut refusal = AbortOnDropHandle::new(tokio::spawn(watch));
     tokio::select! {
         refusal = &mut refusal => return Err(refusal?.into()),
         _ = timeout(LONGEST_WAIT_FOR_PAIRING, tried.cancelled()) => {}

@@ -26,9 +26,12 @@ pub async fn settle(
         Found::Nothing => return Ok(()),
     };
     let version = log.acceptance.engine_version;
-    if log.ending.is_some() {
+    if let Some(ended_at_us) = log.ended_at_us() {
         service.driver.stop_everywhere(query).await;
-        ledger.retire(&log, None).await?;
+        match ended_at_us <= ledger.clock().us_before(Duration::from_secs(service.settings.retention_seconds)) {
+            true => ledger.retire_expired(&log).await?,
+            false => ledger.retire(&log, None).await?,
+        }
     } else if hint != Some(log.owner) {
         // Most likely another coordinator has just taken it. The next round of failure detection judges the real owner.
         ledger.correct_owner(&log).await?;

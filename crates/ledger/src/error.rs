@@ -37,16 +37,22 @@ pub enum LedgerError {
     #[error("the store already holds {0}, which this ledger did not write; give --store a prefix or folder of its own")]
     StoreInUse(Path),
     #[error(
-        "the ledger has gone back in time, as after a restore from a copy, and could give wrong answers; start the \
-         cluster with an empty ledger and a new prefix or folder in the store"
+        "the ledger has gone back in time, or is an old copy, and could give wrong answers; check --ledger. If there \
+         is no later one, start the cluster with an empty ledger and a new prefix or folder in the store"
     )]
     Rewound,
+    #[error(
+        "the store is an old copy, and lacks what the ledger has put there since; check --store and the AWS_* \
+         variables. If there is no later one, and no node uses another, write an empty object {0} there"
+    )]
+    OldStore(String),
 }
 
 impl LedgerError {
     /// Whether this ledger can never be used with this store, however long one waits.
     pub fn is_final(&self) -> bool {
-        matches!(self, Self::OldFormat | Self::OtherLedger | Self::OtherStore(_) | Self::StoreInUse(_) | Self::Rewound)
+        use LedgerError::*;
+        matches!(self, OldFormat | OtherLedger | OtherStore(_) | StoreInUse(_) | Rewound | OldStore(_))
     }
 }
 

@@ -32,6 +32,12 @@ impl Ledger {
         Ok(Census { live: live_queries_in(&live, &hints), heartbeats })
     }
 
+    /// The coordinators that have run on this ledger lately, or on the one that it is a copy of. It need not be paired.
+    pub async fn last_heartbeats(&self) -> Result<Vec<Heartbeat>, LedgerError> {
+        let [pairs] = self.gate.back_end.read_each([Read::all(keys::HEARTBEAT)]).await?;
+        Ok(heartbeats_in(&pairs).into_iter().filter_map(|(_, heartbeat)| heartbeat).collect())
+    }
+
     /// If the node is alive after all, its next heartbeat puts it back.
     pub async fn remove_heartbeat(&self, node: NodeId) -> Result<(), LedgerError> {
         self.kv.write(vec![Write::Delete(keys::heartbeat(node))]).await

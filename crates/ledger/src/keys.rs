@@ -14,11 +14,13 @@ pub const OVERFLOW: &str = "overflow/";
 pub const OWNER: &str = "owner/";
 pub const HISTORY: &str = "history/";
 pub const AUDIT: &str = "audit/";
+pub const VERDICT: &str = "verdict/";
 pub const GRAVES: &str = "graves/";
 pub const HEARTBEAT: &str = "heartbeat/";
 pub const ID: &str = "cluster/id";
 pub const PAIRING: &str = "cluster/pairing";
 pub const SEQUENCE: &str = "cluster/sequence";
+pub const STAMP: &str = "cluster/stamp";
 pub const TIME: &str = "cluster/time";
 pub const REWOUND: &str = "cluster/rewound";
 
@@ -74,6 +76,14 @@ pub fn digests(query: &QueryId, user: &str, ended_at_us: i64) -> [String; 2] {
 /// An id can be used again once it is forgotten.
 pub fn audit(query: &QueryId, accepted_at_us: i64) -> String {
     format!("{AUDIT}{accepted_at_us:016x}.{query}")
+}
+
+pub fn verdict(query: &QueryId, token: &str) -> String {
+    format!("{VERDICT}{query}.{token}")
+}
+
+pub fn swept(duty: &str) -> String {
+    format!("cluster/swept.{duty}")
 }
 
 pub fn graves_at(expired_at_us: i64) -> String {

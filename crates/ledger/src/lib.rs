@@ -14,10 +14,13 @@
 //! | `history/<age>.<query>` | A digest for listings, newest first. Read from the far end, the queue for expiry. | until expired |
 //! | `user-history/<user>.<age>.<query>` | The same digest, so that listing one user's queries reads no others. | until expired |
 //! | `audit/<time>.<query>` | What the audit log is to say of a retired query. | until that is in the store |
+//! | `verdict/<query>.<token>` | How a retired write ended, and which attempts it prepared. | until its files are collected |
 //! | `graves/<time>.<query>` | The queries that expired together. The queue for forgetting. | until forgotten |
 //! | `heartbeat/<node>` | A coordinator's sign of life. | until a peer removes it |
 //! | `cluster/id`, `cluster/pairing` | The ledger's name, and the marker of its store. | for ever |
 //! | `cluster/sequence`, `cluster/time`, `cluster/rewound` | What shows that the ledger has not gone back in time, or that it has. | for ever |
+//! | `cluster/stamp` | What shows that the store is no old copy. | for ever |
+//! | `cluster/swept.<duty>` | When the collector last did that. | for ever |
 //!
 //! `format` declares the values, in an encoding that every later version can read and add to.
 //!
@@ -39,6 +42,9 @@ mod overflow;
 mod pairing;
 mod retire;
 mod stored;
+mod sweeps;
+mod testimony;
+mod verdicts;
 mod witness;
 
 use std::sync::Arc;
@@ -53,6 +59,7 @@ use object_store::ObjectStore;
 pub use outline::{abridge, abridge_to};
 pub use retire::{Digest, ENDED_QUERY_BYTES, shrink};
 pub use stored::{RECORDS, names_a_record};
+pub use sweeps::Sweeps;
 pub use witness::Witness;
 
 /// A handle on the ledger. Clones share their connections.
@@ -64,13 +71,14 @@ pub struct Ledger {
     /// Holds the values that are too large for the ledger.
     store: Arc<dyn ObjectStore>,
     clock: Clock,
+    testimony: Arc<testimony::Testimony>,
 }
 
 impl Ledger {
     /// Opens `etcd://host:port,host:port[/prefix]` or `file:///path`. It serves once it is [paired](Self::pair).
     pub fn open(url: &str, store: Arc<dyn ObjectStore>) -> Result<Self, LedgerError> {
         let gate = Arc::new(gate::Gate::new(kv::open(url)?));
-        Ok(Self { kv: gate.clone(), gate, store, clock: Clock::default() })
+        Ok(Self { kv: gate.clone(), gate, store, clock: Clock::default(), testimony: Arc::default() })
     }
 
     pub fn clock(&self) -> &Clock {

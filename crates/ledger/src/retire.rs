@@ -13,7 +13,7 @@ use serde::Serialize;
 use crate::audit::Unaudited;
 use crate::kv::{Create, Created, Read, Write};
 use crate::stored::{Lifetime, Stored, Unpacked};
-use crate::{Ledger, LedgerError, format, keys};
+use crate::{Ledger, LedgerError, format, keys, verdicts};
 
 /// About what a typical ended query takes of the ledger until it expires. None takes much more.
 pub const ENDED_QUERY_BYTES: u64 = 4 << 10;
@@ -75,7 +75,9 @@ impl Ledger {
     /// Replaces the records of an ended query by one small value, and takes it out of the live index. Anyone may do
     /// this, any number of times. A query that has not ended is left alone.
     pub async fn retire(&self, log: &QueryLog, profile: Option<&Profile>) -> Result<(), LedgerError> {
-        let Some(ended_at_us) = log.ended_at_us() else { return Ok(()) };
+        if log.ending.is_none() {
+            return Ok(());
+        }
         let query = &log.id;
         let profile = match profile {
             Some(profile) => Some(self.pack(query, profile, INLINE_PROFILE_BYTES, Lifetime::UntilExpired).await?),
@@ -85,10 +87,21 @@ impl Ledger {
             log: self.pack(query, &shrink(log), INLINE_LOG_BYTES, Lifetime::UntilExpired).await?,
             profile,
         };
+        self.replace_log(log, &remains).await
+    }
+
+    /// Like `retire`, for a query that is due to expire. It leaves only the tombstone, and so needs no room in the store.
+    pub async fn retire_expired(&self, log: &QueryLog) -> Result<(), LedgerError> {
+        self.replace_log(log, &Remains::Tombstone { user: log.acceptance.context.user.clone() }).await
+    }
+
+    async fn replace_log(&self, log: &QueryLog, remains: &Remains) -> Result<(), LedgerError> {
+        let (query, Some(ended_at_us)) = (&log.id, log.ended_at_us()) else { return Ok(()) };
         let digest = format::encode(&Digest::of(log));
         let [of_user, of_all] = keys::digests(query, &log.acceptance.context.user, ended_at_us);
         // The live key goes last: for as long as it is there, someone will come back to finish the job.
-        let then = vec![
+        let mut then = Vec::from_iter(verdicts::put(log).await?);
+        then.extend([
             Write::Hint(of_user, digest.clone()),
             Write::Put(of_all, digest),
             Unaudited::of(log).put(),
@@ -97,9 +110,9 @@ impl Ledger {
             Write::DeletePrefix(keys::overflow(query)),
             Write::Delete(keys::owner(query)),
             Write::Delete(keys::record(query, 0)),
-        ];
+        ]);
         let create =
-            Create { key: keys::ended(query), value: format::encode(&remains), fence: None, then: then.clone() };
+            Create { key: keys::ended(query), value: format::encode(remains), fence: None, then: then.clone() };
         match self.kv.create(create).await? {
             Created::Yes => Ok(()),
             Created::No => self.kv.write(then).await,

@@ -71,7 +71,7 @@ impl Ledger {
         inline_limit_bytes: usize,
         lifetime: Lifetime,
     ) -> Result<Stored, LedgerError> {
-        let packed = Bytes::from(transform(format::encode(value), compress).await?);
+        let packed = pack_inline(value).await?;
         if packed.len() <= inline_limit_bytes {
             return Ok(Stored::Inline(packed));
         }
@@ -110,6 +110,10 @@ impl Ledger {
         };
         format::decode(&transform(packed, |packed| zstd::decode_all(packed)).await?).map(Unpacked::Whole)
     }
+}
+
+pub(crate) async fn pack_inline(value: &(impl Format + Sync)) -> Result<Bytes, LedgerError> {
+    Ok(transform(format::encode(value), compress).await?.into())
 }
 
 fn compress(plain: &[u8]) -> std::io::Result<Vec<u8>> {

@@ -2,17 +2,16 @@
 //!
 //! Such a ledger would run queries again under the names of their first run, and publish other pages under numbers that
 //! clients have read. So it holds a sequence number that only ever rises, and has two witnesses: each running
-//! coordinator remembers the highest number that it has seen, and the store holds one for the coordinators to come. The
+//! coordinator remembers the highest number that it has seen, and the store holds one (see `testimony`). The
 //! number rises within a round or two of any change to a query. On etcd, each reply's revision is checked as well.
 //!
 //! The same rounds keep the ledger's [clock](crate::Clock) for a time when no coordinator runs.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use holdfast_protocol::keys::SEQUENCE;
-use object_store::ObjectStoreExt;
-use tokio::task::JoinHandle;
+use tokio::task::{JoinError, JoinHandle};
+use tokio::time::timeout;
 
 use crate::clock::ORIGIN;
 use crate::heartbeats::{heartbeats_in, latest_time};
@@ -22,13 +21,19 @@ use crate::{Ledger, LedgerError, keys};
 
 /// The most that the clock is set back when every coordinator has stopped.
 const SAVE_TIME_EVERY_SECONDS: u64 = 5;
+/// An idle coordinator compares the number with the store's this often, in case another copy of the ledger is in use.
+const LOOK_AT_STORE_EVERY: Duration = Duration::from_secs(10);
+/// A coordinator starts though the store or the ledger takes no writes, and stamps the store once they do.
+const LONGEST_WAIT_FOR_STAMP: Duration = Duration::from_secs(2);
 
 pub struct Witness {
     ledger: Ledger,
     seen: Marks,
     /// Tells the store of a number. Nothing waits for it, so a store in trouble only leaves an older number there.
-    telling: Option<JoinHandle<()>>,
+    telling: Option<JoinHandle<Result<(), LedgerError>>>,
+    told_at: Instant,
     untold: bool,
+    unstamped: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -41,10 +46,17 @@ struct Marks {
 impl Witness {
     pub(crate) async fn start(ledger: Ledger) -> Result<Self, LedgerError> {
         // The store is written last, so it is read first.
-        let sequence = ledger.read_text(SEQUENCE).await?.and_then(|text| text.parse().ok()).unwrap_or(0);
-        let mut witness = Self { ledger, seen: Marks { sequence, seconds: 0 }, telling: None, untold: false };
-        let asked = Instant::now();
+        let (seen, asked) = (Marks { sequence: ledger.sequence_in_store().await?, seconds: 0 }, Instant::now());
+        let mut witness = Self { ledger, seen, telling: None, told_at: asked, untold: false, unstamped: true };
         witness.seen = witness.condemn_if_rewound(witness.read_marks().await).await?;
+        witness.ledger.check_stamp().await?;
+        witness.tell_store();
+        if let Some(stamping) = &mut witness.telling
+            && let Ok(outcome) = timeout(LONGEST_WAIT_FOR_STAMP, stamping).await
+        {
+            let outcome = witness.note_telling(outcome);
+            witness.condemn_if_rewound(outcome).await?;
+        }
         let [pairs] = witness.ledger.gate.back_end.read_each([Read::all(keys::HEARTBEAT)]).await?;
         witness.ledger.clock.observe(asked, latest_time(&heartbeats_in(&pairs), witness.seen.seconds));
         Ok(witness)
@@ -88,16 +100,31 @@ impl Witness {
         }
         self.seen = next;
         self.untold |= raises;
-        self.tell_store();
+        if let Some(telling) = self.telling.as_mut().filter(|telling| telling.is_finished()) {
+            let outcome = telling.await;
+            self.note_telling(outcome)?;
+        }
+        if self.telling.is_none() && (self.untold || self.told_at.elapsed() >= LOOK_AT_STORE_EVERY) {
+            self.tell_store();
+        }
         Ok(())
     }
 
     fn tell_store(&mut self) {
-        if self.untold && self.telling.as_ref().is_none_or(JoinHandle::is_finished) {
-            let (store, number) = (self.ledger.store.clone(), self.seen.sequence.to_string());
-            self.telling = Some(tokio::spawn(async move { drop(store.put(&SEQUENCE.into(), number.into()).await) }));
-            self.untold = false;
+        let (ledger, unstamped) = (self.ledger.clone(), self.unstamped);
+        let telling = async move { if unstamped { ledger.stamp_store().await } else { ledger.tell_store().await } };
+        (self.telling, self.told_at, self.untold) = (Some(tokio::spawn(telling)), Instant::now(), false);
+    }
+
+    /// Fails only if the store has shown the ledger to be behind.
+    fn note_telling(&mut self, outcome: Result<Result<(), LedgerError>, JoinError>) -> Result<(), LedgerError> {
+        self.telling = None;
+        match outcome {
+            Ok(Err(LedgerError::Rewound)) => return Err(LedgerError::Rewound),
+            Ok(Ok(())) => self.unstamped = false,
+            Ok(Err(_)) | Err(_) => {}
         }
+        Ok(())
     }
 
     async fn read_marks(&self) -> Result<Marks, LedgerError> {

@@ -23,6 +23,11 @@ pub const SEQUENCE: &str = "cluster/sequence";
 /// Is rewritten to learn the time by the store's own clock.
 pub const CLOCK: &str = "cluster/clock";
 
+/// An empty object that only the ledger's own store has, and no earlier copy of that.
+pub fn stamp(number: u64) -> String {
+    format!("cluster/stamp-{number}")
+}
+
 pub fn output(query: &QueryId, id: AttemptId) -> String {
     format!("{OUTPUTS}/{query}/{id}")
 }

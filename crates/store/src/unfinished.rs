@@ -150,3 +150,38 @@ async fn list_uploads(bucket: &AmazonS3, client: &HttpClient, query: &[(&str, St
     let body = response.into_body().bytes().await.map_err(failed)?;
     quick_xml::de::from_reader(body.as_ref()).map_err(failed)
 }
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader, Write};
+    use std::net::TcpListener;
+    use std::process::{Command, Stdio};
+
+    use super::*;
+
+    /// The settings are in the environment, so it runs itself again in a process that has them.
+    #[tokio::test]
+    async fn without_signatures_nobody_is_asked_for_credentials() {
+        const IS_CHILD: &str = "HOLDFAST_TEST_UNSIGNED";
+        if std::env::var_os(IS_CHILD).is_some() {
+            collect_unfinished_uploads("s3://bucket/store", SystemTime::now(), |_| true).await.unwrap();
+            return;
+        }
+        let server = TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("http://{}", server.local_addr().unwrap());
+        let mut child = Command::new(std::env::current_exe().unwrap());
+        child.arg("without_signatures").env_clear().envs([(IS_CHILD, "1"), ("AWS_SKIP_SIGNATURE", "true")]);
+        child.envs([("AWS_ENDPOINT_URL", &url), ("AWS_METADATA_ENDPOINT", &url)]);
+        let mut child = child.stdout(Stdio::null()).spawn().unwrap();
+
+        let (mut connection, _) = server.accept().unwrap();
+        let head = BufReader::new(&connection).lines().map(|line| line.unwrap()).take_while(|line| !line.is_empty());
+        let request = Vec::from_iter(head).remove(0);
+        let body = "<ListMultipartUploadsResult/>";
+        write!(connection, "HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n{body}", body.len()).unwrap();
+        drop((connection, server));
+        let status = child.wait().unwrap();
+        assert_eq!(request, "GET /bucket/?uploads=&prefix=store%2F HTTP/1.1");
+        assert!(status.success());
+    }
+}

@@ -24,6 +24,8 @@ const READS_AT_ONCE: usize = 32;
 /// Between two reads of the log that wait for a note.
 const BACKOFF: Backoff = Backoff::from_millis(2, 200);
 const LONGEST_WAIT_FOR_NOTE: Duration = Duration::from_secs(30);
+/// A store that takes no writes holds up no commit for longer.
+const LONGEST_WAIT_FOR_WITNESS: Duration = Duration::from_secs(3);
 
 #[derive(Clone)]
 pub struct Commits {
@@ -96,6 +98,8 @@ impl Fence for Turn<'_> {
 
 impl Effects {
     pub(super) async fn commit(self: Arc<Self>, query: QueryId, epoch: Epoch, in_doubt: bool, is_overdue: bool) {
+        // A ledger that is restored to before this write must be refused, or the write's repeat would be made again.
+        self.ledger.witness_now(LONGEST_WAIT_FOR_WITNESS).await;
         let (effects, id) = (self.clone(), query.clone());
         let turn = async move { Turn { effects: &effects, query: &id, epoch }.try_once(in_doubt, is_overdue).await };
         let outcome = match tokio::spawn(turn).await.unwrap_or_else(|panic| Err(Unsettled::InDoubt(internal(panic)))) {

@@ -15,6 +15,7 @@ use rand::seq::IteratorRandom;
 use serde_json::{Value, json};
 
 use super::Service;
+use crate::membership::BRIEFLY;
 
 pub struct UserOrPeer;
 
@@ -83,6 +84,7 @@ pub async fn metrics(State(service): Service, _: User) -> Response {
 
 pub async fn link(State(service): Service, request: LinkRequest) -> Result<Response, ApiError> {
     let pairing = service.ledger.pairing().map_err(QueryError::from)?;
-    let driver = service.driver.clone();
-    Ok(request.accept(service.id, pairing, |link| driver.serve_link(link)))
+    // No copy of the store has this number, so a worker that finds it has the store itself.
+    let (driver, sequence) = (service.driver.clone(), service.ledger.witness_now(BRIEFLY).await);
+    Ok(request.accept(service.id, &format!("{pairing} {sequence}"), |link| driver.serve_link(link)))
 }

@@ -28,6 +28,10 @@ pub fn router() -> Router<Service> {
         .route(&path(calls::CHANGED), call(async |service: Service, query: QueryId| service.log_changed(&query).await))
         .route(&path(calls::WITHDRAW), call(async |service: Service, (user, query)| service.withdraw(&user, &query)))
         .route(&path(calls::DOUBT), call(async |service: Service, query: QueryId| service.in_doubt.note(&query)))
+        .route(
+            &path(calls::STAMP),
+            call(async |service: Service, (): ()| service.ledger.leave_copies_behind().await.is_ok()),
+        )
         .route(&path(calls::DETECT), call(async |service: Service, (): ()| service.detect_now.notify_one()))
         .route(
             &path(calls::READ),

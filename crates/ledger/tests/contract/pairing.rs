@@ -38,6 +38,8 @@ async fn a_pair_is_for_ever() {
         let Err(LedgerError::OtherStore(marker)) = pair(url, &other, "here").await else { panic!("not refused") };
 
         other.put(&"cluster/pairing".into(), format!("{marker}\n").into()).await.unwrap();
+        let Err(LedgerError::OldStore(stamp)) = pair(url, &other, "here").await else { panic!("not refused") };
+        other.put(&stamp.into(), "".into()).await.unwrap();
         pair(url, &other, "here").await.unwrap();
     })
     .await;

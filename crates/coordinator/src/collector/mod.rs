@@ -7,6 +7,8 @@
 //! It deletes only objects with names of the engine's own making, and judges no age by this machine's wall clock: a
 //! query's by the ledger's clock, and an object's by the store's.
 
+mod duties;
+
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -16,24 +18,22 @@ use holdfast_ledger::{Found, LedgerError, RECORDS, Reading, names_a_record};
 use holdfast_protocol::keys::{
     self, CLOCK, FOOTERS, OUTPUTS, PAGES, STATEMENTS, names_a_statement, names_a_table, names_an_attempt,
 };
-use holdfast_protocol::{Attempt, QueryId, QueryLog, QueryState};
-use holdfast_scheduler::owner::NodeState;
+use holdfast_protocol::{Attempt, QueryError, QueryId, QueryLog, QueryState};
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
+use self::duties::Duty;
 use crate::audit::transfer_ended_queries;
 use crate::service::QueryService;
 
-/// Outputs are large and only live queries should have any, so they are swept often.
-const QUICK_SWEEP_INTERVAL: Duration = Duration::from_secs(2);
 /// An object that the ledger knows nothing of may belong to an acceptance that is still being written.
 const STRAY_LIFETIME: Duration = Duration::from_secs(3600);
 /// Nothing says that a table has gone, so its footers are dropped by age. If it has not, one query packs them again.
 const FOOTERS_LIFETIME: Duration = Duration::from_secs(30 * 86_400);
 const LONGEST_WAIT_FOR_STORE_TIME: Duration = Duration::from_secs(2);
-const QUERIES_AT_ONCE: usize = 8;
+const QUERIES_AT_ONCE: usize = 32;
 /// How many of the `Emptied` folders a quick sweep looks into again.
 const REVISITS: usize = 32;
 
@@ -42,12 +42,13 @@ pub struct Collector {
     store: Arc<dyn ObjectStore>,
     /// The folders that held nothing but what their query needs: how many objects that was, and when the query ended.
     /// Until one gains an object or is due to expire, the ledger is not asked about it again.
-    clean: HashMap<Path, (usize, i64)>,
-    emptied: Emptied,
+    clean: Mutex<HashMap<Path, (usize, i64)>>,
+    emptied: Mutex<Emptied>,
     /// For the folders of live queries, the latest release that has been swept.
     released: Mutex<HashMap<Path, Attempt>>,
     /// The time by the store's own clock, when that was last asked.
-    store_time: SystemTime,
+    store_time: Mutex<SystemTime>,
+    store_time_asked: tokio::sync::Mutex<Option<Instant>>,
 }
 
 /// Folders of outputs that have been swept and are still listed, and when that was. Either a zombie has written to one
@@ -75,68 +76,71 @@ impl Emptied {
 
 impl Collector {
     pub fn new(service: Arc<QueryService>, store: Arc<dyn ObjectStore>) -> Self {
-        let (clean, emptied, released) = Default::default();
-        Self { service, store, clean, emptied, released, store_time: SystemTime::UNIX_EPOCH }
+        let (clean, emptied, released, store_time_asked) = Default::default();
+        Self { service, store, clean, emptied, released, store_time: SystemTime::UNIX_EPOCH.into(), store_time_asked }
     }
 
-    pub async fn run(mut self) {
-        let settings = self.service.settings.clone();
-        let interval = Duration::from_secs(settings.sweep_seconds.min(settings.retention_seconds / 2).max(1));
-        let mut swept_at = Instant::now();
-        loop {
-            sleep(QUICK_SWEEP_INTERVAL.min(interval)).await;
-            if !self.is_my_turn() {
-                continue;
-            }
-            let mut outcome = self.sweep_quickly().await;
-            if swept_at.elapsed() >= interval {
-                swept_at = Instant::now();
-                outcome = outcome.and(self.sweep_fully().await).and(self.keep_audit_log().await);
-            }
-            if let Err(error) = outcome {
-                tracing::warn!(%error, "a sweep was cut short");
-            }
+    async fn sweep(&self, duty: Duty) -> Result<(), QueryError> {
+        let QueryService { ledger, audit, settings, leftovers, .. } = &*self.service;
+        if matches!(duty, Duty::Pages | Duty::Records | Duty::Leftovers | Duty::Aged | Duty::Uploads) {
+            self.read_store_time().await;
         }
-    }
-
-    /// Only saves work. Several coordinators may think so at once.
-    fn is_my_turn(&self) -> bool {
-        let active = self.service.membership.members().into_iter().filter(|member| member.state == NodeState::Active);
-        active.min_by_key(|member| (!member.stable, member.id)).is_some_and(|first| first.id == self.service.id)
+        let swept = match duty {
+            Duty::Expiry => ledger.expire(ledger.clock().us_before(self.retention())).await.map(drop),
+            Duty::Outputs => self.sweep_all_outputs().await,
+            Duty::Pages => self.sweep_folders(PAGES).await,
+            Duty::Records => self.sweep_folders(RECORDS).await,
+            Duty::Leftovers => return leftovers.sweep(&self.service, self.store_time_before(STRAY_LIFETIME)).await,
+            Duty::Audit => transfer_ended_queries(ledger, &audit.files, &settings.prices).await,
+            Duty::Aged => {
+                let footers = self.sweep_by_age(FOOTERS, FOOTERS_LIFETIME).await;
+                footers.and(self.sweep_by_age(STATEMENTS, STRAY_LIFETIME).await).and(self.sweep_audit_log().await)
+            }
+            Duty::Uploads => self.sweep_uploads().await,
+            Duty::Ledger => {
+                let before = |lifetime| ledger.clock().us_before(self.retention().saturating_add(lifetime));
+                let forgotten = ledger.forget(before(days(settings.tombstone_days.into()))).await;
+                forgotten.and(ledger.forget_announcements(before(STRAY_LIFETIME)).await).and(ledger.tidy().await)
+            }
+        };
+        Ok(swept?)
     }
 
     fn retention(&self) -> Duration {
         Duration::from_secs(self.service.settings.retention_seconds)
     }
 
-    /// A store that takes no writes must still be swept, so a failure only leaves the older time.
-    async fn read_store_time(&mut self) {
+    /// Once for the duties that begin together. A store that takes no writes must still be swept, so a failure only
+    /// leaves the older time.
+    async fn read_store_time(&self) {
+        let mut asked = self.store_time_asked.lock().await;
+        if asked.is_some_and(|at| at.elapsed() < self.period(Duty::Aged) / 2) {
+            return;
+        }
         let touch = async {
             self.store.put(&CLOCK.into(), "".into()).await?;
             self.store.head(&CLOCK.into()).await
         };
         if let Ok(Ok(touched)) = timeout(LONGEST_WAIT_FOR_STORE_TIME, touch).await {
-            self.store_time = touched.last_modified.into();
+            *self.store_time.lock() = touched.last_modified.into();
         }
+        *asked = Some(Instant::now());
     }
 
     fn store_time_before(&self, age: Duration) -> SystemTime {
-        self.store_time.checked_sub(age).unwrap_or(SystemTime::UNIX_EPOCH).max(SystemTime::UNIX_EPOCH)
+        self.store_time.lock().checked_sub(age).unwrap_or(SystemTime::UNIX_EPOCH).max(SystemTime::UNIX_EPOCH)
     }
 
-    async fn sweep_quickly(&mut self) -> Result<(), LedgerError> {
-        self.service.ledger.expire(self.service.ledger.clock().us_before(self.retention())).await?;
+    async fn sweep_all_outputs(&self) -> Result<(), LedgerError> {
         let folders = self.store.list_with_delimiter(Some(&OUTPUTS.into())).await?.common_prefixes;
-        self.released.get_mut().retain(|folder, _| folders.contains(folder));
-        let sweeps = stream::iter(self.emptied.due(folders)).map(|folder| self.sweep_outputs(folder));
-        let mut swept = Vec::new();
-        let note = |folder| {
-            swept.extend(folder);
-            std::future::ready(Ok(()))
-        };
-        let outcome = sweeps.buffer_unordered(QUERIES_AT_ONCE).try_for_each(note).await;
-        self.emptied.0.extend(swept.into_iter().map(|folder| (folder, Instant::now())));
-        outcome
+        self.released.lock().retain(|folder, _| folders.contains(folder));
+        let due = self.emptied.lock().due(folders);
+        sweep_each(due, |folder| async {
+            let emptied = self.sweep_outputs(folder).await?;
+            self.emptied.lock().0.extend(emptied.map(|folder| (folder, Instant::now())));
+            Ok(())
+        })
+        .await
     }
 
     /// Returns the folder unless its query is live.
@@ -167,30 +171,17 @@ impl Collector {
         Ok(())
     }
 
-    async fn sweep_fully(&mut self) -> Result<(), LedgerError> {
-        self.read_store_time().await;
-        let tombstone_lifetime = Duration::from_secs(u64::from(self.service.settings.tombstone_days) * 86_400);
-        self.service
-            .ledger
-            .forget(self.service.ledger.clock().us_before(self.retention().saturating_add(tombstone_lifetime)))
-            .await?;
-        self.service
-            .ledger
-            .forget_announcements(self.service.ledger.clock().us_before(self.retention().max(STRAY_LIFETIME)))
-            .await?;
-        self.service.ledger.tidy().await?;
+    /// The oldest go first. They are the ones that have expired, so a sweep that is cut short has made headway.
+    async fn sweep_folders(&self, root: &str) -> Result<(), LedgerError> {
+        let folders = self.folders(root).await?;
+        let is_gone = |folder: &Path| query_of(folder).is_none_or(|query| !folders.contains_key(&query));
+        self.clean.lock().retain(|folder, _| !(folder.prefix_matches(&root.into()) && is_gone(folder)));
+        let mut folders = Vec::from_iter(folders);
+        folders.sort_by_cached_key(|(_, objects)| objects.iter().map(|object| object.last_modified).max());
+        sweep_each(folders, |(query, objects)| self.resweep(root, query, objects)).await
+    }
 
-        let mut clean = HashMap::new();
-        for root in [PAGES, RECORDS] {
-            let sweeps =
-                stream::iter(self.folders(root).await?).map(|(query, objects)| self.resweep(root, query, objects));
-            let swept: Vec<_> = sweeps.buffer_unordered(QUERIES_AT_ONCE).try_collect().await?;
-            clean.extend(swept.into_iter().flatten());
-        }
-        self.clean = clean;
-        self.sweep_by_age(FOOTERS, FOOTERS_LIFETIME).await?;
-        self.sweep_by_age(STATEMENTS, STRAY_LIFETIME).await?;
-        self.service.leftovers.sweep(&self.service, self.store_time_before(STRAY_LIFETIME)).await?;
+    async fn sweep_uploads(&self) -> Result<(), LedgerError> {
         let cutoff = self.store_time_before(STRAY_LIFETIME.min(self.retention().max(Duration::from_secs(30))));
         // A query that is accepted after this has begun no upload by the cutoff.
         let live: HashSet<QueryId> = self.service.ledger.live_queries().await?.into_iter().map(|it| it.id).collect();
@@ -199,11 +190,9 @@ impl Collector {
         Ok(())
     }
 
-    async fn keep_audit_log(&self) -> Result<(), LedgerError> {
-        let QueryService { ledger, audit, settings, .. } = &*self.service;
-        transfer_ended_queries(ledger, &audit.files, &settings.prices).await?;
-        let cutoff = self.store_time_before(Duration::from_secs(u64::from(settings.audit_days) * 86_400));
-        self.delete(audit.files.older_than(cutoff).await?).await
+    async fn sweep_audit_log(&self) -> Result<(), LedgerError> {
+        let cutoff = self.store_time_before(days(self.service.settings.audit_days.into()));
+        self.delete(self.service.audit.files.older_than(cutoff).await?).await
     }
 
     async fn sweep_by_age(&self, root: &str, lifetime: Duration) -> Result<(), LedgerError> {
@@ -224,22 +213,16 @@ impl Collector {
         Ok(folders)
     }
 
-    async fn resweep(
-        &self,
-        root: &str,
-        query: QueryId,
-        objects: Vec<ObjectMeta>,
-    ) -> Result<Option<(Path, (usize, i64))>, LedgerError> {
+    async fn resweep(&self, root: &str, query: QueryId, objects: Vec<ObjectMeta>) -> Result<(), LedgerError> {
         let folder = Path::from_iter([root, query.as_str()]);
-        let clean = match self.clean.get(&folder) {
-            Some(&(count, ended_at_us))
-                if count == objects.len() && ended_at_us > self.service.ledger.clock().us_before(self.retention()) =>
-            {
-                Some((count, ended_at_us))
-            }
+        let expired_by_us = self.service.ledger.clock().us_before(self.retention());
+        let before = self.clean.lock().remove(&folder);
+        let clean = match before {
+            Some((count, ended_at_us)) if count == objects.len() && ended_at_us > expired_by_us => before,
             _ => self.sweep_folder(root, &query, objects).await?,
         };
-        Ok(clean.map(|clean| (folder, clean)))
+        self.clean.lock().extend(clean.map(|clean| (folder, clean)));
+        Ok(())
     }
 
     /// For a retired query, returns how many objects are left and when it ended.
@@ -282,6 +265,19 @@ impl Collector {
         }
         Ok(())
     }
+}
+
+/// One that fails keeps no other from being swept. Returns the first failure.
+pub async fn sweep_each<T, E, F>(items: Vec<T>, sweep: impl Fn(T) -> F) -> Result<(), E>
+where
+    F: Future<Output = Result<(), E>>,
+{
+    let sweeps = stream::iter(items).map(sweep).buffer_unordered(QUERIES_AT_ONCE);
+    sweeps.fold(Ok(()), |all, one| std::future::ready(all.and(one))).await
+}
+
+fn days(count: u64) -> Duration {
+    Duration::from_secs(count * 86_400)
 }
 
 fn query_of(key: &Path) -> Option<QueryId> {

@@ -1,0 +1,95 @@
+//! Who sweeps what, and when. Each duty runs by itself, so that none waits behind another.
+//!
+//! The ledger says when each was last done. It falls to the first coordinator, and to each of the others a while after
+//! the one before, so it gets done though the first is new, sick or slow. That only saves work: any number may do it at once.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use holdfast_protocol::QueryError;
+use holdfast_scheduler::owner::NodeState;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
+
+use super::Collector;
+
+/// Outputs are large and only live queries should have any, so they are swept often.
+const QUICK_SWEEP_INTERVAL: Duration = Duration::from_secs(2);
+const LEAST_WAIT_FOR_PEER: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) enum Duty {
+    Expiry,
+    Outputs,
+    Pages,
+    Records,
+    Leftovers,
+    Audit,
+    /// Whatever goes by its age alone.
+    Aged,
+    Uploads,
+    Ledger,
+}
+
+/// With their names in the ledger.
+const DUTIES: [(Duty, &str); 9] = [
+    (Duty::Expiry, "expiry"),
+    (Duty::Outputs, "outputs"),
+    (Duty::Pages, "pages"),
+    (Duty::Records, "records"),
+    (Duty::Leftovers, "leftovers"),
+    (Duty::Audit, "audit"),
+    (Duty::Aged, "aged"),
+    (Duty::Uploads, "uploads"),
+    (Duty::Ledger, "ledger"),
+];
+
+impl Collector {
+    pub async fn run(self) {
+        let (collector, mut sweeps) = (Arc::new(self), JoinSet::new());
+        let (mut running, mut tried_at) = (HashSet::new(), HashMap::<Duty, Instant>::new());
+        let tick = collector.period(Duty::Outputs);
+        loop {
+            sleep(tick).await;
+            let (Some(rank), Ok(done)) = (collector.rank(), collector.service.ledger.sweeps().await) else { continue };
+            while let Some(finished) = sweeps.try_join_next() {
+                running.remove(&finished.expect("a sweep has panicked"));
+            }
+            for (duty, name) in DUTIES {
+                // What will be due before the next tick is due now.
+                let period = collector.period(duty) - tick / 2;
+                let is_due = done.since(name) >= period + LEAST_WAIT_FOR_PEER.max(period / 2) * rank;
+                if is_due && tried_at.get(&duty).is_none_or(|at| at.elapsed() >= period) && running.insert(duty) {
+                    tried_at.insert(duty, Instant::now());
+                    let (collector, began_at_us) = (collector.clone(), done.now_us);
+                    sweeps.spawn(async move {
+                        if let Err(error) = collector.discharge(duty, name, began_at_us).await {
+                            tracing::warn!(%error, duty = name, "a sweep was cut short");
+                        }
+                        duty
+                    });
+                }
+            }
+        }
+    }
+
+    async fn discharge(&self, duty: Duty, name: &str, began_at_us: i64) -> Result<(), QueryError> {
+        self.sweep(duty).await?;
+        Ok(self.service.ledger.note_sweep(name, began_at_us).await?)
+    }
+
+    pub(super) fn period(&self, duty: Duty) -> Duration {
+        let settings = &self.service.settings;
+        let period = Duration::from_secs(settings.sweep_seconds.min(settings.retention_seconds / 2).max(1));
+        if matches!(duty, Duty::Expiry | Duty::Outputs) { period.min(QUICK_SWEEP_INTERVAL) } else { period }
+    }
+
+    /// How many coordinators go before this one. `None` if it is leaving.
+    fn rank(&self) -> Option<u32> {
+        let mut members = self.service.membership.members();
+        members.retain(|member| member.state == NodeState::Active);
+        members.sort_by_key(|member| (!member.stable, member.id));
+        members.iter().position(|member| member.id == self.service.id).map(|rank| rank as u32)
+    }
+}

@@ -1,0 +1,115 @@
+//! What the store is told of the ledger's progress, and the ledger of the store's, so that an old copy of either is refused.
+//!
+//! The store holds the ledger's sequence number, and a ledger with a lower one is behind. The ledger holds the number of
+//! the latest *stamp*, an empty object that each coordinator puts in the store when it starts, and a store without that
+//! one is behind. So a copy is found out as soon as the original has been used.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use holdfast_protocol::keys::{SEQUENCE, stamp};
+use object_store::ObjectStoreExt;
+use tokio::sync::Mutex;
+
+use crate::kv::{Read, Write};
+use crate::log::mark;
+use crate::{Ledger, LedgerError, keys};
+
+/// A stamp raises the number by up to this much, so that two copies which start together do not stay level.
+const LONGEST_STEP: u64 = 1024;
+/// A replica of the store may lag, and a peer may be replacing the stamp.
+const LOOKS_FOR_STAMP: u32 = 4;
+const BETWEEN_LOOKS: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub(crate) struct Testimony {
+    /// Held while this node tells the store. It says when the last raise began.
+    turn: Mutex<Option<Instant>>,
+    /// The highest number that this node knows the store to have had.
+    told: AtomicU64,
+}
+
+impl Ledger {
+    /// Has the store witness all that is in the ledger now, and waits for that for so long. Returns the highest
+    /// sequence number that the store is known to have had.
+    pub async fn witness_now(&self, patience: Duration) -> u64 {
+        let (ledger, asked) = (self.clone(), Instant::now());
+        let telling = tokio::spawn(async move {
+            let mut began = ledger.testimony.turn.lock().await;
+            // One raise serves all who were waiting when it began.
+            if ledger.gate.check().is_ok() && began.is_none_or(|began| began < asked) {
+                *began = Some(Instant::now());
+                let _ = ledger.gate.screen(ledger.testify(1).await);
+            }
+        });
+        let _ = tokio::time::timeout(patience, telling).await;
+        self.testimony.told.load(Relaxed)
+    }
+
+    /// Puts any copy of the ledger or the store behind, for a coordinator that is about to start on one.
+    pub async fn leave_copies_behind(&self) -> Result<(), LedgerError> {
+        self.gate.check()?;
+        self.gate.screen(self.stamp_store().await)
+    }
+
+    pub(crate) async fn tell_store(&self) -> Result<(), LedgerError> {
+        let _turn = self.testimony.turn.lock().await;
+        self.testify(0).await.map(drop)
+    }
+
+    pub(crate) async fn stamp_store(&self) -> Result<(), LedgerError> {
+        let _turn = self.testimony.turn.lock().await;
+        let number = self.testify(rand::random_range(1..=LONGEST_STEP)).await?;
+        self.store.put(&stamp(number).into(), "".into()).await?;
+        let before = self.read_mark(keys::STAMP).await?;
+        self.gate.back_end.write(vec![Write::Raise(keys::STAMP.into(), number)]).await?;
+        if before != number {
+            let _ = self.store.delete(&stamp(before.min(number)).into()).await;
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn check_stamp(&self) -> Result<(), LedgerError> {
+        let mut number = 0;
+        for _ in 0..LOOKS_FOR_STAMP {
+            number = self.read_mark(keys::STAMP).await?;
+            if number == 0 || self.read_text(&stamp(number)).await?.is_some() {
+                return Ok(());
+            }
+            if self.read_mark(keys::STAMP).await? == number {
+                tokio::time::sleep(BETWEEN_LOOKS).await;
+            }
+        }
+        match self.read_mark(keys::STAMP).await? == number {
+            true => Err(LedgerError::OldStore(stamp(number))),
+            false => Err(LedgerError::Unavailable("other coordinators keep starting".into())),
+        }
+    }
+
+    pub(crate) async fn sequence_in_store(&self) -> Result<u64, LedgerError> {
+        Ok(self.read_text(SEQUENCE).await?.and_then(|text| text.parse().ok()).unwrap_or(0))
+    }
+
+    /// Checks the sequence number against the store's, raises it by `step`, and returns it once the store has it.
+    async fn testify(&self, step: u64) -> Result<u64, LedgerError> {
+        // The store is written last, so it is read first.
+        let (stored, found) = (self.sequence_in_store().await?, self.read_mark(keys::SEQUENCE).await?);
+        if found < stored {
+            return Err(LedgerError::Rewound);
+        }
+        let number = found + step;
+        if number > found {
+            self.gate.back_end.write(vec![Write::Raise(keys::SEQUENCE.into(), number)]).await?;
+        }
+        if number > stored {
+            self.store.put(&SEQUENCE.into(), number.to_string().into()).await?;
+        }
+        self.testimony.told.fetch_max(number, Relaxed);
+        Ok(number)
+    }
+
+    async fn read_mark(&self, key: &str) -> Result<u64, LedgerError> {
+        let [mut found] = self.gate.back_end.read_each([Read::Mark(key.into())]).await?;
+        found.pop().map_or(Ok(0), mark)
+    }
+}

@@ -1,0 +1,81 @@
+"""No duty of the collector waits behind another, behind one query, or behind a coordinator that cannot do it."""
+
+import secrets
+
+from harness import Client, Cluster, wait_until
+
+PAGED = "SELECT o_comment FROM orders WHERE o_orderkey < 20000"
+BRISK = {"sweep_seconds": 1, "retention_seconds": 2}
+
+
+def stored(s3, cluster: Cluster, prefix: str) -> list[str]:
+    return [path for path in s3.objects(cluster.store) if path.startswith(prefix)]
+
+
+def run(client: Client, sql: str = PAGED) -> str:
+    """Reads no page, which may have expired by then."""
+    query = client.submit(sql)["id"]
+    wait_until(lambda: client.request("GET", f"/v1/queries/{query}").json().get("state") not in ("queued", "running"))
+    return query
+
+
+def test_the_audit_log_does_not_wait_for_the_pages(new_cluster, tpch, s3, proxy):
+    cluster = new_cluster(tpch, store=s3.new_url(), env=proxy.env, worker_env=s3.env, coordinator=BRISK).start(1, 1)
+    # Whatever lists or deletes them waits.
+    proxy.hold("pages")
+    wait_until(lambda: proxy.count("held"), "a sweep of the pages to be stuck")
+    query = run(cluster.client())
+    wait_until(lambda: stored(s3, cluster, "audit/"), "its line", timeout=12)
+    wait_until(lambda: cluster.client().request("GET", f"/v1/queries/{query}").status == 410, "its expiry", timeout=12)
+
+
+def test_a_peer_sweeps_for_a_coordinator_that_the_store_refuses(new_cluster, tpch, s3, proxy):
+    cluster = new_cluster(tpch, store=s3.new_url(), env=proxy.env, worker_env=s3.env, coordinator=BRISK)
+    cluster.add_coordinator(stable=True)
+    cluster.env["coordinator"] = s3.env
+    sound = cluster.add_coordinator()
+    cluster.start(0, 1)
+    proxy.set(refuse=True)
+    run(Client([sound.url]))
+    wait_until(lambda: stored(s3, cluster, "audit/") and not stored(s3, cluster, "pages/"), "the sweeps", timeout=60)
+
+
+def test_a_query_that_cannot_be_swept_holds_up_no_other(new_cluster, tpch):
+    cluster = new_cluster(tpch, coordinator=BRISK).start(1, 1)
+    (cluster.folder / "ledger" / "ended").mkdir()
+    for number in range(50):
+        (cluster.folder / "ledger" / "ended" / f"0-{number}").write_bytes(b"\xff")
+        (page := cluster.folder / "store" / "pages" / f"0-{number}" / "s0-t0-e1-a0").parent.mkdir(parents=True)
+        page.write_text("a page")
+    query = run(cluster.client())
+    wait_until(lambda: not (cluster.folder / "store" / "pages" / query).exists(), "its pages to go", timeout=60)
+
+
+def test_files_that_lost_go_though_their_query_expired_before_any_sweep_got_there(new_cluster, tpch, tmp_path):
+    warehouse = {"catalog": f"w=warehouse:{tmp_path / 'w'}"}
+    cluster = new_cluster(tpch, coordinator={"sweep_seconds": 3600})
+    writer = cluster.add_coordinator(**warehouse)
+    query = cluster.start(0, 1).client().query("CREATE TABLE w.default.t AS SELECT * FROM holdfast.default.nation").id
+    wait_until((cluster.folder / "ledger" / "ended" / query).exists, "it to be retired")
+    wait_until(lambda: not (cluster.folder / "ledger" / "live" / query).exists(), "it to be retired")
+    writer.kill()
+    [winner] = (tmp_path / "w").rglob("*.parquet")
+    (loser := winner.with_name("s9-t9-e1-a9_0.parquet")).write_text("rows")
+
+    # This one lets it expire, and has no way to its files.
+    cluster.add_coordinator(**BRISK)
+    wait_until(lambda: cluster.client().request("GET", f"/v1/queries/{query}").status == 410, "its expiry")
+    cluster.coordinators[0].kill()
+    cluster.add_coordinator(**BRISK, **warehouse)
+    wait_until(lambda: not loser.exists(), "the file to go", timeout=60)
+    left = [cluster.folder / "ledger" / "verdict", cluster.folder / "store" / "writes" / query]
+    wait_until(lambda: not any(path for folder in left for path in folder.glob("*")), "its verdict and note to go")
+    assert winner.exists()
+
+
+def test_a_result_expires_though_the_store_is_too_full_to_retire_its_query(new_cluster, tpch, s3, proxy):
+    cluster = new_cluster(tpch, store=s3.new_url(), env=proxy.env, worker_env=s3.env, coordinator=BRISK).start(1, 1)
+    proxy.set(full=True)
+    query = run(cluster.client(), f"{PAGED} -- {secrets.token_hex(4000)}")
+    wait_until(lambda: not stored(s3, cluster, "pages/"), "its pages to go", timeout=60)
+    assert cluster.client().request("GET", f"/v1/queries/{query}").status == 410
