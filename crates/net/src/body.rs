@@ -1,19 +1,51 @@
 //! Request bodies, bounded in size and in time.
 
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use axum::extract::{FromRequest, Request};
+use axum::http::StatusCode;
 use futures::StreamExt;
 use holdfast_protocol::ErrorCode;
+use hyper::body::Body;
 use serde::de::DeserializeOwned;
 
-use crate::ApiError;
+use crate::{Allowance, ApiError, Charge};
 
 pub const MAX_BODY_BYTES: usize = 4 << 20;
 /// A client that is still sending when the connection closes sees a reset instead of our answer, so a body that is
 /// too large is read and thrown away, up to this size.
 const MAX_DISCARDED_BYTES: usize = 64 << 20;
 const READ_TIMEOUT: Duration = Duration::from_secs(60);
+/// Of the requests with a body that have not been dealt with. A node holds several copies of each.
+const USER_BYTES: usize = 64 << 20;
+const ALL_BYTES: usize = 256 << 20;
+/// What a request takes besides its text.
+const OVERHEAD_BYTES: usize = 16 << 10;
+
+pub(crate) fn allowance() -> Arc<Allowance> {
+    Arc::new(Allowance::new(USER_BYTES, ALL_BYTES))
+}
+
+/// Who pays for a request's body. The charge lasts as long as any copy of the request's sender does.
+pub(crate) struct Payer {
+    allowance: Arc<Allowance>,
+    user: String,
+    charge: OnceLock<Charge>,
+}
+
+impl Payer {
+    pub fn new(allowance: Arc<Allowance>, user: String) -> Arc<Self> {
+        Arc::new(Self { allowance, user, charge: OnceLock::new() })
+    }
+
+    async fn pay(&self, bytes: usize) -> Result<(), ApiError> {
+        // Not 429, which says that a query will not run. This may repeat a submission that was accepted.
+        let busy = |error| ApiError::from(error).with_status(StatusCode::SERVICE_UNAVAILABLE);
+        let _ = self.charge.set(self.allowance.charge(&self.user, bytes).await.map_err(busy)?);
+        Ok(())
+    }
+}
 
 /// A JSON body, whatever the request's content type says.
 pub struct JsonBody<T>(pub T);
@@ -38,6 +70,12 @@ impl<S: Sync> FromRequest<S> for TextBody {
 }
 
 async fn read(request: Request) -> Result<Vec<u8>, ApiError> {
+    let payer = request.extensions().get::<Arc<Payer>>().cloned();
+    if let Some(payer) = &payer {
+        let declared = request.body().size_hint().upper().map_or(MAX_BODY_BYTES, |bytes| bytes as usize);
+        let head: usize = request.headers().values().map(|value| value.len()).sum();
+        payer.pay(OVERHEAD_BYTES + head + declared.min(MAX_BODY_BYTES)).await?;
+    }
     let deadline = tokio::time::Instant::now() + READ_TIMEOUT;
     let mut chunks = request.into_body().into_data_stream();
     let (mut body, mut seen_bytes) = (Vec::new(), 0);

@@ -9,14 +9,14 @@ use std::io::{self, IoSlice};
 use std::net::SocketAddr;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
-use tokio::time::Instant;
+use tokio::time::{Instant, Sleep, sleep};
 use tokio_util::sync::CancellationToken;
 
 /// Time enough for an honest client's handshake and first request, however many arrive at once.
@@ -28,6 +28,8 @@ const LEAST_BUFFER_BYTES: usize = 8 << 10;
 pub(crate) const LARGEST_BUFFER_BYTES: usize = 408 << 10;
 const STRANGERS_BUFFER_BYTES: usize = 16 << 20;
 const USER_BUFFER_BYTES: usize = 128 << 20;
+/// An answer that nobody reads holds its user's allowance.
+const LONGEST_STALL: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Holder {
@@ -70,6 +72,8 @@ pub(crate) struct Caller {
     holder: Mutex<Holder>,
     /// Since the last answer.
     read_bytes: AtomicUsize,
+    /// Whether it may leave an answer unread for long, as a task does that is paused.
+    pub may_stall: AtomicBool,
     pub address: SocketAddr,
     pub evicted: CancellationToken,
 }
@@ -82,8 +86,8 @@ impl Connections {
         let connection =
             Connection { since: Instant::now(), buffer_bytes: 0, is_busy: false, evicted: evicted.clone() };
         accounts.insert(Holder::Stranger, number, connection);
-        let (holder, read_bytes) = (Holder::Stranger.into(), 0.into());
-        Arc::new(Caller { connections: self.clone(), number, holder, read_bytes, address, evicted })
+        let (holder, read_bytes, may_stall) = (Holder::Stranger.into(), 0.into(), false.into());
+        Arc::new(Caller { connections: self.clone(), number, holder, read_bytes, may_stall, address, evicted })
     }
 
     /// If there is none, the oldest stranger makes way once it has had its time to speak.
@@ -188,10 +192,26 @@ impl Drop for Caller {
     }
 }
 
-/// A socket whose caller is charged for what is read from it.
+/// A socket whose caller is charged for what is read from it, and must take what is written to it.
 pub(crate) struct Metered {
-    pub stream: TcpStream,
-    pub caller: Arc<Caller>,
+    stream: TcpStream,
+    caller: Arc<Caller>,
+    stall: Option<Pin<Box<Sleep>>>,
+}
+
+impl Metered {
+    pub fn new(stream: TcpStream, caller: Arc<Caller>) -> Self {
+        Self { stream, caller, stall: None }
+    }
+
+    fn unless_stalled(&mut self, context: &mut Context, written: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
+        if written.is_ready() || self.caller.may_stall.load(Relaxed) {
+            self.stall = None;
+            return written;
+        }
+        let stall = self.stall.get_or_insert_with(|| Box::pin(sleep(LONGEST_STALL)));
+        stall.as_mut().poll(context).map(|()| Err(io::ErrorKind::TimedOut.into()))
+    }
 }
 
 impl AsyncRead for Metered {
@@ -205,7 +225,8 @@ impl AsyncRead for Metered {
 
 impl AsyncWrite for Metered {
     fn poll_write(mut self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write(context, bytes)
+        let written = Pin::new(&mut self.stream).poll_write(context, bytes);
+        self.unless_stalled(context, written)
     }
 
     fn poll_write_vectored(
@@ -213,7 +234,8 @@ impl AsyncWrite for Metered {
         context: &mut Context,
         parts: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write_vectored(context, parts)
+        let written = Pin::new(&mut self.stream).poll_write_vectored(context, parts);
+        self.unless_stalled(context, written)
     }
 
     fn is_write_vectored(&self) -> bool {

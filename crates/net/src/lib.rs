@@ -3,6 +3,7 @@
 //! The crate knows HTTP and TLS, and nothing of queries. A route says who may call it by the extractor that it takes:
 //! [`User`], [`Admin`] or [`Peer`].
 
+mod allowance;
 mod api_error;
 mod auth;
 mod body;
@@ -19,6 +20,7 @@ mod sites;
 mod tls;
 mod watched_file;
 
+pub use allowance::{Allowance, Charge};
 pub use api_error::{ApiError, ErrorBody};
 pub use auth::{Admin, Directory, Peer, Sender, User, matches_pattern};
 pub use body::{JsonBody, MAX_BODY_BYTES, TextBody};

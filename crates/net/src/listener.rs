@@ -5,6 +5,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::panic::AssertUnwindSafe;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use axum::Router;
@@ -183,7 +184,7 @@ async fn serve_stream(
     closing: CancellationToken,
 ) {
     let _ = stream.set_nodelay(true);
-    let stream = Metered { stream, caller: caller.clone() };
+    let stream = Metered::new(stream, caller.clone());
     let Some(tls) = tls else { return serve_http(stream, router, caller, closing).await };
     match timeout(HANDSHAKE_TIMEOUT, tls.accept(stream)).await {
         Ok(Ok(stream)) => serve_http(stream, router, caller, closing).await,
@@ -198,6 +199,8 @@ where
 {
     let mut http = hyper::server::conn::http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(LARGEST_BUFFER_BYTES);
+    // Otherwise an answer might be copied, and its charge end before it has been sent.
+    http.writev(true);
     let router = TowerToHyperService::new(router);
     let service = service_fn(move |mut request: Request<Incoming>| {
         request.extensions_mut().insert(caller.clone());
@@ -219,6 +222,7 @@ async fn guard(State(gate): State<Arc<Gate>>, mut request: Request, next: Next) 
     let caller = request.extensions_mut().remove::<Arc<Caller>>();
     if let Some(caller) = &caller {
         caller.begin_request(|| gate.identify(request.headers()));
+        caller.may_stall.store(request.uri().path().starts_with("/internal/"), Ordering::Relaxed);
         request.extensions_mut().insert(ConnectInfo(caller.address));
     }
     request.extensions_mut().insert(gate);

@@ -30,18 +30,18 @@ pub async fn page(
     Path((_, number)): Path<(String, u64)>,
     headers: HeaderMap,
 ) -> Result<Response, ApiError> {
-    let page = match service.page(&user, &query, number, WAIT).await? {
-        PageReply::Ready(page) => page,
+    let (page, charge) = match service.page(&user, &query, number, WAIT).await? {
+        PageReply::Ready(page, charge) => (page, charge),
         PageReply::NotYet => return Ok((StatusCode::ACCEPTED, Json(json!({ "ready": false }))).into_response()),
         PageReply::Never(error) => return Err(ApiError::from(error).with_status(StatusCode::CONFLICT)),
     };
     let labels = [("holdfast-page", page.number.to_string()), ("holdfast-last", page.last.to_string())];
     if headers.get_all(ACCEPT).iter().any(|accepted| accepted.to_str().is_ok_and(|accepted| accepted.contains(ARROW))) {
-        return Ok((labels, [(CONTENT_TYPE, ARROW)], page.page.ipc).into_response());
+        return Ok((labels, [(CONTENT_TYPE, ARROW)], charge.cover(page.page.ipc)?).into_response());
     }
     let is_small = page.page.rows * page.log.acceptance.columns.len() as u64 <= VALUES_ENCODED_IN_PLACE
         && page.page.ipc.len() <= BYTES_ENCODED_IN_PLACE;
-    let encode = move || bounded(|| to_json(&page));
+    let encode = move || charge.cover(bounded(|| to_json(&page))?);
     let body = if is_small {
         encode()?
     } else {

@@ -5,6 +5,7 @@ use std::collections::hash_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
+use holdfast_net::{Allowance, Charge, User};
 use holdfast_protocol::{AttemptId, ErrorCode, PageLookup, QueryError, QueryId, QueryLog};
 use holdfast_shuffle::{Page, PageObject};
 use moka::future::Cache;
@@ -21,7 +22,12 @@ const MOST_PAGES_AHEAD: u64 = 32;
 const AHEAD_BYTES: usize = 96 << 20;
 /// What the smallest page counts as, which bounds the number of fetches.
 const LEAST_PAGE_BYTES: usize = 512 << 10;
-const OPEN_OBJECTS: u64 = 1024;
+const OPEN_OBJECTS_BYTES: u64 = 256 << 20;
+/// What the smallest open object counts as.
+const LEAST_OBJECT_BYTES: usize = 256 << 10;
+/// Of the pages that have been asked for and that their clients have not read yet.
+const USER_BYTES: usize = 256 << 20;
+const ALL_BYTES: usize = 640 << 20;
 const KEPT_FOR: Duration = Duration::from_secs(20);
 
 pub struct PageReader {
@@ -31,6 +37,7 @@ pub struct PageReader {
     /// Not a cache like `objects`, which frees what is removed from it only many removals later.
     ahead: Mutex<HashMap<(QueryId, u64), Ahead>>,
     ahead_bytes: Arc<Semaphore>,
+    unread: Allowance,
 }
 
 struct Ahead {
@@ -42,9 +49,23 @@ struct Ahead {
 
 impl PageReader {
     pub fn new(store: Arc<dyn ObjectStore>) -> Self {
-        let objects = Cache::builder().max_capacity(OPEN_OBJECTS).eviction_policy(EvictionPolicy::lru());
-        let ahead_bytes = Arc::new(Semaphore::new(AHEAD_BYTES));
-        Self { store, objects: objects.time_to_idle(KEPT_FOR).build(), ahead: Mutex::default(), ahead_bytes }
+        let objects = Cache::builder()
+            .max_capacity(OPEN_OBJECTS_BYTES)
+            .weigher(|_, object: &PageObject| object.own_bytes().max(LEAST_OBJECT_BYTES).try_into().unwrap_or(u32::MAX))
+            .eviction_policy(EvictionPolicy::lru());
+        let (ahead_bytes, unread) = (Arc::new(Semaphore::new(AHEAD_BYTES)), Allowance::new(USER_BYTES, ALL_BYTES));
+        Self { store, objects: objects.time_to_idle(KEPT_FOR).build(), ahead: Mutex::default(), ahead_bytes, unread }
+    }
+
+    /// Makes room for a page that is about to be read.
+    pub async fn charge(&self, user: &User, log: &QueryLog, number: u64) -> Result<Charge, QueryError> {
+        let bytes = match log.page(number) {
+            PageLookup::Ready(address) if address.segment.inline.is_none() => {
+                self.open(log, number).await.map(|(object, index)| object.page_bytes(index))?
+            }
+            _ => 0,
+        };
+        self.unread.charge(&user.name, bytes).await
     }
 
     /// The log must have published the page.
@@ -83,6 +104,12 @@ impl PageReader {
     }
 
     async fn fetch(&self, log: &QueryLog, number: u64) -> Result<Page, QueryError> {
+        let (object, index) = self.open(log, number).await?;
+        object.page(index).await
+    }
+
+    /// The object that has the page, and its place there.
+    async fn open(&self, log: &QueryLog, number: u64) -> Result<(PageObject, u32), QueryError> {
         let PageLookup::Ready(address) = log.page(number) else {
             return Err(QueryError::new(ErrorCode::Internal, format!("page {number} is not published")));
         };
@@ -94,6 +121,6 @@ impl PageReader {
                 self.objects.try_get_with(key, open).await.map_err(Arc::unwrap_or_clone)?
             }
         };
-        object.page(address.index).await
+        Ok((object, address.index))
     }
 }

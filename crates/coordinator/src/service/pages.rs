@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use holdfast_net::User;
+use holdfast_net::{Charge, User};
 use holdfast_protocol::{ErrorCode, PageLookup, QueryError, QueryId, QueryLog};
 use holdfast_shuffle::Page;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -17,7 +17,8 @@ const LONGEST_WAIT: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 pub enum PageReply {
-    Ready(NumberedPage),
+    /// The charge is to cover whatever is sent of it.
+    Ready(NumberedPage, Charge),
     NotYet,
     /// The query failed or was cancelled.
     Never(QueryError),
@@ -42,7 +43,7 @@ impl QueryService {
         self.follow_own_log(user, query, number, deadline).await;
         loop {
             let log = self.log(user, query).await?;
-            let (page, last) = match log.page(number) {
+            let ((page, charge), last) = match log.page(number) {
                 // A retryable error would invite a second write.
                 PageLookup::Ready(_) if log.has_gap && log.acceptance.change.is_some() => {
                     let message = "the write has taken effect, but the store has lost its count";
@@ -50,7 +51,10 @@ impl QueryService {
                 }
                 PageLookup::Ready(_) | PageLookup::OnlyEmptyPage if log.has_gap => return Err(record_lost()),
                 PageLookup::Ready(address) => (self.read_page(user, &log, number).await?, address.last),
-                PageLookup::OnlyEmptyPage => (Page { ipc: log.acceptance.schema.clone(), rows: 0 }, true),
+                PageLookup::OnlyEmptyPage => {
+                    let page = Page { ipc: log.acceptance.schema.clone(), rows: 0 };
+                    ((page, self.pages.charge(user, &log, number).await?), true)
+                }
                 PageLookup::Never => return Ok(log.error().map_or(PageReply::NotYet, PageReply::Never)),
                 PageLookup::PastTheEnd => return Err(out_of_range(&log, number)),
                 PageLookup::NotYet if Instant::now() >= deadline || self.closing.is_cancelled() => {
@@ -64,7 +68,7 @@ impl QueryService {
             };
             self.metrics.page_served(&page);
             self.tell_owner_of_reader(&log, number).await;
-            return Ok(PageReply::Ready(NumberedPage { number, last, page, log }));
+            return Ok(PageReply::Ready(NumberedPage { number, last, page, log }, charge));
         }
     }
 
@@ -98,8 +102,11 @@ impl QueryService {
         }
     }
 
-    async fn read_page(&self, user: &User, log: &Arc<QueryLog>, number: u64) -> Result<Page, QueryError> {
-        let page = self.pages.read(log, number).await;
+    async fn read_page(&self, user: &User, log: &Arc<QueryLog>, number: u64) -> Result<(Page, Charge), QueryError> {
+        let page = match self.pages.charge(user, log, number).await {
+            Ok(charge) => self.pages.read(log, number).await.map(|page| (page, charge)),
+            Err(error) => Err(error),
+        };
         if page.is_err() {
             // The collector may have been there first, and then the query's expiry is the better answer.
             self.read(user, &log.id).await?;

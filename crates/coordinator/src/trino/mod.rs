@@ -159,13 +159,13 @@ async fn next(
         return Ok(try_again().into_response());
     };
     let without_rows = match reply {
-        Ok(PageReply::Ready(page)) => {
+        Ok(PageReply::Ready(page, charge)) => {
             acknowledge_before(&service, user, &page.log, page.number);
             let blank = document();
-            let encode = move || bounded(|| with_page(blank, &page).map(Document::into_json));
+            let encode = move || charge.cover(bounded(|| with_page(blank, &page).map(Document::into_json))?);
             match tokio::task::spawn_blocking(encode).await.unwrap_or_else(|panic| Err(crashed(&panic))) {
                 Ok(json) => return Ok(document::json_response(json)),
-                Err(error) if error.code == ErrorCode::OutOfMemory => {
+                Err(error) if matches!(error.code, ErrorCode::OutOfMemory | ErrorCode::Overloaded) => {
                     sleep(BACKOFF.pauses().draw()).await;
                     try_again()
                 }

@@ -25,7 +25,7 @@ use self::users::Users;
 use crate::connections::Holder;
 use crate::secret::Digest;
 use crate::sites::Names;
-use crate::{ApiError, NodeSettings, SetupError, watch_file};
+use crate::{Allowance, ApiError, NodeSettings, SetupError, body, watch_file};
 
 pub(crate) const SECRET_HEADER: &str = "holdfast-cluster-secret";
 
@@ -38,6 +38,7 @@ pub(crate) struct Gate {
     keys: Arc<KeyCache>,
     cluster_secret: Option<Digest>,
     names: Names,
+    bodies: Arc<Allowance>,
 }
 
 impl Gate {
@@ -47,7 +48,7 @@ impl Gate {
         if users.is_some() && cluster_secret.is_none() {
             return Err(SetupError::NoClusterSecret);
         }
-        Ok(Self { users, keys: Arc::default(), cluster_secret, names: Names::new(settings) })
+        Ok(Self { users, keys: Arc::default(), cluster_secret, names: Names::new(settings), bodies: body::allowance() })
     }
 
     pub fn directory(&self) -> Directory {

@@ -1,27 +1,29 @@
 //! For whom a request acts, and who really sent it. The two differ when a service impersonates one of its users.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use axum::extract::{ConnectInfo, FromRequestParts};
 use axum::http::HeaderMap;
 use axum::http::request::Parts;
 use holdfast_protocol::{ErrorCode, Origin, QueryError};
-use serde::{Deserialize, Serialize};
 
 use super::users::Users;
 use super::{Credentials, Gate, MAX_NAME_BYTES, User};
 use crate::ApiError;
+use crate::body::Payer;
 
 const OUR_USER: &str = "holdfast-user";
 const TRINO_USER: &str = "x-trino-user";
 const MAX_ORIGIN_BYTES: usize = 80;
 
 /// For the routes that take statements, which must record even one from a service that may not act as it asks.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone)]
 pub struct Sender {
     user: User,
     is_permitted: bool,
     pub origin: Origin,
+    _payer: Arc<Payer>,
 }
 
 impl Sender {
@@ -46,17 +48,18 @@ impl<S: Sync> FromRequestParts<S> for Sender {
         let principal = gate.principal(headers).await?;
         let origin = origin(&principal, parts);
         let claimed = header(headers, OUR_USER).or(header(headers, TRINO_USER)).filter(|name| *name != principal.name);
-        let Some(claimed) = claimed else { return Ok(Self { user: principal, is_permitted: true, origin }) };
-        let (name, fits) = (cut(&claimed, MAX_NAME_BYTES), claimed.len() <= MAX_NAME_BYTES);
-        let (user, is_permitted) = match gate.users.as_ref().map(|users| users.borrow()) {
+        let claimed = claimed.map(|name| (cut(&name, MAX_NAME_BYTES), name.len() <= MAX_NAME_BYTES));
+        let (user, is_permitted) = match (claimed, gate.users.as_ref().map(|users| users.borrow())) {
             // Where there are no users, a caller is whoever it says that it is.
-            None if fits => (User { name, ..principal }, true),
-            Some(users) if means_it(&principal, headers, &users) => {
-                (users.without_token(&name), fits && users.may_impersonate(&principal.name, &claimed))
+            (Some((name, true)), None) => (User { name, ..principal }, true),
+            (Some((name, fits)), Some(users)) if means_it(&principal, headers, &users) => {
+                (users.without_token(&name), fits && users.may_impersonate(&principal.name, &name))
             }
             _ => (principal, true),
         };
-        Ok(Self { user, is_permitted, origin })
+        let payer = Payer::new(gate.bodies.clone(), if is_permitted { &user.name } else { &origin.principal }.clone());
+        parts.extensions.insert(payer.clone());
+        Ok(Self { user, is_permitted, origin, _payer: payer })
     }
 }
 

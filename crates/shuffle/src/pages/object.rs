@@ -37,6 +37,16 @@ impl PageObject {
         self.read_page(number).await.map_err(|error| (&error).into())
     }
 
+    /// What it takes to read that page.
+    pub fn page_bytes(&self, number: u32) -> usize {
+        self.index.get(number as usize).map_or(0, |entry| entry.bytes as usize)
+    }
+
+    /// What it takes to keep it open.
+    pub fn own_bytes(&self) -> usize {
+        size_of_val(&*self.index) + self.tail.len()
+    }
+
     async fn read_index(store: Arc<dyn ObjectStore>, query: &QueryId, segment: &Segment) -> Result<Self, ShuffleError> {
         let (path, name) = (Path::from(keys::pages(query, segment.output)), Name::of_pages(query, segment.output));
         let index_bytes = segment.pages as usize * ENTRY_BYTES;
