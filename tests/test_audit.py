@@ -2,6 +2,10 @@
 
 import datetime as dt
 import json
+import os
+import socket
+import time
+from urllib.parse import urlsplit
 
 import pytest
 import trino
@@ -73,3 +77,56 @@ def test_no_line_is_lost_with_the_coordinator_that_took_the_statement(new_cluste
     wait_until(lambda: len(audit_log(client)) >= 3, "the lines", interval=0.2)
     states = sorted((line["id"], line["state"]) for line in audit_log(client))
     assert states == [("cancelled", "cancelled"), ("orphaned", "complete"), ("refused", "refused")]
+
+
+def link(reply) -> str:
+    return urlsplit(reply.json()["nextUri"]).path
+
+
+def test_a_write_that_never_starts_has_one_line(new_cluster, tpch, tmp_path):
+    options = {"sweep_seconds": 1, "catalog": f"local=warehouse:{tmp_path}/warehouse"}
+    cluster = new_cluster(tpch, coordinator=options).start(workers=1)
+    client, statements = cluster.client(), cluster.folder / "store/statements"
+    names = ["abandoned", "cancelled", "refused", "started"]
+    tables = ["nation", "nation", "nothing", "nation"]
+    _, cancelled, refused, started = (
+        client.request("POST", "/v1/statement", f"CREATE TABLE local.default.{name} AS TABLE {table}".encode())
+        for name, table in zip(names, tables, strict=True)
+    )
+    assert client.request("DELETE", link(cancelled)).status == 204
+    assert "error" in client.request("GET", link(refused)).json()
+    client.wait_ended(client.request("GET", link(started)).json()["id"])
+    wait_until(lambda: len(audit_log(client)) >= 3, "the lines", interval=0.2)
+    for file in statements.glob("*/sql"):
+        os.utime(file, (time.time() - 7200,) * 2)
+    wait_until(lambda: not list(statements.glob("*/sql")), "the expiry", interval=0.2)
+    lines = sorted(audit_log(client), key=lambda line: line["sql"])
+    assert [line["state"] for line in lines] == ["cancelled", "cancelled", "refused", "complete"]
+
+
+@pytest.mark.parametrize("target", ["PUT /v1/queries/q", "POST /v1/statement"])
+def test_a_client_that_hangs_up_leaves_its_line(new_cluster, tpch, target):
+    with socket.create_server(("127.0.0.1", 0)) as catalog:
+        catalog.settimeout(60)
+        options = {"catalog": f"slow=http://127.0.0.1:{catalog.getsockname()[1]}"}
+        cluster = new_cluster(tpch, coordinator=options).start(workers=0)
+        url, sql = urlsplit(cluster.urls()[0]), "TABLE slow.default.probed"
+        body = json.dumps({"sql": sql}) if target.startswith("PUT") else sql
+        with socket.create_connection((url.hostname, url.port)) as client:
+            client.sendall(
+                f"{target} HTTP/1.1\r\nHost: localhost\r\nContent-Length: {len(body)}\r\n\r\n{body}".encode()
+            )
+            asked, _ = catalog.accept()
+            client.shutdown(socket.SHUT_WR)
+            assert client.recv(1) == b""
+        asked.close()
+    wait_until(lambda: [line["sql"] for line in audit_log(cluster.client())] == [sql], "the line", interval=0.2)
+
+
+def test_a_line_names_the_tables_whatever_is_cut_from_its_text(new_cluster, tpch, tmp_path):
+    options = {"sweep_seconds": 1, "catalog": f"local=warehouse:{tmp_path}/warehouse"}
+    client = new_cluster(tpch, coordinator=options).start(workers=1).client()
+    client.query("CREATE VIEW local.default.v AS TABLE nation")
+    client.query(f"/* {'x' * 70_000} */ CREATE TABLE local.default.copy AS TABLE local.default.v", id="padded")
+    [line] = wait_until(lambda: [it for it in audit_log(client) if it["id"] == "padded"], "the line", interval=0.2)
+    assert (line["target"], line["tables"]) == ("local.default.copy", ["holdfast.default.nation", "local.default.v"])

@@ -1,7 +1,9 @@
 """What one user, or a stranger, can take of what everybody shares is bounded: the ledger, the port and messages."""
 
 import contextlib
+import json
 import secrets
+import select
 import socket
 import uuid
 from urllib.parse import urlsplit
@@ -71,6 +73,86 @@ def test_connections_without_a_token_keep_nobody_out(new_cluster, tpch, security
             stack.enter_context(socket.create_connection((url.hostname, url.port))).sendall(says)
         cluster.add_worker()
         assert cluster.client(**token, patience=30).query(COUNT).rows == [(23,)]
+
+
+@pytest.fixture
+def without_tls(new_cluster, tpch, security):
+    """Takes the coordinator's settings, and gives the cluster with clients for `ann` and `root`."""
+
+    def start(**settings):
+        plain = {"users": security.settings["users"]}
+        cluster = new_cluster(tpch, env=security.env, coordinator=plain | settings, worker=plain)
+        cluster.start(1, 1, token=security.tokens["root"])
+        return cluster, *(cluster.client(token=security.tokens[name]) for name in ("ann", "root"))
+
+    return start
+
+
+def send_head(url: str, token: str, target: str, *headers: str) -> socket.socket:
+    connection = socket.create_connection((urlsplit(url).hostname, urlsplit(url).port), timeout=60)
+    connection.sendall("\r\n".join([f"{target} HTTP/1.1", f"Authorization: Bearer {token}", *headers, "\r\n"]).encode())
+    return connection
+
+
+def status_on(connection: socket.socket) -> int:
+    return int(connection.recv(len("HTTP/1.1 100 Continue\r\n\r\n"), socket.MSG_WAITALL).split()[1])
+
+
+@pytest.mark.parametrize("is_finished", [False, True])
+def test_one_users_bodies_are_read_only_while_there_is_room_for_them(without_tls, security, is_finished):
+    with socket.create_server(("127.0.0.1", 0)) as silent, contextlib.ExitStack() as stack:
+        cluster, _, root = without_tls(catalog=f"silent=http://127.0.0.1:{silent.getsockname()[1]}")
+        body = json.dumps({"sql": "TABLE silent.default.t".ljust(4_000_000)}).encode()
+        headers = f"Content-Length: {len(body)}", "Expect: 100-continue"
+
+        def is_read() -> bool:
+            connection = send_head(cluster.urls()[0], security.tokens["ann"], "PUT /v1/queries/same", *headers)
+            status = status_on(stack.enter_context(connection))
+            if status == 100 and is_finished:
+                # It waits for the others under its id, though its client has gone.
+                connection.sendall(body)
+                connection.close()
+            return status == 100
+
+        assert not all(is_read() for _ in range(100))
+        assert root.query(COUNT.ljust(4_000_000)).rows == [(23,)]
+
+
+def test_one_users_unread_pages_hold_only_a_share_of_the_memory(without_tls, security):
+    cluster, ann, root = without_tls()
+    sql = "SELECT lpad('x', 30000000, CAST(random() AS varchar))"
+    id = ann.query(sql).id
+    with contextlib.ExitStack() as stack:
+        kinds = ["application/json", "application/vnd.apache.arrow.stream"] * 8
+        request = cluster.urls()[0], security.tokens["ann"], f"GET /v1/queries/{id}/pages/0"
+        unread = [stack.enter_context(send_head(*request, f"Accept: {kind}")) for kind in kinds]
+        statuses = [status_on(connection) for connection in unread]
+        assert 1 <= statuses.count(200) <= 8 and 429 in statuses
+        assert len(root.query(sql).rows[0][0]) == 30_000_000
+    assert ann.page(id, 0).last
+
+
+def test_writes_that_wait_for_their_start_need_the_right_and_take_only_a_share(without_tls, security, tmp_path):
+    cluster, ann, root = without_tls(user_ledger_bytes="64MiB", catalog=f"local=warehouse:{tmp_path}/warehouse")
+
+    def hold(client: Client, name: str) -> str:
+        sql = f"CREATE SCHEMA local.{name}".ljust(1_500_000)
+        return urlsplit(client.request("POST", "/v1/statement", sql.encode()).json()["nextUri"]).path
+
+    assert ann.request("GET", hold(ann, "denied")).json()["error"]["errorName"] == "PERMISSION_DENIED"
+    assert not list(cluster.folder.glob("store/statements/*/sql"))
+    for number in range(4):
+        root.wait_ended(root.request("GET", hold(root, f"started_{number}")).json()["id"])
+    first, _ = hold(root, "first"), hold(root, "second")
+    sql = b"CREATE SCHEMA local.third".ljust(1_500_000)
+    request = cluster.urls()[0], security.tokens["root"], "POST /v1/statement"
+    with send_head(*request, "Host: localhost", f"Content-Length: {len(sql)}") as third:
+        third.sendall(sql)
+        assert (
+            not select.select([third], [], [], 2)[0] and len(list(cluster.folder.glob("store/statements/*/sql"))) == 6
+        )
+        root.request("GET", first)
+        assert status_on(third) == 200
 
 
 def test_an_error_quotes_only_the_ends_of_a_long_value(new_cluster, tpch):

@@ -59,7 +59,8 @@ def kill_the_greedy(cluster: Cluster, done: threading.Event) -> None:
 @pytest.fixture
 def cluster(new_cluster, tpch, tpch_oracle) -> Iterator[Cluster]:
     """Open to all, so that the mutations reach the decoders. Afterwards it must be whole, and answer correctly."""
-    cluster = new_cluster(tpch, coordinator=DISTRIBUTE).start(workers=2)
+    cluster = new_cluster(tpch, coordinator=DISTRIBUTE | {"allowed_hosts": "*"}, worker={"allowed_hosts": "*"})
+    cluster.start(workers=2)
     cluster.client().query("SELECT * FROM nation", id="q", page_rows=5)
     done = threading.Event()
     threading.Thread(target=kill_the_greedy, args=(cluster, done), daemon=True).start()

@@ -28,7 +28,7 @@ use crate::membership::{Member, Membership};
 use crate::metrics::Metrics;
 use crate::planning::Planning;
 use crate::service::{PageReader, QueryService};
-use crate::trino::HeldWrites;
+use crate::trino::{HeldQuota, HeldWrites};
 use crate::{Settings, fleet_log, http, ledger_watch, trends};
 
 /// Time for peers and workers to learn of the notice, and so to stop sending work here.
@@ -154,6 +154,7 @@ fn assemble(
         pages: Arc::new(PageReader::new(store.clone())),
         held_writes: HeldWrites(store.clone()),
         commits,
+        held_quota: HeldQuota::default(),
         leftovers: Leftovers::new(store),
         metrics: Arc::new(Metrics::default()),
         in_doubt: Default::default(),

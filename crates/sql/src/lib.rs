@@ -17,7 +17,7 @@ pub mod syntax;
 mod tables;
 mod threads;
 
-pub use analyze::{Analyzed, analyze};
+pub use analyze::{Analyzed, analyze, check_write};
 use holdfast_functions::classify;
 pub use holdfast_functions::{CATALOG, SCHEMA};
 pub use metadata::{check_schema, function_reference};

@@ -2,9 +2,8 @@
 
 use chrono::{DateTime, NaiveDate, SecondsFormat};
 use holdfast_ledger::{Unaudited, abridge_to};
-use holdfast_net::Sender;
 use holdfast_net::clock::wall_us;
-use holdfast_protocol::{Origin, QueryError};
+use holdfast_protocol::{ErrorCode, Origin, QueryError};
 use serde_json::{Value, json};
 
 use crate::bill::Prices;
@@ -12,10 +11,16 @@ use crate::bill::Prices;
 const MAX_SQL_BYTES: usize = 64 << 10;
 /// These have not been checked yet.
 const MAX_NAME_BYTES: usize = 256;
+/// Of each text in a line that is to be short.
+const SHORT_BYTES: usize = 256;
 
 /// One that has not become a query.
+#[derive(Clone, Copy)]
 pub struct Statement<'a> {
-    pub sender: &'a Sender,
+    pub user: &'a str,
+    pub origin: &'a Origin,
+    /// With the id, it makes all lines about the statement count as one.
+    pub sent_at_us: i64,
     pub id: &'a str,
     pub sql: &'a str,
     pub catalog: Option<&'a str>,
@@ -49,20 +54,28 @@ impl Line {
         Self::new(digest.accepted_at_us, origin.as_ref(), fields)
     }
 
-    pub fn without_query(statement: Statement, refusal: Option<&QueryError>) -> Self {
-        let Statement { sender, id, sql, catalog, schema } = statement;
-        let name = |name| abridge_to(name, MAX_NAME_BYTES);
+    pub fn without_query(statement: Statement, refusal: Option<&QueryError>, is_short: bool) -> Self {
+        let Statement { user, origin, sent_at_us, id, sql, catalog, schema } = statement;
+        let text = |text: &str, bytes| match is_short {
+            // In JSON each of these would take six bytes.
+            true => abridge_to(text, SHORT_BYTES).replace(char::is_control, " "),
+            false => abridge_to(text, bytes),
+        };
         let fields = json!({
-            "id": name(id),
-            "user": sender.acts_as(),
-            "catalog": catalog.map(name),
-            "schema": schema.map(name),
-            "sql": abridge_to(sql, MAX_SQL_BYTES),
-            "state": if refusal.is_some() { "refused" } else { "complete" },
+            "id": text(id, MAX_NAME_BYTES),
+            "user": user,
+            "catalog": catalog.map(|it| text(it, MAX_NAME_BYTES)),
+            "schema": schema.map(|it| text(it, MAX_NAME_BYTES)),
+            "sql": text(sql, MAX_SQL_BYTES),
+            "state": match refusal.map(|error| error.code) {
+                None => "complete",
+                Some(ErrorCode::Cancelled) => "cancelled",
+                Some(_) => "refused",
+            },
             "error_code": refusal.map(|error| error.code),
-            "error": refusal.map(|error| &error.message),
+            "error": refusal.map(|error| text(&error.message, MAX_SQL_BYTES)),
         });
-        Self::new(wall_us(), Some(&sender.origin), fields)
+        Self::new(sent_at_us, Some(origin), fields)
     }
 
     /// Stands for the lines that there was no room for while the store took none.

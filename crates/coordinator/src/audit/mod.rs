@@ -8,6 +8,7 @@ mod files;
 mod line;
 mod transfer;
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,7 +19,7 @@ pub use line::Statement;
 use object_store::ObjectStore;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 pub use transfer::transfer_ended_queries;
 
 use self::line::Line;
@@ -28,11 +29,21 @@ const LINGER: Duration = Duration::from_secs(2);
 /// A store in trouble must not keep errors from their clients.
 const LONGEST_WAIT: Duration = Duration::from_secs(1);
 const BACKOFF: Backoff = Backoff::steady(1000);
+/// With this much waiting, it is written at once, and every statement waits for that.
+const HURRY_BYTES: usize = 4 << 20;
+/// Final refusals have as much again, which nothing else can take.
 const MAX_WAITING_BYTES: usize = 32 << 20;
+/// Beyond this in one period a principal's lines are short, so that a flood fills neither the memory nor the store.
+const LONG_LINES_BYTES: usize = 8 << 20;
+/// So much of each line does not count towards that.
+const ORDINARY_LINE_BYTES: usize = 2 << 10;
+const PERIOD: Duration = Duration::from_secs(3600);
 
 pub struct AuditLog {
     pub files: Files,
     waiting: Mutex<Waiting>,
+    /// When the period began, and what each principal has had of it.
+    spent: Mutex<(Instant, HashMap<String, usize>)>,
     hurry: Notify,
     /// How many lines are in the store, of all that have waited here.
     written: watch::Sender<u64>,
@@ -51,6 +62,7 @@ impl AuditLog {
         Self {
             files: Files::new(store),
             waiting: Mutex::default(),
+            spent: Mutex::new((Instant::now(), HashMap::new())),
             hurry: Notify::new(),
             written: watch::Sender::new(0),
         }
@@ -59,15 +71,40 @@ impl AuditLog {
     /// A final refusal is in the store before its client hears of it. One that invites another try is not waited for,
     /// since those come in floods, just when the store may be the trouble.
     pub async fn refused(&self, statement: Statement<'_>, error: &QueryError) {
-        self.add(Line::without_query(statement, Some(error)));
-        if !error.code.retryable() {
+        self.record(statement, Some(error)).await;
+    }
+
+    /// A statement such as `USE` or `PREPARE`, which reads no rows.
+    pub async fn changed_session(&self, statement: Statement<'_>) {
+        self.record(statement, None).await;
+    }
+
+    /// For a statement that nobody waits for, and of which the last trace is about to go.
+    pub async fn abandoned(&self, statement: Statement<'_>, error: &QueryError) -> object_store::Result<()> {
+        self.files.write(&[self.line(statement, Some(error))]).await
+    }
+
+    async fn record(&self, statement: Statement<'_>, refusal: Option<&QueryError>) {
+        let is_final = refusal.is_some_and(|error| !error.code.retryable());
+        let room_bytes = if is_final { 2 * MAX_WAITING_BYTES } else { MAX_WAITING_BYTES };
+        if self.add(self.line(statement, refusal), room_bytes) > HURRY_BYTES || is_final {
             self.flush().await;
         }
     }
 
-    /// A statement such as `USE` or `PREPARE`, which reads no rows.
-    pub fn changed_session(&self, statement: Statement<'_>) {
-        self.add(Line::without_query(statement, None));
+    fn line(&self, statement: Statement, refusal: Option<&QueryError>) -> Line {
+        let spend = |bytes| {
+            let (began, spent) = &mut *self.spent.lock();
+            if began.elapsed() > PERIOD {
+                (*began, *spent) = (Instant::now(), HashMap::new());
+            }
+            let spent = spent.entry(statement.origin.principal.clone()).or_default();
+            *spent += bytes;
+            *spent <= LONG_LINES_BYTES
+        };
+        let long = spend(0).then(|| Line::without_query(statement, refusal, false));
+        long.filter(|line| spend(line.json.len().saturating_sub(ORDINARY_LINE_BYTES)))
+            .unwrap_or_else(|| Line::without_query(statement, refusal, true))
     }
 
     /// Waits, though not for long, until all lines so far are in the store.
@@ -77,15 +114,17 @@ impl AuditLog {
         let _ = timeout(LONGEST_WAIT, self.written.subscribe().wait_for(|written| *written >= ever)).await;
     }
 
-    fn add(&self, line: Line) {
+    /// Gives the bytes that are waiting.
+    fn add(&self, line: Line, room_bytes: usize) -> usize {
         let mut waiting = self.waiting.lock();
-        if waiting.bytes > MAX_WAITING_BYTES {
+        if waiting.bytes > room_bytes {
             waiting.dropped += 1;
-            return;
+        } else {
+            waiting.bytes += line.json.len();
+            waiting.ever += 1;
+            waiting.lines.push(line);
         }
-        waiting.bytes += line.json.len();
-        waiting.ever += 1;
-        waiting.lines.push(line);
+        waiting.bytes
     }
 
     pub async fn run(self: Arc<Self>) {
@@ -104,5 +143,49 @@ impl AuditLog {
             }
             self.written.send_replace(ever);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::TryStreamExt;
+    use futures::future::join_all;
+    use holdfast_protocol::{ErrorCode, Origin};
+    use object_store::memory::InMemory;
+
+    use super::*;
+
+    /// What the log has after each of `senders` has sent 100 long statements at once, and then a denied one.
+    async fn after_a_flood_by(senders: usize) -> String {
+        let log = Arc::new(AuditLog::new(Arc::new(InMemory::new())));
+        let origins = Vec::from_iter((0..senders).map(|it| Origin { principal: it.to_string(), ..Origin::default() }));
+        let statement = |origin, sent_at_us, sql| Statement {
+            user: "",
+            origin,
+            sent_at_us,
+            id: "",
+            sql,
+            catalog: None,
+            schema: None,
+        };
+        let (filler, denied) = ("\x01".repeat(65_000), QueryError::new(ErrorCode::PermissionDenied, "no"));
+        let flood =
+            (0..100 * senders).map(|it| log.changed_session(statement(&origins[it % senders], it as i64, &filler)));
+        tokio::join!(join_all(flood), log.refused(statement(&origins[0], 999_999, "TABLE secret"), &denied));
+        tokio::spawn(log.clone().run());
+        log.written.subscribe().changed().await.unwrap();
+        let lines: Vec<_> = log.files.read(Default::default()).await.unwrap().try_collect().await.unwrap();
+        String::from_utf8(lines.concat()).unwrap()
+    }
+
+    #[tokio::test]
+    async fn one_users_flood_loses_no_line_and_takes_little_room() {
+        let log = after_a_flood_by(1).await;
+        assert!(log.lines().count() == 101 && log.len() < 9 << 20);
+    }
+
+    #[tokio::test]
+    async fn no_flood_of_other_statements_takes_the_room_of_a_final_refusal() {
+        assert!(after_a_flood_by(5).await.contains("TABLE secret"));
     }
 }

@@ -27,6 +27,7 @@ use tokio::time::{Instant, timeout};
 use self::duties::Duty;
 use crate::audit::transfer_ended_queries;
 use crate::service::QueryService;
+use crate::trino::audit_abandoned;
 
 /// An object that the ledger knows nothing of may belong to an acceptance that is still being written.
 const STRAY_LIFETIME: Duration = Duration::from_secs(3600);
@@ -93,8 +94,8 @@ impl Collector {
             Duty::Leftovers => return leftovers.sweep(&self.service, self.store_time_before(STRAY_LIFETIME)).await,
             Duty::Audit => transfer_ended_queries(ledger, &audit.files, &settings.prices).await,
             Duty::Aged => {
-                let footers = self.sweep_by_age(FOOTERS, FOOTERS_LIFETIME).await;
-                footers.and(self.sweep_by_age(STATEMENTS, STRAY_LIFETIME).await).and(self.sweep_audit_log().await)
+                let footers = async { self.delete(self.older_than(FOOTERS, FOOTERS_LIFETIME).await?).await }.await;
+                footers.and(self.sweep_statements().await).and(self.sweep_audit_log().await)
             }
             Duty::Uploads => self.sweep_uploads().await,
             Duty::Ledger => {
@@ -195,11 +196,21 @@ impl Collector {
         self.delete(self.service.audit.files.older_than(cutoff).await?).await
     }
 
-    async fn sweep_by_age(&self, root: &str, lifetime: Duration) -> Result<(), LedgerError> {
+    /// One that never became a query stays until it has its line in the audit log.
+    async fn sweep_statements(&self) -> Result<(), LedgerError> {
+        let audited = stream::iter(self.older_than(STATEMENTS, STRAY_LIFETIME).await?).map(async |object| {
+            let audit = audit_abandoned(&self.service, &query_of(&object.location)?).await;
+            audit.inspect_err(|error| tracing::warn!(%error, "cannot audit a statement")).ok().map(|()| object)
+        });
+        let batches = audited.buffer_unordered(QUERIES_AT_ONCE).filter_map(std::future::ready).chunks(256);
+        batches.then(|batch| self.delete(batch)).try_collect().await
+    }
+
+    async fn older_than(&self, root: &str, lifetime: Duration) -> Result<Vec<ObjectMeta>, LedgerError> {
         let cutoff = self.store_time_before(lifetime);
         let mut objects: Vec<ObjectMeta> = self.store.list(Some(&root.into())).try_collect().await?;
         objects.retain(|object| is_ours(&object.location) && SystemTime::from(object.last_modified) < cutoff);
-        self.delete(objects).await
+        Ok(objects)
     }
 
     async fn folders(&self, root: &str) -> Result<BTreeMap<QueryId, Vec<ObjectMeta>>, LedgerError> {

@@ -1,8 +1,11 @@
 //! Submitting, watching and cancelling queries.
 
+use std::sync::Arc;
+
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
+use holdfast_net::clock::wall_us;
 use holdfast_net::{ApiError, JsonBody, Sender, User};
 use holdfast_protocol::{ErrorCode, InvalidId, QueryError};
 use holdfast_scheduler::owner::Shape;
@@ -11,7 +14,8 @@ use serde_json::{Value, json};
 
 use super::{Id, Service};
 use crate::audit::Statement;
-use crate::service::{Status, Submission};
+use crate::planning::crashed;
+use crate::service::{QueryService, Status, Submission};
 
 const DEFAULT_LISTED: usize = 100;
 const MOST_LISTED: usize = 10_000;
@@ -22,6 +26,17 @@ pub async fn submit(
     Path(id): Path<String>,
     JsonBody(submission): JsonBody<Submission>,
 ) -> Result<(StatusCode, Json<Status>), ApiError> {
+    // A task of its own, so that a client that hangs up does not keep its statement out of the audit log.
+    tokio::spawn(accept_or_refuse(service, sender, id, submission)).await.map_err(|panic| crashed(&panic))?
+}
+
+async fn accept_or_refuse(
+    service: Arc<QueryService>,
+    sender: Sender,
+    id: String,
+    submission: Submission,
+) -> Result<(StatusCode, Json<Status>), ApiError> {
+    let sent_at_us = wall_us();
     let submitting = async {
         let query = id.parse().map_err(|error: InvalidId| QueryError::new(ErrorCode::BadRequest, error.to_string()))?;
         service.submit(&sender, query, submission.clone()).await
@@ -31,7 +46,8 @@ pub async fn submit(
         Err(error) => error,
     };
     let (sql, catalog, schema) = (&submission.sql, submission.catalog.as_deref(), submission.schema.as_deref());
-    service.audit.refused(Statement { sender: &sender, id: &id, sql, catalog, schema }, &error).await;
+    let (user, origin) = (sender.acts_as(), &sender.origin);
+    service.audit.refused(Statement { user, origin, sent_at_us, id: &id, sql, catalog, schema }, &error).await;
     if error.code != ErrorCode::Overloaded {
         return Err(error.into());
     }

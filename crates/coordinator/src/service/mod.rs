@@ -40,7 +40,7 @@ use crate::membership::Membership;
 use crate::metrics::Metrics;
 use crate::planning::Planning;
 use crate::query_locks::QueryLocks;
-use crate::trino::HeldWrites;
+use crate::trino::{HeldQuota, HeldWrites};
 
 pub struct QueryService {
     pub id: NodeId,
@@ -64,6 +64,7 @@ pub struct QueryService {
     pub membership: Arc<Membership>,
     pub held_writes: HeldWrites,
     pub commits: crate::driver::Commits,
+    pub held_quota: HeldQuota,
     pub leftovers: Leftovers,
     pub pages: Arc<PageReader>,
     pub metrics: Arc<Metrics>,

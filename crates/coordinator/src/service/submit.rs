@@ -264,6 +264,16 @@ impl QueryService {
         self.planning[class as usize].run(request.submission.sql.len(), listed.run(planning)).await
     }
 
+    /// Whether a write is worth keeping until it is submitted.
+    pub async fn check_write(self: &Arc<Self>, user: &User, submission: &Submission) -> Result<(), QueryError> {
+        let [catalog, schema, time_zone] = submission.session()?;
+        let context = QueryContext { catalog, schema, time_zone, ..QueryContext::default() };
+        let (service, user, sql) = (self.clone(), user.clone(), submission.sql.clone());
+        let check =
+            async move { holdfast_sql::check_write(&sql, &VisibleTables::new(&service, &user), &context).await };
+        self.planning[submission.class.unwrap_or_default() as usize].run(submission.sql.len(), check).await
+    }
+
     /// Whether a query passes a limit of its user's own choosing would measure what lies beneath a view.
     fn without_probes(&self, user: &User, context: &QueryContext) -> Result<Arc<QueryContext>, QueryError> {
         let Limits { scan_bytes, cpu_ms, .. } = self.rules.borrow().limits(user, &BTreeMap::new())?;

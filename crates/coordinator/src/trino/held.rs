@@ -10,11 +10,13 @@ use std::sync::Arc;
 
 use futures::TryStreamExt;
 use holdfast_net::User;
+use holdfast_net::clock::wall_us;
 use holdfast_protocol::{ErrorCode, Origin, QueryError, QueryId, keys};
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
 use serde::{Deserialize, Serialize};
 
+use crate::audit::Statement;
 use crate::leftovers::unavailable;
 use crate::service::{Submission, not_found};
 
@@ -25,6 +27,16 @@ pub struct Held {
     pub user: String,
     pub origin: Origin,
     pub submission: Submission,
+    #[serde(default = "wall_us")]
+    pub sent_at_us: i64,
+}
+
+impl Held {
+    pub fn for_audit<'a>(&'a self, id: &'a QueryId) -> Statement<'a> {
+        let Self { user, origin, submission: Submission { sql, catalog, schema, .. }, sent_at_us } = self;
+        let (catalog, schema) = (catalog.as_deref(), schema.as_deref());
+        Statement { user, origin, sent_at_us: *sent_at_us, id: id.as_str(), sql, catalog, schema }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -38,6 +50,12 @@ pub enum Kept {
     },
 }
 
+impl Kept {
+    pub fn encode(&self) -> Vec<u8> {
+        serde_json::to_vec(self).expect("it has only text for keys")
+    }
+}
+
 /// Says that a statement may yet be accepted.
 pub struct Mark(Path);
 
@@ -45,8 +63,7 @@ pub struct HeldWrites(pub Arc<dyn ObjectStore>);
 
 impl HeldWrites {
     pub async fn keep(&self, id: &QueryId, kept: &Kept) -> Result<()> {
-        let json = serde_json::to_vec(kept).expect("it has only text for keys");
-        self.0.put(&keys::statement(id).into(), json.into()).await.map(drop).map_err(unavailable)
+        self.0.put(&keys::statement(id).into(), kept.encode().into()).await.map(drop).map_err(unavailable)
     }
 
     /// `None` if it has been withdrawn.
@@ -86,7 +103,7 @@ impl HeldWrites {
         self.0.list(Some(&folder)).try_any(is_mark).await.map_err(unavailable)
     }
 
-    async fn read(&self, id: &QueryId) -> Result<Option<Kept>> {
+    pub async fn read(&self, id: &QueryId) -> Result<Option<Kept>> {
         let damaged = |error| QueryError::new(ErrorCode::Internal, format!("the statement is damaged: {error}"));
         match async { self.0.get(&keys::statement(id).into()).await?.bytes().await }.await {
             Ok(json) => serde_json::from_slice(&json).map_err(damaged),

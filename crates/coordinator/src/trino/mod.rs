@@ -6,6 +6,7 @@
 
 mod document;
 mod held;
+mod held_quota;
 mod outcome;
 mod session;
 mod statement;
@@ -28,8 +29,10 @@ use tokio::time::{sleep, timeout};
 
 use self::document::Document;
 pub use self::held::HeldWrites;
+pub use self::held_quota::HeldQuota;
 use self::outcome::Outcome;
 use self::session::Session;
+pub use self::statement::audit_abandoned;
 use self::statement::{Fate, Started, not_started, withdraw};
 use crate::json::bounded;
 use crate::planning::crashed;

@@ -1,17 +1,22 @@
 //! What a `POST` starts: a query, or a change of the session, which the client is told to remember.
 
+use holdfast_ledger::Found;
+use holdfast_net::clock::wall_us;
 use holdfast_net::{Sender, User};
 use holdfast_protocol::{Class, ErrorCode, QueryError, QueryId};
 use holdfast_sql::statement::session::{Command, TIME_ZONE, interpret, may_concern_session, writes};
 use holdfast_sql::{CATALOG, check_schema};
 use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
 
 use super::held::{Held, Kept};
 use super::session::{Session, check_property, encode};
 use super::{BACKOFF, GIVE_UP_AFTER, Service, will_pass};
 use crate::access::VisibleTables;
 use crate::audit::Statement;
-use crate::service::{Request, Status};
+use crate::leftovers::unavailable;
+use crate::planning::crashed;
+use crate::service::{QueryService, Request, Status};
 
 pub enum Started {
     Query(Box<Status>),
@@ -29,16 +34,31 @@ pub enum Started {
 
 /// The client cannot repeat a submission under the same id, so that is done for it.
 pub async fn start(service: &Service, session: &Session, id: &QueryId, text: String) -> Result<Started, QueryError> {
-    let outcome = insist(|| try_to_start(service, session, id, text.clone())).await;
-    let [catalog, schema] = ["x-trino-catalog", "x-trino-schema"].map(|name| session.header(name));
-    let (catalog, schema) = (catalog.as_deref(), schema.as_deref());
-    let statement = Statement { sender: &session.sender, id: id.as_str(), sql: &text, catalog, schema };
-    match &outcome {
-        Ok(Started::Query(_) | Started::Held) => {}
-        Ok(Started::Use { .. } | Started::Update { .. }) => service.audit.changed_session(statement),
-        Err(error) => service.audit.refused(statement, error).await,
-    }
-    outcome
+    let (service, session, id, sent_at_us) = (service.clone(), session.clone(), id.clone(), wall_us());
+    to_the_end(|hung_up| async move {
+        let outcome = insist(&hung_up, || try_to_start(&service, &session, &id, text.clone(), sent_at_us)).await;
+        let [catalog, schema] = ["x-trino-catalog", "x-trino-schema"].map(|name| session.header(name));
+        let (catalog, schema) = (catalog.as_deref(), schema.as_deref());
+        let (user, origin) = (session.sender.acts_as(), &session.sender.origin);
+        let statement = Statement { user, origin, sent_at_us, id: id.as_str(), sql: &text, catalog, schema };
+        match &outcome {
+            Ok(Started::Query(_) | Started::Held) => {}
+            Ok(Started::Use { .. } | Started::Update { .. }) => service.audit.changed_session(statement).await,
+            Err(error) => service.audit.refused(statement, error).await,
+        }
+        outcome
+    })
+    .await
+}
+
+/// In a task of its own, so that a client that hangs up does not keep its statement out of the audit log.
+async fn to_the_end<T: Send + 'static, F>(work: impl FnOnce(CancellationToken) -> F) -> Result<T, QueryError>
+where
+    F: Future<Output = Result<T, QueryError>> + Send + 'static,
+{
+    let hung_up = CancellationToken::new();
+    let _on_drop = hung_up.drop_guard_ref();
+    tokio::spawn(work(hung_up.clone())).await.unwrap_or_else(|panic| Err(crashed(&panic)))
 }
 
 pub enum Fate {
@@ -48,13 +68,23 @@ pub enum Fate {
 }
 
 pub async fn start_held(service: &Service, sender: &Sender, id: &QueryId) -> Result<Fate, QueryError> {
+    let (service, sender, id) = (service.clone(), sender.clone(), id.clone());
+    to_the_end(|hung_up| async move { submit_held(&service, &sender, &id, &hung_up).await }).await
+}
+
+async fn submit_held(
+    service: &Service,
+    sender: &Sender,
+    id: &QueryId,
+    hung_up: &CancellationToken,
+) -> Result<Fate, QueryError> {
     let user = sender.permitted()?;
     let Some((held, mark)) = service.held_writes.take_up(user, id).await? else {
         return withdraw(service, user, id, not_started()).await;
     };
     let (mut sender, submission) = (sender.clone(), held.submission);
     sender.origin = held.origin;
-    let outcome = insist(|| service.submit(&sender, id.clone(), submission.clone())).await;
+    let outcome = insist(hung_up, || service.submit(&sender, id.clone(), submission.clone())).await;
     if !outcome.as_ref().is_err_and(|error| error.code.retryable()) {
         service.held_writes.settle(mark).await;
     }
@@ -64,13 +94,19 @@ pub async fn start_held(service: &Service, sender: &Sender, id: &QueryId) -> Res
         Err(error) if will_pass(&error) && error.code != ErrorCode::CatalogUnavailable => return Ok(Fate::Unsettled),
         Err(refusal) => refusal,
     };
-    let fate = withdraw(service, user, id, refusal).await?;
-    if let Fate::NeverStarts(error) = &fate {
-        let (catalog, schema) = (submission.catalog.as_deref(), submission.schema.as_deref());
-        let statement = Statement { sender: &sender, id: id.as_str(), sql: &submission.sql, catalog, schema };
-        service.audit.refused(statement, error).await;
-    }
-    Ok(fate)
+    withdraw(service, user, id, refusal).await
+}
+
+/// For a statement that the collector is about to remove. If it has a line already, that is the one that is read.
+pub async fn audit_abandoned(service: &QueryService, id: &QueryId) -> Result<(), QueryError> {
+    let Found::Nothing = service.logs.read(id).await? else { return Ok(()) };
+    let (statement, error) = match service.held_writes.read(id).await {
+        Ok(Some(Kept::Waiting(statement))) => (statement, not_started()),
+        Ok(Some(Kept::Withdrawn { statement, error })) => (statement, error),
+        Err(error) if will_pass(&error) => return Err(error),
+        Ok(None) | Err(_) => return Ok(()),
+    };
+    service.audit.abandoned(statement.for_audit(id), &error).await.map_err(unavailable)
 }
 
 pub fn not_started() -> QueryError {
@@ -93,7 +129,7 @@ pub async fn withdraw(service: &Service, user: &User, id: &QueryId, error: Query
         None => (None, error, true),
     };
     let may_yet_start = !is_withdrawn || held.may_yet_start(id).await?;
-    if let Some(Held { user: name, origin, submission }) = statement.filter(|_| may_yet_start) {
+    if let Some(Held { user: name, origin, submission, .. }) = statement.clone().filter(|_| may_yet_start) {
         let submitter = if name == user.name { user.clone() } else { User { groups: None, ..User::named(name) } };
         let request = Request { user: submitter, origin, query: id.clone(), submission };
         service.forestall(&request, &error).await?;
@@ -101,30 +137,47 @@ pub async fn withdraw(service: &Service, user: &User, id: &QueryId, error: Query
     match service.status(user, id).await {
         Ok(status) => Ok(Fate::Accepted(status.into())),
         Err(failure) if failure.code != ErrorCode::NotFound => Err(failure),
-        Err(_) => Ok(if may_yet_start { Fate::Unsettled } else { Fate::NeverStarts(error) }),
+        Err(_) if may_yet_start => Ok(Fate::Unsettled),
+        Err(_) => {
+            if let Some(statement) = statement {
+                service.audit.refused(statement.for_audit(id), &error).await;
+            }
+            Ok(Fate::NeverStarts(error))
+        }
     }
 }
 
-async fn insist<T, F: Future<Output = Result<T, QueryError>>>(attempt: impl Fn() -> F) -> Result<T, QueryError> {
+async fn insist<T, F: Future<Output = Result<T, QueryError>>>(
+    hung_up: &CancellationToken,
+    attempt: impl Fn() -> F,
+) -> Result<T, QueryError> {
     let (deadline, mut pauses) = (Instant::now() + GIVE_UP_AFTER, BACKOFF.pauses());
     loop {
         match attempt().await {
-            Err(error) if will_pass(&error) && Instant::now() < deadline => {}
+            Err(error) if will_pass(&error) && Instant::now() < deadline && !hung_up.is_cancelled() => {}
             outcome => return outcome,
         }
         sleep(pauses.draw()).await;
     }
 }
 
-async fn try_to_start(service: &Service, session: &Session, id: &QueryId, text: String) -> Result<Started, QueryError> {
+async fn try_to_start(
+    service: &Service,
+    session: &Session,
+    id: &QueryId,
+    text: String,
+    sent_at_us: i64,
+) -> Result<Started, QueryError> {
     let user = session.sender.permitted()?;
     let set = |name: &str, value: &str| vec![("x-trino-set-session", format!("{name}={}", encode(value)))];
     let clear = |name: &str| vec![("x-trino-clear-session", encode(name))];
     let (kind, headers) = match command(service, session, text).await? {
         Command::Query(sql) if writes(&sql) => {
-            let (user, origin) = (user.name.clone(), session.sender.origin.clone());
-            let held = Held { user, origin, submission: session.submission(sql)? };
-            service.held_writes.keep(id, &Kept::Waiting(held)).await?;
+            let (origin, submission) = (session.sender.origin.clone(), session.submission(sql)?);
+            service.check_write(user, &submission).await?;
+            let held = Kept::Waiting(Held { user: user.name.clone(), origin, submission, sent_at_us });
+            service.held_quota.charge(service, &user.name, id, held.encode().len() as u64).await?;
+            service.held_writes.keep(id, &held).await?;
             return Ok(Started::Held);
         }
         Command::Query(sql) => {
