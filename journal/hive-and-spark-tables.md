@@ -32,7 +32,7 @@ The `iceberg` crate does not parse metadata with a `geometry` at all, so on a fa
 
 ## Time travel
 It follows Trino: a snapshot is read with its own schema, a branch too, and a time goes by the table's log and not by the snapshots' times, which differ after a rollback. A time in
-the future is refused. The current snapshot is pinned first and the old one derived from it, so a table whose current list of manifests is lost cannot be travelled in.
+the future is refused.
 
 ## What the real writers showed
 The tests have Spark 4.0 and Trino 476 write tables, and compare our answers with theirs. We expected wrong answers of ours, and the first full run had none. It had two of theirs:

@@ -8,11 +8,13 @@ import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
+from pathlib import Path
 
 import pyarrow as pa
 import pytest
 import requests
 import trino
+from pyiceberg.manifest import MANIFEST_LIST_FILE_SCHEMAS, read_manifest_list, write_manifest_list
 
 from harness import Cluster, QueryFailed, wait_until
 from harness.cluster import DISTRIBUTE
@@ -278,6 +280,112 @@ def test_a_table_that_another_engine_made_is_added_to(version, place, iceberg_re
     table.refresh().append(pa.table({"n": [3], "Mixed": ["c"]}))
     assert sorted(table.scan().to_arrow()["Mixed"].to_pylist()) == ["a", "b", "c"]
     assert place.run("SELECT mixed FROM t WHERE n = 2") == [("b",)]
+
+
+@pytest.mark.parametrize("version", [1, 2])
+@pytest.mark.parametrize("place", ["local"], indirect=True)
+def test_a_warehouses_table_is_replaced_with_any_columns_and_partitioning(version, place):
+    for columns, fields in [
+        ("1 a, 2 b", ["a"]),
+        ("1 a, 2 b", ["b", "a"]),
+        ("3 c", ["c"]),
+        ("'x' a, ARRAY[1] b", ["a"]),
+    ]:
+        properties = f"format_version = {version}, partitioning = ARRAY{fields}"
+        place.run(f"CREATE OR REPLACE TABLE t WITH ({properties}) AS SELECT {columns}")
+        place.run("INSERT INTO t TABLE t")
+        (row,) = place.run(f"SELECT {columns}")
+        assert place.run("TABLE t") == [row, row]
+    first = place.run('SELECT min_by(snapshot_id, committed_at) FROM "t$snapshots"')[0][0]
+    assert place.run(f"SELECT * FROM t FOR VERSION AS OF {first} WHERE a = 1") == [(1, 2)]
+
+
+def manifest_list(place: Place, table: str) -> Path:
+    return Path(place.iceberg(table).current_snapshot().manifest_list.removeprefix("file://"))
+
+
+def test_rows_are_not_added_to_a_manifest_list_that_was_cut_short(place):
+    place.run("CREATE TABLE t AS SELECT 1 AS n")
+    whole = (file := manifest_list(place, "t")).read_bytes()
+    file.write_bytes(whole[: whole.index(whole[-16:]) + 16])
+    assert refusal(place, "INSERT INTO t VALUES 2").code == refusal(place, "TABLE t").code == "CORRUPT_FILE"
+    file.write_bytes(whole)
+    assert place.run("TABLE t") == [(1,)]
+
+
+def test_the_history_of_a_table_is_read_though_its_current_manifest_list_is_lost(place):
+    place.run("CREATE TABLE t AS SELECT 1 AS n")
+    place.run("INSERT INTO t VALUES 2")
+    manifest_list(place, "t").unlink()
+    first = place.run('SELECT min_by(snapshot_id, committed_at) FROM "t$snapshots"')[0][0]
+    assert place.run(f"SELECT n FROM t FOR VERSION AS OF {first}") == [(1,)]
+
+
+def test_counts_that_a_manifest_list_lacks_are_made_good(place):
+    place.run("CREATE TABLE t WITH (format_version = 1, partitioning = ARRAY['n']) AS SELECT * FROM (VALUES 1, 2) t(n)")
+    table = place.iceberg("t")
+    snapshot, (manifest,) = (
+        table.current_snapshot(),
+        read_manifest_list(table.io.new_input(str(manifest_list(place, "t")))),
+    )
+    fields = [field.field_id for field in MANIFEST_LIST_FILE_SCHEMAS[2].fields]
+    for id in (504, 505, 506, 512, 513, 514):
+        manifest[fields.index(id)] = None
+    manifest_list(place, "t").unlink()
+    with write_manifest_list(
+        1, table.io.new_output(snapshot.manifest_list), snapshot.snapshot_id, None, 0, "null"
+    ) as it:
+        it.add_manifests([manifest])
+    place.run("INSERT INTO t VALUES 3")
+    listed = place.iceberg("t").current_snapshot().manifests(table.io)
+    assert [(it.added_files_count, it.added_rows_count, it.existing_files_count) for it in listed] == [
+        (1, 1, 0),
+        (2, 2, 0),
+    ]
+
+
+@pytest.mark.parametrize("place", ["lake"], indirect=True)
+def test_bytes_of_a_fixed_length_are_written(place, iceberg_rest):
+    schema = pa.schema({"f": pa.binary(2), "g": pa.binary(2), "many": pa.list_(pa.binary(1))})
+    table = iceberg_rest.pyiceberg().create_table(f"{place.schema}.t", schema)
+    table.update_spec().add_identity("f").add_identity("g").commit()
+    place.run("INSERT INTO t VALUES (X'0102', NULL, ARRAY[X'03'])")
+    assert refusal(place, "INSERT INTO t (f) VALUES X'01'").code == "CONSTRAINT_VIOLATION"
+    assert place.run("SELECT * FROM t WHERE f = X'0102'") == [(b"\1\2", None, [b"\3"])]
+    assert table.refresh().scan().to_arrow().to_pylist() == [{"f": b"\1\2", "g": None, "many": [b"\3"]}]
+
+
+def test_a_partition_value_that_outgrows_its_type_is_refused(place):
+    sql = "CREATE TABLE t WITH (partitioning = ARRAY['truncate(d, 1000)']) AS SELECT CAST(-1 AS decimal(2, 0)) AS d"
+    assert refusal(place, sql).code == "CONSTRAINT_VIOLATION" and place.run("SHOW TABLES") == []
+
+
+@pytest.mark.parametrize("place", ["local"], indirect=True)
+def test_manifests_say_as_much_of_a_column_as_the_table_allows(place):
+    modes = {"hidden": "none", "counted": "counts", "cut": "truncate(2)", "whole": "full", "long": "full"}
+    names = [f"write.metadata.metrics.column.{name}" for name in modes]
+    columns = "'a' hidden, 'a' counted, 'aéé' AS cut, 'abc' whole, lpad('', 99, 'a') AS long, "
+    columns += ", ".join(f"true AS c{id}" for id in range(6, 103))
+    place.run(
+        f"CREATE TABLE t WITH (extra_properties = MAP(ARRAY{names}, ARRAY{list(modes.values())})) AS SELECT {columns}"
+    )
+    (task,) = place.iceberg("t").scan().plan_files()
+    assert sorted(task.file.null_value_counts) == list(range(2, 101))
+    bounds = {id: (low.decode(), task.file.upper_bounds[id].decode()) for id, low in task.file.lower_bounds.items()}
+    assert {id: both for id, both in bounds.items() if id < 6} == {3: ("aé", "aê"), 4: ("abc", "abc")}
+
+
+@pytest.mark.parametrize("place", ["local"], indirect=True)
+def test_a_write_too_large_to_commit_fails_before_its_point_of_no_return(place):
+    """A partition's value is a part of its file's description, so few files make a large commit."""
+    place.run("CREATE TABLE t (k varchar) WITH (partitioning = ARRAY['k'])")
+    insert = "INSERT INTO t SELECT rpad(CAST(n AS varchar), 1000000, 'x') FROM UNNEST(sequence(1, {})) t(n)"
+    error = refusal(place, insert.format(140))
+    assert (error.code, "one commit" in error.message) == ("EXCEEDED_RESULT_LIMIT", True), error.message
+    assert place.run(insert.format(12)) == place.run("SELECT count(DISTINCT k) FROM t") == [(12,)]
+    table = place.iceberg("t")
+    assert len(table.current_snapshot().manifests(table.io)) == 3
+    wait_until(lambda: data_files(table) == named_files(table), "the failed write's files to go")
 
 
 @pytest.mark.parametrize("place", ["local"], indirect=True)

@@ -121,6 +121,16 @@ def test_coordinators_write_one_table_in_turn(new_cluster, tpch, add_skewed, tmp
         assert second.query("SELECT sum(n) FROM local.default.t").rows == [(7,)]
 
 
+def test_a_snapshot_has_the_time_of_the_store_and_not_of_its_coordinator(new_cluster, tpch, add_skewed, tmp_path):
+    cluster = new_cluster(tpch, coordinator={"catalog": [f"local=warehouse:{tmp_path / 'warehouse'}"]})
+    client, began = Client([add_skewed(cluster).url]), time.time()
+    cluster.start(0, 1)
+    client.query("CREATE TABLE local.default.t AS SELECT 1 AS n")
+    client.query("INSERT INTO local.default.t VALUES 2")
+    times = client.query('SELECT to_unixtime(committed_at) FROM local.default."t$snapshots"').rows
+    assert [began - 1 < at < time.time() + 1 for (at,) in times] == [True, True]
+
+
 def test_a_coordinator_that_wakes_ages_nothing_that_its_replacement_began(new_cluster, tpch):
     seconds = 14
     cluster = new_cluster(tpch, coordinator={"retention_seconds": seconds, "time_limit_seconds": seconds})

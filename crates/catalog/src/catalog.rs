@@ -13,14 +13,14 @@ use holdfast_tables::storage::Storage;
 use itertools::Itertools;
 use object_store::ObjectStore;
 
-use crate::Selection;
 use crate::folder::Folders;
 use crate::hive::Hive;
-use crate::iceberg::{Iceberg, metadata_tables};
+use crate::iceberg::{Iceberg, Wanted, metadata_tables};
 use crate::metastore::{Definition, Metastore, refuse_overlap};
 use crate::snapshot::{Origin, Snapshot};
 use crate::table::Table;
 use crate::write::Turns;
+use crate::{MetadataTable, Selection};
 
 const FOOTER_CACHE_BYTES: u64 = 256 << 20;
 
@@ -93,14 +93,18 @@ impl Catalog {
     /// has exactly this name, but just one differs from it only in case, that one is meant. No other schema is tried.
     pub async fn pin(&self, schema: &str, name: &str, selection: &Selection) -> Result<Option<Arc<dyn TableProvider>>> {
         let mut pauses = PIN_BACKOFF.pauses().take(PIN_RETRIES);
+        let wanted = match selection {
+            Selection::Current | Selection::Metadata(MetadataTable::Files) => Wanted::Current,
+            Selection::AsOf(_) | Selection::Metadata(_) => Wanted::History,
+        };
         let current = loop {
-            let mut found = self.snapshot(schema, name, false).await;
+            let mut found = self.snapshot(schema, name, false, wanted).await;
             if let Ok(None) = found {
                 if let Some(view) = self.metastore.load_view(schema, name).await? {
                     let refusal = || unsupported(format!("{name} is a view, and so has no snapshots"));
                     return (*selection == Selection::Current).then(|| Some(Arc::new(view) as _)).ok_or_else(refusal);
                 }
-                found = self.find_alike(schema, name).await;
+                found = self.find_alike(schema, name, wanted).await;
             }
             match (found, pauses.next()) {
                 (Err(error), Some(pause)) if matches!(error.code, ErrorCode::SnapshotGone | ErrorCode::CorruptFile) => {
@@ -124,16 +128,16 @@ impl Catalog {
     }
 
     async fn find(&self, schema: &str, name: &str) -> Result<Option<Arc<dyn Snapshot>>> {
-        match self.snapshot(schema, name, false).await? {
-            None => self.find_alike(schema, name).await,
+        match self.snapshot(schema, name, false, Wanted::Current).await? {
+            None => self.find_alike(schema, name, Wanted::Current).await,
             found => Ok(found),
         }
     }
 
-    async fn find_alike(&self, schema: &str, name: &str) -> Result<Option<Arc<dyn Snapshot>>> {
+    async fn find_alike(&self, schema: &str, name: &str, wanted: Wanted) -> Result<Option<Arc<dyn Snapshot>>> {
         let (schema, names) = self.list(schema).await?;
         match meant(name, &names) {
-            Some(name) => self.snapshot(&schema, name, true).await,
+            Some(name) => self.snapshot(&schema, name, true, wanted).await,
             None => Ok(None),
         }
     }
@@ -153,7 +157,13 @@ impl Catalog {
     }
 
     /// An empty listing is an empty table only if its folder is known to exist.
-    async fn snapshot(&self, schema: &str, name: &str, exists: bool) -> Result<Option<Arc<dyn Snapshot>>> {
+    async fn snapshot(
+        &self,
+        schema: &str,
+        name: &str,
+        exists: bool,
+        wanted: Wanted,
+    ) -> Result<Option<Arc<dyn Snapshot>>> {
         let Readers { storage, folders, hive, iceberg, store } = &self.readers;
         Ok(match self.metastore.load(schema, name).await? {
             None => None,
@@ -161,7 +171,7 @@ impl Catalog {
                 if let Some((store, location)) = store.as_ref().zip(table.location()) {
                     refuse_overlap(&location, store)?;
                 }
-                Some(iceberg.pin_catalogued(table).await?)
+                Some(iceberg.pin_catalogued(table, wanted).await?)
             }
             Some(Definition::Hive(table)) => Some(hive.pin(*table).await?),
             Some(Definition::Folder(location)) => {
@@ -169,7 +179,7 @@ impl Catalog {
                 if children.objects.is_empty() && children.common_prefixes.is_empty() && !exists {
                     return Ok(None);
                 }
-                Some(match iceberg.pin_folder(&location, &children).await? {
+                Some(match iceberg.pin_folder(&location, &children, wanted).await? {
                     Some(snapshot) => snapshot,
                     None => folders.pin(&location, children).await?,
                 })

@@ -135,7 +135,7 @@ fn assemble(
         state: NodeState::Active,
     };
     let planning = || Planning::new(settings.planning_threads.into(), settings.planning_queue);
-    let commits = Commits { catalogs: catalogs.clone(), store: store.clone() };
+    let commits = Commits::new(catalogs.clone(), store.clone());
     let service = QueryService {
         id,
         logs: Arc::new(Logs::new(ledger.clone(), settings.log_cache_bytes)),

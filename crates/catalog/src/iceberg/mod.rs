@@ -16,6 +16,8 @@ mod partitions;
 mod row_groups;
 mod snapshot;
 mod statistics;
+#[cfg(test)]
+mod tests;
 mod types;
 mod update;
 
@@ -34,11 +36,10 @@ pub(crate) use self::manifest::count_entries;
 pub(crate) use self::manifest_list::ManifestList;
 pub(crate) use self::metadata::{FIRST_PARTITION_FIELD_ID, Snapshot, TableMetadata};
 pub use self::snapshot::IcebergSnapshot;
-use self::snapshot::State;
 pub(crate) use self::types::data_type;
 pub(crate) use self::update::{LAST_ADDED, Update};
 use crate::AsOf;
-use holdfast_tables::error::{Result, corrupt, decoding, internal};
+use holdfast_tables::error::{Result, decoding, internal};
 use holdfast_tables::footer::Footers;
 use holdfast_tables::storage::{Storage, parse_address};
 
@@ -76,8 +77,16 @@ struct Key {
     /// A hash of the file, or of what its store says of it. A table that is made again may use the same names again.
     contents: u128,
     grant: Option<Arc<str>>,
-    /// `None` for the current one, which has the table's latest schema and not its own.
-    snapshot: Option<i64>,
+    wanted: Wanted,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Wanted {
+    /// With the table's latest schema, and not the snapshot's own.
+    Current,
+    /// No rows, but the history. That can be had even if the current snapshot is damaged.
+    History,
+    Snapshot(i64),
 }
 
 impl Iceberg {
@@ -88,33 +97,37 @@ impl Iceberg {
     }
 
     /// `None` if the folder, which holds `children`, is not an Iceberg table.
-    pub async fn pin_folder(&self, folder: &Address, children: &ListResult) -> Result<Option<Arc<IcebergSnapshot>>> {
+    pub async fn pin_folder(
+        &self,
+        folder: &Address,
+        children: &ListResult,
+        wanted: Wanted,
+    ) -> Result<Option<Arc<IcebergSnapshot>>> {
         let Some(files) = MetadataFiles::list(&self.storage, folder, children).await? else { return Ok(None) };
-        let key =
-            Key { metadata_file: files.current().to_string(), contents: files.digest(), grant: None, snapshot: None };
+        let key = Key { metadata_file: files.current().to_string(), contents: files.digest(), grant: None, wanted };
         let load = async {
             let metadata = files.read_current(&self.storage).await?;
             let locator = Locator::found_at(folder, &metadata);
-            IcebergSnapshot::load(self, key.clone(), locator, State::current(metadata)).await
+            IcebergSnapshot::load(self, key.clone(), locator, Arc::new(metadata)).await
         };
         self.cached(key.clone(), load).await.map(Some)
     }
 
-    pub async fn pin_catalogued(&self, table: IcebergTable) -> Result<Arc<IcebergSnapshot>> {
+    pub async fn pin_catalogued(&self, table: IcebergTable, wanted: Wanted) -> Result<Arc<IcebergSnapshot>> {
         let IcebergTable { metadata_location: file, metadata, grant } = table;
         let address = Address { grant: grant.clone(), ..parse_address(&file)? };
         let contents = match &metadata {
             Some(json) => xxh3_128(json.get().as_bytes()),
             None => location::digest([&self.storage.read_tail(&address, 1).await?.1]),
         };
-        let key = Key { metadata_file: file.clone(), contents, grant, snapshot: None };
+        let key = Key { metadata_file: file.clone(), contents, grant, wanted };
         let load = async {
             let metadata = match metadata {
                 Some(json) => off_thread(move || decoding(&file, || TableMetadata::try_from(json))).await?,
                 None => read_metadata(&self.storage, &address).await?,
             };
             let locator = Locator::catalogued_at(&address, metadata.uuid());
-            IcebergSnapshot::load(self, key.clone(), locator, State::current(metadata)).await
+            IcebergSnapshot::load(self, key.clone(), locator, Arc::new(metadata)).await
         };
         self.cached(key.clone(), load).await
     }
@@ -122,12 +135,9 @@ impl Iceberg {
     /// Another snapshot in the same metadata, with the columns that the table had then.
     pub async fn as_of(&self, current: &IcebergSnapshot, name: &str, as_of: &AsOf) -> Result<Arc<IcebergSnapshot>> {
         let table = current.metadata();
-        let snapshot = history::snapshot_as_of(&table.iceberg, name, as_of)?;
-        let schema = table.iceberg.schema_by_id(snapshot.schema_id.unwrap_or(table.iceberg.current_schema_id()));
-        let schema = schema.ok_or_else(|| corrupt(&table.file, "it lacks the schema of that snapshot"))?.clone();
-        let key = Key { snapshot: Some(snapshot.snapshot_id), ..current.key().clone() };
-        let state = State { iceberg: table.iceberg.clone(), snapshot: Some(snapshot.clone()), schema };
-        self.cached(key.clone(), IcebergSnapshot::load(self, key, table.locator.clone(), state)).await
+        let wanted = Wanted::Snapshot(history::snapshot_as_of(&table.iceberg, name, as_of)?.snapshot_id);
+        let key = Key { wanted, ..current.key().clone() };
+        self.cached(key.clone(), IcebergSnapshot::load(self, key, table.locator.clone(), table.iceberg.clone())).await
     }
 
     async fn cached(

@@ -22,7 +22,9 @@ use super::deletes::{DeleteFiles, DeleteIndex};
 use super::location::Locator;
 use super::manifest::{Entry, Manifest, Manifests, Partition};
 use super::types::{self, Names, Refusal};
-use super::{Iceberg, Key, ManifestList, TableMetadata, metadata, off_thread, partitions, row_groups, statistics};
+use super::{
+    Iceberg, Key, ManifestList, TableMetadata, Wanted, metadata, off_thread, partitions, row_groups, statistics,
+};
 use crate::snapshot::{Pruned, Snapshot};
 
 /// For each scan. Fetches hide the store's latency; parsers are few, so that a huge scan leaves the cores to others.
@@ -35,17 +37,25 @@ const FETCHING_BYTES: i64 = 16 << 20;
 const MOST_FILES_IN_A_SCAN: usize = 500_000;
 
 /// One of a table's snapshots, and the schema to read it by.
-pub struct State {
-    pub iceberg: Arc<TableMetadata>,
+struct State {
+    iceberg: Arc<TableMetadata>,
     /// `None` for a table that has never had any rows.
-    pub snapshot: Option<Arc<metadata::Snapshot>>,
-    pub schema: SchemaRef,
+    snapshot: Option<Arc<metadata::Snapshot>>,
+    schema: SchemaRef,
 }
 
 impl State {
-    pub fn current(iceberg: TableMetadata) -> Self {
-        let (snapshot, schema) = (iceberg.current_snapshot().cloned(), iceberg.current_schema().clone());
-        Self { iceberg: Arc::new(iceberg), snapshot, schema }
+    fn new(iceberg: Arc<TableMetadata>, key: &Key) -> Result<Self> {
+        let (snapshot, schema_id) = match key.wanted {
+            Wanted::Current => (iceberg.current_snapshot(), None),
+            Wanted::History => (None, None),
+            Wanted::Snapshot(id) => {
+                (iceberg.snapshot_by_id(id), iceberg.snapshot_by_id(id).and_then(|it| it.schema_id))
+            }
+        };
+        let schema = iceberg.schema_by_id(schema_id.unwrap_or(iceberg.current_schema_id()));
+        let schema = schema.ok_or_else(|| corrupt(&key.metadata_file, "it lacks the schema of that snapshot"))?.clone();
+        Ok(Self { snapshot: snapshot.cloned(), schema, iceberg })
     }
 }
 
@@ -76,7 +86,13 @@ pub struct IcebergSnapshot {
 }
 
 impl IcebergSnapshot {
-    pub(super) async fn load(readers: &Iceberg, key: Key, locator: Locator, state: State) -> Result<Self> {
+    pub(super) async fn load(
+        readers: &Iceberg,
+        key: Key,
+        locator: Locator,
+        iceberg: Arc<TableMetadata>,
+    ) -> Result<Self> {
+        let state = State::new(iceberg, &key)?;
         let list = match &state.snapshot {
             Some(snapshot) if snapshot.key_id.is_some() => {
                 return Err(unsupported(format!("{} is encrypted, which is not supported", state.iceberg.location())));

@@ -12,6 +12,7 @@ use iceberg::spec::{
 use itertools::Itertools;
 
 use super::layout::{COMPRESSION, compression};
+use super::replace;
 use super::types::{to_iceberg, to_sql};
 use crate::iceberg::TableMetadata;
 
@@ -60,12 +61,14 @@ pub(super) fn invalid(reason: impl std::fmt::Display) -> QueryError {
     QueryError::new(ErrorCode::InvalidQuery, reason.to_string())
 }
 
-/// A column of the table that is replaced keeps its id if its name and type stay. Others take new ids, but for one with
-/// the name of a partition field: Iceberg demands that it is the source of that field, in old specs too.
+/// A column of the table that is replaced keeps its id if its name and type stay, or if a partition field needs it.
+/// Others take new ids.
 pub(crate) fn schema(columns: &[ColumnDefinition], replaced: Option<&TableMetadata>) -> Result<Schema> {
     let (earlier, mut last_id) = (replaced.map(|it| it.current_schema()), replaced.map_or(0, |it| it.last_column_id()));
-    let partition_fields = replaced.into_iter().flat_map(|it| it.partition_specs().rev()).flat_map(|it| it.fields());
-    let sources: HashMap<_, _> = partition_fields
+    let partition_fields = || replaced.into_iter().flat_map(|it| it.partition_specs().rev()).flat_map(|it| it.fields());
+    let needed = Vec::from_iter(replaced.into_iter().flat_map(replace::needing_their_columns).map(|it| it.source_id));
+    // Iceberg demands that a column with the name of a partition field is its source, in old specs too.
+    let namesakes: HashMap<_, _> = partition_fields()
         .filter(|field| field.transform == Transform::Identity && columns.iter().any(|it| it.name == field.name))
         .unique_by(|field| field.source_id)
         .unique_by(|field| &field.name)
@@ -75,12 +78,18 @@ pub(crate) fn schema(columns: &[ColumnDefinition], replaced: Option<&TableMetada
     for column in columns {
         let blame =
             |error: QueryError| QueryError::new(error.code, format!("column '{}': {}", column.name, error.message));
-        let stored = to_sql(&to_iceberg(&column.ty, &mut 0).map_err(blame)?)?;
-        let old = earlier.and_then(|schema| schema.as_struct().field_by_name(&column.name));
-        let is_same =
-            |old: &&Arc<NestedField>| old.field_type.is_primitive() && to_sql(&old.field_type) == Ok(stored.clone());
-        let kept = old.filter(is_same).map(|old| old.id).filter(|id| !sources.values().contains(id));
-        let id = sources.get(&column.name).copied().or(kept).unwrap_or_else(|| {
+        let stored = to_iceberg(&column.ty, &mut 0).map_err(blame)?;
+        let old = earlier
+            .and_then(|schema| schema.as_struct().fields().iter().find(|it| it.name.to_lowercase() == column.name));
+        let is_same = |old: &NestedField| old.field_type.is_primitive() && to_sql(&old.field_type) == to_sql(&stored);
+        let kept = old.filter(|old| is_same(old) || needed.contains(&old.id)).map(|old| old.id);
+        let kept = namesakes.get(&column.name).copied().or(kept.filter(|id| !namesakes.values().contains(id)));
+        let can_be_source = |id: &i32| {
+            partition_fields()
+                .filter(|field| field.source_id == *id)
+                .all(|it| it.transform.result_type(&stored).is_ok())
+        };
+        let id = kept.filter(can_be_source).unwrap_or_else(|| {
             last_id += 1;
             last_id
         });

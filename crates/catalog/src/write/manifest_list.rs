@@ -1,12 +1,13 @@
 //! Encodes the list of a snapshot's manifests.
 
 use bytes::Bytes;
-use holdfast_tables::error::{Result, internal};
+use holdfast_protocol::QueryError;
+use holdfast_tables::error::{Result, internal, unsupported};
 use iceberg::spec::{FieldSummary, FormatVersion, ManifestContentType, ManifestFile};
 use serde_json::Value;
 
-use crate::iceberg::Snapshot;
 use crate::iceberg::avro::writer::{Encoder, Writer, list, optional, record, required};
+use crate::iceberg::{ManifestList, Snapshot};
 
 /// Gives row ids to the manifests that have none, from `first` on. Returns how many it gave.
 pub fn number_rows(manifests: &mut [ManifestFile], first: u64) -> u64 {
@@ -53,7 +54,10 @@ pub fn encode(version: FormatVersion, snapshot: &Snapshot, manifests: &[Manifest
             out.option(manifest.first_row_id.map(|id| id as i64), Encoder::long);
         }
     }
-    Ok(writer.finish())
+    // A commit must not leave a table that is too large for us to read.
+    let file = writer.finish();
+    let refused = |error: QueryError| unsupported(format!("the table needs fewer manifests ({})", error.message));
+    ManifestList::parse(&file, snapshot, "its next list").map(|_| file).map_err(refused)
 }
 
 fn summary(out: &mut Encoder, summary: &FieldSummary) {

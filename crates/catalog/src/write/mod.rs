@@ -24,6 +24,7 @@ pub(crate) mod types;
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use holdfast_protocol::QueryError;
 use holdfast_store::Address;
 use holdfast_tables::error::{Result, unsupported};
 use holdfast_tables::storage::Storage;
@@ -65,6 +66,11 @@ pub(crate) trait Writable: Send + Sync {
         None
     }
 
+    /// Whether other engines may write to its tables.
+    fn has_other_writers(&self) -> bool {
+        true
+    }
+
     /// How many changes it has had, if it counts them. No commit of an intent that is made now can be among those.
     async fn position(&self) -> Result<u64> {
         Ok(0)
@@ -87,6 +93,8 @@ pub(crate) trait Writable: Send + Sync {
 pub(crate) enum Relation {
     Table(Box<TableMetadata>),
     View(Box<ViewMetadata>),
+    /// Its metastore knows what it is, which is enough to drop or rename it, but its metadata cannot be used.
+    Unusable(Identity, QueryError),
 }
 
 impl Relation {
@@ -95,6 +103,7 @@ impl Relation {
             Self::Table(metadata) => {
                 Identity { kind: Kind::Table, uuid: metadata.uuid().to_string(), location: metadata.location().into() }
             }
+            Self::Unusable(identity, _) => identity.clone(),
             Self::View(view) => {
                 Identity { kind: Kind::View, uuid: view.view_uuid.clone(), location: view.location.clone() }
             }

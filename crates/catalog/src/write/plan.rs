@@ -149,6 +149,12 @@ impl Planner<'_> {
                 self.metastore.check_replaceable(&old, &intent.name)?;
                 self.view(&view, Some(&old))
             }
+            (
+                Request::Insert
+                | Request::CreateTable { if_exists: IfExists::Replace, .. }
+                | Request::CreateView { if_exists: IfExists::Replace, .. },
+                Some(Relation::Unusable(_, error)),
+            ) => Err(error),
             (Request::CreateTable { .. } | Request::CreateView { .. }, Some(other)) => {
                 forestalled(intent.exists(other.identity().kind))
             }
@@ -192,6 +198,9 @@ impl Planner<'_> {
         let shape = definition.shape(Some(table))?;
         // It must be fit to be a new table.
         shape.draft()?;
+        if self.metastore.has_other_writers() {
+            replace::check_others_can_write(table, &shape.schema)?;
+        }
         let updates = replace::updates(table, &shape.schema, shape.spec.fields(), &shape.properties)?;
         let base = Base::Replace { properties: shape.properties, last_column_id: table.last_column_id() };
         self.write(&table.updated(&updates, None)?, base)

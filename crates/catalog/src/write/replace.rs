@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use holdfast_tables::error::{Result, internal};
+use holdfast_tables::error::{Result, internal, unsupported};
 use iceberg::spec::{
     FormatVersion, PartitionField, PartitionSpec, Schema, SortOrder, Transform, UnboundPartitionField,
 };
@@ -48,6 +48,26 @@ pub fn updates(
     }
     updates.extend((!properties.is_empty()).then(|| Update::SetProperties { updates: properties.clone() }));
     Ok(updates)
+}
+
+/// The fields, of old specs too, without whose columns other engines cannot write the table: Trino if a field has its
+/// column's type, and Spark if it stays in the spec, as all do in version 1.
+pub fn needing_their_columns(table: &TableMetadata) -> impl Iterator<Item = &PartitionField> {
+    table.partition_specs().flat_map(PartitionSpec::fields).filter(|field| {
+        matches!(field.transform, Transform::Identity | Transform::Truncate(_) | Transform::Void)
+            || table.format_version() == FormatVersion::V1
+    })
+}
+
+pub fn check_others_can_write(table: &TableMetadata, schema: &Schema) -> Result<()> {
+    let lost = needing_their_columns(table).filter(|field| schema.field_by_id(field.source_id).is_none());
+    match lost.filter_map(|field| table.current_schema().name_by_field_id(field.source_id)).next() {
+        Some(column) => Err(unsupported(format!(
+            "the table has been partitioned by '{column}', and other engines could not write it without that column; \
+            keep the column, or drop the table and create it again"
+        ))),
+        None => Ok(()),
+    }
 }
 
 /// Other engines see the fields of all specs as one row. So an id has one meaning for good, and a name one id.

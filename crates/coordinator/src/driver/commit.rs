@@ -17,10 +17,14 @@ use holdfast_retry::Backoff;
 use holdfast_scheduler::owner::CommitOutcome;
 use holdfast_shuffle::{PageLimits, PageObject, PageWriter, StoreAccess, Throttle};
 use object_store::{ObjectStore, ObjectStoreExt};
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::{Effects, Event};
 
 const READS_AT_ONCE: usize = 32;
+/// A page has at most 8 MiB, and the scheduler prepares no write of more than 128. Two such may be held at once.
+const PAGES_OF_LARGEST_COMMIT: u32 = 16;
+const PAGES_AT_ONCE: usize = 32;
 /// Between two reads of the log that wait for a note.
 const BACKOFF: Backoff = Backoff::from_millis(2, 200);
 const LONGEST_WAIT_FOR_NOTE: Duration = Duration::from_secs(30);
@@ -31,6 +35,8 @@ const LONGEST_WAIT_FOR_WITNESS: Duration = Duration::from_secs(3);
 pub struct Commits {
     pub catalogs: Catalogs,
     pub store: Arc<dyn ObjectStore>,
+    /// In pages of descriptions of files.
+    room: Arc<Semaphore>,
 }
 
 pub struct Try<'a> {
@@ -66,6 +72,7 @@ impl Turn<'_> {
         let change = log.acceptance.change.as_ref().ok_or_else(|| internal("a query that only reads is prepared"))?;
         // An owner can do without a record that the store has lost, but this reading of its log cannot.
         let intent = commits.intent(&log.id, change).await?.ok_or_else(crate::service::record_lost)?;
+        let _room = commits.room_for(&log).await?;
         let files = commits.files(&log).await;
         let (result, withdrawn) =
             commits.offer(Try { log: &log, intent, files, in_doubt, is_overdue, fence: self }).await?;
@@ -118,6 +125,10 @@ impl Effects {
 }
 
 impl Commits {
+    pub fn new(catalogs: Catalogs, store: Arc<dyn ObjectStore>) -> Self {
+        Self { catalogs, store, room: Arc::new(Semaphore::new(PAGES_AT_ONCE)) }
+    }
+
     /// From the log, or else from the store, where the collector has it. `None` if both are lost.
     pub async fn intent(&self, query: &QueryId, change: &Change) -> Result<Option<Intent>, QueryError> {
         if !change.intent.is_empty() {
@@ -159,6 +170,13 @@ impl Commits {
         };
         let count = self.count(log, rows.map(|rows| rows as i64)).await.map_err(Unsettled::InDoubt)?;
         Ok((Ok(count), withdrawn))
+    }
+
+    /// A write whose pages are all in its log never waits.
+    async fn room_for(&self, log: &QueryLog) -> Result<SemaphorePermit<'_>, QueryError> {
+        let stored = log.prepared.iter().flatten().filter(|segment| segment.inline.is_none());
+        let pages = stored.map(|segment| segment.pages).sum::<u32>();
+        self.room.acquire_many(pages.min(PAGES_OF_LARGEST_COMMIT)).await.map_err(internal)
     }
 
     async fn files(&self, log: &QueryLog) -> Result<Arc<[WrittenFile]>, QueryError> {

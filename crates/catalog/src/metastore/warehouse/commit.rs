@@ -1,5 +1,6 @@
 //! Committing to a warehouse: look for the intent's receipt, decide on the latest state, offer the next record, and again.
 
+use holdfast_protocol::QueryError;
 use holdfast_retry::Backoff;
 use holdfast_tables::error::{Result, internal};
 use serde::Serialize;
@@ -15,6 +16,8 @@ use crate::write::{
 
 /// Another writer has won each of these, so the catalog is making progress. The scheduler asks again.
 const MOST_ROUNDS: usize = 50;
+/// Of offers in one try.
+const MOST_FAILURES: usize = 5;
 const BACKOFF: Backoff = Backoff::from_millis(2, 100);
 
 pub struct Committer<'a> {
@@ -38,26 +41,42 @@ impl<'a> Committer<'a> {
     pub async fn run(mut self) -> Result<Verdict, Unsettled> {
         let (log, token) = (&self.warehouse.log, &self.intent.token);
         let (mut searched, mut has_offered, mut pauses) = (self.intent.position, false, BACKOFF.pauses());
+        // The last offer's error, how many have failed, and whether any of those may still arrive.
+        let (mut failure, mut failures, mut is_unaccounted) = (None, 0, false);
         for round in 0..MOST_ROUNDS {
             let unsettled = |error| if has_offered { Unsettled::InDoubt(error) } else { Unsettled::NotSent(error) };
-            if round > 2 {
+            if round > 2 || failure.is_some() {
                 tokio::time::sleep(pauses.draw()).await;
             }
             let state = log.state().await.map_err(unsettled)?;
             if let Some(receipt) = log.receipt(token, searched + 1..=state.position).await.map_err(unsettled)? {
-                self.tidy_up(&receipt).await;
+                self.tidy_up(&receipt.edits).await;
                 return Ok(receipt.verdict());
             }
             searched = searched.max(state.position);
+            if let Some(error) = failure.take().filter(|error| !will_pass(error) || failures == MOST_FAILURES) {
+                return if is_unaccounted { Err(Unsettled::InDoubt(error)) } else { self.give_up(error).await };
+            }
             let decision = match self.decide(&state).await {
                 Err(error) if will_pass(&error) => return Err(unsettled(error)),
                 decision => decision,
             };
             has_offered = true;
             let receipt = Receipt::new(token, self.commit.query.to_string(), decision);
-            log.offer(&state, receipt).await.map_err(Unsettled::InDoubt)?;
+            let offered = log.offer(&state, receipt).await;
+            is_unaccounted |= matches!(offered, Err(Unsettled::InDoubt(_)));
+            if let Err(Unsettled::NotSent(error) | Unsettled::InDoubt(error)) = offered {
+                (failure, failures) = (Some(error), failures + 1);
+            }
         }
         Err(Unsettled::InDoubt(self.intent.conflict("was committed to by many others")))
+    }
+
+    /// No offer of this try has been taken, or ever will be. If that goes for every try, a refusal needs no receipt.
+    async fn give_up(self, error: QueryError) -> Result<Verdict, Unsettled> {
+        let is_final = !self.commit.in_doubt && !will_pass(&error);
+        self.tidy_up(&[]).await;
+        if is_final { Ok(Verdict::Refused(error)) } else { Err(Unsettled::NotSent(error)) }
     }
 
     /// No edits mean that there is nothing to do.
@@ -110,6 +129,7 @@ impl<'a> Committer<'a> {
             Operation::PutView { view, .. } => self.next_view(view)?,
             _ => return Err(internal("only a table or a view has metadata")),
         };
+        self.warehouse.check_own(&identity)?;
         let version = current.and_then(|it| it.metadata.rsplit('/').next()?.split('-').next()?.parse::<u64>().ok());
         let random = format!("{:032x}", rand::random::<u128>());
         let uuid = [0..8, 8..12, 12..16, 16..20, 20..32].map(|digits| &random[digits]).join("-");
@@ -142,13 +162,13 @@ impl<'a> Committer<'a> {
     async fn table_at(&self, pointer: Option<&Pointer>) -> Result<Box<TableMetadata>> {
         match self.warehouse.follow(pointer.ok_or_else(|| self.intent.missing(Kind::Table))?).await? {
             Relation::Table(metadata) => Ok(metadata),
-            Relation::View(_) => Err(self.intent.missing(Kind::Table)),
+            _ => Err(self.intent.missing(Kind::Table)),
         }
     }
 
-    /// An intent has one receipt, so whatever that does not lead to is garbage.
-    async fn tidy_up(mut self, receipt: &Receipt) {
-        let winner = receipt.edits.iter().find_map(|edit| match edit {
+    /// An intent has one receipt, so whatever its edits do not lead to is garbage.
+    async fn tidy_up(mut self, edits: &[Edit]) {
+        let winner = edits.iter().find_map(|edit| match edit {
             Edit::Set { pointer, .. } => pointer.as_ref(),
             _ => None,
         });

@@ -2,27 +2,34 @@
 //!
 //! That one rule makes a commit atomic among any number of coordinators. And since a position is never free again, a
 //! writer that has slept for any length of time can only lose.
+//!
+//! The storage is not taken on trust. It must refuse to create an object twice, and the log's end is where a listing
+//! agrees that it is. Each record names the one before it, so that those of two histories are never joined.
 
 use std::collections::BTreeMap;
+use std::io::ErrorKind;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use holdfast_protocol::{ErrorCode, QueryError};
-use holdfast_store::Address;
-use holdfast_tables::error::{Result, corrupt, decoding, from_store, internal};
-use holdfast_tables::storage::Storage;
+use holdfast_store::{Address, Volume};
+use holdfast_tables::error::{Result, corrupt, decoding, from_listing, from_store, internal, unsupported};
+use holdfast_tables::storage::{Storage, parse_address, same_e_tag};
 use moka::future::Cache;
-use object_store::{ObjectStoreExt, PutMode};
+use object_store::{ObjectMeta, ObjectStoreExt, PutMode};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::sync::OnceCell;
 
 use crate::DEFAULT_SCHEMA;
-use crate::write::{Identity, Verdict};
+use crate::write::{Identity, Unsettled, Verdict};
 
 /// So often a record has the whole catalog too, so that a new coordinator reads only a few.
 const CHECKPOINT_EVERY: u64 = 64;
 const RECEIPTS_CACHED: u64 = 100_000;
 const READS_AT_ONCE: usize = 16;
+const RESTORE: &str = "restore the folder _catalog from a backup";
 
 pub type Schemas = BTreeMap<String, BTreeMap<String, Pointer>>;
 
@@ -63,6 +70,11 @@ struct Record {
     /// As it is after the edits.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     checkpoint: Option<Schemas>,
+    /// The token of the record before it. Earlier releases do not write it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    previous: Option<String>,
+    #[serde(skip)]
+    e_tag: Option<String>,
 }
 
 #[derive(Clone, Debug)]
@@ -70,12 +82,18 @@ pub struct State {
     /// Of the last record that it includes. They count from 1.
     pub position: u64,
     pub schemas: Schemas,
+    /// Both of that record.
+    token: Option<String>,
+    e_tag: Option<String>,
 }
 
 #[derive(Debug)]
 pub struct Log {
     storage: Storage,
+    /// It repeats no request, so the answer that it gets is to the only one that was sent.
+    for_offers: Storage,
     folder: Address,
+    probed: OnceCell<()>,
     latest: Mutex<Arc<State>>,
     receipts: Cache<u64, Arc<Receipt>>,
 }
@@ -99,9 +117,10 @@ impl State {
         self.schemas.get(schema)?.get(name)
     }
 
-    fn apply(&mut self, edits: &[Edit]) {
+    fn apply(&mut self, record: &Record) {
         self.position += 1;
-        for edit in edits.iter().cloned() {
+        (self.token, self.e_tag) = (Some(record.receipt.token.clone()), record.e_tag.clone());
+        for edit in record.receipt.edits.iter().cloned() {
             match edit {
                 Edit::CreateSchema(schema) => drop(self.schemas.entry(schema).or_default()),
                 Edit::DropSchema(schema) => drop(self.schemas.remove(&schema)),
@@ -118,22 +137,52 @@ impl State {
 
 impl Log {
     pub fn new(storage: Storage, folder: Address) -> Self {
-        let empty = State { position: 0, schemas: [(DEFAULT_SCHEMA.to_owned(), BTreeMap::new())].into() };
-        Self { storage, folder, latest: Mutex::new(Arc::new(empty)), receipts: Cache::new(RECEIPTS_CACHED) }
+        let schemas = [(DEFAULT_SCHEMA.to_owned(), BTreeMap::new())].into();
+        Self {
+            storage,
+            for_offers: Storage::new(Duration::ZERO),
+            folder,
+            probed: OnceCell::new(),
+            latest: Mutex::new(Arc::new(State { position: 0, schemas, token: None, e_tag: None })),
+            receipts: Cache::new(RECEIPTS_CACHED),
+        }
     }
 
-    /// Has every record that was written before this call. If there is none that is new, it takes one request.
+    /// Has every record that was written before this call. If there is none that is new, it takes two requests.
     pub async fn state(&self) -> Result<Arc<State>> {
-        let mut state = self.latest.lock().clone();
+        let known = self.latest.lock().clone();
+        let mut state = self.read_on(known.clone()).await?;
+        let listed = self.list_from(state.position).await?;
+        if !state.e_tag.as_ref().zip(listed.get(&state.position)).is_some_and(|(ours, it)| same_e_tag(ours, it)) {
+            state = self.find_again(state).await?;
+        }
+        if let Some(last) = listed.keys().next_back().filter(|last| **last > state.position) {
+            state = self.read_on(state).await?;
+            if state.position < *last {
+                return Err(self.gap(state.position + 1).await?);
+            }
+        }
+        if state.position > known.position {
+            self.make_durable().await?;
+        }
+        let mut latest = self.latest.lock();
+        if latest.position <= state.position {
+            *latest = state.clone();
+        }
+        Ok(state)
+    }
+
+    /// As far as the first position that seems free.
+    async fn read_on(&self, mut state: Arc<State>) -> Result<Arc<State>> {
         while let Some(record) = self.read(state.position + 1).await? {
-            Arc::make_mut(&mut state).apply(&record.receipt.edits);
+            if record.previous.is_some() && record.previous != state.token {
+                let reason = "it does not follow from the record before it, so the catalog's log has two histories";
+                return Err(corrupt(self.address(state.position + 1), format!("{reason}; {RESTORE}")));
+            }
+            Arc::make_mut(&mut state).apply(&record);
             if state.position % CHECKPOINT_EVERY == 1 {
                 state = self.leap(state).await?;
             }
-        }
-        let mut latest = self.latest.lock();
-        if latest.position < state.position {
-            *latest = state.clone();
         }
         Ok(state)
     }
@@ -143,10 +192,60 @@ impl Log {
         let mut step = CHECKPOINT_EVERY;
         loop {
             let position = state.position / CHECKPOINT_EVERY * CHECKPOINT_EVERY + step;
-            match self.read(position).await?.and_then(|record| record.checkpoint) {
-                Some(schemas) => (state, step) = (Arc::new(State { position, schemas }), step * 2),
-                None => return Ok(state),
+            let Some(Record { checkpoint: Some(schemas), receipt, e_tag, .. }) = self.read(position).await? else {
+                return Ok(state);
+            };
+            (state, step) = (Arc::new(State { position, schemas, token: Some(receipt.token), e_tag }), step * 2);
+        }
+    }
+
+    async fn list_from(&self, position: u64) -> Result<BTreeMap<u64, ObjectMeta>> {
+        let (store, before) = (self.storage.store(&self.folder).await?, self.address(position.saturating_sub(1)));
+        let files: Vec<_> = (store.list_with_offset(Some(&self.folder.path), &before.path).try_collect().await)
+            .map_err(|error| unavailable(from_listing(&self.folder, error)))?;
+        let position = |file: &ObjectMeta| file.location.filename()?.strip_suffix(".json")?.parse().ok();
+        let records = files.into_iter().filter_map(|file| Some((position(&file)?, file)));
+        Ok(records.filter(|(position, file)| file.location == self.address(*position).path).collect())
+    }
+
+    /// For when the last record of `state` may be gone, or may have been replaced. A copy of it will do.
+    async fn find_again(&self, mut state: Arc<State>) -> Result<Arc<State>> {
+        if state.position == 0 {
+            return Ok(state);
+        }
+        let Some(record) =
+            self.read(state.position).await?.filter(|it| Some(&it.receipt.token) == state.token.as_ref())
+        else {
+            let reason = "this coordinator has read it, and it has since been removed or replaced";
+            let remedy = format!("{RESTORE}, or restart every coordinator to go on without the writes that are lost");
+            return Err(corrupt(self.address(state.position), format!("{reason}; {remedy}")));
+        };
+        Arc::make_mut(&mut state).e_tag = record.e_tag;
+        Ok(state)
+    }
+
+    /// Why a record that later ones follow could not be read.
+    async fn gap(&self, position: u64) -> Result<QueryError> {
+        let address = self.address(position);
+        Ok(match self.list_from(position).await?.contains_key(&position) {
+            true => QueryError::new(ErrorCode::CatalogUnavailable, format!("the store lists {address}, but hides it")),
+            false => corrupt(address, format!("it is missing from the catalog's log, which has later ones; {RESTORE}")),
+        })
+    }
+
+    /// On a disk a record can be read before its writer has synced its name, and a power cut would then take it back.
+    async fn make_durable(&self) -> Result<()> {
+        if self.folder.volume != Volume::Disk {
+            return Ok(());
+        }
+        let path = format!("/{}", self.folder.path);
+        let synced = tokio::task::spawn_blocking(|| std::fs::File::open(path)?.sync_all()).await.map_err(internal)?;
+        match synced {
+            // A file system that cannot be written may say that it cannot be synced.
+            Err(error) if !matches!(error.kind(), ErrorKind::InvalidInput | ErrorKind::ReadOnlyFilesystem) => {
+                Err(QueryError::new(ErrorCode::CatalogUnavailable, format!("cannot sync {}: {error}", self.folder)))
             }
+            _ => Ok(()),
         }
     }
 
@@ -171,40 +270,67 @@ impl Log {
         }
     }
 
-    /// Tries to write the record that follows `state`. Only reading the log can tell whose record got the position: a
-    /// request that was repeated finds it taken by itself.
-    pub async fn offer(&self, state: &State, receipt: Receipt) -> Result<()> {
-        let checkpoint = (state.position + 1).is_multiple_of(CHECKPOINT_EVERY).then(|| {
+    /// Tries to write the record that follows `state`. Only reading the log can tell whose record got the position, even
+    /// after an error. `NotSent` means that the log will not change any more by this call.
+    pub async fn offer(&self, state: &State, receipt: Receipt) -> Result<(), Unsettled> {
+        self.probed.get_or_try_init(|| self.probe()).await?;
+        let mut record = Record { receipt, checkpoint: None, previous: state.token.clone(), e_tag: None };
+        if (state.position + 1).is_multiple_of(CHECKPOINT_EVERY) {
             let mut next = state.clone();
-            next.apply(&receipt.edits);
-            next.schemas
-        });
-        let bytes = serde_json::to_vec(&Record { receipt, checkpoint }).map_err(internal)?;
-        let address = self.address(state.position + 1);
-        match self.storage.store(&address).await?.put_opts(&address.path, bytes.into(), PutMode::Create.into()).await {
-            Ok(_) | Err(object_store::Error::AlreadyExists { .. } | object_store::Error::Precondition { .. }) => Ok(()),
-            Err(error) => Err(from_store(address, error)),
+            next.apply(&record);
+            record.checkpoint = Some(next.schemas);
         }
+        let (address, bytes) = (self.address(state.position + 1), serde_json::to_vec(&record).map_err(internal)?);
+        match create(&self.for_offers, &address, bytes).await {
+            Ok(_) => Ok(()),
+            Err(error) if error.code == ErrorCode::PermissionDenied || address.volume == Volume::Disk => {
+                Err(error.into())
+            }
+            Err(error) => Err(Unsettled::InDoubt(error)),
+        }
+    }
+
+    /// Some services that speak S3 ignore the condition, and would let two writers have one position.
+    async fn probe(&self) -> Result<()> {
+        let address = parse_address(&format!("{}.probe", self.folder))?;
+        let is_created = async || create(&self.storage, &address, b"probe".into()).await;
+        if is_created().await? && is_created().await? {
+            let remedy = "keep the warehouse on one that honours it, or use an Iceberg REST catalog";
+            return Err(unsupported(format!("the store of {} ignores If-None-Match; {remedy}", self.folder)));
+        }
+        Ok(())
     }
 
     async fn read(&self, position: u64) -> Result<Option<Record>> {
         let address = self.address(position);
-        let bytes = match self.storage.store(&address).await?.get(&address.path).await {
-            Ok(object) => object.bytes().await,
+        let unreadable = |error| unavailable(from_store(&address, error));
+        let object = match self.storage.store(&address).await?.get(&address.path).await {
             Err(object_store::Error::NotFound { .. }) => return Ok(None),
-            Err(error) => Err(error),
+            object => object.map_err(unreadable)?,
         };
-        let unreadable = |error| match from_store(&address, error) {
-            error if error.code == ErrorCode::PermissionDenied => error,
-            error => QueryError { code: ErrorCode::CatalogUnavailable, ..error },
-        };
-        let bytes = bytes.map_err(unreadable)?;
-        let record: Record = decoding(&address, || serde_json::from_slice(&bytes))?;
+        let (e_tag, bytes) = (object.meta.e_tag.clone(), object.bytes().await.map_err(unreadable)?);
+        let record = Record { e_tag, ..decoding(&address, || serde_json::from_slice(&bytes))? };
         self.receipts.insert(position, Arc::new(record.receipt.clone())).await;
         Ok(Some(record))
     }
 
     fn address(&self, position: u64) -> Address {
         self.folder.at(self.folder.path.clone().join(format!("{position:020}.json")))
+    }
+}
+
+/// False if it is there already.
+async fn create(storage: &Storage, address: &Address, bytes: Vec<u8>) -> Result<bool> {
+    match storage.store(address).await?.put_opts(&address.path, bytes.into(), PutMode::Create.into()).await {
+        Ok(_) => Ok(true),
+        Err(object_store::Error::AlreadyExists { .. } | object_store::Error::Precondition { .. }) => Ok(false),
+        Err(error) => Err(unavailable(from_store(address, error))),
+    }
+}
+
+fn unavailable(error: QueryError) -> QueryError {
+    match error.code {
+        ErrorCode::PermissionDenied => error,
+        _ => QueryError { code: ErrorCode::CatalogUnavailable, ..error },
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! _catalog/00000000000000000001.json ...
+//! _catalog.probe
 //! SCHEMA/NAME-TOKEN/metadata/, data/
 //! ```
 //!
@@ -13,8 +14,9 @@ mod log;
 mod tests;
 
 use async_trait::async_trait;
+use holdfast_protocol::ErrorCode;
 use holdfast_store::Address;
-use holdfast_tables::error::{Result, decoding};
+use holdfast_tables::error::{Result, decoding, unsupported};
 use holdfast_tables::storage::{Storage, parse_address};
 
 use self::log::{Log, Pointer};
@@ -55,7 +57,19 @@ impl Warehouse {
         Ok(all.filter(|(_, pointer)| pointer.identity.kind == kind).map(|(name, _)| name.clone()).collect())
     }
 
+    /// Iceberg's paths are absolute. A copy of a warehouse would read and write the original's files, which that deletes.
+    fn check_own(&self, relation: &Identity) -> Result<()> {
+        let (root, Identity { kind, location, .. }) = (&self.root, relation);
+        parse_address(location)?.below(root).map(drop).ok_or_else(|| {
+            unsupported(format!(
+                "the {kind} in {location} is outside its warehouse, {root}, which must have been copied or moved; \
+                use the warehouse where it was made, and copy its tables from there with CREATE TABLE AS"
+            ))
+        })
+    }
+
     async fn follow(&self, pointer: &Pointer) -> Result<Relation> {
+        self.check_own(&pointer.identity)?;
         let file = parse_address(&pointer.metadata)?;
         Ok(match pointer.identity.kind {
             Kind::Table => Relation::Table(Box::new(read_metadata(&self.storage, &file).await?)),
@@ -84,6 +98,7 @@ impl Metastore for Warehouse {
     async fn load(&self, schema: &str, name: &str) -> Result<Option<Definition>> {
         let state = self.log.state().await?;
         let table = state.get(schema, name).filter(|pointer| pointer.identity.kind == Kind::Table);
+        table.map(|pointer| self.check_own(&pointer.identity)).transpose()?;
         Ok(table.map(|it| {
             Definition::Iceberg(IcebergTable { metadata_location: it.metadata.clone(), metadata: None, grant: None })
         }))
@@ -96,6 +111,7 @@ impl Metastore for Warehouse {
     async fn load_view(&self, schema: &str, name: &str) -> Result<Option<View>> {
         match self.relation(schema, name).await? {
             Some(Relation::View(metadata)) => metadata.view(name).map(Some),
+            Some(Relation::Unusable(Identity { kind: Kind::View, .. }, error)) => Err(error),
             _ => Ok(None),
         }
     }
@@ -112,14 +128,23 @@ impl Writable for Warehouse {
     }
 
     async fn relation(&self, schema: &str, name: &str) -> Result<Option<Relation>> {
-        match self.log.state().await?.get(schema, name) {
-            Some(pointer) => self.follow(pointer).await.map(Some),
-            None => Ok(None),
+        let Some(pointer) = self.log.state().await?.get(schema, name).cloned() else { return Ok(None) };
+        match self.follow(&pointer).await {
+            Err(error)
+                if matches!(error.code, ErrorCode::SnapshotGone | ErrorCode::CorruptFile | ErrorCode::NotSupported) =>
+            {
+                Ok(Some(Relation::Unusable(pointer.identity, error)))
+            }
+            relation => relation.map(Some),
         }
     }
 
     async fn stage(&self, schema: &str, name: &str, token: &str, draft: TableMetadata) -> Result<TableMetadata> {
         draft.updated(&[Update::SetLocation { location: self.new_location(schema, name, token) }], None)
+    }
+
+    fn has_other_writers(&self) -> bool {
+        false
     }
 
     async fn position(&self) -> Result<u64> {

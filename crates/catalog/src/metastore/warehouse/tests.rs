@@ -132,3 +132,94 @@ async fn a_statement_means_the_table_that_it_found_and_the_columns_that_it_had()
     assert!(catalog.purge(&dropped).await.unwrap() > 0);
     run(&catalog, "t", Request::Insert).await;
 }
+
+fn record(folder: &TempDir, position: u64) -> std::path::PathBuf {
+    folder.path().join(format!("_catalog/{position:020}.json"))
+}
+
+async fn with_tables(names: &[&str]) -> (TempDir, Catalog) {
+    let folder = TempDir::new().unwrap();
+    let catalog = coordinator(&folder);
+    for name in names {
+        run(&catalog, name, create("a", IfExists::Fail)).await;
+    }
+    (folder, catalog)
+}
+
+/// The message with which it refuses both to read and to write.
+async fn refusal(catalog: &Catalog) -> String {
+    let read = catalog.pin("default", "a", &crate::Selection::Current).await.unwrap_err();
+    let write = catalog.plan_write(&TableName::new("local", "default", "a"), Request::Insert).await.unwrap_err();
+    assert!(read == write && !read.code.retryable(), "{read}, and {write}");
+    read.message
+}
+
+#[tokio::test]
+async fn a_missing_record_is_never_taken_for_the_end_of_the_log() {
+    for position in 1..=3 {
+        let (folder, writer) = with_tables(&["a"]).await;
+        let behind = coordinator(&folder);
+        behind.schemas().await.unwrap();
+        for name in ["b", "c", "d"] {
+            run(&writer, name, create("a", IfExists::Fail)).await;
+        }
+        let saved = std::fs::read(record(&folder, position)).unwrap();
+        std::fs::remove_file(record(&folder, position)).unwrap();
+        assert!(refusal(&coordinator(&folder)).await.contains(&format!("{position}.json: it is missing")));
+        assert!(position == 1 || refusal(&behind).await.contains("it is missing"));
+
+        std::fs::write(record(&folder, position), saved).unwrap();
+        assert_eq!(behind.table_names("default").await.unwrap(), ["a", "b", "c", "d"]);
+    }
+}
+
+#[tokio::test]
+async fn a_log_that_is_rewound_is_refused_by_who_knew_more_even_once_it_has_grown_again() {
+    let (folder, catalog) = with_tables(&["a", "b"]).await;
+    let saved = std::fs::read(record(&folder, 2)).unwrap();
+    std::fs::remove_file(record(&folder, 2)).unwrap();
+    assert!(refusal(&catalog).await.contains("removed or replaced"));
+    std::fs::write(record(&folder, 2), &saved).unwrap();
+    assert_eq!(catalog.table_names("default").await.unwrap(), ["a", "b"]);
+
+    std::fs::remove_file(record(&folder, 2)).unwrap();
+    run(&coordinator(&folder), "other", create("a", IfExists::Fail)).await;
+    assert!(refusal(&catalog).await.contains("removed or replaced"));
+    run(&coordinator(&folder), "more", create("a", IfExists::Fail)).await;
+    assert!(refusal(&catalog).await.contains("two histories"));
+    std::fs::write(record(&folder, 2), saved).unwrap();
+    assert!(refusal(&coordinator(&folder)).await.contains("two histories"));
+}
+
+#[tokio::test]
+async fn records_that_do_not_name_the_one_before_them_are_read() {
+    let (folder, _) = with_tables(&["a", "b"]).await;
+    let mut json: serde_json::Value = serde_json::from_slice(&std::fs::read(record(&folder, 2)).unwrap()).unwrap();
+    json.as_object_mut().unwrap().remove("previous").unwrap();
+    std::fs::write(record(&folder, 2), json.to_string()).unwrap();
+    run(&coordinator(&folder), "c", create("a", IfExists::Fail)).await;
+    assert_eq!(coordinator(&folder).table_names("default").await.unwrap(), ["a", "b", "c"]);
+}
+
+#[tokio::test]
+async fn a_copy_of_a_warehouse_neither_reads_nor_writes_the_originals_tables() {
+    let ((original, _), copy) = (with_tables(&["a"]).await, TempDir::new().unwrap());
+    std::fs::create_dir(copy.path().join("_catalog")).unwrap();
+    std::fs::copy(record(&original, 1), record(&copy, 1)).unwrap();
+    assert!(refusal(&coordinator(&copy)).await.contains("copied or moved"));
+
+    let insert = plan(&coordinator(&original), "a", Request::Insert).await;
+    assert_eq!(code(commit(&coordinator(&copy), &insert).await), Some(ErrorCode::NotSupported));
+    let dropped = run(&coordinator(&copy), "a", DROP).await;
+    assert_eq!(coordinator(&copy).purge(&dropped).await, Ok(0));
+}
+
+#[tokio::test]
+async fn a_table_that_has_lost_its_metadata_can_be_dropped() {
+    let (folder, catalog) = with_tables(&["a"]).await;
+    std::fs::remove_dir_all(folder.path().join("default")).unwrap();
+    let insert = catalog.plan_write(&TableName::new("local", "default", "a"), Request::Insert).await;
+    assert_eq!(insert.unwrap_err().code, ErrorCode::SnapshotGone);
+    run(&catalog, "a", DROP).await;
+    run(&catalog, "a", create("a", IfExists::Fail)).await;
+}

@@ -8,6 +8,10 @@ use holdfast_protocol::{ErrorCode, QueryError};
 use super::Query;
 use crate::owner::Shared;
 
+/// What the descriptions of a write's files may take of its coordinator's memory.
+const MOST_COMMIT_BYTES: u64 = 128 << 20;
+const BYTES_BESIDE_A_DESCRIPTION: u64 = 256;
+
 impl Query {
     pub(super) fn time_limit(&self, shared: &Shared) -> Duration {
         self.context().limits.run_ms.map_or(Duration::MAX, Duration::from_millis).min(shared.settings.time_limit)
@@ -29,9 +33,24 @@ impl Query {
             (ExceededScanLimit, "scan", "query_max_scan_physical_bytes", stats.scanned_bytes, limits.scan_bytes, bytes),
             (ExceededResultLimit, "result", "query_max_result_size", result_bytes, limits.result_bytes, bytes),
         ];
-        all.into_iter().find_map(|(code, kind, name, used, limit, show)| {
+        let passed = all.into_iter().find_map(|(code, kind, name, used, limit, show)| {
             let limit = show(limit.filter(|&limit| used > limit)?);
             Some(QueryError::new(code, format!("the query passed its {kind} limit of {limit} ({name})")))
+        });
+        passed.or_else(|| self.outgrown_commit())
+    }
+
+    /// A commit cannot be stopped, and one that ended its coordinator would end each successor too.
+    fn outgrown_commit(&self) -> Option<QueryError> {
+        let files = self.graph.result().filter(|_| self.writes())?.tally().profile();
+        (files.bytes + files.rows * BYTES_BESIDE_A_DESCRIPTION > MOST_COMMIT_BYTES).then(|| {
+            let message = format!(
+                "the write has {} files or more, whose descriptions pass the {} MiB that one commit may have; \
+                use fewer partitions, or write them in several statements",
+                files.rows,
+                MOST_COMMIT_BYTES >> 20
+            );
+            QueryError::new(ErrorCode::ExceededResultLimit, message)
         })
     }
 }

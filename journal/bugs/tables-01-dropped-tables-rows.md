@@ -1,0 +1,15 @@
+# A table that was dropped and made again gave the dropped table's rows
+Kind: wrong. State: fixed. Also: writes-14
+
+**Showed.** With catalogs that name metadata files `v1`, `v2` and so on: SeaweedFS, and Apache's server over Hadoop's.
+
+**Cause.** Snapshots were cached by the file's name.
+
+**Fix.** The key has a hash of the metadata that the catalog sent. Where only a name is sent (Hive Metastore, Glue, a warehouse), it has
+the file's ETag, size and time, and by location those of every metadata file. Siblings: manifests, footers and data were cached by path
+and snapshot id, which a writer that counts from 1 uses again. The table's UUID is now part of those keys, and a manifest's length and
+sequence number too.
+
+**Cost.** One more request for each query of an Iceberg table in a metastore or a warehouse.
+
+**Test.** `crates/catalog/src/iceberg/tests.rs::a_metadata_file_whose_name_is_used_again_is_read_again`

@@ -1,0 +1,16 @@
+# One missing record of a warehouse's log gave old rows, and lost a complete `INSERT`
+Kind: loss. State: fixed.
+
+**Showed.** Also when the last records went while a coordinator ran.
+
+**Cause.** The first 404 was the end of the log.
+
+**Fix.** A listing from the last record must show that record, unchanged, and none that cannot be reached. Each record names the token of
+the one before it, so a gap that somebody filled is noticed too. If the last records are gone and every coordinator that read them is
+too, nothing is left to tell by: a commit that lost leaves the same metadata files.
+
+**Cost.** One listing for each look at the log, which on a disk reads all its names. Records have a new member, `previous`, which
+earlier releases ignore.
+
+**Test.** `crates/catalog/src/metastore/warehouse/tests.rs::a_missing_record_is_never_taken_for_the_end_of_the_log`,
+`::a_log_that_is_rewound_is_refused_by_who_knew_more_even_once_it_has_grown_again`

@@ -1,0 +1,118 @@
+"""A warehouse does not take its storage on trust, and a write that the storage refuses comes to an end."""
+
+import math
+import subprocess
+import uuid
+from collections.abc import Iterator
+
+import pytest
+
+from harness import Client, QueryFailed
+from harness.services.gateway import Answer, Gateway, Request
+from harness.services.s3 import s3_env
+
+# Syncing the folder of the log fails while the file FLAG exists.
+FAILING_SYNC = r"""
+#include <errno.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int fsync(int file) {
+    char link[64], path[4096] = "";
+    sprintf(link, "/proc/self/fd/%d", file);
+    if (readlink(link, path, 4095) > 0 && strstr(path, "/_catalog") && !access(FLAG, F_OK)) return errno = EIO, -1;
+    return syscall(SYS_fsync, file);
+}
+"""
+
+
+def error_of_s3(status: int, code: str) -> Answer:
+    return Answer(status, f"<Error><Code>{code}</Code></Error>".encode())
+
+
+@pytest.fixture
+def bucket(s3) -> Iterator[Gateway]:
+    with Gateway(s3.endpoint) as gateway:
+        yield gateway
+
+
+@pytest.fixture
+def clients(new_cluster, s3, bucket) -> list[Client]:
+    """One for each of two coordinators, whose warehouse alone is in the bucket."""
+    cluster = new_cluster(None, env=s3_env(bucket.url), coordinator={"catalog": f"local=warehouse:{s3.new_url()}"})
+    return [Client([url]) for url in cluster.start(2, 1).urls()]
+
+
+def refusal(client: Client, sql: str) -> dict:
+    """Of one submission, where a client might try again."""
+    reply = client.request("PUT", f"/v1/queries/{uuid.uuid4().hex}", {"sql": sql})
+    assert reply.status >= 400, sql
+    return reply.json()["error"]
+
+
+def test_a_bucket_that_ignores_the_condition_is_not_written(clients, bucket):
+    def careless(request: Request) -> Answer:
+        answer = request.forward()
+        return Answer(200, headers=[("ETag", '"any"')]) if answer.status == 412 else answer
+
+    bucket.on("^PUT ", careless, math.inf)
+    for client in clients:
+        with pytest.raises(QueryFailed, match=r"NOT_SUPPORTED.*If-None-Match"):
+            client.query("CREATE TABLE local.default.t AS SELECT 1 AS n")
+    assert not [request for request in bucket.seen if request.method == "PUT" and "/_catalog/" in request.path]
+
+
+@pytest.mark.parametrize("hidden", ["^GET ", r"^GET \S*/_catalog/"])
+def test_a_404_for_a_record_that_is_there_is_not_the_end_of_the_log(hidden, clients, bucket):
+    writer, reader = clients
+    writer.query("CREATE TABLE local.default.t AS SELECT 1 AS n")
+    reader.query("TABLE local.default.t")
+    writer.query("INSERT INTO local.default.t VALUES 2")
+    writer.query("CREATE TABLE local.default.u (n bigint)")
+    bucket.on(hidden, lambda _: error_of_s3(404, "NoSuchBucket"), math.inf)
+    for sql in "SELECT count(*) FROM local.default.t", "DROP TABLE IF EXISTS local.default.u":
+        assert refusal(reader, sql)["code"] == "CATALOG_UNAVAILABLE"
+    bucket.clear()
+    assert reader.query("SELECT count(*) FROM local.default.t").rows == [(2,)]
+
+
+@pytest.mark.parametrize("denied", ["^PUT ", r"^PUT \S*/_catalog/"])
+def test_a_write_to_a_bucket_that_may_only_be_read_fails(denied, clients, bucket):
+    clients[0].query("CREATE TABLE local.default.t (n bigint)")
+    bucket.on(denied, lambda _: error_of_s3(403, "AccessDenied"), math.inf)
+    for client in clients:
+        for sql in "CREATE SCHEMA local.s", "DROP TABLE local.default.t", "INSERT INTO local.default.t VALUES 1":
+            status = client.wait_ended(client.submit(sql)["id"])
+            assert status["error"]["code"] == "PERMISSION_DENIED"
+    bucket.clear()
+    assert clients[0].query("TABLE local.default.t").rows == []
+
+
+def test_a_refusal_settles_nothing_while_an_earlier_request_may_arrive(clients, bucket):
+    client, late = clients[0], []
+    client.query("CREATE TABLE local.default.t (n bigint)")
+
+    def deny(request: Request) -> Answer:
+        late.append(request)
+        if len(late) == 5:
+            late[0].forward()
+        return error_of_s3(500, "InternalError") if len(late) == 1 else error_of_s3(403, "AccessDenied")
+
+    bucket.on(r"^PUT \S*/_catalog/", deny, math.inf)
+    assert client.query("INSERT INTO local.default.t VALUES 1").rows == [(1,)]
+    assert client.query("TABLE local.default.t").rows == [(1,)]
+
+
+def test_a_record_on_a_disk_is_synced_before_it_is_believed(new_cluster, tmp_path):
+    library, flag = tmp_path / "sync.so", tmp_path / "failing"
+    compile = ["cc", "-shared", "-fPIC", f'-DFLAG="{flag}"', "-o", library, "-xc", "-"]
+    subprocess.run(compile, input=FAILING_SYNC, text=True, check=True)
+    cluster = new_cluster(None, coordinator={"catalog": f"local=warehouse:{tmp_path / 'warehouse'}"}).start(1, 1)
+    cluster.client().query("CREATE TABLE local.default.t AS SELECT 1 AS n")
+    flag.touch()
+    cluster.env["coordinator"] = {"LD_PRELOAD": str(library)}
+    reader = Client([cluster.add_coordinator().url])
+    assert "cannot sync" in refusal(reader, "TABLE local.default.t")["message"]
+    flag.unlink()
+    assert reader.query("TABLE local.default.t").rows == [(1,)]
