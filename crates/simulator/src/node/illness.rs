@@ -19,6 +19,8 @@ pub enum Illness {
     RefusedByStore,
     HungDisk,
     Slow,
+    /// Its probes show a third of the speed, which is not slow enough to be set aside for.
+    Sluggish,
     RefusedTables,
     HungTables,
     /// It has room for a probe, and not for a task.
@@ -73,7 +75,11 @@ impl World {
                 && self.network.connects(self.now, Endpoint::Worker(worker), Endpoint::Worker(peer))
         };
         let peers = examination.peers.iter().map(|(peer, _)| *peer);
-        let speed_percent = if self.has(worker, Illness::Slow) { 100 / SLOWDOWN as u8 } else { 100 };
+        let speed_percent = match self.bout(worker).map(|bout| bout.illness) {
+            Some(Illness::Slow) => 100 / SLOWDOWN as u8,
+            Some(Illness::Sluggish) => 33,
+            _ => 100,
+        };
         let findings = Findings {
             round: examination.round,
             disk: self.has(worker, Illness::HungDisk).then(|| "its disk does not answer".into()),

@@ -91,6 +91,8 @@ by_name!(Flaw { "divides-by-zero" => Self::DividesByZero, "secretly-volatile" =>
 by_name!(Pattern { "partitioned" => Self::Partitioned, "broadcast" => Self::Broadcast, "forwarded" => Self::Forwarded });
 by_name!(Illness {
     "refused-by-store" => Self::RefusedByStore,
+    "slow" => Self::Slow,
+    "sluggish" => Self::Sluggish,
     "refused-tables" => Self::RefusedTables,
     "hung-tables" => Self::HungTables,
     "small-disk" => Self::SmallDisk,

@@ -31,6 +31,10 @@ pub struct Chart {
     is_awaited: bool,
     examined: Time,
     pub doubts_speed: bool,
+    /// It is set aside, and has been found slow since it was last well.
+    pub was_slow: bool,
+    /// It seems so no longer, by a speed that the others had earlier. The next round has them measured beside it.
+    pub awaits_comparison: bool,
     pub doubted_peers: BTreeSet<NodeId>,
     /// The examinations in a row that have found a symptom which others did not have.
     pub strikes: u8,
@@ -57,11 +61,11 @@ impl Chart {
     /// Lower goes first. `None` if it needs no examination now.
     pub fn urgency(&self, now: Time, is_set_aside: bool) -> Option<(bool, Time)> {
         let is_due = if is_set_aside { now - self.examined >= FOLLOW_UP } else { self.is_awaited || self.strikes > 0 };
-        is_due.then_some((is_set_aside || self.strikes == 0, self.examined))
+        (is_due || self.awaits_comparison).then_some((is_set_aside || self.strikes == 0, self.examined))
     }
 
     pub fn begin_examination(&mut self, now: Time) {
-        (self.is_awaited, self.examined) = (false, now);
+        (self.is_awaited, self.awaits_comparison, self.examined) = (false, false, now);
     }
 
     pub fn note_findings(&mut self, sickness: Option<&Sickness>, cut_from: BTreeSet<NodeId>) {

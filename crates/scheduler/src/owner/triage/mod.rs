@@ -30,6 +30,9 @@ const LONGEST_ROUND: Duration = Duration::from_secs(3);
 const BETWEEN_ROUNDS: Duration = Duration::from_millis(200);
 /// A shared fault is shown for this long after it was last found.
 const SHOWN_FOR: Duration = Duration::from_secs(10);
+/// A slow worker is taken back at this fraction of the others' speed. That is well above the one for which it was set aside,
+/// since a measurement is short, and the next may be luckier.
+const CURED_DIVISOR: u32 = 2;
 /// Fewer in a row fall on one worker by chance, when tasks fail now and then everywhere.
 const LONE_FAILURES: u32 = 5;
 /// A hang is rarer, and costs its query far more.
@@ -42,6 +45,7 @@ struct Round {
     awaited: BTreeSet<NodeId>,
     findings: BTreeMap<NodeId, Findings>,
     tries_peers: bool,
+    compares_speed: bool,
 }
 
 impl Round {
@@ -166,8 +170,9 @@ impl Triage {
         let mut awaited: BTreeSet<_> = patients.iter().flat_map(|(_, chart)| peers_of(chart)).collect();
         let doubts_peers = !awaited.is_empty();
         awaited.extend(patients.iter().map(|(worker, _)| worker).chain(&panel));
-        // One that is set aside already is compared with the speed that the others had then.
-        let compares_speed = patients.iter().any(|(worker, chart)| chart.doubts_speed && !is_set_aside(*worker));
+        // One that is set aside already is compared with the speed that the others had then, until it seems well.
+        let compares_speed =
+            patients.iter().any(|(id, it)| it.awaits_comparison || (it.doubts_speed && !is_set_aside(*id)));
         let urls = awaited.iter().filter(|_| doubts_peers).filter_map(|&id| Some((id, fleet.info(id)?.url.clone())));
         let urls: Vec<_> = urls.collect();
         self.rounds += 1;
@@ -177,7 +182,7 @@ impl Triage {
             let examination = Examination {
                 round: self.rounds,
                 peers: urls.iter().filter(|(peer, _)| *peer != worker).cloned().collect(),
-                speed: compares_speed || chart.doubts_speed,
+                speed: compares_speed || chart.doubts_speed || chart.was_slow,
                 suspected: chart.strikes > 0,
             };
             fleet.send(worker, ToWorker::Examine(examination));
@@ -188,6 +193,7 @@ impl Triage {
             awaited,
             findings: BTreeMap::new(),
             tries_peers: doubts_peers,
+            compares_speed,
         });
     }
 
@@ -211,7 +217,7 @@ impl Triage {
         }
         // A service that is failing now and then would sooner or later fail any one worker twice.
         let is_common = 2 * own.keys().filter(|worker| panel.contains(worker)).count() > panelists.len();
-        for (&worker, Findings { disk, store, .. }) in findings {
+        for (&worker, Findings { disk, store, speed_percent, .. }) in findings {
             let (chart, sickness) = (self.charts.entry(worker).or_default(), own.get(&worker));
             let cut_from = cuts.iter().filter(|(one, _)| *one == worker).map(|(_, other)| *other);
             // Another symptom, or a peer's silence, can hide a cut for a round. That is no cure.
@@ -225,13 +231,20 @@ impl Triage {
                 true => chart.cleared = Some(round.began),
                 false => chart.failed_probe = Some(now),
             }
+            chart.was_slow = set_aside.contains(&worker)
+                && (chart.was_slow || fleet.sickness(worker).is_some_and(|it| it.symptom == Symptom::Slow));
+            let is_fast = speed_percent.is_some_and(|own| u32::from(own) * CURED_DIVISOR >= usual_speed_percent.into());
             match (sickness, set_aside.contains(&worker)) {
                 (Some(sickness), true) => fleet.set_sickness(worker, Some(sickness.clone())),
                 (Some(sickness), false) if chart.strikes >= strikes_needed(sickness.symptom, is_common) => {
                     self.set_aside(now, fleet, worker, sickness.clone());
                 }
+                (None, true) if chart.was_slow && !(round.compares_speed && is_fast) => {
+                    chart.awaits_comparison = !round.compares_speed && chart.has_rested(now);
+                }
                 (None, true) if chart.has_rested(now) && !may_be_cut_off => {
                     counters.count(Event::WorkerTakenBack);
+                    chart.was_slow = false;
                     fleet.set_sickness(worker, None);
                 }
                 _ => {}
