@@ -15,7 +15,7 @@ from pyiceberg.table import Table
 
 from harness import Client, Cluster, QueryFailed
 from harness.system.process import memory_bytes
-from harness.tables.footers import File
+from harness.tables.footers import BINARY, I32, File
 from harness.tables.iceberg import NAMESPACE, commit_files, delete_positions, folder_catalog
 
 MIB = 1 << 20
@@ -87,6 +87,19 @@ def test_equality_deletes_that_do_not_fit_fail_only_their_query(table, client):
     with pytest.raises(QueryFailed, match="MEMORY"):
         client.query("SELECT sum(a) FROM t")
     assert client.query(f"SELECT sum(a) FROM t FOR VERSION AS OF {before}").rows == [(0,)]
+
+
+@pytest.mark.parametrize(("padding", "code"), [(4 * MIB, "CORRUPT_FILE"), (32 * MIB, "MEMORY_LIMIT_EXCEEDED")])
+def test_a_footer_that_would_not_fit_a_worker_once_it_is_decoded(table, client, padding, code):
+    file = keys(1)
+    group = {3: [I32, 0], 4: [BINARY, b"g" * 100_000], 5: [I32, 8000]}
+    file.schema[1:] = [group, *(file.schema[1] | {4: [BINARY, b"%d" % n]} for n in range(8000))]
+    file.footer[6][1] = bytes(padding)
+    # A coordinator reads only the footers of the two files with the most rows.
+    commit_files(table, [bytes(keys(*range(9)))] * 2, record_count=9)
+    commit_files(table, [bytes(file)])
+    with pytest.raises(QueryFailed, match=code):
+        client.query("SELECT sum(a) FROM t")
 
 
 def test_a_delete_file_that_claims_a_huge_dictionary(table, client):

@@ -216,10 +216,12 @@ def write_footers(tables: Path) -> None:
     files["deep"].schema[1:1] = [group] * 20_000
     files["deep_in_disguise"].schema[1:1] = [group | {5: [BINARY, b"\x28\x00"], 9: [I32, 1]}] * 20_000
     leaves = [files["long_paths"].schema[1] | {4: [BINARY, b"c%d" % n]} for n in range(5000)]
-    files["long_paths"].schema[1:] = [group | {4: [BINARY, b"g" * 100_000], 5: [I32, len(leaves)]}, *leaves]
+    files["long_paths"].schema[1:] = [group | {4: [BINARY, b"g" * 10_000], 5: [I32, len(leaves)]}, *leaves]
     files["long_paths"].row_groups.clear()
     files["long_paths"].footer[3][1] = 0
     del files["long_paths"].footer[7]
+    files["wide"] = File({f"{n:x}": pa.array([], pa.int8()) for n in range(5000)}, store_schema=False)
+    files["wide"].row_groups.clear()
     files["endless"].claim_rows(2**45)
     files["long_page"] = File({"v": [0] * 500 + [1] * 500}, use_dictionary=False)
     files["long_page"].claim_values_in_first_page(1001)
@@ -328,6 +330,7 @@ def client(tables) -> Iterator[Client]:
         *[(f"SELECT v FROM {table} WHERE v = -3", [(-3,)]) for table in ("inverted", "all_null", "categories")],
         *[(f"SELECT sum(v) FROM {table} WHERE v > 0", [(6,)]) for table in ("zero_offset", "reversed")],
         ("SELECT v FROM reversed WHERE v = 3", [(3,)]),
+        ("SELECT count(*) FROM wide", [(0,)]),
         ("SELECT count(*) FROM starting", [(0,)]),
         ("SELECT n FROM numbered ORDER BY 1", [(1,), (2,)]),
         ("SELECT n FROM databricks ORDER BY 1", [(10,), (30,)]),

@@ -229,6 +229,13 @@ def test_a_view_is_stale_rather_than_round_or_swap_what_its_table_now_holds(plac
     assert "stale" in refusal(place, "TABLE v").message
 
 
+def test_a_view_that_took_uuids_for_bytes_goes_on_giving_bytes(place):
+    place.run("CREATE TABLE t AS SELECT X'00' AS x")
+    place.run("CREATE VIEW v AS SELECT x FROM t")
+    place.run("CREATE OR REPLACE TABLE t AS SELECT UUID '00000000-0000-0000-0000-000000000001' AS x")
+    assert place.run("SELECT typeof(t.x), typeof(v.x), v.x FROM t, v") == [("uuid", "varbinary", (1).to_bytes(16))]
+
+
 def test_what_cannot_be_done_is_refused_by_name(place):
     place.run("CREATE TABLE t (n bigint)")
     place.run("CREATE VIEW v AS SELECT 1 AS n")

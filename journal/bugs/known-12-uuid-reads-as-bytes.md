@@ -7,6 +7,7 @@ Kind: wrong. State: fixed.
 
 **Fix.** In a table, 16 fixed bytes now always mean a UUID, at any depth. Iceberg's `fixed` and Parquet's plain fixed bytes
 become `varbinary` as they are read.
+A view that was made before, and so declares bytes, goes on giving them.
 
 **Cost.** SQL that treats such a column as bytes, such as `encode(id, 'hex')`, needs a cast.
 

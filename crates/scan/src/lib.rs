@@ -114,7 +114,7 @@ impl ScanReader {
     fn on(storage: Storage, settings: ScanSettings, memory: ReadMemory, disk: Option<DiskCache>) -> Self {
         let ScanSettings { cache_bytes, prefetch_bytes, stash_bytes, round_trip_bytes, shares } = settings;
         let sixteenth = cache_bytes / 16;
-        let footers = Footers::new(storage, sixteenth);
+        let footers = Footers::new(storage, sixteenth).decoding_within(memory.clone());
         let columns =
             ColumnCache::new(14 * sixteenth, disk, Arc::new(Fetcher::new(footers.clone(), memory.clone(), shares)));
         let deletes = DeleteFiles::new(footers.clone(), columns.clone(), memory, sixteenth * 3 / 4);

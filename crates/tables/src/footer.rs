@@ -8,7 +8,6 @@ use arrow::compute::nullif;
 use arrow::datatypes::{DataType, Field, Fields, IntervalUnit, Schema};
 use bytes::Bytes;
 use datafusion::scalar::ScalarValue;
-use holdfast_interrupt::{Budget, Scope};
 use holdfast_protocol::{ErrorCode, codec};
 use holdfast_store::{Address, Volume};
 use moka::future::Cache;
@@ -27,14 +26,11 @@ use crate::file::{DataFile, PinnedFile, Version};
 use crate::footer_checks;
 use crate::footer_reader::{EncodedFooter, FooterReader};
 use crate::leaves::{decoded_fields, has_arrow_schema, leaf_types, map_leaf_values, map_leaves, table_type};
+use crate::memory::ReadMemory;
 use crate::prune::Bounds;
 use crate::schema::{TableColumn, canonical, field_id};
 use crate::storage::Storage;
 
-/// What decoding a footer may allocate, which is far more than any real one takes.
-const DECODING_BYTES: usize = 32 << 20;
-const DECODING_BYTES_PER_BYTE: usize = 64;
-const MOST_DECODING_BYTES: usize = 1 << 30;
 /// Bounds take this much for each row group, even where there are none.
 const WIDEST_BOUND_BYTES: i32 = 256;
 
@@ -42,6 +38,7 @@ const WIDEST_BOUND_BYTES: i32 = 256;
 pub struct Footers {
     storage: Storage,
     reader: FooterReader,
+    memory: ReadMemory,
     cache: Cache<PinnedFile, Arc<Footer>>,
 }
 
@@ -49,7 +46,11 @@ impl Footers {
     pub fn new(storage: Storage, capacity_bytes: u64) -> Self {
         let weigh = |_: &PinnedFile, footer: &Arc<Footer>| footer.memory_bytes().try_into().unwrap_or(u32::MAX);
         let cache = Cache::builder().max_capacity(capacity_bytes).weigher(weigh).build();
-        Self { reader: FooterReader::new(storage.clone()), storage, cache }
+        Self { reader: FooterReader::new(storage.clone()), storage, memory: ReadMemory::default(), cache }
+    }
+
+    pub fn decoding_within(self, memory: ReadMemory) -> Self {
+        Self { memory, ..self }
     }
 
     pub fn storage(&self) -> &Storage {
@@ -61,7 +62,7 @@ impl Footers {
     }
 
     pub async fn get(&self, file: &PinnedFile) -> Result<Arc<Footer>> {
-        let load = async { Footer::decode(&self.reader.read(file).await?).map(Arc::new) };
+        let load = async { Footer::decode_within(&self.reader.read(file).await?, &self.memory).map(Arc::new) };
         self.cache.try_get_with_by_ref(file, load).await.map_err(Arc::unwrap_or_clone)
     }
 
@@ -125,6 +126,10 @@ pub enum ColumnOrigin {
 
 impl Footer {
     pub fn decode(encoded: &EncodedFooter) -> Result<Self> {
+        Self::decode_within(encoded, &ReadMemory::default())
+    }
+
+    fn decode_within(encoded: &EncodedFooter, memory: &ReadMemory) -> Result<Self> {
         let EncodedFooter { file, e_tag, bytes } = encoded.clone();
         let address = file.address()?;
         let data_bytes = file.size.saturating_sub((bytes.len() + FOOTER_SIZE) as u64);
@@ -135,10 +140,7 @@ impl Footer {
             let fingerprint = xxh3_128(&codec::encode(&(&file, &e_tag)));
             Ok::<_, ParquetError>(Self { file, fingerprint, reader, narrow_reader, row_groups, address, e_tag, leaves })
         };
-        let most_bytes = (DECODING_BYTES + DECODING_BYTES_PER_BYTE * bytes.len()).min(MOST_DECODING_BYTES);
-        let decoded = Scope::new(Budget::fixed(0, most_bytes, most_bytes)).run(|| decoding(&encoded.file, decode));
-        decoded
-            .map_err(|_| corrupt(&encoded.file, format!("its footer takes more than {most_bytes} bytes to decode")))?
+        memory.decode(&encoded.file, most_decoding_bytes(bytes.len()), || decoding(&encoded.file, decode))
     }
 
     /// As they are decoded.
@@ -311,6 +313,12 @@ impl Footer {
         let bounds = decoding(&self.file, convert).ok()?;
         (bounds.are_possible(rows) && is_as_meant(&bounds.min) && is_as_meant(&bounds.max)).then_some(bounds)
     }
+}
+
+/// More than any real footer takes. A small one may be all schema, which grows far more than row groups do.
+fn most_decoding_bytes(footer_bytes: usize) -> usize {
+    const MIB: usize = 1 << 20;
+    (2 * MIB + 256 * footer_bytes).min(64 * MIB + 24 * footer_bytes).min(1024 * MIB)
 }
 
 pub fn byte_range(chunk: &ColumnChunkMetaData) -> Range<u64> {

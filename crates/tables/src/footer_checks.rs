@@ -7,7 +7,7 @@ use parquet::file::metadata::{
 };
 
 use crate::footer::{RowGroup, byte_range};
-use crate::thrift::{BINARY, BYTE, FALSE, I32, LIST, STRUCT, TRUE, Thrift};
+use crate::thrift::{BINARY, BYTE, FALSE, I16, I32, I64, LIST, STRUCT, TRUE, Thrift};
 
 /// The decoder recurses once for each. A list or a map takes two.
 const MOST_LEVELS: usize = 64;
@@ -32,7 +32,7 @@ fn schema_levels(footer: &[u8]) -> Option<usize> {
     const CHILDREN: i64 = 5;
     let mut rest = Thrift(footer);
     let mut field = rest.field_after(0)?;
-    if field == (1, I32) {
+    if matches!(field, (1, I16 | I32 | I64)) {
         field = rest.signed().and_then(|_| rest.field_after(1))?;
     }
     let elements = rest.list_length().filter(|_| field == (2, LIST))?;
@@ -59,7 +59,7 @@ fn schema_levels(footer: &[u8]) -> Option<usize> {
 /// another tree than was measured.
 fn has_its_type(path: &[i64], kind: u8) -> bool {
     match path {
-        [1..=3 | 5..=9] | [10, 5, 1 | 2] | [10, 18, 2] => kind == I32,
+        [1..=3 | 5..=9] | [10, 5, 1 | 2] | [10, 18, 2] => matches!(kind, I16 | I32 | I64),
         [4] | [10, 17 | 18, 1] => kind == BINARY,
         [10] | [10, _] | [10, 7 | 8, 2] | [10, 7 | 8, 2, _] => kind == STRUCT,
         [10, 7 | 8, 1] | [10, 10, 2] => matches!(kind, TRUE | FALSE),

@@ -4,13 +4,14 @@ use std::fmt::{self, Display};
 use std::sync::Arc;
 
 use datafusion::common::human_readable_size;
-use holdfast_interrupt::{Budget, Interrupted, Scope};
+use holdfast_interrupt::{Budget, Demand, Interrupted, Scope};
 use holdfast_protocol::{ErrorCode, QueryError};
 
-use crate::error::{Result, internal};
+use crate::error::{Result, corrupt, internal};
 
 #[derive(Clone)]
 pub struct ReadMemory {
+    allows: Arc<dyn Fn(Demand) -> bool + Send + Sync>,
     budget: Arc<Budget>,
     /// What needs more than this will not fit at another time either.
     limit_bytes: usize,
@@ -24,8 +25,24 @@ pub struct Reading {
 }
 
 impl ReadMemory {
-    pub fn new(budget: Arc<Budget>, limit_bytes: usize) -> Self {
-        Self { budget, limit_bytes }
+    /// `allows` is as for a [`Budget`].
+    pub fn new(allows: impl Fn(Demand) -> bool + Send + Sync + 'static, limit_bytes: usize) -> Self {
+        let allows = Arc::new(allows);
+        Self { allows: allows.clone(), budget: Budget::new(move |demand| allows(demand)), limit_bytes }
+    }
+
+    /// Runs a decoder on this thread. A file that makes it take more than `most_bytes` is damaged or hostile.
+    pub fn decode<T>(&self, file: impl Display, most_bytes: usize, decode: impl FnOnce() -> Result<T>) -> Result<T> {
+        let allows = self.allows.clone();
+        // What it makes is kept, beside any number of others.
+        let allows =
+            move |demand: Demand| demand.own_bytes <= most_bytes && allows(Demand { all_bytes: usize::MAX, ..demand });
+        Scope::new(Budget::new(allows)).run(decode).unwrap_or_else(|why| match why {
+            Interrupted::OutOfMemory(demand) if demand.own_bytes > most_bytes => {
+                Err(corrupt(file, format!("it takes more than {} to decode", human_readable_size(most_bytes))))
+            }
+            why => Err(failure(file, why, self.limit_bytes)),
+        })
     }
 
     pub fn reading(&self, file: impl Display) -> Reading {
@@ -40,7 +57,7 @@ impl ReadMemory {
 /// Without a limit.
 impl Default for ReadMemory {
     fn default() -> Self {
-        Self::new(Budget::new(|_| true), usize::MAX)
+        Self::new(|_| true, usize::MAX)
     }
 }
 
@@ -55,16 +72,15 @@ impl Reading {
     pub async fn run<T: Send + 'static>(&self, step: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
         let scope = self.scope.clone();
         let outcome = tokio::task::spawn_blocking(move || scope.run(step)).await.map_err(internal)?;
-        outcome.unwrap_or_else(|why| Err(self.failure(why)))
+        outcome.unwrap_or_else(|why| Err(failure(&self.file, why, self.limit_bytes)))
     }
+}
 
-    fn failure(&self, why: Interrupted) -> QueryError {
-        let Interrupted::OutOfMemory(demand) = why else { return internal("a read outlived its reader") };
-        let (file, needed) = (&self.file, human_readable_size(demand.own_bytes));
-        let code =
-            if demand.own_bytes > self.limit_bytes { ErrorCode::MemoryLimitExceeded } else { ErrorCode::OutOfMemory };
-        QueryError::new(code, format!("reading {file} takes at least {needed}, which is beyond the worker's --memory"))
-    }
+fn failure(file: impl Display, why: Interrupted, limit_bytes: usize) -> QueryError {
+    let Interrupted::OutOfMemory(demand) = why else { return internal("a read outlived its reader") };
+    let needed = human_readable_size(demand.own_bytes);
+    let code = if demand.own_bytes > limit_bytes { ErrorCode::MemoryLimitExceeded } else { ErrorCode::OutOfMemory };
+    QueryError::new(code, format!("reading {file} takes at least {needed}, which is beyond the worker's --memory"))
 }
 
 impl Drop for Reading {

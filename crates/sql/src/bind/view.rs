@@ -66,8 +66,8 @@ fn shown_type(own: &Type, declared: &Type) -> Option<Type> {
         (Type::Timestamp(precision), Type::Timestamp(least)) => Type::Timestamp(*precision.max(least)),
         (Type::Time(precision), Type::Time(least)) => Type::Time(*precision.max(least)),
         (Type::Char(_), Type::Varchar(_)) => own.clone(),
-        // A UUID is read from a table as bytes.
-        (Type::Varbinary, Type::Uuid) => Type::Uuid,
+        // The view is from when a table's UUIDs were read as bytes.
+        (Type::Uuid, Type::Varbinary) => Type::Varbinary,
         (Type::Array(own), Type::Array(declared)) => Type::array(shown_type(own, declared)?),
         (Type::Map(own_key, own_value), Type::Map(key, value)) => {
             Type::map(shown_type(own_key, key)?, shown_type(own_value, value)?)

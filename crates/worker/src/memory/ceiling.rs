@@ -61,7 +61,7 @@ impl Ceiling {
                 || demand.own_bytes <= SMALL_READ_BYTES
                 || ceiling.has_room(demand.asked_bytes as u64, RUNAWAY_PERCENT)
         };
-        ReadMemory::new(holdfast_interrupt::Budget::new(allows), self.operator_bytes as usize)
+        ReadMemory::new(allows, self.operator_bytes as usize)
     }
 
     fn allows(&self, demand: Demand) -> bool {
