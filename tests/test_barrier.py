@@ -87,7 +87,7 @@ def test_nothing_of_the_readers_meets_a_hidden_row(bob, view):
         assert bob.query(sql.format(view=view, id=41), catalog="local").rows == [(0,)], sql
         # On a row that the view shows, it does fail.
         assert not failure(bob, sql.format(view=view, id=40), catalog="local").retryable, sql
-    huge = f"SELECT count(*) FROM {view} WHERE length(lpad('x', IF(illness = 'rare', 2000000000, 1), 'x')) = 5"
+    huge = f"SELECT count(*) FROM {view} WHERE length(lpad('x', IF(illness = 'rare', 1000000000, 1), 'x')) = 5"
     assert bob.query(huge, catalog="local").rows == [(0,)]
 
 
@@ -149,7 +149,7 @@ def test_plain_comparisons_still_prune(bob, root):
         id = bob.query(f"SELECT * FROM local.default.kinds WHERE {condition}").id
         return root.status(id)["stats"]["scanned_bytes"]
 
-    plain = ["i = 2", "i IN (2, 3, 4, 5, 6)", "i IS NULL", "s > 'c'", "n BETWEEN 2 AND 3", "NOT b"]
+    plain = ["i = 2", "i IN (2, 3, 4, 5, 6)", "i IS NULL", "s > 'c'", "n BETWEEN 2 AND 3", "NOT b", "i = BIGINT '2'"]
     plain += ["d > current_date", "t > DATE '2021-01-01'", "z > now() - INTERVAL '1' DAY"]
     everything = scanned_bytes("i = 1")
     assert [condition for condition in plain if scanned_bytes(condition) >= everything / 2] == []

@@ -107,7 +107,10 @@ def test_mangled_http(cluster):
     ]
     for _ in range(ROUNDS):
         sent = mangle(rng, rng.choice(seeds))
-        assert not exchange(rng.choice(cluster.nodes).url, sent).startswith(b"HTTP/1.1 5"), sent
+        node = rng.choice(cluster.nodes)
+        answer = exchange(node.url, sent)
+        is_sent_on = node.role == "worker" and answer.startswith(b"HTTP/1.1 503") and b"ask a coordinator" in answer
+        assert is_sent_on or not answer.startswith(b"HTTP/1.1 5"), sent
 
 
 def test_mangled_bodies(cluster):

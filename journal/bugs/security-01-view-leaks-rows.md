@@ -21,4 +21,8 @@ fleet's totals still depend on what was pruned, as they must while comparisons p
 `LIKE`, functions of a column, `LIMIT` and top-N no longer reach the scan, and joins are not reordered across the view. A plan has
 one more kind of node, and an acceptance one more field.
 
+With every table of TPC-H at scale 0.1 behind a barrier, the 22 queries took 1.07 times as long (geometric mean; from 0.86 to 1.28),
+a month's dashboard 18 ms for 15, a lookup by key the same 13 ms, and a selective `LIKE` over wide rows 30 ms for 23. Those are the
+best of nine runs on a busy machine. The last will cost more on a large table, where the scan can no longer skip the other columns.
+
 **Test.** `tests/test_barrier.py`, `crates/exec/src/barrier.rs`

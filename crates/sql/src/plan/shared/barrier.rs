@@ -17,7 +17,7 @@ fn only_compares(condition: &Expr) -> bool {
     use Operator::*;
     let is_plain = |operand: &Expr| match operand {
         Expr::Literal(value, _) => !value.data_type().is_nested(),
-        other => copied_column(other).is_some(),
+        other => matches!(other, Expr::Column(_)),
     };
     match condition {
         Expr::BinaryExpr(BinaryExpr { left, op: And | Or, right }) => only_compares(left) && only_compares(right),
@@ -31,7 +31,7 @@ fn only_compares(condition: &Expr) -> bool {
     }
 }
 
-/// A cast that SQL writes is a call, unless it only widens. That is also how a stored column gets its layout.
+/// In the view's own plan. A cast there only widens, or gives a stored column its layout: any other is a call.
 fn copied_column(expr: &Expr) -> Option<&Column> {
     match expr {
         Expr::Column(column) => Some(column),
