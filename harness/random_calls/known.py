@@ -13,16 +13,11 @@ EXTENSIONS = {
     r"DATE '.*' [+-] INTERVAL": "a date plus hours is a timestamp, as in PostgreSQL and DuckDB",
     r"SELECT (CAST|.date.)\(CAST\('[\d-]{10}[T ].*(AS date|char[()\d]*)\)+ AS v": "a date is read before a time",
     r'"sum"\(c0\)': "only our final total must fit a bigint, and in Trino each one on the way",
-    r'"(strpos|round|truncate)"\(.*, CAST\(-\d{10,} AS': "Trino cannot negate the least integer",
-    r'("mod"\(|\) [/%] ).*decimal\((38|30),[1-9]\d\)': "Trino overflows as it brings both to one scale",
 }
 # Trino answers and we fail.
 FAILURES = {
-    r'"from_utf8"\(.* AS bigint': "Trino checks the code point only when it needs it",
-    r'"width_bucket"\(.*CAST\(NULL AS double': "Trino reads a NULL bound as 0",
     r"CAST\(true AS decimal\((\d+),\1\)\)": "Trino makes a 1 that the type cannot hold",
     r'"sum"\(c0\) OVER': "in a frame that moves, Trino's sum wraps around",
-    r'"transform_keys"\(.*NULL AS': "only here does Trino let a key have a NULL inside",
     r"NULL AS.* LIKE .* ESCAPE": "Trino does not look at the pattern of a NULL",
     r"ROW\(.*decimal\(38,\d+\)": "the common type overflows, but Trino's optimizer drops the cast beside a constant",
 }

@@ -38,7 +38,9 @@ SELECT regexp_position('a', p, n) FROM (VALUES ('(', NULL), ('a', 1)) t(p, n); -
 -- What matches no character may be repeated too.
 SELECT regexp_like('abc', 'a(?=b)?'), regexp_like('abc', 'c$?'), regexp_extract('abc', '^*a\b?(?!b)*.(?:)+'), regexp_like('abc', 'a(?=c){1}');
 --> boolean, boolean, varchar(3), boolean | [[true, true, "ab", false]]
+-- A search may read the rest of a line from each start.
+SELECT try(regexp_like(lpad('', 1600, 'lorem ') || chr(10) || 'end', '.*?(?=end)')); --> boolean | [[true]]
 -- A limit of ours is no NULL.
-SELECT try(regexp_like(lpad('', 9000, 'lorem ') || chr(10) || 'end', '.*?(?=end)')); --> refused: as many steps
+SELECT try(regexp_like(lpad('', 22, 'a'), '^(a|a)+\1b')); --> extension fails NOT_SUPPORTED: as many steps
 SELECT try(regexp_like('ab', 'a**')); --> refused: a quantifier after another
 SELECT try(regexp_like('ab', '\p{InGreek}')); --> refused: a block of Unicode

@@ -56,3 +56,11 @@ SELECT t AT TIME ZONE 'UTC' FROM (VALUES TIMESTAMP '1850-01-01 00:00 America/New
 --> timestamp(0) with time zone | [["1850-01-01 04:56:02 UTC"], ["2038-07-01 04:00:00 UTC"], ["2500-06-30 14:00:00 UTC"], ["+12020-07-01 04:00:00 UTC"]]
 SELECT format_datetime(TIMESTAMP '2020-05-10 23:59:59.9995 Asia/Kathmandu', 'yyyy-MM-dd HH:mm:ss.SSS'), date_format(TIMESTAMP '2020-05-10 12:34:56.55555 UTC', '%f');
 --> varchar, varchar | [["2020-05-11 00:00:00.000", "556000"]]
+
+-- DISTINCT goes by the instant in any aggregate.
+SELECT cardinality(array_agg(DISTINCT x)), max(DISTINCT x), cardinality(array_agg(DISTINCT ARRAY[x]))
+FROM (VALUES TIMESTAMP '2024-01-01 00:00 UTC', TIMESTAMP '2024-01-01 01:00 +01:00', TIMESTAMP '2024-01-01 03:00 +02:00') t(x);
+--> bigint, timestamp(0) with time zone, bigint | [[2, "2024-01-01 03:00:00 +02:00", 2]]
+SELECT cardinality(array_agg(DISTINCT x ORDER BY x)) FROM (VALUES TIME '00:00+00:00', TIME '01:00+01:00') t(x);
+--> bigint | [[1]]
+SELECT cardinality(array_agg(DISTINCT x)) FROM (VALUES TIME '00:00+00:00', TIME '01:00+01:00') t(x); --> bigint | [[1]]

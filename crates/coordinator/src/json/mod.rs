@@ -66,6 +66,13 @@ mod tests {
     }
 
     #[test]
+    fn an_offset_is_that_of_the_zone_in_any_year() {
+        let instants =
+            TimestampSecondArray::from(vec![4_749_249_600, -5_364_662_400]).with_timezone("America/New_York");
+        assert_eq!(json(instants), r#"[["2120-07-01T00:00:00-04:00"],["1799-12-31T19:04:00-04:56"]]"#);
+    }
+
+    #[test]
     fn dates_that_stand_for_infinity_are_spelled_too() {
         let days = Date32Array::from(vec![0, i32::MAX, -i32::MAX]);
         assert_eq!(json(days), r#"[["1970-01-01"],["+5881580-07-11"],["-5877641-06-24"]]"#);

@@ -1,13 +1,15 @@
 //! The values that travel as strings without being text, such as dates, decimals and UUIDs.
 
-use arrow::array::{ArrayRef, AsArray, StringViewArray, StringViewBuilder};
+use arrow::array::{ArrayRef, AsArray, Int64Array, StringViewArray, StringViewBuilder};
 use arrow::compute::cast;
-use arrow::datatypes::{DataType, Int32Type, IntervalYearMonthType};
+use arrow::datatypes::{DataType, Int32Type, Int64Type, IntervalYearMonthType, TimeUnit};
 use arrow::error::ArrowError;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use holdfast_functions::cast::cast_array;
+use holdfast_functions::datetime::Moment;
 use holdfast_functions::text::describe_color;
-use holdfast_functions::{Context, Type, datetime};
+use holdfast_functions::types::offset_text;
+use holdfast_functions::{Context, Type, Zone, datetime};
 
 use super::Spelling;
 
@@ -33,6 +35,9 @@ impl Spelling {
             (_, Type::TimeTz(_)) => datetime::display(array, ty)?,
             (_, Type::TimestampTz { .. }) if let DataType::Struct(_) = array.data_type() => {
                 return by_arrow(array.as_struct().column(0));
+            }
+            (_, Type::TimestampTz { zone: Some(zone), .. }) if zone.fixed_minutes().is_none() => {
+                return with_offsets(array, *zone);
             }
             (_, Type::IntervalYearMonth) if let Some(months) = array.as_primitive_opt::<IntervalYearMonthType>() => {
                 return Ok(months.iter().map(|months| months.map(iso_months)).collect());
@@ -65,6 +70,30 @@ fn by_arrow(array: &ArrayRef) -> Result<StringViewArray, ArrowError> {
         texts.append_value(&text);
     }
     Ok(texts.finish())
+}
+
+/// By our rules for the region, since Arrow's end in 2099. An offset has whole minutes, and the instant is exact.
+fn with_offsets(instants: &ArrayRef, zone: Zone) -> Result<StringViewArray, ArrowError> {
+    /// Beyond so many seconds from 1970, an instant is `far_off`, and in UTC.
+    const NEAR: u64 = 8_000_000_000_000;
+    let DataType::Timestamp(unit, _) = *instants.data_type() else { return by_arrow(instants) };
+    let per_second = match unit {
+        TimeUnit::Second => 1,
+        TimeUnit::Millisecond => 1_000,
+        TimeUnit::Microsecond => 1_000_000,
+        TimeUnit::Nanosecond => 1_000_000_000,
+    };
+    let on_clocks = |ticks: i64| {
+        let seconds = Some(ticks.div_euclid(per_second)).filter(|seconds| seconds.unsigned_abs() < NEAR)?;
+        let minutes = Moment { zone, ..Moment::utc(seconds * 1000) }.offset() / 60_000;
+        Some((ticks.checked_add(minutes * 60 * per_second)?, minutes))
+    };
+    let ticks = cast(instants, &DataType::Int64)?;
+    let ticks = ticks.as_primitive::<Int64Type>();
+    let (local, offsets): (Vec<_>, Vec<_>) = ticks.values().iter().map(|&at| on_clocks(at).unwrap_or((at, 0))).unzip();
+    let local = cast(&Int64Array::new(local.into(), ticks.nulls().cloned()), &DataType::Timestamp(unit, None))?;
+    let offset = |minutes| if minutes == 0 { "Z".to_owned() } else { offset_text(minutes) };
+    Ok(by_arrow(&local)?.iter().zip(offsets).map(|(text, minutes)| Some(text?.to_owned() + &offset(minutes))).collect())
 }
 
 /// Arrow's calendar ends in the year 262,142, long before the dates that stand for `infinity`.

@@ -100,7 +100,8 @@ fn equal_bucket(value: f64, first: f64, last: f64, count: i64) -> Result<i64> {
 fn listed_bucket(call: &Invocation) -> Result<ArrayRef> {
     let (values, lists) = (call.column::<f64>(0)?, Lists::arg(call, 1)?);
     let bounds = Column::<f64>::new(&lists.values, &Type::Double, false)?;
-    let bound = |at: u32| bounds.get(at as usize).unwrap_or(f64::NAN);
+    // Trino reads a NULL as zero.
+    let bound = |at: u32| bounds.get(at as usize).unwrap_or(0.);
     call.collect(|row| {
         let Some((value, all)) = values.get(row).zip(lists.get(row)) else { return Ok(None) };
         require(!all.is_empty(), "width_bucket needs at least one bound")?;

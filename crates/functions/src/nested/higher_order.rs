@@ -147,7 +147,7 @@ fn zip_with(call: &Invocation) -> Result<ArrayRef> {
 fn transform_keys(call: &Invocation) -> Result<ArrayRef> {
     let (shape, keys, values) = flatten_entries(call)?;
     let keys = call.lambda(1)?.apply(&[&keys, &values], &shape.rows())?;
-    checked_map(shape, keys, values, element_type(call.returns()))
+    super::maps::map_of_distinct_keys(shape, keys, values, element_type(call.returns()))
 }
 
 fn transform_values(call: &Invocation) -> Result<ArrayRef> {

@@ -42,6 +42,19 @@ pub fn register(registry: &mut Registry) {
 /// Maps, unless a key is NULL, has a NULL inside, or comes twice in one row.
 pub fn checked_map(shape: Shape, keys: ArrayRef, values: ArrayRef, key_type: &Type) -> Result<ArrayRef> {
     check_not_null(&keys, key_type)?;
+    map_of_distinct_keys(shape, keys, values, key_type)
+}
+
+/// As in Trino's `transform_keys`, a key may have a NULL inside.
+pub(super) fn map_of_distinct_keys(
+    shape: Shape,
+    keys: ArrayRef,
+    values: ArrayRef,
+    key_type: &Type,
+) -> Result<ArrayRef> {
+    if keys.logical_null_count() > 0 {
+        return Err(invalid_value("the key of a map cannot be NULL"));
+    }
     let (encoded, mut seen) = (Keys::new(&keys, key_type)?, HashMap::new());
     for mut range in shape.ranges().flatten().filter(|range| range.len() > 1) {
         reset(&mut seen);

@@ -38,7 +38,11 @@ pub fn register(registry: &mut Registry) {
     (registry.scalar("from_utf8", "The string in bytes. What is not UTF-8 is replaced, by U+FFFD or as given."))
         .kernel("varbinary -> varchar", |call| call.write1(|out, bytes| repair(out, bytes, Some('\u{fffd}'))))
         .kernel("varbinary, bigint -> varchar", |call| {
-            call.write2(|out, bytes, code| character(code).map(|symbol| repair(out, bytes, Some(symbol))))
+            call.write2(|out, bytes, code: i64| {
+                // Trino refuses a negative one only when it needs it.
+                let is_unused = code < 0 && str::from_utf8(bytes).is_ok();
+                (!is_unused).then(|| character(code)).transpose().map(|symbol| repair(out, bytes, symbol))
+            })
         })
         .kernel("varbinary, varchar -> varchar", |call| {
             call.write2(|out, bytes, symbol: &str| {

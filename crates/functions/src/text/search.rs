@@ -90,6 +90,7 @@ pub fn strpos(call: &Invocation) -> Result<ArrayRef> {
 /// Instances may overlap.
 fn nth_position(text: &str, part: &str, instance: i64) -> Result<i64> {
     require(instance != 0, "the instance of strpos cannot be 0")?;
+    require(instance != i64::MIN, "the instance of strpos is out of range")?;
     if part.is_empty() {
         return Ok(1);
     }

@@ -105,7 +105,7 @@ impl Binder<'_> {
         let value = match call.distinct {
             true => {
                 let args = self.exprs(&call.args, scope)?;
-                let args = args.into_iter().map(|arg| distinct_form(arg, call)).collect::<Result<_>>()?;
+                let args = args.into_iter().map(|arg| distinct_form(arg, call)).collect();
                 holdfast_functions::call(&call.name.name, args, self.context)?
             }
             false => self.plain_call(call, scope)?,
@@ -150,12 +150,10 @@ fn with_nulls_filtered(call: &Call) -> Cow<'_, Call> {
 }
 
 /// An argument under which equal values are identical, if the function can take that in its place.
-fn distinct_form(arg: Typed, call: &Call) -> Result<Typed> {
+/// Those that cannot are ours, and make their own keys.
+fn distinct_form(arg: Typed, call: &Call) -> Typed {
     let ty = ops::key_type(&arg.ty);
-    if ty != arg.ty && call.name.name != "count" {
-        return Err(SqlError::not_supported(call.name.span, format_args!("{}(DISTINCT) of {}", call.name, arg.ty)));
-    }
-    Ok(Typed { expr: ops::key(arg), ty })
+    if ty == arg.ty || call.name.name == "count" { Typed { expr: ops::key(arg), ty } } else { arg }
 }
 
 pub fn sort_key(value: Typed, item: &SortItem) -> Result<SortExpr> {

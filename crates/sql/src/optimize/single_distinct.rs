@@ -37,6 +37,10 @@ fn grouped_twice(aggregate: &Aggregate) -> Result<Option<LogicalPlan>> {
     let Some(calls) = aggregate.aggr_expr.iter().map(call_of).collect::<Option<Vec<_>>>() else { return Ok(None) };
     let (distinct, others): (Vec<_>, Vec<_>) = calls.iter().copied().partition(|call| call.params.distinct);
     let Ok([value]) = distinct.iter().map(|call| &call.params.args[..]).all_equal_value() else { return Ok(None) };
+    // It may hold zoned times, which are distinct by their instants alone. Only `count` is given those.
+    if value.get_type(input)?.is_nested() && distinct.iter().any(|call| call.func.name() != "count") {
+        return Ok(None);
+    }
     // Distinct integers are counted so fast that a second grouping does not pay for carrying a plain count along.
     let is_slow = !value.get_type(input)?.is_integer();
     let is_carried = |call: &&AggregateFunction| match call.func.name() {

@@ -6,15 +6,14 @@ use std::ops::Range;
 use std::sync::OnceLock;
 
 use datafusion::common::{DataFusionError, Result};
-use fancy_regex::{Captures, CompileError, Error, ParseError, Regex, RegexBuilder};
+use fancy_regex::{Captures, CompileError, Error, ParseError, Regex};
 
+use super::backtrack::Backtracker;
 use super::long_search::{LongSearch, Slots, longest_usual_text};
 use super::syntax::{Anchors, translate};
 use crate::error::{invalid_value, not_supported, quoted};
 
 const MAX_PATTERN_BYTES: usize = 64 << 10;
-/// For one search. It takes some tens of milliseconds.
-const MAX_BACKTRACKS: usize = 1_000_000;
 
 pub struct Regexp {
     pattern: String,
@@ -27,6 +26,8 @@ struct Engine {
     usual: Regex,
     longest_usual_text: usize,
     long: OnceLock<Option<LongSearch>>,
+    /// If the pattern backtracks. The usual engine could not be stopped then.
+    backtracker: Option<Backtracker>,
 }
 
 /// Of one match. The first is the whole.
@@ -66,6 +67,7 @@ impl Engine {
 
     fn is_match(&self, text: &str) -> Option<bool> {
         match self.long(text) {
+            _ if self.backtracker.is_some() => Some(self.groups(text, 0)?.is_some()),
             Some(long) => Some(long.find(text, 0).is_some()),
             None => self.usual.is_match(text).ok(),
         }
@@ -73,6 +75,7 @@ impl Engine {
 
     fn find(&self, text: &str, from: usize) -> Option<Option<Range<usize>>> {
         match self.long(text) {
+            _ if self.backtracker.is_some() => Some(self.groups(text, from)?.map(|groups| groups.whole())),
             Some(long) => Some(long.find(text, from)),
             None => Some(self.usual.find_from_pos(text, from).ok()?.map(|found| found.range())),
         }
@@ -80,6 +83,9 @@ impl Engine {
 
     fn groups<'t>(&self, text: &'t str, from: usize) -> Option<Option<Groups<'t>>> {
         match self.long(text) {
+            _ if let Some(backtracker) = &self.backtracker => {
+                Some(backtracker.groups(text, from).ok()?.map(Groups::Long))
+            }
             Some(long) => Some(long.groups(text, from).map(Groups::Long)),
             None => Some(self.usual.captures_from_pos(text, from).ok()?.map(Groups::Usual)),
         }
@@ -96,7 +102,7 @@ fn compile(pattern: &str, anchors: Anchors) -> Result<Engine> {
     }
     let translated = translate(pattern, anchors);
     let repeats_a_repeat = |at| translated.get(..at).is_some_and(|before| before.ends_with(['*', '+', '?', '}']));
-    let compiled = RegexBuilder::new(&translated).backtrack_limit(MAX_BACKTRACKS).build();
+    let compiled = Regex::new(&translated);
     let usual = compiled.map_err(|error| match error {
         Error::ParseError(_, ParseError::RecursionExceeded) => too_large(),
         Error::CompileError(CompileError::InnerError(inner)) if inner.to_string().contains("size limit") => too_large(),
@@ -110,7 +116,10 @@ fn compile(pattern: &str, anchors: Anchors) -> Result<Engine> {
         // The inner engine's last line says what is wrong, and those before show the translated pattern.
         other => invalid(&other.to_string().lines().last().unwrap_or("").trim_start_matches("error: ").to_lowercase()),
     })?;
-    Ok(Engine { longest_usual_text: longest_usual_text(usual.as_str()), usual, long: OnceLock::new() })
+    let (longest_usual_text, long) = (longest_usual_text(&translated), OnceLock::new());
+    let backtracker = || Backtracker::new(&translated, usual.captures_len()).ok_or_else(|| invalid("unknown syntax"));
+    let backtracker = longest_usual_text.is_none().then(backtracker).transpose()?;
+    Ok(Engine { longest_usual_text: longest_usual_text.unwrap_or(usize::MAX), usual, long, backtracker })
 }
 
 impl Regexp {

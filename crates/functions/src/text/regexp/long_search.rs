@@ -21,10 +21,9 @@ const MOST_STEPS: usize = 1 << 24;
 /// Where each group starts and ends.
 pub type Slots = Rc<[Option<usize>]>;
 
-/// The longest text that may be left to the usual engine. A pattern that backtracks always is.
-pub fn longest_usual_text(pattern: &str) -> usize {
-    let positions = Expr::parse_tree(pattern).ok().and_then(|tree| positions(&tree.expr));
-    positions.map_or(usize::MAX, |positions| MOST_STEPS / positions.max(1))
+/// The longest text that may be left to the usual engine. `None` for a pattern that backtracks.
+pub fn longest_usual_text(pattern: &str) -> Option<usize> {
+    Some(MOST_STEPS / positions(&Expr::parse_tree(pattern).ok()?.expr)?.max(1))
 }
 
 /// At how many places in the pattern a search can be at once. `None` if it backtracks.

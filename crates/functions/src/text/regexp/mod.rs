@@ -1,5 +1,6 @@
 //! The functions of regular expressions, with Java's syntax and rules of replacement.
 
+mod backtrack;
 mod engine;
 mod extension;
 mod long_search;
