@@ -41,7 +41,6 @@ ENDLESS = {
         SELECT regexp_like(rpad(n_name, 20000000, '{3**9000:b}'), '1[01]{{900}}[^01A-Z ]') FROM nation LIMIT 1""",
     "one LIKE that never ends": f"""
         SELECT rpad(n_name, 20000000, '{3**9000:b}') LIKE '%1{"_" * 900}x%' FROM nation LIMIT 1""",
-    # It neither allocates nor is ours, so it can only be starved.
     "one search that looks ahead": f"""
         SELECT regexp_like(rpad(n_name, 20000000, '{3**9000:b}'), '(?=.*1[01]{{900}}[^01A-Z ])') FROM nation LIMIT 1""",
     "lambdas": f"""
@@ -75,7 +74,7 @@ def start_burning(cluster: Cluster, sql: str) -> str:
     return query
 
 
-def assert_stops(cluster: Cluster, idle_cores: float = 0.05) -> None:
+def assert_stops(cluster: Cluster) -> None:
     """By CPU time, which a loaded machine does not stretch."""
     worker = cluster.workers[0]
     wait_until(lambda: worker.metric("running_attempts") == 0, "the worker to be told")
@@ -85,7 +84,7 @@ def assert_stops(cluster: Cluster, idle_cores: float = 0.05) -> None:
         before = worker.cpu_seconds()
         time.sleep(1)
         assert worker.cpu_seconds() - told < 1
-        return worker.cpu_seconds() - before < idle_cores
+        return worker.cpu_seconds() - before < 0.05
 
     wait_until(rests, "the worker to rest")
     assert cluster.client().query(COUNT).rows == [(23,)]
@@ -110,17 +109,24 @@ def test_a_cancel_frees_the_cores(sql, cluster):
     query = start_burning(cluster.start(workers=1), sql)
 
     assert cluster.client().cancel(query)["state"] == "cancelled"
-    # A search that is starved still gets a few percent of a core.
-    is_starved = sql == ENDLESS["one search that looks ahead"]
-    assert_stops(cluster, 0.1 if is_starved else 0.05)
-    if not is_starved:
-        assert_threads_stand_still(cluster)
+    assert_stops(cluster)
+    assert_threads_stand_still(cluster)
 
 
-def test_a_cancel_on_any_coordinator_stops_the_planning_of_a_query_that_is_not_accepted_yet(cluster):
+def test_cancelled_searches_give_their_memory_back(cluster):
+    client = cluster.start(workers=1).client()
+    sql = ENDLESS["one search that looks ahead"].replace("rpad(n_name, 20000000", "rpad(n_name, 50000000")
+    for _ in range(5):
+        client.cancel(start_burning(cluster, sql.replace("nation LIMIT 1", "nation WHERE n_nationkey = 1")))
+
+    wait_until(lambda: memory_bytes(cluster.workers[0].pid) < 200 * MIB, "the memory to be free", 120)
+
+
+@pytest.mark.parametrize("pattern", ["1[01]{900}[^01]", "(?=[01]*x)"])
+def test_a_cancel_on_any_coordinator_stops_the_planning_of_a_query_that_is_not_accepted_yet(pattern, cluster):
     planner, other = cluster.start(coordinators=2, workers=1).coordinators
     long = "replace('{}', 'a', '{}')".format("a" * 2000, f"{3**9000:b}"[:9000])
-    body, before = {"sql": f"SELECT regexp_like({long}, '1[01]{{900}}[^01]')"}, planner.cpu_seconds()
+    body, before = {"sql": f"SELECT regexp_like({long}, '{pattern}')"}, planner.cpu_seconds()
     with ThreadPoolExecutor(1) as pool:
         submission = pool.submit(Client([planner.url]).request, "PUT", "/v1/queries/slow", body)
         wait_until(lambda: planner.cpu_seconds() > before + 1, "it to be under way")

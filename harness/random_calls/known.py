@@ -13,9 +13,11 @@ EXTENSIONS = {
     r"DATE '.*' [+-] INTERVAL": "a date plus hours is a timestamp, as in PostgreSQL and DuckDB",
     r"SELECT (CAST|.date.)\(CAST\('[\d-]{10}[T ].*(AS date|char[()\d]*)\)+ AS v": "a date is read before a time",
     r'"sum"\(c0\)': "only our final total must fit a bigint, and in Trino each one on the way",
+    r'("mod"\(|\) [/%] ).*decimal\((38|30),[1-9]\d\)': "Trino overflows as it brings both to one scale",
 }
 # Trino answers and we fail.
 FAILURES = {
+    r'"width_bucket"\(.*CAST\(NULL AS double': "for a NULL bound, Trino takes whatever number its block holds",
     r"CAST\(true AS decimal\((\d+),\1\)\)": "Trino makes a 1 that the type cannot hold",
     r'"sum"\(c0\) OVER': "in a frame that moves, Trino's sum wraps around",
     r"NULL AS.* LIKE .* ESCAPE": "Trino does not look at the pattern of a NULL",
@@ -23,6 +25,7 @@ FAILURES = {
 }
 # Trino's answer is wrong by its own documentation, or depends on its plan. We give another, or fail.
 DEFECTS = {
+    r'"from_utf8"\(.*CAST\(-\d{10,} AS bigint': "Trino's code point wraps around",
     r"CAST\(CAST\(TIMESTAMP '19[06].*\) AS time\(\d\)\)": "before 1970, Trino takes a second off a fraction",
     r"CAST\(-\d{19} AS bigint\) AS decimal": "Trino makes a decimal that the type cannot hold",
     r"'2024-11-03 0.* America/New_York'.* AS time\(\d\) with": "near a change of clocks, Trino takes the wrong offset",

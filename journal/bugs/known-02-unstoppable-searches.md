@@ -1,16 +1,15 @@
-# Cancelled searches with look-around keep a worker's memory, and others' queries fail for it
-Kind: hang. State: open. Also: security-19
+# Cancelled searches with look-around kept a worker's memory, or a coordinator's core
+Kind: hang. State: fixed. Also: security-12, security-19
 
-**Showed.** One user started and cancelled 18 searches with a look-ahead in long texts. With no query live, the worker stayed at its
-`--memory`, and failed another user's query with the final `MEMORY_LIMIT_EXCEEDED`. Each such search also keeps a few percent of a core, for
-which `a4d663d` raised the limit in tests/test_runaways.py from 0.05 to 0.1. On a coordinator [it keeps a whole
-core](security-12-folded-search-runs-on.md).
+**Showed.** One user started and cancelled 18 searches with a look-ahead in long texts, and others' queries failed for memory. In a
+constant, each such search kept a planning thread and a whole core. `a4d663d` had raised a limit in tests/test_runaways.py to let it pass.
 
-**Cause.** `functions/text/regexp/engine.rs` hands such patterns to a matcher that checks no interrupt. `worker/compute/starve.rs` only
-slows the thread, and nothing counts what it holds.
+**Cause.** Patterns that look around or refer back went to a library's matcher, which checks no interrupt.
 
-**Fix.** Not tried yet. Make the search stop, and then restore that limit. Failing that, a worker that has lost much memory to such threads
-drains and exits.
+**Fix.** `regexp/backtrack.rs` is a matcher of our own for these, which checks at every step. The library still parses them, and is the
+oracle of its test. The limit in the test is back at 0.05 of a core.
 
-**Test.** `tests/known_issues/test_known.py::test_cancelled_searches_give_a_workers_memory_back`,
-`tests/known_issues/test_known.py::test_a_cancelled_search_that_looks_ahead_keeps_no_part_of_a_core`
+**Cost.** The library gave the plain parts of such a pattern to its linear engine. Now they backtrack too, as in Trino.
+
+**Test.** `tests/test_runaways.py::test_a_cancel_frees_the_cores`, `::test_cancelled_searches_give_their_memory_back`,
+`::test_a_cancel_on_any_coordinator_stops_the_planning_of_a_query_that_is_not_accepted_yet`

@@ -1,7 +1,6 @@
-"""What is never given back or never counted: searches that cannot be stopped, the files of plans, and tombstones."""
+"""What is never given back or never counted: the files of plans, and tombstones."""
 
 import datetime as dt
-import time
 import uuid
 
 import pytest
@@ -9,57 +8,10 @@ import pytest
 from bench import huge_table
 from harness import wait_until
 from harness.known_issues import Submission, happens, scene
-from harness.system.process import memory_bytes
 
 MIB = 1 << 20
 # In etcd, by docs/ledger.md.
 TOMBSTONE_BYTES = 400
-BITS = f"{3**9000:b}"
-PLAIN = "1[01]{900}[^01A-Z ]"
-AHEAD = f"(?=.*{PLAIN})"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/known-02-unstoppable-searches.md")
-def test_cancelled_searches_give_a_workers_memory_back(new_cluster, tables, write_table):
-    def gives_back(pattern: str) -> bool:
-        cluster = new_cluster(tables, worker={"memory": "1GiB"}).start(1, 1)
-        client, worker = cluster.client(), cluster.workers[0]
-        with scene():
-            for _ in range(5):
-                before = worker.cpu_seconds()
-                query = client.submit(f"SELECT regexp_like(rpad(s, 50000000, '{BITS}'), '{pattern}') FROM one")["id"]
-                client.wait_for(query, lambda _, before=before: worker.cpu_seconds() > before + 0.8, "the search")
-                client.cancel(query)
-                # A worker that leaves to be rid of them is a cure too.
-                if not worker.alive:
-                    return True
-        seconds = 6 if pattern == AHEAD else 120
-        return happens(lambda: not worker.alive or memory_bytes(worker.pid) < 200 * MIB, seconds)
-
-    with scene():
-        write_table("one", "SELECT 'a' AS s")
-        assert gives_back(PLAIN)
-
-    assert gives_back(AHEAD)
-
-
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="journal/bugs/known-02-unstoppable-searches.md")
-def test_a_cancelled_search_that_looks_ahead_keeps_no_part_of_a_core(new_cluster, tables, write_table):
-    """tests/test_runaways.py allows it twice the limit of all others. A busy machine may give it no time at all."""
-    with scene():
-        write_table("one", "SELECT 'a' AS s")
-        cluster = new_cluster(tables).start(1, 1)
-        client, worker = cluster.client(), cluster.workers[0]
-        before = worker.cpu_seconds()
-        query = client.submit(f"SELECT regexp_like(rpad(s, 20000000, '{BITS}'), '{AHEAD}') FROM one")["id"]
-        client.wait_for(query, lambda _: worker.cpu_seconds() > before + 1, "the search")
-        client.cancel(query)
-
-        time.sleep(2)
-
-    before = worker.cpu_seconds()
-    time.sleep(5)
-    assert worker.cpu_seconds() - before < 5 * 0.01
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/known-09-wide-scans-add-up.md")

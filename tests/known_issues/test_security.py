@@ -3,7 +3,7 @@
 import pytest
 
 from harness import Cluster, wait_until
-from harness.known_issues import Submission, happens, is_computing, outcome, scene
+from harness.known_issues import Submission, happens, outcome, scene
 
 GIB = 1 << 30
 # What docs/security.md gives a statement's planning.
@@ -90,20 +90,6 @@ def test_a_stage_that_is_too_large_to_send_holds_up_no_other_query(cluster):
 
     assert happens(lambda: client.status(query)["state"] == "complete", 8)
     assert large.status == 400 or happens(lambda: client.status(large.id)["state"] in ("complete", "failed"), 8)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/security-12-folded-search-runs-on.md")
-def test_a_search_in_a_constant_stops_when_its_statement_has_been_answered(cluster):
-    coordinator, client = cluster.coordinators[0], cluster.client()
-    with scene():
-        assert outcome(client, "SELECT regexp_like('123', '(?=[0-9]*x)')") == [(False,)]
-        before = coordinator.cpu_seconds()
-        sent = Submission(coordinator.url, f"SELECT regexp_like('{'1' * 3_000_000}', '(?=[0-9]*x)')")
-        wait_until(lambda: sent.wait(0) or coordinator.cpu_seconds() > before + 2, "the search")
-        client.request("DELETE", f"/v1/queries/{sent.id}")
-        assert sent.wait()
-
-    assert happens(lambda: not is_computing(coordinator.pid), 3)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/security-13-one-user-fills-planning.md")

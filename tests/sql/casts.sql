@@ -85,3 +85,12 @@ SELECT CAST(REAL '50675.3125' AS decimal(12, 3)), CAST(REAL '2286014.25' AS deci
 --> decimal(12, 3), decimal(12, 3), varchar | [["50675.312", "2286014.200", "6.754433E9"]]
 SELECT CAST(x AS varchar) FROM (VALUES 1234567890123456789e0, 2e23, -2.82879384806159e17, 9223372036854775807e0) t(x);
 --> varchar | [["1.23456789012345677E18"], ["1.9999999999999998E23"], ["-2.82879384806159008E17"], ["9.223372036854776E18"]]
+
+-- So it is where Trino cannot scale a decimal, or negate a number.
+SELECT try(a % b), try(b / c), try(strpos('aa', 'a', n))
+FROM (VALUES (DECIMAL '99999999999999999999999999999999999999', 0.01, CAST(0.5 AS decimal(38, 38)), -9223372036854775808)) t(a, b, c, n);
+--> decimal(2, 2), decimal(38, 38), bigint | [[null, null, null]]
+-- And where Trino has a value, try gives no NULL.
+SELECT try(from_utf8(X'41', -1)), try(cardinality(transform_keys(MAP(ARRAY[1], ARRAY[2]), (k, v) -> ARRAY[k, NULL])));
+--> varchar, bigint | [["A", 1]]
+SELECT try(width_bucket(1e0, ARRAY[NULL, 2e0])); --> refused: a NULL among the bounds

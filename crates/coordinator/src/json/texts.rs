@@ -91,7 +91,7 @@ fn with_offsets(instants: &ArrayRef, zone: Zone) -> Result<StringViewArray, Arro
     let ticks = cast(instants, &DataType::Int64)?;
     let ticks = ticks.as_primitive::<Int64Type>();
     let (local, offsets): (Vec<_>, Vec<_>) = ticks.values().iter().map(|&at| on_clocks(at).unwrap_or((at, 0))).unzip();
-    let local = cast(&Int64Array::new(local.into(), ticks.nulls().cloned()), &DataType::Timestamp(unit, None))?;
+    let local = cast(&Int64Array::new(local.into(), instants.logical_nulls()), &DataType::Timestamp(unit, None))?;
     let offset = |minutes| if minutes == 0 { "Z".to_owned() } else { offset_text(minutes) };
     Ok(by_arrow(&local)?.iter().zip(offsets).map(|(text, minutes)| Some(text?.to_owned() + &offset(minutes))).collect())
 }

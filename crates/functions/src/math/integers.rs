@@ -6,7 +6,7 @@ use datafusion::logical_expr::{Operator, binary_expr};
 use rand::Rng;
 
 use super::{INTEGERS, as_bigints, require};
-use crate::error::overflow;
+use crate::error::{not_supported, overflow};
 use crate::kernel::Column;
 use crate::nested::lists::Lists;
 use crate::ops::{decimal_modulus, decimal_modulus_type, integer_modulus};
@@ -100,8 +100,9 @@ fn equal_bucket(value: f64, first: f64, last: f64, count: i64) -> Result<i64> {
 fn listed_bucket(call: &Invocation) -> Result<ArrayRef> {
     let (values, lists) = (call.column::<f64>(0)?, Lists::arg(call, 1)?);
     let bounds = Column::<f64>::new(&lists.values, &Type::Double, false)?;
-    // Trino reads a NULL as zero.
-    let bound = |at: u32| bounds.get(at as usize).unwrap_or(0.);
+    // For a NULL Trino takes whatever number its block holds. So `try` must not give an answer of its own.
+    let bound =
+        |at: u32| bounds.get(at as usize).ok_or_else(|| not_supported("a NULL among the bounds of width_bucket"));
     call.collect(|row| {
         let Some((value, all)) = values.get(row).zip(lists.get(row)) else { return Ok(None) };
         require(!all.is_empty(), "width_bucket needs at least one bound")?;
@@ -109,9 +110,9 @@ fn listed_bucket(call: &Invocation) -> Result<ArrayRef> {
         let mut open = all.clone();
         while !open.is_empty() {
             let middle = open.start.midpoint(open.end);
-            require(bound(middle).is_finite(), "the bounds of width_bucket must be finite")?;
-            require(!bound(open.start).gt(&bound(open.end - 1)), "the bounds of width_bucket must ascend")?;
-            open = if value < bound(middle) { open.start..middle } else { middle + 1..open.end };
+            require(bound(middle)?.is_finite(), "the bounds of width_bucket must be finite")?;
+            require(!bound(open.start)?.gt(&bound(open.end - 1)?), "the bounds of width_bucket must ascend")?;
+            open = if value < bound(middle)? { open.start..middle } else { middle + 1..open.end };
         }
         Ok(Some(i64::from(open.start - all.start)))
     })

@@ -8,9 +8,9 @@ use datafusion::common::Result;
 use itertools::Itertools;
 
 use super::arrays::side_by_side;
-use super::checked_map;
 use super::compare::all;
 use super::lists::{Lists, NO_ELEMENT, Picks, Shape, concatenate, element_type, gather};
+use super::maps::map_of_distinct_keys;
 use super::maps::{Groups, flatten_entries};
 use crate::kernel::{check_size, total_bytes};
 use crate::{Invocation, Registry};
@@ -147,7 +147,7 @@ fn zip_with(call: &Invocation) -> Result<ArrayRef> {
 fn transform_keys(call: &Invocation) -> Result<ArrayRef> {
     let (shape, keys, values) = flatten_entries(call)?;
     let keys = call.lambda(1)?.apply(&[&keys, &values], &shape.rows())?;
-    super::maps::map_of_distinct_keys(shape, keys, values, element_type(call.returns()))
+    map_of_distinct_keys(shape, keys, values, element_type(call.returns()))
 }
 
 fn transform_values(call: &Invocation) -> Result<ArrayRef> {

@@ -210,8 +210,10 @@ fn decimal_divide(call: &Invocation) -> Result<ArrayRef> {
         let half = divisor.checked_abs()? >> 1_u8;
         (dividend.checked_add(half)?.checked_div(divisor)?.to_i128()?).checked_mul(a.signum())
     };
+    // Trino cannot scale by so much, and beneath `try` that is its answer.
+    let always_fails = places >= MAX_DECIMAL_PRECISION && call.context().is_tried;
     zip::<Decimal128Type>(call, "/", |a, b| match factor.map(|factor| multiply(a, *factor)) {
-        _ if b == 0 => (0, true),
+        _ if b == 0 || always_fails => (0, true),
         Some((dividend, false)) => (divide_rounding(dividend, b), false),
         _ => in_range(wide(a, b)),
     })
@@ -220,8 +222,12 @@ fn decimal_divide(call: &Invocation) -> Result<ArrayRef> {
 pub fn decimal_modulus(call: &Invocation) -> Result<ArrayRef> {
     let [a_factor, b_factor] = factors(call);
     let wide = |digits: i128, factor: i128| i256::from_i128(digits).wrapping_mul(i256::from_i128(factor));
+    // Trino fails if the quotient overflows, and beneath `try` that is its answer.
+    let is_tried = call.context().is_tried;
+    let quotient = |a, b| wide(a, a_factor).checked_div(wide(b, b_factor))?.to_i128();
     zip::<Decimal128Type>(call, "%", |a, b| match (multiply(a, a_factor), multiply(b, b_factor)) {
         ((a, false), (b, false)) => in_range(a.checked_rem(b)),
+        _ if is_tried && quotient(a, b).is_none() => (0, true),
         _ => in_range(wide(a, a_factor).checked_rem(wide(b, b_factor)).and_then(i256::to_i128)),
     })
 }

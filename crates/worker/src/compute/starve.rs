@@ -1,8 +1,7 @@
 //! Takes the core from a step that goes on long after its attempt was stopped.
 //!
-//! A loop of somebody else's that never allocates cannot be interrupted: one search by a regular expression can last for
-//! hours. Nor can its thread be killed, since it may hold a lock. So a signal puts it to sleep again and again, and it
-//! creeps to its end on about a fiftieth of a core.
+//! A loop of somebody else's that never allocates cannot be interrupted. Nor can its thread be killed, since it may hold
+//! a lock. So a signal puts it to sleep again and again, and it creeps to its end on about a fiftieth of a core.
 
 #![allow(unsafe_code, reason = "it handles a signal")]
 
