@@ -36,7 +36,7 @@ SELECT regexp_like('ala', CHAR 'ala  '), regexp_like('ala  ', CHAR 'ala  '); -->
 SELECT regexp_position('a', p, n) FROM (VALUES ('(', NULL), ('a', 1)) t(p, n); --> integer | [[null], [1]]
 
 -- What matches no character may be repeated too.
-SELECT regexp_like('abc', 'a(?=b)?'), regexp_like('abc', 'c$?'), regexp_extract('abc', '^*a\b?(?!b)*.(?:)+'), regexp_like('abc', 'a(?=c){1}');
+SELECT regexp_like('abc', 'a(?=b)?'), regexp_like('abc', 'c$?(?m:$)*'), regexp_extract('abc', '^*a\b?(?!b)*.(?:)+'), regexp_like('abc', 'a(?=c){1}');
 --> boolean, boolean, varchar(3), boolean | [[true, true, "ab", false]]
 -- A search may read the rest of a line from each start.
 SELECT try(regexp_like(lpad('', 1600, 'lorem ') || chr(10) || 'end', '.*?(?=end)')); --> boolean | [[true]]

@@ -222,12 +222,12 @@ fn decimal_divide(call: &Invocation) -> Result<ArrayRef> {
 pub fn decimal_modulus(call: &Invocation) -> Result<ArrayRef> {
     let [a_factor, b_factor] = factors(call);
     let wide = |digits: i128, factor: i128| i256::from_i128(digits).wrapping_mul(i256::from_i128(factor));
-    // Trino fails if the quotient overflows, and beneath `try` that is its answer.
+    // Trino fails if the quotient passes 128 bits, and beneath `try` that is its answer.
     let is_tried = call.context().is_tried;
-    let quotient = |a, b| wide(a, a_factor).checked_div(wide(b, b_factor))?.to_i128();
+    let overflows = |a, b| wide(a, a_factor).wrapping_abs() >> 128_u8 >= wide(b, b_factor).wrapping_abs();
     zip::<Decimal128Type>(call, "%", |a, b| match (multiply(a, a_factor), multiply(b, b_factor)) {
         ((a, false), (b, false)) => in_range(a.checked_rem(b)),
-        _ if is_tried && quotient(a, b).is_none() => (0, true),
+        _ if is_tried && overflows(a, b) => (0, true),
         _ => in_range(wide(a, a_factor).checked_rem(wide(b, b_factor)).and_then(i256::to_i128)),
     })
 }

@@ -111,7 +111,12 @@ impl<'a> Translator<'a> {
     /// The engine repeats no anchor, look-around or empty group, but it does repeat a choice between that and nothing.
     fn make_repeatable(&mut self, start: usize) {
         const EMPTY: [&str; 12] = ["^", "$", r"\A", r"\b", r"\B", r"\G", r"\z", "(?=", "(?!", "(?<=", "(?<!", ")"];
-        let atom = self.out[start..].trim_start_matches("(?:");
+        let mut atom = &self.out[start..];
+        while let Some(flagged) = atom.strip_prefix("(?")
+            && let Some(inside) = flagged.trim_start_matches(['i', 'm', 's', 'x', '-']).strip_prefix(':')
+        {
+            atom = inside;
+        }
         if self.rest.starts_with(['?', '*', '+', '{']) && EMPTY.iter().any(|empty| atom.starts_with(empty)) {
             self.out.insert_str(start, "(?:");
             self.out.push_str(r"|[^\s\S])");
