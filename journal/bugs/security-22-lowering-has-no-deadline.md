@@ -1,12 +1,13 @@
 # A statement with 60,000 sort keys is planned for minutes, past the limit of 30 s
-Kind: hang. State: open.
+Kind: hang. State: fixed.
 
 **Showed.** `ORDER BY value + 0, value + 1, ...` was still being planned after 160 s, though its client had left. Sixteen for each class
 stop a coordinator from accepting anything.
 
 **Cause.** `planner/lib.rs` `plan` lowers the plan in a scope without a deadline, and that takes time by the square of the keys.
 
-**Fix.** Not tried yet. One budget and one deadline for the whole of a submission, in `coordinator/being_planned.rs`. Planning in a child
-process, with limits on its memory and time, would close this and all its kind.
+**Fix.** All of a submission has 30 s of computing, after which it is answered and its scope is cancelled. The loop over keys neither checks
+nor allocates, so that cannot stop it: a statement may have 4,096 keys. Another such loop in a library would keep one of its user's threads,
+as in [security-12](security-12-folded-search-runs-on.md).
 
-**Test.** `tests/known_issues/test_security.py::test_all_of_planning_has_a_deadline`
+**Test.** `tests/test_planning_limits.py::test_a_sort_by_very_many_keys_is_answered_and_leaves_nothing_running`

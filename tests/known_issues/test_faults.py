@@ -70,22 +70,6 @@ def test_the_later_records_of_live_queries_count_against_a_users_share(new_clust
     assert taken < 1.5 * MIB
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/faults-15-one-catalog-blocks-planning.md")
-def test_submissions_for_a_catalog_that_is_down_keep_no_others_waiting(cluster_with_users, write_table, security):
-    with Trap("http://127.0.0.1:9") as bucket:
-        with scene():
-            write_table("t", "SELECT 1 AS a")
-            bucket.down = True
-            settings = {"catalog": "far=s3://lake/far", "planning_threads": 2}
-            url = cluster_with_users(coordinator=settings, env=s3_env(bucket.url)).urls()[0]
-            ann, bob = security.tokens["ann"], security.tokens["bob"]
-            assert Submission(url, "SELECT a FROM t", token=bob).wait() == 201
-            stuck = [Submission(url, "SELECT a FROM far.default.t", token=ann) for _ in range(60)]
-            assert wait_until(lambda: [sent.status for sent in stuck if sent.wait(0)], "an answer")[0] in (429, 503)
-
-        assert Submission(url, "SELECT a FROM t", token=bob).wait(8) == 201
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/faults-16-unreadable-record.md")
 def test_a_query_whose_large_record_cannot_be_read_keeps_its_status_and_can_be_cancelled(new_cluster, tables):
     with scene():
@@ -139,3 +123,18 @@ def test_scans_of_small_row_groups_are_shared_when_the_store_is_the_limit(new_cl
         proxy.set(bytes_per_s=4e6)
 
     assert happens(has_riders_after_a_crowd, 15)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/faults-15-one-catalog-blocks-planning.md")
+def test_submissions_for_a_catalog_that_is_down_hold_up_no_other_of_their_user(new_cluster, tables, write_table):
+    with Trap("http://127.0.0.1:9") as bucket:
+        with scene():
+            write_table("t", "SELECT 1 AS a")
+            bucket.down = True
+            settings = {"catalog": "far=s3://lake/far", "planning_threads": 2}
+            url = new_cluster(tables, coordinator=settings, env=s3_env(bucket.url)).start(1, 1).urls()[0]
+            assert Submission(url, "SELECT a FROM t").wait() == 201
+            stuck = [Submission(url, "SELECT a FROM far.default.t") for _ in range(60)]
+            assert wait_until(lambda: [sent.status for sent in stuck if sent.wait(0)], "an answer")[0] in (429, 503)
+
+        assert Submission(url, "SELECT a FROM t").wait(8) == 201

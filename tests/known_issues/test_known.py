@@ -1,37 +1,14 @@
-"""What is never given back or never counted: the files of plans, and tombstones."""
+"""What is never counted: tombstones."""
 
-import datetime as dt
 import uuid
 
 import pytest
 
-from bench import huge_table
 from harness import wait_until
 from harness.known_issues import Submission, happens, scene
 
-MIB = 1 << 20
 # In etcd, by docs/ledger.md.
 TOMBSTONE_BYTES = 400
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/known-09-wide-scans-add-up.md")
-def test_the_files_of_all_plans_together_fit_a_coordinator(new_cluster, tables, small_machines, monkeypatch):
-    days = 5
-    since = huge_table.LAST_DAY - dt.timedelta(days - 1)
-    sql = f"SELECT count(*), sum(lane) FROM events WHERE happened >= TIMESTAMP '{since}'"
-    with scene():
-        monkeypatch.setattr(huge_table, "DAYS", days)
-        huge_table.write(tables / "events", 10_959 * days, 1)
-        cluster = new_cluster(tables).start(1, 0)
-        url, machines = cluster.urls()[0], small_machines(cluster)
-        control = Submission(url, sql)
-        assert control.wait() == 201
-        cluster.client().cancel(control.id)
-
-    statuses = {sent.wait() for sent in [Submission(url, sql) for _ in range(32)]}
-
-    assert not machines.outgrown()
-    assert 201 in statuses and statuses <= {201, 429}
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/known-14-tombstones-fill-the-ledger.md")

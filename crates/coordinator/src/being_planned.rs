@@ -1,16 +1,28 @@
-//! The queries that this coordinator is planning just now, so that a cancel can stop that too.
+//! The queries that this coordinator is planning just now. Each stops on a cancel. All that is done for a submission
+//! is also under one deadline, and one budget of memory that all submissions share.
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::Poll;
+use std::time::Duration;
 
 use holdfast_interrupt::{Budget, Interrupted, Scope};
 use holdfast_protocol::{ErrorCode, QueryError, QueryId};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
-#[derive(Clone, Default)]
-pub struct BeingPlanned(Arc<Mutex<Vec<Arc<Job>>>>);
+/// Of computing without a break. Waiting for a catalog does not count, and nor do the short steps between its answers.
+const MAX_SECONDS: u32 = 30;
+/// Ample for an ordinary query, which is never refused for what others hold.
+const FLOOR_BYTES: usize = 16 << 20;
+
+#[derive(Clone)]
+pub struct BeingPlanned {
+    jobs: Arc<Mutex<Vec<Arc<Job>>>>,
+    memory_bytes: usize,
+    memory: Arc<Budget>,
+}
 
 struct Job {
     query: QueryId,
@@ -20,6 +32,8 @@ struct Job {
     scope: Scope,
     /// And while it waits.
     stopped: CancellationToken,
+    /// How often a step has begun or ended, so it is odd during one.
+    steps: AtomicU64,
 }
 
 /// The job is listed until this is dropped.
@@ -29,10 +43,16 @@ pub struct Listed {
 }
 
 impl BeingPlanned {
+    pub fn new(memory_bytes: usize) -> Self {
+        Self { jobs: Arc::default(), memory_bytes, memory: Budget::fixed(FLOOR_BYTES, memory_bytes, memory_bytes) }
+    }
+
     pub fn list(&self, query: &QueryId, submitter: Option<&str>) -> Listed {
-        let (scope, submitter) = (Scope::new(Budget::new(|_| true)), submitter.map(Into::into));
-        let job = Arc::new(Job { query: query.clone(), submitter, scope, stopped: CancellationToken::new() });
-        self.0.lock().push(job.clone());
+        // A query that has been accepted is never refused.
+        let scope = Scope::new(if submitter.is_some() { self.memory.clone() } else { Budget::new(|_| true) });
+        let (submitter, stopped) = (submitter.map(Into::into), CancellationToken::new());
+        let job = Arc::new(Job { query: query.clone(), submitter, scope, stopped, steps: AtomicU64::new(0) });
+        self.jobs.lock().push(job.clone());
         Listed { all: self.clone(), job }
     }
 
@@ -47,9 +67,35 @@ impl BeingPlanned {
     }
 
     fn stop(&self, pick: impl Fn(&Job) -> bool) {
-        for job in self.0.lock().iter().filter(|job| pick(job)) {
-            job.scope.cancel();
-            job.stopped.cancel();
+        self.jobs.lock().iter().filter(|job| pick(job)).for_each(|job| job.stop());
+    }
+
+    fn refusal(&self, why: Interrupted) -> QueryError {
+        match why {
+            Interrupted::Cancelled => cancelled(),
+            Interrupted::OutOfMemory(demand) if demand.own_bytes > self.memory_bytes => {
+                QueryError::new(ErrorCode::QueryTooComplex, "the query takes more than --planning-memory to plan")
+            }
+            Interrupted::OutOfMemory(_) => {
+                QueryError::new(ErrorCode::Overloaded, "too many large queries are being planned")
+            }
+        }
+    }
+}
+
+impl Job {
+    fn stop(&self) {
+        self.scope.cancel();
+        self.stopped.cancel();
+    }
+
+    /// Counts second by second, so that a pause of the process uses up only one.
+    async fn overdue(&self) {
+        let mut seconds = 0;
+        while seconds < MAX_SECONDS {
+            let before = self.steps.load(Relaxed);
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            seconds += u32::from(before % 2 == 1 && before == self.steps.load(Relaxed));
         }
     }
 }
@@ -57,39 +103,44 @@ impl BeingPlanned {
 impl Listed {
     /// Fails once the job has been stopped.
     pub fn check(&self) -> Result<(), QueryError> {
-        if self.job.stopped.is_cancelled() { Err(interruption(Interrupted::Cancelled)) } else { Ok(()) }
+        if self.job.stopped.is_cancelled() { Err(cancelled()) } else { Ok(()) }
     }
 
     pub fn compute<T>(&self, work: impl FnOnce() -> Result<T, QueryError>) -> Result<T, QueryError> {
-        self.job.scope.run(work).unwrap_or_else(|why| Err(interruption(why)))
+        self.job.scope.run(work).unwrap_or_else(|why| Err(self.all.refusal(why)))
+    }
+
+    /// Ends when [`Self::run`] has been stopped, or has taken too long. Its thread may take longer to notice.
+    pub fn given_up(&self) -> impl Future<Output = QueryError> + use<> {
+        let job = self.job.clone();
+        async move {
+            let Some(()) = job.stopped.run_until_cancelled(job.overdue()).await else { return cancelled() };
+            job.stop();
+            QueryError::new(ErrorCode::QueryTooComplex, format!("the query takes more than {MAX_SECONDS} s to plan"))
+        }
     }
 
     pub async fn run<T>(self, work: impl Future<Output = Result<T, QueryError>>) -> Result<T, QueryError> {
         let mut work = pin!(work);
         let steps = std::future::poll_fn(|context| {
+            self.job.steps.fetch_add(1, Relaxed);
             let step = self.job.scope.run(|| work.as_mut().poll(context));
-            step.unwrap_or_else(|why| Poll::Ready(Err(interruption(why))))
+            self.job.steps.fetch_add(1, Relaxed);
+            step.unwrap_or_else(|why| Poll::Ready(Err(self.all.refusal(why))))
         });
         let outcome = self.job.stopped.run_until_cancelled(steps).await;
-        outcome.unwrap_or_else(|| Err(interruption(Interrupted::Cancelled)))
+        outcome.unwrap_or_else(|| Err(cancelled()))
     }
 }
 
 impl Drop for Listed {
     fn drop(&mut self) {
-        self.all.0.lock().retain(|job| !Arc::ptr_eq(job, &self.job));
+        self.all.jobs.lock().retain(|job| !Arc::ptr_eq(job, &self.job));
     }
 }
 
-fn interruption(why: Interrupted) -> QueryError {
-    match why {
-        Interrupted::Cancelled => {
-            QueryError::new(ErrorCode::Cancelled, "the query was cancelled while it was being planned")
-        }
-        Interrupted::OutOfMemory(_) => {
-            QueryError::new(ErrorCode::QueryTooComplex, "the query takes more memory to plan than the machine has")
-        }
-    }
+fn cancelled() -> QueryError {
+    QueryError::new(ErrorCode::Cancelled, "the query was cancelled while it was being planned")
 }
 
 #[cfg(test)]
@@ -98,7 +149,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_stop_reaches_only_the_job_that_it_names_whether_that_computes_or_waits() {
-        let (all, query) = (BeingPlanned::default(), "q".parse().unwrap());
+        let (all, query) = (BeingPlanned::new(usize::MAX), "q".parse().unwrap());
         let (step, submission) = (all.list(&query, None), all.list(&query, Some("ann")));
         let endless = std::thread::spawn(move || {
             step.compute::<()>(|| {
@@ -115,6 +166,6 @@ mod tests {
         let stop = async { all.stop_submission(&query, |submitter| submitter == "ann") };
         let (outcome, ()) = tokio::join!(submission.run::<()>(std::future::pending()), stop);
         assert_eq!(outcome.unwrap_err().code, ErrorCode::Cancelled);
-        assert!(all.0.lock().is_empty());
+        assert!(all.jobs.lock().is_empty());
     }
 }

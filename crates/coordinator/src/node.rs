@@ -17,6 +17,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::audit::AuditLog;
+use crate::being_planned::BeingPlanned;
 use crate::collector::Collector;
 use crate::driver::{Commits, Driver, Effects, Engine, StoreSearch};
 use crate::failure_detector::FailureDetector;
@@ -147,7 +148,7 @@ fn assemble(
         directory: listener.directory(),
         audit: Arc::new(AuditLog::new(store.clone())),
         planning: [planning()?, planning()?],
-        being_planned: Default::default(),
+        being_planned: BeingPlanned::new(settings.planning_memory as usize),
         locks: Default::default(),
         driver,
         membership: Arc::new(Membership::new(me, listener.client())),

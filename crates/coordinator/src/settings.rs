@@ -140,13 +140,17 @@ pub struct Settings {
     #[arg(long, value_name = "BYTES", value_parser = parse_bytes, default_value_t = defaults().inline_result_bytes.into())]
     pub inline_result_bytes: u64,
 
-    /// Queries of each class that are planned at once.
+    /// Queries of each class that are planned at once. One user gets three quarters of these, and of the queue.
     #[arg(long, value_name = "N", default_value_t = 16, value_parser = value_parser!(u16).range(1..))]
     pub planning_threads: u16,
 
     /// Queries of each class that may wait to be planned. More are refused with 429.
     #[arg(long, value_name = "N", default_value_t = 2048)]
     pub planning_queue: usize,
+
+    /// Memory for the lists of files and the stages of all queries that are being planned. More are refused with 429.
+    #[arg(long, value_name = "BYTES", value_parser = parse_bytes, default_value = "4GiB")]
+    pub planning_memory: u64,
 
     /// Memory for the logs of recently served queries.
     #[arg(long, value_name = "BYTES", value_parser = parse_bytes, default_value = "256MiB")]

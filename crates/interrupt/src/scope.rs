@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicPtr, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::{fmt, ptr, thread};
 
@@ -26,6 +26,8 @@ pub struct Scope {
     /// What its steps have allocated and not freed.
     held_bytes: AtomicUsize,
     late_bytes: AtomicUsize,
+    /// Null outside [`Scope::run_nested`].
+    outer: AtomicPtr<Scope>,
 }
 
 /// What unwinds. It has no size, so that making it allocates nothing.
@@ -47,22 +49,45 @@ thread_local! {
 impl Scope {
     pub fn new(budget: Arc<Budget>) -> Self {
         allocator::unwind_on_refusal();
-        Self { budget, interrupted: OnceLock::new(), held_bytes: AtomicUsize::new(0), late_bytes: AtomicUsize::new(0) }
+        Self {
+            budget,
+            interrupted: OnceLock::new(),
+            held_bytes: AtomicUsize::new(0),
+            late_bytes: AtomicUsize::new(0),
+            outer: AtomicPtr::default(),
+        }
     }
 
     /// Runs one step on this thread. After an error, whatever the step was changing is fit only to be dropped.
     pub fn run<T>(&self, step: impl FnOnce() -> T) -> Result<T, Interrupted> {
-        if let Some(why) = self.interrupted.get() {
-            return Err(*why);
+        if let Some(why) = self.interruption() {
+            return Err(why);
         }
         let outer = enter(self);
         let outcome = catch_unwind(AssertUnwindSafe(step));
         enter(outer);
         // The unwinding may have been caught on its way, or have poisoned a lock and so become another panic.
-        match (self.interrupted.get(), outcome) {
-            (Some(why), _) => Err(*why),
+        match (self.interruption(), outcome) {
+            (Some(why), _) => Err(why),
             (None, outcome) => Ok(outcome.unwrap_or_else(|panic| resume_unwind(panic))),
         }
+    }
+
+    /// Like [`Self::run`], but the step also stops if the scope that this thread is in does. Its memory counts only here.
+    pub fn run_nested<T>(&mut self, step: impl FnOnce() -> T) -> Result<T, Interrupted> {
+        *self.outer.get_mut() = ACCOUNTS.with(|accounts| accounts.scope.get()).cast_mut();
+        let outcome = catch_unwind(AssertUnwindSafe(|| self.run(step)));
+        *self.outer.get_mut() = ptr::null_mut();
+        outcome.unwrap_or_else(|panic| resume_unwind(panic))
+    }
+
+    #[inline]
+    #[allow(unsafe_code)]
+    fn interruption(&self) -> Option<Interrupted> {
+        // SAFETY: the pointer is set only within `run_nested`, which has this scope to itself, and which a `run` of the
+        // outer scope on the same thread outlasts.
+        let outer = || unsafe { self.outer.load(Relaxed).as_ref() };
+        self.interrupted.get().copied().or_else(|| outer()?.interruption())
     }
 
     /// From any thread.
@@ -93,7 +118,7 @@ impl Scope {
 
     /// `recent_bytes` were allocated since it was last asked.
     fn grants(&self, asked_bytes: usize, recent_bytes: usize) -> bool {
-        if self.interrupted.get().is_none() {
+        if self.interruption().is_none() {
             let demand = self.demand(asked_bytes);
             if (self.budget.allows)(demand) {
                 return true;
@@ -121,7 +146,7 @@ impl fmt::Debug for Scope {
 /// Unwinds to [`Scope::run`] if this thread's scope is interrupted. It costs about a nanosecond.
 #[inline]
 pub fn check() {
-    if with_current(|scope| scope.interrupted.get().is_some()) == Some(true) {
+    if with_current(|scope| scope.interruption().is_some()) == Some(true) {
         unwind();
     }
 }
@@ -258,6 +283,19 @@ mod tests {
         assert!(take(7 * MIB) && !take(9 * MIB));
         drop(large);
         assert!(take(9 * MIB));
+    }
+
+    #[test]
+    fn a_nested_scope_stops_with_the_outer_one_but_has_its_own_memory() {
+        let (outer, mut inner) = (Scope::new(Budget::fixed(0, MIB, MIB)), Scope::new(Budget::new(|_| true)));
+        assert_eq!(outer.run(|| inner.run_nested(|| black_box(vec![1_u8; 9 * MIB]).len())), Ok(Ok(9 * MIB)));
+        let endless = || {
+            outer.cancel();
+            loop {
+                check();
+            }
+        };
+        assert_eq!(outer.run(|| drop(inner.run_nested(endless))), Err(Interrupted::Cancelled));
     }
 
     #[test]

@@ -19,7 +19,7 @@ use holdfast_plan::body::text_schema;
 use holdfast_plan::graph::Graph;
 use holdfast_plan::write::count_schema;
 use holdfast_protocol::{
-    Access, Change, Column, ErrorCode, Forecast, PlanStep, QueryContext, QueryError, StageSizes, codec,
+    Access, Change, Column, ErrorCode, Forecast, PlanStep, QueryContext, QueryError, Stage, StageSizes, codec,
 };
 use holdfast_sql::{Capacity, Mode, Tables};
 
@@ -88,7 +88,7 @@ pub async fn plan(
         schema,
         columns,
         plan,
-        first: Some(first),
+        first: Some(sendable(first)?),
         forecasts,
         change: analyzed.change,
         access: analyzed.access,
@@ -108,5 +108,16 @@ pub fn advance(
     let mut progress: Progress =
         if progress.is_empty() { Progress::default() } else { codec::decode(progress).map_err(unreadable)? };
     progress.learn(finished);
-    Ok(stages::step(&graph, progress, Sizing::new(settings, fleet).for_tables_of(&graph)))
+    sendable(stages::step(&graph, progress, Sizing::new(settings, fleet).for_tables_of(&graph)))
+}
+
+/// A task travels in one message, with its stage's body.
+fn sendable(step: PlanStep) -> Result<PlanStep, QueryError> {
+    const MAX_TASK_BYTES: usize = 128 << 20;
+    let fits = |stage: &Stage| stage.tasks.iter().all(|task| stage.body.len() + task.splits.len() <= MAX_TASK_BYTES);
+    if !step.stages.iter().all(|stage| fits(stage)) {
+        let message = format!("a task of the query takes more than {} MiB to describe", MAX_TASK_BYTES >> 20);
+        return Err(QueryError::new(ErrorCode::QueryTooComplex, message));
+    }
+    Ok(step)
 }

@@ -8,12 +8,12 @@ use holdfast_protocol::{Access, Change, Column, ErrorCode, QueryContext, QueryEr
 use itertools::Itertools;
 
 use crate::bind::{Bound, PinnedTables, bind, bind_write, mentions, output_columns};
+use crate::limits::Memory;
 use crate::optimize::{Capacity, avoid_cliffs, guard_risky_conditions, optimize};
 use crate::pin::{pin, reached};
 use crate::plan::{Plans, SharedPlan};
 use crate::statement::{self, Description, Mode, Request};
 use crate::syntax::SqlError;
-use crate::threads::on_planning_thread;
 use crate::{Tables, WriteTarget, classify, limits, metadata};
 
 pub struct Analyzed {
@@ -40,32 +40,31 @@ pub async fn analyze(
     query: &QueryContext,
     capacity: Capacity,
 ) -> Result<Analyzed, QueryError> {
-    let (sql, context) = (sql.to_owned(), context_of(query)?);
-    let (request, names, context) = on_planning_thread(move || {
-        let request = statement::resolve(&sql, &context)?;
+    let (context, memory) = (context_of(query)?, Memory::new());
+    let (request, names) = memory.run(|| {
+        let request = statement::resolve(sql, &context)?;
         let names = mentions(&request.query, &context).map_err(|error| error.render(&request.sql))?;
-        Ok((request, names, context))
-    })
-    .await?;
+        Ok((request, names))
+    })?;
     if let Some([catalog, schema]) = &request.schema {
         metadata::check_schema(catalog, schema, tables).await?;
     }
     let pinned = match request.write.as_ref().map(|write| write.check_access(tables, &context, &request.sql)) {
         Some(Err(denied)) => Err(denied),
-        _ => pin(names, tables, &context, &request.sql).await,
+        _ => pin(names, tables, &context, &request.sql, &memory).await,
     };
     let access = pinned.as_ref().map(|pinned| access(&request, pinned, &context)).unwrap_or_default();
     let analyzed = match request.write {
-        Some(_) => analyze_write(request, pinned, tables, context, capacity).await?,
-        // Even dropping the tree is recursive, so it goes back to a planning thread whatever became of the tables.
-        None => on_planning_thread(move || plan(&request, &pinned?, &context, capacity)).await?,
+        Some(_) => analyze_write(request, pinned, tables, context, capacity, &memory).await?,
+        // Even dropping the tree is recursive, so it is a step whatever became of the tables.
+        None => memory.run(move || plan(&request, &pinned?, &context, capacity))?,
     };
     if access.has_barrier && analyzed.mode != Mode::Run {
         let message = "a plan would tell of what a view leaves out; explaining it needs the right to read its tables";
         return Err(QueryError::new(ErrorCode::PermissionDenied, message));
     }
     for listing in &analyzed.listings {
-        listing.fill(tables).await?;
+        listing.fill(tables, &memory).await?;
     }
     Ok(Analyzed { access, ..analyzed })
 }
@@ -98,8 +97,9 @@ async fn analyze_write(
     tables: &dyn Tables,
     context: Context,
     capacity: Capacity,
+    memory: &Memory,
 ) -> Result<Analyzed, QueryError> {
-    let (request, pinned, context, target, asked) = on_planning_thread(move || {
+    let (request, pinned, context, target, asked) = memory.run(move || {
         let (write, pinned) = (request.write.as_ref().expect("the caller has checked"), pinned?);
         let render = |error: SqlError| error.render(&request.sql);
         if request.mode == Mode::ExplainAnalyze {
@@ -113,14 +113,13 @@ async fn analyze_write(
             write.request(&columns.transpose().map_err(render)?.unwrap_or_default(), &context).map_err(render)?;
         let target = write.target(&context).map_err(render)?;
         Ok((request, pinned, context, target, asked))
-    })
-    .await?;
+    })?;
     let planned = match metadata::check_catalog(&target.catalog, tables) {
         Ok(()) => tables.plan_write(&target, asked).await,
         Err(missing) => Err(missing),
     };
     let planned = planned.and_then(|plan| check_unfilled_columns(&target, &plan, tables).map(|()| plan));
-    on_planning_thread(move || {
+    memory.run(move || {
         let (Plan { intent, layout }, write) = (planned?, request.write.as_ref().expect("the caller has checked"));
         let render = |error: SqlError| error.render(&request.sql);
         let layout = layout.filter(|_| write.runs_its_query());
@@ -136,7 +135,6 @@ async fn analyze_write(
         let change = Change { kind, token, has_rows: write.has_rows(), intent: intent.encode()? };
         Ok(Analyzed { change: Some(change), write: layout.map(|layout| layout.spec), ..analyzed })
     })
-    .await
 }
 
 /// A column that needs a value gets none from a user who may not write it, and the error for that would name it.
@@ -199,6 +197,8 @@ fn optimized(Bound { plans, columns }: Bound, mode: Mode, capacity: Capacity) ->
     plans.iter().try_for_each(limits::check_plan)?;
     let plans = plans.optimize(optimize)?.rewrite(|plan, materializer| avoid_cliffs(plan, materializer, capacity))?;
     let Plans { root, shared, .. } = plans.rewrite(|plan, _| guard_risky_conditions(plan))?;
-    let listings = metadata::demands(shared.iter().map(|shared| &shared.plan).chain([&root]))?;
+    let all = || shared.iter().map(|shared| &shared.plan).chain([&root]);
+    limits::check_constants(all())?;
+    let listings = metadata::demands(all())?;
     Ok(Analyzed { plan: root, shared, columns, mode, change: None, write: None, access: Access::default(), listings })
 }

@@ -15,7 +15,6 @@ pub mod statement;
 mod suggest;
 pub mod syntax;
 mod tables;
-mod threads;
 
 pub use analyze::{Analyzed, analyze, check_write};
 use holdfast_functions::classify;

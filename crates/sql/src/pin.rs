@@ -11,11 +11,11 @@ use holdfast_protocol::{ErrorCode, QueryError};
 use itertools::Itertools;
 
 use crate::bind::{Expansion, Mention, PinnedTable, PinnedTables, mentions};
+use crate::limits::Memory;
 use crate::metadata::{self, INFORMATION_SCHEMA};
 use crate::suggest::did_you_mean;
 use crate::syntax::ast::{Name, Query, Statement};
 use crate::syntax::{SqlError, parse};
-use crate::threads::on_planning_thread;
 use crate::{CATALOG, Definer, Tables};
 
 const SCHEMAS_SUGGESTED: usize = 5;
@@ -28,8 +28,12 @@ pub async fn pin(
     tables: &dyn Tables,
     context: &Context,
     sql: &str,
+    memory: &Memory,
 ) -> Result<PinnedTables, QueryError> {
-    Pins::default().all(mentions, Reader { tables, definer: None, user: tables }, context, sql).await
+    let (found, snapshots, expanded, within) = Default::default();
+    Pins { memory, found, snapshots, expanded, within }
+        .all(mentions, Reader { tables, definer: None, user: tables }, context, sql)
+        .await
 }
 
 /// With whose permissions tables are looked up: the user's, or those of a view's owner.
@@ -62,8 +66,8 @@ pub fn reached(tables: &PinnedTables) -> Vec<&PinnedTable> {
 type Wanted = (TableName, Selection);
 type Provider = Arc<dyn TableProvider>;
 
-#[derive(Default)]
-struct Pins {
+struct Pins<'m> {
+    memory: &'m Memory,
     /// Each reader asks for itself, since asking is what checks its permission.
     found: HashMap<(Option<Definer>, Wanted), Option<Provider>>,
     /// All readers of a stored table get the first that was found. The rows of a listing depend on who asks.
@@ -73,7 +77,7 @@ struct Pins {
     within: Vec<TableName>,
 }
 
-impl Pins {
+impl Pins<'_> {
     async fn all(
         &mut self,
         mentions: Vec<Mention>,
@@ -140,11 +144,10 @@ impl Pins {
             }
             let place = |given: &Option<String>, own: &String| given.as_ref().unwrap_or(own).to_lowercase();
             let (catalog, schema) = (place(&view.catalog, &name.catalog), place(&view.schema, &name.schema));
-            let (context, sql) = (Context { catalog, schema, ..outer.clone() }, view.sql.clone());
+            let context = Context { catalog, schema, ..outer.clone() };
             let blame =
                 |error: QueryError| QueryError::new(error.code, format!("in the view {name}: {}", error.message));
-            let (query, mentions, context) =
-                on_planning_thread(move || parse_view(&sql, context)).await.map_err(blame)?;
+            let (query, mentions, context) = self.memory.run(|| parse_view(&view.sql, context)).map_err(blame)?;
             self.within.push(name.clone());
             let tables = self.all(mentions, reader, &context, &view.sql).await.map_err(blame)?;
             self.within.pop();

@@ -261,7 +261,11 @@ impl QueryService {
             Ok((Record { writer: service.id, entries }, planned.forecasts))
         };
         let listed = self.being_planned.list(&request.query, Some(&request.user.name));
-        self.planning[class as usize].run(request.submission.sql.len(), listed.run(planning)).await
+        let (given_up, bytes) = (listed.given_up(), request.submission.sql.len());
+        tokio::select! {
+            planned = self.planning[class as usize].run(&request.user.name, bytes, listed.run(planning)) => planned,
+            error = given_up => Err(error),
+        }
     }
 
     /// Whether a write is worth keeping until it is submitted.

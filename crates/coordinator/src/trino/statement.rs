@@ -213,6 +213,6 @@ async fn command(service: &Service, session: &Session, text: String) -> Result<C
         return Ok(Command::Query(text));
     }
     let class: Class = session.submission(String::new())?.class.unwrap_or_default();
-    let (session, bytes) = (session.clone(), text.len());
-    service.planning[class as usize].run(bytes, async move { interpret(&text, &session) }).await
+    let (user, bytes, session) = (&session.sender.permitted()?.name, text.len(), session.clone());
+    service.planning[class as usize].run(user, bytes, async move { interpret(&text, &session) }).await
 }

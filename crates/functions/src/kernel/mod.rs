@@ -141,6 +141,11 @@ pub struct BoundKernel {
 }
 
 impl BoundKernel {
+    /// Of the lambdas that it carries.
+    pub fn closure_bytes(&self) -> usize {
+        self.binding.closures.iter().map(Closure::encoded_bytes).sum()
+    }
+
     pub fn of(function: &ScalarUDF) -> Option<&Self> {
         function.inner().downcast_ref()
     }

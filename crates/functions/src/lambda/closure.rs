@@ -63,6 +63,10 @@ impl Closure {
         Ok((closure, captures))
     }
 
+    pub fn encoded_bytes(&self) -> usize {
+        self.body.bytes()
+    }
+
     pub fn capture_count(&self) -> usize {
         self.capture_count
     }

@@ -43,6 +43,10 @@ impl EncodedExpr {
         Ok(Self(messages))
     }
 
+    pub fn bytes(&self) -> usize {
+        self.0.iter().map(Vec::len).sum()
+    }
+
     pub fn decode(&self) -> Result<Expr> {
         static CONTEXT: LazyLock<TaskContext> = LazyLock::new(|| TaskContext::from(session()));
         let mut parts: Vec<Expr> = Vec::new();

@@ -26,7 +26,11 @@ impl Binder<'_> {
         {
             return Ok(key.value.clone());
         }
-        self.operation(expr, scope).map_err(at(expr.span))
+        let value = self.operation(expr, scope).map_err(at(expr.span))?;
+        if value.ty.is_nested() {
+            crate::limits::check_type(&value.ty.to_arrow()).map_err(at(expr.span))?;
+        }
+        Ok(value)
     }
 
     pub(super) fn exprs(&mut self, exprs: &[ast::Expr], scope: &Scope) -> Result<Vec<Typed>> {

@@ -1,14 +1,18 @@
 //! Bounds on the size of a plan, beside those that the parser puts on the text, so that no query can
 //! exhaust a node's stack, memory or time while it is planned.
 
+mod memory;
 mod plan;
 
 use datafusion::common::DataFusionError;
 use holdfast_protocol::{ErrorCode, QueryError};
-pub use plan::check_plan;
+pub use memory::Memory;
+pub use plan::{check_constants, check_plan, check_type};
 
 const MAX_OPERATORS: usize = 5_000;
 const MAX_INLINED_SIZE: usize = 150_000;
+/// Each copy counts, since each is encoded by itself, for the ledger and for workers.
+const MAX_CONSTANT_BYTES: usize = 32 << 20;
 /// Arrays, maps and rows inside each other.
 const MAX_TYPE_DEPTH: usize = 16;
 

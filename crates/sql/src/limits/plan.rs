@@ -1,4 +1,4 @@
-//! The bounds that are checked on the plan, before it is optimized.
+//! The bounds that are checked on the plan.
 
 use std::collections::HashMap;
 
@@ -6,15 +6,14 @@ use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, Result};
 use datafusion::logical_expr::{Expr, LogicalPlan};
+use holdfast_functions::kernel::BoundKernel;
 
 use super::*;
 
 pub fn check_plan(plan: &LogicalPlan) -> Result<()> {
     let mut operators = 0;
     plan.apply_with_subqueries(|operator| {
-        if operator.schema().fields().iter().any(|field| type_depth(field.data_type()) > MAX_TYPE_DEPTH) {
-            return Err(type_too_deep());
-        }
+        operator.schema().fields().iter().try_for_each(|field| check_type(field.data_type()))?;
         operators += 1;
         if operators > MAX_OPERATORS {
             return Err(exceeded(format_args!("more than {MAX_OPERATORS} operators")));
@@ -22,6 +21,32 @@ pub fn check_plan(plan: &LogicalPlan) -> Result<()> {
         Ok(TreeNodeRecursion::Continue)
     })?;
     inlined_sizes(plan).map(drop)
+}
+
+/// For plans that have been optimized, where constants have been folded and conditions copied.
+pub fn check_constants<'a>(plans: impl IntoIterator<Item = &'a LogicalPlan>) -> Result<()> {
+    let mut bytes = 0;
+    let mut count = |part: &Expr| {
+        bytes += match part {
+            Expr::Literal(value, _) => value.size() - size_of_val(value),
+            Expr::ScalarFunction(call) => BoundKernel::of(&call.func).map_or(0, BoundKernel::closure_bytes),
+            _ => 0,
+        };
+        match bytes > MAX_CONSTANT_BYTES {
+            true => {
+                Err(exceeded(format_args!("constants of over {} MiB, counting each use", MAX_CONSTANT_BYTES >> 20)))
+            }
+            false => Ok(TreeNodeRecursion::Continue),
+        }
+    };
+    for plan in plans {
+        plan.apply_with_subqueries(|operator| operator.apply_expressions(|expr| expr.apply(&mut count)))?;
+    }
+    Ok(())
+}
+
+pub fn check_type(data_type: &DataType) -> Result<()> {
+    if type_depth(data_type) > MAX_TYPE_DEPTH { Err(type_too_deep()) } else { Ok(()) }
 }
 
 fn type_depth(data_type: &DataType) -> usize {

@@ -17,6 +17,7 @@ use datafusion::physical_plan::ExecutionPlan;
 use holdfast_catalog::{Selection, TableName};
 use holdfast_protocol::QueryError;
 
+use crate::limits::Memory;
 use crate::{CatalogEntry, Definer, Tables, classify};
 
 /// What the listings call a table's catalog, its schema and its name.
@@ -70,7 +71,7 @@ pub struct Demand {
     scans: Vec<Vec<Expr>>,
 }
 
-/// It walks the plans, so it needs a planning thread's stack.
+/// It walks the plans, so it needs the stack of [`Memory::run`].
 pub fn demands<'a>(plans: impl IntoIterator<Item = &'a LogicalPlan>) -> Result<Vec<Demand>> {
     let mut demands: Vec<Demand> = Vec::new();
     for plan in plans {
@@ -93,10 +94,10 @@ pub fn demands<'a>(plans: impl IntoIterator<Item = &'a LogicalPlan>) -> Result<V
 }
 
 impl Demand {
-    pub async fn fill(&self, tables: &dyn Tables) -> Result<(), QueryError> {
+    pub async fn fill(&self, tables: &dyn Tables, memory: &Memory) -> Result<(), QueryError> {
         let listing: &Listing = self.listing.downcast_ref().expect("only listings are demanded");
         let within = listing.definer.as_ref().and_then(|definer| tables.within(definer));
-        let narrowed = Narrowed { tables: within.as_deref().unwrap_or(tables), scans: &self.scans };
+        let narrowed = Narrowed { tables: within.as_deref().unwrap_or(tables), scans: &self.scans, memory };
         let rows = super::listed_rows(&listing.name, &narrowed).await?;
         let rows = rows.ok_or_else(|| classify(&internal_datafusion_err!("{} is no listing", listing.name)))?;
         _ = listing.rows.set(rows);
@@ -108,6 +109,7 @@ impl Demand {
 struct Narrowed<'a> {
     tables: &'a dyn Tables,
     scans: &'a [Vec<Expr>],
+    memory: &'a Memory,
 }
 
 impl Narrowed<'_> {
@@ -118,10 +120,11 @@ impl Narrowed<'_> {
         let levels = parents.iter().map(repeated).chain([own]).map(|values| Arc::new(values) as ArrayRef);
         let columns = levels.zip(NAME_COLUMNS).flat_map(|(values, all)| all.iter().map(move |it| (it, values.clone())));
         let rows = RecordBatch::try_from_iter(columns).expect("every column has one value for each name");
+        let verdicts_of = |filter| self.memory.run(|| evaluate(filter, &rows).map_err(|error| classify(&error))).ok();
         let mut is_wanted = vec![false; names.len()];
         for filters in self.scans {
-            // A filter that needs other columns, or that fails, rules nothing out.
-            let verdicts: Vec<_> = filters.iter().filter_map(|filter| evaluate(filter, &rows).ok()).collect();
+            // A filter that needs other columns or too much memory, or that fails, rules nothing out.
+            let verdicts: Vec<_> = filters.iter().filter_map(verdicts_of).collect();
             for (row, is_wanted) in is_wanted.iter_mut().enumerate() {
                 *is_wanted |= verdicts.iter().all(|passes| passes[row]);
             }

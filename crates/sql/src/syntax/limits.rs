@@ -46,6 +46,8 @@ pub fn check(node: Node<'_>) -> Result<()> {
 
 #[derive(Clone, Copy, Default)]
 struct Depth {
+    /// Joins and set operations.
+    links: usize,
     operators: usize,
     subqueries: usize,
     conditions: usize,
@@ -63,19 +65,41 @@ fn at_most(count: usize, limit: usize, what: &str) -> Result<()> {
     if count > limit { Err(SqlError::too_complex(what.replace("{}", &limit.to_string()))) } else { Ok(()) }
 }
 
+/// DataFusion compares each key with each other, in loops that nothing can interrupt.
+fn at_most_keys(count: usize) -> Result<()> {
+    at_most(count, MAX_COLUMNS, "more than {} keys to sort, group or partition by")
+}
+
 impl<'a> Measure<'a> {
-    fn visit(&mut self, node: Node<'a>, depth: Depth) -> Result<()> {
+    fn visit(&mut self, node: Node<'a>, mut depth: Depth) -> Result<()> {
         match node {
             Node::Expr(expr) => return self.visit_expr(expr, depth),
-            Node::Query(query) => query.ctes.iter().try_for_each(|cte| self.visit_cte(cte, depth))?,
+            Node::Query(query) => {
+                at_most_keys(query.order_by.len())?;
+                query.ctes.iter().try_for_each(|cte| self.visit_cte(cte, depth))?;
+            }
             Node::Body(QueryBody::Select(select)) => {
                 at_most(select.items.len(), MAX_COLUMNS, "a SELECT of more than {} columns")?;
                 at_most(grouping_sets(select), MAX_GROUPING_SETS, "more than {} grouping sets")?;
+                // Its own expressions are its columns, two or three conditions, and keys of one kind or another.
+                at_most_keys(node.children().len().saturating_sub(select.items.len()))?;
                 self.add_relations(1)?;
             }
             Node::Relation(Relation { kind: RelationKind::Table(TableRef { name, .. }), .. }) => {
                 self.add_relations(self.cte_relations.get(name.last()).copied().unwrap_or(1))?;
             }
+            // Chains in brackets add up, and the leaves that would tell are at the far end.
+            Node::Body(QueryBody::SetOperation(_)) | Node::Relation(Relation { kind: RelationKind::Join(_), .. }) => {
+                depth.links += 1;
+                if depth.links > MAX_RELATIONS {
+                    return Err(too_many_relations());
+                }
+            }
+            Node::Body(QueryBody::Values(_))
+            | Node::Relation(Relation {
+                kind: RelationKind::Unnest { .. } | RelationKind::Function { .. } | RelationKind::JsonTable(_),
+                ..
+            }) => self.add_relations(1)?,
             Node::Body(_) | Node::Relation(_) => {}
         }
         node.children().into_iter().try_for_each(|child| self.visit(child, depth))
@@ -108,6 +132,9 @@ impl<'a> Measure<'a> {
         at_most(depth.conditions, MAX_CONDITION_DEPTH, "CASE in conditions more than {} deep")?;
         self.window_calls += usize::from(matches!(&expr.kind, ExprKind::Call(call) if call.over.is_some()));
         at_most(self.window_calls, MAX_WINDOW_CALLS, "more than {} window functions")?;
+        if let ExprKind::Call(call) = &expr.kind {
+            at_most_keys(call.order_by.len() + call.over.iter().flat_map(|window| window.exprs()).count())?;
+        }
         for (position, child) in Node::Expr(expr).children().into_iter().enumerate() {
             let conditions = depth.conditions + usize::from(is_condition(expr, position));
             self.visit(child, Depth { conditions, ..depth })?;

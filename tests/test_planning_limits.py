@@ -1,0 +1,178 @@
+"""Planning has a budget and a deadline, so that no statement ends a coordinator or keeps others from being planned."""
+
+import datetime as dt
+
+import pytest
+
+from bench import huge_table
+from harness import Cluster, wait_until
+from harness.known_issues import Submission, happens, is_computing, outcome
+from harness.services.s3 import s3_env
+from harness.services.trap import Trap
+
+# What docs/security.md gives a statement's planning.
+PLANNING_SECONDS = 30
+LISTING = "SELECT * FROM w.information_schema.schemata WHERE "
+
+
+@pytest.fixture
+def cluster(new_cluster, tables, tmp_path) -> Cluster:
+    (warehouse := tmp_path / "warehouse").mkdir()
+    return new_cluster(tables, coordinator={"catalog": f"w=warehouse:{warehouse}"}).start(1, 1)
+
+
+def assert_survives(cluster: Cluster, machines, sql: str) -> None:
+    status = Submission(cluster.urls()[0], sql).wait()
+    assert not machines.outgrown()
+    assert status in (201, 400)
+    assert outcome(cluster.client(), "SELECT 1") == [(1,)]
+
+
+def copies_of_a_literal(length: int, branches: int) -> str:
+    """The condition is pushed into each branch."""
+    union = " UNION ALL ".join(f"SELECT CAST(value + {n} AS varchar) x FROM range(2)" for n in range(branches))
+    return f"SELECT x FROM ({union}) WHERE contains(ARRAY['{'7' * length}'], x)"
+
+
+def test_chains_of_set_operations_in_brackets_overflow_no_stack(cluster, small_machines):
+    def chains(brackets: int) -> str:
+        return "(" * brackets + "VALUES 1" + f"{' INTERSECT VALUES 1' * 990})" * brackets
+
+    machines = small_machines(cluster)
+    assert_survives(cluster, machines, chains(1))
+
+    assert_survives(cluster, machines, chains(83))
+
+
+def test_a_condition_on_a_listing_has_a_limit_on_memory(cluster, small_machines):
+    def padded(length: int) -> str:
+        texts = ", ".join(f"lpad(catalog_name, {length + n}, 'x')" for n in range(30))
+        return f"{LISTING} cardinality(ARRAY[{texts}]) > 0"
+
+    machines = small_machines(cluster)
+    assert cluster.client().query(padded(50)).rows
+
+    assert_survives(cluster, machines, padded(100_000_000))
+
+
+def test_a_condition_on_a_listing_has_a_limit_on_time(cluster):
+    def loops(n: int) -> str:
+        inner = f"reduce(sequence(1, {n}), b * d, (e, f) -> e + length(catalog_name), e -> e)"
+        middle = f"reduce(sequence(1, {n}), 0, (c, d) -> c + {inner}, c -> c)"
+        return f"{LISTING} reduce(sequence(1, {n}), 0, (a, b) -> a + {middle}, a -> a) > 0"
+
+    assert cluster.client().query(loops(3)).rows
+
+    assert Submission(cluster.urls()[0], loops(10_000)).wait(2 * PLANNING_SECONDS) in (201, 400)
+    assert happens(lambda: not is_computing(cluster.coordinators[0].pid), 10)
+
+
+def test_copies_of_a_large_constant_count_against_the_budget_of_planning(cluster, small_machines):
+    machines = small_machines(cluster)
+    assert outcome(cluster.client(), copies_of_a_literal(1, 300)) == [("7",), ("7",)]
+
+    assert_survives(cluster, machines, copies_of_a_literal(3_000_000, 300))
+
+
+def test_a_stage_that_is_too_large_to_send_holds_up_no_other_query(cluster):
+    client = cluster.client()
+    assert outcome(client, copies_of_a_literal(1, 270)) == [("7",), ("7",)]
+    large = Submission(cluster.urls()[0], copies_of_a_literal(1 << 20, 270))
+    assert large.wait() in (201, 400)
+    if large.status == 201:
+        wait_until(lambda: (status := client.status(large.id))["state"] != "queued" or status["error"], "its start")
+    query = client.submit("SELECT 1")["id"]
+
+    assert happens(lambda: client.status(query)["state"] == "complete", 8)
+    assert large.status == 400 or happens(lambda: client.status(large.id)["state"] in ("complete", "failed"), 8)
+
+
+def test_a_statement_is_not_planned_after_all_those_of_another_user(cluster_with_users, security):
+    """By the order of the answers, which a busy machine does not change."""
+    slow = f"SELECT '{'1' * 200_000}' LIKE '%{'1' * 2000}_x%'"
+    url = cluster_with_users(coordinator={"planning_threads": 1}).urls()[0]
+    flood = [Submission(url, slow, token=security.tokens["bob"]) for _ in range(24)]
+    wait_until(lambda: any(sent.wait(0) for sent in flood), "an answer")
+    waiting = [sent for sent in flood if not sent.wait(0)]
+    assert len(waiting) >= 8 or any(sent.status == 429 for sent in flood)
+    assert Submission(url, "SELECT 1", token=security.tokens["ann"]).wait() == 201
+
+    assert sum(sent.wait(0) == 201 for sent in waiting) <= 4
+
+
+def test_a_sort_by_very_many_keys_is_answered_and_leaves_nothing_running(cluster):
+    def ordered_by(keys: int) -> str:
+        return "SELECT * FROM range(3) ORDER BY " + ", ".join(f"value + {n}" for n in range(keys))
+
+    assert outcome(cluster.client(), ordered_by(100)) == [(0,), (1,), (2,)]
+
+    assert Submission(cluster.urls()[0], ordered_by(60_000)).wait(2 * PLANNING_SECONDS) in (201, 400)
+    assert happens(lambda: not is_computing(cluster.coordinators[0].pid), 10)
+
+
+def test_the_views_of_a_query_share_one_budget(cluster, small_machines):
+    def of_views(count: int) -> str:
+        return "SELECT 1 FROM " + ", ".join(f"w.default.v{n}" for n in range(count))
+
+    large = f"WITH unused AS (SELECT 1 IN ({','.join('a' * 120_000)}) FROM (SELECT 1 a)) SELECT 1 x"
+    client, machines = cluster.client(), small_machines(cluster)
+    for n in range(64):
+        assert Submission(cluster.urls()[0], f"CREATE VIEW w.default.v{n} AS {large}", id=f"v{n}").wait() == 201
+        assert client.wait_ended(f"v{n}")["state"] == "complete"
+    assert_survives(cluster, machines, of_views(3))
+
+    assert_survives(cluster, machines, of_views(64))
+
+
+def deep_row(depth: int) -> str:
+    return "{a: " * depth + "value" + "}" * depth
+
+
+def test_a_type_that_is_too_deep_is_refused_within_an_expression(cluster):
+    assert outcome(cluster.client(), f"SELECT {deep_row(5)} IS NULL FROM range(1)") == [(False,)]
+
+    assert outcome(cluster.client(), f"SELECT {deep_row(90)} IS NULL FROM range(1)") in (
+        "QUERY_TOO_COMPLEX",
+        [(False,)],
+    )
+
+
+@pytest.mark.parametrize("depth", [20, 40])
+def test_no_view_is_made_with_a_type_that_is_too_deep(cluster, depth):
+    cluster.client().query(f"CREATE VIEW w.default.shallow AS SELECT {deep_row(5)} x FROM range(1)")
+
+    sent = Submission(cluster.urls()[0], f"CREATE VIEW w.default.deep AS SELECT {deep_row(depth)} x FROM range(1)")
+
+    assert (sent.wait(), sent.code) == (400, "QUERY_TOO_COMPLEX")
+
+
+def test_submissions_for_a_catalog_that_is_down_keep_no_others_waiting(cluster_with_users, write_table, security):
+    with Trap("http://127.0.0.1:9") as bucket:
+        write_table("t", "SELECT 1 AS a")
+        bucket.down = True
+        settings = {"catalog": "far=s3://lake/far", "planning_threads": 2}
+        url = cluster_with_users(coordinator=settings, env=s3_env(bucket.url)).urls()[0]
+        ann, bob = security.tokens["ann"], security.tokens["bob"]
+        assert Submission(url, "SELECT a FROM t", token=bob).wait() == 201
+        stuck = [Submission(url, "SELECT a FROM far.default.t", token=ann) for _ in range(60)]
+        assert wait_until(lambda: [sent.status for sent in stuck if sent.wait(0)], "an answer")[0] in (429, 503)
+
+        assert Submission(url, "SELECT a FROM t", token=bob).wait(8) == 201
+
+
+def test_the_files_of_all_plans_together_fit_a_coordinator(new_cluster, tables, small_machines, monkeypatch):
+    days = 5
+    since = huge_table.LAST_DAY - dt.timedelta(days - 1)
+    sql = f"SELECT count(*), sum(lane) FROM events WHERE happened >= TIMESTAMP '{since}'"
+    monkeypatch.setattr(huge_table, "DAYS", days)
+    huge_table.write(tables / "events", 10_959 * days, 1)
+    cluster = new_cluster(tables, coordinator={"planning_memory": "256MiB"}).start(1, 0)
+    url, machines = cluster.urls()[0], small_machines(cluster)
+    control = Submission(url, sql)
+    assert control.wait() == 201
+    cluster.client().cancel(control.id)
+
+    statuses = {sent.wait() for sent in [Submission(url, sql) for _ in range(32)]}
+
+    assert not machines.outgrown()
+    assert 201 in statuses and statuses <= {201, 429}
