@@ -7,7 +7,6 @@ stop a coordinator from accepting anything.
 **Cause.** `planner/lib.rs` `plan` lowers the plan in a scope without a deadline, and that takes time by the square of the keys.
 
 **Fix.** All of a submission has 30 s of computing, after which it is answered and its scope is cancelled. The loop over keys neither checks
-nor allocates, so that cannot stop it: a statement may have 4,096 keys. Another such loop in a library would keep one of its user's threads,
-as in [security-12](security-12-folded-search-runs-on.md).
+nor allocates, so that cannot stop it: a statement may have 4,096 keys. Another such loop in a library would keep one of its user's threads.
 
 **Test.** `tests/test_planning_limits.py::test_a_sort_by_very_many_keys_is_answered_and_leaves_nothing_running`

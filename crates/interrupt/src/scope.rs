@@ -295,7 +295,7 @@ mod tests {
                 check();
             }
         };
-        assert_eq!(outer.run(|| drop(inner.run_nested(endless))), Err(Interrupted::Cancelled));
+        assert_eq!(outer.run(|| inner.run_nested(endless).is_ok()), Err(Interrupted::Cancelled));
     }
 
     #[test]

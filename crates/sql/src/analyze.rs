@@ -80,14 +80,12 @@ fn access(request: &Request, pinned: &PinnedTables, context: &Context) -> Access
 }
 
 /// Fails if the statement cannot be parsed, or writes what its user may not. It asks no catalog.
-pub async fn check_write(sql: &str, tables: &dyn Tables, query: &QueryContext) -> Result<(), QueryError> {
-    let (sql, context) = (sql.to_owned(), context_of(query)?);
-    let (write, sql, context) = on_planning_thread(move || {
-        let Request { write, sql, .. } = statement::resolve(&sql, &context)?;
-        Ok((write, sql, context))
+pub fn check_write(sql: &str, tables: &dyn Tables, query: &QueryContext) -> Result<(), QueryError> {
+    let context = context_of(query)?;
+    Memory::new().run(|| {
+        let Request { write, sql, .. } = statement::resolve(sql, &context)?;
+        write.map_or(Ok(()), |write| write.check_access(tables, &context, &sql))
     })
-    .await?;
-    write.map_or(Ok(()), |write| write.check_access(tables, &context, &sql))
 }
 
 /// A new table's columns come from its query, and the query's last steps from the table, so that is bound twice.

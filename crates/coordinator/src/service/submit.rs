@@ -272,10 +272,9 @@ impl QueryService {
     pub async fn check_write(self: &Arc<Self>, user: &User, submission: &Submission) -> Result<(), QueryError> {
         let [catalog, schema, time_zone] = submission.session()?;
         let context = QueryContext { catalog, schema, time_zone, ..QueryContext::default() };
-        let (service, user, sql) = (self.clone(), user.clone(), submission.sql.clone());
-        let check =
-            async move { holdfast_sql::check_write(&sql, &VisibleTables::new(&service, &user), &context).await };
-        self.planning[submission.class.unwrap_or_default() as usize].run(submission.sql.len(), check).await
+        let (service, sender, sql) = (self.clone(), user.clone(), submission.sql.clone());
+        let check = async move { holdfast_sql::check_write(&sql, &VisibleTables::new(&service, &sender), &context) };
+        self.planning[submission.class.unwrap_or_default() as usize].run(&user.name, submission.sql.len(), check).await
     }
 
     /// Whether a query passes a limit of its user's own choosing would measure what lies beneath a view.
