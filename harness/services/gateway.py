@@ -108,11 +108,14 @@ class _Handler(BaseHTTPRequestHandler):
             self.close_connection = True
             return
         self.send_response_only(answer.status)
+        length = len(answer.body)
         for name, value in answer.headers:
             if name.lower() not in ("transfer-encoding", "connection", "content-length"):
                 self.send_header(name, value)
-        self.send_header("Content-Length", len(answer.body))
+            elif (self.command, name.lower()) == ("HEAD", "content-length"):
+                length = value
+        self.send_header("Content-Length", length)
         self.end_headers()
         self.wfile.write(answer.body)
 
-    do_GET = do_PUT = do_POST = do_DELETE = relay
+    do_GET = do_HEAD = do_PUT = do_POST = do_DELETE = relay

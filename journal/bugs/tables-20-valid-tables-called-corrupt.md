@@ -6,7 +6,9 @@ Kind: promise. State: fixed.
 **Cause.** The `iceberg` crate is stricter than the writers. And a merged manifest's schema may lack its partition's column.
 
 **Fix.** We parse the metadata file ourselves, and refuse only what contradicts itself. The column's type comes from any of the table's
-schemas. Also read now: partition fields without ids, and logs whose times are out of order.
+schemas. Java writes nulls for the values of such a partition, which would have brought deleted rows back. So position deletes then apply to
+their whole spec, and a query is refused if it cannot tell whether an equality delete applies. Also read now: partition fields without ids, and logs whose times are out of order.
 
 **Test.** `tests/catalogs/test_shared_tables.py::test_version_1_is_added_to_upgraded_and_maintained`,
-`::test_a_partition_field_is_dropped_and_then_its_column`, `crates/catalog/src/iceberg/tests.rs::a_default_is_the_very_number_in_any_version`
+`::test_a_partition_field_is_dropped_and_then_its_column`, `::test_deleted_rows_stay_deleted_when_a_merge_forgets_their_partition`,
+`crates/catalog/src/iceberg/tests.rs::a_default_is_the_very_number_in_any_version`

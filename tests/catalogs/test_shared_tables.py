@@ -129,6 +129,21 @@ def test_a_partition_field_is_dropped_and_then_its_column(version, lakehouse, ta
     assert lakehouse.spark(sql) == lakehouse.holdfast(sql) == [[1], [2], [3], [4], [5]]
 
 
+def test_deleted_rows_stay_deleted_when_a_merge_forgets_their_partition(lakehouse, table):
+    properties = "'write.delete.mode' = 'merge-on-read', 'write.delete.granularity' = 'partition'"
+    lakehouse.spark(
+        f"CREATE TABLE {table} (n int, k string) PARTITIONED BY (k) TBLPROPERTIES ({properties})",
+        f"INSERT INTO {table} VALUES (1, 'x'), (2, 'x')",
+        f"INSERT INTO {table} VALUES (3, 'x'), (4, 'x'), (5, 'y')",
+        f"DELETE FROM {table} WHERE n IN (2, 4)",
+        f"ALTER TABLE {table} DROP PARTITION FIELD k",
+        f"ALTER TABLE {table} DROP COLUMN k",
+        f"INSERT INTO {table} VALUES 6",
+    )
+    assert lakehouse.spark(f"SELECT count(*) FROM {table}.manifests WHERE partition_spec_id = 0") == [[2]]
+    assert lakehouse.holdfast(f"SELECT n FROM {table}") == [[1], [3], [5], [6]]
+
+
 def test_bounds_that_are_said_to_be_whole_are_values_of_rows(lakehouse, table):
     lakehouse.spark(f"CREATE TABLE {table} (s string) TBLPROPERTIES ('write.metadata.metrics.default' = 'full')")
     for text in "m", "a" * 100, "z" * 100:

@@ -10,12 +10,17 @@ use holdfast_tables::schema::TableColumn;
 use iceberg::spec::{DataContentType, DataFileFormat, PartitionSpec, PrimitiveLiteral};
 
 use super::manifest::{Entry, Partition};
+use super::partitions::is_orphan;
 use super::snapshot::Metadata;
 use super::types::{self, Names};
 
 #[derive(PartialEq, Eq, Hash)]
 enum Scope {
     Table,
+    /// Every file of a partition spec.
+    Spec(i32),
+    /// Those of them whose partition is lost.
+    Lost(i32),
     Partition(i32, Partition),
     File(String),
 }
@@ -82,7 +87,8 @@ impl DeleteIndex {
         if self.0.is_empty() {
             return Ok(Vec::new());
         }
-        let scopes = [Scope::File(data.path.clone()), Scope::partition(spec, data), Scope::Table];
+        let partition = if data.is_partition_lost { Scope::Lost(spec.spec_id()) } else { Scope::partition(spec, data) };
+        let scopes = [Scope::File(data.path.clone()), partition, Scope::Spec(spec.spec_id()), Scope::Table];
         let lists = scopes.iter().filter_map(|scope| self.0.get(scope)).flatten();
         let mut found = Vec::from_iter(lists.filter_map(|it| Some((&it.list.kind, it.applying_to(data)?))));
         // A vector has taken in all the position deletes that came before it, and none may follow it.
@@ -95,6 +101,7 @@ impl DeleteIndex {
 
 impl DeleteFiles {
     pub fn add(&mut self, table: &Metadata, spec: &PartitionSpec, entry: &Entry) -> Result<()> {
+        let may_be_lost = entry.is_partition_lost || spec.fields().iter().any(|field| is_orphan(field, &table.schema));
         let (scope, kind) = match (entry.content, &entry.target) {
             (DataContentType::Data, _) => {
                 return Err(corrupt(&entry.path, "it is a data file in a manifest of deletes"));
@@ -105,19 +112,38 @@ impl DeleteFiles {
                 }
                 _ => (Scope::File(path.clone()), DeleteKind::Positions),
             },
+            // It names its data files, so a wider scope deletes no more.
+            (DataContentType::PositionDeletes, None) if may_be_lost => {
+                (Scope::Spec(spec.spec_id()), DeleteKind::Positions)
+            }
             (DataContentType::PositionDeletes, None) => (Scope::partition(spec, entry), DeleteKind::Positions),
             (DataContentType::EqualityDeletes, _) => {
                 let scope = if spec.is_unpartitioned() { Scope::Table } else { Scope::partition(spec, entry) };
                 (scope, DeleteKind::Equality(self.equality_columns(table, entry)?))
             }
         };
-        let file = DeleteFile { sequence: entry.sequence, file: entry.pin(&table.locator).map(Arc::new) };
+        if may_be_lost && matches!(scope, Scope::Partition(..)) {
+            let doubtful =
+                if entry.is_partition_lost { Scope::Spec(spec.spec_id()) } else { Scope::Lost(spec.spec_id()) };
+            let reason =
+                "deletes from a partition whose column is dropped, and the manifests no longer say which that is";
+            let file = Err(unsupported(format!("{} {reason}", entry.path)));
+            self.insert(doubtful, kind.clone(), DeleteFile { sequence: entry.sequence, file });
+        }
+        self.insert(
+            scope,
+            kind,
+            DeleteFile { sequence: entry.sequence, file: entry.pin(&table.locator).map(Arc::new) },
+        );
+        Ok(())
+    }
+
+    fn insert(&mut self, scope: Scope, kind: DeleteKind, file: DeleteFile) {
         let lists = self.by_scope.entry(scope).or_default();
         match lists.iter_mut().find(|(known, _)| *known == kind) {
             Some((_, files)) => files.push(file),
             None => lists.push((kind, vec![file])),
         }
-        Ok(())
     }
 
     pub fn into_index(self) -> DeleteIndex {

@@ -8,7 +8,7 @@ use chrono::{Months, NaiveDate};
 use datafusion::scalar::ScalarValue;
 use holdfast_tables::schema::TableColumn;
 use iceberg::spec::{
-    Datum, FieldSummary, PartitionField, PartitionSpec, PrimitiveLiteral, PrimitiveType, Transform, Type,
+    Datum, FieldSummary, PartitionField, PartitionSpec, PrimitiveLiteral, PrimitiveType, Schema, Transform, Type,
 };
 use iceberg::transform::create_transform_function;
 
@@ -16,6 +16,11 @@ use super::types;
 
 /// The least value, the greatest value and the count of NULLs, where known.
 pub type Range = (Option<ScalarValue>, Option<ScalarValue>, Option<u64>);
+
+/// Whether it still divides rows, though its column has been dropped.
+pub fn is_orphan(field: &PartitionField, schema: &Schema) -> bool {
+    field.transform != Transform::Void && schema.field_by_id(field.source_id).is_none()
+}
 
 /// The field of a spec that bounds a column, with its position.
 fn ordering_field<'a>(spec: &'a PartitionSpec, column: &TableColumn) -> Option<(usize, &'a PartitionField)> {

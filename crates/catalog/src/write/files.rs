@@ -34,7 +34,9 @@ impl Files<'_> {
     /// The time in milliseconds by the clock of the store of `file`, which was written no sooner than `since`. Its clock
     /// is the one that all the table's writers share. It may count whole seconds, so ours gives the rest if they agree.
     pub async fn time_ms(self, file: &str, since: Instant) -> Result<i64> {
-        let stored = self.storage.read_tail(&self.address(file)?, 1).await?.1.last_modified.timestamp_millis();
+        let address = self.address(file)?;
+        let found = self.storage.store(&address).await?.head(&address.path).await;
+        let stored = found.map_err(|error| from_store(file, error))?.last_modified.timestamp_millis();
         let now = Utc::now().timestamp_millis();
         Ok(if (stored..=stored + 1000 + since.elapsed().as_millis() as i64).contains(&now) { now } else { stored })
     }

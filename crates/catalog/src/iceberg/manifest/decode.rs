@@ -9,11 +9,13 @@ use iceberg::spec::{
     DataContentType, Datum, ManifestFile, ManifestStatus, PartitionField, PrimitiveLiteral, PrimitiveType, SchemaRef,
     Transform,
 };
+use itertools::Itertools;
 
 use super::bounds::BoundsBuilder;
 use super::entry::{Entry, Partition};
 use crate::iceberg::avro::{Block, Codec, Container, Cursor, Shape};
 use crate::iceberg::parse;
+use crate::iceberg::partitions::is_orphan;
 
 // The ids that Iceberg's specification gives to the fields that we need.
 const STATUS: i32 = 0;
@@ -64,6 +66,8 @@ pub struct Decoder {
     shape: Shape,
     schema: SchemaRef,
     partition: Vec<(i32, PrimitiveType)>,
+    /// The positions of the partition's fields whose columns `schema` lacks.
+    orphans: Vec<usize>,
     /// For entries that leave these out.
     inherited_sequence: i64,
     inherited_snapshot: i64,
@@ -99,15 +103,17 @@ impl Decoder {
         schemas: &[SchemaRef],
         part_bytes: usize,
     ) -> Parsed<(Self, Vec<Vec<Block>>)> {
+        check_length(file, listed)?;
         let Container { properties, codec, mut shape, parts } = Container::open(file, part_bytes)?;
         let fields = properties.get("partition-spec").ok_or("it has no partition spec")?;
         let spec = parse::spec(Some(listed.partition_spec_id), &serde_json::from_slice::<Vec<_>>(fields)?)?;
         let schema = parse::schema(str::from_utf8(properties.get("schema").ok_or("it has no schema")?)?)?;
         let schemas = Vec::from_iter([&schema].into_iter().chain(schemas.iter().rev()));
         let partition = want_partition(want_fields(&mut shape)?, spec.fields(), &schemas)?;
+        let orphans = spec.fields().iter().positions(|field| is_orphan(field, &schema)).collect();
         // A manifest of version 1 inherits too. The list has 0 for one that was committed to a table of that version.
         let (inherited_sequence, inherited_snapshot) = (listed.sequence_number, listed.added_snapshot_id);
-        Ok((Self { codec, shape, schema, partition, inherited_sequence, inherited_snapshot }, parts))
+        Ok((Self { codec, shape, schema, partition, orphans, inherited_sequence, inherited_snapshot }, parts))
     }
 
     pub fn decode(&self, part: &[Block]) -> Parsed<Decoded> {
@@ -196,6 +202,7 @@ impl Decoder {
         Ok(Entry {
             path: fields.path.ok_or("an entry has no path")?.to_owned(),
             content: fields.content.map_or(Ok(DataContentType::Data), DataContentType::try_from)?,
+            is_partition_lost: self.orphans.iter().any(|position| fields.partition.get(*position) == Some(&None)),
             partition: fields.partition,
             sequence: fields.sequence.unwrap_or(self.inherited_sequence),
             rows: fields.rows.ok_or("an entry has no count of rows")?,
@@ -211,12 +218,18 @@ impl Decoder {
     }
 }
 
+/// Where the list has no counts, nothing else gives away a manifest that is cut off between two blocks.
+fn check_length(file: &Bytes, listed: &ManifestFile) -> Parsed<()> {
+    let has_counts = listed.added_files_count.is_some() && listed.existing_files_count.is_some();
+    match has_counts || file.len() as i64 >= listed.manifest_length {
+        true => Ok(()),
+        false => Err(format!("it has {} of {} bytes", file.len(), listed.manifest_length).into()),
+    }
+}
+
 /// Gives `listed` the counts of its files and rows, which a list of version 1 may lack.
 pub fn count_entries(file: &Bytes, listed: &mut ManifestFile) -> Parsed<()> {
-    // Such a manifest that is cut off between two blocks has nothing else to give it away.
-    if file.len() as i64 != listed.manifest_length {
-        return Err(format!("it has {} of {} bytes", file.len(), listed.manifest_length).into());
-    }
+    check_length(file, listed)?;
     let (mut container, mut files, mut rows) = (Container::open(file, super::PART_BYTES)?, [0; 3], [0_u64; 3]);
     container.shape.want(STATUS, "status");
     container.shape.want(DATA_FILE, "data_file").and_then(|file| file.want(RECORD_COUNT, "record_count"));
@@ -262,17 +275,16 @@ fn want_partition(
 ) -> Parsed<Vec<(i32, PrimitiveType)>> {
     let mut wanted = Vec::new();
     for field in spec {
-        // It keeps the position of a field that was dropped, and is always null. Its column may be gone too.
-        if field.transform == Transform::Void {
+        // A manifest that was merged after the column was dropped has a schema without it, and so may the table.
+        let column = schemas.iter().find_map(|schema| schema.field_by_id(field.source_id));
+        // A void field keeps the position of one that was dropped, and is always null.
+        let Some(column) = column.filter(|_| field.transform != Transform::Void) else {
             wanted.push((field.field_id, PrimitiveType::Int));
             continue;
-        }
+        };
         shape
             .want(field.field_id, &field.name)
             .ok_or_else(|| format!("its entries lack the partition {}", field.name))?;
-        // A manifest that was merged after the column was dropped has a schema without it.
-        let column = schemas.iter().find_map(|schema| schema.field_by_id(field.source_id));
-        let column = column.ok_or("a partition's column is in none of the table's schemas")?;
         let stored = field.transform.result_type(&column.field_type)?;
         wanted.push((field.field_id, stored.as_primitive_type().ok_or("a partition is nested")?.clone()));
     }

@@ -17,6 +17,8 @@ pub struct Entry {
     pub path: String,
     pub content: DataContentType,
     pub partition: Partition,
+    /// Whether a null in it may stand for any value. Java writes that when it merges manifests after the column is dropped.
+    pub is_partition_lost: bool,
     pub sequence: i64,
     pub rows: u64,
     pub size: u64,

@@ -63,6 +63,7 @@ fn convert(entry: &ManifestEntry, is_v1: bool) -> Entry {
         path: file.file_path().to_owned(),
         content: file.content_type(),
         partition: file.partition().iter().map(|value| value.and_then(Literal::as_primitive_literal)).collect(),
+        is_partition_lost: false,
         sequence: entry.sequence_number().filter(|_| !is_v1).unwrap_or(SEQUENCE),
         rows: file.record_count(),
         size: file.file_size_in_bytes(),
