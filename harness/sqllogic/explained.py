@@ -216,6 +216,11 @@ EXPLAINED = {
     "a range of dates has every one before its stop, as in DuckDB": {
         "arrays_zip.slt:552": "42b392",
     },
+    "the mean of decimals has their scale, as in Trino, and to_timestamp has microseconds": {
+        "aggregate.slt:8791": "eaa4ea",
+        "timestamps.slt:5249": "bbc7ab",
+        "timestamps.slt:5257": "bbc7ab",
+    },
     "base64 is padded, as in PostgreSQL": {
         "encoding.slt:177": "cf9837",
     },

@@ -94,3 +94,6 @@ FROM (VALUES (DECIMAL '99999999999999999999999999999999999999', 0.01, CAST(0.5 A
 SELECT try(from_utf8(X'41', -1)), try(cardinality(transform_keys(MAP(ARRAY[1], ARRAY[2]), (k, v) -> ARRAY[k, NULL])));
 --> varchar, bigint | [["A", 1]]
 SELECT try(width_bucket(1e0, ARRAY[NULL, 2e0])); --> refused: a NULL among the bounds
+SELECT try(from_iso8601_timestamp_nanos(s))
+FROM (VALUES '2024-01-01T10:00 Europe/Paris', '2024-01-01T10:00+01', '2024-1-1T1:00', '2024-01-01T10:00:01.5+01:00', '2024-01-01T10:00Z') t(s);
+--> timestamp(9) with time zone | [[null], [null], [null], ["2024-01-01 10:00:01.500000000 +01:00"], ["2024-01-01 10:00:00.000000000 UTC"]]

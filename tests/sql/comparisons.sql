@@ -82,13 +82,14 @@ SELECT r BETWEEN 0e0 AND 0.1, r BETWEEN 0 AND 0.1 FROM (VALUES REAL '0.1', NULL)
 --> boolean, boolean | [[false, true]]
 SELECT n BETWEEN 1e0 AND REAL '16777216' FROM (VALUES BIGINT '16777217') t(n); --> boolean | [[false]]
 SELECT v BETWEEN 'ab ' AND CAST('b' AS char(1)) FROM (VALUES 'ab') t(v); --> boolean | [[true]]
+SELECT n BETWEEN 0.5 AND 99999999999999999999999999999999999999. FROM (VALUES 3) t(n); --> boolean | [[true]]
 
 -- A column of text is not rounded to be compared.
 SELECT d = s, d < s FROM (VALUES (DATE '2024-03-10', '2024-03-10 02:30:00'), (DATE '2024-03-10', '2024-03-10')) t(d, s);
 --> extension boolean, boolean | [[false, true], [true, false]]
 SELECT n = s, n < s FROM (VALUES (CAST(9007199254740992 AS decimal(20, 0)), '9007199254740993')) t(n, s);
 --> extension boolean, boolean | [[false, true]]
-SELECT n = s FROM (VALUES (1.5, '1.50'), (1.5, '1.500000000000000001'), (1.5, '15e-1')) t(n, s);
+SELECT n = s FROM (VALUES (1.5, ' 1.50 '), (1.5, '1.500000000000000001'), (1.5, '15e-1')) t(n, s);
 --> extension boolean | [[true], [false], [true]]
 SELECT n = s FROM (VALUES (1.5, '1.5000000000000000000000000001')) t(n, s); --> extension fails NOT_SUPPORTED: cast
 SELECT TIMESTAMP '2024-03-10 00:00:00' = '2024-03-10 00:00:00.0000001'; --> extension boolean | [[false]]

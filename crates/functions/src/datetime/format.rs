@@ -59,20 +59,28 @@ fn register_iso_readers(registry: &mut Registry) {
         .returns(|_, _| Ok(Type::TimestampTz { precision: 3, zone: None }));
     (registry.scalar("from_iso8601_timestamp_nanos", "Reads a date and time of ISO 8601, to the nanosecond."))
         .kernel("varchar -> timestamp(9) with time zone", |call| {
-            call.map1(|text: &str| iso_nanos(text, call.zone()).ok_or_else(|| is_not(text, "as ISO 8601 has it")))
+            let context = call.context();
+            call.map1(|text: &str| iso_nanos(text, &context).ok_or_else(|| is_not(text, "as ISO 8601 has it")))
         })
         .returns(|_, _| Ok(Type::TimestampTz { precision: 9, zone: None }));
 }
 
 /// A region may follow the offset, as in `2024-01-31T10:30+01:00[Europe/Paris]`.
-fn iso_nanos(text: &str, session: Zone) -> Option<Moment> {
+fn iso_nanos(text: &str, context: &Context) -> Option<Moment> {
     let (text, region) = match text.strip_suffix(']').and_then(|text| text.split_once('[')) {
         Some((text, region)) => (text, Some(Zone::parse(region)?)),
         None => (text, None),
     };
     let text = text.to_ascii_uppercase();
+    if context.is_tried {
+        // Trino takes only fields of their full width.
+        let shape = text.replace(|c: char| c.is_ascii_digit(), "0");
+        let rest = shape.strip_prefix("0000-00-00T00:00")?;
+        let offset = rest.strip_prefix(":00").map_or(rest, |rest| rest.trim_start_matches(['.', '0']));
+        matches!(offset, "" | "Z" | "+00:00" | "-00:00" | "+00:00:00" | "-00:00:00").then_some(())?;
+    }
     let written = parse::timestamp(&text, 9).filter(|written| written.digits <= 9 && text.contains('T'))?;
-    let moment = written.instant(session);
+    let moment = written.instant(context.zone);
     Some(Moment { zone: region.unwrap_or(moment.zone), ..moment })
 }
 

@@ -139,13 +139,17 @@ pub fn is_distinct_from(left: Typed, right: Typed, context: &Context) -> Result<
 
 pub fn between(value: Typed, low: Typed, high: Typed, context: &Context) -> Result<Typed> {
     let operands = read_text(vec![value, fold(low), fold(high)], |_| true, context)?;
-    let (value, mut operands) = (operands[0].clone(), comparands(operands, context)?);
+    let value = operands[0].clone();
     if can_repeat(&value.expr) {
-        // The bounds bring the type of all three with them, and the value may still stay bare.
+        // The bounds bring the type of all three with them, and the value may still stay bare. Exact numbers compare
+        // alike in any type, and might not fit that one.
+        let are_exact = operands.iter().all(|operand| operand.ty.is_numeric() && !operand.ty.is_float());
+        let mut operands = if are_exact { operands } else { comparands(operands, context)? };
         let [low, high] = pair(operands.split_off(1))?;
         let from_low = compare(Comparison::GtEq, value.clone(), low, context)?;
         return and(from_low, compare(Comparison::LtEq, value, high, context)?, context);
     }
+    let operands = comparands(operands, context)?;
     check_orderable(&operands[0].ty)?;
     Ok(BETWEEN.call(operands, Type::Boolean, context))
 }

@@ -17,10 +17,10 @@ const MAX_PADDED_LENGTH: u32 = 256;
 const MAX_WHOLE_DIGITS: u8 = 19;
 
 const UNPADDED: Kernel = Kernel::new("$unpadded", |call| call.map1(|text: &str| Ok(text.trim_end_matches(' '))));
-/// The text, unless it has more than so many digits after the point. That is a limit of ours, which `try` does not catch.
+/// The text, trimmed, unless it has more than so many digits after the point. That is a limit of ours, which `try` does not catch.
 const UNROUNDED: Kernel = Kernel::new("$unrounded", |call| {
     call.map2(|text: &str, most: i64| match places(text) <= most {
-        true => Ok(text),
+        true => Ok(text.trim()),
         false => Err(not_supported(format_args!("comparing the text {} without a cast to round it", quoted(text)))),
     })
 });
@@ -124,8 +124,7 @@ pub fn read_text(values: Vec<Typed>, may_read: fn(&Typed) -> bool, context: &Con
             | Type::TimestampTz { precision: most, .. }
             | Type::Time(most)
             | Type::TimeTz(most) => {
-                let own_type = value.ty.clone();
-                fold(UNROUNDED.call(vec![value, Typed::bigint(most.into())], own_type, context))
+                fold(UNROUNDED.call(vec![value, Typed::bigint(most.into())], Type::VARCHAR, context))
             }
             _ => value,
         };

@@ -21,7 +21,7 @@ use crate::syntax::SqlError;
 use crate::syntax::ast::{self, Ident, Matching, Query, QueryBody, SetOp, SetOperation, Span};
 
 /// A type that grows passes that on to the columns that are computed from it, one in each round.
-const MAX_WIDENINGS: usize = 8;
+const SPARE_WIDENINGS: usize = 4;
 
 pub struct Cte {
     name: Ident,
@@ -104,7 +104,7 @@ impl Binder<'_> {
             }
             let Some(column) = grown else { break next };
             widenings += 1;
-            if widenings > MAX_WIDENINGS {
+            if widenings > fields.len() + SPARE_WIDENINGS {
                 let message = format!("column '{column}' needs a wider type in every round; cast its next value");
                 return Err(invalid(union.span, message));
             }
