@@ -4,6 +4,7 @@ import contextlib
 import subprocess
 import threading
 from collections.abc import Iterator
+from pathlib import Path
 from typing import Any
 
 from ..services.store_proxy import StoreProxy
@@ -38,15 +39,21 @@ ILLNESSES = {
 }
 
 
+def fragile_disk(disk: Path) -> dict[str, str]:
+    """The environment of a node for which that folder is the DISK of `SHIM`."""
+    library = disk.with_suffix(".so")
+    compile = ["cc", "-shared", "-fPIC", f'-DDISK="{disk}"', "-o", library, "-xc", "-"]
+    subprocess.run(compile, input=SHIM, text=True, check=True)
+    return {"LD_PRELOAD": str(library)}
+
+
 class Patient:
     """Adds a worker to a cluster that is on a `Network`. It reaches the store through `proxy`, which is its own."""
 
     def __init__(self, cluster: Cluster, proxy: StoreProxy, **settings: Any):
         self._cluster, self._proxy = cluster, proxy
-        self._disk, library = cluster.folder / "patient", cluster.folder / "patient.so"
-        compile = ["cc", "-shared", "-fPIC", f'-DDISK="{self._disk}"', "-o", library, "-xc", "-"]
-        subprocess.run(compile, input=SHIM, text=True, check=True)
-        usual, cluster.env["worker"] = cluster.env["worker"], {**proxy.env, "LD_PRELOAD": str(library)}
+        self._disk = cluster.folder / "patient"
+        usual, cluster.env["worker"] = cluster.env["worker"], proxy.env | fragile_disk(self._disk)
         self.node = cluster.add_worker(data_dir=self._disk, **settings)
         cluster.env["worker"] = usual
 
