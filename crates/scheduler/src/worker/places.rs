@@ -159,9 +159,13 @@ impl Worker {
             return None;
         }
         let holders = self.holders(lane);
+        // The lane empties for one that needs it to, or others would keep it too full for ever.
+        let awaits_room =
+            |(it, launch): &(Priority, Box<Launch>)| launch.spill_level > 0 && holders.is_owed(*it, slots);
+        let is_tight = self.memory_is_short || holders.any_spills || queue.values().any(awaits_room);
         let may_start = |query: &QueryId, priority: Priority, launch: &Launch| {
             // An attempt that ran out of memory before should have a core's share of it to itself.
-            let is_tight = self.memory_is_short || holders.any_spills || launch.spill_level > 0;
+            let is_tight = is_tight || launch.spill_level > 0;
             let window = if is_tight { slots } else { slots * window_per_slot(lane) };
             let per_slot = if launch.waits_for_store && !is_tight { WAITING_TASKS_PER_SLOT } else { 1 };
             let active = || self.queries[query].jobs.values().filter(|job| job.has_place()).count();

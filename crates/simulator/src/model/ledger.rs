@@ -78,6 +78,10 @@ impl World {
         let slowness = if self.now < self.ledger.shaky_until { self.random.magnitude(1.0..400.0) } else { 1.0 };
         let least = if self.now < self.ledger.slow.1 { self.ledger.slow.0 } else { Duration::ZERO };
         let delay = self.settings.ledger_delay.max(least).mul_f64(slowness * self.random.factor(0.3));
+        if slowness > 1.0 {
+            // The fault is not over until this request is.
+            self.mischief.disturb(self.now, delay);
+        }
         (connects && self.ledger.down_until <= self.now).then_some(delay)
     }
 

@@ -71,6 +71,8 @@ pub enum Flaw {
     KillsWorker,
     /// The stage's first task reads a file that nobody may.
     Forbidden,
+    /// The stage's first task runs out of memory unless it spills sooner than usual.
+    Hungry,
     /// The stage is volatile, whatever it is declared to be.
     SecretlyVolatile,
 }

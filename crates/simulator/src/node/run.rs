@@ -322,12 +322,15 @@ impl World {
             return match run.work.flaw.filter(|_| run.launch.id.task.index == 0) {
                 Some(Flaw::DividesByZero) => Step::Fail(Failure::Fatal(error(ErrorCode::DivisionByZero))),
                 Some(Flaw::KillsWorker) => Step::Fail(Failure::KilledWorker(error(ErrorCode::QueryCrashesWorkers))),
+                Some(Flaw::Hungry) if run.launch.spill_level == 0 => {
+                    Step::Fail(Failure::OutOfMemory(error(ErrorCode::OutOfMemory)))
+                }
                 Some(Flaw::Forbidden) => Step::Fail(refused()),
                 _ if run.work.output_bytes > run.launch.allowed_result_bytes => {
                     run.metrics.result_bytes = run.launch.allowed_result_bytes;
                     Step::Pause
                 }
-                Some(Flaw::SecretlyVolatile) | None => Step::Finish,
+                Some(Flaw::Hungry | Flaw::SecretlyVolatile) | None => Step::Finish,
             };
         }
         let (bytes, mut input_arrives) = (run.work.scan_bytes, self.now);
