@@ -7,6 +7,8 @@ use holdfast_protocol::{ErrorCode, Failure, QueryLog, TaskId};
 
 use super::Promise::JustifiedErrors;
 use super::Violation;
+use crate::client::PAGE_ROWS;
+use crate::model::data::MOST_PAGES;
 use crate::model::planner::{Flaw, Shape};
 
 /// What has befallen a query that could excuse a failure.
@@ -34,6 +36,12 @@ impl History {
     }
 }
 
+/// The rows of a write's result describe its files. A commit may have 128 MiB of those, counting 256 bytes beside each.
+fn may_outgrow_a_commit(shape: &Shape) -> bool {
+    let most_rows = u64::from(MOST_PAGES * PAGE_ROWS);
+    shape.stages.last().is_some_and(|it| u64::from(it.tasks) * (it.work.output_bytes + most_rows * 256) > 128 << 20)
+}
+
 pub fn ending(log: &QueryLog, shape: &Shape, history: &History) -> Result<(), Violation> {
     let Some(error) = log.error() else { return Ok(()) };
     let has_flaw = |flaw| shape.stages.iter().any(|stage| stage.work.flaw == Some(flaw));
@@ -42,6 +50,9 @@ pub fn ending(log: &QueryLog, shape: &Shape, history: &History) -> Result<(), Vi
         ErrorCode::DivisionByZero => has_flaw(Flaw::DividesByZero),
         ErrorCode::QueryCrashesWorkers => history.workers_killed >= 3,
         ErrorCode::PermissionDenied => has_flaw(Flaw::Forbidden),
+        ErrorCode::ExceededResultLimit => {
+            log.acceptance.change.is_some() && may_outgrow_a_commit(shape) && error.message.contains("one commit")
+        }
         ErrorCode::CommitConflict => history.table_was_dropped,
         ErrorCode::ExceededTimeLimit => {
             let limits = &log.acceptance.context.limits;

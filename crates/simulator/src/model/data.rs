@@ -16,6 +16,9 @@ use smallvec::SmallVec;
 
 use crate::random::mix;
 
+/// Of one result task.
+pub const MOST_PAGES: u32 = 3;
+
 /// What these partitions of an output add to a reader's sum. It is additive both over producers and over adjoining
 /// ranges, so how a read is cut up makes no difference.
 pub fn piece(value: u64, partitions: &Range<u32>) -> u64 {
@@ -29,7 +32,7 @@ pub fn value(salt: u64, task: u32, sums: impl IntoIterator<Item = u64>, draw: Op
 
 /// Even whether a result task has any rows depends on its history.
 pub fn page_count(value: u64) -> u32 {
-    (value % 4) as u32
+    (value % u64::from(MOST_PAGES + 1)) as u32
 }
 
 /// The executions of volatile tasks that something was made from, each known by its draw.
