@@ -125,6 +125,8 @@ def test_a_name_in_a_rest_catalog_never_leads_to_another_namespace(s3, new_clust
         with pytest.raises(QueryFailed) as failure:
             client.query(f"SELECT * FROM {name}")
         assert failure.value.code == "TABLE_NOT_FOUND", name
+    with pytest.raises(QueryFailed, match="TABLE_NOT_FOUND"):
+        client.query(f"DROP TABLE {NAMESPACE}.t")
 
 
 def test_the_namespace_in_a_catalogs_url_is_the_default_schema_and_the_only_one(warehouse):
@@ -132,9 +134,10 @@ def test_the_namespace_in_a_catalogs_url_is_the_default_schema_and_the_only_one(
     catalog.create_namespace("other")
     for name, stop in {f"{NAMESPACE}.t": 1, "other.t": 2, "other.single": 3}.items():
         catalog.create_table(name, numbers(0, 1).schema).append(numbers(0, stop))
-    for name in ("t", "holdfast.default.t", f"{NAMESPACE}.t"):
+    for name in ("t", "holdfast.default.t"):
         assert client.query(f"SELECT count(*) FROM {name}").rows == [(1,)]
-    for name in ("single", "other.t"):
+    # Access rules go by names, so a table has only one.
+    for name in ("single", "other.t", f"{NAMESPACE}.t"):
         with pytest.raises(QueryFailed) as failure:
             client.query(f"SELECT * FROM {name}")
         assert failure.value.code == "TABLE_NOT_FOUND", name

@@ -3,7 +3,7 @@
 import contextlib
 import json
 import uuid
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
 
 from pyiceberg.catalog.rest import RestCatalog
@@ -92,8 +92,13 @@ class Lake:
 
 
 @contextlib.contextmanager
-def lake_cluster(folder: Path, url: str, **settings: object) -> Iterator[tuple[Cluster, Gateway]]:
-    with Gateway(url) as gateway:
-        settings = {"catalog": [f"lake={gateway.url}", f"direct={url}"], "sweep_seconds": 1, **settings}
-        with Cluster(folder, None, env=s3_env("http://127.0.0.1:9"), coordinator=settings) as cluster:
+def lake_cluster(
+    folder: Path, url: str, env: Mapping[str, str] | None = None, **settings: object
+) -> Iterator[tuple[Cluster, Gateway]]:
+    server, mark, options = url.partition("?")
+    env = dict(env or s3_env("http://127.0.0.1:9"))
+    env |= {f"ICEBERG_CREDENTIAL_{name}": env.get("ICEBERG_CREDENTIAL", "") for name in ("LAKE", "DIRECT")}
+    with Gateway(server) as gateway:
+        settings = {"catalog": [f"lake={gateway.url}{mark}{options}", f"direct={url}"], "sweep_seconds": 1, **settings}
+        with Cluster(folder, None, env=env, coordinator=settings) as cluster:
             yield cluster.start(workers=1), gateway

@@ -10,7 +10,8 @@ import zstandard
 
 from harness import QueryFailed, wait_until
 from harness.cluster import DISTRIBUTE
-from harness.services.s3 import CREDENTIALS, S3
+from harness.services.gateway import Answer, Gateway
+from harness.services.s3 import CREDENTIALS, S3, s3_env
 from harness.services.store_proxy import StoreProxy
 from harness.tables.iceberg import NAMESPACE, data_files, rest_catalog
 
@@ -51,6 +52,19 @@ def test_each_catalog_signs_in_in_its_own_way(new_cluster, s3):
     for asker, name in [(client, "wrong"), (client, "nameless"), (forger.client(), "signed")]:
         with pytest.raises(QueryFailed, match=f"PERMISSION_DENIED: cannot use the Iceberg catalog {name}"):
             asker.query(f"SELECT count(*) FROM {name}.{NAMESPACE}.t")
+
+
+@pytest.mark.parametrize("has_tables", [False, True])
+def test_a_secret_that_names_no_catalog_goes_to_one_server_at_most(has_tables, new_cluster, iceberg_rest):
+    with Gateway(iceberg_rest.url) as first, Gateway(iceberg_rest.url) as second, Gateway(iceberg_rest.url) as third:
+        first.on(".", lambda request: Answer(307, headers=[("Location", third.url + request.path)]), 100)
+        catalogs = {"catalog": [f"a={first.url}", f"b={second.url}"]}
+        env = s3_env("http://127.0.0.1:9") | {"ICEBERG_TOKEN": "secret"}
+        client = new_cluster(first.url if has_tables else None, env=env, coordinator=catalogs).start(1, 1).client()
+        for name in "ab":
+            client.query(f"SHOW SCHEMAS FROM {name}")
+        told = [{"secret" in str(request.headers) for request in it.seen} for it in (first, second, third)]
+        assert told == [{has_tables}, {False}, {False}]
 
 
 def test_vended_credentials_are_renewed_through_a_takeover_and_written_nowhere(new_cluster, tmp_path, history):

@@ -1,6 +1,7 @@
 """Through a REST catalog a statement takes effect once, and its state says so, whatever becomes of its requests."""
 
 import itertools
+import json
 import re
 import secrets
 import threading
@@ -11,12 +12,14 @@ import pyarrow as pa
 import pytest
 
 from harness import wait_until
+from harness.known_issues import outcome
 from harness.services.gateway import Answer, Gateway, Request
 from harness.services.iceberg_rest import IcebergRest
+from harness.system.relay import Relay
 from harness.workloads.lake import ALWAYS, CHANGE, Lake, lake_cluster
 
 pytestmark = pytest.mark.xdist_group("rest-commits")
-COMMIT = "^POST .*add-snapshot"
+COMMIT, RENAME = "^POST .*add-snapshot", "^POST .*/rename "
 # The last request of a CREATE, and the one by which a DROP takes its relation.
 PUBLISH, TAKE = r'^POST .*/rename .*"destination":{[^}]*"name":"t"', r'^POST .*/rename .*"name":"held"'
 PAGE = [("Content-Type", "text/html")]
@@ -179,9 +182,46 @@ def test_a_slow_drop_that_meets_another_table_puts_it_back(lake):
 def test_a_slow_rename_that_meets_another_table_puts_it_back(lake):
     lake.direct(table(1), table(7, "fresh"))
     swap = ["ALTER TABLE t RENAME TO backup", "ALTER TABLE fresh RENAME TO t"]
-    lake.gateway.on(CHANGE, lambda request: lake.direct(*swap) and request.forward())
+    lake.gateway.on(RENAME, lambda request: lake.direct(*swap) and request.forward())
     assert lake.run("ALTER TABLE t RENAME TO u") == "TABLE_NOT_FOUND"
     assert lake.contents() == {"t": [7], "backup": [1]}
+
+
+@pytest.mark.parametrize("at", [CHANGE, RENAME])
+@pytest.mark.parametrize("kind", ["TABLE", "VIEW"])
+def test_of_two_statements_that_ask_for_one_rename_only_one_is_complete(kind, at, lake):
+    sql = f"ALTER {kind} t RENAME TO u"
+    lake.direct(f"CREATE {kind} t AS SELECT 1 AS n")
+    lake.gateway.on(at, lambda request: lake.direct(sql) and request.forward())
+    assert (lake.run(sql), lake.contents()) == ("TABLE_NOT_FOUND", {"u": [1]})
+
+
+def test_a_private_name_is_out_of_reach_and_its_statement_is_running(lake):
+    def look(request: Request) -> Answer:
+        answer, namespace = request.forward(), json.loads(request.body)["destination"]["namespace"][0]
+        seen.append((namespace,) in lake.direct("SHOW SCHEMAS"))
+        seen.append(outcome(lake.client, f"TABLE direct.{namespace}.held"))
+        seen.append(lake.client.status("private")["state"])
+        return answer
+
+    seen = []
+    lake.direct(table(1))
+    lake.gateway.on(TAKE, look)
+    lake.client.query(f"DROP TABLE lake.{lake.schema}.t", id="private")
+    assert seen == [False, "TABLE_NOT_FOUND", "running"]
+
+
+def test_a_slow_ledger_fails_no_commit(new_cluster, etcd, lake, iceberg_rest):
+    with Relay(etcd.members[0].endpoint) as relay:
+        ledger = f"etcd://{relay.endpoint}/{etcd.new_url().rpartition('/')[2]}"
+        settings = {"catalog": f"lake={lake.gateway.url}", "stall_seconds": 1}
+        client = new_cluster(None, ledger=ledger, coordinator=settings).start(1, 1).client(patience=120)
+        schema = f"{lake.schema}_new"
+        lake.gateway.on(f"^GET .*{schema} ", lambda request: setattr(relay, "delay", 2.2) or request.forward())
+        client.submit(f"CREATE SCHEMA lake.{schema}", id="slow")
+        wait_until(lambda: iceberg_rest.pyiceberg().namespace_exists(schema), "the schema")
+        relay.delay = 0
+        assert client.wait_ended("slow")["state"] == "complete"
 
 
 def test_a_drop_does_with_the_rights_that_it_has(lake):
@@ -230,13 +270,16 @@ def test_an_insert_is_known_again_when_all_that_can_be_expired_is(lost_too, lake
         ("drop table", False, "DROP TABLE t", "TABLE_NOT_FOUND", {}),
         ("drop table", False, "ALTER TABLE t RENAME TO u", "TABLE_NOT_FOUND", {"u": [1]}),
         ("drop table", True, table(2), "complete", {"t": [2]}),
-        ("rename", True, "ALTER TABLE u RENAME TO w", "COMMIT_UNKNOWN", {"w": [1]}),
+        ("rename", False, "ALTER TABLE t RENAME TO u", "TABLE_NOT_FOUND", {"u": [1]}),
+        ("rename", True, "ALTER TABLE u RENAME TO w", "complete", {"w": [1]}),
+        ("rename", True, "ALTER TABLE u RENAME TO t", "complete", {"t": [1]}),
+        ("rename", True, "DROP TABLE u", "COMMIT_UNKNOWN", {}),
     ],
 )
 def test_after_a_lost_answer_and_another_statement(kind, arrives, meanwhile, ending, left, lake):
     (before, sql, *_), away = STATEMENTS[kind], f"{lake.schema}_away"
     lake.direct(f"CREATE SCHEMA {away}", *before)
-    request = {"insert": COMMIT, "drop table": TAKE, "rename": CHANGE}.get(kind, PUBLISH)
+    request = {"insert": COMMIT, "drop table": TAKE, "rename": RENAME}.get(kind, PUBLISH)
     struck = (lake.lose_answer if arrives else lake.keep)(request, lambda: lake.direct(meanwhile.format(away=away)))
     assert (lake.run(sql), lake.contents()) == (ending, left)
     assert struck

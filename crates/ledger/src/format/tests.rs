@@ -188,6 +188,12 @@ fn a_write_reads_as_it_was_written() {
     let mut log = QueryLog::new("q".parse().unwrap(), &first).unwrap();
     log.apply(&failed(ErrorCode::CommitConflict));
     check("retired-write", shrink(&log));
+
+    let mut log = QueryLog::new("q".parse().unwrap(), &first).unwrap();
+    check("noted", record(Entry::Noted("note".into())));
+    log.apply(&record(Entry::Noted("note".into())));
+    log.apply(&failed(ErrorCode::CommitConflict));
+    check("retired-with-note", shrink(&log));
 }
 
 #[test]

@@ -33,6 +33,7 @@ pub struct Place {
 pub struct Found {
     pub uuid: String,
     pub location: String,
+    pub properties: HashMap<String, Value>,
     refs: HashMap<String, IgnoredAny>,
     metadata_file: String,
     metadata: Box<RawValue>,
@@ -57,6 +58,7 @@ struct Head {
     #[serde(rename = "table-uuid", alias = "view-uuid")]
     uuid: Option<String>,
     location: String,
+    properties: Option<HashMap<String, Value>>,
     refs: Option<HashMap<String, IgnoredAny>>,
 }
 
@@ -113,10 +115,18 @@ impl Place {
 
 impl Found {
     fn new(Loaded { metadata_location: metadata_file, metadata }: Loaded) -> Result<Self> {
-        let Head { uuid, location, refs } = decoding(&metadata_file, || serde_json::from_str(metadata.get()))?;
+        let Head { uuid, location, properties, refs } =
+            decoding(&metadata_file, || serde_json::from_str(metadata.get()))?;
         // Version 1 may have none.
         let uuid = uuid.map_or_else(|| "00000000-0000-0000-0000-000000000000".to_owned(), |it| it.to_lowercase());
-        Ok(Self { uuid, location, refs: refs.unwrap_or_default(), metadata_file, metadata })
+        Ok(Self {
+            uuid,
+            location,
+            properties: properties.unwrap_or_default(),
+            refs: refs.unwrap_or_default(),
+            metadata_file,
+            metadata,
+        })
     }
 
     /// From the answer to a commit.

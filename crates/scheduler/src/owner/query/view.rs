@@ -76,7 +76,7 @@ impl Query {
         if self.phase == Phase::Claiming || !self.writer.is_sure_of_ownership() {
             return None;
         }
-        let started = self.attempts.total() > 0 || self.was_taken_over();
+        let started = self.attempts.total() > 0 || self.was_taken_over() || self.commit.is_some();
         let holders = self.graph.winners().filter_map(|winner| winner.holder());
         let workers: BTreeSet<_> = self.workers_of_attempts().chain(holders).collect();
         Some(QueryView {

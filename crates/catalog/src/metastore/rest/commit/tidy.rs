@@ -32,7 +32,7 @@ fn makes_private_names(intent: &Intent) -> bool {
 
 /// For a statement that has ended. A late request may have made a private name again.
 pub async fn sweep(catalog: &RestCatalog, intent: &Intent, is_applied: bool, note: &[u8]) -> Result<()> {
-    let Note { holding, settled, is_untidy } = Note::decode(note)?;
+    let Note { holding, settled, is_untidy, .. } = Note::decode(note)?;
     let settled = settled.unwrap_or(if is_applied { Verdict::Applied } else { Verdict::Skipped }.into());
     match is_untidy || makes_private_names(intent) {
         true => Tidier { catalog, intent, settled: &settled }.run(holding.as_ref(), true).await,

@@ -6,13 +6,24 @@
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_tables::error::Result;
 use serde_json::{Value, json};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::super::client::{Answer, Request};
-use super::super::place::{Found, Place, is_private, levels_of};
+use super::super::place::{Found, Place, Search, is_private, levels_of};
 use super::super::{LEVEL_SEPARATOR, Namespace};
 use super::{Committer, LAST_ADDED, TOKEN};
 use crate::view::{COMMENT, OWNER, ViewMetadata};
 use crate::write::{Identity, Kind, Settled, Verdict};
+
+const RENAMED_BY: &str = "holdfast.renamed-by";
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Signing {
+    Due,
+    Done,
+    /// A rename needs other rights than a commit, and so goes ahead.
+    Refused,
+}
 
 impl Committer<'_> {
     /// Sends the request, unless the catalog has made clear that it will not have it.
@@ -110,6 +121,8 @@ impl Committer<'_> {
         Ok(None)
     }
 
+    /// Two statements that ask for the same rename cannot tell whose request made it. So each first signs the relation
+    /// under its old name, and the one that signed last has made it.
     pub(super) async fn rename(
         &mut self,
         relation: &Identity,
@@ -119,40 +132,79 @@ impl Committer<'_> {
     ) -> Result<Settled> {
         let (catalog, intent, Identity { kind, uuid, .. }) = (self.catalog, self.intent, relation);
         let (to, missing) = (catalog.place(schema, name)?, intent.forestalled(intent.missing(*kind)));
-        loop {
-            if catalog.load_if_meant(*kind, home, uuid).await?.is_none() {
-                let there = if self.has_asked() { catalog.load_at(*kind, &to).await? } else { None };
-                return Ok(match there {
-                    Some(found) if found.uuid.eq_ignore_ascii_case(uuid) => Verdict::Applied.into(),
-                    Some(other) if self.was_accepted() && catalog.kind_at(home).await?.is_none() => {
-                        // The request met another relation, which had taken the name while it was on its way.
-                        self.send(to.rename(*kind, home)).await?;
-                        match catalog.load_if_meant(*kind, home, &other.uuid).await? {
-                            Some(_) => missing.into(),
-                            None => {
-                                self.unknown(&format!("another {kind} of that name may have become {schema}.{name}"))
-                            }
-                        }
-                    }
-                    _ if self.was_accepted() => Verdict::Applied.into(),
-                    _ if self.in_doubt => self.unknown("an answer was lost, and it has been dropped or renamed since"),
-                    _ => missing.into(),
-                });
+        let (change, mut signing) = (format!("{} {}", digest(home), digest(&to)), Signing::Due);
+        let signature = format!("{change} {}", intent.token);
+        while let Some(found) = catalog.load_if_meant(*kind, home, uuid).await? {
+            if self.has_moved_on(&found, &to) {
+                return Ok(Verdict::Applied.into());
             }
             if let Some(other) = catalog.kind_at(&to).await? {
-                // An earlier request may have arrived between the two looks.
+                // A request may have arrived between the two looks.
                 if catalog.load_if_meant(*kind, home, uuid).await?.is_none() {
-                    continue;
+                    break;
                 }
                 return Ok(Verdict::Refused(intent.taken(other, schema, name)).into());
             }
             if catalog.properties_of(&to.namespace).await?.is_none() {
                 return Ok(Verdict::Refused(intent.missing_schema(schema)).into());
             }
+            if signing == Signing::Due {
+                signing = self.sign(relation, home, &signature).await?;
+                if signing == Signing::Due {
+                    continue;
+                }
+            }
             if let Some(settled) = self.ask(home.rename(*kind, &to)).await? {
                 return Ok(settled);
             }
         }
+        let there = if self.has_asked() { catalog.load_at(*kind, &to).await? } else { None };
+        Ok(match there {
+            Some(found) if found.uuid.eq_ignore_ascii_case(uuid) => {
+                let is_ours = match last_signature(&found) {
+                    Some(last) if last.starts_with(&change) && signing != Signing::Refused => last == signature,
+                    _ => self.in_doubt || signing != Signing::Due,
+                };
+                if is_ours { Verdict::Applied } else { missing }.into()
+            }
+            Some(other) if self.was_accepted() && catalog.kind_at(home).await?.is_none() => {
+                // The request met another relation, which had taken the name while it was on its way.
+                self.send(to.rename(*kind, home)).await?;
+                match catalog.load_if_meant(*kind, home, &other.uuid).await? {
+                    Some(_) => missing.into(),
+                    None => self.unknown(&format!("another {kind} of that name may have become {schema}.{name}")),
+                }
+            }
+            _ if self.was_accepted() => Verdict::Applied.into(),
+            _ if self.in_doubt => match catalog.search(uuid, &to, true).await? {
+                Search::Found(_, found) if self.has_moved_on(&found, &to) => Verdict::Applied.into(),
+                _ => self.unknown("an answer was lost, and it has been dropped or renamed since"),
+            },
+            _ => missing.into(),
+        })
+    }
+
+    /// Whether a later rename has found the relation where this one was to put it.
+    fn has_moved_on(&self, found: &Found, to: &Place) -> bool {
+        self.note.is_signed && last_signature(found).is_some_and(|it| it.starts_with(&digest(to)))
+    }
+
+    async fn sign(&mut self, Identity { kind, uuid, .. }: &Identity, home: &Place, signature: &str) -> Result<Signing> {
+        if self.refusal().await?.is_some() {
+            self.step_on();
+            return Ok(Signing::Refused);
+        }
+        let requirements = json!([{"type": format!("assert-{kind}-uuid"), "uuid": uuid}]);
+        let updates = json!([{"action": "set-properties", "updates": {RENAMED_BY: signature}}]);
+        self.send(Request::post(&home.route(*kind), json!({"requirements": requirements, "updates": updates}))).await?;
+        let Some(Answer::Accepted(body)) = &self.answer else { return Ok(Signing::Due) };
+        if Found::in_answer(body).is_none() {
+            self.in_doubt = true;
+            return Err(self.catalog.client.unavailable("its answer to a commit is malformed"));
+        }
+        self.step_on();
+        self.note.is_signed = true;
+        self.record().await.map(|()| Signing::Done)
     }
 
     pub(super) async fn replace_view(&mut self, view: &ViewMetadata, home: &Place) -> Result<Settled> {
@@ -176,6 +228,15 @@ impl Committer<'_> {
             }
         }
     }
+}
+
+fn digest(place: &Place) -> String {
+    format!("{:016x}", xxh3_64(json!(place).to_string().as_bytes()))
+}
+
+/// The digests of a rename's two places, and its token.
+fn last_signature(found: &Found) -> Option<&str> {
+    found.properties.get(RENAMED_BY)?.as_str()
 }
 
 fn replacement(view: &ViewMetadata, old: &ViewMetadata) -> Value {

@@ -1,0 +1,85 @@
+"""What Iceberg's REST protocol, or one of its servers, leaves no way to prevent."""
+
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness.known_issues import scene
+from harness.services.gateway import Answer, Request
+from harness.tables.iceberg import rest_catalog
+from harness.workloads.lake import CHANGE, Lake, lake_cluster
+
+RENAME = "^POST .*/rename "
+LATE_RENAME = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/writes-07-late-rename.md")
+UNCONDITIONAL = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/writes-33-late-views-and-schemas.md"
+)
+
+
+@pytest.fixture
+def lake(tmp_path, iceberg_rest):
+    with lake_cluster(tmp_path / "cluster", iceberg_rest.url) as own:
+        yield Lake(*own, iceberg_rest.pyiceberg())
+
+
+@LATE_RENAME
+def test_a_late_rename_leaves_the_next_table_of_its_name_alone(lake):
+    with scene():
+        lake.direct("CREATE TABLE t AS SELECT 1 AS n")
+        late = lake.keep(RENAME)
+        assert lake.run("ALTER TABLE t RENAME TO u") == "complete"
+        lake.direct("DROP TABLE u", "CREATE TABLE t AS SELECT 2 AS n")
+        late[0].forward()
+        assert list(lake.contents().values()) == [[2]], "no row may be lost"
+    assert lake.contents() == {"t": [2]}
+
+
+@LATE_RENAME
+def test_a_rename_that_another_engine_undoes_after_a_lost_answer_is_not_made_again(lake):
+    with scene():
+        lake.direct("CREATE TABLE t AS SELECT 1 AS n")
+        lake.lose_answer(RENAME, lambda: lake.other.rename_table((lake.schema, "u"), (lake.schema, "t")))
+        assert lake.run("ALTER TABLE t RENAME TO u") == "complete"
+    assert lake.contents() == {"t": [1]}
+
+
+@UNCONDITIONAL
+def test_a_late_replacement_of_a_view_undoes_no_newer_one(lake):
+    with scene():
+        lake.direct("CREATE VIEW v AS SELECT 1 AS n")
+        late = lake.keep(CHANGE)
+        assert lake.run("CREATE OR REPLACE VIEW v AS SELECT 2 AS n") == "complete"
+        lake.direct(*["CREATE OR REPLACE VIEW v AS SELECT 3 AS n"] * 11)
+        late[0].forward()
+    assert lake.contents() == {"v": [3]}
+
+
+@UNCONDITIONAL
+@pytest.mark.parametrize(("verb", "opposite"), [("CREATE", "DROP"), ("DROP", "CREATE")])
+def test_a_late_request_for_a_schema_undoes_no_later_statement(verb, opposite, lake):
+    with scene():
+        schema = f"{lake.schema}_new" if verb == "CREATE" else lake.schema
+        late = lake.keep(CHANGE)
+        assert lake.run(f"{verb} SCHEMA {schema}") == "complete"
+        lake.direct(f"{opposite} SCHEMA {schema}")
+        late[0].forward()
+    assert lake.other.namespace_exists(schema) == (opposite == "CREATE")
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="journal/bugs/writes-15-seaweedfs-renames-race.md")
+def test_seaweedfs_gives_one_name_to_one_of_two_tables_that_are_renamed_at_once(tmp_path, s3):
+    def together(request: Request) -> Answer:
+        both.wait()
+        return request.forward()
+
+    (other, url, env), both = rest_catalog(s3), threading.Barrier(2, timeout=60)
+    with lake_cluster(tmp_path / "cluster", url, s3.env | env) as own, ThreadPoolExecutor(1) as pool:
+        with scene():
+            lake = Lake(*own, other)
+            lake.direct("CREATE TABLE a AS SELECT 1 AS n", "CREATE TABLE b AS SELECT 2 AS n")
+            lake.gateway.on(RENAME, together)
+            rival = pool.submit(lambda: (both.wait(), other.rename_table((lake.schema, "b"), (lake.schema, "c"))))
+            lake.run("ALTER TABLE a RENAME TO c")
+            rival.exception()
+        assert len(other.list_tables(lake.schema)) == 2
