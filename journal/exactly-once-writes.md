@@ -31,6 +31,8 @@ dropping that. But the rename is as unconditional as the drop, so it only moves 
 the ledger just before sending, and [say what is left](../docs/writes.md#where-rest-allows-less). Our
 [own catalog](warehouse.md) has no such hole.
 
+That was wrong: a rename has a condition on its destination, and [the protocol](bugs/writes-04-verdicts-by-guess.md) now rests on it.
+
 ## How we know
 The simulator's catalog loses answers and carries out requests late. 3,000 seeds of the usual mix and 1,000 of coinciding
 faults broke no promise. Of 1,000 seeds, 184 break one if a commit without an answer counts as failed, and 41 if a time limit may

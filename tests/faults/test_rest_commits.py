@@ -310,11 +310,24 @@ def test_a_schemas_request_may_be_lost_or_repeated(fault, lake):
 
 
 @pytest.mark.parametrize("sql", [table(1), view(1)])
-@pytest.mark.parametrize("at", ["^POST .*stage-create|^GET .*private", CHANGE])
-def test_nothing_is_created_in_a_schema_that_has_been_dropped(sql, at, lake):
-    lake.gateway.on(at, lambda request: lake.direct(f"DROP SCHEMA {lake.schema}") and request.forward())
+@pytest.mark.parametrize("is_answered", [True, False])
+@pytest.mark.parametrize("at", ["^GET .*private", "^POST (?!.*stage-create).*private"])
+def test_nothing_is_created_in_a_schema_that_has_been_dropped(sql, at, is_answered, lake):
+    def drop(request: Request) -> Answer | None:
+        answer = lake.direct(f"DROP SCHEMA {lake.schema}") and request.forward()
+        return answer if is_answered else None
+
+    lake.other.drop_namespace(lake.schema), lake.other.create_namespace(lake.schema)
+    lake.gateway.on(at, drop)
     assert lake.run(sql) == "SCHEMA_NOT_FOUND"
     assert not lake.other.namespace_exists(lake.schema)
+
+
+def test_a_table_is_created_in_a_schema_that_takes_no_properties(lake):
+    lake.other.drop_namespace(lake.schema), lake.other.create_namespace(lake.schema)
+    lake.gateway.on("^POST .*/properties ", lambda _: Answer.of_catalog(403, "ForbiddenException"), ALWAYS)
+    lake.lose_answer(RENAME)
+    assert (lake.run(table(1)), lake.contents()) == ("complete", {"t": [1]})
 
 
 def test_a_schema_with_another_in_it_is_not_empty(lake):

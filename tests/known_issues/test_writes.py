@@ -1,6 +1,6 @@
 """What Iceberg's REST protocol, or one of its servers, leaves no way to prevent."""
 
-import threading
+import dataclasses
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -69,17 +69,16 @@ def test_a_late_request_for_a_schema_undoes_no_later_statement(verb, opposite, l
 
 @pytest.mark.xfail(strict=False, raises=AssertionError, reason="journal/bugs/writes-15-seaweedfs-renames-race.md")
 def test_seaweedfs_gives_one_name_to_one_of_two_tables_that_are_renamed_at_once(tmp_path, s3):
-    def together(request: Request) -> Answer:
-        both.wait()
-        return request.forward()
+    def with_a_rival(request: Request) -> Answer:
+        rival = dataclasses.replace(request, body=request.body.replace(b'"name":"a', b'"name":"b'))
+        return list(pool.map(Request.forward, [request, rival]))[0]
 
-    (other, url, env), both = rest_catalog(s3), threading.Barrier(2, timeout=60)
-    with lake_cluster(tmp_path / "cluster", url, s3.env | env) as own, ThreadPoolExecutor(1) as pool:
+    other, url, env = rest_catalog(s3)
+    with lake_cluster(tmp_path / "cluster", url, s3.env | env) as own, ThreadPoolExecutor(2) as pool:
         with scene():
             lake = Lake(*own, other)
-            lake.direct("CREATE TABLE a AS SELECT 1 AS n", "CREATE TABLE b AS SELECT 2 AS n")
-            lake.gateway.on(RENAME, together)
-            rival = pool.submit(lambda: (both.wait(), other.rename_table((lake.schema, "b"), (lake.schema, "c"))))
-            lake.run("ALTER TABLE a RENAME TO c")
-            rival.exception()
-        assert len(other.list_tables(lake.schema)) == 2
+            for n in range(10):
+                lake.direct(f"CREATE TABLE a{n} (n int)", f"CREATE TABLE b{n} (n int)")
+                lake.gateway.on(RENAME, with_a_rival)
+                lake.run(f"ALTER TABLE a{n} RENAME TO c{n}")
+        assert len(other.list_tables(lake.schema)) == 20

@@ -10,7 +10,7 @@
 use std::time::Duration;
 
 use holdfast_tables::error::{Result, internal};
-use serde_json::json;
+use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
 
 use super::super::client::Request;
@@ -29,12 +29,16 @@ pub enum New<'a> {
     View(&'a ViewMetadata),
 }
 
+/// A server may add a location by itself.
+fn is_bare(properties: &Value) -> bool {
+    properties.as_object().is_none_or(|all| all.keys().all(|name| name == "location"))
+}
+
 impl<'a> Committer<'a> {
     pub(super) async fn create(&mut self, new: New<'a>, home: &Place) -> Result<Verdict> {
-        let mut schema_token = None;
         let holding = match self.note.holding.clone() {
             Some(holding) => holding,
-            None => match self.make(new, home, &mut schema_token).await? {
+            None => match self.make(new, home).await? {
                 Ok(holding) => {
                     self.hold(holding.clone()).await?;
                     // No request has named it as its source yet.
@@ -44,16 +48,11 @@ impl<'a> Committer<'a> {
                 Err(verdict) => return Ok(verdict),
             },
         };
-        self.publish(holding, home, &mut schema_token).await
+        self.publish(holding, home).await
     }
 
     /// Nobody can see what these requests make, so the statement can fail without shutting them out.
-    async fn make(
-        &mut self,
-        new: New<'a>,
-        home: &Place,
-        schema_token: &mut Option<String>,
-    ) -> Result<Result<Place, Verdict>> {
+    async fn make(&mut self, new: New<'a>, home: &Place) -> Result<Result<Place, Verdict>> {
         let (catalog, kind) = (self.catalog, kind_of(&self.intent.operation));
         let first = home.named(private_name(&home.name, &self.intent.token));
         if self.in_doubt {
@@ -64,7 +63,8 @@ impl<'a> Committer<'a> {
         }
         while catalog.load_at(kind, &first).await?.is_none() {
             let refusal = self.refusal().await?.map(Verdict::Refused);
-            if let Some(verdict) = self.obstacle(home, schema_token).await?.or(refusal) {
+            self.mark_schema(&home.namespace).await?;
+            if let Some(verdict) = self.obstacle(home).await?.or(refusal) {
                 return Ok(Err(verdict));
             }
             match self.creation(new, &first).await {
@@ -103,12 +103,7 @@ impl<'a> Committer<'a> {
         }
     }
 
-    async fn publish(
-        &mut self,
-        mut holding: Place,
-        home: &Place,
-        schema_token: &mut Option<String>,
-    ) -> Result<Verdict> {
+    async fn publish(&mut self, mut holding: Place, home: &Place) -> Result<Verdict> {
         let (catalog, kind, mut given_up) = (self.catalog, kind_of(&self.intent.operation), None);
         loop {
             let next = holding.named(format!("{}0", holding.name));
@@ -126,7 +121,7 @@ impl<'a> Committer<'a> {
                 if found.is_a_folder() {
                     self.let_rivals_pass(kind, &holding, home).await?;
                 }
-                given_up = self.obstacle(home, schema_token).await?.or(refusal);
+                given_up = self.obstacle(home).await?.or(refusal);
                 if given_up.is_some() {
                     self.step_on();
                 }
@@ -142,15 +137,25 @@ impl<'a> Committer<'a> {
         }
     }
 
-    /// Apache's server makes up a namespace for a relation that is created without one. It then lacks the token that
-    /// the schema had at an earlier look.
-    async fn obstacle(&self, home: &Place, schema_token: &mut Option<String>) -> Result<Option<Verdict>> {
+    /// Apache's server makes up a namespace for a relation that is created without one. To tell that from the schema,
+    /// which may be dropped at any moment, the schema must have a property.
+    async fn mark_schema(&mut self, namespace: &str) -> Result<()> {
+        let is_unmarked =
+            async |it: &Self| Ok(it.catalog.properties_of(namespace).await?.is_some_and(|it| is_bare(&it)));
+        if self.note.has_bare_schema || !is_unmarked(self).await? {
+            return Ok(());
+        }
+        let marking = json!({"updates": {TOKEN: self.intent.token}, "removals": []});
+        let _ = self.catalog.client.change(&Request::post(&["namespaces", namespace, "properties"], marking)).await;
+        self.note.has_bare_schema = is_unmarked(self).await?;
+        if self.note.has_bare_schema { self.record().await } else { Ok(()) }
+    }
+
+    async fn obstacle(&self, home: &Place) -> Result<Option<Verdict>> {
         let (intent, properties) = (self.intent, self.catalog.properties_of(&home.namespace).await?);
-        let token = properties.as_ref().and_then(|it| it[TOKEN].as_str()).map(str::to_owned);
-        if properties.is_none() || (token.is_none() && schema_token.is_some()) {
+        if properties.is_none_or(|it| is_bare(&it) && !self.note.has_bare_schema) {
             return Ok(Some(Verdict::Refused(intent.missing_schema(&intent.schema))));
         }
-        *schema_token = token;
         Ok(self.catalog.kind_at(home).await?.map(|kind| intent.forestalled(intent.exists(kind))))
     }
 

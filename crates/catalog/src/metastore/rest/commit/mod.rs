@@ -48,6 +48,8 @@ const LAST_ADDED: i32 = -1;
 struct Note {
     /// The private name from which a new relation is renamed, or to which one that is dropped is.
     holding: Option<Place>,
+    /// The schema of a new relation has no properties, and could be given none.
+    has_bare_schema: bool,
     /// A rename has signed its relation, so any other signature there is a later one.
     is_signed: bool,
     settled: Option<Settled>,

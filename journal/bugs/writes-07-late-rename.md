@@ -1,0 +1,18 @@
+# Through REST a `RENAME` that is long delayed moves the next table of its name, and one that another engine undoes may be made twice
+Kind: outcome. State: open.
+
+**Showed.** A request is held up, a second one finishes the statement, the name is used again, and the first arrives. That struck with `DROP`, `CREATE` and `RENAME`.
+
+**Cause.** A rename has two conditions: that its source exists, and that its destination is free. The request for the old table and one for the new
+are the same bytes, so no server can refuse the one and take the other. `Idempotency-Key` is ignored by Apache's server.
+
+**Fix.** `DROP` and `CREATE` are mended by [the new protocol](writes-04-verdicts-by-guess.md), in which one end of each rename is a private name that can be taken away. Both ends of a
+`RENAME` are the user's. Going through a private name would leave the table with neither name in between, and waiting for a request that may be lost
+would hang the statement. So the late request stays, and destroys no row. What could be done is done: a `RENAME` that is answered and has moved another
+table moves that back. And it first signs its table with a property, so that of two equal renames one is `complete`, and so that after a lost answer
+a later rename of Holdfast's shows that it was made. Another engine's leaves no such trace.
+
+**Cost.** One more commit for a `RENAME`, and the property `holdfast.renamed-by`.
+
+**Test.** `tests/known_issues/test_writes.py::test_a_late_rename_leaves_the_next_table_of_its_name_alone`, and the next there;
+`tests/faults/test_rest_commits.py::test_of_two_statements_that_ask_for_one_rename_only_one_is_complete`
