@@ -44,8 +44,15 @@ def lake(shared, iceberg_rest) -> Lake:
 
 
 @pytest.fixture
+def mortal(tmp_path, iceberg_rest):
+    """On a cluster of its own."""
+    with lake_cluster(tmp_path / "cluster", iceberg_rest.url) as own:
+        yield Lake(*own, iceberg_rest.pyiceberg())
+
+
+@pytest.fixture
 def impatient(tmp_path, iceberg_rest):
-    with lake_cluster(tmp_path / "cluster", iceberg_rest.url, stall_seconds=3) as own:
+    with lake_cluster(tmp_path / "cluster", iceberg_rest.url, stall_seconds=5) as own:
         yield Lake(*own, iceberg_rest.pyiceberg())
 
 
@@ -393,12 +400,14 @@ def test_a_statement_ends_though_its_catalog_fails_at_it_every_time(impatient):
 
 
 @pytest.mark.parametrize("arrives", [True, False])
-def test_a_commit_whose_record_is_lost_with_its_owner_is_settled_by_the_catalog(arrives, impatient):
-    lake, cluster = impatient, impatient.cluster
+def test_a_commit_whose_record_is_lost_with_its_owner_is_settled_by_the_catalog(arrives, mortal):
+    lake, cluster = mortal, mortal.cluster
     lake.direct(table(1))
     (owner,) = cluster.coordinators
-    struck = (lake.lose_answer if arrives else lake.keep)(COMMIT, owner.kill)
+    is_accepted = threading.Event()
+    struck = (lake.lose_answer if arrives else lake.keep)(COMMIT, lambda: is_accepted.wait() and owner.kill())
     query = lake.submit(f"INSERT INTO t VALUES 2 -- {secrets.token_hex(200_000)}")
+    is_accepted.set()
     wait_until(lambda: struck, "the commit")
     for record in Path(cluster.folder, "store", "records", query).iterdir():
         record.unlink()
@@ -436,12 +445,13 @@ def test_any_one_request_may_be_lost_repeated_or_late(kind, shared, iceberg_rest
         lake.direct("SELECT 1", *before)
         lake.gateway.on(CHANGE, strike, ALWAYS)
         assert (lake.run(sql), lake.contents()) == ("complete", after), struck
+        lake.wait_until_tidy()
         if late:
             lake.direct("SELECT 1", *reuse)
             expected = lake.contents()
             late[0].forward()
             assert lake.contents() == expected, struck
-        lake.wait_until_tidy()
+            lake.wait_until_tidy()
         return bool(struck)
 
     for fault in ["late", "overtaking", "unanswered, and again late", "twice", "a page", "made, but not found"]:
@@ -470,12 +480,12 @@ def test_the_first_request_of_every_step_may_be_late(kind, lake):
 
 
 @pytest.mark.parametrize("kind", ["create table", "drop table"])
-def test_the_owner_may_die_after_any_request_and_others_go_on_meanwhile(kind, impatient):
+def test_the_owner_may_die_after_any_request_and_others_go_on_meanwhile(kind, mortal):
     """Once its change is visible, somebody undoes it. A successor must not make it again."""
-    (before, sql, after, _), cluster = STATEMENTS[kind], impatient.cluster
+    (before, sql, after, _), cluster = STATEMENTS[kind], mortal.cluster
 
     def play(nth: int) -> None:
-        lake, (owner,), expected = Lake(cluster, impatient.gateway, impatient.other), cluster.coordinators, after
+        lake, (owner,), expected = Lake(cluster, mortal.gateway, mortal.other), cluster.coordinators, after
         name, is_accepted = (lake.schema, "t"), threading.Event()
         lake.direct("SELECT 1", *before)
         struck = lake.lose_answer(CHANGE, lambda: is_accepted.wait() and owner.kill())

@@ -71,7 +71,8 @@ def test_a_late_request_for_a_schema_undoes_no_later_statement(verb, opposite, l
 def test_seaweedfs_gives_one_name_to_one_of_two_tables_that_are_renamed_at_once(tmp_path, s3):
     def with_a_rival(request: Request) -> Answer:
         rival = dataclasses.replace(request, body=request.body.replace(b'"name":"a', b'"name":"b'))
-        return list(pool.map(Request.forward, [request, rival]))[0]
+        answer, _ = pool.map(Request.forward, [request, rival])
+        return answer
 
     other, url, env = rest_catalog(s3)
     with lake_cluster(tmp_path / "cluster", url, s3.env | env) as own, ThreadPoolExecutor(2) as pool:

@@ -39,6 +39,7 @@ pub struct Found {
     metadata: Box<RawValue>,
 }
 
+#[expect(clippy::large_enum_variant, reason = "it is taken apart at once")]
 pub enum Search {
     Found(Place, Found),
     Gone,

@@ -20,7 +20,10 @@ use super::{Committer, TOKEN, kind_of};
 use crate::view::ViewMetadata;
 use crate::write::{Base, Kind, TableCommitter, TableWrite, Verdict, will_pass};
 
-const WAIT_FOR_EACH_RIVAL: Duration = Duration::from_secs(2);
+/// One that has not seen us is about to ask, and one that has is waiting.
+const WAIT_FOR_LATER_RIVALS: Duration = Duration::from_secs(2);
+/// It runs out only for garbage, or a rival that has lost its owner.
+const WAIT_FOR_EACH_EARLIER_RIVAL: Duration = Duration::from_secs(10);
 const LOOK_AT_RIVALS_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy)]
@@ -167,8 +170,8 @@ impl<'a> Committer<'a> {
         loop {
             let mut rivals = self.catalog.places_in(kind, &home.namespace).await?;
             rivals.retain(|it| is_private(&it.name) && it.name.starts_with(&stem) && !it.name.starts_with(&own));
-            let turn = rivals.iter().filter(|rival| *rival < holding).count() as u32 + 1;
-            if rivals.is_empty() || started.elapsed() > WAIT_FOR_EACH_RIVAL * turn {
+            let earlier = rivals.iter().filter(|rival| *rival < holding).count() as u32;
+            if rivals.is_empty() || started.elapsed() > WAIT_FOR_LATER_RIVALS + WAIT_FOR_EACH_EARLIER_RIVAL * earlier {
                 return Ok(());
             }
             sleep(LOOK_AT_RIVALS_EVERY).await;

@@ -8,7 +8,7 @@ use serde_json::json;
 
 use super::super::RestCatalog;
 use super::super::client::{Answer, Request};
-use super::super::place::{Place, Search, private_mark};
+use super::super::place::{Found, Place, Search, private_mark};
 use super::{Note, kind_of};
 use crate::write::{Base, Identity, Intent, Kind, Operation, Settled, Verdict};
 
@@ -150,7 +150,9 @@ impl Tidier<'_> {
             let updates = json!([{"action": "remove-snapshot-ref", "ref-name": tag}]);
             Request::post(&place.route(Kind::Table), json!({"requirements": requirements, "updates": updates}))
         };
-        if self.ask(removal(place)).await.is_ok() {
+        if let Ok(Answer::Accepted(body)) = self.catalog.client.change(&removal(place)).await
+            && Found::in_answer(&body).is_some_and(|found| !found.has_ref(&tag))
+        {
             return Ok(());
         }
         let found = match self.catalog.load_if_meant(Kind::Table, place, uuid).await? {
