@@ -2,6 +2,8 @@
 
 import uuid
 
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 pytestmark = pytest.mark.xdist_group("lakehouse")
@@ -142,6 +144,27 @@ def test_deleted_rows_stay_deleted_when_a_merge_forgets_their_partition(lakehous
     )
     assert lakehouse.spark(f"SELECT count(*) FROM {table}.manifests WHERE partition_spec_id = 0") == [[2]]
     assert lakehouse.holdfast(f"SELECT n FROM {table}") == [[1], [3], [5], [6]]
+
+
+def test_an_equality_delete_is_refused_once_a_merge_forgets_where_it_applies(lakehouse, table, tmp_path):
+    lakehouse.spark(
+        f"CREATE TABLE {table} (n int, k string) PARTITIONED BY (k)",
+        f"INSERT INTO {table} VALUES (1, 'x'), (2, 'x')",
+        f"INSERT INTO {table} VALUES (1, 'y')",
+    )
+    key = pa.field("n", pa.int32(), metadata={"PARQUET:field_id": "1"})
+    pq.write_table(pa.table({"n": [1]}, pa.schema([key])), file := tmp_path / "deletes.parquet")
+    session = lakehouse.session
+    java, ids = session._jvm.org.apache.iceberg, session.sparkContext._gateway.new_array(session._jvm.int, 1)
+    loaded, ids[0] = java.spark.Spark3Util.loadIcebergTable(session._jsparkSession, table), 1
+    deletes = java.FileMetadata.deleteFileBuilder(loaded.spec()).ofEqualityDeletes(ids).withPartitionPath("k=x")
+    deletes = deletes.withPath(str(file)).withFileSizeInBytes(file.stat().st_size).withRecordCount(1)
+    loaded.newRowDelta().addDeletes(deletes.build()).commit()
+
+    lakehouse.spark(f"ALTER TABLE {table} DROP PARTITION FIELD k", f"ALTER TABLE {table} DROP COLUMN k")
+    assert lakehouse.holdfast(f"SELECT n FROM {table}") == [[1], [2]]
+    lakehouse.spark(f"INSERT INTO {table} VALUES 3")
+    assert "no longer say" in lakehouse.failure(f"SELECT n FROM {table}").message
 
 
 def test_bounds_that_are_said_to_be_whole_are_values_of_rows(lakehouse, table):
