@@ -5,6 +5,7 @@ import json
 import secrets
 import select
 import socket
+import time
 import uuid
 from urllib.parse import urlsplit
 
@@ -60,6 +61,46 @@ def test_a_user_whose_ended_queries_fill_a_share_is_refused_until_they_expire(ne
 
     assert next(number for number in range(200) if is_refused()) >= 10
     assert bob.query(COUNT).rows == ann.query(COUNT).rows == [(23,)]
+
+
+def test_the_later_records_of_live_queries_go_to_the_store_too(new_cluster, tpch):
+    share = 1 << 20
+    cluster = new_cluster(tpch, coordinator={"user_ledger_bytes": share, "single_task_bytes": 1}).start(1, 1)
+    client, inner = cluster.client(), "SELECT c_custkey id, c_name s FROM customer WHERE c_custkey < 300"
+    # Each grouping is by another key, and so is a stage of its own.
+    for _ in range(3):
+        key = f"if(id % 50000 = 49999, '{secrets.token_hex(90_000)}', reverse(s))"
+        inner = f"SELECT min(id) + 1 id, k s FROM (SELECT id, {key} k FROM ({inner})) GROUP BY k"
+    sql = f"SELECT a.s, n FROM ({inner}) a CROSS JOIN UNNEST(sequence(1, 10000)) u(n)"
+    for _ in range(2):
+        query = client.submit(sql, limits={"result_max_unread_size": "1kB"})["id"]
+        client.wait_for(query, lambda status: status["stats"]["tasks"] > 3, "its later stages")
+    assert sum(path.stat().st_size for path in cluster.folder.glob("ledger/l[io][vg]*/*")) < share / 4
+    assert client.page(query, 0).table.num_rows
+
+
+def test_a_users_tombstones_count_against_the_share(new_cluster, tpch, security):
+    options = security.cluster_options(retention_seconds=1, sweep_seconds=1)
+    cluster = new_cluster(tpch, **options).start(1, 0, **security.client_options())
+    ann, bob = (cluster.client(**security.client_options(name)) for name in ("ann", "bob"))
+
+    def run(client: Client) -> bool:
+        answer = client.request("PUT", f"/v1/queries/{(query := uuid.uuid4().hex)}", {"sql": "SELECT 1"})
+        return answer.status == 201 and bool(client.cancel(query))
+
+    # Under the default share she leaves more tombstones than the small one holds.
+    queries = [ann.cancel(ann.submit("SELECT 1")["id"])["id"] for _ in range(30)]
+    for query in queries:
+        wait_until(lambda query=query: ann.request("GET", f"/v1/queries/{query}").status == 410, "it to expire")
+    cluster.coordinators[0].kill()
+    cluster.add_coordinator(user_ledger_bytes="16KiB")
+
+    # Her count is made in the background, and again every 2 s.
+    wait_until(lambda: not run(ann), "her to be refused")
+    for _ in range(50):
+        assert not run(ann)
+        time.sleep(0.1)
+    assert run(bob)
 
 
 @pytest.mark.parametrize("says", [b"", b"GET /v1/health HTTP/1.1\r\nHost: x\r\n\r\n", b"PUT /v1/queries/q HTT"])

@@ -1,5 +1,5 @@
 # A query whose large record the store refuses to give never ends, and cannot be cancelled
-Kind: hang. State: open.
+Kind: hang. State: fixed.
 
 **Showed.** The store answered 403 for one object under `records/`, and the owner died. Status and cancel then gave 503 for good, no
 successor failed the query, and its time limit passed unheeded. With 404 it fails with `OUTPUT_LOST`, as promised.
@@ -7,7 +7,8 @@ successor failed the query, and its time limit passed unheeded. With 404 it fail
 **Cause.** `ledger/stored.rs` `unpack` falls back on the outline only for a missing object or wrong bytes. Neither `coordinator/orphan.rs`
 `settle` nor `service/cancel.rs` can go on without the value.
 
-**Fix.** Not tried yet. Fall back on the outline for status and cancel. Fail the query once its record has been unreadable for
-`--stall-seconds`.
+**Fix.** If a record cannot be read, though the store gives its marker, and then fails again, it is *unreadable*. Status and cancel then do
+with the outline. After `--stall-seconds` of that, a successor takes it for lost. A store that is down for everything still ends nothing.
+Python refuses to read pages with the columns of an outline, which has none.
 
-**Test.** `tests/known_issues/test_faults.py::test_a_query_whose_large_record_cannot_be_read_keeps_its_status_and_can_be_cancelled`
+**Test.** `tests/faults/test_lost_records.py::test_a_record_that_the_store_will_not_give_leaves_a_status_and_an_end`

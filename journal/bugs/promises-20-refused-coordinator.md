@@ -1,5 +1,5 @@
 # One coordinator that the store refuses makes a stable one refuse sound queries for good
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 **Showed.** One of two peers had a stale key. The stable coordinator answered half of all submissions with 403 `PERMISSION_DENIED`, not
 retryable. Clients with several addresses stop at that peer's first 403 too.
@@ -7,7 +7,9 @@ retryable. Clients with several addresses stop at that peer's first 403 too.
 **Cause.** A listing gives `PERMISSION_DENIED` when it is the node that is refused. The peer still writes heartbeats, and
 `coordinator/service/forward.rs` `forward` takes any final error as the answer.
 
-**Fix.** Not tried yet. On such a failure, probe the store as workers do, and answer 503 if the node itself is refused. A probe now and then
-is too late.
+**Fix.** A coordinator that is about to say `PERMISSION_DENIED` first reads the store's marker, and says 503 if that is refused too. A
+stable one also tries for itself whatever a peer has denied, which covers a peer that is refused only by the tables' bucket.
 
-**Test.** `tests/known_issues/test_promises.py::test_a_peer_that_the_store_refuses_fails_no_submission_at_a_sound_coordinator`
+**Cost.** A statement that is denied costs a read of the store, for 2 s at most, and is planned twice behind a stable coordinator.
+
+**Test.** `tests/faults/test_silent_coordinators.py::test_a_coordinator_that_the_store_refuses_fails_no_submission_for_good`

@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING
 import pyarrow as pa
 import urllib3
 
-from .errors import Error, about
+from .errors import Error, OperationalError, about
 from .progress import Progress
 from .transport import Transport
 from .values import fits_doubles, plain
@@ -113,6 +113,8 @@ class Query:
             response = self._request("GET", f"/pages/{number}", accept=ARROW, stop=stop)
             if response.status == 200:
                 page = pa.ipc.open_stream(response.data).read_all()
+                if page.num_columns != len(self.columns):
+                    raise OperationalError(f"the columns of {self.id} were not known yet; attach to it again")
                 return plain(page, self.columns), response.headers["Holdfast-Last"] == "true"
         return None
 

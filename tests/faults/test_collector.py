@@ -1,6 +1,7 @@
 """No duty of the collector waits behind another, behind one query, or behind a coordinator that cannot do it."""
 
 import secrets
+from pathlib import Path
 
 from harness import Client, Cluster, wait_until
 
@@ -79,3 +80,24 @@ def test_a_result_expires_though_the_store_is_too_full_to_retire_its_query(new_c
     query = run(cluster.client(), f"{PAGED} -- {secrets.token_hex(4000)}")
     wait_until(lambda: not stored(s3, cluster, "pages/"), "its pages to go", timeout=60)
     assert cluster.client().request("GET", f"/v1/queries/{query}").status == 410
+
+
+def test_a_late_output_goes_though_the_store_lists_many_empty_folders(new_cluster, tpch):
+    def plant(query: str) -> Path:
+        (outputs / query).mkdir(exist_ok=True)
+        (late := outputs / query / "s9-t9-e1-a9").write_bytes(b"late")
+        return late
+
+    cluster = new_cluster(tpch, coordinator={"sweep_seconds": 1}).start(1, 1)
+    client, outputs = cluster.client(), cluster.folder / "store" / "outputs"
+    ended = [client.query("SELECT 1").id for _ in range(20)]
+    for query in ended + [secrets.token_hex() for _ in range(3000)]:
+        (outputs / query).mkdir(parents=True, exist_ok=True)
+    # The sweep that finds the second began after all those were made, and has ended when the third is found.
+    for _ in range(3):
+        control = plant(client.query("SELECT 1").id)
+        wait_until(lambda control=control: not control.exists(), "a sweep")
+
+    # Were they only revisited in turn, it would take 95 s.
+    planted = [plant(query) for query in ended]
+    wait_until(lambda: not any(path.exists() for path in planted), "them to go", timeout=30)

@@ -50,6 +50,7 @@ def test_outputs_go_when_their_query_ends_and_pages_stay(new_cluster, tpch_on_s3
     wait_until(lambda: stored(f"outputs/{cancelled['id']}/"), "outputs to be saved")
     assert client.cancel(cancelled["id"])["state"] == "cancelled"
     cluster.node(live["owner"]).kill()
+    wait_until(lambda: proxy.count("held"), "the query to stall")
 
     for _ in range(2):
         late = {f"{root}/{query}/s9-t9-e1-a9" for root in ("outputs", "pages") for query in (ended.id, cancelled["id"])}
@@ -103,7 +104,11 @@ def test_only_tombstones_and_the_audit_log_outlast_the_retention(new_cluster, tp
 
     def only_tombstones() -> bool:
         ledger, store = files(cluster.folder / "ledger"), files(cluster.folder / "store")
-        return ledger.keys() <= {"cluster", "heartbeat", "ended", "graves"} and store.keys() <= {"cluster", "audit"}
+        tombstones = {"ended", "graves", "user-graves"}
+        return ledger.keys() <= {"cluster", "heartbeat", *tombstones} and store.keys() <= {
+            "cluster",
+            "audit",
+        }
 
     wait_until(only_tombstones, "everything to be collected", interval=0.2)
     audited = [line for file in (cluster.folder / "store/audit").glob("*/*") for line in file.read_text().splitlines()]

@@ -62,3 +62,22 @@ def test_a_complete_query_stays_complete_and_serves_no_other_pages(new_cluster, 
     assert client.status(query) == before | {"columns": []}
     page = client.request("GET", f"/v1/queries/{query}/pages/0")
     assert (page.status, page.json()["error"]["code"]) == (503, "OUTPUT_LOST")
+
+
+def test_a_record_that_the_store_will_not_give_leaves_a_status_and_an_end(new_cluster, tpch):
+    cluster = new_cluster(tpch).start(1, 0)
+    client = cluster.client(patience=30)
+    cancelled, failed = (client.submit(LONG)["id"] for _ in range(2))
+    cluster.coordinators[0].kill()
+    # A link to itself gives an error other than "not found", as an archived object or a lost key does.
+    for path in (cluster.folder / "store" / "records").glob("*/*"):
+        path.unlink()
+        path.symlink_to(path)
+
+    patient = cluster.add_coordinator()
+    assert client.cancel(cancelled)["state"] == "cancelled"
+    assert client.status(failed)["state"] == "running"
+    patient.kill()
+    cluster.add_coordinator(stall_seconds=1)
+    assert client.wait_ended(failed)["error"]["code"] == "OUTPUT_LOST"
+    wait_until(lambda: not any((cluster.folder / "ledger" / "live").iterdir()), "both to be retired")

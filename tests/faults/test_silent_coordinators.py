@@ -3,8 +3,11 @@
 import subprocess
 import threading
 
+import pytest
+
 import holdfast
-from harness import paths, wait_until
+from harness import Client, paths, wait_until
+from harness.known_issues import Submission
 
 SQL = "SELECT count(*) FROM nation"
 
@@ -30,3 +33,36 @@ def test_the_python_client_moves_on_from_a_silent_coordinator(new_cluster, tpch,
         threading.Thread(target=lambda: rows.extend(connection.cursor().execute(SQL).fetchall()), daemon=True).start()
 
         assert wait_until(lambda: rows, "the answer") == [(25,)]
+
+
+@pytest.fixture
+def front_door(new_cluster, tpch_on_s3, s3, services, proxy) -> tuple[str, str]:
+    """The URLs of a stable coordinator and of its one peer, which reaches the store through `proxy`."""
+    cluster = new_cluster(tpch_on_s3, **services)
+    door = cluster.add_coordinator(stable=True)
+    cluster.env["coordinator"] = proxy.env
+    peer = cluster.add_coordinator()
+    cluster.start(0, 1)
+    client = Client([door.url])
+    wait_until(lambda: client.status(client.query(SQL).id)["owner"] == peer.id, "forwarding")
+    return door.url, peer.url
+
+
+def test_a_stable_coordinator_refuses_wrong_sql_that_its_peer_takes_long_to_plan(front_door, proxy):
+    def reaches_the_peer() -> Submission | None:
+        sent = Submission(front_door[0], "SELECT typo FROM nation")
+        wait_until(lambda: proxy.count("held") or sent.wait(0), "the peer to list the table")
+        return sent if proxy.count("held") else None
+
+    proxy.hold("nation")
+    sent = wait_until(reaches_the_peer, "forwarding")
+    sent.wait(5)
+    proxy.release()
+    assert (sent.wait(), sent.code) == (400, "COLUMN_NOT_FOUND")
+
+
+def test_a_coordinator_that_the_store_refuses_fails_no_submission_for_good(front_door, proxy):
+    door, peer = front_door
+    proxy.set(refuse=True)
+    assert Submission(peer, SQL).wait() == 503
+    assert [Submission(door, SQL).wait() for _ in range(10)] == [201] * 10

@@ -1,8 +1,11 @@
 """The store is slow, throttles, goes down or loses a replica. That costs time, or gives an error that says to retry."""
 
+import secrets
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 
-from harness import Cluster, wait_until
+from harness import Client, Cluster, wait_until
 from harness.cluster import DISTRIBUTE
 from harness.services.s3 import S3
 
@@ -63,3 +66,23 @@ def test_a_lost_replica_loses_no_table_output_or_page(tmp_path, new_cluster, tpc
                     cluster.wait_ready()
                     node.kill()
         assert client.result(before.id) == before
+
+
+def test_ended_queries_that_wait_for_a_full_store_hold_up_no_takeover(new_cluster, tpch, s3, proxy):
+    cluster = new_cluster(tpch, store=s3.new_url(), env=proxy.env).start(1, 1)
+    client = cluster.client()
+    proxy.set(full=True)
+    # What is left of each is too large for the ledger, so it cannot be retired.
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(client.query, [f"SELECT 1 -- {secrets.token_hex(4000)}"] * 160))
+    cluster.workers[0].kill()
+    # A successor tries again for all of them at once, as their owner would after 15 s.
+    cluster.coordinators[0].kill()
+    before = proxy.count("refused_writes")
+    cluster.add_coordinator()
+    wait_until(lambda: proxy.count("refused_writes") > before + 200, "it to try")
+
+    owner = cluster.add_coordinator()
+    query = Client([owner.url]).submit("SELECT count(*) FROM nation WHERE n_name > 'B'")["id"]
+    owner.kill()
+    wait_until(lambda: client.status(query)["owner"] != owner.id, "a takeover", timeout=30)

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use holdfast_ledger::{Census, Clock, LedgerError, LiveQuery};
-use holdfast_protocol::{Heartbeat, NodeId, QueryId};
+use holdfast_protocol::{Heartbeat, NodeId, QueryId, QueryLog};
 use holdfast_scheduler::owner::NodeState;
 use holdfast_scheduler::peers::Peers;
 use tokio::sync::Semaphore;
@@ -33,6 +33,8 @@ pub struct FailureDetector {
     /// Every coordinator in the membership, with when its heartbeat was last in the ledger.
     members: HashMap<NodeId, (Member, Instant)>,
     examinations: Arc<Semaphore>,
+    /// Retiring may wait long for the store, so it has turns of its own.
+    retirements: Arc<Semaphore>,
 }
 
 impl FailureDetector {
@@ -45,6 +47,7 @@ impl FailureDetector {
             versions: HashMap::new(),
             members: HashMap::new(),
             examinations: Arc::new(Semaphore::new(EXAMINED_AT_ONCE)),
+            retirements: Arc::new(Semaphore::new(EXAMINED_AT_ONCE)),
         }
     }
 
@@ -136,7 +139,10 @@ impl FailureDetector {
         let mine = live.iter().filter(|query| query.owner == Some(self.service.id) && owned.contains(&query.id));
         let confirmed: HashSet<QueryId> = mine.map(|query| query.id.clone()).collect();
         for query in owned.difference(&confirmed) {
-            self.examine(query.clone(), async |service, query| service.log_changed(&query).await);
+            self.examine(query.clone(), async |service, query| {
+                service.log_changed(&query).await;
+                None
+            });
         }
         confirmed
     }
@@ -151,23 +157,31 @@ impl FailureDetector {
             let (hint, versions, started) = (hints[&query], self.versions.clone(), self.started);
             let unseen_for = move |version| versions.get(&version).unwrap_or(&started).elapsed();
             self.examine(query, async move |service, query| {
-                if let Err(error) = orphan::settle(&service, &query, hint, unseen_for).await {
-                    tracing::warn!(%query, %error, "could not look at an orphan");
-                }
+                let settled = orphan::settle(&service, &query, hint, unseen_for).await;
+                settled.inspect_err(|error| tracing::warn!(%query, %error, "could not look at an orphan")).ok()?
             });
         }
     }
 
-    /// Runs `work` in the background, unless something is being done about the query already.
+    /// Runs `work` in the background, unless something is being done about the query already. It returns the
+    /// log if the query is to be retired.
     fn examine<F>(&self, query: QueryId, work: impl FnOnce(Arc<QueryService>, QueryId) -> F)
     where
-        F: Future<Output = ()> + Send + 'static,
+        F: Future<Output = Option<Arc<QueryLog>>> + Send + 'static,
     {
         let Some(guard) = self.service.locks.try_lock(&query) else { return };
         let (work, examinations) = (work(self.service.clone(), query), self.examinations.clone());
+        let (service, retirements) = (self.service.clone(), self.retirements.clone());
         tokio::spawn(async move {
-            let _turn = examinations.acquire().await;
-            work.await;
+            let turn = examinations.acquire().await;
+            let ended = work.await;
+            drop(turn);
+            if let Some(log) = ended {
+                let _turn = retirements.acquire().await;
+                if let Err(error) = orphan::retire(&service, &log).await {
+                    tracing::warn!(query = %log.id, %error, "could not retire the query yet");
+                }
+            }
             drop(guard);
         });
     }

@@ -1,22 +1,24 @@
 //! Bounds what one user may put in the ledger, so that nobody can fill it for everybody.
 //!
-//! Waiting queries take space by their size. Beyond a small part of the quota their acceptances go to the store
-//! instead, which costs a round trip and refuses nothing. Ended queries take space by their number, until they expire.
-//! A user who has too many of those is refused.
+//! Live queries take space by the size of their records. Beyond a small part of the quota those go to the store
+//! instead, which costs a round trip. Ended queries take space by their number, and less once they have expired. A user
+//! who has too much of either is refused.
 
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use holdfast_ledger::{ENDED_QUERY_BYTES, INLINE_RECORD_BYTES, Ledger, LiveQuery};
+use holdfast_ledger::{ENDED_QUERY_BYTES, INLINE_RECORD_BYTES, Ledger, LiveQuery, TOMBSTONE_BYTES};
 use holdfast_protocol::QueryId;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-/// Each coordinator keeps up to this part of a user's quota in the ledger as acceptances of live queries.
+/// Each coordinator keeps up to this part of a user's quota in the ledger as large records of live queries.
 const LIVE_PARTS: u64 = 32;
-/// An acceptance this small takes little more room than its outline would.
+/// Small records and outlines stay in the ledger all the same. Once all come to this part, it refuses the user.
+const REFUSING_PARTS: u64 = 4;
+/// A record this small takes little more room than its outline would.
 const ALWAYS_INLINE_BYTES: usize = 2 << 10;
 /// Ended queries are counted again once a coordinator has accepted this part of what the user had left.
 const RECOUNT_PARTS: u64 = 32;
@@ -48,6 +50,8 @@ struct Charge {
     user: String,
     bytes: u64,
     since: Instant,
+    /// The position that was appended to last, and its limit. A record that is sent again must be the same bytes.
+    last_limit: Option<(u32, usize)>,
 }
 
 impl LedgerQuota {
@@ -63,32 +67,54 @@ impl LedgerQuota {
         if used.accepted_until_recount == 0 && !rests && !std::mem::replace(&mut used.is_counting, true) {
             tokio::spawn(self.clone().recount(user.into()));
         }
-        !used.is_over
+        !used.is_over && used.live_bytes <= self.bytes_per_user / REFUSING_PARTS
     }
 
     async fn recount(self: Arc<Self>, user: String) {
-        let ended = self.ledger.count_history(&user).await;
+        let counts = tokio::try_join!(self.ledger.count_history(&user), self.ledger.count_tombstones(&user));
         let mut usage = self.usage.lock();
         let used = usage.users.entry(user).or_default();
         (used.is_counting, used.counted_at) = (false, Some(Instant::now()));
-        if let Ok(ended) = ended {
-            let left = (self.bytes_per_user / ENDED_QUERY_BYTES).saturating_sub(ended);
+        if let Ok((ended, expired)) = counts {
+            let room = self.bytes_per_user.saturating_sub(expired * TOMBSTONE_BYTES) / ENDED_QUERY_BYTES;
+            let left = room.saturating_sub(ended);
             (used.is_over, used.accepted_until_recount) = (left == 0, left / RECOUNT_PARTS);
         }
     }
 
     /// The size above which the user's next acceptance must go to the store.
     pub fn inline_limit_bytes(&self, user: &str) -> usize {
-        let live_bytes = self.usage.lock().users.get(user).map_or(0, |used| used.live_bytes);
+        self.limit_beyond(self.usage.lock().users.get(user).map_or(0, |used| used.live_bytes))
+    }
+
+    /// The same for a later record of a query that has been charged.
+    pub fn inline_limit_bytes_at(&self, query: &QueryId, position: u32) -> usize {
+        let Usage { users, live } = &mut *self.usage.lock();
+        let Some(charge) = live.get_mut(query) else { return INLINE_RECORD_BYTES };
+        charge.last_limit.take_if(|(last, _)| *last != position);
+        let limit = self.limit_beyond(users.get(&charge.user).map_or(0, |used| used.live_bytes));
+        charge.last_limit.get_or_insert((position, limit)).1
+    }
+
+    fn limit_beyond(&self, live_bytes: u64) -> usize {
         let left = (self.bytes_per_user / LIVE_PARTS).saturating_sub(live_bytes);
         usize::try_from(left).unwrap_or(usize::MAX).clamp(ALWAYS_INLINE_BYTES, INLINE_RECORD_BYTES)
     }
 
-    /// Takes note of an acceptance that is in the ledger.
+    /// Takes note of a later record that is in the ledger.
+    pub fn charge_more(&self, query: &QueryId, bytes: u64) {
+        let Usage { users, live } = &mut *self.usage.lock();
+        if let Some(charge) = live.get_mut(query) {
+            charge.bytes += bytes;
+            users.entry(charge.user.clone()).or_default().live_bytes += bytes;
+        }
+    }
+
+    /// Takes note of an acceptance that is in the ledger, or of a takeover.
     pub fn charge(&self, user: &str, query: &QueryId, bytes: u64) {
         let usage = &mut *self.usage.lock();
         if let Entry::Vacant(vacant) = usage.live.entry(query.clone()) {
-            vacant.insert(Charge { user: user.into(), bytes, since: Instant::now() });
+            vacant.insert(Charge { user: user.into(), bytes, since: Instant::now(), last_limit: None });
             let used = usage.users.entry(user.into()).or_default();
             used.live_bytes += bytes;
             used.accepted_until_recount = used.accepted_until_recount.saturating_sub(1);

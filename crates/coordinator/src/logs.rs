@@ -5,7 +5,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use holdfast_ledger::{Found, Ledger, LedgerError};
 use holdfast_protocol::{QueryId, QueryLog, Record};
@@ -16,10 +16,13 @@ use tokio::sync::watch;
 
 /// Far shorter than a tombstone lasts, so that a log is never mistaken for that of a later query with the same id.
 const CACHED_FOR: Duration = Duration::from_secs(3600);
+const MOST_UNREADABLE: u64 = 100_000;
 
 pub struct Logs {
     ledger: Ledger,
     cache: Cache<QueryId, Arc<QueryLog>>,
+    /// Since when every read has found a record unreadable.
+    unreadable: Cache<QueryId, Instant>,
     watched: Mutex<HashMap<QueryId, watch::Sender<u32>>>,
 }
 
@@ -31,7 +34,8 @@ impl Logs {
             .eviction_policy(EvictionPolicy::lru())
             .time_to_live(CACHED_FOR)
             .build();
-        Self { ledger, cache, watched: Mutex::default() }
+        let unreadable = Cache::builder().max_capacity(MOST_UNREADABLE).time_to_idle(CACHED_FOR).build();
+        Self { ledger, cache, unreadable, watched: Mutex::default() }
     }
 
     pub fn cached(&self, query: &QueryId) -> Option<Arc<QueryLog>> {
@@ -40,13 +44,31 @@ impl Logs {
 
     /// Asks the ledger for what the cache lacks.
     pub async fn read(&self, query: &QueryId) -> Result<Found, LedgerError> {
-        let found = self.ledger.read(query, self.cached(query)).await?;
+        let found = self.ledger.read(query, self.cached(query)).await;
+        match found {
+            Err(LedgerError::Unreadable(_)) => drop(self.unreadable.get_with_by_ref(query, Instant::now)),
+            Ok(_) if self.unreadable.contains_key(query) => self.unreadable.invalidate(query),
+            _ => {}
+        }
+        let found = found?;
         match &found {
             Found::Query(reading) => self.remember(reading.log.clone()),
             Found::Expired { .. } => self.cache.invalidate(query),
             Found::Nothing => {}
         }
         Ok(found)
+    }
+
+    /// Enough to show the query or to end it, though the store will not give one of its records.
+    pub async fn read_at_least_outline(&self, query: &QueryId) -> Result<Found, LedgerError> {
+        match self.read(query).await {
+            Err(LedgerError::Unreadable(_)) => self.ledger.read_outline(query).await,
+            found => found,
+        }
+    }
+
+    pub fn unreadable_for(&self, query: &QueryId) -> Duration {
+        self.unreadable.get(query).map_or(Duration::ZERO, |since| since.elapsed())
     }
 
     /// Takes note of a record that is in the ledger.

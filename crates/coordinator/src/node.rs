@@ -79,6 +79,7 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
         settings: service.settings.clone(),
         steps: Planning::new(service.settings.planning_threads.into(), 0)?,
         ledger: service.ledger.clone(),
+        quota: service.quota.clone(),
         logs: service.logs.clone(),
         metrics: service.metrics.clone(),
         driver: service.driver.clone(),

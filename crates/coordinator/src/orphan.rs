@@ -1,5 +1,6 @@
 //! What to do with a live query that seems to have no owner, once its log has been read.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -13,25 +14,29 @@ use crate::driver::Try;
 use crate::service::{QueryService, record_lost};
 
 /// `hint` is the owner that the live index names. `unseen_for` says how long an engine version has had no coordinator.
+/// Returns the log of a query that has ended, which is then to be retired.
 pub async fn settle(
     service: &QueryService,
     query: &QueryId,
     hint: Option<NodeId>,
     unseen_for: impl Fn(u32) -> Duration,
-) -> Result<(), LedgerError> {
-    let ledger = &service.ledger;
-    let log = match service.logs.read(query).await? {
+) -> Result<Option<Arc<QueryLog>>, LedgerError> {
+    let (ledger, patience) = (&service.ledger, Duration::from_secs(service.settings.stall_seconds));
+    let found = match service.logs.read(query).await {
+        Err(LedgerError::Unreadable(_)) if service.logs.unreadable_for(query) > patience => {
+            ledger.read_outline(query).await?
+        }
+        found => found?,
+    };
+    let log = match found {
         Found::Query(reading) => reading.log,
-        Found::Expired { .. } => return ledger.unlist_expired(query).await,
-        Found::Nothing => return Ok(()),
+        Found::Expired { .. } => return ledger.unlist_expired(query).await.map(|()| None),
+        Found::Nothing => return Ok(None),
     };
     let version = log.acceptance.engine_version;
-    if let Some(ended_at_us) = log.ended_at_us() {
+    if log.ending.is_some() {
         service.driver.stop_everywhere(query).await;
-        match ended_at_us <= ledger.clock().us_before(Duration::from_secs(service.settings.retention_seconds)) {
-            true => ledger.retire_expired(&log).await?,
-            false => ledger.retire(&log, None).await?,
-        }
+        return Ok(Some(log));
     } else if hint != Some(log.owner) {
         // Most likely another coordinator has just taken it. The next round of failure detection judges the real owner.
         ledger.correct_owner(&log).await?;
@@ -39,6 +44,7 @@ pub async fn settle(
         fail(service, &log, record_lost()).await?;
     } else if version == ENGINE_VERSION {
         tracing::info!(%query, from = %log.owner, "taking over");
+        service.quota.charge(&log.acceptance.context.user, query, 0);
         service.driver.take_over(log).await;
     } else if log.owner == service.id
         || unseen_for(version) > Duration::from_secs(service.settings.version_wait_seconds)
@@ -46,7 +52,15 @@ pub async fn settle(
         let message = format!("no coordinator of engine version {version} is left; submit the query under a new id");
         fail(service, &log, QueryError::new(ErrorCode::VersionGone, message)).await?;
     }
-    Ok(())
+    Ok(None)
+}
+
+pub async fn retire(service: &QueryService, log: &QueryLog) -> Result<(), LedgerError> {
+    let expired_by_us = service.ledger.clock().us_before(Duration::from_secs(service.settings.retention_seconds));
+    match log.ended_at_us() <= Some(expired_by_us) {
+        true => service.ledger.retire_expired(log).await,
+        false => service.ledger.retire(log, None).await,
+    }
 }
 
 /// If the log has grown since it was read, nothing is written, and the next round of failure detection looks again.
@@ -123,7 +137,7 @@ impl Executor<'_> {
 impl Fence for Executor<'_> {
     async fn check(&self) -> Result<(), QueryError> {
         let log = self.log.lock().await;
-        match self.service.logs.read(&log.id).await? {
+        match self.service.logs.read_at_least_outline(&log.id).await? {
             Found::Query(reading) if reading.log.next_position == log.next_position => Ok(()),
             _ => Err(deposed()),
         }

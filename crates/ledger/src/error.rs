@@ -15,6 +15,9 @@ pub enum LedgerError {
     Unavailable(String),
     #[error("the store does not answer: {0}")]
     Store(#[from] object_store::Error),
+    /// It may be archived, or under a key that is lost. [`Ledger::read_outline`](crate::Ledger::read_outline) does without it.
+    #[error("the store answers, but does not give a record of the query: {0}")]
+    Unreadable(object_store::Error),
     #[error("a ledger record is damaged: {0}")]
     Damaged(String),
     #[error(
@@ -71,7 +74,7 @@ impl From<prost::DecodeError> for LedgerError {
 impl From<LedgerError> for QueryError {
     fn from(error: LedgerError) -> Self {
         let code = match error {
-            LedgerError::Store(_) => ErrorCode::StoreUnavailable,
+            LedgerError::Store(_) | LedgerError::Unreadable(_) => ErrorCode::StoreUnavailable,
             LedgerError::BadUrl(_) | LedgerError::Tls(_) | LedgerError::Damaged(_) => ErrorCode::Internal,
             _ => ErrorCode::LedgerUnavailable,
         };

@@ -2,14 +2,17 @@
 
 use std::collections::BTreeSet;
 
+use bytes::Bytes;
 use holdfast_protocol::QueryId;
 
 use crate::kv::{MAX_WRITES, Read, Write};
 use crate::retire::Remains;
 use crate::{Digest, Ledger, LedgerError, format, keys};
 
-/// Each takes four writes, and the batch one more.
-const EXPIRED_AT_ONCE: usize = (MAX_WRITES - 1) / 4;
+/// About what an expired query takes of the ledger until it is forgotten.
+pub const TOMBSTONE_BYTES: u64 = 600;
+/// Each takes five writes, and the batch one more.
+const EXPIRED_AT_ONCE: usize = (MAX_WRITES - 1) / 5;
 
 impl Ledger {
     /// Leaves only a tombstone of each retired query that ended by `cutoff_us`, and returns how many there were.
@@ -27,6 +30,7 @@ impl Ledger {
             let mut writes = vec![Write::Put(format!("{}{first}", keys::graves_at(cutoff_us)), format::encode(&ids))];
             for (pair, Digest { id, user, .. }) in due.into_iter().zip(digests) {
                 writes.push(Write::Delete(pair.key.replacen(keys::HISTORY, &keys::user_history(&user), 1)));
+                writes.push(Write::Hint(format!("{}{id}", keys::user_graves(&user)), Bytes::new()));
                 writes.push(Write::Put(keys::ended(&id), format::encode(&Remains::Tombstone { user })));
                 writes.push(Write::Delete(keys::ack(&id)));
                 writes.push(Write::Delete(pair.key));
@@ -34,6 +38,11 @@ impl Ledger {
             self.kv.write(writes).await?;
             expired += ids.len();
         }
+    }
+
+    /// How many of the user's queries have expired and are not yet forgotten.
+    pub async fn count_tombstones(&self, user: &str) -> Result<u64, LedgerError> {
+        self.kv.count(keys::user_graves(user)).await
     }
 
     /// Removes the tombstones of the queries that were expired with a cutoff before this one. Their ids are free again.
@@ -45,10 +54,12 @@ impl Ledger {
             let ids: Vec<QueryId> = format::decode(&grave.value)?;
             let ended = self.kv.read(ids.iter().map(|id| Read::Get(keys::ended(id))).collect()).await?;
             // A query that expired twice is in two graves, and its id may have been used again since the first.
-            let tombstones = ids.iter().zip(ended).filter(|(_, found)| {
-                found.first().is_some_and(|pair| matches!(format::decode(&pair.value), Ok(Remains::Tombstone { .. })))
-            });
-            let doomed = tombstones.flat_map(|(id, _)| [keys::ack(id), keys::ended(id)]);
+            let tombstones =
+                ids.iter().zip(ended).filter_map(|(id, found)| match format::decode(&found.first()?.value) {
+                    Ok(Remains::Tombstone { user }) => Some((id, keys::user_graves(&user))),
+                    _ => None,
+                });
+            let doomed = tombstones.flat_map(|(id, graves)| [keys::ack(id), format!("{graves}{id}"), keys::ended(id)]);
             self.kv.write(doomed.chain([grave.key]).map(Write::Delete).collect()).await?;
         }
     }

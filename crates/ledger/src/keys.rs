@@ -86,6 +86,11 @@ pub fn swept(duty: &str) -> String {
     format!("cluster/swept.{duty}")
 }
 
+/// The prefix of a key for each of the user's tombstones.
+pub fn user_graves(user: &str) -> String {
+    format!("user-graves/{}.", hex::encode(&Sha256::digest(user)[..8]))
+}
+
 pub fn graves_at(expired_at_us: i64) -> String {
     format!("{GRAVES}{:016x}.", expired_at_us.max(0))
 }

@@ -16,6 +16,7 @@
 //! | `audit/<time>.<query>` | What the audit log is to say of a retired query. | until that is in the store |
 //! | `verdict/<query>.<token>` | How a retired write ended, and which attempts it prepared. | until its files are collected |
 //! | `graves/<time>.<query>` | The queries that expired together. The queue for forgetting. | until forgotten |
+//! | `user-graves/<user>.<query>` | Nothing. It is there to count one user's tombstones. | until forgotten |
 //! | `heartbeat/<node>` | A coordinator's sign of life. | until a peer removes it |
 //! | `cluster/id`, `cluster/pairing` | The ledger's name, and the marker of its store. | for ever |
 //! | `cluster/sequence`, `cluster/time`, `cluster/rewound` | What shows that the ledger has not gone back in time, or that it has. | for ever |
@@ -53,6 +54,7 @@ pub use announcements::Announcement;
 pub use audit::Unaudited;
 pub use clock::{Clock, Steady};
 pub use error::LedgerError;
+pub use expiry::TOMBSTONE_BYTES;
 pub use heartbeats::Census;
 pub use log::{Appended, Found, INLINE_RECORD_BYTES, LiveQuery, Reading};
 use object_store::ObjectStore;

@@ -6,9 +6,10 @@ use std::sync::Arc;
 use holdfast_protocol::{Entry, NodeId, QueryId, QueryLog, Record};
 use object_store::path::Path;
 
+use crate::format::Format;
 use crate::kv::{Create, Created, Pair, Read, Write};
 use crate::retire::Remains;
-use crate::stored::{Lifetime, Unpacked};
+use crate::stored::{Lifetime, Stored, Unpacked};
 use crate::{Ledger, LedgerError, format, keys};
 
 /// A thousand queued queries of this size fill a sixteenth of etcd's default quota.
@@ -82,14 +83,36 @@ impl Ledger {
     /// Reads all that was written of a query before the call. Only what `known` lacks is fetched.
     pub async fn read(&self, query: &QueryId, known: Option<Arc<QueryLog>>) -> Result<Found, LedgerError> {
         let known = known.filter(|known| !known.has_gap);
-        match self.read_once(query, known.clone()).await? {
+        match self.read_once(query, known.clone(), false).await? {
             // The query may have been retired or expired under the reader, and its large values collected.
-            Found::Query(reading) if reading.log.has_gap => self.read_once(query, known).await,
+            Found::Query(reading) if reading.log.has_gap => self.read_once(query, known, false).await,
             found => Ok(found),
         }
     }
 
-    async fn read_once(&self, query: &QueryId, known: Option<Arc<QueryLog>>) -> Result<Found, LedgerError> {
+    /// Like `read`, but asks nothing of the store: a record that is there counts as lost.
+    pub async fn read_outline(&self, query: &QueryId) -> Result<Found, LedgerError> {
+        self.read_once(query, None, true).await
+    }
+
+    async fn unpack_or_outline<T: Format>(
+        &self,
+        query: &QueryId,
+        stored: Stored,
+        settles_for_outline: bool,
+    ) -> Result<Unpacked<T>, LedgerError> {
+        match stored {
+            Stored::Object { outline, .. } if settles_for_outline => format::decode(&outline).map(Unpacked::Outline),
+            stored => self.unpack(query, stored).await,
+        }
+    }
+
+    async fn read_once(
+        &self,
+        query: &QueryId,
+        known: Option<Arc<QueryLog>>,
+        settles_for_outline: bool,
+    ) -> Result<Found, LedgerError> {
         let mut reads = vec![Read::Mark(keys::ack(query))];
         if known.is_none() {
             reads.push(Read::Get(keys::record(query, 0)));
@@ -104,7 +127,7 @@ impl Ledger {
         let mut answers = answers.into_iter();
         let acknowledged = answers.next().into_iter().flatten().next().map(mark).transpose()?;
         let (log, retired) = match ended.map(|pair| format::decode(&pair.value)).transpose()? {
-            None => (self.fold(query, known, answers.flatten().collect()).await?, None),
+            None => (self.fold(query, known, answers.flatten().collect(), settles_for_outline).await?, None),
             Some(Remains::Tombstone { user }) => return Ok(Found::Expired { user }),
             Some(Remains::Retired { log, profile }) => {
                 let objects = profile.iter().chain([&log]).filter_map(|stored| stored.object(query)).collect();
@@ -112,7 +135,7 @@ impl Ledger {
                     Some(known) => (Some(known), Some(objects)),
                     None => {
                         let (Unpacked::Whole(log) | Unpacked::Outline(log)) =
-                            self.unpack::<QueryLog>(query, log).await?;
+                            self.unpack_or_outline::<QueryLog>(query, log, settles_for_outline).await?;
                         (Some(Arc::new(log)), Some(objects))
                     }
                 }
@@ -126,16 +149,18 @@ impl Ledger {
         query: &QueryId,
         mut log: Option<Arc<QueryLog>>,
         records: Vec<Pair>,
+        settles_for_outline: bool,
     ) -> Result<Option<Arc<QueryLog>>, LedgerError> {
         for pair in records {
             // In a folder, a query can be accepted and appended to between the reads of its first and second keys.
             if pair.key != keys::record(query, log.as_ref().map_or(0, |log| log.next_position)) {
                 break;
             }
-            let (record, has_gap) = match self.unpack(query, format::decode(&pair.value)?).await? {
-                Unpacked::Whole(record) => (record, false),
-                Unpacked::Outline(record) => (record, true),
-            };
+            let (record, has_gap) =
+                match self.unpack_or_outline(query, format::decode(&pair.value)?, settles_for_outline).await? {
+                    Unpacked::Whole(record) => (record, false),
+                    Unpacked::Outline(record) => (record, true),
+                };
             match &mut log {
                 Some(log) => {
                     let log = Arc::make_mut(log);

@@ -5,9 +5,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use holdfast_protocol::QueryId;
+use holdfast_protocol::keys::PAIRING;
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use sha2::{Digest, Sha256};
+use tokio::time::timeout;
 
 use crate::format::{self, Format};
 use crate::outline::Outline;
@@ -20,6 +22,7 @@ pub const RECORDS: &str = "records";
 const BLOCKING_BYTES: usize = 256 << 10;
 /// A store that is full or down is tried for much longer than a query should wait.
 const STORE_PATIENCE: Duration = Duration::from_secs(3);
+const PROBE_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Lifetime {
@@ -78,7 +81,7 @@ impl Ledger {
         let checksum: [u8; 32] = Sha256::digest(&packed).into();
         let path = object(query, &checksum);
         let mut put = pin!(self.store.put(&path, packed.clone().into()));
-        let outcome = tokio::time::timeout(STORE_PATIENCE, &mut put).await.ok();
+        let outcome = timeout(STORE_PATIENCE, &mut put).await.ok();
         let is_placed = matches!(outcome, Some(Ok(_)))
             || (lifetime == Lifetime::UntilRetired && self.put_overflow(query, &checksum, &packed).await?);
         if !is_placed {
@@ -96,19 +99,39 @@ impl Ledger {
             Stored::Object { checksum, outline } => {
                 let is_whole = |packed: &Bytes| Sha256::digest(packed)[..] == checksum;
                 let found = match self.get_overflow(query, &checksum).await? {
-                    packed if is_whole(&packed) => Ok(packed),
-                    _ => async { self.store.get(&object(query, &checksum)).await?.bytes().await }.await,
+                    packed if is_whole(&packed) => Some(packed),
+                    _ => self.fetch(&object(query, &checksum)).await?,
                 };
-                match found {
-                    Ok(packed) if is_whole(&packed) => packed,
-                    Ok(_) | Err(object_store::Error::NotFound { .. }) => {
-                        return format::decode(&outline).map(Unpacked::Outline);
-                    }
-                    Err(error) => return Err(error.into()),
+                match found.filter(is_whole) {
+                    Some(packed) => packed,
+                    None => return format::decode(&outline).map(Unpacked::Outline),
                 }
             }
         };
         format::decode(&transform(packed, |packed| zstd::decode_all(packed)).await?).map(Unpacked::Whole)
+    }
+
+    /// Tells a store that fails for this object from one that fails for all.
+    async fn fetch(&self, path: &Path) -> Result<Option<Bytes>, LedgerError> {
+        let get = || async {
+            match async { self.store.get(path).await?.bytes().await }.await {
+                Err(object_store::Error::NotFound { .. }) => Ok(None),
+                found => found.map(Some),
+            }
+        };
+        match get().await {
+            Err(_) if matches!(timeout(PROBE_PATIENCE, self.read_text(PAIRING)).await, Ok(Ok(_))) => {
+                get().await.map_err(LedgerError::Unreadable)
+            }
+            found => Ok(found?),
+        }
+    }
+
+    /// Whether the store turns this node away, whatever it asks for.
+    pub async fn is_refused_by_store(&self) -> bool {
+        use object_store::Error::{PermissionDenied, Unauthenticated};
+        let probe = timeout(PROBE_PATIENCE, self.read_text(PAIRING)).await;
+        matches!(probe, Ok(Err(LedgerError::Store(PermissionDenied { .. } | Unauthenticated { .. }))))
     }
 }
 

@@ -22,6 +22,8 @@ const LEAST_WAIT_FOR_PEER: Duration = Duration::from_secs(5);
 pub(super) enum Duty {
     Expiry,
     Outputs,
+    /// Those that were saved after their folder had been swept.
+    LateOutputs,
     Pages,
     Records,
     Leftovers,
@@ -33,9 +35,10 @@ pub(super) enum Duty {
 }
 
 /// With their names in the ledger.
-const DUTIES: [(Duty, &str); 9] = [
+const DUTIES: [(Duty, &str); 10] = [
     (Duty::Expiry, "expiry"),
     (Duty::Outputs, "outputs"),
+    (Duty::LateOutputs, "late-outputs"),
     (Duty::Pages, "pages"),
     (Duty::Records, "records"),
     (Duty::Leftovers, "leftovers"),

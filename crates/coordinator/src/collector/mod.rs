@@ -83,12 +83,16 @@ impl Collector {
 
     async fn sweep(&self, duty: Duty) -> Result<(), QueryError> {
         let QueryService { ledger, audit, settings, leftovers, .. } = &*self.service;
-        if matches!(duty, Duty::Pages | Duty::Records | Duty::Leftovers | Duty::Aged | Duty::Uploads) {
+        if matches!(
+            duty,
+            Duty::LateOutputs | Duty::Pages | Duty::Records | Duty::Leftovers | Duty::Aged | Duty::Uploads
+        ) {
             self.read_store_time().await;
         }
         let swept = match duty {
             Duty::Expiry => ledger.expire(ledger.clock().us_before(self.retention())).await.map(drop),
             Duty::Outputs => self.sweep_all_outputs().await,
+            Duty::LateOutputs => self.sweep_late_outputs().await,
             Duty::Pages => self.sweep_folders(PAGES).await,
             Duty::Records => self.sweep_folders(RECORDS).await,
             Duty::Leftovers => return leftovers.sweep(&self.service, self.store_time_before(STRAY_LIFETIME)).await,
@@ -142,6 +146,15 @@ impl Collector {
             Ok(())
         })
         .await
+    }
+
+    /// This listing is longer than one of folders, but shows no empty ones.
+    async fn sweep_late_outputs(&self) -> Result<(), LedgerError> {
+        let queries =
+            self.store.list(Some(&OUTPUTS.into())).try_filter_map(|it| std::future::ready(Ok(query_of(&it.location))));
+        let queries: HashSet<QueryId> = queries.try_collect().await?;
+        let folders = queries.iter().map(|query| Path::from_iter([OUTPUTS, query.as_str()])).collect();
+        sweep_each(folders, |folder| async { self.sweep_outputs(folder).await.map(drop) }).await
     }
 
     /// Returns the folder unless its query is live.

@@ -12,6 +12,7 @@ use holdfast_scheduler::owner::AppendOutcome;
 use super::{Commits, Driver, Event, StoreSearch};
 use crate::Settings;
 use crate::being_planned::BeingPlanned;
+use crate::ledger_quota::LedgerQuota;
 use crate::logs::Logs;
 use crate::metrics::Metrics;
 use crate::planning::Planning;
@@ -20,6 +21,7 @@ use crate::query_locks::QueryLocks;
 pub struct Effects {
     pub settings: Arc<Settings>,
     pub ledger: Ledger,
+    pub quota: Arc<LedgerQuota>,
     pub logs: Arc<Logs>,
     pub metrics: Arc<Metrics>,
     pub driver: Driver,
@@ -34,12 +36,14 @@ pub struct Effects {
 impl Effects {
     pub(super) async fn append(self: Arc<Self>, query: QueryId, position: u32, record: Arc<Record>) {
         let started = Instant::now();
-        let outcome = match self.ledger.append(&query, position, &record).await {
-            Ok(Appended::Written) => {
+        let inline_limit_bytes = self.quota.inline_limit_bytes_at(&query, position);
+        let outcome = match self.ledger.append_within(&query, position, &record, inline_limit_bytes).await {
+            Ok((Appended::Written, bytes)) => {
+                self.quota.charge_more(&query, bytes);
                 self.logs.appended(&query, position, &record);
                 AppendOutcome::Written
             }
-            Ok(Appended::Conflict) => {
+            Ok((Appended::Conflict, _)) => {
                 tracing::info!(%query, position, "another coordinator has written to the log");
                 AppendOutcome::Conflict
             }

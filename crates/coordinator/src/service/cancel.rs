@@ -18,12 +18,12 @@ impl QueryService {
     /// Cancels the query, unless it has ended or is committing.
     pub async fn cancel(&self, user: &User, query: &QueryId) -> Result<Status, QueryError> {
         let started = Instant::now();
-        let mut reading = match self.read(user, query).await {
+        let mut reading = match self.read_at_least_outline(user, query).await {
             Err(error) if error.code == ErrorCode::NotFound => {
                 self.cancel_announced(user, query).await?;
                 self.withdraw(user, query);
                 self.membership.tell_all(calls::WITHDRAW, &(user, query)).await;
-                self.read(user, query).await?
+                self.read_at_least_outline(user, query).await?
             }
             reading => reading?,
         };
@@ -51,12 +51,12 @@ impl QueryService {
                     self.driver.stop_everywhere(query).await;
                 }
             }
-            reading = self.read(user, query).await?;
+            reading = self.read_at_least_outline(user, query).await?;
         }
         let too_late_at = Instant::now();
         while reading.log.is_committing() && too_late_at.elapsed() < WAIT_FOR_COMMIT {
             tokio::time::sleep(WAIT_FOR_COMMIT / 40).await;
-            reading = self.read(user, query).await?;
+            reading = self.read_at_least_outline(user, query).await?;
         }
         Ok(Status::new(user, &reading.log, reading.acknowledged, None, &self.settings.prices))
     }

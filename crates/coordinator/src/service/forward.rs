@@ -7,7 +7,8 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use holdfast_protocol::ErrorCode::{CatalogUnavailable, Overloaded};
+use futures::future::BoxFuture;
+use holdfast_protocol::ErrorCode::{CatalogUnavailable, Overloaded, PermissionDenied, StoreUnavailable};
 use holdfast_protocol::{NodeId, QueryError};
 use rand::seq::SliceRandom;
 
@@ -18,36 +19,44 @@ use crate::membership::calls;
 /// A peer can be heard through the ledger and still be cut off from this node.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(3);
 
-pub(super) enum Forwarded {
+pub(super) enum Forwarded<'a> {
     Answered(Box<Result<Submitted, QueryError>>),
     /// No peer has the query.
     No,
-    /// A peer may have accepted it, or may yet.
-    InDoubt,
+    /// A peer may have accepted it, or may yet. If it is only slow, this is what it says in the end.
+    InDoubt(Option<BoxFuture<'a, Forwarded<'a>>>),
+}
+
+impl Forwarded<'_> {
+    fn from_answer(answer: Result<Submitted, QueryError>) -> Self {
+        match answer.as_ref().map_err(|error| error.code) {
+            // These may be the peer's own trouble.
+            Err(Overloaded | CatalogUnavailable | StoreUnavailable | PermissionDenied) => Self::No,
+            Err(code) if code.retryable() => Self::InDoubt(None),
+            _ => Self::Answered(answer.into()),
+        }
+    }
 }
 
 impl QueryService {
-    pub(super) async fn forward(&self, request: &Request) -> Forwarded {
+    pub(super) async fn forward<'a>(&'a self, request: &'a Request) -> Forwarded<'a> {
         let Some(peer) = self.choose_peer() else { return Forwarded::No };
-        let _unanswered = self.membership.forwards.begin(peer);
-        let call = self.membership.call::<Result<Submitted, QueryError>>(peer, calls::SUBMIT, request);
-        let call = async {
+        let mut call = Box::pin(async move {
+            let _unanswered = self.membership.forwards.begin(peer);
             tokio::select! {
-                answer = call => answer,
+                answer = self.membership.call(peer, calls::SUBMIT, request) => answer.map(Forwarded::from_answer),
                 () = self.membership.falls_silent(peer) => None,
             }
+        });
+        let later: Option<BoxFuture<_>> = match tokio::time::timeout(GIVE_UP_AFTER, &mut call).await {
+            Ok(Some(forwarded)) => return forwarded,
+            Ok(None) => None,
+            Err(_) => Some(Box::pin(async { call.await.unwrap_or(Forwarded::InDoubt(None)) })),
         };
-        match tokio::time::timeout(GIVE_UP_AFTER, call).await {
-            Ok(Some(Err(error))) if matches!(error.code, Overloaded | CatalogUnavailable) => Forwarded::No,
-            Ok(Some(Err(error))) if error.code.retryable() => Forwarded::InDoubt,
-            Ok(Some(answer)) => Forwarded::Answered(answer.into()),
-            Ok(None) | Err(_) => {
-                self.membership.silent.note_silence(peer, Instant::now());
-                let (membership, query) = (self.membership.clone(), request.query.clone());
-                tokio::spawn(async move { membership.tell_all(calls::DOUBT, &query).await });
-                Forwarded::InDoubt
-            }
-        }
+        self.membership.silent.note_silence(peer, Instant::now());
+        let (membership, query) = (self.membership.clone(), request.query.clone());
+        tokio::spawn(async move { membership.tell_all(calls::DOUBT, &query).await });
+        Forwarded::InDoubt(later)
     }
 
     fn choose_peer(&self) -> Option<NodeId> {

@@ -81,11 +81,12 @@ pub struct QueryService {
 impl QueryService {
     /// The query as the ledger has it now.
     pub async fn read(&self, user: &User, query: &QueryId) -> Result<Reading, QueryError> {
-        match self.logs.read(query).await? {
-            Found::Query(reading) if may_read(user, &reading.log) => Ok(reading),
-            Found::Expired { user: submitter } if user.may_see(&submitter) => Err(expired(query)),
-            _ => Err(not_found(query.as_str())),
-        }
+        visible(user, query, self.logs.read(query).await?)
+    }
+
+    /// Like `read`, for a status or a cancel, which an outline will do for.
+    async fn read_at_least_outline(&self, user: &User, query: &QueryId) -> Result<Reading, QueryError> {
+        visible(user, query, self.logs.read_at_least_outline(query).await?)
     }
 
     /// The log as it is now, and as far as the user may see it. That of an ended query cannot change before it expires, so the cache can answer for it.
@@ -100,6 +101,14 @@ impl QueryService {
 
     fn cached(&self, user: &User, query: &QueryId) -> Option<Arc<QueryLog>> {
         self.logs.cached(query).filter(|log| may_read(user, log))
+    }
+}
+
+fn visible(user: &User, query: &QueryId, found: Found) -> Result<Reading, QueryError> {
+    match found {
+        Found::Query(reading) if may_read(user, &reading.log) => Ok(reading),
+        Found::Expired { user: submitter } if user.may_see(&submitter) => Err(expired(query)),
+        _ => Err(not_found(query.as_str())),
     }
 }
 

@@ -131,7 +131,7 @@ impl Status {
 
 impl QueryService {
     pub async fn status(&self, user: &User, query: &QueryId) -> Result<Status, QueryError> {
-        Ok(self.status_of(user, self.read(user, query).await?).await)
+        Ok(self.status_of(user, self.read_at_least_outline(user, query).await?).await)
     }
 
     pub(super) async fn status_of(&self, user: &User, reading: Reading) -> Status {

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures::future::OptionFuture;
 use holdfast_functions::{CATALOG, SCHEMA, Zone};
 use holdfast_ledger::{Appended, Found, abridge};
 use holdfast_net::clock::wall_us;
@@ -116,14 +117,21 @@ impl QueryService {
         match self.forward(request).await {
             Forwarded::Answered(answer) => *answer,
             Forwarded::No => self.submit_here(request.clone()).await,
-            Forwarded::InDoubt => {
+            Forwarded::InDoubt(later) => {
                 self.in_doubt.note(&request.query);
-                self.submit_here(request.clone()).await.map_err(|error| match error.code {
-                    // The peer is bound to find the same.
-                    ErrorCode::IdConflict | ErrorCode::Expired | ErrorCode::SyntaxError => error,
-                    code if code.retryable() => error,
-                    _ => unsettled(),
-                })
+                let refusal = match self.submit_here(request.clone()).await {
+                    Err(error) if !error.code.retryable() => error,
+                    submitted => return submitted,
+                };
+                // The peer is bound to find the same.
+                if matches!(refusal.code, ErrorCode::IdConflict | ErrorCode::Expired | ErrorCode::SyntaxError) {
+                    return Err(refusal);
+                }
+                match OptionFuture::from(later).await {
+                    Some(Forwarded::Answered(answer)) => *answer,
+                    Some(Forwarded::No) => Err(refusal),
+                    Some(Forwarded::InDoubt(_)) | None => Err(unsettled()),
+                }
             }
         }
     }
@@ -145,6 +153,9 @@ impl QueryService {
                 Ok(None) => unsettled(),
                 Err(error) if error.code == ErrorCode::LedgerUnavailable => return Err(error),
                 Err(error) if error.code == ErrorCode::Overloaded => self.overloaded(request, &error.message),
+                Err(error) if error.code == ErrorCode::PermissionDenied && self.ledger.is_refused_by_store().await => {
+                    QueryError::new(ErrorCode::StoreUnavailable, "the store refuses this coordinator; ask another")
+                }
                 Err(refusal) => refusal,
             },
         };
@@ -215,7 +226,7 @@ impl QueryService {
         // Until then the ledger's clock has not been read.
         self.ledger.pairing()?;
         if !self.quota.has_room(&request.user.name) {
-            let message = "your ended queries fill your share of the ledger (--user-ledger-bytes) until some expire";
+            let message = "your queries fill your share of the ledger (--user-ledger-bytes) until some end, expire or are forgotten";
             return Err(QueryError::new(ErrorCode::Overloaded, message));
         }
         let [catalog, schema, time_zone] = request.submission.session()?;

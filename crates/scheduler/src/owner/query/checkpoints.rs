@@ -14,7 +14,7 @@ use crate::owner::Shared;
 
 /// News is gathered for this long, so that the ledger's load does not follow the churn.
 const EVERY: Duration = Duration::from_secs(1);
-/// Mere launches wait for this part of the query's age, so that a long query's log stays short.
+/// Mere launches, and mere idleness, wait for this part of the query's age, so that a long query's log stays short.
 const LAUNCHES_PARTS_OF_AGE: u32 = 50;
 /// Without news a query still writes now and then, which is how an owner finds out that it was cancelled or deposed.
 const EVERY_WHEN_IDLE: Duration = Duration::from_secs(10);
@@ -55,7 +55,9 @@ impl Query {
         let news_due = (has_news || reruns > reruns_recorded) && (at_once || since >= EVERY);
         let launches_due = attempts > attempts_recorded
             && (at_once || since >= EVERY.max(self.recorder.age(shared.now) / LAUNCHES_PARTS_OF_AGE));
-        let idle_too_long = self.is_admitted && self.checkpoints.is_overdue(shared.now);
+        let idle_too_long = self.is_admitted
+            && self.checkpoints.is_overdue(shared.now)
+            && shared.now - last_written >= self.recorder.age(shared.now) / LAUNCHES_PARTS_OF_AGE;
         if !(news_due || launches_due || idle_too_long) {
             return;
         }
