@@ -13,8 +13,7 @@ coordinator on a copy of the store: each start leaves a stamp there, which the l
 all this first, so that the cluster survives the mistake and the newcomer does not. Two that start at the same moment on two copies of the
 store can still both pass. Then no worker links to both, and the next start on the older is refused.
 
-**Cost.** A link waits for a write to the ledger and three requests to the store, which links share, and for 1.4 s at most if those are
-down. A start takes some ten requests more, and up to a second if every peer is frozen. A store that is restored from a backup is refused
+**Cost.** A link waits for a write to the ledger and three requests to the store, which links share, and for 3 s at most, or 1.4 s once those are known to be down. A start takes some ten requests more, and up to a second if every peer is frozen. A store that is restored from a backup is refused
 until its stamp is written. New: `cluster/stamp` in the ledger, `cluster/stamp-N` in the store, the call `stamp`, and a number after the
 marker in a link's header.
 

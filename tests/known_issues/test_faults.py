@@ -1,4 +1,4 @@
-"""A store or a catalog that fails in part, and one user's live queries, hold up what they have nothing to do with."""
+"""Some scans are not shared, and a catalog that is down holds up what it has nothing to do with."""
 
 import random
 

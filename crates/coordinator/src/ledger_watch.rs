@@ -12,7 +12,9 @@ use tokio_util::sync::CancellationToken;
 
 use crate::membership::{calls, path, post};
 
-const LONGEST_WAIT_FOR_PEER: Duration = Duration::from_secs(1);
+const LONGEST_WAIT_FOR_PEER: Duration = Duration::from_secs(3);
+/// One that does not answer the simplest request within this time is not waited for.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const ROUND_INTERVAL: Duration = Duration::from_millis(500);
 const PAIRING_BACKOFF: Backoff = Backoff::from_millis(100, 1000);
 
@@ -37,7 +39,10 @@ pub async fn run(ledger: Ledger, store: Address, client: reqwest::Client, tried:
 /// node that should be refused, and not those that are running.
 async fn have_a_peer_move_on(ledger: &Ledger, client: &reqwest::Client) {
     let peers = ledger.last_heartbeats().await.unwrap_or_default();
-    let calls = peers.iter().map(|peer| post(client, peer.url.clone() + &path(calls::STAMP), peer.id, &()));
+    let calls = peers.iter().map(|peer| async move {
+        client.get(format!("{}/v1/health", peer.url)).timeout(PROBE_TIMEOUT).send().await.ok()?;
+        post(client, peer.url.clone() + &path(calls::STAMP), peer.id, &()).await
+    });
     calls.collect::<FuturesUnordered<_>>().any(async |answer| answer == Some(true)).await;
 }
 

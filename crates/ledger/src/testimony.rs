@@ -5,6 +5,7 @@
 //! one is behind. So a copy is found out as soon as the original has been used.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use holdfast_protocol::keys::{SEQUENCE, stamp};
@@ -27,9 +28,22 @@ pub(crate) struct Testimony {
     turn: Mutex<Option<Instant>>,
     /// The highest number that this node knows the store to have had.
     told: AtomicU64,
+    /// When the first try to tell it began, of those since the last that succeeded.
+    trying_since: std::sync::Mutex<Option<Instant>>,
+}
+
+impl Testimony {
+    fn trying_since(&self) -> MutexGuard<'_, Option<Instant>> {
+        self.trying_since.lock().unwrap_or_else(PoisonError::into_inner)
+    }
 }
 
 impl Ledger {
+    /// For how long this node has been trying in vain to tell the store.
+    pub fn unwitnessed_for(&self) -> Duration {
+        self.testimony.trying_since().map_or(Duration::ZERO, |since| since.elapsed())
+    }
+
     /// Has the store witness all that is in the ledger now, and waits for that for so long. Returns the highest
     /// sequence number that the store is known to have had.
     pub async fn witness_now(&self, patience: Duration) -> u64 {
@@ -92,6 +106,7 @@ impl Ledger {
 
     /// Checks the sequence number against the store's, raises it by `step`, and returns it once the store has it.
     async fn testify(&self, step: u64) -> Result<u64, LedgerError> {
+        self.testimony.trying_since().get_or_insert_with(Instant::now);
         // The store is written last, so it is read first.
         let (stored, found) = (self.sequence_in_store().await?, self.read_mark(keys::SEQUENCE).await?);
         if found < stored {
@@ -105,6 +120,7 @@ impl Ledger {
             self.store.put(&SEQUENCE.into(), number.to_string().into()).await?;
         }
         self.testimony.told.fetch_max(number, Relaxed);
+        *self.testimony.trying_since() = None;
         Ok(number)
     }
 

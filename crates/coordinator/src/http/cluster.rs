@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{FromRequestParts, State};
@@ -16,6 +17,9 @@ use serde_json::{Value, json};
 
 use super::Service;
 use crate::membership::BRIEFLY;
+
+/// A link waits this long for a ledger or a store that is slow, and only briefly once they are known to be down.
+const LONGEST_WAIT_FOR_WITNESS: Duration = Duration::from_secs(2);
 
 pub struct UserOrPeer;
 
@@ -84,7 +88,8 @@ pub async fn metrics(State(service): Service, _: User) -> Response {
 
 pub async fn link(State(service): Service, request: LinkRequest) -> Result<Response, ApiError> {
     let pairing = service.ledger.pairing().map_err(QueryError::from)?;
+    let patience = LONGEST_WAIT_FOR_WITNESS.saturating_sub(service.ledger.unwitnessed_for()).max(BRIEFLY);
     // No copy of the store has this number, so a worker that finds it has the store itself.
-    let (driver, sequence) = (service.driver.clone(), service.ledger.witness_now(BRIEFLY).await);
+    let (driver, sequence) = (service.driver.clone(), service.ledger.witness_now(patience).await);
     Ok(request.accept(service.id, &format!("{pairing} {sequence}"), |link| driver.serve_link(link)))
 }
