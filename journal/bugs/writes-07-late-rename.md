@@ -10,7 +10,8 @@ are the same bytes, so no server can refuse the one and take the other. `Idempot
 `RENAME` are the user's. Going through a private name would leave the table with neither name in between, and waiting for a request that may be lost
 would hang the statement. So the late request stays, and destroys no row. What could be done is done: a `RENAME` that is answered and has moved another
 table moves that back. And it first signs its table with a property, so that of two equal renames one is `complete`, and so that after a lost answer
-a later rename of Holdfast's shows that it was made. Another engine's leaves no such trace.
+a later rename of Holdfast's shows that it was made. Another engine's leaves no such trace. A test that holds up a
+statement's first request now catches the signature, and so passes with this bug still there.
 
 **Cost.** One more commit for a `RENAME`, and the property `holdfast.renamed-by`.
 
