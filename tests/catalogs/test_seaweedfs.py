@@ -1,5 +1,6 @@
 """Writing through SeaweedFS's REST catalog, which keeps its tables as folders, and deletes those whole."""
 
+import re
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlsplit
@@ -54,12 +55,13 @@ def test_a_renamed_table_and_the_next_of_its_name_leave_each_other_alone(is_ours
 
 
 def test_of_two_that_create_one_name_at_once_one_fails(lake):
-    """The server would let both have it. Here they are made to ask at the same moment, if they both ask."""
-    both = threading.Barrier(2, timeout=0.5)
+    """The server may let both have it, so they must not ask for it at once, though they are kept in step."""
+    both, collisions = threading.Barrier(2, timeout=0.5), []
 
     def together(request: Request) -> Answer:
         try:
             both.wait()
+            collisions.append(bool(re.search('/tables/t |"destination":{[^}]*"name":"t"', str(request))))
         except threading.BrokenBarrierError:
             both.reset()
         return request.forward()
@@ -75,7 +77,7 @@ def test_of_two_that_create_one_name_at_once_one_fails(lake):
 
         with ThreadPoolExecutor(2) as pool:
             endings = list(pool.map(create, range(2)))
-        assert sorted(endings) == ["ALREADY_EXISTS", "complete"]
+        assert sum(collisions) < 2 and sorted(endings) == ["ALREADY_EXISTS", "complete"]
         assert lake.contents() == {"t": [endings.index("complete")]}
     finally:
         second.kill()
