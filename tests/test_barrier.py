@@ -131,6 +131,28 @@ def test_only_an_admin_sees_what_an_error_quotes(bob, root):
     assert "SECRET" in root.status("broken")["error"]["message"]
 
 
+def test_a_view_that_no_longer_fits_its_tables_names_nothing_that_is_denied(bob, root):
+    for sql in (
+        "CREATE TABLE layoffs_1 AS SELECT 1 a",
+        "CREATE TABLE layoffs_2 AS SELECT 1 a",
+        "CREATE TABLE sandbox.wishes AS SELECT 1 salaries",
+        "CREATE VIEW chosen AS SELECT 'SECRET' word FROM sandbox.wishes",
+        "CREATE VIEW local.default.of_a_table AS TABLE layoffs_1",
+        "CREATE VIEW local.default.of_a_column AS SELECT salaries FROM sandbox.wishes, pay",
+        "CREATE VIEW local.default.of_a_view AS SELECT count(*) n FROM chosen",
+        "DROP TABLE layoffs_1",
+    ):
+        root.query(sql, catalog="local", schema="hr")
+    for change, view, denied in (
+        ("CREATE OR REPLACE TABLE local.sandbox.wishes AS SELECT 1 a", "of_a_column", "'salary'"),
+        ("DROP TABLE local.sandbox.wishes", "of_a_view", "SECRET"),
+        ("SELECT 1", "of_a_table", "layoffs_2"),
+    ):
+        bob.query(change)
+        bobs, roots = (failure(client, f"TABLE local.default.{view}") for client in (bob, root))
+        assert bobs.code == roots.code and denied in roots.message and denied not in bobs.message
+
+
 def test_a_page_of_arrow_has_nothing_beneath_a_mask(bob, root):
     masks = "IF(region = 'eu', salary) a, nullif(salary, 41007) b, IF(region = 'eu', ARRAY[salary]) c"
     root.query(f"CREATE VIEW local.default.masked AS SELECT {masks} FROM local.hr.pay")

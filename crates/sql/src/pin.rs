@@ -50,6 +50,11 @@ impl Reader<'_> {
     fn hides(self, name: &TableName, context: &Context) -> bool {
         self.definer.is_some_and(|it| !it.and_user && it.owner != context.user) && self.user.hides_any_of(name)
     }
+
+    /// As the query's user may see an error about the table.
+    fn conceal(self, name: &TableName, context: &Context, error: QueryError) -> QueryError {
+        if error.code != ErrorCode::PermissionDenied && self.hides(name, context) { error.concealed() } else { error }
+    }
 }
 
 /// The tables and views that a query names, and those within the views.
@@ -99,12 +104,13 @@ impl Pins<'_> {
         }
         let mut pinned = PinnedTables::new();
         for (mention, wanted @ (name, _)) in mentions.into_iter().zip(&wanted) {
+            let conceal = |error| reader.conceal(name, context, error);
             let Some(provider) = self.found[&key(wanted)].clone() else {
-                let message = not_found(name, tables).await?;
-                return Err(SqlError::new(ErrorCode::TableNotFound, mention.name.span(), message).render(sql));
+                let message = not_found(name, reader.user).await?;
+                return Err(conceal(SqlError::new(ErrorCode::TableNotFound, mention.name.span(), message).render(sql)));
             };
             let expansion = match provider.downcast_ref::<View>() {
-                Some(view) => Some(self.expand(name, view.clone(), reader, context).await?),
+                Some(view) => Some(self.expand(name, view.clone(), reader, context).await.map_err(conceal)?),
                 None => None,
             };
             let path = [&name.catalog, &name.schema, &mention.name.last().name].map(String::clone).into();
@@ -199,10 +205,7 @@ async fn find(
     context: &Context,
 ) -> Result<Option<Arc<dyn TableProvider>>, QueryError> {
     match selection {
-        _ if !is_own(name) => tables.pin(name, selection).await.map_err(|error| {
-            let is_secret = error.code != ErrorCode::PermissionDenied && reader.hides(name, context);
-            if is_secret { error.concealed() } else { error }
-        }),
+        _ if !is_own(name) => tables.pin(name, selection).await.map_err(|error| reader.conceal(name, context, error)),
         Selection::Current => metadata::table(name, tables, definer).await,
         _ => Ok(None),
     }

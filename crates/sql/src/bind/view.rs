@@ -5,6 +5,7 @@ use std::sync::Arc;
 use holdfast_catalog::View;
 use holdfast_functions::types::can_coerce;
 use holdfast_functions::{Context, RowField, Type, cast};
+use holdfast_protocol::QueryError;
 use itertools::{Itertools, izip};
 
 use super::scope::{Field, Relation, Scope};
@@ -31,7 +32,12 @@ impl<'a> Binder<'a> {
         (self.context, self.tables, self.ctes) = outer;
 
         let (name, declared) = (named.path.join("."), &expansion.view.columns);
-        let rows = rows.map_err(|it| SqlError::new(it.code, span, format!("in the view {name}: {}", it.message)))?;
+        let is_barrier = expansion.tables.values().any(|table| table.is_hidden);
+        let rows = rows.map_err(|error| {
+            let error = QueryError::new(error.code, error.message);
+            let error = if is_barrier { error.concealed() } else { error };
+            SqlError::new(error.code, span, format!("in the view {name}: {}", error.message))
+        })?;
         let shown = |(field, (name, ty)): (&Field, &(String, Type))| {
             shown_type(&field.ty, ty).filter(|_| field.name.as_ref().is_none_or(|own| own.name == *name))
         };
@@ -46,7 +52,7 @@ impl<'a> Binder<'a> {
             .map(|(field, (name, _), ty)| cast::cast(field.value(), ty, self.context).map(|it| (name.as_str(), it)));
         let values = values.try_collect()?;
         let mut relation = self.define(rows.plan, Vec::new(), values)?;
-        if expansion.tables.values().any(|table| table.is_hidden) {
+        if is_barrier {
             relation.plan = behind_barrier(relation.plan, &mut self.ids)?;
         }
         for (field, (name, _)) in relation.fields.iter_mut().zip(declared) {
