@@ -173,6 +173,14 @@ def test_one_users_unread_pages_hold_only_a_share_of_the_memory(without_tls, sec
     assert ann.page(id, 0).last
 
 
+def test_no_header_of_an_answer_is_longer_than_a_client_could_send_back(without_tls):
+    _, ann, _ = without_tls()
+    long = "%" * 1_000_000
+    for sql in (f"PREPARE p FROM SELECT '{long}'", f'DEALLOCATE PREPARE "{long}"', f'RESET SESSION "{long}"'):
+        outcome = urlsplit(ann.request("POST", "/v1/statement", sql.encode()).json()["nextUri"]).path
+        assert "in headers" in ann.request("GET", outcome).json()["error"]["message"]
+
+
 def test_writes_that_wait_for_their_start_need_the_right_and_take_only_a_share(without_tls, security, tmp_path):
     cluster, ann, root = without_tls(user_ledger_bytes="64MiB", catalog=f"local=warehouse:{tmp_path}/warehouse")
 

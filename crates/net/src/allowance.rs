@@ -12,7 +12,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 /// Trino's clients give up on a request after 30 seconds.
 const LONGEST_WAIT: Duration = Duration::from_secs(10);
 /// So little is never kept waiting for what other users hold.
-const SMALL_BYTES: usize = 64 << 10;
+pub(crate) const SMALL_BYTES: usize = 64 << 10;
 
 pub struct Allowance {
     bytes_per_user: usize,

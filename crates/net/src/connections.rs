@@ -24,8 +24,9 @@ const GRACE: Duration = Duration::from_secs(1);
 const MOST_STRANGERS: usize = 2048;
 /// Every connection has a buffer of this size, which their number bounds.
 const LEAST_BUFFER_BYTES: usize = 8 << 10;
-/// It grows with the largest request, and never shrinks. Trino's clients keep their prepared statements in the head.
-pub(crate) const LARGEST_BUFFER_BYTES: usize = 408 << 10;
+/// A buffer grows with the largest request up to this, and never shrinks. Trino's clients keep their prepared
+/// statements in the head.
+pub const MAX_HEAD_BYTES: usize = 408 << 10;
 const STRANGERS_BUFFER_BYTES: usize = 16 << 20;
 const USER_BUFFER_BYTES: usize = 128 << 20;
 /// An answer that nobody reads holds its user's allowance.
@@ -162,6 +163,14 @@ impl Caller {
         self.set_busy(&std::mem::replace(&mut holder, known.clone()), known, true);
     }
 
+    /// All who are no known user have the same name, which is empty.
+    pub fn user(&self) -> String {
+        match &*self.holder.lock() {
+            Holder::User(name) => name.clone(),
+            Holder::Stranger | Holder::Trusted => String::new(),
+        }
+    }
+
     pub fn end_request(&self) {
         self.read_bytes.store(0, Relaxed);
         let holder = self.holder.lock();
@@ -178,7 +187,7 @@ impl Caller {
     }
 
     fn has_read(&self, bytes: usize) {
-        let bytes = self.read_bytes.fetch_add(bytes, Relaxed).saturating_add(bytes).min(LARGEST_BUFFER_BYTES);
+        let bytes = self.read_bytes.fetch_add(bytes, Relaxed).saturating_add(bytes).min(MAX_HEAD_BYTES);
         let holder = self.holder.lock();
         if bytes > LEAST_BUFFER_BYTES && *holder != Holder::Trusted {
             self.connections.0.lock().grow_buffer(&holder, self.number, bytes - LEAST_BUFFER_BYTES);
@@ -249,4 +258,30 @@ impl AsyncWrite for Metered {
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
         Pin::new(&mut self.stream).poll_shutdown(context)
     }
+}
+
+#[tokio::test]
+async fn a_connection_that_takes_nothing_for_a_minute_is_closed() {
+    use futures::FutureExt;
+    use tokio::io::AsyncWriteExt;
+
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let _client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    let (stream, address) = listener.accept().await.unwrap();
+    let mut metered = Metered::new(stream, Connections::default().admit(address));
+    let (bytes, began) = (vec![0; 1 << 20], Instant::now());
+    // The kernel takes some, now and then. Each wait after that is cut short.
+    let error = loop {
+        match metered.write(&bytes).now_or_never() {
+            Some(Ok(_)) => assert!(metered.stall.is_none()),
+            Some(Err(error)) => break error,
+            None => {
+                let stall = metered.stall.as_mut().expect("it would wait for ever");
+                assert!((began + LONGEST_STALL..=Instant::now() + LONGEST_STALL).contains(&stall.deadline()));
+                stall.as_mut().reset(began);
+                stall.await;
+            }
+        }
+    };
+    assert_eq!(error.kind(), io::ErrorKind::TimedOut);
 }

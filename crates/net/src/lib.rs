@@ -4,6 +4,7 @@
 //! [`User`], [`Admin`] or [`Peer`].
 
 mod allowance;
+mod answers;
 mod api_error;
 mod auth;
 mod body;
@@ -21,10 +22,12 @@ mod tls;
 mod watched_file;
 
 pub use allowance::{Allowance, Charge};
+pub use answers::Paid;
 pub use api_error::{ApiError, ErrorBody};
 pub use auth::{Admin, Directory, Peer, Sender, User, matches_pattern};
 pub use body::{JsonBody, MAX_BODY_BYTES, TextBody};
 pub use client::{KEEP_IDLE_FOR, node_client, user_client};
+pub use connections::MAX_HEAD_BYTES;
 pub use link::{CREDENTIALS_PATH, LINK_PATH, Link, LinkError, LinkReceiver, LinkRequest, LinkSender};
 pub use listener::{Listener, announce};
 pub use metrics::metrics_response;

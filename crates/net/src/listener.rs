@@ -27,7 +27,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
 use crate::auth::{Directory, Gate};
-use crate::connections::{Caller, Connections, LARGEST_BUFFER_BYTES, Metered};
+use crate::connections::{Caller, Connections, MAX_HEAD_BYTES, Metered};
 use crate::{ApiError, NodeSettings, SetupError, api_error, client, sites, tls};
 
 /// A whole fleet dials a new coordinator at once.
@@ -198,7 +198,7 @@ where
     S: AsyncRead + AsyncWrite + Unpin + Send + 'static,
 {
     let mut http = hyper::server::conn::http1::Builder::new();
-    http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(LARGEST_BUFFER_BYTES);
+    http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(MAX_HEAD_BYTES);
     // Otherwise an answer might be copied, and its charge end before it has been sent.
     http.writev(true);
     let router = TowerToHyperService::new(router);
@@ -220,16 +220,18 @@ async fn guard(State(gate): State<Arc<Gate>>, mut request: Request, next: Next) 
         return refusal.into_response();
     }
     let caller = request.extensions_mut().remove::<Arc<Caller>>();
+    let is_internal = request.uri().path().starts_with("/internal/");
     if let Some(caller) = &caller {
         caller.begin_request(|| gate.identify(request.headers()));
-        caller.may_stall.store(request.uri().path().starts_with("/internal/"), Ordering::Relaxed);
+        caller.may_stall.store(is_internal, Ordering::Relaxed);
         request.extensions_mut().insert(ConnectInfo(caller.address));
     }
-    request.extensions_mut().insert(gate);
+    request.extensions_mut().insert(gate.clone());
     let response = match AssertUnwindSafe(next.run(request)).catch_unwind().await {
         Ok(response) => api_error::conform(response).await,
         Err(_) => ApiError::new(ErrorCode::Internal, "the node panicked on this request; see its log").into_response(),
     };
-    caller.inspect(|caller| caller.end_request());
-    response
+    let Some(caller) = caller else { return response };
+    caller.end_request();
+    if is_internal { response } else { gate.answers.cover(&caller.user(), response).await }
 }

@@ -65,6 +65,7 @@ async fn serve(settings: &NodeSettings) -> String {
         .route("/admin", get(async |_: Admin| ()))
         .route("/peer", get(async |_: Peer| ()))
         .route("/body", post(async |JsonBody(text): JsonBody<String>| text.len().to_string()))
+        .route("/large", get(async |_: User| vec![0_u8; 30 << 20]))
         .route("/inverse/{n}", get(async |PathParameter(n): PathParameter<u32>| (1 / n).to_string()))
         .route(LINK_PATH, get(async |request: LinkRequest| request.accept(coordinator(), "", echo)));
     let listener = Listener::bind(settings).await.unwrap();
@@ -237,4 +238,19 @@ async fn one_users_connections_keep_nobody_out() {
     }
     let request = user_client(&[], None, None).unwrap().get(format!("{url}/user")).bearer_auth("root's:token");
     assert_eq!(timeout(PATIENCE, answer(request)).await.unwrap(), "200 root");
+}
+
+#[tokio::test]
+async fn one_users_unread_answers_hold_only_a_share_of_the_memory() {
+    let dir = tempfile::tempdir().unwrap();
+    let url = serve_without_tls(10, dir.path()).await;
+    let (mut unread, mut statuses) = (Vec::new(), Vec::new());
+    for credentials in [AS_ANN, AS_ANN, AS_ANN, "Authorization: Bearer root's:token"] {
+        let mut stream = connect_and_say(&url, &format!("GET /large HTTP/1.1\r\n{credentials}\r\n\r\n")).await;
+        let mut line = [0; "HTTP/1.1 200".len()];
+        stream.read_exact(&mut line).await.unwrap();
+        statuses.push(String::from_utf8_lossy(&line).replace("HTTP/1.1 ", ""));
+        unread.push(stream);
+    }
+    assert_eq!(statuses, ["200", "200", "503", "200"]);
 }

@@ -2,19 +2,18 @@
 
 use std::time::Duration;
 
-use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::header::{ACCEPT, CONTENT_TYPE};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
-use holdfast_net::{ApiError, JsonBody, User};
+use axum::{Extension, Json};
+use holdfast_net::{ApiError, JsonBody, Paid, User};
 use holdfast_protocol::{ErrorCode, QueryError};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::{Id, Service};
-use crate::json::{Spelling, bounded, write_rows};
-use crate::planning::crashed;
+use crate::json::{Spelling, bounded, in_background, write_rows};
 use crate::service::{NumberedPage, PageReply};
 
 const ARROW: &str = "application/vnd.apache.arrow.stream";
@@ -37,17 +36,13 @@ pub async fn page(
     };
     let labels = [("holdfast-page", page.number.to_string()), ("holdfast-last", page.last.to_string())];
     if headers.get_all(ACCEPT).iter().any(|accepted| accepted.to_str().is_ok_and(|accepted| accepted.contains(ARROW))) {
-        return Ok((labels, [(CONTENT_TYPE, ARROW)], charge.cover(page.page.ipc)?).into_response());
+        return Ok((labels, Extension(Paid), [(CONTENT_TYPE, ARROW)], charge.cover(page.page.ipc)?).into_response());
     }
     let is_small = page.page.rows * page.log.acceptance.columns.len() as u64 <= VALUES_ENCODED_IN_PLACE
         && page.page.ipc.len() <= BYTES_ENCODED_IN_PLACE;
     let encode = move || charge.cover(bounded(|| to_json(&page))?);
-    let body = if is_small {
-        encode()?
-    } else {
-        tokio::task::spawn_blocking(encode).await.map_err(|panic| crashed(&panic))??
-    };
-    Ok((labels, [(CONTENT_TYPE, "application/json")], body).into_response())
+    let body = if is_small { encode()? } else { in_background(&user.name, encode).await? };
+    Ok((labels, Extension(Paid), [(CONTENT_TYPE, "application/json")], body).into_response())
 }
 
 fn to_json(page: &NumberedPage) -> Result<Vec<u8>, QueryError> {

@@ -124,3 +124,20 @@ impl PageReader {
         Ok((object, address.index))
     }
 }
+
+#[tokio::test]
+async fn the_open_objects_are_bounded_by_their_bytes() {
+    use holdfast_protocol::{Attempt, Epoch, Segment, StageId, TaskId};
+
+    let reader = PageReader::new(Arc::new(object_store::memory::InMemory::new()));
+    let (task, attempt) = (TaskId { stage: StageId(0), index: 0 }, Attempt { epoch: Epoch::FIRST, number: 0 });
+    let (output, inline) = (AttemptId { task, attempt }, Some(vec![0; OPEN_OBJECTS_BYTES as usize / 4].into()));
+    let segment = Segment { output, pages: 0, rows: 0, inline };
+    for number in 0..10 {
+        let query: QueryId = format!("q{number}").parse().unwrap();
+        let object = PageObject::open(reader.store.clone(), &query, &segment).await.unwrap();
+        reader.objects.insert((query, output), object).await;
+    }
+    reader.objects.run_pending_tasks().await;
+    assert_eq!(reader.objects.entry_count(), 4);
+}

@@ -19,9 +19,9 @@ use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::response::{AppendHeaders, IntoResponse, Response};
 use axum::routing::{get, post};
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use holdfast_net::clock::wall_us;
-use holdfast_net::{ApiError, TextBody, User};
+use holdfast_net::{ApiError, Paid, TextBody, User};
 use holdfast_protocol::{ErrorCode, QueryError, QueryId, QueryLog, QueryState, QueryStats};
 use holdfast_retry::Backoff;
 use serde_json::{Value, json};
@@ -34,8 +34,7 @@ use self::outcome::Outcome;
 use self::session::Session;
 pub use self::statement::audit_abandoned;
 use self::statement::{Fate, Started, not_started, withdraw};
-use crate::json::bounded;
-use crate::planning::crashed;
+use crate::json::{bounded, in_background};
 use crate::service::{NumberedPage, PageReply, QueryService, Status};
 
 type Service = Arc<QueryService>;
@@ -166,8 +165,8 @@ async fn next(
             acknowledge_before(&service, user, &page.log, page.number);
             let blank = document();
             let encode = move || charge.cover(bounded(|| with_page(blank, &page).map(Document::into_json))?);
-            match tokio::task::spawn_blocking(encode).await.unwrap_or_else(|panic| Err(crashed(&panic))) {
-                Ok(json) => return Ok(document::json_response(json)),
+            match in_background(&user.name, encode).await {
+                Ok(json) => return Ok((Extension(Paid), document::json_response(json)).into_response()),
                 Err(error) if matches!(error.code, ErrorCode::OutOfMemory | ErrorCode::Overloaded) => {
                     sleep(BACKOFF.pauses().draw()).await;
                     try_again()

@@ -2,7 +2,7 @@
 
 use holdfast_ledger::Found;
 use holdfast_net::clock::wall_us;
-use holdfast_net::{Sender, User};
+use holdfast_net::{MAX_HEAD_BYTES, Sender, User};
 use holdfast_protocol::{Class, ErrorCode, QueryError, QueryId};
 use holdfast_sql::statement::session::{Command, TIME_ZONE, interpret, may_concern_session, writes};
 use holdfast_sql::{CATALOG, check_schema};
@@ -205,6 +205,10 @@ async fn try_to_start(
             return Ok(Started::Use { catalog, schema });
         }
     };
+    if headers.iter().any(|(_, value)| value.len() > MAX_HEAD_BYTES) {
+        let message = format!("a client keeps its session in headers, which may hold {} KiB", MAX_HEAD_BYTES >> 10);
+        return Err(QueryError::new(ErrorCode::QueryTooComplex, message));
+    }
     Ok(Started::Update { kind, headers })
 }
 

@@ -22,6 +22,7 @@ pub use users::Directory;
 use self::jwt::Token;
 use self::oidc::KeyCache;
 use self::users::Users;
+use crate::answers::Answers;
 use crate::connections::Holder;
 use crate::secret::Digest;
 use crate::sites::Names;
@@ -39,6 +40,7 @@ pub(crate) struct Gate {
     cluster_secret: Option<Digest>,
     names: Names,
     bodies: Arc<Allowance>,
+    pub answers: Answers,
 }
 
 impl Gate {
@@ -48,7 +50,14 @@ impl Gate {
         if users.is_some() && cluster_secret.is_none() {
             return Err(SetupError::NoClusterSecret);
         }
-        Ok(Self { users, keys: Arc::default(), cluster_secret, names: Names::new(settings), bodies: body::allowance() })
+        Ok(Self {
+            users,
+            keys: Arc::default(),
+            cluster_secret,
+            names: Names::new(settings),
+            bodies: body::allowance(),
+            answers: Answers::new(),
+        })
     }
 
     pub fn directory(&self) -> Directory {
