@@ -14,8 +14,8 @@ from ..services.gateway import Gateway, Request
 from ..services.s3 import s3_env
 from ..system.process import wait_until
 
-# Any request that changes the catalog. Staging a table does not.
-CHANGE = r"^(POST|DELETE) (?!.*stage-create)"
+# Any request that changes the catalog. Staging a table does not, nor does signing in.
+CHANGE = r"^(POST|DELETE) (?!.*(stage-create|oauth/tokens))"
 ALWAYS = float("inf")
 
 

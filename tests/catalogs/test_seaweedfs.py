@@ -56,11 +56,11 @@ def test_a_renamed_table_and_the_next_of_its_name_leave_each_other_alone(is_ours
 
 def test_of_two_that_create_one_name_at_once_one_fails(lake):
     """The server may let both have it, so they must not ask for it at once, though they are kept in step."""
-    both, collisions = threading.Barrier(2, timeout=0.5), []
+    both, collisions = threading.Barrier(2), []
 
     def together(request: Request) -> Answer:
         try:
-            both.wait()
+            both.wait(0.5 if collisions else 8)
             collisions.append(bool(re.search('/tables/t |"destination":{[^}]*"name":"t"', str(request))))
         except threading.BrokenBarrierError:
             both.reset()
