@@ -12,8 +12,9 @@ WORKERS_PER_MACHINE = 2
 VOLUME_SERVERS = 3
 # Short enough for a long run to see queries expire.
 RETENTION_SECONDS = 600
-# How long machines stay up after the last fault, for the clients to finish and look at everything again.
+# How long the clients have after the last fault, to finish and look at everything again.
 SETTLE_SECONDS = 240
+LEAST_INSPECTION_SECONDS = 240
 # How wrong the coordinators' clocks are, in turn: by more than the retention, and by less than S3 refuses.
 SKEW_SECONDS = (0, 660, -660, 0)
 
@@ -47,6 +48,11 @@ class Plan:
     @property
     def end(self) -> float:
         return self.start + self.seconds
+
+    @property
+    def shutdown(self) -> float:
+        """When the machines stop. A longer run leaves more to inspect."""
+        return self.end + SETTLE_SECONDS + LEAST_INSPECTION_SECONDS + self.seconds / 4
 
     @property
     def machines(self) -> dict[str, str]:

@@ -79,7 +79,7 @@ NAMED_TWICE = (
         "bag",
         f"SELECT t.id, c.tier, t.r - t.r AS nothing FROM ({_RANDOM}) t JOIN customers c ON c.id = t.customer"
         " WHERE t.r < 0.5 + c.tier OR t.r >= 0.5",
-        "SELECT s.id, tier, 0 FROM shipments s JOIN customers c ON c.id = customer WHERE s.id % 60 = {a}",
+        "SELECT s.id, tier, 0e0 FROM shipments s JOIN customers c ON c.id = customer WHERE s.id % 60 = {a}",
         rows=2000,
     ),
     Template(

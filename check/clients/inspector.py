@@ -1,4 +1,4 @@
-"""What a run left behind: the warehouse's tables as PyIceberg and DuckDB read them, and the audit log."""
+"""What a run left behind: the warehouse's tables as PyIceberg and DuckDB read them, the audit log, and the store."""
 
 import contextlib
 import datetime
@@ -21,7 +21,7 @@ from check.clients import api
 from check.clients.client import Client, GaveUpError, Query
 from check.clients.iceberg import ROOT
 from check.journal import now
-from check.plan import ADMIN, SETTLE_SECONDS, SKEW_SECONDS, Plan, token
+from check.plan import ADMIN, SKEW_SECONDS, Plan, token
 from check.record import Record
 
 # Both the audit log and the removal of files are promised within two sweeps, which are 20 s.
@@ -67,7 +67,7 @@ class Inspector:
         self._plan = plan
         self._record = record
         self._bucket = Bucket(plan)
-        self._deadline = plan.end + SETTLE_SECONDS
+        self._deadline = plan.shutdown
 
     def read_tables(self, names: list[str]) -> None:
         with ThreadPoolExecutor(READERS) as pool:
@@ -89,6 +89,21 @@ class Inspector:
                 break
             time.sleep(2)
         self._record.add(event="audit log", lines=lines)
+
+    def search_store(self, ended: set[str], expired: set[str]) -> None:
+        """For the outputs of the queries that have ended, and the pages and records of those that have expired."""
+        deadline, due = now() + PATIENCE_SECONDS, {"outputs": ended, "pages": expired, "records": expired}
+        while True:
+            keys = [
+                key
+                for folder, queries in due.items()
+                for key in self._bucket.keys(f"store/{folder}/")
+                if key.split("/")[2] in queries
+            ]
+            if not keys or now() > deadline:
+                break
+            time.sleep(2)
+        self._record.add(event="leftovers", keys=sorted(keys))
 
     def _data_files(self, location: str | None) -> set[str]:
         return {ROOT + key for key in self._bucket.keys(f"{location.removeprefix(ROOT)}/data/")} if location else set()

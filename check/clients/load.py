@@ -192,7 +192,9 @@ class Load:
                     api.audit(client, query)
         inspector = Inspector(self._plan, self._record)
         inspector.read_tables(self._authors.tables)
-        inspector.read_audit_log({query.id for query in self._queries if query.ended})
+        ended = {query.id for query in self._queries if query.ended}
+        inspector.read_audit_log(ended)
+        inspector.search_store(ended, {query.id for query in self._queries if query.expired})
 
     def _deadline(self) -> float:
         return min(now() + PATIENCE_SECONDS, self._plan.end + SETTLE_SECONDS)

@@ -14,7 +14,7 @@ from check.cluster.proxy import Proxy, Route
 from check.cluster.schedule import FROM_OUTSIDE, Fault, schedule
 from check.cluster.vandal import Vandal
 from check.journal import Journal, now, sleep_until
-from check.plan import SETTLE_SECONDS, Plan
+from check.plan import Plan
 
 
 def faults_file(machine: str) -> str:
@@ -49,7 +49,7 @@ class Machine:
             self._note_panics()
             # The store only carries this machine's account of the run to the judge.
             Bucket(self._plan).put(faults_file(self._name), self._journal.path.read_bytes())
-            sleep_until(self._plan.end + SETTLE_SECONDS)
+            sleep_until(self._plan.shutdown)
         finally:
             self._stopping.set()
             for process in self._processes.values():

@@ -57,6 +57,8 @@ class Answers:
             return None
         sql = (template.oracle or template.sql).format(**story.about["values"] | {"table": "all_batches"})
         expected = self._oracle.answer(sql)
+        if template.rule in rules.OF_THE_ORACLES_COLUMNS and (wrong := rules.typed(rows, expected)):
+            return wrong
         if template.rule != "snapshot":
             return getattr(rules, template.rule)(rows, expected, whole)
         versions = self._versions(story)

@@ -4,7 +4,9 @@ import copy
 import dataclasses
 from collections.abc import Callable, Iterator
 
+from check.judge.errors import Losses
 from check.judge.history import History, Story, Table, is_done_without_rows
+from check.plan import RETENTION_SECONDS
 from check.queries import NAMED_TWICE
 
 
@@ -58,6 +60,16 @@ def _never_end(_: History, story: Story) -> None:
         request["body"]["state"] = "running"
 
 
+def _expire_after_a_long_run(_: History, story: Story) -> None:
+    late = story.submitted_at + RETENTION_SECONDS
+    _repeat(story, story.ending, t0=late, t1=late, body=story.ending["body"] | {"state": "running"})
+    _repeat(story, story.ending, code=410)
+
+
+def _as_floats(rows: list) -> list:
+    return [[float(value) if isinstance(value, int) else value for value in row] for row in rows]
+
+
 def _cancel_unasked(_: History, story: Story) -> None:
     story.ending["body"]["state"] = "cancelled"
 
@@ -82,6 +94,10 @@ def _is_trino(story: Story) -> bool:
     return story.about["habit"] == "trino" and story.outcome == "complete" and story.pages[0]["count"] > 0
 
 
+def _has_an_integer(history: History, story: Story) -> bool:
+    return _follows("bag")(story) and int in map(type, history.pages.get(story.pages[0]["digest"])[0])
+
+
 def _saw_an_early_version(history: History, story: Story) -> bool:
     commits = history.commits[story.about["values"]["table"]]
     return _follows("snapshot")(story) and sum(commit["t0"] > story.accepted_at for commit in commits) > 1
@@ -99,6 +115,7 @@ def _forgeries(history: History) -> Iterator[tuple[str, str, Callable, Callable]
         ("refusals_are_true", "a 429 that ran", lambda _, s: [r.update(code=429) for r in s.sent("submit")]),
         ("cancels", "cancelled by nobody", _cancel_unasked),
         ("expires_on_time", "an early 410", lambda _, s: s.requests[0].update(code=410, t1=s.submitted_at)),
+        ("expires_on_time", "a 410 counted from the submission", _expire_after_a_long_run),
         ("private", "a stranger's read", lambda _, s: s.intrusions.append(s.answered("page")[0])),
         ("pages_never_change", "a changed page", lambda _, s: _repeat(s, s.answered("page")[0], body=s.pages[1])),
         ("pages_are_numbered", "an early last page", lambda _, s: s.pages[0].update(last=True)),
@@ -111,6 +128,8 @@ def _forgeries(history: History) -> Iterator[tuple[str, str, Callable, Callable]
         ("errors_are_explicit", "a 500", lambda _, s: _repeat(s, s.ending, code=500, body=_refusal("INTERNAL", True))),
         ("errors_are_deserved", "blaming the data", lambda _, s: _status_again(s, **_refusal("CORRUPT_FILE", False))),
         ("errors_are_deserved", "blaming a disk", lambda _, s: _status_again(s, **_refusal("DISK_FAILED", True))),
+        ("errors_are_deserved", "other rows the second time", _fail_with("NOT_REPEATABLE", True)),
+        ("errors_are_deserved", "giving up", _fail_with("NO_PROGRESS", True)),
         ("errors_are_deserved", "a limit", lambda _, s: _status_again(s, **_refusal("EXCEEDED_CPU_LIMIT", False))),
     ):
         yield checker, name, _is_paged, spoil
@@ -118,6 +137,9 @@ def _forgeries(history: History) -> Iterator[tuple[str, str, Callable, Callable]
         yield "right_rows", f"{rule}: a lost row", _follows(rule), _edit_first_page(lambda rows: rows[1:])
         yield "right_rows", f"{rule}: a row twice", _follows(rule), _edit_first_page(lambda rows: rows[1:2] + rows[1:])
     yield "right_rows", "rows out of order", _follows("ordered"), _edit_first_page(lambda rows: rows[::-1])
+    yield "right_rows", "floats for integers", lambda s: _has_an_integer(history, s), _edit_first_page(_as_floats)
+    losses, lost = Losses(history), _fail_with("OUTPUT_LOST", True)
+    yield "only_the_store_loses_outputs", "a loss", lambda s: _is_read(s) and not losses.could_strike(s), lost
     other_run = _edit_first_page(lambda rows: [(*row[:-1], row[-1] + 1) for row in rows])
     for rule in ("counted", "numbered", "totals"):
         yield "right_rows", f"{rule}: a page of another execution", _follows(rule), other_run
@@ -125,6 +147,7 @@ def _forgeries(history: History) -> Iterator[tuple[str, str, Callable, Callable]
         yield "right_rows", f"{template.name}: a lost row", _is_of(template.name), _edit_first_page(lambda r: r[1:])
     yield "right_rows", "a stale snapshot", lambda s: _saw_an_early_version(history, s), _submit_after_all_commits
     yield "right_trino_rows", "a lost row", _is_trino, _drop_a_trino_row
+    yield "errors_are_explicit", "a link's 503", _is_trino, lambda _, s: s.answered("trino next")[0].update(code=503)
     yield "never_lost", "an error at Trino's first link, and a 404", _is_trino, _lose_after_the_post
     for checker, name, suits, spoil in (
         ("audited_once", "no line", _is_read, lambda _, s: s.audit_lines.clear()),
@@ -254,6 +277,8 @@ def _forged_runs(history: History) -> Iterator[tuple[str, str, History]]:
         ("mostly_answered", "most queries refused", {"stories": refused}),
         ("recovers", "a node that never came back", {"recoveries": [{"coordinator": 0, "active": 1, "nodes": 2}]}),
         ("no_node_crashes", "a crash", {"incidents": [crash]}),
+        ("no_node_crashes", "an exit that nobody asked for", {"incidents": [crash | {"code": 1}]}),
+        ("collected", "an output that stays", {"leftovers": ["store/outputs/q1/0"]}),
     ):
         yield checker, name, dataclasses.replace(history, **changes)
 

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from check.judge.history import Story, error_code
+from check.judge.history import NEVER, History, Story, error_code
 
 # Besides these, any request may go unanswered or get 503.
 CODES = {
@@ -15,21 +15,27 @@ CODES = {
     "trino next": (200,),
     "trino cancel": (200, 204),
 }
-# Retryable, but never deserved: one is a bug by its own account, a run always has workers with sound disks, and no
-# table is dropped, renamed or given other columns under a write.
-UNDESERVED = {"INTERNAL", "DISK_FAILED", "COMMIT_CONFLICT"}
+# Retryable, but never deserved.
+UNDESERVED = {
+    # These are bugs by their own account.
+    "INTERNAL",
+    "NOT_REPEATABLE",
+    # A run always has workers with sound disks and enough room, of one version, and no fault outlasts --stall-seconds.
+    "DISK_FAILED",
+    "DISK_FULL",
+    "OUT_OF_MEMORY",
+    "VERSION_GONE",
+    "NO_PROGRESS",
+    # No table is dropped, renamed or given other columns under a write.
+    "COMMIT_CONFLICT",
+}
 RETRYABLE = {
     "OVERLOADED",
     "LEDGER_UNAVAILABLE",
     "STORE_UNAVAILABLE",
     "CATALOG_UNAVAILABLE",
     "SNAPSHOT_GONE",
-    "OUT_OF_MEMORY",
-    "DISK_FULL",
     "OUTPUT_LOST",
-    "NOT_REPEATABLE",
-    "NO_PROGRESS",
-    "VERSION_GONE",
 }
 OF_REQUESTS = {"NOT_FOUND", "EXPIRED", "ID_CONFLICT", "PAGE_OUT_OF_RANGE", "CANCELLED"}
 OWN_FAULTS = {
@@ -54,6 +60,8 @@ def errors_are_explicit(story: Story) -> Iterator[str]:
                 yield f"a damaged page got {code} with the error {body['error']}"
         elif code not in (0, 503, *_codes(story, op)) or ("unreadable" in body and code not in (202, 204)):
             yield f"{op} got {code} {body}"
+        elif code == 503 and op == "trino next" and not story.template.verb:
+            yield "a link got 503, on which stock clients soon give up"
         elif code == 429 and not request["retry_after"]:
             yield "a 429 came without Retry-After"
         elif not op.startswith("trino") and (code >= 400 or body.get("state") in ("failed", "cancelled")):
@@ -75,3 +83,23 @@ def errors_are_deserved(story: Story) -> Iterator[str]:
             code = error_code(error)
             if code not in deserved:
                 yield f"{request['op']} got {code}: {error['message']}"
+
+
+class Losses:
+    def __init__(self, history: History):
+        self._vandalism = [fault for fault in history.faults if fault["kind"].startswith("saved outputs")]
+
+    def could_strike(self, story: Story) -> bool:
+        ended_at = story.ending["t1"] if story.ending else NEVER
+        return any(fault["t0"] < ended_at and story.submitted_at < fault["t1"] for fault in self._vandalism)
+
+    def only_the_store_loses_outputs(self, story: Story) -> Iterator[str]:
+        for request in story.requests:
+            error = request["body"].get("error")
+            if (
+                error
+                and error_code(error) == "OUTPUT_LOST"
+                and not request.get("spoilt")
+                and not self.could_strike(story)
+            ):
+                yield f"{request['op']} got OUTPUT_LOST, though the store had lost nothing: {error['message']}"

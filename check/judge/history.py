@@ -128,6 +128,8 @@ class History:
     # What the machines say that they did and saw.
     incidents: list[dict]
     pages: Pages
+    # What should have gone from the store by the end.
+    leftovers: list[str] | None
 
     @property
     def warehouse_stories(self) -> list[Story]:
@@ -167,7 +169,9 @@ def load(out: Path) -> History:
             plain.append(story)
         else:
             tables.setdefault(name, Table(name, [], None)).stories.append(story)
-    return History(events["run"][0], plain, list(tables.values()), commits, events["recovery"], incidents, Pages(out))
+    leftovers = next((search["keys"] for search in events["leftovers"]), None)
+    run, recoveries = events["run"][0], events["recovery"]
+    return History(run, plain, list(tables.values()), commits, recoveries, incidents, Pages(out), leftovers)
 
 
 def is_done_without_rows(body: dict) -> bool:

@@ -76,7 +76,8 @@ def cancels(story: Story) -> Iterator[str]:
 
 
 def expires_on_time(story: Story) -> Iterator[str]:
-    earliest = story.submitted_at + RETENTION_SECONDS
+    live_at = [request["t0"] for request in story.statuses if request["body"]["state"] not in FINAL]
+    earliest = max(live_at, default=story.submitted_at) + RETENTION_SECONDS
     latest = story.ending["t1"] + RETENTION_SECONDS + EXPIRY_SLACK_SECONDS if story.ending else NEVER
     for request in story.requests:
         if request["code"] == 410 and request["t1"] < earliest:

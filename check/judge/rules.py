@@ -9,6 +9,17 @@ from collections import Counter
 from check.queries import LIMIT
 
 Rows = list[tuple]
+# The rules under which a result has the very columns of the oracle's.
+OF_THE_ORACLES_COLUMNS = ("bag", "ordered", "some", "snapshot")
+
+
+def typed(rows: Rows, expected: Rows) -> str | None:
+    """To Python, and so to the other rules, 1, 1.0 and True are equal."""
+    for number, columns in enumerate(zip(zip(*rows, strict=True), zip(*expected, strict=True), strict=False)):
+        got, wanted = (set(map(type, column)) for column in columns)
+        if strange := got - wanted - {type(None)}:
+            return f"column {number} has values of {strange}, not of {wanted}"
+    return None
 
 
 def bag(rows: Rows, expected: Rows, whole: bool) -> str | None:

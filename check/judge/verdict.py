@@ -31,7 +31,13 @@ OF_EACH_QUERY = (
     security.rules_hold,
     security.audited_once,
 )
-OF_THE_RUN = (whole_run.hard_enough, whole_run.mostly_answered, whole_run.recovers, whole_run.no_node_crashes)
+OF_THE_RUN = (
+    whole_run.hard_enough,
+    whole_run.mostly_answered,
+    whole_run.recovers,
+    whole_run.no_node_crashes,
+    whole_run.collected,
+)
 MOST_SHOWN = 40
 JUDGES = 6
 
@@ -76,7 +82,12 @@ def judge(out: Path) -> bool:
 
 def _of_each_query(run: history.History) -> tuple:
     answers = Answers(run)
-    return (*OF_EACH_QUERY, answers.right_rows, answers.right_trino_rows)
+    return (
+        *OF_EACH_QUERY,
+        answers.right_rows,
+        answers.right_trino_rows,
+        errors.Losses(run).only_the_store_loses_outputs,
+    )
 
 
 def _of_each_table(run: history.History) -> tuple:

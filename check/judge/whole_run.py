@@ -156,7 +156,13 @@ def recovers(history: History) -> Iterator[str]:
 
 def no_node_crashes(history: History) -> Iterator[str]:
     for event in history.incidents:
-        # Rust exits with 101 after a panic.
-        crashed = event["event"] == "exit" and (event["code"] < 0 or event["code"] == 101)
-        if event["event"] == "panic" or (crashed and event["target"].startswith("engine")):
+        # An exit that a fault asked for is not among them.
+        if event["event"] == "panic" or (event["event"] == "exit" and event["target"].startswith("engine")):
             yield str(event)
+
+
+def collected(history: History) -> Iterator[str]:
+    if history.leftovers is None:
+        yield "the store was not searched"
+    elif history.leftovers:
+        yield f"{len(history.leftovers)} objects have outlived their queries, such as {history.leftovers[:3]}"
