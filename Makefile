@@ -20,9 +20,10 @@ check:
 demo: build
 	target/release/holdfast demo
 
-docs: build
+docs: build install
 	target/release/holdfast settings > docs/settings.md
 	target/release/holdfast functions > docs/functions.md
+	$(VENV)/python -m harness.bug_index
 
 # The package for `pip install`, in dist/: the Python client, and the binary without its symbols.
 wheel: build

@@ -23,6 +23,9 @@ Entries keep the words of their day. [ARCHITECTURE.md](../ARCHITECTURE.md#glossa
 | pulse, beat; survey; roster | heartbeat; failure detector; membership |
 | in hand, grip; shun; seat | per-query lock, guard; avoid a silent peer; supervisor |
 
+## Bugs
+[Each has an entry of its own](bugs/README.md), with its cause, its fix and its test.
+
 ## Start here
 - [The base: DataFusion's operators under a scheduler of our own](base.md)
 - [The scheduler works from facts, and has no recovery mode](scheduler.md)

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import paths
+from harness import bug_index, paths
 
 FOLDERS = ("docs", "journal", "check", "tests", "deploy")
 DOCUMENTS = [*paths.ROOT.glob("*.md"), *(file for name in FOLDERS for file in (paths.ROOT / name).rglob("*.md"))]
@@ -43,6 +43,15 @@ def test_the_journal_lists_every_entry():
     listed = (paths.ROOT / "journal/README.md").read_text()
     entries = {entry.name for entry in (paths.ROOT / "journal").glob("*.md")} - {"README.md"}
     assert sorted(name for name in entries if f"({name})" not in listed) == []
+
+
+def test_the_index_of_bugs_and_the_known_issues_are_current():
+    assert [path.name for path, text in bug_index.documents().items() if path.read_text() != text] == [], "make docs"
+
+
+def test_the_open_bugs_are_those_with_an_expected_failure():
+    tests = "".join(path.read_text() for path in (paths.ROOT / "tests/known_issues").glob("*.py"))
+    assert set(re.findall(r"journal/bugs/([\w-]+\.md)", tests)) == {bug.file for bug in bug_index.bugs() if bug.is_open}
 
 
 def test_the_map_names_files_that_exist():

@@ -7,7 +7,7 @@
 //!   that request out before it may fail.
 //! - A change leaves a receipt in the catalog, which [`tidy`] removes once the verdict is in the ledger.
 //!
-//! The protocol has conditions for a commit to a table ([`table`]). [`create`] and [`drop`] make up for those that it
+//! The protocol has conditions for a commit to a table ([`table`]). [`create`] and [`mod@drop`] make up for those that it
 //! lacks with private names. For the statements in [`unfenced`] nothing can.
 
 mod create;

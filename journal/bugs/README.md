@@ -1,0 +1,197 @@
+# Bugs
+
+One entry for each bug that has been found since `6e38e5b`: how it showed, its cause, its fix and its test. An open one has
+a test that is [expected to fail](../../tests/known_issues/README.md). `make docs` writes this page from their first lines.
+
+## Lost or damaged data
+- **Open:** [With SeaweedFS's catalog a `RENAME` that races another change to its new name can lose a table from the catalog](writes-15-seaweedfs-renames-race.md)
+- [`up`, a worker and the embedded ledger deleted files that they had not made](faults-17-nodes-delete-strangers-files.md)
+- [A ledger that had lost its last second was accepted, and an `INSERT` was made twice](known-11-rewound-ledger-unnoticed.md)
+- [`up --dir "my data"` kept its ledger and store in `my%20data`](promises-08-up-dir-with-a-space.md)
+- [A coordinator that woke expired fresh results, and failed fresh queries for their time limit](promises-19-woken-coordinator-moves-clock.md)
+- [A burst of `USE` made the audit log drop final refusals](security-06-audit-drops-refusals.md)
+- [`CREATE OR REPLACE` with another partitioning left a table that Trino misread and Spark could not open](writes-01-replace-with-other-partitioning.md)
+- [Behind a redirect an `INSERT` was `complete`, and wrote nothing](writes-02-redirect-counts-as-commit.md)
+- [`DROP TABLE "a+b"` dropped and purged `"a b"`](writes-03-plus-in-a-name.md)
+- [Through REST a write was made twice, or was not what its state said, and live files were deleted](writes-04-verdicts-by-guess.md)
+- [One missing record of a warehouse's log gave old rows, and lost a complete `INSERT`](writes-10-warehouse-log-gap.md)
+- [After one `INSERT`, Trino and Spark could not read a table with two partition fields of one decimal type](writes-16-two-decimal-partition-fields.md)
+- [An `INSERT` into a table of version 1 erased the retention of `main`, and its tags could not be read](writes-17-insert-erases-retention.md)
+- [A manifest list that was cut short lost rows in silence, and an `INSERT` made that permanent](writes-21-insert-buries-a-damaged-list.md)
+- [An `INSERT` into a table of version 1 erased the file counts of its manifests](writes-23-insert-erases-file-counts.md)
+- [A warehouse lost complete writes on a bucket that ignores `If-None-Match`, and hid them behind a gateway's 404](writes-27-bucket-trusted-blindly.md)
+- [A copy of a warehouse wrote into the original, whose `DROP` then deleted the copy's table](writes-29-copy-of-a-warehouse.md)
+- [A write to a warehouse on a disk could be reported complete before its record would survive a power cut](writes-unsynced-record.md)
+
+## A write that is not what its client was told
+- **Open:** [Through REST a `RENAME` that is long delayed moves the next table of its name, and one that another engine undoes may be made twice](writes-07-late-rename.md)
+- **Open:** [Through REST a `CREATE OR REPLACE VIEW`, `CREATE SCHEMA` or `DROP SCHEMA` that is long delayed undoes a later statement](writes-33-late-views-and-schemas.md)
+- [The shell and Python said to run a write again that went on to commit, and gave no id](promises-07-clients-invite-a-second-write.md)
+- [A write failed with `COMMIT_UNKNOWN`, though its catalog had the receipt](writes-12-commit-unknown.md)
+- [`DROP TABLE IF EXISTS orders` was `complete`, and left another engine's `Orders`](writes-19-names-that-differ-in-case.md)
+- [A Trino client was told FAILED, and its `INSERT` then took effect](writes-22-trino-client-told-failed.md)
+- [Through REST `DROP SCHEMA` was `complete`, and the schema lived on](writes-24-drop-schema-is-not-made.md)
+- [Ctrl-C said that a write was stopped before it was accepted, and it took effect](writes-30-cancel-says-stopped.md)
+- [Trino's cancel answered 204, and the `DROP` took effect](writes-31-trino-cancel-answers-204.md)
+
+## Wrong answers
+- [A range join that was refused memory lost rows](exec-01-band-join-executes-its-input-twice.md)
+- [`random()` in a window function's argument had two values for one row](exec-13-window-draws-a-rows-random-twice.md)
+- [A node on a copy of the ledger or the store was let in, and pages changed or were lost](faults-18-copy-passes-the-pairing.md)
+- [`try` turned our limit on a regular expression into NULL](known-03-try-hides-regex-limit.md)
+- [A folder of Databricks gave replaced and uncommitted rows, and ids beyond 2⁵³ merged if another file had doubles](known-08-databricks-and-large-integers.md)
+- [A `uuid` column was `varbinary`, so that `TRY_CAST` to text was NULL](known-12-uuid-reads-as-bytes.md)
+- [Beneath `try`, the excuses of the random calls were other answers than Trino's](known-excuses-beneath-try.md)
+- [`EXECUTE q` ran the statement that was prepared as `Q`](promises-04-prepared-by-capitals.md)
+- [The Python client cut the nanoseconds off a parameter](promises-06-python-drops-nanoseconds.md)
+- [`a.v = b.v` held for two NULLs above a join on equal NULLs](sql-01-null-equals-null.md)
+- [`map_agg` and `multimap_agg` ignored their `ORDER BY`, and that of a large window](sql-03-order-in-map-aggregates.md)
+- [A 50% sample of a 50% sample had half of the rows](sql-04-random-values-merged.md)
+- [`generate_series` lost rows for a negative step in a column, and read a bound as UTC](sql-05-generate-series.md)
+- [A recursion rounded numbers, cut texts and changed zones](sql-06-recursion-cast-down.md)
+- [`BETWEEN` compared with each bound in a type of its own](sql-07-between-two-types.md)
+- [In `ORDER BY`, a name in a subquery or a named window meant another column](sql-08-names-in-order-by.md)
+- [A parameter became the position or the name of a column](sql-09-parameter-as-position.md)
+- [Months went wrong across a change of the clocks, in `date_bin` and in a `RANGE`](sql-11-months-and-clocks.md)
+- [`QUALIFY` beside `unnest` lost elements](sql-12-qualify-beside-unnest.md)
+- [A column of text was cut or rounded before it was compared](sql-13-text-rounded-to-compare.md)
+- [The alias `semi` or `anti` changed a join, and `CUBE (a, a)` had four sets](sql-14-alias-semi.md)
+- [`try` and `TRY_CAST` gave a value for Trino's NULL, or NULL for its value](sql-15-try-and-extensions.md)
+- [A long `coalesce` was not lazy, and under `try` gave NULL for a value](sql-16-guarded-expression-fails.md)
+- [Casts of `real` and `double`, and `checksum` of three types, had other last digits than in Trino](sql-17-last-digits.md)
+- [`INTERVAL '1 02:03:04'` was two hours, and `INTERVAL '1-2'` minus a second](sql-18-interval-text.md)
+- [`LIMIT 'ten'` gave every row](sql-19-limit-of-bad-text.md)
+- [Aggregates took `row(time, offset)` and `row(instant, zone)` for zoned times](sql-20-row-taken-for-zoned-time.md)
+- [`RIGHT JOIN LATERAL ... ON true` gave no rows when its left side was empty](sql-23-right-join-lateral.md)
+- [A page of JSON wrote a summer after 2099 with winter's offset](sql-json-offset-after-2099.md)
+- [A table that was dropped and made again gave the dropped table's rows](tables-01-dropped-tables-rows.md)
+- [Rows in a manifest of version 1 were deleted by an older equality delete](tables-05-v1-manifest-and-older-deletes.md)
+- [Spark's `TIMESTAMP_NTZ` of the year 1000 moved five days if it shared a struct with an INT96](tables-06-calendar-for-each-leaf.md)
+- [A Parquet interval of 597 hours or more was negative](tables-07-long-interval-turns-negative.md)
+- [Durations of pandas and Polars were cut to milliseconds, and other values were rounded on their way in](tables-08-values-changed-on-the-way-in.md)
+- [A Spark stream's files were read before its first batch had committed](tables-09-uncommitted-stream-files.md)
+- [A table that was read by location gave an older commit if its newest metadata file had an unusual name](tables-10-newest-metadata-passed-over.md)
+- [A flipped bit in a row group's count of rows lost rows without an error](tables-11-damaged-row-counts.md)
+- [The initial default of a double column was one bit off](tables-12-double-default-off-by-one-bit.md)
+- [On a disk, a file named `batch#2` was left out, and one rewritten with its old size and time gave its old rows](tables-13-names-and-versions-on-a-disk.md)
+- [Partitioned Delta Lake and Hudi tables in a metastore were read as plain Parquet, and a location that was a file had no rows](tables-14-crawled-tables.md)
+- [Rows vanished from filters and joins where a file's minimum was above its maximum](tables-15-impossible-bounds.md)
+- [Nested Iceberg fields were NULL if a file's embedded Arrow schema lacked their ids](tables-16-field-ids.md)
+- [Hive's timestamps were off by its writer's time zone](tables-hive-time-zone.md)
+- [The partition folders `zip=00501` and `zip=501` were one value, and `k=1e-7` was text](tables-partition-values.md)
+- [A listing that was cut short without a token was taken for complete](tables-truncated-listing.md)
+- [Spark's `min` and `max` gave strings that were in no row](writes-20-cut-bounds.md)
+- [A `complete` `INSERT` gave NULL for its count](writes-26-count-of-rows-is-null.md)
+- [One `INSERT` by a coordinator whose clock was a day fast spoiled the table for a day](writes-28-fast-clock.md)
+
+## Security
+- **Open:** [Timing and an idle fleet's metrics tell whether a row that a view hides lies in a range](security-pruning-shows-in-metrics.md)
+- [A web page could be the admin of a cluster without users](known-10-dns-rebinding.md)
+- [One REST catalog's credential went to every other](known-secrets-go-to-every-catalog.md)
+- [The reader of a view could print the rows that it leaves out](security-01-view-leaks-rows.md)
+- [An invoker's view beneath an admin's view ran as the admin](security-02-invoker-view-borrows-owner.md)
+- [With `?namespace=N`, `lake.N.t` escaped the rules on `lake.default.t`](security-03-rest-namespace-second-name.md)
+- [A service read an OIDC admin's results by acting under that name](security-04-service-acts-as-oidc-admin.md)
+- [A token with `email_verified: "false"` signed in under that address](security-05-unverified-email-as-text.md)
+- [Three ways to keep a statement out of the audit log](security-07-statements-without-audit-line.md)
+- [Members of a restricted OIDC group got round its rules by a view](security-21-view-sheds-token-groups.md)
+- [A pattern with a sigma before its star hid nothing](security-25-final-sigma.md)
+- [`CONSTRAINT_VIOLATION` named a hidden column](security-constraint-names-hidden-column.md)
+- [A file of rules was applied half written if its writer stalled](security-half-written-rules.md)
+- [The error of a broken view named tables and columns that its reader is denied](security-hints-within-views.md)
+- [An idle node took a token whose key had been withdrawn](security-withdrawn-oidc-key.md)
+
+## A node ends
+- **Open:** [One query can take a worker a fifth past `--memory`](exec-06-worker-passes-its-memory.md)
+- **Open:** [A few hundred live queries with long comments end their owner, and then its successors](security-18-texts-of-live-queries.md)
+- [Three range joins and a `GROUP BY` ended the worker, and their `EXPLAIN` the coordinator](exec-09-guessed-size-makes-millions-of-partitions.md)
+- [Results that nobody read took a worker far beyond its memory](faults-08-paused-results-outgrow-a-worker.md)
+- [Several scans of many files at once end a coordinator](known-09-wide-scans-add-up.md)
+- [One statement of long chains in brackets ends a coordinator](security-08-chains-overflow-the-stack.md)
+- [A condition on `information_schema` can end a coordinator, or keep its planning threads for ever](security-09-conditions-on-listings.md)
+- [A large constant in a condition above many branches ends a coordinator, and its successors](security-10-copies-of-a-large-constant.md)
+- [A stranger's unfinished heads ended a node, and one user's connections kept all others out](security-14-unfinished-heads.md)
+- [Unfinished bodies, statements under one id and unread pages each filled a coordinator's memory](security-15-requests-pile-up.md)
+- [A short query that names many large views ends a coordinator](security-23-each-view-has-a-budget.md)
+- [Unread statuses and profiles, and tiny pages with a large JSON form, filled a coordinator's memory](security-unread-answers.md)
+- [`round(text, 2)` ended the coordinator](sql-02-round-of-text.md)
+- [A Parquet file of 4 kB with a deep schema ended any node that read its footer](tables-02-deep-parquet-schema.md)
+- [A row group of 2 GB, or 60 million equality deletes, took each worker to three times its `--memory`](tables-03-valid-table-outgrows-workers.md)
+- [Small Parquet files that declared huge sizes made a coordinator or every worker allocate gigabytes](tables-04-sizes-that-parquet-declares.md)
+- [The commit of a wide table with many partitions ended each coordinator in turn](writes-25-commit-kills-every-coordinator.md)
+
+## A query or a node is stuck
+- **Open:** [Submissions for a catalog that is down keep the same user's others waiting](faults-15-one-catalog-blocks-planning.md)
+- **Open:** [A write never ends if its owner alone loses the store as it commits](promises-21-cut-off-owner-keeps-commit.md)
+- [Forty `LEFT JOIN`s on one id were never planned](exec-04-many-left-joins-plan-for-ever.md)
+- [Thirty-two window totals over a million rows were never planned](exec-05-many-windows-plan-for-ever.md)
+- [One request for a later page stopped a large result for good](faults-02-later-page-hangs-a-result.md)
+- [A paused result never went on if its reader's coordinator could not call the owner](faults-03-reader-cut-off-from-the-owner.md)
+- [One saved output that the store answered with an error stopped its query for good](faults-04-unreadable-saved-output.md)
+- [While the store is full, ended queries hold up a takeover for a minute or more](faults-05-full-store-starves-takeovers.md)
+- [With `result_max_unread_size` at 0 or 1 byte, a waiting reader got nothing](faults-07-tiny-unread-limit.md)
+- [One user can fill the ledger with the later records of live queries](faults-09-live-queries-fill-the-ledger.md)
+- [A query of one task never ended on a worker whose reads of the tables hung](faults-11-hung-table-mount.md)
+- [With `queries_at_once = 2` and one query running, nothing else started](faults-12-queries-at-once-leaves-room.md)
+- [A query whose large record the store refuses to give never ends, and cannot be cancelled](faults-16-unreadable-record.md)
+- [After a cascade had ended, a query rebuilt one task every 32 s on an idle fleet](known-01-backoff-outlasts-a-cascade.md)
+- [Cancelled searches with look-around kept a worker's memory, or a coordinator's core](known-02-unstoppable-searches.md)
+- [One user, within the share, can fill the ledger with tombstones](known-14-tombstones-fill-the-ledger.md)
+- [Restores served an owner's queries in the order of their ids](known-restores-by-id.md)
+- [A `--stable` coordinator answers 503 for ever to wrong SQL that takes over 5 s to plan](promises-12-front-door-never-refuses.md)
+- [A stage of over 256 MiB jams the link to a worker, so that others' queries do not run](security-11-large-stage-jams-links.md)
+- [One user's statements take all places for planning](security-13-one-user-fills-planning.md)
+- [A statement with 60,000 sort keys is planned for minutes, past the limit of 30 s](security-22-lowering-has-no-deadline.md)
+- [A table with 1,400 data files and 1,400 equality delete files broke its worker's link again and again](tables-00-many-delete-files.md)
+- [A statement at which its REST catalog failed every time never ended](writes-11-rest-keeps-failing.md)
+- [A write to a warehouse whose bucket may only be read was committing for ever](writes-read-only-warehouse.md)
+
+## Other promises
+- **Open:** [Some windows, and `ASOF` joins, fail for memory where their neighbours spill](exec-07-operators-that-do-not-spill.md)
+- **Open:** [A grouping above a window fails for memory under a small `--spill-bytes`, on an idle worker](exec-10-grouping-of-sorted-rows.md)
+- **Open:** [A `CUBE` of many columns fails for memory instead of spilling](exec-11-cube-holds-all-its-sets.md)
+- **Open:** [Scans of small row groups are not shared, though the store is the limit](faults-small-row-groups-not-shared.md)
+- [An expression failed on a part of a group that a join was about to drop](exec-02-filter-leaves-half-a-group.md)
+- [One lost worker failed a plain join with `NOT_REPEATABLE`](exec-03-filtered-scan-is-not-repeatable.md)
+- [`HAVING sum(n) <> 0` did not guard a division by `sum(n)`](exec-12-select-list-is-computed-before-its-filter.md)
+- [One lost worker failed a query that was within its limits, for good](faults-01-lost-attempts-count-against-limits.md)
+- [A result task that ran for over an hour always failed, with no fault](faults-06-collector-aborts-live-uploads.md)
+- [Two workers that could not read the tables failed queries for good, beside sound ones](faults-10-sick-workers-as-witnesses.md)
+- [One coordinator that the store refused stopped all collection, and the audit log](faults-13-one-coordinator-stops-the-sweeps.md)
+- [`up`, run again right after SIGKILL, exited with "Address already in use"](faults-14-up-finds-its-port-taken.md)
+- [While the store was full, a query with a log of over 3 KiB never expired, and its pages stayed](faults-19-full-store-keeps-results.md)
+- [A query that others had crowded out of memory could fail with the final `MEMORY_LIMIT_EXCEEDED`](faults-crowded-out-is-final.md)
+- [A slow worker that had been set aside was given tasks again while it was still slow](faults-slow-worker-taken-back.md)
+- [A condition failed on a dropped row in a join without keys, in an outer join's `ON`, or by an overflow](known-04-guarded-condition-fails.md)
+- [One worker's absurd CPU clock failed queries for good, and filled their bills](known-06-absurd-cpu-time.md)
+- [Each takeover gave a query its whole `query_max_execution_time` again](known-13-takeover-resets-execution-time.md)
+- [A write got 503, then 429 from another coordinator, and was then made](known-16-refused-elsewhere-and-then-run.md)
+- [Four ways to starve a query, or to run a task needlessly](known-17-failing-seeds.md)
+- [A task that had run out of memory waited for a place for as long as its worker was crowded](known-hungry-task-starves.md)
+- [A query failed with `OUTPUT_LOST` though a live worker had the output](known-output-lost-beside-its-holder.md)
+- [Python's recipe for resuming raised if the last page had been acknowledged](promises-09-python-resume-after-last-page.md)
+- [The shell refused `SET SESSION` for limits, and showed the time zone as their value](promises-10-shell-session-has-no-limits.md)
+- [Each loss of a coordinator let more queries run than `queries_at_once`](promises-14-takeovers-pass-queries-at-once.md)
+- [One coordinator that the store refuses makes a stable one refuse sound queries for good](promises-20-refused-coordinator.md)
+- [A date of `infinity` made its page a 400 in JSON, and some rows and maps raised Python's own errors](promises-22-complete-result-cannot-be-read.md)
+- [`up --max-workers` with `--users` never shrank](promises-23-up-with-users-never-shrinks.md)
+- [`up --config` dropped the catalogs of `[coordinator]`](promises-24-up-drops-catalogs.md)
+- [A worker at a dead coordinator's address said 404 of an accepted query](promises-25-worker-at-a-coordinators-address.md)
+- [An I/O error in a spill failed its query with `INTERNAL`](promises-26-disk-error-is-a-crash.md)
+- [A write's files that lost stayed for ever if its query expired before a sweep got there](promises-27-expiry-strands-files.md)
+- [Audit lines, expiry and the removal of files waited behind the deletion of every expired page](promises-28-audit-waits-behind-the-sweep.md)
+- [With `AWS_SKIP_SIGNATURE`, the collector asked the cloud's metadata service for credentials](promises-29-unsigned-store-asks-for-credentials.md)
+- [An output that is saved after its query has ended can stay in the store for minutes](promises-late-outputs-stay.md)
+- [A user with no rights filled the store with writes that never started](security-17-held-writes-fill-store.md)
+- [A type of over 16 levels gives `INTERNAL`, or a view that cannot be read](security-24-deep-types.md)
+- [Planning panicked on a lambda that gives a boolean key of an outer join](sql-10-lambda-on-join-key.md)
+- [A condition failed for a row that `EXISTS`, or a condition to its left, drops](sql-21-condition-fails-for-dropped-row.md)
+- [A grouped `sum` of decimals failed although its total fits](sql-22-sum-overflows-on-the-way.md)
+- [`array_agg(DISTINCT)` and `max(DISTINCT)` refused times whose zone varies by row](sql-distinct-of-zoned-times.md)
+- [An aggregate over a window failed for a row that its `FILTER` drops](sql-filter-of-a-window.md)
+- [Four kinds of Iceberg table that Spark or PyIceberg wrote failed with `CORRUPT_FILE`](tables-20-valid-tables-called-corrupt.md)
+- [Parquet's `ENUM` was `varbinary`](tables-21-enum-is-bytes.md)
+- [Seven kinds of folder that DuckDB reads were refused](tables-22-readable-folders.md)
+- [A table whose current manifest list was lost could not be read as of an earlier snapshot](tables-time-travel-needs-the-current-list.md)
+- [Ten valid statements that write failed](writes-18-valid-writes-fail.md)
+- [With vended credentials a `CREATE TABLE AS` that lost its name stalled, and then got `COMMIT_CONFLICT`](writes-32-vended-create-loses-its-name.md)
