@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness import Cluster, Oracle, QueryFailed, tpc, wait_until
+from harness.known_issues import outcome
 from harness.system.process import memory_bytes
 
 MIB = 1 << 20
@@ -113,6 +114,37 @@ def test_groups_with_a_constant_key_are_spilled_too(key, condition, new_cluster)
         WHERE l_orderkey < 200000 AND {condition} GROUP BY 1, 2
     )"""
     Oracle(tables).check(sql, cluster.start(workers=1).client().query(sql))
+
+
+def test_a_grouping_above_a_window_spills(new_cluster, tables, write_table):
+    grouping = """
+        SELECT count(*), sum(a), sum(b), sum(c) FROM (
+            SELECT g, id, sum(DISTINCT v) a, count(DISTINCT s) b, percentile_disc(0.5) WITHIN GROUP (ORDER BY n) c
+            FROM (SELECT g, id, v, s, {} AS n FROM t) GROUP BY g, id
+        )"""
+    control, sql = grouping.format("v"), grouping.format("rank() OVER (PARTITION BY g ORDER BY v)")
+    write_table("t", "SELECT i AS id, i % 3 AS g, i % 11 AS v, md5(i::varchar) AS s FROM range(30000) t(i)")
+    client, oracle = new_cluster(tables, worker={"spill_bytes": "1MiB"}).start(1, 1).client(), Oracle(tables)
+    assert outcome(client, control) == oracle.rows(control)
+
+    assert outcome(client, sql) == oracle.rows(sql)
+
+
+def test_a_cube_of_eight_columns_spills(new_cluster, tables, write_table):
+    def cube(columns: int) -> list[tuple] | str:
+        keys = ", ".join(f"c{n}" for n in range(columns))
+        return outcome(
+            client, f"SELECT sum(n), max(m) FROM (SELECT count(*) n, max(s) m FROM t GROUP BY CUBE ({keys}))"
+        )
+
+    rows, sizes = 200_000, [50, 7, 3, 100, 2, 30, 5, 9]
+    columns = ", ".join(f"(hash(i, {n}) % {size})::bigint AS c{n}" for n, size in enumerate(sizes))
+    write_table("t", f"SELECT {columns}, md5(i::varchar) AS s FROM range({rows}) t(i)")
+    [(greatest,)] = Oracle(tables).rows("SELECT max(s) FROM t")
+    client = new_cluster(tables, worker={"memory": "512MiB"}).start(1, 1).client()
+    assert cube(4) == [(rows * 2**4, greatest)]
+
+    assert cube(8) == [(rows * 2**8, greatest)]
 
 
 def test_texts_made_of_one_long_string_over_and_over_are_charged_in_full(cluster):

@@ -138,7 +138,7 @@ impl Assembler {
                 }
                 Action::Apply(template) => {
                     let inputs = self.operators(&operator.inputs).await?;
-                    let decoded = without_constant_keys(self.decode(template, operator, inputs).await?)?;
+                    let decoded = without_sorted_keys(self.decode(template, operator, inputs).await?)?;
                     with_required_sorts(if operator.scalars.is_empty() { decoded } else { push_into_scan(decoded)? })
                 }
                 Action::Barrier => Ok(Arc::new(BarrierExec::new(self.operator(&operator.inputs[0]).await?)) as Exec),
@@ -226,13 +226,14 @@ impl Assembler {
     }
 }
 
-/// An aggregate takes a key that it knows to be constant for the order of its input, and asks for that order. All rows
-/// would be sorted for nothing, and then be grouped by an operator that cannot spill.
-fn without_constant_keys(operator: Exec) -> Result<Exec> {
+/// An aggregate whose input is sorted by a key would be left to an operator that cannot spill. It takes a key that it knows
+/// to be constant for such an order too, and then has all rows sorted for nothing.
+fn without_sorted_keys(operator: Exec) -> Result<Exec> {
     let Some(aggregate) = operator.downcast_ref::<AggregateExec>() else { return Ok(operator) };
     let input = Arc::clone(aggregate.input());
     let known = input.properties().equivalence_properties();
-    if aggregate.group_expr().expr().iter().all(|(key, _)| known.is_expr_constant(key).is_none()) {
+    let has_constant = aggregate.group_expr().expr().iter().any(|(key, _)| known.is_expr_constant(key).is_some());
+    if !has_constant && operator.properties().output_ordering().is_none() {
         return Ok(operator);
     }
     with_inputs(operator, vec![Arc::new(ConcatExec::new(input.schema(), vec![input]))])

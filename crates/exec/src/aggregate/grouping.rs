@@ -28,6 +28,11 @@ pub struct Rows {
 }
 
 impl Rows {
+    pub fn slice(&self, start: usize, count: usize) -> Self {
+        let slice = |columns: &Vec<ArrayRef>| columns.iter().map(|column| column.slice(start, count)).collect();
+        Self { count, keys: slice(&self.keys), values: self.values.iter().map(slice).collect() }
+    }
+
     pub fn into_columns(self) -> Vec<ArrayRef> {
         self.keys.into_iter().chain(self.values.into_iter().flatten()).collect()
     }

@@ -11,7 +11,7 @@ mod sets;
 
 use std::sync::Arc;
 
-use datafusion::arrow::array::{ArrayRef, RecordBatch};
+use datafusion::arrow::array::RecordBatch;
 use datafusion::common::Result;
 use datafusion::common::cast::as_boolean_array;
 use datafusion::execution::TaskContext;
@@ -101,8 +101,15 @@ impl Run {
         })
     }
 
-    /// Takes in one batch, or the end of the input, and gives what then comes out.
+    /// Takes in one batch, or the end of the input, and gives what then comes out. Grouping sets come in the next steps.
     async fn step(mut self) -> Result<(Vec<RecordBatch>, Option<Self>)> {
+        if let Some(sets) = &mut self.sets {
+            match sets.take()? {
+                Some(rows) => return Ok((self.batches(rows)?, Some(self))),
+                None if sets.has_ended() => return Ok((Vec::new(), None)),
+                None => {}
+            }
+        }
         if self.may_divide && self.grouping.has_outgrown_cache() && !self.overflow.is_in_use() {
             self.divide().await?;
         }
@@ -122,15 +129,17 @@ impl Run {
         if ended && let Some(bucket) = self.overflow.next_input()?.or_else(|| self.parts.pop()) {
             (self.input, ended) = (bucket, false);
         }
-        let made: Vec<Vec<ArrayRef>> = match &mut self.sets {
-            Some(sets) => sets.add(grouped, ended)?,
-            None => grouped.into_iter().map(Rows::into_columns).collect(),
-        };
-        let (batch_rows, mut batches) = (self.context.session_config().batch_size(), Vec::new());
-        for columns in made {
-            batches.extend(sliced(RecordBatch::try_new(self.aggregate.schema(), columns)?, batch_rows));
+        if let Some(sets) = &mut self.sets {
+            sets.add(grouped, ended);
+            return Ok((Vec::new(), Some(self)));
         }
-        Ok((batches, (!ended).then_some(self)))
+        let batches = grouped.map(|rows| self.batches(rows)).transpose()?;
+        Ok((batches.unwrap_or_default(), (!ended).then_some(self)))
+    }
+
+    fn batches(&self, rows: Rows) -> Result<Vec<RecordBatch>> {
+        let all = RecordBatch::try_new(self.aggregate.schema(), rows.into_columns())?;
+        Ok(Vec::from_iter(sliced(all, self.context.session_config().batch_size())))
     }
 
     /// The groups so far are divided with the rest, as the states that they were made from were.

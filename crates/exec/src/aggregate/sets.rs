@@ -1,13 +1,15 @@
 //! ROLLUP, CUBE and GROUPING SETS as a cascade: each set is made from the groups of a finer one, not from the rows.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use datafusion::arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions, new_null_array};
 use datafusion::arrow::datatypes::{FieldRef, Schema};
 use datafusion::common::{Result, ScalarValue};
-use datafusion::execution::memory_pool::MemoryReservation;
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryPool, MemoryReservation, UnboundedMemoryPool};
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::aggregates::{AggregateExec, PhysicalGroupBy, evaluate_group_by};
+use itertools::Itertools;
 
 use super::grouping::{Grouping, Rows, Terms};
 
@@ -19,6 +21,14 @@ pub struct Sets {
     fields: Vec<FieldRef>,
     /// Finest first.
     sets: Vec<Set>,
+    /// Sets, with the finer groups that they have yet to take in. The last goes first, so that only the groups along one
+    /// path of the cascade are held outside a table.
+    pending: Vec<(usize, Rows)>,
+    /// Once the input has ended, the sets that may still hold groups.
+    undrained: Option<Range<usize>>,
+    /// Adds up the tables of all sets, which ask for memory as one: a task's pool refuses no small reservation.
+    tally: Arc<dyn MemoryPool>,
+    reservation: MemoryReservation,
 }
 
 struct Set {
@@ -40,58 +50,84 @@ impl Sets {
         let mut wanted: Vec<_> = groups.groups().iter().map(columns_of).zip(ids(groups)?).collect();
         wanted.sort_by_key(|(columns, _)| std::cmp::Reverse(columns.len()));
 
+        let tally: Arc<dyn MemoryPool> = Arc::new(UnboundedMemoryPool::default());
+        let tallied = MemoryConsumer::new("grouping sets").register(&tally);
         let mut sets: Vec<Set> = Vec::new();
         for (columns, id) in wanted {
             let parent = sets.iter().rposition(|finer| columns.iter().all(|key| finer.columns.contains(key)));
             let coarser = columns.len() < parent.map_or(fields.len(), |parent| sets[parent].columns.len());
             let keys = columns.iter().map(|key| Arc::clone(&fields[*key])).collect();
-            let grouping = || Grouping::new(keys, aggregate.aggr_expr().to_vec(), true, reservation.new_empty());
+            let grouping = || Grouping::new(keys, aggregate.aggr_expr().to_vec(), true, tallied.new_empty());
             sets.push(Set { columns, id, parent, grouping: coarser.then(grouping).transpose()? });
         }
-        Ok(Self { fields, sets })
+        Ok(Self { fields, sets, pending: Vec::new(), undrained: None, tally, reservation: reservation.new_empty() })
     }
 
-    /// Gives the columns of whatever comes out, which is everything once the input has `ended`.
-    pub fn add(&mut self, finest: Option<Rows>, ended: bool) -> Result<Vec<Vec<ArrayRef>>> {
-        let finest = Vec::from_iter(finest);
-        // By set, with every key, and NULL for those that it leaves out.
-        let mut made: Vec<Vec<Rows>> = Vec::new();
-        for set in &mut self.sets {
-            made.push(set.add(set.parent.map_or(&finest, |parent| &made[parent]), ended, &self.fields)?);
+    /// Call [`Self::take`] until it gives nothing, before adding more.
+    pub fn add(&mut self, finest: Option<Rows>, ended: bool) {
+        finest.iter().for_each(|rows| self.hand_down(None, rows));
+        self.undrained = ended.then_some(0..self.sets.len());
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.undrained.is_some()
+    }
+
+    /// The next groups of one set. Once the input has ended, all come out.
+    pub fn take(&mut self) -> Result<Option<Rows>> {
+        loop {
+            let (index, made) = if let Some((index, finer)) = self.pending.last_mut() {
+                let (index, count) = (*index, BATCH_ROWS.min(finer.count));
+                let batch = finer.slice(0, count);
+                *finer = finer.slice(count, finer.count - count);
+                self.pending.pop_if(|(_, finer)| finer.count == 0);
+                match self.sets[index].add(batch)? {
+                    None if self.reservation.try_resize(self.tally.reserved()).is_err() => {
+                        (index, self.sets[index].drain()?)
+                    }
+                    made => (index, made),
+                }
+            } else if let Some(index) = self.undrained.as_mut().and_then(Iterator::next) {
+                (index, self.sets[index].drain()?)
+            } else {
+                return Ok(None);
+            };
+            if let Some(mut rows) = made {
+                self.reservation.shrink(self.reservation.size().saturating_sub(self.tally.reserved()));
+                rows.keys = self.sets[index].with_every_key(&rows, &self.fields);
+                self.hand_down(Some(index), &rows);
+                rows.keys.push(self.sets[index].id.to_array_of_size(rows.count)?);
+                return Ok(Some(rows));
+            }
         }
-        let each = self.sets.iter().zip(made).flat_map(|(set, made)| made.into_iter().map(move |rows| (set, rows)));
-        each.map(|(set, mut rows)| {
-            rows.keys.push(set.id.to_array_of_size(rows.count)?);
-            Ok(rows.into_columns())
-        })
-        .collect()
+    }
+
+    fn hand_down(&mut self, parent: Option<usize>, rows: &Rows) {
+        let children = self.sets.iter().positions(|set| set.parent == parent);
+        self.pending.extend(children.map(|child| (child, rows.clone())));
     }
 }
 
 impl Set {
-    fn add(&mut self, finer: &[Rows], ended: bool, fields: &[FieldRef]) -> Result<Vec<Rows>> {
-        let Some(grouping) = &mut self.grouping else { return Ok(finer.to_vec()) };
-        let mut made = Vec::new();
-        for rows in finer {
-            for start in (0..rows.count).step_by(BATCH_ROWS) {
-                let count = BATCH_ROWS.min(rows.count - start);
-                let keys = self.columns.iter().map(|key| rows.keys[*key].slice(start, count)).collect();
-                let values =
-                    rows.values.iter().map(|state| state.iter().map(|part| part.slice(start, count)).collect());
-                made.extend(grouping.add(Rows { count, keys, values: values.collect() }, Terms::States)?);
-            }
+    fn add(&mut self, mut finer: Rows) -> Result<Option<Rows>> {
+        finer.keys = self.columns.iter().map(|key| Arc::clone(&finer.keys[*key])).collect();
+        match &mut self.grouping {
+            Some(grouping) => grouping.add(finer, Terms::States),
+            None => Ok(Some(finer)),
         }
-        if ended {
-            made.extend(grouping.drain()?);
-        }
-        for rows in &mut made {
-            let key = |(key, field): (usize, &FieldRef)| match self.columns.iter().position(|own| *own == key) {
-                Some(position) => Arc::clone(&rows.keys[position]),
-                None => new_null_array(field.data_type(), rows.count),
-            };
-            rows.keys = fields.iter().enumerate().map(key).collect();
-        }
-        Ok(made)
+    }
+
+    fn drain(&mut self) -> Result<Option<Rows>> {
+        self.grouping.as_mut().map_or(Ok(None), Grouping::drain)
+    }
+
+    /// NULL for those that it leaves out.
+    fn with_every_key(&self, rows: &Rows, fields: &[FieldRef]) -> Vec<ArrayRef> {
+        let key = |(key, field): (usize, &FieldRef)| match self.columns.iter().position(|own| *own == key) {
+            Some(position) => Arc::clone(&rows.keys[position]),
+            None => new_null_array(field.data_type(), rows.count),
+        };
+        fields.iter().enumerate().map(key).collect()
     }
 }
 
