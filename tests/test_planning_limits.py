@@ -28,6 +28,15 @@ def assert_survives(cluster: Cluster, machines, sql: str) -> None:
     assert outcome(cluster.client(), "SELECT 1") == [(1,)]
 
 
+def assert_is_answered_in_time(cluster: Cluster, sql: str) -> None:
+    """By the time that the coordinator computes, which a busy machine does not stretch."""
+    [coordinator] = cluster.coordinators
+    before = coordinator.cpu_seconds()
+    assert Submission(cluster.urls()[0], sql).wait(2 * PLANNING_SECONDS) in (201, 400)
+    assert coordinator.cpu_seconds() - before < PLANNING_SECONDS + 3
+    assert happens(lambda: not is_computing(coordinator.pid), 10)
+
+
 def copies_of_a_literal(length: int, branches: int) -> str:
     """The condition is pushed into each branch."""
     union = " UNION ALL ".join(f"SELECT CAST(value + {n} AS varchar) x FROM range(2)" for n in range(branches))
@@ -63,8 +72,7 @@ def test_a_condition_on_a_listing_has_a_limit_on_time(cluster):
 
     assert cluster.client().query(loops(3)).rows
 
-    assert Submission(cluster.urls()[0], loops(10_000)).wait(2 * PLANNING_SECONDS) in (201, 400)
-    assert happens(lambda: not is_computing(cluster.coordinators[0].pid), 10)
+    assert_is_answered_in_time(cluster, loops(10_000))
 
 
 def test_copies_of_a_large_constant_count_against_the_budget_of_planning(cluster, small_machines):
@@ -106,8 +114,7 @@ def test_a_sort_by_very_many_keys_is_answered_and_leaves_nothing_running(cluster
 
     assert outcome(cluster.client(), ordered_by(100)) == [(0,), (1,), (2,)]
 
-    assert Submission(cluster.urls()[0], ordered_by(60_000)).wait(2 * PLANNING_SECONDS) in (201, 400)
-    assert happens(lambda: not is_computing(cluster.coordinators[0].pid), 10)
+    assert_is_answered_in_time(cluster, ordered_by(60_000))
 
 
 def test_the_views_of_a_query_share_one_budget(cluster, small_machines):
