@@ -6,5 +6,6 @@ Kind: wrong. State: fixed.
 **Cause.** The argument was evaluated for each chunk of rows, and the rows around a cut are in two chunks.
 
 **Fix.** The binder computes a volatile argument, `FILTER` or order of the call beneath the window, as it does the keys.
+The parts of the `FILTER` that are not random guard the argument there.
 
 **Test.** `crates/local/tests/distributed/traps.rs::a_row_brings_one_random_value_to_all_its_frames`

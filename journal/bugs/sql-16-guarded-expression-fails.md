@@ -9,7 +9,7 @@ DataFusion copied the `ON` condition to the other side's key. The subquery was g
 
 **Fix.** The later arguments become a lambda, which the kernel applies to the rows that need it. For the `ON` see
 [known-04](known-04-guarded-condition-fails.md). A correlated subquery whose select list or aggregates may fail is joined to the outer
-values first, except in the step of a recursion.
+values first, except where those depend on the latest rows of a recursion, which can be read only once.
 
 **Cost.** Such a subquery reads the outer rows twice.
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness import Client, Oracle
+from harness import Client
 from harness.known_issues import outcome, scene
 
 MIB = 1 << 20
@@ -44,39 +44,14 @@ def test_every_window_and_join_spills(small_worker, sql, nulls):
     assert outcome(small_worker, sql) == [(ROWS, (ROWS - nulls) * WIDTH)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/exec-10-grouping-of-sorted-rows.md")
-def test_a_grouping_above_a_window_spills(new_cluster, tables, write_table):
-    grouping = """
-        SELECT count(*), sum(a), sum(b), sum(c) FROM (
-            SELECT g, id, sum(DISTINCT v) a, count(DISTINCT s) b, percentile_disc(0.5) WITHIN GROUP (ORDER BY n) c
-            FROM (SELECT g, id, v, s, {} AS n FROM t) GROUP BY g, id
-        )"""
-    control, sql = grouping.format("v"), grouping.format("rank() OVER (PARTITION BY g ORDER BY v)")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/sql-guarded-bound-fails.md")
+def test_a_comparison_of_both_sides_guards_the_bound_of_a_range(new_cluster, tables):
+    join = "SELECT count(*) FROM range(3) a(n) JOIN range(7) b(k) ON {} AND 2 / n < k + 2"
     with scene():
-        write_table("t", "SELECT i AS id, i % 3 AS g, i % 11 AS v, md5(i::varchar) AS s FROM range(30000) t(i)")
-        client, oracle = new_cluster(tables, worker={"spill_bytes": "1MiB"}).start(1, 1).client(), Oracle(tables)
-        assert outcome(client, control) == oracle.rows(control)
+        client = new_cluster(tables).start(1, 1).client()
+        assert outcome(client, join.format("n > 0 AND n > k")) == [(2,)]
 
-    assert outcome(client, sql) == oracle.rows(sql)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/exec-11-cube-holds-all-its-sets.md")
-def test_a_cube_of_eight_columns_spills(new_cluster, tables, write_table):
-    def cube(columns: int) -> list[tuple] | str:
-        keys = ", ".join(f"c{n}" for n in range(columns))
-        return outcome(
-            client, f"SELECT sum(n), max(m) FROM (SELECT count(*) n, max(s) m FROM t GROUP BY CUBE ({keys}))"
-        )
-
-    with scene():
-        rows, sizes = 200_000, [50, 7, 3, 100, 2, 30, 5, 9]
-        columns = ", ".join(f"(hash(i, {n}) % {size})::bigint AS c{n}" for n, size in enumerate(sizes))
-        write_table("t", f"SELECT {columns}, md5(i::varchar) AS s FROM range({rows}) t(i)")
-        [(greatest,)] = Oracle(tables).rows("SELECT max(s) FROM t")
-        client = new_cluster(tables, worker={"memory": "512MiB"}).start(1, 1).client()
-        assert cube(4) == [(rows * 2**4, greatest)]
-
-    assert cube(8) == [(rows * 2**8, greatest)]
+    assert outcome(client, join.format("n > k")) == [(2,)]
 
 
 @pytest.mark.xfail(strict=False, raises=AssertionError, reason="journal/bugs/exec-06-worker-passes-its-memory.md")

@@ -106,3 +106,30 @@ SELECT id FROM (SELECT id, v, rank() OVER (PARTITION BY v ORDER BY id) AS r FROM
 WITH t(id, v) AS (VALUES (1, '7'), (2, 'x'), (3, '3')), numbers(id) AS (VALUES 1, 3)
 SELECT id, r FROM (SELECT id, v, rank() OVER (PARTITION BY v ORDER BY id) AS r FROM t) WHERE 12 / id <> 6 AND CAST(v AS integer) > 5;
 --> extension integer, bigint | [[1, 1]]
+
+-- A guard still guards if it may fail itself, as by an overflow.
+WITH a(k, n) AS (VALUES (1, 0), (1, 2), (1, 5)), b(k, v) AS (VALUES (1, 4), (2, 0))
+SELECT n, v FROM a LEFT JOIN b ON a.k = b.k AND abs(n) > 0 AND 10 / n < v;
+--> extension integer, integer | [[0, null], [2, null], [5, 4]]
+WITH a(k, n) AS (VALUES (1, 4), (1, 2), (1, 9)), b(k, v) AS (VALUES (1, 4), (2, 0))
+SELECT n FROM a JOIN b ON a.k = b.k WHERE abs(n - v) > 0 AND 10 / (n - v) > a.k;
+--> extension integer | [[9]]
+WITH a(n) AS (VALUES 1, 2, 3), b(v) AS (VALUES 2, 5) SELECT n FROM a WHERE n - 1 <> 0 AND n IN (SELECT v / (n - 1) FROM b);
+--> extension integer | [[2]]
+WITH a(n) AS (VALUES 0, 1, 2), b(v) AS (VALUES 0, 4) SELECT n FROM a WHERE n + 0 > (SELECT min(v) FROM b) AND n IN (SELECT v / n FROM b);
+--> extension integer | [[2]]
+WITH a(k) AS (VALUES 0, 1), b(n) AS (VALUES 0, 1, 2), c(v) AS (VALUES 0, 4)
+SELECT n FROM a, b WHERE k + 1 = n AND n IN (SELECT v / n FROM c);
+--> extension integer | [[2]]
+WITH a(k) AS (VALUES 0, 1, 2), b(n) AS (VALUES 0, 1, 2), c(v) AS (VALUES 0, 4)
+SELECT k FROM a WHERE EXISTS (SELECT 1 FROM b WHERE n + 0 > k AND n IN (SELECT v / n FROM c));
+--> extension integer | [[0], [1]]
+SELECT n, sum(10 / n + random(1)) FILTER (WHERE n <> 0) OVER (ORDER BY n) FROM (VALUES 0, 1, 2) t(n);
+--> extension integer, bigint | [[0, null], [1, 10], [2, 15]]
+
+-- A subquery that may fail can stand within another that depends on the rows of a recursion.
+WITH RECURSIVE b(k) AS (VALUES 1, 2), c(k, v) AS (VALUES (1, 1), (2, 1)), r(x) AS (
+    SELECT 1 UNION ALL SELECT x + 1 FROM r
+    WHERE EXISTS (SELECT 1 FROM b WHERE b.k = r.x AND b.k <= (SELECT sum(v * 2) FROM c WHERE c.k = b.k))
+) SELECT x FROM r;
+--> extension integer | [[1], [2], [3]]

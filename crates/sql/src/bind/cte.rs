@@ -56,6 +56,10 @@ impl Binder<'_> {
         Ok(())
     }
 
+    pub(super) fn is_in_recursion(&self) -> bool {
+        self.ctes.iter().any(|cte| matches!(cte.rows, Rows::WorkTable { .. }))
+    }
+
     /// `None` if no CTE in scope has this name.
     pub(super) fn mention_cte(&mut self, name: &Ident) -> Result<Option<Relation>> {
         let Some(cte) = self.ctes.iter_mut().rfind(|cte| cte.name == *name) else { return Ok(None) };

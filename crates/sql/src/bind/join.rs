@@ -129,7 +129,8 @@ impl Binder<'_> {
         conjuncts: Vec<Conjunct>,
     ) -> Result<LogicalPlan> {
         if !left_outer {
-            let pairs = apply(left, right, Apply::Lateral { left_outer, on: None }, &mut self.ids)?;
+            let pairs =
+                apply(left, right, Apply::Lateral { left_outer, on: None }, self.is_in_recursion(), &mut self.ids)?;
             return self.keep_where(pairs, conjuncts);
         }
         let mut plain = Vec::new();
@@ -141,7 +142,13 @@ impl Binder<'_> {
                 right = self.keep_where(right, vec![(as_outer(condition, left.schema())?, steps)])?;
             }
         }
-        Ok(apply(left, right, Apply::Lateral { left_outer, on: conjunction(plain) }, &mut self.ids)?)
+        Ok(apply(
+            left,
+            right,
+            Apply::Lateral { left_outer, on: conjunction(plain) },
+            self.is_in_recursion(),
+            &mut self.ids,
+        )?)
     }
 
     fn asof_join(

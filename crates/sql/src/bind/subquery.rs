@@ -13,6 +13,7 @@ use itertools::Itertools;
 use super::expr::comparison;
 use super::scope::{Field, Relation, Scope};
 use super::{Binder, Result, at, invalid};
+use crate::optimize::{early_check, may_be_key};
 use crate::plan::build;
 use crate::plan::{Apply, apply, outer_references};
 use crate::syntax::SqlError;
@@ -47,6 +48,11 @@ impl Step {
         let is_own = |column: &&Column| plan.is_some_and(|plan| plan.schema().has_column(column));
         let direct = expr.into_iter().flat_map(Expr::column_refs).filter(|column| !is_own(column)).cloned();
         Ok(direct.chain(plan.map(outer_references).transpose()?.into_iter().flatten()).collect())
+    }
+
+    fn is_correlated(&self) -> bool {
+        let (Kind::Scalar(plan) | Kind::Exists(plan) | Kind::Any(plan, _)) = &self.kind else { return false };
+        outer_references(plan).is_ok_and(|columns| !columns.is_empty())
     }
 
     pub fn is_volatile(&self) -> bool {
@@ -88,7 +94,7 @@ impl Binder<'_> {
                 Kind::Any(plan, condition) => (plan, Apply::Quantified { condition, mark: output }),
                 Kind::Value(expr) => return Ok(build::extend(input, vec![(output, expr)])?),
             };
-            apply(input, subquery, kind, &mut self.ids).map_err(at(span))
+            apply(input, subquery, kind, self.is_in_recursion(), &mut self.ids).map_err(at(span))
         })
     }
 
@@ -208,20 +214,26 @@ impl Binder<'_> {
 
     /// The conditions without subqueries come first, so that a subquery is asked only about the rows that pass them.
     pub(super) fn keep_where(&mut self, input: LogicalPlan, conjuncts: Vec<Conjunct>) -> Result<LogicalPlan> {
-        // But one that may fail keeps its place behind a subquery, and waits for `EXISTS` and `IN` as for any join. The
-        // optimizer still applies it early too.
+        // But one that may fail keeps its place behind a subquery, and waits for `EXISTS` and `IN` as for any join.
         let joins = |steps: &[Step]| steps.iter().any(|step| matches!(step.kind, Kind::Exists(_) | Kind::Any(..)));
         let has_join = conjuncts.iter().any(|(_, steps)| joins(steps));
+        // It is applied early too. The optimizer cannot do that for the rows that a correlated subquery is asked about.
+        let is_correlated = conjuncts.iter().flat_map(|(_, steps)| steps).any(Step::is_correlated);
         let (mut plain, mut others, mut last) = (Vec::new(), Vec::new(), Vec::new());
-        for (condition, steps) in conjuncts {
+        for (condition, mut steps) in conjuncts {
             let is_risky = ops::is_risky(&condition);
-            if is_risky && has_join && !joins(&steps) {
-                last.push((condition, steps));
-            } else if steps.is_empty() && (!is_risky || others.is_empty()) {
+            let waits = is_risky && has_join && !joins(&steps);
+            let is_behind = waits || (is_risky && !others.is_empty());
+            if steps.is_empty() && (!is_behind || (is_correlated && may_be_key(&condition, &input))) {
                 plain.push(condition);
-            } else {
-                others.push((condition, steps));
+                continue;
             }
+            match is_correlated.then(|| early_check(&condition)).flatten() {
+                Some(early) if steps.is_empty() => plain.push(early),
+                Some(early) if waits => others.push((early, std::mem::take(&mut steps))),
+                _ => {}
+            }
+            if waits { &mut last } else { &mut others }.push((condition, steps));
         }
         let mut plan = build::filter(input, conjunction(plain))?;
         for (condition, steps) in others.into_iter().chain(last) {

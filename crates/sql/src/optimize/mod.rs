@@ -47,7 +47,7 @@ pub use cardinality::Estimate;
 use empty_scans::EliminateEmptyScans;
 pub use infallible::is_infallible;
 use patches::{ExtractKeysSafely, PushDownFilterSafely, WithoutDependencies, keep_column_of_series};
-pub use risky_conditions::finish as guard_risky_conditions;
+pub use risky_conditions::{early_check, finish as guard_risky_conditions, may_be_key};
 use unused_marks::EliminateUnusedMarks;
 
 use crate::plan::Materializer;

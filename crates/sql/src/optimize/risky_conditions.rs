@@ -73,6 +73,19 @@ impl ScalarUDFImpl for Check {
     }
 }
 
+/// What can be applied at once of a risky condition that has to wait.
+pub fn early_check(condition: &Expr) -> Option<Expr> {
+    needs_checks(condition).then(|| Check::Early.mark(condition))
+}
+
+/// Whether it may be the key or the band of a join within `input`, or the key of one with a query around it.
+pub fn may_be_key(condition: &Expr, input: &LogicalPlan) -> bool {
+    let is_equality =
+        matches!(condition, Expr::BinaryExpr(BinaryExpr { op: Operator::Eq | Operator::IsNotDistinctFrom, .. }));
+    (is_equality && condition.contains_outer() && condition.any_column_refs())
+        || has_risky_key(condition, &|columns| is_one_relation(columns, input))
+}
+
 /// Gives a join and the `conditions` above it with two checks for each risky one. `None` if there is none.
 pub fn check_twice(conditions: &[&Expr], join: &Join) -> Result<Option<LogicalPlan>> {
     if let Some(join) = with_checks_in_on(join) {
@@ -173,20 +186,20 @@ fn is_exposed(condition: &Expr, join: &Join, others: &[&Expr]) -> bool {
     let drops_rows = !join.join_type.is_outer() && !matches!(join.join_type, JoinType::LeftMark | JoinType::RightMark);
     let overtakes = |side| !others.iter().all(|other| can_move_to(other, side));
     needs_checks(condition)
-        && !has_risky_key(condition, join)
+        && !has_risky_key(condition, &|columns| is_one_relation_of(columns, join))
         && (drops_rows || side_with(&condition.column_refs(), join).is_some_and(overtakes))
 }
 
 /// Whether it compares two tables by something risky, which may be the key or the band of their join.
-fn has_risky_key(condition: &Expr, join: &Join) -> bool {
+fn has_risky_key(condition: &Expr, is_one_relation: &dyn Fn(HashSet<&Column>) -> bool) -> bool {
     let Expr::BinaryExpr(BinaryExpr { left, op, right }) = condition else { return false };
     if op.is_logic_operator() {
-        return has_risky_key(left, join) || has_risky_key(right, join);
+        return has_risky_key(left, is_one_relation) || has_risky_key(right, is_one_relation);
     }
-    left.any_column_refs() && right.any_column_refs() && is_risky(condition) && {
-        let columns = condition.column_refs();
-        !side_with(&columns, join).is_some_and(|side| is_one_relation(columns, side))
-    }
+    left.any_column_refs()
+        && right.any_column_refs()
+        && is_risky(condition)
+        && !is_one_relation(condition.column_refs())
 }
 
 fn can_move_to(condition: &Expr, plan: &LogicalPlan) -> bool {
@@ -200,9 +213,13 @@ fn side_with<'a>(columns: &HashSet<&Column>, join: &'a Join) -> Option<&'a Logic
     [&join.left, &join.right].into_iter().find(has_all).map(AsRef::as_ref)
 }
 
+fn is_one_relation_of(columns: HashSet<&Column>, join: &Join) -> bool {
+    side_with(&columns, join).is_some_and(|side| is_one_relation(columns, side))
+}
+
 fn is_one_relation<'a>(columns: HashSet<&'a Column>, plan: &'a LogicalPlan) -> bool {
     match plan {
-        LogicalPlan::Join(join) => side_with(&columns, join).is_some_and(|side| is_one_relation(columns, side)),
+        LogicalPlan::Join(join) => is_one_relation_of(columns, join),
         LogicalPlan::Filter(filter) => is_one_relation(columns, &filter.input),
         LogicalPlan::Projection(projection) => {
             let positions = columns.into_iter().filter_map(|column| projection.schema.maybe_index_of_column(column));
@@ -234,9 +251,11 @@ pub fn finish(plan: LogicalPlan) -> Result<LogicalPlan> {
 /// risky conjunct follows a test that all before it are true.
 fn guarded(predicate: &Expr) -> Option<Expr> {
     let all = split_conjunction(predicate);
-    // An early check that has found no earlier place.
-    let is_needless =
-        |it: &Expr| matches!(Check::of(it), Some((Check::Early, it)) if all.contains(&&Check::Late.mark(it)));
+    // An early check that has found no earlier place, unless it guards something that comes before the late ones.
+    let has_unchecked = all.iter().any(|it| Check::of(it).is_none() && is_risky(it));
+    let is_needless = |it: &Expr| {
+        !has_unchecked && matches!(Check::of(it), Some((Check::Early, it)) if all.contains(&&Check::Late.mark(it)))
+    };
     let mut conjuncts = Vec::from_iter(all.iter().copied().filter(|it| !is_needless(it)).cloned());
     conjuncts.sort_by_key(|it| (is_risky(it), Check::is_late(it)));
     let last = conjuncts.pop();

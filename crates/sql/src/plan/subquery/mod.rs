@@ -44,6 +44,14 @@ pub enum Apply {
     },
 }
 
+/// How often the outer side can be read.
+#[derive(Clone, Copy, PartialEq)]
+enum Reads {
+    /// It has the latest rows of a recursion, or may depend on them.
+    Once,
+    Many,
+}
+
 /// The two sides of an ordinary join that stands for a dependent one. `right` may have gained columns.
 struct Decorrelated {
     left: LogicalPlan,
@@ -53,25 +61,33 @@ struct Decorrelated {
 
 /// Gives `left`'s columns, then the new ones. Outer references in `right` that `left` does not have are left for a
 /// later call.
-pub fn apply(left: LogicalPlan, right: LogicalPlan, kind: Apply, ids: &mut ColumnIds) -> Result<LogicalPlan> {
+pub fn apply(
+    left: LogicalPlan,
+    right: LogicalPlan,
+    kind: Apply,
+    is_in_recursion: bool,
+    ids: &mut ColumnIds,
+) -> Result<LogicalPlan> {
+    let is_of_round = is_in_recursion && (reads_work_table(&left) || !outer_references(&left)?.is_empty());
+    let reads = if is_of_round { Reads::Once } else { Reads::Many };
     match kind {
-        Apply::Scalar { output } => scalar(left, right, output, ids),
+        Apply::Scalar { output } => scalar(left, right, output, reads, ids),
         Apply::Exists { mark } => {
             let Decorrelated { left, right, conditions } =
-                decorrelate(left, as_far_as_it_decides_emptiness(right), ids)?;
+                decorrelate(left, as_far_as_it_decides_emptiness(right), reads, ids)?;
             MarkJoin::plan(left, right, conjunction(conditions), None, mark)
         }
         Apply::Quantified { condition, mark } => {
-            let Decorrelated { left, right, conditions } = decorrelate(left, right, ids)?;
+            let Decorrelated { left, right, conditions } = decorrelate(left, right, reads, ids)?;
             MarkJoin::plan(left, right, conjunction(conditions), Some(condition), mark)
         }
         Apply::Lateral { left_outer, on } => {
             let columns = [left.schema().columns(), right.schema().columns()].concat();
             let keeps_every_row = !left_outer || on.as_ref().is_none_or(|on| *on == lit(true));
             let joined = if keeps_every_row && single_row::has_one_row(&right) {
-                build::filter(single_row::join(left, &right, ids)?, on)?
+                build::filter(single_row::join(left, &right, reads, ids)?, on)?
             } else {
-                let Decorrelated { left, right, conditions } = decorrelate(left, right, ids)?;
+                let Decorrelated { left, right, conditions } = decorrelate(left, right, reads, ids)?;
                 let kind = if left_outer { JoinType::Left } else { JoinType::Inner };
                 build::join(left, right, kind, conjunction(conditions.into_iter().chain(on)))?
             };
@@ -80,13 +96,19 @@ pub fn apply(left: LogicalPlan, right: LogicalPlan, kind: Apply, ids: &mut Colum
     }
 }
 
-fn scalar(left: LogicalPlan, right: LogicalPlan, output: Column, ids: &mut ColumnIds) -> Result<LogicalPlan> {
+fn scalar(
+    left: LogicalPlan,
+    right: LogicalPlan,
+    output: Column,
+    reads: Reads,
+    ids: &mut ColumnIds,
+) -> Result<LogicalPlan> {
     if outer_references(&right)?.is_empty() && !reads_work_table(&right) {
         return build::extend(left, vec![(output, uncorrelated_scalar(right, ids)?)]);
     }
     let right = if single_row::has_one_row(&right) { right } else { single_row::enforce(right, ids)? };
     let (kept, value) = (left.schema().columns(), only_column(&right)?);
-    build::project(single_row::join(left, &right, ids)?, kept, vec![(output, Expr::Column(value))])
+    build::project(single_row::join(left, &right, reads, ids)?, kept, vec![(output, Expr::Column(value))])
 }
 
 /// The planner makes it a stage, which every task reads.
@@ -99,9 +121,9 @@ fn only_column(plan: &LogicalPlan) -> Result<Column> {
     plan.schema().columns().pop().ok_or_else(|| internal_datafusion_err!("a scalar subquery has no column"))
 }
 
-fn decorrelate(left: LogicalPlan, right: LogicalPlan, ids: &mut ColumnIds) -> Result<Decorrelated> {
+fn decorrelate(left: LogicalPlan, right: LogicalPlan, reads: Reads, ids: &mut ColumnIds) -> Result<Decorrelated> {
     let correlation = Correlation::between(&left, &right)?;
-    if pull_up::would_meet_other_rows(&left, &right, &correlation)? {
+    if reads == Reads::Many && pull_up::would_meet_other_rows(&right, &correlation)? {
         return domain::decorrelate(left, &right, &correlation, ids);
     }
     match pull_up::pull_up(&right, &correlation, ids)? {

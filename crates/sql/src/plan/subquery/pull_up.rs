@@ -13,7 +13,6 @@ use itertools::Itertools;
 
 use super::MarkJoin;
 use super::outer::Correlation;
-use crate::plan::shared::reads_work_table;
 use crate::plan::{ColumnIds, build};
 
 /// For any outer row, the subquery's rows are those of `plan` that meet the conditions.
@@ -23,13 +22,13 @@ pub struct Pulled {
 }
 
 /// Whether the subquery computes something that may fail, from rows that its correlated conditions have picked. Were those
-/// lifted, it would be computed for all rows. A recursion has no other way, since its rows can be read only once.
-pub fn would_meet_other_rows(left: &LogicalPlan, subquery: &LogicalPlan, correlation: &Correlation) -> Result<bool> {
+/// lifted, it would be computed for all rows.
+pub fn would_meet_other_rows(subquery: &LogicalPlan, correlation: &Correlation) -> Result<bool> {
     let is_exposed = |node: &LogicalPlan| {
         let computes = matches!(node, LogicalPlan::Projection(_) | LogicalPlan::Aggregate(_));
         Ok(computes && node.expressions().iter().any(is_risky) && correlation.is_in_plan(node)?)
     };
-    Ok(subquery.exists(is_exposed)? && !reads_work_table(left))
+    subquery.exists(is_exposed)
 }
 
 pub fn pull_up(plan: &LogicalPlan, correlation: &Correlation, ids: &mut ColumnIds) -> Result<Option<Pulled>> {

@@ -15,7 +15,7 @@ use datafusion::physical_expr::create_physical_expr;
 use holdfast_functions::{is_repeatable_aggregate, only_row, session};
 
 use super::outer::Correlation;
-use super::{Decorrelated, domain, only_column, pull_up};
+use super::{Decorrelated, Reads, domain, only_column, pull_up};
 use crate::plan::{ColumnIds, build};
 
 pub fn has_one_row(plan: &LogicalPlan) -> bool {
@@ -48,7 +48,7 @@ pub fn aggregate_call(name: &str, argument: Expr) -> Result<Expr> {
 
 /// Gives the columns of both sides, and perhaps more. Expressions over the aggregates come after the join, so that
 /// one cannot fail for a group that no row asks for.
-pub fn join(left: LogicalPlan, right: &LogicalPlan, ids: &mut ColumnIds) -> Result<LogicalPlan> {
+pub fn join(left: LogicalPlan, right: &LogicalPlan, reads: Reads, ids: &mut ColumnIds) -> Result<LogicalPlan> {
     let correlation = Correlation::between(&left, right)?;
     match right {
         LogicalPlan::EmptyRelation(_) => Ok(left),
@@ -56,10 +56,10 @@ pub fn join(left: LogicalPlan, right: &LogicalPlan, ids: &mut ColumnIds) -> Resu
             let kept = left.schema().columns();
             let exprs = projection.expr.iter().map(|expr| correlation.as_columns(expr.clone().unalias()));
             let computed = projection.schema.columns().into_iter().zip(exprs.collect::<Result<Vec<_>>>()?).collect();
-            build::project(join(left, &projection.input, ids)?, kept, computed)
+            build::project(join(left, &projection.input, reads, ids)?, kept, computed)
         }
         LogicalPlan::Aggregate(aggregate) => {
-            let pulled = match pull_up::would_meet_other_rows(&left, right, &correlation)? {
+            let pulled = match reads == Reads::Many && pull_up::would_meet_other_rows(right, &correlation)? {
                 true => None,
                 false => pull_up::through_aggregate(aggregate, &correlation, ids)?,
             };
