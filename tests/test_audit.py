@@ -130,3 +130,11 @@ def test_a_line_names_the_tables_whatever_is_cut_from_its_text(new_cluster, tpch
     client.query(f"/* {'x' * 70_000} */ CREATE TABLE local.default.copy AS TABLE local.default.v", id="padded")
     [line] = wait_until(lambda: [it for it in audit_log(client) if it["id"] == "padded"], "the line", interval=0.2)
     assert (line["target"], line["tables"]) == ("local.default.copy", ["holdfast.default.nation", "local.default.v"])
+
+
+def test_a_refused_execute_has_its_statement_in_its_line(new_cluster, tpch):
+    client = new_cluster(tpch).start(workers=0).client()
+    prepared = {"X-Trino-Prepared-Statement": "p=SELECT+nothing"}
+    client.request("POST", "/v1/statement", b"EXECUTE p", headers=prepared)
+    [line] = wait_until(lambda: audit_log(client), "the line", interval=0.2)
+    assert (line["state"], line["sql"]) == ("refused", "SELECT nothing")

@@ -1,5 +1,7 @@
 //! What a `POST` starts: a query, or a change of the session, which the client is told to remember.
 
+use std::sync::OnceLock;
+
 use holdfast_ledger::Found;
 use holdfast_net::clock::wall_us;
 use holdfast_net::{MAX_HEAD_BYTES, Sender, User};
@@ -36,11 +38,23 @@ pub enum Started {
 pub async fn start(service: &Service, session: &Session, id: &QueryId, text: String) -> Result<Started, QueryError> {
     let (service, session, id, sent_at_us) = (service.clone(), session.clone(), id.clone(), wall_us());
     to_the_end(|hung_up| async move {
-        let outcome = insist(&hung_up, || try_to_start(&service, &session, &id, text.clone(), sent_at_us)).await;
+        // What an `EXECUTE` stands for came in a header.
+        let executed = OnceLock::new();
+        let attempt = || async {
+            let command = command(&service, &session, text.clone()).await?;
+            if let Command::Query(sql) = &command
+                && *sql != text
+            {
+                executed.get_or_init(|| sql.clone());
+            }
+            try_to_start(&service, &session, &id, command, sent_at_us).await
+        };
+        let outcome = insist(&hung_up, attempt).await;
+        let sql = executed.get().unwrap_or(&text);
         let [catalog, schema] = ["x-trino-catalog", "x-trino-schema"].map(|name| session.header(name));
         let (catalog, schema) = (catalog.as_deref(), schema.as_deref());
         let (user, origin) = (session.sender.acts_as(), &session.sender.origin);
-        let statement = Statement { user, origin, sent_at_us, id: id.as_str(), sql: &text, catalog, schema };
+        let statement = Statement { user, origin, sent_at_us, id: id.as_str(), sql, catalog, schema };
         match &outcome {
             Ok(Started::Query(_) | Started::Held) => {}
             Ok(Started::Use { .. } | Started::Update { .. }) => service.audit.changed_session(statement).await,
@@ -165,13 +179,13 @@ async fn try_to_start(
     service: &Service,
     session: &Session,
     id: &QueryId,
-    text: String,
+    command: Command,
     sent_at_us: i64,
 ) -> Result<Started, QueryError> {
     let user = session.sender.permitted()?;
     let set = |name: &str, value: &str| vec![("x-trino-set-session", format!("{name}={}", encode(value)))];
     let clear = |name: &str| vec![("x-trino-clear-session", encode(name))];
-    let (kind, headers) = match command(service, session, text).await? {
+    let (kind, headers) = match command {
         Command::Query(sql) if writes(&sql) => {
             let (origin, submission) = (session.sender.origin.clone(), session.submission(sql)?);
             service.check_write(user, &submission).await?;
