@@ -8,7 +8,8 @@ was answered with a header of 11 MB. 600 requests for a page of 8 KB, which is 1
 whatever others hold, on any of 512 threads.
 
 **Fix.** The listener charges every other answer of over 64 KiB to its user until it is written (`net/answers.rs`). A change of the
-session is refused if no request could bring its header back. Pages take turns to be encoded.
+session is refused if no request could bring its header back. Pages take turns to be encoded. An answer is charged once it is made, so each of the
+runtime's threads can hold one more for a moment.
 
 **Cost.** Beyond 64 MiB of such answers a user gets 503. A coordinator encodes 16 pages at once in the background, and 8 of one user's.
 
