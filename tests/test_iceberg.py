@@ -214,6 +214,16 @@ def test_field_ids_are_those_of_parquets_own_schema(lake):
     assert lake.rows(table, "SELECT id, record.x FROM {}") == [(1, 5)]
 
 
+def test_new_permissions_of_its_files_fail_no_later_query(lake, new_cluster):
+    table = lake.create(numbered([0], n=[0]).schema)
+    append_files(table, [([], [{"id": id, "n": 1}]) for id in range(200)], "none")
+    client = new_cluster(lake.folder, worker={"cores": 1}).start(workers=1).client()
+    assert client.query(f"SELECT max(id) FROM {table.name()[-1]}").rows == [(199,)]
+    for file in data_files(table):
+        Path(file.file_path.removeprefix("file://")).chmod(0o444)
+    assert client.query(f"SELECT sum(n) FROM {table.name()[-1]}").rows == [(200,)]
+
+
 def test_columns_are_followed_by_id_through_schema_changes(lake):
     record = pa.array([{"x": 1, "y": 2}], pa.struct([("x", pa.int32()), ("y", pa.int32())]))
     data = numbered([1], a=["a"], b=["b"], reborn=["old"], n=pa.array([5], pa.int32()), record=record)

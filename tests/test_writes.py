@@ -295,8 +295,8 @@ def test_a_warehouses_table_is_replaced_with_any_columns_and_partitioning(versio
     for columns, fields in [
         ("1 a, 2 b", ["a"]),
         ("1 a, 2 b", ["b", "a"]),
-        ("3 c", ["c"]),
-        ("'x' a, ARRAY[1] b", ["a"]),
+        ("3 c" if version > 1 else "1 a, 2 b, 3 c", ["c"]),
+        ("'x' a, 'y' b, 'z' c, ARRAY[1] d", ["a"]),
     ]:
         properties = f"format_version = {version}, partitioning = ARRAY{fields}"
         place.run(f"CREATE OR REPLACE TABLE t WITH ({properties}) AS SELECT {columns}")
@@ -305,6 +305,16 @@ def test_a_warehouses_table_is_replaced_with_any_columns_and_partitioning(versio
         assert place.run("TABLE t") == [row, row]
     first = place.run('SELECT min_by(snapshot_id, committed_at) FROM "t$snapshots"')[0][0]
     assert place.run(f"SELECT * FROM t FOR VERSION AS OF {first} WHERE a = 1") == [(1, 2)]
+
+
+@pytest.mark.parametrize(
+    ("version", "columns"), [(2, "1 a, current_date d, 2 d_day"), (2, "ARRAY[1] a, current_date d"), (1, "1 a")]
+)
+def test_a_table_is_not_replaced_by_one_that_other_engines_cannot_read(version, columns, place):
+    properties = f"format_version = {version}, partitioning = ARRAY['a', 'day(d)']"
+    place.run(f"CREATE TABLE t WITH ({properties}) AS SELECT 7 a, current_date d")
+    assert "other engines could not" in refusal(place, f"CREATE OR REPLACE TABLE t AS SELECT {columns}").message
+    assert place.run("SELECT a FROM t") == [(7,)]
 
 
 def manifest_list(place: Place, table: str) -> Path:
@@ -318,6 +328,20 @@ def test_rows_are_not_added_to_a_manifest_list_that_was_cut_short(place):
     assert refusal(place, "INSERT INTO t VALUES 2").code == refusal(place, "TABLE t").code == "CORRUPT_FILE"
     file.write_bytes(whole)
     assert place.run("TABLE t") == [(1,)]
+
+
+@pytest.mark.parametrize("place", ["local"], indirect=True)
+def test_a_total_that_java_has_left_too_high_is_passed_over_and_mended(place):
+    place.run("CREATE TABLE t AS SELECT 1 AS n")
+    file, metadata = manifest_list(place, "t"), Path(place.iceberg("t").metadata_location.removeprefix("file://"))
+    metadata.write_text(metadata.read_text().replace('"total-data-files":"1"', '"total-data-files":"5"'))
+    assert refusal(place, "TABLE t").code == "CORRUPT_FILE"
+    # One more property in the header, by which Java's lists are known.
+    file.write_bytes(file.read_bytes().replace(b"Obj\x01", b"Obj\x01\x02\x1ciceberg.schema\x00", 1))
+    assert place.run("TABLE t") == [(1,)]
+    place.run("INSERT INTO t VALUES 2")
+    assert place.run("SELECT sum(n) FROM t") == [(3,)]
+    assert place.iceberg("t").current_snapshot().summary["total-data-files"] == "2"
 
 
 def test_the_history_of_a_table_is_read_though_its_current_manifest_list_is_lost(place):

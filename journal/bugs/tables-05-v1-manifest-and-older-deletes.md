@@ -5,8 +5,8 @@ Kind: wrong. State: fixed.
 
 **Cause.** Such entries got the sequence number 0, as the specification says.
 
-**Fix.** They inherit the list's number, as in Iceberg's Java library, with which Spark and Trino both plan their scans. That is what the
-writer meant, and the list has 0 wherever the specification's case applies. Sibling: the columns of equality deletes took their types from
+**Fix.** They inherit the list's number, as in Iceberg's Java library, with which Spark and Trino both plan their scans. Trino 476, when
+asked, gave the rows that Spark gives. That is what the writer meant, and the list has 0 wherever the specification's case applies. Sibling: the columns of equality deletes took their types from
 the latest schema, and now from that of the snapshot that is read.
 
 **Test.** `crates/catalog/src/iceberg/manifest/tests/mod.rs::random_manifests_are_read_as_the_library_reads_them`, whose oracle now

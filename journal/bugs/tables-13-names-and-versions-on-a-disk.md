@@ -10,7 +10,7 @@ inode, the size and a time that anybody can set.
 read within the clock's tick of that. `a.parquet#1` may be data or an unfinished file, so it is refused. A link to nothing
 was left out too, and now fails the query.
 
-**Cost.** `chmod`, a new hard link or a renaming counts as a change, and fails a running query with the retryable
+**Cost.** `chmod`, a new hard link or a renaming counts as a change, and fails a running query of a folder with the retryable
 `SNAPSHOT_GONE`. A file that was just written waits up to 20 ms.
 
 **Test.** `tests/test_messy_files.py::test_what_is_read`, the table `numbered`;

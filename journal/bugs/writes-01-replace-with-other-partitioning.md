@@ -10,7 +10,7 @@ no two ids share a name, as `bucket(b, 2)` and `bucket(b, 3)` would. One sibling
 the column of an old identity or `truncate` field, and fails such a replacement itself. Spark cannot if the table is of version 1.
 Through REST that is now refused at planning. Only removing the old spec would avoid it, and the table's history needs that.
 
-**Cost.** That refusal. A warehouse has no other writers, and allows it.
+**Cost.** That refusal. A warehouse has no other writers, and allows it [if they can still read](writes-replaced-beyond-other-engines.md).
 
 **Test.** `tests/catalogs/test_shared_tables.py::test_a_table_is_replaced_with_one_partitioning_after_another`,
 `::test_a_partitions_column_is_replaced_away_only_if_others_can_still_write`

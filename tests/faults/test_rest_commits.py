@@ -170,6 +170,16 @@ def test_an_insert_that_fails_in_doubt_has_shut_its_request_out(obstacle, is_emp
     assert lake.contents() == {"t": [] if is_empty else [1]}
 
 
+def test_a_replacement_does_not_drop_a_column_that_has_become_a_partition_meanwhile(lake):
+    def partition(request: Request) -> Answer:
+        lake.other.load_table((lake.schema, "t")).update_spec().add_identity("k").commit()
+        return request.forward()
+
+    lake.direct("CREATE TABLE t AS SELECT 1 AS n, 2 AS k")
+    lake.gateway.on(COMMIT, partition)
+    assert (lake.run("CREATE OR REPLACE TABLE t AS SELECT 3 AS n"), lake.contents()) == ("COMMIT_CONFLICT", {"t": [1]})
+
+
 def test_a_create_that_fails_in_doubt_has_shut_its_request_out(lake):
     late = lake.keep(PUBLISH, lambda: lake.direct(table(2)))
     assert lake.run(table(1)) == "ALREADY_EXISTS"

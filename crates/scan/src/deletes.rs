@@ -17,7 +17,7 @@ use holdfast_tables::memory::{ReadMemory, Reading};
 use holdfast_tables::schema::{TableColumn, schema_of};
 use moka::future::Cache;
 use roaring::RoaringTreemap;
-use tokio::sync::{RwLock, Semaphore};
+use tokio::sync::{OwnedRwLockReadGuard, RwLock, Semaphore};
 
 use crate::cache::memory::ColumnCache;
 use crate::deleted_keys::DeletedKeys;
@@ -135,19 +135,12 @@ impl DeleteFiles {
 
     async fn spared_by_equality(
         &self,
-        mut deletes: &[Arc<PinnedFile>],
+        deletes: &[Arc<PinnedFile>],
         columns: &Arc<[TableColumn]>,
         file: &OpenFile,
         row_group: RowGroup,
     ) -> Result<BooleanBuffer> {
-        let mut tables = Vec::new();
-        // One table serves, unless another snapshot's list has continued it in another way.
-        while !deletes.is_empty() {
-            let table = self.keys(deletes, columns).await?.read_owned().await;
-            let covered = table.covers(deletes);
-            deletes = &deletes[..deletes.len() - covered];
-            tables.push((table, covered));
-        }
+        let tables = self.tables(deletes, columns).await?;
         let file = OpenFile::new(columns.clone(), file.data.clone(), file.footer.clone())?;
         let reader = Wanted::new(file.clone(), row_group, &self.columns).fetch().await?;
         let add = move |live: &mut BooleanBufferBuilder, batch: &RecordBatch| {
@@ -158,6 +151,23 @@ impl DeleteFiles {
         };
         let reading = self.memory.reading(&file.data.pinned);
         Ok(fold(&reading, &file, reader, BooleanBufferBuilder::new(0), add).await?.finish())
+    }
+
+    /// Each with how many of its files count. One serves, unless another snapshot's list has continued it in another way.
+    async fn tables(
+        &self,
+        mut deletes: &[Arc<PinnedFile>],
+        columns: &Arc<[TableColumn]>,
+    ) -> Result<Vec<(OwnedRwLockReadGuard<DeletedKeys>, usize)>> {
+        let mut tables = Vec::new();
+        while !deletes.is_empty() {
+            let table = self.keys(deletes, columns).await?.read_owned().await;
+            let covered = table.covers(deletes);
+            deletes = &deletes[..deletes.len() - covered];
+            // Another read may have left it empty. Its lock must then be free, for it to be filled again.
+            tables.extend((covered > 0).then_some((table, covered)));
+        }
+        Ok(tables)
     }
 
     /// A table that holds at least the last of the files.
@@ -253,4 +263,33 @@ fn clear(live: &mut BooleanBufferBuilder, deleted: &RoaringTreemap, row_group: R
 fn encode(batch: &RecordBatch) -> Result<Rows> {
     let fields = batch.columns().iter().map(|column| SortField::new(column.data_type().clone())).collect();
     RowConverter::new(fields).and_then(|converter| converter.convert_columns(batch.columns())).map_err(internal)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use holdfast_tables::file::Version;
+
+    use super::*;
+    use crate::{ScanReader, ScanSettings};
+
+    #[tokio::test]
+    async fn a_table_that_another_read_leaves_empty_is_filled_again() {
+        let reader = ScanReader::new(ScanSettings::with_cache(1 << 20), None);
+        let (deletes, columns): (_, Arc<[TableColumn]>) = (&reader.deletes, [].into());
+        let missing = |url: &str| PinnedFile { url: url.into(), size: 100, version: Version::Commit(1), grant: None };
+        let files = ["/nowhere/older", "/nowhere/newer"].map(missing).map(Arc::new);
+        let table = Arc::<RwLock<DeletedKeys>>::default();
+        deletes.keys.insert((files[1].clone(), Vec::new()), (table.clone(), 0)).await;
+
+        // Both wait while a third read loads the newer file. Then the first takes the table to add the older, and fails.
+        let mut loading = table.write().await;
+        let load = async move { loading.add_files(vec![Arc::new(missing("/nowhere/newer"))]) };
+        let all = async {
+            tokio::join!(biased; deletes.tables(&files, &columns), deletes.tables(&files[1..], &columns), load)
+        };
+        let (first, second, ()) = tokio::time::timeout(Duration::from_secs(30), all).await.unwrap();
+        assert!(first.unwrap_err().message.contains("/nowhere/") && second.unwrap_err().message.contains("newer"));
+    }
 }

@@ -49,7 +49,9 @@ pub async fn get(location: Path, options: GetOptions) -> Result<GetResult> {
         if options.range.is_some() {
             outwait_tick(&found);
         }
-        let meta = describe(location.clone(), &found)?;
+        let mut meta = describe(location.clone(), &found)?;
+        // The ETag is given in the form in which it was asked for.
+        meta.e_tag = options.if_match.clone().filter(|asked| has_e_tag(&found, asked)).or(meta.e_tag);
         options.check_preconditions(&meta)?;
         let range = options.range.map_or(Ok(0..meta.size), |range| range.as_range(meta.size));
         let range = range.map_err(|error| failed(io::Error::other(error)))?;
@@ -60,7 +62,7 @@ pub async fn get(location: Path, options: GetOptions) -> Result<GetResult> {
 }
 
 /// It has the time of the inode's last change, which no program can set.
-pub fn e_tag(file: &Metadata) -> String {
+fn e_tag(file: &Metadata) -> String {
     let (inode, size) = (file.ino(), file.size());
     format!(
         "\"{inode:x}-{size:x}-{:x}.{:x}-{:x}.{:x}\"",
@@ -69,6 +71,17 @@ pub fn e_tag(file: &Metadata) -> String {
         file.ctime(),
         file.ctime_nsec()
     )
+}
+
+/// The form of an ETag that outlasts a `chmod` or a new hard link, for a file that nobody may rewrite.
+pub fn lasting(e_tag: &str) -> String {
+    e_tag.rsplit_once('-').map_or_else(|| e_tag.to_owned(), |(start, _)| format!("{start}\""))
+}
+
+/// In either form.
+pub fn has_e_tag(file: &Metadata, wanted: &str) -> bool {
+    let own = e_tag(file);
+    own == wanted || lasting(&own) == wanted
 }
 
 /// Two writes within one tick of the kernel's clock leave the same times. Bytes that are cached under an ETag must be

@@ -5,6 +5,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
+use holdfast_store::{Volume, disk};
 use parquet::file::FOOTER_SIZE;
 use parquet::file::metadata::FooterTail;
 use serde::{Deserialize, Serialize};
@@ -62,12 +63,15 @@ impl FooterReader {
             )));
         }
         self.learn(length as u64);
+        // An Iceberg file's is kept from one query to the next, with its footer.
+        let is_kept = address.volume == Volume::Disk && matches!(file.version, Version::Commit(_));
+        let e_tag = found.e_tag.map(|e_tag| if is_kept { disk::lasting(&e_tag) } else { e_tag });
         let bytes = match (tail.len() - FOOTER_SIZE).checked_sub(length) {
             // A copy, which does not keep the rest of the tail in memory.
             Some(skipped) => Bytes::copy_from_slice(&tail[skipped..skipped + length]),
-            None => self.storage.read_range(&address, found.e_tag.as_deref(), start..end).await?,
+            None => self.storage.read_range(&address, e_tag.as_deref(), start..end).await?,
         };
-        Ok(EncodedFooter { file: file.clone(), e_tag: found.e_tag, bytes })
+        Ok(EncodedFooter { file: file.clone(), e_tag, bytes })
     }
 
     fn learn(&self, footer_bytes: u64) {

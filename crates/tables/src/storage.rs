@@ -281,7 +281,7 @@ fn read_unchanged(
     let mut buffer = vec![0; (range.end - range.start) as usize];
     let outcome = file.read_exact_at(&mut buffer, range.start);
     let now = file.metadata().map_err(failed)?;
-    if (is_pinned && !same_e_tag(&disk::e_tag(&now), opened))
+    if (is_pinned && !opened.e_tag.as_ref().is_some_and(|e_tag| disk::has_e_tag(&now, e_tag)))
         || now.len() != opened.size
         || DateTime::<Utc>::from(now.modified().map_err(failed)?) != opened.last_modified
     {

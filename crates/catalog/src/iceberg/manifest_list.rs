@@ -70,10 +70,10 @@ pub struct ManifestList {
 
 impl ManifestList {
     pub fn parse(file: &Bytes, snapshot: &Snapshot, url: &str) -> Result<Self> {
-        decoding(url, || Self::decode(file).and_then(|list| list.check_whole(snapshot).map(|()| list)))
+        decoding(url, || Self::decode(file, snapshot))
     }
 
-    fn decode(file: &Bytes) -> Parsed<Self> {
+    fn decode(file: &Bytes, snapshot: &Snapshot) -> Parsed<Self> {
         let (mut container, mut list) = (Container::open(file, usize::MAX)?, Self::default());
         want_fields(&mut container.shape);
         container.for_each_record(|cursor, shape| {
@@ -81,22 +81,26 @@ impl ManifestList {
             list.manifests.push(manifest);
             list.take_room(size_of::<ManifestFile>())
         })?;
+        // Avro that is cut off between two blocks still parses, as a list of fewer manifests.
+        for (total, found) in Self::totals(&list.manifests) {
+            if let Some(expected) = snapshot.count(total).filter(|expected| found < *expected)
+                && !is_surely_whole(&container)?
+            {
+                let remedy = "restore it, or roll the table back to an earlier snapshot";
+                return Err(format!("it lists {found} of its snapshot's {expected} {total}; {remedy}").into());
+            }
+        }
         Ok(list)
     }
 
-    /// Avro that is cut off between two blocks still parses, as a list of fewer manifests.
-    fn check_whole(&self, snapshot: &Snapshot) -> Parsed<()> {
-        for (content, kind) in [(ManifestContentType::Data, "data"), (ManifestContentType::Deletes, "delete")] {
-            let live = |it: &ManifestFile| Some(u64::from(it.added_files_count?) + u64::from(it.existing_files_count?));
-            let found: Option<u64> = self.manifests.iter().filter(|it| it.content == content).map(live).sum();
-            if let Some((found, expected)) = found.zip(snapshot.count(&format!("total-{kind}-files")))
-                && found < expected
-            {
-                let remedy = "restore it, or roll the table back to an earlier snapshot";
-                return Err(format!("it lists {found} of its snapshot's {expected} {kind} files; {remedy}").into());
-            }
-        }
-        Ok(())
+    /// The counts of live files, by their names in a snapshot's summary, as far as the manifests are counted.
+    pub fn totals(manifests: &[ManifestFile]) -> impl Iterator<Item = (&'static str, u64)> {
+        let live = |it: &ManifestFile| Some(u64::from(it.added_files_count?) + u64::from(it.existing_files_count?));
+        let totals =
+            [("total-data-files", ManifestContentType::Data), ("total-delete-files", ManifestContentType::Deletes)];
+        totals.into_iter().filter_map(move |(total, content)| {
+            Some((total, manifests.iter().filter(|it| it.content == content).map(live).sum::<Option<u64>>()?))
+        })
     }
 
     fn take_room(&mut self, bytes: usize) -> Parsed<()> {
@@ -171,6 +175,16 @@ impl ManifestList {
         self.has_unknown_values = true;
         cursor.skip(shape)
     }
+}
+
+/// Java's totals stay too high for good once it has deleted a file that was listed twice. But it ends a block early only
+/// at the end of the file, and it marks its files.
+fn is_surely_whole(list: &Container) -> Parsed<bool> {
+    const JAVAS_BLOCK_BYTES: usize = 64_000;
+    let Some(part) = list.parts.last().filter(|_| list.properties.contains_key("iceberg.schema")) else {
+        return Ok(false);
+    };
+    Ok(list.codec.expand(part)?.last().is_some_and(|block| block.bytes.len() < JAVAS_BLOCK_BYTES))
 }
 
 fn want_fields(manifest: &mut Shape) {

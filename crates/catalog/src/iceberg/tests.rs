@@ -152,6 +152,22 @@ fn a_list_is_read_by_ids_and_held_against_its_snapshots_totals() {
     assert!(ManifestList::parse(&manifest_list(0, Some(7)), &snapshot(json!({})), "it").unwrap().has_unknown_values);
 }
 
+#[test]
+fn totals_that_are_too_high_are_passed_over_only_if_java_has_ended_the_list() {
+    let numbers = [501, 502, 503, 504, 505].map(|id| required(id, &format!("f{id}"), "long"));
+    let schema = record("r", [required(500, "path", "string")].into_iter().chain(numbers));
+    for (paths, is_whole) in [(&[2][..], true), (&[70_000, 2], true), (&[70_000], false), (&[], false)] {
+        let mut writer = Writer::new(&schema, vec![("iceberg.schema", String::new())]);
+        for length in paths {
+            let out = writer.record();
+            out.bytes("m".repeat(*length));
+            [100, 0, 1, 1, 0].into_iter().for_each(|number| out.long(number));
+        }
+        let list = ManifestList::parse(&writer.finish(), &snapshot(json!({"total-data-files": "3"})), "it");
+        assert_eq!(list.is_ok(), is_whole, "{paths:?}");
+    }
+}
+
 #[tokio::test]
 async fn what_expands_beyond_reason_is_refused() {
     // What deflate makes of a mebibyte can be repeated.

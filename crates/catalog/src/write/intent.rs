@@ -85,6 +85,9 @@ pub(crate) enum Base {
     Replace {
         properties: HashMap<String, String>,
         last_column_id: i32,
+        /// Earlier releases do not write it.
+        #[serde(default)]
+        has_other_writers: bool,
     },
 }
 

@@ -198,11 +198,10 @@ impl Planner<'_> {
         let shape = definition.shape(Some(table))?;
         // It must be fit to be a new table.
         shape.draft()?;
-        if self.metastore.has_other_writers() {
-            replace::check_others_can_write(table, &shape.schema)?;
-        }
-        let updates = replace::updates(table, &shape.schema, shape.spec.fields(), &shape.properties)?;
-        let base = Base::Replace { properties: shape.properties, last_column_id: table.last_column_id() };
+        let (last_column_id, has_other_writers) = (table.last_column_id(), self.metastore.has_other_writers());
+        let updates =
+            replace::updates(table, &shape.schema, shape.spec.fields(), &shape.properties, has_other_writers)?;
+        let base = Base::Replace { properties: shape.properties, last_column_id, has_other_writers };
         self.write(&table.updated(&updates, None)?, base)
     }
 

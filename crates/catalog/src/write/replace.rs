@@ -20,7 +20,13 @@ pub fn updates(
     schema: &Schema,
     partitioning: &[UnboundPartitionField],
     properties: &HashMap<String, String>,
+    has_other_writers: bool,
 ) -> Result<Vec<Update>> {
+    check_names(table, schema)?;
+    // Without such a column Trino cannot even read a table of version 1.
+    if has_other_writers || table.format_version() == FormatVersion::V1 {
+        check_columns(table, schema)?;
+    }
     let mut updates = Vec::new();
     let is_same = |known: &Schema| known.as_struct() == schema.as_struct() && known.identifier_field_ids().len() == 0;
     let schema_id = match [table.current_schema()].into_iter().chain(table.schemas()).find(|known| is_same(known)) {
@@ -59,11 +65,23 @@ pub fn needing_their_columns(table: &TableMetadata) -> impl Iterator<Item = &Par
     })
 }
 
-pub fn check_others_can_write(table: &TableMetadata, schema: &Schema) -> Result<()> {
+/// Java cannot load a table in which a column has the name of a partition field, of any spec, and is not its source.
+fn check_names(table: &TableMetadata, schema: &Schema) -> Result<()> {
+    let mut fields = table.partition_specs().flat_map(PartitionSpec::fields);
+    match fields.find(|field| schema.field_by_name(&field.name).is_some_and(|column| column.id != field.source_id)) {
+        Some(PartitionField { name, .. }) => Err(unsupported(format!(
+            "the table has had a partition field '{name}', and other engines could not read it with this column of that \
+            name; name the column otherwise, or drop the table and create it again"
+        ))),
+        None => Ok(()),
+    }
+}
+
+fn check_columns(table: &TableMetadata, schema: &Schema) -> Result<()> {
     let lost = needing_their_columns(table).filter(|field| schema.field_by_id(field.source_id).is_none());
     match lost.filter_map(|field| table.current_schema().name_by_field_id(field.source_id)).next() {
         Some(column) => Err(unsupported(format!(
-            "the table has been partitioned by '{column}', and other engines could not write it without that column; \
+            "the table has been partitioned by '{column}', and other engines could not use it without that column; \
             keep the column, or drop the table and create it again"
         ))),
         None => Ok(()),

@@ -89,7 +89,7 @@ impl<'a> TableCommitter<'a> {
             sequence_number: current.next_sequence_number(),
             timestamp_ms: 0,
             manifest_list: manifests::path(&shaped, &format!("snap-{}", self.snapshot_id())),
-            summary: self.summary(&files, parent.map(Arc::as_ref)),
+            summary: self.summary(&files, parent.map(Arc::as_ref), &listed),
             schema_id: Some(shaped.current_schema_id()),
             first_row_id: current.next_row_id(),
             added_rows: current.next_row_id().map(|first| manifest_list::number_rows(&mut listed, first)),
@@ -164,10 +164,10 @@ impl<'a> TableCommitter<'a> {
     }
 
     fn reshaping(&self, current: &TableMetadata) -> Result<Vec<Update>> {
-        let Base::Replace { properties, .. } = &self.write.base else { return Ok(Vec::new()) };
+        let Base::Replace { properties, has_other_writers, .. } = &self.write.base else { return Ok(Vec::new()) };
         let fields = self.write.spec.fields().iter().filter(|field| field.transform != Transform::Void);
         let partitioning = Vec::from_iter(fields.map(|field| field.clone().into_unbound()));
-        replace::updates(current, &self.write.schema, &partitioning, properties)
+        replace::updates(current, &self.write.schema, &partitioning, properties, *has_other_writers)
             .map_err(|error| self.commit.intent.conflict(&format!("changed ({})", error.message)))
     }
 
@@ -184,11 +184,16 @@ impl<'a> TableCommitter<'a> {
         Ok(self.manifests.insert((key, written)).1.clone())
     }
 
-    /// A total is left out if the parent has none.
-    fn summary(&self, files: &[WrittenFile], parent: Option<&Snapshot>) -> BTreeMap<String, String> {
+    /// The totals of files are the list's, as the parent's may be wrong. Any other is left out if the parent has none.
+    fn summary(
+        &self,
+        files: &[WrittenFile],
+        parent: Option<&Snapshot>,
+        listed: &[ManifestFile],
+    ) -> BTreeMap<String, String> {
         let sum = |of: fn(&WrittenFile) -> u64| files.iter().map(of).sum::<u64>();
         let added = [("data-files", sum(|_| 1)), ("records", sum(|it| it.rows)), ("files-size", sum(|it| it.bytes))];
-        let unchanged = ["delete-files", "position-deletes", "equality-deletes"].map(|name| (name, 0));
+        let unchanged = ["position-deletes", "equality-deletes"].map(|name| (name, 0));
         let mut properties = BTreeMap::from([
             ("operation".to_owned(), "append".to_owned()),
             ("engine-name".to_owned(), "holdfast".to_owned()),
@@ -201,6 +206,7 @@ impl<'a> TableCommitter<'a> {
             let before = parent.map_or(Some(0), |it| it.count(&total));
             properties.extend(before.map(|before| (total, (before + count).to_string())));
         }
+        properties.extend(ManifestList::totals(listed).map(|(total, count)| (total.to_owned(), count.to_string())));
         properties
     }
 
