@@ -12,7 +12,7 @@ before the notice.
 **Fix.** A: the debt is forgiven when an older query comes. B: a free place goes to the oldest while that has less than its
 quarter. C: such an output is lost, and nothing is released while the store is being searched. D: that share is not believed
 until the next heartbeat has brought a new one. The starvation checker also blamed a write that waited for its catalog. It
-now judges that user's next query instead.
+now judges such a write by its tries to commit, and that user's next query too.
 
 **Test.** `crates/sharing/src/queue.rs::an_older_query_does_not_pay_for_the_turns_that_a_flood_has_had_as_the_oldest`,
 `crates/simulator/scenarios/oldest-gets-a-place.txt`, `crates/simulator/scenarios/lost-under-takeover.txt`,

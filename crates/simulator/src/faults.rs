@@ -194,8 +194,9 @@ impl World {
                     self.workers[index].bout = Some(Bout { illness, until: now + lasts, felt_since: None });
                 }
                 self.mischief.confuse(now, now + lasts);
-                let is_on_all = self.live_workers().all(|index| self.bout(index).is_some());
-                if is_on_all && lasts >= self.settings.owner.stall_timeout {
+                let is_on_all =
+                    self.live_workers().all(|index| self.bout(index).is_some_and(|it| it.illness == illness));
+                if illness == Illness::HungTables && is_on_all && lasts >= self.settings.owner.stall_timeout {
                     self.note_long_outage();
                 }
             }

@@ -28,9 +28,12 @@ enum Command {
         /// In place of the coordinator's default.
         #[arg(long, value_name = "MS", value_parser = milliseconds)]
         long_after_ms: Option<Duration>,
-        /// How far a result may get ahead of its reader. Half of the readers then come late.
+        /// How far a result may get ahead of its reader.
         #[arg(long, value_name = "BYTES")]
         unread_bytes: Option<u64>,
+        /// Half of the readers come only when the faults are over.
+        #[arg(long)]
+        late_readers: bool,
         /// Makes each pool a zone.
         #[arg(long)]
         zones: bool,
@@ -50,6 +53,9 @@ enum Command {
         /// As it was given to `fuzz`.
         #[arg(long, value_name = "BYTES")]
         unread_bytes: Option<u64>,
+        /// As it was given to `fuzz`.
+        #[arg(long)]
+        late_readers: bool,
         /// As it was given to `fuzz`.
         #[arg(long)]
         zones: bool,
@@ -105,15 +111,42 @@ fn main() -> ExitCode {
 
 fn run(command: Command) -> Result<ExitCode, Box<dyn Error>> {
     match command {
-        Command::Fuzz { from, seeds, mix, sabotage, long_after_ms: long_after, unread_bytes, zones, writes } => {
-            let options =
-                fuzz::Options { mix, sabotage, long_after, unread_bytes, zones, writes, ..Default::default() };
+        Command::Fuzz {
+            from,
+            seeds,
+            mix,
+            sabotage,
+            long_after_ms: long_after,
+            unread_bytes,
+            late_readers,
+            zones,
+            writes,
+        } => {
+            let options = fuzz::Options {
+                mix,
+                sabotage,
+                long_after,
+                unread_bytes,
+                late_readers,
+                zones,
+                writes,
+                ..Default::default()
+            };
             return Ok(verdict(&fuzz::run_seeds(from..from + seeds, options)));
         }
-        Command::Replay { seed, mix, long_after_ms: long_after, unread_bytes, zones, writes } => {
+        Command::Replay { seed, mix, long_after_ms: long_after, unread_bytes, late_readers, zones, writes } => {
             return Ok(verdict(&fuzz::run_seed(
                 seed,
-                fuzz::Options { mix, long_after, unread_bytes, zones, writes, trace: true, ..Default::default() },
+                fuzz::Options {
+                    mix,
+                    long_after,
+                    unread_bytes,
+                    late_readers,
+                    zones,
+                    writes,
+                    trace: true,
+                    ..Default::default()
+                },
             )));
         }
         Command::Play { script, variables, seed, timeline } => {

@@ -17,7 +17,7 @@ fn ten_thousand_seeds_keep_every_promise_and_reach_every_rare_path() {
     // Only a crowd of queries fills a lane, and `endless-beside-others.txt` requires that.
     // Likewise only the mix with sick workers has poison tasks, only the crowded one has scans to share, and only the test
     // of zones has more than one.
-    // No result here is large enough to pause, and the test of those that do requires that some are handed back.
+    // No result here is large enough to pause, and the test of late readers requires that some are handed back.
     let elsewhere = [
         Event::ParkedAttemptShed,
         Event::AbandonedAttemptStopped,
@@ -80,8 +80,17 @@ fn the_promises_hold_when_results_pause_for_their_readers() {
     for mix in [Mix::default(), Mix::Coinciding] {
         let summary = fuzz::run_seeds(0..1500, Options { mix, unread_bytes: Some(2 << 20), ..Options::default() });
         assert_eq!(summary.violations, []);
-        assert!(summary.counters.get(Event::ParkedAttemptShed) > 0);
         assert_ne!(summary.fingerprint, fuzz::run_seeds(0..1500, Options { mix, ..Options::default() }).fingerprint);
+    }
+}
+
+#[test]
+fn the_promises_hold_when_readers_come_late() {
+    for mix in [Mix::default(), Mix::Coinciding] {
+        let options = Options { mix, unread_bytes: Some(2 << 20), late_readers: true, ..Options::default() };
+        let summary = fuzz::run_seeds(0..1500, options);
+        assert_eq!(summary.violations, []);
+        assert!(summary.counters.get(Event::ParkedAttemptShed) > 0);
     }
 }
 

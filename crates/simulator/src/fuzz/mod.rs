@@ -50,8 +50,10 @@ pub struct Options {
     pub sabotage: Option<Sabotage>,
     /// In place of the default allowance of CPU time, after which an ad hoc query goes to the background.
     pub long_after: Option<Duration>,
-    /// In place of the default limit on how far a result gets ahead of its reader. Half of the readers then come late.
+    /// In place of the default limit on how far a result gets ahead of its reader.
     pub unread_bytes: Option<u64>,
+    /// Half of the readers come only when the faults are over.
+    pub late_readers: bool,
     /// Makes each of the pools a zone.
     pub zones: bool,
     /// Makes every query a write, and lays faults in wait for the steps of its commit.
@@ -136,7 +138,7 @@ fn settings(
     settings
 }
 
-fn play(world: &mut World, random: &mut Random, Options { mix, unread_bytes, .. }: Options) -> Result<(), Violation> {
+fn play(world: &mut World, random: &mut Random, Options { mix, late_readers, .. }: Options) -> Result<(), Violation> {
     world.add_workers(random.within(1..9));
     (0..random.within(1..4)).for_each(|index| world.add_coordinator(index == 2));
     let span = random.seconds(4.0..40.0);
@@ -160,7 +162,7 @@ fn play(world: &mut World, random: &mut Random, Options { mix, unread_bytes, .. 
     if world.trace {
         println!("{:#?}", world.settings);
     }
-    if unread_bytes.is_some() {
+    if late_readers {
         world.queries.iter_mut().step_by(2).for_each(|query| query.is_read = false);
     }
     world.run_for(span)?;

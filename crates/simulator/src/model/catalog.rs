@@ -23,6 +23,8 @@ const CHANCE_OF_DROP: f64 = 0.03;
 #[derive(Debug, Default)]
 pub struct Table {
     version: u32,
+    /// How often a coordinator has set out to commit the write.
+    pub tries: usize,
     /// The files of each commit that the write has made.
     pub snapshots: Vec<Vec<Segment>>,
     pub was_dropped: bool,
@@ -78,6 +80,7 @@ impl World {
     }
 
     fn look_at_table(&mut self, at: Try) {
+        self.queries[at.query].table.tries += 1;
         let not_sent = |code| Step::Answer(CommitOutcome::NotSent(QueryError::new(code, "not now")));
         let Some(delay) = self.ledger_round_trip(at.from) else {
             return self.next_step(at, Duration::from_secs(1), not_sent(ErrorCode::LedgerUnavailable));
