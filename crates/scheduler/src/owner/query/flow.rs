@@ -4,7 +4,8 @@
 //! while all that is unread stays within the query's limit. A task's pages can be read only once it has finished, so
 //! while the reader waits for a page that is not there yet, the first task goes on in any case.
 //!
-//! A worker hands back the paused attempts that it has no room for. Their tasks run again only for a reader that waits.
+//! A worker hands back the paused attempts that it has no room for. Their tasks run again only for a reader that waits,
+//! and may then get twice as far, so that they end however seldom that reader comes.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -36,6 +37,8 @@ pub(super) struct Flow {
     /// An attempt was handed back from a full result, and no task has finished since. What it wrote no longer counts as
     /// unread, but to write it again would only fill the result once more.
     is_shelved: bool,
+    /// By task, the most that an attempt had written when it was handed back.
+    shelved_bytes: BTreeMap<u32, u64>,
     allowed_bytes: BTreeMap<AttemptId, u64>,
 }
 
@@ -52,8 +55,9 @@ impl Flow {
         self.published_bytes
     }
 
-    pub fn note_finished(&mut self) {
+    pub fn note_finished(&mut self, index: u32) {
         self.is_shelved = false;
+        self.shelved_bytes.remove(&index);
     }
 
     pub fn note_launch(&mut self, id: AttemptId, allowed_bytes: u64) {
@@ -103,8 +107,11 @@ impl Query {
 
     /// The attempt has been handed back, and is still on the books.
     pub(super) fn shelve_if_paused(&mut self, id: AttemptId) {
-        let is_paused = self.result_attempts().any(|(its, attempt)| its == id && attempt.paused);
-        self.flow.is_shelved |= is_paused && self.room_bytes() == Some(0);
+        let paused = self.result_attempts().find(|(its, attempt)| *its == id && attempt.paused);
+        let Some(written_bytes) = paused.map(|(_, attempt)| attempt.metrics.result_bytes) else { return };
+        self.flow.is_shelved |= self.room_bytes() == Some(0);
+        let most_bytes = self.flow.shelved_bytes.entry(id.task.index).or_default();
+        *most_bytes = written_bytes.max(*most_bytes);
     }
 
     /// Written by finished and running attempts, but for what earlier owners have published.
@@ -123,8 +130,10 @@ impl Query {
         let (Some(room), Some(result)) = (self.room_bytes(), self.graph.result()) else { return Some(u64::MAX) };
         let at_once = (result.tasks().len() as u64).min(shared.fleet.placement.slots().into()).max(1);
         let is_first = || self.result_attempts().all(|(id, _)| id.task.index >= index);
-        (room > 0 || (self.flow.is_awaited(shared.now) && is_first()))
-            .then(|| (room / at_once / 2).max(LEAST_GRANT_BYTES))
+        let is_awaited = self.flow.is_awaited(shared.now) && is_first();
+        let shelved_bytes = self.flow.shelved_bytes.get(&index).copied().filter(|_| is_awaited).unwrap_or(0);
+        (room > 0 || is_awaited)
+            .then(|| (room / at_once / 2).max(LEAST_GRANT_BYTES).max(shelved_bytes.saturating_mul(2)))
     }
 
     /// Whether only the reader can get the query going again.

@@ -142,7 +142,7 @@ impl Query {
         holder.into_iter().for_each(|worker| self.paces.note_winner(stage, worker));
         if stage.is_result() {
             self.publication.note_finished(shared.now);
-            self.flow.note_finished();
+            self.flow.note_finished(id.task.index);
             self.checkpoints.note_news();
         }
         if stage.task(id.task.index).is_saved() {
@@ -188,11 +188,16 @@ impl Query {
         self.write_off(shared, id, if returned { AttemptEnd::Returned } else { AttemptEnd::Failed });
         if let Err(error) = self.graph[id.task.stage].note_failure(shared, id.task.index, worker, &failure) {
             self.fail(shared, error);
-        } else if let Failure::Transient(error) | Failure::Unreadable(error) = failure {
+        } else if let Failure::Transient(error) | Failure::Unreadable(error) = &failure {
             shared.triage.note_concern(worker, Concern::Own);
+            // Each witness brings the verdict nearer, and may take long to get as far as the file.
+            let retries = self.graph[id.task.stage].retries(id.task.index);
+            if matches!(failure, Failure::Unreadable(_)) && retries.is_gathering_witnesses(shared) {
+                self.stall.note_progress(shared.now);
+            }
             // Until sound workers agree, nothing is known against the query.
             let code = if error.code.retryable() { error.code } else { ErrorCode::StoreUnavailable };
-            self.stall.note_trouble(QueryError { code, ..error });
+            self.stall.note_trouble(QueryError { code, ..error.clone() });
         }
     }
 

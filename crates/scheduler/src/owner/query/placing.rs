@@ -53,6 +53,9 @@ impl Placing<'_> {
     pub fn place(&self) -> Option<(u32, NodeId)> {
         let pending = self.stage.need().pending();
         let first = pending[0];
+        if let Some(worker) = self.drawn(first) {
+            return Some((first, worker));
+        }
         let Some(fallback) = self.least_busy(first) else {
             // The first task may be particular about its worker, which must not hold up the others.
             let mut others = pending.iter().skip(1).take(OTHERS_TRIED);
@@ -128,10 +131,11 @@ impl Placing<'_> {
         self.drawn(index).or_else(|| self.least_busy_near(index))
     }
 
+    /// With room or not: under load, only the sick have any.
     fn drawn(&self, index: u32) -> Option<NodeId> {
         let first = self.stage.retries(index).tried().get(..DRAW_AFTER)?[0];
         let mut draws = self.placement.homes(hash::mix(first.number(), index.into()), None).take(MOST_DRAWS);
-        draws.find(|&worker| self.suits(index, worker))
+        draws.find(|&worker| self.is_allowed(index, worker))
     }
 
     fn least_busy_near(&self, index: u32) -> Option<NodeId> {

@@ -13,6 +13,8 @@ const MOST_WITNESSES: usize = 32;
 const FIRM_WITNESSES: usize = 2;
 /// A task that keeps failing goes round the workers, or this many of them.
 const LONGEST_ROUND: usize = 40;
+/// So many rounds are enough to find a file unreadable.
+const ROUNDS_TO_CONFIRM: u8 = 2;
 /// It remembers its failures on so many.
 const MOST_MISHAPS: usize = 64;
 /// A panic may be the machine's fault once or twice. The third time it is the query's.
@@ -68,6 +70,11 @@ impl Retries {
 
     pub fn tried(&self) -> &[NodeId] {
         &self.tried
+    }
+
+    /// In an outage there are none, since no probe passes.
+    pub(in crate::owner::query) fn is_gathering_witnesses(&self, shared: &Shared) -> bool {
+        self.rounds < ROUNDS_TO_CONFIRM && self.mishaps.iter().any(|it| shared.triage.has_cleared(it.worker, it.at))
     }
 
     pub(super) fn take_mishaps(&mut self) -> Vec<Mishap> {
