@@ -10,9 +10,11 @@ import uuid
 from urllib.parse import urlsplit
 
 import pytest
+import requests
 
 from harness import Client, QueryFailed, wait_until
 from harness.cluster.security import Security
+from harness.known_issues import Submission
 
 COUNT = "SELECT count(*) FROM nation WHERE n_name > 'B'"
 
@@ -101,6 +103,21 @@ def test_a_users_tombstones_count_against_the_share(new_cluster, tpch, security)
         assert not run(ann)
         time.sleep(0.1)
     assert run(bob)
+
+
+def test_writes_that_are_forestalled_count_against_the_share(new_cluster, tpch):
+    cluster = new_cluster(tpch, coordinator={"user_ledger_bytes": "256KiB"}).start(1, 0)
+
+    def is_refused() -> bool:
+        # Of several at once, the first to fail finds the others announced, and ends the query for all.
+        query = uuid.uuid4().hex
+        sent = [Submission(cluster.urls()[0], "INSERT INTO nowhere VALUES 1", id=query) for _ in range(4)]
+        return 429 in [submission.wait() for submission in sent]
+
+    wait_until(is_refused, "the user to be refused", timeout=60, interval=0.01)
+    # One that is held for a client of Trino's could be forestalled by its cancel.
+    held = requests.post(f"{cluster.urls()[0]}/v1/statement", "CREATE SCHEMA s", headers={"X-Trino-User": "anonymous"})
+    assert "--user-ledger-bytes" in held.text
 
 
 @pytest.mark.parametrize("says", [b"", b"GET /v1/health HTTP/1.1\r\nHost: x\r\n\r\n", b"PUT /v1/queries/q HTT"])

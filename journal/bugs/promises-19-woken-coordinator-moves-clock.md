@@ -9,10 +9,11 @@ Kind: loss. State: fixed.
 back. Simply stopping its clock would be wrong the other way: it would date a new query an hour early if its peers had gone on. So it dates
 by the latest time that it can be, and expires by the earliest. Its timers go by a count of their own, which never stops. A sibling: a
 coordinator that started while the ledger was down dated its start at the clock's origin, and so did not wait for workers before a takeover.
-Its start is now its first reading.
+Its start is now its first reading. Another: each coordinator that woke came back 2 s ahead of its replacement, and took the clock along.
+Now one that finds that a peer has kept the clock takes that time exactly.
 
-**Cost.** Results expire 2 s later. The clock stands still while the ledger is down, and runs slow while a call takes it over a second. A
-time limit can still come 2 s early for a query that was accepted within 2 s of a replacement's start. A census reads one more key.
+**Cost.** Results expire 2 s later. The clock stands still while the ledger is down, and runs slow while a call takes it over a second. What is
+left is [an entry of its own](promises-time-limit-comes-early.md). A census reads one more key.
 
 **Test.** `tests/faults/test_clocks.py::test_a_coordinator_that_wakes_ages_nothing_that_its_replacement_began`, and the tests of
 `crates/ledger/src/clock.rs`

@@ -237,3 +237,13 @@ def test_a_worker_on_a_copy_of_the_store_is_not_let_in(new_cluster, tables, tmp_
     wait_until(lambda: "an old copy" in astray.process.tail(), "the worker to say what is wrong", timeout=20)
     assert not answers(astray.url, "/v1/linked")
     assert cluster.client().query("SELECT sum(n) FROM records").rows == [(6,)]
+
+
+def test_a_worker_is_let_in_though_a_full_store_has_an_earlier_number(new_cluster, tables, s3, proxy):
+    cluster = new_cluster(tables, store=s3.new_url(), env=proxy.env).start(1, 1)
+    proxy.set(full=True)
+    # Coordinators write it without waiting for each other, so one that is late sets it back.
+    bucket, _, prefix = cluster.store.removeprefix("s3://").partition("/")
+    s3.client.put_object(Bucket=bucket, Key=f"{prefix}/cluster/sequence", Body=b"1")
+    worker = cluster.add_worker()
+    wait_until(lambda: answers(worker.url, "/v1/linked"), "it to link", timeout=60)

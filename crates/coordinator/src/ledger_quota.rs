@@ -70,6 +70,15 @@ impl LedgerQuota {
         !used.is_over && used.live_bytes <= self.bytes_per_user / REFUSING_PARTS
     }
 
+    /// Like `has_room`, for a write that is to be announced or held. Whoever forestalls it makes an ended query of it.
+    pub fn may_announce(self: &Arc<Self>, user: &str) -> bool {
+        let has_room = self.has_room(user);
+        let mut usage = self.usage.lock();
+        let used = usage.users.entry(user.into()).or_default();
+        used.accepted_until_recount = used.accepted_until_recount.saturating_sub(1);
+        has_room
+    }
+
     async fn recount(self: Arc<Self>, user: String) {
         let counts = tokio::try_join!(self.ledger.count_history(&user), self.ledger.count_tombstones(&user));
         let mut usage = self.usage.lock();

@@ -62,8 +62,12 @@ impl Count {
     }
 
     fn observe(&mut self, asked: Instant, now: Instant, heard: Duration) {
+        // This node cannot have taken the clock so far. A peer has kept it, and is not to be hurried.
+        let was_kept = heard > self.seen + LEASE;
         self.seen = self.seen.max(heard);
-        self.steady.lead += self.latest(asked) - self.earliest(asked);
+        if self.latest(asked) > self.earliest(asked) {
+            self.steady.lead += self.latest(asked) - if was_kept { self.seen } else { self.earliest(asked) };
+        }
         let lag = heard.saturating_sub(self.latest(now));
         self.steady.now += if lag < LEAP_FROM { lag.min(LARGEST_STEP) } else { lag };
     }
@@ -139,8 +143,19 @@ mod tests {
         let (mut count, back) = (Count::starting(start, ORIGIN), start + HOUR);
         assert_eq!((count.earliest(back), count.latest(back)), (ORIGIN + LEASE, ORIGIN + HOUR));
         count.observe(back, back, ORIGIN + MINUTE);
-        assert_eq!([count.earliest(back), count.latest(back)], [ORIGIN + MINUTE + LEASE; 2]);
+        assert_eq!([count.earliest(back), count.latest(back)], [ORIGIN + MINUTE; 2]);
         assert_eq!(count.steady(back).now, ORIGIN + HOUR);
+    }
+
+    #[test]
+    fn several_that_wake_in_turn_move_it_by_one_lease_in_all() {
+        let start = Instant::now();
+        let wake = |heard| {
+            let (mut count, back) = (Count::starting(start, ORIGIN), start + HOUR);
+            count.observe(back, back, heard);
+            count.earliest(back)
+        };
+        assert_eq!((0..5).fold(ORIGIN + LEASE / 4, |time, _| wake(time)), ORIGIN + LEASE / 4 + LEASE);
     }
 
     #[test]

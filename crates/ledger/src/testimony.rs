@@ -26,7 +26,7 @@ const BETWEEN_LOOKS: Duration = Duration::from_millis(500);
 pub(crate) struct Testimony {
     /// Held while this node tells the store. It says when the last raise began.
     turn: Mutex<Option<Instant>>,
-    /// The highest number that this node knows the store to have had.
+    /// The number that this node has last found in the store, or put there. A peer's late write can set it back.
     told: AtomicU64,
     /// When the first try to tell it began, of those since the last that succeeded.
     trying_since: std::sync::Mutex<Option<Instant>>,
@@ -44,8 +44,8 @@ impl Ledger {
         self.testimony.trying_since().map_or(Duration::ZERO, |since| since.elapsed())
     }
 
-    /// Has the store witness all that is in the ledger now, and waits for that for so long. Returns the highest
-    /// sequence number that the store is known to have had.
+    /// Has the store witness all that is in the ledger now, and waits for that for so long. Returns the sequence
+    /// number that the store was last known to have.
     pub async fn witness_now(&self, patience: Duration) -> u64 {
         let (ledger, asked) = (self.clone(), Instant::now());
         let telling = tokio::spawn(async move {
@@ -112,6 +112,7 @@ impl Ledger {
         if found < stored {
             return Err(LedgerError::Rewound);
         }
+        self.testimony.told.store(stored, Relaxed);
         let number = found + step;
         if number > found {
             self.gate.back_end.write(vec![Write::Raise(keys::SEQUENCE.into(), number)]).await?;
@@ -119,7 +120,7 @@ impl Ledger {
         if number > stored {
             self.store.put(&SEQUENCE.into(), number.to_string().into()).await?;
         }
-        self.testimony.told.fetch_max(number, Relaxed);
+        self.testimony.told.store(number, Relaxed);
         *self.testimony.trying_since() = None;
         Ok(number)
     }

@@ -13,11 +13,15 @@ use holdfast_protocol::{
 };
 
 use super::QueryService;
-use super::submit::{Request, Submitted, unsettled};
+use super::submit::{Request, SHARE_IS_FULL, Submitted, unsettled};
 
 impl QueryService {
     pub(super) async fn submit_write(self: Arc<Self>, request: Request) -> Result<Submitted, QueryError> {
-        let announcement = self.ledger.announce(&request.query, &self.unplanned(&request)?).await?;
+        let record = self.unplanned(&request)?;
+        if !self.quota.may_announce(&request.user.name) {
+            return self.refuse_write(&request, self.overloaded(&request, SHARE_IS_FULL)).await;
+        }
+        let announcement = self.ledger.announce(&request.query, &record).await?;
         let refusal = match self.place(&request).await {
             Ok(submitted) => {
                 tokio::spawn(async move { self.ledger.retract(announcement).await });
@@ -27,16 +31,19 @@ impl QueryService {
             Err(refusal) => refusal,
         };
         self.ledger.retract(announcement).await?;
+        self.refuse_write(&request, refusal).await
+    }
 
+    async fn refuse_write(&self, request: &Request, refusal: QueryError) -> Result<Submitted, QueryError> {
         if self.announced(&request.query).await?.iter().any(|other| request.is_repeat_of(other)) {
             match refusal.code {
                 ErrorCode::Overloaded => return Err(unsettled()),
                 code if code.retryable() => return Err(refusal),
-                _ => self.forestall(&request, &refusal).await?,
+                _ => self.forestall(request, &refusal).await?,
             }
         }
         // One that was announced a moment ago may have been accepted since.
-        self.find(&request, refusal).await
+        self.find(request, refusal).await
     }
 
     fn may_have_accepted(&self, query: &QueryId, error: &QueryError) -> bool {

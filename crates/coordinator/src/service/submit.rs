@@ -40,6 +40,8 @@ pub struct Submission {
 
 /// The ledger keeps these names with the query, and a lookup of a longer one could only fail.
 const MAX_NAME_BYTES: usize = 1_024;
+pub(super) const SHARE_IS_FULL: &str =
+    "your queries fill your share of the ledger (--user-ledger-bytes) until some end, expire or are forgotten";
 
 impl Submission {
     /// Its catalog, schema and time zone, in the spelling that is stored.
@@ -226,8 +228,7 @@ impl QueryService {
         // Until then the ledger's clock has not been read.
         self.ledger.pairing()?;
         if !self.quota.has_room(&request.user.name) {
-            let message = "your queries fill your share of the ledger (--user-ledger-bytes) until some end, expire or are forgotten";
-            return Err(QueryError::new(ErrorCode::Overloaded, message));
+            return Err(QueryError::new(ErrorCode::Overloaded, SHARE_IS_FULL));
         }
         let [catalog, schema, time_zone] = request.submission.session()?;
         let Submission { sql, class, page_rows, .. } = request.submission.clone();
@@ -281,6 +282,9 @@ impl QueryService {
 
     /// Whether a write is worth keeping until it is submitted.
     pub async fn check_write(self: &Arc<Self>, user: &User, submission: &Submission) -> Result<(), QueryError> {
+        if !self.quota.may_announce(&user.name) {
+            return Err(QueryError::new(ErrorCode::Overloaded, SHARE_IS_FULL));
+        }
         let [catalog, schema, time_zone] = submission.session()?;
         let context = QueryContext { catalog, schema, time_zone, ..QueryContext::default() };
         let (service, sender, sql) = (self.clone(), user.clone(), submission.sql.clone());
