@@ -116,8 +116,9 @@ def test_writes_that_are_forestalled_count_against_the_share(new_cluster, tpch):
 
     wait_until(is_refused, "the user to be refused", timeout=60, interval=0.01)
     # One that is held for a client of Trino's could be forestalled by its cancel.
-    held = requests.post(f"{cluster.urls()[0]}/v1/statement", "CREATE SCHEMA s", headers={"X-Trino-User": "anonymous"})
-    assert "--user-ledger-bytes" in held.text
+    user = {"X-Trino-User": "anonymous"}
+    held = requests.post(f"{cluster.urls()[0]}/v1/statement", "CREATE SCHEMA s", headers=user)
+    assert "--user-ledger-bytes" in requests.get(held.json()["nextUri"], headers=user).text
 
 
 @pytest.mark.parametrize("says", [b"", b"GET /v1/health HTTP/1.1\r\nHost: x\r\n\r\n", b"PUT /v1/queries/q HTT"])
