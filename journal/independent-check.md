@@ -164,6 +164,62 @@ A third person, who had not read the engine either, added writes, access rules, 
   `updateType` and no columns. For the same reason it took a cancel after that result for one before it. It now demands that very shape, and the
   row from the API. The records were judged again: that of `cde2369` went from 75 violations to 70.
 
+## A stricter judge
+`6e38e5b` passed this check while it broke 55 of [the 103 promises](../docs/promises.md). Partly the load lacked their requests and faults, and partly
+the judge excused too much. Each of these is now a violation, and has a forgery:
+
+- `NOT_REPEATABLE`, `NO_PROGRESS`, `OUT_OF_MEMORY`, `DISK_FULL` or `VERSION_GONE`; and `OUTPUT_LOST`, unless the store lost something of that query's time.
+- A node that exits unasked, with any code.
+- A 503 on the link of a read by Trino's protocol.
+- A value of another type than the oracle's, such as `1.0` for `1`. One oracle had `0` for a difference of doubles, and now has `0e0`. Rules that
+  judge one of several right answers still compare as Python does, and the columns' declared types are still not judged.
+- Expiry sooner than the retention after the query was last seen live, and not only after its submission.
+- Outputs of ended queries, and pages or records of expired ones, that are still in the store at the end.
+
+The machines also stay up longer after a longer run, so that its inspection has time. The clients' 240 s are unchanged. The first long run
+under this judge [found a bug](bugs/promises-late-outputs-stay.md).
+
+## The runs of the first round of fixes
+Every node was its own process, on one machine of 32 cores with a load of 30 to 340. Each seed was run once. Beside `check/`, three searches that are not part of the project were used:
+
+- **The recorder** has three coordinators and four workers under HTTP, the shell, Python, Trino sessions, writes, limits and paused results. Its judge excuses no failure.
+  Its *harder* form adds requests for later pages, unread limits of 0 or 1 byte, queries near their limits, two workers that the store refuses or
+  that cannot reach it, and a coordinator that sleeps for 25 s or loses the store for 20 s.
+- **The storm** has two or three faults at once under checked queries, and then looks for leaks.
+- **The history of writes** loses, repeats, refuses and delays the requests of commits, while nodes fail.
+
+| commit | search | seed | seconds | queries | faults | verdict |
+|---|---|---:|---:|---:|---:|---|
+| `6e38e5b` | recorder, with failing disks | 91010 | 150 | 821 | 68 | Passed |
+| `6e38e5b` | storm | 91011 | 150 | 766 | 128 | Passed |
+| `6e38e5b` | check, old judge | 91012 | 150 | 1,575 | 98 | Passed |
+| `06fa604` | check | 91022 | 780 | 8,403 | 532 | **Failed**: [four outputs stayed](bugs/promises-late-outputs-stay.md) |
+| `3340e20` | harder recorder | 91034 | 150 | 559 | 65 | **Failed**: one paused result never gave page 0. This build had none of the fixes for those; which of the bugs it was is not known. |
+| `5232f91` | history, REST | 91046 | 90 | 224 writes | 281 | Passed |
+| `7edbccf` | check | 91052 | 120 | 1,283 | 78 | Passed |
+| `7edbccf` | recorder, embedded, with TLS and power cuts | 91053 | 120 | 313 | 49 | **Failed**: a worker exited with 1. Its disk was filled in the moment of its start, which is presumably why; its log was not kept. |
+| `7edbccf` | history, warehouse | 91057 | 90 | | | **No verdict**: its five clients crashed when no coordinator was up, so it did not know their last writes. It now waits. |
+| `6e7944c` | harder recorder | 91064 | 140 | 469 | 53 | Passed |
+| `6e7944c` | storm | 91061 | 140 | 608 | 126 | Passed |
+| `6e7944c` | history, warehouse | 91077 | 90 | 253 complete writes | 1,087 | Passed |
+| `e9afc92` | check | 91082 | 150 | 1,614 | 103 | Passed |
+| `e9afc92` | harder recorder | 91084 | 150 | 455 | 54 | Passed |
+| `e9afc92` | history, REST | 91086 | 90 | 265 writes | 261 | Passed |
+| `e9afc92` | storm | 91081 | 150 | 934 | 119 | Passed |
+
+Two more were not judged: the recorder's first start found no S3 service, and its last was stopped at once to make room. No run had a wrong row.
+None had hostile users beside sound ones, a coordinator that the store refuses, or DDL through a REST catalog under faults.
+
+**Upgrades** followed docs/operations.md on etcd and S3, under reads, inserts and DDL in a warehouse and a REST catalog, with a paused export, and with a worker and a coordinator of the
+outgoing version killed.
+
+| from, to | verdict |
+|---|---|
+| `6e38e5b`, `5232f91` | **Failed** with malformed messages: the engine version had not been raised yet, so the two builds worked on one query. |
+| `6e38e5b`, `e9afc92` | Passed: 150 reads, 133 inserts and 46 rounds of DDL, none lost, doubled or failed. Old results stayed readable. |
+| The same, and back | **Failed** on the way back: one query, by its time the paused export, never ended. A coordinator of `6e38e5b` [cannot tell an owner of another version about a reader](bugs/faults-03-reader-cut-off-from-the-owner.md). |
+| The same, with that export read at its own version's coordinators | Passed both ways: 212 reads, 229 inserts and 81 rounds of DDL. |
+
 ## What it does not reach
 Eight workers are not a fleet: storms and cascades at scale are left to the simulator and to docs/scale.md. No query
 that completes has more than some seconds of work, or spills more than megabytes. The SQL is 43 shapes, so wrong answers of the
