@@ -3,8 +3,8 @@ Kind: outcome. State: open.
 
 **Showed.** A late request undoes newer versions of a view, brings a dropped schema back, or drops a new and empty one. No row is at stake.
 
-**Cause.** A view's only condition is its UUID. A namespace has no condition, no rename, and nothing in which a drop could leave a receipt, so two
-that drop one at once may both be `complete` too.
+**Cause.** A view's only condition is its UUID. A namespace has no condition, no rename, and nothing in which a drop could leave a receipt, so a
+drop that races another engine's cannot be told from one that a gateway repeated, and both may be `complete`.
 
 **Fix.** None is possible. A lost request cannot be told from a slow one, so a statement could only wait for ever. Giving a view a new UUID takes a drop and a
 create, between which it is missing. `CREATE SCHEMA` no longer takes another engine's schema for its own, and where the catalog keeps refusing one of these

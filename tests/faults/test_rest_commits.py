@@ -5,6 +5,7 @@ import json
 import re
 import secrets
 import threading
+import time
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -180,6 +181,32 @@ def test_a_replacement_does_not_drop_a_column_that_has_become_a_partition_meanwh
     assert (lake.run("CREATE OR REPLACE TABLE t AS SELECT 3 AS n"), lake.contents()) == ("COMMIT_CONFLICT", {"t": [1]})
 
 
+@pytest.mark.parametrize("status", [401, 403, 405, 413, 419, 429])
+def test_a_request_that_a_gateway_has_refused_may_yet_arrive(status, lake):
+    def refuse(request: Request) -> Answer:
+        late.append(request)
+        len(late) == 2 and lake.other.rename_table((lake.schema, "t"), (lake.schema, "u"))
+        return Answer(status, b"no", PAGE)
+
+    late = []
+    lake.direct(table(1))
+    lake.gateway.on(COMMIT, refuse, 2)
+    assert lake.run("INSERT INTO t VALUES 2") == "COMMIT_CONFLICT"
+    lake.other.rename_table((lake.schema, "u"), (lake.schema, "t"))
+    late[0].forward()
+    assert lake.contents() == {"t": [1]}
+
+
+def test_a_gateway_that_lets_no_change_through_holds_up_no_statement(lake):
+    lake.direct(table(1))
+    lake.gateway.on(f"{CHANGE}(?!/v1/namespaces )", lambda _: Answer(403, b"no", PAGE), ALWAYS)
+    statements = [table(1, "u"), "DROP TABLE t", "ALTER TABLE t RENAME TO u", "INSERT INTO t VALUES 2"]
+    assert [lake.run(sql) for sql in statements] == ["PERMISSION_DENIED"] * 2 + ["COMMIT_UNKNOWN"] * 2
+    assert lake.contents() == {"t": [1]}
+    next(it for it in lake.gateway.seen if '"added-records":"1"' in str(it) and "/tables/t " in str(it)).forward()
+    assert lake.contents() == {"t": [1, 2]}
+
+
 def test_a_create_that_fails_in_doubt_has_shut_its_request_out(lake):
     late = lake.keep(PUBLISH, lambda: lake.direct(table(2)))
     assert lake.run(table(1)) == "ALREADY_EXISTS"
@@ -202,6 +229,19 @@ def test_a_slow_rename_that_meets_another_table_puts_it_back(lake):
     lake.gateway.on(RENAME, lambda request: lake.direct(*swap) and request.forward())
     assert lake.run("ALTER TABLE t RENAME TO u") == "TABLE_NOT_FOUND"
     assert lake.contents() == {"t": [7], "backup": [1]}
+
+
+@pytest.mark.parametrize("leaves", ["DROP TABLE u", "ALTER TABLE u RENAME TO w"])
+@pytest.mark.parametrize("comes", [table(3, "u"), "ALTER TABLE fresh RENAME TO u"])
+def test_a_rename_leaves_the_next_table_of_its_new_name_alone(leaves, comes, lake):
+    def answer_slowly(request: Request) -> Answer:
+        answer = request.forward()
+        lake.direct(leaves, comes)
+        return answer
+
+    lake.direct(table(1), table(3, "fresh"))
+    lake.gateway.on(RENAME, answer_slowly)
+    assert (lake.run("ALTER TABLE t RENAME TO u"), lake.contents().get("u")) == ("complete", [3])
 
 
 @pytest.mark.parametrize("at", [CHANGE, RENAME])
@@ -250,6 +290,26 @@ def test_a_drop_does_with_the_rights_that_it_has(lake):
     lake.gateway.on("^DELETE .*/tables/", forbidden, ALWAYS)
     assert lake.run("DROP TABLE t") == "PERMISSION_DENIED"
     assert (lake.contents(), lake.leftovers()) == ({"t": [1]}, [])
+
+
+def test_a_drop_without_a_namespace_of_its_own_knows_its_late_request(lake):
+    lake.direct(table(1))
+    lake.gateway.on("^POST /v1/namespaces ", lambda _: Answer.of_catalog(403, "ForbiddenException"), ALWAYS)
+    late = lake.keep(RENAME, lambda: lake.gateway.on(RENAME, lambda second: late[0].forward() and second.forward()))
+    assert (lake.run("DROP TABLE IF EXISTS t"), lake.contents(), lake.leftovers()) == ("complete", {}, [])
+
+
+def test_a_dropped_table_is_purged_though_the_catalog_fails_at_that_for_long(tmp_path, iceberg_rest):
+    with lake_cluster(tmp_path / "cluster", iceberg_rest.url, retention_seconds=80) as own:
+        lake = Lake(*own, iceberg_rest.pyiceberg())
+        lake.direct(table(1))
+        lake.gateway.on("^DELETE", lambda _: Answer(503), ALWAYS)
+        assert lake.run("DROP TABLE t") == "complete"
+        # A drop that has left nothing behind is forgotten after a quarter of the retention.
+        time.sleep(23)
+        assert lake.leftovers()
+        lake.gateway.on("^DELETE", Request.forward, ALWAYS)
+        lake.wait_until_tidy()
 
 
 @pytest.mark.parametrize("lost_too", ["its files", "its tag"])
@@ -321,9 +381,19 @@ def test_a_schema_that_another_engine_made_is_not_taken_for_ours(lake):
 @pytest.mark.parametrize("fault", ["late", "overtaking", "twice", "a page", "made, but not found"])
 def test_a_schemas_request_may_be_lost_or_repeated(fault, lake):
     for verb, is_there in [("CREATE", True), ("DROP", False)]:
-        lake.gateway.on(CHANGE, lambda request: spoil(fault, request, [], lake.gateway))
+        lake.gateway.on(f"{CHANGE}.*{lake.schema}_new", lambda request: spoil(fault, request, [], lake.gateway))
         assert lake.run(f"{verb} SCHEMA {lake.schema}_new") == "complete"
         assert lake.other.namespace_exists(f"{lake.schema}_new") == is_there
+    assert not lake.leftovers()
+
+
+@pytest.mark.parametrize("at", [CHANGE, "^DELETE"])
+def test_of_two_statements_that_drop_one_schema_only_one_is_complete(at, lake):
+    sql = f"DROP SCHEMA {lake.schema}_new"
+    lake.direct(f"CREATE SCHEMA {lake.schema}_new")
+    lake.gateway.on(at, lambda request: lake.direct(sql) and request.forward())
+    assert lake.run(sql) == "SCHEMA_NOT_FOUND"
+    lake.wait_until_tidy()
 
 
 @pytest.mark.parametrize("sql", [table(1), view(1)])

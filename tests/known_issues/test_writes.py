@@ -60,7 +60,7 @@ def test_a_late_replacement_of_a_view_undoes_no_newer_one(lake):
 def test_a_late_request_for_a_schema_undoes_no_later_statement(verb, opposite, lake):
     with scene():
         schema = f"{lake.schema}_new" if verb == "CREATE" else lake.schema
-        late = lake.keep(CHANGE)
+        late = lake.keep(f"{CHANGE}.*{schema}")
         assert lake.run(f"{verb} SCHEMA {schema}") == "complete"
         lake.direct(f"{opposite} SCHEMA {schema}")
         late[0].forward()

@@ -125,6 +125,10 @@ impl Leftovers {
         let again_us = now_us.saturating_add((now_us - ended_at_us) / 2);
         if is_settled && let Err(error) = catalog.tidy(&intent, is_applied, &log.note).await {
             tracing::warn!(%error, target = %intent, "what a commit left in its catalog was not collected");
+            // A table may be waiting to be put back, which only the note leads to.
+            if intent.drops() {
+                return Ok(Some(again_us));
+            }
         }
         if !intent.drops() {
             let removed = catalog.collect(&intent, |attempt| log.has_given_up_files_of(attempt)).await?;

@@ -51,6 +51,8 @@ pub enum Answer {
     /// Another commit came first.
     Overtaken,
     Refused(QueryError),
+    /// Refused, but not in the catalog's words. Whoever said so may have passed the request on.
+    Barred(QueryError),
     /// It was turned away for now.
     Busy(QueryError),
     /// The catalog failed at it, and may yet finish it.
@@ -207,10 +209,10 @@ impl Client {
         let with = |code| QueryError::new(code, message.clone());
         Ok(match (status.as_u16(), error.as_ref().map(|it| it.kind.as_str())) {
             (200..300, _) => Answer::Accepted(reply.body),
-            // Whoever says one of these has let the request go no further.
-            (401 | TOKEN_EXPIRED | 429, _) => Answer::Busy(with(ErrorCode::CatalogUnavailable)),
-            (403, _) => Answer::Refused(with(ErrorCode::PermissionDenied)),
-            (405 | 413, _) => Answer::Refused(unsupported(message)),
+            (401 | TOKEN_EXPIRED | 429, Some(_)) => Answer::Busy(with(ErrorCode::CatalogUnavailable)),
+            (403, Some(_)) => Answer::Refused(with(ErrorCode::PermissionDenied)),
+            (403, None) => Answer::Barred(with(ErrorCode::PermissionDenied)),
+            (405 | 413, None) => Answer::Barred(unsupported(message)),
             (409, Some(kind)) if kind.contains("Commit") => Answer::Overtaken,
             (409, Some(kind)) if kind.contains("NotEmpty") => Answer::Refused(with(ErrorCode::SchemaNotEmpty)),
             (409, Some(_)) => Answer::Refused(with(ErrorCode::AlreadyExists)),

@@ -99,7 +99,7 @@ impl RestCatalog {
             Answer::Accepted(body) => serde_json::from_slice(&body)
                 .map_err(|_| self.client.unavailable("the metadata of a staged table is malformed")),
             Answer::Overtaken => Err(self.client.unavailable("another writer came first")),
-            Answer::Refused(error) | Answer::Busy(error) | Answer::Broke(error) => Err(error),
+            Answer::Refused(error) | Answer::Barred(error) | Answer::Busy(error) | Answer::Broke(error) => Err(error),
         }
     }
 

@@ -11,13 +11,15 @@ use serde_json::json;
 use super::super::client::Request;
 use super::super::place::{Place, fresh, private_mark, private_name};
 use super::Committer;
-use super::tidy::{HELD, return_address};
+use super::tidy::{HELD, private_places, return_address};
 use crate::write::{Identity, Kind, Operation, Verdict};
 
 impl Committer<'_> {
     pub(super) async fn drop(&mut self, relation: &Identity, home: &Place) -> Result<Verdict> {
         let (catalog, intent, kind) = (self.catalog, self.intent, relation.kind);
         let (mut holding, mut given_up) = (self.note.holding.clone(), None);
+        // Of the rename, whichever holding it named.
+        let mut refusals = 0;
         loop {
             if let Some(place) = holding.clone() {
                 match catalog.load_at(kind, &place).await? {
@@ -25,7 +27,11 @@ impl Committer<'_> {
                     Some(_) => {
                         self.put_back(kind, &place, home).await?;
                     }
-                    None => given_up = given_up.or(self.refusal().await?),
+                    None => {
+                        self.refusals = refusals;
+                        given_up = given_up.or(self.refusal().await?);
+                        refusals = self.refusals;
+                    }
                 }
                 if self.in_doubt {
                     if !self.close(kind, &place, home).await? {
@@ -35,6 +41,12 @@ impl Committer<'_> {
                 }
             }
             if catalog.load_if_meant(kind, home, &relation.uuid).await?.is_none() {
+                // A holding that could not be closed may have got it since.
+                for place in if self.has_asked() { private_places(catalog, intent, home).await? } else { Vec::new() } {
+                    if catalog.load_if_meant(kind, &place, &relation.uuid).await?.is_some() {
+                        return self.hold(place).await.map(|()| Verdict::Applied);
+                    }
+                }
                 return Ok(intent.forestalled(intent.missing(kind)));
             }
             if let Some(error) = given_up {
@@ -70,13 +82,16 @@ impl Committer<'_> {
         Ok(place)
     }
 
-    /// False if something has arrived there first.
+    /// False if something has arrived there first. If it cannot be closed, the collector puts back what arrives later.
     async fn close(&mut self, kind: Kind, holding: &Place, home: &Place) -> Result<bool> {
         self.step_on();
         while holding.namespace != home.namespace && self.catalog.properties_of(&holding.namespace).await?.is_some() {
             if self.catalog.load_at(kind, holding).await?.is_some() {
                 self.step_on();
                 return Ok(false);
+            }
+            if self.barrier().is_some() {
+                break;
             }
             self.insist().await?;
             self.send(Request::delete(&["namespaces", &holding.namespace])).await?;

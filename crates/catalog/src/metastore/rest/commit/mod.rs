@@ -214,7 +214,7 @@ impl<'a> Committer<'a> {
             () = sleep_until(Instant::now() + LONGEST_REQUEST) => Err(self.catalog.client.unavailable("it did not answer")),
             answer = self.catalog.client.change(&request) => answer,
         };
-        self.in_doubt |= matches!(answer, Err(_) | Ok(Answer::Broke(_)));
+        self.in_doubt |= matches!(answer, Err(_) | Ok(Answer::Broke(_) | Answer::Barred(_)));
         self.answer = Some(answer?);
         Ok(())
     }
@@ -237,7 +237,7 @@ impl<'a> Committer<'a> {
                 sleep(self.pauses.draw()).await;
                 Ok(None)
             }
-            Some(Answer::Refused(error)) => {
+            Some(Answer::Refused(error) | Answer::Barred(error)) => {
                 self.refusals += 1;
                 Ok((self.refusals >= REFUSALS_BELIEVED).then_some(error))
             }
@@ -249,6 +249,19 @@ impl<'a> Committer<'a> {
     /// Like [`Self::refusal`], for a step that shuts other requests out. While that is refused, the commit waits.
     async fn insist(&mut self) -> Result<()> {
         self.refusal().await?.map_or(Ok(()), |error| Err(self.catalog.client.unavailable(error.message)))
+    }
+
+    /// Why a gateway keeps turning this step away, unless that is worth waiting out: for some other request that is
+    /// unanswered. One that lets nothing through would otherwise hold up every statement for ever.
+    fn barrier(&self) -> Option<&QueryError> {
+        let Some(Answer::Barred(error)) = &self.answer else { return None };
+        let may_wait = self.commit.in_doubt && !self.commit.is_overdue;
+        (self.refusals + 1 >= REFUSALS_BELIEVED && !may_wait).then_some(error)
+    }
+
+    /// Whether a change that leaves no trace of its author may be ours. Even a refusal may be of a repeated request.
+    fn has_asked(&self) -> bool {
+        self.in_doubt || self.requests > 0
     }
 
     /// Whether the latest request may have been carried out, whatever a look shows now.

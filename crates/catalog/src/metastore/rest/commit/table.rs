@@ -76,6 +76,9 @@ impl<'a> Committer<'a> {
                 table.withdraw().await;
                 return Ok(Verdict::Refused(error).into());
             }
+            if let Some(error) = self.barrier() {
+                return Ok(self.unknown(&error.message));
+            }
             self.insist().await?;
             self.move_main(write, &place, &metadata).await?;
         }

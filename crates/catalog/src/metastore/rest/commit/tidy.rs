@@ -4,12 +4,13 @@
 
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_tables::error::Result;
-use serde_json::json;
+use serde_json::{Value, json};
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::super::RestCatalog;
 use super::super::client::{Answer, Request};
 use super::super::place::{Found, Place, Search, private_mark};
-use super::{Note, kind_of};
+use super::{Note, TOKEN, kind_of};
 use crate::write::{Base, Identity, Intent, Kind, Operation, Settled, Verdict};
 
 /// The one name in a private namespace.
@@ -23,7 +24,10 @@ pub(super) struct Tidier<'a> {
 }
 
 pub(super) fn is_needed(intent: &Intent) -> bool {
-    matches!(intent.operation, Operation::Write(_) | Operation::PutView { replaces: false, .. } | Operation::Drop(_))
+    matches!(
+        intent.operation,
+        Operation::Write(_) | Operation::PutView { replaces: false, .. } | Operation::Drop(_) | Operation::DropSchema
+    )
 }
 
 fn makes_private_names(intent: &Intent) -> bool {
@@ -48,6 +52,27 @@ pub(super) async fn return_address(catalog: &RestCatalog, intent: &Intent, home:
     let name = format!("{}_{}", home.name, &intent.token[..8]);
     tracing::warn!(target = %intent, name, "a relation was moved by mistake, and has lost its name meanwhile");
     Ok(home.named(name))
+}
+
+/// The private namespace in which the statements that drop a schema learn of each other.
+pub(super) fn notice_of(namespace: &str) -> String {
+    private_mark(&format!("{:032x}", xxh3_128(namespace.as_bytes())))
+}
+
+/// All that the statement's requests have made, as far as we may list them.
+pub(super) async fn private_places(catalog: &RestCatalog, intent: &Intent, home: &Place) -> Result<Vec<Place>> {
+    let mark = private_mark(&intent.token);
+    let mut places = catalog.places_in(kind_of(&intent.operation), &home.namespace).await?;
+    places.retain(|place| place.name.contains(&mark));
+    if intent.drops() {
+        let namespaces = match catalog.namespaces(false).await {
+            Err(error) if error.code == ErrorCode::PermissionDenied => Vec::new(),
+            namespaces => namespaces?,
+        };
+        let own = namespaces.into_iter().filter_map(|it| it.into_iter().next()).filter(|it| it.starts_with(&mark));
+        places.extend(own.map(|namespace| Place { namespace, name: HELD.to_owned() }));
+    }
+    Ok(places)
 }
 
 impl Tidier<'_> {
@@ -78,6 +103,14 @@ impl Tidier<'_> {
                     self.empty(relation, &place, &home).await?;
                 }
             }
+            Operation::DropSchema => {
+                let notice = notice_of(&home.namespace);
+                // A server that keeps no properties gives none.
+                let is_ours = |it: Value| it[TOKEN].as_str().is_none_or(|token| token == self.intent.token);
+                if self.catalog.properties_of(&notice).await?.is_some_and(is_ours) {
+                    self.ask(Request::delete(&["namespaces", &notice])).await?;
+                }
+            }
             Operation::Write(write) if !makes_private_names(self.intent) => {
                 if let Some(place) = holding {
                     self.remove_tag(&write.uuid, place).await?;
@@ -96,15 +129,7 @@ impl Tidier<'_> {
         if !has_strays || !self.settled.is_certain {
             return Ok(Vec::new());
         }
-        let mark = private_mark(&self.intent.token);
-        let mut places = self.catalog.places_in(kind_of(&self.intent.operation), &home.namespace).await?;
-        places.retain(|place| place.name.contains(&mark));
-        if self.intent.drops() {
-            let namespaces = self.catalog.namespaces(false).await?.into_iter().filter_map(|it| it.into_iter().next());
-            let own = namespaces.filter(|namespace| namespace.starts_with(&mark));
-            places.extend(own.map(|namespace| Place { namespace, name: HELD.to_owned() }));
-        }
-        Ok(places)
+        private_places(self.catalog, self.intent, home).await
     }
 
     async fn empty(&self, dropped: &Identity, place: &Place, home: &Place) -> Result<()> {
@@ -169,7 +194,7 @@ impl Tidier<'_> {
         match self.catalog.client.change(&request).await? {
             Answer::Accepted(_) => Ok(()),
             Answer::Overtaken => Err(self.catalog.client.unavailable("another writer came first")),
-            Answer::Refused(error) | Answer::Busy(error) | Answer::Broke(error) => Err(error),
+            Answer::Refused(error) | Answer::Barred(error) | Answer::Busy(error) | Answer::Broke(error) => Err(error),
         }
     }
 }

@@ -9,13 +9,15 @@ use serde_json::{Value, json};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::super::client::{Answer, Request};
-use super::super::place::{Found, Place, Search, is_private, levels_of};
+use super::super::place::{Found, Place, Search, is_private, levels_of, private_name};
 use super::super::{LEVEL_SEPARATOR, Namespace};
+use super::tidy::notice_of;
 use super::{Committer, LAST_ADDED, TOKEN};
 use crate::view::{COMMENT, OWNER, ViewMetadata};
 use crate::write::{Identity, Kind, Settled, Verdict};
 
 const RENAMED_BY: &str = "holdfast.renamed-by";
+const RIVAL: &str = "holdfast.rival";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Signing {
@@ -28,17 +30,13 @@ enum Signing {
 impl Committer<'_> {
     /// Sends the request, unless the catalog has made clear that it will not have it.
     async fn ask(&mut self, request: Request) -> Result<Option<Settled>> {
+        let is_barred = self.barrier().is_some();
         match self.refusal().await? {
             None => self.send(request).await.map(|()| None),
             Some(error) if !self.in_doubt => Ok(Some(Verdict::Refused(error).into())),
-            Some(error) if self.commit.is_overdue => Ok(Some(self.unknown(&error.message))),
+            Some(error) if self.commit.is_overdue || is_barred => Ok(Some(self.unknown(&error.message))),
             Some(error) => Err(self.catalog.client.unavailable(error.message)),
         }
-    }
-
-    /// Whether a change that leaves no trace of its author may be ours. Even a refusal may be of a repeated request.
-    fn has_asked(&self) -> bool {
-        self.in_doubt || self.requests > 0
     }
 
     pub(super) async fn create_schema(&mut self, namespace: &str) -> Result<Settled> {
@@ -67,19 +65,45 @@ impl Committer<'_> {
         }
     }
 
+    /// "Not found" answers a request that came second, whether the first was a rival's or a copy of itself. So each
+    /// statement gives notice before it asks, and takes the drop for its own only if nobody else has.
     pub(super) async fn drop_schema(&mut self, namespace: &str) -> Result<Settled> {
-        let intent = self.intent;
+        let (intent, notice, mut has_given_notice) = (self.intent, notice_of(namespace), false);
         loop {
             let Some(properties) = self.catalog.properties_of(namespace).await? else {
                 let missing = intent.forestalled(intent.missing_schema(&intent.schema));
-                return Ok(if self.has_asked() { Verdict::Applied } else { missing }.into());
+                let is_ours =
+                    self.in_doubt || self.was_accepted() || (self.has_asked() && self.is_alone(&notice).await?);
+                return Ok(if is_ours { Verdict::Applied } else { missing }.into());
             };
             if let Some(error) = self.what_is_left_in(namespace, &properties).await? {
                 return Ok(Verdict::Refused(error).into());
             }
-            if let Some(settled) = self.ask(Request::delete(&["namespaces", namespace])).await? {
+            if !has_given_notice {
+                self.give_notice(&notice).await?;
+                has_given_notice = true;
+            } else if let Some(settled) = self.ask(Request::delete(&["namespaces", namespace])).await? {
                 return Ok(settled);
             }
+        }
+    }
+
+    /// As far as it is allowed. The first statement makes the namespace, and any other marks it.
+    async fn give_notice(&self, notice: &str) -> Result<()> {
+        let (client, token) = (&self.catalog.client, &self.intent.token);
+        let first = json!({"namespace": [notice], "properties": {TOKEN: token}});
+        let _ = client.change(&Request::post(&["namespaces"], first)).await;
+        if !self.is_alone(notice).await? {
+            let marking = json!({"updates": {RIVAL: token}, "removals": []});
+            let _ = client.change(&Request::post(&["namespaces", notice, "properties"], marking)).await;
+        }
+        Ok(())
+    }
+
+    async fn is_alone(&self, notice: &str) -> Result<bool> {
+        match self.catalog.properties_of(notice).await {
+            Err(error) if error.code == ErrorCode::PermissionDenied => Ok(false),
+            found => Ok(found?.is_some_and(|it| it[TOKEN] == *self.intent.token && it[RIVAL].is_null())),
         }
     }
 
@@ -167,11 +191,20 @@ impl Committer<'_> {
                 };
                 if is_ours { Verdict::Applied } else { missing }.into()
             }
-            Some(other) if self.was_accepted() && catalog.kind_at(home).await?.is_none() => {
-                // The request met another relation, which had taken the name while it was on its way.
-                self.send(to.rename(*kind, home)).await?;
+            // Either the request has met another relation, or that has taken the new name since.
+            Some(other) if self.was_accepted() && !was_put_at(&other, &to) => {
+                if matches!(catalog.search(uuid, &to, true).await?, Search::Found(_, it) if self.has_moved_on(&it, &to))
+                {
+                    return Ok(Verdict::Applied.into());
+                }
+                if catalog.kind_at(home).await?.is_none() {
+                    self.send(to.rename(*kind, home)).await?;
+                }
                 match catalog.load_if_meant(*kind, home, &other.uuid).await? {
-                    Some(_) => missing.into(),
+                    Some(_) if was_put_at(&other, home) => missing.into(),
+                    Some(_) => {
+                        self.unknown(&format!("another {kind} had become {schema}.{name}, and now has the old name"))
+                    }
                     None => self.unknown(&format!("another {kind} of that name may have become {schema}.{name}")),
                 }
             }
@@ -232,6 +265,18 @@ impl Committer<'_> {
 
 fn digest(place: &Place) -> String {
     format!("{:016x}", xxh3_64(json!(place).to_string().as_bytes()))
+}
+
+/// Whether the relation's last signature, or else the name of its folder, says that it was given this place.
+fn was_put_at(found: &Found, place: &Place) -> bool {
+    if let Some(signature) = last_signature(found) {
+        return signature.split(' ').nth(1) == Some(&digest(place));
+    }
+    let mut folders = found.location.trim_end_matches('/').rsplit('/');
+    let (own, parent) = (folders.next().unwrap_or_default(), folders.next().unwrap_or_default());
+    let has_name = own.starts_with(&private_name(&place.name, ""))
+        || own.strip_prefix(&place.name).is_some_and(|rest| rest.is_empty() || rest.starts_with('-'));
+    has_name && levels_of(&place.namespace).last() == Some(&parent.trim_end_matches(".db"))
 }
 
 /// The digests of a rename's two places, and its token.
