@@ -21,6 +21,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [An `INSERT` into a table of version 1 erased the file counts of its manifests](writes-23-insert-erases-file-counts.md)
 - [A warehouse lost complete writes on a bucket that ignores `If-None-Match`, and hid them behind a gateway's 404](writes-27-bucket-trusted-blindly.md)
 - [A copy of a warehouse wrote into the original, whose `DROP` then deleted the copy's table](writes-29-copy-of-a-warehouse.md)
+- [`CREATE OR REPLACE` could leave a warehouse's table that Trino could not read, or a shared one that it could not write](writes-replaced-beyond-other-engines.md)
 - [A write to a warehouse on a disk could be reported complete before its record would survive a power cut](writes-unsynced-record.md)
 
 ## A write that is not what its client was told
@@ -134,25 +135,35 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A query of one task never ended on a worker whose reads of the tables hung](faults-11-hung-table-mount.md)
 - [With `queries_at_once = 2` and one query running, nothing else started](faults-12-queries-at-once-leaves-room.md)
 - [A query whose large record the store refuses to give never ends, and cannot be cancelled](faults-16-unreadable-record.md)
+- [A result never ended for a reader that asked seldom, on a worker that was short of memory](faults-seldom-reader.md)
 - [After a cascade had ended, a query rebuilt one task every 32 s on an idle fleet](known-01-backoff-outlasts-a-cascade.md)
 - [Cancelled searches with look-around kept a worker's memory, or a coordinator's core](known-02-unstoppable-searches.md)
 - [One user, within the share, can fill the ledger with tombstones](known-14-tombstones-fill-the-ledger.md)
+- [One user could fill the ledger with writes that were refused or cancelled before their acceptance](known-forestalled-writes-fill-the-ledger.md)
 - [Restores served an owner's queries in the order of their ids](known-restores-by-id.md)
 - [A `--stable` coordinator answers 503 for ever to wrong SQL that takes over 5 s to plan](promises-12-front-door-never-refuses.md)
 - [A stage of over 256 MiB jams the link to a worker, so that others' queries do not run](security-11-large-stage-jams-links.md)
 - [One user's statements take all places for planning](security-13-one-user-fills-planning.md)
 - [A statement with 60,000 sort keys is planned for minutes, past the limit of 30 s](security-22-lowering-has-no-deadline.md)
 - [A table with 1,400 data files and 1,400 equality delete files broke its worker's link again and again](tables-00-many-delete-files.md)
+- [A scan could hang if another failed or was cancelled while it loaded their shared equality deletes](tables-equality-deletes-deadlock.md)
 - [A statement at which its REST catalog failed every time never ended](writes-11-rest-keeps-failing.md)
 - [A write to a warehouse whose bucket may only be read was committing for ever](writes-read-only-warehouse.md)
 
 ## Other promises
 - **Open:** [Some windows, and `ASOF` joins, fail for memory where their neighbours spill](exec-07-operators-that-do-not-spill.md)
-- **Open:** [A grouping above a window fails for memory under a small `--spill-bytes`, on an idle worker](exec-10-grouping-of-sorted-rows.md)
-- **Open:** [A `CUBE` of many columns fails for memory instead of spilling](exec-11-cube-holds-all-its-sets.md)
+- **Open:** [A crash is not counted if its query has no owner at that moment](faults-crash-without-owner.md)
+- **Open:** [In a fleet of more than 32, a query can fail for good if most workers cannot read its tables](faults-few-sound-in-large-fleet.md)
+- **Open:** [A worker that cannot read the tables is set aside late, and several such are not at all](faults-sick-tables-not-set-aside.md)
 - **Open:** [Scans of small row groups are not shared, though the store is the limit](faults-small-row-groups-not-shared.md)
+- **Open:** [Two coordinators that start at once on two copies of the store are both let in](faults-two-starts-on-two-copies.md)
+- **Open:** [A query that only reads can get 503, then 429 from another coordinator, and run all the same](known-read-refused-after-503.md)
+- **Open:** [A time limit can come up to 2 s early if a frozen coordinator wakes just as its replacement starts](promises-time-limit-comes-early.md)
+- **Open:** [The bound of a range that joins fails for a row that a comparison to its left drops](sql-guarded-bound-fails.md)
 - [An expression failed on a part of a group that a join was about to drop](exec-02-filter-leaves-half-a-group.md)
 - [One lost worker failed a plain join with `NOT_REPEATABLE`](exec-03-filtered-scan-is-not-repeatable.md)
+- [A grouping above a window failed for memory under a small `--spill-bytes`, on an idle worker](exec-10-grouping-of-sorted-rows.md)
+- [A `CUBE` of many columns failed for memory instead of spilling](exec-11-cube-holds-all-its-sets.md)
 - [`HAVING sum(n) <> 0` did not guard a division by `sum(n)`](exec-12-select-list-is-computed-before-its-filter.md)
 - [One lost worker failed a query that was within its limits, for good](faults-01-lost-attempts-count-against-limits.md)
 - [A result task that ran for over an hour always failed, with no fault](faults-06-collector-aborts-live-uploads.md)
@@ -161,6 +172,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [`up`, run again right after SIGKILL, exited with "Address already in use"](faults-14-up-finds-its-port-taken.md)
 - [While the store was full, a query with a log of over 3 KiB never expired, and its pages stayed](faults-19-full-store-keeps-results.md)
 - [A query that others had crowded out of memory could fail with the final `MEMORY_LIMIT_EXCEEDED`](faults-crowded-out-is-final.md)
+- [A coordinator whose clock was ahead failed writes to a folder ledger, and a killed one left a file there for ten minutes](faults-scratch-files-age-by-the-wall-clock.md)
 - [A slow worker that had been set aside was given tasks again while it was still slow](faults-slow-worker-taken-back.md)
 - [A condition failed on a dropped row in a join without keys, in an outer join's `ON`, or by an overflow](known-04-guarded-condition-fails.md)
 - [One worker's absurd CPU clock failed queries for good, and filled their bills](known-06-absurd-cpu-time.md)
@@ -189,9 +201,12 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A grouped `sum` of decimals failed although its total fits](sql-22-sum-overflows-on-the-way.md)
 - [`array_agg(DISTINCT)` and `max(DISTINCT)` refused times whose zone varies by row](sql-distinct-of-zoned-times.md)
 - [An aggregate over a window failed for a row that its `FILTER` drops](sql-filter-of-a-window.md)
+- [A guard with arithmetic in it, such as `n - 1 <> 0`, stopped guarding](sql-guard-with-arithmetic.md)
 - [Four kinds of Iceberg table that Spark or PyIceberg wrote failed with `CORRUPT_FILE`](tables-20-valid-tables-called-corrupt.md)
 - [Parquet's `ENUM` was `varbinary`](tables-21-enum-is-bytes.md)
 - [Seven kinds of folder that DuckDB reads were refused](tables-22-readable-folders.md)
+- [After a `chmod` or a backup by hard links, queries of an Iceberg table on a disk failed with `SNAPSHOT_GONE`](tables-chmod-fails-later-queries.md)
 - [A table whose current manifest list was lost could not be read as of an earlier snapshot](tables-time-travel-needs-the-current-list.md)
+- [A table from which Spark had deleted a file that was listed twice failed with `CORRUPT_FILE` for good](tables-totals-that-are-too-high.md)
 - [Ten valid statements that write failed](writes-18-valid-writes-fail.md)
 - [With vended credentials a `CREATE TABLE AS` that lost its name stalled, and then got `COMMIT_CONFLICT`](writes-32-vended-create-loses-its-name.md)

@@ -10,7 +10,8 @@ back. Simply stopping its clock would be wrong the other way: it would date a ne
 by the latest time that it can be, and expires by the earliest. Its timers go by a count of their own, which never stops. A sibling: a
 coordinator that started while the ledger was down dated its start at the clock's origin, and so did not wait for workers before a takeover.
 Its start is now its first reading. Another: each coordinator that woke came back 2 s ahead of its replacement, and took the clock along.
-Now one that finds that a peer has kept the clock takes that time exactly.
+Now it goes on from the end of its 2 s or from the ledger's time, whichever is later. A third: one that woke wrote a heartbeat with the
+end of its 2 s, read that back as the ledger's time, and took 2 s more. The same rule ends that, and an answer that a pause has held up is ignored.
 
 **Cost.** Results expire 2 s later. The clock stands still while the ledger is down, and runs slow while a call takes it over a second. What is
 left is [an entry of its own](promises-time-limit-comes-early.md). A census reads one more key.

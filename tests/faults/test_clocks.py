@@ -1,8 +1,10 @@
 """Wall clocks need not agree: a node whose clock is a day off expires, fails and deletes nothing for it."""
 
+import os
 import subprocess
 import time
 from collections.abc import Callable
+from pathlib import Path
 
 import pytest
 
@@ -89,6 +91,24 @@ def test_limits_and_expiry_still_come_when_only_a_skewed_coordinator_is_left(new
     status = client.wait_ended(query)
     assert "time limit" in status["error"]["message"] and 3000 <= status["elapsed_ms"] < 30_000
     wait_until(lambda: client.request("GET", f"/v1/queries/{query}").status == 410, "its expiry", timeout=30)
+
+
+def test_the_ledgers_scratch_files_age_by_the_clock_that_dates_them(new_cluster, tpch, add_skewed):
+    cluster = new_cluster(tpch, coordinator={"sweep_seconds": 1})
+    add_skewed(cluster)
+    young, old = (cluster.folder / "ledger" / "scratch" / f".holdfast-{name}" for name in ("young", "old"))
+
+    def plant(path: Path, age: float) -> None:
+        (new := cluster.folder / "new").touch()
+        os.utime(new, (time.time() - age,) * 2)
+        new.rename(path)
+
+    # It stays young however slow this test is.
+    plant(young, -3600)
+    for _ in range(2):
+        plant(old, 60)
+        wait_until(lambda: not old.exists(), "a sweep")
+    assert young.exists()
 
 
 def test_skewed_workers_work_drain_and_die_like_others(new_cluster, tpch, add_skewed, history, tpch_oracle):

@@ -62,12 +62,14 @@ impl Count {
     }
 
     fn observe(&mut self, asked: Instant, now: Instant, heard: Duration) {
-        // This node cannot have taken the clock so far. A peer has kept it, and is not to be hurried.
-        let was_kept = heard > self.seen + LEASE;
-        self.seen = self.seen.max(heard);
-        if self.latest(asked) > self.earliest(asked) {
-            self.steady.lead += self.latest(asked) - if was_kept { self.seen } else { self.earliest(asked) };
+        // What is heard may be the end of this node's own lease, which it passed on when it woke. That earns no new one
+        // for the same pause: neither in an answer that the pause held up, nor in the next.
+        let was_in_touch = self.latest(asked) == self.earliest(asked);
+        if was_in_touch && now - asked > LEASE {
+            return;
         }
+        self.steady.lead += self.latest(asked).saturating_sub(self.earliest(asked).max(heard));
+        self.seen = self.seen.max(heard);
         let lag = heard.saturating_sub(self.latest(now));
         self.steady.now += if lag < LEAP_FROM { lag.min(LARGEST_STEP) } else { lag };
     }
@@ -155,7 +157,35 @@ mod tests {
             count.observe(back, back, heard);
             count.earliest(back)
         };
-        assert_eq!((0..5).fold(ORIGIN + LEASE / 4, |time, _| wake(time)), ORIGIN + LEASE / 4 + LEASE);
+        assert_eq!((0..5).fold(ORIGIN + LEASE / 4, |time, _| wake(time)), ORIGIN + LEASE);
+    }
+
+    #[test]
+    fn one_that_wakes_and_hears_itself_moves_it_by_one_lease() {
+        let start = Instant::now();
+        let back = start + HOUR;
+        for first_asked in [start, back] {
+            let mut count = Count::starting(start, ORIGIN);
+            for asked in [first_asked, back, back] {
+                count.observe(asked, back, count.earliest(back));
+                assert_eq!(count.earliest(back), ORIGIN + LEASE);
+            }
+            assert_eq!(count.latest(back), ORIGIN + LEASE);
+        }
+    }
+
+    #[test]
+    fn it_keeps_time_with_a_quick_ledger_and_goes_on_with_a_slow_one() {
+        let after_100_rounds = |round: Duration| {
+            let start = Instant::now();
+            let mut count = Count::starting(start, ORIGIN);
+            for asked in (0..100).map(|number| start + number * round) {
+                count.observe(asked, asked + round, count.earliest(asked));
+            }
+            count.earliest(start + 100 * round) - ORIGIN
+        };
+        assert_eq!(after_100_rounds(LEASE / 2), 50 * LEASE);
+        assert!(after_100_rounds(2 * LEASE) >= 99 * LEASE);
     }
 
     #[test]

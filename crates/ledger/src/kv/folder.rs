@@ -1,10 +1,10 @@
 //! A folder that several processes on one machine share.
 //!
-//! There are no locks, so a process that freezes at any point blocks nobody. A table is a folder and a key is a file.
+//! Nobody waits for a lock, so a process that freezes at any point blocks nobody. A table is a folder and a key is a file.
 //! A value is written and synced under a scratch name and then given its real name by `link(2)`, which fails if the
 //! name is taken.
 
-use std::fs::{self, File};
+use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind, Read as _, Write as _};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
@@ -20,8 +20,8 @@ use crate::LedgerError;
 const SCRATCH: &str = "scratch";
 /// Tells a scratch file from whatever else is in that folder.
 const SCRATCH_PREFIX: &str = ".holdfast-";
-/// A scratch file this old was left by a crash. If its writer was only frozen, that one write fails.
-const SCRATCH_LIFETIME: Duration = Duration::from_secs(600);
+/// A scratch file this old, whose writer holds no lock on it, was left by a crash. If not, that one write fails.
+const SCRATCH_LIFETIME: Duration = Duration::from_secs(10);
 
 #[derive(Clone)]
 pub struct Folder {
@@ -157,7 +157,7 @@ impl Folder {
                 sync_parent(&path)
             }
             Write::Hint(key, value) => {
-                let (path, (scratch, _)) = (self.root.join(key), self.scratch(&value)?);
+                let (path, (scratch, _locked)) = (self.root.join(key), self.scratch(&value)?);
                 self.in_table(&path, || fs::rename(&scratch, &path))
             }
             Write::Raise(key, mark) => self.raise(&self.root.join(key), mark),
@@ -181,9 +181,12 @@ impl Folder {
         Ok(mark.map(|mark| Pair { key, value: Bytes::copy_from_slice(&mark.to_be_bytes()) }))
     }
 
+    /// The file is spared for as long as it is kept open.
     fn scratch(&self, value: &[u8]) -> io::Result<(PathBuf, File)> {
         let path = self.root.join(SCRATCH).join(format!("{SCRATCH_PREFIX}{:032x}", rand::random::<u128>()));
         let mut file = File::create_new(&path)?;
+        // On a file system without locks, only its youth protects it.
+        let _ = file.try_lock();
         file.write_all(value)?;
         Ok((path, file))
     }
@@ -200,17 +203,34 @@ impl Folder {
     }
 
     fn remove_old_scratch(&self) -> io::Result<()> {
+        // Ages go by the clock that dates the files, which need not agree with this process's.
+        let (probe, file) = self.scratch(b"")?;
+        let now = file.metadata()?.modified()?;
+        if_found(fs::remove_file(probe))?;
         for entry in fs::read_dir(self.root.join(SCRATCH))? {
             let entry = entry?;
             if !entry.file_name().as_encoded_bytes().starts_with(SCRATCH_PREFIX.as_bytes()) {
                 continue;
             }
-            let Some(metadata) = if_found(entry.metadata())? else { continue };
-            if metadata.modified()?.elapsed().is_ok_and(|age| age > SCRATCH_LIFETIME) {
-                if_found(fs::remove_file(entry.path()))?;
+            let Some(file) = if_found(File::open(entry.path()))? else { continue };
+            let is_old = now.duration_since(file.metadata()?.modified()?).is_ok_and(|age| age > SCRATCH_LIFETIME);
+            if !is_old || matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock)) {
+                continue;
             }
+            // It has a real name too, and once this one is gone no reader will make that durable.
+            if file.metadata()?.nlink() > 1 {
+                self.sync_tables()?;
+            }
+            if_found(fs::remove_file(entry.path()))?;
         }
         Ok(())
+    }
+
+    fn sync_tables(&self) -> io::Result<()> {
+        // What cannot be opened is no table.
+        let entries = fs::read_dir(&self.root)?.collect::<io::Result<Vec<_>>>()?;
+        let folders = entries.iter().map(|entry| entry.path()).filter(|path| path.is_dir());
+        folders.filter_map(|path| File::open(path).ok()).try_for_each(|table| table.sync_all())
     }
 }
 
@@ -243,5 +263,21 @@ mod tests {
             .unwrap();
         folder.remove_old_scratch().unwrap();
         assert_eq!((ours.exists(), theirs.exists()), (false, true));
+    }
+
+    #[test]
+    fn a_scratch_file_goes_soon_after_its_writer_and_not_before() {
+        let root = tempfile::tempdir().unwrap();
+        let folder = Folder::open(root.path().into()).unwrap();
+        let (young, (path, writer)) = (folder.scratch(b"").unwrap().0, folder.scratch(b"value").unwrap());
+        folder.in_table(&root.path().join("t/key"), || fs::hard_link(&path, root.path().join("t/key"))).unwrap();
+        writer.set_modified(SystemTime::now() - Duration::from_secs(30)).unwrap();
+        folder.remove_old_scratch().unwrap();
+        assert!(path.exists() && young.exists());
+
+        writer.unlock().unwrap();
+        folder.remove_old_scratch().unwrap();
+        assert!(!path.exists());
+        assert_eq!(folder.get("t/key".into()).unwrap().unwrap().value, "value");
     }
 }
