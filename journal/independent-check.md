@@ -206,6 +206,7 @@ Every node was its own process, on one machine of 32 cores with a load of 30 to 
 | `e9afc92` | harder recorder | 91084 | 150 | 455 | 54 | Passed |
 | `e9afc92` | history, REST | 91086 | 90 | 265 writes | 261 | Passed |
 | `e9afc92` | storm | 91081 | 150 | 934 | 119 | Passed |
+| `e9afc92` | check | 91092 | 700 | 6,813 | 489 | **Failed**: [one query never ended](bugs/promises-recovery-never-ends.md). Three denied writes whose first try was in doubt became failed queries, which `rules_hold` now allows if they never ran. |
 
 Two more were not judged: the recorder's first start found no S3 service, and its last was stopped at once to make room. No run had a wrong row.
 None had hostile users beside sound ones, a coordinator that the store refuses, or DDL through a REST catalog under faults.

@@ -9,10 +9,18 @@ from check.judge.history import NEVER, Story
 def rules_hold(story: Story) -> Iterator[str]:
     if "PERMISSION_DENIED" not in story.template.errors:
         return
-    if story.accepted_at < NEVER:
+    if story.accepted_at < NEVER and not _is_forestalled(story):
         yield "it was accepted against the rules"
     elif story.error != "PERMISSION_DENIED" and story.error not in RETRYABLE and not story.gave_up:
         yield f"it was refused with {story.error}"
+
+
+def _is_forestalled(story: Story) -> bool:
+    """A write that is refused while an earlier try is in doubt becomes a query that has failed from the start."""
+    was_in_doubt = any(request["code"] in (0, 503) and request["t0"] < story.accepted_at for request in story.requests)
+    never_ran = all(request["body"]["state"] == "failed" for request in story.statuses) and not story.most("tasks")
+    is_denied = story.outcome == "failed" and story.error == "PERMISSION_DENIED" and not story.answered("page")
+    return bool(story.template.verb) and was_in_doubt and never_ran and is_denied
 
 
 def audited_once(story: Story) -> Iterator[str]:
