@@ -33,7 +33,7 @@ def sabotaged(rule: str | None) -> dict:
 def zombie_worker(new_cluster, tpch_on_s3, services, proxy, history, tpch_oracle) -> Callable:
     """The only worker freezes in mid-scan and is declared dead. It thaws when others have redone its work."""
 
-    def play(sql: str, sabotage: str | None = None) -> Cluster:
+    def play(sql: str, sabotage: str | None = None, links_late: bool = False) -> Cluster:
         cluster = new_cluster(tpch_on_s3, **services, worker_env=proxy.env, **sabotaged(sabotage)).start(workers=1)
         client, zombie = cluster.client(history=history), cluster.workers[0]
         proxy.hold(EARLY_FILE, LAST_FILE)
@@ -47,6 +47,8 @@ def zombie_worker(new_cluster, tpch_on_s3, services, proxy, history, tpch_oracle
         wait_until(lambda: client.profile(query).where(rerun=True, end="won"), "others to redo its work")
         pages = client.status(query)["pages"]
 
+        if links_late:
+            proxy.hold(LAST_FILE, "/cluster/sequence")
         zombie.thaw()
         cluster.wait_ready()
         if sabotage:
@@ -69,6 +71,11 @@ def test_a_worker_declared_dead_adds_no_row_and_rejoins(sql, zombie_worker, tpch
 def test_without_the_winner_rule_the_duplicates_are_caught(zombie_worker):
     with pytest.raises(WrongAnswer):
         zombie_worker(EXPORT, sabotage="winner")
+
+
+def test_so_are_the_duplicates_that_were_finished_before_their_worker_linked_again(zombie_worker):
+    with pytest.raises(WrongAnswer):
+        zombie_worker(EXPORT, sabotage="winner", links_late=True)
 
 
 def test_speculative_attempts_do_not_wait_for_death_to_be_declared(

@@ -123,12 +123,18 @@ impl Worker {
 
     /// The coordinator has declared this worker dead, and counts on nothing that it had.
     fn drop_queries_of(&mut self, owner: NodeId) {
-        if Sabotage::Winner.is_on(self.settings.sabotage) {
-            return;
-        }
         let queries: Vec<_> =
             self.queries.iter().filter(|(_, it)| it.owner == owner).map(|(id, _)| id.clone()).collect();
-        queries.iter().for_each(|query| self.forget(query));
+        let is_stubborn = Sabotage::Winner.is_on(self.settings.sabotage);
+        queries.iter().for_each(|query| if is_stubborn { self.report_again(query) } else { self.forget(query) });
+    }
+
+    /// What would happen without the winner rule. Reports made without a link were dropped, and nobody asks a worker
+    /// that was declared dead for an inventory.
+    fn report_again(&mut self, query: &QueryId) {
+        for output in self.queries[query].holding(query).outputs {
+            self.report(query, |query| ToCoordinator::Finished { query, output: Box::new(output) });
+        }
     }
 
     /// Drops all but the fence.

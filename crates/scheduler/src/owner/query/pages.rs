@@ -106,9 +106,9 @@ impl Query {
         segments
     }
 
-    /// What would happen without the winner rule.
+    /// What would happen without the winner rule. A winner that is reported twice is still published once.
     pub(super) fn publish_regardless(&mut self, output: &Output) {
-        if self.phase == Phase::Running {
+        if self.phase == Phase::Running && !self.recorder.shows_win_of(output.id) {
             self.writer.push(Entry::Published(segment(output).into_iter().collect()));
         }
     }

@@ -109,6 +109,11 @@ impl ProfileRecorder {
         }
     }
 
+    /// A long timeline has only a sample of the winners.
+    pub fn shows_win_of(&self, id: AttemptId) -> bool {
+        self.ordinary.iter().chain(&self.unusual).any(|span| span.id == id && span.end == AttemptEnd::Won)
+    }
+
     pub fn profile(
         &self,
         now: Time,
