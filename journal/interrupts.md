@@ -68,6 +68,6 @@ kept a cancel from it. We did not make a hang-up stop it: a client whose timeout
 Instead a `DELETE` that finds no query tells every coordinator. The planning of later stages runs in a scope too.
 
 ## Limits
-A pattern that looks around or refers back runs in another crate's backtracking VM, and is still only starved. Cutting a plan
+No search is only starved any more, but a long loop in another crate would be. Cutting a plan
 into stages, which grows with the table's files, can be cancelled but has no time limit of its own. Work that DataFusion hands to other
 threads, as it does in writing spill files, is in no scope.

@@ -6,7 +6,8 @@ Kind: wrong. State: fixed.
 **Cause.** Only a cast of flat text knew that it was beneath `try`.
 
 **Fix.** `Context::is_tried` reaches every kernel, and each of these extensions looks at it. A pattern may repeat an anchor or a
-look-around. `a**` and `\p{InGreek}`, which were NULL too, are refusals.
+look-around. `a**` and `\p{InGreek}`, which were NULL too, are refusals, as is a reference to a later group. Subqueries and aggregates are
+beyond the reach of `try`, and keep their extensions.
 
 **Cost.** A kernel's binding has one more field.
 

@@ -7,9 +7,9 @@ nested `char`s differed.
 **Cause.** Of two shortest decimals Rust takes the upper and Java the even one. Java's `DecimalFormat` does not always write the fewest
 digits. Trino hashes a long timestamp as two words, and a `char` without its padding.
 
-**Fix.** Each follows Trino. Of 50,000 random and edge values, three doubles still have another last digit as text, and read back as the
-same double: two near 10²⁵, and 10⁻³²³. The week without a day stays Monday. Trino gives Monday too, unless the pattern also has `%f`, when
-its parser sets the year again on a day of December; docs/sql.md lists that as its mistake.
+**Fix.** Each follows Trino, and so does `date_parse` of a week beside `%f`. Some doubles still have another last digit as text, by Trino's
+mistake: 10⁻³²³, and 12 of 6,000 drawn from 10²³ to 10²⁷, all between 2·10²⁵ and 4·10²⁵. For each of them ours is nearer to the value, and is
+what Trino itself writes with `format('%s', x)`. docs/sql.md lists that.
 
 **Cost.** The checksums of those types differ from those of earlier builds.
 

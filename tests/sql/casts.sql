@@ -97,3 +97,9 @@ SELECT try(width_bucket(1e0, ARRAY[NULL, 2e0])); --> refused: a NULL among the b
 SELECT try(from_iso8601_timestamp_nanos(s))
 FROM (VALUES '2024-01-01T10:00 Europe/Paris', '2024-01-01T10:00+01', '2024-1-1T1:00', '2024-01-01T10:00:01.5+01:00', '2024-01-01T10:00Z') t(s);
 --> timestamp(9) with time zone | [[null], [null], [null], ["2024-01-01 10:00:01.500000000 +01:00"], ["2024-01-01 10:00:00.000000000 UTC"]]
+
+-- `try` does not reach into a subquery or an aggregate, so extensions hold there.
+SELECT try((SELECT date_add('days', 1, DATE '2024-01-01'))), try(max(date_add('days', 1, d))) FROM (VALUES DATE '2024-01-01') t(d);
+--> extension date, date | [["2024-01-02", "2024-01-02"]]
+SELECT date_parse('01 1970 999000', '%v %Y %f'), date_parse('01 1970', '%v %Y');
+--> timestamp(3), timestamp(3) | [["1969-12-30 00:00:00.999", "1969-12-29 00:00:00.000"]]

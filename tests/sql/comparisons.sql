@@ -91,7 +91,22 @@ SELECT n = s, n < s FROM (VALUES (CAST(9007199254740992 AS decimal(20, 0)), '900
 --> extension boolean, boolean | [[false, true]]
 SELECT n = s FROM (VALUES (1.5, ' 1.50 '), (1.5, '1.500000000000000001'), (1.5, '15e-1')) t(n, s);
 --> extension boolean | [[true], [false], [true]]
-SELECT n = s FROM (VALUES (1.5, '1.5000000000000000000000000001')) t(n, s); --> extension fails NOT_SUPPORTED: cast
+SELECT array_agg(CASE WHEN s < 1.5 THEN '<' WHEN s = 1.5 THEN '=' ELSE '>' END ORDER BY at) FROM UNNEST(ARRAY[
+    '1.5000000000000000000000000001', '1.4999999999999999999999999999', '1500e-3', '1.2345678901234567E-5', '1.0E20', '-1e300',
+    '0e99', '10', 'Infinity', '-Infinity'
+]) WITH ORDINALITY t(s, at);
+--> extension array(varchar(1)) | [[[">", "<", "=", "<", ">", "<", "<", ">", ">", "<"]]]
+SELECT s < 0.0, s > -0.1, try(big > 9.9) FROM (VALUES ('-1e-40', '1e30')) t(s, big);
+--> extension boolean, boolean, boolean | [[true, true, true]]
+SELECT n = '1.234567890123456789e18', n < '1.234567890123456789e18' FROM (VALUES 1234567890123456788) t(n);
+--> extension boolean, boolean | [[false, true]]
+SELECT a IN (b, 1.5) FROM (VALUES ('0.11', '0.12')) t(a, b); --> extension boolean | [[false]]
+SELECT n = s FROM (VALUES (CAST(1 AS decimal(38, 0)), '1.5')) t(n, s); --> extension fails NOT_SUPPORTED: cast
+-- It is read in the type of all the others.
+SELECT s BETWEEN DATE '2024-01-01' AND TIMESTAMP '2024-01-02 00:00 UTC', s IN (DATE '2024-01-01', TIMESTAMP '2024-01-02 04:00 UTC')
+FROM (VALUES '2024-01-01 23:00 -05:00') t(s);
+--> extension boolean, boolean | [[false, true]]
+SELECT s BETWEEN 1 AND 2.5 FROM (VALUES '1.5') t(s); --> extension boolean | [[true]]
 SELECT TIMESTAMP '2024-03-10 00:00:00' = '2024-03-10 00:00:00.0000001'; --> extension boolean | [[false]]
 SELECT ts = s FROM (VALUES (TIMESTAMP '2024-03-10 00:00:00', '2024-03-10 00:00:00.0000001')) t(ts, s);
 --> extension fails NOT_SUPPORTED: cast

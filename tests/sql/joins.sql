@@ -169,3 +169,11 @@ WITH a(k) AS (VALUES 1, 2) SELECT count(*) FROM a anti JOIN a ON anti.k <= a.k; 
 WITH a(k) AS (VALUES 1, 2), b(k) AS (VALUES 2, 2) SELECT a.k FROM a SEMI JOIN b ON a.k = b.k; --> extension integer | [[2]]
 WITH a(k) AS (VALUES 1, 2), b(k) AS (VALUES 2, 2) SELECT * FROM a ANTI JOIN b ON a.k = b.k; --> extension integer | [[1]]
 SELECT * FROM (VALUES 1, 2) a(x) ANTI JOIN (VALUES 2, 2) b(x) USING (x); --> extension integer | [[1]]
+WITH a(r) AS (SELECT CAST(ROW(n) AS row(f integer)) FROM (VALUES 1, 2) v(n)) SELECT r.f FROM a ANTI JOIN (VALUES 2) b(k) ON a.r.f = b.k;
+--> extension integer | [[1]]
+SELECT * FROM generate_series(1, 2) ANTI JOIN (VALUES 2) b(k) ON value = k; --> extension bigint | [[1]]
+
+-- UNNEST over a column that was only renamed.
+SELECT k, e, m
+FROM (SELECT k, a, (SELECT max(x) FROM (VALUES 1, 2) v(x) WHERE x <= k) m FROM (VALUES (1, ARRAY[1, 2]), (2, ARRAY[3])) t(k, a)), UNNEST(a) u(e);
+--> integer, integer, integer | [[1, 1, 1], [1, 2, 1], [2, 3, 2]]

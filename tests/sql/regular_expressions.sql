@@ -44,3 +44,8 @@ SELECT try(regexp_like(lpad('', 1600, 'lorem ') || chr(10) || 'end', '.*?(?=end)
 SELECT try(regexp_like(lpad('', 22, 'a'), '^(a|a)+\1b')); --> extension fails NOT_SUPPORTED: as many steps
 SELECT try(regexp_like('ab', 'a**')); --> refused: a quantifier after another
 SELECT try(regexp_like('ab', '\p{InGreek}')); --> refused: a block of Unicode
+
+-- A back-reference ignores case where the pattern does.
+SELECT regexp_like('aA', '(?i)(a)\1'), regexp_like('éÉÉ', '^(?<n>é)(?i:\k<n>+)$'), regexp_like('AaA', '^(?i:(a)a*?)\1$'), regexp_like('aA', '(?i:(a+))\1');
+--> boolean, boolean, boolean, boolean | [[true, true, true, false]]
+SELECT try(regexp_like('aab', '(?:\2b|(x)?(a))+')); --> refused: a group that has not begun

@@ -59,8 +59,8 @@ impl Context {
         Self { is_tried: true, ..self.clone() }
     }
 
-    /// For a conversion that Trino would refuse whatever the values.
-    pub(crate) fn with_extensions(&self) -> Self {
+    /// For a conversion that Trino would refuse whatever the values, and for what `try` does not reach.
+    pub fn with_extensions(&self) -> Self {
         Self { is_tried: false, ..self.clone() }
     }
 }

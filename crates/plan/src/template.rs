@@ -14,6 +14,7 @@ use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::execution::TaskContext;
 use datafusion::logical_expr::physical_planning_context::ScalarSubqueryResults;
 use datafusion::physical_expr::expressions::Column;
+use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::{ExecutionPlan, PhysicalExpr};
 use datafusion_proto::physical_plan::to_proto::serialize_physical_expr_with_converter;
 use datafusion_proto::physical_plan::{
@@ -62,11 +63,27 @@ impl Template {
         Ok(Encoded { template, expressions: holes.seen.into_inner(), fingerprint: xxh3_128(&node.encode_to_vec()) })
     }
 
-    pub fn decode(&self, inputs: Vec<Exec>, scalars: ScalarSubqueryResults, context: &TaskContext) -> Result<Exec> {
+    pub fn decode(&self, mut inputs: Vec<Exec>, scalars: ScalarSubqueryResults, context: &TaskContext) -> Result<Exec> {
         let node: PhysicalPlanNode = decode(&self.0)?;
+        // The names of an input's columns are not kept, and this operator alone looks for its columns by name.
+        if let (Some(PhysicalPlanType::Unnest(unnest)), [input]) = (&node.physical_plan_type, &mut inputs[..])
+            && let Some(schema) = &unnest.schema
+        {
+            *input = renamed(input, schema)?;
+        }
         let context = PhysicalPlanDecodeContext::new(context, &Codec).with_scalar_subquery_results(scalars);
         node.try_into_physical_plan_with_context(&context, &Holes { inputs, ..Holes::default() })
     }
+}
+
+fn renamed(input: &Exec, wanted: &protobuf::Schema) -> Result<Exec> {
+    let schema = input.schema();
+    let names = || schema.fields().iter().map(|field| field.name()).zip(wanted.columns.iter().map(|field| &field.name));
+    if names().all(|(own, wanted)| own == wanted) {
+        return Ok(Arc::clone(input));
+    }
+    let columns = names().zip(0..).map(|((own, wanted), at)| (Arc::new(Column::new(own, at)) as Expr, wanted.clone()));
+    Ok(Arc::new(ProjectionExec::try_new(columns, Arc::clone(input))?))
 }
 
 #[derive(Default)]

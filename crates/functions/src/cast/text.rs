@@ -106,21 +106,25 @@ pub fn parse_boolean(text: &str) -> Option<bool> {
     if is_among(["true", "t", "1"]) { Some(true) } else { is_among(["false", "f", "0"]).then_some(false) }
 }
 
-/// The digits of a number such as `-1.25e3` at the given scale, rounded half away from zero.
-pub fn parse_decimal(text: &str, scale: u8) -> Option<i128> {
+/// The digits of a number such as `-1.25e3`, and how many of them stand before its point.
+fn written_digits(text: &str) -> Option<(impl Iterator<Item = u8> + Clone, i64)> {
     let (number, exponent) = match text.split_once(['e', 'E']) {
         Some((number, exponent)) => (number, exponent.parse::<i32>().ok()?),
         None => (text, 0),
     };
     let unsigned = number.strip_prefix(['+', '-']).unwrap_or(number);
     let (whole, fraction) = unsigned.split_once('.').unwrap_or((unsigned, ""));
-    let all_digits = || whole.bytes().chain(fraction.bytes());
-    if all_digits().next().is_none() || !all_digits().all(|digit| digit.is_ascii_digit()) {
-        return None;
-    }
-    let kept = whole.len() as i64 + i64::from(exponent) + i64::from(scale);
+    let digits = whole.bytes().chain(fraction.bytes());
+    let is_number = digits.clone().next().is_some() && digits.clone().all(|digit| digit.is_ascii_digit());
+    is_number.then_some((digits, whole.len() as i64 + i64::from(exponent)))
+}
+
+/// The digits of a number such as `-1.25e3` at the given scale, rounded half away from zero.
+pub fn parse_decimal(text: &str, scale: u8) -> Option<i128> {
+    let (digits, point) = written_digits(text)?;
+    let kept = point + i64::from(scale);
     let (mut magnitude, mut zeros) = (0_i128, kept);
-    for (place, digit) in (0..=kept).zip(all_digits()) {
+    for (place, digit) in (0..=kept).zip(digits) {
         magnitude = match place < kept {
             true => magnitude.checked_mul(10)?.checked_add((digit - b'0').into())?,
             false => magnitude.checked_add((digit >= b'5').into())?,
@@ -130,7 +134,24 @@ pub fn parse_decimal(text: &str, scale: u8) -> Option<i128> {
     if magnitude != 0 && zeros > 0 {
         magnitude = magnitude.checked_mul(*POWERS_OF_TEN.get(zeros as usize)?)?;
     }
-    Some(if number.starts_with('-') { -magnitude } else { magnitude })
+    Some(if text.starts_with('-') { -magnitude } else { magnitude })
+}
+
+/// A decimal with one more digit at each end, which compares with every `decimal(precision, scale)` as the number does.
+/// It lies halfway between two of them if the number is between them, and beyond all if that is.
+pub fn parse_stand_in(text: &str, precision: u8, scale: u8) -> Option<i128> {
+    let (text, beyond) = (trimmed(text), POWERS_OF_TEN[usize::from(precision)]);
+    let magnitude = if text.strip_prefix(['+', '-']).unwrap_or(text) == "Infinity" {
+        10 * beyond
+    } else {
+        let (mut digits, point) = written_digits(text)?;
+        let kept = usize::try_from(point + i64::from(scale)).unwrap_or(0);
+        let zeros = kept.saturating_sub(digits.clone().count()).min(precision.into());
+        let kept = digits.by_ref().take(kept).chain(std::iter::repeat_n(b'0', zeros));
+        let cut = kept.fold(0, |cut, digit| beyond.min(10 * cut + i128::from(digit - b'0')));
+        10 * cut + if digits.any(|digit| digit != b'0') { 5 } else { 0 }
+    };
+    Some(if text.starts_with('-') { -magnitude } else { magnitude })
 }
 
 /// The first `length` characters.

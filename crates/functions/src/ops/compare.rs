@@ -15,7 +15,7 @@ use itertools::Itertools;
 use super::constant::{can_repeat, fold};
 use super::key::{key, low_key};
 use super::logic::{and, boolean, not};
-use super::operands::{comparands, is_unpadded, read_text};
+use super::operands::{Purpose, comparands, is_unpadded, read_text};
 use super::order::{check_orderable, compare_arrays};
 use crate::cast::cast_scalar;
 use crate::kernel::BoundKernel;
@@ -93,7 +93,7 @@ pub fn compare(comparison: Comparison, left: Typed, right: Typed, context: &Cont
         let equal = all(pairs.into_iter().map(|(left, right)| compare(Comparison::Eq, left, right, context)))?;
         return if comparison == Comparison::Eq { Ok(equal) } else { not(equal, context) };
     }
-    let [left, right] = pair(read_text(vec![fold(left), fold(right)], |_| true, context)?)?;
+    let [left, right] = pair(read_text(vec![fold(left), fold(right)], Purpose::Compare, context)?)?;
     if let Some((comparison, bound)) = narrowed(comparison, &left.ty, &right, context) {
         return Ok(comparison.of(left.expr, bound));
     }
@@ -138,7 +138,7 @@ pub fn is_distinct_from(left: Typed, right: Typed, context: &Context) -> Result<
 }
 
 pub fn between(value: Typed, low: Typed, high: Typed, context: &Context) -> Result<Typed> {
-    let operands = read_text(vec![value, fold(low), fold(high)], |_| true, context)?;
+    let operands = read_text(vec![value, fold(low), fold(high)], Purpose::Compare, context)?;
     let value = operands[0].clone();
     if can_repeat(&value.expr) {
         // The bounds bring the type of all three with them, and the value may still stay bare. Exact numbers compare
@@ -156,7 +156,7 @@ pub fn between(value: Typed, low: Typed, high: Typed, context: &Context) -> Resu
 
 pub fn in_list(value: Typed, list: Vec<Typed>, context: &Context) -> Result<Typed> {
     let operands = std::iter::once(value).chain(list.into_iter().map(fold)).collect();
-    let mut list = read_text(operands, |_| true, context)?;
+    let mut list = read_text(operands, Purpose::Compare, context)?;
     let value = list.remove(0);
     let narrow = |item: Typed| match narrowed(Comparison::Eq, &value.ty, &item, context) {
         Some((_, item)) => Typed::new(item, value.ty.clone()),

@@ -12,7 +12,7 @@ use super::constant::{can_repeat, is_trivial};
 use super::key::key;
 use super::literal;
 use super::logic::condition;
-use super::operands::{comparands, read_text, unify};
+use super::operands::{Purpose, comparands, read_text, unify};
 use super::order::compare_arrays;
 use crate::cast::cast_array;
 use crate::error::{invalid_query, not_supported};
@@ -148,7 +148,7 @@ pub fn nullif(value: Typed, other: Typed, context: &Context) -> Result<Typed> {
         return Ok(value);
     }
     let (ty, is_text) = (value.ty.clone(), value.ty.is_text());
-    let args = if is_text { vec![value, other] } else { read_text(vec![value, other], |_| true, context)? };
+    let args = if is_text { vec![value, other] } else { read_text(vec![value, other], Purpose::Compare, context)? };
     common_type(&ty, &args[1].ty, context)?;
     Ok(NULLIF.call(args, ty, context))
 }

@@ -26,7 +26,7 @@ pub use key::{NAN_FIRST, NAN_LAST};
 pub use key::{has_key, is_key, key, key_array, key_type, sort_key};
 pub use like::like;
 pub use logic::{and, is_null, not, or};
-pub use operands::{comparands, read_text, unify};
+pub use operands::{Purpose, comparands, read_text, unify};
 pub use order::{check_orderable, compare_arrays};
 pub use range_key::range_key;
 pub use ranges::{range_bound, range_of};

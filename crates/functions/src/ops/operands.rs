@@ -1,19 +1,20 @@
 //! Brings the operands of a comparison, or the branches of a choice, to one type.
 
-use datafusion::common::Result;
+use datafusion::common::{Result, internal_err};
 use datafusion::logical_expr::Expr;
 use itertools::Itertools;
 
 use super::constant::fold;
 use super::literal;
 use crate::cast::cast;
-use crate::error::{invalid_query, not_supported, quoted};
+use crate::cast::text::parse_stand_in;
+use crate::error::{invalid_query, invalid_value, not_supported, quoted};
 use crate::types::{MAX_DECIMAL_PRECISION, MAX_TIME_PRECISION, common_supertype};
 use crate::{Context, Kernel, Registry, Type, Typed};
 
 /// An unbounded `varchar` beside a `char` is a `char(65536)`. Beyond this length they are compared without padding.
 const MAX_PADDED_LENGTH: u32 = 256;
-/// A column of text beside a decimal may have so many digits before the point, or as many as the decimal has.
+/// Where no stand-in fits, a column of text beside a decimal may have so many digits before the point, or as many as the decimal has.
 const MAX_WHOLE_DIGITS: u8 = 19;
 
 const UNPADDED: Kernel = Kernel::new("$unpadded", |call| call.map1(|text: &str| Ok(text.trim_end_matches(' '))));
@@ -24,14 +25,22 @@ const UNROUNDED: Kernel = Kernel::new("$unrounded", |call| {
         false => Err(not_supported(format_args!("comparing the text {} without a cast to round it", quoted(text)))),
     })
 });
+/// For a text that is compared with decimals, which have one digit less at each end than the result.
+const STAND_IN: Kernel = Kernel::new("$stand_in", |call| {
+    let Type::Decimal { precision, scale } = *call.returns() else { return internal_err!("a stand-in is a decimal") };
+    call.map1(|text: &str| {
+        parse_stand_in(text, precision - 2, scale - 1)
+            .ok_or_else(|| invalid_value(format!("{} cannot be compared with an exact number", quoted(text))))
+    })
+});
 
 pub fn register(registry: &mut Registry) {
-    registry.kernels(&[UNPADDED, UNROUNDED]);
+    registry.kernels(&[UNPADDED, UNROUNDED, STAND_IN]);
 }
 
 /// `what` names the values in an error, as in "the branches of CASE".
 pub fn unify(values: Vec<Typed>, what: &str, context: &Context) -> Result<(Vec<Expr>, Type)> {
-    let values = read_text(values, |text| text.as_literal().is_some(), context)?;
+    let values = read_text(values, Purpose::Choose, context)?;
     let ty = supertype(&values, context)
         .map_err(|(a, b)| invalid_query(format!("{what} must have one type, but {a} and {b} have none in common")))?;
     let exprs = values.into_iter().map(|value| cast(value, &ty, context).map(|value| value.expr)).try_collect()?;
@@ -40,7 +49,7 @@ pub fn unify(values: Vec<Typed>, what: &str, context: &Context) -> Result<(Vec<E
 
 /// Values of one type that compare as the given ones do, but need not look like them.
 pub fn comparands(values: Vec<Typed>, context: &Context) -> Result<Vec<Typed>> {
-    let values = with_one_kind_of_interval(read_text(values, |_| true, context)?, context)?;
+    let values = with_one_kind_of_interval(read_text(values, Purpose::Compare, context)?, context)?;
     let ty = supertype(&values, context).map_err(|(a, b)| invalid_query(format!("cannot compare {a} with {b}")))?;
     let convert = |value: Typed, to: &Type| cast(value, to, context);
     match ty {
@@ -84,13 +93,31 @@ fn supertype(values: &[Typed], context: &Context) -> Result<Type, (Type, Type)> 
     })
 }
 
+/// What becomes of some values.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Purpose {
+    /// One of them is the result. Then only a literal of text is read as another type.
+    Choose,
+    Compare,
+}
+
 /// An extension: text beside a number, a date or the like is read as one, where Trino would refuse the pair.
-pub fn read_text(values: Vec<Typed>, may_read: fn(&Typed) -> bool, context: &Context) -> Result<Vec<Typed>> {
+pub fn read_text(values: Vec<Typed>, purpose: Purpose, context: &Context) -> Result<Vec<Typed>> {
     let is_spelled_out =
         |ty: &&Type| !ty.is_text() && !ty.is_nested() && !matches!(ty, Type::Unknown | Type::Json | Type::Varbinary);
-    let Some(like) = values.iter().map(|value| &value.ty).find(is_spelled_out).cloned() else { return Ok(values) };
+    let others = values.iter().map(|value| &value.ty).filter(is_spelled_out).cloned();
+    let widest = others.reduce(|so_far, ty| common_supertype(&so_far, &ty, context.zone).unwrap_or(so_far));
+    let Some(like) = widest else { return Ok(values) };
+    // Two texts could have the same stand-in.
+    let is_alone = purpose == Purpose::Compare && values.iter().filter(|value| value.ty.is_text()).count() == 1;
+    let stand_in = match common_supertype(&like, &Type::decimal(1, 0), context.zone) {
+        Some(Type::Decimal { precision, scale }) if is_alone && precision + 2 <= MAX_DECIMAL_PRECISION => {
+            Some(Type::decimal(precision + 2, scale + 1))
+        }
+        _ => None,
+    };
     let read = |value: Typed| {
-        if !value.ty.is_text() || !may_read(&value) {
+        if !value.ty.is_text() || (purpose == Purpose::Choose && value.as_literal().is_none()) {
             return Ok(value);
         }
         // Never into a type that would round it, and so make it equal what it does not.
@@ -99,6 +126,12 @@ pub fn read_text(values: Vec<Typed>, may_read: fn(&Typed) -> bool, context: &Con
             Some(0) => own,
             wanted => own.max(wanted.unwrap_or(0).clamp(6, MAX_TIME_PRECISION.into()) as u8),
         };
+        let has_exponent = |text| literal::number(text).is_ok_and(|number| number.ty.is_float());
+        if let Some(ty) = &stand_in
+            && text.map_or(!like.is_integer(), has_exponent)
+        {
+            return Ok(fold(STAND_IN.call(vec![cast(value, &Type::VARCHAR, context)?], ty.clone(), context)));
+        }
         let ty = match (&like, text) {
             (_, Some(text)) if like.is_numeric() => match literal::number(text) {
                 Ok(number) if !like.is_float() => return Ok(number),

@@ -26,6 +26,9 @@ impl Binder<'_> {
     pub(super) fn call(&mut self, call: &Call, scope: &Scope) -> Result<Typed> {
         let (name, span) = (&call.name, call.name.span);
         match (kind_of(name), &call.over) {
+            (Some(Kind::Aggregate | Kind::Window), _) if self.context.is_tried => {
+                self.in_context(&self.context.with_extensions(), |binder| binder.call(call, scope))
+            }
             (Some(Kind::Aggregate | Kind::Window), Some(window)) => self.window_call(call, window, scope),
             (Some(Kind::Aggregate), None) => self.aggregate_call(call, scope),
             (Some(Kind::Window), None) if let Some(aggregate) = without_over(name) => {
@@ -53,7 +56,7 @@ impl Binder<'_> {
             args.push(if is_reused { self.reusable(arg, scope)? } else { self.expr(arg, scope)? });
         }
         if CHOOSING.contains(&name) {
-            args = ops::read_text(args, |text| text.as_literal().is_some(), context)?;
+            args = ops::read_text(args, ops::Purpose::Choose, context)?;
         }
         Ok(drawn_at(holdfast_functions::call(name, args, context)?, call.name.span.start))
     }

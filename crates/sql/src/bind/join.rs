@@ -262,7 +262,7 @@ fn check_right_lateral(join: &Join) -> Result<()> {
 fn as_semi_join(join: &Join, scope: &Scope) -> Option<(&'static JoinKind, Arc<[String]>)> {
     fn has_lost_name(expr: &ast::Expr, table: &Ident, scope: &Scope) -> bool {
         matches!(&expr.kind, ExprKind::Name(name)
-            if name.0.iter().nth_back(1) == Some(table) && matches!(scope.lookup(name), Ok(None)))
+            if name.0[..name.0.len() - 1].contains(table) && matches!(scope.lookup(name), Ok(None)))
             || expr.children().into_iter().any(|part| has_lost_name(part, table, scope))
     }
     let (JoinKind::Inner, RelationKind::Aliased(left, alias), JoinCondition::On(on)) =

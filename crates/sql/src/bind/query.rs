@@ -18,6 +18,9 @@ use crate::syntax::ast::{self, Query, QueryBody};
 impl Binder<'_> {
     /// A query inside another. Its `ORDER BY` only chooses the rows for its `OFFSET` and `LIMIT`.
     pub(super) fn query(&mut self, query: &Query, outer: &Scope) -> Result<Relation> {
+        if self.context.is_tried {
+            return self.in_context(&self.context.with_extensions(), |binder| binder.query(query, outer));
+        }
         self.ordered_query(query, outer, false)
     }
 

@@ -55,7 +55,7 @@ pub fn shorten_turn(context: &mut Context<'_>) {
 #[cfg(test)]
 mod tests {
     use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
-    use std::time::Duration;
+    use std::time::{Duration, Instant};
 
     use futures::FutureExt;
     use holdfast_protocol::{Lane, Standing};
@@ -82,6 +82,22 @@ mod tests {
         timeout(PATIENCE, is_done).await.unwrap().unwrap();
         assert_eq!(endless.priority().lane, Lane::Long);
         over.store(true, SeqCst);
+    }
+
+    #[tokio::test]
+    async fn a_dropped_step_that_cannot_be_interrupted_is_put_to_sleep() {
+        let compute = Compute::start(1, Shares::default()).unwrap();
+        let ((begun, has_begun), (slept, has_slept)) = (oneshot::channel(), oneshot::channel());
+        let endless = async move {
+            begun.send(()).unwrap();
+            let mut before = Instant::now();
+            while std::mem::replace(&mut before, Instant::now()) + starve::NAP > before {}
+            slept.send(()).unwrap();
+        };
+        let endless = compute.spawn(ticket(Lane::Long, 1), endless.boxed());
+        timeout(PATIENCE, has_begun).await.unwrap().unwrap();
+        drop(endless);
+        timeout(PATIENCE, has_slept).await.unwrap().unwrap();
     }
 
     #[tokio::test]

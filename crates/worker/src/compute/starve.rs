@@ -15,7 +15,7 @@ use nix::sys::signal::{SaFlags, SigAction, SigHandler, SigSet, Signal, sigaction
 const GRACE: Duration = Duration::from_millis(250);
 /// What it may compute between two naps, at least.
 const BETWEEN_NAPS: Duration = Duration::from_millis(5);
-const NAP: Duration = Duration::from_millis(500);
+pub(super) const NAP: Duration = Duration::from_millis(500);
 /// Nothing else here uses it, and by default it is ignored.
 const SIGNAL: Signal = Signal::SIGURG;
 

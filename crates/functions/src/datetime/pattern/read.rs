@@ -23,7 +23,7 @@ const ZONE_ABBREVIATIONS: [(&[&str], &str); 5] = [
 #[derive(Clone, Default)]
 struct Reading {
     fields: SmallVec<[(Field, i64); 8]>,
-    fraction_ms: i64,
+    fraction_ms: Option<i64>,
     zone: Option<Zone>,
 }
 
@@ -52,9 +52,12 @@ impl Reading {
             for (field, value) in &self.fields {
                 local = field.set(local, *value)?;
             }
-            local = self.fields.last()?.0.floor(local);
+            // Only the least field clears what is below it, and a fraction has nothing there.
+            if self.fraction_ms.is_none() {
+                local = self.fields.last()?.0.floor(local);
+            }
         }
-        Some(local + self.fraction_ms)
+        Some(local + self.fraction_ms.unwrap_or(0))
     }
 
     fn items(&mut self, items: &[Item], cursor: &mut Cursor) -> Option<()> {
@@ -83,7 +86,7 @@ impl Reading {
             }
             Item::Fraction { unit_ms, most, .. } => {
                 let digits = Some(cursor.digits(*most)).filter(|digits| !digits.is_empty())?;
-                self.fraction_ms = scaled(digits, 9) * unit_ms / 1_000_000_000;
+                self.fraction_ms = Some(scaled(digits, 9) * unit_ms / 1_000_000_000);
             }
             Item::Offset { .. } => self.zone = Some(offset(cursor)?),
             Item::ZoneId => {

@@ -2,7 +2,7 @@
 
 use fancy_regex::{Expr, LookAround};
 use regex_automata::util::look::{Look, LookMatcher};
-use regex_syntax::hir::{Class, HirKind};
+use regex_syntax::hir::{Class, ClassUnicode, ClassUnicodeRange, HirKind};
 
 use super::long_search::Slots;
 
@@ -22,7 +22,10 @@ enum Step {
     SearchStart,
     /// Goes back so many characters.
     Back(usize),
-    Backreference(usize),
+    Backreference {
+        group: usize,
+        ignores_case: bool,
+    },
     /// Goes on at the first, and later tries the second.
     Split(usize, usize),
     Jump(usize),
@@ -59,6 +62,8 @@ pub struct Backtracker {
     groups: usize,
     /// Two for each group, and then those of the repetitions.
     slots: usize,
+    /// Of the latest letter that was repeated. The translation puts one before each back-reference.
+    ignores_case: bool,
 }
 
 /// The search has taken too many steps, or too much memory.
@@ -67,7 +72,7 @@ pub struct TooCostly;
 impl Backtracker {
     /// For a pattern that the usual engine has accepted, with so many groups. `None` for syntax that Java lacks.
     pub fn new(pattern: &str, groups: usize) -> Option<Self> {
-        let mut this = Self { steps: Vec::new(), groups, slots: 2 * groups };
+        let mut this = Self { steps: Vec::new(), groups, slots: 2 * groups, ignores_case: false };
         this.add(&Expr::Group(Box::new(Expr::parse_tree(pattern).ok()?.expr)), &mut 0)?;
         this.steps.push(Step::Match);
         Some(this)
@@ -91,7 +96,9 @@ impl Backtracker {
                 let is_behind = matches!(way, LookAround::LookBehind | LookAround::LookBehindNeg);
                 self.add_inner(inner, if holds { Inner::Holds } else { Inner::Fails }, is_behind, next_group)?;
             }
-            Expr::Backref(group) => self.steps.push(Step::Backreference(*group)),
+            Expr::Backref(group) => {
+                self.steps.push(Step::Backreference { group: *group, ignores_case: self.ignores_case })
+            }
             Expr::ContinueFromPreviousMatchEnd => self.steps.push(Step::SearchStart),
             leaf => self.steps.extend(steps_of_leaf(leaf)?),
         }
@@ -140,6 +147,9 @@ impl Backtracker {
         group: &mut usize,
     ) -> Option<()> {
         let start = self.steps.len();
+        if let Expr::Literal { casei, .. } = child {
+            self.ignores_case = *casei;
+        }
         // These two take no memory for each round.
         match steps_of_leaf(child).as_deref() {
             Some([Step::Character(any)]) if is_greedy => self.steps.push(Step::Run(any.clone(), least, most)),
@@ -229,6 +239,15 @@ fn contains(ranges: &Characters, character: char) -> bool {
     ranges.get(ranges.partition_point(|(_, last)| *last < character)).is_some_and(|(first, _)| *first <= character)
 }
 
+fn strip_in_any_case<'t>(text: &'t str, prefix: &str) -> Option<&'t str> {
+    let is_alike = |a: char, b: char| {
+        let mut cases = ClassUnicode::new([ClassUnicodeRange::new(a, a)]);
+        cases.case_fold_simple();
+        cases.iter().any(|range| (range.start()..=range.end()).contains(&b))
+    };
+    prefix.chars().try_fold(text, |rest, wanted| rest.strip_prefix(|found| found == wanted || is_alike(wanted, found)))
+}
+
 enum Frame {
     /// Another way: this step, at each position from `at` back to `least`.
     Resume {
@@ -292,10 +311,14 @@ impl Search<'_> {
             Step::Anchor(look) => LookMatcher::new().matches(look, text.as_bytes(), at).then_some(at),
             Step::SearchStart => (at == self.from).then_some(at),
             Step::Back(count) => std::iter::once(at).chain(text[..at].char_indices().rev().map(|it| it.0)).nth(count),
-            Step::Backreference(group) => {
+            Step::Backreference { group, ignores_case } => {
                 let matched = self.slots[2 * group].zip(self.slots[2 * group + 1]);
                 let matched = matched.and_then(|(start, end)| text.get(start..end));
-                matched.filter(|matched| text[at..].starts_with(matched)).map(|matched| at + matched.len())
+                let rest = matched.and_then(|matched| match ignores_case {
+                    true => strip_in_any_case(&text[at..], matched),
+                    false => text[at..].strip_prefix(matched),
+                });
+                rest.map(|rest| text.len() - rest.len())
             }
             Step::Split(first, second) => return Ok(Some(self.choose(first, second, at))),
             Step::Jump(to) => return Ok(Some((to, at))),

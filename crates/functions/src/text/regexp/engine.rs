@@ -109,6 +109,9 @@ fn compile(pattern: &str, anchors: Anchors) -> Result<Engine> {
         Error::ParseError(at, ParseError::TargetNotRepeatable) if repeats_a_repeat(at) => {
             not_supported(format_args!("a quantifier after another, as in {},", quoted(pattern)))
         }
+        Error::CompileError(CompileError::InvalidBackref) => {
+            not_supported(format_args!("a reference to a group that has not begun, as in {},", quoted(pattern)))
+        }
         _ if translated.contains(r"\p{In") => {
             not_supported(format_args!("a block of Unicode, as in {},", quoted(pattern)))
         }

@@ -12,6 +12,10 @@ pub enum Anchors {
     Exact,
 }
 
+/// The parsed pattern says of a letter whether its case is ignored, but not of a back-reference. So this, which matches
+/// nothing but the empty text, precedes each.
+const CASE_PROBE: &str = "a{0}";
+
 const NAMED_CLASSES: [(&str, &str); 14] = [
     ("alpha", r"\p{Alphabetic}"),
     ("alnum", r"\p{Alphabetic}\p{Nd}"),
@@ -205,7 +209,8 @@ impl<'a> Translator<'a> {
             'b' if self.depth > 0 => self.plain(8_u8),
             _ if self.depth > 0 => self.plain(symbol),
             'Z' => self.out.push_str(if self.anchors == Anchors::Exact { r"(?=\n?\z)" } else { r"\z" }),
-            'A' | 'b' | 'B' | 'G' | 'k' | 'z' | '1'..='9' => self.out.extend(['\\', symbol]),
+            'k' | '1'..='9' => self.out.extend(CASE_PROBE.chars().chain(['\\', symbol])),
+            'A' | 'b' | 'B' | 'G' | 'z' => self.out.extend(['\\', symbol]),
             _ => self.plain(symbol),
         }
     }

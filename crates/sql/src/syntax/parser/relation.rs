@@ -86,9 +86,12 @@ impl Parser<'_> {
     }
 
     fn sampled(&mut self) -> Result<Relation> {
-        let start = self.span();
+        let (start, is_table_call) = (self.span(), self.at("table ("));
         let mut relation = self.relation_primary()?;
-        if let Some(name) = self.alias_name()? {
+        // Trino has no function without `TABLE`, so after one it reads no alias either.
+        let is_bare_call = matches!(relation.kind, RelationKind::Function { .. }) && !is_table_call;
+        let is_joined = is_bare_call && (self.at("semi join") || self.at("anti join"));
+        if !is_joined && let Some(name) = self.alias_name()? {
             let columns = if self.at("(") { self.idents()? } else { Vec::new() };
             let kind = RelationKind::Aliased(Box::new(relation), Alias { name, columns });
             relation = Relation { kind, span: self.since(start) };
