@@ -58,6 +58,7 @@ mod tests {
     use std::time::{Duration, Instant};
 
     use futures::FutureExt;
+    use holdfast_interrupt::{Budget, Scope};
     use holdfast_protocol::{Lane, Standing};
     use holdfast_sharing::Priority;
     use tokio::sync::oneshot;
@@ -90,8 +91,9 @@ mod tests {
         let ((begun, has_begun), (slept, has_slept)) = (oneshot::channel(), oneshot::channel());
         let endless = async move {
             begun.send(()).unwrap();
-            let mut before = Instant::now();
-            while std::mem::replace(&mut before, Instant::now()) + starve::NAP > before {}
+            let (scope, mut before) = (Scope::new(Budget::new(|_| true)), Instant::now());
+            let spin = || while std::mem::replace(&mut before, Instant::now()) + starve::NAP > before {};
+            scope.run(spin).unwrap();
             slept.send(()).unwrap();
         };
         let endless = compute.spawn(ticket(Lane::Long, 1), endless.boxed());
