@@ -110,8 +110,9 @@ pub fn read_text(values: Vec<Typed>, purpose: Purpose, context: &Context) -> Res
     let Some(like) = widest else { return Ok(values) };
     // Two texts could have the same stand-in.
     let is_alone = purpose == Purpose::Compare && values.iter().filter(|value| value.ty.is_text()).count() == 1;
-    let stand_in = match common_supertype(&like, &Type::decimal(1, 0), context.zone) {
-        Some(Type::Decimal { precision, scale }) if is_alone && precision + 2 <= MAX_DECIMAL_PRECISION => {
+    let as_decimal = like.is_integer().then(|| common_supertype(&like, &Type::decimal(1, 0), context.zone)).flatten();
+    let stand_in = match as_decimal.unwrap_or_else(|| like.clone()) {
+        Type::Decimal { precision, scale } if is_alone && precision + 2 <= MAX_DECIMAL_PRECISION => {
             Some(Type::decimal(precision + 2, scale + 1))
         }
         _ => None,
