@@ -5,6 +5,7 @@ Kind: wrong. State: fixed.
 
 **Cause.** Any number without a word counted as seconds.
 
-**Fix.** A text without words is read by its separators, as the standard has it. In one with words, each number needs its own.
+**Fix.** A text without words is read by its separators, as the standard has it. In one with words, each number needs its own,
+but for a last one, which is of seconds as in PostgreSQL.
 
 **Test.** `tests/sql/extensions.sql`
