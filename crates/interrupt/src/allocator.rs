@@ -3,6 +3,7 @@
 #![allow(unsafe_code, reason = "it is an allocator")]
 
 use std::alloc::{GlobalAlloc, Layout};
+use std::cell::Cell;
 use std::ptr::null_mut;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
@@ -14,6 +15,11 @@ const LARGE_BYTES: usize = 1 << 20;
 
 static HELD_IN_LARGE: AtomicUsize = AtomicUsize::new(0);
 
+thread_local! {
+    /// The part of that which this thread has reserved and not yet allocated.
+    static RESERVED: Cell<usize> = const { Cell::new(0) };
+}
+
 /// It never unwinds itself, which no allocator may. It returns null, and `handle_alloc_error` unwinds.
 pub struct Allocator;
 
@@ -22,19 +28,27 @@ pub fn large_bytes() -> usize {
     HELD_IN_LARGE.load(Relaxed)
 }
 
+/// For a budget that is about to grant an allocation: it counts in [`large_bytes`] from now on, and not only once the
+/// system has mapped it, which on a busy machine is much later.
+pub fn reserve(asked_bytes: usize) {
+    if asked_bytes >= LARGE_BYTES {
+        HELD_IN_LARGE.fetch_add(asked_bytes, Relaxed);
+        RESERVED.set(RESERVED.get() + asked_bytes);
+    }
+}
+
 #[inline]
 fn resized(old_bytes: usize, new_bytes: usize, resize: impl FnOnce() -> *mut u8) -> *mut u8 {
-    if !note_allocation(new_bytes) {
-        return null_mut();
+    let is_granted = note_allocation(new_bytes);
+    let pointer = if is_granted { resize() } else { null_mut() };
+    if new_bytes >= LARGE_BYTES {
+        let allocated_bytes = if pointer.is_null() { 0 } else { new_bytes };
+        HELD_IN_LARGE.fetch_add(allocated_bytes.wrapping_sub(RESERVED.take()), Relaxed);
     }
-    let pointer = resize();
-    if pointer.is_null() {
-        note_release(new_bytes);
-    } else {
-        if new_bytes >= LARGE_BYTES {
-            HELD_IN_LARGE.fetch_add(new_bytes, Relaxed);
-        }
+    if !pointer.is_null() {
         released(old_bytes);
+    } else if is_granted {
+        note_release(new_bytes);
     }
     pointer
 }
@@ -78,5 +92,30 @@ pub(crate) fn unwind_on_refusal() {
                 eprintln!("memory allocation of {} bytes failed", layout.size());
             });
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::hint::black_box;
+
+    use super::*;
+    use crate::{Budget, Scope};
+
+    /// More than all other tests hold, and never touched.
+    const BYTES: usize = 1 << 30;
+
+    #[test]
+    fn what_is_reserved_counts_at_once_and_only_once() {
+        for is_granted in [true, false] {
+            let budget = Budget::new(move |demand| {
+                reserve(demand.asked_bytes);
+                is_granted && large_bytes() >= BYTES
+            });
+            let held = Scope::new(budget).run(|| black_box(Vec::<u8>::with_capacity(BYTES)));
+            assert_eq!((held.is_ok(), large_bytes() / BYTES), (is_granted, usize::from(is_granted)));
+            drop(held);
+            assert!(large_bytes() < BYTES);
+        }
     }
 }

@@ -14,7 +14,7 @@ mod allocator;
 mod budget;
 mod scope;
 
-pub use allocator::{Allocator, large_bytes};
+pub use allocator::{Allocator, large_bytes, reserve};
 pub use budget::{Budget, Demand};
 pub use scope::{Interrupted, Scope, check, current_address, shielded};
 

@@ -65,7 +65,11 @@ impl DeleteFiles {
     /// `None` if no delete file applies.
     pub async fn live_rows(&self, file: &OpenFile, row_group: RowGroup) -> Result<Option<BooleanBuffer>> {
         let spared = try_join_all(file.data.deletes.iter().map(|deletes| self.spared_by(deletes, file, row_group)));
-        Ok(spared.await?.into_iter().reduce(|a, b| &a & &b))
+        Ok(spared.await?.into_iter().reduce(|mut live, spared| {
+            // In place, since no scope would count another bitmap here.
+            live &= &spared;
+            live
+        }))
     }
 
     async fn spared_by(&self, deletes: &Deletes, file: &OpenFile, row_group: RowGroup) -> Result<BooleanBuffer> {

@@ -8,8 +8,9 @@ use std::sync::{Arc, OnceLock};
 use std::thread::{self, Thread};
 use std::time::Duration;
 
-use holdfast_interrupt::{Demand, large_bytes};
+use holdfast_interrupt::{Demand, large_bytes, reserve};
 use holdfast_scan::ReadMemory;
+use parking_lot::Mutex;
 
 use super::guard::{OVERRUN_PERCENT, resident_bytes};
 use super::{Budget, FIXED_BYTES};
@@ -20,6 +21,8 @@ use crate::Settings;
 const RUNAWAY_PERCENT: u64 = 95;
 /// A read that holds no more never fails for what others hold.
 const SMALL_READ_BYTES: usize = 4 << 20;
+/// Up to this part of the memory, a request is first judged by the size that the guard last saw, which costs nothing.
+const MINOR_PERCENT: u64 = 1;
 /// How long a task waits for outputs and caches to give way, in so many pauses.
 const PAUSES: u32 = 30;
 const PAUSE: Duration = Duration::from_millis(10);
@@ -33,6 +36,8 @@ pub struct Ceiling {
     /// What tasks are waiting for, which the guard counts as if it were taken.
     pub(super) awaited_bytes: AtomicU64,
     pub(super) guard: OnceLock<Thread>,
+    /// Held from measuring the room to reserving it, so that no two get the same.
+    granting: Mutex<()>,
 }
 
 impl Ceiling {
@@ -44,6 +49,7 @@ impl Ceiling {
             resident_bytes: AtomicU64::new(0),
             awaited_bytes: AtomicU64::new(0),
             guard: OnceLock::new(),
+            granting: Mutex::new(()),
         })
     }
 
@@ -72,18 +78,24 @@ impl Ceiling {
 
     fn has_room(&self, asked: u64, percent: u64) -> bool {
         let limit = self.memory_bytes / 100 * percent;
-        let fits = |resident: u64| resident.max(large_bytes() as u64 + FIXED_BYTES / 2).saturating_add(asked) <= limit;
-        if fits(self.resident_bytes.load(Relaxed)) {
-            return true;
-        }
         if asked > limit {
             return false;
+        }
+        let fits = |large: usize, resident: u64| resident.max(large as u64 + FIXED_BYTES / 2) + asked <= limit;
+        let take_room = || {
+            let _granting = self.granting.lock();
+            // In this order, what is written and freed in between is in one of them: freed memory stays resident.
+            fits(large_bytes(), resident_bytes()).then(|| reserve(asked as usize)).is_some()
+        };
+        let is_minor = asked <= self.memory_bytes / 100 * MINOR_PERCENT;
+        if (is_minor && fits(large_bytes(), self.resident_bytes.load(Relaxed))) || take_room() {
+            return true;
         }
         self.awaited_bytes.fetch_add(asked, Relaxed);
         self.guard.get().inspect(|guard| guard.unpark());
         let has_room = (0..PAUSES).any(|_| {
             thread::sleep(PAUSE);
-            fits(resident_bytes())
+            take_room()
         });
         self.awaited_bytes.fetch_sub(asked, Relaxed);
         has_room
