@@ -8,12 +8,12 @@ to 1.1 GB, which is all four of their bitmaps. Repeating the query 25 times took
 in between got the same room. It also went by the size that the guard last saw, which misses what was written and freed since, and
 is still resident.
 
-**Fix.** The room is measured and reserved under one lock, by the present size of the process. Only a request of at most a
-hundredth of `--memory` may still go by what the guard saw: [exec-06](exec-06-worker-passes-its-memory.md). This holds for tasks
-as for reads. Sibling: the bitmaps of several lists of deletes were combined into a further one, outside any scope; that is now
+**Fix.** The room is measured and reserved under one lock, by the present size of the process. Between two such measurements, at
+most a hundredth of `--memory` is granted by what the guard saw, so many small allocations cannot outrun it either. This holds for
+tasks as for reads. Sibling: the bitmaps of several lists of deletes were combined into a further one, outside any scope; that is now
 done in place.
 
-**Cost.** A read of `/proc/self/status` for each such large request of a task or read that is beyond its share.
+**Cost.** A read of `/proc/self/status` for each hundredth of `--memory` that tasks or reads allocate beyond their share.
 
 **Test.** `crates/interrupt/src/allocator.rs::what_is_reserved_counts_at_once_and_only_once`;
 `tests/test_large_tables.py::test_files_with_position_deletes_that_claim_too_many_rows`

@@ -13,7 +13,7 @@ use holdfast_scan::ReadMemory;
 use parking_lot::Mutex;
 
 use super::guard::{OVERRUN_PERCENT, resident_bytes};
-use super::{Budget, FIXED_BYTES};
+use super::{Budget, FIXED_BYTES, MIB};
 use crate::Settings;
 
 /// Tasks that hold far more than pools would give them have run away, and are stopped short of the limit. Others may go
@@ -21,8 +21,8 @@ use crate::Settings;
 const RUNAWAY_PERCENT: u64 = 95;
 /// A read that holds no more never fails for what others hold.
 const SMALL_READ_BYTES: usize = 4 << 20;
-/// Up to this part of the memory, a request is first judged by the size that the guard last saw, which costs nothing.
-const MINOR_PERCENT: u64 = 1;
+/// So much may be granted by the size that the guard last saw, which costs nothing but is old on a busy machine.
+const UNMEASURED_PERCENT: u64 = 1;
 /// How long a task waits for outputs and caches to give way, in so many pauses.
 const PAUSES: u32 = 30;
 const PAUSE: Duration = Duration::from_millis(10);
@@ -38,6 +38,8 @@ pub struct Ceiling {
     pub(super) guard: OnceLock<Thread>,
     /// Held from measuring the room to reserving it, so that no two get the same.
     granting: Mutex<()>,
+    /// Asked for since room was last measured and found.
+    unmeasured_bytes: AtomicU64,
 }
 
 impl Ceiling {
@@ -50,6 +52,7 @@ impl Ceiling {
             awaited_bytes: AtomicU64::new(0),
             guard: OnceLock::new(),
             granting: Mutex::new(()),
+            unmeasured_bytes: AtomicU64::new(0),
         })
     }
 
@@ -85,9 +88,16 @@ impl Ceiling {
         let take_room = || {
             let _granting = self.granting.lock();
             // In this order, what is written and freed in between is in one of them: freed memory stays resident.
-            fits(large_bytes(), resident_bytes()).then(|| reserve(asked as usize)).is_some()
+            let has_room = fits(large_bytes(), resident_bytes());
+            if has_room {
+                reserve(asked as usize);
+                self.unmeasured_bytes.store(0, Relaxed);
+            }
+            has_room
         };
-        let is_minor = asked <= self.memory_bytes / 100 * MINOR_PERCENT;
+        // Up to a MiB of small allocations comes with each request.
+        let unmeasured = self.unmeasured_bytes.fetch_add(asked + MIB, Relaxed) + asked + MIB;
+        let is_minor = unmeasured <= self.memory_bytes / 100 * UNMEASURED_PERCENT;
         if (is_minor && fits(large_bytes(), self.resident_bytes.load(Relaxed))) || take_room() {
             return true;
         }
