@@ -7,6 +7,7 @@ use holdfast_protocol::Entry;
 use holdfast_scheduler::Time;
 
 use crate::client;
+use crate::model::data::Execution;
 use crate::model::ledger::Append;
 use crate::model::network::{Cut, Endpoint, Life, Noise};
 use crate::moments::Moment;
@@ -97,6 +98,8 @@ pub enum Fault {
     StoreLosesOutput(Option<u32>),
     /// Likewise, but it gives an error for the output instead of saying that it has none.
     StoreSpoilsOutput(u32),
+    /// Likewise, but it goes on listing the output.
+    StoreDamagesOutput(u32),
     /// A worker's copy of an output is damaged. If the worker does not notice, a reader will.
     WorkerLosesOutput {
         noticed: bool,
@@ -136,9 +139,10 @@ impl Fault {
                 let notice = if let Harm::Notice { lasts, .. } = harm { lasts } else { Duration::ZERO };
                 Some(notice + replaced_after.as_ref().map_or(Duration::ZERO, |wait| wait.end))
             }
-            Self::StoreLosesOutput(_) | Self::StoreSpoilsOutput(_) | Self::WorkerLosesOutput { .. } => {
-                Some(Duration::ZERO)
-            }
+            Self::StoreLosesOutput(_)
+            | Self::StoreSpoilsOutput(_)
+            | Self::StoreDamagesOutput(_)
+            | Self::WorkerLosesOutput { .. } => Some(Duration::ZERO),
             Self::Ambushes(_) | Self::CancelAll | Self::Together(_) | Self::At(..) => None,
             Self::NewWorker { .. } | Self::NewCoordinator { .. } => None,
         }
@@ -213,8 +217,9 @@ impl World {
                 }
             }
             Fault::StoreSlow(lasts) => extend(&mut self.store.slow_until, lasts),
-            Fault::StoreLosesOutput(stage) => self.lose_stored_output(stage, false),
-            Fault::StoreSpoilsOutput(stage) => self.lose_stored_output(Some(stage), true),
+            Fault::StoreLosesOutput(stage) => self.lose_stored_output(stage, |_| ()),
+            Fault::StoreSpoilsOutput(stage) => self.lose_stored_output(Some(stage), |it| it.spoiled = true),
+            Fault::StoreDamagesOutput(stage) => self.lose_stored_output(Some(stage), |it| it.damaged = true),
             Fault::WorkerLosesOutput { noticed } => self.lose_held_output(noticed),
             Fault::FlakyTasks(lasts) => extend(&mut self.mischief.flaky_until, lasts),
             Fault::Ambushes(lasts) => extend(&mut self.mischief.ambush_until, lasts),
@@ -380,7 +385,7 @@ impl World {
     }
 
     /// Pages are left alone: to lose one is the store's breach of promise, which no scheduler can make up for.
-    fn lose_stored_output(&mut self, of_stage: Option<u32>, spoiled: bool) {
+    fn lose_stored_output(&mut self, of_stage: Option<u32>, leave_trace: fn(&mut Execution)) {
         let live: Vec<_> = self.ledger.live().map(|(query, _)| query).collect();
         let Some(query) = self.mischief.random.pick(&live) else { return };
         let query = &mut self.queries[query];
@@ -391,7 +396,8 @@ impl World {
         if !stored.is_empty() {
             let nth = self.mischief.random.within(0..stored.len() as u32);
             let execution = &mut stored[nth as usize].1;
-            (execution.stored, execution.spoiled) = (None, spoiled);
+            (execution.stored, execution.spoiled) = (None, false);
+            leave_trace(execution);
             query.history.store_lost_output = true;
         }
     }

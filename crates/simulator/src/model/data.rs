@@ -94,6 +94,8 @@ pub struct Execution {
     pub stored: Option<Time>,
     /// The store has lost it, and answers for it with an error that does not say so.
     pub spoiled: bool,
+    /// The store still lists it, but its bytes are of no use.
+    pub damaged: bool,
     /// The store had it, and it was deleted on the log's word.
     pub deleted: bool,
     /// Once it has finished.
@@ -134,6 +136,7 @@ impl Execution {
             copies,
             stored,
             spoiled: false,
+            damaged: false,
             deleted: false,
             report,
             report_stored,

@@ -16,7 +16,8 @@ const READS_AT_ONCE: u64 = 128;
 impl World {
     pub(super) fn list_saved(&mut self, index: usize, query: QueryIndex) {
         self.reach(Moment::StoreSearched, Endpoint::Coordinator(index));
-        let outputs: Vec<_> = self.queries[query].executions.all().filter_map(|it| Some(it.find()?.id)).collect();
+        let listed = self.queries[query].executions.all().filter(|it| it.find().is_some() || it.damaged);
+        let outputs: Vec<_> = listed.filter_map(|it| Some(it.report.as_ref()?.id)).collect();
         let gets = Gets { requests: (outputs.len() / KEYS_PER_LISTING) as u64 + 1, bytes: 0, at_once: 1 };
         self.answer_search(index, query, gets, Event::Listed(query, outputs));
     }

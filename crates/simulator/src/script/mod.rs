@@ -218,6 +218,7 @@ impl Player {
             "cancel" => Fault::CancelAll,
             "store-down" => Fault::StoreDown(line.word()?),
             "store-spoils" => Fault::StoreSpoilsOutput(line.word()?),
+            "store-damages" => Fault::StoreDamagesOutput(line.word()?),
             "store-loses" => Fault::StoreLosesOutput(Some(line.word()?)),
             _ => return Err(Error::Unexpected(name.to_owned())),
         };

@@ -168,7 +168,9 @@ impl Graph {
             }
             stage.opened |= need.wanted && need.missing == 0;
         }
-        if self.broken_choice().is_none() {
+        // A task that is being sought wants nothing, which may only hide that a choice is broken. If that were news
+        // again afterwards, the store would be listed again, and the same useless lead followed without end.
+        if !self.stages.iter().any(|stage| stage.need.lacks.contains(&Lack::Deferred)) {
             self.broken_since = None;
         }
     }
