@@ -136,7 +136,7 @@ def deep_row(depth: int) -> str:
 
 
 def test_a_type_that_is_too_deep_is_refused_within_an_expression(cluster):
-    assert outcome(cluster.client(), f"SELECT {deep_row(5)} IS NULL FROM range(1)") == [(False,)]
+    assert outcome(cluster.client(), f"SELECT {deep_row(24)} IS NULL FROM range(1)") == [(False,)]
 
     assert outcome(cluster.client(), f"SELECT {deep_row(90)} IS NULL FROM range(1)") in (
         "QUERY_TOO_COMPLEX",

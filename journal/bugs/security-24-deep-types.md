@@ -6,7 +6,7 @@ which clients repeat. With 17 to 39 it makes a table or view whose column no que
 
 **Cause.** `sql/limits/plan.rs` `check_plan` looks only at operators' schemas, and `statement/write.rs` is not behind it.
 
-**Fix.** The binder checks the type of every expression, which covers the columns of a new table or view.
+**Fix.** The binder checks the type of every expression, and of each column of a new table or view.
 
 **Test.** `tests/test_planning_limits.py::test_a_type_that_is_too_deep_is_refused_within_an_expression`,
 `tests/test_planning_limits.py::test_no_view_is_made_with_a_type_that_is_too_deep`

@@ -9,21 +9,21 @@ fn play(text: &str) {
     }
 }
 
-/// `faults-few-sound-in-large-fleet.md`
+/// `journal/bugs/faults-few-sound-in-large-fleet.md`
 #[test]
 #[should_panic(expected = "failed with PERMISSION_DENIED")]
 fn no_query_fails_while_a_large_fleet_has_a_sound_worker() {
     play(include_str!("../known_issues/few-sound-in-large-fleet.txt"));
 }
 
-/// `faults-crash-without-owner.md`
+/// `journal/bugs/faults-crash-without-owner.md`
 #[test]
 #[should_panic(expected = "'expect workers_killed = 3': it is 4")]
 fn a_crash_counts_though_its_query_has_no_owner() {
     play(include_str!("../known_issues/crash-without-owner.txt"));
 }
 
-/// `faults-sick-tables-not-set-aside.md`
+/// `journal/bugs/faults-sick-tables-not-set-aside.md`
 #[test]
 #[should_panic(expected = "'expect worker_set_aside = 1': it is 0")]
 fn a_worker_whose_tables_hang_is_set_aside_at_once() {

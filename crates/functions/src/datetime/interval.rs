@@ -91,7 +91,8 @@ fn unit_word(cursor: &mut Cursor) -> Option<Unit> {
     cursor.0 = rest.trim_start();
     Unit::parse(word).or(match word.to_ascii_lowercase().as_str() {
         "ms" | "msec" | "msecs" => Some(Unit::Millisecond),
-        "" if cursor.0.is_empty() => Some(Unit::Second),
+        // As in PostgreSQL, a bare number at the end is of seconds.
+        "" if rest.is_empty() => Some(Unit::Second),
         "s" | "sec" | "secs" => Some(Unit::Second),
         "m" | "min" | "mins" => Some(Unit::Minute),
         "h" | "hr" | "hrs" => Some(Unit::Hour),

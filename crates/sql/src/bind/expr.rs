@@ -28,7 +28,7 @@ impl Binder<'_> {
         }
         let value = self.operation(expr, scope).map_err(at(expr.span))?;
         if value.ty.is_nested() {
-            crate::limits::check_type(&value.ty.to_arrow()).map_err(at(expr.span))?;
+            crate::limits::check_value_type(&value.ty.to_arrow()).map_err(at(expr.span))?;
         }
         Ok(value)
     }

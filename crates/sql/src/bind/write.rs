@@ -21,6 +21,7 @@ pub struct OutputColumn {
 
 pub fn output_columns(query: &Query, tables: &PinnedTables, context: &Context) -> Result<Vec<OutputColumn>> {
     let fields = Binder::new(tables, context).query(query, &Scope::EMPTY)?.fields;
+    fields.iter().try_for_each(|field| crate::limits::check_column_type(&field.ty.to_arrow()))?;
     Ok(fields.into_iter().map(|field| OutputColumn { name: field.name, ty: field.ty }).collect())
 }
 

@@ -7,7 +7,7 @@ mod plan;
 use datafusion::common::DataFusionError;
 use holdfast_protocol::{ErrorCode, QueryError};
 pub use memory::Memory;
-pub use plan::{check_constants, check_plan, check_type};
+pub use plan::{check_column_type, check_constants, check_plan, check_value_type};
 
 const MAX_OPERATORS: usize = 5_000;
 const MAX_INLINED_SIZE: usize = 150_000;
@@ -15,11 +15,9 @@ const MAX_INLINED_SIZE: usize = 150_000;
 const MAX_CONSTANT_BYTES: usize = 32 << 20;
 /// Arrays, maps and rows inside each other.
 const MAX_TYPE_DEPTH: usize = 16;
+/// The same within an expression, whose types only have to reach a worker.
+const MAX_VALUE_DEPTH: usize = 24;
 
 pub fn exceeded(what: impl std::fmt::Display) -> DataFusionError {
     DataFusionError::External(Box::new(QueryError::new(ErrorCode::QueryTooComplex, format!("the query has {what}"))))
-}
-
-fn type_too_deep() -> DataFusionError {
-    exceeded(format_args!("a type more than {MAX_TYPE_DEPTH} levels deep"))
 }

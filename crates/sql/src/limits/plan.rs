@@ -13,7 +13,7 @@ use super::*;
 pub fn check_plan(plan: &LogicalPlan) -> Result<()> {
     let mut operators = 0;
     plan.apply_with_subqueries(|operator| {
-        operator.schema().fields().iter().try_for_each(|field| check_type(field.data_type()))?;
+        operator.schema().fields().iter().try_for_each(|field| check_column_type(field.data_type()))?;
         operators += 1;
         if operators > MAX_OPERATORS {
             return Err(exceeded(format_args!("more than {MAX_OPERATORS} operators")));
@@ -45,8 +45,20 @@ pub fn check_constants<'a>(plans: impl IntoIterator<Item = &'a LogicalPlan>) -> 
     Ok(())
 }
 
-pub fn check_type(data_type: &DataType) -> Result<()> {
-    if type_depth(data_type) > MAX_TYPE_DEPTH { Err(type_too_deep()) } else { Ok(()) }
+pub fn check_column_type(data_type: &DataType) -> Result<()> {
+    check_depth(data_type, MAX_TYPE_DEPTH)
+}
+
+pub fn check_value_type(data_type: &DataType) -> Result<()> {
+    check_depth(data_type, MAX_VALUE_DEPTH)
+}
+
+fn check_depth(data_type: &DataType, most: usize) -> Result<()> {
+    if type_depth(data_type) > most {
+        Err(exceeded(format_args!("a type more than {most} levels deep")))
+    } else {
+        Ok(())
+    }
 }
 
 fn type_depth(data_type: &DataType) -> usize {
