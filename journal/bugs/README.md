@@ -67,6 +67,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [`LIMIT 'ten'` gave every row](sql-19-limit-of-bad-text.md)
 - [Aggregates took `row(time, offset)` and `row(instant, zone)` for zoned times](sql-20-row-taken-for-zoned-time.md)
 - [`RIGHT JOIN LATERAL ... ON true` gave no rows when its left side was empty](sql-23-right-join-lateral.md)
+- [`(?i)(a)\1` did not match `aA`](sql-case-of-back-references.md)
 - [A page of JSON wrote a summer after 2099 with winter's offset](sql-json-offset-after-2099.md)
 - [A table that was dropped and made again gave the dropped table's rows](tables-01-dropped-tables-rows.md)
 - [Rows in a manifest of version 1 were deleted by an older equality delete](tables-05-v1-manifest-and-older-deletes.md)
@@ -127,6 +128,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 ## A query or a node is stuck
 - **Open:** [Submissions for a catalog that is down keep the same user's others waiting](faults-15-one-catalog-blocks-planning.md)
 - **Open:** [A write never ends if its owner alone loses the store as it commits](promises-21-cut-off-owner-keeps-commit.md)
+- **Open:** [After several takeovers, a query that names something unrepeatable twice can wait for its recovery without end](promises-recovery-never-ends.md)
 - [Forty `LEFT JOIN`s on one id were never planned](exec-04-many-left-joins-plan-for-ever.md)
 - [Thirty-two window totals over a million rows were never planned](exec-05-many-windows-plan-for-ever.md)
 - [One request for a later page stopped a large result for good](faults-02-later-page-hangs-a-result.md)
@@ -138,6 +140,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A query of one task never ended on a worker whose reads of the tables hung](faults-11-hung-table-mount.md)
 - [With `queries_at_once = 2` and one query running, nothing else started](faults-12-queries-at-once-leaves-room.md)
 - [A query whose large record the store refuses to give never ends, and cannot be cancelled](faults-16-unreadable-record.md)
+- [The test of the winner rule now and then waited in vain for a zombie's pages](faults-sabotaged-zombie-says-nothing.md)
 - [A result never ended for a reader that asked seldom, on a worker that was short of memory](faults-seldom-reader.md)
 - [After a cascade had ended, a query rebuilt one task every 32 s on an idle fleet](known-01-backoff-outlasts-a-cascade.md)
 - [Cancelled searches with look-around kept a worker's memory, or a coordinator's core](known-02-unstoppable-searches.md)
@@ -164,6 +167,8 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - **Open:** [A query that only reads can get 503, then 429 from another coordinator, and run all the same](known-read-refused-after-503.md)
 - **Open:** [A time limit can come up to 2 s early if a frozen coordinator wakes just as its replacement starts](promises-time-limit-comes-early.md)
 - **Open:** [The bound of a range that joins fails for a row that a comparison to its left drops](sql-guarded-bound-fails.md)
+- **Open:** [`t ANTI JOIN u` without `LEFT` or an alias is refused if `t` is named only outside its `ON`, or is not the first table](sql-semi-join-without-alias.md)
+- **Open:** [A window over the elements of an `unnest` in the same `SELECT` is refused](sql-window-over-elements.md)
 - [An expression failed on a part of a group that a join was about to drop](exec-02-filter-leaves-half-a-group.md)
 - [One lost worker failed a plain join with `NOT_REPEATABLE`](exec-03-filtered-scan-is-not-repeatable.md)
 - [A grouping above a window failed for memory under a small `--spill-bytes`, on an idle worker](exec-10-grouping-of-sorted-rows.md)
@@ -206,6 +211,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [`array_agg(DISTINCT)` and `max(DISTINCT)` refused times whose zone varies by row](sql-distinct-of-zoned-times.md)
 - [An aggregate over a window failed for a row that its `FILTER` drops](sql-filter-of-a-window.md)
 - [A guard with arithmetic in it, such as `n - 1 <> 0`, stopped guarding](sql-guard-with-arithmetic.md)
+- [`UNNEST` above a correlated subquery failed with "Non-unnested column must exist in output schema"](sql-unnest-over-renamed-column.md)
 - [Four kinds of Iceberg table that Spark or PyIceberg wrote failed with `CORRUPT_FILE`](tables-20-valid-tables-called-corrupt.md)
 - [Parquet's `ENUM` was `varbinary`](tables-21-enum-is-bytes.md)
 - [Seven kinds of folder that DuckDB reads were refused](tables-22-readable-folders.md)

@@ -34,7 +34,6 @@ SELECT INTERVAL '1 02:03:04', INTERVAL '-1-2', INTERVAL '02:03', INTERVAL '1.5';
 --> extension INTERVAL DAY TO SECOND, INTERVAL YEAR TO MONTH, INTERVAL DAY TO SECOND, INTERVAL DAY TO SECOND | [["1 02:03:04.000", "-1-2", "0 02:03:00.000", "0 00:00:01.500"]]
 SELECT INTERVAL '1 day 1'; --> extension INTERVAL DAY TO SECOND | [["1 00:00:01.000"]]
 SELECT TIMESTAMP '2024-01-01 00:00:00' + '1 02:03:04'; --> extension timestamp(3) | [["2024-01-02 02:03:04.000"]]
-SELECT INTERVAL '1 day 1'; --> extension interval day to second | [["1 00:00:01.000"]]
 SELECT INTERVAL '1 2 hours'; --> fails INVALID_QUERY: not a valid interval
 SELECT INTERVAL '2024-01-01'; --> fails INVALID_QUERY: not a valid interval
 
