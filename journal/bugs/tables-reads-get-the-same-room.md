@@ -10,7 +10,8 @@ is still resident.
 
 **Fix.** The room is measured and reserved under one lock, by the present size of the process. Between two such measurements, at
 most a hundredth of `--memory` is granted by what the guard saw, so many small allocations cannot outrun it either. This holds for
-tasks as for reads. Sibling: the bitmaps of several lists of deletes were combined into a further one, outside any scope; that is now
+tasks as for reads. Whoever finds no room gives freed memory back to the system, and does not wait for the guard to.
+Sibling: the bitmaps of several lists of deletes were combined into a further one, outside any scope; that is now
 done in place.
 
 **Cost.** A read of `/proc/self/status` for each hundredth of `--memory` that tasks or reads allocate beyond their share.

@@ -13,7 +13,7 @@ use holdfast_scan::ReadMemory;
 use parking_lot::Mutex;
 
 use super::guard::{OVERRUN_PERCENT, resident_bytes};
-use super::{Budget, FIXED_BYTES, MIB};
+use super::{Budget, FIXED_BYTES, MIB, allocator};
 use crate::Settings;
 
 /// Tasks that hold far more than pools would give them have run away, and are stopped short of the limit. Others may go
@@ -103,6 +103,8 @@ impl Ceiling {
         }
         self.awaited_bytes.fetch_add(asked, Relaxed);
         self.guard.get().inspect(|guard| guard.unpark());
+        // The guard would too, but may not get its turn in time, and nobody is to fail for memory that is free.
+        allocator::release();
         let has_room = (0..PAUSES).any(|_| {
             thread::sleep(PAUSE);
             take_room()
