@@ -123,12 +123,12 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [A Parquet file of 4 kB with a deep schema ended any node that read its footer](tables-02-deep-parquet-schema.md)
 - [A row group of 2 GB, or 60 million equality deletes, took each worker to three times its `--memory`](tables-03-valid-table-outgrows-workers.md)
 - [Small Parquet files that declared huge sizes made a coordinator or every worker allocate gigabytes](tables-04-sizes-that-parquet-declares.md)
+- [Reads that asked for memory at the same moment took a worker to twice its `--memory`](tables-reads-get-the-same-room.md)
 - [The commit of a wide table with many partitions ended each coordinator in turn](writes-25-commit-kills-every-coordinator.md)
 
 ## A query or a node is stuck
 - **Open:** [Submissions for a catalog that is down keep the same user's others waiting](faults-15-one-catalog-blocks-planning.md)
 - **Open:** [A write never ends if its owner alone loses the store as it commits](promises-21-cut-off-owner-keeps-commit.md)
-- **Open:** [After several takeovers, a query that names something unrepeatable twice can wait for its recovery without end](promises-recovery-never-ends.md)
 - [Forty `LEFT JOIN`s on one id were never planned](exec-04-many-left-joins-plan-for-ever.md)
 - [Thirty-two window totals over a million rows were never planned](exec-05-many-windows-plan-for-ever.md)
 - [One request for a later page stopped a large result for good](faults-02-later-page-hangs-a-result.md)
