@@ -170,6 +170,8 @@ def test_one_users_bodies_are_read_only_while_there_is_room_for_them(without_tls
             if status == 100 and is_finished:
                 # It waits for the others under its id, though its client has gone.
                 connection.sendall(body)
+                # A request whose end arrives with the hang-up is rightly dropped, and holds nothing.
+                time.sleep(0.1)
                 connection.close()
             return status == 100
 

@@ -8,7 +8,8 @@ limit of 500,000 files. Clients then send them to the next coordinator.
 a coordinator has no `--memory`.
 
 **Fix.** All submissions of a coordinator share `--planning-memory`, 4 GiB by default. Beyond it a large one gets 429, and one that needs
-all of it alone `QUERY_TOO_COMPLEX`. A statement within 16 MiB is never refused for others.
+all of it alone `QUERY_TOO_COMPLEX`. A statement within 16 MiB is never refused for others. Nor is the oldest large one: at first all of a crowd could be.
+For a moment they may so hold up to twice the setting.
 
 **Cost.** A new setting.
 

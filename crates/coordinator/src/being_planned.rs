@@ -1,6 +1,7 @@
 //! The queries that this coordinator is planning just now. Each stops on a cancel. All that is done for a submission
 //! is also under one deadline, and one budget of memory that all submissions share.
 
+use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -20,8 +21,42 @@ const FLOOR_BYTES: usize = 16 << 20;
 #[derive(Clone)]
 pub struct BeingPlanned {
     jobs: Arc<Mutex<Vec<Arc<Job>>>>,
-    memory_bytes: usize,
-    memory: Arc<Budget>,
+    memory: Arc<Memory>,
+}
+
+/// Of all submissions.
+struct Memory {
+    limit_bytes: usize,
+    submissions: AtomicU64,
+    /// What each holds, in the order of their arrival.
+    held_bytes: Mutex<BTreeMap<u64, usize>>,
+}
+
+/// One submission's part of it.
+struct Part {
+    memory: Arc<Memory>,
+    number: u64,
+}
+
+impl Part {
+    /// The oldest large one is never refused for what others hold, or all of a crowd could be.
+    fn allows(&self, own_bytes: usize) -> bool {
+        let (mut held, limit) = (self.memory.held_bytes.lock(), self.memory.limit_bytes);
+        held.insert(self.number, own_bytes);
+        let is_oldest = || held.range(..self.number).all(|(_, bytes)| *bytes <= FLOOR_BYTES);
+        let fits = || held.values().copied().fold(0, usize::saturating_add) <= limit;
+        let is_allowed = own_bytes <= FLOOR_BYTES || (own_bytes <= limit && (is_oldest() || fits()));
+        if !is_allowed {
+            held.remove(&self.number);
+        }
+        is_allowed
+    }
+}
+
+impl Drop for Part {
+    fn drop(&mut self) {
+        self.memory.held_bytes.lock().remove(&self.number);
+    }
 }
 
 struct Job {
@@ -43,13 +78,19 @@ pub struct Listed {
 }
 
 impl BeingPlanned {
-    pub fn new(memory_bytes: usize) -> Self {
-        Self { jobs: Arc::default(), memory_bytes, memory: Budget::fixed(FLOOR_BYTES, memory_bytes, memory_bytes) }
+    pub fn new(limit_bytes: usize) -> Self {
+        let memory = Memory { limit_bytes, submissions: AtomicU64::new(0), held_bytes: Mutex::default() };
+        Self { jobs: Arc::default(), memory: Arc::new(memory) }
+    }
+
+    fn part_of_memory(&self) -> Arc<Budget> {
+        let part = Part { memory: self.memory.clone(), number: self.memory.submissions.fetch_add(1, Relaxed) };
+        Budget::new(move |demand| part.allows(demand.own_bytes))
     }
 
     pub fn list(&self, query: &QueryId, submitter: Option<&str>) -> Listed {
         // A query that has been accepted is never refused.
-        let scope = Scope::new(if submitter.is_some() { self.memory.clone() } else { Budget::new(|_| true) });
+        let scope = Scope::new(if submitter.is_some() { self.part_of_memory() } else { Budget::new(|_| true) });
         let (submitter, stopped) = (submitter.map(Into::into), CancellationToken::new());
         let job = Arc::new(Job { query: query.clone(), submitter, scope, stopped, steps: AtomicU64::new(0) });
         self.jobs.lock().push(job.clone());
@@ -73,7 +114,7 @@ impl BeingPlanned {
     fn refusal(&self, why: Interrupted) -> QueryError {
         match why {
             Interrupted::Cancelled => cancelled(),
-            Interrupted::OutOfMemory(demand) if demand.own_bytes > self.memory_bytes => {
+            Interrupted::OutOfMemory(demand) if demand.own_bytes > self.memory.limit_bytes => {
                 QueryError::new(ErrorCode::QueryTooComplex, "the query takes more than --planning-memory to plan")
             }
             Interrupted::OutOfMemory(_) => {
@@ -146,6 +187,15 @@ fn cancelled() -> QueryError {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn of_a_crowd_that_outgrows_the_memory_the_oldest_goes_on() {
+        let all = BeingPlanned::new(4 * FLOOR_BYTES);
+        let [first, second, third] = [0, 1, 2].map(|number| Part { memory: all.memory.clone(), number });
+        assert!(first.allows(2 * FLOOR_BYTES) && second.allows(2 * FLOOR_BYTES) && third.allows(FLOOR_BYTES));
+        assert!(first.allows(3 * FLOOR_BYTES) && !second.allows(2 * FLOOR_BYTES + 1));
+        assert!(!first.allows(4 * FLOOR_BYTES + 1));
+    }
 
     #[tokio::test]
     async fn a_stop_reaches_only_the_job_that_it_names_whether_that_computes_or_waits() {
