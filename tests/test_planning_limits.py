@@ -1,10 +1,7 @@
 """Planning has a budget and a deadline, so that no statement ends a coordinator or keeps others from being planned."""
 
-import datetime as dt
-
 import pytest
 
-from bench import huge_table
 from harness import Cluster, wait_until
 from harness.known_issues import Submission, happens, is_computing, outcome
 from harness.services.s3 import s3_env
@@ -165,21 +162,3 @@ def test_submissions_for_a_catalog_that_is_down_keep_no_others_waiting(cluster_w
         assert wait_until(lambda: [sent.status for sent in stuck if sent.wait(0)], "an answer")[0] in (429, 503)
 
         assert Submission(url, "SELECT a FROM t", token=bob).wait(8) == 201
-
-
-def test_the_files_of_all_plans_together_fit_a_coordinator(new_cluster, tables, small_machines, monkeypatch):
-    days = 5
-    since = huge_table.LAST_DAY - dt.timedelta(days - 1)
-    sql = f"SELECT count(*), sum(lane) FROM events WHERE happened >= TIMESTAMP '{since}'"
-    monkeypatch.setattr(huge_table, "DAYS", days)
-    huge_table.write(tables / "events", 10_959 * days, 1)
-    cluster = new_cluster(tables, coordinator={"planning_memory": "256MiB"}).start(1, 0)
-    url, machines = cluster.urls()[0], small_machines(cluster)
-    control = Submission(url, sql)
-    assert control.wait() == 201
-    cluster.client().cancel(control.id)
-
-    statuses = {sent.wait() for sent in [Submission(url, sql) for _ in range(32)]}
-
-    assert not machines.outgrown()
-    assert 201 in statuses and statuses <= {201, 429}

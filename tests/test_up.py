@@ -149,6 +149,8 @@ def test_up_removes_what_its_workers_left_and_nothing_else(tmp_path):
         up.kill_all()
     wait_until(lambda: not any(map(is_running, pids)), "their exits")
     assert set((tmp_path / "workers").rglob("*")) > before
+    # As if one had been killed while it tidied up.
+    (tmp_path / "workers/fedcba9876543210/w-3a2b4de7683a/spill").mkdir(parents=True)
     with Up(tmp_path, coordinators=1, workers=1):
         pass
     assert set((tmp_path / "workers").rglob("*")) == before

@@ -108,10 +108,10 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 
 ## A node ends
 - **Open:** [One query can take a worker a fifth past `--memory`](exec-06-worker-passes-its-memory.md)
+- **Open:** [Several scans of many files at once end a coordinator](known-09-wide-scans-add-up.md)
 - **Open:** [A few hundred live queries with long comments end their owner, and then its successors](security-18-texts-of-live-queries.md)
 - [Three range joins and a `GROUP BY` ended the worker, and their `EXPLAIN` the coordinator](exec-09-guessed-size-makes-millions-of-partitions.md)
 - [Results that nobody read took a worker far beyond its memory](faults-08-paused-results-outgrow-a-worker.md)
-- [Several scans of many files at once end a coordinator](known-09-wide-scans-add-up.md)
 - [One statement of long chains in brackets ends a coordinator](security-08-chains-overflow-the-stack.md)
 - [A condition on `information_schema` can end a coordinator, or keep its planning threads for ever](security-09-conditions-on-listings.md)
 - [A large constant in a condition above many branches ends a coordinator, and its successors](security-10-copies-of-a-large-constant.md)

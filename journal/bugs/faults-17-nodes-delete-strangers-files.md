@@ -12,6 +12,7 @@ all mended: `up` removed or overwrote a stranger's `cluster.json` (now refused) 
 `overflow/NAME.EXT`; a new ledger accepted a store with a stranger's `writes/` or `footers/`.
 
 **Cost.** Scratch files that a crash of an earlier release left are no longer removed.
+At first `up` then left the empty folders of a worker that was killed while it removed them. It now removes those too.
 
 **Test.** `tests/test_up.py::test_up_removes_what_its_workers_left_and_nothing_else`,
 `crates/worker/src/data_dir.rs::only_the_folders_of_dead_workers_are_garbage`,

@@ -218,7 +218,8 @@ def test_a_create_that_fails_in_doubt_has_shut_its_request_out(lake):
 def test_a_slow_drop_that_meets_another_table_puts_it_back(lake):
     lake.direct(table(1), table(7, "fresh"))
     swap = ["ALTER TABLE t RENAME TO backup", "ALTER TABLE fresh RENAME TO t"]
-    lake.gateway.on(f"{TAKE}|^DELETE", lambda request: lake.direct(*swap) and request.forward())
+    # Not any DELETE: the collector may still be tidying up after an earlier test.
+    lake.gateway.on(f"{TAKE}|^DELETE .*{lake.schema}", lambda request: lake.direct(*swap) and request.forward())
     assert lake.run("DROP TABLE t") == "TABLE_NOT_FOUND"
     assert (lake.contents(), lake.leftovers()) == ({"t": [7], "backup": [1]}, [])
 

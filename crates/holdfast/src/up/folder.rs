@@ -113,8 +113,8 @@ impl Folder {
         for disk in fs::read_dir(self.path.join(WORKERS)).into_iter().flatten().flatten() {
             if disk.file_name().to_str().is_some_and(is_a_disk) {
                 holdfast_worker::remove_abandoned_data(&disk.path());
-                // This fails, as it should, if anything else is in the folder.
-                let _ = fs::remove_dir(disk.path());
+                // A worker that is killed as it makes or removes its folders leaves some of them, empty.
+                remove_empty_folders(&disk.path());
             }
         }
     }
@@ -124,6 +124,15 @@ impl Drop for Folder {
     fn drop(&mut self) {
         self.clear();
     }
+}
+
+/// Whatever holds a file stays.
+fn remove_empty_folders(path: &Path) {
+    let entries = fs::read_dir(path).into_iter().flatten().flatten();
+    for folder in entries.filter(|entry| entry.file_type().is_ok_and(|kind| kind.is_dir())) {
+        remove_empty_folders(&folder.path());
+    }
+    let _ = fs::remove_dir(path);
 }
 
 /// Waits a little, for an `up` that is just stopping.
