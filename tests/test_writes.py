@@ -229,6 +229,30 @@ def test_a_view_is_stale_rather_than_round_or_swap_what_its_table_now_holds(plac
     assert "stale" in refusal(place, "TABLE v").message
 
 
+def test_a_view_keeps_the_meaning_that_anti_had_when_it_was_made(place):
+    place.run("CREATE TABLE t AS SELECT * FROM (VALUES 1, 2) t(k)")
+    place.run("CREATE TABLE u AS SELECT 2 AS k")
+    place.run("CREATE VIEW aliased AS SELECT k FROM t anti JOIN u USING (k)")
+    place.run("CREATE VIEW joined AS SELECT * FROM t ANTI JOIN u ON u.k = 3")
+    place.run("CREATE TABLE copy AS SELECT * FROM t SEMI JOIN u ON u.k = 2")
+    assert place.run("TABLE aliased") == [(2,)]
+    assert sorted(place.run("TABLE joined")) == sorted(place.run("TABLE copy")) == [(1,), (2,)]
+    assert "t AS anti JOIN" in place.run("SHOW CREATE VIEW aliased")[0][0]
+    assert "t LEFT ANTI JOIN" in place.run("SHOW CREATE VIEW joined")[0][0]
+
+
+@pytest.mark.parametrize("place", ["local"], indirect=True)
+def test_an_earlier_builds_view_with_anti_keeps_its_meaning_or_is_refused(place):
+    place.run("CREATE TABLE t AS SELECT * FROM (VALUES 1, 2) t(k)")
+    place.run("CREATE TABLE u AS SELECT 2 AS k, 3 AS j")
+    for name, columns in {"by_name": "t.k", "by_columns": "*", "unclear": "k"}.items():
+        place.run(f"CREATE VIEW {name} AS SELECT {columns} FROM t LEFT ANTI JOIN u USING (k)")
+        file = Path(place.metadata_file(name).removeprefix("file://"))
+        file.write_text(file.read_text().replace("LEFT ANTI", "ANTI"))
+    assert place.run("TABLE by_name") == place.run("TABLE by_columns") == [(1,)]
+    assert "ambiguous" in refusal(place, "TABLE unclear").message
+
+
 def test_a_view_that_took_uuids_for_bytes_goes_on_giving_bytes(place):
     place.run("CREATE TABLE t AS SELECT X'00' AS x")
     place.run("CREATE VIEW v AS SELECT x FROM t")

@@ -69,6 +69,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [`RIGHT JOIN LATERAL ... ON true` gave no rows when its left side was empty](sql-23-right-join-lateral.md)
 - [`(?i)(a)\1` did not match `aA`](sql-case-of-back-references.md)
 - [A page of JSON wrote a summer after 2099 with winter's offset](sql-json-offset-after-2099.md)
+- [A stored view's `t ANTI JOIN u USING (k)` became an inner join](sql-stored-anti-join.md)
 - [A table that was dropped and made again gave the dropped table's rows](tables-01-dropped-tables-rows.md)
 - [Rows in a manifest of version 1 were deleted by an older equality delete](tables-05-v1-manifest-and-older-deletes.md)
 - [Spark's `TIMESTAMP_NTZ` of the year 1000 moved five days if it shared a struct with an INT96](tables-06-calendar-for-each-leaf.md)
@@ -167,8 +168,6 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - **Open:** [A query that only reads can get 503, then 429 from another coordinator, and run all the same](known-read-refused-after-503.md)
 - **Open:** [A time limit can come up to 2 s early if a frozen coordinator wakes just as its replacement starts](promises-time-limit-comes-early.md)
 - **Open:** [The bound of a range that joins fails for a row that a comparison to its left drops](sql-guarded-bound-fails.md)
-- **Open:** [`t ANTI JOIN u` without `LEFT` or an alias is refused if `t` is named only outside its `ON`, or is not the first table](sql-semi-join-without-alias.md)
-- **Open:** [A window over the elements of an `unnest` in the same `SELECT` is refused](sql-window-over-elements.md)
 - [An expression failed on a part of a group that a join was about to drop](exec-02-filter-leaves-half-a-group.md)
 - [One lost worker failed a plain join with `NOT_REPEATABLE`](exec-03-filtered-scan-is-not-repeatable.md)
 - [A grouping above a window failed for memory under a small `--spill-bytes`, on an idle worker](exec-10-grouping-of-sorted-rows.md)
@@ -211,7 +210,9 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [`array_agg(DISTINCT)` and `max(DISTINCT)` refused times whose zone varies by row](sql-distinct-of-zoned-times.md)
 - [An aggregate over a window failed for a row that its `FILTER` drops](sql-filter-of-a-window.md)
 - [A guard with arithmetic in it, such as `n - 1 <> 0`, stopped guarding](sql-guard-with-arithmetic.md)
+- [`t ANTI JOIN u` without `LEFT` or an alias was refused if `t` was named only outside its `ON`, or was not the first table](sql-semi-join-without-alias.md)
 - [`UNNEST` above a correlated subquery failed with "Non-unnested column must exist in output schema"](sql-unnest-over-renamed-column.md)
+- [A window over the elements of an `unnest` in the same `SELECT` was refused](sql-window-over-elements.md)
 - [Four kinds of Iceberg table that Spark or PyIceberg wrote failed with `CORRUPT_FILE`](tables-20-valid-tables-called-corrupt.md)
 - [Parquet's `ENUM` was `varbinary`](tables-21-enum-is-bytes.md)
 - [Seven kinds of folder that DuckDB reads were refused](tables-22-readable-folders.md)

@@ -7,6 +7,6 @@ internal name.
 **Cause.** The list was unnested between the two sets of windows, and after all subqueries.
 
 **Fix.** All windows, also those of `ORDER BY`, come before `unnest`, and a subquery after it unless an array or a window needs it. A window
-over the elements is refused.
+[over the elements](sql-window-over-elements.md) comes after it.
 
 **Test.** `tests/sql/extensions.sql`

@@ -8,8 +8,7 @@ Kind: wrong. State: fixed.
 **Fix.** Where an alias can stand, these words are one. `t SEMI JOIN u ON t.k = u.k` is still the extension, because Trino would not find
 `t`. `asof` is an alias unless there is a `MATCH_CONDITION`. `CUBE` counts a part once; `ROLLUP` does not, in Trino either.
 
-**Cost.** `t SEMI JOIN u USING (k)`, without an alias for `t`, is now the inner join that it is in Trino. So is `t ANTI JOIN u ON k = j`,
-also in a view that was stored earlier. Write `LEFT SEMI JOIN` or `LEFT ANTI JOIN`. [Some statements](sql-semi-join-without-alias.md) that Trino
-rejects need that too.
+**Cost.** `t SEMI JOIN u USING (k)`, without an alias for `t`, is now the inner join that it is in Trino. Write `LEFT SEMI JOIN`.
+[Statements that Trino rejects](sql-semi-join-without-alias.md) and [stored views](sql-stored-anti-join.md) needed more.
 
 **Test.** `tests/sql/joins.sql`, `tests/sql/grouping.sql`

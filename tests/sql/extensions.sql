@@ -50,12 +50,21 @@ SELECT hour(previous) FROM r WHERE n = 3;
 WITH RECURSIVE r(a, previous, n) AS (SELECT 1, 1, 0 UNION ALL SELECT a * 1.5, a, n + 1 FROM r WHERE n < 3)
 SELECT a FROM r WHERE n = 3; --> fails INVALID_QUERY: column 'a' needs a wider type in every round
 
--- Every window sees the rows from before unnest.
+-- A window sees the rows from before unnest, unless it uses an element.
 SELECT k, unnest(ARRAY[7, 8]) FROM (VALUES 1, 2) t(k) QUALIFY row_number() OVER (ORDER BY k) = 1;
 --> extension integer, integer | [[1, 7], [1, 8]]
 SELECT -k AS m, unnest(ARRAY[7, 8]) AS u FROM (VALUES 1, 2) t(k) QUALIFY row_number() OVER (ORDER BY m) = 1 AND u > 7;
 --> extension integer, integer | [[-2, 8]]
-SELECT unnest(ARRAY[7, 8]) AS u QUALIFY row_number() OVER (ORDER BY u) = 1; --> extension fails NOT_SUPPORTED: unnest
+SELECT unnest(ARRAY[7, 8]) AS u QUALIFY row_number() OVER (ORDER BY u) = 1; --> extension integer | [[7]]
+SELECT unnest(ARRAY[3, 1, 2]) e QUALIFY row_number() OVER (ORDER BY e) = 1; --> extension integer | [[1]]
+SELECT k, -unnest(ARRAY[7, 8]) AS u FROM (VALUES 1, 2, 3) t(k)
+QUALIFY row_number() OVER (ORDER BY -k) = 2 AND row_number() OVER (PARTITION BY k ORDER BY u + 1) = 1 AND sum(u) OVER (ORDER BY -k) = -30;
+--> extension integer, integer | [[2, -8]]
+SELECT unnest(ARRAY[1, 2, 3]) IN (SELECT 1) AS one QUALIFY count(*) OVER (PARTITION BY one) = 2; --> extension boolean | [[false], [false]]
+SELECT unnest(ARRAY[1, 2, 3]) AS u QUALIFY count(*) OVER (PARTITION BY u IN (SELECT 1)) = 1; --> extension integer | [[1]]
+SELECT unnest(ARRAY[1, 3, 2]) AS u ORDER BY rank() OVER (ORDER BY u DESC) LIMIT 1; --> extension integer | [[3]]
+SELECT count(*) FROM (SELECT unnest(sequence(1, 100)) AS u QUALIFY count(u) OVER (PARTITION BY random()) = 1); --> extension bigint | [[100]]
+SELECT unnest(ARRAY[unnest(ARRAY[1]) IN (SELECT 1)]); --> extension fails NOT_SUPPORTED: unnest
 SELECT unnest((SELECT ARRAY[1, 2])) IN (SELECT 1); --> extension boolean | [[true], [false]]
 
 -- A series takes its direction from each row.

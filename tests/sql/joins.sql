@@ -173,6 +173,16 @@ WITH a(r) AS (SELECT CAST(ROW(n) AS row(f integer)) FROM (VALUES 1, 2) v(n)) SEL
 --> extension integer | [[1]]
 SELECT * FROM generate_series(1, 2) ANTI JOIN (VALUES 2) b(k) ON value = k; --> extension bigint | [[1]]
 
+-- In a statement that Trino rejects, the words are joins.
+WITH t(k) AS (VALUES 1, 2), u(j) AS (VALUES 2) SELECT t.k FROM t ANTI JOIN u ON k = j; --> extension integer | [[1]]
+WITH t(k) AS (VALUES 1, 2), u(j) AS (VALUES 2) SELECT t.* FROM t ANTI JOIN u ON k = j; --> extension integer | [[1]]
+WITH t(k) AS (VALUES 1, 2), u(j, k) AS (VALUES (2, 0)) SELECT k FROM t ANTI JOIN u ON j = 3; --> extension integer | [[1], [2]]
+WITH s(n) AS (VALUES 7), t(k) AS (VALUES 1, 2), u(k) AS (VALUES 2, 2) SELECT * FROM s CROSS JOIN t SEMI JOIN u ON t.k = u.k;
+--> extension integer, integer | [[7, 2]]
+WITH t(k) AS (VALUES 1, 2), u(k) AS (VALUES 2) SELECT (SELECT max(t.k) FROM t ANTI JOIN u USING (k)); --> extension integer | [[1]]
+WITH t(k) AS (VALUES 1, 2), u(j) AS (VALUES 2) SELECT j FROM t ANTI JOIN u ON t.k = j; --> fails COLUMN_NOT_FOUND
+WITH t(k) AS (VALUES 1, 2), u(j) AS (VALUES 2) SELECT k FROM t ANTI JOIN u ON k = j; --> integer | [[2]]
+
 -- UNNEST over a column that was only renamed.
 SELECT k, e, m
 FROM (SELECT k, a, (SELECT max(x) FROM (VALUES 1, 2) v(x) WHERE x <= k) m FROM (VALUES (1, ARRAY[1, 2]), (2, ARRAY[3])) t(k, a)), UNNEST(a) u(e);

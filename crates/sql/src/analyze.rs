@@ -1,13 +1,14 @@
 //! The path from text to plan: parse, pin, bind, optimize.
 
 use datafusion::logical_expr::LogicalPlan;
+use holdfast_catalog::Request::CreateView;
 use holdfast_catalog::{Plan, TableName};
 use holdfast_functions::{Context, Zone};
 use holdfast_plan::write::WriteSpec;
 use holdfast_protocol::{Access, Change, Column, ErrorCode, QueryContext, QueryError};
 use itertools::Itertools;
 
-use crate::bind::{Bound, PinnedTables, bind, bind_write, mentions, output_columns};
+use crate::bind::{Bound, PinnedTables, bind, bind_write, in_either_reading, mentions, output_columns};
 use crate::limits::Memory;
 use crate::optimize::{Capacity, avoid_cliffs, guard_risky_conditions, optimize};
 use crate::pin::{pin, reached};
@@ -106,11 +107,18 @@ async fn analyze_write(
                 "EXPLAIN ANALYZE of a statement that writes",
             )));
         }
-        let columns = write.takes_columns().then(|| output_columns(&request.query, &pinned, &context));
-        let asked =
-            write.request(&columns.transpose().map_err(render)?.unwrap_or_default(), &context).map_err(render)?;
+        let (asked, reading) = in_either_reading(&request.query, |query| {
+            let columns = write.takes_columns().then(|| output_columns(query, &pinned, &context)).transpose()?;
+            let mut asked = write.request(&columns.unwrap_or_default(), &context)?;
+            let are_joins = query.join_words.is_none();
+            if let (CreateView { view, .. }, Some(words)) = (&mut asked, &request.query.join_words) {
+                words.spell_out(&mut view.sql, are_joins);
+            }
+            Ok((asked, query))
+        })
+        .map_err(render)?;
         let target = write.target(&context).map_err(render)?;
-        Ok((request, pinned, context, target, asked))
+        Ok((Request { query: Box::new(reading.clone()), ..request }, pinned, context, target, asked))
     })?;
     let planned = match metadata::check_catalog(&target.catalog, tables) {
         Ok(()) => tables.plan_write(&target, asked).await,

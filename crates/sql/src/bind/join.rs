@@ -1,7 +1,5 @@
 //! Joins of every kind, with `ON`, `USING` or `NATURAL`.
 
-use std::sync::Arc;
-
 use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{Expr, JoinType, LogicalPlan, LogicalPlanBuilder, lit};
 use holdfast_functions::{Typed, cast, ops};
@@ -19,17 +17,12 @@ use crate::syntax::ast::{self, ExprKind, Ident, Join, JoinCondition, JoinKind, L
 
 impl Binder<'_> {
     pub(super) fn join(&mut self, join: &Join, outer: &Scope, lateral: &Scope) -> Result<Relation> {
-        let mut left = self.relation(&join.left, outer, lateral)?;
+        let left = self.relation(&join.left, outer, lateral)?;
         if let Some(unnest) = as_unnest(join) {
             return self.join_unnest(left, join, unnest, lateral);
         }
         let right = self.relation(&join.right, outer, &lateral.nested(Names::Columns(&left.fields)))?;
-        let mut both = [left.fields.as_slice(), &right.fields].concat();
-        let mut kind = &join.kind;
-        if let Some((semi, table)) = as_semi_join(join, &lateral.nested(Names::Columns(&both))) {
-            left.fields.iter_mut().for_each(|field| field.table = Arc::clone(&table));
-            (kind, both) = (semi, [left.fields.as_slice(), &right.fields].concat());
-        }
+        let both = [left.fields.as_slice(), &right.fields].concat();
         let scope = lateral.nested(Names::Columns(&both));
         let pairs = shared_columns(&join.condition, &left.fields, &right.fields)?;
         let mut conjuncts = match &join.condition {
@@ -45,7 +38,7 @@ impl Binder<'_> {
         if !is_lateral {
             check_right_lateral(join)?;
         }
-        let plan = match kind {
+        let plan = match &join.kind {
             JoinKind::AsOf(nearest) if !is_lateral => {
                 self.asof_join(left.plan, right.plan, conjuncts, nearest, &scope)?
             }
@@ -60,7 +53,7 @@ impl Binder<'_> {
             }
             kind => self.plain_join(left.plan, right.plan, join_type(kind), conjuncts, join.right.span)?,
         };
-        match kind {
+        match join.kind {
             JoinKind::LeftSemi | JoinKind::LeftAnti => Ok(Relation { plan, fields: left.fields }),
             JoinKind::RightSemi | JoinKind::RightAnti => Ok(Relation { plan, fields: right.fields }),
             _ => self.merge(Relation { plan, fields: both }, &pairs, &join.kind),
@@ -255,29 +248,6 @@ fn check_right_lateral(join: &Join) -> Result<()> {
         return Err(SqlError::not_supported(join.right.span, "RIGHT JOIN LATERAL on a condition other than TRUE"));
     }
     Ok(())
-}
-
-/// In `t SEMI JOIN u`, Trino takes `semi` for an alias. It is the extension if the condition still uses `t`.
-/// Gives the kind of join, and the name of `t`.
-fn as_semi_join(join: &Join, scope: &Scope) -> Option<(&'static JoinKind, Arc<[String]>)> {
-    fn has_lost_name(expr: &ast::Expr, table: &Ident, scope: &Scope) -> bool {
-        matches!(&expr.kind, ExprKind::Name(name)
-            if name.0[..name.0.len() - 1].contains(table) && matches!(scope.lookup(name), Ok(None)))
-            || expr.children().into_iter().any(|part| has_lost_name(part, table, scope))
-    }
-    let (JoinKind::Inner, RelationKind::Aliased(left, alias), JoinCondition::On(on)) =
-        (&join.kind, &join.left.kind, &join.condition)
-    else {
-        return None;
-    };
-    let (RelationKind::Table(table), []) = (&left.kind, &alias.columns[..]) else { return None };
-    let kind = match alias.name.name.as_str() {
-        "semi" => &JoinKind::LeftSemi,
-        "anti" => &JoinKind::LeftAnti,
-        _ => return None,
-    };
-    has_lost_name(on, table.name.last(), scope)
-        .then(|| (kind, table.name.0.iter().map(|part| part.name.clone()).collect()))
 }
 
 fn may_be_lateral(relation: &ast::Relation) -> bool {

@@ -16,6 +16,7 @@ mod frame;
 mod grouping;
 mod items;
 mod join;
+mod join_words;
 mod json;
 mod json_table;
 mod period;
@@ -45,6 +46,7 @@ use crate::plan::{self, ColumnIds, Plans};
 use crate::syntax::SqlError;
 use crate::syntax::ast::{self, Ident, Span};
 pub use expr::type_of;
+pub use join_words::in_either_reading;
 pub use period::{Mention, mentions};
 use scope::{Relation, Scope};
 pub use view::Expansion;
@@ -74,9 +76,11 @@ pub struct Bound {
 }
 
 pub fn bind(query: &ast::Query, tables: &PinnedTables, context: &Context) -> Result<Bound> {
-    let mut binder = Binder::new(tables, context);
-    let result = binder.ordered_query(query, &Scope::EMPTY, true)?;
-    binder.into_bound(result)
+    in_either_reading(query, |query| {
+        let mut binder = Binder::new(tables, context);
+        let result = binder.ordered_query(query, &Scope::EMPTY, true)?;
+        binder.into_bound(result)
+    })
 }
 
 struct Binder<'a> {

@@ -14,7 +14,7 @@ use super::grouping::Groups;
 use super::items::{self, Item, Source};
 use super::scope::{Field, Names, Relation, Scope};
 use super::subquery::Step;
-use super::window::Windows;
+use super::window::{Windows, add_dependents};
 use super::{Binder, Result, invalid};
 use crate::plan::build::{self, Definition};
 use crate::syntax::ast::{self, ExprKind, Select, SortItem};
@@ -74,33 +74,32 @@ impl Binder<'_> {
         plan = self.compute_windows(plan, windows)?;
         plan = match self.block.unnested.is_empty() {
             true => self.take_steps(plan, steps)?,
-            false => self.with_elements(plan, steps, &mut outputs, std::mem::take(&mut tail.windows))?,
+            false => self.with_elements(plan, steps, &mut outputs, &mut tail.windows)?,
         };
         self.finish(plan, outputs, tail, select.distinct)
     }
 
-    /// Takes the steps of a list that calls `unnest`. Every window sees the rows as they are before that, so whatever
-    /// the windows and the arrays need comes first, and the rest last.
+    /// Takes the steps of a list that calls `unnest`. A window sees the rows as they are before that, unless it uses an
+    /// element. So whatever the other windows and the arrays need comes first, and the rest last.
     fn with_elements(
         &mut self,
         plan: LogicalPlan,
         mut steps: Vec<Step>,
         outputs: &mut Outputs,
-        windows: Windows,
+        later_windows: &mut Windows,
     ) -> Result<LogicalPlan> {
+        let unnested = &self.block.unnested;
+        let mut of_elements = unnested.iter().map(|(element, _)| element.clone()).collect_vec();
+        Step::add_dependents(&steps, &mut of_elements)?;
+        add_dependents(&outputs.computed, &mut of_elements);
+        let windows = later_windows.take_independent_of(of_elements.clone())?;
+
         let mut needed = windows.inputs()?;
         let computed = outputs.computed.extract_if(.., |(column, _)| needed.contains(column)).collect_vec();
-        needed.extend(computed.iter().flat_map(|(_, value)| value.column_refs()).cloned());
-        let (mut early, unnested) = (Vec::new(), &self.block.unnested);
-        for at in (0..steps.len()).rev() {
-            let output = &steps[at].output;
-            if needed.contains(output) || unnested.iter().any(|(_, list)| list.column_refs().contains(output)) {
-                needed.extend(steps[at].inputs()?);
-                early.insert(0, steps.remove(at));
-            }
-        }
-        if unnested.iter().any(|(element, _)| needed.contains(element)) {
-            return Err(not_supported("an element of unnest in a window or an array of the same SELECT").into());
+        needed.extend(computed.iter().chain(unnested).flat_map(|(_, value)| value.column_refs()).cloned());
+        let early = Step::take_needed(&mut steps, &mut needed)?;
+        if early.iter().any(|step| of_elements.contains(&step.output)) {
+            return Err(not_supported("an unnest of a subquery that uses the elements of another").into());
         }
         let plan = build::extend(self.take_steps(plan, early)?, computed)?;
         let plan = self.compute_windows(plan, windows)?;

@@ -50,6 +50,26 @@ impl Step {
         Ok(direct.chain(plan.map(outer_references).transpose()?.into_iter().flatten()).collect())
     }
 
+    /// Adds the outputs of the steps that depend on any of these columns to them.
+    pub fn add_dependents(steps: &[Self], columns: &mut Vec<Column>) -> Result<()> {
+        for step in steps {
+            if step.inputs()?.iter().any(|input| columns.contains(input)) {
+                columns.push(step.output.clone());
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives the steps that these columns need, and adds their inputs to the columns.
+    pub fn take_needed(steps: &mut Vec<Self>, needed: &mut Vec<Column>) -> Result<Vec<Self>> {
+        for step in steps.iter().rev() {
+            if needed.contains(&step.output) {
+                needed.extend(step.inputs()?);
+            }
+        }
+        Ok(steps.extract_if(.., |step| needed.contains(&step.output)).collect())
+    }
+
     fn is_correlated(&self) -> bool {
         let (Kind::Scalar(plan) | Kind::Exists(plan) | Kind::Any(plan, _)) = &self.kind else { return false };
         outer_references(plan).is_ok_and(|columns| !columns.is_empty())

@@ -8,6 +8,7 @@ use holdfast_functions::{Context, RowField, Type, cast};
 use holdfast_protocol::QueryError;
 use itertools::{Itertools, izip};
 
+use super::join_words::in_only_reading;
 use super::scope::{Field, Relation, Scope};
 use super::{Binder, PinnedTable, PinnedTables, Result, invalid};
 use crate::plan::behind_barrier;
@@ -28,26 +29,22 @@ impl<'a> Binder<'a> {
     pub(super) fn expand(&mut self, named: &PinnedTable, expansion: &'a Expansion, span: Span) -> Result<Relation> {
         let outer = (self.context, self.tables, std::mem::take(&mut self.ctes));
         (self.context, self.tables) = (&expansion.context, &expansion.tables);
-        let rows = self.query(&expansion.query, &Scope::EMPTY);
-        (self.context, self.tables, self.ctes) = outer;
-
         let (name, declared) = (named.path.join("."), &expansion.view.columns);
         let is_barrier = expansion.tables.values().any(|table| table.is_hidden);
-        let rows = rows.map_err(|error| {
-            let error = QueryError::new(error.code, error.message);
-            let error = if is_barrier { error.concealed() } else { error };
-            SqlError::new(error.code, span, format!("in the view {name}: {}", error.message))
-        })?;
-        let shown = |(field, (name, ty)): (&Field, &(String, Type))| {
-            shown_type(&field.ty, ty).filter(|_| field.name.as_ref().is_none_or(|own| own.name == *name))
-        };
-        let types: Option<Vec<_>> = rows.fields.iter().zip(declared).map(shown).collect();
-        let Some(types) = types.filter(|_| rows.fields.len() == declared.len()) else {
-            return Err(invalid(
-                span,
-                format!("the view {name} is stale: its query now gives other columns; create it again"),
-            ));
-        };
+        let unusable = |why: &str| invalid(span, format!("the view {name} is {why}"));
+        let bound = in_only_reading(&expansion.query, |query| {
+            let rows = self.query(query, &Scope::EMPTY).map_err(|error| {
+                let error = QueryError::new(error.code, error.message);
+                let error = if is_barrier { error.concealed() } else { error };
+                SqlError::new(error.code, span, format!("in the view {name}: {}", error.message))
+            })?;
+            let stale = || unusable("stale: its query now gives other columns; create it again");
+            Ok((shown_types(&rows.fields, declared).ok_or_else(stale)?, rows))
+        });
+        (self.context, self.tables, self.ctes) = outer;
+
+        let ambiguous = "ambiguous: SEMI or ANTI may be a join or an alias; create it again with LEFT or AS before it";
+        let (types, rows) = bound?.ok_or_else(|| unusable(ambiguous))?;
         let values = izip!(&rows.fields, declared, &types)
             .map(|(field, (name, _), ty)| cast::cast(field.value(), ty, self.context).map(|it| (name.as_str(), it)));
         let values = values.try_collect()?;
@@ -60,6 +57,14 @@ impl<'a> Binder<'a> {
         }
         Ok(relation)
     }
+}
+
+/// `None` if the query's columns are no longer the declared ones.
+fn shown_types(fields: &[Field], declared: &[(String, Type)]) -> Option<Vec<Type>> {
+    let shown = |(field, (name, ty)): (&Field, &(String, Type))| {
+        shown_type(&field.ty, ty).filter(|_| field.name.as_ref().is_none_or(|own| own.name == *name))
+    };
+    (fields.len() == declared.len()).then(|| fields.iter().zip(declared).map(shown).collect())?
 }
 
 /// The declared type, but for what Iceberg's types cannot say and a cast would lose: a zone, digits beyond the sixth, and

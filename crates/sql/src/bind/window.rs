@@ -55,6 +55,18 @@ impl Windows {
         self.steps.iter().map(Step::inputs).flatten_ok().chain(direct.map(Ok)).collect()
     }
 
+    /// Gives the calls that need none of these columns, with the steps and keys that they need.
+    pub fn take_independent_of(&mut self, mut columns: Vec<Column>) -> Result<Self> {
+        Step::add_dependents(&self.steps, &mut columns)?;
+        add_dependents(&self.keys, &mut columns);
+        let is_free = |(_, call): &mut (Column, WindowFunction)| !uses_any(&call.clone().into(), &columns);
+        let mut taken = Self { calls: self.calls.extract_if(.., is_free).collect(), ..Self::default() };
+        let needed = taken.inputs()?;
+        taken.keys = self.keys.extract_if(.., |(key, _)| needed.contains(key)).collect();
+        taken.steps = Step::take_needed(&mut self.steps, &mut taken.inputs()?)?;
+        Ok(taken)
+    }
+
     /// Gives what has been noted so far. Later calls that are the same will use its columns.
     pub fn take_calls(&mut self) -> Self {
         let columns = self.columns.clone();
@@ -124,6 +136,16 @@ impl Windows {
         };
         Ok(value.transform_down(as_column).data()?)
     }
+}
+
+/// Adds the values that are computed from any of these columns to them.
+pub fn add_dependents(values: &[Definition], columns: &mut Vec<Column>) {
+    let dependent = values.iter().filter(|(_, value)| uses_any(value, columns)).collect_vec();
+    columns.extend(dependent.into_iter().map(|(column, _)| column.clone()));
+}
+
+fn uses_any(expr: &Expr, columns: &[Column]) -> bool {
+    expr.column_refs().into_iter().any(|column| columns.contains(column))
 }
 
 impl Binder<'_> {

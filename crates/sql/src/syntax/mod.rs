@@ -1,6 +1,6 @@
 //! SQL text to a syntax tree. The grammar is Trino's, with the extensions that `docs/sql.md` lists.
 //!
-//! The parser never backtracks, so its time is linear in the text. It recurses as deep as `limits` allows, which is
+//! The parser reads no text more than twice, so its time is linear. It recurses as deep as `limits` allows, which is
 //! more than an ordinary thread's stack holds: call it on a planning thread.
 
 pub mod ast;

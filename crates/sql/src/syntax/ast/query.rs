@@ -15,7 +15,24 @@ pub struct Query {
     /// `LIMIT` or `FETCH FIRST`. `LIMIT ALL` is `None`.
     pub limit: Option<Expr>,
     pub with_ties: bool,
+    /// Only an outermost query has them.
+    pub join_words: Option<Box<JoinWords>>,
     pub span: Span,
+}
+
+/// The aliases `semi` and `anti` that stand before `JOIN` without `AS`, and so may be kinds of join instead.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct JoinWords {
+    /// In bytes from the start of the query, rising.
+    pub offsets: Vec<usize>,
+    pub as_joins: Query,
+}
+
+impl JoinWords {
+    /// The query's text, with only one reading.
+    pub fn spell_out(&self, sql: &mut String, are_joins: bool) {
+        self.offsets.iter().rev().for_each(|offset| sql.insert_str(*offset, if are_joins { "LEFT " } else { "AS " }));
+    }
 }
 
 impl Query {
@@ -28,8 +45,8 @@ impl Query {
     }
 
     pub fn of(body: QueryBody, span: Span) -> Query {
-        let (ctes, order_by) = (Vec::new(), Vec::new());
-        Query { recursive: false, ctes, body, order_by, offset: None, limit: None, with_ties: false, span }
+        let (ctes, order_by, offset, limit) = Default::default();
+        Query { recursive: false, ctes, body, order_by, offset, limit, with_ties: false, join_words: None, span }
     }
 }
 

@@ -5,6 +5,7 @@
 
 mod call;
 mod expr;
+mod join_words;
 mod json;
 mod json_table;
 mod literal;
@@ -41,8 +42,7 @@ pub fn parse(sql: &str) -> Result<Statement> {
     let tokens = tokenize(sql)?;
     let partners = pair_brackets(sql, &tokens)?;
     let has_match_condition = tokens.iter().any(|token| token.span.text(&lowercase) == "match_condition");
-    let mut parser =
-        Parser { sql, lowercase: &lowercase, tokens, partners, has_match_condition, at: 0, nesting: 0, parameters: 0 };
+    let mut parser = Parser { sql, lowercase: &lowercase, tokens, partners, has_match_condition, ..Parser::default() };
     if parser.kind(0) == Kind::End {
         return Err(SqlError { span: None, ..SqlError::syntax(parser.span(), "the query is empty") });
     }
@@ -80,6 +80,7 @@ fn pair_brackets(sql: &str, tokens: &[Token]) -> Result<Vec<u32>> {
     Ok(partners)
 }
 
+#[derive(Default)]
 struct Parser<'a> {
     sql: &'a str,
     lowercase: &'a str,
@@ -89,6 +90,9 @@ struct Parser<'a> {
     nesting: usize,
     /// Without that word, `asof` before `JOIN` can only be an alias.
     has_match_condition: bool,
+    /// Whether `SEMI` and `ANTI` begin a join where an alias can stand, and those that were taken for an alias.
+    reads_join_words: bool,
+    join_words: Vec<Span>,
     /// How many `?`s have been read.
     parameters: usize,
 }

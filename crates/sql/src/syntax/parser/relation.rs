@@ -90,7 +90,7 @@ impl Parser<'_> {
         let mut relation = self.relation_primary()?;
         // Trino has no function without `TABLE`, so after one it reads no alias either.
         let is_bare_call = matches!(relation.kind, RelationKind::Function { .. }) && !is_table_call;
-        let is_joined = is_bare_call && (self.at("semi join") || self.at("anti join"));
+        let is_joined = (is_bare_call && (self.at("semi join") || self.at("anti join"))) || self.at_join_word();
         if !is_joined && let Some(name) = self.alias_name()? {
             let columns = if self.at("(") { self.idents()? } else { Vec::new() };
             let kind = RelationKind::Aliased(Box::new(relation), Alias { name, columns });

@@ -72,7 +72,7 @@ impl Parser<'_> {
     }
 
     pub(super) fn root_query(&mut self) -> Result<Box<Query>> {
-        let query = self.query()?;
+        let query = self.query_in_both_readings()?;
         limits::check(Node::Query(&query))?;
         Ok(query)
     }

@@ -1,0 +1,35 @@
+//! `SEMI` and `ANTI` before `JOIN`, where an alias can stand. Trino takes them for one, and the extension for a kind of
+//! join. Only the binder can tell which is meant, so a query with such words is parsed both ways.
+
+use super::Parser;
+use crate::syntax::Result;
+use crate::syntax::ast::{JoinWords, Query};
+
+impl Parser<'_> {
+    /// A query that is within no other.
+    pub(super) fn query_in_both_readings(&mut self) -> Result<Box<Query>> {
+        let start = (self.at, self.parameters);
+        let mut query = self.query()?;
+        let words = std::mem::take(&mut self.join_words);
+        if !words.is_empty() {
+            let end = (self.at, self.parameters);
+            (self.at, self.parameters) = start;
+            self.reads_join_words = true;
+            let as_joins = self.query().ok().filter(|_| self.at == end.0);
+            self.reads_join_words = false;
+            (self.at, self.parameters) = end;
+            let offsets = words.iter().map(|word| (word.start - self.tokens[start.0].span.start) as usize).collect();
+            query.join_words = as_joins.map(|as_joins| Box::new(JoinWords { offsets, as_joins: *as_joins }));
+        }
+        Ok(query)
+    }
+
+    /// Whether such a word is next, and begins a join.
+    pub(super) fn at_join_word(&mut self) -> bool {
+        let is_next = self.at("semi join") || self.at("anti join");
+        if is_next && !self.reads_join_words {
+            self.join_words.push(self.span());
+        }
+        is_next && self.reads_join_words
+    }
+}
