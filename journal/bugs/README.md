@@ -129,7 +129,6 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 
 ## A query or a node is stuck
 - **Open:** [Submissions for a catalog that is down keep the same user's others waiting](faults-15-one-catalog-blocks-planning.md)
-- **Open:** [A write never ends if its owner alone loses the store as it commits](promises-21-cut-off-owner-keeps-commit.md)
 - [Forty `LEFT JOIN`s on one id were never planned](exec-04-many-left-joins-plan-for-ever.md)
 - [Thirty-two window totals over a million rows were never planned](exec-05-many-windows-plan-for-ever.md)
 - [One request for a later page stopped a large result for good](faults-02-later-page-hangs-a-result.md)
@@ -149,6 +148,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [One user could fill the ledger with writes that were refused or cancelled before their acceptance](known-forestalled-writes-fill-the-ledger.md)
 - [Restores served an owner's queries in the order of their ids](known-restores-by-id.md)
 - [A `--stable` coordinator answers 503 for ever to wrong SQL that takes over 5 s to plan](promises-12-front-door-never-refuses.md)
+- [A write never ended if its owner alone lost the store as it committed](promises-21-cut-off-owner-keeps-commit.md)
 - [A query that names something unrepeatable could wait for its recovery without end if a saved output was damaged](promises-recovery-never-ends.md)
 - [A stage of over 256 MiB jams the link to a worker, so that others' queries do not run](security-11-large-stage-jams-links.md)
 - [One user's statements take all places for planning](security-13-one-user-fills-planning.md)

@@ -8,7 +8,7 @@ use futures::future::join_all;
 use holdfast_ledger::{Census, Clock, LedgerError, LiveQuery};
 use holdfast_protocol::{Heartbeat, NodeId, QueryId, QueryLog};
 use holdfast_scheduler::owner::NodeState;
-use holdfast_scheduler::peers::Peers;
+use holdfast_scheduler::peers::{Offered, Peers};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep_until};
 
@@ -72,7 +72,8 @@ impl FailureDetector {
         self.judge(heartbeats).await;
         self.service.confirmed.replace(asked, self.check_ownership(&owned, &live));
         self.service.quota.release_all_but(&live, asked);
-        self.find_orphans(&owned, live);
+        let offered = self.service.driver.inspect(|scheduler, _| scheduler.offered()).await;
+        self.find_orphans(&owned, live, &offered);
         Ok(())
     }
 
@@ -147,13 +148,13 @@ impl FailureDetector {
         confirmed
     }
 
-    fn find_orphans(&mut self, owned: &HashSet<QueryId>, live: Vec<LiveQuery>) {
+    fn find_orphans(&mut self, owned: &HashSet<QueryId>, live: Vec<LiveQuery>, offered: &Offered) {
         let me = self.service.id;
         let hints: HashMap<QueryId, Option<NodeId>> =
             live.into_iter().filter(|query| !owned.contains(&query.id)).map(|query| (query.id, query.owner)).collect();
         // A query without a hint is everybody's to look at.
         let owners = hints.iter().map(|(query, hint)| (query.clone(), hint.unwrap_or(me)));
-        for query in self.peers.orphans(self.clock.steady().now.into(), owners) {
+        for query in self.peers.orphans(self.clock.steady().now.into(), owners, offered) {
             let (hint, versions, started) = (hints[&query], self.versions.clone(), self.started);
             let unseen_for = move |version| versions.get(&version).unwrap_or(&started).elapsed();
             self.examine(query, async move |service, query| {

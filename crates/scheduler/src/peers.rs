@@ -17,6 +17,9 @@ const SLOW_ROUNDS: u32 = 4;
 /// After a peer's last query has been claimed, its new owner's heartbeat tells of it within so many rounds.
 const HANDOVER_ROUNDS: u32 = 4;
 
+/// The queries that their owners, though alive, ask others to take: by query and owner, who has tried already.
+pub type Offered = BTreeMap<(QueryId, NodeId), Vec<NodeId>>;
+
 /// The latest heartbeats of the coordinators that have queries to answer for.
 #[derive(Debug)]
 pub struct Company {
@@ -126,17 +129,24 @@ impl Peers {
     /// Takes every live query that this node is not running, with its owner, and returns those to take over now.
     ///
     /// The best successor goes first, and each of the others a second after the one before, in case it fails too.
-    pub fn orphans(&mut self, now: Time, live: impl IntoIterator<Item = (QueryId, NodeId)>) -> Vec<QueryId> {
+    pub fn orphans(
+        &mut self,
+        now: Time,
+        live: impl IntoIterator<Item = (QueryId, NodeId)>,
+        offered: &Offered,
+    ) -> Vec<QueryId> {
         let known = std::mem::take(&mut self.orphaned_since);
         let mut mine = Vec::new();
         self.peers.values_mut().for_each(|peer| peer.rounds_without_queries += 1);
         for (query, owner) in live {
             self.peers.entry(owner).and_modify(|peer| peer.rounds_without_queries = 0);
-            if owner != self.me && self.keeps_its_queries(owner) {
-                continue;
-            }
+            let tried_by = match owner != self.me && self.keeps_its_queries(owner) {
+                true if let Some(tried_by) = offered.get(&(query.clone(), owner)) => tried_by.as_slice(),
+                true => continue,
+                false => &[],
+            };
             let since = known.get(&query).filter(|(was, _)| *was == owner).map_or(now, |(_, since)| *since);
-            if self.turn(&query, owner).is_some_and(|turn| now - since >= Duration::from_secs(turn)) {
+            if self.turn(&query, owner, tried_by).is_some_and(|turn| now - since >= Duration::from_secs(turn)) {
                 mine.push(query.clone());
             }
             self.orphaned_since.insert(query, (owner, since));
@@ -144,12 +154,13 @@ impl Peers {
         mine
     }
 
-    fn turn(&self, query: &QueryId, owner: NodeId) -> Option<u64> {
+    fn turn(&self, query: &QueryId, owner: NodeId, tried_by: &[NodeId]) -> Option<u64> {
         if owner == self.me {
             // Our own acceptance may have reached the ledger a moment before the news of it reaches us.
             return Some(1);
         }
-        self.successors(query).iter().position(|heartbeat| heartbeat.id == self.me).map(|rank| rank as u64)
+        let mut untried = self.successors(query).into_iter().filter(|heartbeat| !tried_by.contains(&heartbeat.id));
+        untried.position(|heartbeat| heartbeat.id == self.me).map(|rank| rank as u64)
     }
 
     fn keeps_its_queries(&self, owner: NodeId) -> bool {
@@ -209,7 +220,7 @@ mod tests {
         let taken = (0..4).map(|second| {
             let now = Time::from_micros(second * 1_000_000);
             peers.handle_heartbeats(now, vec![heartbeat(me, second, 1), heartbeat(owner, second, 0)]);
-            peers.orphans(now, [("q".parse().unwrap(), owner)]).len()
+            peers.orphans(now, [("q".parse().unwrap(), owner)], &Offered::new()).len()
         });
         assert_eq!(taken.collect::<Vec<_>>(), [0, 0, 1, 1]);
     }
@@ -236,7 +247,7 @@ mod tests {
         let taken = [0, 0, 0, 0, 1, 2].into_iter().zip(0..).map(|(own_count, second)| {
             let now = Time::from_micros(second * 1_000_000);
             peers.handle_heartbeats(now, vec![heartbeat(me, own_count, 1), heartbeat(owner, 0, 1)]);
-            peers.orphans(now, [("q".parse().unwrap(), owner)]).len()
+            peers.orphans(now, [("q".parse().unwrap(), owner)], &Offered::new()).len()
         });
         assert_eq!(taken.collect::<Vec<_>>(), [0, 0, 0, 0, 0, 1]);
     }

@@ -39,6 +39,8 @@ pub enum Victims {
     AnyCoordinator,
     /// The owner of the oldest query that has not ended.
     Owner,
+    /// The first so many that are up.
+    Coordinators(u32),
     AllCoordinators,
 }
 
@@ -79,6 +81,11 @@ pub enum Fault {
     Ill {
         victims: Victims,
         illness: Illness,
+        lasts: Duration,
+    },
+    /// Coordinators lose their way to the store and the catalog, and keep the others.
+    CutOff {
+        victims: Victims,
         lasts: Duration,
     },
     Noise {
@@ -139,7 +146,9 @@ impl Fault {
                 let notice = if let Harm::Notice { lasts, .. } = harm { lasts } else { Duration::ZERO };
                 Some(notice + replaced_after.as_ref().map_or(Duration::ZERO, |wait| wait.end))
             }
-            Self::StoreLosesOutput(_)
+            // While a sound peer is there, no promise waits for its end.
+            Self::CutOff { .. }
+            | Self::StoreLosesOutput(_)
             | Self::StoreSpoilsOutput(_)
             | Self::StoreDamagesOutput(_)
             | Self::WorkerLosesOutput { .. } => Some(Duration::ZERO),
@@ -204,6 +213,7 @@ impl World {
                     self.note_long_outage();
                 }
             }
+            Fault::CutOff { victims, lasts } => self.cut_off(victims, lasts),
             Fault::Noise { noise, lasts } => {
                 self.network.noise = Noise { until: now + lasts, ..noise };
                 self.mischief.confuse(now, now + lasts);
@@ -236,6 +246,19 @@ impl World {
         }
     }
 
+    fn cut_off(&mut self, victims: Victims, lasts: Duration) {
+        for victim in self.resolve(victims) {
+            let Endpoint::Coordinator(index) = victim else { continue };
+            self.coordinators[index].cut_off_until = self.now + lasts;
+        }
+        if self.live_coordinators().all(|index| self.is_cut_off(index)) {
+            self.mischief.disturb(self.now, lasts);
+            if lasts >= self.settings.owner.stall_timeout {
+                self.note_long_outage();
+            }
+        }
+    }
+
     fn note_long_outage(&mut self) {
         self.queries.iter_mut().for_each(|query| query.history.long_outage = true);
     }
@@ -263,6 +286,9 @@ impl World {
             }
             Victims::Owner => {
                 self.ledger.live().take(1).map(|(_, owner)| Endpoint::Coordinator(owner.number() as usize)).collect()
+            }
+            Victims::Coordinators(count) => {
+                self.live_coordinators().take(count as usize).map(Endpoint::Coordinator).collect()
             }
             Victims::AllCoordinators => self.live_coordinators().map(Endpoint::Coordinator).collect(),
         };

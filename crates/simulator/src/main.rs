@@ -40,6 +40,9 @@ enum Command {
         /// Makes each query a write.
         #[arg(long)]
         writes: bool,
+        /// Some coordinators lose the store and the catalog for good.
+        #[arg(long)]
+        cut_off: bool,
     },
     /// Runs one seed again, and prints all that happens.
     Replay {
@@ -62,6 +65,9 @@ enum Command {
         /// Likewise.
         #[arg(long)]
         writes: bool,
+        /// Likewise.
+        #[arg(long)]
+        cut_off: bool,
     },
     /// Plays a script once, and prints every figure that is not zero.
     Play {
@@ -121,6 +127,7 @@ fn run(command: Command) -> Result<ExitCode, Box<dyn Error>> {
             late_readers,
             zones,
             writes,
+            cut_off,
         } => {
             let options = fuzz::Options {
                 mix,
@@ -130,11 +137,21 @@ fn run(command: Command) -> Result<ExitCode, Box<dyn Error>> {
                 late_readers,
                 zones,
                 writes,
+                cut_off,
                 ..Default::default()
             };
             return Ok(verdict(&fuzz::run_seeds(from..from + seeds, options)));
         }
-        Command::Replay { seed, mix, long_after_ms: long_after, unread_bytes, late_readers, zones, writes } => {
+        Command::Replay {
+            seed,
+            mix,
+            long_after_ms: long_after,
+            unread_bytes,
+            late_readers,
+            zones,
+            writes,
+            cut_off,
+        } => {
             return Ok(verdict(&fuzz::run_seed(
                 seed,
                 fuzz::Options {
@@ -144,6 +161,7 @@ fn run(command: Command) -> Result<ExitCode, Box<dyn Error>> {
                     late_readers,
                     zones,
                     writes,
+                    cut_off,
                     trace: true,
                     ..Default::default()
                 },

@@ -115,6 +115,14 @@ fn a_write_is_in_its_table_once_and_whole_exactly_if_it_is_complete() {
     }
 }
 
+#[test]
+fn the_promises_hold_when_some_coordinators_lose_the_store_and_the_catalog_for_good() {
+    for (mix, writes) in [(Mix::Scattered, true), (Mix::Coinciding, true), (Mix::Scattered, false)] {
+        let summary = fuzz::run_seeds(0..500, Options { mix, writes, cut_off: true, ..Options::default() });
+        assert_eq!(summary.violations, []);
+    }
+}
+
 #[cfg(feature = "sabotage")]
 #[test]
 fn each_rule_for_writes_is_missed_when_it_is_switched_off() {

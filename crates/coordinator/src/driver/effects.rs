@@ -49,7 +49,7 @@ impl Effects {
             }
             Err(error) => {
                 tracing::warn!(%query, position, %error, "an append has an unknown outcome");
-                AppendOutcome::Unknown
+                if matches!(error, LedgerError::Store(_)) { AppendOutcome::Unstored } else { AppendOutcome::Unknown }
             }
         };
         self.metrics.appended(outcome, started.elapsed());
@@ -57,7 +57,12 @@ impl Effects {
     }
 
     pub(super) async fn read_log(self: Arc<Self>, query: QueryId) {
-        if let Ok(found) = self.logs.read(&query).await {
+        // Without the store, an outline still says whose the query is and whether it has ended.
+        let found = match self.logs.read(&query).await {
+            Err(LedgerError::Store(_) | LedgerError::Unreadable(_)) => self.ledger.read_outline(&query).await,
+            found => found,
+        };
+        if let Ok(found) = found {
             self.driver.log_read(&query, found).await;
         }
     }

@@ -28,7 +28,7 @@ pub enum Action {
     /// `finished` covers every open stage that has finished.
     Plan { query: QueryId, step: u32, plan: Bytes, progress: Bytes, finished: Vec<StageSizes> },
     /// Offer the prepared write to its catalog, and answer with `handle_committed`, passing `epoch` back. If `in_doubt`,
-    /// an earlier try may have succeeded, or may yet. If `is_overdue`, this owner has been trying for as long as a query may stall.
+    /// an earlier try may have succeeded, or may yet. If `is_overdue`, it has been tried for as long as a query may stall.
     Commit { query: QueryId, epoch: Epoch, in_doubt: bool, is_overdue: bool },
     /// The query's end is in the ledger, and the scheduler has forgotten it.
     Ended { query: QueryId, profile: Box<Profile> },
@@ -42,6 +42,8 @@ pub enum AppendOutcome {
     Conflict,
     /// No answer. The scheduler will ask for the same append again.
     Unknown,
+    /// Likewise, but it was the store that failed, which holds the large records.
+    Unstored,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

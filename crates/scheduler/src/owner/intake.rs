@@ -10,12 +10,14 @@ use super::Scheduler;
 use super::history::Shape;
 use super::pressure::Demand;
 use crate::Time;
-use crate::peers::Company;
+use crate::peers::{Company, Offered};
 
 /// A dashboard that is admitted and has yet to launch costs nothing, and a small one must not queue behind large ones.
 const MAX_RUNNING_DASHBOARDS: usize = 4096;
 /// What a query is taken for until one like it has run.
 const UNKNOWN_WORK_US: u64 = 100_000;
+/// In one heartbeat. The others follow as these are taken.
+const MOST_OFFERS: usize = 256;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Refusal {
@@ -57,7 +59,12 @@ impl Scheduler {
     pub fn demand(&self) -> Bytes {
         let (lanes, readers) = (self.shared.pressure.own().clone(), self.relay.readers());
         let running = self.accounts.summary(&self.admissions, &self.shared.pressure.peers);
-        codec::encode(&Demand { lanes, running, readers })
+        let offers = self.queries.values().filter_map(|it| it.offer_to_peers(&self.shared)).take(MOST_OFFERS).collect();
+        codec::encode(&Demand { lanes, running, readers, offers })
+    }
+
+    pub fn offered(&self) -> Offered {
+        self.shared.pressure.offers().map(|it| ((it.query.clone(), it.owner), it.round.tried_by.clone())).collect()
     }
 
     pub fn handle_peers(&mut self, now: Time, Company { alive, leaving_orphans }: &Company) {

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Settings;
 use super::admission::Running;
+use super::query::Offer;
 use crate::Time;
 
 /// Longer than the hourly burst of dashboards takes to arrive.
@@ -33,6 +34,8 @@ pub(super) struct Demand {
     pub running: BTreeMap<String, Running>,
     /// The pages that its clients ask for, of queries whose owners it cannot tell directly.
     pub readers: Vec<(QueryId, u64)>,
+    /// The queries that it asks its peers to take.
+    pub offers: Vec<Offer>,
 }
 
 impl Demand {
@@ -79,6 +82,10 @@ struct LaneState {
 impl Pressure {
     pub fn own(&self) -> &[LaneDemand; 3] {
         &self.own
+    }
+
+    pub fn offers(&self) -> impl Iterator<Item = &Offer> {
+        self.peers.iter().flat_map(|peer| &peer.offers)
     }
 
     pub fn note_served(&mut self, lane: Lane, work_us: u64) {

@@ -65,7 +65,7 @@ pub fn ending(log: &QueryLog, shape: &Shape, history: &History) -> Result<(), Vi
         ErrorCode::Internal => history.crashes.values().any(|&crashes| crashes >= 3),
         ErrorCode::OutOfMemory => history.out_of_memory.values().any(|&times| times >= 4),
         ErrorCode::NoProgress => history.long_outage || history.long_without_workers,
-        ErrorCode::StoreUnavailable => history.long_outage,
+        ErrorCode::StoreUnavailable | ErrorCode::CatalogUnavailable => history.long_outage,
         _ => false,
     };
     JustifiedErrors.requires(justified, || format!("{} failed with {error}", log.id))

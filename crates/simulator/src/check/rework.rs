@@ -27,6 +27,7 @@ pub fn finish(world: &World, query: QueryIndex, id: AttemptId) -> Result<(), Vio
     let (stage, takeover) = (&state.shape.stages[id.task.stage.index()], state.takeover(id.attempt.epoch));
     let (Some(again), Some(takeover)) = (state.executions.get(id), takeover) else { return Ok(()) };
     let could_find = world.store.is_well_since(takeover.claimed)
+        && !has_cut_off_owner(world, query)
         && !state.searches.iter().any(|search| search.contains(&again.launched));
     if !could_find || !is_by_owner(world, query, id) {
         return Ok(());
@@ -50,6 +51,7 @@ pub fn launch(world: &World, query: QueryIndex, launch: &Launch) -> Result<(), V
     let silence = SILENCE_LINGERS + if long_ago { Duration::ZERO } else { world.mischief.confusion() };
     let is_excused = silence >= world.settings.owner.dead_after
         || world.now - world.store.down_until.max(world.store.slow_until) < FORGOTTEN_AFTER
+        || has_cut_off_owner(world, query)
         || !is_by_owner(world, query, launch.id)
         || !is_intact(world, query, choice);
     let at_stake = if is_excused { Duration::ZERO } else { resting_on(world, query, choice) };
@@ -57,6 +59,11 @@ pub fn launch(world: &World, query: QueryIndex, launch: &Launch) -> Result<(), V
         let (query, stage) = (query.id(), choice.stage.0);
         format!("{query} gave up {at_stake:.1?} of work on stage {stage}, none of which is lost, for {silence:.1?}")
     })
+}
+
+/// To that one, the store is down.
+fn has_cut_off_owner(world: &World, query: QueryIndex) -> bool {
+    world.ledger.log(query).is_some_and(|log| world.is_cut_off(log.owner.number() as usize))
 }
 
 fn is_by_owner(world: &World, query: QueryIndex, id: AttemptId) -> bool {

@@ -18,6 +18,8 @@ use holdfast_protocol::{Durability, QueryState};
 use holdfast_scheduler::{Counters, Sabotage};
 
 use crate::check::{self, Promise, Violation};
+use crate::faults::{Fault, Victims};
+use crate::model::network::Endpoint;
 use crate::random::{Random, Stream};
 use crate::world::{QueryIndex, World};
 use crate::{Settings, client, parallel, world};
@@ -26,6 +28,7 @@ use crate::{Settings, client, parallel, world};
 const TIME_TO_CONVERGE: Duration = Duration::from_secs(280);
 /// For timeouts to clear up what nobody was told of.
 const TIME_TO_TIDY: Duration = Duration::from_secs(400);
+const FOR_GOOD: Duration = Duration::from_secs(86_400);
 /// The longer queries of coinciding faults may have to be run this many times over, on one core.
 const RUNS_OF_WORK: u32 = 5;
 
@@ -58,6 +61,8 @@ pub struct Options {
     pub zones: bool,
     /// Makes every query a write, and lays faults in wait for the steps of its commit.
     pub writes: bool,
+    /// Some of the first coordinators lose the store and the catalog for good, beside one that does not.
+    pub cut_off: bool,
     pub trace: bool,
 }
 
@@ -138,7 +143,11 @@ fn settings(
     settings
 }
 
-fn play(world: &mut World, random: &mut Random, Options { mix, late_readers, .. }: Options) -> Result<(), Violation> {
+fn play(
+    world: &mut World,
+    random: &mut Random,
+    Options { mix, late_readers, cut_off, .. }: Options,
+) -> Result<(), Violation> {
     world.add_workers(random.within(1..9));
     (0..random.within(1..4)).for_each(|index| world.add_coordinator(index == 2));
     let span = random.seconds(4.0..40.0);
@@ -158,6 +167,13 @@ fn play(world: &mut World, random: &mut Random, Options { mix, late_readers, .. 
     // The checks of blame hold only on seeds that have no other kind of fault.
     if world.settings.writes && !world.mischief.is_single_kind {
         commits::plan(world, random);
+    }
+    if cut_off {
+        for index in 0..random.within(1..world.coordinators.len() as u32 + 1) {
+            let victims = Victims::Node(Endpoint::Coordinator(index as usize));
+            world.plan_fault(random.between(Duration::ZERO..span), Fault::CutOff { victims, lasts: FOR_GOOD });
+        }
+        world.add_coordinator(random.chance(0.5));
     }
     if world.trace {
         println!("{:#?}", world.settings);

@@ -19,6 +19,8 @@ const CHANCE_OF_OUTAGE: f64 = 0.1;
 const CHANCE_OF_LOST_ANSWER: f64 = 0.25;
 const CHANCE_OF_OTHER_COMMIT: f64 = 0.3;
 const CHANCE_OF_DROP: f64 = 0.03;
+/// For a coordinator that is cut off.
+const TIMEOUT: Duration = Duration::from_secs(4);
 
 #[derive(Debug, Default)]
 pub struct Table {
@@ -57,6 +59,9 @@ impl World {
     pub(crate) fn take_commit_step(&mut self, at: Try, step: Step) {
         match step {
             Step::Look => self.look_at_table(at),
+            Step::Send(_) if self.is_cut_off(at.from) => {
+                self.next_step(at, TIMEOUT, Step::Answer(CommitOutcome::Unknown))
+            }
             Step::Send(request) if self.random.chance(CHANCE_OF_LOST_ANSWER) => {
                 let (timeout, lands) = (self.random.seconds(0.01..3.0), self.random.seconds(0.001..20.0));
                 self.next_step(at, timeout, Step::Answer(CommitOutcome::Unknown));
@@ -90,6 +95,9 @@ impl World {
             self.read_log(at.from, at.query, coordinator::Event::Log);
             return self.next_step(at, delay, not_sent(ErrorCode::LedgerUnavailable));
         };
+        if self.is_cut_off(at.from) {
+            return self.next_step(at, delay + TIMEOUT, not_sent(ErrorCode::CatalogUnavailable));
+        }
         let table = &mut self.queries[at.query].table;
         table.was_dropped |= table.snapshots.is_empty() && self.random.chance(CHANCE_OF_DROP);
         let step = match () {

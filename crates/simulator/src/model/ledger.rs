@@ -86,6 +86,11 @@ impl World {
     }
 
     pub(crate) fn append(&mut self, append: Append) {
+        // As if every step of a plan were too large for the ledger itself. The first is the client's to send elsewhere.
+        let is_large = append.record.entries.iter().any(|entry| matches!(entry, Entry::Planned(_)));
+        if is_large && self.is_cut_off(append.from) {
+            return self.answer_append(&append, AppendOutcome::Unstored, TIMEOUT);
+        }
         let shaky = self.now < self.ledger.shaky_until && self.random.chance(0.3);
         if let Some(delay) = self.ledger_round_trip(append.from).filter(|_| !shaky) {
             return self.after(delay / 2, Event::Append { append, answer_after: Some(delay / 2) });

@@ -79,6 +79,8 @@ pub struct Coordinator {
     /// It is never reclaimed.
     pub stable: bool,
     pub draining: bool,
+    /// Until then it alone reaches neither the store nor the catalog.
+    pub cut_off_until: Time,
     /// Until it dies.
     pub scheduler: Option<Box<Scheduler>>,
     pub(super) detector: FailureDetector,
@@ -92,12 +94,26 @@ impl World {
         let id = NodeId::new(Role::Coordinator, index as u64);
         let scheduler = Some(Box::new(Scheduler::new(id, self.settings.owner.clone(), self.now + host.skew)));
         let detector = FailureDetector::new(id, self.settings.takeover_after);
-        let (draining, stopwatch, poll_due) = Default::default();
-        self.coordinators.push(Coordinator { id, host, stable, draining, scheduler, detector, stopwatch, poll_due });
+        let (draining, cut_off_until, stopwatch, poll_due) = Default::default();
+        self.coordinators.push(Coordinator {
+            id,
+            host,
+            stable,
+            draining,
+            cut_off_until,
+            scheduler,
+            detector,
+            stopwatch,
+            poll_due,
+        });
         for event in [Event::Tick, Event::Beat, Event::ReadPeers { regular: true }] {
             let phase = self.random.between(Duration::ZERO..TICK);
             self.tell_coordinator(index, phase, event);
         }
+    }
+
+    pub(crate) fn is_cut_off(&self, coordinator: usize) -> bool {
+        self.now < self.coordinators[coordinator].cut_off_until
     }
 
     pub(crate) fn tell_coordinator(&mut self, index: usize, delay: Duration, event: Event) {

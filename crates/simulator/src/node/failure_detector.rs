@@ -102,7 +102,8 @@ impl World {
         let node = &mut self.coordinators[index];
         let Some(scheduler) = node.scheduler.as_ref() else { return };
         let with_ids = live.iter().map(|&(query, owner)| (self.queries[query].id.clone(), owner));
-        let orphans = node.detector.peers.orphans(now, with_ids.filter(|(id, _)| !scheduler.owns(id)));
+        let orphans =
+            node.detector.peers.orphans(now, with_ids.filter(|(id, _)| !scheduler.owns(id)), &scheduler.offered());
         let owned: Vec<_> = scheduler.owned().map(QueryIndex::of).collect();
         if node.draining && owned.is_empty() {
             return self.stop(Endpoint::Coordinator(index), Life::Killed);

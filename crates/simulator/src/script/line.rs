@@ -134,6 +134,7 @@ impl Value for Victims {
             ("pool", Some(pool)) => Self::Pool(pool),
             ("owner", None) => Self::Owner,
             ("coordinators", None) => Self::AllCoordinators,
+            ("coordinators", Some(count)) => Self::Coordinators(count),
             ("ledger", None) => Self::Node(Endpoint::Ledger),
             ("store", None) => Self::Node(Endpoint::Store),
             _ => return None,

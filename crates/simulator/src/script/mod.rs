@@ -13,6 +13,7 @@
 //! until finished 0 share=0.5      # or: running STAGE, busy, rebuilding, claimed N, pages N, ended
 //! vanish holder:0                 # or: kill, notice WHO 30s, freeze WHO 15s, cut WHO WHOM 10s
 //! ill workers:2 hung-tables 1h    # the first two; see `Illness`
+//! cut-off owner 1h                # from the store and the catalog
 //! churn brief 1h                  # see `profiles`, also for `traffic`
 //! until ended
 //! expect complete = 1             # any of `figures`, with =, <= or >=
@@ -170,6 +171,7 @@ impl Player {
                 let times: usize = line.word()?;
                 Box::new(move |world| world.queries[first].takeovers.len() >= times)
             }
+            "committing" => Box::new(move |world| world.ledger.log(first).is_some_and(|log| log.is_committing())),
             "crashed" => {
                 let times: u32 = line.word()?;
                 Box::new(move |world| world.queries[first].history.workers_killed >= times)
@@ -213,6 +215,7 @@ impl Player {
                 Fault::Cut { victims, others, direction: Direction::Both, lasts, loses: false }
             }
             "ill" => Fault::Ill { victims: line.word()?, illness: line.word()?, lasts: line.word()? },
+            "cut-off" => Fault::CutOff { victims: line.word()?, lasts: line.word()? },
             "ledger-down" => Fault::LedgerDown(line.word()?),
             "ledger-slow" => Fault::LedgerSlow { delay: line.word()?, lasts: line.word()? },
             "cancel" => Fault::CancelAll,
@@ -234,6 +237,7 @@ impl Player {
 
 fn configure(mut settings: Settings, line: &mut Line) -> Result<Settings, Error> {
     line.update("durability", &mut settings.durability)?;
+    line.update("writes", &mut settings.writes)?;
     line.update("slots", &mut settings.slots)?;
     line.update("pools", &mut settings.pools)?;
     line.update("zones", &mut settings.zones)?;

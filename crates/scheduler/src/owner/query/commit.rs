@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use holdfast_protocol::{Entry, ErrorCode, Outcome, QueryError, Segment};
+use serde::{Deserialize, Serialize};
 
 use super::{Phase, Query};
 use crate::owner::{Action, CommitOutcome, Shared};
@@ -16,24 +17,65 @@ use crate::{Event, Sabotage, Time};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
+/// Requests have their timeouts, so a try is taken to hang only after this many times its owner's patience.
+const HUNG_FACTOR: u32 = 20;
 
-#[derive(Debug)]
-pub(super) struct Commit {
-    /// The position of the record that prepared it, or of its latest note. A try must find those in the log.
-    recorded_at: u32,
-    since: Time,
-    /// `None` while a try is under way.
-    next_try: Option<Time>,
+/// What a commit has been through, under this owner and those that have handed it over.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Tries {
+    lasted: Duration,
     /// The pauses after tries that found the catalog or the store down. A slow ledger or a paused owner adds nothing.
     put_off_for: Duration,
     /// An earlier try, of this owner or another, may have reached the catalog, or may yet.
     in_doubt: bool,
 }
 
+#[derive(Clone, Copy, Debug)]
+enum Turn {
+    Trying {
+        since: Time,
+    },
+    /// While it `is_offered`, peers may claim it in the belief that no further try has been made.
+    Pausing {
+        until: Time,
+        is_offered: bool,
+    },
+}
+
+#[derive(Debug)]
+pub(super) struct Commit {
+    /// The position of the record that prepared it, or of its latest note. A try must find those in the log.
+    recorded_at: u32,
+    since: Time,
+    turn: Turn,
+    /// It has `lasted` so long before `since`.
+    tries: Tries,
+}
+
 impl Commit {
     /// For a write that the log shows to be prepared.
     pub fn found(now: Time, in_doubt: bool) -> Self {
-        Self { recorded_at: 0, since: now, next_try: Some(now), put_off_for: Duration::ZERO, in_doubt }
+        let turn = Turn::Pausing { until: now, is_offered: false };
+        Self { recorded_at: 0, since: now, turn, tries: Tries { in_doubt, ..Tries::default() } }
+    }
+
+    pub fn tries(&self, now: Time) -> Tries {
+        // Only an owner that has promised to wait can vouch for the tries to come.
+        let in_doubt = self.tries.in_doubt || !matches!(self.turn, Turn::Pausing { is_offered: true, .. });
+        Tries { lasted: self.tries.lasted + (now - self.since), in_doubt, ..self.tries }
+    }
+
+    /// `are_all` says that the last owner can have made no try since.
+    pub fn inherit(&mut self, tries: Tries, are_all: bool) {
+        self.tries = Tries { in_doubt: tries.in_doubt || !are_all, ..tries };
+    }
+
+    pub fn stuck_since(&self, now: Time, patience: Duration) -> Option<Time> {
+        let is_stuck = match self.turn {
+            Turn::Trying { since } => now - since >= patience * HUNG_FACTOR,
+            Turn::Pausing { is_offered, .. } => is_offered,
+        };
+        is_stuck.then_some(self.since)
     }
 }
 
@@ -55,11 +97,21 @@ impl Query {
         {
             return self.conclude(shared, Outcome::Failed(error));
         }
+        let stats = self.stats();
         let Some(commit) = &mut self.commit else { return };
-        if self.writer.is_written(commit.recorded_at) && commit.next_try.take_if(|at| *at <= shared.now).is_some() {
+        let Turn::Pausing { until, is_offered } = &mut commit.turn else { return };
+        if *until > shared.now {
+            return;
+        }
+        // Nobody has come. The offer said that nothing was sent, so its position is taken before that ceases to be true.
+        if std::mem::take(is_offered) && !commit.tries.in_doubt {
+            commit.recorded_at = self.writer.push(Entry::Progress(stats));
+        }
+        if self.writer.is_written(commit.recorded_at) {
+            commit.turn = Turn::Trying { since: shared.now };
             let (query, epoch) = (self.orders.query().clone(), self.orders.epoch());
-            let is_overdue = shared.now - commit.since >= shared.settings.stall_timeout;
-            shared.act(Action::Commit { query, epoch, in_doubt: commit.in_doubt, is_overdue });
+            let is_overdue = commit.tries(shared.now).lasted >= shared.settings.stall_timeout;
+            shared.act(Action::Commit { query, epoch, in_doubt: commit.tries.in_doubt, is_overdue });
         }
     }
 
@@ -70,15 +122,14 @@ impl Query {
     }
 
     pub fn handle_committed(&mut self, shared: &mut Shared, outcome: CommitOutcome) {
-        let Some(commit) = self.commit.as_mut().filter(|it| it.next_try.is_none() && self.phase == Phase::Committing)
-        else {
-            return;
-        };
+        let patience = self.patience(shared);
+        let is_awaited = |it: &&mut Commit| matches!(it.turn, Turn::Trying { .. }) && self.phase == Phase::Committing;
+        let Some(commit) = self.commit.as_mut().filter(is_awaited) else { return };
         let pause = ((shared.now - commit.since) / 2).clamp(FIRST_PAUSE, LONGEST_PAUSE);
         let (result, withdrawn) = match outcome {
             CommitOutcome::Settled { result, withdrawn } => (result, withdrawn),
             CommitOutcome::NotSent(error)
-                if !commit.in_doubt && commit.put_off_for >= shared.settings.stall_timeout =>
+                if !commit.tries.in_doubt && commit.tries.put_off_for >= shared.settings.stall_timeout =>
             {
                 (Err(error), true)
             }
@@ -87,11 +138,15 @@ impl Query {
             }
             CommitOutcome::NotSent(_) | CommitOutcome::Unknown => {
                 shared.counters.count(Event::CommitRepeated);
-                commit.in_doubt |= outcome == CommitOutcome::Unknown;
-                if matches!(outcome, CommitOutcome::NotSent(error) if error.code != ErrorCode::LedgerUnavailable) {
-                    commit.put_off_for += pause;
+                let is_ledgers_fault =
+                    matches!(&outcome, CommitOutcome::NotSent(it) if it.code == ErrorCode::LedgerUnavailable);
+                let is_offered = !is_ledgers_fault && patience.is_some_and(|it| shared.now - commit.since >= it);
+                commit.tries.in_doubt |= outcome == CommitOutcome::Unknown;
+                if !is_ledgers_fault && outcome != CommitOutcome::Unknown {
+                    commit.tries.put_off_for += pause;
                 }
-                commit.next_try = Some(shared.now + pause);
+                let until = shared.now + if is_offered { LONGEST_PAUSE } else { pause };
+                commit.turn = Turn::Pausing { until, is_offered };
                 return;
             }
         };

@@ -37,6 +37,7 @@
 //! | `loss` | What is lost when a worker or an output goes? |
 //! | `releases` | Which saved outputs may be deleted already? |
 //! | `volatile` | How do stages that cannot be repeated keep to one history? |
+//! | `handover` | When does its owner offer it to the other coordinators? |
 //! | `takeover` | How does a new owner carry on? |
 //! | `view`, `invariants` | What does it show, and what must always hold? |
 
@@ -46,6 +47,7 @@ mod checkpoints;
 mod commit;
 mod flow;
 mod graph;
+mod handover;
 mod homes;
 mod invariants;
 mod latency;
@@ -89,6 +91,8 @@ use self::flow::Flow;
 pub(super) use self::flow::READER_GONE_AFTER;
 use self::graph::Graph;
 pub(super) use self::graph::Mishap;
+pub(super) use self::handover::Offer;
+use self::handover::Round;
 use self::homes::Homes;
 use self::latency::{Activity, Latency};
 pub(super) use self::loss::Churn;
@@ -142,6 +146,7 @@ pub(super) struct Query {
     planning: Planning,
     publication: Publication,
     commit: Option<Commit>,
+    round: Round,
     flow: Flow,
     writer: Writer,
     checkpoints: Checkpoints,
@@ -168,6 +173,7 @@ impl Query {
             acceptance: log.acceptance.clone(),
             phase: if log.is_committing() { Phase::Committing } else { Phase::Running },
             commit: log.is_committing().then(|| Commit::found(shared.now, epoch > Epoch::FIRST)),
+            round: Round::default(),
             is_admitted: false,
             graph: Graph::default(),
             attempts: Attempts::new(log.acceptance.context.class.into(), log.stats.attempts),

@@ -93,6 +93,10 @@ impl Search {
         self.list_from.is_some() || self.request != Request::None
     }
 
+    pub fn unanswered_since(&self) -> Option<Time> {
+        self.unanswered_since
+    }
+
     pub fn awaits_listing(&self) -> bool {
         self.list_from.is_some() && !self.overdue
     }

@@ -80,6 +80,9 @@ impl Adoption {
 impl Query {
     pub fn claiming(shared: &Shared, log: QueryLog, serial: u64) -> Self {
         let mut query = Self::from_log(shared, &log, log.epoch.next());
+        if let Some(offer) = shared.pressure.offers().find(|offer| offer.query == log.id && offer.owner == log.owner) {
+            query.accept_offer(&log, offer);
+        }
         query.writer.push(Entry::Claimed { epoch: query.epoch(), serial });
         if query.phase == Phase::Committing {
             query.phase = Phase::Claiming;

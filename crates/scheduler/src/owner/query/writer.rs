@@ -37,6 +37,9 @@ pub(super) struct Writer {
     confirm_at: Option<u32>,
     /// Another record took our position. Only the log can say whether that was a takeover or a cancellation.
     fenced: bool,
+    /// Since when the record on its way has been one that the store must take, and does not.
+    unstored_since: Option<Time>,
+    flushed: Time,
 }
 
 impl Writer {
@@ -50,6 +53,8 @@ impl Writer {
             due: false,
             confirm_at: None,
             fenced: false,
+            unstored_since: None,
+            flushed: Time::default(),
         }
     }
 
@@ -67,6 +72,14 @@ impl Writer {
 
     pub fn is_written(&self, position: u32) -> bool {
         position < self.next_position
+    }
+
+    pub fn next_position(&self) -> u32 {
+        self.next_position
+    }
+
+    pub fn unstored_since(&self) -> Option<Time> {
+        self.unstored_since
     }
 
     pub fn is_idle(&self) -> bool {
@@ -101,6 +114,7 @@ impl Writer {
         assert!(self.is_idle(), "{} has two appends under way", self.query);
         if std::mem::take(&mut self.due) {
             self.in_flight = Some(Arc::new(Record { writer: shared.me, entries: std::mem::take(&mut self.queued) }));
+            self.flushed = shared.now;
             self.send_append(shared);
         }
     }
@@ -121,7 +135,12 @@ impl Writer {
         }
         match outcome {
             AppendOutcome::Written => return self.written(),
-            AppendOutcome::Unknown => {
+            AppendOutcome::Unknown | AppendOutcome::Unstored => {
+                self.unstored_since = (outcome == AppendOutcome::Unstored).then_some(self.flushed);
+                // Such a record never gets as far as the ledger, and so meets no conflict there.
+                if self.unstored_since.is_some() {
+                    shared.act(Action::ReadLog { query: self.query.clone() });
+                }
                 shared.counters.count(Event::AppendUnknown);
                 self.retry_at = Some(shared.now + RETRY_AFTER);
             }
@@ -141,7 +160,7 @@ impl Writer {
 
     fn written(&mut self) -> Standing {
         self.next_position += 1;
-        self.retry_at = None;
+        (self.retry_at, self.unstored_since) = (None, None);
         let record = self.in_flight.take().expect("checked by the caller");
         if record.entries.iter().any(|entry| matches!(entry, Entry::Ended(_))) {
             Standing::Ended

@@ -1,0 +1,73 @@
+//! A query that its owner gets nowhere with, and that another might.
+//!
+//! An owner can reach the ledger and the workers, and yet be the only one without a way to the store or to a catalog. No
+//! probe covers all that a commit needs, so the trial is the work itself: the owner *offers* the query in its heartbeat, and
+//! a coordinator that has yet to try claims it. If the fault is everybody's, the query goes round, more slowly each time. The
+//! offer carries what its commit has been through, so that going round costs neither a verdict nor a deadline.
+
+use std::time::Duration;
+
+use holdfast_protocol::{NodeId, QueryId, QueryLog};
+use holdfast_retry::Backoff;
+use serde::{Deserialize, Serialize};
+
+use super::commit::Tries;
+use super::{Phase, Query};
+use crate::Time;
+use crate::owner::Shared;
+
+/// How long each owner tries. It doubles with each round.
+const PATIENCE: Backoff = Backoff::from_millis(3_000, 384_000);
+/// Those that have yet to try may be unable even to read the log. After this many times its patience, an owner asks all again.
+const UNTAKEN_FACTOR: u32 = 20;
+
+/// How far a query has got on its way round the coordinators.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(in crate::owner) struct Round {
+    number: u32,
+    pub tried_by: Vec<NodeId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(in crate::owner) struct Offer {
+    pub query: QueryId,
+    /// An owner that is cut off may be slow to learn that it is one no longer.
+    pub owner: NodeId,
+    pub round: Round,
+    /// With the position of the log that a claim must take, if these are to be all.
+    tries: Option<(Tries, u32)>,
+}
+
+impl Query {
+    /// `None` if there is nobody to hand over to.
+    pub(super) fn patience(&self, shared: &Shared) -> Option<Duration> {
+        (!shared.pressure.peers.is_empty()).then(|| PATIENCE.ceiling(self.round.number))
+    }
+
+    pub fn offer_to_peers(&self, shared: &Shared) -> Option<Offer> {
+        let (now, patience) = (shared.now, self.patience(shared)?);
+        let stuck_for = now - self.stuck_since(now, patience)?;
+        let mut round = self.round.clone();
+        if round.tried_by.len() >= shared.pressure.peers.len() || stuck_for >= patience * UNTAKEN_FACTOR {
+            round = Round { number: round.number + 1, tried_by: Vec::new() };
+        }
+        round.tried_by.push(shared.me);
+        let tries = self.commit.as_ref().map(|commit| (commit.tries(now), self.writer.next_position()));
+        Some(Offer { query: self.id().clone(), owner: shared.me, round, tries })
+    }
+
+    /// A query can do without a search of the store, unless a choice is about to be given up for want of its answer.
+    fn stuck_since(&self, now: Time, patience: Duration) -> Option<Time> {
+        let search = self.search.unanswered_since().filter(|_| self.graph.broken_since().is_some());
+        let on_store = self.writer.unstored_since().or(search.filter(|_| self.phase == Phase::Running));
+        on_store.filter(|&since| now - since >= patience).or_else(|| self.commit.as_ref()?.stuck_since(now, patience))
+    }
+
+    /// For a claim of `log`.
+    pub(super) fn accept_offer(&mut self, log: &QueryLog, offer: &Offer) {
+        self.round = offer.round.clone();
+        if let Some((commit, (tries, position))) = self.commit.as_mut().zip(offer.tries) {
+            commit.inherit(tries, position == log.next_position);
+        }
+    }
+}
