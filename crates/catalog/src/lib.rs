@@ -13,6 +13,7 @@ mod hive;
 mod iceberg;
 mod metastore;
 mod name;
+mod off_thread;
 mod snapshot;
 mod statistics;
 mod table;

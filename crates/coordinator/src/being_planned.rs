@@ -64,7 +64,7 @@ struct Job {
     /// Of a query that is not accepted yet.
     submitter: Option<String>,
     /// Stops it while it computes.
-    scope: Scope,
+    scope: Arc<Scope>,
     /// And while it waits.
     stopped: CancellationToken,
     /// How often a step has begun or ended, so it is odd during one.
@@ -89,8 +89,9 @@ impl BeingPlanned {
     }
 
     pub fn list(&self, query: &QueryId, submitter: Option<&str>) -> Listed {
-        // A query that has been accepted is never refused.
-        let scope = Scope::new(if submitter.is_some() { self.part_of_memory() } else { Budget::new(|_| true) });
+        // A query that has been accepted never fails for what others hold.
+        let alone = || Budget::fixed(0, self.memory.limit_bytes.max(FLOOR_BYTES), usize::MAX);
+        let scope = Scope::shared(if submitter.is_some() { self.part_of_memory() } else { alone() });
         let (submitter, stopped) = (submitter.map(Into::into), CancellationToken::new());
         let job = Arc::new(Job { query: query.clone(), submitter, scope, stopped, steps: AtomicU64::new(0) });
         self.jobs.lock().push(job.clone());

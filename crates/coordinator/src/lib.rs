@@ -29,6 +29,7 @@ mod ledger_quota;
 mod ledger_watch;
 mod leftovers;
 mod limits;
+mod live_memory;
 mod logs;
 mod membership;
 mod metrics;

@@ -4,7 +4,7 @@
 //! something has not: only [`Logs::read`] can.
 
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use holdfast_ledger::{Found, Ledger, LedgerError};
@@ -17,10 +17,13 @@ use tokio::sync::watch;
 /// Far shorter than a tombstone lasts, so that a log is never mistaken for that of a later query with the same id.
 const CACHED_FOR: Duration = Duration::from_secs(3600);
 const MOST_UNREADABLE: u64 = 100_000;
+const LARGE_BYTES: usize = 1 << 20;
 
 pub struct Logs {
     ledger: Ledger,
     cache: Cache<QueryId, Arc<QueryLog>>,
+    /// The large logs that requests are holding, whether or not the cache has room for them.
+    in_use: Mutex<HashMap<QueryId, Weak<QueryLog>>>,
     /// Since when every read has found a record unreadable.
     unreadable: Cache<QueryId, Instant>,
     watched: Mutex<HashMap<QueryId, watch::Sender<u32>>>,
@@ -30,12 +33,12 @@ impl Logs {
     pub fn new(ledger: Ledger, capacity_bytes: u64) -> Self {
         let cache = Cache::builder()
             .max_capacity(capacity_bytes)
-            .weigher(|_, log: &Arc<QueryLog>| size_bytes(log).try_into().unwrap_or(u32::MAX))
+            .weigher(|_, log: &Arc<QueryLog>| log.memory_bytes().try_into().unwrap_or(u32::MAX))
             .eviction_policy(EvictionPolicy::lru())
             .time_to_live(CACHED_FOR)
             .build();
         let unreadable = Cache::builder().max_capacity(MOST_UNREADABLE).time_to_idle(CACHED_FOR).build();
-        Self { ledger, cache, unreadable, watched: Mutex::default() }
+        Self { ledger, cache, in_use: Mutex::default(), unreadable, watched: Mutex::default() }
     }
 
     pub fn cached(&self, query: &QueryId) -> Option<Arc<QueryLog>> {
@@ -44,19 +47,36 @@ impl Logs {
 
     /// Asks the ledger for what the cache lacks.
     pub async fn read(&self, query: &QueryId) -> Result<Found, LedgerError> {
-        let found = self.ledger.read(query, self.cached(query)).await;
+        let known = self.cached(query).or_else(|| self.in_use.lock().get(query)?.upgrade());
+        let found = self.ledger.read(query, known).await;
         match found {
             Err(LedgerError::Unreadable(_)) => drop(self.unreadable.get_with_by_ref(query, Instant::now)),
             Ok(_) if self.unreadable.contains_key(query) => self.unreadable.invalidate(query),
             _ => {}
         }
-        let found = found?;
-        match &found {
-            Found::Query(reading) => self.remember(reading.log.clone()),
+        let mut found = found?;
+        match &mut found {
+            Found::Query(reading) => {
+                self.share(&mut reading.log);
+                self.remember(reading.log.clone());
+            }
             Found::Expired { .. } => self.cache.invalidate(query),
             Found::Nothing => {}
         }
         Ok(found)
+    }
+
+    /// However many requests have read a large log at once, and however long they wait with it, they keep one copy.
+    fn share(&self, log: &mut Arc<QueryLog>) {
+        if log.has_gap || log.memory_bytes() < LARGE_BYTES {
+            return;
+        }
+        let mut in_use = self.in_use.lock();
+        in_use.retain(|_, log| log.strong_count() > 0);
+        match in_use.get(&log.id).and_then(Weak::upgrade).filter(|other| other.next_position == log.next_position) {
+            Some(same) => *log = same,
+            None => drop(in_use.insert(log.id.clone(), Arc::downgrade(log))),
+        }
     }
 
     /// Enough to show the query or to end it, though the store will not give one of its records.
@@ -126,20 +146,4 @@ impl Drop for Watcher<'_> {
             watched.remove(self.query);
         }
     }
-}
-
-/// An estimate, which counts what can be large.
-fn size_bytes(log: &QueryLog) -> usize {
-    let acceptance = &log.acceptance;
-    let stages = log.steps.iter().flat_map(|step| &step.stages);
-    let tasks = stages.clone().flat_map(|stage| &stage.tasks);
-    let inline = log.segments.iter().filter_map(|(_, segment)| segment.inline.as_ref());
-    1024 + acceptance.sql.len()
-        + acceptance.plan.len()
-        + acceptance.schema.len() * 2
-        + stages.map(|stage| stage.body.len()).sum::<usize>()
-        + tasks.map(|task| size_of_val(task) + task.splits.len() + size_of_val(&task.reads[..])).sum::<usize>()
-        + inline.map(bytes::Bytes::len).sum::<usize>()
-        + size_of_val(&log.segments[..])
-        + size_of_val(&log.saved[..])
 }

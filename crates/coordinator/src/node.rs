@@ -19,11 +19,12 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::audit::AuditLog;
 use crate::being_planned::BeingPlanned;
 use crate::collector::Collector;
-use crate::driver::{Commits, Driver, Effects, Engine, StoreSearch};
+use crate::driver::{Commits, Driver, Effects, Engine, StepMemory, StoreSearch};
 use crate::failure_detector::FailureDetector;
 use crate::heartbeat::HeartbeatWriter;
 use crate::ledger_quota::LedgerQuota;
 use crate::leftovers::Leftovers;
+use crate::live_memory::LiveMemory;
 use crate::logs::Logs;
 use crate::membership::{Member, Membership};
 use crate::metrics::Metrics;
@@ -78,6 +79,7 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
     let effects = Effects {
         settings: service.settings.clone(),
         steps: Planning::new(service.settings.planning_threads.into(), 0)?,
+        step_memory: StepMemory::new(service.settings.planning_memory),
         ledger: service.ledger.clone(),
         quota: service.quota.clone(),
         logs: service.logs.clone(),
@@ -150,6 +152,8 @@ fn assemble(
         audit: Arc::new(AuditLog::new(store.clone())),
         planning: [planning()?, planning()?],
         being_planned: BeingPlanned::new(settings.planning_memory as usize),
+        live_memory: LiveMemory::new(settings.live_query_memory as usize),
+        too_large: Default::default(),
         locks: Default::default(),
         driver,
         membership: Arc::new(Membership::new(me, listener.client())),

@@ -1,17 +1,42 @@
 //! What to do with a live query that seems to have no owner, once its log has been read.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use holdfast_catalog::{Fence, Unsettled};
 use holdfast_ledger::{Appended, Found, LedgerError};
-use holdfast_protocol::{ENGINE_VERSION, Entry, ErrorCode, NodeId, Outcome, QueryError, QueryId, QueryLog, Record};
+use holdfast_protocol::{ENGINE_VERSION, Entry, Epoch, ErrorCode, NodeId, Outcome, QueryError, QueryId, QueryLog, Record};
+use moka::sync::Cache;
 use tokio::sync::Mutex;
 
 use crate::driver::Try;
+use crate::live_memory::Size;
 use crate::service::{QueryService, record_lost};
+
+/// How often the log of an orphan is read while there is no room for it. It may have been cancelled.
+const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(5);
+const FORGET_AFTER: Duration = Duration::from_secs(60);
+
+/// The orphans for which this coordinator has had no room.
+pub struct TooLarge(Cache<QueryId, Refused>);
+
+#[derive(Clone)]
+struct Refused {
+    user: String,
+    size: Size,
+    /// Of the owner that has gone.
+    epoch: Epoch,
+    first: Instant,
+    last: Instant,
+}
+
+impl Default for TooLarge {
+    fn default() -> Self {
+        Self(Cache::builder().time_to_idle(FORGET_AFTER).build())
+    }
+}
 
 /// `hint` is the owner that the live index names. `unseen_for` says how long an engine version has had no coordinator.
 /// Returns the log of a query that has ended, which is then to be retired.
@@ -22,6 +47,10 @@ pub async fn settle(
     unseen_for: impl Fn(u32) -> Duration,
 ) -> Result<Option<Arc<QueryLog>>, LedgerError> {
     let (ledger, patience) = (&service.ledger, Duration::from_secs(service.settings.stall_seconds));
+    let refused = service.too_large.0.get(query).filter(|it| it.last.elapsed() < LOOK_AGAIN_AFTER.min(patience));
+    if refused.is_some_and(|it| service.live_memory.adopt(&it.user, it.size).is_none()) {
+        return Ok(None);
+    }
     let found = match service.logs.read(query).await {
         Err(LedgerError::Unreadable(_)) if service.logs.unreadable_for(query) > patience => {
             ledger.read_outline(query).await?
@@ -43,9 +72,7 @@ pub async fn settle(
     } else if log.has_gap {
         fail(service, &log, record_lost()).await?;
     } else if version == ENGINE_VERSION {
-        tracing::info!(%query, from = %log.owner, "taking over");
-        service.quota.charge(&log.acceptance.context.user, query, 0);
-        service.driver.take_over(log).await;
+        take_over(service, log, patience).await?;
     } else if log.owner == service.id
         || unseen_for(version) > Duration::from_secs(service.settings.version_wait_seconds)
     {
@@ -53,6 +80,29 @@ pub async fn settle(
         fail(service, &log, QueryError::new(ErrorCode::VersionGone, message)).await?;
     }
     Ok(None)
+}
+
+/// An orphan that does not fit is left to the peers, or until it does. After `patience` it fails.
+async fn take_over(service: &QueryService, log: Arc<QueryLog>, patience: Duration) -> Result<(), LedgerError> {
+    let (query, user, size) = (&log.id, &log.acceptance.context.user, Size::of(&log, &[]));
+    let refused = service.too_large.0.remove(query).filter(|refused| refused.epoch == log.epoch);
+    if let Some(room) = service.live_memory.adopt(user, size) {
+        tracing::info!(%query, from = %log.owner, "taking over");
+        service.quota.charge(user, query, 0);
+        service.driver.take_over(log, room).await;
+        return Ok(());
+    }
+    if refused.is_none() {
+        tracing::warn!(%query, user, "no room for an orphan in --live-query-memory");
+    }
+    let first = refused.map_or_else(Instant::now, |refused| refused.first);
+    let refused = Refused { user: user.clone(), size, epoch: log.epoch, first, last: Instant::now() };
+    service.too_large.0.insert(query.clone(), refused);
+    if first.elapsed() > patience {
+        let message = "the query's coordinator has gone, and no other has room for it in --live-query-memory";
+        fail(service, &log, QueryError::new(ErrorCode::OutOfMemory, message)).await?;
+    }
+    Ok(())
 }
 
 pub async fn retire(service: &QueryService, log: &QueryLog) -> Result<(), LedgerError> {

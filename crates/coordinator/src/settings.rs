@@ -148,9 +148,14 @@ pub struct Settings {
     #[arg(long, value_name = "N", default_value_t = 2048)]
     pub planning_queue: usize,
 
-    /// Memory for the lists of files and the stages of all queries that are being planned. More are refused with 429.
+    /// Memory for the lists of files, the footers and the stages of all queries that are being planned. More are refused with 429.
     #[arg(long, value_name = "BYTES", value_parser = parse_bytes, default_value = "4GiB")]
     pub planning_memory: u64,
+
+    /// Memory for the texts, plans and stages of the queries that one coordinator runs or has queued. A user gets up to
+    /// half, and is then refused with 429. Give all coordinators the same.
+    #[arg(long, value_name = "BYTES", value_parser = parse_bytes, default_value = "2GiB")]
+    pub live_query_memory: u64,
 
     /// Memory for the logs of recently served queries.
     #[arg(long, value_name = "BYTES", value_parser = parse_bytes, default_value = "256MiB")]

@@ -12,10 +12,12 @@
 
 mod allocator;
 mod budget;
+mod charge;
 mod scope;
 
 pub use allocator::{Allocator, large_bytes, reserve};
 pub use budget::{Budget, Demand};
+pub use charge::Charge;
 pub use scope::{Interrupted, Scope, check, current_address, shielded};
 
 #[cfg(test)]

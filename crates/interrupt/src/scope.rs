@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::atomic::{AtomicPtr, AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::{fmt, ptr, thread};
 
 use crate::{Budget, Demand, allocator};
@@ -25,6 +25,10 @@ pub struct Scope {
     interrupted: OnceLock<Interrupted>,
     /// What its steps have allocated and not freed.
     held_bytes: AtomicUsize,
+    /// The sum of its [charges](crate::Charge). What its steps free takes nothing off that.
+    charged_bytes: AtomicUsize,
+    /// Dangling unless it is shared.
+    itself: Weak<Scope>,
     late_bytes: AtomicUsize,
     /// Null outside [`Scope::run_nested`].
     outer: AtomicPtr<Scope>,
@@ -53,9 +57,36 @@ impl Scope {
             budget,
             interrupted: OnceLock::new(),
             held_bytes: AtomicUsize::new(0),
+            charged_bytes: AtomicUsize::new(0),
+            itself: Weak::new(),
             late_bytes: AtomicUsize::new(0),
             outer: AtomicPtr::default(),
         }
+    }
+
+    /// One that can be [charged](crate::Charge).
+    pub fn shared(budget: Arc<Budget>) -> Arc<Self> {
+        Arc::new_cyclic(|itself| {
+            let mut scope = Self::new(budget);
+            scope.itself = itself.clone();
+            scope
+        })
+    }
+
+    pub(crate) fn current_if_shared() -> Option<Arc<Self>> {
+        with_current(|scope| scope.itself.upgrade()).flatten()
+    }
+
+    /// One of its charges changes. Returns whether the scope may go on.
+    pub(crate) fn recharge(&self, before_bytes: usize, bytes: usize) -> bool {
+        for sum in [&self.charged_bytes, &self.budget.held_bytes] {
+            sum.fetch_add(bytes.wrapping_sub(before_bytes), Relaxed);
+        }
+        let demand = self.demand(0);
+        if bytes > before_bytes && self.interrupted.get().is_none() && !(self.budget.allows)(demand) {
+            let _ = self.interrupted.set(Interrupted::OutOfMemory(demand));
+        }
+        self.interrupted.get().is_none()
     }
 
     /// Runs one step on this thread. After an error, whatever the step was changing is fit only to be dropped.
@@ -97,12 +128,12 @@ impl Scope {
 
     /// It is current to within a MiB, even in the middle of a step.
     pub fn held_bytes(&self) -> usize {
-        self.held_bytes.load(Relaxed)
+        self.held_bytes.load(Relaxed).saturating_add(self.charged_bytes.load(Relaxed))
     }
 
     fn book(&self, allocated_bytes: usize, freed_bytes: usize) {
         // It also frees what other threads have fetched for it, which must not become credit.
-        let before = self.held_bytes();
+        let before = self.held_bytes.load(Relaxed);
         let after = before.saturating_add(allocated_bytes).saturating_sub(freed_bytes);
         self.held_bytes.store(after, Relaxed);
         self.budget.held_bytes.fetch_add(after.wrapping_sub(before), Relaxed);
@@ -133,7 +164,7 @@ impl Scope {
 
 impl Drop for Scope {
     fn drop(&mut self) {
-        self.book(0, self.held_bytes());
+        self.budget.held_bytes.fetch_sub(self.held_bytes(), Relaxed);
     }
 }
 

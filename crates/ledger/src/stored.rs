@@ -9,6 +9,7 @@ use holdfast_protocol::keys::PAIRING;
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use sha2::{Digest, Sha256};
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
 use crate::format::{self, Format};
@@ -23,6 +24,30 @@ const BLOCKING_BYTES: usize = 256 << 10;
 /// A store that is full or down is tried for much longer than a query should wait.
 const STORE_PATIENCE: Duration = Duration::from_secs(3);
 const PROBE_PATIENCE: Duration = Duration::from_secs(2);
+
+/// The large values that are being read, however many ask for them.
+#[derive(Default)]
+pub(crate) struct Unpacking {
+    packed: Room,
+    plain: Room,
+}
+
+/// In whole MiB, so a smaller value never waits. One that is larger than all of it has it to itself.
+struct Room(Semaphore);
+
+impl Room {
+    const MEBIBYTES: u64 = 128;
+
+    async fn take(&self, bytes: u64) -> Option<SemaphorePermit<'_>> {
+        self.0.acquire_many((bytes >> 20).min(Self::MEBIBYTES) as u32).await.ok()
+    }
+}
+
+impl Default for Room {
+    fn default() -> Self {
+        Self(Semaphore::new(Self::MEBIBYTES as usize))
+    }
+}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Lifetime {
@@ -94,27 +119,34 @@ impl Ledger {
     }
 
     pub(crate) async fn unpack<T: Format>(&self, query: &QueryId, stored: Stored) -> Result<Unpacked<T>, LedgerError> {
-        let packed = match stored {
-            Stored::Inline(packed) => packed,
+        let (packed, _room) = match stored {
+            Stored::Inline(packed) => (packed, None),
             Stored::Object { checksum, outline } => {
                 let is_whole = |packed: &Bytes| Sha256::digest(packed)[..] == checksum;
                 let found = match self.get_overflow(query, &checksum).await? {
-                    packed if is_whole(&packed) => Some(packed),
+                    packed if is_whole(&packed) => Some((packed, None)),
                     _ => self.fetch(&object(query, &checksum)).await?,
                 };
-                match found.filter(is_whole) {
-                    Some(packed) => packed,
+                match found.filter(|(packed, _)| is_whole(packed)) {
+                    Some(found) => found,
                     None => return format::decode(&outline).map(Unpacked::Outline),
                 }
             }
         };
+        let plain_bytes = zstd::zstd_safe::get_frame_content_size(&packed).ok().flatten().unwrap_or(0);
+        let _room = self.unpacking.plain.take(plain_bytes).await;
         format::decode(&transform(packed, |packed| zstd::decode_all(packed)).await?).map(Unpacked::Whole)
     }
 
     /// Tells a store that fails for this object from one that fails for all.
-    async fn fetch(&self, path: &Path) -> Result<Option<Bytes>, LedgerError> {
+    async fn fetch(&self, path: &Path) -> Result<Option<(Bytes, Option<SemaphorePermit<'_>>)>, LedgerError> {
         let get = || async {
-            match async { self.store.get(path).await?.bytes().await }.await {
+            let read = async {
+                let object = self.store.get(path).await?;
+                let room = self.unpacking.packed.take(object.meta.size).await;
+                Ok((object.bytes().await?, room))
+            };
+            match read.await {
                 Err(object_store::Error::NotFound { .. }) => Ok(None),
                 found => found.map(Some),
             }

@@ -280,6 +280,21 @@ impl QueryLog {
         }
     }
 
+    /// An estimate, which counts what can be large.
+    pub fn memory_bytes(&self) -> usize {
+        let Acceptance { sql, columns, schema, plan, change, access, .. } = &*self.acceptance;
+        let segments = self.segments.iter().map(|(_, segment)| segment).chain(self.prepared.iter().flatten());
+        1024 + sql.len()
+            + plan.len()
+            + schema.len()
+            + change.as_ref().map_or(0, |change| change.intent.len())
+            + columns.iter().map(|it| size_of_val(it) + it.name.len() + it.sql_type.len()).sum::<usize>()
+            + access.tables.iter().map(String::len).sum::<usize>()
+            + self.steps.iter().map(|step| step.memory_bytes()).sum::<usize>()
+            + segments.map(|it| size_of_val(it) + it.inline.as_ref().map_or(0, Bytes::len)).sum::<usize>()
+            + size_of_val(&self.saved[..])
+    }
+
     /// Whether this saved output is garbage, although its query may still run.
     pub fn has_released(&self, output: AttemptId) -> bool {
         self.released.get(&output.task.stage).is_some_and(|before| output.attempt < *before)

@@ -103,6 +103,15 @@ pub struct PlanStep {
     pub progress: Bytes,
 }
 
+impl PlanStep {
+    /// An estimate, which counts what can be large.
+    pub fn memory_bytes(&self) -> usize {
+        let of_task = |task: &Task| size_of_val(task) + task.splits.len() + size_of_val(&task.reads[..]);
+        let of_stage = |stage: &Arc<Stage>| stage.body.len() + stage.tasks.iter().map(of_task).sum::<usize>();
+        self.progress.len() + self.stages.iter().map(of_stage).sum::<usize>()
+    }
+}
+
 /// How large a finished stage turned out to be. Sizes steer choices between correct plans; they must never decide
 /// whether something is read, because a stage that is not `Exact` may be rebuilt with other sizes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -5,6 +5,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
+use holdfast_interrupt::Charge;
 use holdfast_store::{Volume, disk};
 use parquet::file::FOOTER_SIZE;
 use parquet::file::metadata::FooterTail;
@@ -17,7 +18,7 @@ use crate::storage::{Storage, same_e_tag};
 /// Fewer bytes would not make a request any quicker.
 const LEAST_GUESS_BYTES: u64 = 32 << 10;
 const LARGEST_GUESS_BYTES: u64 = 1 << 20;
-/// A footer is read outside any query's memory, and takes some ten times this once it is decoded.
+/// A footer takes some ten times this once it is decoded.
 const LARGEST_FOOTER_BYTES: usize = 128 << 20;
 
 /// A footer as its file stores it.
@@ -27,6 +28,12 @@ pub struct EncodedFooter {
     /// As the store spells it in a reply.
     pub(crate) e_tag: Option<String>,
     pub(crate) bytes: Bytes,
+}
+
+impl EncodedFooter {
+    pub fn memory_bytes(&self) -> usize {
+        self.bytes.len()
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -69,7 +76,13 @@ impl FooterReader {
         let bytes = match (tail.len() - FOOTER_SIZE).checked_sub(length) {
             // A copy, which does not keep the rest of the tail in memory.
             Some(skipped) => Bytes::copy_from_slice(&tail[skipped..skipped + length]),
-            None => self.storage.read_range(&address, e_tag.as_deref(), start..end).await?,
+            None => {
+                let on_its_way = Charge::here();
+                if !on_its_way.set(length) {
+                    holdfast_interrupt::check();
+                }
+                self.storage.read_range(&address, e_tag.as_deref(), start..end).await?
+            }
         };
         Ok(EncodedFooter { file: file.clone(), e_tag, bytes })
     }

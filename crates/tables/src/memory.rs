@@ -4,7 +4,7 @@ use std::fmt::{self, Display};
 use std::sync::Arc;
 
 use datafusion::common::human_readable_size;
-use holdfast_interrupt::{Budget, Demand, Interrupted, Scope};
+use holdfast_interrupt::{Budget, Charge, Demand, Interrupted, Scope};
 use holdfast_protocol::{ErrorCode, QueryError};
 
 use crate::error::{Result, corrupt, internal};
@@ -32,12 +32,23 @@ impl ReadMemory {
     }
 
     /// Runs a decoder on this thread. A file that makes it take more than `most_bytes` is damaged or hostile.
+    /// While a query is planned, what it makes is charged to that.
     pub fn decode<T>(&self, file: impl Display, most_bytes: usize, decode: impl FnOnce() -> Result<T>) -> Result<T> {
-        let allows = self.allows.clone();
+        let (allows, charge) = (self.allows.clone(), Charge::here());
+        let charged = charge.clone();
         // What it makes is kept, beside any number of others.
-        let allows =
-            move |demand: Demand| demand.own_bytes <= most_bytes && allows(Demand { all_bytes: usize::MAX, ..demand });
-        Scope::new(Budget::new(allows)).run(decode).unwrap_or_else(|why| match why {
+        let scope = Scope::new(Budget::new(move |demand| {
+            demand.own_bytes <= most_bytes
+                && charged.set(demand.own_bytes)
+                && allows(Demand { all_bytes: usize::MAX, ..demand })
+        }));
+        let outcome = scope.run(decode);
+        if !charge.set(scope.held_bytes()) {
+            // Others who wait for this file must not get an error that is one plan's.
+            holdfast_interrupt::check();
+        }
+        charge.keep();
+        outcome.unwrap_or_else(|why| match why {
             Interrupted::OutOfMemory(demand) if demand.own_bytes > most_bytes => {
                 Err(corrupt(file, format!("it takes more than {} to decode", human_readable_size(most_bytes))))
             }

@@ -14,11 +14,12 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use holdfast_store::{Address, Volume};
-use holdfast_tables::error::{Result, internal};
+use holdfast_tables::error::Result;
 use holdfast_tables::file::PinnedFile;
 use holdfast_tables::footer::Footer;
 use holdfast_tables::footer_reader::{EncodedFooter, FooterReader};
 use holdfast_tables::storage::Storage;
+use moka::policy::EvictionPolicy;
 use moka::sync::Cache;
 use object_store::{ListResult, ObjectStore};
 use tokio::sync::{Mutex, Semaphore};
@@ -28,6 +29,7 @@ use self::pack::Pack;
 pub use self::snapshot::FolderSnapshot;
 use self::streaming_sink::LOG_FOLDER;
 pub use self::streaming_sink::SinkLog;
+use crate::off_thread::off_thread;
 
 /// Over all tables. Each takes a connection.
 const CONCURRENT_FOOTERS: usize = 256;
@@ -37,6 +39,8 @@ const FOOTERS_WORTH_PACKING: usize = 64;
 const PACK_PATIENCE: Duration = Duration::from_secs(1);
 const PACK_PATIENCE_PER_FILE: Duration = Duration::from_micros(500);
 const SNAPSHOT_CACHE_BYTES: u64 = 256 << 20;
+/// For the footers that belong to no snapshot yet.
+const LOADING_BYTES: u64 = 256 << 20;
 const REMEMBERED_TABLES: u64 = 1_000;
 
 type KnownFooters = HashMap<PinnedFile, Arc<Footer>>;
@@ -49,8 +53,8 @@ pub struct Folders {
     packs: Option<Arc<dyn ObjectStore>>,
     /// Each table's latest snapshot. It is used again only if a fresh listing shows the very same files.
     latest: Cache<Address, Arc<FolderSnapshot>>,
-    /// The lock makes a burst of queries build one snapshot.
-    loading: Cache<Address, Arc<Mutex<Loading>>>,
+    /// The lock makes a burst of queries build one snapshot. Beside it is what the last of them left behind, in bytes.
+    loading: Cache<Address, (Arc<Mutex<Loading>>, usize)>,
 }
 
 #[derive(Debug, Default)]
@@ -61,17 +65,27 @@ struct Loading {
     unpacked: Vec<EncodedFooter>,
 }
 
+impl Loading {
+    fn memory_bytes(&self) -> usize {
+        let known = self.known.values().map(|footer| footer.memory_bytes());
+        known.chain(self.unpacked.iter().map(EncodedFooter::memory_bytes)).sum()
+    }
+}
+
 impl Folders {
     pub fn new(storage: Storage) -> Self {
         let weigh =
             |_: &Address, snapshot: &Arc<FolderSnapshot>| snapshot.memory_bytes().try_into().unwrap_or(u32::MAX);
+        let weigh_loading = |_: &Address, (_, bytes): &(_, usize)| {
+            (LOADING_BYTES / REMEMBERED_TABLES).max(*bytes as u64).try_into().unwrap_or(u32::MAX)
+        };
         Self {
             reader: FooterReader::new(storage.clone()),
             storage,
             reads: Arc::new(Semaphore::new(CONCURRENT_FOOTERS)),
             packs: None,
             latest: Cache::builder().max_capacity(SNAPSHOT_CACHE_BYTES).weigher(weigh).build(),
-            loading: Cache::new(REMEMBERED_TABLES),
+            loading: Cache::builder().max_capacity(LOADING_BYTES).eviction_policy(EvictionPolicy::lru()).weigher(weigh_loading).build(),
         }
     }
 
@@ -86,19 +100,23 @@ impl Folders {
         if let Some(latest) = self.latest.get(location).filter(has_these_files) {
             return Ok(latest);
         }
-        let loading = self.loading.get_with_by_ref(location, Arc::default);
-        let mut loading = loading.lock().await;
-        match self.latest.get(location) {
-            Some(latest) if has_these_files(&latest) => return Ok(latest),
-            Some(latest) => loading.known.extend(latest.footers().map(|it| (it.file.clone(), Arc::clone(it)))),
-            None => {}
+        let (lock, _) = self.loading.get_with_by_ref(location, Default::default);
+        let mut left = lock.lock().await;
+        let latest = self.latest.get(location);
+        if let Some(latest) = latest.clone().filter(has_these_files) {
+            return Ok(latest);
         }
-        self.load_footers(location, &files, &mut loading).await?;
-        let known = std::mem::take(&mut loading.known);
+        // A plan that is stopped, perhaps for the size of these very footers, leaves none behind.
+        let mut loading = std::mem::take(&mut *left);
+        loading.known.extend(latest.iter().flat_map(|it| it.footers()).map(|it| (it.file.clone(), Arc::clone(it))));
+        let known = self.load_footers(location, &files, &mut loading).await.map(|()| std::mem::take(&mut loading.known));
+        self.loading.insert(location.clone(), (lock.clone(), loading.memory_bytes()));
+        self.loading.run_pending_tasks();
+        *left = loading;
+        let known = known?;
         let footers = files.iter().map(|file| Arc::clone(&known[file])).collect();
         let prefix = format!("{location}/");
-        let build = tokio::task::spawn_blocking(move || FolderSnapshot::new(&prefix, footers));
-        let snapshot = Arc::new(build.await.map_err(internal)??);
+        let snapshot = Arc::new(off_thread(move || FolderSnapshot::new(&prefix, footers)).await?);
         self.latest.insert(location.clone(), snapshot.clone());
         Ok(snapshot)
     }
@@ -141,12 +159,8 @@ impl Folders {
 
     async fn read_footer(&self, file: PinnedFile) -> Result<(Footer, EncodedFooter)> {
         let _turn = self.reads.acquire().await;
-        let reader = self.reader.clone();
-        let read = async move {
-            let encoded = reader.read(&file).await?;
-            Ok((Footer::decode(&encoded)?, encoded))
-        };
-        tokio::spawn(read).await.map_err(internal)?
+        let encoded = self.reader.read(&file).await?;
+        off_thread(move || Ok((Footer::decode(&encoded)?, encoded))).await
     }
 }
 

@@ -18,8 +18,9 @@ use holdfast_tables::footer_reader::EncodedFooter;
 use itertools::Itertools;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
-use tokio::task::spawn_blocking;
 use xxhash_rust::xxh3::xxh3_128;
+
+use crate::off_thread::off_thread;
 
 /// Frames are compressed apart, so that they can be decoded on several cores.
 const FOOTERS_PER_FRAME: usize = 256;
@@ -33,7 +34,7 @@ pub enum PackError {
     #[error("it is damaged: {0}")]
     Encoding(#[from] codec::DecodeError),
     #[error(transparent)]
-    Thread(#[from] tokio::task::JoinError),
+    Thread(#[from] holdfast_protocol::QueryError),
 }
 
 #[derive(Clone, Debug)]
@@ -62,7 +63,7 @@ impl Pack {
         };
         footers.append(&mut added);
         let encode = move || footers.chunks(FOOTERS_PER_FRAME).map(compress).try_collect::<_, Vec<_>, _>();
-        let frames = spawn_blocking(encode).await??;
+        let frames = off_thread(move || Ok(encode())).await??;
         self.store.put(&self.key, codec::encode(&frames).into()).await?;
         Ok(())
     }
@@ -84,7 +85,7 @@ impl Pack {
                 let wanted = footers.into_iter().filter(|footer| files.contains(&footer.file));
                 Ok::<_, PackError>(wanted.filter_map(convert).collect_vec())
             };
-            spawn_blocking(decode).await?
+            off_thread(move || Ok(decode())).await?
         };
         Ok(try_join_all(frames.into_iter().map(decode)).await?.into_iter().flatten().collect())
     }

@@ -11,7 +11,7 @@ use datafusion::common::Statistics;
 use futures::{StreamExt, TryStreamExt, stream};
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_store::Address;
-use holdfast_tables::error::{Result, internal, unreadable, unsupported};
+use holdfast_tables::error::{Result, unreadable, unsupported};
 use holdfast_tables::file::{Constant, DataFile, PinnedFile};
 use holdfast_tables::footer::Footer;
 use holdfast_tables::prune::{Bounds, Pruner};
@@ -23,6 +23,7 @@ use tokio::sync::{Mutex, OnceCell};
 use super::{CONCURRENT_READS, Column, Folder, Hive, HiveTable, Partition, types};
 use crate::folder::{self, FolderSnapshot, SinkLog};
 use crate::metastore::refuse_overlap;
+use crate::off_thread::off_thread;
 use crate::snapshot::{Pruned, Snapshot};
 use crate::statistics;
 
@@ -238,7 +239,7 @@ impl Snapshot for HiveSnapshot {
             }
             Ok::<_, QueryError>(FolderSnapshot::of_files(columns, files))
         };
-        let scanned = tokio::task::spawn_blocking(build).await.map_err(internal)??;
+        let scanned = off_thread(build).await?;
         scanned.splits(&(0..read.len()).collect_vec(), pruner).await
     }
 }

@@ -14,7 +14,8 @@ use itertools::Itertools;
 use object_store::{ListResult, ObjectMeta};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
-use super::{TableMetadata, off_thread};
+use super::TableMetadata;
+use crate::off_thread::off_thread;
 
 const HINT: &str = "version-hint.text";
 /// Of the other metadata files, so many are read to see whether one is later than the current one.

@@ -38,8 +38,9 @@ pub(crate) use self::metadata::{FIRST_PARTITION_FIELD_ID, Snapshot, TableMetadat
 pub use self::snapshot::IcebergSnapshot;
 pub(crate) use self::types::data_type;
 pub(crate) use self::update::{LAST_ADDED, Update};
+use crate::off_thread::off_thread;
 use crate::AsOf;
-use holdfast_tables::error::{Result, decoding, internal};
+use holdfast_tables::error::{Result, decoding};
 use holdfast_tables::footer::Footers;
 use holdfast_tables::storage::{Storage, parse_address};
 
@@ -147,9 +148,4 @@ impl Iceberg {
     ) -> Result<Arc<IcebergSnapshot>> {
         self.snapshots.try_get_with(key, async { load.await.map(Arc::new) }).await.map_err(Arc::unwrap_or_clone)
     }
-}
-
-/// Keeps work whose size the table decides away from the threads that serve other queries.
-pub(crate) async fn off_thread<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
-    tokio::task::spawn_blocking(work).await.map_err(internal)?
 }

@@ -4,13 +4,14 @@
 //! needs one task would have been cut into many. So where it is cheap, the files' footers are read while planning.
 
 use futures::future::try_join_all;
-use holdfast_tables::error::{Result, internal};
+use holdfast_tables::error::Result;
 use holdfast_tables::footer::Footers;
 use holdfast_tables::prune::Pruner;
 use holdfast_tables::schema::TableColumn;
 use itertools::Itertools;
 
 use crate::folder::FolderSnapshot;
+use crate::off_thread::off_thread;
 use crate::snapshot::{Pruned, Snapshot};
 
 /// Their footers come in one round trip, and from then on from the cache.
@@ -36,6 +37,6 @@ async fn by_row_groups(
     let found = try_join_all(pruned.splits.iter().map(|split| footers.get(&split.file.pinned)).collect_vec()).await?;
     found.iter().try_for_each(|footer| footer.check_identities(&columns))?;
     let (files, all) = (pruned.splits.iter().map(|split| split.file.clone()).zip(found).collect(), 0..columns.len());
-    let snapshot = tokio::task::spawn_blocking(|| FolderSnapshot::of_files(columns, files)).await.map_err(internal)?;
+    let snapshot = off_thread(|| Ok(FolderSnapshot::of_files(columns, files))).await?;
     snapshot.splits(&all.collect_vec(), pruner).await
 }

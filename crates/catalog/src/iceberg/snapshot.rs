@@ -23,8 +23,9 @@ use super::location::Locator;
 use super::manifest::{Entry, Manifest, Manifests, Partition};
 use super::types::{self, Names, Refusal};
 use super::{
-    Iceberg, Key, ManifestList, TableMetadata, Wanted, metadata, off_thread, partitions, row_groups, statistics,
+    Iceberg, Key, ManifestList, TableMetadata, Wanted, metadata, partitions, row_groups, statistics,
 };
+use crate::off_thread::off_thread;
 use crate::snapshot::{Pruned, Snapshot};
 
 /// For each scan. Fetches hide the store's latency; parsers are few, so that a huge scan leaves the cores to others.

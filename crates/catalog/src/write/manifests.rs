@@ -13,7 +13,8 @@ use serde_json::{Value, json};
 use super::partitions::PartitionColumn;
 use super::{Files, TableWrite};
 use crate::iceberg::avro::writer::{Encoder, Writer, list, optional, record, required};
-use crate::iceberg::{TableMetadata, off_thread};
+use crate::iceberg::TableMetadata;
+use crate::off_thread::off_thread;
 
 /// A manifest ends with whichever comes first: so many files, or descriptions of so many bytes.
 const FILES_IN_A_MANIFEST: usize = 2000;

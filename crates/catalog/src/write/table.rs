@@ -13,7 +13,8 @@ use iceberg::spec::{FormatVersion, MAIN_BRANCH, ManifestFile, PartitionSpec, Tra
 use itertools::Itertools;
 
 use super::{Base, Commit, Files, TableWrite, manifest_list, manifests, replace, will_pass};
-use crate::iceberg::{ManifestList, Snapshot, TableMetadata, Update, count_entries, off_thread};
+use crate::iceberg::{ManifestList, Snapshot, TableMetadata, Update, count_entries};
+use crate::off_thread::off_thread;
 
 /// The tokens of the latest writes. A snapshot can be expired by anybody, at any moment, and this outlives it.
 const TOKENS: &str = "holdfast.latest-writes";

@@ -8,6 +8,7 @@ use holdfast_ledger::{Appended, Found, Ledger, LedgerError};
 use holdfast_planner::Fleet;
 use holdfast_protocol::{Profile, QueryId, Record, StageSizes};
 use holdfast_scheduler::owner::AppendOutcome;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::{Commits, Driver, Event, StoreSearch};
 use crate::Settings;
@@ -28,9 +29,33 @@ pub struct Effects {
     pub locks: QueryLocks,
     /// A step is short, so it does not queue behind the planning of new queries.
     pub steps: Planning,
+    pub step_memory: StepMemory,
     pub being_planned: BeingPlanned,
     pub search: StoreSearch,
     pub commits: Commits,
+}
+
+/// Each step decodes its query's whole plan. Those of large plans take turns, within half of `--planning-memory`.
+pub struct StepMemory {
+    mebibytes: u32,
+    free: Semaphore,
+}
+
+impl StepMemory {
+    /// A plan takes up to so many times its encoding, with the stages that are cut from it.
+    const GROWTH: usize = 6;
+    /// A step within this never waits.
+    const FLOOR_MEBIBYTES: usize = 16;
+
+    pub fn new(planning_bytes: u64) -> Self {
+        let mebibytes = u32::try_from((planning_bytes / 2) >> 20).unwrap_or(u32::MAX);
+        Self { mebibytes, free: Semaphore::new(mebibytes as usize) }
+    }
+
+    async fn room_for(&self, plan: &Bytes) -> Option<SemaphorePermit<'_>> {
+        let wanted = Some((plan.len() * Self::GROWTH) >> 20).filter(|wanted| *wanted > Self::FLOOR_MEBIBYTES)?;
+        self.free.acquire_many(wanted.min(self.mebibytes as usize) as u32).await.ok()
+    }
 }
 
 impl Effects {
@@ -80,8 +105,9 @@ impl Effects {
         for StageSizes { effort, .. } in &mut finished {
             effort.price_billionths = (settings.prices.of(effort.metrics) * 1e9) as u64;
         }
-        let advance = move || holdfast_planner::advance(&plan, &progress, &finished, &settings.planner, fleet);
         let listed = self.being_planned.list(&query, None);
+        let _room = self.step_memory.room_for(&plan).await;
+        let advance = move || holdfast_planner::advance(&plan, &progress, &finished, &settings.planner, fleet);
         let result = self.steps.run_accepted(move || listed.compute(advance)).await;
         self.driver.post(Event::Planned { query, step, result }).await;
     }

@@ -10,12 +10,13 @@ mod encoding;
 mod links;
 mod search;
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 pub use commit::{Commits, Try};
-pub use effects::Effects;
+pub use effects::{Effects, StepMemory};
 use holdfast_ledger::{Clock, Found};
 use holdfast_planner::Fleet;
 use holdfast_protocol::{
@@ -29,6 +30,8 @@ pub use search::StoreSearch;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::MissedTickBehavior;
 
+use crate::live_memory::Room;
+
 /// Senders wait when it is full, which in the end slows the workers' reports.
 const INBOX_EVENTS: usize = 16_384;
 const EVENTS_PER_ROUND: usize = 2048;
@@ -40,8 +43,8 @@ enum Event {
     Connected { worker: NodeId, session: u64, outbox: Outbox },
     Message { worker: NodeId, envelope: Envelope<ToCoordinator> },
     Disconnected { worker: NodeId, session: u64 },
-    Accepted(Arc<QueryLog>, Vec<Forecast>),
-    Orphan(Arc<QueryLog>),
+    Accepted(Arc<QueryLog>, Vec<Forecast>, Room),
+    Orphan(Arc<QueryLog>, Room),
     LogRead(Arc<QueryLog>),
     Expired(QueryId),
     EndedByAnother(QueryId),
@@ -69,13 +72,15 @@ pub struct Engine {
     scheduler: Scheduler,
     inbox: mpsc::Receiver<Event>,
     links: Links,
+    /// Of the queries that the scheduler has.
+    rooms: HashMap<QueryId, Room>,
     clock: Clock,
 }
 
 impl Driver {
     pub fn new(scheduler: Scheduler, clock: Clock) -> (Self, Engine) {
         let (sender, inbox) = mpsc::channel(INBOX_EVENTS);
-        (Self { inbox: sender }, Engine { scheduler, inbox, links: Links::default(), clock })
+        (Self { inbox: sender }, Engine { scheduler, inbox, links: Links::default(), rooms: HashMap::new(), clock })
     }
 
     async fn post(&self, event: Event) {
@@ -84,12 +89,12 @@ impl Driver {
     }
 
     /// This node has just written the query's acceptance.
-    pub async fn accepted(&self, log: Arc<QueryLog>, forecasts: Vec<Forecast>) {
-        self.post(Event::Accepted(log, forecasts)).await;
+    pub async fn accepted(&self, log: Arc<QueryLog>, forecasts: Vec<Forecast>, room: Room) {
+        self.post(Event::Accepted(log, forecasts, room)).await;
     }
 
-    pub async fn take_over(&self, log: Arc<QueryLog>) {
-        self.post(Event::Orphan(log)).await;
+    pub async fn take_over(&self, log: Arc<QueryLog>, room: Room) {
+        self.post(Event::Orphan(log, room)).await;
     }
 
     /// What a fresh read of the ledger found of a query that this node may own.
@@ -145,6 +150,7 @@ impl Engine {
             self.scheduler.handle_clock(steady.started.into(), steady.lead);
             if ticked {
                 self.scheduler.handle_tick(now);
+                self.rooms.retain(|query, _| self.scheduler.owns(query));
             }
             let inspections: Vec<Inspection> = events.drain(..).filter_map(|event| self.handle(now, event)).collect();
             for action in self.scheduler.poll(now) {
@@ -165,8 +171,14 @@ impl Engine {
                 self.links.close(worker, session);
                 scheduler.handle_disconnected(now, worker, session);
             }
-            Event::Accepted(log, forecasts) => scheduler.handle_accepted(now, Arc::unwrap_or_clone(log), forecasts),
-            Event::Orphan(log) => scheduler.handle_orphan(now, Arc::unwrap_or_clone(log)),
+            Event::Accepted(log, forecasts, room) => {
+                self.rooms.insert(log.id.clone(), room);
+                scheduler.handle_accepted(now, Arc::unwrap_or_clone(log), forecasts);
+            }
+            Event::Orphan(log, room) => {
+                self.rooms.insert(log.id.clone(), room);
+                scheduler.handle_orphan(now, Arc::unwrap_or_clone(log));
+            }
             Event::LogRead(log) => scheduler.handle_log(now, &log),
             Event::Expired(query) => scheduler.handle_expired(now, &query),
             Event::EndedByAnother(query) => scheduler.handle_ended_by_another(now, &query),
@@ -174,7 +186,11 @@ impl Engine {
             Event::Read { query, reports } => scheduler.handle_read(now, &query, reports),
             Event::SearchFailed(query) => scheduler.handle_search_failed(now, &query),
             Event::Appended { query, position, outcome } => scheduler.handle_appended(now, &query, position, outcome),
-            Event::Planned { query, step, result } => scheduler.handle_planned(now, &query, step, result),
+            Event::Planned { query, step, result } => {
+                let room = self.rooms.get_mut(&query);
+                let result = result.and_then(|next| room.map_or(Ok(()), |room| room.grow(&next)).map(|()| next));
+                scheduler.handle_planned(now, &query, step, result);
+            }
             Event::Noted { query, epoch, note } => scheduler.handle_noted(now, &query, epoch, note),
             Event::Committed { query, epoch, outcome } => scheduler.handle_committed(now, &query, epoch, outcome),
             Event::Reader { query, page } => scheduler.handle_reader(now, &query, page),

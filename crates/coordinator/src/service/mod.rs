@@ -35,6 +35,7 @@ use crate::confirmed::Confirmed;
 use crate::driver::Driver;
 use crate::ledger_quota::LedgerQuota;
 use crate::leftovers::Leftovers;
+use crate::live_memory::LiveMemory;
 use crate::logs::Logs;
 use crate::membership::Membership;
 use crate::metrics::Metrics;
@@ -56,6 +57,8 @@ pub struct QueryService {
     /// By class, so that no dashboard waits behind the planning of large queries.
     pub planning: [Planning; 2],
     pub being_planned: BeingPlanned,
+    pub live_memory: LiveMemory,
+    pub too_large: crate::orphan::TooLarge,
     pub locks: QueryLocks,
     pub in_doubt: InDoubt,
     pub turned_away: TurnedAway,

@@ -22,6 +22,7 @@ use super::forward::Forwarded;
 use super::{QueryService, Status, expired, may_read};
 use crate::access::VisibleTables;
 use crate::driver::fleet;
+use crate::live_memory::{Room, Size};
 use crate::membership::calls;
 use crate::planning::crashed;
 
@@ -78,6 +79,14 @@ pub struct Request {
     pub origin: Origin,
     pub query: QueryId,
     pub submission: Submission,
+}
+
+/// A query that lacks only its place in the ledger.
+struct Planned {
+    record: Record,
+    log: Arc<QueryLog>,
+    forecasts: Vec<Forecast>,
+    room: Room,
 }
 
 impl Request {
@@ -197,10 +206,8 @@ impl QueryService {
         let query = &request.query;
         // A cancel that finds nothing in the ledger must find this instead, for as long as the acceptance is under way.
         let listed = self.being_planned.list(query, Some(&request.user.name));
-        let (record, forecasts) = self.plan(request).await?;
-        if let Some(Entry::Accepted(acceptance)) = record.entries.first()
-            && let Some(change) = &acceptance.change
-        {
+        let Planned { record, log, forecasts, room } = self.plan(request).await?;
+        if let Some(change) = &log.acceptance.change {
             self.leftovers.expect(query, change).await?;
         }
         listed.check()?;
@@ -214,17 +221,16 @@ impl QueryService {
             (Appended::Written, bytes) => self.quota.charge(user, query, bytes),
             (Appended::Conflict, _) => return Ok(None),
         }
-        let log = Arc::new(QueryLog::new(query.clone(), &record).expect("the record starts with an acceptance"));
         tracing::info!(%query, user = request.user.name, class = ?log.acceptance.context.class, "accepted");
         self.logs.remember(log.clone());
-        self.driver.accepted(log.clone(), forecasts).await;
+        self.driver.accepted(log.clone(), forecasts, room).await;
         if listed.check().is_err() {
             return self.cancel(&request.user, query).await.map(Some);
         }
         Ok(Some(Status::new(&request.user, &log, None, self.view_here(query).await, &self.settings.prices)))
     }
 
-    async fn plan(self: &Arc<Self>, request: &Request) -> Result<(Record, Vec<Forecast>), QueryError> {
+    async fn plan(self: &Arc<Self>, request: &Request) -> Result<Planned, QueryError> {
         // Until then the ledger's clock has not been read.
         self.ledger.pairing()?;
         if !self.quota.has_room(&request.user.name) {
@@ -251,6 +257,7 @@ impl QueryService {
             limits,
         });
         let (service, user, origin) = (self.clone(), request.user.clone(), Some(request.origin.clone()));
+        let query = request.query.clone();
         let planning = async move {
             let (tables, settings) = (VisibleTables::new(&service, &user), &service.settings.planner);
             let planned = holdfast_planner::plan(&sql, &tables, &context, settings, fleet).await?;
@@ -270,7 +277,10 @@ impl QueryService {
             };
             let next = planned.first.map_or(Entry::Prepared(Vec::new()), |step| Entry::Planned(step.into()));
             let entries = vec![Entry::Accepted(acceptance.into()), next];
-            Ok((Record { writer: service.id, entries }, planned.forecasts))
+            let (record, forecasts) = (Record { writer: service.id, entries }, planned.forecasts);
+            let log = Arc::new(QueryLog::new(query, &record).expect("the record starts with an acceptance"));
+            let room = service.live_memory.admit(&user.name, Size::of(&log, &forecasts))?;
+            Ok(Planned { record, log, forecasts, room })
         };
         let listed = self.being_planned.list(&request.query, Some(&request.user.name));
         let (given_up, bytes) = (listed.given_up(), request.submission.sql.len());

@@ -20,7 +20,8 @@ use self::decode::{Decoded, Decoder};
 pub use self::entry::{Entry, Partition};
 use super::avro::Block;
 use super::snapshot::Metadata;
-use super::{off_thread, types};
+use super::types;
+use crate::off_thread::off_thread_for_a_while;
 use holdfast_tables::error::{Result, corrupt, decoding, internal, unsupported};
 use holdfast_tables::file::Version;
 use holdfast_tables::prune::Bounds;
@@ -103,16 +104,17 @@ impl Manifests {
             let file = self.storage.read(&locator.address(&listed.manifest_path)?).await?;
             let (name, described) = (url.clone(), listed.clone());
             let schemas = Vec::from_iter(table.iceberg.schemas().cloned());
-            let (decoder, parts) =
-                off_thread(move || decoding(name, || Decoder::open(&file, &described, &schemas, PART_BYTES))).await?;
+            let open = move || decoding(name, || Decoder::open(&file, &described, &schemas, PART_BYTES));
+            // Once the manifest is whole it is the cache's, and a scan does not keep it.
+            let ((decoder, parts), _opened) = off_thread_for_a_while(open).await?;
             let decoder = Arc::new(decoder);
             let parse = async |part: Vec<Block>| {
                 let (url, decoder) = (url.clone(), decoder.clone());
                 let _permit = parsers.acquire().await.map_err(internal)?;
-                off_thread(move || decoding(url, || decoder.decode(&part))).await
+                off_thread_for_a_while(move || decoding(url, || decoder.decode(&part))).await
             };
-            let parts = try_join_all(parts.into_iter().map(parse)).await?;
-            let manifest = off_thread(move || Ok(Manifest::concat(parts))).await?;
+            let (parts, _parsed): (Vec<_>, Vec<_>) = try_join_all(parts.into_iter().map(parse)).await?.into_iter().unzip();
+            let (manifest, _) = off_thread_for_a_while(move || Ok(Manifest::concat(parts))).await?;
             // Avro that is cut off between two blocks still parses, as a manifest with fewer files.
             let expected =
                 listed.added_files_count.unwrap_or(0) as usize + listed.existing_files_count.unwrap_or(0) as usize;
