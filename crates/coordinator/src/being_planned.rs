@@ -162,7 +162,7 @@ impl Listed {
         }
     }
 
-    pub async fn run<T>(self, work: impl Future<Output = Result<T, QueryError>>) -> Result<T, QueryError> {
+    pub async fn run<T>(&self, work: impl Future<Output = Result<T, QueryError>>) -> Result<T, QueryError> {
         let mut work = pin!(work);
         let steps = std::future::poll_fn(|context| {
             self.job.steps.fetch_add(1, Relaxed);
@@ -217,6 +217,7 @@ mod tests {
         let stop = async { all.stop_submission(&query, |submitter| submitter == "ann") };
         let (outcome, ()) = tokio::join!(submission.run::<()>(std::future::pending()), stop);
         assert_eq!(outcome.unwrap_err().code, ErrorCode::Cancelled);
+        drop(submission);
         assert!(all.jobs.lock().is_empty());
     }
 }

@@ -78,7 +78,7 @@ pub async fn run(settings: Settings) -> Result<(), StartError> {
     let (service, engine) = assemble(Arc::new(settings), &listener, ledger, catalogs, store.clone())?;
     let effects = Effects {
         settings: service.settings.clone(),
-        steps: Planning::new(service.settings.planning_threads.into(), 0)?,
+        steps: Planning::new(service.settings.planning_threads.into(), 1, 0)?,
         step_memory: StepMemory::new(service.settings.planning_memory),
         ledger: service.ledger.clone(),
         quota: service.quota.clone(),
@@ -138,7 +138,9 @@ fn assemble(
         workers: 0,
         state: NodeState::Active,
     };
-    let planning = || Planning::new(settings.planning_threads.into(), settings.planning_queue);
+    // For each catalog alone, for none, and for statements that name several.
+    let bulkheads = catalogs.iter().count() + 2;
+    let planning = || Planning::new(settings.planning_threads.into(), bulkheads, settings.planning_queue);
     let commits = Commits::new(catalogs.clone(), store.clone());
     let service = QueryService {
         id,

@@ -1,13 +1,18 @@
 //! Runs the planner on threads of its own, so that a huge query stalls neither the scheduler nor the network.
+//!
+//! A statement keeps its thread while it waits for a catalog. So each set of catalogs is a *bulkhead* with threads of its
+//! own, and one that is down holds up only the statements that name it. A statement begins in that of no catalog, and
+//! moves as it comes upon them. If it finds no thread free there, it waits as mere text and is planned anew.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
+use std::hash::Hash;
 use std::sync::{Arc, Weak};
 
 use holdfast_net::MAX_BODY_BYTES;
 use holdfast_protocol::{ErrorCode, QueryError};
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle, Runtime};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
 /// Plans are walked, and dropped, recursively. Only the pages that a deep plan touches cost memory.
 const STACK_BYTES: usize = 256 << 20;
@@ -15,85 +20,169 @@ const STACK_BYTES: usize = 256 << 20;
 const SQL_BYTES_PER_PERMIT: usize = 256 << 10;
 const PERMITS_OF_LONGEST: usize = 1 + MAX_BODY_BYTES / SQL_BYTES_PER_PERMIT;
 
+type CatalogSet = BTreeSet<String>;
+
 pub struct Planning {
     /// Only its pool of blocking threads is used.
     threads: Option<Runtime>,
-    all: Places,
-    /// The threads and the permits that one user may have.
-    share: (usize, usize),
-    users: Mutex<HashMap<String, Weak<Account>>>,
+    /// For those that are being planned too.
+    queue: Arc<Places>,
+    /// Of all bulkheads together.
+    all_threads: Arc<Places>,
+    bulkheads: Arc<Bulkheads>,
 }
 
+struct Bulkheads {
+    threads_each: usize,
+    in_use: InUse<CatalogSet, Places>,
+}
+
+/// Users take turns at them, and none gets more than a share.
 struct Places {
-    threads: Arc<Semaphore>,
-    /// For those that are being planned too.
-    queue: Arc<Semaphore>,
+    all: Arc<Semaphore>,
+    share: usize,
+    users: InUse<String, Account>,
 }
 
 /// Of one user.
 struct Account {
-    own: Places,
-    /// Held by the one of the user's statements that waits among other users', so that users take turns.
+    own: Arc<Semaphore>,
+    /// Held by the one of the user's statements that waits among other users'.
     turn: tokio::sync::Mutex<()>,
 }
 
+struct Place {
+    _permits: [OwnedSemaphorePermit; 2],
+    _of: (Arc<Account>, Arc<Places>),
+}
+
+/// Values that last for as long as somebody holds them.
+struct InUse<K, V>(Mutex<HashMap<K, Weak<V>>>);
+
+/// Where a statement is being planned.
+pub struct Seat {
+    bulkheads: Arc<Bulkheads>,
+    user: String,
+    /// The catalogs that it has come upon, and its place in their bulkhead.
+    at: Mutex<(CatalogSet, Option<Place>)>,
+    lost: Notify,
+}
+
+impl<K: Clone + Eq + Hash, V> InUse<K, V> {
+    fn new() -> Self {
+        Self(Mutex::default())
+    }
+
+    fn get(&self, key: &K, make: impl FnOnce() -> V) -> Arc<V> {
+        let mut values = self.0.lock();
+        values.get(key).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let value = Arc::new(make());
+            values.retain(|_, value| value.strong_count() > 0);
+            values.insert(key.clone(), Arc::downgrade(&value));
+            value
+        })
+    }
+}
+
 impl Places {
-    fn new((threads, permits): (usize, usize)) -> Self {
-        Self { threads: Arc::new(Semaphore::new(threads)), queue: Arc::new(Semaphore::new(permits)) }
+    fn new(all: usize, least_share: usize) -> Self {
+        Self { all: Arc::new(Semaphore::new(all)), share: (all * 3 / 4).max(least_share), users: InUse::new() }
     }
 
-    fn join(&self, permits: u32) -> Result<OwnedSemaphorePermit, QueryError> {
-        let full = |_| QueryError::new(ErrorCode::Overloaded, "too many queries are waiting to be planned");
-        self.queue.clone().try_acquire_many_owned(permits).map_err(full)
+    fn account(&self, user: &str) -> Arc<Account> {
+        self.users.get(&user.into(), || Account { own: Arc::new(Semaphore::new(self.share)), turn: Default::default() })
     }
 
-    async fn thread(&self) -> OwnedSemaphorePermit {
-        self.threads.clone().acquire_owned().await.expect("it is never closed")
+    fn try_take(self: Arc<Self>, user: &str, permits: u32) -> Option<Place> {
+        let account = self.account(user);
+        let take = |from: &Arc<Semaphore>| from.clone().try_acquire_many_owned(permits).ok();
+        Some(Place { _permits: [take(&account.own)?, take(&self.all)?], _of: (account, self) })
+    }
+
+    async fn take(self: Arc<Self>, user: &str) -> Place {
+        let account = self.account(user);
+        let take = async |from: Arc<Semaphore>| from.acquire_owned().await.expect("it is never closed");
+        let permits = {
+            let _turn = account.turn.lock().await;
+            [take(account.own.clone()).await, take(self.all.clone()).await]
+        };
+        Place { _permits: permits, _of: (account, self) }
+    }
+}
+
+impl Bulkheads {
+    fn of(&self, catalogs: &CatalogSet) -> Arc<Places> {
+        self.in_use.get(catalogs, || Places::new(self.threads_each, 1))
+    }
+}
+
+impl Seat {
+    /// Before anything is asked of a catalog. It never returns if the statement has to be planned anew.
+    pub async fn reach(&self, catalog: &str) {
+        let is_seated = {
+            let (catalogs, place) = &mut *self.at.lock();
+            if catalogs.insert(catalog.into()) && place.is_some() {
+                *place = self.bulkheads.of(catalogs).try_take(&self.user, 1);
+            }
+            place.is_some()
+        };
+        if !is_seated {
+            self.lost.notify_one();
+            std::future::pending().await
+        }
     }
 }
 
 impl Planning {
-    pub fn new(threads: usize, queue: usize) -> std::io::Result<Self> {
+    /// Each bulkhead has `threads`, and there are enough for so many `bulkheads` to be full at once.
+    pub fn new(threads: usize, bulkheads: usize, queue: usize) -> std::io::Result<Self> {
         let pool = Builder::new_current_thread()
-            .max_blocking_threads(threads)
+            .max_blocking_threads(threads * bulkheads)
             .thread_stack_size(STACK_BYTES)
             .thread_name("planning")
             .build()?;
-        let permits = threads + queue.max(PERMITS_OF_LONGEST);
-        let share = ((threads * 3 / 4).max(1), (permits * 3 / 4).max(PERMITS_OF_LONGEST));
-        Ok(Self { threads: Some(pool), all: Places::new((threads, permits)), share, users: Mutex::default() })
+        Ok(Self {
+            threads: Some(pool),
+            queue: Arc::new(Places::new(threads + queue.max(PERMITS_OF_LONGEST), PERMITS_OF_LONGEST)),
+            all_threads: Arc::new(Places::new(threads * bulkheads, 1)),
+            bulkheads: Arc::new(Bulkheads { threads_each: threads, in_use: InUse::new() }),
+        })
     }
 
-    /// Runs `work` on one thread from start to end. Its I/O is driven by the caller's runtime.
-    pub async fn run<T: Send + 'static>(
+    /// Runs `work` on one thread from start to end. Its I/O is driven by the caller's runtime. It may be dropped at a
+    /// [`Seat::reach`] and made again, once for each catalog.
+    pub async fn run<T: Send + 'static, F: Future<Output = Result<T, QueryError>> + Send + 'static>(
         &self,
         user: &str,
         sql_bytes: usize,
-        work: impl Future<Output = Result<T, QueryError>> + Send + 'static,
+        work: impl Fn(Arc<Seat>) -> F,
     ) -> Result<T, QueryError> {
-        let (account, permits) = (self.account(user), 1 + (sql_bytes / SQL_BYTES_PER_PERMIT) as u32);
-        let _queued = (account.own.join(permits)?, self.all.join(permits)?);
-        let threads = {
-            let _turn = account.turn.lock().await;
-            (account.own.thread().await, self.all.thread().await)
-        };
-        let caller = Handle::current();
-        self.run_accepted(move || {
-            // Work that has been given up keeps its user's place for as long as it keeps the thread.
-            let _until_the_end = (threads, account);
-            caller.block_on(work)
-        })
-        .await
-    }
-
-    fn account(&self, user: &str) -> Arc<Account> {
-        let mut users = self.users.lock();
-        users.get(user).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let account = Arc::new(Account { own: Places::new(self.share), turn: Default::default() });
-            users.retain(|_, account| account.strong_count() > 0);
-            users.insert(user.to_owned(), Arc::downgrade(&account));
-            account
-        })
+        let full = || QueryError::new(ErrorCode::Overloaded, "too many queries are waiting to be planned");
+        let permits = 1 + (sql_bytes / SQL_BYTES_PER_PERMIT) as u32;
+        let _queued = self.queue.clone().try_take(user, permits).ok_or_else(full)?;
+        let mut catalogs = CatalogSet::new();
+        loop {
+            let place = self.bulkheads.of(&catalogs).take(user).await;
+            let thread = self.all_threads.clone().take(user).await;
+            let (bulkheads, at) = (self.bulkheads.clone(), Mutex::new((catalogs, Some(place))));
+            let seat = Arc::new(Seat { bulkheads, user: user.into(), at, lost: Notify::new() });
+            let (work, caller) = (work(seat.clone()), Handle::current());
+            let try_once = move || {
+                // Work that has been given up keeps its user's places for as long as it keeps the thread.
+                let _until_the_end = thread;
+                caller.block_on(async {
+                    tokio::select! {
+                        biased;
+                        outcome = work => outcome.map(Ok),
+                        () = seat.lost.notified() => Ok(Err(seat.at.lock().0.clone())),
+                    }
+                })
+            };
+            match self.run_accepted(try_once).await? {
+                Ok(planned) => return Ok(planned),
+                Err(more) => catalogs = more,
+            }
+        }
     }
 
     /// For a query that has been accepted, and so is never refused.
@@ -124,5 +213,46 @@ fn for_good(error: QueryError) -> QueryError {
     match error.code {
         ErrorCode::Internal => QueryError { code: ErrorCode::PlanningFailed, ..error },
         _ => error,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+    use futures::future::join_all;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_catalog_that_is_down_holds_up_only_the_statements_that_name_it() {
+        let planning = Planning::new(1, 4, 100).unwrap();
+        let (answers, asked) = (Arc::new(Semaphore::new(0)), Arc::new(AtomicUsize::new(0)));
+        let plan = |catalogs: &'static [&str]| {
+            let shared = (&answers, &asked);
+            planning.run("ann", 0, move |seat| {
+                let (answers, asked) = (shared.0.clone(), shared.1.clone());
+                async move {
+                    for catalog in catalogs {
+                        seat.reach(catalog).await;
+                        if *catalog == "down" {
+                            asked.fetch_add(1, Relaxed);
+                            drop(answers.acquire().await);
+                        }
+                    }
+                    Ok(())
+                }
+            })
+        };
+        let stuck = join_all((0..20).flat_map(|_| [plan(&["down"]), plan(&["up", "down"])]));
+        let others = async {
+            while asked.load(Relaxed) < 2 {
+                tokio::task::yield_now().await;
+            }
+            assert_eq!(tokio::join!(plan(&["up"]), plan(&[])), (Ok(()), Ok(())));
+            assert_eq!(asked.load(Relaxed), 2);
+            answers.add_permits(1);
+        };
+        assert!(tokio::join!(stuck, others).0.iter().all(Result::is_ok));
     }
 }

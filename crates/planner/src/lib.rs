@@ -28,6 +28,9 @@ pub use settings::{Fleet, PlannerSettings};
 
 use stages::{Progress, Sizing};
 
+/// Half of what a link carries in one message.
+const MAX_MESSAGE_BYTES: usize = 128 << 20;
+
 /// A query that is ready to be accepted.
 #[derive(Clone, Debug)]
 pub struct Planned {
@@ -89,7 +92,7 @@ pub async fn plan(
         columns,
         plan,
         first: Some(sendable(first)?),
-        forecasts,
+        forecasts: sendable_forecasts(forecasts),
         change: analyzed.change,
         access: analyzed.access,
     })
@@ -113,11 +116,30 @@ pub fn advance(
 
 /// A task travels in one message, with its stage's body.
 fn sendable(step: PlanStep) -> Result<PlanStep, QueryError> {
-    const MAX_TASK_BYTES: usize = 128 << 20;
-    let fits = |stage: &Stage| stage.tasks.iter().all(|task| stage.body.len() + task.splits.len() <= MAX_TASK_BYTES);
+    let fits = |stage: &Stage| stage.tasks.iter().all(|task| stage.body.len() + task.splits.len() <= MAX_MESSAGE_BYTES);
     if !step.stages.iter().all(|stage| fits(stage)) {
-        let message = format!("a task of the query takes more than {} MiB to describe", MAX_TASK_BYTES >> 20);
+        let message = format!("a task of the query takes more than {} MiB to describe", MAX_MESSAGE_BYTES >> 20);
         return Err(QueryError::new(ErrorCode::QueryTooComplex, message));
     }
     Ok(step)
+}
+
+/// One worker may be sent all of them in one message. Nothing depends on them.
+fn sendable_forecasts(forecasts: Vec<Forecast>) -> Vec<Forecast> {
+    let bytes = |it: &Forecast| it.spec.len() + it.tasks.iter().map(|task| task.splits.len()).sum::<usize>();
+    if forecasts.iter().map(bytes).sum::<usize>() <= MAX_MESSAGE_BYTES { forecasts } else { Vec::new() }
+}
+
+#[cfg(test)]
+mod tests {
+    use holdfast_protocol::ExpectedTask;
+
+    use super::*;
+
+    #[test]
+    fn forecasts_that_no_message_could_carry_are_left_out() {
+        let task = ExpectedTask::new(0, vec![0; 1 << 20].into());
+        let scan = Forecast { spec: Bytes::new(), tasks: vec![task; 60], task_bytes: 0 };
+        assert_eq!([2, 3].map(|scans| sendable_forecasts(vec![scan.clone(); scans]).len()), [2, 0]);
+    }
 }

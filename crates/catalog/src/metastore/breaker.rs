@@ -1,6 +1,6 @@
 //! A circuit breaker for a metastore that has stopped answering.
 //!
-//! A query waits for its pins on one of a few planning threads, which all catalogs share. So once a metastore has been
+//! A query waits for its pins on one of its catalog's few planning threads, and others queue behind it. So once a metastore has been
 //! silent for a while, only a few calls go on waiting for it, and the others fail at once.
 
 use std::time::Duration;

@@ -5,12 +5,13 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use async_trait::async_trait;
 use datafusion::catalog::TableProvider;
-use holdfast_catalog::{Plan, Request, Selection, TableName};
+use holdfast_catalog::{Catalogs, Plan, Request, Selection, TableName};
 use holdfast_net::User;
 use holdfast_protocol::{ErrorCode, QueryError};
 use holdfast_sql::{CatalogEntry, Definer, Tables, WriteTarget, is_own};
 
 use super::rules::{Right, Rights, Rules};
+use crate::planning::Seat;
 use crate::service::QueryService;
 
 pub struct VisibleTables<'a> {
@@ -21,12 +22,25 @@ pub struct VisibleTables<'a> {
     rules: Arc<Rules>,
     name: String,
     rights: Rights,
+    seat: Option<&'a Seat>,
 }
 
 impl<'a> VisibleTables<'a> {
     pub fn new(service: &'a QueryService, user: &'a User) -> Self {
         let rules = service.access.borrow().clone();
-        Self { service, reader: user, name: user.name.clone(), rights: rules.of(user), rules }
+        Self { service, reader: user, name: user.name.clone(), rights: rules.of(user), rules, seat: None }
+    }
+
+    pub fn planned_at(self, seat: &'a Seat) -> Self {
+        Self { seat: Some(seat), ..self }
+    }
+
+    /// For a call to that catalog.
+    async fn reach(&self, catalog: &str) -> &'a Catalogs {
+        if let Some(seat) = self.seat.filter(|_| self.service.catalogs.get(catalog).is_some()) {
+            seat.reach(catalog).await;
+        }
+        &self.service.catalogs
     }
 
     /// It is the same whether or not there is such a thing.
@@ -62,7 +76,7 @@ impl Tables for VisibleTables<'_> {
         if !self.rights.shows_catalog(catalog) {
             return Ok(Vec::new());
         }
-        let mut names = self.service.catalogs.schemas(catalog).await?;
+        let mut names = self.reach(catalog).await.schemas(catalog).await?;
         names.retain(|schema| self.rights.shows_schema(catalog, schema));
         Ok(names)
     }
@@ -71,7 +85,7 @@ impl Tables for VisibleTables<'_> {
         if !self.rights.shows_schema(catalog, schema) {
             return Ok(Vec::new());
         }
-        let mut names = self.service.catalogs.table_names(catalog, schema).await?;
+        let mut names = self.reach(catalog).await.table_names(catalog, schema).await?;
         names.retain(|table| self.rights.shows_table(&TableName::new(catalog, schema, table)));
         Ok(names)
     }
@@ -80,13 +94,13 @@ impl Tables for VisibleTables<'_> {
         if !self.rights.shows_schema(catalog, schema) {
             return Ok(Vec::new());
         }
-        let mut names = self.service.catalogs.view_names(catalog, schema).await?;
+        let mut names = self.reach(catalog).await.view_names(catalog, schema).await?;
         names.retain(|view| self.rights.shows_table(&TableName::new(catalog, schema, view)));
         Ok(names)
     }
 
     async fn plan_write(&self, name: &TableName, request: Request) -> Result<Plan, QueryError> {
-        self.service.catalogs.plan_write(name, request).await
+        self.reach(&name.catalog).await.plan_write(name, request).await
     }
 
     async fn pin(&self, name: &TableName, selection: &Selection) -> Result<Option<Arc<dyn TableProvider>>, QueryError> {
@@ -96,7 +110,7 @@ impl Tables for VisibleTables<'_> {
             return Err(self.denied(format_args!("read the metadata or the past of {name}, which has hidden columns")));
         }
         match self.is_spelled_as_listed(name).await? {
-            true => self.service.catalogs.pin(name, selection).await,
+            true => self.reach(&name.catalog).await.pin(name, selection).await,
             false => Ok(None),
         }
     }

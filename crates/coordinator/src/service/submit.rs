@@ -9,6 +9,7 @@ use holdfast_functions::{CATALOG, SCHEMA, Zone};
 use holdfast_ledger::{Appended, Found, abridge};
 use holdfast_net::clock::wall_us;
 use holdfast_net::{Sender, User};
+use holdfast_planner::Fleet;
 use holdfast_protocol::{
     Acceptance, Access, Class, ENGINE_VERSION, Entry, ErrorCode, Forecast, Limits, Origin, QueryContext, QueryError,
     QueryId, QueryLog, Record,
@@ -24,7 +25,7 @@ use crate::access::VisibleTables;
 use crate::driver::fleet;
 use crate::live_memory::{Room, Size};
 use crate::membership::calls;
-use crate::planning::crashed;
+use crate::planning::{Seat, crashed};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Submission {
@@ -237,10 +238,10 @@ impl QueryService {
             return Err(QueryError::new(ErrorCode::Overloaded, SHARE_IS_FULL));
         }
         let [catalog, schema, time_zone] = request.submission.session()?;
-        let Submission { sql, class, page_rows, .. } = request.submission.clone();
+        let Submission { ref sql, class, page_rows, .. } = request.submission;
         let class = class.unwrap_or_default();
         let limits = self.rules.borrow().limits(&request.user, &request.submission.limits)?;
-        let (user, shape) = (request.user.name.clone(), Shape::new(&request.user.name, &sql));
+        let (user, shape) = (request.user.name.clone(), Shape::new(&request.user.name, sql));
         let admitted =
             self.driver.inspect(move |it, _| it.refusal(class, &user, shape).map_or_else(|| Ok(fleet(it)), Err));
         let fleet = admitted.await.map_err(refused)?;
@@ -256,38 +257,45 @@ impl QueryService {
             time_zone,
             limits,
         });
-        let (service, user, origin) = (self.clone(), request.user.clone(), Some(request.origin.clone()));
-        let query = request.query.clone();
-        let planning = async move {
-            let (tables, settings) = (VisibleTables::new(&service, &user), &service.settings.planner);
-            let planned = holdfast_planner::plan(&sql, &tables, &context, settings, fleet).await?;
-            let no_schema =
-                |error| QueryError::new(ErrorCode::NotSupported, format!("the result has no Arrow form: {error}"));
-            let context = if planned.access.has_barrier { service.without_probes(&user, &context)? } else { context };
-            let acceptance = Acceptance {
-                sql,
-                context: if planned.change.is_some() { without_reader(&context) } else { context },
-                change: planned.change,
-                engine_version: ENGINE_VERSION,
-                columns: planned.columns,
-                schema: Page::empty(&planned.schema).map_err(no_schema)?.ipc,
-                plan: planned.plan,
-                origin,
-                access: Access { clearance: user.clearance(), ..planned.access },
-            };
-            let next = planned.first.map_or(Entry::Prepared(Vec::new()), |step| Entry::Planned(step.into()));
-            let entries = vec![Entry::Accepted(acceptance.into()), next];
-            let (record, forecasts) = (Record { writer: service.id, entries }, planned.forecasts);
-            let log = Arc::new(QueryLog::new(query, &record).expect("the record starts with an acceptance"));
-            let room = service.live_memory.admit(&user.name, Size::of(&log, &forecasts))?;
-            Ok(Planned { record, log, forecasts, room })
+        let listed = Arc::new(self.being_planned.list(&request.query, Some(&request.user.name)));
+        let planning = |seat: Arc<Seat>| {
+            let (service, request, context, listed) = (self.clone(), request.clone(), context.clone(), listed.clone());
+            async move { listed.run(service.plan_at(&seat, request, context, fleet)).await }
         };
-        let listed = self.being_planned.list(&request.query, Some(&request.user.name));
-        let (given_up, bytes) = (listed.given_up(), request.submission.sql.len());
         tokio::select! {
-            planned = self.planning[class as usize].run(&request.user.name, bytes, listed.run(planning)) => planned,
-            error = given_up => Err(error),
+            planned = self.planning[class as usize].run(&request.user.name, sql.len(), planning) => planned,
+            error = listed.given_up() => Err(error),
         }
+    }
+
+    async fn plan_at(
+        &self,
+        seat: &Seat,
+        Request { user, origin, query, submission: Submission { sql, .. } }: Request,
+        context: Arc<QueryContext>,
+        fleet: Fleet,
+    ) -> Result<Planned, QueryError> {
+        let tables = VisibleTables::new(self, &user).planned_at(seat);
+        let planned = holdfast_planner::plan(&sql, &tables, &context, &self.settings.planner, fleet).await?;
+        let no_schema =
+            |error| QueryError::new(ErrorCode::NotSupported, format!("the result has no Arrow form: {error}"));
+        let context = if planned.access.has_barrier { self.without_probes(&user, &context)? } else { context };
+        let acceptance = Acceptance {
+            sql,
+            context: if planned.change.is_some() { without_reader(&context) } else { context },
+            change: planned.change,
+            engine_version: ENGINE_VERSION,
+            columns: planned.columns,
+            schema: Page::empty(&planned.schema).map_err(no_schema)?.ipc,
+            plan: planned.plan,
+            origin: Some(origin),
+            access: Access { clearance: user.clearance(), ..planned.access },
+        };
+        let next = planned.first.map_or(Entry::Prepared(Vec::new()), |step| Entry::Planned(step.into()));
+        let record = Record { writer: self.id, entries: vec![Entry::Accepted(acceptance.into()), next] };
+        let log = Arc::new(QueryLog::new(query, &record).expect("the record starts with an acceptance"));
+        let room = self.live_memory.admit(&user.name, Size::of(&log, &planned.forecasts))?;
+        Ok(Planned { record, log, forecasts: planned.forecasts, room })
     }
 
     /// Whether a write is worth keeping until it is submitted.
@@ -297,8 +305,10 @@ impl QueryService {
         }
         let [catalog, schema, time_zone] = submission.session()?;
         let context = QueryContext { catalog, schema, time_zone, ..QueryContext::default() };
-        let (service, sender, sql) = (self.clone(), user.clone(), submission.sql.clone());
-        let check = async move { holdfast_sql::check_write(&sql, &VisibleTables::new(&service, &sender), &context) };
+        let check = |_| {
+            let (service, user, sql, context) = (self.clone(), user.clone(), submission.sql.clone(), context.clone());
+            async move { holdfast_sql::check_write(&sql, &VisibleTables::new(&service, &user), &context) }
+        };
         self.planning[submission.class.unwrap_or_default() as usize].run(&user.name, submission.sql.len(), check).await
     }
 

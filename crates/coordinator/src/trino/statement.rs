@@ -231,6 +231,10 @@ async fn command(service: &Service, session: &Session, text: String) -> Result<C
         return Ok(Command::Query(text));
     }
     let class: Class = session.submission(String::new())?.class.unwrap_or_default();
-    let (user, bytes, session) = (&session.sender.permitted()?.name, text.len(), session.clone());
-    service.planning[class as usize].run(user, bytes, async move { interpret(&text, &session) }).await
+    let (user, bytes) = (&session.sender.permitted()?.name, text.len());
+    let interpreting = |_| {
+        let (text, session) = (text.clone(), session.clone());
+        async move { interpret(&text, &session) }
+    };
+    service.planning[class as usize].run(user, bytes, interpreting).await
 }
