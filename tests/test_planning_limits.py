@@ -162,3 +162,19 @@ def test_submissions_for_a_catalog_that_is_down_keep_no_others_waiting(cluster_w
         assert wait_until(lambda: [sent.status for sent in stuck if sent.wait(0)], "an answer")[0] in (429, 503)
 
         assert Submission(url, "SELECT a FROM t", token=bob).wait(8) == 201
+
+
+@pytest.mark.parametrize("tables_named", ["far.default.t", "t, far.default.t u"])
+def test_submissions_for_a_catalog_that_is_down_hold_up_no_other_of_their_user(
+    tables_named, new_cluster, tables, write_table
+):
+    with Trap("http://127.0.0.1:9") as bucket:
+        write_table("t", "SELECT 1 AS a")
+        bucket.down = True
+        settings = {"catalog": "far=s3://lake/far", "planning_threads": 2}
+        url = new_cluster(tables, coordinator=settings, env=s3_env(bucket.url)).start(1, 1).urls()[0]
+        assert Submission(url, "SELECT a FROM t").wait() == 201
+        stuck = [Submission(url, f"SELECT 1 FROM {tables_named}") for _ in range(60)]
+        assert wait_until(lambda: [sent.status for sent in stuck if sent.wait(0)], "an answer")[0] in (429, 503)
+
+        assert Submission(url, "SELECT a FROM t").wait(8) == 201

@@ -109,26 +109,26 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 
 ## A node ends
 - **Open:** [One query can take a worker a fifth past `--memory`](exec-06-worker-passes-its-memory.md)
-- **Open:** [Several scans of many files at once end a coordinator](known-09-wide-scans-add-up.md)
-- **Open:** [A few hundred live queries with long comments end their owner, and then its successors](security-18-texts-of-live-queries.md)
 - [Three range joins and a `GROUP BY` ended the worker, and their `EXPLAIN` the coordinator](exec-09-guessed-size-makes-millions-of-partitions.md)
 - [Results that nobody read took a worker far beyond its memory](faults-08-paused-results-outgrow-a-worker.md)
+- [Several scans of many files at once end a coordinator](known-09-wide-scans-add-up.md)
 - [One statement of long chains in brackets ends a coordinator](security-08-chains-overflow-the-stack.md)
 - [A condition on `information_schema` can end a coordinator, or keep its planning threads for ever](security-09-conditions-on-listings.md)
 - [A large constant in a condition above many branches ends a coordinator, and its successors](security-10-copies-of-a-large-constant.md)
 - [A stranger's unfinished heads ended a node, and one user's connections kept all others out](security-14-unfinished-heads.md)
 - [Unfinished bodies, statements under one id and unread pages each filled a coordinator's memory](security-15-requests-pile-up.md)
+- [A few hundred live queries with long comments end their owner, and then its successors](security-18-texts-of-live-queries.md)
 - [A short query that names many large views ends a coordinator](security-23-each-view-has-a-budget.md)
 - [Unread statuses and profiles, and tiny pages with a large JSON form, filled a coordinator's memory](security-unread-answers.md)
 - [`round(text, 2)` ended the coordinator](sql-02-round-of-text.md)
 - [A Parquet file of 4 kB with a deep schema ended any node that read its footer](tables-02-deep-parquet-schema.md)
 - [A row group of 2 GB, or 60 million equality deletes, took each worker to three times its `--memory`](tables-03-valid-table-outgrows-workers.md)
 - [Small Parquet files that declared huge sizes made a coordinator or every worker allocate gigabytes](tables-04-sizes-that-parquet-declares.md)
+- [The footers of one table end a coordinator, though each is within its limit](tables-footers-of-one-plan-add-up.md)
 - [Reads that asked for memory at the same moment took a worker to twice its `--memory`](tables-reads-get-the-same-room.md)
 - [The commit of a wide table with many partitions ended each coordinator in turn](writes-25-commit-kills-every-coordinator.md)
 
 ## A query or a node is stuck
-- **Open:** [Submissions for a catalog that is down keep the same user's others waiting](faults-15-one-catalog-blocks-planning.md)
 - [Forty `LEFT JOIN`s on one id were never planned](exec-04-many-left-joins-plan-for-ever.md)
 - [Thirty-two window totals over a million rows were never planned](exec-05-many-windows-plan-for-ever.md)
 - [One request for a later page stopped a large result for good](faults-02-later-page-hangs-a-result.md)
@@ -139,6 +139,7 @@ a test that is [expected to fail](../../tests/known_issues/README.md). `make doc
 - [One user can fill the ledger with the later records of live queries](faults-09-live-queries-fill-the-ledger.md)
 - [A query of one task never ended on a worker whose reads of the tables hung](faults-11-hung-table-mount.md)
 - [With `queries_at_once = 2` and one query running, nothing else started](faults-12-queries-at-once-leaves-room.md)
+- [Submissions for a catalog that is down keep the same user's others waiting](faults-15-one-catalog-blocks-planning.md)
 - [A query whose large record the store refuses to give never ends, and cannot be cancelled](faults-16-unreadable-record.md)
 - [The test of the winner rule now and then waited in vain for a zombie's pages](faults-sabotaged-zombie-says-nothing.md)
 - [A result never ended for a reader that asked seldom, on a worker that was short of memory](faults-seldom-reader.md)

@@ -11,7 +11,7 @@ embedded Arrow schema too. Bytes of a fixed size are `varbinary` in a table, and
 has fewer than 2³¹ rows. Deletes are [decoded in a scope](tables-03-valid-table-outgrows-workers.md). The cases of this
 reproduction that are about Iceberg's metadata files and manifest lists were closed by our own readers of those.
 On a worker, a footer's scope also asks the ceiling. On a coordinator one footer may take at most 1 GiB, and that only if it
-has 40 MiB itself. What a plan's footers take together is not limited here.
+has 40 MiB itself. What a plan's footers take together is [another bug](tables-footers-of-one-plan-add-up.md).
 
 **Test.** `tests/test_large_tables.py::test_a_footer_that_would_not_fit_a_worker_once_it_is_decoded`;
 `tests/test_large_tables.py::test_columns_that_claim_a_huge_fixed_size`,

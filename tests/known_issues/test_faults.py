@@ -6,10 +6,8 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from harness import Oracle, wait_until
-from harness.known_issues import Submission, happens, scene
-from harness.services.s3 import s3_env
-from harness.services.trap import Trap
+from harness import Oracle
+from harness.known_issues import happens, scene
 
 
 @pytest.mark.xfail(strict=False, raises=AssertionError, reason="journal/bugs/faults-small-row-groups-not-shared.md")
@@ -45,18 +43,3 @@ def test_scans_of_small_row_groups_are_shared_when_the_store_is_the_limit(new_cl
         proxy.set(bytes_per_s=4e6)
 
     assert happens(has_riders_after_a_crowd, 15)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/faults-15-one-catalog-blocks-planning.md")
-def test_submissions_for_a_catalog_that_is_down_hold_up_no_other_of_their_user(new_cluster, tables, write_table):
-    with Trap("http://127.0.0.1:9") as bucket:
-        with scene():
-            write_table("t", "SELECT 1 AS a")
-            bucket.down = True
-            settings = {"catalog": "far=s3://lake/far", "planning_threads": 2}
-            url = new_cluster(tables, coordinator=settings, env=s3_env(bucket.url)).start(1, 1).urls()[0]
-            assert Submission(url, "SELECT a FROM t").wait() == 201
-            stuck = [Submission(url, "SELECT a FROM far.default.t") for _ in range(60)]
-            assert wait_until(lambda: [sent.status for sent in stuck if sent.wait(0)], "an answer")[0] in (429, 503)
-
-        assert Submission(url, "SELECT a FROM t").wait(8) == 201

@@ -7,7 +7,9 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use holdfast_catalog::{Fence, Unsettled};
 use holdfast_ledger::{Appended, Found, LedgerError};
-use holdfast_protocol::{ENGINE_VERSION, Entry, Epoch, ErrorCode, NodeId, Outcome, QueryError, QueryId, QueryLog, Record};
+use holdfast_protocol::{
+    ENGINE_VERSION, Entry, Epoch, ErrorCode, NodeId, Outcome, QueryError, QueryId, QueryLog, Record,
+};
 use moka::sync::Cache;
 use tokio::sync::Mutex;
 

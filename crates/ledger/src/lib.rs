@@ -81,7 +81,14 @@ impl Ledger {
     /// Opens `etcd://host:port,host:port[/prefix]` or `file:///path`. It serves once it is [paired](Self::pair).
     pub fn open(url: &str, store: Arc<dyn ObjectStore>) -> Result<Self, LedgerError> {
         let gate = Arc::new(gate::Gate::new(kv::open(url)?));
-        Ok(Self { kv: gate.clone(), gate, store, clock: Clock::default(), testimony: Arc::default(), unpacking: Arc::default() })
+        Ok(Self {
+            kv: gate.clone(),
+            gate,
+            store,
+            clock: Clock::default(),
+            testimony: Arc::default(),
+            unpacking: Arc::default(),
+        })
     }
 
     pub fn clock(&self) -> &Clock {

@@ -85,7 +85,11 @@ impl Folders {
             reads: Arc::new(Semaphore::new(CONCURRENT_FOOTERS)),
             packs: None,
             latest: Cache::builder().max_capacity(SNAPSHOT_CACHE_BYTES).weigher(weigh).build(),
-            loading: Cache::builder().max_capacity(LOADING_BYTES).eviction_policy(EvictionPolicy::lru()).weigher(weigh_loading).build(),
+            loading: Cache::builder()
+                .max_capacity(LOADING_BYTES)
+                .eviction_policy(EvictionPolicy::lru())
+                .weigher(weigh_loading)
+                .build(),
         }
     }
 
@@ -109,7 +113,8 @@ impl Folders {
         // A plan that is stopped, perhaps for the size of these very footers, leaves none behind.
         let mut loading = std::mem::take(&mut *left);
         loading.known.extend(latest.iter().flat_map(|it| it.footers()).map(|it| (it.file.clone(), Arc::clone(it))));
-        let known = self.load_footers(location, &files, &mut loading).await.map(|()| std::mem::take(&mut loading.known));
+        let known =
+            self.load_footers(location, &files, &mut loading).await.map(|()| std::mem::take(&mut loading.known));
         self.loading.insert(location.clone(), (lock.clone(), loading.memory_bytes()));
         self.loading.run_pending_tasks();
         *left = loading;

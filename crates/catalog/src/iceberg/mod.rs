@@ -38,8 +38,8 @@ pub(crate) use self::metadata::{FIRST_PARTITION_FIELD_ID, Snapshot, TableMetadat
 pub use self::snapshot::IcebergSnapshot;
 pub(crate) use self::types::data_type;
 pub(crate) use self::update::{LAST_ADDED, Update};
-use crate::off_thread::off_thread;
 use crate::AsOf;
+use crate::off_thread::off_thread;
 use holdfast_tables::error::{Result, decoding};
 use holdfast_tables::footer::Footers;
 use holdfast_tables::storage::{Storage, parse_address};

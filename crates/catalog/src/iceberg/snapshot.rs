@@ -22,9 +22,7 @@ use super::deletes::{DeleteFiles, DeleteIndex};
 use super::location::Locator;
 use super::manifest::{Entry, Manifest, Manifests, Partition};
 use super::types::{self, Names, Refusal};
-use super::{
-    Iceberg, Key, ManifestList, TableMetadata, Wanted, metadata, partitions, row_groups, statistics,
-};
+use super::{Iceberg, Key, ManifestList, TableMetadata, Wanted, metadata, partitions, row_groups, statistics};
 use crate::off_thread::off_thread;
 use crate::snapshot::{Pruned, Snapshot};
 

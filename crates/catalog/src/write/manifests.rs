@@ -12,8 +12,8 @@ use serde_json::{Value, json};
 
 use super::partitions::PartitionColumn;
 use super::{Files, TableWrite};
-use crate::iceberg::avro::writer::{Encoder, Writer, list, optional, record, required};
 use crate::iceberg::TableMetadata;
+use crate::iceberg::avro::writer::{Encoder, Writer, list, optional, record, required};
 use crate::off_thread::off_thread;
 
 /// A manifest ends with whichever comes first: so many files, or descriptions of so many bytes.

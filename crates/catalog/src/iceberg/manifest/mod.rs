@@ -113,7 +113,8 @@ impl Manifests {
                 let _permit = parsers.acquire().await.map_err(internal)?;
                 off_thread_for_a_while(move || decoding(url, || decoder.decode(&part))).await
             };
-            let (parts, _parsed): (Vec<_>, Vec<_>) = try_join_all(parts.into_iter().map(parse)).await?.into_iter().unzip();
+            let (parts, _parsed): (Vec<_>, Vec<_>) =
+                try_join_all(parts.into_iter().map(parse)).await?.into_iter().unzip();
             let (manifest, _) = off_thread_for_a_while(move || Ok(Manifest::concat(parts))).await?;
             // Avro that is cut off between two blocks still parses, as a manifest with fewer files.
             let expected =

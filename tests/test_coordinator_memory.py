@@ -1,0 +1,181 @@
+"""What a coordinator plans, owns and takes over fits its memory, and its limits refuse no ordinary work."""
+
+import datetime as dt
+from concurrent.futures import ThreadPoolExecutor
+
+import pyarrow as pa
+
+from bench import huge_table
+from harness import Cluster, wait_until
+from harness.known_issues import Submission, outcome
+from harness.tables.footers import BINARY, I32, File
+
+MIB = 1 << 20
+FILES_A_DAY = 10_959
+
+
+def with_comment(blanks: int) -> str:
+    return f"SELECT value FROM range(10) /*{' ' * blanks}*/"
+
+
+def fill(url: str, token: str | None = None) -> list[str]:
+    """Sends texts of 1 MB until one is refused, and returns the ids of the others."""
+    accepted = []
+    while (sent := Submission(url, with_comment(1_000_000), token=token)).wait() == 201:
+        accepted.append(sent.id)
+        assert len(accepted) < 100
+    assert (sent.status, sent.code) == (429, "OVERLOADED")
+    return accepted
+
+
+def last_days(days: int) -> str:
+    since = huge_table.LAST_DAY - dt.timedelta(days - 1)
+    return f"SELECT count(*), sum(lane) FROM events WHERE happened >= TIMESTAMP '{since}'"
+
+
+def test_the_texts_of_live_queries_fit_a_coordinator(new_cluster, tables, small_machines):
+    def send(blanks: int) -> int:
+        return Submission(url, with_comment(blanks)).wait()
+
+    cluster = new_cluster(tables, coordinator={"live_query_memory": "128MiB"}).start(1, 0)
+    url, machines = cluster.urls()[0], small_machines(cluster, 512 * MIB)
+    assert [send(10) for _ in range(160)] == [201] * 160
+
+    for _ in range(160):
+        status = send(4_000_000)
+        assert not machines.outgrown()
+        assert status in (201, 429)
+
+
+def test_a_user_whose_share_is_full_keeps_nobody_else_out_and_gets_it_back(new_cluster, tables, security):
+    options = security.cluster_options(live_query_memory="16MiB")
+    cluster = new_cluster(tables, **options).start(1, 0, **security.client_options())
+    bob, ann = (cluster.client(**security.client_options(user)) for user in ("bob", "ann"))
+
+    def send(client, query: str) -> int:
+        return client.request("PUT", f"/v1/queries/{query}", {"sql": with_comment(1_000_000)}).status
+
+    assert [send(bob, f"bob{n}") for n in range(10)] == [201] * 8 + [429] * 2
+    assert send(bob, "bob0") == 200
+    assert send(ann, "ann0") == 201
+
+    for n in range(8):
+        bob.cancel(f"bob{n}")
+    for n in range(10, 17):
+        wait_until(lambda n=n: send(bob, f"bob{n}") == 201, "room")
+
+
+def orphans_of_three(cluster: Cluster) -> list[str]:
+    """Of three full coordinators one is left, which has room for only some of the others' queries."""
+    *lost, left = cluster.coordinators
+    queries = [query for node in cluster.coordinators for query in fill(node.url)]
+    assert len(queries) == 24
+    for node in lost:
+        node.kill()
+    wait_until(lambda: left.events("takeover") >= 4, "takeovers")
+    wait_until(lambda: "no room for an orphan" in left.process.log.read_text(), "one that does not fit")
+    return queries
+
+
+def test_orphans_are_claimed_as_room_becomes_free(new_cluster, tables):
+    cluster = new_cluster(tables, coordinator={"live_query_memory": "16MiB"}).start(3, 0)
+    queries = orphans_of_three(cluster)
+    assert cluster.coordinators[0].events("takeover") <= 5
+
+    cluster.add_worker()
+
+    client = cluster.client()
+    assert [len(client.result(query).rows) for query in queries] == [10] * 24
+
+
+def test_an_orphan_for_which_no_room_becomes_free_fails_and_may_be_sent_again(new_cluster, tables):
+    cluster = new_cluster(tables, coordinator={"live_query_memory": "16MiB"}).start(1, 0)
+    query, *_ = fill(cluster.urls()[0])
+    cluster.coordinators[0].kill()
+
+    cluster.add_coordinator(live_query_memory="1MiB", stall_seconds=1)
+
+    error = cluster.client().wait_ended(query)["error"]
+    assert (error["code"], error["retryable"]) == ("OUT_OF_MEMORY", True)
+
+
+def test_the_files_of_all_plans_together_fit_a_coordinator(new_cluster, tables, small_machines, monkeypatch):
+    days = 5
+    monkeypatch.setattr(huge_table, "DAYS", days)
+    huge_table.write(tables / "events", FILES_A_DAY * days, 1)
+    cluster = new_cluster(tables, coordinator={"planning_memory": "256MiB", "live_query_memory": "256MiB"}).start(1, 0)
+    url, machines = cluster.urls()[0], small_machines(cluster)
+    control = Submission(url, last_days(days))
+    assert control.wait() == 201
+    cluster.client().cancel(control.id)
+
+    statuses = {sent.wait() for sent in [Submission(url, last_days(days)) for _ in range(32)]}
+
+    assert not machines.outgrown()
+    assert 201 in statuses and statuses <= {201, 429}
+
+
+def test_the_footers_of_one_plan_fit_a_coordinator_together(new_cluster, tables, small_machines):
+    """Each is 100 KB in its file, and 10 MB once its long name is in the path of every column."""
+    file = File({"a": pa.array([1])}, store_schema=False)
+    group = {3: [I32, 0], 4: [BINARY, b"g" * 100_000], 5: [I32, 100]}
+    file.schema[1:] = [group, *(file.schema[1] | {4: [BINARY, b"%d" % n]} for n in range(100))]
+    file.row_groups.clear()
+    file.footer[3][1] = 0
+    del file.footer[7]
+    for name, count in {"few": 2, "many": 200}.items():
+        (tables / name).mkdir()
+        for n in range(count):
+            (tables / name / f"{n}.parquet").write_bytes(bytes(file))
+    cluster = new_cluster(tables, coordinator={"planning_memory": "128MiB"}).start(1, 1)
+    client, machines = cluster.client(), small_machines(cluster)
+    assert outcome(client, "SELECT count(*) FROM few") == [(0,)]
+
+    def answer() -> str | None:
+        """A 429 says that the last try's threads have yet to stop."""
+        sent = Submission(cluster.urls()[0], "SELECT count(*) FROM many")
+        return None if sent.wait() == 429 else sent.code or f"status {sent.status}"
+
+    # What a refused plan has read must not pile up from one try to the next.
+    for _ in range(10):
+        assert wait_until(answer, "an answer") == "QUERY_TOO_COMPLEX"
+
+    assert not machines.outgrown()
+
+
+def test_a_scan_of_as_many_files_as_are_allowed_is_accepted_and_taken_over(
+    new_cluster, tables, small_machines, monkeypatch
+):
+    """At default settings, on the machines that docs/operations.md asks for. Only the last day's files exist."""
+    days = 45
+    monkeypatch.setattr(huge_table, "DAYS", days)
+    huge_table.write(tables / "events", 500_000 // days * days, 1)
+    cluster = new_cluster(tables).start(2, 0)
+    client, machines = cluster.client(), small_machines(cluster, 8 << 30)
+
+    sent = Submission(cluster.urls()[0], last_days(days))
+    assert sent.wait() == 201
+    cluster.coordinators[0].kill()
+
+    client.wait_for(sent.id, lambda status: status["owner"] == cluster.coordinators[0].id)
+    assert not machines.outgrown()
+
+
+def test_a_burst_of_one_users_dashboards_and_a_long_list_are_not_refused(new_cluster, tables, write_table):
+    """With no worker at first, so that all are live at once."""
+    write_table("t", "SELECT range AS a FROM range(100)")
+    cluster = new_cluster(tables).start(1, 0)
+    client, url = cluster.client(), cluster.urls()[0]
+
+    def send(n: int) -> Submission:
+        (sent := Submission(url, f"SELECT count(*) + {n} FROM t", **{"class": "dashboard"})).wait()
+        return sent
+
+    with ThreadPoolExecutor(64) as pool:
+        burst = list(pool.map(send, range(1200)))
+        listed = Submission(url, f"SELECT count(*) FROM t WHERE a IN ({','.join(map(str, range(0, 200_000, 2)))})")
+        assert {sent.wait() for sent in [*burst, listed]} == {201}
+        cluster.add_worker()
+
+        assert list(pool.map(lambda sent: client.result(sent.id).rows, burst)) == [[(100 + n,)] for n in range(1200)]
+    assert client.result(listed.id).rows == [(50,)]
